@@ -2,6 +2,7 @@ package signing
 
 import (
 	"crypto/ed25519"
+	"encoding/hex"
 	"errors"
 	"fmt"
 
@@ -80,3 +81,9 @@ func (b *Batch) Verify() error {
 	}
 	return nil
 }
+
+// MarshalText implements [encoding.TextMarshaler].
+func (s Signature) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, s[:]), nil }
+
+// UnmarshalText implements [encoding.TextUnmarshaler].
+func (s *Signature) UnmarshalText(text []byte) error { return decodeHex(s[:], text, "signature") }

@@ -1,0 +1,77 @@
+// Package textfile reads the text files that people edit and pass around. A byte order mark,
+// UTF-16 and CRLF line endings give the same result as plain UTF-8.
+package textfile
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+// NewReader returns source as UTF-8 without a byte order mark. Without a mark, bytes pass unchanged.
+func NewReader(source io.Reader) io.Reader {
+	return transform.NewReader(source, unicode.BOMOverride(transform.Nop))
+}
+
+// Read returns the contents of path through [NewReader], or an error if they exceed maxBytes.
+func Read(path string, maxBytes int64) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = file.Close() }()
+	data, err := io.ReadAll(io.LimitReader(NewReader(file), maxBytes+1))
+	if err != nil {
+		return nil, fmt.Errorf("read %s: %w", path, err)
+	}
+	if int64(len(data)) > maxBytes {
+		return nil, fmt.Errorf("read %s: the file exceeds maxBytes=%d", path, maxBytes)
+	}
+	return data, nil
+}
+
+// ReadJSON decodes a JSON document whose "format" member must equal format. A member that
+// destination lacks is an error, so destination has a field for "format" too.
+func ReadJSON(path string, maxBytes int64, format string, destination any) error {
+	data, err := Read(path, maxBytes)
+	if err != nil {
+		return err
+	}
+	var envelope struct {
+		Format string `json:"format"`
+	}
+	if err := json.Unmarshal(data, &envelope); err != nil {
+		if syntaxErr, ok := errors.AsType[*json.SyntaxError](err); ok {
+			return fmt.Errorf("%s line %d: not a %s file: %w", path, 1+bytes.Count(data[:syntaxErr.Offset], []byte("\n")), format, err)
+		}
+		return fmt.Errorf("%s: not a %s file: %w", path, format, err)
+	}
+	if envelope.Format != format {
+		return fmt.Errorf("%s: format=%.60q, expected %q", path, envelope.Format, format)
+	}
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(destination); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}
+
+// EncodeJSON returns document as indented JSON with a final newline. It panics on a type that
+// JSON cannot represent, which is a programmer error.
+func EncodeJSON(document any) []byte {
+	var buffer bytes.Buffer
+	encoder := json.NewEncoder(&buffer)
+	encoder.SetEscapeHTML(false)
+	encoder.SetIndent("", "  ")
+	if err := encoder.Encode(document); err != nil {
+		panic(err)
+	}
+	return buffer.Bytes()
+}
