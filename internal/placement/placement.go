@@ -1,0 +1,142 @@
+// Package placement ranks the holders of each shard by weighted rendezvous hashing.
+//
+// Invariants: a ranking depends only on the certified membership, so every node computes the
+// same one; it lists an operator at most once, however many servers that operator runs; and
+// it hashes certified indexes, not keys, so no member can choose its shards.
+package placement
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/membership"
+)
+
+// CachedRankCount is the length of the rankings that a [Table] caches.
+const CachedRankCount = 14
+
+// blockShardCount is the number of consecutive shards that a table computes together.
+const blockShardCount = 16
+
+// ServerIndex is an index into [membership.Membership.Servers].
+type ServerIndex = uint16
+
+// Table holds the rankings of one membership. It computes them on first use, and is safe
+// for concurrent use.
+type Table struct {
+	members   *membership.Membership
+	shardBits int
+	groups    []prefixGroup
+	rankCount int
+	blocks    []rankingBlock
+}
+
+type rankingBlock struct {
+	once    sync.Once
+	servers []ServerIndex
+}
+
+var latestTable atomic.Pointer[Table]
+
+// New returns the table of members. Consecutive calls with an equal membership share one table.
+func New(members *membership.Membership, shardBits int) *Table {
+	if table := latestTable.Load(); table != nil && table.shardBits == shardBits && table.members.Root() == members.Root() {
+		return table
+	}
+	table := &Table{
+		members: members, shardBits: shardBits, groups: groupOperators(members),
+		rankCount: min(CachedRankCount, members.StoringOperatorCount()),
+		blocks:    make([]rankingBlock, 1<<shardBits/blockShardCount+1),
+	}
+	latestTable.Store(table)
+	return table
+}
+
+// PrefixCount returns the number of distinct network prefixes among the storing operators.
+// The first PrefixCount entries of every ranking have distinct prefixes.
+func (t *Table) PrefixCount() int { return len(t.groups) }
+
+// Rank returns the best [CachedRankCount] servers for shard, one per operator, best first.
+// The caller must not modify them.
+func (t *Table) Rank(shard uint32) []ServerIndex {
+	block := &t.blocks[shard/blockShardCount]
+	block.once.Do(func() {
+		block.servers = make([]ServerIndex, 0, blockShardCount*t.rankCount)
+		first := shard - shard%blockShardCount
+		for offset := range uint32(blockShardCount) {
+			block.servers = t.appendRanking(block.servers, first+offset, t.rankCount)
+		}
+	})
+	start := int(shard%blockShardCount) * t.rankCount
+	return slices.Clip(block.servers[start : start+t.rankCount])
+}
+
+// RankFirst returns the best count entries of [Table.RankAll], or all if there are fewer.
+// The caller must not modify them.
+func (t *Table) RankFirst(shard uint32, count int) []ServerIndex {
+	count = min(count, t.members.StoringOperatorCount())
+	if count <= t.rankCount {
+		return t.Rank(shard)[:count:count]
+	}
+	return t.appendRanking(make([]ServerIndex, 0, count), shard, count)
+}
+
+// RankAll returns one server of every storing operator, best first. It is not cached.
+func (t *Table) RankAll(shard uint32) []ServerIndex {
+	return t.RankFirst(shard, t.members.StoringOperatorCount())
+}
+
+// candidate is an operator with its cost for one shard. A lower cost ranks first.
+type candidate struct {
+	operatorIndex int
+	cost          float64
+}
+
+// appendRanking ranks the best operator of each prefix before any second operator of a prefix.
+func (t *Table) appendRanking(servers []ServerIndex, shard uint32, count int) []ServerIndex {
+	var buffer [CachedRankCount + 1]candidate
+	var duplicates []candidate
+	best, duplicateCount := buffer[:0], count-len(t.groups)
+	for _, group := range t.groups {
+		leader := group[0].score(shard)
+		for _, operator := range group[1:] {
+			other := operator.score(shard)
+			if other.cost < leader.cost {
+				leader, other = other, leader
+			}
+			if duplicateCount > 0 {
+				duplicates = insertCandidate(duplicates, other, duplicateCount)
+			}
+		}
+		if len(best) < count || leader.cost < best[count-1].cost {
+			best = insertCandidate(best, leader, count)
+		}
+	}
+	for _, chosen := range append(best, duplicates...) {
+		servers = append(servers, t.chooseServer(shard, chosen.operatorIndex))
+	}
+	return servers
+}
+
+// insertCandidate keeps the limit lowest costs in ascending order.
+func insertCandidate(sorted []candidate, added candidate, limit int) []candidate {
+	index := len(sorted)
+	sorted = append(sorted, added)
+	for ; index > 0 && sorted[index-1].cost > added.cost; index-- {
+		sorted[index] = sorted[index-1]
+	}
+	sorted[index] = added
+	return sorted[:min(len(sorted), limit)]
+}
+
+func (t *Table) chooseServer(shard uint32, operatorIndex int) ServerIndex {
+	var bestIndex int
+	var bestHash uint64
+	for _, index := range t.members.ActiveServers(operatorIndex) {
+		if hash := hashSlot(serverDomain, shard, index); hash >= bestHash {
+			bestIndex, bestHash = index, hash
+		}
+	}
+	return ServerIndex(bestIndex)
+}
