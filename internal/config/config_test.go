@@ -1,0 +1,73 @@
+package config
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+const minimalFile = `archive_file = "archive.json"
+key_file = "server.key"
+data_directory = "data"
+
+[public]
+url = "https://mirror.example/archive/"
+
+[peer]
+address = "[2001:db8::1]:8471"
+`
+
+func loadText(t *testing.T, text string) (Config, error) {
+	t.Helper()
+	path := filepath.Join(t.TempDir(), "config.toml")
+	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return Load(path)
+}
+
+func TestLoadAcceptsWindowsText(t *testing.T) {
+	text := minimalFile + "[storage]\nquota = '1.5 tb'\n[cache]\nsize = 4096\n"
+	actual, err := loadText(t, "\ufeff"+strings.ReplaceAll(text, "\n", "\r\n"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if actual.Public.URL != "https://mirror.example/archive" || !filepath.IsAbs(actual.KeyFile) ||
+		actual.Storage.Quota != 1_500_000_000_000 || actual.Cache.Size != 4096 || actual.Admin.Listen != Default().Admin.Listen {
+		t.Errorf("Load = %+v", actual)
+	}
+}
+
+func TestLoadNamesTheCause(t *testing.T) {
+	for _, testCase := range []struct{ text, expected string }{
+		{minimalFile + "adress = 1\n", `line 10: unknown key "peer.adress"`},
+		{minimalFile + "listen = \n", "line 10"},
+		{minimalFile + "listen = 'host'\n", "peer.listen"},
+		{minimalFile + "blocked_servers = ['abc']\n", "64 hexadecimal digits"},
+		{minimalFile + "[storage]\nquota = '1,5 TB'\n", "no comma"},
+		{strings.Replace(minimalFile, "server.key", "data/server.key", 1), "outside data_directory"},
+		{strings.Replace(minimalFile, "[2001:db8::1]", "0.0.0.0", 1), "can dial"},
+		{"", "archive_file: a path is required"},
+	} {
+		if _, err := loadText(t, testCase.text); err == nil || !strings.Contains(err.Error(), testCase.expected) {
+			t.Errorf("Load(%q) = %v, expected an error with %q", testCase.text, err, testCase.expected)
+		}
+	}
+}
+
+func FuzzParse(f *testing.F) {
+	f.Add([]byte(minimalFile))
+	f.Add([]byte(minimalFile + "[storage]\nquota = '1234567'\n"))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		config, err := parse(data, "/etc")
+		if err != nil {
+			return
+		}
+		actual, err := parse(config.Encode(), "/etc")
+		if err != nil || !bytes.Equal(actual.Encode(), config.Encode()) {
+			t.Errorf("parse(Encode) = %+v, %v, expected %+v", actual, err, config)
+		}
+	})
+}
