@@ -1,0 +1,224 @@
+package membership_test
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/golden"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/membership/membershiptest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
+)
+
+var deriveKey = membershiptest.DeriveKey
+
+// fixture applies one change per epoch.
+type fixture struct {
+	membershiptest.Archive
+	members *membership.Membership
+	epoch   uint64
+}
+
+func newFixture(operatorCount, serverCount int) *fixture {
+	archive := membershiptest.New(operatorCount, serverCount)
+	return &fixture{Archive: archive, members: archive.Genesis.Members}
+}
+
+func (f *fixture) edit(modify func(*membership.Editor) error) error {
+	f.epoch++
+	editor := membership.NewEditor(f.ID, f.epoch, f.members)
+	err := modify(editor)
+	f.members = editor.Result()
+	return err
+}
+
+func (f *fixture) apply(change membership.Change, keys ...signing.PrivateKey) error {
+	change.LastValidEpoch = 10_000
+	return f.edit(func(editor *membership.Editor) error {
+		return editor.Apply(membership.SignedChange{Change: change}.Endorse(f.ID, keys...))
+	})
+}
+
+func (f *fixture) claimVote(key signing.PrivateKey, operator string) error {
+	claim := membership.NewVoteClaim(f.ID, key, operator, f.epoch)
+	return f.edit(func(editor *membership.Editor) error { return editor.Apply(claim) })
+}
+
+func newAdmission(name, prefix string, serverCount int) membership.Change {
+	admission := membership.Admission{Key: deriveKey(name).Public(), Name: name, Prefix: prefix, CapacityBytes: 1, ServerQuota: serverCount}
+	for index := range serverCount {
+		serverName := fmt.Sprint(name, index)
+		admission.Servers = append(admission.Servers, membership.NewServer{Key: deriveKey(serverName).Public(), Name: serverName})
+	}
+	return membership.Change{Kind: membership.AdmitOperator, Admission: &admission}
+}
+
+func requireSuccess(t *testing.T, errs ...error) {
+	t.Helper()
+	if err := errors.Join(errs...); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestGenesisEncodingIsStable(t *testing.T) {
+	archive := membershiptest.New(2, 3)
+	golden.Check(t, "testdata/genesis.hex", fmt.Appendf(nil, "%x\n%s\n", signing.Encode(archive.Genesis), archive.ID))
+}
+
+func TestEveryChangeNeedsEachSignerAndAppliesOnce(t *testing.T) {
+	archive := membershiptest.New(4, 8)
+	admin, operators, newKey := archive.AdminKey, archive.OperatorKeys, deriveKey("new")
+	newKeys := []signing.PublicKey{newKey.Public()}
+	type keys = []signing.PrivateKey
+	for _, testCase := range []struct {
+		change  membership.Change
+		signers keys
+	}{
+		{newAdmission("new", "192.0.2.0/24", 1), keys{admin, operators[0], operators[1], newKey}},
+		{membership.Change{Kind: membership.RemoveOperator, Operator: "operator-3"}, keys{admin, operators[0], operators[1]}},
+		{membership.Change{Kind: membership.RemoveOperator, Operator: "operator-3"}, keys{operators[3]}},
+		{membership.Change{Kind: membership.SetOperatorLimits, Operator: "operator-3", CapacityBytes: 5, ServerQuota: 9}, keys{admin, operators[3]}},
+		{membership.Change{Kind: membership.RotateOperatorKey, Operator: "operator-3", Keys: newKeys}, keys{operators[3], newKey}},
+		{membership.Change{Kind: membership.RotateOperatorKey, Operator: "operator-3", Keys: newKeys}, keys{admin, operators[0], operators[1], newKey}},
+		{membership.Change{Kind: membership.ReinstateOperator, Operator: "operator-3"}, keys{admin}},
+		{membership.Change{Kind: membership.EditServers, Operator: "operator-3", Servers: []membership.NewServer{{Key: newKey.Public(), Name: "new"}}}, keys{operators[3]}},
+		{membership.Change{Kind: membership.SetVoterCandidates, Operator: "operator-3"}, keys{operators[3]}},
+		{membership.Change{Kind: membership.ClaimVote, Operator: "operator-0", Keys: []signing.PublicKey{archive.ServerKeys[1].Public()}}, keys{archive.ServerKeys[1]}},
+		{membership.Change{Kind: membership.SetAdmins, Keys: newKeys, Threshold: 1}, keys{admin, newKey}},
+		{membership.Change{Kind: membership.AddPublisher, Keys: newKeys}, keys{admin}},
+		{membership.Change{Kind: membership.RevokePublisher, Keys: []signing.PublicKey{archive.PublisherKey.Public()}}, keys{admin}},
+		{membership.Change{Kind: membership.PurgeObjects, IDs: []signing.Hash{{1}}}, keys{admin}},
+	} {
+		t.Run(string(testCase.change.Kind), func(t *testing.T) {
+			f := newFixture(4, 8)
+			for absentIndex := range testCase.signers {
+				signers := append(keys{}, testCase.signers...)
+				signers[absentIndex] = deriveKey("outsider")
+				if err := f.apply(testCase.change, signers...); !errors.Is(err, membership.ErrUnauthorized) || f.members != f.Genesis.Members {
+					t.Errorf("apply without signer %d = %v, expected ErrUnauthorized and no change", absentIndex, err)
+				}
+			}
+			requireSuccess(t, f.apply(testCase.change, testCase.signers...))
+			if f.members.Root() == f.Genesis.Members.Root() || f.Genesis.ArchiveID() != f.ID {
+				t.Error("the change must alter the result and leave the parent as it was")
+			}
+			if f.apply(testCase.change, testCase.signers...) == nil {
+				t.Error("a replay was applied")
+			}
+		})
+	}
+}
+
+func TestOperatorAndPrefixCarryOneVote(t *testing.T) {
+	f := newFixture(4, 4)
+	for _, name := range []string{"first", "second"} {
+		requireSuccess(t, f.apply(newAdmission(name, "192.0.2.0/24", 700), f.AdminKey, f.OperatorKeys[0], f.OperatorKeys[1], deriveKey(name)))
+	}
+	if actual := len(f.members.VoterSet()); actual != 4 {
+		t.Errorf("voterCount=%d before any claim, expected 4", actual)
+	}
+	requireSuccess(t, f.claimVote(deriveKey("first0"), "first"), f.claimVote(deriveKey("first1"), "first"))
+	if err := f.claimVote(deriveKey("second0"), "second"); err == nil || !strings.Contains(err.Error(), "prefix") {
+		t.Errorf("claim in a prefix that votes = %v", err)
+	}
+	if voters := f.members.VoterSet(); len(voters) != 5 || voters[4] != deriveKey("first1").Public() {
+		t.Errorf("voters = %v, expected the founders and first1", voters)
+	}
+}
+
+func TestOldVoteClaimCannotUndoATakeover(t *testing.T) {
+	f := newFixture(4, 8)
+	oldClaim := membership.NewVoteClaim(f.ID, f.ServerKeys[1], "operator-0", 0)
+	applyOldClaim := func(editor *membership.Editor) error { return editor.Apply(oldClaim) }
+	requireSuccess(t, f.edit(applyOldClaim), f.claimVote(f.ServerKeys[0], "operator-0"))
+	if f.edit(applyOldClaim) == nil {
+		t.Error("the replayed claim was applied")
+	}
+}
+
+func TestEpochChangesAtMostOneVoterInTen(t *testing.T) {
+	for voterCount, expected := range map[int]int{4: 1, 19: 1, 30: 3} {
+		f := newFixture(voterCount, voterCount)
+		editor := membership.NewEditor(f.ID, 1, f.members)
+		for index, key := range f.ServerKeys {
+			if err := editor.Exclude(key.Public(), false); errors.Is(err, membership.ErrVoterChangeLimit) != (index >= expected) {
+				t.Errorf("voterCount=%d: exclusion %d = %v", voterCount, index, err)
+			}
+		}
+	}
+}
+
+func TestDoubleVoteRestrictsTheOperatorUntilReinstated(t *testing.T) {
+	f := newFixture(4, 8)
+	requireSuccess(t, f.edit(func(editor *membership.Editor) error { return editor.Exclude(f.ServerKeys[0].Public(), true) }))
+	addServer := membership.Change{Kind: membership.EditServers, Operator: "operator-0", Servers: []membership.NewServer{{Key: deriveKey("new").Public(), Name: "new"}}}
+	if f.apply(addServer, f.OperatorKeys[0]) == nil || f.claimVote(f.ServerKeys[1], "operator-0") == nil {
+		t.Fatal("the operator added a server or voted without the admins")
+	}
+	requireSuccess(t,
+		f.apply(addServer, f.OperatorKeys[0], f.AdminKey),
+		f.apply(membership.Change{Kind: membership.ReinstateOperator, Operator: "operator-0", Revision: 1}, f.AdminKey),
+		f.claimVote(f.ServerKeys[1], "operator-0"))
+	if f.claimVote(f.ServerKeys[0], "operator-0") == nil {
+		t.Error("the excluded server claimed the vote")
+	}
+}
+
+func TestInvalidAdmissionNamesTheCause(t *testing.T) {
+	for expected, modify := range map[string]func(*membership.Admission){
+		"small order": func(a *membership.Admission) { a.Servers[0].Key = signing.PublicKey{1} },
+		"/24":         func(a *membership.Admission) { a.Prefix = "192.0.2.7/24" },
+		"printable":   func(a *membership.Admission) { a.Name = "a\nb" },
+		"is taken":    func(a *membership.Admission) { a.Name = "operator-0" },
+		"serverQuota": func(a *membership.Admission) { a.ServerQuota = 1 },
+		"was a server": func(a *membership.Admission) {
+			a.Servers[1].Key = a.Servers[0].Key
+		},
+	} {
+		f, change := newFixture(1, 1), newAdmission("new", "2001:db8::/48", 2)
+		modify(change.Admission)
+		if err := f.apply(change, f.AdminKey, f.OperatorKeys[0], deriveKey("new")); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("apply = %v, expected an error with %q", err, expected)
+		}
+	}
+}
+
+func TestLastVoterCannotLeave(t *testing.T) {
+	f := newFixture(1, 1)
+	if f.apply(membership.Change{Kind: membership.RemoveOperator, Operator: "operator-0"}, f.OperatorKeys[0]) == nil {
+		t.Error("the last voter was removed")
+	}
+}
+
+func FuzzChange(f *testing.F) {
+	archive := membershiptest.New(4, 8)
+	for _, change := range []membership.Change{
+		newAdmission("new", "192.0.2.0/24", 2),
+		membership.NewVoteClaim(archive.ID, archive.ServerKeys[1], "operator-0", 0).Change,
+		{Kind: membership.EditServers, Operator: "operator-1", Keys: []signing.PublicKey{archive.ServerKeys[2].Public()}},
+	} {
+		change.LastValidEpoch = 1
+		f.Add(signing.Encode(change))
+	}
+	f.Add(signing.Encode(archive.Genesis))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		_, _ = membership.ParseGenesis(data)
+		change, err := signing.Decode[membership.Change](data)
+		if err != nil {
+			return
+		}
+		editor := membership.NewEditor(archive.ID, 1, archive.Genesis.Members)
+		if editor.Apply(membership.SignedChange{Change: change}) == nil {
+			t.Fatal("an unsigned change was applied")
+		}
+		if editor.Preview(change) == nil {
+			edited := archive.Genesis
+			edited.Members = editor.Result()
+			if err := edited.Validate(); err != nil {
+				t.Errorf("the change produced an invalid membership: %v", err)
+			}
+		}
+	})
+}
