@@ -1,0 +1,135 @@
+// Package download reads objects from untrusted mirrors.
+//
+// Invariant: a byte reaches the caller only after its 16 KiB group has been
+// verified against the object's ID. A mirror that is wrong, slow, paused or
+// dead costs time, never correctness, and every error names the mirrors.
+package download
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
+)
+
+// Mirror is a server that may hold an object.
+type Mirror struct {
+	ID       signing.PublicKey
+	Operator int
+	// URL is the public URL, which may end in a path prefix.
+	URL string
+	// Verified mirrors are tried before the others.
+	Verified bool
+}
+
+// Options configures a Downloader. The zero value is usable.
+type Options struct {
+	// IsBlocked names the mirrors that must not be contacted.
+	IsBlocked func(signing.PublicKey) bool
+	// OnWrongBytes is called when a mirror's bytes at or after offset fail
+	// verification. It must not block.
+	OnWrongBytes func(mirror Mirror, object content.Object, offset int64)
+	// TLS overrides the system's roots for https mirrors.
+	TLS *tls.Config
+	// Parallelism is the number of segments of one read that are in flight.
+	// The default is 8.
+	Parallelism int
+	// StallTimeout ends a request that delivers less than one group in this
+	// time. The default is 10 s.
+	StallTimeout time.Duration
+	// HedgeDelay fixes the wait before a second mirror is asked. By default the
+	// delay follows the observed latency.
+	HedgeDelay time.Duration
+}
+
+// Request names a byte range of an object and the mirrors to read it from.
+type Request struct {
+	Object content.Object
+	Offset int64
+	// Length is the number of bytes. Zero or less means up to the end.
+	Length int64
+	// Path, if set, asks the mirror to confirm that the path still names Object.
+	// A mirror with an epoch above Epoch that disagrees causes a *StaleError.
+	Path string
+	// Epoch is the epoch at which Path was resolved.
+	Epoch   uint64
+	Mirrors []Mirror
+}
+
+// Result describes a read. After an error, ByteCount is the length of the
+// verified prefix that was written, so that the caller can resume.
+type Result struct {
+	ByteCount int64
+	// Mirror delivered the first segment.
+	Mirror Mirror
+	// Epoch is the epoch that Mirror reported. It is not authenticated.
+	Epoch uint64
+}
+
+// Downloader reads objects and remembers how each mirror behaved. It is safe
+// for concurrent use.
+type Downloader struct {
+	options   Options
+	transport *transport
+	health    healthTable
+	timing    timing
+	counters  counters
+}
+
+// New returns a Downloader. It starts no goroutine.
+func New(options Options) *Downloader {
+	if options.Parallelism <= 0 {
+		options.Parallelism = 8
+	}
+	if options.StallTimeout <= 0 {
+		options.StallTimeout = 10 * time.Second
+	}
+	return &Downloader{options: options, transport: newTransport(options)}
+}
+
+// Close closes the idle connections.
+func (d *Downloader) Close() { d.transport.close() }
+
+// Read writes the requested bytes to output, in order. It holds at most
+// Options.Parallelism segments of 1 MiB, and one more for each hedged request.
+// An error from output is returned unchanged.
+func (d *Downloader) Read(ctx context.Context, request Request, output io.Writer) (Result, error) {
+	size := request.Object.Size
+	if request.Offset < 0 || request.Offset > size || request.Length > size-request.Offset {
+		return Result{}, fmt.Errorf("read %s: offset=%d length=%d must lie within size=%d",
+			request.Object.ID, request.Offset, request.Length, size)
+	}
+	if request.Length <= 0 {
+		request.Length = size - request.Offset
+	}
+	if d.options.IsBlocked != nil {
+		isBlocked := func(mirror Mirror) bool { return d.options.IsBlocked(mirror.ID) }
+		if slices.ContainsFunc(request.Mirrors, isBlocked) {
+			request.Mirrors = slices.DeleteFunc(slices.Clone(request.Mirrors), isBlocked)
+		}
+	}
+	if request.Length == 0 {
+		return d.confirmEmptyRead(ctx, &request)
+	}
+	return d.readSegments(ctx, &request, output)
+}
+
+// ReadSpan reads and verifies one span from one mirror, with no hedging and no
+// failover, and discards the bytes. Auditors use it to check a public URL.
+func (d *Downloader) ReadSpan(ctx context.Context, mirror Mirror, object content.Object, span content.Span) error {
+	if d.options.IsBlocked != nil && d.options.IsBlocked(mirror.ID) {
+		return &Error{ID: object.ID, Failures: []Failure{{Mirror: mirror, Err: errBlocked}}}
+	}
+	probe := &attempt{mirror: mirror, query: ObjectQuery{Object: object, Span: span}, start: time.Now()}
+	err := d.runAttempt(ctx, probe)
+	probe.buffer.release()
+	if err != nil {
+		return &Error{ID: object.ID, Failures: []Failure{{Mirror: mirror, Err: err}}}
+	}
+	return nil
+}

@@ -1,0 +1,109 @@
+package download
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/content"
+)
+
+var (
+	// ErrUnavailable means that no mirror delivered the bytes.
+	ErrUnavailable = errors.New("unavailable")
+	// ErrVerification means that no mirror delivered the bytes and that at
+	// least one sent wrong ones.
+	ErrVerification = errors.New("verification failed")
+	// ErrRetired means that no mirror delivered the bytes and that at least one
+	// called the object retired. Only the manifest can confirm that.
+	ErrRetired = errors.New("retired")
+	// ErrStale is matched by every *StaleError.
+	ErrStale = errors.New("stale resolution")
+
+	errBlocked = errors.New("blocked by the local configuration")
+	errStalled = errors.New("timeout: less than one group arrived within the stall timeout")
+)
+
+// Failure is one mirror's reason for not delivering a segment.
+type Failure struct {
+	Mirror Mirror
+	Err    error
+}
+
+// Error reports that every mirror failed. It matches exactly one of
+// ErrRetired, ErrVerification and ErrUnavailable.
+type Error struct {
+	ID       content.ID
+	Failures []Failure
+}
+
+func (e *Error) Error() string {
+	if len(e.Failures) == 0 {
+		return fmt.Sprintf("read %s: %v: no mirror is known", e.ID, e.Unwrap())
+	}
+	causes := make([]string, len(e.Failures))
+	for index, failure := range e.Failures {
+		causes[index] = fmt.Sprintf("mirror %s (%.16s): %v", failure.Mirror.URL, failure.Mirror.ID, failure.Err)
+	}
+	return fmt.Sprintf("read %s: %v: %s", e.ID, e.Unwrap(), strings.Join(causes, "; "))
+}
+
+// Unwrap returns the sentinel that summarizes the failures.
+func (e *Error) Unwrap() error {
+	for _, sentinel := range []error{ErrRetired, ErrVerification} {
+		if slices.ContainsFunc(e.Failures, func(failure Failure) bool { return errors.Is(failure.Err, sentinel) }) {
+			return sentinel
+		}
+	}
+	return ErrUnavailable
+}
+
+// StaleError reports a mirror's unauthenticated claim that Request.Path changed
+// by Epoch. No byte has been written. The caller resolves the path again, and
+// reads without Request.Path if the claim is false.
+type StaleError struct {
+	Mirror Mirror
+	Epoch  uint64
+}
+
+func (e *StaleError) Error() string {
+	return fmt.Sprintf("%v: mirror %s reports that the path changed by epoch=%d", ErrStale, e.Mirror.URL, e.Epoch)
+}
+
+// Unwrap returns ErrStale.
+func (e *StaleError) Unwrap() error { return ErrStale }
+
+// statusError is a response other than 200.
+type statusError struct {
+	status     int
+	retryAfter time.Duration
+}
+
+func (e *statusError) Error() string {
+	return fmt.Sprintf("HTTP %d %s", e.status, http.StatusText(e.status))
+}
+
+func (e *statusError) Is(target error) bool {
+	return target == ErrRetired && e.status == http.StatusGone
+}
+
+// concernsObject reports whether the status says nothing about the mirror's
+// ability to serve other objects.
+func (e *statusError) concernsObject() bool {
+	return e.status == http.StatusNotFound || e.status == http.StatusGone || e.status == http.StatusUnavailableForLegalReasons
+}
+
+// wrongBytesError is a response that failed verification at or after offset.
+type wrongBytesError struct {
+	offset int64
+	cause  error
+}
+
+func (e *wrongBytesError) Error() string {
+	return fmt.Sprintf("wrong bytes at offset=%d: %v", e.offset, e.cause)
+}
+
+func (e *wrongBytesError) Unwrap() error { return ErrVerification }

@@ -1,0 +1,185 @@
+package download
+
+import (
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// maxTrackedMirrors bounds the table; it is cleared when the limit is reached.
+	maxTrackedMirrors = 1 << 14
+	initialBackoff    = time.Second
+	maxBackoff        = time.Minute
+	wrongBytesBackoff = 10 * time.Minute
+)
+
+// mirrorHealth is what one mirror has done recently.
+type mirrorHealth struct {
+	inFlight     atomic.Int32
+	failureCount atomic.Int32
+	// latency is a moving average in nanoseconds; zero means unknown.
+	latency atomic.Int64
+	// avoidUntil is in Unix nanoseconds.
+	avoidUntil atomic.Int64
+}
+
+func (h *mirrorHealth) addLatency(sample time.Duration) {
+	if average := h.latency.Load(); average > 0 {
+		sample = (3*time.Duration(average) + sample) / 4
+	}
+	h.latency.Store(int64(sample))
+}
+
+func (h *mirrorHealth) avoidFor(duration time.Duration) {
+	h.avoidUntil.Store(max(h.avoidUntil.Load(), time.Now().Add(duration).UnixNano()))
+}
+
+// backOff avoids the mirror for a time that doubles with each failure in a row.
+// Requests that fail together count once.
+func (h *mirrorHealth) backOff() {
+	if time.Now().UnixNano() >= h.avoidUntil.Load() {
+		h.avoidFor(min(initialBackoff<<min(h.failureCount.Add(1)-1, 10), maxBackoff))
+	}
+}
+
+// computeCost is the expected wait. An unknown mirror costs nothing while it is
+// idle, so that it is measured.
+func (h *mirrorHealth) computeCost() int64 {
+	inFlight, latency := int64(h.inFlight.Load()), h.latency.Load()
+	if latency == 0 {
+		return inFlight * int64(time.Second)
+	}
+	return (inFlight + 1) * latency
+}
+
+// healthTable holds a mirrorHealth for each mirror URL.
+type healthTable struct {
+	mutex   sync.RWMutex
+	mirrors map[string]*mirrorHealth
+}
+
+func (t *healthTable) lookup(url string) *mirrorHealth {
+	t.mutex.RLock()
+	health := t.mirrors[url]
+	t.mutex.RUnlock()
+	if health != nil {
+		return health
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.mirrors == nil || len(t.mirrors) >= maxTrackedMirrors {
+		t.mirrors = make(map[string]*mirrorHealth)
+	}
+	if t.mirrors[url] == nil {
+		t.mirrors[url] = new(mirrorHealth)
+	}
+	return t.mirrors[url]
+}
+
+// takeBest removes one mirror from the non-empty candidates and counts it as in
+// flight. It takes the cheaper of two random mirrors of the best tier: verified,
+// then unverified, then the same among those that are being avoided.
+func (t *healthTable) takeBest(candidates *[]Mirror, now time.Time) (Mirror, *mirrorHealth) {
+	mirrors := *candidates
+	rand.Shuffle(len(mirrors), func(i, j int) { mirrors[i], mirrors[j] = mirrors[j], mirrors[i] })
+	var best *mirrorHealth
+	bestIndex, bestTier, comparedCount := 0, 4, 0
+	for index, mirror := range mirrors {
+		health, tier := t.lookup(mirror.URL), 0
+		if !mirror.Verified {
+			tier++
+		}
+		if now.UnixNano() < health.avoidUntil.Load() {
+			tier += 2
+		}
+		if tier < bestTier {
+			best, bestIndex, bestTier, comparedCount = health, index, tier, 1
+		} else if tier == bestTier && comparedCount == 1 {
+			if comparedCount++; health.computeCost() < best.computeCost() {
+				best, bestIndex = health, index
+			}
+		}
+		if bestTier == 0 && comparedCount == 2 {
+			break
+		}
+	}
+	mirror := mirrors[bestIndex]
+	mirrors[bestIndex] = mirrors[len(mirrors)-1]
+	*candidates = mirrors[:len(mirrors)-1]
+	best.inFlight.Add(1)
+	return mirror, best
+}
+
+func (d *Downloader) recordSuccess(done *attempt) {
+	length := done.query.Span.Length
+	d.counters.verifiedBytes.Add(length)
+	done.health.failureCount.Store(0)
+	done.health.addLatency(done.latency + done.transferTime)
+	d.timing.latency.add(done.latency)
+	if length >= minTransferSample {
+		d.timing.timePerKiB.add(done.transferTime / time.Duration(length>>10))
+	}
+}
+
+func (d *Downloader) recordFailure(done *attempt) {
+	d.counters.failureCount.Add(1)
+	d.counters.wastedBytes.Add(done.receivedBytes.Load())
+	if wrongBytes, ok := errors.AsType[*wrongBytesError](done.err); ok {
+		done.health.avoidFor(wrongBytesBackoff)
+		if d.options.OnWrongBytes != nil {
+			d.options.OnWrongBytes(done.mirror, done.query.Object, wrongBytes.offset)
+		}
+		return
+	}
+	status, ok := errors.AsType[*statusError](done.err)
+	switch {
+	case ok && status.concernsObject():
+	case ok && status.retryAfter > 0:
+		done.health.avoidFor(min(status.retryAfter, maxBackoff))
+	default:
+		done.health.backOff()
+	}
+}
+
+// recordLoser accounts for an attempt that was still running when the race
+// ended. One that a later attempt overtook is slow, paused or trickling.
+func (d *Downloader) recordLoser(loser, winner *attempt) {
+	if errors.Is(loser.err, ErrVerification) {
+		d.recordFailure(loser)
+		return
+	}
+	d.counters.wastedBytes.Add(loser.receivedBytes.Load())
+	if winner != nil && loser.start.Before(winner.start) {
+		loser.health.addLatency(time.Since(loser.start))
+		loser.health.backOff()
+	}
+}
+
+type counters struct {
+	verifiedBytes, wastedBytes, hedgeCount, failureCount atomic.Int64
+}
+
+// Statistics holds a Downloader's totals.
+type Statistics struct {
+	// VerifiedBytes arrived in segments that were used.
+	VerifiedBytes int64
+	// WastedBytes arrived in requests that failed or were overtaken.
+	WastedBytes int64
+	// HedgeCount is the number of requests started beside a slow one.
+	HedgeCount int64
+	// FailureCount is the number of requests that failed.
+	FailureCount int64
+}
+
+// Statistics returns the totals since New.
+func (d *Downloader) Statistics() Statistics {
+	return Statistics{
+		VerifiedBytes: d.counters.verifiedBytes.Load(),
+		WastedBytes:   d.counters.wastedBytes.Load(),
+		HedgeCount:    d.counters.hedgeCount.Load(),
+		FailureCount:  d.counters.failureCount.Load(),
+	}
+}

@@ -1,0 +1,62 @@
+package download
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	initialHedgeDelay = 50 * time.Millisecond
+	minHedgeDelay     = 2 * time.Millisecond
+	maxHedgeDelay     = 2 * time.Second
+	// initialTimePerKiB corresponds to 1 MB/s.
+	initialTimePerKiB = time.Millisecond
+	// minTransferSample is the smallest body that measures throughput.
+	minTransferSample = 128 << 10
+)
+
+// timing holds the recent response times over all mirrors. The hedge schedule
+// follows them, so a slow link or an overloaded mesh does not cause more hedging.
+type timing struct {
+	latency    quantile
+	timePerKiB quantile
+}
+
+func (t *timing) computeHedgeDelay() time.Duration {
+	return min(max(2*t.latency.load(initialHedgeDelay/2), minHedgeDelay), maxHedgeDelay)
+}
+
+// computeTransferAllowance returns the time that receiving byteCount may take.
+func (t *timing) computeTransferAllowance(byteCount int64) time.Duration {
+	return 3 * t.timePerKiB.load(initialTimePerKiB) * time.Duration(byteCount>>10)
+}
+
+// quantile estimates the 90th percentile of the last 128 samples.
+type quantile struct {
+	mutex       sync.Mutex
+	samples     [128]time.Duration
+	sampleCount int
+	estimate    atomic.Int64
+}
+
+func (q *quantile) load(initial time.Duration) time.Duration {
+	if estimate := q.estimate.Load(); estimate > 0 {
+		return time.Duration(estimate)
+	}
+	return initial
+}
+
+func (q *quantile) add(sample time.Duration) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.samples[q.sampleCount%len(q.samples)] = sample
+	q.sampleCount++
+	if q.sampleCount == 4 || q.sampleCount%16 == 0 {
+		samples := q.samples
+		sorted := samples[:min(q.sampleCount, len(samples))]
+		slices.Sort(sorted)
+		q.estimate.Store(int64(max(sorted[len(sorted)*9/10], 1)))
+	}
+}
