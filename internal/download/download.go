@@ -34,6 +34,9 @@ type Options struct {
 	// OnWrongBytes is called when a mirror's bytes at or after offset fail
 	// verification. It must not block.
 	OnWrongBytes func(mirror Mirror, object content.Object, offset int64)
+	// AllMirrors returns every verified server. With it, reads of a popular object
+	// spread beyond its holders. The result is not modified.
+	AllMirrors func() []Mirror
 	// TLS overrides the system's roots for https mirrors.
 	TLS *tls.Config
 	// Parallelism is the number of segments of one read that are in flight.
