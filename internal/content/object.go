@@ -58,7 +58,7 @@ func validateSize(size int64) error {
 }
 
 // Shard returns the first shardBits bits of id. shardBits is between 0 and 32.
-func Shard(id ID, shardBits uint8) uint32 {
+func Shard(id ID, shardBits int) uint32 {
 	return uint32(uint64(binary.BigEndian.Uint32(id[:])) >> (32 - shardBits))
 }
 
