@@ -1,0 +1,50 @@
+package changeset
+
+import "fmt"
+
+// Code classifies a [Rejection].
+type Code string
+
+// The codes. Only CodeDeferred can end without any other change to the archive.
+const (
+	// CodeInvalid: the change is malformed, exceeds a limit or has a signature that does not verify.
+	CodeInvalid Code = "invalid"
+	// CodeUnauthorized: the signers may not make this change.
+	CodeUnauthorized Code = "unauthorized"
+	// CodeExpired: the change's last valid epoch has passed.
+	CodeExpired Code = "expired"
+	// CodeApplied: the archive already has the change's effect. A submitter treats it as success.
+	CodeApplied Code = "applied"
+	// CodeStale: the latest version of Path is not the operation's Prior.
+	CodeStale Code = "stale"
+	// CodePathConflict: Path would be both a file and a directory.
+	CodePathConflict Code = "path-conflict"
+	// CodeReceipts: the object at Path lacks valid receipts from enough operators.
+	CodeReceipts Code = "receipts"
+	// CodeDescription: the ID or the SHA-256 of the object at Path is known with another description.
+	CodeDescription Code = "description"
+	// CodeDeferred: the change conflicts with another in this set, or the set is full. It stays pending.
+	CodeDeferred Code = "deferred"
+)
+
+// Rejection says why a change is not part of an epoch. As an error it is always a *Rejection;
+// any other error from this package is a failure to read the state, and says nothing about the change.
+type Rejection struct {
+	Code Code `cbor:"1,keyasint" json:"code"`
+	// Path is the path of the first operation at fault, if one is.
+	Path    string `cbor:"2,keyasint,omitempty" json:"path,omitempty"`
+	Message string `cbor:"3,keyasint" json:"message"`
+	// Epoch is, for CodeApplied, an epoch that has the change's effect.
+	Epoch uint64 `cbor:"4,keyasint,omitempty" json:"epoch,omitempty"`
+}
+
+func (r *Rejection) Error() string {
+	if r.Path == "" {
+		return fmt.Sprintf("change rejected (%s): %s", r.Code, r.Message)
+	}
+	return fmt.Sprintf("change rejected (%s): path %q: %s", r.Code, r.Path, r.Message)
+}
+
+func reject(code Code, path, format string, arguments ...any) *Rejection {
+	return &Rejection{Code: code, Path: path, Message: fmt.Sprintf(format, arguments...)}
+}
