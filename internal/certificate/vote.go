@@ -57,15 +57,29 @@ type Quorum struct {
 
 // Verify checks that a quorum of voters signed the vote (voteType, epoch, q.Round, headerHash).
 func (q Quorum) Verify(archiveID signing.Hash, voters membership.VoterSet, voteType VoteType, epoch uint64, headerHash signing.Hash) error {
-	if len(q.Signatures) < voters.QuorumSize() {
-		return fmt.Errorf("%w: epoch=%d has %d %s signatures, expected at least %d of %d voters",
-			ErrInvalid, epoch, len(q.Signatures), voteType, voters.QuorumSize(), len(voters))
+	if err := q.CheckSigners(len(voters), voters.QuorumSize()); err != nil {
+		return fmt.Errorf("%s votes of epoch=%d: %w", voteType, epoch, err)
 	}
-	var batch signing.Batch
+	return q.VerifySignatures(archiveID, voters, voteType, epoch, headerHash)
+}
+
+// CheckSigners checks that q names at least minimumCount distinct voters out of voterCount.
+func (q Quorum) CheckSigners(voterCount, minimumCount int) error {
+	if len(q.Signatures) < minimumCount {
+		return fmt.Errorf("%w: signatureCount=%d, expected at least %d of %d voters", ErrInvalid, len(q.Signatures), minimumCount, voterCount)
+	}
 	for position, share := range q.Signatures {
-		if uint64(share.VoterIndex) >= uint64(len(voters)) || position > 0 && share.VoterIndex <= q.Signatures[position-1].VoterIndex {
-			return fmt.Errorf("%w: epoch=%d: voterIndex=%d must be ascending and less than voterCount=%d", ErrInvalid, epoch, share.VoterIndex, len(voters))
+		if uint64(share.VoterIndex) >= uint64(voterCount) || position > 0 && share.VoterIndex <= q.Signatures[position-1].VoterIndex {
+			return fmt.Errorf("%w: voterIndex=%d must be ascending and less than voterCount=%d", ErrInvalid, share.VoterIndex, voterCount)
 		}
+	}
+	return nil
+}
+
+// VerifySignatures checks every signature of q, which has passed [Quorum.CheckSigners] for voters.
+func (q Quorum) VerifySignatures(archiveID signing.Hash, voters membership.VoterSet, voteType VoteType, epoch uint64, headerHash signing.Hash) error {
+	var batch signing.Batch
+	for _, share := range q.Signatures {
 		vote := Vote{Type: voteType, Incarnation: share.Incarnation, Epoch: epoch, Round: q.Round, HeaderHash: headerHash}
 		signing.Assemble(voters[share.VoterIndex], vote, share.Signature).AddTo(&batch, archiveID)
 	}
