@@ -1,0 +1,149 @@
+package source
+
+import (
+	"crypto/md5"
+	"crypto/sha256"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+)
+
+func writeTree(t *testing.T, files map[string]string) string {
+	t.Helper()
+	directory := t.TempDir()
+	for name, contents := range files {
+		path := filepath.Join(directory, name)
+		if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
+			t.Fatal(err)
+		}
+		if err := os.WriteFile(path, []byte(contents), 0o644); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return directory
+}
+
+func checkResult(t *testing.T, tree *Tree, err error, expectedError string) (names []string) {
+	t.Helper()
+	if (err == nil) != (expectedError == "") || err != nil && !strings.Contains(err.Error(), expectedError) {
+		t.Fatalf("error = %v, expected %q", err, expectedError)
+	}
+	if err != nil {
+		return nil
+	}
+	for _, file := range tree.Files {
+		names = append(names, file.Name)
+	}
+	if err := tree.Close(); err != nil {
+		t.Fatal(err)
+	}
+	return names
+}
+
+func TestLinkOutOfTheTreeIsNeverRead(t *testing.T) {
+	directory := filepath.Join(writeTree(t, map[string]string{"secret": "s", "tree/a": "a"}), "tree")
+	for name, target := range map[string]string{"inside": "a", "outside": "../secret"} {
+		if err := os.Symlink(target, filepath.Join(directory, name)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	tree, err := OpenPath(directory, false)
+	checkResult(t, tree, err, `"outside" is not a regular file inside the source`)
+	tree, err = OpenPath(directory, true)
+	if actual := checkResult(t, tree, err, ""); !slices.Equal(actual, []string{"a", "inside"}) || !slices.Equal(tree.Skipped, []string{"outside"}) {
+		t.Errorf("files=%q skipped=%q", actual, tree.Skipped)
+	}
+}
+
+func TestChecksumList(t *testing.T) {
+	digest := sha256.Sum256([]byte("x"))
+	directory := writeTree(t, map[string]string{"a b": "x", `c\d`: "x", "e/f": "x", "other": "y"})
+	for _, testCase := range []struct{ list, expectedError string }{
+		{"\ufeff# note\r\n%[1]X  ./a b\r\n\r\n\\%[1]x *c\\\\d\r\nSHA256 (e/f) = %[1]x", ""},
+		{"%x  other\n", `"other" has sha256=`},
+		{"\n%x  ../a b\n", "line 2: path"},
+		{"%x  absent\n", `"absent" is not a regular file`},
+		{"other %x\n", "not a sha256 checksum"},
+	} {
+		listPath := filepath.Join(writeTree(t, map[string]string{"SUMS": fmt.Sprintf(testCase.list, digest)}), "SUMS")
+		tree, err := OpenChecksumList(t.Context(), directory, listPath)
+		if actual := checkResult(t, tree, err, testCase.expectedError); err == nil && !slices.Equal(actual, []string{"a b", `c\d`, "e/f"}) {
+			t.Errorf("files = %q", actual)
+		}
+	}
+}
+
+var bagManifest = fmt.Sprintf("%[1]x  data/100%%25.txt\r%[1]x data/%%7Ea\r", md5.Sum([]byte("x")))
+
+func writeBag(t *testing.T, overrides map[string]string) string {
+	t.Helper()
+	files := map[string]string{
+		"bagit.txt": "BagIt-Version: 1.0\nTag-File-Character-Encoding: UTF-8\n", "bag-info.txt": "Payload-Oxum: 2.2\n",
+		"manifest-md5.txt": bagManifest, "data/100%.txt": "x", "data/%7Ea": "x",
+	}
+	maps.Copy(files, overrides)
+	return writeTree(t, files)
+}
+
+func TestBag(t *testing.T) {
+	for expectedError, overrides := range map[string]map[string]string{
+		"":                        nil,
+		"byte order mark":         {"bagit.txt": "\ufeffBagIt-Version: 1.0\n"},
+		"must have the form":      {"bagit.txt": "BagIt-Version : 1.0\n"},
+		"must exist and declare":  {"bagit.txt": "BagIt-Version: 1.0\n"},
+		"has md5=":                {"data/%7Ea": "y"},
+		"not listed in manifest-": {"data/extra": ""},
+		"listed twice":            {"manifest-md5.txt": bagManifest + bagManifest},
+		"inside the source":       {"fetch.txt": "http://mirror.example/ - data/../../secret\n"},
+		"outside the payload":     {"fetch.txt": "http://mirror.example/ - ~/secret\n"},
+		"is not in the bag":       {"tagmanifest-md5.txt": fmt.Sprintf("%x absent.txt\n", md5.Sum(nil))},
+		"Payload-Oxum is 3.2":     {"bag-info.txt": "Payload-Oxum: 3.2\n"},
+	} {
+		t.Run(expectedError, func(t *testing.T) {
+			tree, err := OpenBag(t.Context(), writeBag(t, overrides))
+			if actual := checkResult(t, tree, err, expectedError); err == nil && len(actual) != 5 {
+				t.Errorf("files = %q, expected the payload and the tag files", actual)
+			}
+		})
+	}
+}
+
+// TestBagConformanceSuite needs a checkout of github.com/LibraryOfCongress/bagit-conformance-suite.
+func TestBagConformanceSuite(t *testing.T) {
+	suite := os.Getenv("BAGIT_CONFORMANCE_SUITE")
+	if suite == "" {
+		t.Skip("BAGIT_CONFORMANCE_SUITE is not set")
+	}
+	for _, category := range []string{"valid", "invalid", "linux-only", "windows-only"} {
+		directories, err := filepath.Glob(filepath.Join(suite, "v*", category, "*"))
+		if err != nil || len(directories) == 0 {
+			t.Fatalf("no %s bags in %s: %v", category, suite, err)
+		}
+		for _, directory := range directories {
+			_, err := OpenBag(t.Context(), directory)
+			if t.Logf("%s: %v", category, err); (err == nil) != (category == "valid") {
+				t.Errorf("OpenBag(%s) = %v", directory, err)
+			}
+		}
+	}
+}
+
+func FuzzLists(f *testing.F) {
+	f.Add(bagManifest)
+	f.Add(fmt.Sprintf("%x  bagit.txt\n", sha256.Sum256(nil)))
+	f.Fuzz(func(t *testing.T, text string) {
+		directory := writeBag(t, map[string]string{"manifest-md5.txt": text})
+		if tree, err := OpenBag(t.Context(), directory); err == nil {
+			checkResult(t, tree, err, "")
+		}
+		if tree, err := OpenChecksumList(t.Context(), directory, filepath.Join(directory, "manifest-md5.txt")); err == nil {
+			if names := checkResult(t, tree, err, ""); slices.ContainsFunc(names, func(name string) bool { return !filepath.IsLocal(name) }) {
+				t.Errorf("files = %q", names)
+			}
+		}
+	})
+}
