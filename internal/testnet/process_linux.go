@@ -1,0 +1,69 @@
+package testnet
+
+import (
+	"os"
+	"strconv"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+)
+
+func newProcessAttributes(attached bool) *syscall.SysProcAttr {
+	attributes := &syscall.SysProcAttr{Setsid: true}
+	if attached {
+		attributes.Pdeathsig = syscall.SIGKILL
+	}
+	return attributes
+}
+
+func readProcessStat(pid int) (procfs.ProcStat, error) {
+	process, err := procfs.NewProc(pid)
+	if err != nil {
+		return procfs.ProcStat{}, err
+	}
+	return process.Stat()
+}
+
+// readStartTime fails once every thread of pid has exited, and its sockets and locks are released.
+func readStartTime(pid int) (string, error) {
+	stat, err := readProcessStat(pid)
+	if err != nil {
+		return "", err
+	}
+	if stat.State == "Z" && stat.NumThreads <= 1 {
+		return "", os.ErrProcessDone
+	}
+	return strconv.FormatUint(stat.Starttime, 10), nil
+}
+
+// ReadUsage returns the resources that the process pid has used since it started.
+func ReadUsage(pid int) (Usage, error) {
+	process, err := procfs.NewProc(pid)
+	if err != nil {
+		return Usage{}, err
+	}
+	status, err := process.NewStatus()
+	if err != nil {
+		return Usage{}, err
+	}
+	counters, err := process.IO()
+	if err != nil {
+		return Usage{}, err
+	}
+	// The process's CPU clock has nanosecond resolution; /proc/PID/stat has only 10 ms.
+	const schedulerClock = 2
+	var cpuTime unix.Timespec
+	if err := unix.ClockGettime(int32(^pid<<3|schedulerClock), &cpuTime); err != nil {
+		return Usage{}, err
+	}
+	return Usage{
+		CPUTime:        time.Duration(cpuTime.Nano()),
+		ResidentBytes:  int64(status.VmRSS),
+		AnonymousBytes: int64(status.RssAnon),
+		ReadBytes:      int64(counters.RChar),
+		WrittenBytes:   int64(counters.WChar),
+		DiskReadBytes:  int64(counters.ReadBytes),
+	}, nil
+}
