@@ -44,15 +44,22 @@ func (c Checkpoint) Advance(archiveID signing.Hash, chain Chain) (Checkpoint, er
 		return c, fmt.Errorf("%w: epoch=%d is before the known epoch=%d", ErrOlderEpoch, latest.Epoch, c.Header.Epoch)
 	}
 	next, err := c, error(nil)
+	var newVoters membership.VoterSet
 	for _, transition := range chain.Transitions {
-		if epoch := transition.Certificate.Header.Epoch; epoch > next.Header.Epoch && epoch <= latest.Epoch {
+		switch epoch := transition.Certificate.Header.Epoch; {
+		case epoch == latest.Epoch:
+			newVoters = transition.NextVoters
+		case epoch > next.Header.Epoch && epoch < latest.Epoch:
 			if next, err = next.step(archiveID, transition.Certificate, transition.NextVoters); err != nil {
 				return c, err
 			}
 		}
 	}
 	if latest.Epoch > next.Header.Epoch {
-		if next, err = next.step(archiveID, chain.Latest, next.Voters); err != nil {
+		if !latest.ChangesVoters() {
+			newVoters = next.Voters
+		}
+		if next, err = next.step(archiveID, chain.Latest, newVoters); err != nil {
 			return c, err
 		}
 	}

@@ -107,3 +107,12 @@ func (s signerSet) authorize(m *Membership, change Change, operator Operator) er
 		return fmt.Errorf("kind=%q is unknown", change.Kind)
 	}
 }
+
+// Validate checks the shape of the change and each signature that s has. Whether the signers
+// suffice depends on a membership: see [Editor.Apply].
+func (s SignedChange) Validate(archiveID signing.Hash) error {
+	if _, err := verifyEndorsements(archiveID, s); err != nil {
+		return err
+	}
+	return validateShape(s.Change)
+}

@@ -1,0 +1,76 @@
+package upload
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"sync"
+)
+
+// bodyReader streams an upload's header and then its objects, with one file open at a time.
+// net/http may call Close during a Read.
+type bodyReader struct {
+	transfer  *transfer
+	header    []byte
+	positions []uint32
+
+	mutex         sync.Mutex
+	isClosed      bool
+	item          Item
+	file          io.ReadCloser
+	remainingSize int64
+}
+
+// Read fills buffer across file boundaries, so that small files share a system call.
+func (r *bodyReader) Read(buffer []byte) (int, error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.isClosed {
+		return 0, os.ErrClosed
+	}
+	count := copy(buffer, r.header)
+	r.header = r.header[count:]
+	for count < len(buffer) {
+		if r.file == nil && len(r.positions) == 0 {
+			return count, io.EOF
+		}
+		readCount, err := r.readItem(buffer[count:])
+		if err != nil {
+			return 0, &sourceError{fmt.Errorf("read %q: %w", r.item.Name, err)}
+		}
+		count += readCount
+	}
+	r.transfer.sentByteCount.Add(int64(count))
+	return count, nil
+}
+
+func (r *bodyReader) readItem(buffer []byte) (int, error) {
+	if r.file == nil {
+		r.item, r.positions = r.transfer.batch.Items[r.transfer.itemIndexes[r.positions[0]]], r.positions[1:]
+		file, err := r.item.Open()
+		if err != nil {
+			return 0, err
+		}
+		r.file, r.remainingSize = file, r.item.Object.Size
+	}
+	count, err := io.ReadFull(r.file, buffer[:min(int64(len(buffer)), r.remainingSize)])
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		return 0, fmt.Errorf("the file became shorter than size=%d while it was being published", r.item.Object.Size)
+	}
+	if r.remainingSize -= int64(count); r.remainingSize == 0 && err == nil {
+		err, r.file = r.file.Close(), nil
+	}
+	return count, err
+}
+
+func (r *bodyReader) Close() error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.isClosed = true
+	if file := r.file; file != nil {
+		r.file = nil
+		return file.Close()
+	}
+	return nil
+}

@@ -1,0 +1,219 @@
+// Package upload sends a batch of objects to their holders and collects storage receipts.
+//
+// Invariant: a receipt counts only if its signature verifies and its signer then returns a
+// randomly chosen part of the batch; and each object's receipts are from distinct operators.
+package upload
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/changeset"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/download"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/placement"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
+)
+
+const (
+	// maxTransferCount bounds the concurrent transfers of one batch, and so its open files.
+	maxTransferCount = 128
+	// minStragglerTimeout is the least time that the remaining holders get after the quorum.
+	minStragglerTimeout = 100 * time.Millisecond
+	maxReportedFailures = 4
+)
+
+// ErrTooFewReceipts is wrapped by the error for an object that too few operators stored.
+var ErrTooFewReceipts = errors.New("too few storage receipts")
+
+// Item is one object of a batch. Open is called once for each holder, concurrently.
+type Item struct {
+	Name   string
+	Object content.Object
+	Open   func() (io.ReadCloser, error)
+}
+
+// Batch describes one upload.
+type Batch struct {
+	ArchiveID      signing.Hash
+	Key            signing.PrivateKey
+	Policy         membership.Policy
+	Members        *membership.Membership
+	LastValidEpoch uint64
+	// Mirrors holds the address of each server that may receive objects.
+	Mirrors map[signing.PublicKey]download.Mirror
+	// Items are in the order of the publication's operations.
+	Items      []Item
+	HTTPClient *http.Client
+	// ReadSpan reads and verifies part of an object from one mirror.
+	ReadSpan func(context.Context, download.Mirror, content.Object, content.Span) error
+}
+
+// itemState counts an item's holders. Ranks below nextRank have been tried.
+type itemState struct{ nextRank, receiptCount, activeCount int }
+
+// event reports that a transfer stalled, or that it ended with a receipt or an error.
+type event struct {
+	transfer  *transfer
+	isStalled bool
+	receipt   changeset.AttachedReceipt
+	err       error
+}
+
+type collector struct {
+	Batch
+	table        *placement.Table
+	quorum       int
+	states       []itemState
+	receipts     []changeset.AttachedReceipt
+	failures     map[signing.PublicKey]error
+	runningCount int
+	events       chan event
+	slots        chan struct{}
+	transfers    sync.WaitGroup
+}
+
+// Run uploads the batch to every ranked holder. As soon as each object has enough receipts it
+// calls certify, while the remaining holders finish; these get as much time again as the quorum
+// took, after which repair completes their copies. Run returns the error of certify.
+func (b Batch) Run(ctx context.Context, certify func([]changeset.AttachedReceipt) error) error {
+	operatorCount := b.Members.StoringOperatorCount()
+	c := &collector{
+		Batch: b, table: placement.New(b.Members, b.Policy.ShardBits), quorum: b.Policy.ReceiptQuorum(operatorCount),
+		states: make([]itemState, len(b.Items)), failures: map[signing.PublicKey]error{},
+		events: make(chan event), slots: make(chan struct{}, maxTransferCount),
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer c.transfers.Wait()
+	defer cancel()
+	startTime := time.Now()
+	if err := c.collectQuorum(ctx, b.Policy.HolderTarget(operatorCount)); err != nil {
+		return err
+	}
+	stragglerTimer := time.NewTimer(max(minStragglerTimeout, time.Since(startTime)))
+	defer stragglerTimer.Stop()
+	certified := make(chan error, 1)
+	go func(receipts []changeset.AttachedReceipt) { certified <- certify(receipts) }(slices.Clone(c.receipts))
+	for c.runningCount > 0 {
+		select {
+		case next := <-c.events:
+			c.record(next)
+		case <-stragglerTimer.C:
+			return <-certified
+		case <-ctx.Done():
+			return <-certified
+		}
+	}
+	return <-certified
+}
+
+func (c *collector) collectQuorum(ctx context.Context, holderTarget int) error {
+	c.assignHolders(ctx, holderTarget)
+	for {
+		lackingIndex := slices.IndexFunc(c.states, func(state itemState) bool { return state.receiptCount < c.quorum })
+		if lackingIndex < 0 {
+			return nil
+		}
+		if c.runningCount == 0 {
+			return c.describeFailure(lackingIndex)
+		}
+		select {
+		case next := <-c.events:
+			if readErr, ok := errors.AsType[*sourceError](next.err); ok {
+				return readErr
+			}
+			if c.record(next); next.isStalled || next.err != nil {
+				c.assignHolders(ctx, holderTarget)
+			}
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}
+
+// assignHolders starts transfers until each item has been offered to its first holderTarget
+// ranks, and has enough receipts and active transfers for a quorum.
+func (c *collector) assignHolders(ctx context.Context, holderTarget int) {
+	transfers := map[signing.PublicKey]*transfer{}
+	for index := range c.states {
+		state, shard := &c.states[index], content.Shard(c.Items[index].Object.ID, c.Policy.ShardBits)
+		for ; state.nextRank < holderTarget || state.receiptCount+state.activeCount < c.quorum; state.nextRank++ {
+			ranking := c.table.RankFirst(shard, state.nextRank+1)
+			if state.nextRank >= len(ranking) {
+				break
+			}
+			key := c.Members.Servers[ranking[state.nextRank]].Key
+			mirror, isKnown := c.Mirrors[key]
+			if !isKnown || c.failures[key] != nil {
+				continue
+			}
+			if transfers[key] == nil {
+				transfers[key] = &transfer{batch: &c.Batch, mirror: mirror}
+			}
+			transfers[key].itemIndexes = append(transfers[key].itemIndexes, uint32(index))
+			state.activeCount++
+		}
+	}
+	for _, next := range transfers {
+		c.runningCount++
+		c.transfers.Go(func() { c.runTransfer(ctx, next) })
+	}
+}
+
+func (c *collector) runTransfer(ctx context.Context, t *transfer) {
+	report := func(next event) {
+		select {
+		case c.events <- next:
+		case <-ctx.Done():
+		}
+	}
+	select {
+	case c.slots <- struct{}{}:
+	case <-ctx.Done():
+		return
+	}
+	// A stalled transfer gives up its slot, so that paused servers cannot block the others.
+	releaseSlot := sync.OnceFunc(func() { <-c.slots })
+	receipt, err := t.run(ctx, func() {
+		releaseSlot()
+		report(event{transfer: t, isStalled: true})
+	})
+	releaseSlot()
+	report(event{transfer: t, receipt: receipt, err: err})
+}
+
+func (c *collector) record(next event) {
+	t, hasReceipt := next.transfer, !next.isStalled && next.err == nil
+	for _, index := range t.itemIndexes {
+		if !t.isStalled {
+			c.states[index].activeCount--
+		}
+		if hasReceipt {
+			c.states[index].receiptCount++
+		}
+	}
+	if t.isStalled = next.isStalled; t.isStalled {
+		return
+	}
+	c.runningCount--
+	if hasReceipt {
+		c.receipts = append(c.receipts, next.receipt)
+	} else {
+		c.failures[t.mirror.ID] = fmt.Errorf("mirror %s: %w", t.mirror.URL, next.err)
+	}
+}
+
+func (c *collector) describeFailure(index int) error {
+	failures := slices.Collect(maps.Values(c.failures))
+	summary := fmt.Errorf("%w: %q has %d of %d; %d servers are known and %d failed",
+		ErrTooFewReceipts, c.Items[index].Name, c.states[index].receiptCount, c.quorum, len(c.Mirrors), len(failures))
+	return errors.Join(append([]error{summary}, failures[:min(len(failures), maxReportedFailures)]...)...)
+}
