@@ -1,0 +1,274 @@
+package objectstore
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+
+	"golang.org/x/sync/singleflight"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
+)
+
+const idSize = len(content.ID{})
+
+// pinTable indexes the pin files. Their IDs stay on disk: only deletion, which is rare, reads them.
+type pinTable struct {
+	// deletion is held exclusively from reading the pins to unlinking, and shared while a pin is
+	// written. So an object that is found after [Store.Pin] was called cannot be deleted.
+	deletion sync.RWMutex
+	writes   singleflight.Group
+
+	mutex   sync.Mutex
+	entries map[string]*pinEntry // By file name.
+}
+
+type pinEntry struct {
+	lastValidEpoch uint64
+	byteCount      int64
+	openCount      int // Uploads in progress. Their pin outlasts its epoch, to name their orphans.
+}
+
+// Pin protects a list of IDs from [Store.Remove] until [Store.ExpirePins] passes its epoch.
+type Pin struct {
+	store *Store
+	entry *pinEntry
+	done  chan struct{}
+	err   error
+}
+
+func (s *Store) loadPins() error {
+	names, err := s.list(s.join(pinsName))
+	s.pins.entries = make(map[string]*pinEntry, len(names))
+	for _, name := range names {
+		epochText, _, _ := strings.Cut(name, "-")
+		if epoch, err := strconv.ParseUint(epochText, 10, 64); err == nil {
+			byteCount, _ := s.measureFile(s.join(pinsName, name)) // An unreadable file counts nothing.
+			s.pins.entries[name] = &pinEntry{lastValidEpoch: epoch, byteCount: byteCount}
+			s.space.storedBytes.Add(byteCount)
+		}
+	}
+	return err
+}
+
+// Pin protects ids from the moment that it returns, and writes the pin in the background. The
+// caller calls [Pin.Wait] before it commits objects or relies on the pin, and then [Pin.Close].
+func (s *Store) Pin(lastValidEpoch uint64, ids []content.ID) *Pin {
+	data := make([]byte, 0, len(ids)*idSize)
+	for _, id := range ids {
+		data = append(data, id[:]...)
+	}
+	sealed := sealRecord(data)
+	name := fmt.Sprintf("%d-%s", lastValidEpoch, signing.Hash(sealed))
+
+	s.pins.deletion.RLock()
+	s.pins.mutex.Lock()
+	entry := s.pins.entries[name]
+	if entry == nil {
+		entry = &pinEntry{lastValidEpoch: lastValidEpoch, byteCount: roundToBlocks(int64(len(sealed)))}
+		s.pins.entries[name] = entry
+		s.space.storedBytes.Add(entry.byteCount)
+	}
+	entry.openCount++
+	s.pins.mutex.Unlock()
+
+	pin := &Pin{store: s, entry: entry, done: make(chan struct{})}
+	go func() {
+		defer close(pin.done)
+		defer s.pins.deletion.RUnlock()
+		_, pin.err, _ = s.pins.writes.Do(name, func() (any, error) { return nil, s.writePin(s.join(pinsName, name), data, sealed) })
+	}()
+	return pin
+}
+
+// writePin writes in place, which needs one sync round instead of two. The name determines the
+// contents, and an intact file is never rewritten, so a crash tears only an unacknowledged pin.
+func (s *Store) writePin(path string, data, sealed []byte) error {
+	stored, err := s.readRecord(path)
+	if err != nil && !IsLost(err) {
+		return err
+	}
+	if err != nil || !bytes.Equal(stored, data) {
+		if err := s.writeFile(path, sealed); err != nil {
+			return err
+		}
+	}
+	return s.syncNames([]string{path}, path)
+}
+
+// Wait returns nil once the pin is durable.
+func (p *Pin) Wait() error {
+	<-p.done
+	if p.err != nil {
+		return fmt.Errorf("write pin: %w", markFull(p.err))
+	}
+	return nil
+}
+
+// Close ends the upload. The pin lasts until its epoch.
+func (p *Pin) Close() {
+	<-p.done
+	p.store.pins.mutex.Lock()
+	defer p.store.pins.mutex.Unlock()
+	p.entry.openCount--
+}
+
+// listPins returns the names of the pins that have, and have not, expired at epoch.
+func (s *Store) listPins(epoch uint64) (expired, current []string) {
+	s.pins.mutex.Lock()
+	defer s.pins.mutex.Unlock()
+	for name, entry := range s.pins.entries {
+		if entry.lastValidEpoch <= epoch && entry.openCount == 0 {
+			expired = append(expired, name)
+		} else {
+			current = append(current, name)
+		}
+	}
+	return expired, current
+}
+
+// PinCount returns the number of pins.
+func (s *Store) PinCount() int {
+	s.pins.mutex.Lock()
+	defer s.pins.mutex.Unlock()
+	return len(s.pins.entries)
+}
+
+func (s *Store) readPin(name string) ([]content.ID, error) {
+	data, err := s.readRecord(s.join(pinsName, name))
+	if err != nil {
+		return nil, fmt.Errorf("read pin %s: %w", name, err)
+	}
+	ids := make([]content.ID, 0, len(data)/idSize)
+	for ; len(data) >= idSize; data = data[idSize:] {
+		ids = append(ids, content.ID(data))
+	}
+	return ids, nil
+}
+
+// ExpirePins releases the pins whose last valid epoch is at most epoch, the number of a
+// certificate that the caller holds. It deletes their objects for which isOrphan is true and
+// that no other pin names, and returns those.
+func (s *Store) ExpirePins(epoch uint64, isOrphan func(content.ID) (bool, error)) (removed []content.ID, err error) {
+	expired, _ := s.listPins(epoch)
+	for _, name := range expired {
+		ids, err := s.readPin(name)
+		if err != nil && !IsLost(err) {
+			return removed, err
+		}
+		var orphans []content.ID
+		for _, id := range ids {
+			if ok, err := isOrphan(id); err != nil {
+				return removed, err
+			} else if ok {
+				orphans = append(orphans, id)
+			}
+		}
+		deleted, err := s.Remove(orphans, epoch, isOrphan)
+		removed = append(removed, deleted...)
+		if err == nil {
+			err = s.removePin(name)
+		}
+		if err != nil {
+			return removed, err
+		}
+	}
+	return removed, nil
+}
+
+func (s *Store) removePin(name string) error {
+	s.pins.mutex.Lock()
+	defer s.pins.mutex.Unlock()
+	entry := s.pins.entries[name]
+	if entry == nil || entry.openCount > 0 {
+		return nil
+	}
+	if err := s.fileSystem.Remove(s.join(pinsName, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("release pin: %w", err)
+	}
+	delete(s.pins.entries, name)
+	s.space.storedBytes.Add(-entry.byteCount)
+	return nil
+}
+
+// Remove deletes each of ids that no pin names at epoch and for which mayRemove, called just
+// before the unlink, is true. It returns the IDs that it deleted. It deletes nothing while a
+// pin is unreadable, since that pin could name anything. Of an adopted file it deletes the link.
+func (s *Store) Remove(ids []content.ID, epoch uint64, mayRemove func(content.ID) (bool, error)) (removed []content.ID, err error) {
+	candidates := make(map[content.ID]bool, len(ids))
+	for _, id := range ids {
+		if s.hasAnyFile(id) {
+			candidates[id] = true
+		}
+	}
+	// The first pass reads the pins without blocking uploads; the second reads only newer ones.
+	readNames := map[string]bool{}
+	_ = s.excludePinned(candidates, epoch, readNames) // A pin that is being written is read again below.
+	if len(candidates) == 0 {
+		return nil, nil
+	}
+	s.pins.deletion.Lock()
+	defer s.pins.deletion.Unlock()
+	if err := s.excludePinned(candidates, epoch, readNames); err != nil {
+		return nil, err
+	}
+	for _, id := range ids {
+		if !candidates[id] {
+			continue
+		}
+		delete(candidates, id)
+		if ok, err := mayRemove(id); err != nil {
+			return removed, err
+		} else if !ok {
+			continue
+		}
+		removed = append(removed, id)
+		if err := s.removeFiles(id); err != nil {
+			return removed, fmt.Errorf("remove object %s: %w", id, err)
+		}
+	}
+	return removed, nil
+}
+
+func (s *Store) excludePinned(candidates map[content.ID]bool, epoch uint64, readNames map[string]bool) (err error) {
+	_, current := s.listPins(epoch)
+	for _, name := range current {
+		if readNames[name] || len(candidates) == 0 {
+			continue
+		}
+		ids, readErr := s.readPin(name)
+		if readErr != nil {
+			err = readErr
+			continue
+		}
+		readNames[name] = true
+		for _, id := range ids {
+			delete(candidates, id)
+		}
+	}
+	return err
+}
+
+var fileKinds = []string{objectsName, treesName, quarantineName}
+
+func (s *Store) hasAnyFile(id content.ID) bool {
+	return slices.ContainsFunc(fileKinds, func(kind string) bool {
+		_, err := s.fileSystem.Lstat(s.formatPath(kind, id))
+		return err == nil
+	})
+}
+
+func (s *Store) removeFiles(id content.ID) (err error) {
+	s.prefixLocks[id[0]].Lock()
+	defer s.prefixLocks[id[0]].Unlock()
+	for _, kind := range fileKinds {
+		err = errors.Join(err, s.unlink(kind, id))
+	}
+	return err
+}
