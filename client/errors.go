@@ -1,17 +1,33 @@
 package client
 
-import "errors"
+import (
+	"errors"
+	"fmt"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/download"
+)
 
 // Errors that callers branch on. Test for them with [errors.Is].
 var (
 	// ErrNotFound means that the archive has no such file, directory or epoch.
 	ErrNotFound = errors.New("not found")
 	// ErrRetired means that the file was in the archive and has been retired.
+	// It is matched by every [*RetiredError].
 	ErrRetired = errors.New("retired")
 	// ErrUnavailable means that no server gave an answer. A later attempt may succeed.
-	ErrUnavailable = errors.New("unavailable")
-	// ErrVerification means that servers answered, and every answer failed verification.
-	ErrVerification = errors.New("verification failed")
+	ErrUnavailable = download.ErrUnavailable
+	// ErrVerification means that no server gave a valid answer, and at least one gave a false one.
+	ErrVerification = download.ErrVerification
 	// ErrInvalidArgument means that a reference, path or range is malformed.
 	ErrInvalidArgument = errors.New("invalid argument")
 )
+
+// RetiredError describes a file that has been retired or replaced.
+type RetiredError struct{ File File }
+
+func (e *RetiredError) Error() string {
+	return fmt.Sprintf("%q was retired in epoch %d: %s", e.File.Path, e.File.RetiredEpoch, e.File.Reason)
+}
+
+// Unwrap returns [ErrRetired].
+func (e *RetiredError) Unwrap() error { return ErrRetired }

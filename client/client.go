@@ -1,0 +1,147 @@
+// Package client reads from and publishes to a mirrormesh archive.
+//
+// Invariants: no server is trusted. Every file description comes from manifest pages under a
+// certified root, every byte is verified before it reaches the caller, and a [Client] never
+// answers from an epoch older than one it has seen.
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net/http"
+	"sync"
+	"sync/atomic"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/download"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/protocol"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/trustfile"
+)
+
+const (
+	defaultCacheBytes = 32 << 20
+	// locationCacheCount bounds the remembered paths of hash references.
+	locationCacheCount = 1 << 16
+)
+
+// Hash is a 256-bit digest. Its text form is hexadecimal.
+type Hash = signing.Hash
+
+// ServerID is a server's public key. Its text form is hexadecimal.
+type ServerID = signing.PublicKey
+
+// Archive is a verified archive file. It is immutable, and many clients may share one.
+type Archive struct{ file trustfile.File }
+
+// LoadArchive reads and verifies an archive file.
+func LoadArchive(archiveFile string) (*Archive, error) {
+	file, err := trustfile.Load(archiveFile)
+	if err != nil {
+		return nil, err
+	}
+	return &Archive{file}, nil
+}
+
+// Options configures a [Client]. The zero value is usable.
+type Options struct {
+	// ServerURL is the first server to contact, before those of the archive file.
+	ServerURL string
+	// StateDirectory, if set, is where the newest verified epoch is kept between runs, so that no
+	// server can return the user to an older one.
+	StateDirectory string
+	// CacheBytes bounds the cache of manifest pages. The default is 32 MiB.
+	CacheBytes int64
+	// TLS overrides the system's roots for https servers.
+	TLS *tls.Config
+}
+
+// Client reads one archive. It is safe for concurrent use. An idle client runs no goroutine
+// and sends nothing. It honors HTTP_PROXY, HTTPS_PROXY and NO_PROXY.
+type Client struct {
+	archiveID  signing.Hash
+	genesis    membership.Genesis
+	httpClient *http.Client
+	downloader *download.Downloader
+	servers    *serverPool
+	epochs     *epochTracker
+	pages      *pageCache
+	locations  *lru.Cache[protocol.Digest, string]
+	holders    atomic.Pointer[holderMap]
+	members    atomic.Pointer[membership.Membership]
+	refresher  refresher
+	// falseClaims holds the time of each mirror's last false claim that a path had changed.
+	falseClaims sync.Map
+
+	// lifetime ends with Close, which then waits for background.
+	lifetime   context.Context
+	cancel     context.CancelFunc
+	background sync.WaitGroup
+	closeMutex sync.Mutex
+}
+
+// Open is [LoadArchive] followed by [New].
+func Open(archiveFile string, options Options) (*Client, error) {
+	archive, err := LoadArchive(archiveFile)
+	if err != nil {
+		return nil, err
+	}
+	return New(archive, options)
+}
+
+// New returns a client of archive. It contacts no server.
+func New(archive *Archive, options Options) (*Client, error) {
+	servers, err := newServerPool(options.ServerURL, archive.file.ServerURLs)
+	if err != nil {
+		return nil, err
+	}
+	if options.CacheBytes < 0 {
+		return nil, fmt.Errorf("%w: cacheBytes=%d must not be negative", ErrInvalidArgument, options.CacheBytes)
+	}
+	if options.CacheBytes == 0 {
+		options.CacheBytes = defaultCacheBytes
+	}
+	c := &Client{
+		archiveID: archive.file.ArchiveID, genesis: archive.file.Genesis,
+		httpClient: newHTTPClient(options.TLS), servers: servers,
+		epochs: newEpochTracker(archive.file.ArchiveID, archive.file.Checkpoint, options.StateDirectory),
+		pages:  newPageCache(options.CacheBytes),
+	}
+	if c.locations, err = lru.New[protocol.Digest, string](locationCacheCount); err != nil {
+		return nil, err
+	}
+	c.members.Store(c.genesis.Members)
+	c.lifetime, c.cancel = context.WithCancel(context.Background())
+	c.downloader = download.New(download.Options{TLS: options.TLS, AllMirrors: c.listVerifiedMirrors, OnWrongBytes: c.handleWrongBytes})
+	return c, nil
+}
+
+// ArchiveID returns the hash of the archive's genesis.
+func (c *Client) ArchiveID() Hash { return c.archiveID }
+
+// ArchiveName returns the name in the archive's genesis.
+func (c *Client) ArchiveName() string { return c.genesis.Name }
+
+// Close stops background work, closes idle connections and writes the newest epoch to
+// Options.StateDirectory. The error is that of the write.
+func (c *Client) Close() error {
+	c.closeMutex.Lock()
+	c.cancel()
+	c.closeMutex.Unlock()
+	c.background.Wait()
+	c.downloader.Close()
+	c.httpClient.CloseIdleConnections()
+	return c.epochs.save()
+}
+
+// startBackground runs task in a goroutine that Close cancels and waits for.
+func (c *Client) startBackground(task func(context.Context)) {
+	c.closeMutex.Lock()
+	defer c.closeMutex.Unlock()
+	if c.lifetime.Err() == nil {
+		c.background.Go(func() { task(c.lifetime) })
+	}
+}

@@ -1,0 +1,58 @@
+package client
+
+import (
+	"context"
+	"iter"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/manifest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/protocol"
+)
+
+// Difference is a path whose file differs between two epochs. Before is nil if the path was
+// added, and After is nil if it was retired.
+type Difference struct {
+	Path   string `json:"path"`
+	Before *File  `json:"before,omitempty"`
+	After  *File  `json:"after,omitempty"`
+}
+
+// Diff returns the paths under directory whose content differs between two epochs, in byte order,
+// with proof that none is omitted. Here epoch 0 is the empty archive. It downloads only the
+// manifest pages that changed after the earlier epoch. An error ends the sequence.
+func (c *Client) Diff(ctx context.Context, directory string, fromEpoch, toEpoch uint64) iter.Seq2[Difference, error] {
+	return newSequence(func(yield func(Difference) bool) error {
+		directory, err := parseDirectory(directory)
+		if err != nil {
+			return err
+		}
+		if _, err := c.selectEpoch(ctx, max(fromEpoch, toEpoch)); err != nil {
+			return err
+		}
+		var current Difference
+		flush := func() bool {
+			isEqual := current.Before == current.After || current.Before != nil && current.After != nil && current.Before.BLAKE3 == current.After.BLAKE3
+			return isEqual || yield(current)
+		}
+		query := protocol.Query{AsOf: min(fromEpoch, toEpoch), Scan: &protocol.Scan{Prefix: formatPrefix(directory), ChangedOnly: true}}
+		err = c.scanManifest(ctx, query, func(entry manifest.Entry) bool {
+			if entry.Path != current.Path {
+				if !flush() {
+					return false
+				}
+				current = Difference{Path: entry.Path}
+			}
+			file := newFile(entry)
+			if entry.IsLiveAt(fromEpoch) {
+				current.Before = &file
+			}
+			if entry.IsLiveAt(toEpoch) {
+				current.After = &file
+			}
+			return true
+		})
+		if err == nil {
+			flush()
+		}
+		return err
+	})
+}

@@ -1,0 +1,191 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/certificate"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/protocol"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
+)
+
+const (
+	checkpointFileVersion = 1
+	// staleEpochCount is the age of a header, in epoch intervals, from which it is stale.
+	staleEpochCount   = 3
+	epochPollInterval = 100 * time.Millisecond
+)
+
+// Epoch describes a certified epoch.
+type Epoch struct {
+	Number       uint64    `json:"epoch"`
+	Time         time.Time `json:"time"`
+	ManifestRoot Hash      `json:"manifest_root"`
+	FileCount    uint64    `json:"file_count"`
+	ByteCount    uint64    `json:"byte_count"`
+	// IsStale is set if the epoch is much older than the archive's epoch interval: the mesh has
+	// no quorum, every server asked is behind, or the local clock is wrong.
+	IsStale bool `json:"stale"`
+}
+
+// Epoch returns the newest epoch that c has verified. It contacts no server.
+func (c *Client) Epoch() Epoch {
+	header := c.checkpoint().Header
+	return Epoch{
+		Number: header.Epoch, Time: header.Time().UTC(), ManifestRoot: header.ManifestRoot,
+		FileCount: header.FileCount, ByteCount: header.ByteCount, IsStale: c.isStale(header),
+	}
+}
+
+// Refresh asks servers of several operators for the newest epoch, and returns it.
+func (c *Client) Refresh(ctx context.Context) (Epoch, error) {
+	if _, err := c.pollOperators(ctx, protocol.Query{}, func(*view) bool { return false }); err != nil {
+		return Epoch{}, fmt.Errorf("find the newest epoch: %w", err)
+	}
+	return c.Epoch(), nil
+}
+
+// waitForEpoch returns once c has verified epoch or a later one.
+func (c *Client) waitForEpoch(ctx context.Context, epoch uint64) error {
+	hasEpoch := func(answer *view) bool { return answer.header.Epoch >= epoch }
+	for c.checkpoint().Header.Epoch < epoch {
+		answer, err := c.askQuery(ctx, protocol.Query{Newest: true})
+		if err == nil && !hasEpoch(answer) {
+			answer, err = c.pollOperators(ctx, protocol.Query{}, hasEpoch)
+		}
+		if err == nil && !hasEpoch(answer) {
+			err = sleepContext(ctx, epochPollInterval)
+		}
+		if err != nil {
+			return fmt.Errorf("wait for epoch=%d: %w", epoch, err)
+		}
+	}
+	return nil
+}
+
+func sleepContext(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-time.After(duration):
+		return nil
+	}
+}
+
+func (c *Client) checkpoint() certificate.Checkpoint { return *c.epochs.newest.Load() }
+
+// isStale reports whether a newer header should exist by the local clock. It only ever causes
+// further queries, so a wrong clock or a mesh without a quorum fails no read.
+func (c *Client) isStale(header certificate.Header) bool {
+	return time.Since(header.Time()) > staleEpochCount*c.genesis.Policy.EpochInterval
+}
+
+// isConfirmed reports whether a server said, within the last epoch interval, that the checkpoint
+// was its newest. Only then is a path resolved from the cache.
+func (c *Client) isConfirmed() bool {
+	confirmedAt := c.epochs.confirmedAt.Load()
+	return confirmedAt != nil && time.Since(*confirmedAt) < c.genesis.Policy.EpochInterval
+}
+
+// epochTracker holds the newest verified checkpoint. It only moves forward.
+type epochTracker struct {
+	archiveID   signing.Hash
+	newest      atomic.Pointer[certificate.Checkpoint]
+	confirmedAt atomic.Pointer[time.Time]
+	// verifyMutex makes concurrent answers of one epoch share one verification.
+	verifyMutex sync.Mutex
+	filePath    string
+}
+
+type checkpointFile struct {
+	Version int                 `cbor:"1,keyasint"`
+	Header  certificate.Header  `cbor:"2,keyasint"`
+	Voters  membership.VoterSet `cbor:"3,keyasint"`
+	// HeaderHash detects a damaged file.
+	HeaderHash signing.Hash `cbor:"4,keyasint"`
+}
+
+func newEpochTracker(archiveID signing.Hash, checkpoint certificate.Checkpoint, stateDirectory string) *epochTracker {
+	tracker := &epochTracker{archiveID: archiveID}
+	if stateDirectory != "" {
+		tracker.filePath = filepath.Join(stateDirectory, archiveID.String()+".checkpoint")
+		if saved := tracker.load(); saved.Header.Epoch > checkpoint.Header.Epoch {
+			checkpoint = saved
+		}
+	}
+	tracker.newest.Store(&checkpoint)
+	return tracker
+}
+
+// verify returns the header that chain proves from base, and adopts it if it is the newest.
+func (t *epochTracker) verify(base certificate.Checkpoint, chain certificate.Chain) (certificate.Header, error) {
+	t.verifyMutex.Lock()
+	defer t.verifyMutex.Unlock()
+	newest := *t.newest.Load()
+	if chain.Latest.Header.Epoch >= newest.Header.Epoch {
+		base = newest
+	}
+	next, err := base.Advance(t.archiveID, chain)
+	if err == nil {
+		t.adopt(next)
+	}
+	return next.Header, err
+}
+
+// adopt makes a verified checkpoint the newest, unless a newer one is known.
+func (t *epochTracker) adopt(next certificate.Checkpoint) {
+	for newest := t.newest.Load(); next.Header.Epoch > newest.Header.Epoch; newest = t.newest.Load() {
+		t.newest.CompareAndSwap(newest, &next)
+	}
+}
+
+func (t *epochTracker) markConfirmed() {
+	now := time.Now()
+	t.confirmedAt.Store(&now)
+}
+
+// load returns the saved checkpoint. The file is a cache: if it is absent or damaged, the result
+// is the zero checkpoint, and the client starts from the archive file.
+func (t *epochTracker) load() certificate.Checkpoint {
+	data, err := os.ReadFile(t.filePath)
+	if err != nil {
+		return certificate.Checkpoint{}
+	}
+	saved, err := signing.Decode[checkpointFile](data)
+	if err != nil || saved.Version != checkpointFileVersion || saved.HeaderHash != saved.Header.Hash() || saved.Header.NextVoterSetHash != saved.Voters.Hash() {
+		return certificate.Checkpoint{}
+	}
+	return certificate.Checkpoint{Header: saved.Header, Voters: saved.Voters}
+}
+
+// save writes the checkpoint unless the file has a newer one. It does not sync, since a sync
+// costs more than a whole small read and load tolerates a damaged file.
+func (t *epochTracker) save() error {
+	newest := t.newest.Load()
+	if t.filePath == "" || t.load().Header.Epoch >= newest.Header.Epoch {
+		return nil
+	}
+	directory := filepath.Dir(t.filePath)
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return fmt.Errorf("save the newest epoch: %w", err)
+	}
+	file, err := os.CreateTemp(directory, ".tmp-*")
+	if err != nil {
+		return fmt.Errorf("save the newest epoch: %w", err)
+	}
+	_, err = file.Write(signing.Encode(checkpointFile{checkpointFileVersion, newest.Header, newest.Voters, newest.Header.Hash()}))
+	if err = errors.Join(err, file.Close()); err == nil {
+		err = os.Rename(file.Name(), t.filePath)
+	}
+	if err != nil {
+		return fmt.Errorf("save the newest epoch: %w", errors.Join(err, os.Remove(file.Name())))
+	}
+	return nil
+}

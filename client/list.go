@@ -1,0 +1,165 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"strings"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/manifest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/protocol"
+)
+
+// listBatchCount is the number of children that one query asks for.
+const listBatchCount = 2048
+
+// Child is one item of a directory.
+type Child struct {
+	// Name is one path segment. That of a subdirectory ends in "/".
+	Name string
+	// File is zero for a subdirectory.
+	File File
+}
+
+// IsDirectory reports whether c is a subdirectory.
+func (c Child) IsDirectory() bool { return strings.HasSuffix(c.Name, "/") }
+
+// ListOptions selects a listing. The zero value selects all of it, in the newest epoch.
+type ListOptions struct {
+	// Epoch, if not 0, is the epoch to list.
+	Epoch uint64
+	// After, if set, starts the listing after the child of that name.
+	After string
+}
+
+// selectEpoch returns epoch once c has verified it, or the newest epoch if it is 0.
+func (c *Client) selectEpoch(ctx context.Context, epoch uint64) (uint64, error) {
+	if epoch != 0 && epoch <= c.checkpoint().Header.Epoch {
+		return epoch, nil
+	}
+	newest, err := c.Refresh(ctx)
+	if err == nil && epoch > newest.Number {
+		err = newUnknownEpochError(epoch, newest.Number)
+	}
+	if epoch == 0 {
+		epoch = newest.Number
+	}
+	return epoch, err
+}
+
+// List returns the proven, complete contents of directory in one epoch, in the byte order of their
+// names. "" is the root. A directory without a file is [ErrNotFound]. An error ends the sequence.
+func (c *Client) List(ctx context.Context, directory string, options ListOptions) iter.Seq2[Child, error] {
+	return newSequence(func(yield func(Child) bool) error {
+		directory, err := parseDirectory(directory)
+		if err != nil {
+			return err
+		}
+		query := protocol.Query{List: &protocol.List{Directory: directory, After: options.After, Limit: listBatchCount}}
+		if query.AsOf, err = c.selectEpoch(ctx, options.Epoch); err != nil {
+			return err
+		}
+		for part, isComplete := (*view)(nil), query.AsOf == 0; !isComplete; {
+			if part, err = c.continueWalk(ctx, query, part); err != nil {
+				return fmt.Errorf("list %q: %w", directory, err)
+			}
+			children, err := query.RunList(part.tree())
+			if err != nil && !errors.Is(err, manifest.ErrMissingPage) {
+				return err
+			}
+			isComplete = err == nil && len(children) < listBatchCount
+			for _, child := range children {
+				item := Child{Name: child.Name}
+				if !child.IsDirectory() {
+					item.File = newFile(child.Entry)
+				}
+				if !yield(item) {
+					return nil
+				}
+			}
+			if len(children) > 0 {
+				// A new value, since a cancelled call may still read the old one.
+				query.List, part = &protocol.List{Directory: directory, After: children[len(children)-1].Name, Limit: listBatchCount}, nil
+			}
+		}
+		if query.List.After == "" && directory != "" {
+			return newUnknownDirectoryError(directory, query.AsOf)
+		}
+		return nil
+	})
+}
+
+// Walk returns every file under directory in one epoch, in the byte order of their paths, with
+// proof that none is omitted. Epoch 0 selects the newest. "" is the root. A directory without a
+// file is [ErrNotFound]. An error ends the sequence.
+func (c *Client) Walk(ctx context.Context, directory string, epoch uint64) iter.Seq2[File, error] {
+	return newSequence(func(yield func(File) bool) error {
+		directory, err := parseDirectory(directory)
+		if err != nil {
+			return err
+		}
+		query := protocol.Query{Scan: &protocol.Scan{Prefix: formatPrefix(directory)}}
+		if query.AsOf, err = c.selectEpoch(ctx, epoch); err != nil {
+			return err
+		}
+		isEmpty := true
+		if query.AsOf > 0 {
+			err = c.scanManifest(ctx, query, func(entry manifest.Entry) bool {
+				isEmpty = false
+				return yield(newFile(entry))
+			})
+		}
+		if err == nil && isEmpty && directory != "" {
+			return newUnknownDirectoryError(directory, query.AsOf)
+		}
+		return err
+	})
+}
+
+// scanManifest runs query.Scan to its end, or until visit returns false.
+func (c *Client) scanManifest(ctx context.Context, query protocol.Query, visit func(manifest.Entry) bool) error {
+	for part := (*view)(nil); ; {
+		var err error
+		if part, err = c.continueWalk(ctx, query, part); err != nil {
+			return fmt.Errorf("scan %q: %w", query.Scan.Prefix, err)
+		}
+		next := *query.Scan
+		err = query.RunScan(part.tree(), func(entry manifest.Entry) bool {
+			next.AfterPath, next.AfterAddedEpoch = entry.Path, entry.AddedEpoch
+			return visit(entry)
+		})
+		if !errors.Is(err, manifest.ErrMissingPage) {
+			return err
+		}
+		if next != *query.Scan {
+			query.Scan, part = &next, nil
+		}
+	}
+}
+
+func formatPrefix(directory string) string {
+	if directory == "" {
+		return ""
+	}
+	return directory + "/"
+}
+
+func newUnknownDirectoryError(directory string, epoch uint64) error {
+	return fmt.Errorf("directory %q: %w in epoch %d", directory, ErrNotFound, epoch)
+}
+
+// newSequence returns the values that produce yields, followed by its error if there is one.
+func newSequence[T any](produce func(yield func(T) bool) error) iter.Seq2[T, error] {
+	return func(yield func(T, error) bool) {
+		isOpen := true
+		err := produce(func(value T) bool {
+			isOpen = isOpen && yield(value, nil)
+			return isOpen
+		})
+		if err != nil && isOpen {
+			var zero T
+			yield(zero, err)
+		}
+	}
+}

@@ -1,0 +1,105 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"strconv"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/certificate"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/manifest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/protocol"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/trustfile"
+)
+
+// fetchMembership returns the membership of the checkpoint or of a later epoch.
+func (c *Client) fetchMembership(ctx context.Context) (*membership.Membership, error) {
+	if !c.isConfirmed() {
+		if _, err := c.Refresh(ctx); err != nil {
+			return nil, err
+		}
+	}
+	if members := c.members.Load(); members.Root() == c.checkpoint().Header.MembershipRoot {
+		return members, nil
+	}
+	result, err := c.askQuery(ctx, protocol.Query{Newest: true, WithMembership: true})
+	if err != nil {
+		return nil, fmt.Errorf("fetch the membership: %w", err)
+	}
+	c.members.Store(result.answer.Membership)
+	return result.answer.Membership, nil
+}
+
+// fetchMirrors returns the URL of every active server that one server knows. The list is not
+// authenticated: check each ID against the membership.
+func (c *Client) fetchMirrors(ctx context.Context) ([]protocol.Mirror, error) {
+	result, err := c.askQuery(ctx, protocol.Query{WithDirectory: true})
+	if err != nil {
+		return nil, fmt.Errorf("fetch the server list: %w", err)
+	}
+	var mirrors []protocol.Mirror
+	for _, mirror := range result.answer.Directory {
+		if mirror.URL, err = trustfile.ParseServerURL(mirror.URL); err == nil {
+			mirrors = append(mirrors, mirror)
+		}
+	}
+	return mirrors, nil
+}
+
+// fetchChain returns a verified chain from base to an epoch no older than the checkpoint.
+func (c *Client) fetchChain(ctx context.Context, base certificate.Checkpoint) (certificate.Chain, error) {
+	known := c.checkpoint()
+	route := protocol.ChainRoute + "?after=" + strconv.FormatUint(base.Header.Epoch, 10)
+	return askServers(ctx, c, func(ctx context.Context, target *server) (certificate.Chain, error) {
+		data, err := c.callServer(ctx, target.url, http.MethodGet, route, nil, protocol.MaxAnswerBytes)
+		if err != nil {
+			return certificate.Chain{}, err
+		}
+		chain, err := signing.Decode[certificate.Chain](data)
+		if err != nil {
+			return chain, err
+		}
+		if epoch := chain.Latest.Header.Epoch; epoch < known.Header.Epoch {
+			return chain, fmt.Errorf("epoch=%d is before the known epoch=%d", epoch, known.Header.Epoch)
+		}
+		// Advance from base checks every signature, also of an epoch that c has already verified.
+		next, err := base.Advance(c.archiveID, chain)
+		if err != nil {
+			return chain, fmt.Errorf("%w: %w", ErrVerification, err)
+		}
+		c.epochs.adopt(next)
+		return chain, nil
+	})
+}
+
+// pathProof is the result of lookups under one certified header.
+type pathProof struct {
+	header certificate.Header
+	// entries holds the newest version of each path, and the zero entry for an unknown path.
+	entries []manifest.Entry
+	pages   manifest.PageSet
+}
+
+// lookupPaths looks up paths under header, which c has verified. Servers keep the pages of an old
+// root for some minutes; after that the error wraps [ErrUnavailable].
+func (c *Client) lookupPaths(ctx context.Context, header certificate.Header, paths []string) (pathProof, error) {
+	proof := pathProof{header: header, pages: manifest.PageSet{}}
+	for len(proof.entries) < len(paths) {
+		remaining := paths[len(proof.entries):]
+		query := protocol.Query{Paths: remaining[:min(len(remaining), protocol.MaxQueryPathCount)], Pinned: true}
+		pending := c.prepareQuery(query, certificate.Checkpoint{Header: header}, nil)
+		result, err := pending.local, error(nil)
+		if result == nil {
+			if result, err = c.askPending(ctx, pending); err != nil {
+				return pathProof{}, fmt.Errorf("look up paths in epoch=%d: %w", header.Epoch, err)
+			}
+		}
+		proof.entries = append(proof.entries, result.trace.Entries...)
+		for _, page := range result.trace.Pages {
+			proof.pages.Add(page)
+		}
+	}
+	return proof, nil
+}

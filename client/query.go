@@ -1,0 +1,191 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/certificate"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/manifest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/protocol"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
+)
+
+// polledOperatorCount is the number of operators that must agree on what no proof can show:
+// that no newer epoch exists, or that no file has a given hash.
+const polledOperatorCount = 3
+
+// view is a verified answer: a certified header, and the trace of the query's walk under it.
+type view struct {
+	header certificate.Header
+	trace  *protocol.Trace
+	// answer has the unverified parts. It is zero if the cache answered.
+	answer protocol.Answer
+	// others holds the remaining answers of a poll.
+	others []*view
+}
+
+// pendingQuery is a query bound to the checkpoint and the pages that the client had when it began.
+type pendingQuery struct {
+	query      protocol.Query
+	base       certificate.Checkpoint
+	knownPages manifest.PageSet
+	// local is the result from the cache, or nil if a page is missing.
+	local *view
+}
+
+// prepareQuery walks as far as the cache and heldPages allow, and lists those pages as known.
+func (c *Client) prepareQuery(query protocol.Query, base certificate.Checkpoint, heldPages manifest.PageSet) *pendingQuery {
+	query.Epoch, query.Root = base.Header.Epoch, base.Header.ManifestRoot
+	query.KnownPages = slices.Collect(maps.Keys(heldPages))
+	pending := &pendingQuery{base: base}
+	trace, err := query.Walk(manifest.Tree{Root: query.Root, Source: layeredSource{heldPages, c.pages}})
+	if err == nil && query.Digest == nil {
+		pending.local = &view{header: base.Header, trace: trace}
+	}
+	pending.knownPages = trace.Pages
+	if query.Digest != nil {
+		pending.knownPages = c.pages.collectUpperPages(query.Root)
+	}
+	query.KnownPages = slices.Collect(maps.Keys(pending.knownPages))
+	query.KnownPages = query.KnownPages[:min(len(query.KnownPages), protocol.MaxKnownPageCount)]
+	pending.query = query
+	return pending
+}
+
+// sendQuery sends pending to one server and verifies the answer.
+func (c *Client) sendQuery(ctx context.Context, target *server, pending *pendingQuery) (*view, error) {
+	data, err := c.callServer(ctx, target.url, http.MethodPost, protocol.QueryRoute, signing.Encode(pending.query), protocol.MaxAnswerBytes)
+	if err != nil {
+		return nil, err
+	}
+	answer, err := signing.Decode[protocol.Answer](data)
+	if err != nil {
+		return nil, err
+	}
+	result, err := c.verifyAnswer(pending, answer)
+	if err != nil && !errors.Is(err, certificate.ErrOlderEpoch) {
+		err = fmt.Errorf("%w: %w", ErrVerification, err)
+	}
+	return result, err
+}
+
+func (c *Client) verifyAnswer(pending *pendingQuery, answer protocol.Answer) (*view, error) {
+	query, result := pending.query, &view{header: pending.base.Header, answer: answer}
+	pages, err := manifest.NewPageSet(answer.Pages)
+	if err != nil {
+		return nil, err
+	}
+	if answer.Chain != nil && !query.Pinned {
+		if result.header, err = c.epochs.verify(pending.base, *answer.Chain); err != nil {
+			return nil, err
+		}
+	}
+	tree := manifest.Tree{Root: result.header.ManifestRoot, Source: layeredSource{pages, pending.knownPages}}
+	if result.trace, err = query.Locate(answer.Location).Walk(tree); err != nil {
+		return nil, err
+	}
+	if query.Digest != nil && answer.Location != nil && (len(result.trace.Entries) == 0 || !query.Digest.Matches(result.trace.Entries[0])) {
+		return nil, fmt.Errorf("path %.200q does not have hash=%s", answer.Location.Path, query.Digest.Hash)
+	}
+	if query.WithMembership && (answer.Membership == nil || answer.Membership.Root() != result.header.MembershipRoot) {
+		return nil, fmt.Errorf("the membership does not have root=%s of epoch=%d", result.header.MembershipRoot, result.header.Epoch)
+	}
+	c.pages.addPages(result.trace.Pages)
+	return result, nil
+}
+
+// askQuery returns the first valid answer to query.
+func (c *Client) askQuery(ctx context.Context, query protocol.Query) (*view, error) {
+	return c.askPending(ctx, c.prepareQuery(query, c.checkpoint(), nil))
+}
+
+func (c *Client) askPending(ctx context.Context, pending *pendingQuery) (*view, error) {
+	query := pending.query
+	plan := askPlan{isSmall: !query.Newest && (len(query.Paths) == 1 || query.Digest != nil), isRandom: query.WithHolderMap}
+	result, err := askFirst(ctx, c, plan, func(ctx context.Context, target *server) (*view, error) {
+		return c.sendQuery(ctx, target, pending)
+	})
+	if err == nil && query.Newest && !c.isStale(result.header) {
+		c.epochs.markConfirmed()
+	}
+	return result, err
+}
+
+// pollOperators sends query to servers of several operators, each of which first checks with its
+// peers. It returns the answer of the highest epoch, as soon as isFinal accepts that one.
+func (c *Client) pollOperators(ctx context.Context, query protocol.Query, isFinal func(*view) bool) (*view, error) {
+	query.Refresh = true
+	pending := c.prepareQuery(query, c.checkpoint(), nil)
+	plan := askPlan{answerCount: min(polledOperatorCount, len(pending.base.Voters))}
+	var best *view
+	var all []*view
+	var operators []int
+	call := func(ctx context.Context, target *server) (*view, error) { return c.sendQuery(ctx, target, pending) }
+	err := collectAnswers(ctx, c.servers, plan, call, func(next *view) int {
+		if best == nil || next.supersedes(best) {
+			best = next
+		}
+		all = append(all, next)
+		if !slices.Contains(operators, next.answer.Operator) {
+			operators = append(operators, next.answer.Operator)
+		}
+		if isFinal(best) && !c.isStale(best.header) {
+			return 0
+		}
+		return plan.answerCount - len(operators)
+	})
+	if err != nil {
+		return nil, err
+	}
+	c.epochs.markConfirmed()
+	best.others = slices.DeleteFunc(all, func(other *view) bool { return other == best })
+	return best, nil
+}
+
+// supersedes reports whether v is a better answer than other. A newer epoch wins, except that a
+// proven location of a digest outranks the unproven claim that there is none, and a live one
+// outranks a retired one, since another path may have the same bytes.
+func (v *view) supersedes(other *view) bool {
+	if (v.answer.Location == nil) != (other.answer.Location == nil) {
+		return v.answer.Location != nil
+	}
+	if v.answer.Location != nil && v.hasLiveEntry() != other.hasLiveEntry() {
+		return v.hasLiveEntry()
+	}
+	return v.header.Epoch > other.header.Epoch
+}
+
+// firstEntry returns the result of the first lookup, or the zero entry.
+func (v *view) firstEntry() manifest.Entry {
+	if len(v.trace.Entries) == 0 {
+		return manifest.Entry{}
+	}
+	return v.trace.Entries[0]
+}
+
+func (v *view) hasLiveEntry() bool { return v.firstEntry().Path != "" && v.firstEntry().IsLive() }
+
+// continueWalk returns the next part of the walk of query, from the cache if possible. previous is
+// the part before it, or nil. The parts may be under different roots, so query.AsOf must be fixed.
+func (c *Client) continueWalk(ctx context.Context, query protocol.Query, previous *view) (*view, error) {
+	var heldPages manifest.PageSet
+	if previous != nil {
+		if heldPages = previous.trace.Pages; len(heldPages) >= protocol.MaxKnownPageCount {
+			return nil, fmt.Errorf("the walk reads more than pageCount=%d pages between two results; name a subdirectory", protocol.MaxKnownPageCount)
+		}
+	}
+	pending := c.prepareQuery(query, c.checkpoint(), heldPages)
+	if pending.local != nil {
+		return pending.local, nil
+	}
+	return c.askPending(ctx, pending)
+}
+
+// tree returns the manifest of v, limited to the pages that its walk read.
+func (v *view) tree() manifest.Tree {
+	return manifest.Tree{Root: v.header.ManifestRoot, Source: v.trace.Pages}
+}

@@ -1,0 +1,187 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/download"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/protocol"
+)
+
+// maxResolutionCount bounds how often one read follows a path that keeps changing.
+const maxResolutionCount = 4
+
+// ReadOptions selects what a read returns. The zero value selects the whole live file.
+type ReadOptions struct {
+	Range Range
+	// Epoch, if not 0, selects the version that the path had in that epoch. The read fails with
+	// a [*RetiredError] if that version has been retired or replaced since.
+	Epoch uint64
+	// Prepare, if set, is called with the resolved file before any byte is written, and again if
+	// the path turns out to have changed. It returns the number of leading bytes of the range to
+	// omit, which resumes an earlier read.
+	Prepare func(File) (skipCount int64, err error)
+}
+
+// ReadResult describes a read. After an error, ByteCount is the length of the verified prefix
+// that was written.
+type ReadResult struct {
+	File      File
+	ByteCount int64
+	// MirrorURL is the server that sent the first bytes.
+	MirrorURL string
+}
+
+// Read writes the verified bytes of reference to output, in order and in bounded memory.
+// reference is a path, "blake3:HEX" or "sha256:HEX". An error from output is returned unchanged.
+//
+// A read whose path is in the cache takes one round trip, to a holder, which confirms that the
+// path still names these bytes.
+func (c *Client) Read(ctx context.Context, reference string, options ReadOptions, output io.Writer) (ReadResult, error) {
+	target, err := parseReference(reference)
+	if err != nil {
+		return ReadResult{}, err
+	}
+	c.scheduleRefresh()
+	resolved, ok := c.resolveLocally(target)
+	// No holder confirms a read of no bytes, or a refusal of its range.
+	if !ok || options.Epoch != 0 || options.Range.Offset >= resolved.file.Size {
+		if resolved, err = c.resolveRemotely(ctx, target, options.Epoch); err != nil {
+			return ReadResult{}, err
+		}
+	}
+	for resolutionCount := 1; ; resolutionCount++ {
+		confirmPath := target.path != "" && resolutionCount < maxResolutionCount
+		result, err := c.readResolved(ctx, resolved, options, confirmPath, output)
+		claim, isStale := errors.AsType[*download.StaleError](err)
+		if !isStale {
+			return result, err
+		}
+		if resolved, err = c.checkStaleClaim(ctx, target, options.Epoch, resolved, claim); err != nil {
+			return ReadResult{}, err
+		}
+	}
+}
+
+// ReadFile is [Client.Read] for a file that c has returned. It reads that version, and does not
+// ask whether the path still names it. options.Epoch is ignored.
+func (c *Client) ReadFile(ctx context.Context, file File, options ReadOptions, output io.Writer) (ReadResult, error) {
+	return c.readResolved(ctx, resolution{file: file}, options, false, output)
+}
+
+// checkStaleClaim resolves target again after a mirror said that it has changed. If the claim is
+// false, the result omits that mirror, and its next claims are ignored for a while.
+func (c *Client) checkStaleClaim(ctx context.Context, target target, epoch uint64, previous resolution, claim *download.StaleError) (resolution, error) {
+	next := previous
+	if claimedAt, ok := c.falseClaims.Load(claim.Mirror.ID); !ok || time.Since(claimedAt.(time.Time)) > failureBackoff {
+		hasEpoch := func(result *view) bool { return result.header.Epoch >= claim.Epoch }
+		result, err := c.pollOperators(ctx, newLookupQuery(target, epoch), hasEpoch)
+		if err != nil {
+			return resolution{}, fmt.Errorf("resolve %s: %w", target, err)
+		}
+		if next, err = c.interpretLookup(target, epoch, result); err != nil || next.file != previous.file {
+			return next, err
+		}
+		c.falseClaims.Store(claim.Mirror.ID, time.Now())
+	}
+	if next.mirrors == nil {
+		next.mirrors = c.findCachedMirrors(next.file.BLAKE3)
+	}
+	next.mirrors = slices.DeleteFunc(next.mirrors, func(mirror Mirror) bool { return mirror.ID == claim.Mirror.ID })
+	return next, nil
+}
+
+// readResolved downloads a resolved file. If every known mirror fails, it continues from the
+// mirrors that servers of other operators name.
+func (c *Client) readResolved(ctx context.Context, resolved resolution, options ReadOptions, confirmPath bool, output io.Writer) (ReadResult, error) {
+	result := ReadResult{File: resolved.file}
+	request, err := newDownloadRequest(resolved.file, options)
+	if err != nil || request.Length == 0 {
+		return result, err
+	}
+	if confirmPath {
+		request.Path, request.Epoch = resolved.file.Path, resolved.epoch
+	}
+	request.Mirrors = resolved.mirrors
+	if len(request.Mirrors) == 0 {
+		if request.Mirrors, err = c.FindMirrors(ctx, resolved.file); err != nil {
+			return result, err
+		}
+	}
+	for isRetry := false; ; isRetry = true {
+		part, err := c.downloader.Read(ctx, request, output)
+		if result.ByteCount == 0 {
+			result.MirrorURL = part.Mirror.URL
+		}
+		result.ByteCount += part.ByteCount
+		if _, allFailed := errors.AsType[*download.Error](err); !allFailed {
+			return result, err
+		}
+		if isRetry && part.ByteCount == 0 {
+			return result, wrapDownloadError(resolved.file, err)
+		}
+		mirrors, pollErr := c.pollMirrors(ctx, resolved.file)
+		if errors.Is(pollErr, ErrRetired) {
+			return result, pollErr
+		} else if pollErr != nil {
+			return result, wrapDownloadError(resolved.file, err)
+		}
+		request.Mirrors = mergeMirrors(mirrors, request.Mirrors)
+		request.Offset, request.Length = request.Offset+part.ByteCount, request.Length-part.ByteCount
+		if result.ByteCount > 0 {
+			request.Path = ""
+		}
+	}
+}
+
+func newDownloadRequest(file File, options ReadOptions) (download.Request, error) {
+	if file.RetiredEpoch != 0 {
+		return download.Request{}, &RetiredError{file}
+	}
+	offset, length, err := options.Range.clamp(file.Size)
+	if err == nil && options.Prepare != nil {
+		var skipCount int64
+		if skipCount, err = options.Prepare(file); err == nil && (skipCount < 0 || skipCount > length) {
+			err = fmt.Errorf("%w: skipCount=%d must be from 0 to length=%d", ErrInvalidArgument, skipCount, length)
+		}
+		offset, length = offset+skipCount, length-skipCount
+	}
+	return download.Request{Object: file.object(), Offset: offset, Length: length}, err
+}
+
+// wrapDownloadError names the file. A mirror's unproven claim of retirement counts as unavailable.
+func wrapDownloadError(file File, err error) error {
+	if errors.Is(err, download.ErrRetired) {
+		return fmt.Errorf("%q: %w: the manifest lists the file, but %w", file.Path, ErrUnavailable, err)
+	}
+	return fmt.Errorf("%q: %w", file.Path, err)
+}
+
+// pollMirrors returns the mirrors of file that servers of several operators name.
+func (c *Client) pollMirrors(ctx context.Context, file File) ([]Mirror, error) {
+	target := target{digest: protocol.Digest{Hash: file.BLAKE3}}
+	result, err := c.pollOperators(ctx, newLookupQuery(target, 0), func(*view) bool { return false })
+	if err != nil {
+		return nil, err
+	}
+	resolved, err := c.interpretLookup(target, 0, result)
+	for _, other := range result.others {
+		resolved.mirrors = mergeMirrors(resolved.mirrors, convertMirrors(other.answer.Mirrors))
+	}
+	return resolved.mirrors, err
+}
+
+// mergeMirrors appends the mirrors of additional that are not in mirrors. It compares URLs too,
+// since a false list may pair an honest server's ID with another URL.
+func mergeMirrors(mirrors, additional []Mirror) []Mirror {
+	for _, mirror := range additional {
+		if !slices.ContainsFunc(mirrors, func(other Mirror) bool { return other.ID == mirror.ID && other.URL == mirror.URL }) {
+			mirrors = append(mirrors, mirror)
+		}
+	}
+	return mirrors
+}

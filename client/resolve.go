@@ -1,0 +1,132 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/download"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/manifest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/protocol"
+)
+
+// File is one version of a path, as the certified manifest describes it.
+type File struct {
+	Path     string    `json:"path"`
+	Size     int64     `json:"size"`
+	BLAKE3   Hash      `json:"blake3"`
+	SHA256   Hash      `json:"sha256"`
+	Modified time.Time `json:"modified"`
+	// AddedEpoch is the first epoch with this version.
+	AddedEpoch uint64 `json:"added_epoch"`
+	// RetiredEpoch is the first epoch without this version, or 0 while it is live.
+	RetiredEpoch uint64 `json:"retired_epoch,omitempty"`
+	// Reason explains the retirement.
+	Reason string `json:"reason,omitempty"`
+}
+
+func newFile(entry manifest.Entry) File {
+	return File{
+		Path: entry.Path, Size: entry.Object.Size, BLAKE3: entry.Object.ID, SHA256: entry.Object.SHA256,
+		Modified: time.Unix(entry.ModifiedUnix, 0).UTC(), AddedEpoch: entry.AddedEpoch, RetiredEpoch: entry.RetiredEpoch, Reason: entry.Reason,
+	}
+}
+
+func (f File) object() content.Object {
+	return content.Object{ID: f.BLAKE3, SHA256: f.SHA256, Size: f.Size}
+}
+
+// Resolve returns the file that reference names: a path, "blake3:HEX" or "sha256:HEX".
+//
+// With epoch 0 it returns the live file, after a server has confirmed it. Otherwise it returns the
+// version that the path had in that epoch, whose RetiredEpoch is set if it has been retired since.
+// A hash names the same bytes in every epoch, so it ignores epoch.
+//
+// The error wraps [ErrNotFound] or is a [*RetiredError] only after servers of several operators
+// have been asked. Neither result is cached.
+func (c *Client) Resolve(ctx context.Context, reference string, epoch uint64) (File, error) {
+	target, err := parseReference(reference)
+	if err != nil {
+		return File{}, err
+	}
+	resolved, err := c.resolveRemotely(ctx, target, epoch)
+	return resolved.file, err
+}
+
+// resolution is a proven file.
+type resolution struct {
+	file File
+	// epoch is that of the header that proves file.
+	epoch uint64
+	// mirrors is nil if the cache answered.
+	mirrors []download.Mirror
+}
+
+// resolveLocally returns the live file of target if the cache proves it under a confirmed checkpoint.
+func (c *Client) resolveLocally(target target) (resolution, bool) {
+	path, ok := target.path, true
+	if path == "" {
+		path, ok = c.locations.Get(target.digest)
+	}
+	if !ok || !c.isConfirmed() {
+		return resolution{}, false
+	}
+	header := &c.epochs.newest.Load().Header
+	entry, ok, err := manifest.Tree{Root: header.ManifestRoot, Source: c.pages}.Latest(path)
+	if err != nil || !ok || !entry.IsLive() || target.path == "" && !target.digest.Matches(entry) {
+		return resolution{}, false
+	}
+	return resolution{file: newFile(entry), epoch: header.Epoch}, true
+}
+
+// resolveRemotely asks one server, and several operators unless its answer is a live, fresh file.
+func (c *Client) resolveRemotely(ctx context.Context, target target, epoch uint64) (resolution, error) {
+	query := newLookupQuery(target, epoch)
+	query.Newest = !c.isConfirmed() || query.AsOf > c.checkpoint().Header.Epoch
+	isFound := func(result *view) bool {
+		if query.AsOf != 0 {
+			return result.header.Epoch >= query.AsOf
+		}
+		return result.hasLiveEntry()
+	}
+	result, err := c.askQuery(ctx, query)
+	if err == nil && (!isFound(result) || !c.isConfirmed()) {
+		result, err = c.pollOperators(ctx, query, isFound)
+	}
+	if err != nil {
+		return resolution{}, fmt.Errorf("resolve %s: %w", target, err)
+	}
+	return c.interpretLookup(target, query.AsOf, result)
+}
+
+func newLookupQuery(target target, epoch uint64) protocol.Query {
+	if target.path == "" {
+		return protocol.Query{Digest: &target.digest, WithMirrors: true}
+	}
+	return protocol.Query{Paths: []string{target.path}, AsOf: epoch, WithMirrors: true}
+}
+
+func (c *Client) interpretLookup(target target, epoch uint64, result *view) (resolution, error) {
+	entry := result.firstEntry()
+	if epoch > result.header.Epoch {
+		return resolution{}, newUnknownEpochError(epoch, result.header.Epoch)
+	}
+	if epoch == 0 {
+		epoch = result.header.Epoch
+	}
+	if entry.Path == "" {
+		return resolution{}, fmt.Errorf("%s: %w in epoch %d", target, ErrNotFound, epoch)
+	}
+	if !entry.IsLiveAt(epoch) {
+		return resolution{}, &RetiredError{newFile(entry)}
+	}
+	if target.path == "" {
+		c.locations.Add(target.digest, entry.Path)
+	}
+	return resolution{file: newFile(entry), epoch: result.header.Epoch, mirrors: convertMirrors(result.answer.Mirrors)}, nil
+}
+
+func newUnknownEpochError(epoch, newestEpoch uint64) error {
+	return fmt.Errorf("epoch %d: %w: the newest epoch is %d", epoch, ErrNotFound, newestEpoch)
+}

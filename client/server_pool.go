@@ -1,0 +1,132 @@
+package client
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/download"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/trustfile"
+)
+
+// failureBackoff is how long a server that failed or was too slow is asked last.
+const failureBackoff = 30 * time.Second
+
+// server is a source of metadata.
+type server struct {
+	url      string
+	failedAt atomic.Pointer[time.Time]
+}
+
+func (s *server) markFailed() {
+	now := time.Now()
+	s.failedAt.Store(&now)
+}
+
+func (s *server) hasRecentFailure() bool {
+	failedAt := s.failedAt.Load()
+	return failedAt != nil && time.Since(*failedAt) < failureBackoff
+}
+
+// serverPool orders the servers to ask. It keeps the seeds, which the user supplied, apart from
+// the servers that a holder map named, so that a false map cannot displace the seeds.
+type serverPool struct {
+	// first is Options.ServerURL, or nil.
+	first *server
+	seeds []*server
+	// preferred is the last server to answer. Asking it again reuses its connection.
+	preferred atomic.Pointer[server]
+	// latency is a moving average of the time of small queries, in nanoseconds.
+	latency atomic.Int64
+
+	mutex   sync.Mutex
+	learned []*server
+}
+
+func newServerPool(firstURL string, seedURLs []string) (*serverPool, error) {
+	pool := new(serverPool)
+	if firstURL != "" {
+		parsed, err := trustfile.ParseServerURL(firstURL)
+		if err != nil {
+			return nil, fmt.Errorf("%w: %w", ErrInvalidArgument, err)
+		}
+		pool.first = &server{url: parsed}
+		pool.seeds = append(pool.seeds, pool.first)
+		pool.preferred.Store(pool.first)
+	}
+	for _, url := range seedURLs {
+		if pool.first == nil || url != pool.first.url {
+			pool.seeds = append(pool.seeds, &server{url: url})
+		}
+	}
+	return pool, nil
+}
+
+// setLearned replaces the learned servers. The first call also releases the preferred seed, so
+// that long-lived clients spread over the whole mesh.
+func (p *serverPool) setLearned(mirrors []download.Mirror) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	existing := make(map[string]*server, len(p.seeds)+len(p.learned))
+	for _, known := range slices.Concat(p.seeds, p.learned) {
+		existing[known.url] = known
+	}
+	if len(p.learned) == 0 {
+		p.preferred.Store(p.first)
+	}
+	p.learned = make([]*server, len(mirrors))
+	for index, mirror := range mirrors {
+		if p.learned[index] = existing[mirror.URL]; p.learned[index] == nil {
+			p.learned[index] = &server{url: mirror.URL}
+		}
+	}
+}
+
+// selectNext returns a server that is not in tried, or nil: the preferred one if usePreferred is
+// set, then learned servers and seeds alternately at random, and those with a recent failure last.
+func (p *serverPool) selectNext(tried []*server, usePreferred bool) *server {
+	if preferred := p.preferred.Load(); usePreferred && len(tried) == 0 && preferred != nil && !preferred.hasRecentFailure() {
+		return preferred
+	}
+	p.mutex.Lock()
+	groups := [2][]*server{p.learned, p.seeds}
+	p.mutex.Unlock()
+	if len(tried)%2 == 1 {
+		groups[0], groups[1] = groups[1], groups[0]
+	}
+	var fallback *server
+	for _, group := range groups {
+		start := rand.IntN(max(1, len(group)))
+		for offset := range group {
+			candidate := group[(start+offset)%len(group)]
+			switch {
+			case slices.Contains(tried, candidate):
+			case !candidate.hasRecentFailure():
+				return candidate
+			case fallback == nil:
+				fallback = candidate
+			}
+		}
+	}
+	return fallback
+}
+
+func (p *serverPool) recordLatency(sample time.Duration) {
+	average := p.latency.Load()
+	if average == 0 {
+		average = int64(sample)
+	}
+	p.latency.Store(average + (int64(sample)-average)/8)
+}
+
+// computeHedgeDelay returns how long a small query runs before another server is asked too.
+func (p *serverPool) computeHedgeDelay() time.Duration {
+	average := time.Duration(p.latency.Load())
+	if average == 0 {
+		return initialHedgeDelay
+	}
+	return min(max(3*average, minHedgeDelay), maxHedgeDelay)
+}

@@ -1,0 +1,44 @@
+package main
+
+import (
+	"io"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/client"
+)
+
+const cacheDirectoryVariable = "MIRRORMESH_CACHE"
+
+// openClient opens the archive that the global flags name. The client remembers the newest epoch
+// in the user's cache directory when it is closed.
+func (g *globalOptions) openClient() (*client.Client, error) {
+	archiveFile, err := g.requireArchiveFile()
+	if err != nil {
+		return nil, err
+	}
+	options := client.Options{ServerURL: g.serverURL, StateDirectory: os.Getenv(cacheDirectoryVariable)}
+	if cacheDirectory, err := os.UserCacheDir(); err == nil && options.StateDirectory == "" {
+		options.StateDirectory = filepath.Join(cacheDirectory, "mirrormesh")
+	}
+	return client.Open(archiveFile, options)
+}
+
+// runWithClient calls run with an open client. It warns on diagnostics if the result is from a
+// stale epoch, or if the epoch could not be remembered; neither fails the command.
+func (g *globalOptions) runWithClient(diagnostics io.Writer, run func(*client.Client) error) error {
+	archive, err := g.openClient()
+	if err != nil {
+		return err
+	}
+	err = run(archive)
+	if epoch := archive.Epoch(); err == nil && epoch.IsStale && epoch.Number > 0 {
+		printLine(diagnostics, "warning: the newest epoch found, %d, is %v old; run 'mirrormesh status'",
+			epoch.Number, time.Since(epoch.Time).Round(time.Second))
+	}
+	if closeErr := archive.Close(); closeErr != nil {
+		printLine(diagnostics, "warning: %v; set %s to a writable directory", closeErr, cacheDirectoryVariable)
+	}
+	return err
+}
