@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testnet"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/textfile"
 )
 
 const (
@@ -89,4 +90,13 @@ func setNetworkRunner(command *cobra.Command, run func(network *testnet.Network,
 		return run(network, arguments)
 	}
 	return command
+}
+
+// printResult writes result to standard output, as JSON or as text.
+func printResult(command *cobra.Command, asJSON bool, result fmt.Stringer) {
+	if asJSON {
+		fmt.Fprintf(command.OutOrStdout(), "%s", textfile.EncodeJSON(result))
+	} else {
+		fmt.Fprintln(command.OutOrStdout(), result)
+	}
 }

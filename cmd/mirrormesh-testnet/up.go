@@ -14,6 +14,8 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/textfile"
 )
 
+const defaultUpTimeout = 10 * time.Minute
+
 func init() { registerCommand(newUpCommand) }
 
 func newUpCommand() *cobra.Command {
@@ -63,9 +65,10 @@ func newUpCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&options.Directory, "dir", "", "`DIRECTORY` to create the network in")
 	addNetworkFlags(flags, &options)
+	flags.StringVar(&options.ArchiveName, "name", "", "archive name, equal on all hosts and new for each run with one seed (default: random, or testnet with --hosts)")
 	flags.StringSliceVar(&options.Hosts, "hosts", nil, "comma-separated host `NAMES` of a mesh that spans machines")
 	flags.StringVar(&options.Host, "host", "", "`NAME` of this machine; one that is not in --hosts starts no server")
-	flags.DurationVar(&timeout, "timeout", 10*time.Minute, "longest wait until the mesh accepts a publish")
+	flags.DurationVar(&timeout, "timeout", defaultUpTimeout, "longest wait until the mesh accepts a publish")
 	flags.BoolVar(&planOnly, "plan-only", false, "write keys and configurations, and start nothing")
 	flags.BoolVar(&printJSON, "json", false, "print testnet.json")
 	requireFlags(command, "dir")

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -60,6 +61,9 @@ func Up(ctx context.Context, options Options) (*Network, error) {
 
 // Create writes the keys, the archive file, the configurations and testnet.json. It starts nothing.
 func Create(options Options) (*Network, error) {
+	if options.ArchiveName == "" && len(options.Hosts) == 0 {
+		options.ArchiveName = fmt.Sprintf("testnet-%012x", rand.Uint64()>>16)
+	}
 	genesis, servers, err := planArchive(options.Topology)
 	if err != nil {
 		return nil, err

@@ -7,6 +7,7 @@
 package testnet
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -30,6 +31,9 @@ const (
 
 // Topology selects the members and the policy of an archive.
 type Topology struct {
+	// ArchiveName is part of the genesis. Clients remember epochs by archive ID, so two runs with
+	// one seed need different names. If it is empty, [Create] draws one for a mesh on one machine.
+	ArchiveName string `json:"archive_name"`
 	// Seed determines every key and every random choice of the plan.
 	Seed uint64 `json:"seed"`
 	// OperatorCount and ServerCount count the honest operators and their servers.
@@ -102,7 +106,7 @@ func planArchive(topology Topology) (membership.Genesis, []Server, error) {
 	for index := range topology.SubnetOperatorCount {
 		planner.admit(fmt.Sprintf("subnet-%03d", index), formatPrefix(topology.OperatorCount+1), "sybil", 1, serverCapacityBytes)
 	}
-	genesis, err := membership.NewGenesis("testnet", topology.Policy(), membership.Founding{
+	genesis, err := membership.NewGenesis(cmp.Or(topology.ArchiveName, "testnet"), topology.Policy(), membership.Founding{
 		Admins:         []signing.PublicKey{topology.DeriveKey("admin").Public()},
 		AdminThreshold: 1,
 		Publishers:     []signing.PublicKey{topology.DeriveKey("publisher").Public()},

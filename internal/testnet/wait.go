@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
 )
 
 const minPollInterval = 50 * time.Millisecond
@@ -109,4 +111,32 @@ func (n *Network) WaitUntilWritable(ctx context.Context) error {
 		return fmt.Errorf("wait until the servers know each other: %w", err)
 	}
 	return nil
+}
+
+// WaitForHolders waits until each of observers counts audited holders of each of ids in at least
+// operatorCount distinct operators.
+func WaitForHolders(ctx context.Context, observers []Server, ids []signing.Hash, operatorCount int) error {
+	for _, id := range ids {
+		err := WaitForEach(ctx, observers, func(observer Server) error {
+			report, err := observer.FetchHolders(ctx, id)
+			if err == nil && report.OperatorCount < operatorCount {
+				err = fmt.Errorf("object %s has audited holders in %d operators, expected at least %d", id, report.OperatorCount, operatorCount)
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Sleep waits for duration, or returns the cause with which ctx ends.
+func Sleep(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	case <-time.After(duration):
+		return nil
+	}
 }
