@@ -1,0 +1,48 @@
+package changeset
+
+import (
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/certificate"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/manifest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
+)
+
+// MemoryState is a [State] that keeps its pages and index in memory and never frees them,
+// for simulations and tests. It is not safe for concurrent use.
+type MemoryState struct {
+	State
+	pages   manifest.PageSet
+	objects memoryIndex
+}
+
+// NewMemoryState returns epoch 0 of genesis.
+func NewMemoryState(genesis membership.Genesis) *MemoryState {
+	m := &MemoryState{pages: manifest.PageSet{}, objects: memoryIndex{map[signing.Hash]content.Object{}, map[signing.Hash]content.Object{}}}
+	m.State = State{
+		ArchiveID: genesis.ArchiveID(), Policy: genesis.Policy, Header: certificate.GenesisHeader(genesis),
+		Members: genesis.Members, Tree: manifest.Tree{Source: m.pages}, Objects: m.objects,
+	}
+	return m
+}
+
+// Advance moves m to the epoch of result, which was computed from m.
+func (m *MemoryState) Advance(result *Result) {
+	m.pages.Add(result.Delta.NewPages...)
+	for _, entry := range result.Entries {
+		m.objects.byID[entry.Object.ID], m.objects.bySHA256[entry.Object.SHA256] = entry.Object, entry.Object
+	}
+	m.Header, m.Members, m.Tree.Root = result.Header, result.Members, result.Header.ManifestRoot
+}
+
+type memoryIndex struct {
+	byID, bySHA256 map[signing.Hash]content.Object
+}
+
+func (m memoryIndex) FindObject(id content.ID, sha256 signing.Hash) (content.Object, bool, error) {
+	object, ok := m.byID[id]
+	if !ok {
+		object, ok = m.bySHA256[sha256]
+	}
+	return object, ok, nil
+}

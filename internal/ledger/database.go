@@ -1,0 +1,238 @@
+package ledger
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"strings"
+	"sync"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
+)
+
+const memtableBytes = 4 << 20
+
+// database wraps Pebble so that no use of it, even after a failure or a close, panics or exits.
+type database struct {
+	pebble     *pebble.DB
+	options    *pebble.Options
+	directory  string
+	fileSystem *failStopFS
+	failure    *failure
+
+	mutex     sync.Mutex
+	isClosed  bool
+	users     sync.WaitGroup
+	closeOnce sync.Once
+}
+
+// pebbleLogger turns Pebble's fatal errors into a failure of the database.
+type pebbleLogger struct {
+	logger  *slog.Logger
+	failure *failure
+}
+
+func (pebbleLogger) Infof(string, ...any) {}
+
+func (l pebbleLogger) Errorf(format string, arguments ...any) {
+	if l.failure.get() == nil {
+		l.logger.Warn("ledger database", "error", fmt.Sprintf(format, arguments...))
+	}
+}
+
+// Fatalf reports corruption: write errors never reach Pebble, so what remains is a broken invariant.
+func (l pebbleLogger) Fatalf(format string, arguments ...any) {
+	_ = l.failure.set(fmt.Errorf("%w: %s", ErrCorrupt, fmt.Sprintf(format, arguments...)))
+}
+
+// newPebbleOptions is sized for many servers on one machine. See journal/ledger-storage.md.
+func newPebbleOptions(fileSystem *failStopFS, cacheBytes int64) *pebble.Options {
+	options := &pebble.Options{
+		FS:                    fileSystem,
+		Logger:                pebbleLogger{fileSystem.logger, fileSystem.failure},
+		FormatMajorVersion:    pebble.FormatValueSeparation,
+		CacheSize:             cacheBytes,
+		MemTableSize:          memtableBytes,
+		L0CompactionThreshold: 4,
+		L0StopWritesThreshold: 64,
+		MaxManifestFileSize:   1 << 20,
+		MaxOpenFiles:          256,
+		EventListener: &pebble.EventListener{
+			BackgroundError: func(err error) { _ = fileSystem.failure.set(classifyReadError(err)) },
+		},
+	}
+	options.Experimental.FileCacheShards = 1
+	options.Experimental.ReadSamplingMultiplier = -1 // Reads never cause compactions.
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	for level := range options.Levels {
+		options.Levels[level].FilterPolicy = bloom.FilterPolicy(10)
+		options.Levels[level].IndexBlockSize = 4 << 10
+	}
+	options.EnsureDefaults()
+	return options
+}
+
+func openDatabase(directory string, options Options) (*database, error) {
+	if _, err := options.FileSystem.Stat(options.FileSystem.PathDir(directory)); err != nil {
+		return nil, err
+	}
+	db := &database{directory: directory, failure: &failure{notification: make(chan error, 1)}}
+	db.fileSystem = &failStopFS{FS: options.FileSystem, failure: db.failure, logger: options.Logger}
+	db.options = newPebbleOptions(db.fileSystem, options.CacheBytes/2)
+	var err error
+	if db.pebble, err = pebble.Open(directory, db.options); err != nil {
+		return nil, cmp.Or(db.failure.get(), classifyReadError(err))
+	}
+	if err := db.failure.get(); err != nil {
+		return nil, errors.Join(err, db.close())
+	}
+	_ = db.fileSystem.RemoveAll(db.fileSystem.PathJoin(directory, rebuildDirectoryName)) // A rebuild overwrites what remains.
+	db.fileSystem.waitsForSpace.Store(true)
+	return db, nil
+}
+
+// classifyReadError wraps ErrCorrupt unless the operating system names a cause that leaves the
+// stored data intact, such as a permission, a lock or a descriptor limit.
+func classifyReadError(err error) error {
+	errno, isSystemError := errors.AsType[syscall.Errno](err)
+	if !pebble.IsCorruptionError(err) && isSystemError && errno != syscall.EIO && !errors.Is(err, fs.ErrNotExist) ||
+		strings.Contains(err.Error(), "lock held by current process") {
+		return err
+	}
+	return fmt.Errorf("%w: %w", ErrCorrupt, err)
+}
+
+// use runs operation unless the database is closed or has failed. Calls may nest.
+func (d *database) use(operation func() error) error {
+	d.mutex.Lock()
+	if d.isClosed {
+		d.mutex.Unlock()
+		return ErrClosed
+	}
+	d.users.Add(1)
+	d.mutex.Unlock()
+	defer d.users.Done()
+	if err := d.failure.get(); err != nil {
+		return err
+	}
+	err := operation()
+	if failure := d.failure.get(); failure != nil {
+		return failure
+	}
+	return err
+}
+
+func (d *database) close() (err error) {
+	d.closeOnce.Do(func() {
+		d.mutex.Lock()
+		d.isClosed = true
+		d.mutex.Unlock()
+		d.fileSystem.waitsForSpace.Store(false)
+		d.users.Wait()
+		if closeErr := d.pebble.Close(); d.failure.get() == nil {
+			err = closeErr
+		}
+	})
+	return err
+}
+
+// checkRead fails the database if err, an error of Pebble, shows that it is damaged.
+func (d *database) checkRead(err error) error {
+	if err == nil {
+		return nil
+	}
+	if err = classifyReadError(err); errors.Is(err, ErrCorrupt) {
+		return d.failure.set(err)
+	}
+	return err
+}
+
+func (d *database) reportCorruption(format string, arguments ...any) error {
+	return d.failure.set(fmt.Errorf("%w: %w", ErrCorrupt, fmt.Errorf(format, arguments...)))
+}
+
+// get passes the value of key to parse, which must not keep it, and reports whether there is one.
+// An error of parse is corruption.
+func (d *database) get(key []byte, parse func(value []byte) error) (found bool, err error) {
+	err = d.use(func() error {
+		value, closer, err := d.pebble.Get(key)
+		if errors.Is(err, pebble.ErrNotFound) {
+			return nil
+		}
+		if err != nil {
+			return d.checkRead(err)
+		}
+		if found, err = true, parse(value); err != nil {
+			err = d.reportCorruption("key %x: %w", key, err)
+		}
+		return errors.Join(err, closer.Close())
+	})
+	return found && err == nil, err
+}
+
+func getDecoded[T any](d *database, key []byte) (decoded T, found bool, err error) {
+	found, err = d.get(key, func(value []byte) (err error) { decoded, err = signing.Decode[T](value); return err })
+	return decoded, found, err
+}
+
+// visitor receives a key and a value that it must not keep, and reports whether the scan
+// continues. Its error is corruption.
+type visitor func(key, value []byte) (bool, error)
+
+// scan visits the keys from start up to end, which is excluded, in ascending order.
+func (d *database) scan(start, end []byte, visit visitor) error {
+	return d.iterate(start, end, (*pebble.Iterator).First, (*pebble.Iterator).Next, visit)
+}
+
+func (d *database) scanBackward(start, end []byte, visit visitor) error {
+	return d.iterate(start, end, (*pebble.Iterator).Last, (*pebble.Iterator).Prev, visit)
+}
+
+func (d *database) iterate(start, end []byte, begin, advance func(*pebble.Iterator) bool, visit visitor) error {
+	return d.use(func() error {
+		iterator, err := d.pebble.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
+		if err != nil {
+			return d.checkRead(err)
+		}
+		for more := begin(iterator); more; more = more && advance(iterator) {
+			value, err := iterator.ValueAndErr()
+			if err == nil {
+				more, err = visit(iterator.Key(), value)
+			}
+			if err != nil {
+				return errors.Join(d.checkRead(fmt.Errorf("key %x: %w", iterator.Key(), err)), iterator.Close())
+			}
+		}
+		return d.checkRead(iterator.Close())
+	})
+}
+
+// keyWriter receives keys and values, and copies them.
+type keyWriter interface{ set(key, value []byte) }
+
+// batch is a set of writes that take effect together.
+type batch struct{ pebble *pebble.Batch }
+
+// Pebble's Set and Delete fail only on an indexed batch, which this is not.
+func (b batch) set(key, value []byte)         { _ = b.pebble.Set(key, value, nil) }
+func (b batch) delete(key []byte)             { _ = b.pebble.Delete(key, nil) }
+func (b batch) deleteRange(start, end []byte) { _ = b.pebble.DeleteRange(start, end, nil) }
+
+// write applies atomically what fill adds to a batch. With [pebble.Sync] the batch, and every
+// earlier one, is durable when it returns nil.
+func (d *database) write(durability *pebble.WriteOptions, fill func(batch) error) error {
+	return d.use(func() error {
+		writes := d.pebble.NewBatch()
+		err := fill(batch{writes})
+		if err == nil {
+			err = writes.Commit(durability)
+		}
+		return errors.Join(err, writes.Close())
+	})
+}

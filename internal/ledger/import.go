@@ -1,0 +1,122 @@
+package ledger
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/certificate"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/manifest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
+)
+
+// maxIncrementalEntryCount is the largest number of changed entries that an import indexes in one
+// batch. Above it the index is rebuilt, in bounded memory.
+var maxIncrementalEntryCount = 32768
+
+// PageFetcher returns the pages with the given hashes, in the same order. It is called concurrently.
+type PageFetcher func(ctx context.Context, hashes []signing.Hash) ([]*manifest.Page, error)
+
+// Import moves to the epoch that chain proves, however far ahead it is. members is that epoch's
+// membership. It fetches only the pages that the current manifest lacks, and keeps them if it is
+// interrupted, so that another call resumes. Until it succeeds the current epoch stays readable.
+// It does nothing for an epoch that is not after the current one.
+func (l *Ledger) Import(ctx context.Context, chain certificate.Chain, members *membership.Membership, fetch PageFetcher) error {
+	l.importMutex.Lock()
+	defer l.importMutex.Unlock()
+	base, target := l.Current(), chain.Latest.Header
+	if target.Epoch <= base.Header.Epoch {
+		return nil
+	}
+	verified, err := l.verifyChain(base.Checkpoint(), chain)
+	if err == nil && members.Root() != target.MembershipRoot {
+		err = fmt.Errorf("the membership has root=%s, expected %s", members.Root(), target.MembershipRoot)
+	}
+	download := &pageDownload{ledger: l, base: base.Tree, fetch: fetch}
+	if err == nil {
+		err = l.checkMissingPage(base, download.run(ctx, target.ManifestRoot))
+	}
+	if err == nil {
+		err = l.install(ctx, verified, members, download.garbageKeys)
+	}
+	if err != nil {
+		return fmt.Errorf("import epoch=%d at epoch=%d: %w", target.Epoch, base.Header.Epoch, err)
+	}
+	return nil
+}
+
+// verifyChain returns the certificates of chain whose signatures it verified, in ascending order.
+// [certificate.Checkpoint.Advance] skips the others, so they must not be stored.
+func (l *Ledger) verifyChain(checkpoint certificate.Checkpoint, chain certificate.Chain) ([]certificate.Transition, error) {
+	final, err := checkpoint.Advance(l.archiveID, chain)
+	if err != nil {
+		return nil, err
+	}
+	var verified []certificate.Transition
+	epoch := checkpoint.Header.Epoch
+	for _, transition := range chain.Transitions {
+		if next := transition.Certificate.Header.Epoch; epoch < next && next <= final.Header.Epoch {
+			verified, epoch = append(verified, transition), next
+		}
+	}
+	if epoch < final.Header.Epoch {
+		verified = append(verified, certificate.Transition{Certificate: chain.Latest, NextVoters: final.Voters})
+	}
+	return verified, nil
+}
+
+// install makes the last of verified current. Every page of its manifest is stored. stagedKeys are
+// garbage lists of pages that belong to that manifest.
+func (l *Ledger) install(ctx context.Context, verified []certificate.Transition, members *membership.Membership, stagedKeys [][]byte) error {
+	l.writeMutex.Lock()
+	defer l.writeMutex.Unlock()
+	state, latest := l.Current(), verified[len(verified)-1].Certificate
+	if latest.Header.Epoch <= state.Header.Epoch {
+		return nil // Commits overtook the download.
+	}
+	target := l.newTree(latest.Header.ManifestRoot)
+	obsoletePages, err := state.Tree.FindPagesNotIn(target)
+	if err != nil {
+		return l.checkMissingPage(state, err)
+	}
+	var changed []manifest.Entry
+	err = target.ScanChanged("", manifest.Key{}, state.Header.Epoch, func(entry manifest.Entry) bool {
+		changed = append(changed, entry)
+		return len(changed) <= maxIncrementalEntryCount
+	})
+	if err != nil {
+		return l.checkMissingPage(state, err)
+	}
+	update, isIncremental := l.newIndexUpdate(state.Header, latest.Header), len(changed) <= maxIncrementalEntryCount
+	// Everything but the index is harmless without the new head, so a rebuild can follow separately.
+	err = l.database.write(pebble.Sync, func(writes batch) error {
+		for _, transition := range verified {
+			writeCertificate(writes, transition)
+		}
+		l.markGarbage(writes, obsoletePages)
+		if latest.Header.Epoch > RecentSetCount {
+			writes.deleteRange([]byte(setPrefix), makeEpochKey(setPrefix, latest.Header.Epoch-RecentSetCount+1))
+		}
+		if !isIncremental {
+			return nil
+		}
+		err := l.writeIndex(writes, update, changed)
+		l.writeHead(writes, update, members, state.Header.MembershipRoot)
+		return err
+	})
+	if err == nil && !isIncremental {
+		err = l.checkMissingPage(state, l.rebuildIndex(ctx, update, members))
+	}
+	if err != nil {
+		return err
+	}
+	l.finishUpdate(update, latest, members)
+	return l.database.write(pebble.NoSync, func(writes batch) error {
+		for _, key := range stagedKeys {
+			writes.delete(key)
+		}
+		return nil
+	})
+}

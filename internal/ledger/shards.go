@@ -1,0 +1,131 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+)
+
+// maxSampledShardCount bounds the shards that one call of SampleObject reads.
+const maxSampledShardCount = 64
+
+// ShardSummary totals the distinct live objects of a shard.
+type ShardSummary struct {
+	FileCount, ByteCount int64
+	// LastAddedEpoch is the highest AddedEpoch of the shard's objects, or 0 if it never had one.
+	LastAddedEpoch uint64
+	// LastAddedTime is the time of that epoch, or an earlier time if this server skipped it.
+	LastAddedTime time.Time
+}
+
+// packedSummary is a ShardSummary in the order of its stored form, with the time in Unix milliseconds.
+type packedSummary [4]uint64
+
+func packSummary(s ShardSummary) packedSummary {
+	return packedSummary{uint64(s.FileCount), uint64(s.ByteCount), s.LastAddedEpoch, uint64(s.LastAddedTime.UnixMilli())}
+}
+
+// shardTable is the in-memory copy of every shard's summary.
+type shardTable struct {
+	mutex     sync.RWMutex
+	summaries []packedSummary
+}
+
+func (t *shardTable) load(db *database, shardCount int) error {
+	t.summaries = make([]packedSummary, shardCount)
+	return db.scan([]byte(shardPrefix), makePrefixEnd(shardPrefix), func(key, value []byte) (bool, error) {
+		key = key[len(shardPrefix):]
+		if len(key) != 4 || uint64(binary.BigEndian.Uint32(key)) >= uint64(shardCount) {
+			return false, fmt.Errorf("the shard is not below shardCount=%d", shardCount)
+		}
+		_, err := parseNumbers(value, t.summaries[binary.BigEndian.Uint32(key)][:])
+		return true, err
+	})
+}
+
+func (t *shardTable) store(changed map[uint32]ShardSummary) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for shard, summary := range changed {
+		t.summaries[shard] = packSummary(summary)
+	}
+}
+
+// writeShards writes the summaries in key order.
+func writeShards(writer keyWriter, changed map[uint32]ShardSummary) {
+	for _, shard := range slices.Sorted(maps.Keys(changed)) {
+		packed := packSummary(changed[shard])
+		writer.set(makeShardKey(shard), appendNumbers(nil, packed[:]...))
+	}
+}
+
+// ShardSummary returns the totals of shard, from memory. They are zero for a shard out of range.
+func (l *Ledger) ShardSummary(shard uint32) ShardSummary {
+	l.shards.mutex.RLock()
+	defer l.shards.mutex.RUnlock()
+	if uint64(shard) >= uint64(len(l.shards.summaries)) || l.shards.summaries[shard] == (packedSummary{}) {
+		return ShardSummary{}
+	}
+	packed := l.shards.summaries[shard]
+	return ShardSummary{int64(packed[0]), int64(packed[1]), packed[2], time.UnixMilli(int64(packed[3]))}
+}
+
+// SampleObject draws a live object of shards with afterEpoch < AddedEpoch <= throughEpoch, and
+// reports whether it found one. The draw is uniform by object or, with byByte, by byte (an empty
+// object counts as one byte). It picks a shard by its totals and reads only that shard, so the draw
+// is exactly uniform only if the epochs exclude nothing. It gives up after 64 shards without a match.
+func (l *Ledger) SampleObject(random *rand.Rand, shards []uint32, afterEpoch, throughEpoch uint64, byByte bool) (ObjectRecord, bool, error) {
+	weigh := func(fileCount, byteCount int64) float64 {
+		if byByte {
+			return float64(fileCount + byteCount)
+		}
+		return float64(fileCount)
+	}
+	weights := make([]float64, len(shards))
+	for index, shard := range shards {
+		if summary := l.ShardSummary(shard); summary.LastAddedEpoch > afterEpoch {
+			weights[index] = weigh(summary.FileCount, summary.ByteCount)
+		}
+	}
+	for range maxSampledShardCount {
+		index, ok := drawIndex(random, weights)
+		if !ok {
+			break
+		}
+		var sample ObjectRecord
+		total := 0.0
+		err := l.ScanShard(shards[index], func(record ObjectRecord) bool {
+			if record.IsLive() && afterEpoch < record.AddedEpoch && record.AddedEpoch <= throughEpoch {
+				weight := weigh(1, record.Object.Size)
+				if total += weight; random.Float64()*total < weight {
+					sample = record
+				}
+			}
+			return true
+		})
+		if err != nil || total > 0 {
+			return sample, err == nil, err
+		}
+		weights[index] = 0
+	}
+	return ObjectRecord{}, false, nil
+}
+
+// drawIndex draws an index with a probability proportional to its weight, unless all weights are 0.
+func drawIndex(random *rand.Rand, weights []float64) (int, bool) {
+	total := 0.0
+	for _, weight := range weights {
+		total += weight
+	}
+	remainder, drawn := random.Float64()*total, -1
+	for index := 0; index < len(weights) && remainder >= 0; index++ {
+		if weights[index] > 0 {
+			remainder, drawn = remainder-weights[index], index
+		}
+	}
+	return drawn, drawn >= 0
+}

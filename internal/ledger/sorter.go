@@ -1,0 +1,107 @@
+package ledger
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const sorterChunkBytes = 16 << 10
+
+// sorter is an external sort for records that start with a uniformly distributed hash. It spills
+// them to one file in 256 buckets by their first byte, and sorts one bucket at a time in memory.
+type sorter struct {
+	fileSystem vfs.FS
+	path       string
+	file       vfs.File
+	fileSize   int64
+	err        error
+	buffers    [256][]byte
+	chunks     [256][]spilledChunk
+}
+
+type spilledChunk struct {
+	offset   int64
+	length   int
+	checksum uint32
+}
+
+func newSorter(fileSystem vfs.FS, path string) *sorter {
+	file, err := fileSystem.Create(path, vfs.WriteCategoryUnspecified)
+	return &sorter{fileSystem: fileSystem, path: path, file: file, err: err}
+}
+
+// add copies record, which is shorter than 64 KiB. An error is reported by drain.
+func (s *sorter) add(record []byte) {
+	bucket := record[0]
+	buffer := s.buffers[bucket]
+	if len(buffer)+2+len(record) > sorterChunkBytes {
+		if s.err == nil {
+			s.chunks[bucket] = append(s.chunks[bucket], spilledChunk{s.fileSize, len(buffer), crc32.ChecksumIEEE(buffer)})
+			s.fileSize += int64(len(buffer))
+			_, s.err = s.file.Write(buffer)
+		}
+		buffer = buffer[:0]
+	}
+	s.buffers[bucket] = append(binary.BigEndian.AppendUint16(buffer, uint16(len(record))), record...)
+}
+
+// drain calls visit with the sorted records of each bucket in turn. They are valid during that call.
+func (s *sorter) drain(visit func(records [][]byte) error) (err error) {
+	if s.file != nil {
+		s.err = errors.Join(s.err, s.file.Close())
+		s.file = nil
+	}
+	if s.err != nil {
+		return s.err
+	}
+	if s.file, err = s.fileSystem.Open(s.path); err != nil {
+		return err
+	}
+	var data []byte
+	var records [][]byte
+	for bucket := range s.buffers {
+		if data, err = s.readBucket(data[:0], bucket); err != nil {
+			return err
+		}
+		records = records[:0]
+		for remainder := data; len(remainder) > 0; {
+			end := 2 + int(binary.BigEndian.Uint16(remainder))
+			records, remainder = append(records, remainder[2:end]), remainder[end:]
+		}
+		slices.SortFunc(records, bytes.Compare)
+		if err := visit(records); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *sorter) readBucket(data []byte, bucket int) ([]byte, error) {
+	for _, chunk := range s.chunks[bucket] {
+		start := len(data)
+		data = slices.Grow(data, chunk.length)[:start+chunk.length]
+		if _, err := s.file.ReadAt(data[start:], chunk.offset); err != nil {
+			return nil, fmt.Errorf("read %s: %w", s.path, err)
+		}
+		if crc32.ChecksumIEEE(data[start:]) != chunk.checksum {
+			return nil, fmt.Errorf("read %s: wrong checksum at offset=%d", s.path, chunk.offset)
+		}
+	}
+	data, s.buffers[bucket] = append(data, s.buffers[bucket]...), nil
+	return data, nil
+}
+
+// close releases the file. It is temporary, so an error does not matter.
+func (s *sorter) close() {
+	if s.file != nil {
+		_ = s.file.Close()
+		s.file = nil
+	}
+	_ = s.fileSystem.Remove(s.path)
+}
