@@ -11,7 +11,9 @@ import (
 // Difference is a path whose file differs between two epochs. Before is nil if the path was
 // added, and After is nil if it was retired.
 type Difference struct {
-	Path   string `json:"path"`
+	Path string `json:"path"`
+	// Kind is "added", "retired" or "replaced".
+	Kind   string `json:"kind"`
 	Before *File  `json:"before,omitempty"`
 	After  *File  `json:"after,omitempty"`
 }
@@ -30,8 +32,8 @@ func (c *Client) Diff(ctx context.Context, directory string, fromEpoch, toEpoch 
 		}
 		var current Difference
 		flush := func() bool {
-			isEqual := current.Before == current.After || current.Before != nil && current.After != nil && current.Before.BLAKE3 == current.After.BLAKE3
-			return isEqual || yield(current)
+			current.Kind = classifyDifference(current.Before, current.After)
+			return current.Kind == "" || yield(current)
 		}
 		query := protocol.Query{AsOf: min(fromEpoch, toEpoch), Scan: &protocol.Scan{Prefix: formatPrefix(directory), ChangedOnly: true}}
 		err = c.scanManifest(ctx, query, func(entry manifest.Entry) bool {
@@ -55,4 +57,18 @@ func (c *Client) Diff(ctx context.Context, directory string, fromEpoch, toEpoch 
 		}
 		return err
 	})
+}
+
+// classifyDifference returns a [Difference.Kind], or "" if the content is the same.
+func classifyDifference(before, after *File) string {
+	switch {
+	case before == nil && after != nil:
+		return "added"
+	case before != nil && after == nil:
+		return "retired"
+	case before != nil && before.BLAKE3 != after.BLAKE3:
+		return "replaced"
+	default:
+		return ""
+	}
 }

@@ -142,7 +142,7 @@ func newDownloadRequest(file File, options ReadOptions) (download.Request, error
 	if file.RetiredEpoch != 0 {
 		return download.Request{}, &RetiredError{file}
 	}
-	offset, length, err := options.Range.clamp(file.Size)
+	offset, length, err := options.Range.Clamp(file.Size)
 	if err == nil && options.Prepare != nil {
 		var skipCount int64
 		if skipCount, err = options.Prepare(file); err == nil && (skipCount < 0 || skipCount > length) {

@@ -83,8 +83,8 @@ func ParseRange(text string) (Range, error) {
 	}
 }
 
-// clamp returns the part of r that lies within a file of size bytes.
-func (r Range) clamp(size int64) (offset, length int64, err error) {
+// Clamp returns the part of r that lies within a file of size bytes.
+func (r Range) Clamp(size int64) (offset, length int64, err error) {
 	if r.Length < 0 || r.Offset > 0 && r.Offset >= size {
 		return 0, 0, fmt.Errorf("%w: range offset=%d length=%d is outside the file of size=%d", ErrInvalidArgument, r.Offset, r.Length, size)
 	}

@@ -73,3 +73,15 @@ func isTerminal(output io.Writer) bool {
 	info, err := file.Stat()
 	return err == nil && info.Mode()&os.ModeCharDevice != 0
 }
+
+// AddTotal implements localcopy.Observer.
+func (p *progress) AddTotal(fileCount, byteCount int64) {
+	p.totalFileCount.Add(fileCount)
+	p.totalByteCount.Add(byteCount)
+}
+
+// AddDone implements localcopy.Observer.
+func (p *progress) AddDone(fileCount, byteCount int64) {
+	p.doneFileCount.Add(fileCount)
+	p.doneByteCount.Add(byteCount)
+}

@@ -1,0 +1,81 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"io"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/client"
+)
+
+const (
+	completionTimeout  = 3 * time.Second
+	maxCompletionCount = 1000
+)
+
+// addEpochFlag adds --epoch. It rejects 0, which in the library selects the newest epoch.
+func addEpochFlag(command *cobra.Command, epoch *uint64) {
+	command.Flags().Func("epoch", "use the archive as it was in epoch `N` (default: the newest)", func(text string) (err error) {
+		if *epoch, err = strconv.ParseUint(text, 10, 64); err != nil || *epoch == 0 {
+			return errors.New("an epoch is a whole number from 1")
+		}
+		return nil
+	})
+}
+
+// locatePath fixes the epoch, if it is 0, to the newest, and returns the file at path in it.
+// The file is nil if path is a directory. "" is the root.
+func locatePath(ctx context.Context, archive *client.Client, path string, epoch uint64) (uint64, *client.File, error) {
+	if epoch == 0 {
+		newest, err := archive.Refresh(ctx)
+		if err != nil {
+			return 0, nil, err
+		}
+		epoch = newest.Number
+	}
+	for _, err := range archive.Walk(ctx, path, epoch) {
+		if !errors.Is(err, client.ErrNotFound) || path == "" {
+			return epoch, nil, err
+		}
+		file, err := archive.Resolve(ctx, path, epoch)
+		return epoch, &file, err
+	}
+	return epoch, nil, nil
+}
+
+// completeArchivePath is the shell completion of a first argument that is a path in the archive.
+func (g *globalOptions) completeArchivePath(command *cobra.Command, arguments []string, prefix string) ([]cobra.Completion, cobra.ShellCompDirective) {
+	directive := cobra.ShellCompDirectiveNoFileComp
+	if len(arguments) > 0 {
+		return nil, directive
+	}
+	ctx, cancel := context.WithTimeout(command.Context(), completionTimeout)
+	defer cancel()
+	nameStart := strings.LastIndex(prefix, "/") + 1
+	directory, name := prefix[:nameStart], prefix[nameStart:]
+	var completions []cobra.Completion
+	err := g.runWithClient(io.Discard, func(archive *client.Client) error {
+		// Listing from just before name includes a child that equals it.
+		for child, err := range archive.List(ctx, directory, client.ListOptions{After: strings.ToValidUTF8(name[:max(0, len(name)-1)], "")}) {
+			isMatch := strings.HasPrefix(child.Name, name)
+			if err != nil || !isMatch && child.Name > name || len(completions) == maxCompletionCount {
+				return err
+			}
+			if isMatch && escapeText(child.Name) == child.Name {
+				if completions = append(completions, directory+child.Name); child.IsDirectory() {
+					directive |= cobra.ShellCompDirectiveNoSpace
+				}
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		cobra.CompDebugln(err.Error(), false)
+	}
+	return completions, directive
+}

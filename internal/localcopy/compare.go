@@ -1,0 +1,79 @@
+package localcopy
+
+import (
+	"context"
+	"io/fs"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/client"
+)
+
+// State is the result of comparing one local file with the manifest.
+type State string
+
+// The states of a local file.
+const (
+	Equal      State = "equal"
+	Modified   State = "modified"
+	Missing    State = "missing"
+	Extra      State = "extra"
+	Unreadable State = "unreadable"
+)
+
+// Mismatch is a local file that does not match the manifest.
+type Mismatch struct {
+	// Path is relative to the local directory.
+	Path  string `json:"path"`
+	State State  `json:"state"`
+	Error string `json:"error,omitempty"`
+}
+
+// Comparison is the result of [Tree.Compare].
+type Comparison struct {
+	EqualCount int64 `json:"equal_count"`
+	// Mismatches is sorted by path.
+	Mismatches []Mismatch `json:"mismatches"`
+}
+
+// Record adds the result of [CompareFile] for path.
+func (c *Comparison) Record(path string, state State, err error) {
+	switch {
+	case err != nil:
+		c.Mismatches = append(c.Mismatches, Mismatch{path, Unreadable, err.Error()})
+	case state != Equal:
+		c.Mismatches = append(c.Mismatches, Mismatch{Path: path, State: state})
+	default:
+		c.EqualCount++
+	}
+}
+
+// Compare hashes the local copy of every file. With findExtra it also reports local files that the
+// archive lacks, and holds every path in memory for that.
+func (t Tree) Compare(ctx context.Context, findExtra bool) (Comparison, error) {
+	var mutex sync.Mutex
+	comparison := Comparison{Mismatches: []Mismatch{}}
+	expectedPaths := map[string]bool{}
+	err := t.visitFiles(ctx, func(_ context.Context, file client.File) error {
+		path := t.trimDirectory(file.Path)
+		state, err := CompareFile(t.Local, path, file)
+		t.Observer.AddDone(1, file.Size)
+		mutex.Lock()
+		defer mutex.Unlock()
+		if comparison.Record(path, state, err); findExtra {
+			expectedPaths[path] = true
+		}
+		return nil
+	})
+	if err == nil && findExtra {
+		err = fs.WalkDir(t.Local.FS(), ".", func(path string, entry fs.DirEntry, err error) error {
+			if err != nil || !entry.IsDir() && !expectedPaths[path] {
+				comparison.Record(path, Extra, err)
+			}
+			return ctx.Err()
+		})
+	}
+	slices.SortFunc(comparison.Mismatches, func(a, b Mismatch) int { return strings.Compare(a.Path, b.Path) })
+	return comparison, err
+}

@@ -1,0 +1,180 @@
+// Package localcopy writes files of an archive to the local disk, and compares local files with it.
+//
+// Invariants: a file receives its final name only when every byte has been verified, and no
+// archive path or symbolic link makes a write leave the output directory.
+package localcopy
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/client"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
+)
+
+// An incomplete download has the name partialPrefix + HEX + partialSuffix.
+const (
+	partialPrefix = ".mirrormesh-"
+	partialSuffix = ".part"
+)
+
+// ReadFunc is [client.Client.Read] or [client.Client.ReadFile], bound to one file.
+type ReadFunc func(ctx context.Context, options client.ReadOptions, output io.Writer) (client.ReadResult, error)
+
+// Observer receives the progress of a download. Its methods are called concurrently.
+type Observer interface {
+	// AddTotal announces work to do, and AddDone work that is complete. Either count may be negative.
+	AddTotal(fileCount, byteCount int64)
+	AddDone(fileCount, byteCount int64)
+}
+
+// partialFile is the file that a download writes before it has its final name. Every write puts
+// verified bytes at their own offset, so two processes that share the file do not damage it.
+type partialFile struct {
+	directory *os.Root
+	finalName string
+	selection client.Range
+	canResume bool
+	observer  Observer
+
+	name string
+	file *os.File
+	// offset is that of the next write. The first resumedCount bytes are from an earlier run.
+	offset, resumedCount int64
+}
+
+// SaveFile downloads one file to name in directory, which it replaces. It continues an interrupted
+// download of the same bytes, unless options selects a range.
+func SaveFile(ctx context.Context, read ReadFunc, options client.ReadOptions, directory *os.Root, name string, observer Observer) (client.ReadResult, error) {
+	if isPartialName(name) {
+		return client.ReadResult{}, fmt.Errorf("name=%q is reserved for incomplete downloads", name)
+	}
+	partial := &partialFile{directory: directory, finalName: name, selection: options.Range, canResume: options.Range == client.Range{}, observer: observer}
+	defer partial.abandon()
+	prepare := options.Prepare
+	options.Prepare = func(file client.File) (int64, error) {
+		if prepare != nil {
+			if _, err := prepare(file); err != nil {
+				return 0, err
+			}
+		}
+		return partial.open(file)
+	}
+	result, err := read(ctx, options, partial)
+	if err == nil && partial.resumedCount > 0 {
+		var isIntact bool
+		if isIntact, err = hasContent(io.NewSectionReader(partial.file, 0, partial.offset), result.File); err == nil && !isIntact {
+			partial.canResume = false
+			result, err = read(ctx, options, partial)
+		}
+	}
+	if err != nil {
+		return result, err
+	}
+	return result, partial.commit(result.File.Modified)
+}
+
+func isPartialName(name string) bool {
+	name = strings.ToLower(name) // The file system may ignore letter case.
+	return strings.HasPrefix(name, partialPrefix) && strings.HasSuffix(name, partialSuffix)
+}
+
+// open opens the partial file of this version and returns the number of bytes to keep.
+func (p *partialFile) open(file client.File) (int64, error) {
+	p.abandon()
+	p.observer.AddDone(0, -p.offset)
+	p.offset, p.resumedCount = 0, 0
+	key := fmt.Appendf(file.BLAKE3[:], "%d %d %s", p.selection.Offset, p.selection.Length, p.finalName)
+	p.name = partialPrefix + signing.HashBytes("partial-name/1", key).String()[:32] + partialSuffix
+	var err error
+	if p.file, err = p.directory.OpenFile(p.name, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o666); !errors.Is(err, fs.ErrExist) {
+		return 0, err
+	}
+	info, err := p.directory.Lstat(p.name)
+	if err != nil {
+		return 0, err
+	}
+	if !info.Mode().IsRegular() {
+		return 0, fmt.Errorf("partial download %q is not a regular file; remove it", p.name)
+	}
+	if p.file, err = p.directory.OpenFile(p.name, os.O_RDWR, 0); err == nil && p.canResume {
+		// One byte is always read, so that a holder confirms that the path is current.
+		p.resumedCount = max(0, min(info.Size(), file.Size-1))
+		p.offset = p.resumedCount
+		p.observer.AddDone(0, p.offset)
+	}
+	return p.offset, err
+}
+
+func (p *partialFile) Write(data []byte) (int, error) {
+	count, err := p.file.WriteAt(data, p.offset)
+	p.offset += int64(count)
+	p.observer.AddDone(0, int64(count))
+	return count, err
+}
+
+func (p *partialFile) commit(modified time.Time) error {
+	info, err := p.file.Stat()
+	if err == nil && info.Size() != p.offset {
+		err = p.file.Truncate(p.offset)
+	}
+	err = errors.Join(err, p.file.Close())
+	p.file = nil
+	if err == nil {
+		err = p.directory.Chtimes(p.name, time.Time{}, modified)
+	}
+	if err == nil {
+		err = p.directory.Rename(p.name, p.finalName)
+	}
+	if err != nil {
+		_ = p.directory.Remove(p.name) // err already reports the failure.
+	}
+	return err
+}
+
+// abandon closes the partial file, and removes it unless a later run can continue it.
+func (p *partialFile) abandon() {
+	if p.file == nil {
+		return
+	}
+	_ = p.file.Close() // A later run verifies whatever was written.
+	if p.offset == 0 || p.selection != (client.Range{}) {
+		_ = p.directory.Remove(p.name)
+	}
+	p.file = nil
+}
+
+func hasContent(data io.Reader, file client.File) (bool, error) {
+	object, err := content.Describe(data)
+	return object.ID == file.BLAKE3, err
+}
+
+// CompareFile compares name in directory with file. It reads the bytes only if the sizes are equal.
+func CompareFile(directory *os.Root, name string, file client.File) (State, error) {
+	info, err := directory.Stat(name)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) {
+		return Missing, nil
+	} else if err != nil {
+		return Modified, err
+	}
+	if !info.Mode().IsRegular() || info.Size() != file.Size {
+		return Modified, nil
+	}
+	local, err := directory.Open(name)
+	if err != nil {
+		return Modified, err
+	}
+	defer func() { _ = local.Close() }()
+	if isEqual, err := hasContent(local, file); err != nil || !isEqual {
+		return Modified, err
+	}
+	return Equal, nil
+}
