@@ -1,0 +1,106 @@
+package gateway
+
+import (
+	"errors"
+	"math"
+	"net/http"
+	"strconv"
+	"strings"
+)
+
+// maxRangeCount is the number of ranges above which Range is ignored.
+const maxRangeCount = 256
+
+// evaluatePreconditions follows RFC 9110, section 13.2.2. It returns 412, 304,
+// or 200 if the request proceeds. modifiedUnix is 0 if the time is unknown.
+func evaluatePreconditions(r *request, entityTag string, modifiedUnix int64) int {
+	if tags := r.requestHeader("If-Match"); tags != "" {
+		if !containsEntityTag(tags, entityTag, false) {
+			return http.StatusPreconditionFailed
+		}
+	} else if limit, ok := parseDate(r.requestHeader("If-Unmodified-Since")); ok && modifiedUnix != 0 && modifiedUnix > limit {
+		return http.StatusPreconditionFailed
+	}
+	if tags := r.requestHeader("If-None-Match"); tags != "" {
+		if containsEntityTag(tags, entityTag, true) {
+			return http.StatusNotModified
+		}
+	} else if limit, ok := parseDate(r.requestHeader("If-Modified-Since")); ok && modifiedUnix != 0 && modifiedUnix <= limit {
+		return http.StatusNotModified
+	}
+	return http.StatusOK
+}
+
+func containsEntityTag(list, entityTag string, acceptWeak bool) bool {
+	for candidate := range strings.SplitSeq(list, ",") {
+		candidate = strings.TrimSpace(candidate)
+		if acceptWeak {
+			candidate = strings.TrimPrefix(candidate, "W/")
+		}
+		if candidate == entityTag || list == "*" {
+			return true
+		}
+	}
+	return false
+}
+
+func parseDate(text string) (unixSeconds int64, ok bool) {
+	if text == "" {
+		return 0, false
+	}
+	date, err := http.ParseTime(text)
+	return date.Unix(), err == nil
+}
+
+type byteRange struct{ offset, length int64 }
+
+// parseRanges follows RFC 9110, section 14. It returns no ranges if the field is
+// to be ignored: an unknown unit, invalid syntax, an empty file, or ranges that
+// are too many or add up to more than the file.
+func parseRanges(field string, size int64) (ranges []byteRange, isSatisfiable bool) {
+	unit, list, _ := strings.Cut(field, "=")
+	if !strings.EqualFold(unit, "bytes") || size == 0 {
+		return nil, true
+	}
+	specifierCount, totalLength := 0, int64(0)
+	for specifier := range strings.SplitSeq(list, ",") {
+		if specifier = strings.TrimSpace(specifier); specifier == "" {
+			continue
+		}
+		selected, ok := parseRange(specifier, size)
+		if selected.length > 0 {
+			ranges, totalLength = append(ranges, selected), totalLength+selected.length
+		}
+		if specifierCount++; !ok || specifierCount > maxRangeCount || totalLength > size {
+			return nil, true
+		}
+	}
+	return ranges, len(ranges) > 0 || specifierCount == 0
+}
+
+// parseRange returns an empty range for a valid specifier that is unsatisfiable.
+func parseRange(specifier string, size int64) (selected byteRange, isValid bool) {
+	firstText, lastText, hasDash := strings.Cut(specifier, "-")
+	first, isFirstValid := parsePosition(firstText)
+	last, isLastValid := parsePosition(lastText)
+	switch {
+	case firstText == "" && isLastValid:
+		return byteRange{size - min(last, size), min(last, size)}, true
+	case !hasDash || !isFirstValid || lastText != "" && (!isLastValid || last < first):
+		return byteRange{}, false
+	case first >= size:
+		return byteRange{}, true
+	case lastText == "":
+		last = size - 1
+	}
+	return byteRange{first, min(last, size-1) - first + 1}, true
+}
+
+// parsePosition parses digits, and saturates instead of overflowing.
+func parsePosition(text string) (int64, bool) {
+	position, err := strconv.ParseUint(text, 10, 63)
+	if errors.Is(err, strconv.ErrRange) {
+		return math.MaxInt64, true
+	}
+	return int64(position), err == nil
+}

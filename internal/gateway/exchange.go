@@ -1,0 +1,121 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"strings"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/download"
+)
+
+// exchange is the seam between the handlers and an HTTP server. The server
+// closes the connection if a handler writes less than it announced.
+type exchange interface {
+	// requestHeader joins the values of a request field, given by its canonical name.
+	requestHeader(name string) string
+	// addHeader adds a response field. value is free of CR and LF.
+	addHeader(name, value string)
+	// writeHeader ends the response header. A negative contentLength is omitted.
+	writeHeader(status int, contentLength int64)
+	io.Writer
+	// writeFile sends part of a file, without a copy where that is possible.
+	writeFile(file *os.File, offset, length int64) error
+}
+
+// request is a GET or HEAD of one of the gateway's routes.
+type request struct {
+	exchange
+	ctx      context.Context
+	isHead   bool
+	rawQuery string
+}
+
+// route is a path prefix and the handler of what follows it. A handler returns
+// an error only if it has not begun its response.
+type route struct {
+	prefix string
+	handle func(g *Gateway, r *request, rest string) error
+}
+
+var routes = []route{
+	{download.ObjectsRoute, (*Gateway).serveObject},
+	{"/files/", (*Gateway).serveLatestPath},
+	{"/blake3/", (*Gateway).serveBLAKE3},
+	{"/sha256/", (*Gateway).serveSHA256},
+	{"/metalink/", (*Gateway).serveMetalink},
+	{"/epochs/", (*Gateway).servePinnedPath},
+}
+
+// findRoute returns the route of a decoded path, or nil.
+func findRoute(path string) *route {
+	for index := range routes {
+		if strings.HasPrefix(path, routes[index].prefix) {
+			return &routes[index]
+		}
+	}
+	return nil
+}
+
+// trimPathPrefix removes the public URL's path prefix if path has it.
+func (g *Gateway) trimPathPrefix(path string) string {
+	if rest, ok := strings.CutPrefix(path, g.pathPrefix); ok && strings.HasPrefix(rest, "/") {
+		return rest
+	}
+	return path
+}
+
+// dispatch answers r, whose decoded path belongs to matched.
+func (g *Gateway) dispatch(matched *route, r *request, path string) {
+	if err := matched.handle(g, r, path[len(matched.prefix):]); err != nil {
+		g.writeError(r, err)
+	}
+}
+
+// statusError is a refusal with its own HTTP status.
+type statusError struct {
+	status  int
+	message string
+}
+
+func (e *statusError) Error() string { return e.message }
+
+func newStatusError(status int, format string, arguments ...any) error {
+	return &statusError{status: status, message: fmt.Sprintf(format, arguments...)}
+}
+
+func (g *Gateway) writeError(r *request, err error) {
+	status := http.StatusServiceUnavailable
+	if refusal, ok := errors.AsType[*statusError](err); ok {
+		status = refusal.status
+	} else if errors.Is(err, ErrNotFound) || errors.Is(err, ErrIsDirectory) {
+		status = http.StatusNotFound
+	} else if errors.Is(err, ErrRetired) {
+		status = http.StatusGone
+	}
+	if status == http.StatusServiceUnavailable {
+		r.addHeader("Retry-After", "1")
+	}
+	g.metrics.countRefusal(status)
+	r.writeText(status, err.Error())
+}
+
+// writeText sends a message that no cache may keep: a missing file may be saved
+// in the next epoch, and a retired one published again.
+func (r *request) writeText(status int, message string) {
+	r.addContentType("text/plain; charset=utf-8")
+	r.addHeader("Cache-Control", "no-store")
+	r.writeHeader(status, int64(len(message)+1))
+	if !r.isHead {
+		_, _ = io.WriteString(r, message+"\n") // The server closes a broken connection.
+	}
+}
+
+// addContentType also forbids a browser to guess another type.
+func (r *request) addContentType(contentType string) {
+	r.addHeader("Content-Type", contentType)
+	r.addHeader("X-Content-Type-Options", "nosniff")
+}

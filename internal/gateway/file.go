@@ -1,0 +1,125 @@
+package gateway
+
+import (
+	"crypto/rand"
+	"fmt"
+	"io"
+	"net/http"
+)
+
+// serveFile answers a plain HTTP client. HEAD and 304 need only the manifest.
+func (g *Gateway) serveFile(r *request, file File, kind ReferenceKind) error {
+	described, size := describeFile(file, kind), file.Object.Size
+	switch status := evaluatePreconditions(r, described.entityTag, described.modifiedUnix); status {
+	case http.StatusNotModified:
+		described.addValidators(r)
+		r.writeHeader(status, -1)
+		return nil
+	case http.StatusPreconditionFailed:
+		return newStatusError(status, "precondition failed: the entity tag is %s", described.entityTag)
+	}
+
+	var ranges []byteRange
+	// A date in If-Range never matches: a replacement may keep the modification
+	// time, so it is not a strong validator.
+	if ifRange := r.requestHeader("If-Range"); !r.isHead && (ifRange == "" || ifRange == described.entityTag) {
+		var isSatisfiable bool
+		if ranges, isSatisfiable = parseRanges(r.requestHeader("Range"), size); !isSatisfiable {
+			r.addHeader("Content-Range", fmt.Sprintf("bytes */%d", size))
+			return newStatusError(http.StatusRequestedRangeNotSatisfiable, "no range starts below size=%d", size)
+		}
+	}
+	if len(ranges) > 1 {
+		return g.serveMultipart(r, file, &described, ranges)
+	}
+
+	selected, status := byteRange{0, size}, http.StatusOK
+	if len(ranges) == 1 {
+		selected, status = ranges[0], http.StatusPartialContent
+	}
+	body := &deferredBody{request: r, writeHeader: func() {
+		described.addHeaders(r, described.contentType)
+		if status == http.StatusPartialContent {
+			r.addHeader("Content-Range", formatContentRange(selected, size))
+		}
+		r.writeHeader(status, selected.length)
+	}}
+	if r.isHead || size == 0 {
+		body.begin()
+		return nil
+	}
+	return g.finishBody(body, g.copyVerified(r.ctx, file, selected, body))
+}
+
+// serveMultipart sends several ranges as multipart/byteranges.
+func (g *Gateway) serveMultipart(r *request, file File, described *representation, ranges []byteRange) error {
+	boundary := rand.Text()
+	formatPartHeader := func(selected byteRange) string {
+		return fmt.Sprintf("\r\n--%s\r\nContent-Type: %s\r\nContent-Range: %s\r\n\r\n",
+			boundary, described.contentType, formatContentRange(selected, file.Object.Size))
+	}
+	trailer := "\r\n--" + boundary + "--\r\n"
+	contentLength := int64(len(trailer))
+	for _, selected := range ranges {
+		contentLength += int64(len(formatPartHeader(selected))) + selected.length
+	}
+	body := &deferredBody{request: r, writeHeader: func() {
+		described.addHeaders(r, "multipart/byteranges; boundary="+boundary)
+		r.writeHeader(http.StatusPartialContent, contentLength)
+	}}
+	for _, selected := range ranges {
+		body.preamble = formatPartHeader(selected)
+		if err := g.copyVerified(r.ctx, file, selected, body); err != nil {
+			return g.finishBody(body, err)
+		}
+	}
+	_, err := io.WriteString(body, trailer)
+	return g.finishBody(body, err)
+}
+
+func formatContentRange(selected byteRange, size int64) string {
+	return fmt.Sprintf("bytes %d-%d/%d", selected.offset, selected.offset+selected.length-1, size)
+}
+
+// deferredBody sends the response header with the first verified byte, so that
+// a file with no reachable holder gets a 503 instead of a short 200.
+type deferredBody struct {
+	request     *request
+	writeHeader func()
+	// preamble is sent before the next write.
+	preamble string
+	hasBegun bool
+	// isClientGone is set once a write has failed.
+	isClientGone bool
+}
+
+func (b *deferredBody) begin() {
+	if !b.hasBegun {
+		b.hasBegun = true
+		b.writeHeader()
+	}
+	if b.preamble != "" {
+		_, _ = io.WriteString(b.request, b.preamble) // The write that follows fails too.
+		b.preamble = ""
+	}
+}
+
+func (b *deferredBody) Write(data []byte) (int, error) {
+	b.begin()
+	count, err := b.request.Write(data)
+	b.isClientGone = err != nil
+	return count, err
+}
+
+// finishBody returns err if it can still become a status. Otherwise the body
+// stays short, which makes the server close the connection.
+func (g *Gateway) finishBody(body *deferredBody, err error) error {
+	if err == nil || !body.hasBegun {
+		return err
+	}
+	if !body.isClientGone && body.request.ctx.Err() == nil {
+		g.metrics.abortedResponses.Inc()
+		g.config.Logger.Warn("response aborted", "error", err)
+	}
+	return nil
+}

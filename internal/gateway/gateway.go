@@ -1,0 +1,87 @@
+// Package gateway serves an archive's bytes over HTTP.
+//
+// Invariant: a plain HTTP client (/files, /blake3, /sha256) never receives a
+// byte that this process has not verified against the manifest's hash. Every
+// response has a Content-Length, so a failure shows as a short body. A
+// verifying client (/v1/objects) receives a proof and checks the bytes itself.
+package gateway
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/url"
+	"strings"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/download"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/objectstore"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
+)
+
+// Local is the objects on this server's disk. holdings.Service implements it.
+type Local interface {
+	Open(object content.Object) (*objectstore.Reader, error)
+	// ReportDamage must not block.
+	ReportDamage(id content.ID)
+}
+
+// Config configures a Gateway. Catalog is required, and so is Downloader unless
+// Catalog is a HolderReader.
+type Config struct {
+	Catalog    Catalog
+	Downloader *download.Downloader
+	// Local is nil on a reader's machine.
+	Local Local
+	// ServerID is this server's key, which is never used as a source.
+	ServerID signing.PublicKey
+	// PublicURL supplies the path prefix that is removed from a request if a
+	// proxy has left it in.
+	PublicURL string
+	// CacheBytes bounds the memory for verified copies of popular files.
+	CacheBytes int64
+	// Fallback serves every other route.
+	Fallback http.Handler
+	// TLS, if set, makes Serve speak HTTPS.
+	TLS     *tls.Config
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer
+}
+
+// Gateway serves the byte routes. It is safe for concurrent use.
+type Gateway struct {
+	config     Config
+	pathPrefix string
+	metrics    *metrics
+	pieces     *pieceHasher
+}
+
+// New returns a Gateway.
+func New(config Config) (*Gateway, error) {
+	if _, readsItself := config.Catalog.(HolderReader); config.Catalog == nil || config.Downloader == nil && !readsItself {
+		return nil, errors.New("new gateway: Catalog and Downloader are required")
+	}
+	publicURL, err := url.Parse(config.PublicURL)
+	if err != nil {
+		return nil, fmt.Errorf("new gateway: PublicURL: %w", err)
+	}
+	if config.Fallback == nil {
+		config.Fallback = http.NotFoundHandler()
+	}
+	if config.Logger == nil {
+		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	g := &Gateway{config: config, pieces: newPieceHasher()}
+	// A prefix such as /files is also a route; the proxy has to remove that one.
+	if prefix := strings.TrimRight(publicURL.Path, "/"); findRoute(prefix+"/") == nil {
+		g.pathPrefix = prefix
+	}
+	if g.metrics, err = newMetrics(config); err != nil {
+		return nil, fmt.Errorf("new gateway: %w", err)
+	}
+	return g, nil
+}

@@ -1,0 +1,111 @@
+package gateway
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"fmt"
+	"html"
+	"io"
+	"net/http"
+	"time"
+)
+
+// maxBufferedListing is the size above which a listing is rendered a second time
+// instead of being kept in memory.
+const maxBufferedListing = 512 << 10
+
+// serveListing sends a directory as one page, which rclone, wget and fsspec need.
+// The page is measured first: rclone sync deletes the files that a truncated
+// listing lacks, and only Content-Length reveals truncation through every proxy.
+func (g *Gateway) serveListing(r *request, directory string, epoch uint64) error {
+	latestEpoch, err := g.config.Catalog.RefreshEpoch(r.ctx)
+	if err != nil {
+		return err
+	}
+	if epoch == LatestEpoch {
+		epoch = latestEpoch
+	} else if epoch > latestEpoch {
+		return fmt.Errorf("epoch=%d: %w: the newest is %d", epoch, ErrNotFound, latestEpoch)
+	}
+	page := listingPage{catalog: g.config.Catalog, directory: directory, epoch: epoch, linkSuffix: r.formatEpochQuery()}
+	var measured measuringBuffer
+	entryCount, err := page.render(r.ctx, &measured)
+	if err != nil {
+		return err
+	}
+	if entryCount == 0 && directory != "" {
+		return fmt.Errorf("directory=%q: %w in epoch=%d", directory, ErrNotFound, epoch)
+	}
+	body := &deferredBody{request: r, writeHeader: func() {
+		r.addContentType("text/html; charset=utf-8")
+		r.addHeader("Content-Security-Policy", "default-src 'none'; style-src 'unsafe-inline'")
+		r.addHeader("Cache-Control", "no-cache, no-transform")
+		r.writeHeader(http.StatusOK, measured.length)
+	}}
+	switch {
+	case r.isHead:
+		body.begin()
+	case measured.length <= maxBufferedListing:
+		_, err = body.Write(measured.prefix.Bytes())
+	default:
+		_, err = page.render(r.ctx, body)
+	}
+	return g.finishBody(body, err)
+}
+
+// measuringBuffer counts bytes and keeps the first maxBufferedListing of them.
+type measuringBuffer struct {
+	length int64
+	prefix bytes.Buffer
+}
+
+func (b *measuringBuffer) Write(data []byte) (int, error) {
+	if b.length += int64(len(data)); b.length <= maxBufferedListing {
+		b.prefix.Write(data)
+	}
+	return len(data), nil
+}
+
+// listingPage is a directory in one epoch, so it renders the same every time.
+type listingPage struct {
+	catalog    Catalog
+	directory  string
+	epoch      uint64
+	linkSuffix string
+}
+
+const listingHeader = `<!DOCTYPE html>
+<html lang="en"><head><meta charset="utf-8"><meta name="viewport" content="width=device-width"><title>Index of %[1]s</title>
+<style>:root{color-scheme:light dark}body{font-family:system-ui,sans-serif;margin:2em}td,th{padding:.1em 2em .1em 0;text-align:left}:is(td,th):nth-child(2){text-align:right}</style></head>
+<body><h1>Index of %[1]s</h1><p>Epoch %[2]d</p>
+<table><tr><th>Name</th><th>Bytes</th><th>Modified (UTC)</th></tr>
+`
+
+// render writes bare, percent-encoded, relative links and no others: fsspec
+// keeps a "./" in a name, and wget saves a query link as a file.
+func (p *listingPage) render(ctx context.Context, output io.Writer) (entryCount int, err error) {
+	writer := bufio.NewWriterSize(output, 32<<10)
+	if p.directory == "" {
+		fmt.Fprintf(writer, listingHeader, "/", p.epoch)
+	} else {
+		fmt.Fprintf(writer, listingHeader, html.EscapeString("/"+p.directory+"/"), p.epoch)
+		fmt.Fprintf(writer, "<tr><td><a href=\"../%s\">../</a></td></tr>\n", p.linkSuffix)
+	}
+	err = p.catalog.List(ctx, p.directory, p.epoch, func(entry ListEntry) (err error) {
+		entryCount++
+		link, name := escapeSegment(entry.Name), html.EscapeString(entry.Name)
+		if entry.IsDirectory {
+			_, err = fmt.Fprintf(writer, "<tr><td><a href=\"%s/%s\">%s/</a></td></tr>\n", link, p.linkSuffix, name)
+			return err
+		}
+		_, err = fmt.Fprintf(writer, "<tr><td><a href=\"%s%s\">%s</a></td><td>%d</td><td>%s</td></tr>\n",
+			link, p.linkSuffix, name, entry.Size, time.Unix(entry.ModifiedUnix, 0).UTC().Format(time.DateTime))
+		return err
+	})
+	if err != nil {
+		return entryCount, err
+	}
+	fmt.Fprint(writer, "</table></body></html>\n")
+	return entryCount, writer.Flush()
+}

@@ -1,0 +1,39 @@
+package gateway
+
+import (
+	"errors"
+	"strconv"
+
+	"github.com/prometheus/client_golang/prometheus"
+)
+
+type metrics struct {
+	// objectBytes went to verifying clients; the others went to plain ones.
+	objectBytes, diskBytes, holderBytes prometheus.Counter
+	abortedResponses, damagedReads      prometheus.Counter
+	refusals                            *prometheus.CounterVec
+}
+
+func newMetrics(config Config) (*metrics, error) {
+	describe := func(name, help string) prometheus.CounterOpts {
+		return prometheus.CounterOpts{Namespace: "mirrormesh", Subsystem: "gateway", Name: name, Help: help}
+	}
+	readBytes := prometheus.NewCounterVec(describe("read_bytes_total", "File bytes read for clients, by source."), []string{"source"})
+	m := &metrics{
+		objectBytes:      readBytes.WithLabelValues("object"),
+		diskBytes:        readBytes.WithLabelValues("disk"),
+		holderBytes:      readBytes.WithLabelValues("holder"),
+		abortedResponses: prometheus.NewCounter(describe("aborted_responses_total", "Responses cut short because no source had the next bytes.")),
+		damagedReads:     prometheus.NewCounter(describe("damaged_reads_total", "Reads of a local copy that failed verification.")),
+		refusals:         prometheus.NewCounterVec(describe("refusals_total", "Responses with an error status."), []string{"status"}),
+	}
+	var err error
+	if config.Metrics != nil {
+		for _, collector := range []prometheus.Collector{readBytes, m.abortedResponses, m.damagedReads, m.refusals} {
+			err = errors.Join(err, config.Metrics.Register(collector))
+		}
+	}
+	return m, err
+}
+
+func (m *metrics) countRefusal(status int) { m.refusals.WithLabelValues(strconv.Itoa(status)).Inc() }
