@@ -28,8 +28,10 @@ type Table struct {
 	members   *membership.Membership
 	shardBits int
 	groups    []prefixGroup
-	rankCount int
-	blocks    []rankingBlock
+	// prefixIndexes maps a storing operator's index to that of its group.
+	prefixIndexes []int
+	rankCount     int
+	blocks        []rankingBlock
 }
 
 type rankingBlock struct {
@@ -49,6 +51,12 @@ func New(members *membership.Membership, shardBits int) *Table {
 		rankCount: min(CachedRankCount, members.StoringOperatorCount()),
 		blocks:    make([]rankingBlock, 1<<shardBits/blockShardCount+1),
 	}
+	table.prefixIndexes = make([]int, len(members.Operators))
+	for groupIndex, group := range table.groups {
+		for _, operator := range group {
+			table.prefixIndexes[operator.index] = groupIndex
+		}
+	}
 	latestTable.Store(table)
 	return table
 }
@@ -56,6 +64,9 @@ func New(members *membership.Membership, shardBits int) *Table {
 // PrefixCount returns the number of distinct network prefixes among the storing operators.
 // The first PrefixCount entries of every ranking have distinct prefixes.
 func (t *Table) PrefixCount() int { return len(t.groups) }
+
+// FindPrefixIndex returns a number that exactly the storing operators of one prefix share.
+func (t *Table) FindPrefixIndex(operatorIndex int) int { return t.prefixIndexes[operatorIndex] }
 
 // Rank returns the best [CachedRankCount] servers for shard, one per operator, best first.
 // The caller must not modify them.
@@ -114,7 +125,8 @@ func (t *Table) appendRanking(servers []ServerIndex, shard uint32, count int) []
 		}
 	}
 	for _, chosen := range append(best, duplicates...) {
-		servers = append(servers, t.chooseServer(shard, chosen.operatorIndex))
+		server, _ := t.ChooseServer(shard, chosen.operatorIndex, nil) // Every grouped operator has one.
+		servers = append(servers, server)
 	}
 	return servers
 }
@@ -130,13 +142,14 @@ func insertCandidate(sorted []candidate, added candidate, limit int) []candidate
 	return sorted[:min(len(sorted), limit)]
 }
 
-func (t *Table) chooseServer(shard uint32, operatorIndex int) ServerIndex {
-	var bestIndex int
+// ChooseServer returns the operator's best-ranked server for shard among those that eligible
+// marks, by server index. A nil eligible marks every active server.
+func (t *Table) ChooseServer(shard uint32, operatorIndex int, eligible []bool) (best ServerIndex, found bool) {
 	var bestHash uint64
 	for _, index := range t.members.ActiveServers(operatorIndex) {
-		if hash := hashSlot(serverDomain, shard, index); hash >= bestHash {
-			bestIndex, bestHash = index, hash
+		if hash := hashSlot(serverDomain, shard, index); hash >= bestHash && (eligible == nil || eligible[index]) {
+			best, bestHash, found = ServerIndex(index), hash, true
 		}
 	}
-	return ServerIndex(bestIndex)
+	return best, found
 }

@@ -1,0 +1,112 @@
+package gossip
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
+)
+
+const (
+	// pushFanout reaches all but e^-6, or 0.25%, of the servers. Exchanges reach the rest.
+	pushFanout = 6
+	// pushesPerExchange bounds the rate of forwarding, which makes it batch under load.
+	pushesPerExchange = 4
+	pushBurst         = 4
+)
+
+// pushQueue holds the indexes of the servers whose latest attestations await forwarding.
+type pushQueue struct {
+	mutex   sync.Mutex
+	indexes []int
+	ready   chan struct{}
+}
+
+func (s *Service) handlePush(_ context.Context, from signing.PublicKey, push Push) ([]byte, error) {
+	accepted := s.acceptUpdates(from, push.Updates)
+	if accepted.hasNewServer {
+		notify(s.peersChanged)
+	}
+	if !push.Urgent {
+		return nil, nil
+	}
+	members, now := s.config.Ledger.Current().Members, time.Now()
+	s.pushes.mutex.Lock()
+	defer s.pushes.mutex.Unlock()
+	for _, index := range accepted.indexes {
+		if operatorIndex := members.Servers[index].OperatorIndex; !s.budgets.urgentCount.isExhausted(operatorIndex, now) {
+			s.budgets.urgentCount.spend(operatorIndex, 1)
+			s.pushes.indexes = append(s.pushes.indexes, index)
+			notify(s.pushes.ready)
+		}
+	}
+	return nil, nil
+}
+
+// runPushes forwards urgent attestations. Those that exceed one message are left to exchanges.
+func (s *Service) runPushes(ctx context.Context) {
+	limiter := rate.NewLimiter(rate.Every(s.exchangeInterval/pushesPerExchange), pushBurst)
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-s.pushes.ready:
+		}
+		if limiter.Wait(ctx) != nil {
+			return
+		}
+		s.pushes.mutex.Lock()
+		indexes := s.pushes.indexes
+		s.pushes.indexes = nil
+		s.pushes.mutex.Unlock()
+		slices.Sort(indexes)
+		push, byteCount := Push{Urgent: true}, 0
+		for _, index := range slices.Compact(indexes) {
+			if byteCount < maxUpdateBytes {
+				update := newFullUpdate(index, s.store.get(index).latest.signed)
+				push.Updates, byteCount = append(push.Updates, update), byteCount+len(update.Data)+updateOverheadBytes
+			}
+		}
+		if len(push.Updates) > 0 {
+			s.sendPush(push)
+		}
+	}
+}
+
+func (s *Service) sendPush(push Push) { s.sendToPeers(pushFanout, MethodPush, signing.Encode(push)) }
+
+func (s *Service) sendToPeers(peerCount int, method string, body []byte) {
+	for _, peer := range s.peers.sample(peerCount) {
+		s.config.Network.Send(peer, method, body)
+	}
+}
+
+// announceEpochs tells some peers of each epoch that the ledger commits.
+func (s *Service) announceEpochs(ctx context.Context) {
+	for changed := s.config.Ledger.Changed(); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-changed:
+		}
+		changed = s.config.Ledger.Changed()
+		s.sendToPeers(pushFanout, MethodEpoch, signing.Encode(EpochAnnouncement{s.config.Ledger.Current().Header.Epoch}))
+	}
+}
+
+func (s *Service) handleEpoch(_ context.Context, from signing.PublicKey, announcement EpochAnnouncement) ([]byte, error) {
+	s.observeEpoch(from, announcement.Epoch)
+	return nil, nil
+}
+
+func (s *Service) observeEpoch(peer signing.PublicKey, epoch uint64) {
+	if epoch > s.config.Ledger.Current().Header.Epoch {
+		for _, callback := range s.onEpoch.list() {
+			callback(peer, epoch)
+		}
+	}
+}

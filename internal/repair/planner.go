@@ -1,0 +1,159 @@
+// Package repair decides which shards one server holds, repairs at once, and may release.
+// There is no coordinator: every server runs the same rules on its own audit snapshot.
+// docs/repair.md describes them.
+//
+// Invariants: a shard's best-ranked available operators hold it whatever others claim; an
+// operator, or a network prefix, counts as one holder; and no copy is released on a claim that
+// was not audited. Time is an input, and nothing here performs I/O.
+package repair
+
+import (
+	"slices"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/attestation"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/placement"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
+)
+
+// ShardSummary totals the live files of one shard.
+type ShardSummary struct {
+	FileCount, ByteCount int64
+	LastAddedEpoch       uint64
+}
+
+// Input is what one server knows at one moment.
+type Input struct {
+	// Now is on a monotonic clock. Times in Snapshot are compared only with Snapshot.Time.
+	Now      time.Time
+	Snapshot *audit.Snapshot
+	// Epoch is the newest certified epoch, which Summarize describes.
+	Epoch     uint64
+	Summarize func(shard uint32) ShardSummary
+}
+
+// Plan is what one server should hold.
+type Plan struct {
+	// Assigned holds every shard that the server must hold in full, Emergencies included.
+	Assigned attestation.ShardSet
+	// Emergencies maps each shard that the server must pull at once to its holder count.
+	Emergencies map[uint32]int
+}
+
+// Planner keeps the timers of one server's decisions. It is not safe for concurrent use.
+type Planner struct {
+	policy    membership.Policy
+	self      signing.PublicKey
+	startedAt time.Time
+
+	epochs []epochObservation // Oldest first.
+	// filledAt holds when each shard got its first file, during the grace period after that.
+	filledAt map[uint32]time.Time
+	isFilled []bool
+
+	// windows lists the shards whose window includes this server. It is valid for table and usable.
+	windows []shardWindow
+	table   *placement.Table
+	usable  []bool
+
+	auditLags   map[uint32]auditLag
+	emergencies map[uint32]*emergency
+	surplus     map[uint32]epochObservation
+}
+
+type epochObservation struct {
+	at    time.Time
+	epoch uint64
+}
+
+type shardWindow struct {
+	shard   uint32
+	servers []placement.ServerIndex
+}
+
+// NewPlanner returns the planner of the server with key self, which started at startedAt.
+func NewPlanner(policy membership.Policy, self signing.PublicKey, startedAt time.Time) *Planner {
+	return &Planner{
+		policy: policy, self: self, startedAt: startedAt,
+		filledAt: map[uint32]time.Time{}, auditLags: map[uint32]auditLag{}, emergencies: map[uint32]*emergency{},
+	}
+}
+
+// Plan advances the timers and returns the current plan. The caller calls it every few seconds.
+func (p *Planner) Plan(input Input) Plan {
+	p.observeEpoch(input)
+	v := p.newView(input)
+	plan := Plan{Emergencies: map[uint32]int{}}
+	if v.self == nil || v.self.State == audit.Excluded || v.self.State == audit.Removed {
+		return plan
+	}
+	p.updateWindows(v)
+	var assigned []uint32
+	for _, window := range p.windows {
+		isAssigned := v.isAssigned(window)
+		if holderCount, mustRepair := p.checkEmergency(v, window); mustRepair {
+			plan.Emergencies[window.shard], isAssigned = holderCount, true
+		}
+		if isAssigned {
+			assigned = append(assigned, window.shard)
+		}
+	}
+	plan.Assigned = attestation.NewShardSet(assigned...)
+	return plan
+}
+
+// observeEpoch records when each epoch, and each shard's first file, became known.
+func (p *Planner) observeEpoch(input Input) {
+	if len(p.epochs) == 0 || p.epochs[len(p.epochs)-1].epoch != input.Epoch {
+		p.epochs = append(p.epochs, epochObservation{input.Now, input.Epoch})
+		isFirst := p.isFilled == nil
+		if isFirst {
+			p.isFilled = make([]bool, p.policy.ShardCount())
+		}
+		for shard, wasFilled := range p.isFilled {
+			if !wasFilled && input.Summarize(uint32(shard)).FileCount > 0 {
+				if p.isFilled[shard] = true; !isFirst {
+					p.filledAt[uint32(shard)] = input.Now
+				}
+			}
+		}
+	}
+	cutoff := input.Now.Add(-p.policy.ReceiptGracePeriod)
+	for len(p.epochs) > 1 && !p.epochs[1].at.After(cutoff) {
+		p.epochs = p.epochs[1:]
+	}
+	for shard, filledAt := range p.filledAt {
+		if !filledAt.After(cutoff) {
+			delete(p.filledAt, shard)
+		}
+	}
+}
+
+// isInGracePeriod reports whether audits of shard are not due yet.
+func (p *Planner) isInGracePeriod(shard uint32, now time.Time) bool {
+	_, isNew := p.filledAt[shard]
+	return isNew || now.Sub(p.startedAt) < p.policy.StartGracePeriod
+}
+
+// updateWindows scans all shards, but only when the membership or a server's state changed.
+func (p *Planner) updateWindows(v *view) {
+	// A server that cannot accept a shard, or has just started, has no use for extended windows.
+	var usable []bool
+	if isUsable(v.self) && v.Now.Sub(p.startedAt) >= p.policy.StartGracePeriod {
+		usable = v.listUsable()
+	}
+	if p.table == v.table && slices.Equal(p.usable, usable) {
+		return
+	}
+	p.table, p.usable, p.windows = v.table, usable, p.windows[:0]
+	for shard := range uint32(p.policy.ShardCount()) {
+		if servers := v.findWindow(shard, usable); slices.Contains(servers, placement.ServerIndex(v.self.Index)) {
+			p.windows = append(p.windows, shardWindow{shard, servers})
+		} else if len(p.emergencies)+len(p.auditLags) > 0 {
+			delete(p.emergencies, shard)
+			delete(p.auditLags, shard)
+		}
+	}
+}

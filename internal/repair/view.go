@@ -1,0 +1,169 @@
+package repair
+
+import (
+	"slices"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/attestation"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/placement"
+)
+
+// maxWindowFactor bounds an extended window, in multiples of Policy.RankedHolderCount. It
+// bounds what the servers on the small side of a partition take on.
+const maxWindowFactor = 4
+
+// view answers questions about one [Input].
+type view struct {
+	Input
+	policy  *membership.Policy
+	servers []*audit.ServerStatus
+	table   *placement.Table
+	self    *audit.ServerStatus // Nil if the membership lacks this server.
+	// target is the number of holders of a shard. At threshold or fewer, repair starts at once.
+	target, threshold int
+	// settledEpoch is the newest epoch whose files are past the receipt grace period.
+	settledEpoch uint64
+}
+
+func (p *Planner) newView(input Input) *view {
+	members := input.Snapshot.Members
+	v := &view{
+		Input: input, policy: &p.policy, servers: input.Snapshot.Servers, self: input.Snapshot.Find(p.self),
+		table: placement.New(members, p.policy.ShardBits), target: p.policy.HolderTarget(members.StoringOperatorCount()),
+	}
+	v.threshold = min(p.policy.RepairThreshold, v.target-1)
+	if len(p.epochs) > 0 && input.Now.Sub(p.epochs[0].at) >= p.policy.ReceiptGracePeriod {
+		v.settledEpoch = p.epochs[0].epoch
+	}
+	return v
+}
+
+// isUsable reports whether server can take on a shard now.
+func isUsable(server *audit.ServerStatus) bool {
+	return server.State == audit.Verified && !server.Full && !server.Draining
+}
+
+func (v *view) listUsable() []bool {
+	usable := make([]bool, len(v.servers))
+	for index, server := range v.servers {
+		usable[index] = isUsable(server)
+	}
+	return usable
+}
+
+// findWindow returns the servers whose copies of shard count, best first: the best-ranked
+// Policy.RankedHolderCount. If fewer than target of those are usable, the window extends down
+// the ranking, and then to the other servers of the operators in it. A nil usable never extends it.
+func (v *view) findWindow(shard uint32, usable []bool) []placement.ServerIndex {
+	window := v.table.RankFirst(shard, v.policy.RankedHolderCount)
+	if usable == nil {
+		return window
+	}
+	shortfall := v.target
+	for _, index := range window {
+		if usable[index] {
+			if shortfall--; shortfall == 0 {
+				return window
+			}
+		}
+	}
+	for _, index := range v.table.RankFirst(shard, maxWindowFactor*v.policy.RankedHolderCount)[len(window):] {
+		if window = append(window, index); usable[index] {
+			if shortfall--; shortfall == 0 {
+				return window
+			}
+		}
+	}
+	for _, index := range window {
+		if !usable[index] && shortfall > 0 {
+			if sibling, found := v.table.ChooseServer(shard, v.servers[index].OperatorIndex, usable); found {
+				window, shortfall = append(window, sibling), shortfall-1
+			}
+		}
+	}
+	return window
+}
+
+// holderSet counts servers that are independent of each other.
+type holderSet struct {
+	view   *view
+	groups []int
+}
+
+// add reports whether server is the first of its network prefix. In a mesh with fewer
+// prefixes than holders, it reports whether server is the first of its operator.
+func (s *holderSet) add(server *audit.ServerStatus) bool {
+	group := s.findGroup(server)
+	if slices.Contains(s.groups, group) {
+		return false
+	}
+	s.groups = append(s.groups, group)
+	return true
+}
+
+func (s *holderSet) findGroup(server *audit.ServerStatus) int {
+	if s.view.table.PrefixCount() < s.view.target {
+		return server.OperatorIndex
+	}
+	return s.view.table.FindPrefixIndex(server.OperatorIndex)
+}
+
+func (s *holderSet) count() int { return len(s.groups) }
+
+// isAvailable reports whether server keeps its rank for shard.
+func (v *view) isAvailable(server *audit.ServerStatus, shard uint32) bool {
+	switch {
+	case server.State == audit.Excluded || server.State == audit.Removed || server.Draining:
+		return false
+	case server.Full:
+		// Otherwise filling up would hand over every shard, and free the space again.
+		return server.State == audit.Verified && v.holdsAll(&server.Claimed, shard)
+	case server.State == audit.Verified || v.self.State != audit.Verified:
+		// An unverified server may be the one that is cut off, so it takes over nothing.
+		return true
+	}
+	since := server.UnverifiedSince
+	if silentSince := server.AttestedAt.Add(v.policy.PassLifetime); !server.AttestedAt.IsZero() && silentSince.Before(since) {
+		since = silentSince // UnverifiedSince is never before this node's start.
+	}
+	return v.Snapshot.Time.Sub(since) < v.policy.UnavailableDelay
+}
+
+// isAssigned reports whether this server is among the best-ranked available servers, or has a
+// copy that is among the best-ranked current ones and must therefore be kept up to date.
+func (v *view) isAssigned(window shardWindow) bool {
+	if v.self.Draining {
+		return false
+	}
+	var availableGroups, holderGroups [32]int
+	available, holders := holderSet{v, availableGroups[:0]}, holderSet{v, holderGroups[:0]}
+	hasCopy := v.self.Claimed.Shards.Contains(window.shard)
+	for _, index := range window.servers {
+		server := v.servers[index]
+		if server == v.self {
+			return available.count() < v.target && (hasCopy || !server.Full) && available.add(server) ||
+				hasCopy && holders.count() < v.target && holders.add(server)
+		}
+		if v.isAvailable(server, window.shard) {
+			available.add(server)
+		}
+		if hasCopy && !server.Draining && server.Audited.Shards.Contains(window.shard) {
+			holders.add(server)
+		}
+	}
+	return false
+}
+
+func (v *view) getRequiredEpoch(shard uint32) uint64 {
+	return min(v.Summarize(shard).LastAddedEpoch, v.settledEpoch)
+}
+
+// holdsAll reports whether inventory covers every file of shard that is past the grace period.
+func (v *view) holdsAll(inventory *attestation.Inventory, shard uint32) bool {
+	return covers(inventory, shard, v.getRequiredEpoch(shard)) && len(v.listMissing(inventory, shard)) == 0
+}
+
+func covers(inventory *attestation.Inventory, shard uint32, epoch uint64) bool {
+	return inventory.Epoch >= epoch && inventory.Shards.Contains(shard)
+}
