@@ -63,15 +63,20 @@ func verifyCertificateFile(command *cobra.Command, global *globalOptions, path s
 	}{true, finding}
 	return global.printResult(command, result, func(output io.Writer) {
 		printLine(output, "Valid save certificate of archive %q\nArchive ID %s (%s)", finding.ArchiveName, finding.ArchiveID, archiveNote)
-		for _, part := range finding.Parts {
-			printLine(output, "%d operators signed epoch %d with manifest root %s.\nIt proves these %d files in epoch %d:",
-				part.SignerCount, part.CertifiedEpoch, part.ManifestRoot, len(part.Files), part.Epoch)
-			for _, claim := range part.Files[:min(len(part.Files), maxPrintedFileCount)] {
-				printLine(output, "  %s\t%s\tblake3:%s", escapeText(claim.Path), formatBytes(claim.Size), claim.ID)
-			}
-			if len(part.Files) > maxPrintedFileCount {
-				printLine(output, "  and %d more; --json lists all", len(part.Files)-maxPrintedFileCount)
-			}
-		}
+		printLine(output, "%d operators signed epoch %d with manifest root %s.\nFiles proven to be in it: %d",
+			finding.SignerCount, finding.Epoch, finding.ManifestRoot, len(finding.Files))
+		printSample(output, finding.Files, func(claim saveproof.Claim) string {
+			return fmt.Sprintf("%s\t%s\tblake3:%s", escapeText(claim.Path), formatBytes(claim.Size), claim.ID)
+		})
 	})
+}
+
+// printSample prints one indented line for each of the first items, and the count of the others.
+func printSample[T any](output io.Writer, items []T, formatItem func(T) string) {
+	for _, item := range items[:min(len(items), maxPrintedFileCount)] {
+		printLine(output, "  %s", formatItem(item))
+	}
+	if len(items) > maxPrintedFileCount {
+		printLine(output, "  and %d more; --json lists all", len(items)-maxPrintedFileCount)
+	}
 }

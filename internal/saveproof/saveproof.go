@@ -1,4 +1,4 @@
-// Package saveproof defines the save certificate: epoch certificates with manifest pages that
+// Package saveproof defines the save certificate: an epoch certificate with manifest pages that
 // prove that some files are in the archive.
 //
 // Invariant: [File.Verify] needs nothing but the file's own bytes: no network and no clock.
@@ -9,6 +9,7 @@ import (
 	"fmt"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/certificate"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/manifest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
@@ -29,48 +30,42 @@ type Claim struct {
 	Size   int64        `json:"size"`
 }
 
-// NewClaim returns the claim that entry proves.
-func NewClaim(entry manifest.Entry) Claim {
-	return Claim{Path: entry.Path, ID: entry.Object.ID, SHA256: entry.Object.SHA256, Size: entry.Object.Size}
-}
-
-// Part proves claims against one epoch. A large publication spans several epochs.
-type Part struct {
-	// Epoch is an epoch in which every claim held. It is at most that of Chain: the manifest keeps history.
-	Epoch uint64 `json:"epoch"`
-	// Chain is an encoded [certificate.Chain] from the genesis.
-	Chain []byte   `json:"chain"`
-	Files []Claim  `json:"files"`
-	Pages [][]byte `json:"pages"`
+// NewClaim returns the claim that path has the content that object describes.
+func NewClaim(path string, object content.Object) Claim {
+	return Claim{Path: path, ID: object.ID, SHA256: object.SHA256, Size: object.Size}
 }
 
 // File is the JSON form of a save certificate.
 type File struct {
 	Format    string       `json:"format"`
 	ArchiveID signing.Hash `json:"archive_id"`
+	Files     []Claim      `json:"files"`
 	Genesis   []byte       `json:"genesis"`
-	Parts     []Part       `json:"parts"`
+	// Chain is an encoded [certificate.Chain] from the genesis to an epoch in which every claim holds.
+	Chain []byte   `json:"chain"`
+	Pages [][]byte `json:"pages"`
 }
 
-// New returns a certificate that holds parts.
-func New(genesis membership.Genesis, parts []Part) File {
-	return File{Format: Format, ArchiveID: genesis.ArchiveID(), Genesis: signing.Encode(genesis), Parts: parts}
+// New returns the certificate of claims. pages must prove them under the latest header of chain.
+func New(genesis membership.Genesis, chain certificate.Chain, claims []Claim, pages manifest.PageSource) (File, error) {
+	recorder := manifest.NewRecorder(pages)
+	if err := checkClaims(chain.Latest.Header, claims, recorder); err != nil {
+		return File{}, err
+	}
+	return File{
+		Format: Format, ArchiveID: genesis.ArchiveID(), Files: claims,
+		Genesis: signing.Encode(genesis), Chain: signing.Encode(chain), Pages: recorder.Pages(),
+	}, nil
 }
 
 // Finding is what a valid certificate proves.
 type Finding struct {
-	ArchiveID   signing.Hash  `json:"archive_id"`
-	ArchiveName string        `json:"archive_name"`
-	Parts       []PartFinding `json:"parts"`
-}
-
-// PartFinding is what one part proves.
-type PartFinding struct {
-	Epoch          uint64       `json:"epoch"`
-	CertifiedEpoch uint64       `json:"certified_epoch"`
-	ManifestRoot   signing.Hash `json:"manifest_root"`
-	SignerCount    int          `json:"signer_count"`
-	Files          []Claim      `json:"files"`
+	ArchiveID    signing.Hash `json:"archive_id"`
+	ArchiveName  string       `json:"archive_name"`
+	Epoch        uint64       `json:"epoch"`
+	ManifestRoot signing.Hash `json:"manifest_root"`
+	SignerCount  int          `json:"signer_count"`
+	Files        []Claim      `json:"files"`
 }
 
 // Verify checks every claim of f. The caller compares the archive ID with the one that it trusts.
@@ -82,46 +77,40 @@ func (f File) Verify() (Finding, error) {
 	if actual := genesis.ArchiveID(); actual != f.ArchiveID {
 		return Finding{}, fmt.Errorf("archive_id=%s does not match the genesis, whose hash is %s", f.ArchiveID, actual)
 	}
-	if len(f.Parts) == 0 {
-		return Finding{}, errors.New("the certificate has no parts")
+	chain, err := signing.Decode[certificate.Chain](f.Chain)
+	if err != nil {
+		return Finding{}, err
 	}
-	finding, start := Finding{ArchiveID: f.ArchiveID, ArchiveName: genesis.Name}, certificate.GenesisCheckpoint(genesis)
-	for index, part := range f.Parts {
-		partFinding, err := part.verify(f.ArchiveID, start)
-		if err != nil {
-			return Finding{}, fmt.Errorf("part %d: %w", index, err)
-		}
-		finding.Parts = append(finding.Parts, partFinding)
+	checkpoint, err := certificate.GenesisCheckpoint(genesis).Advance(f.ArchiveID, chain)
+	if err != nil {
+		return Finding{}, err
 	}
-	return finding, nil
+	pages, err := manifest.NewPageSet(f.Pages)
+	if err == nil {
+		err = checkClaims(checkpoint.Header, f.Files, pages)
+	}
+	if err != nil {
+		return Finding{}, err
+	}
+	return Finding{
+		ArchiveID: f.ArchiveID, ArchiveName: genesis.Name, Epoch: checkpoint.Header.Epoch,
+		ManifestRoot: checkpoint.Header.ManifestRoot, SignerCount: len(chain.Latest.Commits.Signatures), Files: f.Files,
+	}, nil
 }
 
-func (p Part) verify(archiveID signing.Hash, start certificate.Checkpoint) (PartFinding, error) {
-	chain, err := signing.Decode[certificate.Chain](p.Chain)
-	if err != nil {
-		return PartFinding{}, err
-	}
-	checkpoint, err := start.Advance(archiveID, chain)
-	if err != nil {
-		return PartFinding{}, err
-	}
-	header := checkpoint.Header
-	if p.Epoch > header.Epoch || len(p.Files) == 0 {
-		return PartFinding{}, fmt.Errorf("epoch=%d must be at most the certified epoch=%d, and fileCount=%d must be positive", p.Epoch, header.Epoch, len(p.Files))
-	}
-	pages, err := manifest.NewPageSet(p.Pages)
-	if err != nil {
-		return PartFinding{}, err
+func checkClaims(header certificate.Header, claims []Claim, pages manifest.PageSource) error {
+	if len(claims) == 0 {
+		return errors.New("the certificate names no file")
 	}
 	tree := manifest.Tree{Root: header.ManifestRoot, Source: pages}
-	for _, claim := range p.Files {
-		entry, found, err := tree.Lookup(claim.Path, p.Epoch)
+	for _, claim := range claims {
+		entry, found, err := tree.Latest(claim.Path)
 		if err != nil {
-			return PartFinding{}, fmt.Errorf("path %q: %w", claim.Path, err)
+			return fmt.Errorf("path %q: %w", claim.Path, err)
 		}
-		if !found || !entry.IsLiveAt(p.Epoch) || NewClaim(entry) != claim {
-			return PartFinding{}, fmt.Errorf("path %q does not have the stated content in epoch=%d", claim.Path, p.Epoch)
+		if !found || !entry.IsLive() || NewClaim(entry.Path, entry.Object) != claim {
+			return fmt.Errorf("path %q does not have the stated content in epoch=%d", claim.Path, header.Epoch)
 		}
 	}
-	return PartFinding{Epoch: p.Epoch, CertifiedEpoch: header.Epoch, ManifestRoot: header.ManifestRoot, SignerCount: len(chain.Latest.Commits.Signatures), Files: p.Files}, nil
+	return nil
 }

@@ -1,0 +1,210 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/changeset"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/manifest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/protocol"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/upload"
+)
+
+const (
+	// maxBatchTextBytes bounds a batch's paths and reasons, so that it fits a change set with its receipts.
+	maxBatchTextBytes = 1 << 20
+	// maxBatchContentBytes bounds the work that an interruption loses. A larger file is a batch of its own.
+	maxBatchContentBytes = 512 << 20
+	// directoryAnswerCount is the number of servers whose address lists are compared.
+	directoryAnswerCount = 3
+	directoryLifetime    = 30 * time.Second
+	replacementReason    = "replaced by a newer version"
+)
+
+// splitBatches divides items into runs that each fit one publication. measure returns the
+// length of an item's text and of its content.
+func splitBatches[T any](items []T, measure func(T) (int, int64)) iter.Seq[[]T] {
+	return func(yield func([]T) bool) {
+		for len(items) > 0 {
+			count, textBytes, contentBytes := 0, 0, int64(0)
+			for count < min(len(items), changeset.MaxOperationCount) && textBytes < maxBatchTextBytes && contentBytes < maxBatchContentBytes {
+				itemTextBytes, itemContentBytes := measure(items[count])
+				count, textBytes, contentBytes = count+1, textBytes+itemTextBytes, contentBytes+itemContentBytes
+			}
+			if !yield(items[:count]) {
+				return
+			}
+			items = items[count:]
+		}
+	}
+}
+
+// saveBatch hashes, uploads and certifies files. It uploads again, which costs little for objects
+// that the holders kept, when receipts are too few or have expired.
+func (p *Publisher) saveBatch(ctx context.Context, files []*plannedFile) error {
+	if err := describeFiles(ctx, files); err != nil {
+		return err
+	}
+	operations, items := make([]changeset.Operation, len(files)), make([]upload.Item, len(files))
+	for index, file := range files {
+		operations[index] = changeset.Operation{Kind: changeset.Add, Path: file.Path, Prior: file.prior, Object: file.object()}
+		if !file.source.ModifiedTime.IsZero() {
+			operations[index].ModifiedUnix = file.source.ModifiedTime.Unix()
+		}
+		if file.Action == ActionReplace {
+			operations[index].Kind, operations[index].Reason = changeset.Replace, replacementReason
+		}
+		items[index] = upload.Item{Name: file.Path, Object: file.object(), Open: file.source.Open}
+	}
+	var deadline time.Time
+	for delay := firstRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
+		err := p.uploadAndCertify(ctx, operations, items)
+		rejection, isRejected := errors.AsType[*changeset.Rejection](err)
+		if !errors.Is(err, upload.ErrTooFewReceipts) && !errors.Is(err, errPartlyApplied) &&
+			(!isRejected || rejection.Code != changeset.CodeExpired && rejection.Code != changeset.CodeReceipts) {
+			return err
+		}
+		if deadline.IsZero() {
+			deadline = time.Now().Add(p.Timeout)
+		}
+		if time.Until(deadline) < delay {
+			return fmt.Errorf("%w: %w", ErrUnavailable, err)
+		}
+		if err := sleepContext(ctx, delay); err != nil {
+			return err
+		}
+		p.expireDirectory()
+		if _, err := p.client.Refresh(ctx); err != nil {
+			return err
+		}
+		states, err := p.client.findOperationStates(ctx, operations)
+		if err != nil {
+			return err
+		}
+		if operations, items = selectPending(operations, states), selectPending(items, states); len(items) == 0 {
+			return nil
+		}
+	}
+}
+
+func (p *Publisher) uploadAndCertify(ctx context.Context, operations []changeset.Operation, items []upload.Item) error {
+	c := p.client
+	members, err := c.fetchMembership(ctx)
+	if err != nil {
+		return err
+	}
+	directory, err := p.fetchDirectory(ctx)
+	if err != nil {
+		return err
+	}
+	batch := upload.Batch{
+		ArchiveID: c.archiveID, Key: p.key, Policy: c.genesis.Policy, Members: members, LastValidEpoch: p.computeLastValidEpoch(),
+		Mirrors: directory, Items: items, HTTPClient: c.httpClient, ReadSpan: c.downloader.ReadSpan,
+	}
+	return batch.Run(ctx, func(receipts []changeset.AttachedReceipt) error {
+		return p.certifyOperations(ctx, operations, receipts)
+	})
+}
+
+func (p *Publisher) computeLastValidEpoch() uint64 {
+	return p.client.checkpoint().Header.Epoch + p.client.genesis.Policy.ValidEpochCount
+}
+
+// errPartlyApplied means that another publication had the effect of some operations, but not all.
+var errPartlyApplied = errors.New("another publisher made some of the same changes")
+
+// certifyOperations returns nil once a verified manifest shows the effect of every operation.
+func (p *Publisher) certifyOperations(ctx context.Context, operations []changeset.Operation, receipts []changeset.AttachedReceipt) error {
+	publication := changeset.Publication{LastValidEpoch: p.computeLastValidEpoch(), Operations: operations}
+	change := changeset.Change{Files: &changeset.FileChange{Publication: signing.Sign(p.key, p.client.archiveID, publication), Receipts: receipts}}
+	return p.client.certifyChange(ctx, change, p.Timeout, func(ctx context.Context) (bool, error) {
+		states, err := p.client.findOperationStates(ctx, operations)
+		pendingCount := len(selectPending(operations, states))
+		if err == nil && pendingCount > 0 && pendingCount < len(operations) {
+			err = errPartlyApplied
+		}
+		return pendingCount == 0, err
+	})
+}
+
+// findOperationStates reports, for each operation, whether the newest verified manifest shows its
+// effect. A path in any third state is an [ErrConflict].
+func (c *Client) findOperationStates(ctx context.Context, operations []changeset.Operation) ([]bool, error) {
+	paths := make([]string, len(operations))
+	for index, operation := range operations {
+		paths[index] = operation.Path
+	}
+	proof, err := c.lookupPaths(ctx, c.checkpoint().Header, paths)
+	if err != nil {
+		return nil, err
+	}
+	isApplied := make([]bool, len(operations))
+	for index, entry := range proof.entries {
+		isApplied[index] = showsEffect(entry, operations[index])
+		if !isApplied[index] && changeset.VersionOf(entry) != operations[index].Prior {
+			return nil, fmt.Errorf("%w: another publisher changed path %q in epoch %d", ErrConflict, entry.Path, max(entry.AddedEpoch, entry.RetiredEpoch))
+		}
+	}
+	return isApplied, nil
+}
+
+func showsEffect(entry manifest.Entry, operation changeset.Operation) bool {
+	if operation.Kind == changeset.Retire {
+		return entry.RetiredEpoch != 0
+	}
+	return changeset.VersionOf(entry).IsLive() && entry.Object == operation.Object
+}
+
+func selectPending[T any](values []T, isApplied []bool) (pending []T) {
+	for index, applied := range isApplied {
+		if !applied {
+			pending = append(pending, values[index])
+		}
+	}
+	return pending
+}
+
+// fetchDirectory returns each server's URL by majority of several servers' lists. The lists are
+// unsigned, and a single false one could hide every honest holder from the upload.
+func (p *Publisher) fetchDirectory(ctx context.Context) (map[ServerID]Mirror, error) {
+	p.directoryMutex.Lock()
+	defer p.directoryMutex.Unlock()
+	if time.Since(p.directoryTime) < directoryLifetime {
+		return p.directory, nil
+	}
+	c := p.client
+	pending := c.prepareQuery(protocol.Query{WithDirectory: true}, c.checkpoint(), nil)
+	directory, reportCounts, neededCount := map[ServerID]Mirror{}, map[Mirror]int{}, directoryAnswerCount
+	err := collectAnswers(ctx, c.servers, askPlan{answerCount: neededCount, isSmall: true},
+		func(ctx context.Context, target *server) (*view, error) { return c.sendQuery(ctx, target, pending) },
+		func(result *view) int {
+			isReported := map[ServerID]bool{}
+			for _, reported := range result.answer.Directory {
+				mirror, err := convertMirror(protocol.Mirror{ID: reported.ID, URL: reported.URL})
+				if err != nil || isReported[mirror.ID] {
+					continue
+				}
+				isReported[mirror.ID] = true
+				if reportCounts[mirror]++; reportCounts[mirror] > reportCounts[directory[mirror.ID]] {
+					directory[mirror.ID] = mirror
+				}
+			}
+			neededCount--
+			return neededCount
+		})
+	if err != nil {
+		return nil, fmt.Errorf("fetch the server list: %w", err)
+	}
+	p.directory, p.directoryTime = directory, time.Now()
+	return directory, nil
+}
+
+func (p *Publisher) expireDirectory() {
+	p.directoryMutex.Lock()
+	defer p.directoryMutex.Unlock()
+	p.directoryTime = time.Time{}
+}

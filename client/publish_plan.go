@@ -1,0 +1,185 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"maps"
+	"path"
+	"runtime"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/changeset"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/manifest"
+)
+
+// plannedFile is a source file with the state of its path. Its hashes are zero until it is described.
+type plannedFile struct {
+	PublishedFile
+	source *SourceFile
+	prior  changeset.Version
+	// currentID is the content of the live version, if there is one.
+	currentID Hash
+}
+
+// checkAuthority refreshes the epoch and checks that the key may publish in it.
+func (p *Publisher) checkAuthority(ctx context.Context) error {
+	if _, err := p.client.Refresh(ctx); err != nil {
+		return err
+	}
+	members, err := p.client.fetchMembership(ctx)
+	if err == nil && !members.IsPublisher(p.key.Public()) {
+		err = fmt.Errorf("key %s is not a publisher of archive %q", p.key.Public(), p.client.genesis.Name)
+	}
+	return err
+}
+
+// planPublication decides each file's action. It hashes only the files whose path exists.
+func (p *Publisher) planPublication(ctx context.Context, files []SourceFile, allowReplace bool) ([]plannedFile, error) {
+	directories, err := validateSourcePaths(files)
+	if err != nil {
+		return nil, err
+	}
+	if err := p.checkAuthority(ctx); err != nil {
+		return nil, err
+	}
+	if err := p.checkDirectories(ctx, directories); err != nil {
+		return nil, err
+	}
+	plan := make([]plannedFile, len(files))
+	for index, file := range files {
+		plan[index] = plannedFile{PublishedFile: PublishedFile{Path: file.Path, Action: ActionAdd, Size: file.Size}, source: &files[index]}
+	}
+	for part := range slices.Chunk(plan, changeset.MaxOperationCount) {
+		if err := p.planPart(ctx, part, allowReplace); err != nil {
+			return nil, err
+		}
+	}
+	return plan, nil
+}
+
+// validateSourcePaths checks the paths against each other, and returns their directories.
+func validateSourcePaths(files []SourceFile) ([]string, error) {
+	isFile, isDirectory := make(map[string]bool, len(files)), map[string]bool{}
+	for _, file := range files {
+		if err := manifest.ValidatePath(file.Path); err != nil {
+			return nil, fmt.Errorf("%w: %w", ErrInvalidArgument, err)
+		}
+		if isFile[file.Path] {
+			return nil, fmt.Errorf("%w: path %q is listed twice", ErrInvalidArgument, file.Path)
+		}
+		isFile[file.Path] = true
+		for parent := path.Dir(file.Path); parent != "." && !isDirectory[parent]; parent = path.Dir(parent) {
+			isDirectory[parent] = true
+		}
+	}
+	directories := slices.Sorted(maps.Keys(isDirectory))
+	if index := slices.IndexFunc(directories, func(directory string) bool { return isFile[directory] }); index >= 0 {
+		return nil, newKindConflictError(directories[index])
+	}
+	return directories, nil
+}
+
+func newKindConflictError(path string) error {
+	return fmt.Errorf("%w: path %q would be both a file and a directory", ErrConflict, path)
+}
+
+func (p *Publisher) checkDirectories(ctx context.Context, directories []string) error {
+	proof, err := p.client.lookupPaths(ctx, p.client.checkpoint().Header, directories)
+	for _, entry := range proof.entries {
+		if changeset.VersionOf(entry).IsLive() {
+			return newKindConflictError(entry.Path)
+		}
+	}
+	return err
+}
+
+func (p *Publisher) planPart(ctx context.Context, part []plannedFile, allowReplace bool) error {
+	paths := make([]string, len(part))
+	for index := range part {
+		paths[index] = part[index].Path
+	}
+	// Hashing the previous part may have taken longer than servers keep the pages of a root.
+	if !p.client.isConfirmed() {
+		if _, err := p.client.Refresh(ctx); err != nil {
+			return err
+		}
+	}
+	proof, err := p.client.lookupPaths(ctx, p.client.checkpoint().Header, paths)
+	if err != nil {
+		return err
+	}
+	var existing []*plannedFile
+	tree := manifest.Tree{Root: proof.header.ManifestRoot, Source: proof.pages}
+	for index, entry := range proof.entries {
+		file := &part[index]
+		if file.prior = changeset.VersionOf(entry); file.prior.IsLive() {
+			file.currentID, existing = entry.Object.ID, append(existing, file)
+		} else if isDirectory, _ := tree.IsDirectory(file.Path, manifest.NewestEpoch); isDirectory {
+			// If the proof lacks a page for this check, the voters make it.
+			return newKindConflictError(file.Path)
+		}
+	}
+	if err := describeFiles(ctx, existing); err != nil {
+		return err
+	}
+	for _, file := range existing {
+		switch {
+		case file.BLAKE3 == file.currentID:
+			file.Action = ActionUnchanged
+		case allowReplace:
+			file.Action = ActionReplace
+		default:
+			return fmt.Errorf("%w: path %q exists with other content, blake3:%s; pass --replace to replace it", ErrConflict, file.Path, file.currentID)
+		}
+	}
+	return nil
+}
+
+// describeFiles hashes, in parallel, the files that have no hashes yet.
+func describeFiles(ctx context.Context, files []*plannedFile) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for _, file := range files {
+		if file.BLAKE3 == (Hash{}) {
+			group.Go(func() error { return file.describe(ctx) })
+		}
+	}
+	return group.Wait()
+}
+
+func (f *plannedFile) describe(ctx context.Context) error {
+	if err := context.Cause(ctx); err != nil {
+		return err
+	}
+	reader, err := f.source.Open()
+	if err != nil {
+		return err
+	}
+	defer func() { _ = reader.Close() }()
+	object, err := content.Describe(contextReader{ctx, reader})
+	if err != nil {
+		return fmt.Errorf("read the source of %q: %w", f.Path, err)
+	}
+	if object.Size != f.Size || f.source.SHA256 != (Hash{}) && object.SHA256 != f.source.SHA256 {
+		return fmt.Errorf("the source of %q changed after it was listed: it now has size=%d and sha256=%s", f.Path, object.Size, object.SHA256)
+	}
+	f.BLAKE3, f.SHA256 = object.ID, object.SHA256
+	return nil
+}
+
+// contextReader fails once ctx has ended, so that hashing a large file can be cancelled.
+type contextReader struct {
+	ctx    context.Context
+	reader io.Reader
+}
+
+func (r contextReader) Read(buffer []byte) (int, error) {
+	if err := r.ctx.Err(); err != nil {
+		return 0, err
+	}
+	return r.reader.Read(buffer)
+}

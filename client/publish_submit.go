@@ -1,0 +1,121 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/changeset"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/protocol"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
+)
+
+const (
+	defaultCertifyTimeout = 45 * time.Second
+	firstRetryDelay       = 250 * time.Millisecond
+	maxRetryDelay         = 4 * time.Second
+	// rejectionConfirmationCount is the number of servers that must reject a change before the
+	// client stops asking. A rejection is unsigned.
+	rejectionConfirmationCount = 3
+)
+
+// submission is one attempt to have a change certified, through several servers.
+type submission struct {
+	client *Client
+	body   []byte
+	// isCertified reports whether the client's newest verified epoch has the change's effect.
+	isCertified func(context.Context) (bool, error)
+
+	mutex          sync.Mutex
+	rejection      *changeset.Rejection
+	rejectionCount int
+	timeoutCount   int
+}
+
+// certifyChange submits change until isCertified confirms it. No server's word is accepted for that.
+func (c *Client) certifyChange(ctx context.Context, change changeset.Change, timeout time.Duration, isCertified func(context.Context) (bool, error)) error {
+	submitContext, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	body := signing.Encode(change)
+	for delay := firstRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
+		s := &submission{client: c, body: body, isCertified: isCertified}
+		outcome, err := askServers(submitContext, c, s.submitTo)
+		if err != nil {
+			outcome = s.getFinalRejection()
+		}
+		if _, isRejected := errors.AsType[*changeset.Rejection](outcome); isRejected {
+			return s.explainRejection(ctx, outcome)
+		} else if err == nil {
+			return outcome
+		}
+		if sleepContext(submitContext, delay) != nil {
+			if ctx.Err() != nil {
+				return context.Cause(ctx)
+			}
+			return fmt.Errorf("%w: the change was not certified within timeout=%v, and may still be; `mirrormesh status` says whether the mesh has a quorum", ErrUnavailable, timeout)
+		}
+	}
+}
+
+// submitTo returns a final outcome (nil for success), or an error if another server should be asked.
+func (s *submission) submitTo(ctx context.Context, target *server) (outcome, err error) {
+	data, err := s.client.callServer(ctx, target.url, http.MethodPost, protocol.ChangesRoute, s.body, protocol.MaxChangeResultSize)
+	if err != nil {
+		if status, ok := errors.AsType[*statusError](err); ok && status.status == http.StatusServiceUnavailable {
+			s.mutex.Lock()
+			s.timeoutCount++
+			s.mutex.Unlock()
+		}
+		return nil, err
+	}
+	result, err := signing.Decode[protocol.ChangeResult](data)
+	if err != nil {
+		return nil, err
+	}
+	if result.Rejection != nil {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		if s.rejection, s.rejectionCount = result.Rejection, s.rejectionCount+1; s.rejectionCount >= rejectionConfirmationCount {
+			return result.Rejection, nil
+		}
+		return nil, result.Rejection
+	}
+	if err := s.client.waitForEpoch(ctx, result.Epoch); err != nil {
+		return nil, err
+	}
+	switch isCertified, err := s.isCertified(ctx); {
+	case errors.Is(err, ErrConflict), errors.Is(err, errPartlyApplied):
+		return err, nil
+	case err == nil && !isCertified:
+		return nil, fmt.Errorf("%w: epoch=%d does not have the change", ErrVerification, result.Epoch)
+	default:
+		return nil, err
+	}
+}
+
+// getFinalRejection returns the rejection of a mesh too small to confirm it, if no server disagreed.
+func (s *submission) getFinalRejection() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.rejection == nil || s.timeoutCount > 0 {
+		return nil
+	}
+	return s.rejection
+}
+
+// explainRejection prefers what the manifest proves to what the servers said.
+func (s *submission) explainRejection(ctx context.Context, rejection error) error {
+	if _, err := s.client.Refresh(ctx); err != nil {
+		return errors.Join(rejection, err)
+	}
+	if isCertified, err := s.isCertified(ctx); isCertified || err != nil {
+		return err
+	}
+	if typed, ok := errors.AsType[*changeset.Rejection](rejection); ok && typed.Code == changeset.CodePathConflict {
+		return fmt.Errorf("%w: %w", ErrConflict, rejection)
+	}
+	return fmt.Errorf("the mesh refused the change: %w", rejection)
+}
