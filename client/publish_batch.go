@@ -9,7 +9,6 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/manifest"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/upload"
 )
@@ -19,9 +18,6 @@ const (
 	maxBatchTextBytes = 1 << 20
 	// maxBatchContentBytes bounds the work that an interruption loses. A larger file is a batch of its own.
 	maxBatchContentBytes = 512 << 20
-	// directoryAnswerCount is the number of servers whose address lists are compared.
-	directoryAnswerCount = 3
-	directoryLifetime    = 30 * time.Second
 	replacementReason    = "replaced by a newer version"
 )
 
@@ -97,7 +93,7 @@ func (p *Publisher) uploadAndCertify(ctx context.Context, operations []changeset
 	if err != nil {
 		return err
 	}
-	directory, err := p.fetchDirectory(ctx)
+	directory, err := p.getDirectory(ctx)
 	if err != nil {
 		return err
 	}
@@ -166,45 +162,4 @@ func selectPending[T any](values []T, isApplied []bool) (pending []T) {
 		}
 	}
 	return pending
-}
-
-// fetchDirectory returns each server's URL by majority of several servers' lists. The lists are
-// unsigned, and a single false one could hide every honest holder from the upload.
-func (p *Publisher) fetchDirectory(ctx context.Context) (map[ServerID]Mirror, error) {
-	p.directoryMutex.Lock()
-	defer p.directoryMutex.Unlock()
-	if time.Since(p.directoryTime) < directoryLifetime {
-		return p.directory, nil
-	}
-	c := p.client
-	pending := c.prepareQuery(protocol.Query{WithDirectory: true}, c.checkpoint(), nil)
-	directory, reportCounts, neededCount := map[ServerID]Mirror{}, map[Mirror]int{}, directoryAnswerCount
-	err := collectAnswers(ctx, c.servers, askPlan{answerCount: neededCount, isSmall: true},
-		func(ctx context.Context, target *server) (*view, error) { return c.sendQuery(ctx, target, pending) },
-		func(result *view) int {
-			isReported := map[ServerID]bool{}
-			for _, reported := range result.answer.Directory {
-				mirror, err := convertMirror(protocol.Mirror{ID: reported.ID, URL: reported.URL})
-				if err != nil || isReported[mirror.ID] {
-					continue
-				}
-				isReported[mirror.ID] = true
-				if reportCounts[mirror]++; reportCounts[mirror] > reportCounts[directory[mirror.ID]] {
-					directory[mirror.ID] = mirror
-				}
-			}
-			neededCount--
-			return neededCount
-		})
-	if err != nil {
-		return nil, fmt.Errorf("fetch the server list: %w", err)
-	}
-	p.directory, p.directoryTime = directory, time.Now()
-	return directory, nil
-}
-
-func (p *Publisher) expireDirectory() {
-	p.directoryMutex.Lock()
-	defer p.directoryMutex.Unlock()
-	p.directoryTime = time.Time{}
 }

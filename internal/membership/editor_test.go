@@ -104,6 +104,9 @@ func TestEveryChangeNeedsEachSignerAndAppliesOnce(t *testing.T) {
 			if f.members.Root() == f.Genesis.Members.Root() || f.Genesis.ArchiveID() != f.ID {
 				t.Error("the change must alter the result and leave the parent as it was")
 			}
+			if before, after := f.Genesis.Members.HasEffect(testCase.change), f.members.HasEffect(testCase.change); before || !after {
+				t.Errorf("HasEffect = %v before and %v after", before, after)
+			}
 			if f.apply(testCase.change, testCase.signers...) == nil {
 				t.Error("a replay was applied")
 			}

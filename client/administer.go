@@ -1,0 +1,67 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/certificate"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/changeset"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/trustfile"
+)
+
+// maxArchiveFileURLCount bounds the servers that a new archive file names.
+const maxArchiveFileURLCount = 32
+
+// Membership lists an archive's admins, publishers, operators and servers. It must not be modified.
+type Membership = membership.Membership
+
+// MembershipChange is a change of the membership with its signatures.
+type MembershipChange = membership.SignedChange
+
+// FetchMembership returns the verified membership of the newest epoch.
+func (c *Client) FetchMembership(ctx context.Context) (*Membership, error) {
+	if _, err := c.Refresh(ctx); err != nil {
+		return nil, err
+	}
+	return c.fetchMembership(ctx)
+}
+
+// ChangeMembership submits change, and returns once a certified membership has its effect.
+func (c *Client) ChangeMembership(ctx context.Context, change MembershipChange) (Epoch, error) {
+	if err := change.Validate(c.archiveID); err != nil {
+		return Epoch{}, fmt.Errorf("%w: %w", ErrInvalidArgument, err)
+	}
+	err := c.certifyChange(ctx, changeset.Change{Membership: &change}, defaultCertifyTimeout, func(ctx context.Context) (bool, error) {
+		members, err := c.fetchMembership(ctx)
+		return err == nil && members.HasEffect(change.Change), err
+	})
+	return c.Epoch(), err
+}
+
+// FetchArchiveFile returns the contents of an archive file with the newest epoch as its
+// checkpoint, and the URL of one server of each of several operators.
+func (c *Client) FetchArchiveFile(ctx context.Context) ([]byte, error) {
+	members, err := c.FetchMembership(ctx)
+	if err != nil {
+		return nil, err
+	}
+	chain, err := c.fetchChain(ctx, certificate.GenesisCheckpoint(c.genesis))
+	if err != nil {
+		return nil, err
+	}
+	directory, err := c.fetchDirectory(ctx)
+	if err != nil {
+		return nil, err
+	}
+	urlByOperator := map[int]string{}
+	for _, server := range members.Servers {
+		mirror, isKnown := directory[server.Key]
+		if isKnown && server.State == membership.ServerActive && urlByOperator[server.OperatorIndex] == "" && len(urlByOperator) < maxArchiveFileURLCount {
+			urlByOperator[server.OperatorIndex] = mirror.URL
+		}
+	}
+	return trustfile.File{Genesis: c.genesis, Chain: chain, ServerURLs: slices.Sorted(maps.Values(urlByOperator))}.Encode(), nil
+}

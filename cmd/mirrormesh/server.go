@@ -1,0 +1,56 @@
+package main
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
+)
+
+func init() { registerCommand(newServerCommand) }
+
+func newServerCommand(global *globalOptions) *cobra.Command {
+	group := &cobra.Command{Use: "server", Short: "Add, remove and re-key an operator's servers", Example: "  mirrormesh server remove mirror-b --key operator.key"}
+	group.AddCommand(
+		attachDraftFlow(global, &cobra.Command{
+			Use: "add OPERATOR NAME PUBLIC_KEY", Short: "Add a server to an operator", Args: cobra.ExactArgs(3),
+			Long:    " It needs the operator, and after an exclusion the admins too. 'mirrormesh join' drafts the same change.",
+			Example: `  mirrormesh server add "Example University" mirror-b $(mirrormesh keygen server.key) --key operator.key`,
+		}, func(_ changeContext, arguments []string) (membership.Change, error) {
+			return draftNewServer(arguments[0], arguments[1], arguments[2])
+		}),
+		attachDraftFlow(global, &cobra.Command{
+			Use: "remove SERVER", Short: "Remove a server, by name or ID, for good", Args: cobra.ExactArgs(1),
+			Long:    " It needs its operator, or the admins and two other operators. Let the server drain first.",
+			Example: "  mirrormesh server remove mirror-b --key operator.key",
+		}, func(state changeContext, arguments []string) (membership.Change, error) {
+			server, err := state.findServer(arguments[0])
+			operator := state.members.Operators[server.OperatorIndex].Name
+			return membership.Change{Kind: membership.EditServers, Operator: operator, Keys: []signing.PublicKey{server.Key}}, err
+		}),
+		attachDraftFlow(global, &cobra.Command{
+			Use: "rotate-key SERVER NEW_PUBLIC_KEY", Short: "Replace a server's key", Args: cobra.ExactArgs(2),
+			Long:    " It needs its operator. Then restart the server with the new key_file; it keeps its data.",
+			Example: "  mirrormesh server rotate-key mirror-a $(mirrormesh keygen new-server.key) --key operator.key",
+		}, func(state changeContext, arguments []string) (membership.Change, error) {
+			server, err := state.findServer(arguments[0])
+			if err != nil {
+				return membership.Change{}, err
+			}
+			change, err := draftNewServer(state.members.Operators[server.OperatorIndex].Name, server.Name, arguments[1])
+			if server.State == membership.ServerActive {
+				change.Keys = []signing.PublicKey{server.Key}
+			}
+			return change, err
+		}),
+	)
+	return group
+}
+
+func draftNewServer(operator, name, publicKey string) (membership.Change, error) {
+	keys, err := parsePublicKeys(publicKey)
+	if err != nil {
+		return membership.Change{}, err
+	}
+	return membership.Change{Kind: membership.EditServers, Operator: operator, Servers: []membership.NewServer{{Key: keys[0], Name: name}}}, nil
+}

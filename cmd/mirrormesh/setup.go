@@ -1,0 +1,135 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"net/url"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/config"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/durable"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/trustfile"
+)
+
+// The files that init and join write into their directory.
+const (
+	archiveFileName     = "archive.json"
+	configFileName      = "config.toml"
+	serverKeyFileName   = "server.key"
+	operatorKeyFileName = "operator.key"
+	requestFileName     = "request.json"
+)
+
+// setupFlags describe a new server and its operator, for init and join.
+type setupFlags struct {
+	config               config.Config
+	operator, serverName string
+	prefix               string
+	capacity             config.ByteSize
+	serverQuota          int
+}
+
+func (f *setupFlags) register(command *cobra.Command) {
+	f.config = config.Default()
+	f.config.ArchiveFile, f.config.KeyFile = archiveFileName, serverKeyFileName
+	flags := command.Flags()
+	flags.StringVar(&f.operator, "operator", "", "the `NAME` of the institution that runs this server")
+	flags.StringVar(&f.config.Public.URL, "url", "", "the public `URL` of this server")
+	flags.Var(&f.capacity, "capacity", "the storage that this server offers, such as 4TB; also its disk quota")
+	flags.StringVar(&f.serverName, "server-name", "", "this server's `NAME` (default: the host of --url)")
+	flags.StringVar(&f.config.DataDirectory, "data-directory", "", "the `DIRECTORY` for objects and state (default: DIRECTORY/data)")
+	flags.StringVar(&f.config.Public.Listen, "listen", "", "the public listener's `ADDRESS` (default: the port of --url, else :8470)")
+	flags.StringVar(&f.config.Peer.Address, "peer-address", "", "the `HOST:PORT` that other servers dial (default: the host of --url, port 8471)")
+	flags.StringVar(&f.config.Admin.Listen, "admin-listen", f.config.Admin.Listen, "the admin listener's `ADDRESS`")
+	flags.StringVar(&f.prefix, "prefix", "", "the operator's network `PREFIX`, a /24 or /48 (default: that of the peer address)")
+	flags.IntVar(&f.serverQuota, "server-quota", 8, "the largest `COUNT` of servers that the operator may run")
+	for _, name := range []string{"operator", "url", "capacity"} {
+		cobra.CheckErr(command.MarkFlagRequired(name))
+	}
+}
+
+// complete fills in the defaults and validates the configuration, before any file is written.
+func (f *setupFlags) complete(directory string) error {
+	if _, err := os.Stat(filepath.Join(directory, configFileName)); err == nil {
+		return fmt.Errorf("%s already has a %s; use another directory", directory, configFileName)
+	}
+	settings := &f.config
+	if _, err := trustfile.ParseServerURL(settings.Public.URL); err != nil {
+		return newUsageError("--url: %w", err)
+	}
+	publicURL, err := url.Parse(settings.Public.URL)
+	if err != nil {
+		return err
+	}
+	f.serverName = cmp.Or(f.serverName, publicURL.Hostname())
+	if settings.Public.Listen == "" {
+		settings.Public.Listen = config.Default().Public.Listen
+		if publicURL.Port() != "" {
+			settings.Public.Listen = ":" + publicURL.Port()
+		}
+	}
+	settings.Peer.Address = cmp.Or(settings.Peer.Address, publicURL.Hostname())
+	_, peerPort, err := net.SplitHostPort(settings.Peer.Address)
+	if err != nil {
+		peerPort = settings.Peer.Listen[1:]
+		settings.Peer.Address = net.JoinHostPort(settings.Peer.Address, peerPort)
+	}
+	settings.Peer.Listen, settings.Storage.Quota = ":"+peerPort, f.capacity
+	if settings.DataDirectory == "" {
+		settings.DataDirectory = "data"
+	} else if settings.DataDirectory, err = filepath.Abs(settings.DataDirectory); err != nil {
+		return err
+	}
+	return withExitCode(exitUsage, settings.Validate())
+}
+
+// buildAdmission returns the admission of a new operator with this one server.
+func (f *setupFlags) buildAdmission(ctx context.Context, operatorKey, serverKey signing.PublicKey) (membership.Admission, error) {
+	if f.prefix == "" {
+		host, _, _ := net.SplitHostPort(f.config.Peer.Address) // Validated by complete.
+		addresses, err := net.DefaultResolver.LookupNetIP(ctx, "ip", host)
+		if err != nil {
+			return membership.Admission{}, fmt.Errorf("find the network prefix of %s: %w; pass --prefix", host, err)
+		}
+		f.prefix = membership.PrefixOf(addresses[0])
+	}
+	return membership.Admission{
+		Key: operatorKey, Name: f.operator, Prefix: f.prefix, CapacityBytes: int64(f.capacity), ServerQuota: f.serverQuota,
+		Servers: []membership.NewServer{{Key: serverKey, Name: f.serverName}},
+	}, nil
+}
+
+// writeFiles creates the server's directory. The configuration is last, and no key is ever replaced.
+func (f *setupFlags) writeFiles(directory string, archive []byte, keys map[string]signing.PrivateKey) error {
+	dataDirectory := f.config.DataDirectory
+	if !filepath.IsAbs(dataDirectory) {
+		dataDirectory = filepath.Join(directory, dataDirectory)
+	}
+	for name := range keys {
+		if _, err := os.Lstat(filepath.Join(directory, name)); !errors.Is(err, fs.ErrNotExist) {
+			return cmp.Or(err, fmt.Errorf("%s already has a %s; use another directory", directory, name))
+		}
+	}
+	err := errors.Join(os.MkdirAll(directory, 0o755), os.MkdirAll(dataDirectory, 0o755))
+	for name, key := range keys {
+		if err == nil {
+			err = trustfile.SaveKey(filepath.Join(directory, name), key)
+		}
+	}
+	if err == nil {
+		err = durable.WriteFile(filepath.Join(directory, archiveFileName), archive, 0o644)
+	}
+	if err == nil {
+		err = durable.CreateFile(filepath.Join(directory, configFileName), f.config.Encode(), 0o644)
+	}
+	return err
+}
