@@ -89,8 +89,8 @@ func (l *Ledger) writeHead(writer keyWriter, update *indexUpdate, members *membe
 // finishUpdate publishes an epoch that is durable.
 func (l *Ledger) finishUpdate(update *indexUpdate, latest certificate.Certificate, members *membership.Membership) {
 	l.shards.store(update.shards)
-	l.proposals.clear()
 	l.publishState(latest, members)
+	l.proposals.clear() // Last, so that a reader of HasRecentProposal and then Current misses neither.
 }
 
 // ChangeSet returns the set that led to epoch. The error wraps [ErrNotStored] unless the set is

@@ -92,3 +92,13 @@ func (l *Ledger) checkMissingPage(state *State, err error) error {
 	}
 	return err
 }
+
+// EncodedPage returns a page of [Ledger.Pages] for a peer, which verifies it. It bypasses the page
+// cache, so that serving a whole manifest does not evict the pages that readers use.
+func (l *Ledger) EncodedPage(hash signing.Hash) (data []byte, err error) {
+	found, err := l.database.get(makeHashKey(pagePrefix, hash), func(value []byte) error { data = bytes.Clone(value); return nil })
+	if !found && err == nil {
+		err = &manifest.MissingPageError{Hash: hash}
+	}
+	return data, err
+}

@@ -19,11 +19,15 @@ const maxCachedProposalCount = 2
 type proposalCache struct {
 	mutex   sync.Mutex
 	results []*changeset.Result
+	addedAt time.Time
 }
 
-func (c *proposalCache) add(result *changeset.Result) {
+func (c *proposalCache) add(result *changeset.Result, now time.Time) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if len(result.Entries) > 0 {
+		c.addedAt = now
+	}
 	if c.results = append(c.results, result); len(c.results) > maxCachedProposalCount {
 		c.results = slices.Delete(c.results, 0, 1)
 	}
@@ -41,7 +45,7 @@ func (c *proposalCache) find(header certificate.Header) *changeset.Result {
 func (c *proposalCache) clear() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.results = nil
+	c.results, c.addedAt = nil, time.Time{}
 }
 
 // CheckChange returns nil if change could be the only member of the next epoch. A fault of the
@@ -67,7 +71,7 @@ func (l *Ledger) BuildProposal(pending []changeset.Change, now time.Time) (Propo
 	if err != nil {
 		return Proposal{}, fmt.Errorf("build a proposal for epoch=%d: %w", state.Header.Epoch+1, l.checkMissingPage(state, err))
 	}
-	l.proposals.add(result)
+	l.proposals.add(result, l.options.Now())
 	return Proposal{result.Header, result.Set, rejections}, nil
 }
 
@@ -85,6 +89,14 @@ func (l *Ledger) CheckProposal(header certificate.Header, set changeset.Set) err
 	if err != nil {
 		return fmt.Errorf("check the proposal for epoch=%d: %w", header.Epoch, l.checkMissingPage(state, err))
 	}
-	l.proposals.add(result)
+	l.proposals.add(result, l.options.Now())
 	return nil
+}
+
+// HasRecentProposal reports whether a proposal that changes files was built or checked within
+// maxAge and is not committed yet. Another server may then already hold its certificate.
+func (l *Ledger) HasRecentProposal(maxAge time.Duration) bool {
+	l.proposals.mutex.Lock()
+	defer l.proposals.mutex.Unlock()
+	return l.options.Now().Sub(l.proposals.addedAt) < maxAge
 }

@@ -1,0 +1,139 @@
+package catchup
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/certificate"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/changeset"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/ledger"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transport"
+)
+
+// The peer methods. docs/formats/manifest.md describes their use.
+const (
+	statusMethod      = "catchup.status/1"      // empty array -> status
+	epochMethod       = "catchup.epoch/1"       // epoch -> epochResponse
+	snapshotMethod    = "catchup.snapshot/1"    // snapshotRequest -> snapshotResponse
+	pagesMethod       = "catchup.pages/1"       // array of hashes -> array of pages
+	certificateMethod = "catchup.certificate/1" // epoch -> certificate.Certificate
+)
+
+const (
+	// maxChainBytes bounds the transitions of one snapshot response. A longer chain takes several.
+	maxChainBytes = 4 << 20
+	// maxProposalAge is how long a checked proposal suggests that its certificate may exist.
+	maxProposalAge = 3 * time.Second
+)
+
+type status struct {
+	Epoch uint64 `cbor:"1,keyasint"`
+	// IsReady is false while the server is itself catching up after a start.
+	IsReady bool `cbor:"2,keyasint,omitempty"`
+	// HasProposal means that the server recently accepted a proposal that changes files in the next epoch.
+	HasProposal bool `cbor:"3,keyasint,omitempty"`
+}
+
+// epochResponse is sent with a raw Set, which saves the server from decoding it.
+type epochResponse[Set changeset.Set | cbor.RawMessage] struct {
+	Certificate certificate.Certificate `cbor:"1,keyasint"`
+	Set         Set                     `cbor:"2,keyasint"`
+}
+
+type snapshotRequest struct {
+	AfterEpoch     uint64       `cbor:"1,keyasint"`
+	MembershipRoot signing.Hash `cbor:"2,keyasint"`
+}
+
+type snapshotResponse struct {
+	Chain certificate.Chain `cbor:"1,keyasint"`
+	// Members is absent if it has the requested root, or if the chain is partial.
+	Members *membership.Membership `cbor:"2,keyasint,omitempty"`
+	// IsPartial means that Chain ends at a transition before the server's epoch.
+	IsPartial bool `cbor:"3,keyasint,omitempty"`
+}
+
+func (s *Service) registerHandlers() {
+	handle(s.network, statusMethod, transport.PriorityHigh, func([]bool) (status, error) { return s.getStatus(), nil })
+	handle(s.network, epochMethod, transport.PriorityBulk, s.serveEpoch)
+	handle(s.network, snapshotMethod, transport.PriorityBulk, s.serveSnapshot)
+	handle(s.network, pagesMethod, transport.PriorityBulk, s.servePages)
+	handle(s.network, certificateMethod, transport.PriorityBulk, s.ledger.Certificate)
+}
+
+func handle[Request, Response any](network transport.Network, method string, priority transport.Priority, serve func(Request) (Response, error)) {
+	options := transport.Options{MaxBytes: 16 << 10, Priority: priority}
+	network.Handle(method, options, func(_ context.Context, _ signing.PublicKey, data []byte) ([]byte, error) {
+		request, err := signing.Decode[Request](data)
+		if err != nil {
+			return nil, err
+		}
+		response, err := serve(request)
+		if err != nil {
+			return nil, err
+		}
+		return signing.Encode(response), nil
+	})
+}
+
+func call[Response any](ctx context.Context, s *Service, peer signing.PublicKey, method string, request any) (response Response, err error) {
+	data, err := s.network.Call(ctx, peer, method, signing.Encode(request))
+	if err == nil {
+		s.receivedBytes.Add(float64(len(data)))
+		response, err = signing.Decode[Response](data)
+	}
+	if err != nil {
+		err = fmt.Errorf("%s on server %s: %w", method, peer, err)
+	}
+	return response, err
+}
+
+func (s *Service) getStatus() status {
+	hasProposal := s.ledger.HasRecentProposal(maxProposalAge)
+	return status{Epoch: s.getEpoch(), IsReady: s.isReady(), HasProposal: hasProposal}
+}
+
+func (s *Service) serveEpoch(epoch uint64) (response epochResponse[cbor.RawMessage], err error) {
+	if response.Certificate, err = s.ledger.Certificate(epoch); err == nil {
+		response.Set, err = s.ledger.EncodedChangeSet(epoch)
+	}
+	return response, err
+}
+
+func (s *Service) serveSnapshot(request snapshotRequest) (snapshotResponse, error) {
+	state := s.ledger.Current()
+	chain, err := s.ledger.ChainTo(state, request.AfterEpoch)
+	if err != nil {
+		return snapshotResponse{}, err
+	}
+	byteCount := 0
+	for index, transition := range chain.Transitions {
+		if byteCount += len(signing.Encode(transition)); byteCount > maxChainBytes {
+			return snapshotResponse{Chain: certificate.Chain{Transitions: chain.Transitions[:index+1], Latest: transition.Certificate}, IsPartial: true}, nil
+		}
+	}
+	response := snapshotResponse{Chain: chain}
+	if request.MembershipRoot != state.Header.MembershipRoot {
+		response.Members = state.Members
+	}
+	return response, nil
+}
+
+func (s *Service) servePages(hashes []signing.Hash) ([][]byte, error) {
+	if len(hashes) > ledger.MaxFetchedPageCount {
+		return nil, fmt.Errorf("pageCount=%d exceeds the limit of %d", len(hashes), ledger.MaxFetchedPageCount)
+	}
+	pages := make([][]byte, len(hashes))
+	for index, hash := range hashes {
+		var err error
+		if pages[index], err = s.ledger.EncodedPage(hash); err != nil {
+			return nil, err
+		}
+	}
+	return pages, nil
+}

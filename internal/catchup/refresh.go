@@ -1,0 +1,210 @@
+package catchup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
+)
+
+// Errors of [Service.Refresh]. After either, the local epoch is still valid, but may not be the newest.
+var (
+	ErrNoPeer = errors.New("no peer answered")
+	ErrBehind = errors.New("a newer epoch exists and is still being fetched")
+)
+
+const (
+	// refreshPeerCount and startPeerCount are the operators that one poll asks.
+	refreshPeerCount = 3
+	startPeerCount   = 8
+	// pollTimeout bounds a poll. Once most peers have answered, the rest get stragglerDelay more.
+	pollTimeout    = 1500 * time.Millisecond
+	stragglerDelay = 20 * time.Millisecond
+	// claimTimeout is how long a claimed epoch is awaited without progress.
+	claimTimeout = 1500 * time.Millisecond
+	// proposalTimeout is how long a refresh waits for an epoch that voters are still signing.
+	proposalTimeout = 300 * time.Millisecond
+	// minRefreshInterval bounds the peer traffic that requests for missing files can cause.
+	minRefreshInterval = 5 * time.Millisecond
+
+	startRetryInterval = 100 * time.Millisecond
+	// After partialStartDelay, answers from servers that are themselves starting suffice. After
+	// isolatedStartDelay no answer is needed, unless the ledger is empty.
+	partialStartDelay  = time.Second
+	isolatedStartDelay = 5 * time.Second
+	// maxStartFetchCount bounds the polls that find a newer epoch, since a busy archive always has one.
+	maxStartFetchCount = 3
+)
+
+// refresh is one poll, shared by every caller that arrived before it started.
+type refresh struct {
+	done chan struct{}
+	err  error
+}
+
+// Refresh asks a few voters for their epoch, after the call starts, and waits for the newest one.
+// Call it before answering "not found", so that a file is readable everywhere once it is saved.
+// Concurrent calls share a poll. It takes one round trip if nothing is newer, and a few seconds at most.
+func (s *Service) Refresh(ctx context.Context) error {
+	s.refreshMutex.Lock()
+	if s.nextRefresh == nil {
+		s.nextRefresh = &refresh{done: make(chan struct{})}
+		wake(s.refreshRequested)
+	}
+	pending := s.nextRefresh
+	s.refreshMutex.Unlock()
+	select {
+	case <-pending.done:
+		return pending.err
+	case <-s.stopped:
+		return fmt.Errorf("refresh: %w: the service has stopped", ErrNoPeer)
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// serveRefreshes also polls when two epoch intervals pass without an epoch, in case hints were lost.
+func (s *Service) serveRefreshes(ctx context.Context) {
+	for ctx.Err() == nil {
+		select {
+		case <-ctx.Done():
+			return
+		case <-s.ledger.Changed():
+			continue
+		case <-s.refreshRequested:
+		case <-time.After(2 * s.ledger.Genesis().Policy.EpochInterval):
+		}
+		s.refreshMutex.Lock()
+		pending := s.nextRefresh
+		s.nextRefresh = nil
+		s.refreshMutex.Unlock()
+		startedAt := time.Now()
+		if err := s.refreshOnce(ctx); pending != nil {
+			pending.err = err
+			close(pending.done)
+		}
+		sleep(ctx, minRefreshInterval-time.Since(startedAt))
+	}
+}
+
+func (s *Service) refreshOnce(ctx context.Context) error {
+	local, voters := s.getStatus(), s.ledger.Current().Voters
+	if len(voters) == 1 && voters[0] == s.self {
+		return nil
+	}
+	answers := s.poll(ctx, refreshPeerCount)
+	var claimedEpoch, proposedEpoch uint64
+	for _, answer := range append(answers, local) {
+		if claimedEpoch = max(claimedEpoch, answer.Epoch); answer.HasProposal {
+			proposedEpoch = max(proposedEpoch, answer.Epoch+1)
+		}
+	}
+	if s.waitForEpoch(ctx, claimedEpoch, claimTimeout) {
+		s.waitForEpoch(ctx, proposedEpoch, proposalTimeout)
+	} else if s.importCount.Load() > 0 {
+		return ErrBehind
+	}
+	if len(answers) == 0 {
+		return ErrNoPeer
+	}
+	return nil
+}
+
+// poll asks up to peerCount operators for their status, and turns each later epoch into a hint.
+func (s *Service) poll(ctx context.Context, peerCount int) []status {
+	var calls sync.WaitGroup
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer calls.Wait()
+	defer cancel()
+	peers := s.pickPeers(peerCount)
+	results := make(chan *status, len(peers))
+	for _, peer := range peers {
+		calls.Go(func() { results <- s.fetchStatus(ctx, peer) })
+	}
+	var answers []status
+	var stragglerTimer <-chan time.Time
+	for range peers {
+		select {
+		case answer := <-results:
+			if answer != nil {
+				answers = append(answers, *answer)
+			}
+		case <-stragglerTimer:
+			return answers
+		}
+		if stragglerTimer == nil && 2*len(answers) > len(peers) {
+			stragglerTimer = time.After(stragglerDelay)
+		}
+	}
+	return answers
+}
+
+func (s *Service) fetchStatus(ctx context.Context, peer signing.PublicKey) *status {
+	answer, err := call[status](ctx, s, peer, statusMethod, []bool{})
+	if err != nil {
+		return nil
+	}
+	s.Notify(peer, answer.Epoch)
+	return &answer
+}
+
+func (s *Service) waitForEpoch(ctx context.Context, epoch uint64, timeout time.Duration) bool {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return s.ledger.WaitForEpoch(ctx, epoch) == nil
+}
+
+// waitUntilCurrent implements the condition of [Service.Ready]. It is false if ctx ended first.
+func (s *Service) waitUntilCurrent(ctx context.Context) bool {
+	for startedAt, fetchCount := time.Now(), 0; ctx.Err() == nil; {
+		state, claimedEpoch, readyCount := s.ledger.Current(), uint64(0), 0
+		answers := s.poll(ctx, startPeerCount)
+		for _, answer := range answers {
+			if claimedEpoch = max(claimedEpoch, answer.Epoch); answer.IsReady {
+				readyCount++
+			}
+		}
+		s.awaitClaim(ctx, claimedEpoch)
+		if s.ledger.Current() != state && fetchCount < maxStartFetchCount {
+			fetchCount++
+			continue
+		}
+		elapsed, epoch := time.Since(startedAt), s.getEpoch()
+		switch {
+		case epoch == 0 && claimedEpoch > 0 && elapsed < isolatedStartDelay:
+		case readyCount >= min(2, max(1, state.Members.StoringOperatorCount()-1)),
+			len(answers) > 0 && elapsed >= partialStartDelay,
+			epoch > 0 && elapsed >= isolatedStartDelay,
+			len(state.Members.Servers) == 1 && state.Members.Servers[0].Key == s.self:
+			return ctx.Err() == nil
+		}
+		sleep(ctx, min(max(startRetryInterval, elapsed/10), isolatedStartDelay))
+	}
+	return false
+}
+
+// awaitClaim waits for epoch while an import runs or the ledger advances, for no more steps than
+// a true claim needs.
+func (s *Service) awaitClaim(ctx context.Context, epoch uint64) {
+	for epochCount := 0; ctx.Err() == nil && epochCount <= maxReplayedEpochCount; {
+		current := s.getEpoch()
+		switch {
+		case current >= epoch:
+			return
+		case s.waitForEpoch(ctx, current+1, claimTimeout):
+			epochCount++
+		case s.importCount.Load() == 0:
+			return
+		}
+	}
+}
+
+func sleep(ctx context.Context, duration time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(duration):
+	}
+}
