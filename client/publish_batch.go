@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/changeset"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/download"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/manifest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/upload"
@@ -99,11 +101,23 @@ func (p *Publisher) uploadAndCertify(ctx context.Context, operations []changeset
 	}
 	batch := upload.Batch{
 		ArchiveID: c.archiveID, Key: p.key, Policy: c.genesis.Policy, Members: members, LastValidEpoch: p.computeLastValidEpoch(),
-		Mirrors: directory, Items: items, HTTPClient: c.httpClient, ReadSpan: c.downloader.ReadSpan,
+		Mirrors: directory, Items: items, HTTPClient: c.httpClient, ReadSpan: c.spotCheckSpan,
 	}
 	return batch.Run(ctx, func(receipts []changeset.AttachedReceipt) error {
 		return p.certifyOperations(ctx, operations, receipts)
 	})
+}
+
+// spotCheckSpan reads a span back from a holder. Content that the manifest proves retired is not
+// served until it is live again, so only then does a refusal pass.
+func (c *Client) spotCheckSpan(ctx context.Context, mirror Mirror, object content.Object, span content.Span) error {
+	err := c.downloader.ReadSpan(ctx, mirror, object, span)
+	if errors.Is(err, download.ErrRetired) {
+		if _, resolveErr := c.Resolve(ctx, "blake3:"+object.ID.String(), 0); errors.Is(resolveErr, ErrRetired) {
+			return nil
+		}
+	}
+	return err
 }
 
 func (p *Publisher) computeLastValidEpoch() uint64 {
