@@ -152,7 +152,8 @@ func (o stagedObject) listPaths() []string {
 
 // Commit makes every added object durable under its final name, and empties the batch. After an
 // error, each object is either absent or complete, and no temporary file remains.
-func (b *Batch) Commit() error {
+// pin may be nil; otherwise it is durable before any name is, so a crash leaves no unpinned orphan.
+func (b *Batch) Commit(pin *Pin) error {
 	entries, finalPaths := b.entries, b.existingPaths
 	b.entries, b.existingPaths = nil, nil
 	var temporaryPaths []string
@@ -160,6 +161,9 @@ func (b *Batch) Commit() error {
 		temporaryPaths = append(temporaryPaths, staged.listPaths()...)
 	}
 	err := b.store.fileSystem.Sync(temporaryPaths)
+	if pin != nil {
+		err = errors.Join(err, pin.wait())
+	}
 	for _, staged := range entries {
 		if err == nil {
 			finalPaths, err = b.store.install(staged, finalPaths)

@@ -40,6 +40,7 @@ type FileSystem interface {
 	Remove(path string) error
 	Mkdir(path string) error
 	Symlink(target, path string) error
+	Readlink(path string) (string, error)
 	// List returns the names in a directory, in any order.
 	List(path string) ([]string, error)
 	// Sync makes the contents of these files and the entries of these directories durable.
@@ -73,6 +74,7 @@ func (osFileSystem) Rename(oldPath, newPath string) error   { return os.Rename(o
 func (osFileSystem) Remove(path string) error               { return os.Remove(path) }
 func (osFileSystem) Mkdir(path string) error                { return os.Mkdir(path, 0o755) }
 func (osFileSystem) Symlink(target, path string) error      { return os.Symlink(target, path) }
+func (osFileSystem) Readlink(path string) (string, error)   { return os.Readlink(path) }
 func (osFileSystem) List(path string) ([]string, error)     { return vfs.Default.List(path) }
 
 func (osFileSystem) Sync(paths []string) error {

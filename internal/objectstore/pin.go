@@ -58,7 +58,7 @@ func (s *Store) loadPins() error {
 }
 
 // Pin protects ids from the moment that it returns, and writes the pin in the background. The
-// caller calls [Pin.Wait] before it commits objects or relies on the pin, and then [Pin.Close].
+// caller passes it to [Batch.Commit], which waits until it is durable, and then calls [Pin.Close].
 func (s *Store) Pin(lastValidEpoch uint64, ids []content.ID) *Pin {
 	data := make([]byte, 0, len(ids)*idSize)
 	for _, id := range ids {
@@ -102,11 +102,11 @@ func (s *Store) writePin(path string, data, sealed []byte) error {
 	return s.syncNames([]string{path}, path)
 }
 
-// Wait returns nil once the pin is durable.
-func (p *Pin) Wait() error {
+// wait returns nil once the pin is durable.
+func (p *Pin) wait() error {
 	<-p.done
 	if p.err != nil {
-		return fmt.Errorf("write pin: %w", markFull(p.err))
+		return fmt.Errorf("write pin: %w", p.err)
 	}
 	return nil
 }

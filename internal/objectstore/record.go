@@ -54,11 +54,17 @@ func (s *Store) LoadRecord(name string) ([]byte, error) {
 // SaveRecord atomically and durably replaces a small, checksummed file in the store's directory.
 // It is exempt from the quota.
 func (s *Store) SaveRecord(name string, data []byte) error {
-	temporaryPath, path := s.newTemporaryPath(), s.join(name)
-	err := s.writeFile(temporaryPath, sealRecord(data))
-	if err == nil {
-		err = s.fileSystem.Sync([]string{temporaryPath})
+	temporaryPath := s.newTemporaryPath()
+	if err := s.writeFile(temporaryPath, sealRecord(data)); err != nil {
+		_ = s.fileSystem.Remove(temporaryPath) // The next start deletes what remains.
+		return fmt.Errorf("save %s: %w", s.join(name), err)
 	}
+	return s.publishFile(temporaryPath, s.join(name))
+}
+
+// publishFile durably replaces path with a temporary file, or deletes that file.
+func (s *Store) publishFile(temporaryPath, path string) error {
+	err := s.fileSystem.Sync([]string{temporaryPath})
 	if err == nil {
 		err = s.rename(temporaryPath, path)
 	}

@@ -1,0 +1,109 @@
+package holdings
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/ledger"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/objectstore"
+)
+
+const (
+	// A server is full when less than a hundredth of its space, at most maxMarginBytes, is
+	// available, and until twice that is.
+	marginDivisor  = 100
+	maxMarginBytes = 256 << 20
+)
+
+// shortage is the last repair that did not fit.
+type shortage struct {
+	requiredBytes int64
+	expiry        time.Time
+}
+
+// Usage returns the space in use and available. It does no I/O.
+func (s *Service) Usage() objectstore.Usage { return s.store.Usage() }
+
+// IsFull reports whether the server should get no further shards or objects. A full server
+// serves, answers audits and keeps its claims.
+func (s *Service) IsFull() bool { return s.isFull.Load() }
+
+func (s *Service) recordShortage(requiredBytes int64) {
+	s.withLock(func() { s.shortage = shortage{requiredBytes, time.Now().Add(s.config.Policy.UnavailableDelay)} })
+	s.updateFull()
+}
+
+// updateFull recomputes [Service.IsFull], and announces every change so far.
+func (s *Service) updateFull() {
+	s.withLock(func() {
+		usage := s.store.Usage()
+		requiredBytes := max(objectstore.Footprint(0), min((usage.UsedBytes+usage.AvailableBytes)/marginDivisor, maxMarginBytes))
+		if s.isFull.Load() {
+			requiredBytes *= 2
+		}
+		if time.Now().Before(s.shortage.expiry) {
+			requiredBytes = max(requiredBytes, s.shortage.requiredBytes)
+		}
+		if isFull := usage.AvailableBytes < requiredBytes; s.isFull.Swap(isFull) != isFull {
+			s.claims.isChanged = true
+			s.logger.Warn("storage state changed", "full", isFull, "used_bytes", usage.UsedBytes, "available_bytes", usage.AvailableBytes)
+		}
+	})
+	s.announce()
+}
+
+// IsDraining reports whether the server is handing its shards over.
+func (s *Service) IsDraining() (isDraining bool) {
+	s.withLock(func() { isDraining = s.isDraining })
+	return isDraining
+}
+
+// SetDraining starts or cancels a drain, durably. A draining server refuses uploads and attests
+// that it is draining, so that others repair its shards. It deletes nothing and keeps its claims,
+// so cancelling costs nothing. After an error the setting is in effect but may not survive a restart.
+func (s *Service) SetDraining(isDraining bool) error {
+	s.withLock(func() {
+		s.isDraining = isDraining
+		s.claims.markChanged()
+	})
+	s.announce()
+	return s.saveState()
+}
+
+// DrainStatus counts the live objects that are stored here.
+type DrainStatus struct {
+	IsDraining  bool  `json:"draining"`
+	ObjectCount int64 `json:"object_count"`
+	// NeededCount and NeededBytes total those that do not yet have enough other holders.
+	NeededCount int64 `json:"needed_count"`
+	NeededBytes int64 `json:"needed_bytes"`
+}
+
+// IsSafeToStop reports whether a drain has finished.
+func (d DrainStatus) IsSafeToStop() bool { return d.IsDraining && d.NeededCount == 0 }
+
+// MeasureDrain asks isHeldElsewhere about every live object that is stored here, claimed or not.
+func (s *Service) MeasureDrain(ctx context.Context, isHeldElsewhere func(id content.ID, addedEpoch uint64) bool) (DrainStatus, error) {
+	status := DrainStatus{IsDraining: s.IsDraining()}
+	for _, shard := range s.listShards(isOccupied) {
+		err := s.visitLive(shard, func(record ledger.ObjectRecord, isPresent bool) {
+			if !isPresent {
+				return
+			}
+			status.ObjectCount++
+			if !isHeldElsewhere(record.Object.ID, record.AddedEpoch) {
+				status.NeededCount++
+				status.NeededBytes += record.Object.Size
+			}
+		})
+		if err == nil {
+			err = ctx.Err()
+		}
+		if err != nil {
+			return DrainStatus{}, fmt.Errorf("measure drain: %w", err)
+		}
+	}
+	return status, nil
+}
