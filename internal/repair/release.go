@@ -5,7 +5,6 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/membership"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/placement"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
 )
 
@@ -18,7 +17,7 @@ type Surplus struct {
 
 // TrackSurplus advances the timers of the shards in held, which this server stores but is not
 // assigned, and returns those that it may release. A shard's timer restarts whenever a call
-// finds too few holders. [IsReleasable] makes the final check of each file.
+// finds too few holders. [Checker.IsReleasable] makes the final check of each file.
 func (p *Planner) TrackSurplus(input Input, held attestation.ShardSet) []Surplus {
 	v := p.newView(input)
 	timers := map[uint32]epochObservation{}
@@ -42,15 +41,6 @@ func (p *Planner) TrackSurplus(input Input, held attestation.ShardSet) []Surplus
 	return releasable
 }
 
-// IsReleasable reports whether enough operators that rank above the server self are audited
-// holders of the file id in snapshot. Two servers therefore never rely on each other's copies.
-func IsReleasable(policy membership.Policy, snapshot *audit.Snapshot, self signing.PublicKey, id content.ID, addedEpoch uint64) bool {
-	v := (&Planner{policy: policy, self: self}).newView(Input{Snapshot: snapshot})
-	return v.countBetterRanked(content.Shard(id, policy.ShardBits), func(audited *attestation.Inventory) bool {
-		return audited.Covers(id, addedEpoch, policy.ShardBits)
-	}) >= v.target
-}
-
 // countBetterRanked counts the independent servers that rank above this one, are not leaving,
 // and whose audited inventories satisfy isHolder.
 func (v *view) countBetterRanked(shard uint32, isHolder func(*attestation.Inventory) bool) int {
@@ -67,30 +57,48 @@ func (v *view) countBetterRanked(shard uint32, isHolder func(*attestation.Invent
 	return holders.count()
 }
 
-// CountUndrained returns the number of shards in held that would have fewer audited holders
-// than the other servers can provide, or none, if this server stopped now.
-func (p *Planner) CountUndrained(input Input, held attestation.ShardSet) int {
-	v := p.newView(input)
-	usable := v.listUsable()
-	undrainedCount := 0
-	for shard := range held.All() {
-		summary := input.Summarize(shard)
-		if summary.FileCount == 0 {
+// Checker decides from one snapshot whether a server's copies of single files are needed.
+// It is safe for concurrent use.
+type Checker struct {
+	view   *view
+	usable []bool
+}
+
+// NewChecker returns the checker for the server with key self.
+func NewChecker(policy membership.Policy, snapshot *audit.Snapshot, self signing.PublicKey) *Checker {
+	planner := Planner{policy: policy, self: self}
+	v := planner.newView(Input{Snapshot: snapshot, Summarize: func(uint32) ShardSummary { return ShardSummary{} }})
+	return &Checker{v, v.listUsable()}
+}
+
+// IsReleasable reports whether enough operators that rank above the server are audited holders
+// of the file. Two servers therefore never rely on each other's copies.
+func (c *Checker) IsReleasable(id content.ID, addedEpoch uint64) bool {
+	shardBits := c.view.policy.ShardBits
+	return c.view.countBetterRanked(content.Shard(id, shardBits), func(audited *attestation.Inventory) bool {
+		return audited.Covers(id, addedEpoch, shardBits)
+	}) >= c.view.target
+}
+
+// IsHeldElsewhere reports whether the server may stop: the file has as many audited holders as
+// the other available servers can provide, and at least one.
+func (c *Checker) IsHeldElsewhere(id content.ID, addedEpoch uint64) bool {
+	v, shard := c.view, content.Shard(id, c.view.policy.ShardBits)
+	if v.self == nil {
+		return false
+	}
+	available, holders := holderSet{view: v}, holderSet{view: v}
+	for _, index := range v.findWindow(shard, c.usable) {
+		server := v.servers[index]
+		if server == v.self || server.Draining {
 			continue
 		}
-		var others []placement.ServerIndex
-		remaining := holderSet{view: v}
-		for _, index := range v.findWindow(shard, usable) {
-			if server := v.servers[index]; server != v.self && !server.Draining {
-				if others = append(others, index); server.State == audit.Verified || server.State == audit.Unverified {
-					remaining.add(server)
-				}
-			}
+		if v.isAvailable(server, shard) {
+			available.add(server)
 		}
-		holders := v.appendFewestHolders(nil, shardWindow{shard, others}, v.getRequiredEpoch(shard), selectAudited)
-		if len(holders) < max(1, min(v.target, remaining.count())) {
-			undrainedCount++
+		if server.Audited.Covers(id, addedEpoch, v.policy.ShardBits) {
+			holders.add(server)
 		}
 	}
-	return undrainedCount
+	return holders.count() >= max(1, min(v.target, available.count()))
 }

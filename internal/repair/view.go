@@ -130,26 +130,21 @@ func (v *view) isAvailable(server *audit.ServerStatus, shard uint32) bool {
 	return v.Snapshot.Time.Sub(since) < v.policy.UnavailableDelay
 }
 
-// isAssigned reports whether this server is among the best-ranked available servers, or has a
-// copy that is among the best-ranked current ones and must therefore be kept up to date.
+// isAssigned reports whether this server is among the best-ranked available servers. Its own
+// audit state does not matter: holding its shards is how it becomes verified.
 func (v *view) isAssigned(window shardWindow) bool {
-	if v.self.Draining {
+	if v.self.Draining || v.self.Full && !v.self.Claimed.Shards.Contains(window.shard) {
 		return false
 	}
-	var availableGroups, holderGroups [32]int
-	available, holders := holderSet{v, availableGroups[:0]}, holderSet{v, holderGroups[:0]}
-	hasCopy := v.self.Claimed.Shards.Contains(window.shard)
+	var groups [32]int
+	available := holderSet{v, groups[:0]}
 	for _, index := range window.servers {
 		server := v.servers[index]
 		if server == v.self {
-			return available.count() < v.target && (hasCopy || !server.Full) && available.add(server) ||
-				hasCopy && holders.count() < v.target && holders.add(server)
+			return available.add(server)
 		}
-		if v.isAvailable(server, window.shard) {
-			available.add(server)
-		}
-		if hasCopy && !server.Draining && server.Audited.Shards.Contains(window.shard) {
-			holders.add(server)
+		if v.isAvailable(server, window.shard) && available.add(server) && available.count() == v.target {
+			break
 		}
 	}
 	return false

@@ -1,0 +1,140 @@
+package repairer
+
+import (
+	"context"
+	"encoding/binary"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/attestation"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/content"
+)
+
+const (
+	// maxShardObjectCount bounds the objects of one shard in one job. A later job takes the rest.
+	maxShardObjectCount = 1 << 14
+	// Progress is committed and reported after this many objects or bytes.
+	maxStepObjectCount = 1024
+	maxStepBytes       = 256 << 20
+)
+
+func (s *Service) runJobs(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-s.queue.ready:
+		}
+		for ctx.Err() == nil {
+			j := s.queue.take(s.config.Policy.ConcurrentRepairCount)
+			if j == nil {
+				break
+			}
+			s.queue.finish(j, s.runJob(ctx, j))
+		}
+	}
+}
+
+// runJob pulls what the shards of j lack, and returns those that are still incomplete.
+func (s *Service) runJob(ctx context.Context, j *job) (failed map[uint32]bool) {
+	// The scans that follow are at this epoch or a later one, so they cover it.
+	epoch := s.config.Holdings.Inventory().Epoch
+	objects, failed := s.listMissing(j)
+	snapshot := s.config.Snapshot()
+	startedAt, startUnixMilli := time.Now(), snapshot.Time.UnixMilli()
+	var firstErr error
+	for remaining := objects; len(remaining) > 0 && ctx.Err() == nil; {
+		progress := s.measureProgress(remaining)
+		progress.StartUnixMilli = startUnixMilli
+		isRetry := slices.ContainsFunc(j.tasks, func(t task) bool { return t.shard == progress.Shard && t.failureCount > 0 })
+		if !isRetry && !failed[progress.Shard] {
+			progress.Cursor, progress.Epoch = binary.BigEndian.Uint64(remaining[0].ID[:]), epoch
+		}
+		s.queue.setProgress(j, progress)
+		if len(remaining) == len(objects) && j.tasks[0].priority != routinePriority {
+			notify(s.changes)
+		}
+		step := remaining[:countStep(remaining)]
+		remaining = remaining[len(step):]
+		if err := s.pullObjects(ctx, step, failed); firstErr == nil {
+			firstErr = err
+		}
+	}
+	switch {
+	case ctx.Err() != nil || len(objects) == 0:
+	case firstErr != nil:
+		s.metrics.failedShards.Add(float64(len(failed)))
+		s.config.Logger.Warn("repair incomplete, will retry", "shard_count", len(failed), "error", firstErr)
+	default:
+		s.config.Logger.Debug("repair finished", "object_count", len(objects), "elapsed", time.Since(startedAt))
+	}
+	return failed
+}
+
+// listMissing returns the objects that the shards of j lack, shard by shard, and logs the start.
+func (s *Service) listMissing(j *job) (objects []content.Object, failed map[uint32]bool) {
+	failed = map[uint32]bool{}
+	var started []task
+	for _, t := range j.tasks {
+		missing, err := s.config.Holdings.MissingObjects(t.shard, maxShardObjectCount)
+		if err != nil {
+			s.config.Logger.Warn("cannot list the missing objects", "shard", t.shard, "error", err)
+			failed[t.shard] = true
+		}
+		if len(missing) == 0 || err != nil {
+			continue
+		}
+		start := 0
+		if t.failureCount > 0 {
+			start = rand.IntN(len(missing)) // Files that nobody has must not hide the others.
+		} else {
+			started = append(started, t)
+			s.metrics.startedShards.WithLabelValues(t.getKind()).Inc()
+		}
+		objects = append(append(objects, missing[start:]...), missing[:start]...)
+	}
+	if len(started) > 0 {
+		first := started[0]
+		attributes := []any{"kind", first.getKind(), "shard", first.shard, "shard_count", len(started), "object_count", len(objects)}
+		if first.priority != routinePriority {
+			attributes = append(attributes, "holder_count", first.priority)
+		}
+		s.config.Logger.Info("repair started", attributes...)
+	}
+	return objects, failed
+}
+
+func (t task) getKind() string {
+	if t.priority == routinePriority {
+		return kindRoutine
+	}
+	return kindEmergency
+}
+
+// measureProgress describes the shard of remaining[0].
+func (s *Service) measureProgress(remaining []content.Object) attestation.Repair {
+	progress := attestation.Repair{Shard: s.getShard(remaining[0])}
+	var missingCount int64
+	for _, object := range remaining {
+		if s.getShard(object) != progress.Shard {
+			break
+		}
+		missingCount++
+		progress.RemainingBytes += uint64(object.Size)
+	}
+	totalCount := max(missingCount, s.summarize(progress.Shard).FileCount)
+	progress.TotalCount, progress.StoredCount = uint32(totalCount), uint32(totalCount-missingCount)
+	return progress
+}
+
+func (s *Service) getShard(object content.Object) uint32 {
+	return content.Shard(object.ID, s.config.Policy.ShardBits)
+}
+
+func countStep(objects []content.Object) (count int) {
+	for byteCount := int64(0); count < min(len(objects), maxStepObjectCount) && byteCount < maxStepBytes; count++ {
+		byteCount += objects[count].Size
+	}
+	return count
+}

@@ -1,0 +1,183 @@
+package repairer
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"sync"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/download"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/placement"
+)
+
+const (
+	// The storage reads one object at a time, so a job fetches small objects ahead of it:
+	// at most prefetchCount of them, in at most prefetchBytes. Larger objects are streamed.
+	prefetchBytes      = 4 << 20
+	prefetchCount      = 16
+	maxPrefetchedBytes = prefetchBytes / 2
+	// maxShardFailureCount is the number of failed objects after which a step skips their shard.
+	maxShardFailureCount = 2 * prefetchCount
+	// maxSourcesPerOperator bounds the unverified claimants that one operator makes a job try.
+	maxSourcesPerOperator = 3
+)
+
+var errShardSkipped = errors.New("too many objects of the shard were unavailable")
+
+// puller fetches the objects of one call of [Holdings.Store].
+type puller struct {
+	service    *Service
+	ctx        context.Context
+	goroutines sync.WaitGroup
+	window     *semaphore.Weighted
+	// prefetches holds the result of each small object.
+	prefetches map[content.ID]chan prefetch
+
+	mutex         sync.Mutex
+	failureCounts map[uint32]int
+	sources       map[uint32][]source
+}
+
+type prefetch struct {
+	data []byte
+	err  error
+}
+
+// source is a server that may have files of a shard.
+type source struct {
+	server     *audit.ServerStatus
+	isClaimant bool
+}
+
+// pullObjects stores objects, and marks in failed the shards of those that it could not store.
+func (s *Service) pullObjects(ctx context.Context, objects []content.Object, failed map[uint32]bool) error {
+	pullCtx, cancel := context.WithCancel(ctx)
+	p := &puller{
+		service: s, ctx: pullCtx, window: semaphore.NewWeighted(prefetchBytes),
+		prefetches: map[content.ID]chan prefetch{}, failureCounts: map[uint32]int{}, sources: map[uint32][]source{},
+	}
+	for _, object := range objects {
+		if object.Size <= maxPrefetchedBytes {
+			p.prefetches[object.ID] = make(chan prefetch, 1)
+		}
+	}
+	p.goroutines.Go(func() { p.prefetchObjects(objects) })
+	err := s.config.Holdings.Store(ctx, objects, p.open)
+	cancel()
+	p.goroutines.Wait()
+	if err != nil {
+		// Store does not say which objects failed, so every shard is checked.
+		checked := map[uint32]bool{}
+		for _, object := range objects {
+			if shard := s.getShard(object); !checked[shard] && !failed[shard] {
+				missing, scanErr := s.config.Holdings.MissingObjects(shard, 1)
+				if checked[shard] = true; scanErr != nil || len(missing) > 0 {
+					failed[shard] = true
+				}
+			}
+		}
+	}
+	return err
+}
+
+func countWindowBytes(object content.Object) int64 {
+	return max(object.Size, prefetchBytes/prefetchCount)
+}
+
+func (p *puller) prefetchObjects(objects []content.Object) {
+	for _, object := range objects {
+		result := p.prefetches[object.ID]
+		if result == nil {
+			continue
+		}
+		if p.window.Acquire(p.ctx, countWindowBytes(object)) != nil {
+			return
+		}
+		p.goroutines.Go(func() {
+			buffer := bytes.NewBuffer(make([]byte, 0, object.Size))
+			err := p.fetch(object, buffer)
+			result <- prefetch{buffer.Bytes(), err}
+		})
+	}
+}
+
+// open must be called once for each object, in order, until the caller stops.
+func (p *puller) open(object content.Object) (io.ReadCloser, error) {
+	result := p.prefetches[object.ID]
+	if result == nil {
+		reader, writer := io.Pipe()
+		p.goroutines.Go(func() { writer.CloseWithError(p.fetch(object, writer)) })
+		return reader, nil
+	}
+	select {
+	case fetched := <-result:
+		p.window.Release(countWindowBytes(object))
+		if fetched.err != nil {
+			return nil, fetched.err
+		}
+		return io.NopCloser(bytes.NewReader(fetched.data)), nil
+	case <-p.ctx.Done():
+		return nil, p.ctx.Err()
+	}
+}
+
+func (p *puller) fetch(object content.Object, output io.Writer) error {
+	if object.Size == 0 {
+		return nil
+	}
+	s, shard := p.service, p.service.getShard(object)
+	p.mutex.Lock()
+	if p.sources[shard] == nil {
+		p.sources[shard] = s.listSources(shard)
+	}
+	sources, failureCount := p.sources[shard], p.failureCounts[shard]
+	p.mutex.Unlock()
+	if failureCount >= maxShardFailureCount {
+		return errShardSkipped
+	}
+	mirrors := make([]download.Mirror, len(sources))
+	for index, source := range sources {
+		server := source.server
+		isPreferred := source.isClaimant && server.State == audit.Verified && !server.Claimed.IsMissing(object.ID)
+		mirrors[index] = download.Mirror{ID: server.Key, Operator: server.OperatorIndex, URL: server.PublicURL, Verified: isPreferred}
+	}
+	result, err := s.config.Downloader.Read(p.ctx, download.Request{Object: object, Mirrors: mirrors}, output)
+	s.metrics.fetchedBytes.Add(float64(result.ByteCount))
+	if err != nil {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		p.failureCounts[shard]++
+		return err
+	}
+	s.metrics.fetchedObjects.Inc()
+	return nil
+}
+
+// listSources returns every other server that claims shard, verified or not, and the ranked
+// servers that do not: they may hold uploads or a copy that they have retracted.
+func (s *Service) listSources(shard uint32) []source {
+	snapshot := s.config.Snapshot()
+	sources := []source{}
+	add := func(server *audit.ServerStatus, isClaimant bool) {
+		if server.Key != s.config.Server && server.PublicURL != "" && server.State != audit.Excluded {
+			sources = append(sources, source{server, isClaimant})
+		}
+	}
+	claimCounts := map[int]int{}
+	for _, server := range snapshot.ShardClaimants(shard) {
+		if claimCounts[server.OperatorIndex]++; server.State == audit.Verified || claimCounts[server.OperatorIndex] <= maxSourcesPerOperator {
+			add(server, true)
+		}
+	}
+	for _, index := range placement.New(snapshot.Members, s.config.Policy.ShardBits).RankFirst(shard, s.config.Policy.RankedHolderCount) {
+		if server := snapshot.Servers[index]; !server.Claimed.Shards.Contains(shard) {
+			add(server, false)
+		}
+	}
+	return sources
+}

@@ -1,0 +1,173 @@
+package repairer
+
+import (
+	"cmp"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/attestation"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/repair"
+)
+
+const (
+	// A job takes further shards while it is below all of these, so that many tiny shards
+	// share one sync of the disk.
+	maxJobShardCount  = 256
+	maxJobObjectCount = 512
+	maxJobBytes       = 16 << 20
+	// maxRetryPolls bounds the backoff of a shard whose files cannot be fetched.
+	maxRetryPolls = 16
+	// routinePriority sorts after every holder count.
+	routinePriority = math.MaxInt
+)
+
+// task is an incomplete shard.
+type task struct {
+	shard uint32
+	// priority is the holder count in an emergency, and otherwise routinePriority.
+	priority int
+	// order is random, so that the repairers of a shard do not all read it at the same time.
+	order               uint32
+	queuedAt, notBefore time.Time
+	failureCount        int
+	isRunning           bool
+}
+
+// job is a group of shards that one worker pulls.
+type job struct {
+	tasks []task
+	// progress describes the shard that is being stored. queue.mutex guards it.
+	progress attestation.Repair
+}
+
+// queue orders the incomplete shards.
+type queue struct {
+	pollInterval time.Duration
+	summarize    func(uint32) repair.ShardSummary
+	// ready has a value when waiting may hold a task.
+	ready chan struct{}
+
+	mutex   sync.Mutex
+	tasks   map[uint32]*task
+	waiting []*task // The due tasks that are not running, most urgent first.
+	jobs    []*job
+}
+
+func newQueue(pollInterval time.Duration, summarize func(uint32) repair.ShardSummary) *queue {
+	return &queue{pollInterval: pollInterval, summarize: summarize, ready: make(chan struct{}, 1)}
+}
+
+// update replaces the set of incomplete shards. A routine task waits for one poll, since the
+// publisher's upload of a new file may still be arriving. An emergency is queued even before
+// the storage has scanned its shard.
+func (q *queue) update(incomplete []uint32, emergencies map[uint32]int) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if len(incomplete)+len(emergencies)+len(q.tasks) == 0 {
+		return
+	}
+	now, tasks := time.Now(), make(map[uint32]*task, len(incomplete))
+	add := func(shard uint32, priority int, notBefore time.Time) {
+		t := q.tasks[shard]
+		if t == nil {
+			t = &task{shard: shard, order: rand.Uint32(), queuedAt: now, notBefore: notBefore}
+		}
+		t.priority, tasks[shard] = priority, t
+	}
+	for _, shard := range incomplete {
+		add(shard, routinePriority, now.Add(q.pollInterval/2))
+	}
+	for shard, holderCount := range emergencies {
+		add(shard, holderCount, now)
+	}
+	for shard, t := range q.tasks {
+		if t.isRunning {
+			tasks[shard] = t
+		}
+	}
+	q.tasks, q.waiting = tasks, nil
+	for _, t := range tasks {
+		if !t.isRunning && !t.notBefore.After(now) {
+			q.waiting = append(q.waiting, t)
+		}
+	}
+	slices.SortFunc(q.waiting, func(a, b *task) int {
+		return cmp.Or(cmp.Compare(a.priority, b.priority), cmp.Compare(a.order, b.order))
+	})
+	q.signalLocked()
+}
+
+func (q *queue) signalLocked() {
+	if len(q.waiting) > 0 {
+		notify(q.ready)
+	}
+}
+
+// take returns the next job, or nil. It leaves a share of the waiting tasks for each of the
+// other workerCount-1 workers.
+func (q *queue) take(workerCount int) *job {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if len(q.waiting) == 0 {
+		return nil
+	}
+	j := &job{}
+	shardLimit := min(maxJobShardCount, 1+(len(q.waiting)-1)/max(1, workerCount-len(q.jobs)))
+	var objectCount, byteCount int64
+	for len(j.tasks) < shardLimit && objectCount < maxJobObjectCount && byteCount < maxJobBytes {
+		t := q.waiting[0]
+		summary := q.summarize(t.shard)
+		t.isRunning, q.waiting, j.tasks = true, q.waiting[1:], append(j.tasks, *t)
+		objectCount, byteCount = objectCount+summary.FileCount, byteCount+summary.ByteCount
+	}
+	q.jobs = append(q.jobs, j)
+	q.signalLocked()
+	return j
+}
+
+// finish ends j. The shards in failed are retried with exponential backoff.
+func (q *queue) finish(j *job, failed map[uint32]bool) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.jobs = slices.DeleteFunc(q.jobs, func(other *job) bool { return other == j })
+	for _, finished := range j.tasks {
+		t := q.tasks[finished.shard]
+		if t.isRunning = false; failed[t.shard] {
+			t.failureCount++
+		} else {
+			t.failureCount, t.queuedAt = 0, time.Now()
+		}
+		t.notBefore = time.Now().Add(q.pollInterval * min(time.Duration(1)<<min(t.failureCount, 16), maxRetryPolls))
+	}
+}
+
+func (q *queue) setProgress(j *job, progress attestation.Repair) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	j.progress = progress
+}
+
+// Repairs returns the shard that each running job is storing, in ascending order.
+func (s *Service) Repairs() []attestation.Repair {
+	s.queue.mutex.Lock()
+	defer s.queue.mutex.Unlock()
+	var repairs []attestation.Repair
+	for _, j := range s.queue.jobs {
+		if j.progress.TotalCount > 0 {
+			repairs = append(repairs, j.progress)
+		}
+	}
+	slices.SortFunc(repairs, func(a, b attestation.Repair) int { return cmp.Compare(a.Shard, b.Shard) })
+	return repairs
+}
+
+// notify wakes the reader of signal, a channel of capacity 1.
+func notify(signal chan struct{}) {
+	select {
+	case signal <- struct{}{}:
+	default:
+	}
+}
