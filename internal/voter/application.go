@@ -1,0 +1,72 @@
+package voter
+
+import (
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/certificate"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/changeset"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
+)
+
+// maxHeaderTimeOffset bounds the difference between a new header's time and local mesh time.
+const maxHeaderTimeOffset = 2 * time.Minute
+
+// application implements epoch.Application over the ledger and the pool, on the event loop.
+type application struct{ *Service }
+
+func (a application) BuildProposal(allowEmpty bool) (certificate.Header, []byte, bool) {
+	pending := a.pool.entries
+	if len(pending) == 0 && !allowEmpty {
+		return certificate.Header{}, nil, false
+	}
+	changes := make([]changeset.Change, len(pending))
+	for index, entry := range pending {
+		changes[index] = entry.change
+	}
+	proposal, err := a.config.Ledger.BuildProposal(changes, a.config.Now())
+	if err != nil {
+		a.config.Logger.Error("could not build a proposal", "error", err)
+		return certificate.Header{}, nil, false
+	}
+	a.pool.removeIf(func(entry *poolEntry) bool {
+		rejection := proposal.Rejections[entry.hash]
+		return rejection != nil && rejection.Code != changeset.CodeDeferred
+	})
+	// The ledger may have caught up since the machine last advanced.
+	if proposal.Header.ParentHash != a.parent.HeaderHash || len(proposal.Set) == 0 && !allowEmpty {
+		return certificate.Header{}, nil, false
+	}
+	return proposal.Header, signing.Encode(proposal.Set), true
+}
+
+func (a application) CheckProposal(header certificate.Header, changeSet []byte) error {
+	set, err := signing.Decode[changeset.Set](changeSet)
+	if err == nil {
+		err = a.config.Ledger.CheckProposal(header, set)
+	}
+	if err != nil && a.config.Ledger.Current().Header.Epoch < header.Epoch {
+		a.config.Logger.Warn("refusing a proposal", "epoch", header.Epoch, "error", err)
+	}
+	return err
+}
+
+func (a application) IsTimely(header certificate.Header) bool {
+	// A header is never older than its parent, whose time a quorum has already accepted.
+	now := a.config.Now()
+	latest := max(now.Add(maxHeaderTimeOffset).UnixMilli(), a.parent.Header.UnixMilli+1)
+	return header.UnixMilli >= now.Add(-maxHeaderTimeOffset).UnixMilli() && header.UnixMilli <= latest
+}
+
+func (a application) IsSuspected(voter signing.PublicKey) bool {
+	return a.isSuspected(a.parent.Members, voter)
+}
+
+// isSuspected reports whether a server is believed to be down or is excluded. It is safe for concurrent use.
+func (s *Service) isSuspected(members *membership.Membership, key signing.PublicKey) bool {
+	if key == s.key {
+		return false
+	}
+	serverIndex, isMember := members.FindServer(key)
+	return !isMember || !s.config.IsAvailable(serverIndex) || s.detector.isSuspected(key)
+}

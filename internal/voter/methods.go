@@ -1,0 +1,126 @@
+package voter
+
+import (
+	"context"
+	"fmt"
+
+	"golang.org/x/time/rate"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/changeset"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/epoch"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transport"
+)
+
+// The peer methods.
+const (
+	// MethodMessage is one-way, and carries an [epoch.Message] with at most
+	// [epoch.MaxInlineBytes] of change set.
+	MethodMessage = "epoch.message/1"
+	// MethodBulkMessage is one-way, and carries an [epoch.Message] with a larger change set.
+	MethodBulkMessage = "epoch.bulk-message/1"
+	// MethodSubmit takes a [SubmitRequest] of at most [epoch.MaxInlineBytes], and returns the
+	// receiver's [epoch.Position] once the change is in its pool.
+	MethodSubmit = "voter.submit/1"
+	// MethodBulkSubmit is MethodSubmit for a larger request.
+	MethodBulkSubmit = "voter.bulk-submit/1"
+	// MethodWake is one-way, and carries the [epoch.Position] of a voter whose pending change
+	// the proposer has not certified. The receiver starts its round timer.
+	MethodWake = "voter.wake/1"
+	// MethodProbe has an empty request and an empty response. It opens a link and shows that the peer runs.
+	MethodProbe = "voter.probe/1"
+)
+
+// wakeBurstCount is the number of wake messages that one voter may send at once. It regains
+// one per round timeout, which bounds the empty epochs that a Byzantine voter can cause.
+const wakeBurstCount = 4
+
+// SubmitRequest hands a change to an upcoming proposer.
+type SubmitRequest struct {
+	// Epoch is the certified epoch against which the sender found Change valid.
+	Epoch  uint64           `cbor:"1,keyasint"`
+	Change changeset.Change `cbor:"2,keyasint"`
+}
+
+func (s *Service) registerHandlers() {
+	const envelopeBytes = 1 << 10
+	high := func(maxBytes int) transport.Options {
+		return transport.Options{MaxBytes: maxBytes, Priority: transport.PriorityHigh}
+	}
+	bulk := func(maxBytes int) transport.Options {
+		return transport.Options{MaxBytes: maxBytes, Priority: transport.PriorityBulk}
+	}
+	network := s.config.Network
+	network.Handle(MethodMessage, high(epoch.MaxControlBytes), s.handleMessage)
+	network.Handle(MethodBulkMessage, bulk(epoch.MaxControlBytes+epoch.MaxChangeSetBytes), s.handleMessage)
+	network.Handle(MethodSubmit, high(epoch.MaxInlineBytes), s.handleSubmit)
+	network.Handle(MethodBulkSubmit, bulk(changeset.MaxChangeBytes+envelopeBytes), s.handleSubmit)
+	network.Handle(MethodWake, high(envelopeBytes), s.handleWake)
+	network.Handle(MethodProbe, high(envelopeBytes), func(context.Context, signing.PublicKey, []byte) ([]byte, error) { return nil, nil })
+}
+
+func (s *Service) handleMessage(ctx context.Context, from signing.PublicKey, request []byte) ([]byte, error) {
+	message, err := epoch.ParseMessage(request)
+	if err != nil {
+		s.metrics.invalidMessages.Inc()
+		return nil, err
+	}
+	s.detector.recordContact(from)
+	return nil, s.post(ctx, func() {
+		s.followLedger()
+		effects, err := s.machine.Receive(s.getElapsed(), from, message)
+		if err != nil {
+			s.metrics.invalidMessages.Inc()
+			s.config.Logger.Warn("ignoring a peer for this epoch", "peer", from, "error", err)
+		}
+		s.perform(effects)
+	})
+}
+
+func (s *Service) handleSubmit(ctx context.Context, from signing.PublicKey, data []byte) ([]byte, error) {
+	request, err := signing.Decode[SubmitRequest](data)
+	if err != nil {
+		return nil, err
+	}
+	if request.Epoch > s.config.Ledger.Current().Header.Epoch {
+		s.config.NotifyEpoch(from, request.Epoch)
+		waitCtx, cancel := context.WithTimeout(ctx, s.config.Policy.RoundTimeout)
+		defer cancel()
+		_ = s.config.Ledger.WaitForEpoch(waitCtx, request.Epoch) // The check below decides.
+	}
+	if err := s.config.Ledger.CheckChange(request.Change); err != nil {
+		return nil, err
+	}
+	members := s.config.Ledger.Current().Members
+	serverIndex, ok := members.FindServer(from)
+	if !ok {
+		return nil, fmt.Errorf("submit change: sender=%s: %w", from, transport.ErrNotMember)
+	}
+	position, err := s.admitChange(ctx, newPoolEntry(request.Change, len(data), from, members.Servers[serverIndex].OperatorIndex))
+	if err != nil {
+		return nil, err
+	}
+	return signing.Encode(position), nil
+}
+
+func (s *Service) handleWake(ctx context.Context, from signing.PublicKey, request []byte) ([]byte, error) {
+	position, err := signing.Decode[epoch.Position](request)
+	if err != nil {
+		return nil, err
+	}
+	return nil, s.post(ctx, func() {
+		s.followLedger()
+		if position.Epoch > s.machine.Position().Epoch {
+			s.config.NotifyEpoch(from, position.Epoch-1)
+		}
+		if position.Epoch != s.machine.Position().Epoch || !s.isVoter(from) {
+			return
+		}
+		if s.wakeLimiters[from] == nil {
+			s.wakeLimiters[from] = rate.NewLimiter(rate.Every(s.config.Policy.RoundTimeout), wakeBurstCount)
+		}
+		if s.wakeLimiters[from].Allow() {
+			s.wake()
+		}
+	})
+}
