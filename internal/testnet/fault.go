@@ -3,6 +3,7 @@ package testnet
 import (
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 )
 
@@ -101,4 +102,31 @@ func (n *Network) restart(names []string, edit func(server *Server) error) error
 		}
 		return n.startProcesses(state, servers)
 	})
+}
+
+// Impair gives the named honest servers an impairment that package byzantine defines. The first
+// one restarts a server. A change, or the empty impairment that ends it, takes effect without a restart.
+func (n *Network) Impair(impairment string, names ...string) error {
+	return n.update(names, func(state *State, servers []*Server) error {
+		var restarted []*Server
+		for _, server := range servers {
+			if server.Impairment == "" && impairment != "" {
+				restarted = append(restarted, server)
+			}
+			if server.Impairment = impairment; server.Remote {
+				continue
+			}
+			if err := replaceFile(server.impairmentPath(), []byte(impairment)); err != nil {
+				return err
+			}
+		}
+		if err := killProcesses(restarted); err != nil {
+			return err
+		}
+		return n.startProcesses(state, restarted)
+	})
+}
+
+func (s Server) impairmentPath() string {
+	return filepath.Join(filepath.Dir(s.ConfigFile), "impairment")
 }

@@ -41,7 +41,7 @@ func buildCommand(state *State, server *Server) *exec.Cmd {
 		return exec.Command(filepath.Join(state.BinaryDirectory, ProductBinaryName), "serve", "--config", server.ConfigFile)
 	}
 	return exec.Command(filepath.Join(state.BinaryDirectory, TestnetBinaryName), "serve",
-		"--config", server.ConfigFile, "--byzantine", server.Byzantine, "--impairment", server.Impairment)
+		"--config", server.ConfigFile, "--byzantine", server.Byzantine, "--impairment-file", server.impairmentPath())
 }
 
 // startProcess starts server unless it is running or remote.

@@ -28,3 +28,7 @@ func readStartTime(pid int) (string, error) {
 func ReadUsage(pid int) (Usage, error) {
 	return Usage{}, fmt.Errorf("read the resource usage of pid=%d without Linux: %w", pid, errors.ErrUnsupported)
 }
+
+func setDiskFull(Server, bool) error {
+	return fmt.Errorf("limit the file size of another process without Linux: %w", errors.ErrUnsupported)
+}

@@ -1,6 +1,7 @@
 package testnet
 
 import (
+	"errors"
 	"os"
 	"strconv"
 	"syscall"
@@ -66,4 +67,20 @@ func ReadUsage(pid int) (Usage, error) {
 		WrittenBytes:   int64(counters.WChar),
 		DiskReadBytes:  int64(counters.ReadBytes),
 	}, nil
+}
+
+// setDiskFull sets the server's file size limit to 0, or lifts it. Every write to a file then fails
+// with EFBIG, whereas a real full file system would need privileges.
+func setDiskFull(server Server, isFull bool) error {
+	if !server.IsRunning() {
+		return errors.New("it is not running")
+	}
+	var limit unix.Rlimit
+	if err := unix.Prlimit(server.PID, unix.RLIMIT_FSIZE, nil, &limit); err != nil {
+		return err
+	}
+	if limit.Cur = limit.Max; isFull {
+		limit.Cur = 0
+	}
+	return unix.Prlimit(server.PID, unix.RLIMIT_FSIZE, &limit, nil)
 }

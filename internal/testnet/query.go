@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
@@ -53,6 +54,11 @@ type ServerReport struct {
 type HolderReport struct {
 	Holders       []ServerReport `json:"holders"`
 	OperatorCount int            `json:"operator_count"`
+}
+
+// Includes reports whether server is one of the holders.
+func (r HolderReport) Includes(server Server) bool {
+	return slices.ContainsFunc(r.Holders, func(holder ServerReport) bool { return holder.ID == server.ID })
 }
 
 // Fetch returns the body of a GET of url. Any status except 200 is an error.

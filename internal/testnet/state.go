@@ -16,6 +16,7 @@ const (
 	stateVersion  = 1
 	stateFileName = "testnet.json"
 	lockFileName  = "testnet.lock"
+	objectPattern = "objects/??/*"
 )
 
 // State is the contents of testnet.json. Every path in it is absolute.
@@ -59,7 +60,8 @@ type Server struct {
 	Paused bool `json:"paused,omitempty"`
 	// Byzantine names the kind of cheat that the server runs as, or is empty.
 	Byzantine string `json:"byzantine,omitempty"`
-	// Impairment names the honest impairment that the server runs with, or is empty.
+	// Impairment names the honest impairment that is in effect, or is empty. A server that had one
+	// keeps running inside mirrormesh-testnet until its next start.
 	Impairment string `json:"impairment,omitempty"`
 	// Partition numbers the server's side. Servers on different sides block each other.
 	Partition int `json:"partition,omitempty"`
@@ -82,6 +84,25 @@ func (s Server) IsResponsive() bool {
 // ObjectPath returns the file in which the server stores the object with the given ID.
 func (s Server) ObjectPath(id signing.Hash) string {
 	return filepath.Join(s.DataDirectory, "objects", id.String()[:2], id.String())
+}
+
+// HasObject reports whether the file at [Server.ObjectPath] exists.
+func (s Server) HasObject(id signing.Hash) bool {
+	_, err := os.Stat(s.ObjectPath(id))
+	return err == nil
+}
+
+// ListObjects returns the path of every object that the server stores.
+func (s Server) ListObjects() ([]string, error) {
+	return s.listFiles(objectPattern)
+}
+
+func (s Server) listFiles(pattern string) ([]string, error) {
+	paths, err := fs.Glob(os.DirFS(s.DataDirectory), pattern)
+	for index, path := range paths {
+		paths[index] = filepath.Join(s.DataDirectory, path)
+	}
+	return paths, err
 }
 
 // Select returns the servers for which isSelected is true.

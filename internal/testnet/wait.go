@@ -140,3 +140,16 @@ func Sleep(ctx context.Context, duration time.Duration) error {
 		return nil
 	}
 }
+
+// WaitForEvidence waits until any of observers holds evidence against cheat, and returns its file.
+func WaitForEvidence(ctx context.Context, observers []Server, cheat Server) (evidenceFile []byte, err error) {
+	err = WaitUntil(ctx, func() (err error) {
+		for _, observer := range observers {
+			if evidenceFile, err = observer.FetchEvidence(ctx, cheat.ID); err == nil {
+				return nil
+			}
+		}
+		return fmt.Errorf("no server holds evidence against %s: %w", cheat.Name, err)
+	})
+	return evidenceFile, err
+}
