@@ -1,0 +1,102 @@
+package main
+
+import (
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/client"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/protocol"
+)
+
+// maxPrintedShardCount bounds the shards at risk in the text form of the status.
+const maxPrintedShardCount = 10
+
+func init() { registerCommand(newStatusCommand) }
+
+func newStatusCommand(global *globalOptions) *cobra.Command {
+	return &cobra.Command{
+		Use:   "status",
+		Short: "Show the epoch, the quorum margin, the files at risk and their repair",
+		Long: `Show the epoch, the quorum margin, the files at risk and their repair.
+
+The epoch is verified. The rest is the report of one server: choose it with
+--server, or run "servers" and "holders", which verify signed attestations.`,
+		Example: `  mirrormesh status
+  mirrormesh status --json --server https://mirror.example.org`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return global.runWithClient(io.Discard, func(archive *client.Client) error {
+				status, err := archive.FetchStatus(command.Context())
+				if err != nil {
+					return err
+				}
+				return global.printResult(command, status, func(output io.Writer) {
+					printEpochStatus(output, status)
+					printRepairStatus(output, status.Repair)
+					printLine(output, "Reported by\t%s (%s)", escapeText(status.Server.Name), escapeText(status.Server.PublicURL))
+				})
+			})
+		},
+	}
+}
+
+func printEpochStatus(output io.Writer, status client.Status) {
+	printLine(output, "Archive\t%s (%.16s)", escapeText(status.Archive), status.ArchiveID)
+	if status.Epoch == 0 {
+		printLine(output, "Epoch\t0, the genesis")
+	} else {
+		printLine(output, "Epoch\t%d, certified %v ago by %d of %d voters", status.Epoch, time.Duration(status.AgeSeconds)*time.Second, status.SignerCount, status.VoterCount)
+	}
+	printLine(output, "Files\t%d (%s)", status.FileCount, formatBytes(int64(status.ByteCount)))
+	consensus := status.Consensus
+	availableCount := consensus.QuorumSize + consensus.QuorumMargin
+	if consensus.QuorumMargin >= 0 {
+		printLine(output, "Quorum\t%d of %d voters available, %d needed: margin %d", availableCount, consensus.VoterCount, consensus.QuorumSize, consensus.QuorumMargin)
+	} else {
+		printLine(output, "Quorum\tLOST: %d of %d voters available, %d needed. Reads and repair continue; changes wait.", availableCount, consensus.VoterCount, consensus.QuorumSize)
+	}
+	if consensus.IsStalled {
+		printLine(output, "Stalled\t%s", escapeText(consensus.Explanation))
+	}
+	for _, missing := range consensus.MissingVoters {
+		reason := missing.Reason
+		if missing.State == "verified" {
+			reason = "It does not answer in this epoch."
+		}
+		printLine(output, "Missing voter\t%s", escapeText(missing.Operator+", server "+missing.Name+": "+reason))
+	}
+	counts := status.ServerCounts
+	printLine(output, "Servers\t%d verified, %d unverified, %d excluded, %d removed, of %d operators",
+		counts["verified"], counts["unverified"], counts["excluded"], counts["removed"], status.OperatorCount)
+	if status.OperatorCount == 1 {
+		printLine(output, "Audits\tThe sole operator audits itself: nobody independent checks these copies.")
+	}
+}
+
+func printRepairStatus(output io.Writer, repair protocol.RepairReport) {
+	if repair.IsStarting {
+		printLine(output, "Holders\tThe server has just started and waits for audits: the counts below are too low.")
+	}
+	for holderCount, fileCount := range repair.FilesByHolderCount {
+		if fileCount > 0 {
+			printLine(output, "Holders\t%d distinct files have %d audited holders (target %d)", fileCount, holderCount, repair.HolderTarget)
+		}
+	}
+	printLine(output, "At risk\t%d files have fewer than %d audited holders", repair.AtRiskFileCount, repair.SafeHolderCount)
+	for _, shard := range repair.Shards[:min(len(repair.Shards), maxPrintedShardCount)] {
+		for _, path := range shard.Paths {
+			printLine(output, "\t%s (%d holders, %d servers copying)", escapeText(path), shard.HolderCount, shard.RepairerCount)
+		}
+	}
+	switch {
+	case repair.RepairCount == 0:
+		printLine(output, "Repair\tnone running")
+	case repair.EstimatedFinish.IsZero():
+		printLine(output, "Repair\t%d shard copies running, %s left; no estimate yet", repair.RepairCount, formatBytes(repair.RemainingBytes))
+	default:
+		printLine(output, "Repair\t%d shard copies running, %s left; finishes in about %v", repair.RepairCount,
+			formatBytes(repair.RemainingBytes), max(time.Second, time.Until(repair.EstimatedFinish).Round(time.Second)))
+	}
+}

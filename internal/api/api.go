@@ -1,0 +1,208 @@
+// Package api serves a server's metadata routes under /v1: the queries of the client library, and
+// the JSON reports for people and scripts. docs/api.md describes them.
+//
+// Invariant: a request has bounded size and cost, and only a valid piece of evidence changes state.
+package api
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/attestation"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/certificate"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/evidence"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/ledger"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/protocol"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
+)
+
+const (
+	// maxLargeRequestCount bounds the requests with large answers that are computed at once.
+	maxLargeRequestCount = 4
+	largeRequestTimeout  = 2 * time.Second
+)
+
+// Catchup fetches what the ledger lacks from peers.
+type Catchup interface {
+	// Refresh waits, for a bounded time, for a newer epoch if a peer has one.
+	Refresh(ctx context.Context) error
+	// Certificate returns the certificate of a past epoch.
+	Certificate(ctx context.Context, epoch uint64) (certificate.Certificate, error)
+}
+
+// Gossip holds the signed statements of other servers.
+type Gossip interface {
+	Attestations() []attestation.Verified
+	Evidence(signing.PublicKey) (evidence.Evidence, bool)
+	SubmitEvidence(evidence.Evidence) error
+	Now() time.Time
+}
+
+// Config holds the dependencies of a [Handler]. Only Logger and Metrics are optional.
+type Config struct {
+	// ServerKey, PublicURL and PeerAddress identify this server.
+	ServerKey              signing.PublicKey
+	PublicURL, PeerAddress string
+
+	Ledger   *ledger.Ledger
+	Catchup  Catchup
+	Gossip   Gossip
+	Snapshot func() *audit.Snapshot
+	// VoterStatus and RepairStatus feed /v1/status.
+	VoterStatus  func() VoterStatus
+	RepairStatus func() protocol.RepairReport
+
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer
+}
+
+// Handler serves the routes. It is safe for concurrent use.
+type Handler struct {
+	config        Config
+	mux           *http.ServeMux
+	largeRequests *semaphore.Weighted
+	requests      *prometheus.CounterVec
+}
+
+// New returns a handler for every route under /v1/ that has no other owner.
+func New(config Config) *Handler {
+	if config.Logger == nil {
+		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	h := &Handler{config: config, mux: http.NewServeMux(), largeRequests: semaphore.NewWeighted(maxLargeRequestCount)}
+	h.requests = promauto.With(config.Metrics).NewCounterVec(prometheus.CounterOpts{
+		Name: "mirrormesh_api_requests_total", Help: "Metadata requests, by route and HTTP status.",
+	}, []string{"route", "status"})
+	h.handleCBOR("POST "+protocol.QueryRoute, h.answerQuery)
+	h.handleCBOR("GET "+protocol.ChainRoute, h.limitConcurrency(h.getChain))
+	h.handleCBOR("GET "+protocol.AttestationsRoute, h.limitConcurrency(h.getAttestations))
+	h.handleJSON("GET "+protocol.IdentityRoute, h.getIdentity)
+	h.handleJSON("GET "+protocol.EpochRoute, h.getNewestEpoch)
+	h.handleJSON("GET "+protocol.EpochsRoute+"{epoch}", h.getEpoch)
+	h.handleJSON("GET "+protocol.ServersRoute, h.limitConcurrency(h.getServers))
+	h.handleJSON("GET "+protocol.HoldersRoute+"{id}", h.getHolders)
+	h.handleJSON("GET "+protocol.StatusRoute, h.limitConcurrency(h.getStatus))
+	h.handleJSON("GET "+protocol.EvidenceRoute+"/{server}", h.getEvidence)
+	h.handleJSON("POST "+protocol.EvidenceRoute, h.submitEvidence)
+	return h
+}
+
+func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	h.mux.ServeHTTP(writer, request)
+}
+
+// endpoint returns the value of a successful response. An error other than a *statusError is a 500.
+type endpoint func(*http.Request) (any, error)
+
+type statusError struct {
+	status int
+	error
+}
+
+func newStatusError(status int, format string, arguments ...any) error {
+	return &statusError{status, fmt.Errorf(format, arguments...)}
+}
+
+// classifyError returns the status and the public text of err.
+func (h *Handler) classifyError(pattern string, err error) (int, string) {
+	if known, ok := errors.AsType[*statusError](err); ok {
+		return known.status, known.Error()
+	}
+	if errors.Is(err, ledger.ErrClosed) || errors.Is(err, context.Canceled) {
+		return http.StatusServiceUnavailable, "the server is stopping"
+	}
+	h.config.Logger.Warn("metadata request failed", "route", pattern, "error", err)
+	return http.StatusInternalServerError, "internal error; the server's log has the cause"
+}
+
+func (h *Handler) handleCBOR(pattern string, serve endpoint) {
+	h.mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
+		if value, err := serve(request); err != nil {
+			status, text := h.classifyError(pattern, err)
+			h.writeResponse(writer, pattern, status, "text/plain; charset=utf-8", []byte(text+"\n"))
+		} else {
+			h.writeResponse(writer, pattern, http.StatusOK, protocol.ContentType, signing.Encode(value))
+		}
+	})
+}
+
+func (h *Handler) handleJSON(pattern string, serve endpoint) {
+	h.mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
+		status, body := http.StatusOK, []byte(nil)
+		value, err := serve(request)
+		if encoded, ok := value.(json.RawMessage); ok {
+			body = encoded
+		} else if err == nil {
+			body, err = json.Marshal(value)
+			body = append(body, '\n')
+		}
+		if err != nil {
+			var report protocol.ErrorReport
+			status, report.Error = h.classifyError(pattern, err)
+			body, _ = json.Marshal(report) // A string always encodes.
+		}
+		writer.Header().Set("Access-Control-Allow-Origin", "*")
+		h.writeResponse(writer, pattern, status, "application/json", body)
+	})
+}
+
+func (h *Handler) writeResponse(writer http.ResponseWriter, pattern string, status int, contentType string, body []byte) {
+	h.requests.WithLabelValues(pattern, strconv.Itoa(status)).Inc()
+	header := writer.Header()
+	header.Set("Content-Type", contentType)
+	header.Set("Content-Length", strconv.Itoa(len(body)))
+	header.Set("Cache-Control", "no-store")
+	header.Set("X-Content-Type-Options", "nosniff")
+	writer.WriteHeader(status)
+	_, _ = writer.Write(body) // A failure means that the client has gone.
+}
+
+func (h *Handler) limitConcurrency(serve endpoint) endpoint {
+	return func(request *http.Request) (any, error) {
+		if err := h.acquireLargeRequest(request.Context()); err != nil {
+			return nil, err
+		}
+		defer h.largeRequests.Release(1)
+		return serve(request)
+	}
+}
+
+func (h *Handler) acquireLargeRequest(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, largeRequestTimeout)
+	defer cancel()
+	if h.largeRequests.Acquire(ctx, 1) != nil {
+		return newStatusError(http.StatusServiceUnavailable, "busy: %d large requests are in progress", maxLargeRequestCount)
+	}
+	return nil
+}
+
+func readBody(request *http.Request, maxBytes int64) ([]byte, error) {
+	body, err := io.ReadAll(io.LimitReader(request.Body, maxBytes+1))
+	if err != nil {
+		return nil, newStatusError(http.StatusBadRequest, "read the body: %w", err)
+	}
+	if int64(len(body)) > maxBytes {
+		return nil, newStatusError(http.StatusRequestEntityTooLarge, "the body exceeds maxBytes=%d", maxBytes)
+	}
+	return body, nil
+}
+
+// refreshLedger fetches a newer epoch if a peer has one. A server that reaches no peer answers
+// from its own epoch: reads need no quorum.
+func (h *Handler) refreshLedger(ctx context.Context) {
+	if err := h.config.Catchup.Refresh(ctx); err != nil {
+		h.config.Logger.Debug("answering from the local epoch", "error", err)
+	}
+}

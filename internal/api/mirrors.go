@@ -1,0 +1,71 @@
+package api
+
+import (
+	"slices"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/placement"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/protocol"
+)
+
+func (h *Handler) addMirrors(answer *protocol.Answer, query protocol.Query, trace *protocol.Trace) {
+	snapshot := h.config.Snapshot()
+	if query.WithMirrors && len(trace.Entries) == 1 && trace.Entries[0].Path != "" && trace.Entries[0].IsLive() {
+		entry := trace.Entries[0]
+		answer.Mirrors = h.FindMirrors(entry.Object.ID, entry.AddedEpoch)
+	}
+	if !query.WithHolderMap && !query.WithDirectory {
+		return
+	}
+	for _, status := range snapshot.Servers {
+		mirror := h.describeMirror(status)
+		if query.WithHolderMap && status.State == audit.Verified {
+			answer.HolderMap = append(answer.HolderMap, protocol.MirrorShards{Mirror: mirror, Shards: protocol.EncodeShards(status.Audited.Shards.All())})
+		}
+		if query.WithDirectory && mirror.URL != "" && (status.State == audit.Verified || status.State == audit.Unverified) {
+			answer.Directory = append(answer.Directory, mirror)
+		}
+	}
+}
+
+func (h *Handler) describeMirror(status *audit.ServerStatus) protocol.Mirror {
+	mirror := protocol.Mirror{ID: status.Key, Server: status.Index, Operator: status.OperatorIndex, URL: status.PublicURL, Verified: status.State == audit.Verified}
+	if status.Key == h.config.ServerKey {
+		mirror.URL = h.config.PublicURL // Known before the first attestation.
+	}
+	return mirror
+}
+
+// FindMirrors lists the servers to read a live object from, at most one per operator: its audited
+// holders, then, if those are few, the servers that placement ranks for it, then the servers that
+// claim its shard. A file that was just saved has no audited holder yet, so while holders
+// are few, a verified server that claims the shard or is among its targets also has Verified set.
+func (h *Handler) FindMirrors(id content.ID, addedEpoch uint64) []protocol.Mirror {
+	snapshot, policy := h.config.Snapshot(), h.config.Ledger.Genesis().Policy
+	mirrors := make([]protocol.Mirror, 0, policy.HolderCount)
+	add := func(status *audit.ServerStatus, isLikelyHolder bool) {
+		mirror := h.describeMirror(status)
+		mirror.Verified = mirror.Verified && isLikelyHolder
+		isListed := slices.ContainsFunc(mirrors, func(other protocol.Mirror) bool { return other.Operator == mirror.Operator })
+		isActive := status.State == audit.Verified || status.State == audit.Unverified
+		if !isListed && isActive && mirror.URL != "" && len(mirrors) < protocol.MaxMirrorCount {
+			mirrors = append(mirrors, mirror)
+		}
+	}
+	for _, holder := range snapshot.Holders(id, addedEpoch) {
+		add(holder, true)
+	}
+	hasFewHolders := len(mirrors) < policy.ReceiptCount
+	if hasFewHolders {
+		// Placement goes first here: a server that claims every shard must not displace a receipt's signer.
+		ranking := placement.New(snapshot.Members, policy.ShardBits).Rank(content.Shard(id, policy.ShardBits))
+		for rank, serverIndex := range ranking {
+			add(snapshot.Servers[serverIndex], rank < policy.HolderCount)
+		}
+	}
+	for _, claimant := range snapshot.Claimants(id) {
+		add(claimant, hasFewHolders)
+	}
+	return mirrors
+}

@@ -1,0 +1,133 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"slices"
+	"strconv"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/ledger"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/manifest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/protocol"
+)
+
+func (h *Handler) answerQuery(request *http.Request) (any, error) {
+	body, err := readBody(request, protocol.MaxQueryBytes)
+	if err != nil {
+		return nil, err
+	}
+	query, err := protocol.ParseQuery(body)
+	if err != nil {
+		return nil, &statusError{http.StatusBadRequest, err}
+	}
+	return h.buildAnswer(request.Context(), query)
+}
+
+func (h *Handler) buildAnswer(ctx context.Context, query protocol.Query) (*protocol.Answer, error) {
+	if query.Refresh || h.config.Ledger.Current().Header.Epoch < query.Epoch {
+		h.refreshLedger(ctx)
+	}
+	if query.List != nil || query.Scan != nil || len(query.Paths) > 1 || query.WithHolderMap || query.WithDirectory || query.WithMembership {
+		if err := h.acquireLargeRequest(ctx); err != nil {
+			return nil, err
+		}
+		defer h.largeRequests.Release(1)
+	}
+	answer := &protocol.Answer{Operator: -1}
+	location, state, err := h.locateDigest(ctx, query.Digest)
+	if err != nil {
+		return nil, err
+	}
+	if state.Header.Epoch < query.Epoch {
+		return nil, newStatusError(http.StatusServiceUnavailable, "this server's epoch=%d is behind the client's epoch=%d", state.Header.Epoch, query.Epoch)
+	}
+	if index, ok := state.Members.FindServer(h.config.ServerKey); ok {
+		answer.Operator = state.Members.Servers[index].OperatorIndex
+	}
+	trace, isNewest, err := h.walkManifest(query.Locate(location), state)
+	if err != nil {
+		return nil, err
+	}
+	answer.Location, answer.Pages = location, trace.NewPages
+	if isNewest && (state.Header.Epoch != query.Epoch || state.Header.ManifestRoot != query.Root) {
+		chain, err := h.config.Ledger.ChainTo(state, query.Epoch)
+		if err != nil {
+			return nil, err
+		}
+		answer.Chain = &chain
+	}
+	if query.WithMembership {
+		answer.Membership = state.Members
+	}
+	h.addMirrors(answer, query, trace)
+	return answer, nil
+}
+
+// locateDigest returns where the manifest has digest, or nil, and a state that has that entry.
+func (h *Handler) locateDigest(ctx context.Context, digest *protocol.Digest) (*protocol.Location, *ledger.State, error) {
+	if digest == nil {
+		return nil, h.config.Ledger.Current(), nil
+	}
+	lookup := h.config.Ledger.LookupID
+	if digest.IsSHA256 {
+		lookup = h.config.Ledger.LookupSHA256
+	}
+	for isRetry := false; ; isRetry = true {
+		state := h.config.Ledger.Current()
+		record, ok, err := lookup(digest.Hash)
+		if err != nil || !ok {
+			return nil, state, err
+		}
+		location := &protocol.Location{Path: record.Path}
+		epoch := state.Header.Epoch
+		if !record.IsLive() {
+			location.AsOf, epoch = record.RetiredEpoch-1, record.RetiredEpoch-1
+		}
+		entry, _, err := state.Tree.Lookup(record.Path, epoch)
+		if err != nil || digest.Matches(entry) && entry.IsLive() == record.IsLive() {
+			return location, state, err
+		}
+		if isRetry {
+			return nil, nil, newStatusError(http.StatusServiceUnavailable, "the file with hash=%s is changing", digest.Hash)
+		}
+		// During a commit the index is one epoch ahead of the state.
+		waitContext, cancel := context.WithTimeout(ctx, largeRequestTimeout)
+		_ = h.config.Ledger.WaitForEpoch(waitContext, state.Header.Epoch+1) // The retry reports a timeout.
+		cancel()
+	}
+}
+
+// walkManifest runs query at the client's root if that gives the current result, since the client
+// then verifies no certificate and keeps its cached pages. Otherwise it uses the root of state.
+func (h *Handler) walkManifest(query protocol.Query, state *ledger.State) (trace *protocol.Trace, isNewest bool, err error) {
+	needsNewest := !query.Pinned && (query.Newest || query.Refresh || query.WithMembership)
+	if !needsNewest {
+		trace, err = query.Walk(manifest.Tree{Root: query.Root, Source: h.config.Ledger.Pages()})
+		isUnknownRoot := errors.Is(err, manifest.ErrMissingPage)
+		switch {
+		case isUnknownRoot && query.Pinned:
+			return nil, false, newStatusError(http.StatusServiceUnavailable, "this server does not have the pages of root=%s", query.Root)
+		case err != nil && !isUnknownRoot:
+			return nil, false, err
+		case err == nil && (query.Pinned || query.Root == state.Header.ManifestRoot || len(query.Paths) == 0):
+			return trace, false, nil
+		case err != nil:
+			trace = nil
+		}
+	}
+	current, err := query.Walk(state.Tree)
+	if err == nil && trace != nil && slices.Equal(trace.Entries, current.Entries) {
+		return trace, false, nil
+	}
+	return current, true, err
+}
+
+func (h *Handler) getChain(request *http.Request) (any, error) {
+	text := request.URL.Query().Get("after")
+	afterEpoch, err := strconv.ParseUint(text, 10, 64)
+	if err != nil {
+		return nil, newStatusError(http.StatusBadRequest, "parameter after=%.40q must be an epoch number", text)
+	}
+	return h.config.Ledger.Chain(afterEpoch)
+}

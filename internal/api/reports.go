@@ -1,0 +1,176 @@
+package api
+
+import (
+	"encoding/json"
+	"errors"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/certificate"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/evidence"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/ledger"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/protocol"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
+)
+
+// maxEvidenceListBytes bounds the evidence in one answer of /v1/attestations.
+const maxEvidenceListBytes = 8 << 20
+
+func (h *Handler) getIdentity(*http.Request) (any, error) {
+	return protocol.IdentityReport{
+		ID: h.config.ServerKey, PeerAddress: h.config.PeerAddress, PublicURL: h.config.PublicURL,
+		ArchiveID: h.config.Ledger.ArchiveID(), Time: time.Now().UTC(),
+	}, nil
+}
+
+func (h *Handler) getNewestEpoch(*http.Request) (any, error) {
+	state := h.config.Ledger.Current()
+	return h.describeEpoch(state, state.Certificate)
+}
+
+func (h *Handler) getEpoch(request *http.Request) (any, error) {
+	epoch, err := strconv.ParseUint(request.PathValue("epoch"), 10, 64)
+	if err != nil {
+		return nil, newStatusError(http.StatusBadRequest, "epoch=%.40q must be a whole number", request.PathValue("epoch"))
+	}
+	if epoch > h.config.Ledger.Current().Header.Epoch {
+		h.refreshLedger(request.Context())
+	}
+	state := h.config.Ledger.Current()
+	if epoch > state.Header.Epoch {
+		return nil, newStatusError(http.StatusNotFound, "epoch=%d is after this server's newest epoch=%d", epoch, state.Header.Epoch)
+	}
+	found, err := h.config.Catchup.Certificate(request.Context(), epoch)
+	if err != nil {
+		return nil, &statusError{http.StatusServiceUnavailable, err}
+	}
+	return h.describeEpoch(state, found)
+}
+
+func (h *Handler) describeEpoch(state *ledger.State, certified certificate.Certificate) (protocol.EpochReport, error) {
+	header := certified.Header
+	voterCount, err := h.countVoters(state, header)
+	return protocol.EpochReport{
+		Epoch: header.Epoch, Time: header.Time().UTC(), HeaderHash: header.Hash(), ParentHash: header.ParentHash,
+		ManifestRoot: header.ManifestRoot, MembershipRoot: header.MembershipRoot, FileCount: header.FileCount, ByteCount: header.ByteCount,
+		Round: certified.Commits.Round, SignerCount: len(certified.Commits.Signatures),
+		VoterCount: voterCount, QuorumSize: membership.QuorumSize(voterCount),
+	}, err
+}
+
+// countVoters returns the size of the voter set that certified header.
+func (h *Handler) countVoters(state *ledger.State, header certificate.Header) (int, error) {
+	if header.VoterSetHash == state.Header.NextVoterSetHash {
+		return len(state.Voters), nil
+	}
+	chain, err := h.config.Ledger.ChainTo(state, 0)
+	voters := h.config.Ledger.Genesis().Members.VoterSet()
+	for _, transition := range chain.Transitions {
+		if transition.Certificate.Header.Epoch < header.Epoch {
+			voters = transition.NextVoters
+		}
+	}
+	return len(voters), err
+}
+
+// DescribeServers returns the public form of statuses, which belong to snapshot. The result is not nil.
+func DescribeServers(snapshot *audit.Snapshot, statuses ...*audit.ServerStatus) []protocol.ServerReport {
+	reports := make([]protocol.ServerReport, len(statuses))
+	for index, status := range statuses {
+		operator := snapshot.Members.Operators[status.OperatorIndex]
+		reports[index] = protocol.ServerReport{
+			ID: status.Key, Name: snapshot.Members.Servers[status.Index].Name, Operator: operator.Name,
+			State: string(status.State), Cause: string(status.Cause), Reason: status.Reason, Remedy: status.Remedy,
+			PublicURL: status.PublicURL, IsVoter: operator.Voter == status.Key, Epoch: status.Epoch,
+			AttestedAt: status.AttestedAt.UTC(), LastPassAt: status.LastPassAt.UTC(), PassCount: status.PassCount, AuditorCount: status.AuditorCount,
+			ClaimedShardCount: status.Claimed.Shards.Len(), AuditedShardCount: status.Audited.Shards.Len(),
+			RepairCount: len(status.Repairs), IsFull: status.Full, IsDraining: status.Draining,
+		}
+	}
+	return reports
+}
+
+func (h *Handler) getServers(*http.Request) (any, error) {
+	snapshot := h.config.Snapshot()
+	return protocol.ServersReport{Servers: DescribeServers(snapshot, snapshot.Servers...)}, nil
+}
+
+func (h *Handler) getHolders(request *http.Request) (any, error) {
+	id, err := signing.ParseHash(request.PathValue("id"))
+	if err != nil {
+		return nil, &statusError{http.StatusBadRequest, err}
+	}
+	record, ok, err := h.config.Ledger.LookupID(id)
+	if err == nil && (!ok || !record.IsLive()) {
+		h.refreshLedger(request.Context())
+		record, ok, err = h.config.Ledger.LookupID(id)
+	}
+	switch {
+	case err != nil:
+		return nil, err
+	case !ok:
+		return nil, newStatusError(http.StatusNotFound, "no file has blake3=%s", id)
+	case !record.IsLive():
+		return nil, newStatusError(http.StatusGone, "the file with blake3=%s was retired in epoch=%d", id, record.RetiredEpoch)
+	}
+	snapshot := h.config.Snapshot()
+	holders := snapshot.Holders(id, record.AddedEpoch)
+	return protocol.HoldersReport{
+		BLAKE3: id, Size: record.Object.Size, Holders: DescribeServers(snapshot, holders...),
+		OperatorCount: audit.CountOperators(holders), ClaimedOperatorCount: audit.CountOperators(snapshot.Claimants(id)),
+	}, nil
+}
+
+func (h *Handler) getAttestations(*http.Request) (any, error) {
+	var answer protocol.Attestations
+	for _, verified := range h.config.Gossip.Attestations() {
+		answer.Attestations = append(answer.Attestations, verified.Signed())
+	}
+	// The membership already shows a certified exclusion, so only the others need their evidence.
+	evidenceBytes := 0
+	for _, server := range h.config.Ledger.Current().Members.Servers {
+		if found, ok := h.config.Gossip.Evidence(server.Key); ok && server.State == membership.ServerActive && evidenceBytes < maxEvidenceListBytes {
+			answer.Evidence = append(answer.Evidence, found)
+			evidenceBytes += len(signing.Encode(found))
+		}
+	}
+	return answer, nil
+}
+
+func (h *Handler) getEvidence(request *http.Request) (any, error) {
+	key, err := signing.ParsePublicKey(request.PathValue("server"))
+	if err != nil {
+		return nil, &statusError{http.StatusBadRequest, err}
+	}
+	found, ok := h.config.Gossip.Evidence(key)
+	if !ok {
+		return nil, newStatusError(http.StatusNotFound, "this server has no evidence against server=%s", key)
+	}
+	return json.RawMessage(evidence.EncodeFile(found)), nil
+}
+
+func (h *Handler) submitEvidence(request *http.Request) (any, error) {
+	body, err := readBody(request, evidence.MaxFileBytes)
+	if err != nil {
+		return nil, err
+	}
+	if err := h.acquireLargeRequest(request.Context()); err != nil {
+		return nil, err
+	}
+	defer h.largeRequests.Release(1)
+	var finding evidence.Finding
+	submitted, err := evidence.ParseFile(body)
+	if err == nil {
+		finding, err = submitted.Verify(h.config.Ledger.ArchiveID())
+	}
+	if err == nil {
+		err = h.config.Gossip.SubmitEvidence(submitted)
+	}
+	if errors.Is(err, evidence.ErrInvalid) {
+		err = &statusError{http.StatusBadRequest, err}
+	}
+	return protocol.EvidenceReport{Server: finding.Server, Kind: finding.Kind.String(), Explanation: finding.Explanation}, err
+}
