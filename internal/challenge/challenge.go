@@ -22,6 +22,9 @@ const (
 	maxPayloadBytes  = MaxResponseBytes - 128
 )
 
+// Route is the public HTTP route to which a reader posts a challenge.
+const Route = "/v1/challenge"
+
 // ErrInvalid is wrapped by every error for a challenge, response or loss that breaks a rule.
 var ErrInvalid = errors.New("invalid audit message")
 

@@ -1,0 +1,97 @@
+// Package auditor is a server's part in audits: it signs attestations, answers challenges, and
+// challenges the servers assigned to it. docs/audits.md describes the rules.
+//
+// Invariant: no input, disk state or clock makes a Service sign evidence against itself. It
+// verifies each proof before signing, takes each attestation's header hash and root from one
+// header, and numbers its attestations within an incarnation that no other Service has.
+package auditor
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/attestation"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/challenge"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/download"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/evidence"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/ledger"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transport"
+)
+
+// MethodChallenge is the only peer method. Its request is an encoded [challenge.Challenge], and
+// its response an encoded [challenge.SignedResponse]. A POST to [challenge.Route] has the same bodies.
+const MethodChallenge = "audit.challenge/1"
+
+// Ledger is the part of [ledger.Ledger] that audits read.
+type Ledger interface {
+	Current() *ledger.State
+	LookupID(id content.ID) (ledger.ObjectRecord, bool, error)
+	ScanShard(shard uint32, visit func(ledger.ObjectRecord) bool) error
+	ShardSummary(shard uint32) ledger.ShardSummary
+	SampleObject(random *rand.Rand, shards []uint32, afterEpoch, throughEpoch uint64, byByte bool) (ledger.ObjectRecord, bool, error)
+}
+
+// Gossip spreads signed statements, and supplies mesh time. Its callbacks run on any goroutine.
+type Gossip interface {
+	Now() time.Time
+	Synced() <-chan struct{}
+	Latest(key signing.PublicKey) (attestation.Verified, bool)
+	Attestations() []attestation.Verified
+	PublishAttestation(verified attestation.Verified, urgent bool)
+	SubmitEvidence(e evidence.Evidence) error
+	SubmitLoss(loss challenge.Loss) error
+	OnAttestation(callback func(attestation.Verified))
+	OnEvidence(callback func(evidence.Evidence, evidence.Finding))
+	OnConflict(callback func(evidence.VoteConflict))
+	OnLoss(callback func(challenge.Loss))
+}
+
+// Holdings is the local disk. Inventory, IsFull and IsDraining do not block.
+type Holdings interface {
+	Inventory() attestation.Inventory
+	// ProveChunk proves any object whose bytes are on disk. If it finds a claimed one damaged or
+	// absent, Inventory no longer covers that object when it returns.
+	ProveChunk(object content.Object, index int64) (content.ChunkProof, error)
+	// Scrub returns after it has checked every claimed object.
+	Scrub(ctx context.Context) error
+	IsFull() bool
+	IsDraining() bool
+}
+
+// Config configures a [Service]. The fields up to ReadPublic are required.
+type Config struct {
+	ArchiveID signing.Hash
+	Key       signing.PrivateKey
+	Policy    membership.Policy
+	// PublicURL and PeerAddress are announced in attestations.
+	PublicURL, PeerAddress string
+	Ledger                 Ledger
+	Network                transport.Network
+	Gossip                 Gossip
+	Holdings               Holdings
+	// ReadPublic reads and verifies one span from a mirror, as download.Downloader.ReadSpan does.
+	ReadPublic func(ctx context.Context, mirror download.Mirror, object content.Object, span content.Span) error
+
+	// Ready is closed once the ledger has caught up. Until then the service signs nothing. Nil means ready.
+	Ready <-chan struct{}
+	// Repairs returns the repairs in progress, without blocking.
+	Repairs func() []attestation.Repair
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer
+}
+
+func (c *Config) validate() error {
+	if c.Ledger == nil || c.Network == nil || c.Gossip == nil || c.Holdings == nil || c.ReadPublic == nil {
+		return errors.New("Ledger, Network, Gossip, Holdings and ReadPublic are required")
+	}
+	addresses := attestation.Statement{PublicURL: c.PublicURL, PeerAddress: c.PeerAddress}
+	return errors.Join(c.Policy.Validate(), addresses.Validate())
+}
