@@ -1,9 +1,41 @@
 package client
 
 import (
+	"context"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/attestation"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/content"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/download"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/evidence"
 )
 
+// wrongBytesTimeout bounds a challenge after wrong bytes, and so the wait of [Client.Close] for it.
+const wrongBytesTimeout = 2 * time.Second
+
+// wrongBytesLimiter bounds those challenges for the whole process, however many clients it has.
+var wrongBytesLimiter = rate.NewLimiter(1, 8)
+
 // handleWrongBytes runs when a mirror's bytes fail verification. It must not block.
-func (c *Client) handleWrongBytes(download.Mirror, content.Object, int64) { c.scheduleRefresh() }
+// The bytes were unsigned, so it asks the mirror to sign them, and submits any evidence.
+func (c *Client) handleWrongBytes(mirror Mirror, object content.Object, offset int64) {
+	c.scheduleRefresh()
+	if !wrongBytesLimiter.Allow() {
+		return
+	}
+	c.startBackground(func(ctx context.Context) {
+		// A command that reads one file closes its client at once, and should still report the mirror.
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), wrongBytesTimeout)
+		defer cancel()
+		var samples []chunkSample
+		for _, index := range audit.ListGroupChunks(object.Size, offset) {
+			samples = append(samples, chunkSample{object, index})
+		}
+		// A reader holds no attestation. A failing proof is evidence whichever inventory is named.
+		if assessment := c.sendChallenge(ctx, mirror, new(attestation.Statement), samples); assessment.Finding == audit.FindingEvidence {
+			_ = c.SubmitEvidence(ctx, evidence.EncodeFile(assessment.Evidence)) // The mirror's auditors catch it otherwise.
+		}
+	})
+}

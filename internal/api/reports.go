@@ -76,26 +76,9 @@ func (h *Handler) countVoters(state *ledger.State, header certificate.Header) (i
 	return len(voters), err
 }
 
-// DescribeServers returns the public form of statuses, which belong to snapshot. The result is not nil.
-func DescribeServers(snapshot *audit.Snapshot, statuses ...*audit.ServerStatus) []protocol.ServerReport {
-	reports := make([]protocol.ServerReport, len(statuses))
-	for index, status := range statuses {
-		operator := snapshot.Members.Operators[status.OperatorIndex]
-		reports[index] = protocol.ServerReport{
-			ID: status.Key, Name: snapshot.Members.Servers[status.Index].Name, Operator: operator.Name,
-			State: string(status.State), Cause: string(status.Cause), Reason: status.Reason, Remedy: status.Remedy,
-			PublicURL: status.PublicURL, IsVoter: operator.Voter == status.Key, Epoch: status.Epoch,
-			AttestedAt: status.AttestedAt.UTC(), LastPassAt: status.LastPassAt.UTC(), PassCount: status.PassCount, AuditorCount: status.AuditorCount,
-			ClaimedShardCount: status.Claimed.Shards.Len(), AuditedShardCount: status.Audited.Shards.Len(),
-			RepairCount: len(status.Repairs), IsFull: status.Full, IsDraining: status.Draining,
-		}
-	}
-	return reports
-}
-
 func (h *Handler) getServers(*http.Request) (any, error) {
 	snapshot := h.config.Snapshot()
-	return protocol.ServersReport{Servers: DescribeServers(snapshot, snapshot.Servers...)}, nil
+	return protocol.ServersReport{Servers: audit.DescribeServers(snapshot, snapshot.Servers...)}, nil
 }
 
 func (h *Handler) getHolders(request *http.Request) (any, error) {
@@ -116,12 +99,7 @@ func (h *Handler) getHolders(request *http.Request) (any, error) {
 	case !record.IsLive():
 		return nil, newStatusError(http.StatusGone, "the file with blake3=%s was retired in epoch=%d", id, record.RetiredEpoch)
 	}
-	snapshot := h.config.Snapshot()
-	holders := snapshot.Holders(id, record.AddedEpoch)
-	return protocol.HoldersReport{
-		BLAKE3: id, Size: record.Object.Size, Holders: DescribeServers(snapshot, holders...),
-		OperatorCount: audit.CountOperators(holders), ClaimedOperatorCount: audit.CountOperators(snapshot.Claimants(id)),
-	}, nil
+	return audit.DescribeHolders(h.config.Snapshot(), record.Object, record.AddedEpoch), nil
 }
 
 func (h *Handler) getAttestations(*http.Request) (any, error) {

@@ -35,7 +35,7 @@ func (h *Handler) BuildStatus() (protocol.StatusReport, error) {
 		report.AgeSeconds = max(0, h.config.Gossip.Now().Sub(epoch.Time).Seconds())
 	}
 	if own := snapshot.Find(h.config.ServerKey); own != nil {
-		report.Server = DescribeServers(snapshot, own)[0]
+		report.Server = audit.DescribeServers(snapshot, own)[0]
 	}
 	for _, status := range snapshot.Servers {
 		report.ServerCounts[string(status.State)]++
@@ -62,7 +62,7 @@ func (h *Handler) describeConsensus(state *ledger.State, snapshot *audit.Snapsho
 	return protocol.ConsensusReport{
 		Phase: string(status.Phase), Round: status.Round, IsStalled: status.IsStalled, Explanation: status.Explanation,
 		PendingChangeCount: status.PendingCount, VoterCount: len(state.Voters), QuorumSize: state.Voters.QuorumSize(),
-		QuorumMargin: len(state.Voters) - len(missing) - state.Voters.QuorumSize(), MissingVoters: DescribeServers(snapshot, missing...),
+		QuorumMargin: len(state.Voters) - len(missing) - state.Voters.QuorumSize(), MissingVoters: audit.DescribeServers(snapshot, missing...),
 	}
 }
 

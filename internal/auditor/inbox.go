@@ -20,10 +20,11 @@ const (
 	maxQueuedSuspicionCount   = 64
 )
 
-// suspicion is a chunk for which a server sent this one wrong bytes.
+// suspicion is a group for which a server sent this one wrong bytes.
 type suspicion struct {
 	server signing.PublicKey
-	sample challenge.Sample
+	object content.Object
+	offset int64
 }
 
 // events is what other goroutines have queued for the loop.
@@ -103,11 +104,11 @@ func (i *inbox) take() events {
 }
 
 // ReportWrongBytes tells the service that server sent it bytes of object, at or after offset, that
-// failed verification. It challenges that chunk soon, as an auditor or as a reader. It does not block.
+// failed verification. It challenges that group at the next tick. It does not block.
 func (s *Service) ReportWrongBytes(server signing.PublicKey, object content.Object, offset int64) {
 	s.inbox.mutex.Lock()
 	defer s.inbox.mutex.Unlock()
 	if queued := &s.inbox.queued; len(queued.suspicions) < maxQueuedSuspicionCount {
-		queued.suspicions = append(queued.suspicions, suspicion{server, challenge.Sample{ID: object.ID, Index: offset / content.ChunkSize}})
+		queued.suspicions = append(queued.suspicions, suspicion{server, object, offset})
 	}
 }

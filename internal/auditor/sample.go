@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/attestation"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/challenge"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/ledger"
@@ -139,8 +140,7 @@ func (e *examination) drawPublicReads(shards []uint32) ([]publicRead, error) {
 			return nil, err
 		}
 		if found && object.Size > 0 {
-			offset := e.random.Int64N(content.GroupCount(object.Size)) * content.GroupSize
-			reads = append(reads, publicRead{object, content.Span{Offset: offset, Length: min(content.GroupSize, object.Size-offset)}})
+			reads = append(reads, publicRead{object, audit.FindGroupSpan(object.Size, e.drawChunk(object).sample.Index)})
 		}
 	}
 	return reads, nil

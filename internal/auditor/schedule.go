@@ -111,10 +111,11 @@ func (s *Service) queueSuspicions(suspicions []suspicion, now time.Time) {
 		if status == nil || status.State != audit.Verified || !s.schedule.readerLimiter.AllowN(now, 1) {
 			continue
 		}
-		s.schedule.readerChallenges = append(s.schedule.readerChallenges, &examination{
-			target: s.tracker.Target(status.Index), timeout: s.config.Policy.AuditTimeout,
-			progress: progress{open: []challenge.Sample{suspect.sample}},
-		})
+		e := &examination{target: s.tracker.Target(status.Index), timeout: s.config.Policy.AuditTimeout}
+		for _, index := range audit.ListGroupChunks(suspect.object.Size, suspect.offset) {
+			e.open = append(e.open, challenge.Sample{ID: suspect.object.ID, Index: index})
+		}
+		s.schedule.readerChallenges = append(s.schedule.readerChallenges, e)
 		if d := s.schedule.duties[status.Index]; d != nil {
 			d.auditAt(now)
 		}

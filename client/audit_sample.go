@@ -1,0 +1,97 @@
+package client
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/attestation"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/manifest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/protocol"
+)
+
+// A reader has no index by shard, so it finds a server's files by scanning the manifest: all of a
+// small one, and auditScanCount runs from random positions in a large one.
+const (
+	auditScanCount      = 8
+	auditScanEntryCount = 4096
+)
+
+// drawSamples draws chunks of the files that inventory covers, alternately uniform by file and by byte.
+func (c *Client) drawSamples(ctx context.Context, inventory *attestation.Inventory, options AuditOptions) ([]chunkSample, error) {
+	objects, err := c.listClaimedObjects(ctx, inventory, options.Directory)
+	if err != nil || len(objects) == 0 {
+		return nil, err
+	}
+	// chunkEnds[i] is the number of chunks in objects[:i+1].
+	chunkEnds, chunkCount := make([]int64, len(objects)), int64(0)
+	for position, object := range objects {
+		chunkCount += content.ChunkCount(object.Size)
+		chunkEnds[position] = chunkCount
+	}
+	samples := make([]chunkSample, options.SampleCount)
+	for number := range samples {
+		// The package-level generator is ChaCha8 with a seed from the operating system.
+		position := rand.IntN(len(objects))
+		if number%2 == 1 {
+			position, _ = slices.BinarySearch(chunkEnds, 1+rand.Int64N(chunkCount))
+		}
+		samples[number] = chunkSample{objects[position], rand.Int64N(content.ChunkCount(objects[position].Size))}
+	}
+	return samples, nil
+}
+
+func (c *Client) listClaimedObjects(ctx context.Context, inventory *attestation.Inventory, directory string) ([]content.Object, error) {
+	directory, err := parseDirectory(directory)
+	if err != nil {
+		return nil, err
+	}
+	epoch, err := c.selectEpoch(ctx, 0)
+	if err != nil || epoch == 0 {
+		return nil, err
+	}
+	var objects []content.Object
+	scanFrom := func(after manifest.Key, limit int) (entryCount int, err error) {
+		scan := &protocol.Scan{Prefix: formatPrefix(directory), AfterPath: after.Path, AfterAddedEpoch: after.AddedEpoch}
+		err = c.scanManifest(ctx, protocol.Query{Scan: scan, AsOf: epoch}, func(entry manifest.Entry) bool {
+			if inventory.Covers(entry.Object.ID, entry.AddedEpoch, c.genesis.Policy.ShardBits) {
+				objects = append(objects, entry.Object)
+			}
+			entryCount++
+			return entryCount != limit
+		})
+		return entryCount, err
+	}
+	header := c.checkpoint().Header
+	if directory != "" || header.FileCount <= auditScanCount*auditScanEntryCount {
+		entryCount, err := scanFrom(manifest.Key{}, -1)
+		if err == nil && entryCount == 0 && directory != "" {
+			err = newUnknownDirectoryError(directory, epoch)
+		}
+		return objects, err
+	}
+	if _, err := scanFrom(manifest.Key{}, 1); err != nil { // Caches the root page.
+		return nil, err
+	}
+	for range auditScanCount {
+		if _, err := scanFrom(c.drawManifestKey(header.ManifestRoot), auditScanEntryCount); err != nil {
+			return nil, err
+		}
+	}
+	return objects, nil
+}
+
+// drawManifestKey descends through random children of the cached pages, and returns the first key
+// under the last one.
+func (c *Client) drawManifestKey(root Hash) manifest.Key {
+	reference := manifest.Reference{Hash: root}
+	for {
+		page, err := c.pages.Page(reference.Hash)
+		if err != nil || page.Level() == 0 {
+			return reference.FirstKey
+		}
+		children := page.Children()
+		reference = children[rand.IntN(len(children))]
+	}
+}
