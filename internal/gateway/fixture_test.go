@@ -247,7 +247,7 @@ func openStore(t testing.TB, directory string) *objectstore.Store {
 
 func storeData(t testing.TB, store *objectstore.Store, data []byte) {
 	batch := store.NewBatch()
-	if err := errors.Join(batch.Add(content.DescribeBytes(data), bytes.NewReader(data)), batch.Commit()); err != nil {
+	if err := errors.Join(batch.Add(content.DescribeBytes(data), bytes.NewReader(data)), batch.Commit(nil)); err != nil {
 		t.Fatal(err)
 	}
 }
