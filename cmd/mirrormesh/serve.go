@@ -1,0 +1,31 @@
+package main
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/node"
+)
+
+const defaultConfigFile = "/etc/mirrormesh/" + configFileName
+
+func init() { registerCommand(newServeCommand) }
+
+func registerConfigFlag(command *cobra.Command, configFile *string) {
+	command.Flags().StringVar(configFile, "config", defaultConfigFile, "the server's configuration `FILE`")
+}
+
+func newServeCommand(*globalOptions) *cobra.Command {
+	var configFile string
+	command := &cobra.Command{
+		Use:     "serve --config FILE",
+		Short:   "Run a server",
+		Long:    "Run a server. SIGTERM or SIGINT stops it after the requests in progress; SIGHUP reloads its block lists.",
+		Example: "  mirrormesh serve --config /etc/mirrormesh/config.toml",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return node.Run(command.Context(), configFile, node.Options{LogOutput: command.ErrOrStderr()})
+		},
+	}
+	registerConfigFlag(command, &configFile)
+	return command
+}

@@ -1,0 +1,104 @@
+package node
+
+import (
+	"context"
+	"crypto/subtle"
+	"net/http"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/holdings"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/objectstore"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
+)
+
+// The routes of the admin listener that local commands use. Each needs [DeriveControlToken] as a
+// bearer token. GET reports, POST starts and DELETE cancels.
+const (
+	ControlStatusRoute = "/control/status"
+	ControlDrainRoute  = "/control/drain"
+	ControlScrubRoute  = "/control/scrub"
+	ControlAdoptRoute  = "/control/adopt"
+)
+
+// DeriveControlToken returns the token that proves read access to the server's key file, so that
+// other users of the machine cannot drain the server.
+func DeriveControlToken(key signing.PrivateKey) string {
+	return signing.HashBytes("control-token/1", key.Ed25519().Seed()).String()
+}
+
+// ControlStatus is the answer of [ControlStatusRoute].
+type ControlStatus struct {
+	Standing
+	// Cause is the audit state's stable identifier.
+	Cause              string            `json:"cause"`
+	Epoch              uint64            `json:"epoch"`
+	PassCount          int               `json:"pass_count"`
+	AuditorCount       int               `json:"auditor_count"`
+	ClockOffsetSeconds float64           `json:"clock_offset_seconds"`
+	Disk               objectstore.Usage `json:"disk"`
+	IsFull             bool              `json:"full"`
+	AdoptDirectories   []string          `json:"adopt_directories"`
+}
+
+func (n *node) registerControlRoutes(routes *http.ServeMux) {
+	expectedHeader := []byte("Bearer " + DeriveControlToken(n.key))
+	handle := func(pattern string, answer func(context.Context, *Services) (any, error)) {
+		routes.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
+			s := n.services.Load()
+			if subtle.ConstantTimeCompare([]byte(request.Header.Get("Authorization")), expectedHeader) != 1 {
+				http.Error(writer, "the token is not derived from this server's key_file", http.StatusForbidden)
+			} else if s == nil {
+				http.Error(writer, n.describeStanding().Reason, http.StatusServiceUnavailable)
+			} else if value, err := answer(request.Context(), s); err != nil {
+				http.Error(writer, err.Error(), http.StatusInternalServerError)
+			} else {
+				writeJSON(writer, http.StatusOK, value)
+			}
+		})
+	}
+	handle("GET "+ControlStatusRoute, n.buildControlStatus)
+	handle("GET "+ControlDrainRoute, func(ctx context.Context, s *Services) (any, error) {
+		return s.Holdings.MeasureDrain(ctx, s.Repairer.IsHeldElsewhere)
+	})
+	for method, isDraining := range map[string]bool{http.MethodPost: true, http.MethodDelete: false} {
+		handle(method+" "+ControlDrainRoute, func(_ context.Context, s *Services) (any, error) {
+			return holdings.DrainStatus{IsDraining: isDraining}, s.Holdings.SetDraining(isDraining)
+		})
+	}
+	handle("GET "+ControlScrubRoute, func(_ context.Context, s *Services) (any, error) { return s.Holdings.ScrubStatus(), nil })
+	handle("POST "+ControlScrubRoute, func(ctx context.Context, s *Services) (any, error) {
+		err := s.runTask(ctx, s.Holdings.Scrub)
+		return s.Holdings.ScrubStatus(), err
+	})
+	handle("GET "+ControlAdoptRoute, func(_ context.Context, s *Services) (any, error) { return s.Holdings.AdoptStatus(), nil })
+	handle("POST "+ControlAdoptRoute, func(ctx context.Context, s *Services) (any, error) {
+		err := s.runTask(ctx, s.Holdings.Adopt)
+		return s.Holdings.AdoptStatus(), err
+	})
+}
+
+// runTask waits for task, which goes on if ctx ends and is cancelled only with the services.
+func (s *Services) runTask(ctx context.Context, task func(context.Context) error) error {
+	result := make(chan error, 1)
+	select {
+	case s.tasks <- func(servicesContext context.Context) { result <- task(servicesContext) }:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (n *node) buildControlStatus(_ context.Context, s *Services) (any, error) {
+	result := ControlStatus{
+		Standing: n.describeStanding(), Epoch: s.Ledger.Current().Header.Epoch, ClockOffsetSeconds: s.Gossip.ClockOffset().Seconds(),
+		Disk: s.Holdings.Usage(), IsFull: s.Holdings.IsFull(), AdoptDirectories: n.config.Storage.AdoptDirectories,
+	}
+	if status := s.Auditor.Snapshot().Find(n.key.Public()); status != nil {
+		result.Cause, result.PassCount, result.AuditorCount = string(status.Cause), status.PassCount, status.AuditorCount
+	}
+	return result, nil
+}

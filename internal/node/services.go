@@ -1,0 +1,188 @@
+package node
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/api"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/attestation"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/auditor"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/catalog"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/catchup"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/challenge"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/changeset"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/config"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/download"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/evidence"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/gateway"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/gossip"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/holdings"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/ledger"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/protocol"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/repairer"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transport"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/voter"
+)
+
+// Services are the parts of one start of a server.
+type Services struct {
+	ArchiveID signing.Hash
+	Ledger    *ledger.Ledger
+	// Network is the transport as the other services see it.
+	Network  transport.Network
+	Gossip   *gossip.Service
+	Catchup  *catchup.Service
+	Holdings *holdings.Service
+	Auditor  *auditor.Service
+	Repairer *repairer.Service
+	Voter    *voter.Service
+
+	transport  *transport.Transport
+	downloader *download.Downloader
+	gateway    *gateway.Gateway
+	metrics    *prometheus.Registry
+	publicTLS  *tls.Config
+	// tasks carries work that the admin listener starts and that must end with the services.
+	tasks chan func(context.Context)
+}
+
+func (n *node) buildServices(store *ledger.Ledger, peerListener net.Listener, publicTLS *tls.Config) (*Services, error) {
+	s := &Services{ArchiveID: n.archive.ArchiveID, Ledger: store, metrics: prometheus.NewRegistry(), publicTLS: publicTLS, tasks: make(chan func(context.Context))}
+	if err := n.buildNetwork(s, peerListener); err != nil {
+		return nil, err
+	}
+	for _, build := range []func(*Services) error{n.buildStorage, n.buildVoter, n.buildGateway} {
+		if err := build(s); err != nil {
+			return nil, err
+		}
+	}
+	n.registerMetrics(s)
+	return s, nil
+}
+
+func (n *node) buildNetwork(s *Services, peerListener net.Listener) (err error) {
+	s.transport, err = transport.New(transport.Config{
+		Key: n.key, Listener: applyWrapper(n.options.WrapPeerListener, peerListener),
+		Members: func() *membership.Membership { return s.Ledger.Current().Members }, Logger: n.logger, Metrics: s.metrics,
+	})
+	if err != nil {
+		return err
+	}
+	s.Network = applyWrapper[transport.Network](n.options.WrapNetwork, s.transport)
+	s.Catchup, err = catchup.New(catchup.Config{Self: n.key.Public(), Ledger: s.Ledger, Network: s.Network, Logger: n.logger, Metrics: s.metrics})
+	if err != nil {
+		return err
+	}
+	s.Gossip, err = gossip.New(gossip.Config{
+		DataDirectory: n.config.DataDirectory, ArchiveID: s.ArchiveID, Key: n.key, Policy: n.archive.Genesis.Policy,
+		Network: s.Network, SetAddress: s.transport.SetAddress, Ledger: s.Ledger, BootstrapURLs: n.archive.ServerURLs,
+		Clock: n.options.Now, Logger: n.logger, Metrics: s.metrics,
+	})
+	if err == nil {
+		s.Gossip.OnEpoch(s.Catchup.Notify)
+	}
+	return err
+}
+
+// buildStorage builds the services that hold, audit and repair files.
+func (n *node) buildStorage(s *Services) (err error) {
+	policy, storage := n.archive.Genesis.Policy, n.config.Storage
+	s.Holdings, err = holdings.New(holdings.Config{
+		DataDirectory: n.config.DataDirectory, ArchiveID: s.ArchiveID, Key: n.key, Policy: policy, Ledger: s.Ledger,
+		QuotaBytes: int64(storage.Quota), AdoptDirectories: storage.AdoptDirectories, ScrubBytesPerSecond: int64(storage.ScrubBytesPerSecond),
+		Logger: n.logger, Metrics: s.metrics,
+	})
+	if err != nil {
+		return err
+	}
+	s.downloader = download.New(download.Options{
+		IsBlocked: s.transport.IsBlocked,
+		OnWrongBytes: func(mirror download.Mirror, object content.Object, offset int64) {
+			s.Auditor.ReportWrongBytes(mirror.ID, object, offset)
+		},
+	})
+	s.Auditor, err = auditor.New(auditor.Config{
+		ArchiveID: s.ArchiveID, Key: n.key, Policy: policy, PublicURL: n.config.Public.URL, PeerAddress: n.config.Peer.Address,
+		Ledger: s.Ledger, Network: s.Network, ReadPublic: s.downloader.ReadSpan, Ready: s.Catchup.Ready(),
+		Gossip:   applyWrapper[auditor.Gossip](n.options.WrapAuditorGossip, s.Gossip),
+		Holdings: applyWrapper[auditor.Holdings](n.options.WrapAuditedHoldings, s.Holdings),
+		Repairs:  func() []attestation.Repair { return s.Repairer.Repairs() },
+		Logger:   n.logger, Metrics: s.metrics,
+	})
+	if err != nil {
+		return err
+	}
+	s.Repairer, err = repairer.New(repairer.Config{
+		Server: n.key.Public(), Policy: policy, Ledger: s.Ledger, Downloader: s.downloader, Snapshot: s.Auditor.Snapshot,
+		Holdings: applyWrapper[repairer.Holdings](n.options.WrapRepairedHoldings, s.Holdings), Logger: n.logger, Metrics: s.metrics,
+	})
+	return err
+}
+
+func (n *node) buildVoter(s *Services) (err error) {
+	s.Voter, err = voter.New(voter.Config{
+		DataDirectory: n.config.DataDirectory, ArchiveID: s.ArchiveID, Key: n.key, Incarnation: signing.NewIncarnation(),
+		Policy: n.archive.Genesis.Policy, Ledger: s.Ledger, Network: s.Network,
+		Now: s.Gossip.Now, NotifyEpoch: s.Catchup.Notify, Refresh: s.Catchup.Refresh,
+		SubmitEvidence: s.Gossip.SubmitEvidence, SubmitConflict: s.Gossip.SubmitConflict,
+		IsAvailable: func(index int) bool {
+			servers := s.Auditor.Snapshot().Servers
+			return index >= len(servers) || servers[index].State != audit.Excluded
+		},
+		UnverifiedFor: func(index int) time.Duration {
+			servers := s.Auditor.Snapshot().Servers
+			if index >= len(servers) || servers[index].UnverifiedSince.IsZero() {
+				return 0
+			}
+			return s.Gossip.Now().Sub(servers[index].UnverifiedSince)
+		},
+		Logger: n.logger, Metrics: s.metrics,
+	})
+	if err != nil {
+		return err
+	}
+	s.Gossip.OnEvidence(func(found evidence.Evidence, _ evidence.Finding) { s.Voter.Enqueue(changeset.Change{Evidence: &found}) })
+	s.Gossip.OnConflict(func(conflict evidence.VoteConflict) { s.Voter.Enqueue(changeset.Change{Conflict: &conflict}) })
+	return nil
+}
+
+func (n *node) buildGateway(s *Services) (err error) {
+	apiHandler := api.New(api.Config{
+		ServerKey: n.key.Public(), PublicURL: n.config.Public.URL, PeerAddress: n.config.Peer.Address,
+		Ledger: s.Ledger, Catchup: s.Catchup, Gossip: s.Gossip, Snapshot: s.Auditor.Snapshot,
+		VoterStatus: s.Voter.Status, RepairStatus: s.buildRepairReport, Logger: n.logger, Metrics: s.metrics,
+	})
+	routes := http.NewServeMux()
+	routes.Handle("POST "+protocol.UploadRoute, s.Holdings)
+	routes.Handle("POST "+protocol.ChangesRoute, s.Voter)
+	routes.Handle("POST "+challenge.Route, s.Auditor)
+	routes.Handle("/", apiHandler)
+	s.gateway, err = gateway.New(gateway.Config{
+		Catalog:    &catalog.Ledger{Ledger: s.Ledger, Catchup: s.Catchup, FindMirrors: apiHandler.FindMirrors},
+		Downloader: s.downloader, Local: s.Holdings, ServerID: n.key.Public(), PublicURL: n.config.Public.URL,
+		CacheBytes: int64(n.config.Cache.Size), Fallback: routes, TLS: s.publicTLS, Logger: n.logger, Metrics: s.metrics,
+	})
+	return err
+}
+
+func (s *Services) applyBlockLists(settings *config.Config) {
+	s.transport.SetBlocked(settings.Peer.BlockedServers)
+}
+
+func (s *Services) buildRepairReport() protocol.RepairReport {
+	status := s.Repairer.Status()
+	report := protocol.RepairReport{
+		HolderTarget: status.HolderTarget, FilesByHolderCount: status.FileCountByHolders, SafeHolderCount: status.RepairThreshold + 1,
+		AtRiskFileCount: status.AtRiskFileCount, RepairCount: len(status.Repairs), RemainingBytes: status.AtRiskByteCount, EstimatedFinish: status.EstimatedFinish,
+	}
+	return report
+}

@@ -1,0 +1,100 @@
+package node
+
+import (
+	"context"
+	"log/slog"
+	"os"
+	"os/exec"
+	"time"
+)
+
+// The states of a server that has no audit state.
+const (
+	stateStopped     = "stopped"
+	stateCatchingUp  = "catching_up"
+	stateNotAdmitted = "not_admitted"
+)
+
+const hookTimeout = time.Minute
+
+// Standing is a server's own state, why it is in it, and what its operator can do.
+type Standing struct {
+	State  string `json:"state"`
+	Reason string `json:"reason"`
+	Remedy string `json:"remedy,omitempty"`
+}
+
+// isReady reports whether the server answers readers from a current manifest.
+func (s Standing) isReady() bool {
+	return s.State != stateStopped && s.State != stateCatchingUp && s.State != stateNotAdmitted
+}
+
+func (n *node) describeStanding() Standing {
+	s := n.services.Load()
+	if s == nil {
+		return Standing{State: stateStopped, Reason: (*n.stopCause.Load()).Error()}
+	}
+	status := s.Auditor.Snapshot().Find(n.key.Public())
+	if status == nil {
+		return Standing{stateNotAdmitted, "The newest membership that this server knows does not have its key.",
+			"Have request.json submitted. If it was, check that a server in the archive file is reachable."}
+	}
+	select {
+	case <-s.Catchup.Ready():
+		return Standing{string(status.State), status.Reason, status.Remedy}
+	default:
+		return Standing{stateCatchingUp, "This server is fetching the newest epoch from its peers.",
+			"Wait. If it lasts, check that outgoing connections to other servers' peer ports are allowed."}
+	}
+}
+
+// stateHook logs each change of state, and runs the operator's program for it.
+type stateHook struct {
+	program string
+	logger  *slog.Logger
+	// latest holds the newest standing that run has not seen. Reports come from one goroutine at a time.
+	latest chan Standing
+}
+
+func newStateHook(program string, logger *slog.Logger) *stateHook {
+	return &stateHook{program: program, logger: logger, latest: make(chan Standing, 1)}
+}
+
+// report never blocks: a slow program skips intermediate states.
+func (h *stateHook) report(standing Standing) {
+	select {
+	case <-h.latest:
+	default:
+	}
+	h.latest <- standing
+}
+
+func (h *stateHook) run(ctx context.Context) error {
+	for previousState := ""; ; {
+		select {
+		case standing := <-h.latest:
+			if standing.State != previousState {
+				h.announce(ctx, previousState, standing)
+				previousState = standing.State
+			}
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+func (h *stateHook) announce(ctx context.Context, previousState string, standing Standing) {
+	h.logger.Info("this server's state changed", "state", standing.State, "reason", standing.Reason, "remedy", standing.Remedy)
+	if h.program == "" {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, hookTimeout)
+	defer cancel()
+	command := exec.CommandContext(ctx, h.program)
+	command.Stderr = os.Stderr
+	command.Env = append(os.Environ(), "MIRRORMESH_STATE="+standing.State, "MIRRORMESH_PREVIOUS_STATE="+previousState,
+		"MIRRORMESH_REASON="+standing.Reason, "MIRRORMESH_REMEDY="+standing.Remedy)
+	if err := command.Run(); err != nil {
+		h.logger.Warn("state_hook failed", "program", h.program, "error", err)
+	}
+}
