@@ -23,7 +23,7 @@ var errNotReady = errors.New("this server is still fetching the newest epoch")
 type Catchup interface {
 	Ready() <-chan struct{}
 	// Refresh returns within a bounded time, with or without a newer epoch.
-	Refresh(ctx context.Context)
+	Refresh(ctx context.Context) error
 }
 
 // Ledger is the gateway.Replica of a server. All fields are required.
@@ -48,7 +48,7 @@ func (l *Ledger) checkReady() error {
 func (l *Ledger) Resolve(ctx context.Context, reference gateway.Reference) (gateway.File, error) {
 	file, _, err := l.ResolveLocally(reference)
 	if errors.Is(err, gateway.ErrNotFound) || errors.Is(err, gateway.ErrRetired) {
-		l.Catchup.Refresh(ctx)
+		_ = l.Catchup.Refresh(ctx) // Without a newer epoch, the local one still answers.
 		file, _, err = l.ResolveLocally(reference)
 	}
 	return file, err
@@ -119,7 +119,7 @@ func (l *Ledger) RefreshEpoch(ctx context.Context) (uint64, error) {
 	if err := l.checkReady(); err != nil {
 		return 0, err
 	}
-	l.Catchup.Refresh(ctx)
+	_ = l.Catchup.Refresh(ctx) // Without a newer epoch, the local one still answers.
 	return l.Ledger.Current().Header.Epoch, nil
 }
 
