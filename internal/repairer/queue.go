@@ -61,27 +61,26 @@ func newQueue(pollInterval time.Duration, summarize func(uint32) repair.ShardSum
 }
 
 // update replaces the set of incomplete shards. A routine task waits for one poll, since the
-// publisher's upload of a new file may still be arriving. An emergency is queued even before
-// the storage has scanned its shard.
+// publisher's upload of a new file may still be arriving.
 func (q *queue) update(incomplete []uint32, emergencies map[uint32]int) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if len(incomplete)+len(emergencies)+len(q.tasks) == 0 {
+	if len(incomplete)+len(q.tasks) == 0 {
 		return
 	}
 	now, tasks := time.Now(), make(map[uint32]*task, len(incomplete))
-	add := func(shard uint32, priority int, notBefore time.Time) {
+	for _, shard := range incomplete {
+		holderCount, isEmergency := emergencies[shard]
 		t := q.tasks[shard]
 		if t == nil {
-			t = &task{shard: shard, order: rand.Uint32(), queuedAt: now, notBefore: notBefore}
+			t = &task{shard: shard, order: rand.Uint32(), queuedAt: now}
+			if !isEmergency {
+				t.notBefore = now.Add(q.pollInterval / 2)
+			}
 		}
-		t.priority, tasks[shard] = priority, t
-	}
-	for _, shard := range incomplete {
-		add(shard, routinePriority, now.Add(q.pollInterval/2))
-	}
-	for shard, holderCount := range emergencies {
-		add(shard, holderCount, now)
+		if t.priority, tasks[shard] = routinePriority, t; isEmergency {
+			t.priority = holderCount
+		}
 	}
 	for shard, t := range q.tasks {
 		if t.isRunning {

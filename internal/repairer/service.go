@@ -163,6 +163,15 @@ func (s *Service) poll(state *pollState) {
 		s.queue.update(nil, nil)
 		return
 	}
+	if len(state.plan.Emergencies) > 0 {
+		// The storage lists a newly assigned shard only after it has scanned it.
+		claimed := s.config.Holdings.Inventory().Shards
+		for shard := range state.plan.Emergencies {
+			if !claimed.Contains(shard) {
+				incomplete = append(incomplete, shard)
+			}
+		}
+	}
 	s.queue.update(incomplete, state.plan.Emergencies)
 }
 
