@@ -1,0 +1,157 @@
+package client_test
+
+import (
+	"errors"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/client"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/api/apitest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/download"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/protocol"
+)
+
+// falseAnswers edit an answer so that it must fail verification.
+var falseAnswers = map[string]func(*protocol.Answer){
+	"omitted page": func(answer *protocol.Answer) { answer.Pages = answer.Pages[:max(0, len(answer.Pages)-1)] },
+	"altered page": func(answer *protocol.Answer) {
+		for _, page := range answer.Pages {
+			page[len(page)-1] ^= 1
+		}
+	},
+	"forged header": func(answer *protocol.Answer) {
+		if answer.Chain != nil {
+			answer.Chain.Latest.Header.Epoch += 5
+		}
+	},
+	"missing signature": func(answer *protocol.Answer) {
+		if answer.Chain != nil {
+			answer.Chain.Latest.Commits.Signatures = answer.Chain.Latest.Commits.Signatures[1:]
+		}
+	},
+}
+
+func TestFalseAnswerFailsVerification(t *testing.T) {
+	mesh := apitest.Start(t, 1)
+	mesh.Publish(map[string][]byte{"file": []byte("data"), "other": []byte("other")})
+	for name, edit := range falseAnswers {
+		t.Run(name, func(t *testing.T) {
+			mesh.Servers[0].SetFault(rewriteAnswer(edit))
+			err := checkReadError(t, openReader(t, mesh, client.Options{}), "file", client.ErrVerification)
+			if !strings.Contains(err.Error(), mesh.Servers[0].URL) {
+				t.Errorf("err=%v does not name the server", err)
+			}
+			if err := findError(openReader(t, mesh, client.Options{}).Walk(t.Context(), "", 0)); !errors.Is(err, client.ErrVerification) {
+				t.Errorf("Walk: err=%v, expected ErrVerification", err)
+			}
+		})
+	}
+	mesh.Servers[0].SetFault(rewriteAnswer(func(answer *protocol.Answer) { answer.Location.Path = "other" }))
+	_ = checkReadError(t, openReader(t, mesh, client.Options{}), "blake3:"+content.DescribeBytes([]byte("data")).ID.String(), client.ErrVerification)
+}
+
+func TestFaultyFirstServerChangesNoResult(t *testing.T) {
+	respond := func(status int) apitest.Fault {
+		return func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+			if !apitest.IsObjectRequest(request) {
+				honest.ServeHTTP(writer, request)
+				return
+			}
+			writer.Header().Set(download.EpochHeader, "1000")
+			writer.WriteHeader(status)
+		}
+	}
+	faults := map[string]apitest.Fault{
+		"paused":                  pauseRequest,
+		"garbage":                 apitest.RewriteBody(func(*http.Request, []byte) []byte { return []byte("<html>") }),
+		"denies every hash":       rewriteAnswer(func(answer *protocol.Answer) { answer.Location = nil }),
+		"pretends an empty mesh":  rewriteAnswer(func(answer *protocol.Answer) { *answer = protocol.Answer{} }),
+		"lists no mirror":         rewriteAnswer(func(answer *protocol.Answer) { answer.Mirrors, answer.HolderMap = nil, nil }),
+		"claims a changed path":   respond(http.StatusConflict),
+		"claims a retired object": respond(http.StatusGone),
+	}
+	for name, edit := range falseAnswers {
+		faults[name] = rewriteAnswer(edit)
+	}
+	checkResults := func(t *testing.T, mesh *apitest.Mesh) {
+		open := func() *client.Client { return openReader(t, mesh, client.Options{ServerURL: mesh.Servers[0].URL}) }
+		checkRead(t, open(), "added", []byte("new"))
+		checkRead(t, open(), "sha256:"+content.DescribeBytes([]byte("new")).SHA256.String(), []byte("new"))
+		_ = checkReadError(t, open(), "absent", client.ErrNotFound)
+		if actual := collectValues(t, open().Walk(t.Context(), "", 0)); len(actual) != 2 {
+			t.Errorf("Walk = %v, expected 2 files", actual)
+		}
+		reader := open()
+		for range 20 {
+			checkRead(t, reader, "added", []byte("new"))
+		}
+	}
+	runCase := func(name string, breakServer func(*apitest.Server)) {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			mesh := apitest.Start(t, 4)
+			mesh.Publish(map[string][]byte{"old": []byte("old")})
+			breakServer(mesh.Servers[0])
+			mesh.Publish(map[string][]byte{"added": []byte("new")})
+			checkResults(t, mesh)
+		})
+	}
+	runCase("dead", (*apitest.Server).Kill)
+	runCase("lagging", (*apitest.Server).CutOff)
+	for name, fault := range faults {
+		runCase(name, func(server *apitest.Server) { server.SetFault(fault) })
+	}
+}
+
+func TestClientNeverReturnsToOlderEpoch(t *testing.T) {
+	mesh := apitest.Start(t, 2)
+	mesh.Publish(map[string][]byte{"file": []byte("old")})
+	mesh.Servers[0].CutOff()
+	mesh.Publish(map[string][]byte{"file": []byte("new")})
+	options := client.Options{ServerURL: mesh.Servers[1].URL, StateDirectory: filepath.Join(t.TempDir(), "state")}
+	first := openReader(t, mesh, options)
+	if _, err := first.Refresh(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	if err := first.Close(); err != nil {
+		t.Fatal(err)
+	}
+	mesh.Servers[1].Kill()
+	_ = checkReadError(t, openReader(t, mesh, options), "file", client.ErrUnavailable)
+
+	// A damaged state file is a lost cache, not an error.
+	paths, _ := filepath.Glob(filepath.Join(options.StateDirectory, "*"))
+	if len(paths) != 1 || os.WriteFile(paths[0], []byte("damaged"), 0o600) != nil {
+		t.Fatalf("state files = %v, expected one writable file", paths)
+	}
+	checkRead(t, openReader(t, mesh, options), "file", []byte("old"))
+}
+
+func TestStaleAnswerIsCheckedWithOtherOperators(t *testing.T) {
+	mesh := apitest.Start(t, 3)
+	mesh.PublishAt(t, time.Now().Add(-time.Hour), "file", []byte("old"))
+	mesh.Servers[0].CutOff()
+	mesh.Publish(map[string][]byte{"file": []byte("newer")})
+	file, err := openReader(t, mesh, client.Options{ServerURL: mesh.Servers[0].URL}).Resolve(t.Context(), "file", 0)
+	if err != nil || file.Size != int64(len("newer")) {
+		t.Errorf("Resolve = %+v, %v; expected the newer version", file, err)
+	}
+}
+
+func TestReadsContinueWithoutQuorum(t *testing.T) {
+	mesh := apitest.Start(t, 4)
+	mesh.PublishAt(t, time.Now().Add(-time.Hour), "file", []byte("old"))
+	mesh.Servers[2].Kill()
+	mesh.Servers[3].Kill()
+	reader := openReader(t, mesh, client.Options{})
+	checkRead(t, reader, "file", []byte("old"))
+	warmUp(t, mesh, reader, "file")
+	if !reader.Epoch().IsStale {
+		t.Errorf("Epoch() = %+v, expected IsStale", reader.Epoch())
+	}
+}
