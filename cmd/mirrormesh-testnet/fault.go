@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/byzantine"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testnet"
 )
 
@@ -28,6 +29,19 @@ var faultActions = []faultAction{
 	{"resume", serversArgument, "SIGCONT", (*testnet.Network).Resume},
 	{"partition", serversArgument, "cut the servers off from all other servers", (*testnet.Network).Partition},
 	{"heal", "", "end every partition", func(network *testnet.Network, _ ...string) error { return network.Heal() }},
+	{"byzantine", "SERVER... KIND", "restart as a cheat of a kind below, or as \"honest\"", applyByzantine},
+	{"impair", "SERVER... IMPAIRMENT", "give an honest server an impairment below, or \"none\"", applyImpairment},
+	{"corrupt-objects", serversArgument, "flip bits in a tenth of the objects", (*testnet.Network).CorruptObjects},
+	{"corrupt-trees", serversArgument, "flip bits in the outboard trees", (*testnet.Network).CorruptTrees},
+	{"corrupt-manifest", serversArgument, "flip bits in the manifest's database", (*testnet.Network).CorruptManifest},
+	{"delete-objects", serversArgument, "delete a tenth of the objects", (*testnet.Network).DeleteObjects},
+	{"fill-disk", serversArgument, "make every write to a file fail", (*testnet.Network).FillDisk},
+	{"free-disk", serversArgument, "undo fill-disk", (*testnet.Network).FreeDisk},
+	{"unmount", serversArgument, "move the data directory away", (*testnet.Network).Unmount},
+	{"mount", serversArgument, "undo unmount", (*testnet.Network).Mount},
+	{"wipe", serversArgument, "restart with an empty data directory", (*testnet.Network).Wipe},
+	{"backup", serversArgument, "copy the data directory", (*testnet.Network).Backup},
+	{"restore", serversArgument, "restart with that copy", (*testnet.Network).Restore},
 }
 
 func newFaultCommand() *cobra.Command {
@@ -36,6 +50,7 @@ func newFaultCommand() *cobra.Command {
 	for _, action := range faultActions {
 		fmt.Fprintf(&help, "  %-30s %s\n", action.name+" "+action.arguments, action.description)
 	}
+	fmt.Fprintf(&help, "\nKinds:\n%s\nImpairments:\n%s", byzantine.DescribeKinds(), byzantine.DescribeImpairments())
 	return setNetworkRunner(&cobra.Command{
 		Use:   "fault ACTION [ARGUMENT...]",
 		Short: "Kill, pause, partition or damage servers, or turn them into cheats",
@@ -67,4 +82,24 @@ func findFaultAction(arguments []string) (faultAction, error) {
 		return faultAction{}, fmt.Errorf("%d arguments after %s, expected: %s %s", count, action.name, action.name, action.arguments)
 	}
 	return action, nil
+}
+
+func applyByzantine(network *testnet.Network, arguments ...string) error {
+	return applyNamedFault(arguments, "honest", byzantine.ValidateKind, network.SetByzantine)
+}
+
+func applyImpairment(network *testnet.Network, arguments ...string) error {
+	return applyNamedFault(arguments, "none", byzantine.ValidateImpairment, network.Impair)
+}
+
+// applyNamedFault passes the last argument to apply as the fault's name, or "" if it is clearName.
+func applyNamedFault(arguments []string, clearName string, validate func(string) error, apply func(string, ...string) error) error {
+	serverNames, name := arguments[:len(arguments)-1], arguments[len(arguments)-1]
+	if name == clearName {
+		return apply("", serverNames...)
+	}
+	if err := validate(name); err != nil {
+		return usageError{err}
+	}
+	return apply(name, serverNames...)
 }

@@ -172,7 +172,7 @@ func (n *node) runOnVolume(ctx context.Context) error {
 	}
 	defer func() { _ = dataVolume.Close() }()
 	directory := filepath.Join(n.config.DataDirectory, ledgerDirectory)
-	store, err := ledger.Open(directory, n.archive.Genesis, ledger.Options{Logger: n.logger})
+	store, err := ledger.Open(directory, n.archive.Genesis, ledger.Options{FileSystem: n.options.LedgerFileSystem, Logger: n.logger})
 	if err == nil {
 		err = n.runServices(ctx, dataVolume, store)
 	}

@@ -3,23 +3,29 @@ package node
 import (
 	"context"
 	"io"
-	"net"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/auditor"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/objectstore"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/repairer"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transport"
 )
 
 // Options lets an embedding program decorate the interfaces between a node's services.
-// Every field may be nil. The wrappers are called each time the services start.
+// Every field may be zero. The wrappers are called each time the services start.
 type Options struct {
 	// LogOutput replaces standard error.
 	LogOutput io.Writer
 	// Now replaces the local clock as the input of mesh time.
 	Now func() time.Time
+	// PublicListen replaces public.listen, for a proxy that takes the configured address.
+	PublicListen string
+	// ObjectFileSystem and LedgerFileSystem replace the operating system's.
+	ObjectFileSystem objectstore.FileSystem
+	LedgerFileSystem vfs.FS
 
-	WrapPeerListener     func(net.Listener) net.Listener
 	WrapNetwork          func(transport.Network) transport.Network
 	WrapAuditedHoldings  func(auditor.Holdings) auditor.Holdings
 	WrapAuditorGossip    func(auditor.Gossip) auditor.Gossip

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -31,7 +32,7 @@ func (n *node) runServices(ctx context.Context, dataVolume *volume.Volume, store
 		return err
 	}
 	defer func() { _ = peerListener.Close() }()
-	publicListener, err := listen(ctx, "public.listen", n.config.Public.Listen)
+	publicListener, err := listen(ctx, "public.listen", cmp.Or(n.options.PublicListen, n.config.Public.Listen))
 	if err != nil {
 		return err
 	}

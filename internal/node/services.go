@@ -71,7 +71,7 @@ func (n *node) buildServices(store *ledger.Ledger, peerListener net.Listener, pu
 
 func (n *node) buildNetwork(s *Services, peerListener net.Listener) (err error) {
 	s.transport, err = transport.New(transport.Config{
-		Key: n.key, Listener: applyWrapper(n.options.WrapPeerListener, peerListener),
+		Key: n.key, Listener: peerListener,
 		Members: func() *membership.Membership { return s.Ledger.Current().Members }, Logger: n.logger, Metrics: s.metrics,
 	})
 	if err != nil {
@@ -99,7 +99,7 @@ func (n *node) buildStorage(s *Services) (err error) {
 	s.Holdings, err = holdings.New(holdings.Config{
 		DataDirectory: n.config.DataDirectory, ArchiveID: s.ArchiveID, Key: n.key, Policy: policy, Ledger: s.Ledger,
 		QuotaBytes: int64(storage.Quota), AdoptDirectories: storage.AdoptDirectories, ScrubBytesPerSecond: int64(storage.ScrubBytesPerSecond),
-		Logger: n.logger, Metrics: s.metrics,
+		FileSystem: n.options.ObjectFileSystem, Logger: n.logger, Metrics: s.metrics,
 	})
 	if err != nil {
 		return err

@@ -50,6 +50,9 @@ type FileSystem interface {
 }
 
 // osFileSystem is the real disk.
+// OS is the operating system's file system.
+var OS FileSystem = osFileSystem{}
+
 type osFileSystem struct{}
 
 func (osFileSystem) Open(path string) (File, error) { return openFile(path, os.O_RDONLY) }

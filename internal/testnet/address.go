@@ -14,8 +14,9 @@ import (
 )
 
 const (
-	// portsPerServer covers the public, peer and admin listeners.
-	portsPerServer = 3
+	// portsPerServer covers the public, peer and admin listeners, and the port after them, to which a
+	// cheat's proxy moves the node's own public listener.
+	portsPerServer = 4
 	// A mesh that spans hosts listens on wildcard addresses in [firstHostPort, firstLoopbackPort).
 	// A mesh on one machine listens from firstLoopbackPort on. Both stay below the ephemeral range.
 	firstHostPort     = 10000

@@ -5,6 +5,10 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"sync"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
 )
 
 // Each fault takes server names, and refuses all of them if one is unknown. It skips the processes
@@ -17,7 +21,7 @@ func (n *Network) Start(names ...string) error {
 
 func (n *Network) startProcesses(state *State, servers []*Server) error {
 	for _, server := range servers {
-		if err := startProcess(state, server, n.attached); err != nil {
+		if err := n.startProcess(state, server); err != nil {
 			return err
 		}
 	}
@@ -129,4 +133,26 @@ func (n *Network) Impair(impairment string, names ...string) error {
 
 func (s Server) impairmentPath() string {
 	return filepath.Join(filepath.Dir(s.ConfigFile), "impairment")
+}
+
+// NewCheatLister returns a function that lists the current cheats. It reads testnet.json at most
+// once in each audit interval. The caller must not modify its results.
+func (n *Network) NewCheatLister() func() []signing.PublicKey {
+	var mutex sync.Mutex
+	var cheats []signing.PublicKey
+	var loadTime time.Time
+	return func() []signing.PublicKey {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if time.Since(loadTime) < n.State().Topology.Policy().AuditInterval {
+			return cheats
+		}
+		if state, err := loadState(n.directory); err == nil {
+			cheats, loadTime = nil, time.Now()
+			for _, server := range state.Select(func(server Server) bool { return server.Byzantine != "" }) {
+				cheats = append(cheats, server.ID)
+			}
+		}
+		return cheats
+	}
 }

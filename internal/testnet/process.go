@@ -36,16 +36,16 @@ type Usage struct {
 
 // buildCommand returns `mirrormesh serve` for an unimpaired honest server. Any other runs the same
 // node inside this program, which wraps its interfaces.
-func buildCommand(state *State, server *Server) *exec.Cmd {
+func (n *Network) buildCommand(state *State, server *Server) *exec.Cmd {
 	if server.Byzantine == "" && server.Impairment == "" {
 		return exec.Command(filepath.Join(state.BinaryDirectory, ProductBinaryName), "serve", "--config", server.ConfigFile)
 	}
-	return exec.Command(filepath.Join(state.BinaryDirectory, TestnetBinaryName), "serve",
+	return exec.Command(filepath.Join(state.BinaryDirectory, TestnetBinaryName), "serve", "--dir", n.directory,
 		"--config", server.ConfigFile, "--byzantine", server.Byzantine, "--impairment-file", server.impairmentPath())
 }
 
 // startProcess starts server unless it is running or remote.
-func startProcess(state *State, server *Server, attached bool) error {
+func (n *Network) startProcess(state *State, server *Server) error {
 	if server.Remote || server.IsRunning() {
 		return nil
 	}
@@ -53,10 +53,10 @@ func startProcess(state *State, server *Server, attached bool) error {
 	if err != nil {
 		return err
 	}
-	command := buildCommand(state, server)
+	command := n.buildCommand(state, server)
 	command.Env = append(os.Environ(), state.Environment...)
 	command.Stdout, command.Stderr = logFile, logFile
-	command.SysProcAttr = newProcessAttributes(attached)
+	command.SysProcAttr = newProcessAttributes(n.attached)
 	if err := errors.Join(command.Start(), logFile.Close()); err != nil {
 		return fmt.Errorf("start %s: %w", server.Name, err)
 	}

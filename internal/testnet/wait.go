@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
 )
 
@@ -95,13 +96,23 @@ func waitForReports(ctx context.Context, observers, subjects []Server, check fun
 }
 
 // WaitUntilWritable waits until a new network accepts a publish, without publishing anything: every
-// local server is ready, and the servers of the archive file know the public URL of every server.
+// local server is ready, and the servers of the archive file vote and know the public URL of every server.
 func (n *Network) WaitUntilWritable(ctx context.Context) error {
 	state := n.State()
 	if err := WaitUntilReady(ctx, state.Select(isLocal)); err != nil {
 		return fmt.Errorf("wait until the servers are ready: %w", err)
 	}
-	err := waitForReports(ctx, state.SelectBootstrapServers(), state.Servers, func(report ServerReport) error {
+	err := WaitForEach(ctx, state.SelectBootstrapServers(), func(server Server) error {
+		status, err := fetchJSON[protocol.StatusReport](ctx, server.PublicURL+"/v1/status")
+		if err == nil && status.Consensus.Phase == "restarting" {
+			err = errors.New("it does not vote yet")
+		}
+		return err
+	})
+	if err != nil {
+		return fmt.Errorf("wait until a quorum has started: %w", err)
+	}
+	err = waitForReports(ctx, state.SelectBootstrapServers(), state.Servers, func(report ServerReport) error {
 		if report.PublicURL == "" {
 			return errors.New("no attestation has arrived")
 		}

@@ -1,0 +1,98 @@
+package byzantine
+
+import (
+	"context"
+	"errors"
+	"io"
+	"math"
+	"net/http"
+	"slices"
+	"sync"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/attestation"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/auditor"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/changeset"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/protocol"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/repairer"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
+)
+
+// overclaimingHoldings claims every file of some shards, whatever is on disk. The node then finds a
+// sample unprovable but still claimed, and leaves the challenge unanswered.
+type overclaimingHoldings struct {
+	auditor.Holdings
+	cheat     *cheat
+	getShards func(honest attestation.Inventory) attestation.ShardSet
+}
+
+func (h overclaimingHoldings) Inventory() attestation.Inventory {
+	if h.cheat.services.Load() == nil {
+		return h.Holdings.Inventory()
+	}
+	return attestation.Inventory{Epoch: h.cheat.getLedgerState().Header.Epoch, Shards: h.getShards(h.Holdings.Inventory())}
+}
+
+func (c *cheat) overclaim(getShards func(honest attestation.Inventory) attestation.ShardSet) {
+	c.wrapAudited = func(holdings auditor.Holdings) auditor.Holdings { return overclaimingHoldings{holdings, c, getShards} }
+	c.wrapRepaired = func(holdings repairer.Holdings) repairer.Holdings {
+		return unrepairedHoldings{holdings, func(content.ID) bool { return true }}
+	}
+}
+
+func claimAllShards(c *cheat) {
+	shards := make([]uint32, c.policy.ShardCount())
+	for index := range shards {
+		shards[index] = uint32(index)
+	}
+	allShards := attestation.NewShardSet(shards...)
+	c.overclaim(func(attestation.Inventory) attestation.ShardSet { return allShards })
+}
+
+// claimAssignedShards keeps claiming every shard that the node has claimed since it started.
+func claimAssignedShards(c *cheat) {
+	var mutex sync.Mutex
+	var claimed attestation.ShardSet
+	c.overclaim(func(honest attestation.Inventory) attestation.ShardSet {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if added := honest.Shards.Subtract(claimed); !added.IsEmpty() {
+			claimed = claimed.With(slices.Collect(added.All())...)
+		}
+		return claimed
+	})
+}
+
+// signEmptyReceipts discards each upload, and signs its receipt.
+func signEmptyReceipts(c *cheat) {
+	c.handlePost(protocol.UploadRoute, func(request *http.Request, _ http.Handler) ([]byte, error) {
+		header, err := protocol.ReadUploadHeader(request.Body)
+		if err != nil {
+			return nil, err
+		}
+		offer, err := header.Verify(c.archiveID)
+		_, readErr := io.Copy(io.Discard, request.Body)
+		receipt := signing.Sign(c.key, c.archiveID, changeset.Receipt{LastValidEpoch: offer.LastValidEpoch, ObjectsHash: changeset.HashObjects(offer.Objects)})
+		return signing.Encode(protocol.UploadResult{Receipt: &receipt.Signature}), errors.Join(err, readErr)
+	})
+}
+
+// stalledHoldings accepts repair jobs and never finishes one.
+type stalledHoldings struct{ repairer.Holdings }
+
+func (stalledHoldings) Store(ctx context.Context, _ []content.Object, _ func(content.Object) (io.ReadCloser, error)) error {
+	<-ctx.Done()
+	return ctx.Err()
+}
+
+// reportFalseRepairs occupies the repairer's role for each shard that the node is asked to repair.
+func reportFalseRepairs(c *cheat) {
+	c.wrapRepaired = func(holdings repairer.Holdings) repairer.Holdings { return stalledHoldings{holdings} }
+	c.editStatement = func(statement *attestation.Statement) {
+		for index := range statement.Repairs {
+			progress := &statement.Repairs[index]
+			progress.StoredCount, progress.RemainingBytes = progress.TotalCount, 1
+			progress.Cursor, progress.Epoch = math.MaxUint64, statement.Epoch
+		}
+	}
+}
