@@ -15,6 +15,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/durable"
@@ -26,8 +27,8 @@ const (
 	identityRoute      = "/v1/identity"
 	maxIdentityBytes   = 16 << 10
 	bootstrapTimeout   = 5 * time.Second
-	bootstrapBatchSize = 16
-	minBootstrapDelay  = 100 * time.Millisecond
+	bootstrapBatchSize = 6
+	minBootstrapDelay  = 200 * time.Millisecond
 )
 
 // addressBook holds the addresses that servers signed, and the keys that bootstrap URLs named.
@@ -99,62 +100,67 @@ func (s *Service) listUnknownPeers() []signing.PublicKey {
 	})
 }
 
-// maintainAddresses asks the bootstrap URLs at the start, and again, with backoff, while this
-// node hears from half of the operators or fewer. That also joins groups that started apart.
+// maintainAddresses contacts the bootstrap servers, with backoff, for a while after the start
+// and whenever this node hears from half of the operators or fewer. Servers that start
+// together can form groups around different bootstrap servers; the repetition joins them.
 func (s *Service) maintainAddresses(ctx context.Context) {
+	var queries sync.WaitGroup
 	defer s.saveAddresses()
-	interval := s.config.Policy.AttestationInterval
-	retryDelay := minBootstrapDelay
+	defer queries.Wait()
+	interval, urls := s.config.Policy.AttestationInterval, s.config.BootstrapURLs
+	isOpen := make([]atomic.Bool, len(urls))
+	retryDelay, startedAt := minBootstrapDelay, time.Now()
 	for ctx.Err() == nil {
 		delay := interval
-		if s.store.hasOperatorMajority(s.config.Ledger.Current().Members, 3*interval) {
+		if time.Since(startedAt) > interval/3 && s.store.hasOperatorMajority(s.config.Ledger.Current().Members, 3*interval) {
 			retryDelay = minBootstrapDelay
 		} else {
-			s.queryBootstrapURLs(ctx)
-			delay, retryDelay = retryDelay, min(retryDelay*3/2, interval)
+			for _, index := range rand.Perm(len(urls))[:min(len(urls), bootstrapBatchSize)] {
+				if isOpen[index].CompareAndSwap(false, true) {
+					queries.Go(func() {
+						defer isOpen[index].Store(false)
+						if err := s.queryBootstrapURL(ctx, urls[index]); err != nil {
+							s.config.Logger.Debug("bootstrap failed", "url", urls[index], "error", err)
+						}
+					})
+				}
+			}
+			delay, retryDelay = retryDelay, min(2*retryDelay, interval)
+		}
+		if delay == interval {
+			s.saveAddresses()
 		}
 		select {
 		case <-ctx.Done():
 		case <-time.After(delay):
 		}
-		if delay == interval {
-			s.saveAddresses()
-		}
 	}
 }
 
-func (s *Service) queryBootstrapURLs(ctx context.Context) {
-	urls := s.config.BootstrapURLs
-	var queries sync.WaitGroup
-	for _, index := range rand.Perm(len(urls))[:min(len(urls), bootstrapBatchSize)] {
-		queries.Go(func() {
-			if err := s.queryBootstrapURL(ctx, urls[index]); err != nil {
-				s.config.Logger.Debug("bootstrap failed", "url", urls[index], "error", err)
-			}
-		})
-	}
-	queries.Wait()
-}
-
-// queryBootstrapURL never replaces a working address: the answer is not authenticated.
+// queryBootstrapURL asks the scheduler for an exchange with the server at url. It never
+// replaces a working address, since the answer is not authenticated.
 func (s *Service) queryBootstrapURL(ctx context.Context, url string) error {
 	book := &s.addresses
 	book.mutex.Lock()
 	key, isKnown := book.bootstrapPeers[url]
 	book.mutex.Unlock()
-	if isKnown && s.config.Network.IsReachable(key) {
-		return nil
+	if !isKnown || !s.config.Network.IsReachable(key) {
+		var address string
+		var err error
+		if key, address, err = fetchIdentity(ctx, s.config.HTTPClient, url); err != nil {
+			return err
+		}
+		book.mutex.Lock()
+		if book.bootstrapPeers[url] = key; book.signed[key] == "" || !s.config.Network.IsReachable(key) {
+			s.config.SetAddress(key, address)
+		}
+		book.mutex.Unlock()
 	}
-	key, address, err := fetchIdentity(ctx, s.config.HTTPClient, url)
-	if err != nil {
-		return err
-	}
-	book.mutex.Lock()
-	defer book.mutex.Unlock()
-	book.bootstrapPeers[url] = key
-	if key != s.self && (book.signed[key] == "" || !s.config.Network.IsReachable(key)) {
-		s.config.SetAddress(key, address)
-		notify(s.peersChanged)
+	if key != s.self {
+		select {
+		case s.introductions <- key:
+		default:
+		}
 	}
 	return nil
 }

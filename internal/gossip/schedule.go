@@ -12,8 +12,8 @@ import (
 const (
 	// catchUpSpeedup divides the exchange interval while exchanges name unknown servers.
 	catchUpSpeedup = 16
-	// maxOpenExchangeCount equals neighborCount, so that silent neighbors cannot use every slot.
-	maxOpenExchangeCount = neighborCount
+	// maxOpenExchangeCount leaves a slot for every peer, so that silent ones cannot use them all.
+	maxOpenExchangeCount = neighborCount + bootstrapBatchSize
 	// syncPeerCount is the number of peers that answer before a starting node counts as synced.
 	syncPeerCount = 3
 	// The time after which fewer peers suffice, and that after which none does.
@@ -43,6 +43,10 @@ func (s *Service) runExchanges(ctx context.Context) {
 	results := make(chan exchangeResult, maxOpenExchangeCount)
 	timer := time.NewTimer(0)
 	defer timer.Stop()
+	startExchange := func(peer signing.PublicKey) {
+		d.open[peer] = true
+		exchanges.Go(func() { s.exchange(ctx, peer, func(result exchangeResult) { results <- result }) })
+	}
 	for {
 		isBehind := false
 		select {
@@ -50,6 +54,10 @@ func (s *Service) runExchanges(ctx context.Context) {
 			return
 		case <-s.peersChanged:
 			isBehind = true
+		case peer := <-s.introductions:
+			if d.refreshedAt = (time.Time{}); d.canStart(peer) {
+				startExchange(peer)
+			}
 		case result := <-results:
 			delete(d.open, result.peer)
 			if result.err != nil {
@@ -61,8 +69,7 @@ func (s *Service) runExchanges(ctx context.Context) {
 		case <-timer.C:
 			isBehind = s.clock.detectStep()
 			if peer, found := d.choosePeer(); found {
-				d.open[peer] = true
-				exchanges.Go(func() { s.exchange(ctx, peer, func(result exchangeResult) { results <- result }) })
+				startExchange(peer)
 			}
 			if d.answered == nil {
 				d.delay = min(2*d.delay, s.exchangeInterval)
@@ -93,11 +100,15 @@ func (d *scheduler) choosePeer() (signing.PublicKey, bool) {
 		s.peers.setNeighbors(neighbors)
 	}
 	for range neighborCount {
-		if peer, found := s.peers.takeTurn(); found && !d.open[peer] && len(d.open) < maxOpenExchangeCount {
+		if peer, found := s.peers.takeTurn(); found && d.canStart(peer) {
 			return peer, true
 		}
 	}
 	return signing.PublicKey{}, false
+}
+
+func (d *scheduler) canStart(peer signing.PublicKey) bool {
+	return !d.open[peer] && len(d.open) < maxOpenExchangeCount
 }
 
 func (d *scheduler) checkSynced() {

@@ -79,8 +79,10 @@ type Service struct {
 	headers   headerCache
 	budgets   budgets
 
-	peersChanged chan struct{}
-	synced       chan struct{}
+	// introductions carries the bootstrap servers that are due for an exchange.
+	introductions chan signing.PublicKey
+	peersChanged  chan struct{}
+	synced        chan struct{}
 
 	onAttestation callbacks[func(attestation.Verified)]
 	onEpoch       callbacks[func(signing.PublicKey, uint64)]
@@ -107,6 +109,7 @@ func New(config Config) (*Service, error) {
 		pushes:       pushQueue{ready: make(chan struct{}, 1)},
 		budgets:      newBudgets(config.Policy.AttestationInterval),
 		peersChanged: make(chan struct{}, 1), synced: make(chan struct{}),
+		introductions: make(chan signing.PublicKey, bootstrapBatchSize),
 	}
 	s.metrics = newMetrics(config.Metrics, s)
 	if err := durable.MakeDirectory(s.directory); err != nil {
