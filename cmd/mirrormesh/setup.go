@@ -51,6 +51,7 @@ func (f *setupFlags) register(command *cobra.Command) {
 	flags.StringVar(&f.config.Peer.Address, "peer-address", "", "the `HOST:PORT` that other servers dial (default: the host of --url, port 8471)")
 	flags.StringVar(&f.config.Admin.Listen, "admin-listen", f.config.Admin.Listen, "the admin listener's `ADDRESS`")
 	flags.StringVar(&f.prefix, "prefix", "", "the operator's network `PREFIX`, a /24 or /48 (default: that of the peer address)")
+	flags.StringArrayVar(&f.config.Storage.AdoptDirectories, "adopt", nil, "an existing copy of the files to serve in place, so that they are not downloaded: a `DIRECTORY`")
 	flags.IntVar(&f.serverQuota, "server-quota", 8, "the largest `COUNT` of servers that the operator may run")
 	for _, name := range []string{"operator", "url", "capacity"} {
 		cobra.CheckErr(command.MarkFlagRequired(name))
@@ -88,6 +89,11 @@ func (f *setupFlags) complete(directory string) error {
 		settings.DataDirectory = "data"
 	} else if settings.DataDirectory, err = filepath.Abs(settings.DataDirectory); err != nil {
 		return err
+	}
+	for index, directory := range settings.Storage.AdoptDirectories {
+		if settings.Storage.AdoptDirectories[index], err = filepath.Abs(directory); err != nil {
+			return err
+		}
 	}
 	return withExitCode(exitUsage, settings.Validate())
 }

@@ -28,8 +28,8 @@ type Config struct {
 	StateHook     string  `toml:"state_hook" comment:"A program to run when this server's state changes, with MIRRORMESH_STATE, _REASON and _REMEDY set."`
 	Public        Public  `toml:"public" comment:"The listener for readers and publishers."`
 	Peer          Peer    `toml:"peer" comment:"The listener for other servers. It uses mutual TLS, so it cannot be behind an HTTP proxy."`
-	Admin         Admin   `toml:"admin" comment:"Metrics, health checks, profiles and local commands. It has no authentication."`
-	Storage       Storage `toml:"storage"`
+	Admin         Admin   `toml:"admin" comment:"Metrics, health checks, profiles and local commands. Only local commands are authenticated."`
+	Storage       Storage `toml:"storage" comment:"This section reloads on SIGHUP."`
 	Cache         Cache   `toml:"cache"`
 }
 

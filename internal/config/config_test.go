@@ -71,3 +71,20 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func TestAddAdoptDirectoryKeepsComments(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "config.toml")
+	if err := os.WriteFile(path, []byte("# A comment.\n"+minimalFile), 0o644); err != nil {
+		t.Fatal(err)
+	}
+	for _, directory := range []string{"/srv/a", "/srv/it's", "/srv/a"} {
+		if err := AddAdoptDirectory(path, directory); err != nil {
+			t.Fatal(err)
+		}
+	}
+	actual, err := Load(path)
+	text, _ := os.ReadFile(path)
+	if err != nil || strings.Join(actual.Storage.AdoptDirectories, ",") != "/srv/a,/srv/it's" || !bytes.HasPrefix(text, []byte("# A comment.")) {
+		t.Errorf("Load = %v, %v from:\n%s", actual.Storage.AdoptDirectories, err, text)
+	}
+}

@@ -17,6 +17,7 @@ const (
 	ControlDrainRoute  = "/control/drain"
 	ControlScrubRoute  = "/control/scrub"
 	ControlAdoptRoute  = "/control/adopt"
+	ControlReloadRoute = "/control/reload"
 )
 
 // DeriveControlToken returns the token that proves read access to the server's key file, so that
@@ -56,6 +57,7 @@ func (n *node) registerControlRoutes(routes *http.ServeMux) {
 		})
 	}
 	handle("GET "+ControlStatusRoute, n.buildControlStatus)
+	handle("POST "+ControlReloadRoute, func(context.Context, *Services) (any, error) { return struct{}{}, n.reload() })
 	handle("GET "+ControlDrainRoute, func(ctx context.Context, s *Services) (any, error) {
 		return s.Holdings.MeasureDrain(ctx, s.Repairer.IsHeldElsewhere)
 	})
@@ -95,7 +97,7 @@ func (s *Services) runTask(ctx context.Context, task func(context.Context) error
 func (n *node) buildControlStatus(_ context.Context, s *Services) (any, error) {
 	result := ControlStatus{
 		Standing: n.describeStanding(), Epoch: s.Ledger.Current().Header.Epoch, ClockOffsetSeconds: s.Gossip.ClockOffset().Seconds(),
-		Disk: s.Holdings.Usage(), IsFull: s.Holdings.IsFull(), AdoptDirectories: n.config.Storage.AdoptDirectories,
+		Disk: s.Holdings.Usage(), IsFull: s.Holdings.IsFull(), AdoptDirectories: s.storage.AdoptDirectories,
 	}
 	if status := s.Auditor.Snapshot().Find(n.key.Public()); status != nil {
 		result.Cause, result.PassCount, result.AuditorCount = string(status.Cause), status.PassCount, status.AuditorCount

@@ -12,6 +12,7 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -36,6 +37,8 @@ const (
 
 var errSuperseded = errors.New("a newer process runs with this server's key; this one has stopped signing. Stop one of the two, then restart the other")
 
+var errReconfigured = errors.New("the storage configuration changed")
+
 // startError is a failure that the operator must correct, such as a port in use.
 type startError struct{ error }
 
@@ -44,20 +47,21 @@ func (e startError) Unwrap() error { return e.error }
 type node struct {
 	configPath string
 	// config is the configuration at start, and reloaded the newest valid one.
-	config   config.Config
-	reloaded atomic.Pointer[config.Config]
-	options  Options
-	archive  trustfile.File
-	key      signing.PrivateKey
-	logger   *slog.Logger
-	hook     *stateHook
+	config      config.Config
+	reloaded    atomic.Pointer[config.Config]
+	reloadMutex sync.Mutex
+	options     Options
+	archive     trustfile.File
+	key         signing.PrivateKey
+	logger      *slog.Logger
+	hook        *stateHook
 
 	// services is nil while they are stopped, and stopCause then says why.
 	services  atomic.Pointer[Services]
 	stopCause atomic.Pointer[error]
 }
 
-// Run serves the configuration file at configPath until ctx ends. SIGHUP reloads its block lists.
+// Run serves the configuration file at configPath until ctx ends. SIGHUP reloads it.
 func Run(ctx context.Context, configPath string, options Options) error {
 	hangups := make(chan os.Signal, 1)
 	signal.Notify(hangups, syscall.SIGHUP)
@@ -78,7 +82,9 @@ func Run(ctx context.Context, configPath string, options Options) error {
 	for {
 		select {
 		case <-hangups:
-			n.reload()
+			if err := n.reload(); err != nil {
+				n.logger.Error("the configuration did not reload; keeping the previous one", "error", err)
+			}
 		case <-ctx.Done():
 			return group.Wait()
 		}
@@ -115,17 +121,20 @@ func newNode(configPath string, options Options) (n *node, err error) {
 
 func (n *node) setStopCause(cause error) { n.stopCause.Store(&cause) }
 
-func (n *node) reload() {
+// reload applies the block lists at once, and the storage section by restarting the services.
+func (n *node) reload() error {
+	n.reloadMutex.Lock()
+	defer n.reloadMutex.Unlock()
 	reloaded, err := config.Load(n.configPath)
 	if err != nil {
-		n.logger.Error("the configuration did not reload; keeping the previous one", "error", err)
-		return
+		return err
 	}
 	n.reloaded.Store(&reloaded)
 	if services := n.services.Load(); services != nil {
-		services.applyBlockLists(&reloaded)
+		services.applyConfig(&reloaded)
 	}
-	n.logger.Info("reloaded the block lists; other keys take effect at the next start")
+	n.logger.Info("reloaded the block lists and the storage section; other keys take effect at the next start")
+	return nil
 }
 
 // supervise restarts the services after each failure, until ctx ends.
@@ -137,6 +146,9 @@ func (n *node) supervise(ctx context.Context) error {
 		if ctx.Err() != nil {
 			n.logger.Info("stopped")
 			return nil
+		}
+		if errors.Is(err, errReconfigured) {
+			continue
 		}
 		if _, isStartError := errors.AsType[startError](err); isStartError && isFirstStart {
 			return err

@@ -6,9 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"reflect"
 	"sync"
 	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/config"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/publictls"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/volume"
@@ -49,9 +51,12 @@ func (n *node) runServices(ctx context.Context, dataVolume *volume.Volume, store
 	if n.options.OnStart != nil {
 		n.options.OnStart(ctx, s)
 	}
+	s.stop = stop
+	n.reloadMutex.Lock()
+	s.applyConfig(n.reloaded.Load())
 	n.services.Store(s)
+	n.reloadMutex.Unlock()
 	defer n.services.Store(nil)
-	s.applyBlockLists(n.reloaded.Load()) // After the Store, so that a concurrent reload is not lost.
 	n.logger.Info("started", "server", n.key.Public(), "archive", s.ArchiveID, "epoch", store.Current().Header.Epoch,
 		"public_url", n.config.Public.URL, "peer_address", n.config.Peer.Address)
 
@@ -85,6 +90,13 @@ func (n *node) runServices(ctx context.Context, dataVolume *volume.Volume, store
 	default:
 	}
 	return errors.Join(context.Cause(ctx), ledgerErr)
+}
+
+func (s *Services) applyConfig(settings *config.Config) {
+	s.applyBlockLists(settings)
+	if !reflect.DeepEqual(s.storage, settings.Storage) {
+		s.stop(errReconfigured)
+	}
 }
 
 func listen(ctx context.Context, key, address string) (net.Listener, error) {

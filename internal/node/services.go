@@ -51,6 +51,8 @@ type Services struct {
 	gateway    *gateway.Gateway
 	metrics    *prometheus.Registry
 	publicTLS  *tls.Config
+	storage    config.Storage
+	stop       context.CancelCauseFunc
 	// tasks carries work that the admin listener starts and that must end with the services.
 	tasks chan func(context.Context)
 }
@@ -95,7 +97,8 @@ func (n *node) buildNetwork(s *Services, peerListener net.Listener) (err error) 
 
 // buildStorage builds the services that hold, audit and repair files.
 func (n *node) buildStorage(s *Services) (err error) {
-	policy, storage := n.archive.Genesis.Policy, n.config.Storage
+	s.storage = n.reloaded.Load().Storage
+	policy, storage := n.archive.Genesis.Policy, s.storage
 	s.Holdings, err = holdings.New(holdings.Config{
 		DataDirectory: n.config.DataDirectory, ArchiveID: s.ArchiveID, Key: n.key, Policy: policy, Ledger: s.Ledger,
 		QuotaBytes: int64(storage.Quota), AdoptDirectories: storage.AdoptDirectories, ScrubBytesPerSecond: int64(storage.ScrubBytesPerSecond),

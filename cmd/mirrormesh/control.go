@@ -1,0 +1,114 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/client"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/config"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/node"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/trustfile"
+)
+
+const (
+	controlPollInterval = 2 * time.Second
+	maxControlBytes     = 1 << 20
+)
+
+// localServer is the server on this machine, reached through its admin listener.
+type localServer struct {
+	configFile string
+	config     config.Config
+	key        signing.PrivateKey
+}
+
+// attachLocalServer gives command a --config flag, and makes it call run with that server.
+func attachLocalServer(command *cobra.Command, run func(*cobra.Command, *localServer, []string) error) *cobra.Command {
+	server := new(localServer)
+	registerConfigFlag(command, &server.configFile)
+	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
+		if server.config, err = config.Load(server.configFile); err != nil {
+			return err
+		}
+		if server.key, err = trustfile.LoadKey(server.config.KeyFile); err != nil {
+			return err
+		}
+		return run(command, server, arguments)
+	}
+	return command
+}
+
+// controlClient ignores proxy variables: the token must not leave the machine.
+var controlClient = &http.Client{Transport: &http.Transport{}}
+
+func (s *localServer) call(ctx context.Context, method, route string, result any) error {
+	host, port, _ := net.SplitHostPort(s.config.Admin.Listen) // Validated by config.Load.
+	if host == "" || net.ParseIP(host).IsUnspecified() {
+		host = "localhost"
+	}
+	request, err := http.NewRequestWithContext(ctx, method, "http://"+net.JoinHostPort(host, port)+route, nil)
+	if err != nil {
+		return err
+	}
+	request.Header.Set("Authorization", "Bearer "+node.DeriveControlToken(s.key))
+	if err := fetchJSON(controlClient, request, result); err != nil {
+		return fmt.Errorf("the server at admin.listen=%s is %w: %w", s.config.Admin.Listen, client.ErrUnavailable, err)
+	}
+	return nil
+}
+
+func fetchJSON(httpClient *http.Client, request *http.Request, result any) error {
+	response, err := httpClient.Do(request)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = response.Body.Close() }()
+	body, err := io.ReadAll(io.LimitReader(response.Body, maxControlBytes))
+	if err == nil && response.StatusCode != http.StatusOK {
+		err = fmt.Errorf("%s: %.300s", response.Status, bytes.TrimSpace(body))
+	}
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(body, result)
+}
+
+// runServerTask starts the task at route and waits for its result. It reports progress meanwhile.
+func runServerTask[Status any](command *cobra.Command, server *localServer, route string, describe func(Status) string) (result Status, err error) {
+	finished := make(chan error, 1)
+	go func() { finished <- server.call(command.Context(), http.MethodPost, route, &result) }()
+	for {
+		select {
+		case err := <-finished:
+			return result, err
+		case <-time.After(logProgressInterval):
+			var status Status
+			if server.call(command.Context(), http.MethodGet, route, &status) == nil {
+				printLine(command.ErrOrStderr(), "%s", describe(status))
+			}
+		}
+	}
+}
+
+// pollUntil calls isDone until it returns true or an error, or ctx ends.
+func pollUntil(ctx context.Context, isDone func() (bool, error)) error {
+	for {
+		if done, err := isDone(); done || err != nil {
+			return err
+		}
+		select {
+		case <-time.After(controlPollInterval):
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}

@@ -1,0 +1,63 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+
+	"github.com/spf13/cobra"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/holdings"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/node"
+)
+
+func init() { registerCommand(newDrainCommand) }
+
+func newDrainCommand(global *globalOptions) *cobra.Command {
+	var cancel bool
+	command := attachLocalServer(&cobra.Command{
+		Use:   "drain",
+		Short: "Have other mirrors take over this server's files, and wait until they have",
+		Long: `Have other mirrors take over this server's files, and wait until audits show that they hold them.
+The server keeps serving and deletes nothing. Interrupting this command does not end the drain,
+and neither does a restart; --cancel does.`,
+		Example: "  mirrormesh drain --config /etc/mirrormesh/config.toml\n  mirrormesh drain --cancel",
+		Args:    cobra.NoArgs,
+	}, func(command *cobra.Command, server *localServer, _ []string) error {
+		var status holdings.DrainStatus
+		err := server.call(command.Context(), map[bool]string{false: http.MethodPost, true: http.MethodDelete}[cancel], node.ControlDrainRoute, &status)
+		if err == nil && !cancel {
+			status, err = waitForDrain(command, server)
+		}
+		if err != nil {
+			return err
+		}
+		return global.printResult(command, status, func(output io.Writer) {
+			if cancel {
+				printLine(output, "The drain is cancelled.")
+			} else {
+				printLine(output, "Other operators hold all %d objects. This server is safe to switch off.", status.ObjectCount)
+			}
+		})
+	})
+	command.Flags().BoolVar(&cancel, "cancel", false, "end the drain and take new files again")
+	return command
+}
+
+func waitForDrain(command *cobra.Command, server *localServer) (status holdings.DrainStatus, err error) {
+	reportedCount := int64(-1)
+	err = pollUntil(command.Context(), func() (bool, error) {
+		if err := server.call(command.Context(), http.MethodGet, node.ControlDrainRoute, &status); err != nil {
+			return false, err
+		}
+		if !status.IsDraining {
+			return false, fmt.Errorf("the drain was cancelled with neededCount=%d", status.NeededCount)
+		}
+		if status.NeededCount != reportedCount && !status.IsSafeToStop() {
+			reportedCount = status.NeededCount
+			printLine(command.ErrOrStderr(), "%d of %d objects (%s) still need other holders", status.NeededCount, status.ObjectCount, formatBytes(status.NeededBytes))
+		}
+		return status.IsSafeToStop(), nil
+	})
+	return status, err
+}

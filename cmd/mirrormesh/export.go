@@ -1,0 +1,99 @@
+package main
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/client"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/durable"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/export"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/trustfile"
+)
+
+func init() { registerCommand(newExportCommand) }
+
+var listWriters = map[string]func(export.Listing, io.Writer) error{
+	"sha256sum": export.Listing.WriteChecksums, "pooch": export.Listing.WritePoochRegistry, "datalad": export.Listing.WriteDataLadTable,
+}
+
+type exportFlags struct {
+	output, baseURL string
+	epoch           uint64
+}
+
+func newExportCommand(global *globalOptions) *cobra.Command {
+	var flags exportFlags
+	command := &cobra.Command{
+		Use:   "export sha256sum|pooch|datalad|bag [DIRECTORY]",
+		Short: "Write a directory's proven file list for another tool",
+		Long: `Write a directory's proven file list for another tool. Paths are relative to DIRECTORY, and URLs
+name the content, so they never return other bytes. A bag lists its payload in fetch.txt;
+'mirrormesh get -r DIRECTORY -o BAG/data' completes it.`,
+		Example: `  mirrormesh export sha256sum surveys/2026 -o SHA256SUMS
+  mirrormesh export pooch surveys/2026 --url https://data.example.org -o registry.txt
+  mirrormesh export bag surveys/2026 --epoch 1200 -o survey-bag`,
+		ValidArgs: []string{"sha256sum", "pooch", "datalad", "bag"},
+		Args:      cobra.RangeArgs(1, 2),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			format, directory := arguments[0], strings.TrimSuffix(append(arguments, "")[1], "/")
+			if listWriters[format] == nil && (format != "bag" || flags.output == "") {
+				return newUsageError("format %q must be sha256sum, pooch or datalad, or bag with --output", format)
+			}
+			return global.runWithClient(command.ErrOrStderr(), func(archive *client.Client) error {
+				return flags.run(command, global, archive, format, directory)
+			})
+		},
+	}
+	command.Flags().StringVarP(&flags.output, "output", "o", "", "the `FILE` to write, or the new directory of a bag (default: standard output)")
+	command.Flags().StringVar(&flags.baseURL, "url", "", "the server or gateway `URL` to point to (default: --server, else the archive file's first)")
+	command.Flags().Uint64Var(&flags.epoch, "epoch", 0, "list epoch `N` instead of the newest")
+	return command
+}
+
+func (f exportFlags) selectBaseURL(global *globalOptions) (string, error) {
+	if named := cmp.Or(f.baseURL, global.serverURL); named != "" {
+		baseURL, err := trustfile.ParseServerURL(named)
+		return baseURL, withExitCode(exitUsage, err)
+	}
+	path, _ := global.requireArchiveFile() // The client has been opened from it.
+	file, err := trustfile.Load(path)
+	if err != nil || len(file.ServerURLs) == 0 {
+		return "", cmp.Or(err, newUsageError("the archive file lists no server; pass --url"))
+	}
+	return file.ServerURLs[0], nil
+}
+
+func (f exportFlags) run(command *cobra.Command, global *globalOptions, archive *client.Client, format, directory string) error {
+	baseURL, err := f.selectBaseURL(global)
+	if err != nil {
+		return err
+	}
+	newest, err := archive.Refresh(command.Context())
+	if err != nil {
+		return err
+	}
+	epoch := cmp.Or(f.epoch, newest.Number)
+	listing := export.Listing{BaseURL: baseURL, Files: func(yield func(client.File, error) bool) {
+		for file, err := range archive.Walk(command.Context(), directory, epoch) {
+			if file.Path = strings.TrimPrefix(file.Path, directory+"/"); !yield(file, err) {
+				return
+			}
+		}
+	}}
+	switch {
+	case format == "bag":
+		return listing.WriteBag(f.output, fmt.Sprintf("mirrormesh:%s/%d/%s", archive.ArchiveID(), epoch, directory))
+	case f.output == "" || f.output == "-":
+		return listWriters[format](listing, command.OutOrStdout())
+	}
+	var list bytes.Buffer // A partial list never has the final name.
+	if err := listWriters[format](listing, &list); err != nil {
+		return err
+	}
+	return durable.WriteFile(f.output, list.Bytes(), 0o644)
+}

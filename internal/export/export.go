@@ -1,0 +1,87 @@
+// Package export writes a proven file list in the formats of other tools.
+//
+// Invariant: a path stays one field of one record in every format, whatever characters it has;
+// a format that cannot represent a path returns an error.
+package export
+
+import (
+	"bufio"
+	"encoding/csv"
+	"fmt"
+	"io"
+	"iter"
+	"strconv"
+	"strings"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/client"
+)
+
+// Listing is the files of one directory in one epoch.
+type Listing struct {
+	// Files yields each file with a Path relative to the directory.
+	Files iter.Seq2[client.File, error]
+	// BaseURL is the server or gateway that the exported URLs point to.
+	BaseURL string
+}
+
+// formatURL names the content, not the path, so it can never return other bytes.
+func (l Listing) formatURL(file client.File) string {
+	return l.BaseURL + "/sha256/" + file.SHA256.String()
+}
+
+func (l Listing) writeLines(output io.Writer, formatLine func(client.File) (string, error)) error {
+	writer := bufio.NewWriter(output)
+	for file, err := range l.Files {
+		var line string
+		if err == nil {
+			line, err = formatLine(file)
+		}
+		if err == nil {
+			_, err = writer.WriteString(line + "\n")
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return writer.Flush()
+}
+
+var checksumEscaper = strings.NewReplacer(`\`, `\\`, "\n", `\n`, "\r", `\r`)
+
+// WriteChecksums writes the format that `sha256sum -c` reads.
+func (l Listing) WriteChecksums(output io.Writer) error {
+	return l.writeLines(output, func(file client.File) (string, error) {
+		if escaped := checksumEscaper.Replace(file.Path); escaped != file.Path {
+			return fmt.Sprintf(`\%s  %s`, file.SHA256, escaped), nil
+		}
+		return fmt.Sprintf("%s  %s", file.SHA256, file.Path), nil
+	})
+}
+
+// WritePoochRegistry writes a registry of the Python library pooch: shell-quoted name, hash and URL.
+func (l Listing) WritePoochRegistry(output io.Writer) error {
+	return l.writeLines(output, func(file client.File) (string, error) {
+		if strings.ContainsAny(file.Path, "\r\n") {
+			return "", fmt.Errorf("path %q has a line break, which a pooch registry cannot hold", file.Path)
+		}
+		return fmt.Sprintf("'%s' sha256:%s %s", strings.ReplaceAll(file.Path, "'", `'"'"'`), file.SHA256, l.formatURL(file)), nil
+	})
+}
+
+// WriteDataLadTable writes the CSV that `datalad addurls` reads.
+func (l Listing) WriteDataLadTable(output io.Writer) error {
+	writer := csv.NewWriter(output)
+	if err := writer.Write([]string{"path", "url", "size", "sha256"}); err != nil {
+		return err
+	}
+	for file, err := range l.Files {
+		if err == nil {
+			err = writer.Write([]string{file.Path, l.formatURL(file), strconv.FormatInt(file.Size, 10), file.SHA256.String()})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	writer.Flush()
+	return writer.Error()
+}
