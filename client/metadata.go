@@ -11,7 +11,6 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/trustfile"
 )
 
 // fetchMembership returns the membership of the checkpoint or of a later epoch.
@@ -30,22 +29,6 @@ func (c *Client) fetchMembership(ctx context.Context) (*membership.Membership, e
 	}
 	c.members.Store(result.answer.Membership)
 	return result.answer.Membership, nil
-}
-
-// fetchMirrors returns the URL of every active server that one server knows. The list is not
-// authenticated: check each ID against the membership.
-func (c *Client) fetchMirrors(ctx context.Context) ([]protocol.Mirror, error) {
-	result, err := c.askQuery(ctx, protocol.Query{WithDirectory: true})
-	if err != nil {
-		return nil, fmt.Errorf("fetch the server list: %w", err)
-	}
-	var mirrors []protocol.Mirror
-	for _, mirror := range result.answer.Directory {
-		if mirror.URL, err = trustfile.ParseServerURL(mirror.URL); err == nil {
-			mirrors = append(mirrors, mirror)
-		}
-	}
-	return mirrors, nil
 }
 
 // fetchChain returns a verified chain from base to an epoch no older than the checkpoint.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/catchup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/manifest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/protocol"
@@ -26,7 +27,10 @@ func (h *Handler) answerQuery(request *http.Request) (any, error) {
 
 func (h *Handler) buildAnswer(ctx context.Context, query protocol.Query) (*protocol.Answer, error) {
 	if query.Refresh || h.config.Ledger.Current().Header.Epoch < query.Epoch {
-		h.refreshLedger(ctx)
+		// A server that knows that it is behind must not count as an operator that has nothing newer.
+		if err := h.config.Catchup.Refresh(ctx); errors.Is(err, catchup.ErrBehind) {
+			return nil, &statusError{http.StatusServiceUnavailable, err}
+		}
 	}
 	if query.List != nil || query.Scan != nil || len(query.Paths) > 1 || query.WithHolderMap || query.WithDirectory || query.WithMembership {
 		if err := h.acquireLargeRequest(ctx); err != nil {
