@@ -83,7 +83,9 @@ func (c *Client) fetchMeshView(ctx context.Context) (meshView, error) {
 		return meshView{}, fmt.Errorf("fetch attestations: %w", err)
 	}
 	verified := attestation.VerifyBatch(c.archiveID, candidates)
-	slices.SortFunc(verified, func(a, b attestation.Verified) int { return cmp.Compare(a.Statement().Sequence, b.Statement().Sequence) })
+	slices.SortFunc(verified, func(a, b attestation.Verified) int {
+		return cmp.Compare(a.Statement().Sequence, b.Statement().Sequence)
+	})
 	mesh := meshView{
 		snapshot: audit.Evaluate(members, c.genesis.Policy, verified, excluded, time.Now()),
 		latest:   map[ServerID]attestation.Verified{},

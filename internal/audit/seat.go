@@ -82,13 +82,13 @@ func (r *record) countVerdicts(buffer []*seat, now time.Time, policy *membership
 		outcome := r.readOutcome(s, now, policy)
 		switch {
 		case !s.isCurrent():
-			if outcome == 0 || silentCount+handoverCount == 0 || slices.Contains(operators, s.operator) {
-				continue
-			}
-			count(s, outcome)
-			if silentCount > 0 {
+			switch {
+			case outcome == 0 || slices.Contains(operators, s.operator):
+			case silentCount > 0:
+				count(s, outcome)
 				silentCount--
-			} else {
+			case handoverCount > 0 && outcome == attestation.OutcomePass:
+				count(s, outcome)
 				handoverCount--
 			}
 		case outcome == attestation.OutcomePass:

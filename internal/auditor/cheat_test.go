@@ -1,0 +1,191 @@
+package auditor
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/attestation"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/challenge"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
+)
+
+// answerAbsentFiles makes server answer for each absent file with edit, and sign the result unchecked.
+func answerAbsentFiles(server *testServer, edit func(*challenge.Answer)) {
+	s := server.service
+	server.replaceHandler(func(_ context.Context, _ signing.PublicKey, request []byte) ([]byte, error) {
+		question, err := challenge.Parse(request)
+		response := challenge.Response{ChallengeHash: question.Hash(), Incarnation: s.incarnation, Epoch: 1, UnixMilli: time.Now().UnixMilli()}
+		for _, sample := range question.Samples {
+			record, _, _ := s.config.Ledger.LookupID(sample.ID)
+			proof, proofErr := server.holdings.ProveChunk(record.Object, sample.Index)
+			answer := challenge.Answer{ID: sample.ID, Index: sample.Index, Status: challenge.StatusProven, Size: record.Object.Size, Proof: &proof}
+			if proofErr != nil {
+				edit(&answer)
+			}
+			response.Answers = append(response.Answers, answer)
+		}
+		return signing.Encode(signing.Sign(s.config.Key, s.config.ArchiveID, response)), err
+	})
+}
+
+// dropFiles deletes 15 of the 150 files. A test then fails by chance with probability below 1e-9.
+func dropFiles(server *testServer, isSilent bool) {
+	server.holdings.edit(func(h *fakeHoldings) { h.isSilent, h.skipsScrub = isSilent, true; h.deleteFiles(testFiles()[20:35]) })
+}
+
+func denyClaim(answer *challenge.Answer) {
+	*answer = challenge.Answer{ID: answer.ID, Index: answer.Index, Status: challenge.StatusNotClaimed}
+}
+
+func TestInventedProofExcludesDespiteColludingMajority(t *testing.T) {
+	runMesh(t, 8, func(m *testMesh) {
+		for _, index := range []int{1, 2, 3, 4} {
+			m.killServers(index)
+			// A colluder reports a pass on the cheat's current claim, and never audits it.
+			inventory := m.servers[0].holdings.Inventory()
+			colluder := m.startServer(index)
+			colluder.rewriteAttestation.Store(new(func(statement *attestation.Statement) {
+				statement.Verdicts = slices.DeleteFunc(statement.Verdicts, func(verdict attestation.Verdict) bool { return verdict.Server == 0 })
+				statement.Verdicts = slices.Insert(statement.Verdicts, 0, attestation.Verdict{Outcome: attestation.OutcomePass, Epoch: 1, Claim: inventory.Digest()})
+			}))
+		}
+		cheat := m.servers[0]
+		dropFiles(cheat, true)
+		answerAbsentFiles(cheat, func(answer *challenge.Answer) { answer.Proof = &content.ChunkProof{Chunk: []byte("invented")} })
+		m.network.SetFilter(func(from, to signing.PublicKey, _ string) bool { return m.findIndex(to) != 0 || m.findIndex(from) > 4 })
+		m.waitForState(4*time.Minute, audit.Excluded, 0)
+		if m.isHolder(5, 0, testFiles()[1]) {
+			m.t.Error("the excluded server is still a holder")
+		}
+		m.keepState(30*time.Second, audit.Verified, m.listRunning(0)...)
+	})
+}
+
+func TestSilentDropperStaysUnverifiedAcrossRestartsAndRotations(t *testing.T) {
+	runMesh(t, 9, func(m *testMesh) {
+		// Only the one open sample can fail it: the dropped file is in no later draw with certainty.
+		dropped := testFiles()[20]
+		m.servers[0].holdings.edit(func(h *fakeHoldings) { h.isSilent = true; h.deleteFiles([]testFile{dropped}) })
+		m.waitForState(30*time.Minute, audit.Unverified, 0)
+		for _, index := range append(m.listAuditors(0), 0) {
+			m.keepState(20*time.Second, audit.Unverified, 0)
+			m.killServers(index)
+			m.startServer(index)
+		}
+		m.killServers(0)
+		m.keepState(3*time.Minute, audit.Unverified, 0)
+		m.startServer(0)
+		m.keepState(5*time.Minute, audit.Unverified, 0)
+		m.servers[0].holdings.edit(func(h *fakeHoldings) { h.files[dropped.object.ID] = dropped })
+		m.waitForState(20*time.Second, audit.Verified, 0)
+	})
+}
+
+func TestDropperThatAdmitsOnlySampledFilesAndClaimsThemAgainStaysUnverified(t *testing.T) {
+	for name, setUp := range map[string]func(*testServer){
+		"admits": func(server *testServer) { dropFiles(server, false) },
+		"denies": func(server *testServer) { dropFiles(server, true); answerAbsentFiles(server, denyClaim) },
+		"retracts and denies": func(server *testServer) {
+			dropFiles(server, false)
+			answerAbsentFiles(server, denyClaim)
+		},
+		"retracts and stalls": func(server *testServer) {
+			dropFiles(server, false)
+			answerAbsentFiles(server, func(answer *challenge.Answer) { answer.Status = 0 })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runMesh(t, 8, func(m *testMesh) {
+				setUp(m.servers[0])
+				m.waitForState(3*time.Minute, audit.Unverified, 0)
+				for range 12 {
+					m.checkThroughout(20*time.Second, func() error {
+						for _, file := range testFiles()[20:35] {
+							if m.isHolder(1, 0, file) {
+								return fmt.Errorf("the cheat is a holder of the dropped file %s", file.object.ID)
+							}
+						}
+						return nil
+					})
+					m.servers[0].holdings.edit(func(h *fakeHoldings) { h.missing = nil })
+				}
+			})
+		})
+	}
+}
+
+func TestDelayDoublesWithEachLoss(t *testing.T) {
+	runMesh(t, 4, func(m *testMesh) {
+		for number, delay := range []time.Duration{time.Minute, 2 * time.Minute, 4 * time.Minute} {
+			m.servers[0].holdings.edit(func(h *fakeHoldings) { h.deleteFiles(testFiles()[40*number:][:40]) })
+			m.waitForState(4*time.Minute, audit.Unverified, 0)
+			m.keepState(delay-3*time.Second, audit.Unverified, 0)
+			m.waitForState(25*time.Second, audit.Verified, 0)
+		}
+	})
+}
+
+func TestFalseVerdictsOfMinorityChangeNothing(t *testing.T) {
+	runMesh(t, 8, func(m *testMesh) {
+		for index, outcome := range map[int]attestation.Outcome{1: attestation.OutcomeOpen, 2: attestation.OutcomeLoss, 3: attestation.OutcomeDuplicate} {
+			m.servers[index].rewriteAttestation.Store(new(func(statement *attestation.Statement) {
+				for position, verdict := range statement.Verdicts {
+					file := testFiles()[rand.IntN(200)].object
+					statement.Verdicts[position] = attestation.Verdict{Server: verdict.Server, Outcome: outcome, Samples: []challenge.Sample{
+						{ID: file.ID}, {ID: file.ID, Index: 1 << 50}, {ID: file.ID, Index: -1}, {ID: content.ID{1}},
+					}}
+				}
+			}))
+		}
+		m.keepState(150*time.Second, audit.Verified, m.listRunning()...)
+		m.servers[0].holdings.edit(func(h *fakeHoldings) {
+			if h.scrubCount != 0 || m.lossCount.Load() != 0 || h.proofCount > 2000 {
+				m.t.Errorf("scrubCount=%d lossCount=%d proofCount=%d, expected 0, 0 and at most 2000", h.scrubCount, m.lossCount.Load(), h.proofCount)
+			}
+		})
+	})
+}
+
+func TestBrokenPublicURLAndFalseRepairProgressMakeServerUnverified(t *testing.T) {
+	for expected, setFault := range map[audit.Cause]func(h *fakeHoldings, isOn bool){
+		audit.CausePublicRead: func(h *fakeHoldings, isOn bool) { h.isPrivate = isOn },
+		audit.CauseFalseProgress: func(h *fakeHoldings, isOn bool) {
+			h.shards, h.repairs = attestation.NewShardSet(0, 1), []attestation.Repair{{Shard: 3, Cursor: 0xf << 60, Epoch: 1}}
+			for _, file := range testFiles() {
+				if h.files[file.object.ID] = file; isOn && content.Shard(file.object.ID, testShardBits) == 3 {
+					delete(h.files, file.object.ID)
+				}
+			}
+		},
+	} {
+		t.Run(string(expected), func(t *testing.T) {
+			runMesh(t, 8, func(m *testMesh) {
+				m.servers[0].holdings.edit(func(h *fakeHoldings) { setFault(h, false) })
+				m.keepState(45*time.Second, audit.Verified, 0)
+				m.servers[0].holdings.edit(func(h *fakeHoldings) { setFault(h, true) })
+				m.waitForState(45*time.Second, audit.Unverified, 0)
+				if actual := m.getStatus(1, 0).Cause; actual != expected {
+					m.t.Errorf("cause=%s, expected %s", actual, expected)
+				}
+				m.servers[0].holdings.edit(func(h *fakeHoldings) { setFault(h, false) })
+				m.waitForState(25*time.Second, audit.Verified, 0)
+			})
+		})
+	}
+}
+
+func TestWrongBytesLeadToChallengeAndEvidence(t *testing.T) {
+	runMesh(t, 4, func(m *testMesh) {
+		cheat, file := m.servers[0], testFiles()[1]
+		cheat.holdings.edit(func(h *fakeHoldings) { h.isSilent = true; h.deleteFiles([]testFile{file}) })
+		answerAbsentFiles(cheat, func(answer *challenge.Answer) { answer.Proof = nil })
+		m.servers[1].service.ReportWrongBytes(cheat.service.key, file.object, 2*content.GroupSize)
+		m.waitForState(2*time.Second, audit.Excluded, 0)
+	})
+}
