@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
 )
@@ -25,6 +26,7 @@ type database struct {
 	directory  string
 	fileSystem *failStopFS
 	failure    *failure
+	sequence   writeSequence
 
 	mutex     sync.Mutex
 	isClosed  bool
@@ -68,7 +70,8 @@ func newPebbleOptions(fileSystem *failStopFS, cacheBytes int64) *pebble.Options 
 		},
 	}
 	options.Experimental.FileCacheShards = 1
-	options.Experimental.ReadSamplingMultiplier = -1 // Reads never cause compactions.
+	options.Experimental.DisableIngestAsFlushable = func() bool { return true } // Keeps the order that writeSequence relies on.
+	options.Experimental.ReadSamplingMultiplier = -1                            // Reads never cause compactions.
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	for level := range options.Levels {
 		options.Levels[level].FilterPolicy = bloom.FilterPolicy(10)
@@ -78,23 +81,52 @@ func newPebbleOptions(fileSystem *failStopFS, cacheBytes int64) *pebble.Options 
 	return options
 }
 
+// openDatabase falls back to read-only mode on a full disk, since opening for writing needs space.
 func openDatabase(directory string, options Options) (*database, error) {
 	if _, err := options.FileSystem.Stat(options.FileSystem.PathDir(directory)); err != nil {
 		return nil, err
 	}
+	db, err := openPebble(directory, options, false)
+	if isDiskFull(err) {
+		if readOnly, readOnlyErr := openPebble(directory, options, true); readOnlyErr == nil {
+			options.Logger.Warn("the ledger's disk is full; it serves its stored epoch until there is free space", "error", err)
+			return readOnly, nil
+		}
+	}
+	return db, err
+}
+
+func openPebble(directory string, options Options, isReadOnly bool) (*database, error) {
 	db := &database{directory: directory, failure: &failure{notification: make(chan error, 1)}}
 	db.fileSystem = &failStopFS{FS: options.FileSystem, failure: db.failure, logger: options.Logger}
+	_ = db.fileSystem.RemoveAll(db.fileSystem.PathJoin(directory, rebuildDirectoryName)) // A rebuild overwrites what remains.
 	db.options = newPebbleOptions(db.fileSystem, options.CacheBytes/2)
+	db.options.ReadOnly = isReadOnly
 	var err error
 	if db.pebble, err = pebble.Open(directory, db.options); err != nil {
 		return nil, cmp.Or(db.failure.get(), classifyReadError(err))
 	}
-	if err := db.failure.get(); err != nil {
+	if err := db.sequence.load(db); err != nil {
 		return nil, errors.Join(err, db.close())
 	}
-	_ = db.fileSystem.RemoveAll(db.fileSystem.PathJoin(directory, rebuildDirectoryName)) // A rebuild overwrites what remains.
 	db.fileSystem.waitsForSpace.Store(true)
 	return db, nil
+}
+
+// probeFreeSpace is the outcome of a write in read-only mode: the error of a full disk, or a
+// failure that makes the owner reopen the ledger once a memtable fits.
+func (d *database) probeFreeSpace() error {
+	fileSystem := d.fileSystem.FS
+	path := fileSystem.PathJoin(d.directory, "free-space-probe")
+	file, err := fileSystem.Create(path, vfs.WriteCategoryUnspecified)
+	if err == nil {
+		_, err = file.Write(make([]byte, 2*memtableBytes))
+		err = errors.Join(err, file.Close(), fileSystem.Remove(path))
+	}
+	if err != nil {
+		return fmt.Errorf("the ledger is read-only: %w", err)
+	}
+	return d.failure.set(errors.New("the ledger was opened read-only on a full disk, which now has space; it must be reopened"))
 }
 
 // classifyReadError wraps ErrCorrupt unless the operating system names a cause that leaves the
@@ -228,10 +260,13 @@ func (b batch) deleteRange(start, end []byte) { _ = b.pebble.DeleteRange(start, 
 // earlier one, is durable when it returns nil.
 func (d *database) write(durability *pebble.WriteOptions, fill func(batch) error) error {
 	return d.use(func() error {
+		if d.options.ReadOnly {
+			return d.probeFreeSpace()
+		}
 		writes := d.pebble.NewBatch()
 		err := fill(batch{writes})
 		if err == nil {
-			err = writes.Commit(durability)
+			err = d.sequence.commit(batch{writes}, func() error { return writes.Commit(durability) })
 		}
 		return errors.Join(err, writes.Close())
 	})

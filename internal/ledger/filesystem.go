@@ -84,9 +84,7 @@ func (f *failStopFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fi
 
 // ReuseForWrite creates a new file instead, so that an idle server keeps no recycled logs on disk.
 func (f *failStopFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if err := f.Remove(oldName); err != nil {
-		return nil, err
-	}
+	_ = f.Remove(oldName) // Pebble removes an obsolete log when it next opens.
 	return f.Create(newName, category)
 }
 

@@ -12,9 +12,9 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
 )
 
-// maxIncrementalEntryCount is the largest number of changed entries that an import indexes in one
+// defaultMaxIncrementalEntryCount is the largest number of changed entries that an import indexes in one
 // batch. Above it the index is rebuilt, in bounded memory.
-var maxIncrementalEntryCount = 32768
+const defaultMaxIncrementalEntryCount = 32768
 
 // PageFetcher returns the pages with the given hashes, in the same order. It is called concurrently.
 type PageFetcher func(ctx context.Context, hashes []signing.Hash) ([]*manifest.Page, error)
@@ -57,14 +57,11 @@ func (l *Ledger) verifyChain(checkpoint certificate.Checkpoint, chain certificat
 	var verified []certificate.Transition
 	epoch := checkpoint.Header.Epoch
 	for _, transition := range chain.Transitions {
-		if next := transition.Certificate.Header.Epoch; epoch < next && next <= final.Header.Epoch {
+		if next := transition.Certificate.Header.Epoch; epoch < next && next < final.Header.Epoch {
 			verified, epoch = append(verified, transition), next
 		}
 	}
-	if epoch < final.Header.Epoch {
-		verified = append(verified, certificate.Transition{Certificate: chain.Latest, NextVoters: final.Voters})
-	}
-	return verified, nil
+	return append(verified, certificate.Transition{Certificate: chain.Latest, NextVoters: final.Voters}), nil
 }
 
 // install makes the last of verified current. Every page of its manifest is stored. stagedKeys are
@@ -84,12 +81,12 @@ func (l *Ledger) install(ctx context.Context, verified []certificate.Transition,
 	var changed []manifest.Entry
 	err = target.ScanChanged("", manifest.Key{}, state.Header.Epoch, func(entry manifest.Entry) bool {
 		changed = append(changed, entry)
-		return len(changed) <= maxIncrementalEntryCount
+		return len(changed) <= l.maxIncrementalEntryCount
 	})
 	if err != nil {
 		return l.checkMissingPage(state, err)
 	}
-	update, isIncremental := l.newIndexUpdate(state.Header, latest.Header), len(changed) <= maxIncrementalEntryCount
+	update, isIncremental := l.newIndexUpdate(state.Header, latest.Header), len(changed) <= l.maxIncrementalEntryCount
 	// Everything but the index is harmless without the new head, so a rebuild can follow separately.
 	err = l.database.write(pebble.Sync, func(writes batch) error {
 		for _, transition := range verified {

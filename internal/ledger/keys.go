@@ -9,13 +9,14 @@ import (
 // Key prefixes. Integers in keys are big-endian. Everything under indexPrefix describes the
 // current epoch only, and a rebuild replaces that whole range atomically.
 const (
-	certificatePrefix = "c"  // epoch -> certificate.Certificate
-	garbagePrefix     = "g"  // time in nanoseconds, first hash -> hashes of pages that may be unreferenced
-	indexPrefix       = "i"  //
+	certificatePrefix = "c" // epoch -> certificate.Certificate
+	garbagePrefix     = "g" // time in nanoseconds, first hash -> hashes of pages that may be unreferenced
+	indexPrefix       = "i"
 	aliasPrefix       = "ia" // ID, path -> nothing: a live path of the ID other than ObjectRecord.Path
 	sha256Prefix      = "ih" // SHA-256 -> ID
 	objectPrefix      = "io" // ID -> ObjectRecord
 	shardPrefix       = "is" // shard -> ShardSummary
+	sequencePrefix    = "iv" // write number -> nothing: see writeSequence
 	pagePrefix        = "p"  // hash -> manifest page
 	setPrefix         = "s"  // epoch -> changeset.Set, if it is recent and not empty
 	transitionPrefix  = "t"  // epoch -> certificate.Transition

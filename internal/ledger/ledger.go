@@ -109,7 +109,8 @@ type Ledger struct {
 	proposals proposalCache
 
 	// importMutex serializes imports. Holding it also suspends the deletion of pages.
-	importMutex sync.Mutex
+	importMutex              sync.Mutex
+	maxIncrementalEntryCount int
 	// writeMutex serializes changes of state, and guards nextCollection.
 	writeMutex     sync.Mutex
 	nextCollection time.Time
@@ -124,6 +125,7 @@ func Open(directory string, genesis membership.Genesis, options Options) (*Ledge
 		return nil, fmt.Errorf("open ledger %s: %w", directory, err)
 	}
 	l := &Ledger{genesis: genesis, archiveID: genesis.ArchiveID(), options: options, database: db, pages: newPageCache(db, options.CacheBytes/2)}
+	l.maxIncrementalEntryCount = defaultMaxIncrementalEntryCount
 	if err := l.loadState(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open ledger %s: %w", directory, err), db.close())
 	}

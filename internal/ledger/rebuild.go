@@ -38,15 +38,12 @@ func (l *Ledger) rebuildIndex(ctx context.Context, update *indexUpdate, members 
 		}
 		heads := tables.newWriter()
 		l.writeHead(heads, update, members, signing.Hash{})
-		if err := cmp.Or(heads.finishTable(), db.failure.get()); err != nil {
-			return err
-		}
-		_, err := db.pebble.IngestAndExcise(ctx, tables.paths, nil, nil, pebble.KeyRange{Start: []byte(indexPrefix), End: makePrefixEnd(indexPrefix)})
-		if err != nil {
-			// The ingestion may have taken effect, so the state in memory is no longer known to be right.
-			return db.failure.set(fmt.Errorf("replace the index: %w", err))
-		}
-		return nil
+		return db.sequence.replace(heads, func() error {
+			if err := cmp.Or(heads.finishTable(), db.failure.get()); err != nil {
+				return err
+			}
+			return tables.ingest(ctx)
+		})
 	})
 }
 
@@ -109,6 +106,15 @@ type tableSet struct {
 	database  *database
 	directory string
 	paths     []string
+}
+
+func (s *tableSet) ingest(ctx context.Context) error {
+	index := pebble.KeyRange{Start: []byte(indexPrefix), End: makePrefixEnd(indexPrefix)}
+	if _, err := s.database.pebble.IngestAndExcise(context.WithoutCancel(ctx), s.paths, nil, nil, index); err != nil {
+		// The ingestion may have taken effect, so the state in memory is no longer known to be right.
+		return s.database.failure.set(fmt.Errorf("replace the index: %w", err))
+	}
+	return nil
 }
 
 // tableWriter writes ascending keys to a sequence of tables. An error is reported by finishTable.

@@ -1,0 +1,258 @@
+package ledger_test
+
+import (
+	"errors"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/certificate"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/changeset"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/changeset/changesettest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/ledger"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/ledger/ledgertest"
+)
+
+const directory = "/ledger"
+
+// injectOnWrite calls inject before each operation that modifies fileSystem.
+func injectOnWrite(fileSystem vfs.FS, inject func(errorfs.Op) error) vfs.FS {
+	return errorfs.Wrap(fileSystem, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind.ReadOrWrite() != errorfs.OpIsWrite || operation.Kind == errorfs.OpLock || operation.Kind == errorfs.OpFileClose {
+			return nil
+		}
+		return inject(operation)
+	}))
+}
+
+// workload exercises every write path: creation, commits, a flush, and both kinds of import.
+type workload struct {
+	source *ledgertest.Ledger
+	chains map[uint64]certificate.Chain
+}
+
+func newWorkload(t *testing.T) workload {
+	w, random := workload{ledgertest.Open(t, archive), map[uint64]certificate.Chain{}}, rand.New(rand.NewPCG(3, 0))
+	for epoch := uint64(1); epoch <= 8; epoch++ {
+		applyRandomEpoch(w.source, random)
+		w.chains[epoch] = certificate.Chain{Latest: w.source.Current().Certificate}
+	}
+	return w
+}
+
+// run continues from the stored epoch, and records each epoch that the ledger acknowledges.
+func (w workload) run(t *testing.T, fileSystem vfs.FS, acknowledged *atomic.Uint64) error {
+	l, err := ledger.Open(directory, archive.Genesis, ledger.Options{FileSystem: fileSystem})
+	if err != nil {
+		return err
+	}
+	defer func() { _ = l.Close() }()
+	for _, epoch := range []uint64{1, 2, 4, 5, 7, 8} {
+		if epoch == 4 || epoch == 7 {
+			l.SetMaxIncrementalEntryCount(map[uint64]int{4: 1000, 7: 0}[epoch])
+			err = errors.Join(l.Flush(), l.Import(t.Context(), w.chains[epoch], archive.Genesis.Members, fetchFrom(w.source.Ledger)))
+		} else {
+			var set changeset.Set
+			if set, err = w.source.ChangeSet(epoch); err == nil {
+				err = l.Commit(w.chains[epoch].Latest, set)
+			}
+		}
+		if err != nil {
+			return err
+		}
+		acknowledged.Store(epoch)
+	}
+	return verifyIndex(t, l)
+}
+
+// verifyRecovery checks that fileSystem holds a consistent epoch of at least minEpoch, from which the workload finishes.
+func (w workload) verifyRecovery(t *testing.T, fileSystem vfs.FS, minEpoch uint64) {
+	t.Helper()
+	l, err := ledger.Open(directory, archive.Genesis, ledger.Options{FileSystem: fileSystem})
+	requireNoError(t, err)
+	if epoch := l.Current().Header.Epoch; epoch < minEpoch {
+		t.Errorf("recovered epoch=%d, expected at least %d", epoch, minEpoch)
+	}
+	requireNoError(t, errors.Join(verifyIndex(t, l), l.Close(), w.run(t, fileSystem, new(atomic.Uint64))))
+}
+
+func TestPowerLossAtEveryWriteKeepsAcknowledgedEpochs(t *testing.T) {
+	t.Parallel()
+	type crash struct {
+		fileSystem *vfs.MemFS
+		epoch      uint64
+	}
+	var crashes []crash
+	var mutex sync.Mutex
+	var acknowledged atomic.Uint64
+	w, memory, random := newWorkload(t), vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 0))
+	requireNoError(t, w.run(t, injectOnWrite(memory, func(errorfs.Op) error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		epoch := acknowledged.Load()
+		crashes = append(crashes, crash{memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * (len(crashes) % 3), RNG: random}), epoch})
+		return nil
+	}), &acknowledged))
+	for _, crash := range crashes {
+		w.verifyRecovery(t, crash.fileSystem, crash.epoch)
+	}
+	t.Logf("crashCount=%d", len(crashes))
+}
+
+func TestWriteErrorAtEveryOperationLosesNothing(t *testing.T) {
+	t.Parallel()
+	w := newWorkload(t)
+	for failingIndex, isInjected := int64(1), true; isInjected; failingIndex++ {
+		var acknowledged atomic.Uint64
+		var operationCount atomic.Int64
+		memory := vfs.NewCrashableMem()
+		err := w.run(t, injectOnWrite(memory, func(errorfs.Op) error {
+			if operationCount.Add(1) == failingIndex {
+				return syscall.EROFS
+			}
+			return nil
+		}), &acknowledged)
+		if isInjected = operationCount.Load() >= failingIndex; err != nil && (!errors.Is(err, syscall.EROFS) || errors.Is(err, ledger.ErrCorrupt)) {
+			t.Fatalf("failingIndex=%d: err=%v, expected the injected error", failingIndex, err)
+		}
+		w.verifyRecovery(t, memory.CrashClone(vfs.CrashCloneCfg{}), acknowledged.Load())
+	}
+}
+
+// fullDisk refuses new files and new data while isFull is set, and signals each refusal.
+type fullDisk struct {
+	vfs.FS
+	isFull  atomic.Bool
+	refused chan struct{}
+}
+
+func newFullDisk() *fullDisk {
+	disk := &fullDisk{refused: make(chan struct{}, 1)}
+	disk.FS = injectOnWrite(vfs.NewMem(), func(operation errorfs.Op) error {
+		if !disk.isFull.Load() || operation.Kind != errorfs.OpFileWrite && operation.Kind != errorfs.OpCreate {
+			return nil
+		}
+		select {
+		case disk.refused <- struct{}{}:
+		default:
+		}
+		return syscall.ENOSPC
+	})
+	return disk
+}
+
+func TestFullDiskDelaysCommitsButNotReads(t *testing.T) {
+	t.Parallel()
+	disk := newFullDisk()
+	l := ledgertest.OpenDirectory(t, archive, directory, ledger.Options{FileSystem: disk})
+	l.Publish(makeFiles("a", 50))
+	startBlockedCommit := func(path string) <-chan error {
+		next, set := l.Certify(changesettest.Sign(archive, changesettest.Add(path, []byte(path))))
+		result := make(chan error, 1)
+		disk.refused = make(chan struct{}, 1)
+		disk.isFull.Store(true)
+		go func() { result <- l.Commit(next, set) }()
+		<-disk.refused
+		return result
+	}
+	result := startBlockedCommit("b")
+	if record, ok, err := l.LookupID(changesettest.Add("", []byte("a/00007")).Object.ID); !ok || l.Current().Header.Epoch != 1 {
+		t.Errorf("LookupID on a full disk = %+v, %v at epoch=%d, expected the record at epoch 1", record, err, l.Current().Header.Epoch)
+	}
+	disk.isFull.Store(false)
+	requireNoError(t, <-result)
+
+	result = startBlockedCommit("c")
+	requireNoError(t, l.Close())
+	if err := <-result; !errors.Is(err, syscall.ENOSPC) {
+		t.Errorf("Commit during Close: err=%v, expected ENOSPC", err)
+	}
+
+	l = ledgertest.OpenDirectory(t, archive, directory, ledger.Options{FileSystem: disk})
+	requireNoError(t, verifyIndex(t, l.Ledger))
+	next, set := l.Certify()
+	if err := l.Commit(next, set); !errors.Is(err, syscall.ENOSPC) || l.Current().Header.Epoch != 2 || len(l.Failed()) > 0 {
+		t.Errorf("Commit after opening on a full disk: err=%v at epoch=%d, expected ENOSPC at epoch 2 and no failure", err, l.Current().Header.Epoch)
+	}
+	disk.isFull.Store(false)
+	if err := l.Commit(next, set); err == nil || errors.Is(<-l.Failed(), ledger.ErrCorrupt) {
+		t.Errorf("Commit once there is space: err=%v, expected a failure that asks for reopening", err)
+	}
+	requireNoError(t, l.Close())
+	requireNoError(t, ledgertest.OpenDirectory(t, archive, directory, ledger.Options{FileSystem: disk}).Commit(next, set))
+}
+
+func rewriteFile(t *testing.T, fileSystem vfs.FS, path string, modify func([]byte) []byte) {
+	t.Helper()
+	file, err := fileSystem.Open(path)
+	requireNoError(t, err)
+	data, err := io.ReadAll(file)
+	requireNoError(t, errors.Join(err, file.Close(), fileSystem.Remove(path)))
+	if data = modify(data); data != nil {
+		file, err = fileSystem.Create(path, vfs.WriteCategoryUnspecified)
+		requireNoError(t, err)
+		_, err = file.Write(data)
+		requireNoError(t, errors.Join(err, file.Close()))
+	}
+}
+
+func TestDamagedFileGivesErrCorruptOrAConsistentEpoch(t *testing.T) {
+	t.Parallel()
+	memory, random := vfs.NewCrashableMem(), rand.New(rand.NewPCG(5, 0))
+	l := ledgertest.OpenDirectory(t, archive, directory, ledger.Options{FileSystem: memory})
+	for epoch := range 6 {
+		if applyRandomEpoch(l, random); epoch == 1 || epoch == 3 {
+			requireNoError(t, l.Flush())
+		}
+	}
+	requireNoError(t, l.Close())
+	names, err := memory.List(directory)
+	requireNoError(t, err)
+	slices.Sort(names)
+	corruptCount := 0
+	for _, name := range names {
+		for trial := range damageTrialCount {
+			damaged := memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: random})
+			rewriteFile(t, damaged, damaged.PathJoin(directory, name), func(data []byte) []byte {
+				switch {
+				case trial == 0 || len(data) == 0:
+					return nil
+				case trial < 4:
+					return data[:random.IntN(len(data))]
+				}
+				data[random.IntN(len(data))] ^= 1 << random.IntN(8)
+				return data
+			})
+			if err := openAndVerify(t, damaged); errors.Is(err, ledger.ErrCorrupt) {
+				corruptCount++
+				requireNoError(t, errors.Join(ledger.DiscardIn(damaged, directory), openAndVerify(t, damaged)))
+			} else if err != nil {
+				t.Errorf("file=%s trial=%d: err=%v, expected nil or ErrCorrupt", name, trial, err)
+			}
+		}
+	}
+	if corruptCount < damageTrialCount {
+		t.Errorf("corruptCount=%d, expected at least %d", corruptCount, damageTrialCount)
+	}
+}
+
+const damageTrialCount = 20
+
+func openAndVerify(t *testing.T, fileSystem vfs.FS) error {
+	t.Helper()
+	l, err := ledger.Open(directory, archive.Genesis, ledger.Options{FileSystem: fileSystem})
+	if err != nil {
+		return err
+	}
+	if err = verifyIndex(t, l); errors.Is(err, ledger.ErrCorrupt) && len(l.Failed()) == 0 {
+		t.Errorf("a read gave %v, and Failed reported nothing", err)
+	}
+	return errors.Join(err, l.Close())
+}

@@ -1,0 +1,101 @@
+package manifest
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"pgregory.net/rapid"
+)
+
+func TestScansMatchModel(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		epochs, final := generateHistory(t)
+		tree, epoch := buildTree(t, final), rapid.Uint64Range(0, uint64(len(epochs))).Draw(t, "epoch")
+		prefix := rapid.SampledFrom([]string{"", "a", "a/", "b/c/", "é/", "absent/"}).Draw(t, "prefix")
+		var after Key
+		if len(final) > 0 && rapid.Bool().Draw(t, "resumes") {
+			after = final[rapid.IntRange(0, len(final)-1).Draw(t, "afterIndex")].Key()
+		}
+		for name, scan := range map[string]struct {
+			run     func(Tree, func(Entry) bool) error
+			matches func(Entry) bool
+		}{
+			"Scan": {
+				func(tree Tree, visit func(Entry) bool) error { return tree.Scan(prefix, after, visit) },
+				func(Entry) bool { return true },
+			},
+			"ScanLive": {
+				func(tree Tree, visit func(Entry) bool) error { return tree.ScanLive(prefix, after, epoch, visit) },
+				func(entry Entry) bool { return entry.IsLiveAt(epoch) },
+			},
+			"ScanChanged": {
+				func(tree Tree, visit func(Entry) bool) error { return tree.ScanChanged(prefix, after, epoch, visit) },
+				func(entry Entry) bool { return entry.AddedEpoch > epoch || entry.RetiredEpoch > epoch },
+			},
+		} {
+			expected := slices.DeleteFunc(slices.Clone(final), func(entry Entry) bool {
+				return !strings.HasPrefix(entry.Path, prefix) || entry.Key().Compare(after) <= 0 || !scan.matches(entry)
+			})
+			actual := proveQuery(t, tree, func(tree Tree) (entries []Entry, err error) {
+				err = scan.run(tree, func(entry Entry) bool { entries = append(entries, entry); return true })
+				return entries, err
+			})
+			if !slices.Equal(actual, expected) {
+				t.Fatalf("%s visited %d entries, expected %d", name, len(actual), len(expected))
+			}
+		}
+	})
+}
+
+func TestPaginatedListMatchesModel(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		epochs, final := generateHistory(t)
+		tree, epoch := buildTree(t, final), rapid.Uint64Range(0, uint64(len(epochs))).Draw(t, "epoch")
+		directory, limit := rapid.SampledFrom([]string{"", "a", "b/c", "absent"}).Draw(t, "directory"), rapid.IntRange(1, 30).Draw(t, "limit")
+		var actual, expected []Child
+		for _, entry := range final {
+			if name, ok := strings.CutPrefix(entry.Path, strings.TrimPrefix(directory+"/", "/")); ok && entry.IsLiveAt(epoch) {
+				child := Child{name, entry}
+				if segment, _, isNested := strings.Cut(name, "/"); isNested {
+					child = Child{Name: segment + "/"}
+				}
+				expected = slices.Compact(append(expected, child))
+			}
+		}
+		for after := ""; ; after = actual[len(actual)-1].Name {
+			children := proveQuery(t, tree, func(tree Tree) ([]Child, error) { return tree.List(directory, after, epoch, limit) })
+			if actual = append(actual, children...); len(children) < limit {
+				break
+			}
+		}
+		if !slices.Equal(actual, expected) {
+			t.Fatalf("List(%q, epoch=%d) = %v, expected %v", directory, epoch, actual, expected)
+		}
+		if isDirectory, err := tree.IsDirectory(directory, epoch); err != nil || isDirectory != (directory == "" || len(expected) > 0) {
+			t.Fatalf("IsDirectory(%q, epoch=%d) = %t, %v with %d children", directory, epoch, isDirectory, err, len(expected))
+		}
+	})
+}
+
+func TestQueriesSkipIrrelevantSubtrees(t *testing.T) {
+	entries := makeFlatEntries(5000)
+	live := buildTree(t, append(entries, newEntry("readme", 2, 0)))
+	for index, entry := range entries {
+		entries[index] = newEntry(entry.Path, 1, 3)
+	}
+	retired := updateTree(t, live, entries)
+	for name, query := range map[string]struct {
+		tree Tree
+		run  func(Tree) error
+	}{
+		"large subdirectory":   {live, func(tree Tree) error { _, err := tree.List("", "", NewestEpoch, 10); return err }},
+		"retired subdirectory": {retired, func(tree Tree) error { _, err := tree.List("", "", NewestEpoch, 10); return err }},
+		"one change":           {live, func(tree Tree) error { return tree.ScanChanged("", Key{}, 1, func(Entry) bool { return true }) }},
+	} {
+		recorder := NewRecorder(query.tree.Source)
+		if err := query.run(Tree{query.tree.Root, recorder}); err != nil || len(recorder.Pages()) > 8 {
+			t.Errorf("%s: pageCount=%d err=%v, expected at most 8 pages", name, len(recorder.Pages()), err)
+		}
+	}
+}
