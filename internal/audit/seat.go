@@ -118,10 +118,11 @@ func (r *record) computeAudited(votes *tally) attestation.Inventory {
 			sampled = append(sampled, s)
 		}
 	}
-	majority := votes.voteCount/2 + 1
-	if len(sampled) < majority {
+	if len(sampled) <= votes.voteCount/2 {
 		return attestation.Inventory{}
 	}
+	// A handover keeps a server verified with fewer votes, but must not make a new claim count sooner.
+	majority := min(len(sampled), r.countCurrentSeats()/2+1)
 	// Epochs and claims are ranked apart, so that a minority of auditors can hold back neither.
 	slices.SortFunc(sampled, func(a, b *seat) int { return cmp.Compare(b.sampledEpoch, a.sampledEpoch) })
 	epoch := min(sampled[majority-1].sampledEpoch, r.latest.Inventory.Epoch)
