@@ -162,7 +162,7 @@ func (n *node) buildGateway(s *Services) (err error) {
 	apiHandler := api.New(api.Config{
 		ServerKey: n.key.Public(), PublicURL: n.config.Public.URL, PeerAddress: n.config.Peer.Address,
 		Ledger: s.Ledger, Catchup: s.Catchup, Gossip: s.Gossip, Snapshot: s.Auditor.Snapshot,
-		VoterStatus: s.Voter.Status, RepairStatus: s.buildRepairReport, Logger: n.logger, Metrics: s.metrics,
+		VoterStatus: s.Voter.Status, RepairStatus: s.Repairer.Status, Logger: n.logger, Metrics: s.metrics,
 	})
 	routes := http.NewServeMux()
 	routes.Handle("POST "+protocol.UploadRoute, s.Holdings)
@@ -179,13 +179,4 @@ func (n *node) buildGateway(s *Services) (err error) {
 
 func (s *Services) applyBlockLists(settings *config.Config) {
 	s.transport.SetBlocked(settings.Peer.BlockedServers)
-}
-
-func (s *Services) buildRepairReport() protocol.RepairReport {
-	status := s.Repairer.Status()
-	report := protocol.RepairReport{
-		HolderTarget: status.HolderTarget, FilesByHolderCount: status.FileCountByHolders, SafeHolderCount: status.RepairThreshold + 1,
-		AtRiskFileCount: status.AtRiskFileCount, RepairCount: len(status.Repairs), RemainingBytes: status.AtRiskByteCount, EstimatedFinish: status.EstimatedFinish,
-	}
-	return report
 }

@@ -1,7 +1,6 @@
 package repair
 
 import (
-	"maps"
 	"slices"
 	"sort"
 
@@ -67,52 +66,4 @@ func (v *view) appendFewestHolders(holders []*audit.ServerStatus, window shardWi
 		return holders
 	}
 	return slices.DeleteFunc(holders, func(server *audit.ServerStatus) bool { return selectInventory(server).IsMissing(rarest) })
-}
-
-// Health describes the whole archive as one server sees it.
-type Health struct {
-	// FileCountByHolders counts distinct files by their audited, ranked holders in distinct
-	// operators. A holder that lags behind a shard's files counts for none of them.
-	FileCountByHolders []int64
-	// AtRiskFileCount and AtRiskByteCount total the files with at most Threshold holders,
-	// apart from those whose audits are not due yet. Bytes of single missing files are estimated.
-	AtRiskFileCount, AtRiskByteCount int64
-	// Target is the number of holders that a file should have.
-	Target, Threshold int
-}
-
-// MeasureHealth scans every shard. It changes no timer.
-func (p *Planner) MeasureHealth(input Input) Health {
-	v := p.newView(input)
-	health := Health{FileCountByHolders: make([]int64, v.target+1), Target: v.target, Threshold: v.threshold}
-	usable := v.listUsable()
-	if input.Now.Sub(p.startedAt) < p.policy.StartGracePeriod {
-		usable = nil
-	}
-	var buffer [32]*audit.ServerStatus
-	for shard := range uint32(p.policy.ShardCount()) {
-		summary := input.Summarize(shard)
-		if summary.FileCount == 0 {
-			continue
-		}
-		record := func(holderCount int, fileCount int64) {
-			for len(health.FileCountByHolders) <= holderCount {
-				health.FileCountByHolders = append(health.FileCountByHolders, 0)
-			}
-			health.FileCountByHolders[holderCount] += fileCount
-			if holderCount <= v.threshold && !p.isInGracePeriod(shard, input.Now) {
-				health.AtRiskFileCount += fileCount
-				health.AtRiskByteCount += int64(float64(summary.ByteCount) * float64(fileCount) / float64(summary.FileCount))
-			}
-		}
-		holders, missingCounts := v.appendHolders(buffer[:0], shardWindow{shard, v.findWindow(shard, usable)}, v.getRequiredEpoch(shard), selectAudited)
-		// A missing list may name files that do not exist, so the rarest are counted first.
-		counts := slices.Sorted(maps.Values(missingCounts))
-		counts = counts[max(0, int64(len(counts))-summary.FileCount):]
-		for _, count := range counts {
-			record(len(holders)-count, 1)
-		}
-		record(len(holders), summary.FileCount-int64(len(counts)))
-	}
-	return health
 }

@@ -134,14 +134,18 @@ func (p *Planner) observeEpoch(input Input) {
 // isInGracePeriod reports whether audits of shard are not due yet.
 func (p *Planner) isInGracePeriod(shard uint32, now time.Time) bool {
 	_, isNew := p.filledAt[shard]
-	return isNew || now.Sub(p.startedAt) < p.policy.StartGracePeriod
+	return isNew || p.isStarting(now)
+}
+
+func (p *Planner) isStarting(now time.Time) bool {
+	return now.Sub(p.startedAt) < p.policy.StartGracePeriod
 }
 
 // updateWindows scans all shards, but only when the membership or a server's state changed.
 func (p *Planner) updateWindows(v *view) {
 	// A server that cannot accept a shard, or has just started, has no use for extended windows.
 	var usable []bool
-	if isUsable(v.self) && v.Now.Sub(p.startedAt) >= p.policy.StartGracePeriod {
+	if isUsable(v.self) && !p.isStarting(v.Now) {
 		usable = v.listUsable()
 	}
 	if p.table == v.table && slices.Equal(p.usable, usable) {

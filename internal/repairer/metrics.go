@@ -51,3 +51,9 @@ func (q *queue) measureOldest() (age time.Duration) {
 	}
 	return age
 }
+
+func (q *queue) countTasks() int {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return len(q.tasks)
+}

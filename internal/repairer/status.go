@@ -4,49 +4,20 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/protocol"
 )
-
-// Status describes the replication of the whole archive, as this server sees it.
-type Status struct {
-	// FileCountByHolders counts distinct files by their audited holders in distinct operators.
-	// The index is the holder count. It is exact per shard, and a lower bound for single files.
-	FileCountByHolders []int64 `json:"file_count_by_holders"`
-	// AtRiskFileCount and AtRiskByteCount total the files with at most RepairThreshold holders,
-	// apart from those too new to have been audited.
-	AtRiskFileCount int64 `json:"at_risk_file_count"`
-	AtRiskByteCount int64 `json:"at_risk_byte_count"`
-	HolderTarget    int   `json:"holder_target"`
-	RepairThreshold int   `json:"repair_threshold"`
-	// Repairs lists the repairs that verified servers report.
-	Repairs []RepairStatus `json:"repairs"`
-	// EstimatedFinish is when the files at risk will have been copied once more, at the rate
-	// of Repairs. It is zero if none is at risk or no rate is known yet.
-	EstimatedFinish time.Time `json:"estimated_finish,omitzero"`
-	// QueuedShardCount is the number of shards that this server has yet to complete.
-	QueuedShardCount int `json:"queued_shard_count"`
-}
-
-// RepairStatus is one server's unaudited report on one shard.
-type RepairStatus struct {
-	// Server is the server's name in the membership.
-	Server         string    `json:"server"`
-	Shard          uint32    `json:"shard"`
-	StartedAt      time.Time `json:"started_at"`
-	StoredCount    uint32    `json:"stored_count"`
-	TotalCount     uint32    `json:"total_count"`
-	RemainingBytes uint64    `json:"remaining_bytes"`
-	// EstimatedFinish is zero until the repair has stored something.
-	EstimatedFinish time.Time `json:"estimated_finish,omitzero"`
-}
 
 // maxEstimateSeconds keeps an estimate within the range of a duration.
 const maxEstimateSeconds = 10 * 365 * 24 * 3600
 
-// Status scans every shard, at most once per polling interval. The caller must not modify the result.
-func (s *Service) Status() Status {
+// Status describes the replication of the whole archive, as this server sees it. It scans
+// every shard, at most once per polling interval, and leaves the paths of shards empty. The
+// estimate assumes that the files at risk need one more copy, at the rate that verified
+// servers report. The caller must not modify the result.
+func (s *Service) Status() protocol.RepairReport {
 	input, ok := s.readInput()
 	if !ok {
-		return Status{}
+		return protocol.RepairReport{IsStarting: true}
 	}
 	s.plannerMutex.Lock()
 	if input.Now.Sub(s.healthTime) >= s.pollInterval {
@@ -54,49 +25,31 @@ func (s *Service) Status() Status {
 	}
 	health := s.health
 	s.plannerMutex.Unlock()
-	status := Status{
-		FileCountByHolders: health.FileCountByHolders, AtRiskFileCount: health.AtRiskFileCount, AtRiskByteCount: health.AtRiskByteCount,
-		HolderTarget: health.Target, RepairThreshold: health.Threshold, QueuedShardCount: s.queue.countTasks(),
+	report := protocol.RepairReport{
+		IsStarting: health.IsStarting, HolderTarget: health.Target, SafeHolderCount: health.Threshold + 1,
+		FilesByHolderCount: health.FileCountByHolders, AtRiskFileCount: health.AtRiskFileCount,
 	}
-	var bytesPerSecond float64
-	status.Repairs, bytesPerSecond = s.listRepairs(input.Snapshot)
-	if status.AtRiskFileCount > 0 {
-		status.EstimatedFinish = estimateFinish(input.Snapshot.Time, float64(status.AtRiskByteCount), bytesPerSecond)
-	}
-	return status
-}
-
-// listRepairs also returns the total rate of the repairs.
-func (s *Service) listRepairs(snapshot *audit.Snapshot) (repairs []RepairStatus, totalBytesPerSecond float64) {
-	repairs = []RepairStatus{}
-	for _, server := range snapshot.Servers {
+	repairerCounts, bytesPerSecond := map[uint32]int{}, 0.0
+	for _, server := range input.Snapshot.Servers {
 		if server.State != audit.Verified {
 			continue
 		}
 		for _, reported := range server.Repairs[:min(len(server.Repairs), s.config.Policy.ConcurrentRepairCount)] {
-			startedAt := time.UnixMilli(max(0, min(reported.StartUnixMilli, server.AttestedAt.UnixMilli())))
-			storedBytes := float64(s.summarize(reported.Shard).ByteCount) - float64(reported.RemainingBytes)
-			bytesPerSecond := max(0, storedBytes) / max(1, server.AttestedAt.Sub(startedAt).Seconds())
-			totalBytesPerSecond += bytesPerSecond
-			repairs = append(repairs, RepairStatus{
-				Server: snapshot.Members.Servers[server.Index].Name, Shard: reported.Shard, StartedAt: startedAt,
-				StoredCount: reported.StoredCount, TotalCount: reported.TotalCount, RemainingBytes: reported.RemainingBytes,
-				EstimatedFinish: estimateFinish(server.AttestedAt, float64(reported.RemainingBytes), bytesPerSecond),
-			})
+			shardBytes := s.summarize(reported.Shard).ByteCount
+			remainingBytes := int64(min(reported.RemainingBytes, uint64(shardBytes)))
+			bytesPerSecond += float64(shardBytes-remainingBytes) / max(1, server.AttestedAt.Sub(time.UnixMilli(reported.StartUnixMilli)).Seconds())
+			repairerCounts[reported.Shard]++
+			report.RepairCount, report.RemainingBytes = report.RepairCount+1, report.RemainingBytes+remainingBytes
 		}
 	}
-	return repairs, totalBytesPerSecond
-}
-
-func estimateFinish(from time.Time, byteCount, bytesPerSecond float64) time.Time {
-	if bytesPerSecond <= 0 {
-		return time.Time{}
+	for _, shard := range health.AtRiskShards[:min(len(health.AtRiskShards), protocol.MaxReportedShardCount)] {
+		report.Shards = append(report.Shards, protocol.ShardReport{
+			Shard: shard.Shard, HolderCount: shard.HolderCount, FileCount: shard.FileCount, RepairerCount: repairerCounts[shard.Shard],
+		})
 	}
-	return from.Add(time.Duration(min(byteCount/bytesPerSecond, maxEstimateSeconds) * float64(time.Second)))
-}
-
-func (q *queue) countTasks() int {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	return len(q.tasks)
+	if report.RemainingBytes = max(report.RemainingBytes, health.AtRiskByteCount); bytesPerSecond > 0 {
+		seconds := min(float64(report.RemainingBytes)/bytesPerSecond, maxEstimateSeconds)
+		report.EstimatedFinish = input.Snapshot.Time.Add(time.Duration(seconds * float64(time.Second)))
+	}
+	return report
 }
