@@ -11,8 +11,6 @@ import (
 const (
 	// maxBodyCount bounds the change sets in memory, besides the locked one and the proposed one.
 	maxBodyCount = 2
-	// maxFetchCount bounds the change sets that one voter may fetch from another in a round.
-	maxFetchCount = 3
 	// trustedSuspicionCount is the number of stalled rounds after which a proposer waits for
 	// the lock reports of suspected voters too.
 	trustedSuspicionCount = 2
@@ -131,17 +129,17 @@ func (m *Machine) fetchChangeSets() {
 	}
 }
 
+// answerFetch sends a change set, at a rate for each voter that falls with its size.
 func (m *Machine) answerFetch(voterIndex int, header certificate.Header) {
-	servedCount := 0
-	for _, served := range m.round.servedFetches {
-		if served == voterIndex {
-			servedCount++
-		}
+	known := m.findBody(header.Hash())
+	if known == nil || m.now < m.nextFetchAt[voterIndex] {
+		return
 	}
-	if known := m.findBody(header.Hash()); known != nil && servedCount < maxFetchCount {
-		m.round.servedFetches = append(m.round.servedFetches, voterIndex)
-		m.sendToVoter(&Message{Kind: KindChangeSet, Header: &header, ChangeSet: known.changeSet}, voterIndex)
+	if m.nextFetchAt == nil {
+		m.nextFetchAt = map[int]time.Duration{}
 	}
+	m.nextFetchAt[voterIndex] = m.now + m.config.RoundTimeout/8 + getTransferTime(len(m.voters)*len(known.changeSet))/4
+	m.sendToVoter(&Message{Kind: KindChangeSet, Header: &header, ChangeSet: known.changeSet}, voterIndex)
 }
 
 func (m *Machine) receiveLockReport(voterIndex int, message *Message) error {

@@ -108,7 +108,7 @@ func (m *Machine) resendQuery() {
 		state.resendCount++
 		var silent []signing.PublicKey
 		for index, incarnation := range state.answers {
-			if incarnation == nil {
+			if incarnation == nil || m.findOffer(index) >= 0 {
 				silent = append(silent, m.voters[index])
 			}
 		}
@@ -147,6 +147,10 @@ func (m *Machine) answerQuery(from signing.PublicKey, query *Message) {
 func (m *Machine) receiveAnswer(voterIndex int, answer *Message) error {
 	if !m.isAnswerFresh(answer) || answer.Round > m.round.number {
 		return nil
+	}
+	// The answer replaces an earlier offer, whose change set the sender may have lost since.
+	if position := m.findOffer(voterIndex); position >= 0 && answer.Lock.Rank() < m.offers[position].lock.Rank() {
+		m.offers = slices.Delete(m.offers, position, position+1)
 	}
 	if err := m.offerLock(voterIndex, answer.Lock); err != nil {
 		return err

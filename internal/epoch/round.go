@@ -19,9 +19,9 @@ type roundState struct {
 	startedAt, timerStartedAt time.Duration
 
 	proposal *proposal
-	// reporters, checkedSenders and servedFetches list voter indexes: those that reported their
-	// lock, those whose change set was invalid, and each change set sent on request.
-	reporters, checkedSenders, servedFetches []int
+	// reporters and checkedSenders list voter indexes: those that reported their lock, and those
+	// whose change set was invalid.
+	reporters, checkedSenders []int
 
 	hasPrepared, hasCommitted                   bool
 	hasAggregatedPrepares, hasAggregatedCommits bool

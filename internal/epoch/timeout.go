@@ -52,7 +52,11 @@ func (m *Machine) getTransferAllowance() time.Duration {
 	if m.round.proposal == nil {
 		return 0
 	}
-	return time.Duration(2*m.getRelayGroupSize()*m.round.proposal.changeSetBytes) * time.Second / transferBytesPerSecond
+	return 2 * time.Duration(m.getRelayGroupSize()) * getTransferTime(m.round.proposal.changeSetBytes)
+}
+
+func getTransferTime(byteCount int) time.Duration {
+	return time.Duration(byteCount) * (time.Second / transferBytesPerSecond)
 }
 
 // getBlockingCount returns the fewest voters whose absence prevents a quorum. One of them is honest.

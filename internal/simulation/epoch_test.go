@@ -1,0 +1,106 @@
+package simulation
+
+import (
+	"bytes"
+	"errors"
+	"maps"
+	"os"
+	"runtime"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"testing"
+)
+
+func getEnvironmentNumber(t *testing.T, name string, fallback uint64) uint64 {
+	t.Helper()
+	text := os.Getenv(name)
+	if text == "" {
+		return fallback
+	}
+	number, err := strconv.ParseUint(text, 10, 64)
+	if err != nil {
+		t.Fatalf("%s=%q must be a non-negative integer", name, text)
+	}
+	return number
+}
+
+// runSchedules runs SCHEDULES seeds from FIRST_SEED on every core, or traces the one in SEED.
+// It reports the first violation of each property, and requires each named counter to be positive.
+// It stops early at a violation of the property in STOP_AT.
+func runSchedules(t *testing.T, defaultCount uint64, run func(*Simulator, uint64) error, expectedCounters ...string) {
+	t.Helper()
+	if os.Getenv("SEED") != "" {
+		simulator := NewSimulator()
+		simulator.Trace = t.Output()
+		if err := run(simulator, getEnvironmentNumber(t, "SEED", 0)); err != nil {
+			t.Fatal(err)
+		}
+		return
+	}
+	firstSeed, scheduleCount := getEnvironmentNumber(t, "FIRST_SEED", 0), getEnvironmentNumber(t, "SCHEDULES", defaultCount)
+	var (
+		workers         sync.WaitGroup
+		startedCount    atomic.Uint64
+		mutex           sync.Mutex
+		totals          = Counters{}
+		violationCounts = map[Property]int{}
+	)
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			simulator := NewSimulator()
+			for offset := startedCount.Add(1) - 1; offset < scheduleCount; offset = startedCount.Add(1) - 1 {
+				if violation, ok := errors.AsType[*Violation](run(simulator, firstSeed+offset)); ok {
+					mutex.Lock()
+					if violationCounts[violation.Property]++; violationCounts[violation.Property] == 1 {
+						t.Error(violation)
+					}
+					if string(violation.Property) == os.Getenv("STOP_AT") {
+						startedCount.Store(scheduleCount)
+					}
+					mutex.Unlock()
+				}
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			for name, count := range simulator.Counters {
+				totals[name] += count
+			}
+		})
+	}
+	workers.Wait()
+	t.Logf("scheduleCount=%d violations=%v", scheduleCount, violationCounts)
+	for _, name := range slices.Sorted(maps.Keys(totals)) {
+		t.Logf("%12d %s", totals[name], name)
+	}
+	for _, name := range expectedCounters {
+		if totals[name] == 0 && scheduleCount >= defaultCount {
+			t.Errorf("no schedule exercised %q", name)
+		}
+	}
+}
+
+func TestEpochSchedulesAreSafeAndLive(t *testing.T) {
+	runSchedules(t, 600, (*Simulator).RunEpochSchedule,
+		"epochs after a round change", "crash", "unsynced write lost", "power loss of the whole mesh", "pause", "partition",
+		"one-way partition", "clock jump", "empty disk", "old disk", "ledger discarded", "second copy of a key",
+		"file saved", "vote claimed", "operator admitted", "operator removed", "server excluded",
+		"split vote", "saved file omitted", "lock hidden", "certificate withheld", "forged certificate refused", "invalid signature")
+}
+
+func TestSeedDeterminesTheTraceWhateverIsMemoized(t *testing.T) {
+	warm := NewSimulator()
+	for seed := range uint64(12) {
+		var traces [2]bytes.Buffer
+		for index, simulator := range []*Simulator{NewSimulator(), warm} {
+			simulator.Trace = &traces[index]
+			if err := simulator.RunEpochSchedule(seed); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if traces[0].Len() == 0 || !bytes.Equal(traces[0].Bytes(), traces[1].Bytes()) {
+			t.Errorf("seed=%d: the traces differ or are empty: %d and %d bytes", seed, traces[0].Len(), traces[1].Len())
+		}
+	}
+}

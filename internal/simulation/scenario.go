@@ -1,0 +1,64 @@
+package simulation
+
+import (
+	"math/rand/v2"
+	"time"
+)
+
+const roundTimeout = time.Second
+
+// scenario holds the parameters of one schedule. Each fault is switched on for some seeds only:
+// a schedule with every fault at once makes too little progress to reach deep states.
+type scenario struct {
+	operatorCount int
+	// faultLimit bounds the operators that are Byzantine, cloned or without their voting state.
+	faultLimit     int
+	byzantineCount int
+	// isBeyondLimit lets any number of disks be lost. Only NoSelfEvidence must hold then.
+	isBeyondLimit bool
+
+	epochInterval, faultDuration, faultInterval time.Duration
+	maxDelay                                    time.Duration
+	lossRate, duplicationRate, stragglerRate    float64
+	// crashRate is the probability of a crash within a step that signs or saves.
+	crashRate float64
+	faults    []faultKind
+	changes   []changeKind
+	// hasLargeChangeSets sends change sets through relays.
+	hasLargeChangeSets bool
+	// hasWrongSuspicion makes each process suspect live voters for the whole schedule.
+	hasWrongSuspicion bool
+}
+
+func drawScenario(seed uint64) scenario {
+	random := rand.New(rand.NewPCG(seed, 0))
+	s := scenario{
+		operatorCount: choose(random, 1, 2, 3, 4, 4, 4, 4, 4, 4, 4, 4, 4, 4, 5, 5, 5, 7, 7, 7, 7, 4, 4, 5, 10),
+		epochInterval: choose(random, 300*time.Millisecond, time.Second, time.Second, time.Minute),
+		faultDuration: choose(random, 2*time.Second, 4*time.Second, 8*time.Second),
+		faultInterval: choose(random, 200*time.Millisecond, 500*time.Millisecond, 2*time.Second),
+		maxDelay:      choose(random, 5*time.Millisecond, 30*time.Millisecond, 100*time.Millisecond, 300*time.Millisecond),
+		lossRate:      choose(random, 0, 0, 0.02, 0.15), duplicationRate: choose(random, 0, 0, 0.05),
+		stragglerRate: choose(random, 0, 0.02, 0.1), crashRate: choose(random, 0, 0, 0.01, 0.05),
+		isBeyondLimit: random.IntN(20) == 0, hasLargeChangeSets: random.IntN(30) == 0, hasWrongSuspicion: random.IntN(6) == 0,
+	}
+	for kind := range faultKindCount {
+		if random.IntN(2) == 0 {
+			s.faults = append(s.faults, kind)
+		}
+	}
+	voterCount := s.operatorCount
+	for _, kind := range []changeKind{addFile, addFile, claimVote, claimVote, admitOperator, removeOperator} {
+		if random.IntN(5) < 2 && (kind != removeOperator || s.operatorCount > 2) {
+			s.changes = append(s.changes, kind)
+			if kind == removeOperator {
+				voterCount--
+			}
+		}
+	}
+	s.faultLimit = (voterCount - 1) / 3
+	s.byzantineCount = random.IntN(s.faultLimit + 1)
+	return s
+}
+
+func choose[T any](random *rand.Rand, options ...T) T { return options[random.IntN(len(options))] }

@@ -1,0 +1,79 @@
+// Package simulation runs the production state machines under faults that are drawn from one seed.
+//
+// Invariant: a seed determines the whole schedule, so a failure replays exactly. The checkers
+// see every signature and every disk, and share no arithmetic with the code that they check.
+package simulation
+
+import (
+	"fmt"
+	"io"
+	"time"
+)
+
+// Property names a promise that a schedule can violate.
+type Property string
+
+// The properties of the epoch protocol.
+const (
+	// Agreement: at most one header of an epoch ever has enough commits for a certificate.
+	Agreement Property = "agreement"
+	// OperatorQuorum: a committed certificate has the signatures of a quorum of operators.
+	OperatorQuorum Property = "operator-quorum"
+	// Durability: a certified manifest holds every file that was saved before it.
+	Durability Property = "durability"
+	// NoSelfEvidence: no honest process signs evidence against itself, with any number of faults.
+	NoSelfEvidence Property = "no-self-evidence"
+	// NoDoubleSignature: two incarnations of an honest key never sign conflicting votes.
+	NoDoubleSignature Property = "no-double-signature"
+	// NoFalseAccusation: no honest process reports or distrusts an honest one.
+	NoFalseAccusation Property = "no-false-accusation"
+	// Liveness: after faults stop, every honest server commits every pending change and a new epoch.
+	Liveness Property = "liveness"
+)
+
+// Violation is the first broken property of a schedule.
+type Violation struct {
+	Seed     uint64
+	Property Property
+	At       time.Duration
+	Detail   string
+}
+
+func (v *Violation) Error() string {
+	return fmt.Sprintf("SEED=%d violates %s at %v: %s", v.Seed, v.Property, v.At, v.Detail)
+}
+
+// Counters counts what schedules exercised, by name, so that a test can tell that a fault took effect.
+type Counters map[string]int
+
+// Simulator runs schedules of the epoch protocol one at a time. It memoizes the results of the
+// archive's rules between them, which changes no outcome. It is not safe for concurrent use.
+type Simulator struct {
+	// Trace, if set, receives a line for each event.
+	Trace    io.Writer
+	Counters Counters
+	archives map[int]*archive
+}
+
+// NewSimulator returns a simulator with empty counters.
+func NewSimulator() *Simulator { return &Simulator{Counters: Counters{}, archives: map[int]*archive{}} }
+
+// RunEpochSchedule runs the schedule of seed, and returns a *[Violation] or nil.
+func (s *Simulator) RunEpochSchedule(seed uint64) error {
+	w := s.newWorld(seed, drawScenario(seed))
+	w.injectFaults()
+	w.runUntil(w.scenario.faultDuration, nil)
+	w.checkLiveness()
+	s.Counters["events"] += w.eventCount
+	if w.violation != nil {
+		return w.violation
+	}
+	return nil
+}
+
+func (s *Simulator) getArchive(operatorCount int) *archive {
+	if known := s.archives[operatorCount]; known == nil || len(known.transitions) > maxTransitionCount {
+		s.archives[operatorCount] = newArchive(operatorCount)
+	}
+	return s.archives[operatorCount]
+}
