@@ -121,8 +121,8 @@ func (r *record) computeAudited(votes *tally) attestation.Inventory {
 	if len(sampled) <= votes.voteCount/2 {
 		return attestation.Inventory{}
 	}
-	// A handover keeps a server verified with fewer votes, but must not make a new claim count sooner.
-	majority := min(len(sampled), r.countCurrentSeats()/2+1)
+	fullMajority := r.countCurrentSeats()/2 + 1
+	majority := min(len(sampled), fullMajority)
 	// Epochs and claims are ranked apart, so that a minority of auditors can hold back neither.
 	slices.SortFunc(sampled, func(a, b *seat) int { return cmp.Compare(b.sampledEpoch, a.sampledEpoch) })
 	epoch := min(sampled[majority-1].sampledEpoch, r.latest.Inventory.Epoch)
@@ -134,5 +134,9 @@ func (r *record) computeAudited(votes *tally) attestation.Inventory {
 		}
 	}
 	audited.Epoch = epoch
+	if majority < fullMajority {
+		// A handover keeps a server verified with fewer votes, but makes no new claim count.
+		return audited.Intersect(&r.status.Audited)
+	}
 	return audited
 }
