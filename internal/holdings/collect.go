@@ -53,6 +53,7 @@ func (s *Service) runCollector(ctx context.Context) {
 			}
 		}
 		s.logFailure("delete released shards", s.deleteReleased(ctx))
+		s.updateClaims(func(*claims) {}) // A shard may have held the epoch back for too long.
 		s.updateFull()
 		if sleep(ctx, s.config.Policy.AttestationInterval) != nil {
 			return

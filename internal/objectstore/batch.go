@@ -70,7 +70,11 @@ func (b *Batch) AddStored(object content.Object) error {
 	if err := compareObjects(actual, object); err != nil {
 		return fmt.Errorf("store object %s: %w", object.ID, err)
 	}
+	// A process that crashed, or a commit that failed, may have left these names unsynced.
 	b.existingPaths = append(b.existingPaths, path)
+	if size > maxTreelessSize {
+		b.existingPaths = append(b.existingPaths, b.store.formatPath(treesName, object.ID))
+	}
 	return nil
 }
 

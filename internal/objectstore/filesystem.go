@@ -49,8 +49,7 @@ type FileSystem interface {
 	DiskSpace(path string) (availableBytes, totalBytes int64, err error)
 }
 
-// osFileSystem is the real disk.
-// OS is the operating system's file system.
+// OS is the real disk.
 var OS FileSystem = osFileSystem{}
 
 type osFileSystem struct{}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -32,12 +31,14 @@ type pinTable struct {
 type pinEntry struct {
 	lastValidEpoch uint64
 	byteCount      int64
-	openCount      int // Uploads in progress. Their pin outlasts its epoch, to name their orphans.
+	wasWritten     bool // A write succeeded, in this process or perhaps in an earlier one.
+	openCount      int  // Uploads in progress. Their pin outlasts its epoch, to name their orphans.
 }
 
 // Pin protects a list of IDs from [Store.Remove] until [Store.ExpirePins] passes its epoch.
 type Pin struct {
 	store *Store
+	name  string
 	entry *pinEntry
 	done  chan struct{}
 	err   error
@@ -50,7 +51,7 @@ func (s *Store) loadPins() error {
 		epochText, _, _ := strings.Cut(name, "-")
 		if epoch, err := strconv.ParseUint(epochText, 10, 64); err == nil {
 			byteCount, _ := s.measureFile(s.join(pinsName, name)) // An unreadable file counts nothing.
-			s.pins.entries[name] = &pinEntry{lastValidEpoch: epoch, byteCount: byteCount}
+			s.pins.entries[name] = &pinEntry{lastValidEpoch: epoch, byteCount: byteCount, wasWritten: true}
 			s.space.storedBytes.Add(byteCount)
 		}
 	}
@@ -78,7 +79,7 @@ func (s *Store) Pin(lastValidEpoch uint64, ids []content.ID) *Pin {
 	entry.openCount++
 	s.pins.mutex.Unlock()
 
-	pin := &Pin{store: s, entry: entry, done: make(chan struct{})}
+	pin := &Pin{store: s, name: name, entry: entry, done: make(chan struct{})}
 	go func() {
 		defer close(pin.done)
 		defer s.pins.deletion.RUnlock()
@@ -111,12 +112,16 @@ func (p *Pin) wait() error {
 	return nil
 }
 
-// Close ends the upload. The pin lasts until its epoch.
+// Close ends the upload. The pin lasts until its epoch, unless it could not be written: a
+// partial pin would block every deletion, on a disk that is probably full.
 func (p *Pin) Close() {
 	<-p.done
 	p.store.pins.mutex.Lock()
 	defer p.store.pins.mutex.Unlock()
 	p.entry.openCount--
+	if p.entry.wasWritten = p.entry.wasWritten || p.err == nil; !p.entry.wasWritten {
+		_ = p.store.removePinLocked(p.name) // Otherwise it expires.
+	}
 }
 
 // listPins returns the names of the pins that have, and have not, expired at epoch.
@@ -185,6 +190,10 @@ func (s *Store) ExpirePins(epoch uint64, isOrphan func(content.ID) (bool, error)
 func (s *Store) removePin(name string) error {
 	s.pins.mutex.Lock()
 	defer s.pins.mutex.Unlock()
+	return s.removePinLocked(name)
+}
+
+func (s *Store) removePinLocked(name string) error {
 	entry := s.pins.entries[name]
 	if entry == nil || entry.openCount > 0 {
 		return nil
@@ -195,80 +204,4 @@ func (s *Store) removePin(name string) error {
 	delete(s.pins.entries, name)
 	s.space.storedBytes.Add(-entry.byteCount)
 	return nil
-}
-
-// Remove deletes each of ids that no pin names at epoch and for which mayRemove, called just
-// before the unlink, is true. It returns the IDs that it deleted. It deletes nothing while a
-// pin is unreadable, since that pin could name anything. Of an adopted file it deletes the link.
-func (s *Store) Remove(ids []content.ID, epoch uint64, mayRemove func(content.ID) (bool, error)) (removed []content.ID, err error) {
-	candidates := make(map[content.ID]bool, len(ids))
-	for _, id := range ids {
-		if s.hasAnyFile(id) {
-			candidates[id] = true
-		}
-	}
-	// The first pass reads the pins without blocking uploads; the second reads only newer ones.
-	readNames := map[string]bool{}
-	_ = s.excludePinned(candidates, epoch, readNames) // A pin that is being written is read again below.
-	if len(candidates) == 0 {
-		return nil, nil
-	}
-	s.pins.deletion.Lock()
-	defer s.pins.deletion.Unlock()
-	if err := s.excludePinned(candidates, epoch, readNames); err != nil {
-		return nil, err
-	}
-	for _, id := range ids {
-		if !candidates[id] {
-			continue
-		}
-		delete(candidates, id)
-		if ok, err := mayRemove(id); err != nil {
-			return removed, err
-		} else if !ok {
-			continue
-		}
-		removed = append(removed, id)
-		if err := s.removeFiles(id); err != nil {
-			return removed, fmt.Errorf("remove object %s: %w", id, err)
-		}
-	}
-	return removed, nil
-}
-
-func (s *Store) excludePinned(candidates map[content.ID]bool, epoch uint64, readNames map[string]bool) (err error) {
-	_, current := s.listPins(epoch)
-	for _, name := range current {
-		if readNames[name] || len(candidates) == 0 {
-			continue
-		}
-		ids, readErr := s.readPin(name)
-		if readErr != nil {
-			err = readErr
-			continue
-		}
-		readNames[name] = true
-		for _, id := range ids {
-			delete(candidates, id)
-		}
-	}
-	return err
-}
-
-var fileKinds = []string{objectsName, treesName, quarantineName}
-
-func (s *Store) hasAnyFile(id content.ID) bool {
-	return slices.ContainsFunc(fileKinds, func(kind string) bool {
-		_, err := s.fileSystem.Lstat(s.formatPath(kind, id))
-		return err == nil
-	})
-}
-
-func (s *Store) removeFiles(id content.ID) (err error) {
-	s.prefixLocks[id[0]].Lock()
-	defer s.prefixLocks[id[0]].Unlock()
-	for _, kind := range fileKinds {
-		err = errors.Join(err, s.unlink(kind, id))
-	}
-	return err
 }

@@ -79,7 +79,7 @@ type Store struct {
 func Open(directory string, options Options) (*Store, error) {
 	store := &Store{directory: filepath.Clean(directory), fileSystem: options.FileSystem}
 	if store.fileSystem == nil {
-		store.fileSystem = osFileSystem{}
+		store.fileSystem = OS
 	}
 	store.space.quotaBytes = options.QuotaBytes
 	if err := store.checkMounted(); err != nil {
