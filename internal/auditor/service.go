@@ -150,17 +150,20 @@ func (s *Service) updateSnapshot() events {
 		s.view.Store(next)
 		close(previous.changed)
 	}
-	s.logOwnState(previous.snapshot, next.snapshot)
+	s.logChanges(previous.snapshot, next.snapshot)
 	return taken
 }
 
-func (s *Service) logOwnState(previous, next *audit.Snapshot) {
-	if previous.Members == nil {
-		return
-	}
-	before, after := previous.Find(s.key), next.Find(s.key)
-	if after != nil && (before == nil || before.Cause != after.Cause) {
-		s.logger.Info("own audit state changed", "state", after.State, "cause", after.Cause, "reason", after.Reason, "remedy", after.Remedy)
+// logChanges logs each new exclusion, and each change of this server's own cause.
+func (s *Service) logChanges(previous, next *audit.Snapshot) {
+	for index, before := range previous.Servers {
+		switch after := next.Servers[index]; {
+		case after == before || after.Cause == before.Cause:
+		case after.Key == s.key:
+			s.logger.Info("own audit state changed", "state", after.State, "cause", after.Cause, "reason", after.Reason, "remedy", after.Remedy)
+		case after.State == audit.Excluded:
+			s.logger.Warn("server is excluded", "server", after.Key)
+		}
 	}
 }
 
