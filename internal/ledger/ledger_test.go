@@ -166,6 +166,7 @@ func TestUnreferencedPagesAreDeletedAfterRetention(t *testing.T) {
 }
 
 func TestInterruptedImportFetchesNoPageTwice(t *testing.T) {
+	t.Parallel()
 	source, l := ledgertest.Open(t, archive), ledgertest.Open(t, archive)
 	source.Publish(makeFiles("a", 5000))
 	l.SetMaxIncrementalEntryCount(100)

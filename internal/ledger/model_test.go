@@ -148,6 +148,7 @@ func requireNoError(t testing.TB, err error) {
 }
 
 func TestIndexMatchesManifestAfterCommitsAndImports(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(4) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		source, follower := ledgertest.Open(t, archive), ledgertest.Open(t, archive)
@@ -167,6 +168,7 @@ func TestIndexMatchesManifestAfterCommitsAndImports(t *testing.T) {
 }
 
 func TestScanAddedVisitsExactlyTheNewLiveObjects(t *testing.T) {
+	t.Parallel()
 	l, random := ledgertest.Open(t, archive), rand.New(rand.NewPCG(7, 0))
 	for range 40 {
 		applyRandomEpoch(l, random)
@@ -184,6 +186,7 @@ func TestScanAddedVisitsExactlyTheNewLiveObjects(t *testing.T) {
 }
 
 func TestSampleObjectFollowsWeightsAndEpochs(t *testing.T) {
+	t.Parallel()
 	l, random, shards := ledgertest.Open(t, archive), rand.New(rand.NewPCG(1, 0)), []uint32{0, 1, 2, 3, 4, 5, 6, 7}
 	files := makeFiles("small", 20) // 12 bytes of weight each.
 	files["large"], files["retired"] = make([]byte, 239), make([]byte, 100_000)

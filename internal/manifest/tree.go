@@ -7,7 +7,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
 )
 
-// NewestEpoch, as the epoch of a query, selects the tree's own epoch.
+// NewestEpoch selects the tree's own epoch when it is passed as the epoch of a query.
 const NewestEpoch = math.MaxUint64
 
 // Tree is the manifest with hash Root. The zero Root is the empty manifest. A Tree is as safe for
