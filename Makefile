@@ -1,12 +1,21 @@
 VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo development)
 PACKAGES ?= ./...
+PREFIX ?= /usr/local
 FUZZ_TIME ?= 10s
 GOLANGCI_LINT := .tools/golangci-lint
 
-.PHONY: build format lint test fuzz demo check clean
+.PHONY: install release update-golden build format lint test fuzz demo check clean
 
 build:
 	CGO_ENABLED=0 go build -trimpath -ldflags '-X main.version=$(VERSION)' -o bin/ ./cmd/...
+
+install: build
+	install -d $(DESTDIR)$(PREFIX)/bin
+	install bin/mirrormesh bin/mirrormesh-testnet $(DESTDIR)$(PREFIX)/bin
+
+release:
+	rm -rf dist
+	packaging/release.sh $(VERSION) dist
 
 demo: build
 	bin/mirrormesh-testnet demo $(DEMO_FLAGS)
@@ -31,6 +40,9 @@ fuzz:
 			go test -run '^$$' -fuzz "^$$target$$" -fuzztime $(FUZZ_TIME) $$package; \
 		done; \
 	done
+
+update-golden:
+	go test $$(go list -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' ./... | awk '/ .*internal\/golden/ {print $$1}') -update
 
 check: lint test
 	go mod tidy -diff

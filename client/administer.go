@@ -12,9 +12,6 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/trustfile"
 )
 
-// maxArchiveFileURLCount bounds the servers that a new archive file names.
-const maxArchiveFileURLCount = 32
-
 // Membership lists an archive's admins, publishers, operators and servers. It must not be modified.
 type Membership = membership.Membership
 
@@ -59,7 +56,7 @@ func (c *Client) FetchArchiveFile(ctx context.Context) ([]byte, error) {
 	urlByOperator := map[int]string{}
 	for _, server := range members.Servers {
 		mirror, isKnown := directory[server.Key]
-		if isKnown && server.State == membership.ServerActive && urlByOperator[server.OperatorIndex] == "" && len(urlByOperator) < maxArchiveFileURLCount {
+		if isKnown && server.State == membership.ServerActive && urlByOperator[server.OperatorIndex] == "" && len(urlByOperator) < trustfile.SuggestedURLCount {
 			urlByOperator[server.OperatorIndex] = mirror.URL
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"net"
+	"net/netip"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -29,6 +30,8 @@ const (
 	requestFileName     = "request.json"
 )
 
+const systemDataDirectory = "/var/lib/mirrormesh"
+
 // setupFlags describe a new server and its operator, for init and join.
 type setupFlags struct {
 	config               config.Config
@@ -46,7 +49,7 @@ func (f *setupFlags) register(command *cobra.Command) {
 	flags.StringVar(&f.config.Public.URL, "url", "", "the public `URL` of this server")
 	flags.Var(&f.capacity, "capacity", "the storage that this server offers, such as 4TB; also its disk quota")
 	flags.StringVar(&f.serverName, "server-name", "", "this server's `NAME` (default: the host of --url)")
-	flags.StringVar(&f.config.DataDirectory, "data-directory", "", "the `DIRECTORY` for objects and state (default: DIRECTORY/data)")
+	flags.StringVar(&f.config.DataDirectory, "data-directory", "", "the `DIRECTORY` for objects and state (default: DIRECTORY/data; for /etc/mirrormesh, "+systemDataDirectory+")")
 	flags.StringVar(&f.config.Public.Listen, "listen", "", "the public listener's `ADDRESS` (default: the port of --url, else :8470)")
 	flags.StringVar(&f.config.Peer.Address, "peer-address", "", "the `HOST:PORT` that other servers dial (default: the host of --url, port 8471)")
 	flags.StringVar(&f.config.Admin.Listen, "admin-listen", f.config.Admin.Listen, "the admin listener's `ADDRESS`")
@@ -85,7 +88,15 @@ func (f *setupFlags) complete(directory string) error {
 		settings.Peer.Address = net.JoinHostPort(settings.Peer.Address, peerPort)
 	}
 	settings.Peer.Listen, settings.Storage.Quota = ":"+peerPort, f.capacity
-	if settings.DataDirectory == "" {
+	if address, err := netip.ParseAddr(publicURL.Hostname()); err == nil && address.IsLoopback() {
+		bindToHost(address.String(), &settings.Public.Listen, &settings.Peer.Listen)
+		if settings.Admin.Listen == config.Default().Admin.Listen {
+			bindToHost(address.String(), &settings.Admin.Listen)
+		}
+	}
+	if settings.DataDirectory == "" && filepath.Join(directory, configFileName) == defaultConfigFile {
+		settings.DataDirectory = systemDataDirectory
+	} else if settings.DataDirectory == "" {
 		settings.DataDirectory = "data"
 	} else if settings.DataDirectory, err = filepath.Abs(settings.DataDirectory); err != nil {
 		return err
@@ -96,6 +107,15 @@ func (f *setupFlags) complete(directory string) error {
 		}
 	}
 	return withExitCode(exitUsage, settings.Validate())
+}
+
+// bindToHost moves listeners to host, so that a server with a loopback URL is not reachable from outside.
+func bindToHost(host string, listenAddresses ...*string) {
+	for _, address := range listenAddresses {
+		if _, port, err := net.SplitHostPort(*address); err == nil {
+			*address = net.JoinHostPort(host, port)
+		}
+	}
 }
 
 // buildAdmission returns the admission of a new operator with this one server.
@@ -130,6 +150,9 @@ func (f *setupFlags) writeFiles(directory string, archive []byte, keys map[strin
 		if err == nil {
 			err = trustfile.SaveKey(filepath.Join(directory, name), key)
 		}
+	}
+	if err == nil {
+		err = copyOwner(dataDirectory, filepath.Join(directory, serverKeyFileName))
 	}
 	if err == nil {
 		err = durable.WriteFile(filepath.Join(directory, archiveFileName), archive, 0o644)

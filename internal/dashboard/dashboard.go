@@ -17,7 +17,6 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/protocol"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/repairer"
 )
 
 // maxRenderCount bounds concurrent renders, so that page views cannot starve reads and audits.
@@ -32,13 +31,9 @@ var assets embed.FS
 type Config struct {
 	// PublicURL supplies the path prefix of links, and the host in commands to paste.
 	PublicURL string
-	// Current returns the newest epoch.
-	Current  func() *ledger.State
-	Status   func() (protocol.StatusReport, error)
-	Snapshot func() *audit.Snapshot
-	Repairs  func() []repairer.RepairStatus
-	// ArchiveFile returns an archive file for readers.
-	ArchiveFile func() ([]byte, error)
+	Ledger    *ledger.Ledger
+	Status    func() (protocol.StatusReport, error)
+	Snapshot  func() *audit.Snapshot
 }
 
 // pageError is a failure with its HTTP status.
@@ -78,10 +73,7 @@ func Register(routes *http.ServeMux, config Config) error {
 		http.ServeFileFS(writer, request, assets, "static/"+request.PathValue("name"))
 	})
 	routes.HandleFunc("GET /archive.json", func(writer http.ResponseWriter, request *http.Request) {
-		d.respond(writer, request, "application/json", func() (int, []byte, error) {
-			data, err := config.ArchiveFile()
-			return http.StatusOK, data, err
-		})
+		d.respond(writer, request, "application/json", d.renderArchiveFile)
 	})
 	return nil
 }

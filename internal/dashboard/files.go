@@ -56,7 +56,7 @@ func newLocation(archivePath string) location {
 }
 
 func (d *dashboard) buildFiles(current *page, query url.Values) error {
-	archivePath, tree := strings.Trim(query.Get("path"), "/"), d.config.Current().Tree
+	archivePath, tree := strings.Trim(query.Get("path"), "/"), d.config.Ledger.Tree()
 	var entry manifest.Entry
 	isFile := false
 	if archivePath != "" {

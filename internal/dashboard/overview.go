@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/repairer"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/attestation"
 )
 
 const (
@@ -23,22 +23,30 @@ type bar struct {
 	Class               string
 }
 
+type repairRow struct {
+	attestation.Repair
+	Server    string
+	StartedAt time.Time
+}
+
 type overview struct {
 	Now                  time.Time
 	Bars                 []bar
 	ChartWidth, Baseline int
-	Repairs              []repairer.RepairStatus
+	Repairs              []repairRow
 }
 
 func (d *dashboard) buildOverview(current *page, _ url.Values) error {
-	repair, repairs := current.Status.Repair, d.config.Repairs()
+	repair, snapshot := current.Status.Repair, d.config.Snapshot()
 	counts := slices.Clone(repair.FilesByHolderCount)
 	for len(counts) > repair.HolderTarget+1 && counts[len(counts)-1] == 0 {
 		counts = counts[:len(counts)-1]
 	}
-	data := overview{
-		Now: d.config.Snapshot().Time, ChartWidth: max(len(counts), 8) * barPitch, Baseline: chartBaseline,
-		Repairs: repairs[:min(len(repairs), maxShownRepairCount)],
+	data := overview{Now: snapshot.Time, ChartWidth: max(len(counts), 8) * barPitch, Baseline: chartBaseline}
+	for _, status := range snapshot.Servers {
+		for _, running := range status.Repairs[:min(len(status.Repairs), maxShownRepairCount-len(data.Repairs))] {
+			data.Repairs = append(data.Repairs, repairRow{running, snapshot.Members.Servers[status.Index].Name, time.UnixMilli(running.StartUnixMilli)})
+		}
 	}
 	for holderCount, fileCount := range counts {
 		column := bar{HolderCount: holderCount, FileCount: fileCount, Width: barWidth, Class: "good"}

@@ -89,11 +89,21 @@ func (n *node) newProcessMetrics() *prometheus.Registry {
 
 // registerMetrics adds the metrics that no single service owns.
 func (n *node) registerMetrics(s *Services) {
+	registerGauge := func(name, help string, getValue func() float64) {
+		promauto.With(s.metrics).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, getValue)
+	}
+	registerGauge("mirrormesh_epoch", "The newest certified epoch.", func() float64 { return float64(s.Ledger.Current().Header.Epoch) })
+	registerGauge("mirrormesh_files", "Live paths in the manifest.", func() float64 { return float64(s.Ledger.Current().Header.FileCount) })
+	registerGauge("mirrormesh_epoch_age_seconds", "Mesh time since the newest certified epoch; 0 before the first.", func() float64 {
+		if header := s.Ledger.Current().Header; header.Epoch > 0 {
+			return s.Gossip.Now().Sub(header.Time()).Seconds()
+		}
+		return 0
+	})
 	publicURL, err := url.Parse(n.config.Public.URL)
 	if s.publicTLS == nil || err != nil {
 		return
 	}
-	promauto.With(s.metrics).NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "mirrormesh_tls_certificate_expiry_timestamp_seconds", Help: "When the public TLS certificate expires; 0 if there is none yet.",
-	}, func() float64 { return float64(max(0, publictls.FindExpiry(s.publicTLS, publicURL.Hostname()).Unix())) })
+	registerGauge("mirrormesh_tls_certificate_expiry_timestamp_seconds", "When the public TLS certificate expires; 0 if there is none yet.",
+		func() float64 { return float64(max(0, publictls.FindExpiry(s.publicTLS, publicURL.Hostname()).Unix())) })
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/config"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/dashboard"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/download"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/evidence"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/gateway"
@@ -169,6 +170,11 @@ func (n *node) buildGateway(s *Services) (err error) {
 	routes.Handle("POST "+protocol.ChangesRoute, s.Voter)
 	routes.Handle("POST "+challenge.Route, s.Auditor)
 	routes.Handle("/", apiHandler)
+	if err := dashboard.Register(routes, dashboard.Config{
+		PublicURL: n.config.Public.URL, Ledger: s.Ledger, Status: apiHandler.BuildStatus, Snapshot: s.Auditor.Snapshot,
+	}); err != nil {
+		return err
+	}
 	s.gateway, err = gateway.New(gateway.Config{
 		Catalog:    &catalog.Ledger{Ledger: s.Ledger, Catchup: s.Catchup, FindMirrors: apiHandler.FindMirrors},
 		Downloader: s.downloader, Local: s.Holdings, ServerID: n.key.Public(), PublicURL: n.config.Public.URL,

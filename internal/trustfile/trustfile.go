@@ -23,6 +23,9 @@ const (
 	maxURLCount     = 4096
 )
 
+// SuggestedURLCount is the number of servers, one per operator, that a generated archive file names.
+const SuggestedURLCount = 32
+
 // File is the contents of an archive file.
 type File struct {
 	Genesis membership.Genesis

@@ -1,0 +1,6 @@
+//go:build !unix
+
+package main
+
+// copyOwner does nothing on a system without Unix file owners.
+func copyOwner(_, _ string) error { return nil }
