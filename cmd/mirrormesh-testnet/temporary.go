@@ -31,5 +31,5 @@ func runOnTemporaryNetwork(command *cobra.Command, options testnet.Options, run 
 	if err != nil && command.Context().Err() == nil {
 		return fmt.Errorf("%w\nThe servers are stopped. Their logs are in %s", err, options.Directory)
 	}
-	return errors.Join(err, os.RemoveAll(options.Directory))
+	return errors.Join(err, testnet.RemoveDirectory(options.Directory))
 }

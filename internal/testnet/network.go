@@ -10,6 +10,8 @@ import (
 	"runtime"
 	"sync"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/trustfile"
 )
@@ -237,4 +239,16 @@ func writeNetworkFiles(state *State, genesis membership.Genesis) error {
 		}
 	}
 	return nil
+}
+
+// RemoveDirectory deletes the directory of a stopped network. It deletes the servers' files
+// concurrently, since one deletion at a time takes longer than most tests.
+func RemoveDirectory(directory string) error {
+	entries, _ := os.ReadDir(filepath.Join(directory, "servers")) // The last step reports any error.
+	var group errgroup.Group
+	group.SetLimit(64)
+	for _, entry := range entries {
+		group.Go(func() error { return os.RemoveAll(filepath.Join(directory, "servers", entry.Name())) })
+	}
+	return errors.Join(group.Wait(), os.RemoveAll(directory))
 }

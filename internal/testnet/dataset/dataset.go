@@ -5,7 +5,10 @@
 package dataset
 
 import (
+	"crypto/aes"
+	"crypto/cipher"
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -65,11 +68,21 @@ func Plan(seed uint64, prefix string, fileCount int, drawSize SizeDistribution) 
 
 // NewReader returns length bytes of the file, starting at offset.
 func (f File) NewReader(offset, length int64) io.Reader {
-	hasher := blake3.New(32, nil)
-	fmt.Fprintf(hasher, "%d/%s", f.Seed, f.Path)
-	stream := hasher.XOF()
-	_, _ = stream.Seek(offset, io.SeekStart) // It fails only for a negative offset.
-	return io.LimitReader(stream, length)
+	key := sha256.Sum256(fmt.Appendf(nil, "%d/%s", f.Seed, f.Path))
+	block, _ := aes.NewCipher(key[:]) // The key size is valid.
+	counter := binary.BigEndian.AppendUint64(make([]byte, 8), uint64(offset/aes.BlockSize))
+	stream := cipher.NewCTR(block, counter)
+	skipped := make([]byte, offset%aes.BlockSize)
+	stream.XORKeyStream(skipped, skipped)
+	return io.LimitReader(keystreamReader{stream}, length)
+}
+
+type keystreamReader struct{ stream cipher.Stream }
+
+func (r keystreamReader) Read(buffer []byte) (int, error) {
+	clear(buffer)
+	r.stream.XORKeyStream(buffer, buffer)
+	return len(buffer), nil
 }
 
 // ComputeSHA256 returns the hexadecimal SHA-256 of length bytes of the file, starting at offset.

@@ -149,7 +149,10 @@ func (r *runner) watchRepair(ctx context.Context, file watchedFile, faulty []tes
 	if err := waitForReport(0); err != nil {
 		return err
 	}
-	r.printEvent("at risk", "%s has audited holders in %d operators", file.Path, report.OperatorCount)
+	newCount := len(slices.DeleteFunc(slices.Clone(honest), func(server testnet.Server) bool {
+		return !report.Includes(server) || slices.Contains(file.holders, server)
+	}))
+	r.printEvent("at risk", "%s has %d of its %d audited holders left", file.Path, len(report.Holders)-newCount, len(file.holders))
 	repairCtx, cancel := context.WithTimeout(ctx, repairDeadline)
 	defer cancel()
 	err := testnet.WaitUntil(repairCtx, func() error {

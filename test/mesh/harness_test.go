@@ -1,0 +1,195 @@
+// Package mesh tests the promises of the design on meshes of real processes, through the command
+// line and the public HTTP routes only.
+package mesh
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testnet"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testnet/dataset"
+)
+
+// The deadlines of promises P1 and P4 hold in real time under every policy.
+const (
+	exclusionDeadline = 60 * time.Second
+	repairDeadline    = 120 * time.Second
+)
+
+const testAcceleration = 10
+
+var useDefaultPolicy = flag.Bool("long", false, "use the default policy, and pause a server for a full 10 minutes")
+
+var binaryDirectory string
+
+func TestMain(m *testing.M) {
+	var err error
+	if binaryDirectory, err = os.MkdirTemp("", "mirrormesh-binaries-"); err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
+	}
+	exitCode := m.Run()
+	if err := os.RemoveAll(binaryDirectory); err != nil {
+		fmt.Fprintln(os.Stderr, err)
+	}
+	os.Exit(exitCode)
+}
+
+var buildBinaries = sync.OnceValue(func() error {
+	// Listing the source directories makes their files inputs of the test cache.
+	for _, root := range []string{"../../client", "../../cmd", "../../internal"} {
+		if err := filepath.WalkDir(root, func(_ string, _ fs.DirEntry, err error) error { return err }); err != nil {
+			return err
+		}
+	}
+	command := exec.Command("go", "build", "-trimpath", "-o", binaryDirectory, "../../cmd/...")
+	command.Env = append(os.Environ(), "CGO_ENABLED=0")
+	if output, err := command.CombinedOutput(); err != nil {
+		return fmt.Errorf("go build: %w\n%s", err, output)
+	}
+	return nil
+})
+
+// testMesh is a running network whose methods fail the test on an error.
+type testMesh struct {
+	*testnet.Network
+	t      *testing.T
+	policy membership.Policy
+	// files are the generated files that have been saved.
+	files []dataset.File
+}
+
+// startMesh marks t as parallel and starts a mesh. When t ends, it checks that no honest server
+// has crashed or been excluded. The mesh's directory stays if t failed.
+func startMesh(t *testing.T, topology testnet.Topology) *testMesh {
+	t.Helper()
+	if testing.Short() {
+		t.Skip("starts server processes")
+	}
+	t.Parallel()
+	if topology.ServerCount == 0 {
+		topology.ServerCount = topology.OperatorCount
+	}
+	if topology.Acceleration == 0 && !*useDefaultPolicy {
+		topology.Acceleration = testAcceleration
+	}
+	mesh := &testMesh{t: t, policy: topology.Policy()}
+	mesh.require(buildBinaries())
+	directory, err := os.MkdirTemp("", "mirrormesh-"+strings.ReplaceAll(t.Name(), "/", "-")+"-")
+	mesh.require(err)
+	t.Cleanup(func() {
+		if t.Failed() {
+			t.Logf("the logs are in %s", directory)
+		} else if err := testnet.RemoveDirectory(directory); err != nil {
+			t.Error(err)
+		}
+	})
+	mesh.Network, err = testnet.Up(mesh.newContext(), testnet.Options{
+		Topology: topology, Directory: directory, BinaryDirectory: binaryDirectory, Attached: true, Environment: []string{"GOMAXPROCS=2"},
+	})
+	mesh.require(err)
+	t.Cleanup(func() {
+		if err := errors.Join(mesh.checkHonestServers(), mesh.Down()); err != nil {
+			t.Error(err)
+		}
+	})
+	return mesh
+}
+
+func (m *testMesh) require(err error) {
+	m.t.Helper()
+	if err != nil {
+		m.t.Fatal(err)
+	}
+}
+
+// newContext bounds one step that has no promised deadline: 2 minutes of real time, plus 60 audit
+// intervals (3 minutes when accelerated, 30 under the default policy).
+func (m *testMesh) newContext() context.Context {
+	return m.newContextWithin(2*time.Minute + 60*m.policy.AuditInterval)
+}
+
+func (m *testMesh) newContextWithin(timeout time.Duration) context.Context {
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	m.t.Cleanup(cancel)
+	return ctx
+}
+
+func (m *testMesh) checkHonestServers() error {
+	ctx, state := context.Background(), m.State()
+	var errs []error
+	for _, server := range state.Servers {
+		if server.PID != 0 && !server.IsRunning() {
+			errs = append(errs, fmt.Errorf("%s exited by itself:\n%s", server.Name, server.ReadLogTail()))
+		}
+		if log, err := os.ReadFile(server.LogFile); err != nil || bytes.Contains(log, []byte("goroutine ")) {
+			errs = append(errs, fmt.Errorf("%s is unreadable (%w) or holds a stack trace", server.LogFile, err))
+		}
+	}
+	errs = append(errs, testnet.WaitForEach(m.newContext(), m.selectObservers(), func(observer testnet.Server) error {
+		reports, err := observer.FetchServers(ctx)
+		for _, server := range state.Servers {
+			if report := reports[server.ID]; server.Byzantine == "" && report.State == testnet.StateExcluded {
+				return testnet.Fatal(fmt.Errorf("the honest server %s is excluded: %s", server.Name, report.Reason))
+			}
+		}
+		return err
+	}))
+	return errors.Join(errs...)
+}
+
+func (m *testMesh) selectResponsive() []testnet.Server {
+	return m.State().Select(func(server testnet.Server) bool { return server.IsResponsive() && server.Impairment == "" })
+}
+
+// selectServers returns the servers with the given indexes, in their current state.
+func (m *testMesh) selectServers(indexes ...int) []testnet.Server {
+	servers := make([]testnet.Server, len(indexes))
+	for position, index := range indexes {
+		servers[position] = m.State().Servers[index]
+	}
+	return servers
+}
+
+func (m *testMesh) selectNames(indexes ...int) []string {
+	return testnet.Names(m.selectServers(indexes...))
+}
+
+// selectHolders returns the servers that store file.
+func (m *testMesh) selectHolders(file dataset.File) []testnet.Server {
+	return m.State().Select(func(server testnet.Server) bool {
+		return server.HasObject(file.ID)
+	})
+}
+
+// run runs the product's command line, and returns its standard output.
+func (m *testMesh) run(arguments ...string) []byte {
+	m.t.Helper()
+	output, err := m.RunProduct(m.newContext(), arguments...)
+	m.require(err)
+	return output
+}
+
+// requireExitCode runs the product's command line, and checks its exit code and its message.
+func (m *testMesh) requireExitCode(expectedCode int, expectedMessage string, arguments ...string) {
+	m.t.Helper()
+	_, err := m.RunProduct(m.newContext(), arguments...)
+	exitErr, _ := errors.AsType[*exec.ExitError](err)
+	if exitErr == nil || exitErr.ExitCode() != expectedCode {
+		m.t.Errorf("%v: error = %v, expected exit code %d", arguments, err, expectedCode)
+	} else if _, message, _ := strings.Cut(err.Error(), exitErr.Error()); !strings.Contains(message, expectedMessage) {
+		m.t.Errorf("%v: message = %q, expected it to contain %q", arguments, message, expectedMessage)
+	}
+}
