@@ -154,13 +154,13 @@ func (s *Service) updateSnapshot() events {
 	return taken
 }
 
-// logChanges logs each new exclusion, and each change of this server's own cause.
+// logChanges logs each new exclusion, and each further cause while this server is unverified.
 func (s *Service) logChanges(previous, next *audit.Snapshot) {
 	for index, before := range previous.Servers {
 		switch after := next.Servers[index]; {
 		case after == before || after.Cause == before.Cause:
-		case after.Key == s.key:
-			s.logger.Info("own audit state changed", "state", after.State, "cause", after.Cause, "reason", after.Reason, "remedy", after.Remedy)
+		case after.Key == s.key && after.State == audit.Unverified && before.State == audit.Unverified:
+			s.logger.Info("this server is unverified for another reason", "cause", after.Cause, "reason", after.Reason, "remedy", after.Remedy)
 		case after.State == audit.Excluded:
 			s.logger.Warn("server is excluded", "server", after.Key)
 		}
