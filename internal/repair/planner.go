@@ -50,8 +50,9 @@ type Planner struct {
 
 	epochs []epochObservation // Oldest first.
 	// filledAt holds when each shard got its first file, during the grace period after that.
-	filledAt map[uint32]time.Time
-	isFilled []bool
+	filledAt       map[uint32]time.Time
+	isFilled       []bool
+	lastAddedEpoch uint64
 
 	// windows lists the shards whose window includes this server. It is valid for table and usable.
 	windows []shardWindow
@@ -61,6 +62,11 @@ type Planner struct {
 	auditLags   map[uint32]auditLag
 	emergencies map[uint32]*emergency
 	surplus     map[uint32]epochObservation
+
+	// plan stays valid while basis does, unless a timer was running when it was made.
+	plan      Plan
+	basis     planBasis
+	hadTimers bool
 }
 
 type epochObservation struct {
@@ -81,13 +87,17 @@ func NewPlanner(policy membership.Policy, self signing.PublicKey, startedAt time
 	}
 }
 
-// Plan advances the timers and returns the current plan. The caller calls it every few seconds.
+// Plan advances the timers and returns the current plan. The caller calls it every few
+// seconds, and must not modify the result.
 func (p *Planner) Plan(input Input) Plan {
 	p.observeEpoch(input)
 	v := p.newView(input)
 	plan := Plan{Emergencies: map[uint32]int{}}
 	if v.self == nil || v.self.State == audit.Excluded || v.self.State == audit.Removed {
 		return plan
+	}
+	if !p.basis.update(v, p.lastAddedEpoch) && !p.hadTimers {
+		return p.plan
 	}
 	p.updateWindows(v)
 	var assigned []uint32
@@ -101,6 +111,7 @@ func (p *Planner) Plan(input Input) Plan {
 		}
 	}
 	plan.Assigned = attestation.NewShardSet(assigned...)
+	p.plan, p.hadTimers = plan, p.isStarting(v.Now) || len(p.filledAt)+len(p.auditLags)+len(p.emergencies) > 0
 	return plan
 }
 
@@ -113,7 +124,8 @@ func (p *Planner) observeEpoch(input Input) {
 			p.isFilled = make([]bool, p.policy.ShardCount())
 		}
 		for shard, wasFilled := range p.isFilled {
-			if !wasFilled && input.Summarize(uint32(shard)).FileCount > 0 {
+			summary := input.Summarize(uint32(shard))
+			if p.lastAddedEpoch = max(p.lastAddedEpoch, summary.LastAddedEpoch); !wasFilled && summary.FileCount > 0 {
 				if p.isFilled[shard] = true; !isFirst {
 					p.filledAt[uint32(shard)] = input.Now
 				}

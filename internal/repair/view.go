@@ -119,15 +119,22 @@ func (v *view) isAvailable(server *audit.ServerStatus, shard uint32) bool {
 	case server.Full:
 		// Otherwise filling up would hand over every shard, and free the space again.
 		return server.State == audit.Verified && v.holdsAll(&server.Claimed, shard)
-	case server.State == audit.Verified || v.self.State != audit.Verified:
+	default:
 		// An unverified server may be the one that is cut off, so it takes over nothing.
-		return true
+		return !v.isLost(server) || v.self.State != audit.Verified
+	}
+}
+
+// isLost reports whether server has been unverified for Policy.UnavailableDelay.
+func (v *view) isLost(server *audit.ServerStatus) bool {
+	if server.State != audit.Unverified {
+		return false
 	}
 	since := server.UnverifiedSince
 	if silentSince := server.AttestedAt.Add(v.policy.PassLifetime); !server.AttestedAt.IsZero() && silentSince.Before(since) {
 		since = silentSince // UnverifiedSince is never before this node's start.
 	}
-	return v.Snapshot.Time.Sub(since) < v.policy.UnavailableDelay
+	return v.Snapshot.Time.Sub(since) >= v.policy.UnavailableDelay
 }
 
 // isAssigned reports whether this server is among the best-ranked available servers. Its own

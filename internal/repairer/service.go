@@ -29,8 +29,6 @@ import (
 const (
 	// pollsPerStartTimeout divides Policy.RepairStartTimeout into the polling interval.
 	pollsPerStartTimeout = 8
-	// maxPlanAgePolls is the number of polls after which timers advance without any change.
-	maxPlanAgePolls = 3
 	// surplusChecksPerDelay divides Policy.SurplusDelay into the interval of surplus checks.
 	surplusChecksPerDelay = 120
 )
@@ -134,9 +132,8 @@ func (s *Service) Run(ctx context.Context) error {
 
 // pollState is what one poll leaves for the next.
 type pollState struct {
-	plan                        repair.Plan
-	generation, epoch           uint64
-	plannedAt, surplusCheckedAt time.Time
+	assigned         *attestation.ShardSet
+	surplusCheckedAt time.Time
 }
 
 func (s *Service) poll(state *pollState) {
@@ -144,15 +141,13 @@ func (s *Service) poll(state *pollState) {
 	if !ok {
 		return
 	}
-	if input.Snapshot.Generation != state.generation || input.Epoch != state.epoch || input.Now.Sub(state.plannedAt) >= maxPlanAgePolls*s.pollInterval {
-		s.plannerMutex.Lock()
-		plan := s.planner.Plan(input)
-		s.plannerMutex.Unlock()
-		if state.plannedAt.IsZero() || !plan.Assigned.Equal(state.plan.Assigned) {
-			s.config.Holdings.SetAssignedShards(plan.Assigned)
-			s.metrics.assignedShards.Set(float64(plan.Assigned.Len()))
-		}
-		state.plan, state.generation, state.epoch, state.plannedAt = plan, input.Snapshot.Generation, input.Epoch, input.Now
+	s.plannerMutex.Lock()
+	plan := s.planner.Plan(input)
+	s.plannerMutex.Unlock()
+	if state.assigned == nil || !plan.Assigned.Equal(*state.assigned) {
+		s.config.Holdings.SetAssignedShards(plan.Assigned)
+		s.metrics.assignedShards.Set(float64(plan.Assigned.Len()))
+		state.assigned = &plan.Assigned
 	}
 	incomplete := s.config.Holdings.IncompleteShards()
 	if input.Now.Sub(state.surplusCheckedAt) >= s.config.Policy.SurplusDelay/surplusChecksPerDelay {
@@ -163,16 +158,16 @@ func (s *Service) poll(state *pollState) {
 		s.queue.update(nil, nil)
 		return
 	}
-	if len(state.plan.Emergencies) > 0 {
+	if len(plan.Emergencies) > 0 {
 		// The storage lists a newly assigned shard only after it has scanned it.
 		claimed := s.config.Holdings.Inventory().Shards
-		for shard := range state.plan.Emergencies {
+		for shard := range plan.Emergencies {
 			if !claimed.Contains(shard) {
 				incomplete = append(incomplete, shard)
 			}
 		}
 	}
-	s.queue.update(incomplete, state.plan.Emergencies)
+	s.queue.update(incomplete, plan.Emergencies)
 }
 
 func (s *Service) readInput() (repair.Input, bool) {
