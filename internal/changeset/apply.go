@@ -17,8 +17,9 @@ var ErrHeaderMismatch = errors.New("the header is not the result of the change s
 
 // ObjectIndex finds the objects that a manifest has ever held.
 type ObjectIndex interface {
-	// FindObject returns the object with this ID or else one with this SHA-256, and whether there is one.
-	FindObject(id content.ID, sha256 signing.Hash) (content.Object, bool, error)
+	// FindObjects returns, by index into objects, each known object that has the ID of that element
+	// or else its SHA-256. It takes a whole publication so that it can read in key order.
+	FindObjects(objects []content.Object) (map[int]content.Object, error)
 }
 
 // State is the parent epoch: everything that a set is judged against.

@@ -80,21 +80,24 @@ func hasEffect(latest manifest.Entry, operation Operation) bool {
 // checkAdditions checks each new path against the directory structure, and each object against the index.
 func (s State) checkAdditions(operations []Operation) error {
 	checkedDirectories := map[string]bool{}
+	objects, paths := make([]content.Object, 0, len(operations)), make([]string, 0, len(operations))
 	for _, operation := range operations {
 		if operation.Kind == Add {
 			if err := s.checkNewPath(operation.Path, checkedDirectories); err != nil {
 				return err
 			}
 		}
-		if operation.Kind == Retire {
-			continue
+		if operation.Kind != Retire {
+			objects, paths = append(objects, operation.Object), append(paths, operation.Path)
 		}
-		known, ok, err := s.Objects.FindObject(operation.Object.ID, operation.Object.SHA256)
-		if err != nil {
-			return err
-		}
-		if ok && known != operation.Object {
-			return reject(CodeDescription, operation.Path, "%s", describeMismatch(operation.Object, known))
+	}
+	found, err := s.Objects.FindObjects(objects)
+	if err != nil {
+		return err
+	}
+	for index, object := range objects {
+		if known, ok := found[index]; ok && known != object {
+			return reject(CodeDescription, paths[index], "%s", describeMismatch(object, known))
 		}
 	}
 	return nil

@@ -39,10 +39,14 @@ type memoryIndex struct {
 	byID, bySHA256 map[signing.Hash]content.Object
 }
 
-func (m memoryIndex) FindObject(id content.ID, sha256 signing.Hash) (content.Object, bool, error) {
-	object, ok := m.byID[id]
-	if !ok {
-		object, ok = m.bySHA256[sha256]
+func (m memoryIndex) FindObjects(objects []content.Object) (map[int]content.Object, error) {
+	found := map[int]content.Object{}
+	for index, object := range objects {
+		if known, ok := m.byID[object.ID]; ok {
+			found[index] = known
+		} else if known, ok := m.bySHA256[object.SHA256]; ok {
+			found[index] = known
+		}
 	}
-	return object, ok, nil
+	return found, nil
 }

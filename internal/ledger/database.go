@@ -1,11 +1,13 @@
 package ledger
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -59,7 +61,7 @@ func newPebbleOptions(fileSystem *failStopFS, cacheBytes int64) *pebble.Options 
 		FS:                    fileSystem,
 		Logger:                pebbleLogger{fileSystem.logger, fileSystem.failure},
 		FormatMajorVersion:    pebble.FormatValueSeparation,
-		CacheSize:             cacheBytes,
+		CacheSize:             cacheBytes + 2*memtableBytes, // Pebble reserves its memtables from the cache.
 		MemTableSize:          memtableBytes,
 		L0CompactionThreshold: 4,
 		L0StopWritesThreshold: 64,
@@ -206,6 +208,39 @@ func (d *database) get(key []byte, parse func(value []byte) error) (found bool, 
 		return errors.Join(err, closer.Close())
 	})
 	return found && err == nil, err
+}
+
+// getAll is get for the key prefix+hash of each of hashes; parse receives the index of the hash.
+// It reads in key order with one iterator, so that each filter and index block is loaded once.
+func (d *database) getAll(prefix string, hashes []signing.Hash, parse func(index int, value []byte) error) error {
+	if len(hashes) == 0 {
+		return nil
+	}
+	order := make([]int, len(hashes))
+	for index := range order {
+		order[index] = index
+	}
+	slices.SortFunc(order, func(left, right int) int { return bytes.Compare(hashes[left][:], hashes[right][:]) })
+	return d.use(func() error {
+		// A filter of the last level is larger than a block, so it pays only when many keys share it.
+		iterator, err := d.pebble.NewIter(&pebble.IterOptions{UseL6Filters: len(hashes) >= 256})
+		if err != nil {
+			return d.checkRead(err)
+		}
+		key := []byte(prefix)
+		for _, index := range order {
+			var value []byte
+			if key = append(key[:len(prefix)], hashes[index][:]...); !iterator.SeekPrefixGE(key) {
+				err = iterator.Error()
+			} else if value, err = iterator.ValueAndErr(); err == nil {
+				err = parse(index, value)
+			}
+			if err != nil {
+				break
+			}
+		}
+		return d.checkRead(errors.Join(err, iterator.Close()))
+	})
 }
 
 func getDecoded[T any](d *database, key []byte) (decoded T, found bool, err error) {

@@ -106,12 +106,13 @@ func groupByID(entries []manifest.Entry, visit func([]manifest.Entry) error) err
 
 // writeIndex adds to writes the index changes for entries: all that changed after update.base.
 func (l *Ledger) writeIndex(writes batch, update *indexUpdate, entries []manifest.Entry) error {
-	return groupByID(entries, func(changed []manifest.Entry) error {
+	priors, err := l.lookupRecords(entries)
+	if err != nil {
+		return err
+	}
+	return groupByID(entries, func(changed []manifest.Entry) (err error) {
 		object := changed[0].Object
-		prior, exists, err := l.LookupID(object.ID)
-		if err != nil {
-			return err
-		}
+		prior, exists := priors[object.ID]
 		unchangedPath := ""
 		if !exists {
 			writes.set(makeHashKey(sha256Prefix, object.SHA256), object.ID[:])

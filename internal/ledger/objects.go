@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -25,6 +26,9 @@ type ObjectRecord struct {
 
 // IsLive reports whether any path has the object.
 func (r ObjectRecord) IsLive() bool { return r.RetiredEpoch == 0 }
+
+// scanBatchEntryCount is the number of records that ScanAdded reads at a time.
+const scanBatchEntryCount = 4096
 
 var errTruncatedRecord = errors.New("the record is truncated")
 
@@ -97,12 +101,44 @@ func (l *Ledger) LookupSHA256(sha256 signing.Hash) (ObjectRecord, bool, error) {
 // objectIndex implements [changeset.ObjectIndex].
 type objectIndex struct{ ledger *Ledger }
 
-func (o objectIndex) FindObject(id content.ID, sha256 signing.Hash) (content.Object, bool, error) {
-	record, ok, err := o.ledger.LookupID(id)
-	if !ok && err == nil {
-		record, ok, err = o.ledger.LookupSHA256(sha256)
+func (o objectIndex) FindObjects(objects []content.Object) (map[int]content.Object, error) {
+	ids, hashes := make([]signing.Hash, len(objects)), make([]signing.Hash, len(objects))
+	for index, object := range objects {
+		ids[index], hashes[index] = object.ID, object.SHA256
 	}
-	return record.Object, ok, err
+	found := map[int]content.Object{}
+	err := o.ledger.database.getAll(objectPrefix, ids, func(index int, value []byte) error {
+		record, err := parseObjectRecord(ids[index][:], value)
+		found[index] = record.Object
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	var foundBySHA256 []int
+	err = o.ledger.database.getAll(sha256Prefix, hashes, func(index int, _ []byte) error {
+		if _, ok := found[index]; !ok {
+			foundBySHA256 = append(foundBySHA256, index)
+		}
+		return nil
+	})
+	for _, index := range foundBySHA256 {
+		record, _, lookupErr := o.ledger.LookupSHA256(hashes[index])
+		found[index], err = record.Object, cmp.Or(err, lookupErr)
+	}
+	return found, err
+}
+
+// lookupRecords is [Ledger.LookupID] for the objects of many entries. It omits unknown ones.
+func (l *Ledger) lookupRecords(entries []manifest.Entry) (map[content.ID]ObjectRecord, error) {
+	ids, records := make([]content.ID, len(entries)), map[content.ID]ObjectRecord{}
+	for index, entry := range entries {
+		ids[index] = entry.Object.ID
+	}
+	return records, l.database.getAll(objectPrefix, ids, func(index int, value []byte) (err error) {
+		records[ids[index]], err = parseObjectRecord(ids[index][:], value)
+		return err
+	})
 }
 
 // ScanShard calls visit, in order of ID and until it returns false, for each object of shard,
@@ -127,21 +163,37 @@ func (l *Ledger) ScanShard(shard uint32, visit func(ObjectRecord) bool) error {
 // is called. An object with several paths is visited at most twice. The cost is
 // proportional to the number of entries changed since afterEpoch.
 func (l *Ledger) ScanAdded(afterEpoch uint64, visit func(ObjectRecord) bool) error {
-	var lookupErr error
 	state := l.Current()
 	visited := map[content.ID]bool{} // Only objects whose record names another path.
-	err := state.Tree.ScanChanged("", manifest.Key{}, afterEpoch, func(entry manifest.Entry) bool {
-		if !entry.IsLive() || visited[entry.Object.ID] {
-			return true
+	for after := (manifest.Key{}); ; {
+		var entries []manifest.Entry
+		err := state.Tree.ScanChanged("", after, afterEpoch, func(entry manifest.Entry) bool {
+			if after = entry.Key(); entry.IsLive() {
+				entries = append(entries, entry)
+			}
+			return len(entries) < scanBatchEntryCount
+		})
+		if err != nil {
+			return l.checkMissingPage(state, err)
 		}
-		var record ObjectRecord
-		if record, _, lookupErr = l.LookupID(entry.Object.ID); lookupErr != nil {
-			return false
+		records, err := l.lookupRecords(entries)
+		if err != nil {
+			return err
 		}
-		if record.Path != entry.Path {
-			visited[entry.Object.ID] = true
+		for _, entry := range entries {
+			record := records[entry.Object.ID]
+			if !record.IsLive() || record.AddedEpoch <= afterEpoch || visited[entry.Object.ID] {
+				continue
+			}
+			if record.Path != entry.Path {
+				visited[entry.Object.ID] = true
+			}
+			if !visit(record) {
+				return nil
+			}
 		}
-		return !record.IsLive() || record.AddedEpoch <= afterEpoch || visit(record)
-	})
-	return errors.Join(l.checkMissingPage(state, err), lookupErr)
+		if len(entries) < scanBatchEntryCount {
+			return nil
+		}
+	}
 }
