@@ -43,23 +43,22 @@ Progress goes to standard error, and the summary to standard output.`,
 			if err != nil {
 				return usageError{err}
 			}
-			var report benchmark.Report
-			runBenchmark := func(network *testnet.Network) (err error) {
-				report, err = benchmark.Run(command.Context(), network, options)
-				return err
+			runBenchmark := func(network *testnet.Network) error {
+				report, err := benchmark.Run(command.Context(), network, options)
+				if err != nil {
+					return err
+				}
+				printResult(command, printJSON, report)
+				return report.CheckPromises()
 			}
 			if networkOptions.Directory == "" {
-				err = runOnTemporaryNetwork(command, networkOptions, runBenchmark)
-			} else if network, openErr := testnet.Open(networkOptions.Directory); openErr != nil {
-				err = openErr
-			} else {
-				err = runBenchmark(network)
+				return runOnTemporaryNetwork(command, networkOptions, runBenchmark)
 			}
+			network, err := testnet.Open(networkOptions.Directory)
 			if err != nil {
 				return err
 			}
-			printResult(command, printJSON, report)
-			return report.CheckPromises()
+			return runBenchmark(network)
 		},
 	}
 	flags := command.Flags()

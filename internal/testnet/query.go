@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
@@ -123,4 +124,24 @@ func (s Server) FetchHolders(ctx context.Context, id signing.Hash) (HolderReport
 // FetchEvidence returns the evidence file that the server holds against the server id.
 func (s Server) FetchEvidence(ctx context.Context, id signing.PublicKey) ([]byte, error) {
 	return Fetch(ctx, s.PublicURL+"/v1/evidence/"+id.String())
+}
+
+// SumMetrics adds each of the given series of /metrics, written with its labels, over servers.
+func SumMetrics(ctx context.Context, servers []Server, series ...string) ([]float64, error) {
+	sums := make([]float64, len(series))
+	for _, server := range servers {
+		text, err := Fetch(ctx, server.AdminURL+"/metrics")
+		if err != nil {
+			return nil, err
+		}
+		for index, name := range series {
+			_, rest, _ := strings.Cut(string(text), "\n"+name+" ")
+			var value float64
+			if _, err := fmt.Sscan(rest, &value); err != nil {
+				return nil, fmt.Errorf("%s has no value for the metric %s: %w", server.Name, name, err)
+			}
+			sums[index] += value
+		}
+	}
+	return sums, nil
 }

@@ -96,10 +96,11 @@ func waitForReports(ctx context.Context, observers, subjects []Server, check fun
 }
 
 // WaitUntilWritable waits until a new network accepts a publish, without publishing anything: every
-// local server is ready, and the servers of the archive file vote and know the public URL of every server.
+// started server is ready, and the servers of the archive file vote and know the public URL of each.
 func (n *Network) WaitUntilWritable(ctx context.Context) error {
 	state := n.State()
-	if err := WaitUntilReady(ctx, state.Select(isLocal)); err != nil {
+	started := state.Select(func(server Server) bool { return server.Remote || server.PID != 0 })
+	if err := WaitUntilReady(ctx, State{Servers: started}.Select(isLocal)); err != nil {
 		return fmt.Errorf("wait until the servers are ready: %w", err)
 	}
 	err := WaitForEach(ctx, state.SelectBootstrapServers(), func(server Server) error {
@@ -112,7 +113,7 @@ func (n *Network) WaitUntilWritable(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("wait until a quorum has started: %w", err)
 	}
-	err = waitForReports(ctx, state.SelectBootstrapServers(), state.Servers, func(report ServerReport) error {
+	err = waitForReports(ctx, state.SelectBootstrapServers(), started, func(report ServerReport) error {
 		if report.PublicURL == "" {
 			return errors.New("no attestation has arrived")
 		}

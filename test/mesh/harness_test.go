@@ -28,9 +28,13 @@ const (
 	repairDeadline    = 120 * time.Second
 )
 
-const testAcceleration = 10
+const (
+	testAcceleration = 10
+	// runningSybilCount bounds the admitted Sybil servers that run as processes, unless -long is set.
+	runningSybilCount = 20
+)
 
-var useDefaultPolicy = flag.Bool("long", false, "use the default policy, and pause a server for a full 10 minutes")
+var useDefaultPolicy = flag.Bool("long", false, "use the default policy, run all 700 Sybil servers, and pause a server for a full 10 minutes")
 
 var binaryDirectory string
 
@@ -96,7 +100,7 @@ func startMesh(t *testing.T, topology testnet.Topology) *testMesh {
 			t.Error(err)
 		}
 	})
-	mesh.Network, err = testnet.Up(mesh.newContext(), testnet.Options{
+	mesh.Network, err = testnet.Create(testnet.Options{
 		Topology: topology, Directory: directory, BinaryDirectory: binaryDirectory, Attached: true, Environment: []string{"GOMAXPROCS=2"},
 	})
 	mesh.require(err)
@@ -105,6 +109,12 @@ func startMesh(t *testing.T, topology testnet.Topology) *testMesh {
 			t.Error(err)
 		}
 	})
+	names := testnet.Names(mesh.State().Servers)
+	if !*useDefaultPolicy {
+		names = names[:min(len(names), topology.ServerCount+runningSybilCount)]
+	}
+	mesh.require(mesh.Start(names...))
+	mesh.require(mesh.WaitUntilWritable(mesh.newContext()))
 	return mesh
 }
 

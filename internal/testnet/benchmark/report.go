@@ -38,14 +38,16 @@ type MemoryResult struct {
 	MaxResidentBytes   int64 `json:"max_resident_bytes"`
 }
 
-// IdleResult is the mean cost of one idle server. Read and written bytes include files as well as
-// sockets, so they are upper bounds on its network traffic.
+// IdleResult is the mean cost of one idle server. Peer bytes omit the auditors' public reads. Read
+// and written bytes include those and files too, so they are upper bounds on its network traffic.
 type IdleResult struct {
-	CPUPercent             float64      `json:"cpu_percent"`
-	ReadBytesPerSecond     float64      `json:"read_bytes_per_second"`
-	WrittenBytesPerSecond  float64      `json:"written_bytes_per_second"`
-	DiskReadBytesPerSecond float64      `json:"disk_read_bytes_per_second"`
-	Memory                 MemoryResult `json:"memory"`
+	CPUPercent                 float64      `json:"cpu_percent"`
+	PeerSentBytesPerSecond     float64      `json:"peer_sent_bytes_per_second"`
+	PeerReceivedBytesPerSecond float64      `json:"peer_received_bytes_per_second"`
+	ReadBytesPerSecond         float64      `json:"read_bytes_per_second"`
+	WrittenBytesPerSecond      float64      `json:"written_bytes_per_second"`
+	DiskReadBytesPerSecond     float64      `json:"disk_read_bytes_per_second"`
+	Memory                     MemoryResult `json:"memory"`
 }
 
 // ReadResult describes one read case. CPU figures include everything else that the processes did.
@@ -93,8 +95,8 @@ func (m MemoryResult) String() string {
 }
 
 func (i IdleResult) String() string {
-	return fmt.Sprintf("idle per server: cpu=%.2f%% written=%.1fKB/s read=%.1fKB/s disk_read=%.1fKB/s %s",
-		i.CPUPercent, i.WrittenBytesPerSecond/1e3, i.ReadBytesPerSecond/1e3, i.DiskReadBytesPerSecond/1e3, i.Memory)
+	return fmt.Sprintf("idle per server: cpu=%.2f%% peer_sent=%.1fKB/s peer_received=%.1fKB/s written=%.1fKB/s read=%.1fKB/s disk_read=%.1fKB/s %s",
+		i.CPUPercent, i.PeerSentBytesPerSecond/1e3, i.PeerReceivedBytesPerSecond/1e3, i.WrittenBytesPerSecond/1e3, i.ReadBytesPerSecond/1e3, i.DiskReadBytesPerSecond/1e3, i.Memory)
 }
 
 func (r ReadResult) String() string {

@@ -79,6 +79,13 @@ func (r *runner) measureMemory() (result MemoryResult, err error) {
 
 func (r *runner) measureIdle(ctx context.Context) (*IdleResult, error) {
 	r.logProgress("measuring the idle cost for %v", r.IdleDuration)
+	// The metrics are read outside the window, so that serving them does not count as idle cost.
+	servers, trafficSeries := r.selectResponsiveServers(), []string{"mirrormesh_peer_sent_bytes_total", "mirrormesh_peer_received_bytes_total"}
+	trafficStartTime := time.Now()
+	trafficBefore, err := testnet.SumMetrics(ctx, servers, trafficSeries...)
+	if err != nil {
+		return nil, err
+	}
 	before := r.sampleServerCounters()
 	startTime := time.Now()
 	if err := testnet.Sleep(ctx, r.IdleDuration); err != nil {
@@ -90,13 +97,20 @@ func (r *runner) measureIdle(ctx context.Context) (*IdleResult, error) {
 	if err != nil {
 		return nil, err
 	}
+	trafficServerSeconds := time.Since(trafficStartTime).Seconds() * float64(len(servers))
+	trafficAfter, err := testnet.SumMetrics(ctx, servers, trafficSeries...)
+	if err != nil {
+		return nil, err
+	}
 	serverSeconds := seconds * float64(len(r.network.State().Select(testnet.Server.IsRunning)))
 	result := &IdleResult{
-		CPUPercent:             100 * (after.CPUTime - before.CPUTime).Seconds() / serverSeconds,
-		ReadBytesPerSecond:     float64(after.ReadBytes-before.ReadBytes) / serverSeconds,
-		WrittenBytesPerSecond:  float64(after.WrittenBytes-before.WrittenBytes) / serverSeconds,
-		DiskReadBytesPerSecond: float64(after.DiskReadBytes-before.DiskReadBytes) / serverSeconds,
-		Memory:                 memory,
+		CPUPercent:                 100 * (after.CPUTime - before.CPUTime).Seconds() / serverSeconds,
+		PeerSentBytesPerSecond:     (trafficAfter[0] - trafficBefore[0]) / trafficServerSeconds,
+		PeerReceivedBytesPerSecond: (trafficAfter[1] - trafficBefore[1]) / trafficServerSeconds,
+		ReadBytesPerSecond:         float64(after.ReadBytes-before.ReadBytes) / serverSeconds,
+		WrittenBytesPerSecond:      float64(after.WrittenBytes-before.WrittenBytes) / serverSeconds,
+		DiskReadBytesPerSecond:     float64(after.DiskReadBytes-before.DiskReadBytes) / serverSeconds,
+		Memory:                     memory,
 	}
 	r.logProgress("%s", result)
 	return result, nil
