@@ -1,6 +1,9 @@
 package main
 
 import (
+	"cmp"
+	"os"
+
 	"github.com/spf13/cobra"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/node"
@@ -11,7 +14,8 @@ const defaultConfigFile = "/etc/mirrormesh/" + configFileName
 func init() { registerCommand(newServeCommand) }
 
 func registerConfigFlag(command *cobra.Command, configFile *string) {
-	command.Flags().StringVar(configFile, "config", defaultConfigFile, "the server's configuration `FILE`")
+	command.Flags().StringVar(configFile, "config", cmp.Or(os.Getenv("MIRRORMESH_CONFIG"), defaultConfigFile),
+		"the server's configuration `FILE`; $MIRRORMESH_CONFIG sets the default")
 }
 
 func newServeCommand(*globalOptions) *cobra.Command {

@@ -1,0 +1,183 @@
+// Package walkthrough runs the commands of the manual against real servers, without the test network.
+package walkthrough
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+)
+
+const (
+	repositoryRoot = "../.."
+	waitTimeout    = 4 * time.Minute
+)
+
+// shellPrelude replaces the commands that need root. The test starts and stops the servers itself.
+const shellPrelude = `set -euo pipefail
+sudo() { "$@"; }
+apt() { :; }
+systemctl() { :; }
+install() { cp "${@: -2}"; }
+`
+
+var blockPattern = regexp.MustCompile("(?ms)^```(\\w+)\n(.*?)^```$")
+
+// manual is one page of the documentation.
+type manual struct {
+	sections map[string]string
+	isRun    map[string]bool
+}
+
+// loadManual reads a page. The test fails if it leaves a section with commands unused.
+func loadManual(t *testing.T, name string) *manual {
+	t.Helper()
+	text, err := os.ReadFile(filepath.Join(repositoryRoot, name))
+	requireSuccess(t, err)
+	page := &manual{sections: map[string]string{}, isRun: map[string]bool{}}
+	for _, section := range strings.Split(string(text), "\n## ")[1:] {
+		heading, body, _ := strings.Cut(section, "\n")
+		page.sections[heading] = body
+	}
+	t.Cleanup(func() {
+		for heading, body := range page.sections {
+			if strings.Contains(body, "```sh\n") && !page.isRun[heading] && !t.Failed() {
+				t.Errorf("%s: the commands of section %q were not run", name, heading)
+			}
+		}
+	})
+	return page
+}
+
+// getBlocks returns the fenced blocks of one language in a section.
+func (m *manual) getBlocks(t *testing.T, heading, language string) string {
+	t.Helper()
+	var blocks string
+	for _, match := range blockPattern.FindAllStringSubmatch(m.sections[heading], -1) {
+		if match[1] == language {
+			blocks += match[2]
+		}
+	}
+	if m.isRun[heading] = true; blocks == "" {
+		t.Fatalf("section %q has no %s block", heading, language)
+	}
+	return blocks
+}
+
+// machine is one user's working directory, with a loopback address in a prefix of its own.
+type machine struct {
+	t                           *testing.T
+	directory, host, configFile string
+	archiveFile                 string
+	// replacements maps the manual's example names to this machine's.
+	replacements []string
+	server       *exec.Cmd
+}
+
+func newMachine(t *testing.T, operator string) *machine {
+	m := &machine{t: t, directory: t.TempDir(), host: fmt.Sprintf("127.%d.%d.1", 200+rand.IntN(50), rand.IntN(256))}
+	m.configFile, m.archiveFile = m.joinPath("etc/config.toml"), m.joinPath("etc/archive.json")
+	m.replacements = []string{
+		"mirror.example.edu", m.host, "mirror.example.org", m.host, "127.0.0.1", m.host,
+		"/etc/mirrormesh", m.joinPath("etc"), "/srv/rsync", m.joinPath("rsync"), "Example Institute", operator,
+	}
+	t.Cleanup(func() {
+		m.stopServer()
+		if log, _ := os.ReadFile(m.joinPath("server.log")); t.Failed() {
+			t.Logf("log of %s:\n%s", operator, log[max(0, len(log)-4000):])
+		}
+	})
+	return m
+}
+
+func (m *machine) joinPath(name string) string { return filepath.Join(m.directory, name) }
+
+func (m *machine) newCommand(ctx context.Context, script string) *exec.Cmd {
+	binaryDirectory, err := filepath.Abs(filepath.Join(repositoryRoot, "bin"))
+	requireSuccess(m.t, err)
+	command := exec.CommandContext(ctx, "bash", "-c", shellPrelude+strings.NewReplacer(m.replacements...).Replace(script))
+	command.Dir, command.WaitDelay = m.directory, time.Second
+	command.Env = append(os.Environ(), "PATH="+binaryDirectory+":"+os.Getenv("PATH"), "no_proxy=*",
+		"MIRRORMESH_ARCHIVE="+m.archiveFile, "MIRRORMESH_CONFIG="+m.configFile, "MIRRORMESH_CACHE="+m.joinPath("cache"))
+	return command
+}
+
+func (m *machine) tryScript(script string) (string, error) {
+	ctx, cancel := context.WithTimeout(m.t.Context(), waitTimeout)
+	defer cancel()
+	output, err := m.newCommand(ctx, script).CombinedOutput()
+	return string(output), err
+}
+
+// runScript fails the test unless script succeeds and prints each of expectedTexts.
+func (m *machine) runScript(script string, expectedTexts ...string) string {
+	m.t.Helper()
+	output, err := m.tryScript(script)
+	if err != nil {
+		m.t.Fatalf("%v from:\n%s\noutput:\n%s", err, script, output)
+	}
+	for _, expected := range expectedTexts {
+		if !strings.Contains(output, expected) {
+			m.t.Fatalf("expected %q from:\n%s\noutput:\n%s", expected, script, output)
+		}
+	}
+	return output
+}
+
+func (m *machine) runSection(page *manual, heading string, expectedTexts ...string) {
+	m.t.Helper()
+	startTime := time.Now()
+	m.runScript(page.getBlocks(m.t, heading, "sh"), expectedTexts...)
+	m.t.Logf("%s: %v", heading, time.Since(startTime).Round(time.Millisecond))
+}
+
+// waitUntil repeats script until it succeeds.
+func (m *machine) waitUntil(script string) {
+	m.t.Helper()
+	for deadline := time.Now().Add(waitTimeout); ; time.Sleep(500 * time.Millisecond) {
+		output, err := m.tryScript(script)
+		if err == nil {
+			return
+		} else if time.Now().After(deadline) {
+			m.t.Fatalf("%v after timeout=%v from:\n%s\noutput:\n%s", err, waitTimeout, script, output)
+		}
+	}
+}
+
+func (m *machine) waitForState(state string) {
+	m.t.Helper()
+	m.waitUntil(`test "$(curl -s http://127.0.0.1:8472/readyz | jq -r .state)" = ` + state)
+}
+
+func (m *machine) startServer() {
+	m.server = m.newCommand(context.Background(), "exec mirrormesh serve 2>>server.log")
+	requireSuccess(m.t, m.server.Start())
+}
+
+// stopServer requires a graceful shutdown.
+func (m *machine) stopServer() {
+	if server := m.server; server != nil {
+		m.server = nil
+		requireSuccess(m.t, server.Process.Signal(syscall.SIGTERM))
+		requireSuccess(m.t, server.Wait())
+	}
+}
+
+func (m *machine) copyFrom(other *machine, source, destination string) {
+	m.t.Helper()
+	m.runScript(fmt.Sprintf("cp -r %q %q", other.joinPath(source), destination))
+}
+
+func requireSuccess(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
