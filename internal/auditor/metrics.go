@@ -27,14 +27,6 @@ func newMetrics(registerer prometheus.Registerer, s *Service) *metrics {
 			}
 			return count
 		})
-		factory.NewGaugeFunc(prometheus.GaugeOpts{
-			Name: "mirrormesh_own_state", Help: "1 for the state that this server is in, otherwise 0.", ConstLabels: labels,
-		}, func() float64 {
-			if own := s.Snapshot().Find(s.key); own != nil && own.State == state {
-				return 1
-			}
-			return 0
-		})
 	}
 	return &metrics{
 		audits: factory.NewCounterVec(prometheus.CounterOpts{
