@@ -29,6 +29,8 @@ const (
 	failureTimeout         = 20 * time.Second
 	slowDiskBytesPerSecond = 20 << 20
 	slowDiskObjectDuration = 5 * time.Millisecond
+	// firstReceiptFactor multiplies the stall timeout until some holder has signed a receipt.
+	firstReceiptFactor = 8
 	// progressQuantum is the byte count that counts as progress, so that a trickle does not.
 	progressQuantum = 32 << 10
 	maxErrorBytes   = 300
@@ -41,7 +43,7 @@ func (e *sourceError) Unwrap() error { return e.error }
 
 // transfer sends some items of a batch to one holder.
 type transfer struct {
-	batch       *Batch
+	batch       *collector
 	mirror      download.Mirror
 	itemIndexes []uint32
 	// isStalled belongs to the collector's goroutine.
@@ -97,10 +99,19 @@ func (t *transfer) watchProgress(ctx context.Context, diskTime time.Duration, re
 			progressTime, progressByteCount = time.Now(), t.sentByteCount.Load()
 		case idleTime > failureTimeout+2*diskTime:
 			cancel(fmt.Errorf("no progress for %v", idleTime.Round(time.Second)))
-		case idleTime > stallTimeout+diskTime:
+		case idleTime > t.batch.computeStallTimeout(stallTimeout+diskTime):
 			reportStall()
 		}
 	}
+}
+
+// computeStallTimeout stretches timeout by the pace of the other holders. When all of them are
+// slow, further copies would only add to the load.
+func (c *collector) computeStallTimeout(timeout time.Duration) time.Duration {
+	if slowest := time.Duration(c.slowestReceiptDuration.Load()); slowest > 0 {
+		return max(timeout, 2*slowest)
+	}
+	return firstReceiptFactor * timeout
 }
 
 func (t *transfer) post(ctx context.Context, header protocol.UploadHeader) (protocol.UploadResult, error) {

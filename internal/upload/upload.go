@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/changeset"
@@ -65,6 +66,7 @@ type event struct {
 	transfer  *transfer
 	isStalled bool
 	receipt   changeset.AttachedReceipt
+	duration  time.Duration
 	err       error
 }
 
@@ -79,6 +81,8 @@ type collector struct {
 	events       chan event
 	slots        chan struct{}
 	transfers    sync.WaitGroup
+	// slowestReceiptDuration is written by the collector and read by the transfers.
+	slowestReceiptDuration atomic.Int64
 }
 
 // Run uploads the batch to every ranked holder. As soon as each object has enough receipts it
@@ -156,7 +160,7 @@ func (c *collector) assignHolders(ctx context.Context, holderTarget int) {
 				continue
 			}
 			if transfers[key] == nil {
-				transfers[key] = &transfer{batch: &c.Batch, mirror: mirror}
+				transfers[key] = &transfer{batch: c, mirror: mirror}
 			}
 			transfers[key].itemIndexes = append(transfers[key].itemIndexes, uint32(index))
 			state.activeCount++
@@ -182,12 +186,13 @@ func (c *collector) runTransfer(ctx context.Context, t *transfer) {
 	}
 	// A stalled transfer gives up its slot, so that paused servers cannot block the others.
 	releaseSlot := sync.OnceFunc(func() { <-c.slots })
+	startTime := time.Now()
 	receipt, err := t.run(ctx, func() {
 		releaseSlot()
 		report(event{transfer: t, isStalled: true})
 	})
 	releaseSlot()
-	report(event{transfer: t, receipt: receipt, err: err})
+	report(event{transfer: t, receipt: receipt, duration: time.Since(startTime), err: err})
 }
 
 func (c *collector) record(next event) {
@@ -206,6 +211,7 @@ func (c *collector) record(next event) {
 	c.runningCount--
 	if hasReceipt {
 		c.receipts = append(c.receipts, next.receipt)
+		c.slowestReceiptDuration.Store(max(c.slowestReceiptDuration.Load(), int64(next.duration)))
 	} else {
 		c.failures[t.mirror.ID] = fmt.Errorf("mirror %s: %w", t.mirror.URL, next.err)
 	}
