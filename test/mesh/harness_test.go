@@ -144,8 +144,10 @@ func (m *testMesh) checkHonestServers() error {
 		if server.PID != 0 && !server.IsRunning() {
 			errs = append(errs, fmt.Errorf("%s exited by itself:\n%s", server.Name, server.ReadLogTail()))
 		}
-		if log, err := os.ReadFile(server.LogFile); err != nil || bytes.Contains(log, []byte("goroutine ")) {
-			errs = append(errs, fmt.Errorf("%s is unreadable (%w) or holds a stack trace", server.LogFile, err))
+		if log, err := os.ReadFile(server.LogFile); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			errs = append(errs, err) // A server that never started has no log.
+		} else if bytes.Contains(log, []byte("goroutine ")) {
+			errs = append(errs, fmt.Errorf("%s holds a stack trace", server.LogFile))
 		}
 	}
 	errs = append(errs, testnet.WaitForEach(m.newContext(), m.selectObservers(), func(observer testnet.Server) error {

@@ -32,15 +32,16 @@ func TestParseTraceAcceptsSavedVariants(t *testing.T) {
 
 func TestParseTraceNamesTheCause(t *testing.T) {
 	for text, expected := range map[string]string{
-		"":                         "no header",
-		"offset_us,path\n0,a\n":    "line 1: the header",
-		"offset_us\tpath\tpath\n":  "column path twice",
-		cleanTrace + "\n1.5\ta\n":  `line 5: offset_us="1.5"`,
-		cleanTrace + "-1\ta\n":     `offset_us="-1"`,
-		cleanTrace + "7\n":         "line 4: 1 tab-separated fields",
-		cleanTrace + "7\t\t0-1\n":  "path is empty",
-		cleanTrace + "7\ta\t9-2\n": "line 4: byte_range",
-		strings.Repeat("x", 2<<20): "at most 1048576 bytes",
+		"":                           "no header",
+		"offset_us\tpath\tx\r0\ta\r": "CR alone",
+		"offset_us,path\n0,a\n":      "line 1: the header",
+		"offset_us\tpath\tpath\n":    "column path twice",
+		cleanTrace + "\n1.5\ta\n":    `line 5: offset_us="1.5"`,
+		cleanTrace + "-1\ta\n":       `offset_us="-1"`,
+		cleanTrace + "7\n":           "line 4: 1 tab-separated fields",
+		cleanTrace + "7\t\t0-1\n":    "path is empty",
+		cleanTrace + "7\ta\t9-2\n":   "line 4: byte_range",
+		strings.Repeat("x", 2<<20):   "at most 1048576 bytes",
 	} {
 		if _, err := ParseTrace(strings.NewReader(text)); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("ParseTrace(%.80q) = %v, expected an error with %q", text, err, expected)

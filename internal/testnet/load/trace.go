@@ -77,6 +77,9 @@ func ParseTrace(source io.Reader) ([]Request, error) {
 func parseHeader(fields []string) (*columns, error) {
 	names := make([]string, len(fields))
 	for index, field := range fields {
+		if strings.Contains(strings.TrimSpace(field), "\r") {
+			return nil, errors.New("lines end in CR alone; save the trace with LF or CRLF line endings")
+		}
 		name := strings.ToLower(strings.TrimSpace(field))
 		if slices.Contains([]string{"offset_us", "path", "byte_range"}, name) && slices.Contains(names[:index], name) {
 			return nil, fmt.Errorf("the header has the column %s twice", name)

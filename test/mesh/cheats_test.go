@@ -1,0 +1,194 @@
+package mesh
+
+import (
+	"errors"
+	"math/rand/v2"
+	"net/http"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/attestation"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/evidence"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testnet"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testnet/dataset"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/trustfile"
+)
+
+// cheatTopology has one non-voter in each operator, at the odd indexes.
+var cheatTopology = testnet.Topology{OperatorCount: 9, ServerCount: 18}
+
+// startCheats turns one non-voter of each of the first operators into a cheat.
+func (m *testMesh) startCheats(kinds ...string) []testnet.Server {
+	m.t.Helper()
+	var indexes []int
+	for position, kind := range kinds {
+		indexes = append(indexes, 2*position+1)
+		m.require(m.SetByzantine(kind, m.selectNames(2*position+1)...))
+	}
+	return m.selectServers(indexes...)
+}
+
+// requireNoDamage checks that every honest server is verified, that a save still works, and that
+// nothing saved is lost.
+func (m *testMesh) requireNoDamage() {
+	m.t.Helper()
+	m.waitForState(m.selectResponsive(), testnet.StateVerified)
+	m.publish("final", 10, dataset.MixedSizes)
+	m.requireOneRootPerEpoch()
+	m.requireSavedFiles()
+}
+
+// drawSmallOrLarge gives one file in 20 a size at which parts of it can be dropped.
+func drawSmallOrLarge(random *rand.Rand) int64 {
+	if random.IntN(20) == 0 {
+		return 400_000
+	}
+	return 1 + random.Int64N(4000)
+}
+
+func TestEveryCheatLosesItsHolderCredit(t *testing.T) {
+	t.Parallel()
+	// A mesh has at most 6 cheats, so each file keeps an honest holder.
+	for name, group := range map[string]struct {
+		fileCount int
+		// Those that sign a lie end excluded. The others end unverified, or excluded.
+		signingKinds, otherKinds []string
+	}{
+		"bytes":             {40, []string{"wrong-bytes", "shifted-bytes", "truncated-bytes"}, []string{"trickled-bytes", "claim-all-shards"}},
+		"bytes for readers": {40, nil, []string{"wrong-bytes-readers", "shifted-bytes-readers", "truncated-bytes-readers", "trickled-bytes-readers"}},
+		"selective bytes":   {40, nil, []string{"wrong-bytes-selective"}},
+		"random and small":  {300, []string{"drop-files", "drop-smallest"}, []string{"drop-files-silent", "drop-files-admit", "drop-smallest-silent", "drop-smallest-admit"}},
+		"cold and parts":    {300, []string{"drop-coldest", "drop-parts"}, []string{"drop-coldest-silent", "drop-coldest-admit", "drop-parts-silent", "drop-parts-admit"}},
+		"attestations":      {40, []string{"equivocate-inventory", "equivocate-root", "equivocate-root-incarnations"}, []string{"equivocate-inventory-incarnations", "receipt-without-storing"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			mesh := startMesh(t, cheatTopology)
+			mesh.publishAndWait("before", group.fileCount, drawSmallOrLarge)
+			cheats := mesh.startCheats(slices.Concat(group.signingKinds, group.otherKinds)...)
+			mesh.require(testnet.WaitUntilReady(mesh.newContext(), cheats))
+			mesh.publish("during", 20, drawSmallOrLarge)
+			for _, cheat := range cheats[:len(group.signingKinds)] {
+				mesh.requireExclusion(cheat)
+			}
+			mesh.requireLastingDistrust(cheats, mesh.files)
+			mesh.requireNoDamage()
+		})
+	}
+}
+
+func TestACheatingVoterIsExcludedAndNoSaveIsLost(t *testing.T) {
+	t.Parallel()
+	for _, kind := range []string{"equivocate-vote", "split-proposal", "omit-file"} {
+		t.Run(kind, func(t *testing.T) {
+			mesh := startMesh(t, testnet.Topology{OperatorCount: 5})
+			mesh.publish("before", 10, dataset.MixedSizes)
+			mesh.require(mesh.SetByzantine(kind, "server-002"))
+			stopPublishing := mesh.keepPublishing("during")
+			mesh.requireExclusion(mesh.selectServers(2)[0])
+			stopPublishing()
+			mesh.requireNoDamage()
+		})
+	}
+}
+
+func TestAFalseRepairerIsDistrustedAndReplaced(t *testing.T) {
+	mesh := startMesh(t, testnet.Topology{OperatorCount: 12})
+	files := mesh.publishAndWait("data", 40, drawSmallOrLarge)
+	holders := mesh.selectHolders(files[0])
+	others := mesh.State().Select(func(server testnet.Server) bool { return !slices.Contains(holders, server) })
+	mesh.require(mesh.SetByzantine("false-repair", testnet.Names(others[:2])...))
+	cheats := mesh.State().Select(func(server testnet.Server) bool { return server.Byzantine != "" })
+	mesh.require(testnet.WaitUntilReady(mesh.newContext(), cheats))
+	mesh.waitForState(cheats, testnet.StateVerified)
+	mesh.require(mesh.Kill(testnet.Names(holders[3:])...))
+	mesh.waitForState(holders[3:], testnet.StateUnverified)
+	// The cheats lose their credit for as long as they report a repair that they do not do.
+	mesh.waitForState(cheats, testnet.StateUnverified)
+	mesh.waitForHolders(files, mesh.policy.RepairThreshold+1)
+	for _, file := range files {
+		report, err := mesh.selectResponsive()[0].FetchHolders(t.Context(), file.ID)
+		mesh.require(err)
+		for _, cheat := range cheats {
+			if report.Includes(cheat) && !cheat.HasObject(file.ID) {
+				t.Errorf("%s counts as a holder of %s, which it only promised to repair", cheat.Name, file.Path)
+			}
+		}
+	}
+	mesh.requireSavedFiles()
+}
+
+// These cheats store and prove their files and sign no lie about themselves, so nothing counts as
+// evidence against them. They must change nobody's state, and must not shield another cheat.
+func TestAccusationsAndFloodsChangeNoState(t *testing.T) {
+	t.Parallel()
+	for name, group := range map[string]struct {
+		kinds []string
+		// refusalMetric rises on honest servers, which shows that the cheats were active.
+		refusalMetric string
+	}{
+		"verdicts":    {[]string{"false-accusation", "collude", "invalid-challenges"}, invalidReportMetric},
+		"collusion":   {[]string{"collude", "collude", "collude"}, ""},
+		"evidence":    {[]string{"forged-evidence", "replayed-evidence", "cross-archive-evidence"}, invalidReportMetric},
+		"withholding": {slices.Repeat([]string{"withhold-gossip"}, 6), ""},
+		"flooding":    {[]string{"flood"}, "mirrormesh_voter_invalid_messages_total"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			mesh := startMesh(t, cheatTopology)
+			files := mesh.publishAndWait("before", 40, drawSmallOrLarge)
+			mesh.require(testnet.WaitUntilReady(mesh.newContext(), mesh.startCheats(group.kinds...)))
+			mesh.require(errors.Join(mesh.SetByzantine("claim-all-shards", "server-015"), mesh.SetByzantine("wrong-bytes", "server-017")))
+			mesh.requireExclusion(mesh.selectServers(17)[0])
+			mesh.requireLastingDistrust(mesh.selectServers(15), files)
+			if group.refusalMetric != "" {
+				if sums, err := testnet.SumMetrics(t.Context(), mesh.selectResponsive(), group.refusalMetric); err != nil || sums[0] == 0 {
+					t.Errorf("SumMetrics(%s) = %v, %v, expected refusals", group.refusalMetric, sums, err)
+				}
+			}
+			mesh.requireNoDamage()
+		})
+	}
+}
+
+const invalidReportMetric = `mirrormesh_gossip_reports_total{result="invalid"}`
+
+// buildDoubleAttestation returns evidence against key that is valid in the given archive.
+func (m *testMesh) buildDoubleAttestation(key signing.PrivateKey, archiveID signing.Hash) evidence.Evidence {
+	first := attestation.Statement{Sequence: 1, PublicURL: "http://first.invalid", PeerAddress: "first.invalid:1"}
+	second := first
+	second.Inventory.Shards = attestation.NewShardSet(1)
+	result := evidence.NewDoubleAttestation(archiveID, signing.Sign(key, archiveID, first), signing.Sign(key, archiveID, second))
+	_, err := result.Verify(archiveID)
+	m.require(err)
+	return result
+}
+
+func (m *testMesh) requireEvidenceStatus(expected int, submitted evidence.Evidence) {
+	m.t.Helper()
+	path := filepath.Join(m.writeTree(map[string][]byte{"evidence": evidence.EncodeFile(submitted)}), "evidence")
+	m.requireStatus(expected, "--data-binary", "@"+path, m.selectResponsive()[0].PublicURL+"/v1/evidence")
+}
+
+func (m *testMesh) loadArchive() trustfile.File {
+	m.t.Helper()
+	archive, err := trustfile.Load(m.State().ArchiveFile)
+	m.require(err)
+	return archive
+}
+
+func TestEvidenceFromAnotherArchiveExcludesNobody(t *testing.T) {
+	mesh := startMesh(t, testnet.Topology{OperatorCount: 4, ServerCount: 5})
+	accused, archiveID := mesh.selectServers(1)[0], mesh.loadArchive().ArchiveID
+	key := mesh.State().Topology.DeriveKey(accused.Name)
+	foreign := mesh.buildDoubleAttestation(key, signing.Hash{1})
+	mesh.requireEvidenceStatus(http.StatusBadRequest, foreign)
+	foreign.ArchiveID = archiveID
+	mesh.requireEvidenceStatus(http.StatusBadRequest, foreign)
+	mesh.requireNoDamage()
+
+	// The same statements, signed for this archive, do exclude it.
+	mesh.require(mesh.SetByzantine("withhold-gossip", accused.Name))
+	mesh.requireEvidenceStatus(http.StatusOK, mesh.buildDoubleAttestation(key, archiveID))
+	mesh.requireExclusion(accused)
+}
