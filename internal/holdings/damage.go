@@ -33,7 +33,9 @@ func (s *Service) ProveChunk(object content.Object, index int64) (content.ChunkP
 	if err == nil || errors.Is(err, content.ErrOutOfRange) {
 		return proof, err
 	}
-	if err := s.checkObject(object.ID, io.Discard); objectstore.IsLost(err) {
+	// Every auditor repeats an open challenge, and they share one read of what may be a large file.
+	_, err, _ = s.proofChecks.Do(object.ID.String(), func() (any, error) { return nil, s.checkObject(object.ID, io.Discard) })
+	if objectstore.IsLost(err) {
 		return content.ChunkProof{}, fmt.Errorf("%w: %w", ErrNotHeld, err)
 	} else if err != nil {
 		return content.ChunkProof{}, err

@@ -1,6 +1,7 @@
 package holdings
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -75,17 +76,20 @@ func (s *Service) Scrub(ctx context.Context) error {
 		})
 		return ctx.Err()
 	}
-	for prefix := range objectstore.PrefixCount {
-		if err := s.scrubPrefix(byte(prefix), onRead, onObject); err != nil {
-			return fmt.Errorf("scrub: %w", err)
-		}
+	var firstErr error
+	for prefix := 0; prefix < objectstore.PrefixCount && ctx.Err() == nil; prefix++ {
+		firstErr = cmp.Or(firstErr, s.scrubPrefix(byte(prefix), onRead, onObject))
 		s.withLock(func() { s.scrubStatus.Progress = float64(prefix+1) / objectstore.PrefixCount })
 	}
 	s.updateFull()
+	if err := cmp.Or(ctx.Err(), firstErr); err != nil {
+		return fmt.Errorf("scrub: %w", err)
+	}
 	return nil
 }
 
 // scrubPrefix deletes the expired objects of one directory, hashes the others and recounts it.
+// An object that cannot be checked now does not stop the others.
 func (s *Service) scrubPrefix(prefix byte, onRead writerFunc, onObject func(isDamaged bool) error) error {
 	ids, err := s.store.List(prefix)
 	quarantined, quarantineErr := s.store.ListQuarantined(prefix)
@@ -101,18 +105,19 @@ func (s *Service) scrubPrefix(prefix byte, onRead writerFunc, onObject func(isDa
 		}
 	}
 	s.logFailure("delete retired objects", s.remove(expired, s.isExpired))
+	var firstErr error
 	for _, id := range ids {
 		err := s.checkObject(id, onRead)
 		if err == nil {
 			s.withLock(func() { s.claims.markOccupied(s.getShard(id)) })
 		} else if !objectstore.IsLost(err) {
-			return err
+			firstErr = cmp.Or(firstErr, err)
 		}
 		if err := onObject(errors.Is(err, objectstore.ErrDamaged)); err != nil {
 			return err
 		}
 	}
-	return s.store.Recount(prefix)
+	return cmp.Or(firstErr, s.store.Recount(prefix))
 }
 
 func (s *Service) getScrubInterval() time.Duration {

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/ledger"
@@ -72,7 +73,8 @@ type Service struct {
 	store   *objectstore.Store
 
 	// scanMutex serializes the scans that compare the ledger with the store.
-	scanMutex sync.Mutex
+	scanMutex   sync.Mutex
+	proofChecks singleflight.Group
 	// saveMutex serializes writes of the state file.
 	saveMutex sync.Mutex
 

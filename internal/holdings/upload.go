@@ -77,21 +77,24 @@ func getUploadStatus(err error) int {
 	}
 }
 
-// uploadBody extends the connection's read deadline while the upload makes progress.
+// uploadBody fails an upload that makes too little progress. It counts only the time spent
+// waiting for the publisher, so a slow disk on this side does not end the upload.
 type uploadBody struct {
 	source     io.Reader
 	controller *http.ResponseController
-	// remainingBytes is what must arrive before the deadline is extended.
-	remainingBytes int
+	// byteCount and waitDuration are totals since the last uploadProgressBytes arrived.
+	byteCount    int
+	waitDuration time.Duration
 }
 
 func (b *uploadBody) Read(buffer []byte) (int, error) {
-	if b.remainingBytes <= 0 {
-		b.remainingBytes = uploadProgressBytes
-		_ = b.controller.SetReadDeadline(time.Now().Add(uploadProgressTimeout)) // Not every server has deadlines.
-	}
+	start := time.Now()
+	_ = b.controller.SetReadDeadline(start.Add(uploadProgressTimeout - b.waitDuration)) // Not every server has deadlines.
 	byteCount, err := b.source.Read(buffer)
-	b.remainingBytes -= byteCount
+	b.byteCount, b.waitDuration = b.byteCount+byteCount, b.waitDuration+time.Since(start)
+	if b.byteCount >= uploadProgressBytes {
+		b.byteCount, b.waitDuration = 0, 0
+	}
 	if err != nil && !errors.Is(err, io.EOF) {
 		err = refuse(http.StatusBadRequest, "read upload: %w", err)
 	}

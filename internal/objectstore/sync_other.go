@@ -7,3 +7,5 @@ import "errors"
 const canSyncVolume = false
 
 func syncVolume(string) error { return errors.ErrUnsupported }
+
+func startWriteback(File, int64, int64) {}
