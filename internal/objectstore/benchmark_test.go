@@ -13,6 +13,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/content"
 )
 
@@ -51,30 +53,41 @@ func startOtherWriter(b *testing.B) {
 	b.Cleanup(func() { cancel(); group.Wait(); _ = file.Close() })
 }
 
-// benchmarkBatches times durable, pinned batches of new objects.
-func benchmarkBatches(b *testing.B, fileSystem FileSystem, objectCount, size int) {
-	store, err := Open(b.TempDir(), Options{FileSystem: fileSystem})
-	requireNoError(b, err)
-	data, objects, ids := make([]byte, size), make([]content.Object, objectCount), make([]content.ID, objectCount)
-	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
-	b.SetBytes(int64(objectCount * size))
+// benchmarkBatches times durable, pinned batches of new objects, one in each store at a time.
+func benchmarkBatches(b *testing.B, fileSystem FileSystem, storeCount, objectCount, size int) {
+	stores, buffers := make([]*Store, storeCount), make([][]byte, storeCount)
+	for index := range stores {
+		var err error
+		stores[index], err = Open(b.TempDir(), Options{FileSystem: fileSystem})
+		requireNoError(b, err)
+		buffers[index] = make([]byte, size)
+		_, _ = rand.NewChaCha8([32]byte{}).Read(buffers[index])
+	}
+	objects, ids := make([]content.Object, objectCount), make([]content.ID, objectCount)
+	b.SetBytes(int64(storeCount * objectCount * size))
 	for first := 0; b.Loop(); first += objectCount {
 		b.StopTimer()
 		for index := range objects {
-			binary.LittleEndian.PutUint64(data, uint64(first+index))
-			objects[index] = content.DescribeBytes(data)
+			binary.LittleEndian.PutUint64(buffers[0], uint64(first+index))
+			objects[index] = content.DescribeBytes(buffers[0])
 			ids[index] = objects[index].ID
 		}
 		b.StartTimer()
-		pin, batch := store.Pin(1, ids), store.NewBatch()
-		for index, object := range objects {
-			binary.LittleEndian.PutUint64(data, uint64(first+index))
-			requireNoError(b, batch.Add(object, bytes.NewReader(data)))
+		var group errgroup.Group
+		for storeIndex, store := range stores {
+			group.Go(func() (err error) {
+				pin, batch, data := store.Pin(1, ids), store.NewBatch(), buffers[storeIndex]
+				defer pin.Close()
+				for index, object := range objects {
+					binary.LittleEndian.PutUint64(data, uint64(first+index))
+					err = errors.Join(err, batch.Add(object, bytes.NewReader(data)))
+				}
+				return errors.Join(err, batch.Commit(pin))
+			})
 		}
-		requireNoError(b, batch.Commit(pin))
-		pin.Close()
+		requireNoError(b, group.Wait())
 	}
-	b.ReportMetric(float64(b.N*objectCount)/b.Elapsed().Seconds(), "files/s")
+	b.ReportMetric(float64(b.N*storeCount*objectCount)/b.Elapsed().Seconds(), "files/s")
 }
 
 // BenchmarkSync compares the ways to sync batches of 16 KiB files. Set TMPDIR to the disk under test.
@@ -90,21 +103,25 @@ func BenchmarkSync(b *testing.B) {
 		{"syncfs", syncVariant{OS, func(paths []string) error { return syncVolume(paths[0]) }}},
 		{"default", OS},
 	}
-	for _, hasOtherWriter := range []bool{false, true} {
-		for _, objectCount := range []int{1, 16, 128, 1024} {
-			for _, variant := range variants {
-				b.Run(fmt.Sprintf("shared=%v/files=%d/%s", hasOtherWriter, objectCount, variant.name), func(b *testing.B) {
-					if hasOtherWriter {
-						startOtherWriter(b)
-					}
-					benchmarkBatches(b, variant.fileSystem, objectCount, 16<<10)
-				})
-			}
+	for _, test := range []struct {
+		hasOtherWriter          bool
+		storeCount, objectCount int
+	}{
+		{false, 1, 1}, {false, 1, 16}, {false, 1, 128}, {false, 1, 1024}, {true, 1, 1}, {true, 1, 16}, {true, 1, 128}, {true, 1, 1024},
+		{false, 7, 1}, {false, 24, 500}, {false, 200, 8}, {false, 200, 24}, {false, 200, 60},
+	} {
+		for _, variant := range variants {
+			b.Run(fmt.Sprintf("shared=%v/stores=%d/files=%d/%s", test.hasOtherWriter, test.storeCount, test.objectCount, variant.name), func(b *testing.B) {
+				if test.hasOtherWriter {
+					startOtherWriter(b)
+				}
+				benchmarkBatches(b, variant.fileSystem, test.storeCount, test.objectCount, 16<<10)
+			})
 		}
 	}
 }
 
-func BenchmarkLargeObject(b *testing.B) { benchmarkBatches(b, OS, 1, 512<<20) }
+func BenchmarkLargeObject(b *testing.B) { benchmarkBatches(b, OS, 1, 1, 512<<20) }
 
 // BenchmarkRange opens an object and reads a random 4 KiB range with its proof, from the page cache.
 func BenchmarkRange(b *testing.B) {
