@@ -39,6 +39,9 @@ func (i *Inventory) Covers(id content.ID, addedEpoch uint64, shardBits int) bool
 
 // IsMissing reports whether id is in Missing.
 func (i *Inventory) IsMissing(id content.ID) bool {
+	if len(i.Missing) == 0 {
+		return false
+	}
 	_, found := slices.BinarySearchFunc(i.Missing, id, compareIDs)
 	return found
 }

@@ -1,12 +1,14 @@
 package attestation
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"iter"
 	"math/bits"
 	"slices"
+	"unique"
 )
 
 // MaxShardCount bounds every shard number. It corresponds to 16 shard bits.
@@ -19,21 +21,29 @@ const (
 )
 
 // ShardSet is an immutable set of shard numbers. The zero value is the empty set.
+//
+// Sets are interned. A server repeats its set in each attestation, so a node keeps one copy of
+// it and compares sets in constant time. Each operation that makes a set copies the bitmap.
 type ShardSet struct {
-	words []uint64 // A bitmap whose last word is not zero.
+	// bitmap has shard n at bit n%8 of byte n/8. Its last byte is not zero.
+	bitmap unique.Handle[string]
 }
 
 // NewShardSet returns the set of shards, each of which must be less than [MaxShardCount].
 func NewShardSet(shards ...uint32) ShardSet { return ShardSet{}.With(shards...) }
 
-func trimWords(words []uint64) ShardSet {
-	for len(words) > 0 && words[len(words)-1] == 0 {
-		words = words[:len(words)-1]
-	}
-	if len(words) == 0 {
+func internBitmap(bitmap []byte) ShardSet {
+	if bitmap = bytes.TrimRight(bitmap, "\x00"); len(bitmap) == 0 {
 		return ShardSet{}
 	}
-	return ShardSet{words}
+	return ShardSet{unique.Make(string(bitmap))}
+}
+
+func (s ShardSet) readBitmap() string {
+	if s.IsEmpty() {
+		return ""
+	}
+	return s.bitmap.Value()
 }
 
 // With returns s with shards added.
@@ -45,12 +55,12 @@ func (s ShardSet) With(shards ...uint32) ShardSet {
 	if highest >= MaxShardCount {
 		panic(fmt.Sprintf("shard=%d must be less than %d", highest, MaxShardCount))
 	}
-	words := make([]uint64, max(len(s.words), int(highest/64)+1))
-	copy(words, s.words)
+	bitmap := make([]byte, max(len(s.readBitmap()), int(highest/8)+1))
+	copy(bitmap, s.readBitmap())
 	for _, shard := range shards {
-		words[shard/64] |= 1 << (shard % 64)
+		bitmap[shard/8] |= 1 << (shard % 8)
 	}
-	return ShardSet{words}
+	return internBitmap(bitmap)
 }
 
 // Without returns s with shards removed.
@@ -58,16 +68,19 @@ func (s ShardSet) Without(shards ...uint32) ShardSet { return s.Subtract(NewShar
 
 // Subtract returns the shards of s that are not in other.
 func (s ShardSet) Subtract(other ShardSet) ShardSet {
-	words := slices.Clone(s.words)
-	for index := range min(len(words), len(other.words)) {
-		words[index] &^= other.words[index]
+	if s == other {
+		return ShardSet{}
 	}
-	return trimWords(words)
+	bitmap, removed := []byte(s.readBitmap()), other.readBitmap()
+	for index := range min(len(bitmap), len(removed)) {
+		bitmap[index] &^= removed[index]
+	}
+	return internBitmap(bitmap)
 }
 
 // Intersect returns the shards that are in both sets.
 func (s ShardSet) Intersect(other ShardSet) ShardSet {
-	if s.Equal(other) {
+	if s == other {
 		return s
 	}
 	return s.Subtract(s.Subtract(other))
@@ -75,19 +88,33 @@ func (s ShardSet) Intersect(other ShardSet) ShardSet {
 
 // Contains reports whether shard is in s.
 func (s ShardSet) Contains(shard uint32) bool {
-	return int(shard/64) < len(s.words) && s.words[shard/64]&(1<<(shard%64)) != 0
+	bitmap := s.readBitmap()
+	return int(shard/8) < len(bitmap) && bitmap[shard/8]&(1<<(shard%8)) != 0
 }
 
-// Equal reports whether both sets have the same shards.
-func (s ShardSet) Equal(other ShardSet) bool { return slices.Equal(s.words, other.words) }
+// Equal reports whether both sets have the same shards, in constant time.
+func (s ShardSet) Equal(other ShardSet) bool { return s == other }
 
 // IsEmpty reports whether s has no shard.
-func (s ShardSet) IsEmpty() bool { return len(s.words) == 0 }
+func (s ShardSet) IsEmpty() bool { return s == ShardSet{} }
+
+// listWords yields the first shard and the bits of each 64 shards.
+func (s ShardSet) listWords(yield func(uint32, uint64) bool) {
+	bitmap, offset := s.readBitmap(), 0
+	for ; offset+8 <= len(bitmap); offset += 8 {
+		if !yield(uint32(offset*8), binary.LittleEndian.Uint64([]byte(bitmap[offset:offset+8]))) {
+			return
+		}
+	}
+	var last [8]byte
+	copy(last[:], bitmap[offset:])
+	yield(uint32(offset*8), binary.LittleEndian.Uint64(last[:]))
+}
 
 // Len returns the number of shards in s.
 func (s ShardSet) Len() int {
 	count := 0
-	for _, word := range s.words {
+	for _, word := range s.listWords {
 		count += bits.OnesCount64(word)
 	}
 	return count
@@ -96,9 +123,9 @@ func (s ShardSet) Len() int {
 // All yields the shards in ascending order.
 func (s ShardSet) All() iter.Seq[uint32] {
 	return func(yield func(uint32) bool) {
-		for index, word := range s.words {
+		for first, word := range s.listWords {
 			for ; word != 0; word &= word - 1 {
-				if !yield(uint32(index*64 + bits.TrailingZeros64(word))) {
+				if !yield(first + uint32(bits.TrailingZeros64(word))) {
 					return
 				}
 			}
@@ -108,19 +135,12 @@ func (s ShardSet) All() iter.Seq[uint32] {
 
 // MarshalBinary returns the shorter of the gap form and the bitmap form, the gap form on a tie.
 func (s ShardSet) MarshalBinary() ([]byte, error) {
-	bitmapLength := 0
-	if last := len(s.words) - 1; last >= 0 {
-		bitmapLength = last*8 + (bits.Len64(s.words[last])+7)/8
-	}
-	data, next := append(make([]byte, 0, 256), formGaps), uint32(0)
+	bitmap := s.readBitmap()
+	data, next := append(make([]byte, 0, 320), formGaps), uint32(0)
 	for shard := range s.All() {
 		data, next = binary.AppendUvarint(data, uint64(shard-next)), shard+1
-		if len(data) > 1+bitmapLength {
-			data = append(data[:0], formBitmap)
-			for _, word := range s.words {
-				data = binary.LittleEndian.AppendUint64(data, word)
-			}
-			return data[:1+bitmapLength], nil
+		if len(data) > 1+len(bitmap) {
+			return append(append(data[:0], formBitmap), bitmap...), nil
 		}
 	}
 	return data, nil
@@ -131,28 +151,24 @@ func (s *ShardSet) UnmarshalBinary(data []byte) error {
 	if len(data) == 0 || len(data) > 1+MaxShardCount/8 {
 		return fmt.Errorf("shard set: length=%d must be from 1 to %d", len(data), 1+MaxShardCount/8)
 	}
-	form, data := data[0], data[1:]
-	var words [MaxShardCount / 64]uint64
-	wordCount := 0
-	switch form {
+	switch form, data := data[0], data[1:]; form {
 	case formBitmap:
-		for index, value := range data {
-			words[index/8] |= uint64(value) << (index % 8 * 8)
-		}
-		wordCount = (len(data) + 7) / 8
+		*s = internBitmap(data)
 	case formGaps:
-		for next := uint64(0); len(data) > 0; {
+		var bitmap [MaxShardCount / 8]byte
+		next := uint64(0)
+		for len(data) > 0 {
 			gap, length := binary.Uvarint(data)
 			if length <= 0 || gap >= MaxShardCount-next {
 				return errors.New("shard set: a gap is truncated or leads past the last shard")
 			}
 			shard := next + gap
-			words[shard/64] |= 1 << (shard % 64)
-			data, next, wordCount = data[length:], shard+1, int(shard/64)+1
+			bitmap[shard/8] |= 1 << (shard % 8)
+			data, next = data[length:], shard+1
 		}
+		*s = internBitmap(bitmap[:(next+7)/8])
 	default:
 		return fmt.Errorf("shard set: form=%d, expected %d or %d", form, formGaps, formBitmap)
 	}
-	*s = trimWords(slices.Clone(words[:wordCount]))
 	return nil
 }

@@ -37,7 +37,7 @@ func (h *claimHistory) add(inventory *attestation.Inventory, now time.Time) {
 	if len(*h) > 0 {
 		last := (*h)[len(*h)-1]
 		if last.inventory.HasSameClaim(inventory) {
-			last.inventory = *inventory // Releases the previous attestation's copy.
+			last.inventory.Epoch = inventory.Epoch
 			return
 		}
 		last.replacedAt, next.order = now, last.order+1
@@ -47,7 +47,9 @@ func (h *claimHistory) add(inventory *attestation.Inventory, now time.Time) {
 }
 
 func (h *claimHistory) pruneBefore(cutoff time.Time) {
-	*h = slices.DeleteFunc(*h, func(c *claim) bool { return !c.replacedAt.IsZero() && c.replacedAt.Before(cutoff) })
+	for len(*h) > 1 && (*h)[0].replacedAt.Before(cutoff) {
+		*h = slices.Delete(*h, 0, 1)
+	}
 }
 
 func (h claimHistory) find(digest attestation.ClaimDigest) *claim {

@@ -91,8 +91,11 @@ func (t *Tracker) findCause(r *record, server *membership.Server, votes *tally, 
 
 // findNextReview returns the first future time at which something that the status depends on expires.
 func (t *Tracker) findNextReview(r *record, now time.Time) time.Time {
-	next := now.Add(t.policy.AttestationInterval / 2)
+	next := now.Add(t.policy.AttestationInterval)
 	consider := func(at time.Time, lifetime time.Duration) {
+		if at.IsZero() {
+			return
+		}
 		if expiry := at.Add(lifetime); expiry.After(now) && expiry.Before(next) {
 			next = expiry
 		}

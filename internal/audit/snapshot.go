@@ -137,6 +137,10 @@ func (s *Snapshot) Find(key signing.PublicKey) *ServerStatus {
 // Several may belong to one operator: count them with [CountOperators].
 func (s *Snapshot) Holders(id content.ID, addedEpoch uint64) []*ServerStatus {
 	return s.selectClaimants(content.Shard(id, s.shardBits), func(status *ServerStatus) bool {
+		if s.shardBits <= maxBucketBits && status.Audited.Shards.Equal(status.Claimed.Shards) {
+			// The index has already checked the shard, which saves two cache misses for each holder.
+			return status.State == Verified && addedEpoch <= status.Audited.Epoch && !status.Audited.IsMissing(id)
+		}
 		return status.State == Verified && status.Audited.Covers(id, addedEpoch, s.shardBits)
 	})
 }

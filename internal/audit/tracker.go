@@ -110,8 +110,14 @@ func (t *Tracker) ObserveAttestation(verified attestation.Verified, now time.Tim
 		}
 		target := &t.records[verdict.Server]
 		if position := target.findSeat(auditor); position >= 0 {
-			target.seats[position].recordVerdict(verdict, statement.Time())
-			target.reviewAt = time.Time{}
+			s := &target.seats[position]
+			// Most verdicts only renew a pass that counts, which the target's next review picks up.
+			before := *s
+			s.recordVerdict(verdict, statement.Time())
+			if !target.hasCurrentMajority || s.outcome != attestation.OutcomePass || before.outcome != s.outcome ||
+				s.digest != before.digest || s.epoch != before.epoch || s.verdictAt.Before(before.verdictAt) {
+				target.reviewAt = time.Time{}
+			}
 		}
 	}
 }

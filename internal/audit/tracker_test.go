@@ -277,6 +277,7 @@ func newLargeFixture(b *testing.B) *fixture {
 		server := random.IntN(1300)
 		shards[server] = append(shards[server], copyIndex/7)
 	}
+	f.policy.AuditorRotationInterval = 1 << 62 // These verdicts follow no rotation.
 	roster := NewRoster(f.members, f.policy, func(int) bool { return true })
 	for target := range f.statements {
 		inventory := &f.statements[target].Inventory
@@ -310,10 +311,16 @@ func BenchmarkOneSecond(b *testing.B) {
 			batch := make([]attestation.Verified, 43)
 			for b.Loop() {
 				b.StopTimer()
-				f.now = f.now.Add(time.Millisecond)
+				f.now = f.now.Add(time.Second)
+				epoch := uint64(f.now.Unix() / 60)
 				for index := range batch {
 					next = (next + 1) % 1300
-					batch[index] = f.sign(next, func(*attestation.Statement) {})
+					batch[index] = f.sign(next, func(s *attestation.Statement) {
+						s.Epoch, s.Inventory.Epoch, s.Verdicts = epoch, epoch, slices.Clone(s.Verdicts)
+						for position := range s.Verdicts {
+							s.Verdicts[position].Epoch = epoch
+						}
+					})
 				}
 				b.StartTimer()
 				for _, verified := range batch {
@@ -322,6 +329,7 @@ func BenchmarkOneSecond(b *testing.B) {
 				f.hasStaleSeats = changesSeats
 				f.Update(f.now)
 			}
+			f.checkCause(CausePassing)
 		})
 	}
 }
