@@ -29,7 +29,11 @@ const (
 	maxTransferCount = 128
 	// minStragglerTimeout is the least time that the remaining holders get after the quorum.
 	minStragglerTimeout = 100 * time.Millisecond
-	maxReportedFailures = 4
+	// Failures within a growing delay share one round of backup transfers. Each round may add a
+	// receipt from every server, and a change holds a bounded number.
+	firstReassignmentDelay = 5 * time.Millisecond
+	maxReassignmentDelay   = 2 * time.Second
+	maxReportedFailures    = 4
 )
 
 // ErrTooFewReceipts is wrapped by the error for an object that too few operators stored.
@@ -105,7 +109,7 @@ func (b Batch) Run(ctx context.Context, certify func([]changeset.AttachedReceipt
 	stragglerTimer := time.NewTimer(max(minStragglerTimeout, time.Since(startTime)))
 	defer stragglerTimer.Stop()
 	certified := make(chan error, 1)
-	go func(receipts []changeset.AttachedReceipt) { certified <- certify(receipts) }(slices.Clone(c.receipts))
+	go func(receipts []changeset.AttachedReceipt) { certified <- certify(receipts) }(c.selectReceipts())
 	for c.runningCount > 0 {
 		select {
 		case next := <-c.events:
@@ -121,12 +125,13 @@ func (b Batch) Run(ctx context.Context, certify func([]changeset.AttachedReceipt
 
 func (c *collector) collectQuorum(ctx context.Context, holderTarget int) error {
 	c.assignHolders(ctx, holderTarget)
-	for {
+	var reassignment <-chan time.Time
+	for delay := firstReassignmentDelay; ; {
 		lackingIndex := slices.IndexFunc(c.states, func(state itemState) bool { return state.receiptCount < c.quorum })
 		if lackingIndex < 0 {
 			return nil
 		}
-		if c.runningCount == 0 {
+		if c.runningCount == 0 && reassignment == nil {
 			return c.describeFailure(lackingIndex)
 		}
 		select {
@@ -134,9 +139,12 @@ func (c *collector) collectQuorum(ctx context.Context, holderTarget int) error {
 			if readErr, ok := errors.AsType[*sourceError](next.err); ok {
 				return readErr
 			}
-			if c.record(next); next.isStalled || next.err != nil {
-				c.assignHolders(ctx, holderTarget)
+			if c.record(next); (next.isStalled || next.err != nil) && reassignment == nil {
+				reassignment, delay = time.After(delay), min(2*delay, maxReassignmentDelay)
 			}
+		case <-reassignment:
+			reassignment = nil
+			c.assignHolders(ctx, holderTarget)
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
@@ -215,6 +223,22 @@ func (c *collector) record(next event) {
 	} else {
 		c.failures[t.mirror.ID] = fmt.Errorf("mirror %s: %w", t.mirror.URL, next.err)
 	}
+}
+
+// selectReceipts leaves out the receipts that no item needs, smallest first, since every voter
+// verifies each one.
+func (c *collector) selectReceipts() []changeset.AttachedReceipt {
+	states, receipts := slices.Clone(c.states), slices.Clone(c.receipts)
+	slices.SortFunc(receipts, func(a, b changeset.AttachedReceipt) int { return len(a.OperationIndexes) - len(b.OperationIndexes) })
+	return slices.DeleteFunc(receipts, func(receipt changeset.AttachedReceipt) bool {
+		if slices.ContainsFunc(receipt.OperationIndexes, func(index uint32) bool { return states[index].receiptCount <= c.quorum }) {
+			return false
+		}
+		for _, index := range receipt.OperationIndexes {
+			states[index].receiptCount--
+		}
+		return true
+	})
 }
 
 func (c *collector) describeFailure(index int) error {
