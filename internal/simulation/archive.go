@@ -95,8 +95,8 @@ type transition struct {
 // emptyIndex is correct here because the files of a schedule have distinct contents.
 type emptyIndex struct{}
 
-func (emptyIndex) FindObject(content.ID, signing.Hash) (content.Object, bool, error) {
-	return content.Object{}, false, nil
+func (emptyIndex) FindObjects([]content.Object) (map[int]content.Object, error) {
+	return nil, nil
 }
 
 func newArchive(operatorCount int) *archive {
