@@ -11,10 +11,34 @@ import (
 // many operators are available.
 const maxDrawCount = 128
 
-// Roster lists the servers that can audit now, by operator.
+// minAuditingPrefixCount is the number of network prefixes from which the operators of one prefix
+// audit as one. Fewer prefixes tolerate no Byzantine one, so operators then audit separately.
+const minAuditingPrefixCount = 4
+
+// mergeOperators maps each operator to the one that it counts as: the first storing operator of
+// its network prefix, or itself if the storing operators have fewer than minPrefixCount prefixes.
+func mergeOperators(members *membership.Membership, minPrefixCount int) []int {
+	firstOperators := map[string]int{}
+	for operator := len(members.Operators) - 1; operator >= 0; operator-- {
+		if len(members.ActiveServers(operator)) > 0 {
+			firstOperators[members.Operators[operator].Prefix] = operator
+		}
+	}
+	merged := make([]int, len(members.Operators))
+	for operator := range merged {
+		merged[operator] = operator
+		if first, found := firstOperators[members.Operators[operator].Prefix]; found && len(firstOperators) >= minPrefixCount {
+			merged[operator] = first
+		}
+	}
+	return merged
+}
+
+// Roster lists the servers that can audit now, by operator. Operators of one prefix are one operator.
 type Roster struct {
 	members      *membership.Membership
 	auditorCount int
+	merged       []int
 	// servers holds the available servers of each operator, and operators those that have any.
 	servers   [][]int
 	operators []int
@@ -23,17 +47,24 @@ type Roster struct {
 // NewRoster returns the roster of the active servers for which isAvailable is true.
 func NewRoster(members *membership.Membership, policy membership.Policy, isAvailable func(server int) bool) *Roster {
 	roster := &Roster{members: members, auditorCount: policy.AuditorCount, servers: make([][]int, len(members.Operators))}
-	for operator := range members.Operators {
+	roster.merged = mergeOperators(members, minAuditingPrefixCount)
+	for operator, first := range roster.merged {
 		for _, server := range members.ActiveServers(operator) {
 			if isAvailable(server) {
-				roster.servers[operator] = append(roster.servers[operator], server)
+				roster.servers[first] = append(roster.servers[first], server)
 			}
 		}
-		if len(roster.servers[operator]) > 0 {
+	}
+	for operator, servers := range roster.servers {
+		if len(servers) > 0 {
 			roster.operators = append(roster.operators, operator)
 		}
 	}
 	return roster
+}
+
+func (r *Roster) findOperator(server int) int {
+	return r.merged[r.members.Servers[server].OperatorIndex]
 }
 
 // ComputeWindow returns the number of the rotation window that contains now.
@@ -47,7 +78,7 @@ func ComputeWindow(policy membership.Policy, now time.Time) int64 {
 // distinct operators that are available. A new window or an operator going offline therefore
 // replaces at most one auditor. The draws depend only on certified indexes and the window.
 func (r *Roster) AppendAuditors(destination []int, target int, window int64) []int {
-	own := r.members.Servers[target].OperatorIndex
+	own := r.findOperator(target)
 	if r.members.StoringOperatorCount() <= 1 {
 		if len(r.servers[own]) == 0 {
 			return destination

@@ -3,6 +3,7 @@ package audit
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/membership/membershiptest"
@@ -61,6 +62,25 @@ func TestAdmissionMovesKeysOnlyToTheNewBucket(t *testing.T) {
 			if before, after := selectBucket(key, bucketCount), selectBucket(key, bucketCount+1); before >= bucketCount || after != before && after != bucketCount {
 				t.Fatalf("key=%d moves from bucket %d to %d at bucketCount=%d", key, before, after, bucketCount+1)
 			}
+		}
+	}
+}
+
+func TestOperatorsOfOnePrefixAuditAndHoldAsOne(t *testing.T) {
+	for _, test := range []struct{ prefixCount, expectedAuditorCount, expectedOperatorCount int }{{1, 7, 40}, {5, 4, 40}, {10, 7, 10}} {
+		original := membershiptest.New(40, 40).Genesis.Members
+		members := &membership.Membership{Operators: slices.Clone(original.Operators), Servers: original.Servers}
+		for operator := test.prefixCount; operator < 40; operator++ {
+			members.Operators[operator].Prefix = members.Operators[test.prefixCount-1].Prefix
+		}
+		policy := membership.DefaultPolicy()
+		auditors := NewRoster(members, policy, func(int) bool { return true }).AppendAuditors(nil, 0, 1)
+		sharingCount := len(slices.DeleteFunc(slices.Clone(auditors), func(server int) bool { return server < test.prefixCount-1 }))
+		if len(auditors) != test.expectedAuditorCount || test.prefixCount > 1 && sharingCount > 1 {
+			t.Errorf("%+v: auditors=%v, expected at most one of the shared prefix", test, auditors)
+		}
+		if actual := CountOperators(Evaluate(members, policy, nil, nil, time.Now()).Servers); actual != test.expectedOperatorCount {
+			t.Errorf("%+v: operatorCount=%d", test, actual)
 		}
 	}
 }

@@ -31,6 +31,7 @@ func (t *Tracker) reviewServer(index int, buffer []*seat, now time.Time) {
 		Index: index, Key: server.Key, OperatorIndex: server.OperatorIndex, PassCount: len(votes.passes), AuditorCount: votes.voteCount,
 		State: explanation.state, Cause: cause, Reason: explanation.reason, Remedy: explanation.remedy,
 	}
+	status.mergedOffset = t.holderOperators[server.OperatorIndex] - server.OperatorIndex
 	if latest := r.latest; latest != nil {
 		status.PublicURL, status.AttestedAt, status.Epoch = latest.PublicURL, latest.Time(), latest.Epoch
 		if status.State == Verified || status.State == Unverified {

@@ -54,6 +54,9 @@ type ServerStatus struct {
 	Claimed, Audited attestation.Inventory
 	Repairs          []attestation.Repair
 	Full, Draining   bool
+
+	// OperatorIndex plus mergedOffset is the operator that the server counts for as a holder.
+	mergedOffset int
 }
 
 // Snapshot is an immutable view of every server, safe for concurrent use.
@@ -181,13 +184,14 @@ func (s *Snapshot) selectClaimants(shard uint32, accept func(*ServerStatus) bool
 	return selected
 }
 
-// CountOperators returns the number of distinct operators among servers.
+// CountOperators returns the number of distinct operators among servers. Operators of one network
+// prefix count once, as in repair, unless the archive has fewer prefixes than a file has holders.
 func CountOperators(servers []*ServerStatus) int {
 	var seen [membership.MaxOperatorCount]bool
 	count := 0
 	for _, status := range servers {
-		if !seen[status.OperatorIndex] {
-			seen[status.OperatorIndex] = true
+		if operator := status.OperatorIndex + status.mergedOffset; !seen[operator] {
+			seen[operator] = true
 			count++
 		}
 	}

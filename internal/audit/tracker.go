@@ -33,10 +33,12 @@ type record struct {
 // Tracker derives snapshots from attestations, evidence and time. Observations take effect at the
 // next [Tracker.Update]. Every time is mesh time. A Tracker is not safe for concurrent use.
 type Tracker struct {
-	policy   membership.Policy
-	members  *membership.Membership
-	records  []record
-	snapshot *Snapshot
+	policy  membership.Policy
+	members *membership.Membership
+	// holderOperators maps each operator to the one that it counts as among holders.
+	holderOperators []int
+	records         []record
+	snapshot        *Snapshot
 	// window is the rotation window of the seats, which are recomputed if hasStaleSeats.
 	window        int64
 	hasStaleSeats bool
@@ -70,6 +72,7 @@ func (t *Tracker) SetMembers(members *membership.Membership) {
 		return
 	}
 	t.members, t.hasStaleSeats = members, true
+	t.holderOperators = mergeOperators(members, t.policy.HolderTarget(members.StoringOperatorCount()))
 	t.records = append(t.records, make([]record, len(members.Servers)-len(t.records))...)
 	t.reviewAll()
 }
@@ -236,16 +239,16 @@ func (t *Tracker) assignSeats(roster *Roster, window int64, now time.Time) {
 			}
 		}
 		if keptCount != currentCount || keptCount != len(auditors) {
-			t.replaceSeats(target, auditors, now)
+			t.replaceSeats(roster, target, auditors, now)
 		}
 	}
 }
 
-func (t *Tracker) replaceSeats(target int, auditors []int, now time.Time) {
+func (t *Tracker) replaceSeats(roster *Roster, target int, auditors []int, now time.Time) {
 	r := &t.records[target]
 	seats := make([]seat, 0, len(auditors)+2)
 	for _, auditor := range auditors {
-		s := seat{auditor: auditor, operator: t.members.Servers[auditor].OperatorIndex, joinedAt: now}
+		s := seat{auditor: auditor, operator: roster.findOperator(auditor), joinedAt: now}
 		if position := r.findSeat(auditor); position >= 0 {
 			if s = r.seats[position]; !s.isCurrent() {
 				s.joinedAt, s.leftAt = now, time.Time{}

@@ -159,13 +159,13 @@ func (s *Service) startScrub(ctx context.Context, own *audit.ServerStatus) {
 	if own.State == audit.Verified {
 		s.attester.hasScrubbed = false
 	} else if own.Cause == audit.CauseLoss && !s.attester.hasScrubbed {
-		reportCount := 0
+		reportCount, verdictCount := 0, 0
 		for _, verdict := range s.tracker.ListVerdicts(own.Index) {
-			if verdict.Outcome == attestation.OutcomeLoss {
+			if verdictCount++; verdict.Outcome == attestation.OutcomeLoss {
 				reportCount++
 			}
 		}
-		isNeeded = isNeeded || 2*reportCount > s.config.Policy.AuditorTarget(s.Snapshot().Members.StoringOperatorCount())
+		isNeeded = isNeeded || 2*reportCount > max(own.AuditorCount, verdictCount)
 	}
 	if !isNeeded || s.isScrubbing.Swap(true) {
 		return
