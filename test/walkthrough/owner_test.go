@@ -2,6 +2,7 @@ package walkthrough
 
 import (
 	"fmt"
+	"path/filepath"
 	"testing"
 )
 
@@ -93,4 +94,13 @@ func TestOwnerAndOperatorsFollowTheManual(t *testing.T) {
 	second.runScript("rm -r /etc/mirrormesh/data && mkdir /etc/mirrormesh/data")
 	second.startServer()
 	owner.runScript("mirrormesh publish survey --as copy --key publisher.key", "Saved:")
+}
+
+func TestReadmeExample(t *testing.T) {
+	t.Parallel()
+	reader := newMachine(t, "Me")
+	docsDirectory, err := filepath.Abs(filepath.Join(repositoryRoot, "docs"))
+	requireSuccess(t, err)
+	script := loadManual(t, "README.md").getBlocks(t, "Try it", "sh")
+	reader.runScript(fmt.Sprintf("trap 'kill $(jobs -p) 2>/dev/null || true; wait' EXIT\ncp -r %q .\n%s\ndiff -r docs copy", docsDirectory, script), "Saved:", "# Architecture")
 }
