@@ -83,8 +83,8 @@ type Decision struct {
 	ChangeSet   []byte
 }
 
-// EpochHint says that Peer claims to hold the certificate of Epoch.
-type EpochHint struct {
+// Hint says that Peer claims to hold the certificate of Epoch.
+type Hint struct {
 	Peer  signing.PublicKey
 	Epoch uint64
 }
@@ -102,6 +102,6 @@ type Effects struct {
 	MessagesAfterSave []Envelope
 	// Decisions are candidates to verify and commit durably, before a call of [Machine.Advance].
 	Decisions   []Decision
-	EpochHints  []EpochHint
+	EpochHints  []Hint
 	DoubleVotes []DoubleVote
 }

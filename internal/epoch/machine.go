@@ -188,11 +188,11 @@ func (m *Machine) receiveFromEarlierEpoch(from signing.PublicKey, message *Messa
 }
 
 func (m *Machine) receiveFromCurrentEpoch(from signing.PublicKey, message *Message) error {
-	if message.Kind == KindDecision {
-		m.receiveDecision(from, message)
+	voterIndex := slices.Index(m.voters, from)
+	if voterIndex >= 0 && message.Kind == KindDecision {
+		m.receiveDecision(voterIndex, message)
 		return nil
 	}
-	voterIndex := slices.Index(m.voters, from)
 	if m.selfIndex < 0 || voterIndex < 0 {
 		return nil
 	}
@@ -289,7 +289,7 @@ func (m *Machine) restoreState(state State) {
 }
 
 func (m *Machine) hintEpoch(peer signing.PublicKey, epoch uint64) {
-	m.effects.EpochHints = append(m.effects.EpochHints, EpochHint{Peer: peer, Epoch: epoch})
+	m.effects.EpochHints = append(m.effects.EpochHints, Hint{Peer: peer, Epoch: epoch})
 }
 
 // send stamps message with the current position and queues it.

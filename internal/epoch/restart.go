@@ -134,8 +134,15 @@ func (m *Machine) answerQuery(from signing.PublicKey, query *Message) {
 		answer.Lock = m.lock
 	}
 	m.send(answer, from)
-	// The asker has just started, so it may have missed this server's own query.
-	if index := slices.Index(m.voters, from); index >= 0 && m.restart.answers != nil && m.restart.answers[index] == nil && query.Nonce.Sequence == 1 && !query.IsResent {
+	index := slices.Index(m.voters, from)
+	if index < 0 || query.Nonce.Sequence != 1 || query.IsResent {
+		return
+	}
+	// The asker has just started, so it may have missed this server's timeout and its own query.
+	if m.round.timeout.resendCount > 0 {
+		m.sendToVoter(m.newTimeoutMessage(false, true), index)
+	}
+	if m.restart.answers != nil && m.restart.answers[index] == nil {
 		repeated := m.newQuery()
 		repeated.IsResent = true // Keeps two restarting voters from repeating their queries in a loop.
 		m.send(repeated, from)

@@ -96,7 +96,7 @@ func (a *adversary) reveal(fromIndex int, message *epoch.Message, withheldName s
 		case !isWithheld || w.drawChance(0.4):
 			w.send(from, to, message)
 		case w.drawChance(0.4):
-			w.schedule(w.drawDuration(4*roundTimeout), func() { w.send(from, to, message) })
+			w.runAfter(w.drawDuration(4*roundTimeout), func() { w.send(from, to, message) })
 		}
 	}
 }

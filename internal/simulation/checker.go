@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"fmt"
 	"math/bits"
 	"slices"
 	"time"
@@ -41,15 +40,11 @@ func newChecker() checker {
 
 // fail ends the schedule. Beyond the fault limit, that is a violation only of NoSelfEvidence.
 func (w *world) fail(property Property, format string, arguments ...any) {
-	if w.isOver {
-		return
-	}
-	w.isOver = true
-	if w.scenario.isBeyondLimit && property != NoSelfEvidence {
+	if w.scenario.isBeyondLimit && property != NoSelfEvidence && !w.isOver {
 		w.Counters["ended beyond the fault limit"]++
-		return
+		w.isOver = true
 	}
-	w.violation = &Violation{Seed: w.seed, Property: property, At: w.now, Detail: fmt.Sprintf(format, arguments...)}
+	w.reportViolation(property, format, arguments...)
 }
 
 // checkSentVotes checks the votes that left a process before a crash cut its step short.

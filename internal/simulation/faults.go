@@ -27,10 +27,10 @@ const (
 func (w *world) injectFaults() {
 	w.runGossip()
 	for at := w.drawDuration(w.scenario.faultInterval); at < w.scenario.faultDuration && len(w.scenario.faults) > 0; at += w.drawDuration(w.scenario.faultInterval) {
-		w.schedule(at, func() { w.injectFault(choose(w.random, w.scenario.faults...), choose(w.random, w.processes...)) })
+		w.runAfter(at, func() { w.injectFault(choose(w.random, w.scenario.faults...), choose(w.random, w.processes...)) })
 	}
 	for index, kind := range w.scenario.changes {
-		w.schedule(w.drawDuration(w.scenario.faultDuration)-1, func() { w.startChange(kind, index) })
+		w.runAfter(w.drawDuration(w.scenario.faultDuration)-1, func() { w.startChange(kind, index) })
 	}
 }
 
@@ -56,7 +56,7 @@ func (w *world) claimVote(serverIndex int) {
 		caughtUpEpoch = p.disk.epoch
 	}
 	if _, isMember := w.chain[caughtUpEpoch].state.Members.FindServer(w.archive.ServerKeys[serverIndex].Public()); !isMember {
-		w.schedule(roundTimeout/4, func() { w.claimVote(serverIndex) })
+		w.runAfter(roundTimeout/4, func() { w.claimVote(serverIndex) })
 		return
 	}
 	w.submit(change{kind: claimVote, subject: uint8(serverIndex), caughtUpEpoch: uint8(caughtUpEpoch)})
@@ -122,7 +122,7 @@ func (w *world) partition() {
 // stop ends a process, and starts another on its disk later.
 func (w *world) stop(p *process) {
 	p.machine = nil
-	w.schedule(w.drawDuration(choose(w.random, 10*time.Millisecond, 10*time.Millisecond, 2*roundTimeout)), p.start)
+	w.runAfter(w.drawDuration(choose(w.random, 10*time.Millisecond, 10*time.Millisecond, 2*roundTimeout)), p.start)
 }
 
 func (w *world) crash(p *process) {

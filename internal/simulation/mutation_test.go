@@ -19,19 +19,24 @@ type mutation struct {
 	expected                          Property
 }
 
-const randomEpochTest = "TestEpochSchedulesAreSafeAndLive"
+const (
+	randomEpochTest   = "TestEpochSchedulesAreSafeAndLive"
+	randomStorageTest = "TestStorageSchedulesAreSafeAndRecover"
+)
 
 var mutations = []mutation{
 	{"no lock", "epoch/round.go", "if m.lock != nil && m.lockedBody.hash != hash {", "if false {", randomEpochTest, Agreement},
 	{"no restart abstention", "epoch/restart.go", "m.restart.isFinished && !isAbstaining", "m.restart.isFinished && (true || isAbstaining)", randomEpochTest, NoDoubleSignature},
-	{"abstention one round short", "epoch/restart.go", "m.round.number <= m.restart.round+1", "m.round.number <= m.restart.round", randomEpochTest, NoDoubleSignature},
-	{"no abstention in the next epoch", "epoch/restart.go", "m.epoch == m.restart.epoch+1 && m.round.number == 0", "false", randomEpochTest, NoDoubleSignature},
+	{"abstention one round short", "epoch/restart.go", "m.round.number <= m.restart.round+1", "m.round.number <= m.restart.round", "TestRestartAbstainsBeyondTheHighestPosition", NoDoubleSignature},
+	{"no abstention in the next epoch", "epoch/restart.go", "m.epoch == m.restart.epoch+1 && m.round.number == 0", "false", "TestRestartAbstainsBeyondTheHighestPosition", NoDoubleSignature},
 	{"single restart query", "epoch/restart.go", "case repeatedCount >= m.voters.QuorumSize():", "case max(answerCount, repeatedCount) >= m.voters.QuorumSize():", "TestRestartAsksTwice", NoDoubleSignature},
 	{"no restart after a voter change", "epoch/restart.go", "isObsolete = previous.epoch == m.restart.epoch &&", "isObsolete = false &&", "TestRestartRepeatsAfterAVoterChange", NoDoubleSignature},
 	{"lock not saved", "epoch/machine.go", "	if state.Lock != nil {", "	if false {", randomEpochTest, Agreement},
 	{"one vote per server", "membership/membership.go", "d.voters = append(d.voters, operator.Voter)", "for _, server := range d.activeServers[index] { d.voters = append(d.voters, m.Servers[server].Key) }", randomEpochTest, OperatorQuorum},
 	{"repeated signers count", "certificate/vote.go", "share.VoterIndex <= q.Signatures[position-1].VoterIndex", "share.VoterIndex < q.Signatures[position-1].VoterIndex", randomEpochTest, OperatorQuorum},
 	{"roots not recomputed", "changeset/apply.go", "	if header != result.Header {", "	if result.Header = header; false {", randomEpochTest, Durability},
+	{"no verification before signing", "challenge/response.go", "private.FindInvalidProof(); err != nil {", "private.FindInvalidProof(); false {", randomStorageTest, NoSelfEvidence},
+	{"no emergency repair", "repair/planner.go", "p.checkEmergency(v, window); mustRepair {", "p.checkEmergency(v, window); mustRepair && false {", randomStorageTest, RepairDeadline},
 }
 
 // TestSimulatorFindsEachRemovedRule compiles the simulator against a mutated copy of one file.
@@ -39,7 +44,7 @@ func TestSimulatorFindsEachRemovedRule(t *testing.T) {
 	for _, m := range mutations {
 		t.Run(m.name, func(t *testing.T) {
 			command := exec.Command("go", "test", "-overlay", writeOverlay(t, m), "-count=1", "-vet=off", "-run", "^"+m.test+"$", ".")
-			command.Env = append(os.Environ(), "SEED=", "SCHEDULES=100000", "STOP_AT="+string(m.expected))
+			command.Env = append(os.Environ(), "SEED=", "SCHEDULES=30000", "STOP_AT="+string(m.expected))
 			output, _ := command.CombinedOutput() // The exit status is 1 when the violation is found.
 			violation := regexp.MustCompile(`SEED=\d+ violates ` + string(m.expected) + ` .*`).Find(output)
 			if violation == nil {

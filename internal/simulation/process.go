@@ -85,7 +85,7 @@ func (p *process) runStep(step func()) {
 	if p.isRunning() {
 		step()
 	} else if machine := p.machine; machine != nil {
-		p.world.schedule(p.pausedUntil-p.world.now, func() {
+		p.world.runAfter(p.pausedUntil-p.world.now, func() {
 			if p.machine == machine {
 				p.runStep(step)
 			}
@@ -117,7 +117,12 @@ func (p *process) perform(effects epoch.Effects) {
 	signedVotes := p.signedVotes
 	p.signedVotes = nil
 	isCrashing := (len(signedVotes) > 0 || effects.State != nil) && !w.isHealed && w.drawChance(w.scenario.crashRate)
-	p.sendAll(effects.Messages)
+	// The last messages of a crashing process may arrive after its successor has finished Restart.
+	var extraDelay time.Duration
+	if isCrashing && w.drawChance(0.7) {
+		extraDelay = w.drawDuration(2 * roundTimeout)
+	}
+	p.sendAll(effects.Messages, extraDelay)
 	if isCrashing && effects.State != nil && w.drawChance(0.5) {
 		w.record("unsynced write lost", p.serverIndex)
 		w.checkSentVotes(p, effects.Messages)
@@ -134,7 +139,7 @@ func (p *process) perform(effects epoch.Effects) {
 	for _, vote := range signedVotes {
 		w.checkVote(p, vote)
 	}
-	p.sendAll(effects.MessagesAfterSave)
+	p.sendAll(effects.MessagesAfterSave, extraDelay)
 	for _, doubleVote := range effects.DoubleVotes {
 		w.reportDoubleVote(doubleVote)
 	}
@@ -154,7 +159,11 @@ func (p *process) perform(effects epoch.Effects) {
 	}
 }
 
-func (p *process) sendAll(envelopes []epoch.Envelope) {
+func (p *process) sendAll(envelopes []epoch.Envelope, extraDelay time.Duration) {
+	if extraDelay > 0 {
+		p.world.runAfter(extraDelay, func() { p.sendAll(envelopes, 0) })
+		return
+	}
 	for _, envelope := range envelopes {
 		p.world.adversary.observe(envelope.Message)
 		for _, key := range envelope.To {
@@ -170,7 +179,7 @@ func (p *process) armTimer() {
 	}
 	at := max(deadline-p.monotonicOffset, p.world.now)
 	p.timerAt = at
-	p.world.schedule(at-p.world.now, func() {
+	p.world.runAfter(at-p.world.now, func() {
 		if p.timerAt == at {
 			p.timerAt = epoch.Never
 			p.tick()

@@ -34,7 +34,7 @@ func (h *eventHeap) Pop() any {
 	return last
 }
 
-func (q *eventQueue) schedule(delay time.Duration, action func()) {
+func (q *eventQueue) runAfter(delay time.Duration, action func()) {
 	q.sequence++
 	q.events = append(q.events, event{q.now + delay, q.sequence, action})
 	heap.Fix(&q.events, len(q.events)-1)

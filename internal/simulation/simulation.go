@@ -1,7 +1,7 @@
 // Package simulation runs the production state machines under faults that are drawn from one seed.
 //
 // Invariant: a seed determines the whole schedule, so a failure replays exactly. The checkers
-// see every signature and every disk, and share no arithmetic with the code that they check.
+// see every signature and every disk, and do their own counting.
 package simulation
 
 import (
@@ -31,6 +31,17 @@ const (
 	Liveness Property = "liveness"
 )
 
+// The properties of audits and repair, besides NoSelfEvidence and NoFalseAccusation.
+const (
+	// OperatorCount: a server's auditors, and the holders that justify a release, are distinct operators.
+	OperatorCount Property = "operator-count"
+	// RepairDeadline: a repair starts within 2 minutes of a file's audited holders becoming too few.
+	RepairDeadline Property = "repair-deadline"
+	// Recovery: after faults stop, honest servers are verified, cheats have no holder credit, and
+	// every file with an intact copy has more holders than the repair threshold.
+	Recovery Property = "recovery"
+)
+
 // Violation is the first broken property of a schedule.
 type Violation struct {
 	Seed     uint64
@@ -46,7 +57,7 @@ func (v *Violation) Error() string {
 // Counters counts what schedules exercised, by name, so that a test can tell that a fault took effect.
 type Counters map[string]int
 
-// Simulator runs schedules of the epoch protocol one at a time. It memoizes the results of the
+// Simulator runs schedules one at a time. It memoizes the results of the
 // archive's rules between them, which changes no outcome. It is not safe for concurrent use.
 type Simulator struct {
 	// Trace, if set, receives a line for each event.
@@ -64,11 +75,16 @@ func (s *Simulator) RunEpochSchedule(seed uint64) error {
 	w.injectFaults()
 	w.runUntil(w.scenario.faultDuration, nil)
 	w.checkLiveness()
-	s.Counters["events"] += w.eventCount
-	if w.violation != nil {
-		return w.violation
-	}
-	return nil
+	return w.getResult()
+}
+
+// RunStorageSchedule runs the audit and repair schedule of seed, and returns a *[Violation] or nil.
+func (s *Simulator) RunStorageSchedule(seed uint64) error {
+	w := s.newStorageWorld(seed)
+	w.injectFaults()
+	w.runUntil(storageFaultDuration, nil)
+	w.checkRecovery()
+	return w.getResult()
 }
 
 func (s *Simulator) getArchive(operatorCount int) *archive {

@@ -1,8 +1,6 @@
 package simulation
 
 import (
-	"fmt"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -11,12 +9,9 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
 )
 
-// world is one schedule in progress.
+// world is one schedule of the epoch protocol.
 type world struct {
-	*Simulator
-	eventQueue
-	seed     uint64
-	random   *rand.Rand
+	*schedule
 	scenario scenario
 	archive  *archive
 
@@ -33,8 +28,6 @@ type world struct {
 	cutLinks [64]uint64
 	// dropFilter, if set, selects messages to lose.
 	dropFilter func(from, to int, message *epoch.Message) bool
-	violation  *Violation
-	isOver     bool
 }
 
 // block is a certified epoch.
@@ -52,7 +45,7 @@ type pendingChange struct {
 }
 
 func (s *Simulator) newWorld(seed uint64, scenario scenario) *world {
-	w := &world{Simulator: s, seed: seed, random: rand.New(rand.NewPCG(seed, 1)), scenario: scenario, archive: s.getArchive(scenario.operatorCount)}
+	w := &world{schedule: s.newSchedule(seed), scenario: scenario, archive: s.getArchive(scenario.operatorCount)}
 	genesis := w.archive.genesis
 	w.chain = []block{{header: genesis.Header, hash: genesis.Header.Hash(), state: genesis}}
 	w.checker = newChecker()
@@ -75,7 +68,7 @@ func (w *world) addProcess(serverIndex int) *process {
 	}
 	p := &process{world: w, serverIndex: serverIndex, key: w.archive.ServerKeys[serverIndex].Public()}
 	w.processes = append(w.processes, p)
-	w.schedule(w.drawDelay(), p.start)
+	w.runAfter(w.drawDelay(), p.start)
 	return p
 }
 
@@ -84,33 +77,6 @@ func (w *world) findProcess(serverIndex int) *process {
 		return w.processes[index]
 	}
 	return nil
-}
-
-// runUntil runs events until deadline, a violation, or isDone, which may be nil.
-func (w *world) runUntil(deadline time.Duration, isDone func() bool) {
-	for !w.isOver && (isDone == nil || !isDone()) && w.runNext(deadline) {
-		continue
-	}
-}
-
-func (w *world) trace(format string, arguments ...any) {
-	if w.Trace != nil {
-		fmt.Fprintf(w.Trace, "%12.6f %s\n", w.now.Seconds(), fmt.Sprintf(format, arguments...))
-	}
-}
-
-// record counts and traces a noteworthy event.
-func (w *world) record(name string, serverIndex int) {
-	w.Counters[name]++
-	w.trace("%s: server %d", name, serverIndex)
-}
-
-func (w *world) drawChance(probability float64) bool {
-	return probability > 0 && w.random.Float64() < probability
-}
-
-func (w *world) drawDuration(limit time.Duration) time.Duration {
-	return time.Duration(w.random.Int64N(int64(limit))) + 1
 }
 
 // drawDelay returns one message's delay. A straggler arrives several rounds late.
@@ -128,7 +94,7 @@ func (w *world) isLost(from, to int) bool {
 // send passes a message through the network to every process of a server.
 func (w *world) send(from, to int, message *epoch.Message) {
 	if w.adversary.ownsServer(to) {
-		w.schedule(w.drawDelay(), func() { w.adversary.receive(from, to, message) })
+		w.runAfter(w.drawDelay(), func() { w.adversary.receive(from, to, message) })
 		return
 	}
 	for _, p := range w.processes {
@@ -136,16 +102,16 @@ func (w *world) send(from, to int, message *epoch.Message) {
 			continue
 		}
 		deliver := func() { p.receive(from, message) }
-		w.schedule(w.drawDelay(), deliver)
+		w.runAfter(w.drawDelay(), deliver)
 		if w.drawChance(w.scenario.duplicationRate) {
-			w.schedule(w.drawDelay(), deliver)
+			w.runAfter(w.drawDelay(), deliver)
 		}
 	}
 }
 
 // scheduleCatchUp models the catch-up service: p fetches epochs that source holds by then.
 func (w *world) scheduleCatchUp(p, source *process, delay time.Duration) {
-	w.schedule(delay, func() {
+	w.runAfter(delay, func() {
 		isCut := w.isLost(source.serverIndex, p.serverIndex) || w.dropFilter != nil && w.dropFilter(source.serverIndex, p.serverIndex, catchUpMessage)
 		if isCut || !p.isRunning() || !source.isRunning() {
 			return
@@ -170,7 +136,7 @@ func (w *world) runGossip() {
 			w.scheduleCatchUp(p, choose(w.random, w.processes...), w.drawDuration(time.Second))
 		}
 	}
-	w.schedule(time.Second, w.runGossip)
+	w.runAfter(time.Second, w.runGossip)
 }
 
 func (w *world) getNewestEpoch() uint64 { return uint64(len(w.chain) - 1) }
@@ -193,10 +159,10 @@ func (w *world) submit(c change) {
 				entry.knownTo |= 1 << p.serverIndex
 			}
 			if w.isHealed || w.drawChance(0.6) {
-				w.schedule(w.drawDelay(), p.wake)
+				w.runAfter(w.drawDelay(), p.wake)
 			}
 		}
-		w.schedule(roundTimeout, retry)
+		w.runAfter(roundTimeout, retry)
 	}
 	retry()
 }

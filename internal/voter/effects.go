@@ -76,7 +76,8 @@ func (s *Service) commitDecision(decision epoch.Decision) {
 	}
 	if err != nil {
 		s.config.Logger.Warn("could not commit an epoch", "epoch", header.Epoch, "peer", decision.From, "error", err)
-		if _, isRejection := errors.AsType[*changeset.Rejection](err); isRejection || errors.Is(err, certificate.ErrInvalid) || errors.Is(err, signing.ErrMalformed) {
+		_, isRejection := errors.AsType[*changeset.Rejection](err)
+		if isRejection || errors.Is(err, certificate.ErrInvalid) || errors.Is(err, signing.ErrMalformed) || errors.Is(err, changeset.ErrHeaderMismatch) {
 			s.machine.Distrust(decision.From)
 		}
 	}

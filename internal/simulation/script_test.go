@@ -189,6 +189,40 @@ func TestRestartRepeatsAfterAVoterChange(t *testing.T) {
 	s.finish()
 }
 
+// TestRestartAbstainsBeyondTheHighestPosition lets a proposer alone enter round 1, or round 0
+// of the next epoch, propose there and lose its disk. No other voter can tell it that it did.
+func TestRestartAbstainsBeyondTheHighestPosition(t *testing.T) {
+	for _, isNextEpoch := range []bool{false, true} {
+		s := newScript(t, 4)
+		parentEpoch, first, second := s.getNewestEpoch(), s.getProposer(0), s.getProposer(1)
+		proposedEpoch, proposedRound := parentEpoch+1, uint64(1)
+		if isNextEpoch {
+			proposedEpoch, proposedRound = parentEpoch+2, 0
+		}
+		s.setDropFilter(func(from, to *process, message *epoch.Message) bool {
+			if isNextEpoch {
+				return message.Kind == epoch.KindDecision && to != second || message.Epoch == proposedEpoch
+			}
+			return from == first && message.Kind == epoch.KindProposal || message.Round == proposedRound || message.IsResent
+		})
+		s.submitFile()
+		s.waitUntil("the second proposer is ahead", func() bool {
+			return second.machine.Position().Epoch == proposedEpoch && second.machine.Position().Round == proposedRound
+		})
+		s.submitFile()
+		s.waitUntil("it has proposed", func() bool { return s.hasSigned(second, certificate.Proposal, proposedEpoch, proposedRound) })
+		s.setDropFilter(func(from, _ *process, message *epoch.Message) bool {
+			return message.Kind == epoch.KindDecision || message.Kind == epoch.KindTimeout || isNextEpoch && from == first
+		})
+		s.restartWithBackup(second, parentEpoch)
+		s.waitUntil("it has finished Restart", func() bool { return second.machine.Phase() != epoch.PhaseRestarting })
+		if actual := second.machine.Position(); actual.Epoch != parentEpoch+1 || actual.Round != 0 {
+			t.Fatalf("Restart ended at %+v, expected round 0 of epoch %d", actual, parentEpoch+1)
+		}
+		s.finish()
+	}
+}
+
 // TestRestartOutlastsLostChangeSets needs a lock's change set, and loses it for 10 seconds.
 // A fixed number of fetches for each round left this Restart open forever.
 func TestRestartOutlastsLostChangeSets(t *testing.T) {

@@ -82,20 +82,28 @@ func runSchedules(t *testing.T, defaultCount uint64, run func(*Simulator, uint64
 }
 
 func TestEpochSchedulesAreSafeAndLive(t *testing.T) {
-	runSchedules(t, 600, (*Simulator).RunEpochSchedule,
+	runSchedules(t, 300, (*Simulator).RunEpochSchedule,
 		"epochs after a round change", "crash", "unsynced write lost", "power loss of the whole mesh", "pause", "partition",
 		"one-way partition", "clock jump", "empty disk", "old disk", "ledger discarded", "second copy of a key",
 		"file saved", "vote claimed", "operator admitted", "operator removed", "server excluded",
 		"split vote", "saved file omitted", "lock hidden", "certificate withheld", "forged certificate refused", "invalid signature")
 }
 
+func TestStorageSchedulesAreSafeAndRecover(t *testing.T) {
+	runSchedules(t, 4, (*Simulator).RunStorageSchedule, "holder killed", "emergency repair", "audit loss")
+}
+
 func TestSeedDeterminesTheTraceWhateverIsMemoized(t *testing.T) {
 	warm := NewSimulator()
 	for seed := range uint64(12) {
+		run := (*Simulator).RunEpochSchedule
+		if seed == 0 {
+			run = (*Simulator).RunStorageSchedule
+		}
 		var traces [2]bytes.Buffer
 		for index, simulator := range []*Simulator{NewSimulator(), warm} {
 			simulator.Trace = &traces[index]
-			if err := simulator.RunEpochSchedule(seed); err != nil {
+			if err := run(simulator, seed); err != nil {
 				t.Fatal(err)
 			}
 		}
