@@ -102,6 +102,8 @@ func TestAFalseRepairerIsDistrustedAndReplaced(t *testing.T) {
 	cheats := mesh.State().Select(func(server testnet.Server) bool { return server.Byzantine != "" })
 	mesh.require(testnet.WaitUntilReady(mesh.newContext(), cheats))
 	mesh.waitForState(cheats, testnet.StateVerified)
+	// A server that has just started takes no repair, so the cheats would promise none.
+	mesh.require(testnet.Sleep(t.Context(), 2*mesh.policy.StartGracePeriod))
 	mesh.require(mesh.Kill(testnet.Names(holders[3:])...))
 	mesh.waitForState(holders[3:], testnet.StateUnverified)
 	// The cheats lose their credit for as long as they report a repair that they do not do.

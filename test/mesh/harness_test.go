@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/objectstore"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testnet"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testnet/dataset"
 )
@@ -28,13 +29,10 @@ const (
 	repairDeadline    = 120 * time.Second
 )
 
-const (
-	testAcceleration = 10
-	// runningSybilCount bounds the admitted Sybil servers that run as processes, unless -long is set.
-	runningSybilCount = 20
+var (
+	acceleration      = flag.Int("accelerate", 10, "divide the policy's intervals, and the 10-minute pause, by this factor")
+	runningSybilCount = flag.Int("sybil-processes", 20, "number of the 700 admitted Sybil servers that run as processes")
 )
-
-var useDefaultPolicy = flag.Bool("long", false, "use the default policy, run all 700 Sybil servers, and pause a server for a full 10 minutes")
 
 var binaryDirectory string
 
@@ -66,6 +64,16 @@ var buildBinaries = sync.OnceValue(func() error {
 	return nil
 })
 
+// selectParentDirectory prefers memory unless TMPDIR is set: hundreds of servers that sync to one
+// disk stall each other for longer than the accelerated timeouts.
+func selectParentDirectory() string {
+	const memoryDirectory, minAvailableBytes = "/dev/shm", 8 << 30
+	if availableBytes, _, err := objectstore.OS.DiskSpace(memoryDirectory); err == nil && availableBytes >= minAvailableBytes && os.Getenv("TMPDIR") == "" {
+		return memoryDirectory
+	}
+	return os.TempDir()
+}
+
 // testMesh is a running network whose methods fail the test on an error.
 type testMesh struct {
 	*testnet.Network
@@ -86,12 +94,12 @@ func startMesh(t *testing.T, topology testnet.Topology) *testMesh {
 	if topology.ServerCount == 0 {
 		topology.ServerCount = topology.OperatorCount
 	}
-	if topology.Acceleration == 0 && !*useDefaultPolicy {
-		topology.Acceleration = testAcceleration
+	if topology.Acceleration == 0 {
+		topology.Acceleration = *acceleration
 	}
 	mesh := &testMesh{t: t, policy: topology.Policy()}
 	mesh.require(buildBinaries())
-	directory, err := os.MkdirTemp("", "mirrormesh-"+strings.ReplaceAll(t.Name(), "/", "-")+"-")
+	directory, err := os.MkdirTemp(selectParentDirectory(), "mirrormesh-"+strings.ReplaceAll(t.Name(), "/", "-")+"-")
 	mesh.require(err)
 	t.Cleanup(func() {
 		if t.Failed() {
@@ -110,10 +118,7 @@ func startMesh(t *testing.T, topology testnet.Topology) *testMesh {
 		}
 	})
 	names := testnet.Names(mesh.State().Servers)
-	if !*useDefaultPolicy {
-		names = names[:min(len(names), topology.ServerCount+runningSybilCount)]
-	}
-	mesh.require(mesh.Start(names...))
+	mesh.require(mesh.Start(names[:min(len(names), topology.ServerCount+*runningSybilCount)]...))
 	mesh.require(mesh.WaitUntilWritable(mesh.newContext()))
 	return mesh
 }

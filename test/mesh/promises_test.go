@@ -20,10 +20,12 @@ import (
 // one to follow within the promised time, and the evidence to verify offline.
 func (m *testMesh) requireExclusion(cheat testnet.Server) {
 	m.t.Helper()
-	observers := m.selectResponsive()
+	observers, startTime := m.selectResponsive(), time.Now()
 	evidenceFile, err := testnet.WaitForEvidence(m.newContext(), observers, cheat)
 	m.require(err)
+	evidenceTime := time.Now()
 	m.require(testnet.WaitForState(m.newContextWithin(exclusionDeadline), observers, []testnet.Server{cheat}, testnet.StateExcluded))
+	m.t.Logf("%s: evidence after %.1f s, excluded everywhere %.2f s later", cheat.Name, evidenceTime.Sub(startTime).Seconds(), time.Since(evidenceTime).Seconds())
 	evidencePath := filepath.Join(m.t.TempDir(), "evidence.json")
 	m.require(os.WriteFile(evidencePath, evidenceFile, 0o600))
 	if output := m.run("evidence", "verify", evidencePath); !bytes.Contains(output, []byte(cheat.ID.String())) {
@@ -195,7 +197,7 @@ func (m *testMesh) requireLastingDistrust(cheats []testnet.Server, files []datas
 	ctx, observers := m.newContext(), m.selectObservers()
 	m.require(testnet.WaitUntilReady(ctx, m.State().Select(func(server testnet.Server) bool { return server.Byzantine != "" })))
 	lastCreditTime, lastCredit := time.Now(), errors.New("nothing observed")
-	pollIndex := 0
+	startTime, pollIndex := lastCreditTime, 0
 	m.require(testnet.WaitUntil(ctx, func() error {
 		pollIndex++
 		for index, observer := range observers {
@@ -208,6 +210,7 @@ func (m *testMesh) requireLastingDistrust(cheats []testnet.Server, files []datas
 		}
 		return nil
 	}))
+	m.t.Logf("the last credit was seen after %.1f s: %v", lastCreditTime.Sub(startTime).Seconds(), lastCredit)
 }
 
 func checkNoCredit(ctx context.Context, observer testnet.Server, cheats []testnet.Server, file dataset.File) error {
