@@ -178,6 +178,34 @@ func TestAddNeedsValidReceiptsFromDistinctOperators(t *testing.T) {
 	}
 }
 
+func TestOperatorsOfOnePrefixCannotSaveAFileAmongThemselves(t *testing.T) {
+	state, operations := newState(t), []changeset.Operation{add("a")}
+	members, err := signing.Decode[*membership.Membership](signing.Encode(state.Members))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for index := range 4 { // 4 prefixes remain, of which an add needs 3.
+		members.Operators[index].Prefix = members.Operators[0].Prefix
+	}
+	state.Members = members
+	for _, test := range []struct {
+		operators []int
+		expected  changeset.Code
+	}{
+		{[]int{0, 1, 2, 3}, changeset.CodeReceipts}, {[]int{0, 1, 2, 3, 4}, changeset.CodeReceipts}, {[]int{0, 4, 5}, changeset.CodeReceipts},
+		{[]int{0, 1, 2, 3, 4, 5}, ""}, {[]int{5, 4, 0, 1}, ""},
+	} {
+		change := sign(operations...)
+		change.Files.Receipts = nil
+		for _, operator := range test.operators {
+			change.Files.Receipts = append(change.Files.Receipts, changesettest.SignReceipt(archive, getServerKey(operator, 0), 3, operations))
+		}
+		if err := state.Check(change); getCode(err) != test.expected {
+			t.Errorf("operators=%v: Check = %v, expected code %q", test.operators, err, test.expected)
+		}
+	}
+}
+
 // makeHeader returns a header for set that is right in everything but the roots.
 func makeHeader(t testing.TB, state *changeset.MemoryState, set changeset.Set) certificate.Header {
 	result, _, err := state.Build(set, 0)

@@ -8,6 +8,49 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
 )
 
+// ReceiptRule says whose receipts suffice for an object.
+type ReceiptRule struct {
+	// OperatorCount and PrefixCount are the distinct operators, and network prefixes among them,
+	// that must sign. Operators that share a prefix therefore cannot save a file among themselves.
+	OperatorCount, PrefixCount int
+
+	members *membership.Membership
+}
+
+// NewReceiptRule returns the rule for the epoch after that of members.
+func NewReceiptRule(policy membership.Policy, members *membership.Membership) ReceiptRule {
+	prefixes := map[string]bool{}
+	for index, operator := range members.Operators {
+		if len(members.ActiveServers(index)) > 0 {
+			prefixes[operator.Prefix] = true
+		}
+	}
+	return ReceiptRule{policy.ReceiptQuorum(members.StoringOperatorCount()), policy.ReceiptQuorum(len(prefixes)), members}
+}
+
+// IsMetBy reports whether receipts from the operators with the given distinct indexes suffice.
+func (r ReceiptRule) IsMetBy(operatorIndexes []int) bool {
+	if len(operatorIndexes) < r.OperatorCount {
+		return false
+	}
+	prefixes := make([]string, 0, 8)
+	for _, index := range operatorIndexes {
+		if prefix := r.members.Operators[index].Prefix; !slices.Contains(prefixes, prefix) {
+			prefixes = append(prefixes, prefix)
+		}
+	}
+	return len(prefixes) >= r.PrefixCount
+}
+
+// isAdvancedBy reports whether a receipt from operatorIndex brings signers closer to the rule.
+func (r ReceiptRule) isAdvancedBy(signers []int, operatorIndex int) bool {
+	if len(signers) < r.OperatorCount {
+		return !slices.Contains(signers, operatorIndex)
+	}
+	prefix := r.members.Operators[operatorIndex].Prefix
+	return !r.IsMetBy(signers) && !slices.ContainsFunc(signers, func(index int) bool { return r.members.Operators[index].Prefix == prefix })
+}
+
 // countReceipts checks that each added object has receipts from enough operators, and returns the
 // receipts that it counted; the caller verifies their signatures. A receipt that has expired, or
 // whose server is not active in the parent's membership, is ignored.
@@ -15,7 +58,7 @@ func (s State) countReceipts(receipts []AttachedReceipt, operations []Operation)
 	if err := checkReceiptIndexes(receipts, operations); err != nil {
 		return nil, err
 	}
-	quorum := max(1, s.Policy.ReceiptQuorum(s.Members.StoringOperatorCount()))
+	rule := NewReceiptRule(s.Policy, s.Members)
 	operators := make(map[content.Object][]int, len(operations))
 	var counted []AttachedReceipt
 	for _, receipt := range receipts {
@@ -26,8 +69,8 @@ func (s State) countReceipts(receipts []AttachedReceipt, operations []Operation)
 		operatorIndex, isCounted := s.Members.Servers[serverIndex].OperatorIndex, false
 		for _, index := range receipt.OperationIndexes {
 			object := operations[index].Object
-			if signers := operators[object]; len(signers) < quorum && !slices.Contains(signers, operatorIndex) {
-				operators[object], isCounted = append(slices.Grow(signers, quorum-len(signers)), operatorIndex), true
+			if signers := operators[object]; rule.isAdvancedBy(signers, operatorIndex) {
+				operators[object], isCounted = append(slices.Grow(signers, max(0, rule.OperatorCount-len(signers))), operatorIndex), true
 			}
 		}
 		if isCounted {
@@ -35,9 +78,9 @@ func (s State) countReceipts(receipts []AttachedReceipt, operations []Operation)
 		}
 	}
 	for _, operation := range operations {
-		if count := len(operators[operation.Object]); operation.Kind != Retire && count < quorum {
-			return nil, reject(CodeReceipts, operation.Path, "%d operators have an active server with a receipt valid in epoch=%d, expected at least %d",
-				count, s.nextEpoch(), quorum)
+		if signers := operators[operation.Object]; operation.Kind != Retire && !rule.IsMetBy(signers) {
+			return nil, reject(CodeReceipts, operation.Path, "%d operators have an active server with a receipt valid in epoch=%d, expected at least %d in %d network prefixes",
+				len(signers), s.nextEpoch(), rule.OperatorCount, rule.PrefixCount)
 		}
 	}
 	return counted, nil
