@@ -85,6 +85,10 @@ func TestObjectsDeletedWhileStoppedAreRetractedWithoutAnAudit(t *testing.T) {
 	h := newHarness(t).start()
 	objects := h.publish(20, 100)
 	h.stop()
+	time.Sleep(20 * time.Millisecond) // File times advance in ticks of up to 10 ms.
+	requireError(t, os.Remove(h.formatPath("objects", objects[0])), nil)
+	h.start().waitForCoverage(false, objects[0])
+	h.stop()
 	requireError(t, os.RemoveAll(filepath.Join(h.config.DataDirectory, "objects")), nil)
 	h.start().waitForCoverage(false, objects...)
 	h.repair(objects...)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -14,8 +13,6 @@ import (
 )
 
 const (
-	// startSampleCount is the number of claimed shards that are scanned after a start.
-	startSampleCount = 8
 	// announceShardCount is the number of scanned shards between announcements.
 	announceShardCount = 1024
 )
@@ -201,23 +198,18 @@ func (s *Service) recount(ctx context.Context) error {
 	return nil
 }
 
-// checkAtStart finds, without a walk, objects that were deleted in bulk while the server was down.
+// checkAtStart surveys the store if its directories changed after the state was saved: files were
+// deleted or restored while the server was down, or it crashed with writes that it had not counted.
 func (s *Service) checkAtStart(ctx context.Context) error {
-	var shards []uint32
 	var needsRecount bool
-	s.withLock(func() {
-		needsRecount = s.needsRecount
-		shards = s.claims.listShards(func(shard uint32) bool { return s.claims.shards[shard]&savedFlags == savedFlags })
-	})
-	for _, index := range rand.Perm(len(shards))[:min(len(shards), startSampleCount)] {
-		if _, wasCovered, err := s.scanShard(shards[index], 0); wasCovered || err != nil {
-			s.announce()
-			s.surveyTrigger.fire()
+	s.withLock(func() { needsRecount = s.needsRecount })
+	if needsRecount {
+		if err := s.recount(ctx); err != nil {
 			return err
 		}
 	}
-	if needsRecount {
-		return s.recount(ctx)
+	if s.isStateStale {
+		s.surveyTrigger.fire()
 	}
 	return nil
 }

@@ -116,8 +116,9 @@ func TestRestartClaimsAtOnceWithoutAWalk(t *testing.T) {
 	})
 	h.stop()
 	var accessCount atomic.Int64
-	h.useMemoryDisk(disk.Crash(0, 0)).SetHook(func(_, path string) error {
-		if strings.Contains(path, "objects") {
+	h.useMemoryDisk(disk.Crash(0, 0)).SetHook(func(operation, path string) error {
+		// Only the 256 directories' own times may be read.
+		if strings.Contains(path, "objects") && (operation != "Stat" || len(filepath.Base(path)) != 2) {
 			accessCount.Add(1)
 		}
 		return nil

@@ -71,6 +71,8 @@ type Service struct {
 	logger  *slog.Logger
 	metrics metrics
 	store   *objectstore.Store
+	// isStateStale is set by New if the object directories changed after the state was saved.
+	isStateStale bool
 
 	// scanMutex serializes the scans that compare the ledger with the store.
 	scanMutex   sync.Mutex
@@ -115,8 +117,8 @@ func (t trigger) fire() {
 	}
 }
 
-// New opens the storage in config.DataDirectory. It reads one state file and no object
-// directory, so its time does not depend on the number of objects.
+// New opens the storage in config.DataDirectory. It reads one state file and lists no
+// object directory, so its time does not depend on the number of objects.
 func New(config Config) (*Service, error) {
 	if config.Ledger == nil || config.QuotaBytes < 0 || config.ScrubBytesPerSecond < 0 {
 		return nil, fmt.Errorf("open holdings: a ledger is required, and quotaBytes=%d and scrubBytesPerSecond=%d must not be negative",

@@ -135,6 +135,16 @@ func TestRepairThatExceedsTheQuotaMakesTheServerFull(t *testing.T) {
 	requireEqual(t, "usedBytes", h.Usage().UsedBytes, 2*objectstore.Footprint(largeSize))
 }
 
+func TestWritesThatACrashLeftUncountedAreCountedAgain(t *testing.T) {
+	h := newHarness(t).start()
+	h.publish(1, 100)
+	h.open() // A service that is not running saves no state, as if it crashed first.
+	requireError(t, h.Store(t.Context(), h.newObjects(3, largeSize), h.openContents), nil)
+	expectedBytes := h.Usage().UsedBytes
+	h.start()
+	waitUntil(t, "the usage is recounted", func() bool { return h.Usage().UsedBytes == expectedBytes })
+}
+
 func TestDrainSurvivesAPowerLossAndIsCancellable(t *testing.T) {
 	h := newHarness(t)
 	disk := h.useMemoryDisk(objectstoretest.NewDisk())

@@ -29,6 +29,8 @@ type savedState struct {
 	Counters   *objectstore.Counters `cbor:"6,keyasint,omitempty"`
 	Scrub      scrubPosition         `cbor:"7,keyasint"`
 	IsDraining bool                  `cbor:"8,keyasint"`
+	// Fingerprint is that of the object directories, taken before the other fields.
+	Fingerprint signing.Hash `cbor:"9,keyasint"`
 }
 
 // loadState starts without claims if the file is absent or damaged: scans then restore them.
@@ -61,6 +63,7 @@ func (s *Service) loadState() error {
 	}
 	s.claims.isChanged, s.claims.isRetracted, s.claims.isUnsaved = false, false, false
 	s.scrubPosition, s.isDraining, s.needsRecount = state.Scrub, state.IsDraining, state.Counters == nil
+	s.isStateStale = state.Fingerprint != s.store.Fingerprint()
 	if state.Counters == nil {
 		return nil
 	}
@@ -71,15 +74,15 @@ func (s *Service) loadState() error {
 func (s *Service) saveState() error {
 	s.saveMutex.Lock()
 	defer s.saveMutex.Unlock()
-	var state *savedState
-	s.withLock(func() {
-		if s.claims.isUnsaved {
-			state, s.claims.isUnsaved = s.captureState(), false
-		}
-	})
-	if state == nil {
+	var isUnsaved bool
+	s.withLock(func() { isUnsaved = s.claims.isUnsaved })
+	if !isUnsaved {
 		return nil
 	}
+	fingerprint := s.store.Fingerprint()
+	var state *savedState
+	s.withLock(func() { state, s.claims.isUnsaved = s.captureState(), false })
+	state.Fingerprint = fingerprint
 	err := s.store.SaveRecord(stateName, signing.Encode(state))
 	if err != nil {
 		s.withLock(func() { s.claims.isUnsaved = true })

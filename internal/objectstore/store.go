@@ -8,6 +8,7 @@
 package objectstore
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -214,6 +215,18 @@ func (s *Store) Has(object content.Object) (bool, error) {
 	}
 	_, isUnmovable := s.unmovable.Load(object.ID)
 	return info.Mode().IsRegular() && info.Size() == object.Size && !isUnmovable, nil
+}
+
+// Fingerprint summarizes the modification times of the object directories, without listing them.
+// It changes when any program adds, removes or replaces an object's file.
+func (s *Store) Fingerprint() signing.Hash {
+	var times []byte
+	for prefix := range PrefixCount {
+		if info, err := s.fileSystem.Stat(s.formatPrefixPath(objectsName, byte(prefix))); err == nil {
+			times = binary.BigEndian.AppendUint64(append(times, byte(prefix)), uint64(info.ModTime().UnixNano()))
+		}
+	}
+	return signing.HashBytes("object-directories/1", times)
 }
 
 // List returns the IDs of the stored objects that start with prefix, in ascending order.
