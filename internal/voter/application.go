@@ -52,10 +52,7 @@ func (a application) CheckProposal(header certificate.Header, changeSet []byte) 
 }
 
 func (a application) IsTimely(header certificate.Header) bool {
-	// A header is never older than its parent, whose time a quorum has already accepted.
-	now := a.config.Now()
-	latest := max(now.Add(maxHeaderTimeOffset).UnixMilli(), a.parent.Header.UnixMilli+1)
-	return header.UnixMilli >= now.Add(-maxHeaderTimeOffset).UnixMilli() && header.UnixMilli <= latest
+	return header.Time().Sub(a.config.Now()).Abs() <= maxHeaderTimeOffset
 }
 
 func (a application) IsSuspected(voter signing.PublicKey) bool {
