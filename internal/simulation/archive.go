@@ -19,8 +19,8 @@ import (
 const (
 	// sybilServerCount is the number of servers of operator 0. Other operators have two.
 	sybilServerCount = 12
-	// maxTransitionCount bounds the memory of one archive's memoized transitions.
-	maxTransitionCount = 50_000
+	// maxTransitionCount bounds the memoized transitions of one simulator, at about 2 KB each.
+	maxTransitionCount = 60_000
 	lastValidEpoch     = 900
 )
 
@@ -222,7 +222,8 @@ func (a *archive) signChange(c change) changeset.Change {
 		signed = membership.NewVoteClaim(a.ID, a.ServerKeys[c.subject], getOperatorName(a.operatorIndexes[c.subject]), uint64(c.caughtUpEpoch))
 	case admitOperator:
 		signed.Change = membership.Change{Kind: membership.AdmitOperator, LastValidEpoch: lastValidEpoch, Admission: &a.admission}
-		signed = signed.Endorse(a.ID, append([]signing.PrivateKey{a.AdminKey}, a.OperatorKeys...)...)
+		// Three sponsors leave two if one of them is removed first.
+		signed = signed.Endorse(a.ID, a.AdminKey, a.OperatorKeys[len(a.OperatorKeys)-1]).Endorse(a.ID, a.OperatorKeys[:min(3, len(a.OperatorKeys))]...)
 	case removeOperator:
 		signed.Change = membership.Change{Kind: membership.RemoveOperator, LastValidEpoch: lastValidEpoch, Operator: getOperatorName(int(c.subject))}
 		signed = signed.Endorse(a.ID, a.OperatorKeys[c.subject])

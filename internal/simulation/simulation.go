@@ -88,7 +88,14 @@ func (s *Simulator) RunStorageSchedule(seed uint64) error {
 }
 
 func (s *Simulator) getArchive(operatorCount int) *archive {
-	if known := s.archives[operatorCount]; known == nil || len(known.transitions) > maxTransitionCount {
+	transitionCount := 0
+	for _, known := range s.archives {
+		transitionCount += len(known.transitions)
+	}
+	if transitionCount > maxTransitionCount {
+		clear(s.archives)
+	}
+	if s.archives[operatorCount] == nil {
 		s.archives[operatorCount] = newArchive(operatorCount)
 	}
 	return s.archives[operatorCount]
