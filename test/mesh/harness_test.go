@@ -4,6 +4,7 @@ package mesh
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"flag"
@@ -83,24 +84,17 @@ type testMesh struct {
 	files []dataset.File
 }
 
-// startMesh marks t as parallel and starts a mesh. When t ends, it checks that no honest server
-// has crashed or been excluded. The mesh's directory stays if t failed.
-func startMesh(t *testing.T, topology testnet.Topology) *testMesh {
+// prepareTest marks t as parallel, builds the programs, and returns a new directory that stays if t fails.
+func prepareTest(t *testing.T) string {
 	t.Helper()
 	if testing.Short() {
 		t.Skip("starts server processes")
 	}
 	t.Parallel()
-	if topology.ServerCount == 0 {
-		topology.ServerCount = topology.OperatorCount
-	}
-	if topology.Acceleration == 0 {
-		topology.Acceleration = *acceleration
-	}
-	mesh := &testMesh{t: t, policy: topology.Policy()}
-	mesh.require(buildBinaries())
 	directory, err := os.MkdirTemp(selectParentDirectory(), "mirrormesh-"+strings.ReplaceAll(t.Name(), "/", "-")+"-")
-	mesh.require(err)
+	if err = errors.Join(err, buildBinaries()); err != nil {
+		t.Fatal(err)
+	}
 	t.Cleanup(func() {
 		if t.Failed() {
 			t.Logf("the logs are in %s", directory)
@@ -108,6 +102,18 @@ func startMesh(t *testing.T, topology testnet.Topology) *testMesh {
 			t.Error(err)
 		}
 	})
+	return directory
+}
+
+// startMesh calls [prepareTest] and starts a mesh. When t ends, it checks that no server has crashed
+// and that no honest one has been excluded.
+func startMesh(t *testing.T, topology testnet.Topology) *testMesh {
+	t.Helper()
+	directory := prepareTest(t)
+	topology.ServerCount = cmp.Or(topology.ServerCount, topology.OperatorCount)
+	topology.Acceleration = cmp.Or(topology.Acceleration, *acceleration)
+	mesh := &testMesh{t: t, policy: topology.Policy()}
+	var err error
 	mesh.Network, err = testnet.Create(testnet.Options{
 		Topology: topology, Directory: directory, BinaryDirectory: binaryDirectory, Attached: true, Environment: []string{"GOMAXPROCS=2"},
 	})

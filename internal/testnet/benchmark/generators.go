@@ -66,7 +66,7 @@ func (r *runner) startGenerators(ctx context.Context, caseName string, reads []p
 
 func (g *generators) sampleCPUTime(meter *usageMeter) time.Duration {
 	for _, command := range g.commands {
-		meter.observeProcess(command.Process.Pid)
+		meter.observeProcess(processID{pid: command.Process.Pid})
 	}
 	return meter.sumCounters().CPUTime
 }

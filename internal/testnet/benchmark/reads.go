@@ -54,7 +54,7 @@ func (r *runner) measureReads(ctx context.Context, readCase readCase) (result Re
 		return nil
 	})
 	if readCase.pattern == hotPattern {
-		group.Go(func() error { return saver.saveBefore(groupCtx, hotFiles[0], measureStart) })
+		group.Go(func() error { return saver.saveHotFile(groupCtx, hotFiles[0], measureStart) })
 	}
 	if readCase.inject != nil {
 		servers := r.faults.reserveServers(furtherFaultFraction)

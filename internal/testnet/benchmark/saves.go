@@ -59,15 +59,16 @@ func (s *saver) saveUntil(ctx context.Context, startTime, endTime time.Time) []l
 	return load.Replay(ctx, requests, load.Options{Readers: []load.Reader{save}, StartTime: startTime, Timeout: saveTimeout})
 }
 
-// saveBefore fails if the save ends after deadline, since reads of an unsaved file rightly fail.
-func (s *saver) saveBefore(ctx context.Context, file dataset.File, deadline time.Time) error {
-	if err := testnet.Sleep(ctx, time.Until(deadline)-hotFileLeadTime); err != nil {
+// saveHotFile starts the save hotFileLeadTime before firstReadTime. If it takes longer, the first
+// reads fail and count against the case.
+func (s *saver) saveHotFile(ctx context.Context, file dataset.File, firstReadTime time.Time) error {
+	if err := testnet.Sleep(ctx, time.Until(firstReadTime)-hotFileLeadTime); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithDeadline(ctx, deadline)
+	ctx, cancel := context.WithTimeout(ctx, settleTimeout)
 	defer cancel()
 	if err := s.saveFile(ctx, file); err != nil {
-		return fmt.Errorf("save the hot file within %v: %w", hotFileLeadTime, err)
+		return fmt.Errorf("save the hot file: %w", err)
 	}
 	return nil
 }

@@ -13,26 +13,32 @@ import (
 // process counts up to its last observation, so it is observed just before it is killed.
 type usageMeter struct {
 	mutex  sync.Mutex
-	latest map[int]testnet.Usage
+	latest map[processID]testnet.Usage
 }
 
-func (m *usageMeter) observeProcess(pid int) {
-	usage, err := testnet.ReadUsage(pid)
+// processID includes the start time, since the kernel may reuse a PID during a long run.
+type processID struct {
+	pid       int
+	startTime string
+}
+
+func (m *usageMeter) observeProcess(process processID) {
+	usage, err := testnet.ReadUsage(process.pid)
 	if err != nil {
 		return // The process has exited; its last observation stands.
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.latest == nil {
-		m.latest = make(map[int]testnet.Usage)
+		m.latest = make(map[processID]testnet.Usage)
 	}
-	m.latest[pid] = usage
+	m.latest[process] = usage
 }
 
 func (m *usageMeter) observeServers(servers []testnet.Server) {
 	for _, server := range servers {
 		if server.PID != 0 {
-			m.observeProcess(server.PID)
+			m.observeProcess(processID{server.PID, server.StartTime})
 		}
 	}
 }
