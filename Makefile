@@ -2,9 +2,11 @@ VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo deve
 PACKAGES ?= ./...
 PREFIX ?= /usr/local
 FUZZ_TIME ?= 10s
+# Single-goroutine bulk tests are built only without the race detector, which slows them tenfold.
+UNRACED_PACKAGES = $(sort $(dir $(shell grep -rlE --include='*_test.go' '^//go:build .*!race' .)))
 GOLANGCI_LINT := .tools/golangci-lint
 
-.PHONY: install release update-golden build format lint test fuzz demo check clean
+.PHONY: simulate simulate-mutations install release update-golden build format lint test fuzz demo check clean
 
 build:
 	CGO_ENABLED=0 go build -trimpath -ldflags '-X main.version=$(VERSION)' -o bin/ ./cmd/...
@@ -21,7 +23,16 @@ demo: build
 	bin/mirrormesh-testnet demo $(DEMO_FLAGS)
 
 test: build
-	go test -race -shuffle=on -timeout 60m $(PACKAGES)
+	go test -race -shuffle=on -timeout 80m $(PACKAGES)
+	$(if $(UNRACED_PACKAGES),go test -shuffle=on -timeout 80m $(UNRACED_PACKAGES))
+
+# SEED=n replays one schedule with its trace; SCHEDULES=n and FIRST_SEED=n select a longer run.
+simulate:
+	go test ./internal/simulation -run Schedules -count=1 -v -timeout 0
+
+# Removes each safety rule in turn, and requires that the simulator finds a violation.
+simulate-mutations:
+	go test -tags mutation ./internal/simulation -run Removed -v -timeout 0
 
 $(GOLANGCI_LINT): tools/go.mod
 	go build -C tools -o ../$@ github.com/golangci/golangci-lint/v2/cmd/golangci-lint
