@@ -11,7 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
-	"runtime/debug"
+	"runtime"
 	"strconv"
 	"syscall"
 	"testing"
@@ -52,6 +52,15 @@ func readProcessCounter(b *testing.B, name, counter string) float64 {
 	}
 	value, _ := strconv.ParseFloat(string(match[1]), 64)
 	return value
+}
+
+// measureLiveHeap includes Pebble's caches and memtables only with CGO_ENABLED=0, as in the product.
+func measureLiveHeap() float64 {
+	var statistics runtime.MemStats
+	runtime.GC()
+	runtime.GC() // The second empties the pools.
+	runtime.ReadMemStats(&statistics)
+	return float64(statistics.HeapAlloc)
 }
 
 func measureDirectory(b *testing.B, directory string) (byteCount float64) {
@@ -115,8 +124,11 @@ func BenchmarkScale(b *testing.B) {
 	synchronize("sync 100 scattered changes")
 	requireNoError(b, follower.Close())
 	fmt.Printf("  disk=%.0f bytes per entry\n", measureDirectory(b, directory)/float64(source.Current().Header.FileCount))
+	heapBytes := measureLiveHeap()
 	measure(b, "open", 1, func(int) { follower = ledgertest.OpenDirectory(b, archive, directory, ledger.Options{}) })
+	fmt.Printf("  live heap of the ledger=%.1f MB\n", (measureLiveHeap()-heapBytes)/1e6)
 	measureReads(b, follower, random)
+	fmt.Printf("  live heap of the ledger=%.1f MB\n", (measureLiveHeap()-heapBytes)/1e6)
 	measureCommits(b, "one add", source, follower, 100, 1, func(int) changeset.Operation { return drawAdd() })
 	prefix := fmt.Sprintf("bulk-%x/", random.Uint32())
 	measureCommits(b, "5,000 adjacent adds", source, follower, 20, 5000, func(index int) changeset.Operation { return makeScaleAdd(prefix + makeScalePath(index)) })
@@ -157,9 +169,7 @@ func measureReads(b *testing.B, l *ledgertest.Ledger, random *rand.Rand) {
 	recorder := manifest.NewRecorder(l.Pages())
 	_, ok, err := manifest.Tree{Root: l.Tree().Root, Source: recorder}.Latest(makeScalePath(*scaleFileCount / 2))
 	requireFound(ok, err)
-	debug.FreeOSMemory()
-	fmt.Printf("  proof=%d bytes in %d pages, resident with both ledgers=%.0f MB\n",
-		recorder.ByteCount(), len(recorder.Pages()), readProcessCounter(b, "status", "RssAnon")/1024)
+	fmt.Printf("  proof=%d bytes in %d pages\n", recorder.ByteCount(), len(recorder.Pages()))
 }
 
 // measureCommits times epochs on a follower: first as a server without a vote, then as a voter.

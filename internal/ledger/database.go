@@ -66,7 +66,8 @@ func newPebbleOptions(fileSystem *failStopFS, cacheBytes int64) *pebble.Options 
 		L0CompactionThreshold: 4,
 		L0StopWritesThreshold: 64,
 		MaxManifestFileSize:   1 << 20,
-		MaxOpenFiles:          256,
+		MaxOpenFiles:          1024,
+		LBaseMaxBytes:         16 << 20,
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) { _ = fileSystem.failure.set(classifyReadError(err)) },
 		},
@@ -74,6 +75,12 @@ func newPebbleOptions(fileSystem *failStopFS, cacheBytes int64) *pebble.Options 
 	options.Experimental.FileCacheShards = 1
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true } // Keeps the order that writeSequence relies on.
 	options.Experimental.ReadSamplingMultiplier = -1                            // Reads never cause compactions.
+	// Pages, sets and certificates go to blob files, which compactions do not rewrite.
+	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
+		return pebble.ValueSeparationPolicy{
+			Enabled: true, MinimumSize: 512, MaxBlobReferenceDepth: 64, RewriteMinimumAge: PageRetention, TargetGarbageRatio: 0.3,
+		}
+	}
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	for level := range options.Levels {
 		options.Levels[level].FilterPolicy = bloom.FilterPolicy(10)
