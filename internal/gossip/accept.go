@@ -63,11 +63,12 @@ func (s *Service) acceptUpdates(peer signing.PublicKey, updates []Update) accept
 	members := s.config.Ledger.Current().Members
 	peerOperator := findOperator(members, peer)
 	var result acceptance
-	for len(updates) > 0 && !s.budgets.wastedCount.isExhausted(peerOperator, time.Now()) {
+	for len(updates) > 0 && !s.budgets.invalidCount.isExhausted(peerOperator, time.Now()) {
+		skipsLate := s.budgets.lateCount.isExhausted(peerOperator, time.Now())
 		var batch []Update
 		var envelopes []attestation.Signed
 		for ; len(updates) > 0 && len(batch) < verifyBatchSize; updates = updates[1:] {
-			if signed, ok := s.decodeUpdate(members, updates[0]); ok {
+			if signed, ok := s.decodeUpdate(members, updates[0], skipsLate); ok {
 				batch, envelopes = append(batch, updates[0]), append(envelopes, signed)
 			}
 		}
@@ -75,15 +76,17 @@ func (s *Service) acceptUpdates(peer signing.PublicKey, updates []Update) accept
 		for position, update := range batch {
 			if len(valid) == 0 || !isSameEnvelope(valid[0].Signed(), envelopes[position]) {
 				s.metrics.invalidAttestations.Inc()
-				s.budgets.wastedCount.spend(peerOperator, 1)
+				s.budgets.invalidCount.spend(peerOperator, 1)
 				continue
 			}
 			verified := valid[0]
-			valid = valid[1:]
+			if valid = valid[1:]; verified.Statement().Sequence != update.Sequence {
+				s.budgets.invalidCount.spend(peerOperator, 1)
+			}
 			held, isLatest := s.storeAttestation(members, verified, update)
 			if !isLatest {
 				s.metrics.lateAttestations.Inc()
-				s.budgets.wastedCount.spend(peerOperator, 1)
+				s.budgets.lateCount.spend(peerOperator, 1)
 				continue
 			}
 			s.metrics.newAttestations.Inc()
@@ -99,7 +102,7 @@ func isSameEnvelope(a, b attestation.Signed) bool {
 }
 
 // decodeUpdate reports false for an update that is refused, already held, or not decodable.
-func (s *Service) decodeUpdate(members *membership.Membership, update Update) (attestation.Signed, bool) {
+func (s *Service) decodeUpdate(members *membership.Membership, update Update, skipsLate bool) (attestation.Signed, bool) {
 	index := int(update.ServerIndex)
 	if index >= len(members.Servers) || s.isRefused(members, index, time.Now()) {
 		return attestation.Signed{}, false
@@ -109,7 +112,7 @@ func (s *Service) decodeUpdate(members *membership.Membership, update Update) (a
 		signed.Payload = update.Data
 	}
 	for _, held := range s.store.get(index).listVersions() {
-		if held.signed.Signature == update.Signature && (update.BaseTag != 0 || bytes.Equal(held.signed.Payload, update.Data)) {
+		if skipsLate && update.Sequence <= held.sequence || held.signed.Signature == update.Signature && (update.BaseTag != 0 || bytes.Equal(held.signed.Payload, update.Data)) {
 			s.metrics.duplicateAttestations.Inc()
 			return attestation.Signed{}, false
 		}
@@ -155,9 +158,10 @@ func (s *Service) PublishAttestation(verified attestation.Verified, urgent bool)
 		return // The ledger predates the admission. The next attestation follows the catch-up.
 	}
 	s.storeAttestation(members, verified, Update{ServerIndex: uint32(index)})
-	s.sendPush(Push{Updates: []Update{newFullUpdate(index, verified.Signed())}, Urgent: urgent})
+	s.sendPush(Push{Updates: []Update{newFullUpdate(index, verified)}, Urgent: urgent})
 }
 
-func newFullUpdate(index int, signed attestation.Signed) Update {
-	return Update{ServerIndex: uint32(index), Signature: signed.Signature, Data: signed.Payload}
+func newFullUpdate(index int, verified attestation.Verified) Update {
+	signed := verified.Signed()
+	return Update{ServerIndex: uint32(index), Sequence: verified.Statement().Sequence, Signature: signed.Signature, Data: signed.Payload}
 }

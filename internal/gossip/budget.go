@@ -38,11 +38,8 @@ func (l *operatorLimiter) isExhausted(operatorIndex int, now time.Time) bool {
 	return bucket != nil && bucket.TokensAt(now) < 1
 }
 
-// The bytes that are charged for a signature check, and for announcing and syncing a loss.
-const (
-	signatureCostBytes = 1 << 10
-	lossCostBytes      = 64 << 10
-)
+// signatureCostBytes is the size whose transfer counts as much as one signature check.
+const signatureCostBytes = 1 << 10
 
 // budgets holds the limits of each operator per attestation interval. The transport bounds
 // requests; these bound the work that one request can cause throughout the mesh.
@@ -54,8 +51,13 @@ type budgets struct {
 	urgentCount *operatorLimiter
 	// servedBytes is charged to the requester of each exchange.
 	servedBytes *operatorLimiter
-	// wastedCount is charged to the sender of each signature that is invalid or is not new.
-	wastedCount *operatorLimiter
+	// invalidCount is charged to the sender of each attestation that does not verify.
+	invalidCount *operatorLimiter
+	// lateCount is charged to the sender of each valid one that is not new. It limits only
+	// those, because a signer can make honest peers relay outdated attestations.
+	lateCount *operatorLimiter
+	// lossCount is charged to the signer of each accepted loss.
+	lossCount *operatorLimiter
 	// invalidReportCount is charged to the sender of each announcement that it does not back.
 	invalidReportCount *operatorLimiter
 }
@@ -65,7 +67,9 @@ func newBudgets(interval time.Duration) budgets {
 		signedBytes:        newOperatorLimiter(4<<20, interval),
 		urgentCount:        newOperatorLimiter(32, interval),
 		servedBytes:        newOperatorLimiter(4<<20, interval),
-		wastedCount:        newOperatorLimiter(256, interval),
+		invalidCount:       newOperatorLimiter(256, interval),
+		lateCount:          newOperatorLimiter(256, interval),
+		lossCount:          newOperatorLimiter(32, interval),
 		invalidReportCount: newOperatorLimiter(16, interval),
 	}
 }

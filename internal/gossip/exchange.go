@@ -20,7 +20,7 @@ const (
 	maxUpdateBytes = 128 << 10
 	// minUpdateBytes replaces it for an operator that has exhausted its budget.
 	minUpdateBytes      = 2 << 10
-	updateOverheadBytes = 84
+	updateOverheadBytes = 96
 	maxPushBytes        = maxUpdateBytes + attestation.MaxEncodedBytes + 1024
 	maxResponseBytes    = 2 << 20
 	exchangeTimeout     = 30 * time.Second
@@ -183,7 +183,7 @@ func selectUpdates(records []*record, entries []peerEntry, salt uint64, maxBytes
 		if maxBytes <= 0 {
 			return updates, true
 		}
-		update := newFullUpdate(theirs.index, held.latest.signed)
+		update := newFullUpdate(theirs.index, held.verified)
 		switch {
 		case held.previous != nil && theirs.digestEntry == held.previous.summarize(salt):
 			if delta := held.getDelta(); len(delta) < len(update.Data) {

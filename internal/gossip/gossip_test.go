@@ -112,7 +112,7 @@ func TestTwoIncarnationsWithOneSequenceConvergeWithoutEvidence(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m := startMesh(t, newArchive(6, 6, 0))
 		for index, incarnation := range []signing.Incarnation{{1}, {2}} {
-			m.nodes[index].acceptUpdates(m.nodes[5].self, []Update{newFullUpdate(5, m.sign(5, incarnation, 2, nil).Signed())})
+			m.nodes[index].acceptUpdates(m.nodes[5].self, []Update{newFullUpdate(5, m.sign(5, incarnation, 2, nil))})
 		}
 		time.Sleep(time.Minute)
 		for index, node := range m.nodes {
@@ -173,8 +173,8 @@ func TestSlowLinkStillReceivesEverything(t *testing.T) {
 func TestForgedAttestationIsDroppedAndItsSenderIsLimited(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m := startMesh(t, newArchive(4, 4, 0))
-		target, forged := m.nodes[0], newFullUpdate(1, m.sign(2, signing.Incarnation{}, 50, nil).Signed())
-		genuine := newFullUpdate(2, m.sign(2, signing.Incarnation{}, 50, nil).Signed())
+		target, forged := m.nodes[0], newFullUpdate(1, m.sign(2, signing.Incarnation{}, 50, nil))
+		genuine := newFullUpdate(2, m.sign(2, signing.Incarnation{}, 50, nil))
 		target.acceptUpdates(m.nodes[3].self, []Update{forged, genuine, {ServerIndex: 99}})
 		if first, second := target.getSequence(m.nodes[1].self), target.getSequence(m.nodes[2].self); first != 1 || second != 50 {
 			t.Errorf("sequences = %d and %d, expected 1 and 50", first, second)
@@ -201,10 +201,29 @@ func TestOperatorThatSignsWithoutPauseIsLimited(t *testing.T) {
 		}
 		for sequence := range uint64(800) {
 			flood := m.sign(2, signing.Incarnation{}, 2+sequence, func(s *attestation.Statement) { s.Inventory.Missing = missing })
-			m.nodes[0].acceptUpdates(m.nodes[2].self, []Update{newFullUpdate(2, flood.Signed())})
+			m.nodes[0].acceptUpdates(m.nodes[2].self, []Update{newFullUpdate(2, flood)})
 		}
 		if actual := acceptedBytes.Load(); actual == 0 || actual > 4<<20 {
 			t.Errorf("accepted %d bytes, expected at most %d", actual, 4<<20)
+		}
+	})
+}
+
+// A cheat can make honest peers relay its outdated attestations, by giving the target newer ones.
+func TestPeerThatRelaysOutdatedAttestationsIsStillHeard(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newTestMesh(t, newArchive(4, 4, 0))
+		target, relay := m.start(0), m.archive.ServerKeys[1].Public()
+		deliver := func(signer int, sequence uint64) {
+			target.acceptUpdates(relay, []Update{newFullUpdate(signer, m.sign(signer, signing.Incarnation{}, sequence, nil))})
+		}
+		deliver(3, 1000)
+		for sequence := range uint64(400) {
+			deliver(3, sequence)
+		}
+		deliver(2, 5)
+		if actual, lateCount := target.getSequence(m.archive.ServerKeys[2].Public()), testutil.ToFloat64(target.metrics.lateAttestations); actual != 5 || lateCount > 256 {
+			t.Errorf("sequence=%d after verifying %v outdated attestations, expected 5 after at most 256", actual, lateCount)
 		}
 	})
 }

@@ -46,7 +46,9 @@ type ExchangeResponse struct {
 type Update struct {
 	_           struct{} `cbor:",toarray"`
 	ServerIndex uint32
-	Signature   signing.Signature
+	// Sequence repeats that of the payload, so that an outdated update can be dropped unread.
+	Sequence  uint64
+	Signature signing.Signature
 	// BaseTag is zero if Data is the payload. Otherwise Data is a delta from the payload of
 	// the attestation whose hash starts with BaseTag.
 	BaseTag uint64

@@ -67,7 +67,7 @@ func (s *Service) runPushes(ctx context.Context) {
 		push, byteCount := Push{Urgent: true}, 0
 		for _, index := range slices.Compact(indexes) {
 			if byteCount < maxUpdateBytes {
-				update := newFullUpdate(index, s.store.get(index).latest.signed)
+				update := newFullUpdate(index, s.store.get(index).verified)
 				push.Updates, byteCount = append(push.Updates, update), byteCount+len(update.Data)+updateOverheadBytes
 			}
 		}

@@ -38,7 +38,7 @@ func (s *Service) submitReport(kind ReportKind, encoded []byte) error {
 		s.metrics.newReports.Inc()
 		s.config.Logger.Info("report accepted", "kind", kind.String(), "server", r.server)
 		if kind == ReportLoss {
-			s.budgets.signedBytes.spend(members.Servers[index].OperatorIndex, len(encoded)+lossCostBytes)
+			s.budgets.lossCount.spend(members.Servers[index].OperatorIndex, 1)
 		}
 		for _, callback := range s.onReport[kind].list() {
 			callback(r)
@@ -96,7 +96,7 @@ func (s *Service) fetchReports(ctx context.Context, peer signing.PublicKey, ids 
 		if id.Kind >= reportKindCount || int(id.ServerIndex) >= len(members.Servers) || !s.reports.lacks(id) || s.isPostdated(id) {
 			continue
 		}
-		if id.Kind == ReportLoss && s.budgets.signedBytes.isExhausted(members.Servers[id.ServerIndex].OperatorIndex, time.Now()) {
+		if id.Kind == ReportLoss && s.budgets.lossCount.isExhausted(members.Servers[id.ServerIndex].OperatorIndex, time.Now()) {
 			continue
 		}
 		if s.budgets.invalidReportCount.isExhausted(peerOperator, time.Now()) {

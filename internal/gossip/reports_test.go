@@ -124,7 +124,7 @@ func TestExchangesExposeDifferentAttestationsForDifferentPeers(t *testing.T) {
 		m.nodes[7].stop()
 		for index, node := range m.nodes[:7] {
 			lie := m.sign(7, signing.Incarnation{7}, 2, func(s *attestation.Statement) { s.Verdicts, s.Full = nil, index == 0 })
-			node.acceptUpdates(m.nodes[7].self, []Update{newFullUpdate(7, lie.Signed())})
+			node.acceptUpdates(m.nodes[7].self, []Update{newFullUpdate(7, lie)})
 		}
 		m.waitUntil("the equivocation is found", 10*time.Second, m.nodes[:7], hasExcluded(7))
 	})
@@ -136,7 +136,7 @@ func TestLateAttestationIsComparedWithASupersededOne(t *testing.T) {
 		node := m.start(0)
 		for _, sequence := range []uint64{1, 2, 1} {
 			time.Sleep(time.Second)
-			node.acceptUpdates(node.self, []Update{newFullUpdate(1, m.sign(1, signing.Incarnation{1}, sequence, nil).Signed())})
+			node.acceptUpdates(node.self, []Update{newFullUpdate(1, m.sign(1, signing.Incarnation{1}, sequence, nil))})
 		}
 		if !node.reports.isExcluded(1) {
 			t.Error("two attestations with sequence=1 produced no evidence")
@@ -151,7 +151,7 @@ func TestAttestationWithAWrongRootIsEvidence(t *testing.T) {
 		for index, root := range map[int]signing.Hash{1: {}, 2: {1}} {
 			signed := m.sign(index, signing.Incarnation{}, 1, func(s *attestation.Statement) {
 				s.Epoch, s.Inventory.Epoch, s.HeaderHash, s.ManifestRoot = 0, 0, certificate.Header{}.Hash(), root
-			}).Signed()
+			})
 			node.acceptUpdates(node.self, []Update{newFullUpdate(index, signed)})
 		}
 		if node.reports.isExcluded(1) || !node.reports.isExcluded(2) {

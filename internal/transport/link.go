@@ -115,6 +115,20 @@ func (l *link) enqueue(m *message) error {
 	return l.enqueueLocked(m)
 }
 
+// enqueueAndWrite is enqueue for a goroutine that has nothing else to do. If no writer runs,
+// it becomes the writer, which saves waking another thread.
+func (l *link) enqueueAndWrite(m *message) error {
+	l.mutex.Lock()
+	wasWriting := l.isWriting
+	l.isWriting = true
+	err := l.enqueueLocked(m)
+	l.mutex.Unlock()
+	if !wasWriting {
+		l.writeFrames()
+	}
+	return err
+}
+
 func (l *link) enqueueLocked(m *message) error {
 	lane := m.chooseLane()
 	if l.ctx.Err() != nil {

@@ -54,7 +54,8 @@ type Options struct {
 
 // Handler answers one request. Handlers run concurrently, so requests are not ordered.
 // The handler owns request. ctx ends when the link closes. For a message from
-// [Network.Send], the result is discarded.
+// [Network.Send], the result is discarded. The caller of a handler that fails gets a
+// [RemoteError], or [ErrOverloaded] if the error wraps it.
 type Handler = func(ctx context.Context, from signing.PublicKey, request []byte) ([]byte, error)
 
 // Network is a server's connection to its peers. It is safe for concurrent use. A message

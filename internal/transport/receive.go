@@ -172,7 +172,7 @@ func (l *link) serveRequest(m *inboundMessage) {
 	m.budget.charge(size / responseDiscount)
 	if !errors.Is(err, ErrOverloaded) && m.budget.reserve(size) {
 		response.release = func() { m.budget.release(size) }
-		if l.enqueue(response) == nil {
+		if l.enqueueAndWrite(response) == nil {
 			return
 		}
 		response.release()
