@@ -19,7 +19,7 @@ type script struct {
 
 // newScript returns a mesh that is idle in round 0, and in which no voter abstains.
 func newScript(t *testing.T, operatorCount int) *script {
-	simulator := NewSimulator()
+	simulator := NewSimulator(new(Memo))
 	if os.Getenv("SEED") != "" {
 		simulator.Trace = t.Output()
 	}

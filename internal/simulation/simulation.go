@@ -57,17 +57,16 @@ func (v *Violation) Error() string {
 // Counters counts what schedules exercised, by name, so that a test can tell that a fault took effect.
 type Counters map[string]int
 
-// Simulator runs schedules one at a time. It memoizes the results of the
-// archive's rules between them, which changes no outcome. It is not safe for concurrent use.
+// Simulator runs schedules one at a time. It is not safe for concurrent use.
 type Simulator struct {
 	// Trace, if set, receives a line for each event.
 	Trace    io.Writer
 	Counters Counters
-	archives map[int]*archive
+	memo     *Memo
 }
 
 // NewSimulator returns a simulator with empty counters.
-func NewSimulator() *Simulator { return &Simulator{Counters: Counters{}, archives: map[int]*archive{}} }
+func NewSimulator(memo *Memo) *Simulator { return &Simulator{Counters: Counters{}, memo: memo} }
 
 // RunEpochSchedule runs the schedule of seed, and returns a *[Violation] or nil.
 func (s *Simulator) RunEpochSchedule(seed uint64) error {
@@ -85,18 +84,4 @@ func (s *Simulator) RunStorageSchedule(seed uint64) error {
 	w.runUntil(storageFaultDuration, nil)
 	w.checkRecovery()
 	return w.getResult()
-}
-
-func (s *Simulator) getArchive(operatorCount int) *archive {
-	transitionCount := 0
-	for _, known := range s.archives {
-		transitionCount += len(known.transitions)
-	}
-	if transitionCount > maxTransitionCount {
-		clear(s.archives)
-	}
-	if s.archives[operatorCount] == nil {
-		s.archives[operatorCount] = newArchive(operatorCount)
-	}
-	return s.archives[operatorCount]
 }

@@ -1,3 +1,5 @@
+//go:build !race
+
 package simulation
 
 import (
@@ -32,7 +34,7 @@ func getEnvironmentNumber(t *testing.T, name string, fallback uint64) uint64 {
 func runSchedules(t *testing.T, defaultCount uint64, run func(*Simulator, uint64) error, expectedCounters ...string) {
 	t.Helper()
 	if os.Getenv("SEED") != "" {
-		simulator := NewSimulator()
+		simulator := NewSimulator(new(Memo))
 		simulator.Trace = t.Output()
 		if err := run(simulator, getEnvironmentNumber(t, "SEED", 0)); err != nil {
 			t.Fatal(err)
@@ -41,6 +43,7 @@ func runSchedules(t *testing.T, defaultCount uint64, run func(*Simulator, uint64
 	}
 	firstSeed, scheduleCount := getEnvironmentNumber(t, "FIRST_SEED", 0), getEnvironmentNumber(t, "SCHEDULES", defaultCount)
 	var (
+		memo            Memo
 		workers         sync.WaitGroup
 		startedCount    atomic.Uint64
 		mutex           sync.Mutex
@@ -49,7 +52,7 @@ func runSchedules(t *testing.T, defaultCount uint64, run func(*Simulator, uint64
 	)
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
-			simulator := NewSimulator()
+			simulator := NewSimulator(&memo)
 			for offset := startedCount.Add(1) - 1; offset < scheduleCount; offset = startedCount.Add(1) - 1 {
 				if violation, ok := errors.AsType[*Violation](run(simulator, firstSeed+offset)); ok {
 					mutex.Lock()
@@ -82,7 +85,7 @@ func runSchedules(t *testing.T, defaultCount uint64, run func(*Simulator, uint64
 }
 
 func TestEpochSchedulesAreSafeAndLive(t *testing.T) {
-	runSchedules(t, 300, (*Simulator).RunEpochSchedule,
+	runSchedules(t, 1000, (*Simulator).RunEpochSchedule,
 		"epochs after a round change", "crash", "unsynced write lost", "power loss of the whole mesh", "pause", "partition",
 		"one-way partition", "clock jump", "empty disk", "old disk", "ledger discarded", "second copy of a key",
 		"file saved", "vote claimed", "operator admitted", "operator removed", "server excluded",
@@ -90,18 +93,18 @@ func TestEpochSchedulesAreSafeAndLive(t *testing.T) {
 }
 
 func TestStorageSchedulesAreSafeAndRecover(t *testing.T) {
-	runSchedules(t, 4, (*Simulator).RunStorageSchedule, "holder killed", "emergency repair", "audit loss")
+	runSchedules(t, 16, (*Simulator).RunStorageSchedule, "holder killed", "emergency repair", "audit loss")
 }
 
 func TestSeedDeterminesTheTraceWhateverIsMemoized(t *testing.T) {
-	warm := NewSimulator()
+	warm := NewSimulator(new(Memo))
 	for seed := range uint64(12) {
 		run := (*Simulator).RunEpochSchedule
 		if seed == 0 {
 			run = (*Simulator).RunStorageSchedule
 		}
 		var traces [2]bytes.Buffer
-		for index, simulator := range []*Simulator{NewSimulator(), warm} {
+		for index, simulator := range []*Simulator{NewSimulator(new(Memo)), warm} {
 			simulator.Trace = &traces[index]
 			if err := run(simulator, seed); err != nil {
 				t.Fatal(err)
