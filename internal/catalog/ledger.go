@@ -26,12 +26,14 @@ type Catchup interface {
 	Refresh(ctx context.Context) error
 }
 
-// Ledger is the gateway.Replica of a server. All fields are required.
+// Ledger is the gateway.Replica of a server. All exported fields are required.
 type Ledger struct {
 	Ledger  *ledger.Ledger
 	Catchup Catchup
 	// FindMirrors returns the servers that may hold a live object.
 	FindMirrors func(id content.ID, addedEpoch uint64) []protocol.Mirror
+
+	resolutions resolutionCache
 }
 
 func (l *Ledger) checkReady() error {
@@ -60,10 +62,17 @@ func (l *Ledger) ResolveLocally(reference gateway.Reference) (file gateway.File,
 		return file, 0, err
 	}
 	state := l.Ledger.Current()
+	if file, ok := l.resolutions.lookup(state.Header.Epoch, reference); ok {
+		return file, state.Header.Epoch, nil
+	}
+	reference.Path = strings.Clone(reference.Path) // It may be part of a larger request.
 	if reference.Kind == gateway.ByPath {
 		file, err = resolvePath(state, reference.Path, reference.Epoch)
 	} else {
 		file, err = l.resolveHash(reference)
+	}
+	if err == nil {
+		l.resolutions.store(state.Header.Epoch, reference, file)
 	}
 	return file, state.Header.Epoch, err
 }

@@ -8,14 +8,14 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/content"
 )
 
-// segmentSize is the unit of parallelism, hedging and failover.
-const segmentSize = 1 << 20
+// SegmentSize is the unit of parallelism, hedging and failover.
+const SegmentSize = 1 << 20
 
 // buildQuery returns the query for the segment that starts at the byte at
-// offset. Segments end at multiples of segmentSize, so that mirrors can cache
+// offset. Segments end at multiples of SegmentSize, so that mirrors can cache
 // them. Only the first one confirms the path: a read in progress completes.
 func (r *Request) buildQuery(offset int64) ObjectQuery {
-	end := min(r.Offset+r.Length, (offset/segmentSize+1)*segmentSize)
+	end := min(r.Offset+r.Length, (offset/SegmentSize+1)*SegmentSize)
 	query := ObjectQuery{Object: r.Object, Span: content.AlignSpan(r.Object.Size, offset, end-offset)}
 	if offset == r.Offset {
 		query.Path, query.Epoch = r.Path, r.Epoch
@@ -38,7 +38,7 @@ func (r *Request) writeSegment(segment *attempt, output io.Writer, result *Resul
 // readSegments fetches a window of segments concurrently and writes them in order.
 func (d *Downloader) readSegments(ctx context.Context, request *Request, output io.Writer) (result Result, err error) {
 	end := request.Offset + request.Length
-	if request.Offset/segmentSize == (end-1)/segmentSize {
+	if request.Offset/SegmentSize == (end-1)/SegmentSize {
 		segment, err := d.fetchSegment(ctx, request.buildQuery(request.Offset), request.Mirrors)
 		if err == nil {
 			err = request.writeSegment(segment, output, &result)

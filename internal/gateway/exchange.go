@@ -21,9 +21,28 @@ type exchange interface {
 	addHeader(name, value string)
 	// writeHeader ends the response header. A negative contentLength is omitted.
 	writeHeader(status int, contentLength int64)
+	// bufferBody adds a short prefix to the next write.
+	bufferBody(data []byte)
 	io.Writer
 	// writeFile sends part of a file, without a copy where that is possible.
+	// It does not use the file's position, so the file may be shared.
 	writeFile(file *os.File, offset, length int64) error
+}
+
+// copyFile is writeFile for a connection without sendfile.
+func copyFile(output io.Writer, file *os.File, offset, length int64) error {
+	block := blockPool.Get().(*[blockSize]byte)
+	defer blockPool.Put(block)
+	for end := offset + length; offset < end; offset += blockSize {
+		data := block[:min(blockSize, end-offset)]
+		if count, err := file.ReadAt(data, offset); count < len(data) {
+			return err
+		}
+		if _, err := output.Write(data); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // request is a GET or HEAD of one of the gateway's routes.

@@ -48,7 +48,7 @@ func (g *Gateway) serveFile(r *request, file File, kind ReferenceKind) error {
 		body.begin()
 		return nil
 	}
-	return g.finishBody(body, g.copyVerified(r.ctx, file, selected, body))
+	return g.finishBody(body, g.sendRange(body, file, selected))
 }
 
 // serveMultipart sends several ranges as multipart/byteranges.
@@ -69,7 +69,7 @@ func (g *Gateway) serveMultipart(r *request, file File, described *representatio
 	}}
 	for _, selected := range ranges {
 		body.preamble = formatPartHeader(selected)
-		if err := g.copyVerified(r.ctx, file, selected, body); err != nil {
+		if err := g.sendRange(body, file, selected); err != nil {
 			return g.finishBody(body, err)
 		}
 	}
@@ -99,7 +99,7 @@ func (b *deferredBody) begin() {
 		b.writeHeader()
 	}
 	if b.preamble != "" {
-		_, _ = io.WriteString(b.request, b.preamble) // The write that follows fails too.
+		b.request.bufferBody([]byte(b.preamble))
 		b.preamble = ""
 	}
 }

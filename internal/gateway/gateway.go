@@ -16,6 +16,7 @@ import (
 	"strings"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/download"
@@ -42,7 +43,8 @@ type Config struct {
 	// PublicURL supplies the path prefix that is removed from a request if a
 	// proxy has left it in.
 	PublicURL string
-	// CacheBytes bounds the memory for verified copies of popular files.
+	// CacheBytes bounds the memory for verified copies of popular files. With 0,
+	// no file stays open between requests either.
 	CacheBytes int64
 	// Fallback serves every other route.
 	Fallback http.Handler
@@ -54,10 +56,13 @@ type Config struct {
 
 // Gateway serves the byte routes. It is safe for concurrent use.
 type Gateway struct {
-	config     Config
-	pathPrefix string
-	metrics    *metrics
-	pieces     *pieceHasher
+	config      Config
+	pathPrefix  string
+	metrics     *metrics
+	pieces      *pieceHasher
+	openObjects *cache[objectKey, *localObject]
+	copies      *cache[copyKey, *verifiedCopy]
+	fills       singleflight.Group
 }
 
 // New returns a Gateway.
@@ -76,11 +81,14 @@ func New(config Config) (*Gateway, error) {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
 	g := &Gateway{config: config, pieces: newPieceHasher()}
+	g.copies = newCache[copyKey, *verifiedCopy](config.CacheBytes, false)
+	// An open object outlives its file's repair or deletion, so its age is bounded.
+	g.openObjects = newCache[objectKey, *localObject](min(maxOpenObjects, config.CacheBytes/content.GroupSize), true)
 	// A prefix such as /files is also a route; the proxy has to remove that one.
 	if prefix := strings.TrimRight(publicURL.Path, "/"); findRoute(prefix+"/") == nil {
 		g.pathPrefix = prefix
 	}
-	if g.metrics, err = newMetrics(config); err != nil {
+	if g.metrics, err = newMetrics(config.Metrics, g.copies.readUsedCost); err != nil {
 		return nil, fmt.Errorf("new gateway: %w", err)
 	}
 	return g, nil

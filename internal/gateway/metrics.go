@@ -9,12 +9,12 @@ import (
 
 type metrics struct {
 	// objectBytes went to verifying clients; the others went to plain ones.
-	objectBytes, diskBytes, holderBytes prometheus.Counter
-	abortedResponses, damagedReads      prometheus.Counter
-	refusals                            *prometheus.CounterVec
+	objectBytes, diskBytes, holderBytes, cacheBytes prometheus.Counter
+	abortedResponses, damagedReads                  prometheus.Counter
+	refusals                                        *prometheus.CounterVec
 }
 
-func newMetrics(config Config) (*metrics, error) {
+func newMetrics(registerer prometheus.Registerer, readCacheBytes func() int64) (*metrics, error) {
 	describe := func(name, help string) prometheus.CounterOpts {
 		return prometheus.CounterOpts{Namespace: "mirrormesh", Subsystem: "gateway", Name: name, Help: help}
 	}
@@ -23,14 +23,17 @@ func newMetrics(config Config) (*metrics, error) {
 		objectBytes:      readBytes.WithLabelValues("object"),
 		diskBytes:        readBytes.WithLabelValues("disk"),
 		holderBytes:      readBytes.WithLabelValues("holder"),
+		cacheBytes:       readBytes.WithLabelValues("cache"),
 		abortedResponses: prometheus.NewCounter(describe("aborted_responses_total", "Responses cut short because no source had the next bytes.")),
 		damagedReads:     prometheus.NewCounter(describe("damaged_reads_total", "Reads of a local copy that failed verification.")),
 		refusals:         prometheus.NewCounterVec(describe("refusals_total", "Responses with an error status."), []string{"status"}),
 	}
+	cacheUsage := prometheus.NewGaugeFunc(prometheus.GaugeOpts(describe("cache_bytes", "Memory in verified copies.")),
+		func() float64 { return float64(readCacheBytes()) })
 	var err error
-	if config.Metrics != nil {
-		for _, collector := range []prometheus.Collector{readBytes, m.abortedResponses, m.damagedReads, m.refusals} {
-			err = errors.Join(err, config.Metrics.Register(collector))
+	if registerer != nil {
+		for _, collector := range []prometheus.Collector{readBytes, cacheUsage, m.abortedResponses, m.damagedReads, m.refusals} {
+			err = errors.Join(err, registerer.Register(collector))
 		}
 	}
 	return m, err

@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"io"
 	"log/slog"
 	"net"
 	"net/http"
@@ -27,6 +26,8 @@ const (
 // Serve answers requests on listener until ctx ends, then gives requests in
 // progress 3 s to finish. It closes listener.
 func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
+	defer g.copies.clear()
+	defer g.openObjects.clear()
 	if g.config.TLS != nil {
 		listener = tls.NewListener(listener, g.config.TLS)
 	}
@@ -105,12 +106,11 @@ func (e *netHTTPExchange) Write(data []byte) (int, error) {
 }
 
 func (e *netHTTPExchange) writeFile(file *os.File, offset, length int64) error {
-	e.extendWriteDeadline()
-	if _, err := file.Seek(offset, io.SeekStart); err != nil {
-		return err
-	}
-	_, err := io.CopyN(e.writer, file, length)
-	return err
+	return copyFile(e, file, offset, length)
+}
+
+func (e *netHTTPExchange) bufferBody(data []byte) {
+	_, _ = e.Write(data) // The write that follows fails too.
 }
 
 func (e *netHTTPExchange) extendWriteDeadline() {

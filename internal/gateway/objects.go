@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"strconv"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/download"
 )
 
@@ -19,26 +18,32 @@ func (g *Gateway) serveObject(r *request, idText string) error {
 	if err := g.checkObjectQuery(r, &query); err != nil {
 		return err
 	}
-	reader, err := g.openLocal(query.Object)
+	local, entry, err := g.openLocal(query.Object)
 	if err != nil {
 		return fmt.Errorf("object %s: %w on this server", query.Object.ID, ErrNotFound)
 	}
-	defer func() { _ = reader.Close() }()
-	proof, err := content.AppendProof(nil, reader.Tree(), query.Object.Size, query.Span)
+	defer g.closeLocal(local, entry)
+	proof, err := local.readProof(query.Span)
 	if err != nil {
-		g.reportDamage(query.Object.ID, err)
+		g.reportDamage(local, err)
 		return fmt.Errorf("object %s: %w on this server", query.Object.ID, ErrNotFound)
 	}
-	r.addContentType(binaryType)
-	r.addHeader("Cache-Control", "no-store, no-transform")
-	r.writeHeader(http.StatusOK, int64(len(proof))+query.Span.Length)
-	if r.isHead {
-		return nil
-	}
-	if _, err := r.Write(proof); err == nil && r.writeFile(reader.File(), query.Span.Offset, query.Span.Length) == nil {
-		g.metrics.objectBytes.Add(float64(query.Span.Length))
+	if g.beginObject(r, int64(len(proof))+query.Span.Length) {
+		r.bufferBody(proof)
+		_ = r.writeFile(local.File(), query.Span.Offset, query.Span.Length) // The client sees a short body.
 	}
 	return nil
+}
+
+// beginObject writes the header, and reports whether a body follows.
+func (g *Gateway) beginObject(r *request, contentLength int64) bool {
+	r.addContentType(binaryType)
+	r.addHeader("Cache-Control", "no-store, no-transform")
+	r.writeHeader(http.StatusOK, contentLength)
+	if !r.isHead {
+		g.metrics.objectBytes.Add(float64(contentLength))
+	}
+	return !r.isHead && contentLength > 0
 }
 
 // checkObjectQuery compares query with the local manifest, and adds its epoch to
