@@ -1,61 +1,12 @@
 package gateway
 
 import (
-	"context"
-	"crypto/tls"
-	"errors"
-	"log/slog"
-	"net"
 	"net/http"
 	"os"
 	"strconv"
 	"strings"
 	"time"
 )
-
-const (
-	// maxHeaderBytes is above the longest path with every byte percent-encoded.
-	maxHeaderBytes    = 32 << 10
-	readHeaderTimeout = 10 * time.Second
-	idleTimeout       = 2 * time.Minute
-	// writeTimeout bounds each write, which is at most one span.
-	writeTimeout    = 10 * time.Minute
-	shutdownTimeout = 3 * time.Second
-)
-
-// Serve answers requests on listener until ctx ends, then gives requests in
-// progress 3 s to finish. It closes listener.
-func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
-	defer g.copies.clear()
-	defer g.openObjects.clear()
-	if g.config.TLS != nil {
-		listener = tls.NewListener(listener, g.config.TLS)
-	}
-	server := &http.Server{
-		Handler:           g,
-		MaxHeaderBytes:    maxHeaderBytes,
-		ReadHeaderTimeout: readHeaderTimeout,
-		IdleTimeout:       idleTimeout,
-		ErrorLog:          slog.NewLogLogger(g.config.Logger.Handler(), slog.LevelDebug),
-	}
-	failed := make(chan error, 1)
-	go func() { failed <- server.Serve(listener) }()
-	select {
-	case err := <-failed:
-		_ = server.Close()
-		return err
-	case <-ctx.Done():
-	}
-	shutdownContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
-	defer cancel()
-	if server.Shutdown(shutdownContext) != nil {
-		_ = server.Close()
-	}
-	if err := <-failed; !errors.Is(err, http.ErrServerClosed) {
-		return err
-	}
-	return nil
-}
 
 // ServeHTTP serves the gateway's routes and passes the others to Config.Fallback.
 func (g *Gateway) ServeHTTP(writer http.ResponseWriter, httpRequest *http.Request) {

@@ -1,0 +1,155 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// maxHeaderBytes is above the longest path with every byte percent-encoded.
+	maxHeaderBytes    = 32 << 10
+	readHeaderTimeout = 10 * time.Second
+	idleTimeout       = 2 * time.Minute
+	// writeTimeout bounds each write, which is at most one span.
+	writeTimeout     = 10 * time.Minute
+	shutdownTimeout  = 3 * time.Second
+	acceptRetryDelay = 50 * time.Millisecond
+	// maxConnections leaves descriptors for the disk and for peers.
+	maxConnections = 16_000
+)
+
+// server owns the connections of one listener. It answers simple reads itself,
+// at a third of the cost of net/http, and hands a connection over to net/http
+// at its first request of any other kind. See journal/http-server.md.
+type server struct {
+	gateway *Gateway
+	// draining ends when no new request may start; running, when none may continue.
+	draining, running context.Context
+	handover          *handoverListener
+	connectionCount   atomic.Int64
+	goroutines        sync.WaitGroup
+}
+
+// Serve answers requests on listener until ctx ends, then gives requests in
+// progress 3 s to finish. It closes listener.
+func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
+	defer g.copies.clear()
+	defer g.openObjects.clear()
+	draining, startDraining := context.WithCancel(ctx)
+	running, stopRunning := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopRunning()
+	s := &server{gateway: g, draining: draining, running: running, handover: newHandoverListener(listener.Addr())}
+	general := &http.Server{
+		Handler:           g,
+		MaxHeaderBytes:    maxHeaderBytes,
+		ReadHeaderTimeout: readHeaderTimeout,
+		IdleTimeout:       idleTimeout,
+		ErrorLog:          slog.NewLogLogger(g.config.Logger.Handler(), slog.LevelDebug),
+	}
+	// Serve returns only http.ErrServerClosed: the handover listener never fails.
+	s.goroutines.Go(func() { _ = general.Serve(s.handover) })
+	context.AfterFunc(draining, func() { _ = listener.Close() })
+
+	err := s.acceptConnections(listener)
+	startDraining()
+	_ = listener.Close() // It is closed before Serve returns.
+	defer time.AfterFunc(shutdownTimeout, stopRunning).Stop()
+	if general.Shutdown(running) != nil {
+		_ = general.Close()
+	}
+	s.goroutines.Wait()
+	return err
+}
+
+func (s *server) acceptConnections(listener net.Listener) error {
+	for {
+		socket, err := listener.Accept()
+		switch {
+		case err == nil && s.connectionCount.Load() >= maxConnections:
+			s.gateway.metrics.countRefusal(http.StatusServiceUnavailable)
+			_ = socket.Close()
+		case err == nil:
+			s.connectionCount.Add(1)
+			s.goroutines.Go(func() { s.serveConnection(socket) })
+		case s.draining.Err() != nil:
+			return nil
+		case errors.Is(err, net.ErrClosed):
+			return err
+		default:
+			s.gateway.config.Logger.Warn("accept failed", "error", err)
+			time.Sleep(acceptRetryDelay)
+		}
+	}
+}
+
+// handoverListener is the source of net/http's connections.
+type handoverListener struct {
+	address     net.Addr
+	connections chan net.Conn
+	closed      chan struct{}
+	closeOnce   sync.Once
+}
+
+func newHandoverListener(address net.Addr) *handoverListener {
+	return &handoverListener{address: address, connections: make(chan net.Conn), closed: make(chan struct{})}
+}
+
+// offer transfers the ownership of connection.
+func (l *handoverListener) offer(connection net.Conn) {
+	select {
+	case l.connections <- connection:
+	case <-l.closed:
+		_ = connection.Close()
+	}
+}
+
+func (l *handoverListener) Accept() (net.Conn, error) {
+	select {
+	case connection := <-l.connections:
+		return connection, nil
+	case <-l.closed:
+		return nil, net.ErrClosed
+	}
+}
+
+func (l *handoverListener) Close() error {
+	l.closeOnce.Do(func() { close(l.closed) })
+	return nil
+}
+
+func (l *handoverListener) Addr() net.Addr { return l.address }
+
+// replayConnection returns bytes that were already read before it reads more.
+type replayConnection struct {
+	net.Conn
+	unread  []byte
+	onClose func()
+}
+
+func (c *replayConnection) Read(data []byte) (int, error) {
+	if len(c.unread) == 0 {
+		return c.Conn.Read(data)
+	}
+	count := copy(data, c.unread)
+	c.unread = c.unread[count:]
+	return count, nil
+}
+
+// CloseWrite lets net/http deliver a refusal while the client is still sending.
+func (c *replayConnection) CloseWrite() error {
+	if closer, ok := c.Conn.(interface{ CloseWrite() error }); ok {
+		return closer.CloseWrite()
+	}
+	return nil
+}
+
+func (c *replayConnection) Close() error {
+	c.onClose()
+	return c.Conn.Close()
+}
