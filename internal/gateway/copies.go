@@ -23,28 +23,6 @@ type copyKey struct {
 	hasProof bool
 }
 
-// verifiedCopy is verified bytes in memory that only this process can write. It
-// is immutable once it is in the cache, so later damage on disk cannot reach it.
-type verifiedCopy struct {
-	data []byte
-}
-
-func newVerifiedCopy(length int64) *verifiedCopy {
-	return &verifiedCopy{data: make([]byte, 0, length)}
-}
-
-func (c *verifiedCopy) Write(data []byte) (int, error) {
-	c.data = append(c.data, data...)
-	return len(data), nil
-}
-
-func (c *verifiedCopy) Close() error { return nil }
-
-func (c *verifiedCopy) send(output exchange, selected byteRange) error {
-	_, err := output.Write(c.data[selected.offset:][:selected.length])
-	return err
-}
-
 // fillCopy creates the copy of key if the cache admits it, and returns its entry
 // for release. fill writes length verified bytes. Concurrent calls share one fill.
 func (g *Gateway) fillCopy(key copyKey, length int64, isForced bool, fill func(*verifiedCopy) error) (*cacheEntry[*verifiedCopy], error) {

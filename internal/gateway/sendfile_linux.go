@@ -48,3 +48,13 @@ func (s *fileSender) send(prefix []byte, file *os.File, offset, length int64) er
 	})
 	return errors.Join(err, sendError)
 }
+
+// createMemoryFile returns an anonymous file in memory, or nil. Each copy has its
+// own, because a socket may refer to its pages after it is closed.
+func createMemoryFile() *os.File {
+	descriptor, err := unix.MemfdCreate("mirrormesh-cache", unix.MFD_CLOEXEC)
+	if err != nil {
+		return nil
+	}
+	return os.NewFile(uintptr(descriptor), "mirrormesh-cache")
+}

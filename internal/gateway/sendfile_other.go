@@ -14,3 +14,5 @@ type fileSender struct{}
 func newFileSender(net.Conn) *fileSender { return nil }
 
 func (*fileSender) send([]byte, *os.File, int64, int64) error { return errors.ErrUnsupported }
+
+func createMemoryFile() *os.File { return nil }
