@@ -39,7 +39,7 @@ type responseHeader struct {
 // runAttempt fills current.buffer with the verified span. The caller releases
 // the buffer, after an error too.
 func (d *Downloader) runAttempt(ctx context.Context, current *attempt) error {
-	return d.transport.get(ctx, current.mirror.URL, &current.query, current.readResponse)
+	return d.pool.get(ctx, current.mirror.URL, &current.query, current.readResponse)
 }
 
 func (a *attempt) readResponse(header responseHeader, body io.Reader) error {

@@ -77,11 +77,11 @@ type Result struct {
 // Downloader reads objects and remembers how each mirror behaved. It is safe
 // for concurrent use.
 type Downloader struct {
-	options   Options
-	transport *transport
-	health    healthTable
-	timing    timing
-	counters  counters
+	options  Options
+	pool     *connectionPool
+	health   healthTable
+	timing   timing
+	counters counters
 }
 
 // New returns a Downloader. It starts no goroutine.
@@ -92,11 +92,11 @@ func New(options Options) *Downloader {
 	if options.StallTimeout <= 0 {
 		options.StallTimeout = 10 * time.Second
 	}
-	return &Downloader{options: options, transport: newTransport(options)}
+	return &Downloader{options: options, pool: newConnectionPool(options)}
 }
 
 // Close closes the idle connections.
-func (d *Downloader) Close() { d.transport.close() }
+func (d *Downloader) Close() { d.pool.closeIdle(0) }
 
 // Read writes the requested bytes to output, in order. It holds at most
 // Options.Parallelism segments of 1 MiB, and one more for each hedged request.

@@ -1,84 +1,154 @@
 package download
 
 import (
+	"bufio"
 	"context"
 	"errors"
+	"fmt"
 	"io"
+	"net"
 	"net/http"
-	"net/url"
+	"os"
 	"strconv"
-	"strings"
+	"sync"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/content"
 )
 
 const (
-	maxIdleConnectionsPerMirror = 64
-	idleConnectionTimeout       = 60 * time.Second
-	maxResponseHeaderBytes      = 16 << 10
+	maxResponseHeaderBytes = 16 << 10
+	// maxDrainedBytes is the largest unread body that does not cost the connection.
+	maxDrainedBytes = 4 << 10
 )
 
-// transport sends requests with net/http. It honours HTTP_PROXY, HTTPS_PROXY
-// and NO_PROXY, and never follows a redirect.
-type transport struct {
-	roundTripper *http.Transport
-	stallTimeout time.Duration
-}
+// readerPool holds buffers that take a typical response in one system call.
+var readerPool = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, 2*content.GroupSize) }}
 
-func newTransport(options Options) *transport {
-	return &transport{stallTimeout: options.StallTimeout, roundTripper: &http.Transport{
-		Proxy:                  http.ProxyFromEnvironment,
-		TLSClientConfig:        options.TLS,
-		DisableCompression:     true,
-		MaxIdleConnsPerHost:    maxIdleConnectionsPerMirror,
-		IdleConnTimeout:        idleConnectionTimeout,
-		TLSHandshakeTimeout:    options.StallTimeout,
-		MaxResponseHeaderBytes: maxResponseHeaderBytes,
-	}}
-}
+// errNoResponse marks a failure before the first byte of a response.
+var errNoResponse = errors.New("no response")
 
-func (t *transport) close() { t.roundTripper.CloseIdleConnections() }
+// consumer reads a response. body is valid only during the call.
+type consumer func(header responseHeader, body io.Reader) error
 
-// get sends query to the mirror at baseURL and passes the response to consume.
-func (t *transport) get(ctx context.Context, baseURL string, query *ObjectQuery, consume func(responseHeader, io.Reader) error) error {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	watchdog := time.AfterFunc(t.stallTimeout, func() { cancel(errStalled) })
-	defer watchdog.Stop()
-	target := query.AppendTarget([]byte(strings.TrimRight(baseURL, "/")))
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, string(target), nil)
+// get sends query to the mirror at baseURL and passes the response to consume,
+// all on the calling goroutine. It never follows a redirect.
+func (p *connectionPool) get(ctx context.Context, baseURL string, query *ObjectQuery, consume consumer) error {
+	target, err := p.findEndpoint(baseURL)
 	if err != nil {
 		return err
 	}
-	response, err := t.roundTripper.RoundTrip(request)
-	if urlError, ok := errors.AsType[*url.Error](err); ok {
-		err = urlError.Err
+	if idle := p.takeIdle(target); idle != nil {
+		// The mirror may have closed the connection while it was idle.
+		if err := p.exchange(ctx, idle, query, consume); !errors.Is(err, errNoResponse) || errors.Is(err, errStalled) || ctx.Err() != nil {
+			return err
+		}
 	}
+	fresh, err := p.dial(ctx, target)
 	if err != nil {
 		return err
 	}
-	defer func() { _ = response.Body.Close() }()
-	header := responseHeader{status: response.StatusCode, contentLength: response.ContentLength}
-	header.epoch, _ = strconv.ParseUint(response.Header.Get(EpochHeader), 10, 64)
-	if seconds, err := strconv.ParseUint(response.Header.Get("Retry-After"), 10, 31); err == nil {
-		header.retryAfter = time.Duration(seconds) * time.Second
+	return p.exchange(ctx, fresh, query, consume)
+}
+
+// exchange makes one request, and then returns c to the pool or closes it.
+func (p *connectionPool) exchange(ctx context.Context, c *connection, query *ObjectQuery, consume consumer) error {
+	stopWatching := context.AfterFunc(ctx, c.close)
+	reader := readerPool.Get().(*bufio.Reader)
+	reader.Reset(c)
+	isReusable, err := c.exchange(reader, query, consume)
+	if stopWatching() && isReusable && reader.Buffered() == 0 {
+		p.putIdle(c)
+	} else {
+		c.close()
 	}
-	return consume(header, &progressReader{reader: response.Body, onGroup: func() { watchdog.Reset(t.stallTimeout) }})
+	reader.Reset(nil)
+	readerPool.Put(reader)
+	return err
 }
 
-// progressReader calls onGroup whenever another group's worth of bytes has arrived.
-type progressReader struct {
-	reader       io.Reader
-	onGroup      func()
-	pendingBytes int
+// connection is an HTTP/1.1 connection with at most one request in progress.
+type connection struct {
+	stream   net.Conn
+	socket   net.Conn
+	endpoint *endpoint
+	// stallTimeout starts again whenever bytesUntilProgress more bytes have arrived.
+	stallTimeout       time.Duration
+	bytesUntilProgress int
+	// readLimit bounds the bytes that may still be read for the current response.
+	readLimit int64
+	idleSince time.Time
 }
 
-func (r *progressReader) Read(data []byte) (int, error) {
-	count, err := r.reader.Read(data)
-	if r.pendingBytes += count; r.pendingBytes >= content.GroupSize {
-		r.pendingBytes = 0
-		r.onGroup()
+// close skips the TLS close notification, whose write could block.
+func (c *connection) close() { _ = c.socket.Close() }
+
+func (c *connection) restartStallTimeout() error {
+	c.bytesUntilProgress = content.GroupSize
+	return c.stream.SetDeadline(time.Now().Add(c.stallTimeout))
+}
+
+func (c *connection) Read(data []byte) (int, error) {
+	if c.readLimit <= 0 {
+		return 0, errors.New("the response is longer than any valid one")
+	}
+	if c.bytesUntilProgress <= 0 {
+		if err := c.restartStallTimeout(); err != nil {
+			return 0, err
+		}
+	}
+	count, err := c.stream.Read(data)
+	c.readLimit -= int64(count)
+	c.bytesUntilProgress -= count
+	if err != nil && errors.Is(err, os.ErrDeadlineExceeded) {
+		err = errStalled
 	}
 	return count, err
+}
+
+func (c *connection) exchange(reader *bufio.Reader, query *ObjectQuery, consume consumer) (isReusable bool, err error) {
+	c.readLimit = maxResponseHeaderBytes
+	request := acquireBuffer(0)
+	if err = c.restartStallTimeout(); err == nil {
+		_, err = c.stream.Write(append(query.AppendTarget(append(request.data, c.endpoint.requestPrefix...)), c.endpoint.requestSuffix...))
+	}
+	request.release()
+	if err == nil {
+		_, err = reader.Peek(1)
+	}
+	if err != nil {
+		return false, fmt.Errorf("%w: %w", errNoResponse, err)
+	}
+	response, err := http.ReadResponse(reader, nil) //nolint:bodyclose // Close would read the rest; the caller closes the socket.
+	if err != nil {
+		return false, err
+	}
+	// The factor leaves room for a proxy's chunk headers.
+	c.readLimit = 2*(query.Span.Length+content.MaxProofSize) + maxDrainedBytes
+	err = consume(parseResponseHeader(response), response.Body)
+	if response.Close || response.StatusCode < http.StatusOK || err != nil && response.StatusCode == http.StatusOK {
+		return false, err
+	}
+	// Waiting for the rest of a refusal would delay the request to the next mirror.
+	if err != nil && (response.ContentLength < 0 || response.ContentLength > int64(reader.Buffered())) {
+		return false, err
+	}
+	_, drainError := io.CopyN(io.Discard, response.Body, maxDrainedBytes)
+	return errors.Is(drainError, io.EOF), err
+}
+
+func parseResponseHeader(response *http.Response) responseHeader {
+	// A field that is absent or malformed counts as zero.
+	parseNumber := func(name string, bitSize int) (number uint64) {
+		if values := response.Header[name]; len(values) > 0 {
+			number, _ = strconv.ParseUint(values[0], 10, bitSize)
+		}
+		return number
+	}
+	return responseHeader{
+		status:        response.StatusCode,
+		contentLength: response.ContentLength,
+		epoch:         parseNumber(EpochHeader, 64),
+		retryAfter:    time.Duration(parseNumber("Retry-After", 31)) * time.Second,
+	}
 }

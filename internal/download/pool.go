@@ -1,0 +1,119 @@
+package download
+
+import (
+	"crypto/tls"
+	"net/http"
+	"net/url"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	maxIdleConnectionsPerMirror = 64
+	maxIdleConnections          = 2048
+	// An idle connection is closed after between one and two of these intervals,
+	// which is before the mirror closes it.
+	idleSweepInterval = 45 * time.Second
+)
+
+// connectionPool keeps idle connections to mirrors. An idle connection has no
+// goroutine and no buffer.
+type connectionPool struct {
+	tlsConfig    *tls.Config
+	stallTimeout time.Duration
+	findProxy    func(*http.Request) (*url.URL, error)
+
+	mutex      sync.Mutex
+	endpoints  map[string]*endpoint
+	idle       map[*endpoint][]*connection
+	idleCount  int
+	sweepTimer *time.Timer
+}
+
+func newConnectionPool(options Options) *connectionPool {
+	pool := &connectionPool{
+		tlsConfig: options.TLS.Clone(), stallTimeout: options.StallTimeout, findProxy: http.ProxyFromEnvironment,
+		endpoints: map[string]*endpoint{}, idle: map[*endpoint][]*connection{},
+	}
+	if pool.tlsConfig == nil {
+		pool.tlsConfig = new(tls.Config)
+	}
+	pool.tlsConfig.NextProtos = []string{"http/1.1"}
+	return pool
+}
+
+func (p *connectionPool) findEndpoint(baseURL string) (*endpoint, error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if known := p.endpoints[baseURL]; known != nil {
+		return known, nil
+	}
+	created, err := newEndpoint(baseURL, p.findProxy)
+	if err != nil {
+		return nil, err
+	}
+	if len(p.endpoints) >= maxTrackedMirrors {
+		clear(p.endpoints)
+	}
+	p.endpoints[baseURL] = created
+	return created, nil
+}
+
+// takeIdle returns the connection that was used last, or nil.
+func (p *connectionPool) takeIdle(target *endpoint) *connection {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	idle := p.idle[target]
+	if len(idle) == 0 {
+		return nil
+	}
+	last := idle[len(idle)-1]
+	p.idle[target] = slices.Delete(idle, len(idle)-1, len(idle))
+	p.idleCount--
+	return last
+}
+
+func (p *connectionPool) putIdle(c *connection) {
+	c.idleSince = time.Now()
+	p.mutex.Lock()
+	// From half the total limit, only a mirror without an idle connection gets one.
+	count := len(p.idle[c.endpoint])
+	hasRoom := count < maxIdleConnectionsPerMirror && p.idleCount < maxIdleConnections/2 || count == 0 && p.idleCount < maxIdleConnections
+	if hasRoom {
+		p.idle[c.endpoint] = append(p.idle[c.endpoint], c)
+		if p.idleCount++; p.sweepTimer == nil {
+			p.sweepTimer = time.AfterFunc(idleSweepInterval, func() { p.closeIdle(idleSweepInterval) })
+		}
+	}
+	p.mutex.Unlock()
+	if !hasRoom {
+		c.close()
+	}
+}
+
+// closeIdle closes the connections that have been idle for at least minIdleTime.
+func (p *connectionPool) closeIdle(minIdleTime time.Duration) {
+	var expired []*connection
+	p.mutex.Lock()
+	for target, idle := range p.idle {
+		count := 0
+		for count < len(idle) && time.Since(idle[count].idleSince) >= minIdleTime {
+			count++
+		}
+		expired = append(expired, idle[:count]...)
+		if p.idle[target] = slices.Delete(idle, 0, count); count == len(idle) {
+			delete(p.idle, target)
+		}
+	}
+	if p.idleCount -= len(expired); p.idleCount > 0 {
+		p.sweepTimer.Reset(idleSweepInterval)
+	} else if p.sweepTimer != nil {
+		p.sweepTimer.Stop()
+		p.sweepTimer = nil
+	}
+	p.mutex.Unlock()
+	for _, c := range expired {
+		c.close()
+	}
+}
