@@ -20,11 +20,16 @@ type attempt struct {
 	// receivedBytes is the only field that may be read while the attempt runs.
 	receivedBytes atomic.Int64
 
-	buffer       *buffer
-	epoch        uint64
-	latency      time.Duration
-	transferTime time.Duration
-	err          error
+	proof, buffer *buffer
+	epoch         uint64
+	latency       time.Duration
+	transferTime  time.Duration
+	err           error
+}
+
+func (a *attempt) release() {
+	a.proof.release()
+	a.buffer.release()
 }
 
 // responseHeader is the part of a mirror's response header that matters here.
@@ -37,7 +42,7 @@ type responseHeader struct {
 }
 
 // runAttempt fills current.buffer with the verified span. The caller releases
-// the buffer, after an error too.
+// current, after an error too.
 func (d *Downloader) runAttempt(ctx context.Context, current *attempt) error {
 	return d.pool.get(ctx, current.mirror.URL, &current.query, current.readResponse)
 }
@@ -58,12 +63,11 @@ func (a *attempt) readResponse(header responseHeader, body io.Reader) error {
 	if expected := int64(proofSize) + span.Length; header.contentLength >= 0 && header.contentLength != expected {
 		return &wrongBytesError{span.Offset, fmt.Errorf("Content-Length=%d, expected %d", header.contentLength, expected)}
 	}
-	proof := acquireBuffer(proofSize)
-	defer proof.release()
-	if _, err := io.ReadFull(body, proof.data); err != nil {
+	a.proof = acquireBuffer(proofSize)
+	if _, err := io.ReadFull(body, a.proof.data); err != nil {
 		return fmt.Errorf("read proof: %w", err)
 	}
-	verifier, err := content.NewSpanVerifier(object.ID, object.Size, span, proof.data)
+	verifier, err := content.NewSpanVerifier(object.ID, object.Size, span, a.proof.data)
 	if err != nil {
 		return &wrongBytesError{span.Offset, err}
 	}

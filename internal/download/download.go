@@ -130,7 +130,7 @@ func (d *Downloader) ReadSpan(ctx context.Context, mirror Mirror, object content
 	}
 	probe := &attempt{mirror: mirror, query: ObjectQuery{Object: object, Span: span}, start: time.Now()}
 	err := d.runAttempt(ctx, probe)
-	probe.buffer.release()
+	probe.release()
 	if err != nil {
 		return &Error{ID: object.ID, Failures: []Failure{{Mirror: mirror, Err: err}}}
 	}

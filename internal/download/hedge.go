@@ -43,63 +43,109 @@ func findRetryDelay(err error) (delay time.Duration) {
 	return delay
 }
 
-// raceMirrors asks the best mirror, and one more whenever an attempt fails or
-// all running attempts are behind schedule. The first verified segment wins.
-func (d *Downloader) raceMirrors(ctx context.Context, query ObjectQuery, mirrors []Mirror) (winner *attempt, err error) {
-	untried := slices.Clone(mirrors)
-	finished := make(chan *attempt, len(mirrors))
-	var running []*attempt
-	var failures []Failure
-	attemptContext, cancel := context.WithCancel(ctx)
+// race is the attempts at one segment. The first verified segment wins.
+type race struct {
+	*Downloader
+	query ObjectQuery
+	// ctx is the caller's. attemptContext also ends when the race does.
+	ctx, attemptContext context.Context
+	cancel              context.CancelFunc
+	untried             []Mirror
+	running             []*attempt
+	finished            chan *attempt
+}
+
+// raceMirrors makes the first attempt on the calling goroutine, because most
+// races end with it. A coordinator takes over if it fails or is late.
+func (d *Downloader) raceMirrors(ctx context.Context, query ObjectQuery, mirrors []Mirror) (*attempt, error) {
+	r := &race{Downloader: d, query: query, ctx: ctx, untried: slices.Clone(mirrors), finished: make(chan *attempt, len(mirrors)+1)}
+	if len(mirrors) == 0 {
+		return nil, &Error{ID: query.Object.ID}
+	}
+	r.attemptContext, r.cancel = context.WithCancel(ctx)
+	defer r.cancel()
+	first := r.addAttempt(&r.untried)
+	var winner *attempt
+	var err error
+	coordinated := make(chan struct{})
+	timer := time.AfterFunc(time.Until(d.computeHedgeTime(r.running)), func() {
+		winner, err = r.coordinate()
+		close(coordinated)
+	})
+	r.run(first)
+	if !timer.Stop() {
+		<-coordinated
+		return winner, err
+	}
+	return r.coordinate()
+}
+
+func (r *race) addAttempt(candidates *[]Mirror) *attempt {
+	next := &attempt{query: r.query, start: time.Now()}
+	next.mirror, next.health = r.health.takeBest(candidates, next.start)
+	r.running = append(r.running, next)
+	return next
+}
+
+func (r *race) run(current *attempt) {
+	current.err = r.runAttempt(r.attemptContext, current)
+	current.health.inFlight.Add(-1)
+	r.finished <- current
+}
+
+// coordinate asks one more mirror whenever an attempt fails or all running
+// attempts are behind schedule. It returns after every attempt has ended.
+func (r *race) coordinate() (winner *attempt, err error) {
 	defer func() {
-		cancel()
-		for range running {
-			loser := <-finished
-			d.recordLoser(loser, winner)
-			loser.buffer.release()
+		r.cancel()
+		for range r.running {
+			loser := <-r.finished
+			r.recordLoser(loser, winner)
+			loser.release()
 		}
 	}()
-	timer := time.NewTimer(time.Hour)
-	defer timer.Stop()
-	for {
-		if len(untried) > 0 && !time.Now().Before(d.computeHedgeTime(running)) {
-			if len(running) > 0 {
-				d.counters.hedgeCount.Add(1)
+	var failures []Failure
+	for len(r.running) > 0 || len(r.untried) > 0 {
+		done := r.waitForAttempt()
+		if done == nil {
+			if len(r.running) > 0 {
+				r.counters.hedgeCount.Add(1)
 			}
-			next := &attempt{query: query, start: time.Now()}
-			next.mirror, next.health = d.health.takeBest(&untried, next.start)
-			running = append(running, next)
-			go func() {
-				next.err = d.runAttempt(attemptContext, next)
-				next.health.inFlight.Add(-1)
-				finished <- next
-			}()
+			go r.run(r.addAttempt(&r.untried))
+			continue
 		}
-		if len(running) == 0 {
-			return nil, &Error{ID: query.Object.ID, Failures: failures}
+		r.running = slices.DeleteFunc(r.running, func(other *attempt) bool { return other == done })
+		if done.err == nil {
+			r.recordSuccess(done)
+			return done, nil
 		}
-		if len(untried) > 0 {
-			timer.Reset(time.Until(d.computeHedgeTime(running)))
+		done.release()
+		if r.ctx.Err() != nil {
+			return nil, r.ctx.Err()
+		}
+		if errors.Is(done.err, ErrStale) {
+			return nil, done.err
+		}
+		r.recordFailure(done)
+		failures = append(failures, Failure{Mirror: done.mirror, Err: done.err})
+	}
+	return nil, &Error{ID: r.query.Object.ID, Failures: failures}
+}
+
+// waitForAttempt returns an attempt that has ended, or nil when another is due.
+func (r *race) waitForAttempt() *attempt {
+	for len(r.finished) == 0 && len(r.untried) > 0 {
+		delay := time.Until(r.computeHedgeTime(r.running))
+		if delay <= 0 {
+			return nil
 		}
 		select {
-		case <-timer.C:
-		case done := <-finished:
-			running = slices.DeleteFunc(running, func(other *attempt) bool { return other == done })
-			if done.err == nil {
-				d.recordSuccess(done)
-				return done, nil
-			}
-			done.buffer.release()
-			if ctx.Err() != nil {
-				return nil, ctx.Err()
-			}
-			if errors.Is(done.err, ErrStale) {
-				return nil, done.err
-			}
-			d.recordFailure(done)
-			failures = append(failures, Failure{Mirror: done.mirror, Err: done.err})
+		case done := <-r.finished:
+			return done
+		case <-time.After(delay):
 		}
 	}
+	return <-r.finished
 }
 
 // computeHedgeTime returns the time at which every running attempt is behind

@@ -25,7 +25,7 @@ func (r *Request) buildQuery(offset int64) ObjectQuery {
 
 // writeSegment writes the requested part of a verified segment and releases it.
 func (r *Request) writeSegment(segment *attempt, output io.Writer, result *Result) error {
-	defer segment.buffer.release()
+	defer segment.release()
 	if result.ByteCount == 0 {
 		result.Mirror, result.Epoch = segment.mirror, segment.epoch
 	}
@@ -56,7 +56,7 @@ func (d *Downloader) readSegments(ctx context.Context, request *Request, output 
 		cancel()
 		for _, pending := range window {
 			if abandoned := <-pending; abandoned.err == nil {
-				abandoned.segment.buffer.release()
+				abandoned.segment.release()
 			}
 		}
 	}()
@@ -93,7 +93,7 @@ func (d *Downloader) confirmEmptyRead(ctx context.Context, request *Request) (Re
 	segment, err := d.fetchSegment(ctx, query, request.Mirrors)
 	switch {
 	case err == nil:
-		segment.buffer.release()
+		segment.release()
 		return Result{Mirror: segment.mirror, Epoch: segment.epoch}, nil
 	case errors.Is(err, ErrUnavailable), errors.Is(err, ErrVerification):
 		return Result{}, nil
