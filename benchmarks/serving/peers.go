@@ -93,7 +93,7 @@ func (k *kubo) importFiles(ctx context.Context, s *settings, data *dataset, file
 	if _, err := runProgram(ctx, k.environment, "ipfs", "init", "--profile", "test"); err != nil {
 		return err
 	}
-	arguments := []string{"ipfs", "add", "--offline", "--quiet", "--pin=false", "--cid-version=1", "--chunker=size-1048576"}
+	arguments := []string{"ipfs", "add", "--offline", "--progress=false", "--pin=false", "--cid-version=1", "--chunker=size-1048576"}
 	for _, file := range files {
 		arguments = append(arguments, filepath.Join(data.directory, file.name))
 	}
@@ -101,13 +101,14 @@ func (k *kubo) importFiles(ctx context.Context, s *settings, data *dataset, file
 	if err != nil {
 		return err
 	}
-	cids := strings.Fields(output)
-	if len(cids) != len(files) {
-		return fmt.Errorf("ipfs add printed %d identifiers for %d files", len(cids), len(files))
-	}
 	k.cids = map[string]string{}
-	for index, file := range files {
-		k.cids[file.name] = cids[index]
+	for line := range strings.Lines(output) {
+		if fields := strings.Fields(line); len(fields) == 3 && fields[0] == "added" {
+			k.cids["data/"+fields[2]] = fields[1]
+		}
+	}
+	if len(k.cids) != len(files) {
+		return fmt.Errorf("ipfs add printed %d identifiers for %d files", len(k.cids), len(files))
 	}
 	return nil
 }
