@@ -11,7 +11,9 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/gateway"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/manifest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/protocol"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
 )
 
 // listBatchSize is the number of children read from the manifest at one time.
@@ -156,6 +158,16 @@ func (l *Ledger) List(ctx context.Context, directory string, epoch uint64, visit
 		}
 	}
 	return ctx.Err()
+}
+
+// FindOperator returns the index of the operator of an active server.
+func (l *Ledger) FindOperator(key signing.PublicKey) (int, bool) {
+	members := l.Ledger.Current().Members
+	index, ok := members.FindServer(key)
+	if !ok || members.Servers[index].State != membership.ServerActive {
+		return 0, false
+	}
+	return members.Servers[index].OperatorIndex, true
 }
 
 // Mirrors implements gateway.Catalog.

@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/blocklist"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/trustfile"
 )
 
@@ -47,6 +48,8 @@ func (c *Config) Validate() error {
 	report("public.url", err)
 	_, err = c.Public.ParseTrustedProxies()
 	report("public.trusted_proxies", err)
+	_, err = blocklist.Parse(c.Public.Blocked)
+	report("public.blocked", err)
 	report("public", c.Public.validateTLS())
 	if c.Storage.ScrubBytesPerSecond == 0 {
 		report("storage.scrub_bytes_per_second", errors.New("must be positive"))

@@ -22,6 +22,7 @@ type attempt struct {
 
 	proof, buffer *buffer
 	epoch         uint64
+	spreadWidth   int
 	latency       time.Duration
 	transferTime  time.Duration
 	err           error
@@ -39,6 +40,7 @@ type responseHeader struct {
 	contentLength int64
 	epoch         uint64
 	retryAfter    time.Duration
+	spreadWidth   int
 }
 
 // runAttempt fills current.buffer with the verified span. The caller releases
@@ -48,7 +50,7 @@ func (d *Downloader) runAttempt(ctx context.Context, current *attempt) error {
 }
 
 func (a *attempt) readResponse(header responseHeader, body io.Reader) error {
-	a.latency, a.epoch = time.Since(a.start), header.epoch
+	a.latency, a.epoch, a.spreadWidth = time.Since(a.start), header.epoch, header.spreadWidth
 	if header.status == http.StatusConflict && a.query.Path != "" && header.epoch > a.query.Epoch {
 		return &StaleError{Mirror: a.mirror, Epoch: header.epoch}
 	}

@@ -20,7 +20,7 @@ type endpoint struct {
 	url *url.URL
 	// proxy is nil for a direct connection.
 	proxy *url.URL
-	// requestPrefix and requestSuffix surround a request's target.
+	// requestPrefix and requestSuffix surround a request's route. Further fields may follow.
 	requestPrefix, requestSuffix string
 }
 
@@ -41,7 +41,7 @@ func newEndpoint(baseURL string, findProxy func(*http.Request) (*url.URL, error)
 		origin, proxyFields = "http://"+parsed.Host, formatProxyAuthorization(e.proxy)
 	}
 	e.requestPrefix = "GET " + origin + strings.TrimRight(parsed.EscapedPath(), "/")
-	e.requestSuffix = " HTTP/1.1\r\nHost: " + parsed.Host + "\r\nUser-Agent: mirrormesh\r\nAccept-Encoding: identity\r\n" + proxyFields + "\r\n"
+	e.requestSuffix = " HTTP/1.1\r\nHost: " + parsed.Host + "\r\n" + proxyFields
 	return e, nil
 }
 

@@ -13,6 +13,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
 )
@@ -37,6 +39,9 @@ type Options struct {
 	// AllMirrors returns every verified server. With it, reads of a popular object
 	// spread beyond its holders. The result is not modified.
 	AllMirrors func() []Mirror
+	// AuditKey, a server's own key, signs the audit passes of Probe for ArchiveID.
+	AuditKey  *signing.PrivateKey
+	ArchiveID signing.Hash
 	// TLS overrides the system's roots for https mirrors.
 	TLS *tls.Config
 	// Parallelism is the number of segments of one read that are in flight.
@@ -77,11 +82,14 @@ type Result struct {
 // Downloader reads objects and remembers how each mirror behaved. It is safe
 // for concurrent use.
 type Downloader struct {
-	options  Options
-	pool     *connectionPool
-	health   healthTable
-	timing   timing
-	counters counters
+	options Options
+	pool    *connectionPool
+	health  healthTable
+	timing  timing
+	spreads spreadTable
+	// readAheadSlots bounds the segments beyond the first of each read.
+	readAheadSlots *semaphore.Weighted
+	counters       counters
 }
 
 // New returns a Downloader. It starts no goroutine.
@@ -92,7 +100,7 @@ func New(options Options) *Downloader {
 	if options.StallTimeout <= 0 {
 		options.StallTimeout = 10 * time.Second
 	}
-	return &Downloader{options: options, pool: newConnectionPool(options)}
+	return &Downloader{options: options, pool: newConnectionPool(options), readAheadSlots: semaphore.NewWeighted(maxReadAheadSegments)}
 }
 
 // Close closes the idle connections.
@@ -110,29 +118,34 @@ func (d *Downloader) Read(ctx context.Context, request Request, output io.Writer
 	if request.Length <= 0 {
 		request.Length = size - request.Offset
 	}
-	if d.options.IsBlocked != nil {
-		isBlocked := func(mirror Mirror) bool { return d.options.IsBlocked(mirror.ID) }
-		if slices.ContainsFunc(request.Mirrors, isBlocked) {
-			request.Mirrors = slices.DeleteFunc(slices.Clone(request.Mirrors), isBlocked)
-		}
-	}
+	request.Mirrors = d.removeBlocked(request.Mirrors)
 	if request.Length == 0 {
 		return d.confirmEmptyRead(ctx, &request)
 	}
 	return d.readSegments(ctx, &request, output)
 }
 
-// ReadSpan reads and verifies one span from one mirror, with no hedging and no
-// failover, and discards the bytes. Auditors use it to check a public URL.
-func (d *Downloader) ReadSpan(ctx context.Context, mirror Mirror, object content.Object, span content.Span) error {
-	if d.options.IsBlocked != nil && d.options.IsBlocked(mirror.ID) {
-		return &Error{ID: object.ID, Failures: []Failure{{Mirror: mirror, Err: errBlocked}}}
-	}
-	probe := &attempt{mirror: mirror, query: ObjectQuery{Object: object, Span: span}, start: time.Now()}
-	err := d.runAttempt(ctx, probe)
-	probe.release()
+// ReadWithProof writes the proof and then the bytes of one segment, verified, as
+// a mirror sends them. A server fills its cache with it.
+func (d *Downloader) ReadWithProof(ctx context.Context, object content.Object, span content.Span, mirrors []Mirror, output io.Writer) error {
+	segment, err := d.fetchSegment(ctx, ObjectQuery{Object: object, Span: span}, d.removeBlocked(mirrors))
 	if err != nil {
-		return &Error{ID: object.ID, Failures: []Failure{{Mirror: mirror, Err: err}}}
+		return err
 	}
-	return nil
+	defer segment.release()
+	if _, err = output.Write(segment.proof.data); err == nil {
+		_, err = output.Write(segment.buffer.data)
+	}
+	return err
+}
+
+func (d *Downloader) isBlocked(mirror Mirror) bool {
+	return d.options.IsBlocked != nil && d.options.IsBlocked(mirror.ID)
+}
+
+func (d *Downloader) removeBlocked(mirrors []Mirror) []Mirror {
+	if slices.ContainsFunc(mirrors, d.isBlocked) {
+		return slices.DeleteFunc(slices.Clone(mirrors), d.isBlocked)
+	}
+	return mirrors
 }

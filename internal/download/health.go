@@ -37,10 +37,12 @@ func (h *mirrorHealth) avoidFor(duration time.Duration) {
 	h.avoidUntil.Store(max(h.avoidUntil.Load(), time.Now().Add(duration).UnixNano()))
 }
 
+func (h *mirrorHealth) isAvoided(now time.Time) bool { return now.UnixNano() < h.avoidUntil.Load() }
+
 // backOff avoids the mirror for a time that doubles with each failure in a row.
 // Requests that fail together count once.
 func (h *mirrorHealth) backOff() {
-	if time.Now().UnixNano() >= h.avoidUntil.Load() {
+	if !h.isAvoided(time.Now()) {
 		h.avoidFor(min(initialBackoff<<min(h.failureCount.Add(1)-1, 10), maxBackoff))
 	}
 }
@@ -92,7 +94,7 @@ func (t *healthTable) takeBest(candidates *[]Mirror, now time.Time) (Mirror, *mi
 		if !mirror.Verified {
 			tier++
 		}
-		if now.UnixNano() < health.avoidUntil.Load() {
+		if health.isAvoided(now) {
 			tier += 2
 		}
 		if tier < bestTier {
@@ -117,6 +119,9 @@ func (d *Downloader) recordSuccess(done *attempt) {
 	length := done.query.Span.Length
 	d.counters.verifiedBytes.Add(length)
 	done.health.failureCount.Store(0)
+	if done.spreadWidth > 0 && d.options.AllMirrors != nil && done.query.IsSpreadable() {
+		d.spreads.update(done.query.Object.ID, done.spreadWidth, d.options.AllMirrors)
+	}
 	done.health.addLatency(done.latency + done.transferTime)
 	d.timing.latency.add(done.latency)
 	if length >= minTransferSample {

@@ -4,39 +4,52 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"net/http"
 	"slices"
 	"time"
 )
 
-// maxBusyWait bounds the total time that one segment waits for mirrors that
-// answered with Retry-After.
-const maxBusyWait = 10 * time.Second
+// These bound the total time that one segment waits for mirrors that answered
+// with Retry-After: for an overloaded or starting one, and for a capped one.
+const (
+	maxBusyWait   = 10 * time.Second
+	maxCappedWait = 2 * time.Minute
+)
 
 // fetchSegment returns an attempt with a verified buffer, which the caller
 // releases. It asks each mirror once, and again while some are only busy.
 func (d *Downloader) fetchSegment(ctx context.Context, query ObjectQuery, mirrors []Mirror) (*attempt, error) {
 	for waited := time.Duration(0); ; {
 		segment, err := d.raceMirrors(ctx, query, mirrors)
-		delay := findRetryDelay(err)
-		if waited += delay; delay == 0 || waited > maxBusyWait {
+		delay := findRetryDelay(err, waited)
+		if waited += delay; delay == 0 {
 			return segment, err
 		}
 		select {
 		case <-ctx.Done():
 			return nil, ctx.Err()
-		case <-time.After(delay/2 + rand.N(delay)):
+		case <-time.After(delay + rand.N(delay/4)):
 		}
 	}
 }
 
-// findRetryDelay returns the shortest Retry-After among the failures, or zero.
-func findRetryDelay(err error) (delay time.Duration) {
+// findRetryDelay returns the shortest Retry-After among the failures that is
+// worth waiting for, or zero.
+func findRetryDelay(err error, waited time.Duration) (delay time.Duration) {
 	readError, ok := errors.AsType[*Error](err)
 	if !ok || errors.Is(err, ErrRetired) {
 		return 0
 	}
 	for _, failure := range readError.Failures {
-		if status, ok := errors.AsType[*statusError](failure.Err); ok && status.retryAfter > 0 && (delay == 0 || status.retryAfter < delay) {
+		status, ok := errors.AsType[*statusError](failure.Err)
+		if !ok || status.retryAfter == 0 {
+			continue
+		}
+		limit := maxBusyWait
+		if status.status == http.StatusTooManyRequests {
+			limit = maxCappedWait
+		}
+		if waited+status.retryAfter <= limit && (delay == 0 || status.retryAfter < delay) {
 			delay = status.retryAfter
 		}
 	}
@@ -64,7 +77,7 @@ func (d *Downloader) raceMirrors(ctx context.Context, query ObjectQuery, mirrors
 	}
 	r.attemptContext, r.cancel = context.WithCancel(ctx)
 	defer r.cancel()
-	first := r.addAttempt(&r.untried)
+	first := r.addFirstAttempt()
 	var winner *attempt
 	var err error
 	coordinated := make(chan struct{})
@@ -78,6 +91,25 @@ func (d *Downloader) raceMirrors(ctx context.Context, query ObjectQuery, mirrors
 		return winner, err
 	}
 	return r.coordinate()
+}
+
+// addFirstAttempt asks a cache if the object has spread, and otherwise a holder.
+// Every later attempt asks a holder.
+func (r *race) addFirstAttempt() *attempt {
+	if r.options.AllMirrors == nil || !r.query.IsSpreadable() {
+		return r.addAttempt(&r.untried)
+	}
+	caches, width := r.spreads.sample(r.query.Object.ID)
+	caches = slices.DeleteFunc(caches, func(cache Mirror) bool {
+		return r.isBlocked(cache) || r.health.lookup(cache.URL).isAvoided(time.Now())
+	})
+	if len(caches) == 0 {
+		return r.addAttempt(&r.untried)
+	}
+	first := r.addAttempt(&caches)
+	first.query.SpreadWidth = width
+	r.untried = slices.DeleteFunc(r.untried, func(holder Mirror) bool { return holder.URL == first.mirror.URL })
+	return first
 }
 
 func (r *race) addAttempt(candidates *[]Mirror) *attempt {

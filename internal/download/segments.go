@@ -11,6 +11,10 @@ import (
 // SegmentSize is the unit of parallelism, hedging and failover.
 const SegmentSize = 1 << 20
 
+// maxReadAheadSegments is shared by all reads of a Downloader, so that many slow
+// consumers hold about one segment each.
+const maxReadAheadSegments = 64
+
 // buildQuery returns the query for the segment that starts at the byte at
 // offset. Segments end at multiples of SegmentSize, so that mirrors can cache
 // them. Only the first one confirms the path: a read in progress completes.
@@ -51,9 +55,11 @@ func (d *Downloader) readSegments(ctx context.Context, request *Request, output 
 		err     error
 	}
 	var window []chan outcome
+	slotCount, parallelism := 0, int(min(int64(d.options.Parallelism), request.Length/SegmentSize+2))
 	ctx, cancel := context.WithCancel(ctx)
 	defer func() {
 		cancel()
+		d.readAheadSlots.Release(int64(slotCount))
 		for _, pending := range window {
 			if abandoned := <-pending; abandoned.err == nil {
 				abandoned.segment.release()
@@ -61,7 +67,10 @@ func (d *Downloader) readSegments(ctx context.Context, request *Request, output 
 		}
 	}()
 	for offset := request.Offset; offset < end || len(window) > 0; {
-		for offset < end && len(window) < d.options.Parallelism {
+		for slotCount+1 < parallelism && d.readAheadSlots.TryAcquire(1) {
+			slotCount++
+		}
+		for offset < end && len(window) <= slotCount {
 			query, pending := request.buildQuery(offset), make(chan outcome, 1)
 			go func() {
 				segment, err := d.fetchSegment(ctx, query, request.Mirrors)

@@ -31,9 +31,22 @@ var errNoResponse = errors.New("no response")
 // consumer reads a response. body is valid only during the call.
 type consumer func(header responseHeader, body io.Reader) error
 
+// outgoingRequest is a GET that is safe to repeat.
+type outgoingRequest interface {
+	appendRequest(request []byte, target *endpoint) []byte
+	maxBodyLength() int64
+}
+
+func (q *ObjectQuery) appendRequest(request []byte, target *endpoint) []byte {
+	request = append(q.AppendTarget(append(request, target.requestPrefix...)), target.requestSuffix...)
+	return append(request, "User-Agent: mirrormesh\r\nAccept-Encoding: identity\r\n\r\n"...)
+}
+
+func (q *ObjectQuery) maxBodyLength() int64 { return q.Span.Length + content.MaxProofSize }
+
 // get sends query to the mirror at baseURL and passes the response to consume,
 // all on the calling goroutine. It never follows a redirect.
-func (p *connectionPool) get(ctx context.Context, baseURL string, query *ObjectQuery, consume consumer) error {
+func (p *connectionPool) get(ctx context.Context, baseURL string, query outgoingRequest, consume consumer) error {
 	target, err := p.findEndpoint(baseURL)
 	if err != nil {
 		return err
@@ -52,7 +65,7 @@ func (p *connectionPool) get(ctx context.Context, baseURL string, query *ObjectQ
 }
 
 // exchange makes one request, and then returns c to the pool or closes it.
-func (p *connectionPool) exchange(ctx context.Context, c *connection, query *ObjectQuery, consume consumer) error {
+func (p *connectionPool) exchange(ctx context.Context, c *connection, query outgoingRequest, consume consumer) error {
 	stopWatching := context.AfterFunc(ctx, c.close)
 	reader := readerPool.Get().(*bufio.Reader)
 	reader.Reset(c)
@@ -106,11 +119,11 @@ func (c *connection) Read(data []byte) (int, error) {
 	return count, err
 }
 
-func (c *connection) exchange(reader *bufio.Reader, query *ObjectQuery, consume consumer) (isReusable bool, err error) {
+func (c *connection) exchange(reader *bufio.Reader, query outgoingRequest, consume consumer) (isReusable bool, err error) {
 	c.readLimit = maxResponseHeaderBytes
 	request := acquireBuffer(0)
 	if err = c.restartStallTimeout(); err == nil {
-		_, err = c.stream.Write(append(query.AppendTarget(append(request.data, c.endpoint.requestPrefix...)), c.endpoint.requestSuffix...))
+		_, err = c.stream.Write(query.appendRequest(request.data, c.endpoint))
 	}
 	request.release()
 	if err == nil {
@@ -124,9 +137,9 @@ func (c *connection) exchange(reader *bufio.Reader, query *ObjectQuery, consume 
 		return false, err
 	}
 	// The factor leaves room for a proxy's chunk headers.
-	c.readLimit = 2*(query.Span.Length+content.MaxProofSize) + maxDrainedBytes
+	c.readLimit = 2*query.maxBodyLength() + maxDrainedBytes
 	err = consume(parseResponseHeader(response), response.Body)
-	if response.Close || response.StatusCode < http.StatusOK || err != nil && response.StatusCode == http.StatusOK {
+	if response.Close || response.StatusCode < http.StatusOK || err != nil && response.StatusCode < http.StatusMultipleChoices {
 		return false, err
 	}
 	// Waiting for the rest of a refusal would delay the request to the next mirror.
@@ -149,6 +162,7 @@ func parseResponseHeader(response *http.Response) responseHeader {
 		status:        response.StatusCode,
 		contentLength: response.ContentLength,
 		epoch:         parseNumber(EpochHeader, 64),
+		spreadWidth:   int(parseNumber(SpreadHeader, 16)),
 		retryAfter:    time.Duration(parseNumber("Retry-After", 31)) * time.Second,
 	}
 }

@@ -16,6 +16,8 @@ const (
 	ObjectsRoute = "/v1/objects/"
 	// EpochHeader carries the newest epoch of the server that answers.
 	EpochHeader = "Mirrormesh-Epoch"
+	// SpreadHeader carries the number of servers that should share a popular object's readers.
+	SpreadHeader = "Mirrormesh-Spread"
 )
 
 // ObjectQuery is a request to ObjectsRoute. docs/formats/objects.md specifies it.
@@ -26,6 +28,11 @@ type ObjectQuery struct {
 	// Path, if set, is to be confirmed by a server whose epoch is above Epoch.
 	Path  string
 	Epoch uint64
+	// SpreadWidth, if not 0, is the number of servers among which the reader chose
+	// this one. It asks a server that is not a holder to cache the span.
+	SpreadWidth int
+	// AuditPass is empty, or the result of SignAuditPass.
+	AuditPass string
 }
 
 // AppendTarget appends the request's path and query string to target.
@@ -37,6 +44,12 @@ func (q *ObjectQuery) AppendTarget(target []byte) []byte {
 	if q.Path != "" {
 		target = strconv.AppendUint(append(target, "&epoch="...), q.Epoch, 10)
 		target = append(append(target, "&path="...), url.QueryEscape(q.Path)...)
+	}
+	if q.SpreadWidth != 0 {
+		target = strconv.AppendInt(append(target, "&spread="...), int64(q.SpreadWidth), 10)
+	}
+	if q.AuditPass != "" {
+		target = append(append(target, "&audit="...), q.AuditPass...)
 	}
 	return target
 }
@@ -59,6 +72,11 @@ func ParseObjectQuery(idText, rawQuery string) (query ObjectQuery, err error) {
 			query.Span.Length, err = strconv.ParseInt(value, 10, 64)
 		case "epoch":
 			query.Epoch, err = strconv.ParseUint(value, 10, 64)
+		case "spread":
+			query.SpreadWidth, err = strconv.Atoi(value)
+			query.SpreadWidth = min(max(query.SpreadWidth, 0), MaxSpreadWidth)
+		case "audit":
+			query.AuditPass = value
 		case "path":
 			query.Path, err = url.QueryUnescape(value)
 		}

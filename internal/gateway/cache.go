@@ -79,31 +79,31 @@ func (c *cache[K, V]) acquire(key K) *cacheEntry[V] {
 }
 
 // mayAdmit predicts the result of reserve.
-func (c *cache[K, V]) mayAdmit(key K, cost int64, isForced bool) bool {
+func (c *cache[K, V]) mayAdmit(key K, cost int64) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.mayAdmitLocked(key, cost, isForced)
+	return c.mayAdmitLocked(key, cost)
 }
 
-func (c *cache[K, V]) mayAdmitLocked(key K, cost int64, isForced bool) bool {
+func (c *cache[K, V]) mayAdmitLocked(key K, cost int64) bool {
 	if cost > c.capacity/4 {
 		return false
 	}
 	frequency := int(*c.findFrequency(key))
 	if c.usedCost+cost <= c.capacity {
-		return isForced || frequency >= 2
+		return frequency >= 2
 	}
 	// The margin keeps equally popular keys from evicting each other in turn.
 	oldest, _, ok := c.entries.GetOldest()
-	return ok && (isForced || frequency > 2*int(*c.findFrequency(oldest))+1)
+	return ok && frequency > 2*int(*c.findFrequency(oldest))+1
 }
 
-// reserve makes room for key if it is popular enough, or if isForced. After
-// true, the caller calls insert or cancel with the same cost.
-func (c *cache[K, V]) reserve(key K, cost int64, isForced bool) bool {
+// reserve makes room for key if it is popular enough. After true, the caller
+// calls insert or cancel with the same cost.
+func (c *cache[K, V]) reserve(key K, cost int64) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for c.mayAdmitLocked(key, cost, isForced) {
+	for c.mayAdmitLocked(key, cost) {
 		if c.usedCost+cost <= c.capacity {
 			c.usedCost += cost
 			return true

@@ -25,14 +25,14 @@ type copyKey struct {
 
 // fillCopy creates the copy of key if the cache admits it, and returns its entry
 // for release. fill writes length verified bytes. Concurrent calls share one fill.
-func (g *Gateway) fillCopy(key copyKey, length int64, isForced bool, fill func(*verifiedCopy) error) (*cacheEntry[*verifiedCopy], error) {
+func (g *Gateway) fillCopy(key copyKey, length int64, fill func(*verifiedCopy) error) (*cacheEntry[*verifiedCopy], error) {
 	cost := length + copyOverheadBytes
-	if !g.copies.mayAdmit(key, cost, isForced) {
+	if !g.copies.mayAdmit(key, cost) {
 		return nil, errNotCached
 	}
 	var entry *cacheEntry[*verifiedCopy]
 	_, err, _ := g.fills.Do(fmt.Sprint(string(key.id[:]), key.span, key.hasProof), func() (any, error) {
-		if !g.copies.reserve(key, cost, isForced) {
+		if !g.copies.reserve(key, cost) {
 			return nil, errNotCached
 		}
 		created := newVerifiedCopy(length)
@@ -63,7 +63,7 @@ func (g *Gateway) sendRange(body *deferredBody, file File, selected byteRange) e
 	// A small range does not pay for reading a whole file.
 	if entry == nil && size <= 4*max(selected.length, content.GroupSize) {
 		// After a failure the direct read below delivers what it can, or the error.
-		entry, _ = g.fillCopy(key, size, false, func(created *verifiedCopy) error {
+		entry, _ = g.fillCopy(key, size, func(created *verifiedCopy) error {
 			return g.copyVerified(ctx, file, byteRange{0, size}, created)
 		})
 	}
@@ -73,7 +73,7 @@ func (g *Gateway) sendRange(body *deferredBody, file File, selected byteRange) e
 	defer g.copies.release(entry)
 	g.metrics.cacheBytes.Add(float64(selected.length))
 	body.begin()
-	err := entry.value.send(body.request, selected)
+	err := entry.value.send(body.request.exchange, selected)
 	body.isClientGone = err != nil
 	return err
 }

@@ -7,7 +7,9 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"strconv"
 	"strings"
+	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/download"
 )
@@ -96,8 +98,9 @@ func (g *Gateway) dispatch(matched *route, r *request, path string) {
 
 // statusError is a refusal with its own HTTP status.
 type statusError struct {
-	status  int
-	message string
+	status     int
+	message    string
+	retryAfter time.Duration
 }
 
 func (e *statusError) Error() string { return e.message }
@@ -107,16 +110,16 @@ func newStatusError(status int, format string, arguments ...any) error {
 }
 
 func (g *Gateway) writeError(r *request, err error) {
-	status := http.StatusServiceUnavailable
+	status, retryAfter := http.StatusServiceUnavailable, time.Second
 	if refusal, ok := errors.AsType[*statusError](err); ok {
-		status = refusal.status
+		status, retryAfter = refusal.status, refusal.retryAfter
 	} else if errors.Is(err, ErrNotFound) || errors.Is(err, ErrIsDirectory) {
 		status = http.StatusNotFound
 	} else if errors.Is(err, ErrRetired) {
 		status = http.StatusGone
 	}
-	if status == http.StatusServiceUnavailable {
-		r.addHeader("Retry-After", "1")
+	if status == http.StatusServiceUnavailable || status == http.StatusTooManyRequests {
+		r.addHeader("Retry-After", strconv.FormatInt(int64((retryAfter+time.Second-1)/time.Second), 10))
 	}
 	g.metrics.countRefusal(status)
 	r.writeText(status, err.Error())

@@ -9,6 +9,10 @@ import (
 
 // serveFile answers a plain HTTP client. HEAD and 304 need only the manifest.
 func (g *Gateway) serveFile(r *request, file File, kind ReferenceKind) error {
+	// HEAD succeeds, because rclone sync deletes its copy of a file whose HEAD fails.
+	if err := g.checkBlocked(file); err != nil && !r.isHead {
+		return err
+	}
 	described, size := describeFile(file, kind), file.Object.Size
 	switch status := evaluatePreconditions(r, described.entityTag, described.modifiedUnix); status {
 	case http.StatusNotModified:
@@ -28,6 +32,13 @@ func (g *Gateway) serveFile(r *request, file File, kind ReferenceKind) error {
 			r.addHeader("Content-Range", fmt.Sprintf("bytes */%d", size))
 			return newStatusError(http.StatusRequestedRangeNotSatisfiable, "no range starts below size=%d", size)
 		}
+	}
+	length := size
+	if len(ranges) > 0 {
+		length = ranges[0].length
+	}
+	if err := g.applyCaps(r, length, maxPlainClientDelay); err != nil {
+		return err
 	}
 	if len(ranges) > 1 {
 		return g.serveMultipart(r, file, &described, ranges)

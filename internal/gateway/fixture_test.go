@@ -126,6 +126,7 @@ type testServer struct {
 	directory string
 	damagedID sync.Map
 	stop      func()
+	transport *http.Transport
 }
 
 func (s *testServer) ReportDamage(id content.ID) { s.damagedID.Store(id, true) }
@@ -136,13 +137,19 @@ func startServer(t testing.TB, catalog Catalog, configure ...func(*Config)) *tes
 	if err != nil {
 		t.Fatal(err)
 	}
-	server := &testServer{t: t, directory: t.TempDir()}
+	return startServerOn(t, listener, catalog, configure...)
+}
+
+func startServerOn(t testing.TB, listener net.Listener, catalog Catalog, configure ...func(*Config)) *testServer {
+	t.Helper()
+	server := &testServer{t: t, directory: t.TempDir(), transport: new(http.Transport)}
 	server.Mirror = download.Mirror{ID: signing.GenerateKey().Public(), URL: "http://" + listener.Addr().String(), Verified: true}
 	server.Store = openStore(t, server.directory)
 	config := Config{Catalog: catalog, Local: server, ServerID: server.ID, CacheBytes: 32 << 20, Downloader: download.New(download.Options{})}
 	for _, apply := range configure {
 		apply(&config)
 	}
+	var err error
 	if server.gateway, err = New(config); err != nil {
 		t.Fatal(err)
 	}
@@ -151,7 +158,7 @@ func startServer(t testing.TB, catalog Catalog, configure ...func(*Config)) *tes
 	go func() { stopped <- server.gateway.Serve(ctx, listener) }()
 	server.stop = sync.OnceFunc(func() {
 		config.Downloader.Close()
-		http.DefaultClient.CloseIdleConnections()
+		server.transport.CloseIdleConnections()
 		cancel()
 		if err := <-stopped; err != nil {
 			t.Errorf("Serve: %v", err)
@@ -197,7 +204,7 @@ func (s *testServer) fetch(method, target string, headers ...string) testRespons
 	for index := 0; index < len(headers); index += 2 {
 		request.Header.Add(headers[index], headers[index+1])
 	}
-	response, err := http.DefaultTransport.RoundTrip(request)
+	response, err := s.transport.RoundTrip(request)
 	if err != nil {
 		s.t.Fatal(err)
 	}

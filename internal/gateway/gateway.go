@@ -12,12 +12,16 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"net/netip"
 	"net/url"
 	"strings"
+	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/singleflight"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/bandwidth"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/blocklist"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/download"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/objectstore"
@@ -46,6 +50,12 @@ type Config struct {
 	// CacheBytes bounds the memory for verified copies of popular files. With 0,
 	// no file stays open between requests either.
 	CacheBytes int64
+	// Bandwidth, if set, caps the file bytes sent to readers.
+	Bandwidth *bandwidth.Limiter
+	// Audits, if set, exempts audit reads from Bandwidth, SetBlocked and load shedding.
+	Audits *Audits
+	// TrustedProxies may name the client in X-Forwarded-For, which Fallback sees as RemoteAddr.
+	TrustedProxies []netip.Prefix
 	// Fallback serves every other route.
 	Fallback http.Handler
 	// TLS, if set, makes Serve speak HTTPS.
@@ -63,6 +73,12 @@ type Gateway struct {
 	openObjects *cache[objectKey, *localObject]
 	copies      *cache[copyKey, *verifiedCopy]
 	fills       singleflight.Group
+	// replica is nil unless Catalog is one.
+	replica    Replica
+	popularity popularity
+	blocked    atomic.Pointer[blocklist.List]
+
+	smallObjectReads, largeObjectReads, streamBytes budget
 }
 
 // New returns a Gateway.
@@ -81,6 +97,8 @@ func New(config Config) (*Gateway, error) {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
 	g := &Gateway{config: config, pieces: newPieceHasher()}
+	g.replica, _ = config.Catalog.(Replica)
+	g.smallObjectReads.limit, g.largeObjectReads.limit, g.streamBytes.limit = maxObjectReads, maxObjectReads, maxStreamBytes
 	g.copies = newCache[copyKey, *verifiedCopy](config.CacheBytes, false)
 	// An open object outlives its file's repair or deletion, so its age is bounded.
 	g.openObjects = newCache[objectKey, *localObject](min(maxOpenObjects, config.CacheBytes/content.GroupSize), true)
@@ -88,7 +106,7 @@ func New(config Config) (*Gateway, error) {
 	if prefix := strings.TrimRight(publicURL.Path, "/"); findRoute(prefix+"/") == nil {
 		g.pathPrefix = prefix
 	}
-	if g.metrics, err = newMetrics(config.Metrics, g.copies.readUsedCost); err != nil {
+	if g.metrics, err = newMetrics(config, g.copies.readUsedCost); err != nil {
 		return nil, fmt.Errorf("new gateway: %w", err)
 	}
 	return g, nil

@@ -59,7 +59,7 @@ func (g *Gateway) openLocal(object content.Object) (*localObject, *cacheEntry[*l
 		return nil, nil, errNoLocalCopy
 	}
 	local := &localObject{Reader: reader, key: key}
-	if g.openObjects.reserve(key, 1, false) {
+	if g.openObjects.reserve(key, 1) {
 		return local, g.openObjects.insert(key, local, 1), nil
 	}
 	return local, nil, nil
@@ -104,13 +104,17 @@ func (o *localObject) readVerified(span content.Span, data []byte) error {
 	return verifier.Verify(span.Offset, data)
 }
 
-// copyLocal returns errNoLocalCopy, or output's error, after written bytes.
+// copyLocal returns errNoLocalCopy, errOverloaded or output's error, after written bytes.
 func (g *Gateway) copyLocal(object content.Object, selected byteRange, output io.Writer) (written int64, err error) {
 	local, entry, err := g.openLocal(object)
 	if err != nil {
 		return 0, err
 	}
 	defer g.closeLocal(local, entry)
+	if err := g.streamBytes.acquire(blockSize); err != nil {
+		return 0, err
+	}
+	defer g.streamBytes.release(blockSize)
 	block := blockPool.Get().(*[blockSize]byte)
 	defer blockPool.Put(block)
 	for written < selected.length {

@@ -66,6 +66,9 @@ func (g *Gateway) serveMetalink(r *request, rawPath string) error {
 	if err != nil {
 		return err
 	}
+	if err := g.checkBlocked(file); err != nil {
+		return err
+	}
 	mirrors, err := g.config.Catalog.Mirrors(r.ctx, file)
 	if err != nil {
 		return err

@@ -14,7 +14,7 @@ type metrics struct {
 	refusals                                        *prometheus.CounterVec
 }
 
-func newMetrics(registerer prometheus.Registerer, readCacheBytes func() int64) (*metrics, error) {
+func newMetrics(config Config, readCacheBytes func() int64) (*metrics, error) {
 	describe := func(name, help string) prometheus.CounterOpts {
 		return prometheus.CounterOpts{Namespace: "mirrormesh", Subsystem: "gateway", Name: name, Help: help}
 	}
@@ -30,10 +30,16 @@ func newMetrics(registerer prometheus.Registerer, readCacheBytes func() int64) (
 	}
 	cacheUsage := prometheus.NewGaugeFunc(prometheus.GaugeOpts(describe("cache_bytes", "Memory in verified copies.")),
 		func() float64 { return float64(readCacheBytes()) })
+	collectors := []prometheus.Collector{readBytes, cacheUsage, m.abortedResponses, m.damagedReads, m.refusals}
+	if config.Bandwidth != nil {
+		collectors = append(collectors, prometheus.NewGaugeFunc(
+			prometheus.GaugeOpts(describe("month_bytes", "Bytes counted against the monthly cap.")),
+			func() float64 { return float64(config.Bandwidth.MonthlyBytes()) }))
+	}
 	var err error
-	if registerer != nil {
-		for _, collector := range []prometheus.Collector{readBytes, cacheUsage, m.abortedResponses, m.damagedReads, m.refusals} {
-			err = errors.Join(err, registerer.Register(collector))
+	if config.Metrics != nil {
+		for _, collector := range collectors {
+			err = errors.Join(err, config.Metrics.Register(collector))
 		}
 	}
 	return m, err

@@ -10,6 +10,7 @@ import (
 
 // ServeHTTP serves the gateway's routes and passes the others to Config.Fallback.
 func (g *Gateway) ServeHTTP(writer http.ResponseWriter, httpRequest *http.Request) {
+	httpRequest.RemoteAddr = findClientAddress(httpRequest, g.config.TrustedProxies)
 	path := g.trimPathPrefix(httpRequest.URL.Path)
 	r := &request{
 		exchange: &netHTTPExchange{writer: writer, request: httpRequest},

@@ -5,9 +5,17 @@ import (
 	"fmt"
 	"net/http"
 	"strconv"
+	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/download"
 )
+
+// maxSmallReadBytes is the size up to which a response fits the socket's buffer,
+// so that slow readers of large ones cannot use up its budget.
+const maxSmallReadBytes = 64 << 10
+
+var errNotHeld = fmt.Errorf("the object is %w on this server", ErrNotFound)
 
 // serveObject sends a span's proof and then its bytes to a verifying client.
 func (g *Gateway) serveObject(r *request, idText string) error {
@@ -15,22 +23,80 @@ func (g *Gateway) serveObject(r *request, idText string) error {
 	if err != nil {
 		return newStatusError(http.StatusBadRequest, "%v", err)
 	}
-	if err := g.checkObjectQuery(r, &query); err != nil {
+	file, err := g.checkObjectQuery(r, &query)
+	if err != nil {
 		return err
 	}
+	if g.config.Audits.admit(&query, g.config.ServerID) {
+		return g.sendLocalSpan(r, &query)
+	}
+	if err := g.checkBlocked(file); err != nil {
+		return err
+	}
+	if err := g.applyCaps(r, query.Span.Length, maxVerifyingClientDelay); err != nil {
+		return err
+	}
+	reads := &g.smallObjectReads
+	if query.Span.Length > maxSmallReadBytes {
+		reads = &g.largeObjectReads
+	}
+	if err := reads.acquire(1); err != nil {
+		return err
+	}
+	defer reads.release(1)
+	if width := g.popularity.suggestWidth(&query, time.Now()); width > 0 {
+		r.addHeader(download.SpreadHeader, strconv.Itoa(width))
+	}
+	if isCertified := file.Path != ""; query.SpreadWidth > 0 && query.IsSpreadable() && isCertified {
+		return g.sendSpreadSpan(r, &query, file)
+	}
+	return g.sendLocalSpan(r, &query)
+}
+
+// sendLocalSpan sends from the page cache without verifying: the client does.
+func (g *Gateway) sendLocalSpan(r *request, query *download.ObjectQuery) error {
 	local, entry, err := g.openLocal(query.Object)
 	if err != nil {
-		return fmt.Errorf("object %s: %w on this server", query.Object.ID, ErrNotFound)
+		return errNotHeld
 	}
 	defer g.closeLocal(local, entry)
 	proof, err := local.readProof(query.Span)
 	if err != nil {
 		g.reportDamage(local, err)
-		return fmt.Errorf("object %s: %w on this server", query.Object.ID, ErrNotFound)
+		return errNotHeld
 	}
 	if g.beginObject(r, int64(len(proof))+query.Span.Length) {
 		r.bufferBody(proof)
 		_ = r.writeFile(local.File(), query.Span.Offset, query.Span.Length) // The client sees a short body.
+	}
+	return nil
+}
+
+// sendSpreadSpan serves a popular object that this server need not hold. It
+// fetches without SpreadWidth, so that requests cannot loop between servers.
+func (g *Gateway) sendSpreadSpan(r *request, query *download.ObjectQuery, file File) error {
+	key := copyKey{id: file.Object.ID, span: query.Span, hasProof: true}
+	entry := g.copies.acquire(key)
+	if entry == nil {
+		if err := g.sendLocalSpan(r, query); !errors.Is(err, errNotHeld) {
+			return err
+		}
+		length := int64(content.ProofSize(file.Object.Size, query.Span)) + query.Span.Length
+		var err error
+		entry, err = g.fillCopy(key, length, func(created *verifiedCopy) error {
+			mirrors, err := g.findOtherMirrors(r.ctx, file)
+			if err != nil {
+				return err
+			}
+			return g.config.Downloader.ReadWithProof(r.ctx, file.Object, query.Span, mirrors, created)
+		})
+		if err != nil {
+			return errNotHeld
+		}
+	}
+	defer g.copies.release(entry)
+	if g.beginObject(r, entry.value.length) {
+		_ = entry.value.send(r.exchange, byteRange{0, entry.value.length}) // The client sees a short body.
 	}
 	return nil
 }
@@ -47,33 +113,30 @@ func (g *Gateway) beginObject(r *request, contentLength int64) bool {
 }
 
 // checkObjectQuery compares query with the local manifest, and adds its epoch to
-// the response. An unknown ID passes: it may be uploaded and not yet certified,
-// or certified in an epoch that this server has yet to receive.
-func (g *Gateway) checkObjectQuery(r *request, query *download.ObjectQuery) error {
-	replica, ok := g.config.Catalog.(Replica)
-	if !ok {
-		return fmt.Errorf("%w: this gateway holds no objects", ErrNotFound)
+// the response. An unknown ID passes, as a File without a Path: it may be uploaded
+// and not yet certified, or certified in an epoch that this server has yet to receive.
+func (g *Gateway) checkObjectQuery(r *request, query *download.ObjectQuery) (file File, err error) {
+	if g.replica == nil {
+		return file, errNotHeld
 	}
-	var file File
 	var epoch uint64
-	var err error
 	if query.Path != "" {
-		file, epoch, err = replica.ResolveLocally(Reference{Path: query.Path, Epoch: LatestEpoch})
+		file, epoch, err = g.replica.ResolveLocally(Reference{Path: query.Path, Epoch: LatestEpoch})
 	}
 	isPathCurrent := query.Path != "" && err == nil && file.Object.ID == query.Object.ID
-	if isStale := !isPathCurrent && epoch > query.Epoch; isStale {
+	if !isPathCurrent && epoch > query.Epoch {
 		r.addHeader(download.EpochHeader, strconv.FormatUint(epoch, 10))
-		return newStatusError(http.StatusConflict, "path=%q does not name object %s in epoch=%d", query.Path, query.Object.ID, epoch)
+		return file, newStatusError(http.StatusConflict, "path=%q does not name object %s in epoch=%d", query.Path, query.Object.ID, epoch)
 	}
 	if !isPathCurrent {
-		file, epoch, err = replica.ResolveLocally(Reference{Kind: ByBLAKE3, Hash: query.Object.ID})
+		file, epoch, err = g.replica.ResolveLocally(Reference{Kind: ByBLAKE3, Hash: query.Object.ID})
 	}
 	r.addHeader(download.EpochHeader, strconv.FormatUint(epoch, 10))
 	switch {
 	case errors.Is(err, ErrNotFound):
-		return nil
+		return File{Object: query.Object}, nil
 	case err == nil && file.Object.Size != query.Object.Size:
-		return newStatusError(http.StatusBadRequest, "size=%d, but object %s has %d bytes", query.Object.Size, query.Object.ID, file.Object.Size)
+		err = newStatusError(http.StatusBadRequest, "size=%d, but object %s has %d bytes", query.Object.Size, query.Object.ID, file.Object.Size)
 	}
-	return err
+	return file, err
 }

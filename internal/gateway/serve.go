@@ -39,6 +39,9 @@ type server struct {
 // Serve answers requests on listener until ctx ends, then gives requests in
 // progress 3 s to finish. It closes listener.
 func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
+	if g.config.Bandwidth != nil {
+		defer g.config.Bandwidth.Save()
+	}
 	defer g.copies.clear()
 	defer g.openObjects.clear()
 	draining, startDraining := context.WithCancel(ctx)

@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/download"
 )
 
@@ -23,6 +24,11 @@ func (g *Gateway) copyVerified(ctx context.Context, file File, selected byteRang
 }
 
 func (g *Gateway) copyFromHolders(ctx context.Context, file File, selected byteRange, output io.Writer) (written int64, err error) {
+	bufferBytes := min(selected.length+2*content.GroupSize, download.SegmentSize)
+	if err := g.streamBytes.acquire(bufferBytes); err != nil {
+		return 0, err
+	}
+	defer g.streamBytes.release(bufferBytes)
 	if reader, ok := g.config.Catalog.(HolderReader); ok {
 		return reader.ReadRange(ctx, file, selected.offset, selected.length, output)
 	}

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"net"
 	"net/http"
+	"path/filepath"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -13,6 +14,8 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/auditor"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/bandwidth"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/blocklist"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/catalog"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/catchup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/challenge"
@@ -109,7 +112,7 @@ func (n *node) buildStorage(s *Services) (err error) {
 		return err
 	}
 	s.downloader = download.New(download.Options{
-		IsBlocked: s.transport.IsBlocked,
+		IsBlocked: s.transport.IsBlocked, AuditKey: &n.key, ArchiveID: s.ArchiveID,
 		OnWrongBytes: func(mirror download.Mirror, object content.Object, offset int64) {
 			s.Auditor.ReportWrongBytes(mirror.ID, object, offset)
 		},
@@ -175,14 +178,27 @@ func (n *node) buildGateway(s *Services) (err error) {
 	}); err != nil {
 		return err
 	}
+	trustedProxies, err := n.config.Public.ParseTrustedProxies()
+	if err != nil {
+		return err
+	}
+	ledgerCatalog := &catalog.Ledger{Ledger: s.Ledger, Catchup: s.Catchup, FindMirrors: apiHandler.FindMirrors}
 	s.gateway, err = gateway.New(gateway.Config{
-		Catalog:    &catalog.Ledger{Ledger: s.Ledger, Catchup: s.Catchup, FindMirrors: apiHandler.FindMirrors},
+		Catalog:    ledgerCatalog,
 		Downloader: s.downloader, Local: s.Holdings, ServerID: n.key.Public(), PublicURL: n.config.Public.URL,
 		CacheBytes: int64(n.config.Cache.Size), Fallback: routes, TLS: s.publicTLS, Logger: n.logger, Metrics: s.metrics,
+		TrustedProxies: trustedProxies,
+		Audits:         &gateway.Audits{ArchiveID: s.ArchiveID, Interval: n.archive.Genesis.Policy.AuditInterval, FindOperator: ledgerCatalog.FindOperator},
+		Bandwidth: bandwidth.New(bandwidth.Config{
+			BytesPerSecond: int64(n.config.Public.BytesPerSecond), BytesPerMonth: int64(n.config.Public.BytesPerMonth),
+			UsageFile: filepath.Join(n.config.DataDirectory, "bandwidth.json"), Logger: n.logger,
+		}),
 	})
 	return err
 }
 
 func (s *Services) applyBlockLists(settings *config.Config) {
 	s.transport.SetBlocked(settings.Peer.BlockedServers)
+	blocked, _ := blocklist.Parse(settings.Public.Blocked) // config.Load has validated it.
+	s.gateway.SetBlocked(blocked)
 }
