@@ -2,135 +2,157 @@ package gateway
 
 import (
 	"context"
+	"errors"
+	"log/slog"
 	"net"
-	"net/url"
-	"os"
+	"net/http"
+	"sync"
+	"sync/atomic"
 	"time"
-
-	"github.com/valyala/fasthttp"
-	"github.com/valyala/fasthttp/fasthttpadaptor"
 )
 
 const (
-	idleTimeout     = 2 * time.Minute
-	writeTimeout    = 10 * time.Minute
-	shutdownTimeout = 3 * time.Second
-	deadlineSlack   = time.Second
+	// maxHeaderBytes is above the longest path with every byte percent-encoded.
+	maxHeaderBytes    = 32 << 10
+	readHeaderTimeout = 10 * time.Second
+	idleTimeout       = 2 * time.Minute
+	// writeTimeout bounds each write, which is at most one span.
+	writeTimeout     = 10 * time.Minute
+	shutdownTimeout  = 3 * time.Second
+	acceptRetryDelay = 50 * time.Millisecond
+	// maxConnections leaves descriptors for the disk and for peers.
+	maxConnections = 16_000
 )
 
-// Serve answers requests on listener with fasthttp until ctx ends.
+// server owns the connections of one listener. It answers simple reads itself,
+// at a third of the cost of net/http, and hands a connection over to net/http
+// at its first request of any other kind. See journal/http-server.md.
+type server struct {
+	gateway *Gateway
+	// draining ends when no new request may start; running, when none may continue.
+	draining, running context.Context
+	handover          *handoverListener
+	connectionCount   atomic.Int64
+	goroutines        sync.WaitGroup
+}
+
+// Serve answers requests on listener until ctx ends, then gives requests in
+// progress 3 s to finish. It closes listener.
 func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
+	if g.config.Bandwidth != nil {
+		defer g.config.Bandwidth.Save()
+	}
 	defer g.copies.clear()
 	defer g.openObjects.clear()
-	fallback := fasthttpadaptor.NewFastHTTPHandler(g)
-	server := &fasthttp.Server{
-		IdleTimeout: idleTimeout, NoDefaultServerHeader: true, StreamRequestBody: true, MaxRequestBodySize: 1 << 30,
-		ReadBufferSize: 16 << 10, WriteBufferSize: 2 * maxCoalescedBytes,
-		Handler: func(call *fasthttp.RequestCtx) {
-			path, err := url.PathUnescape(string(call.URI().PathOriginal()))
-			path = g.trimPathPrefix(path)
-			matched := findRoute(path)
-			if err != nil || matched == nil || !call.IsGet() && !call.IsHead() {
-				fallback(call)
-				return
-			}
-			e := &fastExchange{call: call, connection: call.Conn().(*fastConnection)}
-			g.dispatch(matched, &request{exchange: e, ctx: ctx, isHead: call.IsHead(), rawQuery: string(call.URI().QueryString())}, path)
-			if e.isDirect && !e.connection.writer.finishResponse() || !e.isDirect && !call.IsHead() && e.remainingBytes > 0 {
-				_ = e.connection.Close()
-			}
-			e.connection.discardsWrite = e.isDirect
-		},
+	draining, startDraining := context.WithCancel(ctx)
+	running, stopRunning := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopRunning()
+	s := &server{gateway: g, draining: draining, running: running, handover: newHandoverListener(listener.Addr())}
+	general := &http.Server{
+		Handler:           g,
+		MaxHeaderBytes:    maxHeaderBytes,
+		ReadHeaderTimeout: readHeaderTimeout,
+		IdleTimeout:       idleTimeout,
+		ErrorLog:          slog.NewLogLogger(g.config.Logger.Handler(), slog.LevelDebug),
 	}
-	context.AfterFunc(ctx, func() {
-		shutdownContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
-		defer cancel()
-		_ = server.ShutdownWithContext(shutdownContext)
-		_ = listener.Close()
-	})
-	return server.Serve(fastListener{listener, g})
-}
+	// Serve returns only http.ErrServerClosed: the handover listener never fails.
+	s.goroutines.Go(func() { _ = general.Serve(s.handover) })
+	context.AfterFunc(draining, func() { _ = listener.Close() })
 
-type fastListener struct {
-	net.Listener
-	gateway *Gateway
-}
-
-func (l fastListener) Accept() (net.Conn, error) {
-	socket, err := l.Listener.Accept()
-	if err != nil {
-		return nil, err
+	err := s.acceptConnections(listener)
+	startDraining()
+	_ = listener.Close() // It is closed before Serve returns.
+	defer time.AfterFunc(shutdownTimeout, stopRunning).Stop()
+	if general.Shutdown(running) != nil {
+		_ = general.Close()
 	}
-	writer := newResponseWriter(socket, l.gateway.config.TLS)
-	return &fastConnection{Conn: writer.stream, writer: writer}, nil
+	s.goroutines.Wait()
+	return err
 }
 
-// fastConnection drops fasthttp's own response after one that was sent directly.
-type fastConnection struct {
+func (s *server) acceptConnections(listener net.Listener) error {
+	for {
+		socket, err := listener.Accept()
+		switch {
+		case err == nil && s.connectionCount.Load() >= maxConnections:
+			s.gateway.metrics.countRefusal(http.StatusServiceUnavailable)
+			_ = socket.Close()
+		case err == nil:
+			s.connectionCount.Add(1)
+			s.goroutines.Go(func() { s.serveConnection(socket) })
+		case s.draining.Err() != nil:
+			return nil
+		case errors.Is(err, net.ErrClosed):
+			return err
+		default:
+			s.gateway.config.Logger.Warn("accept failed", "error", err)
+			time.Sleep(acceptRetryDelay)
+		}
+	}
+}
+
+// handoverListener is the source of net/http's connections.
+type handoverListener struct {
+	address     net.Addr
+	connections chan net.Conn
+	closed      chan struct{}
+	closeOnce   sync.Once
+}
+
+func newHandoverListener(address net.Addr) *handoverListener {
+	return &handoverListener{address: address, connections: make(chan net.Conn), closed: make(chan struct{})}
+}
+
+// offer transfers the ownership of connection.
+func (l *handoverListener) offer(connection net.Conn) {
+	select {
+	case l.connections <- connection:
+	case <-l.closed:
+		_ = connection.Close()
+	}
+}
+
+func (l *handoverListener) Accept() (net.Conn, error) {
+	select {
+	case connection := <-l.connections:
+		return connection, nil
+	case <-l.closed:
+		return nil, net.ErrClosed
+	}
+}
+
+func (l *handoverListener) Close() error {
+	l.closeOnce.Do(func() { close(l.closed) })
+	return nil
+}
+
+func (l *handoverListener) Addr() net.Addr { return l.address }
+
+// replayConnection returns bytes that were already read before it reads more.
+type replayConnection struct {
 	net.Conn
-	writer        responseWriter
-	discardsWrite bool
+	unread  []byte
+	onClose func()
 }
 
-func (c *fastConnection) Write(data []byte) (int, error) {
-	if c.discardsWrite {
-		c.discardsWrite = false
-		return len(data), nil
+func (c *replayConnection) Read(data []byte) (int, error) {
+	if len(c.unread) == 0 {
+		return c.Conn.Read(data)
 	}
-	return c.Conn.Write(data)
+	count := copy(data, c.unread)
+	c.unread = c.unread[count:]
+	return count, nil
 }
 
-// fastExchange buffers a small body in fasthttp's response. fasthttp pulls a large
-// body after the handler has returned, and cannot send from a shared descriptor,
-// so a large one goes directly to the socket.
-type fastExchange struct {
-	call           *fasthttp.RequestCtx
-	connection     *fastConnection
-	isDirect       bool
-	remainingBytes int64
-}
-
-func (e *fastExchange) requestHeader(name string) (joined string) {
-	separator := ""
-	for _, value := range e.call.Request.Header.PeekAll(name) {
-		joined, separator = joined+separator+string(value), ", "
+// CloseWrite lets net/http deliver a refusal while the client is still sending.
+func (c *replayConnection) CloseWrite() error {
+	if closer, ok := c.Conn.(interface{ CloseWrite() error }); ok {
+		return closer.CloseWrite()
 	}
-	return joined
+	return nil
 }
 
-func (e *fastExchange) addHeader(name, value string) { e.call.Response.Header.Add(name, value) }
-
-func (e *fastExchange) writeHeader(status int, contentLength int64) {
-	e.call.SetStatusCode(status)
-	e.call.Response.Header.SetContentLength(int(max(contentLength, 0)))
-	e.remainingBytes = contentLength
-	if e.isDirect = contentLength > maxCoalescedBytes && !e.call.IsHead(); e.isDirect {
-		writer := &e.connection.writer
-		writer.beginResponse(e.call.Time(), false)
-		writer.pending, writer.remainingBytes = e.call.Response.Header.AppendBytes(writer.pending[:0]), contentLength
-		e.call.Response.Header.SetContentLength(0)
-	}
-}
-
-func (e *fastExchange) bufferBody(data []byte) {
-	if e.isDirect {
-		e.connection.writer.bufferBody(data)
-	} else {
-		_, _ = e.Write(data)
-	}
-}
-
-func (e *fastExchange) Write(data []byte) (int, error) {
-	if e.isDirect {
-		return e.connection.writer.Write(data)
-	}
-	e.remainingBytes -= int64(len(data))
-	return e.call.Write(data)
-}
-
-func (e *fastExchange) writeFile(file *os.File, offset, length int64) error {
-	if e.isDirect {
-		return e.connection.writer.writeFile(file, offset, length)
-	}
-	return copyFile(e, file, offset, length)
+func (c *replayConnection) Close() error {
+	c.onClose()
+	return c.Conn.Close()
 }
