@@ -46,9 +46,6 @@ type responseHeader struct {
 // runAttempt fills current.buffer with the verified span. The caller releases
 // current, after an error too.
 func (d *Downloader) runAttempt(ctx context.Context, current *attempt) error {
-	if d.options.UseFastHTTP {
-		return d.runFastAttempt(ctx, current)
-	}
 	return d.pool.get(ctx, current.mirror.URL, &current.query, current.readResponse)
 }
 

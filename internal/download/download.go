@@ -13,7 +13,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/valyala/fasthttp"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/content"
@@ -43,8 +42,6 @@ type Options struct {
 	// AuditKey, a server's own key, signs the audit passes of Probe for ArchiveID.
 	AuditKey  *signing.PrivateKey
 	ArchiveID signing.Hash
-	// UseFastHTTP is a candidate for comparison. See journal/http-server.md.
-	UseFastHTTP bool
 	// TLS overrides the system's roots for https mirrors.
 	TLS *tls.Config
 	// Parallelism is the number of segments of one read that are in flight.
@@ -92,7 +89,6 @@ type Downloader struct {
 	spreads spreadTable
 	// readAheadSlots bounds the segments beyond the first of each read.
 	readAheadSlots *semaphore.Weighted
-	fastClient     *fasthttp.Client
 	counters       counters
 }
 
@@ -104,7 +100,7 @@ func New(options Options) *Downloader {
 	if options.StallTimeout <= 0 {
 		options.StallTimeout = 10 * time.Second
 	}
-	return &Downloader{fastClient: &fasthttp.Client{StreamResponseBody: true, MaxResponseBodySize: 32 << 10, ReadBufferSize: 32 << 10}, options: options, pool: newConnectionPool(options), readAheadSlots: semaphore.NewWeighted(maxReadAheadSegments)}
+	return &Downloader{options: options, pool: newConnectionPool(options), readAheadSlots: semaphore.NewWeighted(maxReadAheadSegments)}
 }
 
 // Close closes the idle connections.

@@ -16,7 +16,7 @@ func BenchmarkVerifiedRead(b *testing.B) {
 		b.Run(fmt.Sprint(size), func(b *testing.B) {
 			catalog := newFakeCatalog()
 			server := startServer(b, catalog)
-			downloader := download.New(download.Options{UseFastHTTP: true, HedgeDelay: time.Second})
+			downloader := download.New(download.Options{HedgeDelay: time.Second})
 			defer downloader.Close()
 			request := download.Request{Object: publish(catalog, "f", generateData(size), server), Path: "f", Mirrors: []download.Mirror{server.Mirror}}
 			b.SetBytes(int64(size))
