@@ -1,0 +1,102 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"testing"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/gateway"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/ledger/ledgertest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/membership/membershiptest"
+)
+
+type fakeCatchup struct {
+	ready     chan struct{}
+	onRefresh func()
+}
+
+func (c *fakeCatchup) Ready() <-chan struct{} { return c.ready }
+
+func (c *fakeCatchup) Refresh(context.Context) error {
+	if c.onRefresh != nil {
+		c.onRefresh()
+	}
+	return nil
+}
+
+func newTestCatalog(t *testing.T) (*Ledger, *ledgertest.Ledger, *fakeCatchup) {
+	store, catchup := ledgertest.Open(t, membershiptest.New(1, 1)), &fakeCatchup{ready: make(chan struct{})}
+	close(catchup.ready)
+	return &Ledger{Ledger: store.Ledger, Catchup: catchup}, store, catchup
+}
+
+func byPath(path string, epoch uint64) gateway.Reference {
+	return gateway.Reference{Path: path, Epoch: epoch}
+}
+
+func TestResolutionsFollowEveryEpoch(t *testing.T) {
+	catalog, store, _ := newTestCatalog(t)
+	first, second := content.DescribeBytes([]byte("first")), content.DescribeBytes([]byte("second"))
+	expect := func(reference gateway.Reference, expected content.Object, expectedError error) {
+		t.Helper()
+		for range 2 {
+			if actual, err := catalog.Resolve(t.Context(), reference); actual.Object != expected || !errors.Is(err, expectedError) {
+				t.Errorf("Resolve(%+v) = %+v, %v; expected %+v, %v", reference, actual.Object, err, expected, expectedError)
+			}
+		}
+	}
+	latest, byHash, none := byPath("d/f", gateway.LatestEpoch), gateway.Reference{Kind: gateway.BySHA256, Hash: first.SHA256}, content.Object{}
+	expect(latest, none, gateway.ErrNotFound)
+	store.Publish(map[string][]byte{"d/f": []byte("first")})
+	expect(latest, first, nil)
+	expect(byHash, first, nil)
+	expect(byPath("d/f", 1), first, nil)
+	expect(byPath("d/f", 0), none, gateway.ErrNotFound)
+	expect(byPath("d/f", 2), none, gateway.ErrNotFound)
+	expect(byPath("d", gateway.LatestEpoch), none, gateway.ErrIsDirectory)
+	expect(byPath("\x00", gateway.LatestEpoch), none, gateway.ErrNotFound)
+	store.Publish(map[string][]byte{"d/f": []byte("second")})
+	expect(latest, second, nil)
+	expect(byHash, none, gateway.ErrRetired)
+	expect(byPath("d/f", 1), none, gateway.ErrRetired)
+	store.Retire("withdrawn", "d/f")
+	expect(latest, none, gateway.ErrRetired)
+	store.Publish(map[string][]byte{"d/f/g": []byte("first")})
+	expect(latest, none, gateway.ErrIsDirectory)
+	expect(byHash, first, nil)
+}
+
+func TestServerThatIsBehindCatchesUpBeforeItAnswers(t *testing.T) {
+	catalog, store, catchup := newTestCatalog(t)
+	catchup.onRefresh = func() { store.Publish(map[string][]byte{"f": []byte("x")}) }
+	if _, err := catalog.Resolve(t.Context(), byPath("f", gateway.LatestEpoch)); err != nil {
+		t.Errorf("Resolve of a file in a newer epoch: %v", err)
+	}
+	catchup.ready = make(chan struct{})
+	_, resolveError := catalog.Resolve(t.Context(), byPath("f", gateway.LatestEpoch))
+	if _, err := catalog.RefreshEpoch(t.Context()); !errors.Is(err, errNotReady) || !errors.Is(resolveError, errNotReady) {
+		t.Errorf("before Ready: Resolve = %v, RefreshEpoch = %v; expected errNotReady", resolveError, err)
+	}
+}
+
+func TestListingKeepsItsEpochAcrossBatches(t *testing.T) {
+	catalog, store, _ := newTestCatalog(t)
+	files := map[string][]byte{"d/sub/f": nil}
+	for index := range listBatchSize + 5 {
+		files[fmt.Sprintf("d/%04d", index)] = nil
+	}
+	epoch := store.Publish(files).Header.Epoch
+	var actual []gateway.ListEntry
+	err := catalog.List(t.Context(), "d", epoch, func(entry gateway.ListEntry) error {
+		if actual = append(actual, entry); len(actual) == 1 {
+			store.Retire("withdrawn", "d/sub/f")
+			store.Publish(map[string][]byte{"d/z": nil})
+		}
+		return nil
+	})
+	if expected := (gateway.ListEntry{Name: "sub", IsDirectory: true}); err != nil || len(actual) != len(files) || actual[len(actual)-1] != expected {
+		t.Errorf("List = %d entries, %v; expected %d that end with %+v", len(actual), err, len(files), expected)
+	}
+}
