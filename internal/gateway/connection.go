@@ -1,45 +1,54 @@
 package gateway
 
 import (
-	"bytes"
+	"bufio"
 	"context"
 	"crypto/tls"
+	"errors"
 	"net"
+	"net/http"
 	"runtime/debug"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 )
 
 const (
-	initialReadBufferSize = 1 << 10
-	// maxSimpleHeaderBytes is the size above which net/http parses a request.
+	readBufferSize = 1 << 10
+	// maxSimpleHeaderBytes is the size above which a request goes to http.Server.
 	maxSimpleHeaderBytes = 8 << 10
 	// deadlineSlack is how much of a timeout may pass before its deadline is
 	// renewed. Renewing it for every request would cost two timer updates.
 	deadlineSlack = time.Second
 )
 
-// connection serves the simple requests of one client. It is the exchange of each.
+var errHeaderNotSimple = errors.New("the request header exceeds maxSimpleHeaderBytes")
+
+// connection serves the simple requests of one client: HTTP/1.1 reads of the
+// gateway's routes, with no body. It is the exchange of each. net/http parses
+// every request, here and after a handover, so both agree on where one ends.
 type connection struct {
 	responseWriter
-	simpleRequest
 	server *server
-	// unread holds received bytes that no answered request has consumed.
-	unread         []byte
+	reader *bufio.Reader
+	// received holds every byte read since the start of the current request.
+	received       []byte
+	readError      error
 	idleDeadlineAt time.Time
+	header         http.Header
 	request        request
 }
 
 func (s *server) serveConnection(socket net.Conn) {
-	c := &connection{server: s, unread: make([]byte, 0, initialReadBufferSize)}
-	c.responseWriter = newResponseWriter(socket, s.gateway.config.TLS)
+	c := &connection{server: s, responseWriter: newResponseWriter(socket, s.gateway.config.TLS)}
+	c.reader = bufio.NewReaderSize(c, readBufferSize)
 	stopInterrupting := context.AfterFunc(s.draining, func() { _ = socket.SetReadDeadline(time.Unix(1, 0)) })
 	stopClosing := context.AfterFunc(s.running, func() { _ = socket.Close() })
 	needsHandover := c.serveRequests()
 	stopInterrupting()
 	stopClosing()
-	remaining := &replayConnection{Conn: c.stream, unread: c.unread, onClose: sync.OnceFunc(func() { s.connectionCount.Add(-1) })}
+	remaining := &replayConnection{Conn: c.stream, unread: c.received, onClose: sync.OnceFunc(func() { s.connectionCount.Add(-1) })}
 	if needsHandover && socket.SetDeadline(time.Time{}) == nil {
 		s.handover.offer(remaining)
 	} else {
@@ -47,8 +56,8 @@ func (s *server) serveConnection(socket net.Conn) {
 	}
 }
 
-// serveRequests returns true at a request that net/http has to answer, and false
-// when the connection has to be closed.
+// serveRequests returns true at a request that http.Server has to answer or
+// refuse, and false when the connection has to be closed.
 func (c *connection) serveRequests() (needsHandover bool) {
 	g := c.server.gateway
 	defer func() {
@@ -56,70 +65,61 @@ func (c *connection) serveRequests() (needsHandover bool) {
 			g.config.Logger.Error("panic in a request", "cause", cause, "stack", string(debug.Stack()))
 		}
 	}()
-	if !c.setReadTimeout(readHeaderTimeout) {
+	if c.setReadTimeout(readHeaderTimeout) != nil {
 		return false
 	}
 	if secured, ok := c.stream.(*tls.Conn); ok && secured.HandshakeContext(c.server.draining) != nil {
 		return false
 	}
 	for {
-		headerLength, ok := c.readHeader()
-		if !ok {
-			return false
+		parsed, err := http.ReadRequest(c.reader)
+		if err != nil || !isSimple(parsed) {
+			return c.readError == nil
 		}
-		if !c.simpleRequest.parse(string(c.unread[:headerLength])) {
-			return true
-		}
-		path := g.trimPathPrefix(c.path)
+		path := g.trimPathPrefix(parsed.URL.Path)
 		matched := findRoute(path)
 		if matched == nil {
 			return true
 		}
-		c.unread = slices.Delete(c.unread, 0, headerLength)
-		now := time.Now()
-		c.beginResponse(now, c.isHead)
-		c.request = request{exchange: c, ctx: c.server.running, isHead: c.isHead, rawQuery: c.rawQuery}
+		c.received, c.header = slices.Delete(c.received, 0, len(c.received)-c.reader.Buffered()), parsed.Header
+		c.request = request{exchange: c, ctx: c.server.running, isHead: parsed.Method == http.MethodHead, rawQuery: parsed.URL.RawQuery}
+		c.beginResponse(time.Now(), c.request.isHead)
 		g.dispatch(matched, &c.request, path)
 		if !c.finishResponse() || c.server.draining.Err() != nil {
 			return false
 		}
-		if now = time.Now(); now.Sub(c.idleDeadlineAt) > deadlineSlack {
-			if c.idleDeadlineAt = now; !c.setReadTimeout(idleTimeout) {
+		if now := time.Now(); now.Sub(c.idleDeadlineAt) > deadlineSlack {
+			if c.idleDeadlineAt = now; c.setReadTimeout(idleTimeout) != nil {
 				return false
 			}
 		}
 	}
 }
 
-// setReadTimeout returns false if the server is draining, whose deadline it may have replaced.
-func (c *connection) setReadTimeout(timeout time.Duration) bool {
-	return c.stream.SetReadDeadline(time.Now().Add(timeout)) == nil && c.server.draining.Err() == nil
+func isSimple(request *http.Request) bool {
+	return (request.Method == http.MethodGet || request.Method == http.MethodHead) && request.Proto == "HTTP/1.1" &&
+		request.Body == http.NoBody && !request.Close && request.Host != "" && request.Header["Expect"] == nil
 }
 
-// readHeader reads until unread starts with a request header, and returns its
-// length. The length is 0 for a header that cannot be simple.
-func (c *connection) readHeader() (length int, ok bool) {
-	for {
-		if index := bytes.Index(c.unread, []byte("\r\n\r\n")); index >= 0 {
-			return index + 4, true
-		}
-		if len(c.unread) > 0 {
-			startsRead := c.unread[0] == 'G' || c.unread[0] == 'H'
-			hasBareLineFeed := bytes.Count(c.unread, []byte("\n")) != bytes.Count(c.unread, []byte("\r\n"))
-			if !startsRead || hasBareLineFeed || len(c.unread) >= maxSimpleHeaderBytes {
-				return 0, true
-			}
-			// The timeout starts once, with the first part of the header.
-			if !c.idleDeadlineAt.IsZero() {
-				if c.idleDeadlineAt = (time.Time{}); !c.setReadTimeout(readHeaderTimeout) {
-					return 0, false
-				}
-			}
-			c.unread = slices.Grow(c.unread, initialReadBufferSize)
-		}
-		count, err := c.stream.Read(c.unread[len(c.unread):cap(c.unread)])
-		if c.unread = c.unread[:len(c.unread)+count]; count == 0 && err != nil {
-			return 0, false
-		}
-	}
+// setReadTimeout fails if the server is draining, whose deadline it may have replaced.
+func (c *connection) setReadTimeout(timeout time.Duration) error {
+	return errors.Join(c.stream.SetReadDeadline(time.Now().Add(timeout)), c.server.draining.Err())
 }
+
+// Read supplies the parser, and keeps the bytes for a handover.
+func (c *connection) Read(data []byte) (count int, err error) {
+	if len(c.received) > maxSimpleHeaderBytes {
+		return 0, errHeaderNotSimple
+	}
+	// The header's timeout starts once, when its first part turns out to be incomplete.
+	if len(c.received) > 0 && !c.idleDeadlineAt.IsZero() && c.readError == nil {
+		c.idleDeadlineAt, c.readError = time.Time{}, c.setReadTimeout(readHeaderTimeout)
+	}
+	if c.readError == nil {
+		count, c.readError = c.stream.Read(data)
+		c.received = append(c.received, data[:count]...)
+	}
+	return count, c.readError
+}
+
+func (c *connection) requestHeader(name string) string { return strings.Join(c.header[name], ", ") }

@@ -128,29 +128,3 @@ func TestStalledClientsAreDisconnected(t *testing.T) {
 		})
 	}
 }
-
-// FuzzSimpleRequestAgreesWithNetHTTP checks the property that makes two parsers on one connection safe.
-func FuzzSimpleRequestAgreesWithNetHTTP(f *testing.F) {
-	f.Add("GET /files/a%20b?epoch=1 HTTP/1.1\r\nhost: h\r\nRange:  bytes=1-\t\r\nrange: 5")
-	f.Add("HEAD // HTTP/1.1\r\nHost: h\r\nConnection: keep-alive\r\n folded")
-	f.Fuzz(func(t *testing.T, input string) {
-		header, _, _ := strings.Cut(input+"\r\n\r\n", "\r\n\r\n")
-		header += "\r\n\r\n"
-		var actual simpleRequest
-		if !actual.parse(header) {
-			return
-		}
-		reader := bufio.NewReader(strings.NewReader(header))
-		expected, err := http.ReadRequest(reader)
-		if err != nil {
-			t.Fatalf("net/http rejects a simple request: %v", err)
-		}
-		if _, err := reader.ReadByte(); err != io.EOF || expected.Body != http.NoBody || expected.Close {
-			t.Error("net/http ends the request or the connection elsewhere")
-		}
-		if actual.path != expected.URL.Path || actual.rawQuery != expected.URL.RawQuery || actual.isHead != (expected.Method == http.MethodHead) ||
-			actual.requestHeader("Range") != strings.Join(expected.Header["Range"], ", ") {
-			t.Errorf("parse = %+v, net/http = %+v", actual, expected)
-		}
-	})
-}
