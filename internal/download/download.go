@@ -48,7 +48,7 @@ type Options struct {
 	// The default is 8.
 	Parallelism int
 	// StallTimeout ends a request that delivers less than one group in this
-	// time. The default is 10 s.
+	// time and a further quarter of it. The default is 10 s.
 	StallTimeout time.Duration
 	// HedgeDelay fixes the wait before a second mirror is asked. By default the
 	// delay follows the observed latency.

@@ -88,6 +88,7 @@ type connection struct {
 	// stallTimeout starts again whenever bytesUntilProgress more bytes have arrived.
 	stallTimeout       time.Duration
 	bytesUntilProgress int
+	hasUsedGrace       bool
 	// readLimit bounds the bytes that may still be read for the current response.
 	readLimit int64
 	idleSince time.Time
@@ -97,7 +98,7 @@ type connection struct {
 func (c *connection) close() { _ = c.socket.Close() }
 
 func (c *connection) restartStallTimeout() error {
-	c.bytesUntilProgress = content.GroupSize
+	c.bytesUntilProgress, c.hasUsedGrace = content.GroupSize, false
 	return c.stream.SetDeadline(time.Now().Add(c.stallTimeout))
 }
 
@@ -111,6 +112,11 @@ func (c *connection) Read(data []byte) (int, error) {
 		}
 	}
 	count, err := c.stream.Read(data)
+	// The timeout may have passed while this process was paused or starved.
+	if count == 0 && !c.hasUsedGrace && errors.Is(err, os.ErrDeadlineExceeded) && c.stream.SetDeadline(time.Now().Add(c.stallTimeout/4)) == nil {
+		c.hasUsedGrace = true
+		count, err = c.stream.Read(data)
+	}
 	c.readLimit -= int64(count)
 	c.bytesUntilProgress -= count
 	if err != nil && errors.Is(err, os.ErrDeadlineExceeded) {
