@@ -36,7 +36,9 @@ func (s *Service) ProveChunk(object content.Object, index int64) (content.ChunkP
 	// Every auditor repeats an open challenge, and they share one read of what may be a large file.
 	_, err, _ = s.proofChecks.Do(object.ID.String(), func() (any, error) { return nil, s.checkObject(object.ID, io.Discard) })
 	if objectstore.IsLost(err) {
-		return content.ChunkProof{}, fmt.Errorf("%w: %w", ErrNotHeld, err)
+		if isPresent, hasErr := s.store.Has(object); !isPresent && hasErr == nil {
+			return content.ChunkProof{}, fmt.Errorf("%w: %w", ErrNotHeld, err)
+		}
 	} else if err != nil {
 		return content.ChunkProof{}, err
 	}
@@ -106,7 +108,7 @@ func (s *Service) recordLoss(id content.ID, cause error) error {
 	return err
 }
 
-// retractObject lists id as missing if it is live. The caller has found it absent.
+// retractObject lists id as missing if it is live and absent.
 func (s *Service) retractObject(id content.ID) (wasCovered bool, err error) {
 	record, isKnown, err := s.config.Ledger.LookupID(id)
 	if err != nil {
@@ -116,12 +118,23 @@ func (s *Service) retractObject(id content.ID) (wasCovered bool, err error) {
 		return false, nil
 	}
 	object := missingObject{record.AddedEpoch, time.Now()}
-	s.updateClaims(func(c *claims) {
-		wasCovered = c.addMissing(id, object)
-		if s.lostDuringScan != nil {
-			s.lostDuringScan[id] = object
+	// A repair may have stored the object since the caller looked, or may do so meanwhile.
+	for isRecorded := false; !isRecorded; {
+		var storeCount uint64
+		s.withLock(func() { storeCount = s.storeCount })
+		if isPresent, err := s.store.Has(record.Object); isPresent || err != nil {
+			return false, err
 		}
-	})
+		s.updateClaims(func(c *claims) {
+			if isRecorded = s.storeCount == storeCount; !isRecorded {
+				return
+			}
+			wasCovered = c.addMissing(id, object)
+			if s.duringScan != nil {
+				s.duringScan[id] = &object
+			}
+		})
+	}
 	s.announce()
 	return wasCovered, nil
 }

@@ -16,13 +16,16 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/objectstore/objectstoretest"
 )
 
-func flipByte(path string, offset int) error {
-	data, err := os.ReadFile(path)
+// flipByte changes one byte in place. The file never has another size, as with real bit rot.
+func flipByte(path string, offset int64) error {
+	file, err := os.OpenFile(path, os.O_RDWR, 0)
 	if err != nil {
 		return err
 	}
-	data[offset]++
-	return os.WriteFile(path, data, 0o644)
+	data := make([]byte, 1)
+	_, readErr := file.ReadAt(data, offset)
+	_, writeErr := file.WriteAt([]byte{^data[0]}, offset)
+	return errors.Join(readErr, writeErr, file.Close())
 }
 
 func TestDamageIsRetractedBeforeProveChunkReturns(t *testing.T) {

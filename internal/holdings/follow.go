@@ -92,6 +92,16 @@ func (s *Service) followObject(record ledger.ObjectRecord) error {
 	return nil
 }
 
+// recordStored enters an object that has just got its final name. The caller holds the mutex.
+func (s *Service) recordStored(id content.ID) {
+	s.storeCount++
+	s.claims.addPresent(id)
+	s.claims.isUnsaved = true // The usage counters changed.
+	if s.duringScan != nil {
+		s.duringScan[id] = nil
+	}
+}
+
 func (s *Service) hasFlags(shard uint32, flags shardFlags) (result bool) {
 	s.withLock(func() { result = s.claims.has(shard, flags) })
 	return result
@@ -122,8 +132,8 @@ func (s *Service) scanShard(shard uint32, limit int) (objects []content.Object, 
 	s.scanMutex.Lock()
 	defer s.scanMutex.Unlock()
 	var throughEpoch uint64
-	s.withLock(func() { throughEpoch, s.lostDuringScan = s.claims.followedEpoch, missingSet{} })
-	defer s.withLock(func() { s.lostDuringScan = nil })
+	s.withLock(func() { throughEpoch, s.duringScan = s.claims.followedEpoch, map[content.ID]*missingObject{} })
+	defer s.withLock(func() { s.duringScan = nil })
 	if s.getLedgerEpoch() < throughEpoch {
 		return nil, false, errLedgerBehind
 	}
@@ -141,9 +151,11 @@ func (s *Service) scanShard(shard uint32, limit int) (objects []content.Object, 
 		return nil, false, err
 	}
 	s.updateClaims(func(c *claims) {
-		for id, object := range s.lostDuringScan {
-			if s.getShard(id) == shard {
-				missing[id] = object
+		for id, object := range s.duringScan {
+			if object == nil {
+				delete(missing, id)
+			} else if s.getShard(id) == shard {
+				missing[id] = *object
 			}
 		}
 		if hasObjects {

@@ -16,6 +16,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/holdings"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/ledger/ledgertest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/objectstore"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/objectstore/objectstoretest"
 )
 
@@ -64,6 +65,29 @@ func TestUnfetchedAdditionsAreNeverCovered(t *testing.T) {
 		h.repair(slices.Concat(absent, later)...)
 		requireEqual(t, "retraction", (<-changes).Retraction, false)
 	}
+}
+
+func TestObjectStoredDuringAScanIsNotRetracted(t *testing.T) {
+	h := newHarness(t, func(policy *membership.Policy) { policy.ShardBits = 1 })
+	disk := h.useMemoryDisk(objectstoretest.NewDisk())
+	h.start().publish(20, 10)
+	absent := slices.DeleteFunc(h.newObjects(20, 10), func(object content.Object) bool { return h.getShard(object) == 1 })[:2]
+	slices.SortFunc(absent, func(a, b content.Object) int { return slices.Compare(a.ID[:], b.ID[:]) })
+	h.certify(absent...)
+	waitUntil(t, "both are listed", func() bool { return len(h.Inventory().Missing) == 2 })
+	h.stop()
+	// The scan has passed the first object when it reaches the second.
+	disk.SetHook(func(_, path string) error {
+		if path != h.formatPath("objects", absent[1]) {
+			return nil
+		}
+		return h.Store(t.Context(), absent[:1], h.openContents)
+	})
+	changes := h.Changes()
+	_, err := h.MissingObjects(0, 10)
+	requireError(t, err, nil)
+	requireEqual(t, "covered", [2]int{h.countCovered(absent[0]), h.countCovered(absent[1])}, [2]int{1, 0})
+	requireEqual(t, "retraction", (<-changes).Retraction, false)
 }
 
 func TestShardsThatHoldTheEpochBackAreEventuallyRetracted(t *testing.T) {
@@ -131,7 +155,7 @@ func TestRestartClaimsAtOnceWithoutAWalk(t *testing.T) {
 func TestLostOrDamagedStateIsRebuiltWithoutFetching(t *testing.T) {
 	h := newHarness(t).start()
 	objects := h.publish(10, 100)
-	expectedBytes := h.Usage().UsedBytes
+	expectedBytes := 11 * objectstore.Footprint(100) // The objects and their pin.
 	statePath := filepath.Join(h.config.DataDirectory, "holdings.state")
 	for _, damage := range []func() error{func() error { return os.Truncate(statePath, 60) }, func() error { return os.Remove(statePath) }} {
 		h.stop()

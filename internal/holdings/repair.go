@@ -147,10 +147,9 @@ func (w *writer) commit() error {
 	}
 	s.metrics.storedObjects.Add(float64(len(ids)))
 	s.metrics.storedBytes.Add(float64(byteCount))
-	s.updateClaims(func(c *claims) {
+	s.updateClaims(func(*claims) {
 		for _, id := range ids {
-			c.addPresent(id)
-			c.isUnsaved = true // The usage counters changed.
+			s.recordStored(id)
 		}
 	})
 	_ = s.store.RefreshSpace() // The last value stays in effect.

@@ -84,17 +84,20 @@ type Service struct {
 	// block [Service.Inventory].
 	mutex  sync.Mutex
 	claims *claims
-	// lostDuringScan collects losses while a shard is scanned, and is nil otherwise.
-	lostDuringScan missingSet
-	subscribers    []chan Change
-	suspects       map[content.ID]bool
-	releases       map[uint32]release
-	scrubPosition  scrubPosition
-	scrubStatus    ScrubStatus
-	adoptStatus    AdoptStatus
-	shortage       shortage
-	isDraining     bool
-	needsRecount   bool
+	// duringScan collects the objects that are lost, or stored (nil), while a shard is scanned.
+	// They override what the scan saw. It is nil between scans.
+	duringScan map[content.ID]*missingObject
+	// storeCount counts the calls of recordStored.
+	storeCount    uint64
+	subscribers   []chan Change
+	suspects      map[content.ID]bool
+	releases      map[uint32]release
+	scrubPosition scrubPosition
+	scrubStatus   ScrubStatus
+	adoptStatus   AdoptStatus
+	shortage      shortage
+	isDraining    bool
+	needsRecount  bool
 
 	isFull atomic.Bool
 	// isAdopting holds repairs back until the adopted trees were read, to avoid second copies.

@@ -2,6 +2,8 @@ package holdings_test
 
 import (
 	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -135,12 +137,28 @@ func TestRepairThatExceedsTheQuotaMakesTheServerFull(t *testing.T) {
 	requireEqual(t, "usedBytes", h.Usage().UsedBytes, 2*objectstore.Footprint(largeSize))
 }
 
+// loadSavedUsage opens a second service on a copy of the state file and the pins.
+func (h *harness) loadSavedUsage() int64 {
+	config := h.config
+	config.DataDirectory = h.t.TempDir()
+	requireError(h.t, os.CopyFS(filepath.Join(config.DataDirectory, "pins"), os.DirFS(filepath.Join(h.config.DataDirectory, "pins"))), nil)
+	if state, err := os.ReadFile(filepath.Join(h.config.DataDirectory, "holdings.state")); err == nil {
+		requireError(h.t, os.WriteFile(filepath.Join(config.DataDirectory, "holdings.state"), state, 0o644), nil)
+	}
+	service, err := holdings.New(config)
+	requireError(h.t, err, nil)
+	return service.Usage().UsedBytes
+}
+
 func TestWritesThatACrashLeftUncountedAreCountedAgain(t *testing.T) {
 	h := newHarness(t).start()
 	h.publish(1, 100)
+	savedBytes := 2 * objectstore.Footprint(100) // The object and its pin.
+	waitUntil(t, "the counters are saved", func() bool { return h.loadSavedUsage() == savedBytes })
 	h.open() // A service that is not running saves no state, as if it crashed first.
 	requireError(t, h.Store(t.Context(), h.newObjects(3, largeSize), h.openContents), nil)
-	expectedBytes := h.Usage().UsedBytes
+	requireEqual(t, "usedBytes in the saved state", h.loadSavedUsage(), savedBytes)
+	expectedBytes := savedBytes + 3*objectstore.Footprint(largeSize)
 	h.start()
 	waitUntil(t, "the usage is recounted", func() bool { return h.Usage().UsedBytes == expectedBytes })
 }

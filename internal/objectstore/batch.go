@@ -5,13 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"sync"
 	"syscall"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/content"
 )
-
-const writebackBytes = 8 << 20
 
 // Batch writes objects that become durable together, in two sync rounds: one for their
 // contents and one for their names. It is not safe for concurrent use.
@@ -120,45 +117,17 @@ func (s *Store) writeFile(path string, data []byte) error {
 	return errors.Join(err, file.Close())
 }
 
-// writeLarge computes SHA-256, the slowest step, on a second goroutine, and starts the disk's
-// writes as it goes, so that the sync at the end has little left to do.
 func (s *Store) writeLarge(staged stagedObject, source io.Reader) error {
 	file, err := s.create(staged.dataPath)
 	if err != nil {
 		return err
 	}
-	actual := content.Object{Size: staged.object.Size}
-	hashInput, hashOutput := io.Pipe()
-	var hasher sync.WaitGroup
-	hasher.Go(func() {
-		buffer := smallBufferPool.Get().(*[maxTreelessSize]byte)
-		defer smallBufferPool.Put(buffer)
-		sha256Hash := sha256.New()
-		_, _ = io.CopyBuffer(sha256Hash, hashInput, buffer[:]) // Neither side fails.
-		sha256Hash.Sum(actual.SHA256[:0])
-	})
-	actual.ID, err = s.writeTree(staged.treePath, io.TeeReader(source, io.MultiWriter(hashOutput, &flushingWriter{file: file})), actual.Size)
-	err = errors.Join(err, hashOutput.Close(), file.Close())
-	hasher.Wait()
-	if err != nil {
+	sha256Hash := sha256.New()
+	id, err := s.writeTree(staged.treePath, io.TeeReader(source, io.MultiWriter(file, sha256Hash)), staged.object.Size)
+	if err = errors.Join(err, file.Close()); err != nil {
 		return err
 	}
-	return compareObjects(actual, staged.object)
-}
-
-// flushingWriter starts the writeback of every writebackBytes that it appends to file.
-type flushingWriter struct {
-	file                         File
-	flushedOffset, writtenOffset int64
-}
-
-func (w *flushingWriter) Write(data []byte) (int, error) {
-	byteCount, err := w.file.Write(data)
-	if w.writtenOffset += int64(byteCount); w.writtenOffset-w.flushedOffset >= writebackBytes {
-		startWriteback(w.file, w.flushedOffset, w.writtenOffset-w.flushedOffset)
-		w.flushedOffset = w.writtenOffset
-	}
-	return byteCount, err
+	return compareObjects(content.Object{ID: id, SHA256: [32]byte(sha256Hash.Sum(nil)), Size: staged.object.Size}, staged.object)
 }
 
 func (s *Store) writeTree(path string, data io.Reader, size int64) (content.ID, error) {

@@ -18,10 +18,3 @@ func syncVolume(path string) error {
 	}
 	return errors.Join(os.NewSyscallError("syncfs", unix.Syncfs(int(file.Fd()))), file.Close())
 }
-
-// startWriteback asks the kernel to begin writing a range. It gives no durability.
-func startWriteback(file File, offset, length int64) {
-	if osFile, ok := file.(*os.File); ok {
-		_ = unix.SyncFileRange(int(osFile.Fd()), offset, length, unix.SYNC_FILE_RANGE_WRITE) // The sync reports errors.
-	}
-}

@@ -7,5 +7,3 @@ import "errors"
 const canSyncVolume = false
 
 func syncVolume(string) error { return errors.ErrUnsupported }
-
-func startWriteback(File, int64, int64) {}
