@@ -62,8 +62,21 @@ type Batch struct {
 	ReadSpan func(context.Context, download.Mirror, content.Object, content.Span) error
 }
 
-// itemState counts an item's holders. Ranks below nextRank have been tried.
-type itemState struct{ nextRank, receiptCount, activeCount int }
+// itemState tracks an item's holders by operator index. Ranks below nextRank have been tried.
+type itemState struct {
+	nextRank int
+	// signers have sent a receipt; candidates are those and the ones with an active transfer.
+	signers, candidates []int
+}
+
+func removeOperator(operators []int, operator int) []int {
+	return slices.DeleteFunc(slices.Clone(operators), func(other int) bool { return other == operator })
+}
+
+func (c *collector) findOperator(server signing.PublicKey) int {
+	index, _ := c.Members.FindServer(server) // Every transfer goes to a member.
+	return c.Members.Servers[index].OperatorIndex
+}
 
 // event reports that a transfer stalled, or that it ended with a receipt or an error.
 type event struct {
@@ -77,7 +90,7 @@ type event struct {
 type collector struct {
 	Batch
 	table        *placement.Table
-	quorum       int
+	rule         changeset.ReceiptRule
 	states       []itemState
 	receipts     []changeset.AttachedReceipt
 	failures     map[signing.PublicKey]error
@@ -95,7 +108,7 @@ type collector struct {
 func (b Batch) Run(ctx context.Context, certify func([]changeset.AttachedReceipt) error) error {
 	operatorCount := b.Members.StoringOperatorCount()
 	c := &collector{
-		Batch: b, table: placement.New(b.Members, b.Policy.ShardBits), quorum: b.Policy.ReceiptQuorum(operatorCount),
+		Batch: b, table: placement.New(b.Members, b.Policy.ShardBits), rule: changeset.NewReceiptRule(b.Policy, b.Members),
 		states: make([]itemState, len(b.Items)), failures: map[signing.PublicKey]error{},
 		events: make(chan event), slots: make(chan struct{}, maxTransferCount),
 	}
@@ -127,7 +140,7 @@ func (c *collector) collectQuorum(ctx context.Context, holderTarget int) error {
 	c.assignHolders(ctx, holderTarget)
 	var reassignment <-chan time.Time
 	for delay := firstReassignmentDelay; ; {
-		lackingIndex := slices.IndexFunc(c.states, func(state itemState) bool { return state.receiptCount < c.quorum })
+		lackingIndex := slices.IndexFunc(c.states, func(state itemState) bool { return !c.rule.IsMetBy(state.signers) })
 		if lackingIndex < 0 {
 			return nil
 		}
@@ -157,7 +170,7 @@ func (c *collector) assignHolders(ctx context.Context, holderTarget int) {
 	transfers := map[signing.PublicKey]*transfer{}
 	for index := range c.states {
 		state, shard := &c.states[index], content.Shard(c.Items[index].Object.ID, c.Policy.ShardBits)
-		for ; state.nextRank < holderTarget || state.receiptCount+state.activeCount < c.quorum; state.nextRank++ {
+		for ; state.nextRank < holderTarget || !c.rule.IsMetBy(state.candidates); state.nextRank++ {
 			ranking := c.table.RankFirst(shard, state.nextRank+1)
 			if state.nextRank >= len(ranking) {
 				break
@@ -171,7 +184,7 @@ func (c *collector) assignHolders(ctx context.Context, holderTarget int) {
 				transfers[key] = &transfer{batch: c, mirror: mirror}
 			}
 			transfers[key].itemIndexes = append(transfers[key].itemIndexes, uint32(index))
-			state.activeCount++
+			state.candidates = append(state.candidates, c.findOperator(key))
 		}
 	}
 	for _, next := range transfers {
@@ -205,12 +218,11 @@ func (c *collector) runTransfer(ctx context.Context, t *transfer) {
 
 func (c *collector) record(next event) {
 	t, hasReceipt := next.transfer, !next.isStalled && next.err == nil
+	operator := c.findOperator(t.mirror.ID)
 	for _, index := range t.itemIndexes {
-		if !t.isStalled {
-			c.states[index].activeCount--
-		}
-		if hasReceipt {
-			c.states[index].receiptCount++
+		state := &c.states[index]
+		if state.candidates = removeOperator(state.candidates, operator); hasReceipt {
+			state.signers, state.candidates = append(state.signers, operator), append(state.candidates, operator)
 		}
 	}
 	if t.isStalled = next.isStalled; t.isStalled {
@@ -231,11 +243,13 @@ func (c *collector) selectReceipts() []changeset.AttachedReceipt {
 	states, receipts := slices.Clone(c.states), slices.Clone(c.receipts)
 	slices.SortFunc(receipts, func(a, b changeset.AttachedReceipt) int { return len(a.OperationIndexes) - len(b.OperationIndexes) })
 	return slices.DeleteFunc(receipts, func(receipt changeset.AttachedReceipt) bool {
-		if slices.ContainsFunc(receipt.OperationIndexes, func(index uint32) bool { return states[index].receiptCount <= c.quorum }) {
+		operator := c.findOperator(receipt.Server)
+		isNeededBy := func(index uint32) bool { return !c.rule.IsMetBy(removeOperator(states[index].signers, operator)) }
+		if slices.ContainsFunc(receipt.OperationIndexes, isNeededBy) {
 			return false
 		}
 		for _, index := range receipt.OperationIndexes {
-			states[index].receiptCount--
+			states[index].signers = removeOperator(states[index].signers, operator)
 		}
 		return true
 	})
@@ -243,7 +257,7 @@ func (c *collector) selectReceipts() []changeset.AttachedReceipt {
 
 func (c *collector) describeFailure(index int) error {
 	failures := slices.Collect(maps.Values(c.failures))
-	summary := fmt.Errorf("%w: %q has %d of %d; %d servers are known and %d failed",
-		ErrTooFewReceipts, c.Items[index].Name, c.states[index].receiptCount, c.quorum, len(c.Mirrors), len(failures))
+	summary := fmt.Errorf("%w: %q has %d of %d (from at least %d network prefixes); %d servers are known and %d failed",
+		ErrTooFewReceipts, c.Items[index].Name, len(c.states[index].signers), c.rule.OperatorCount, c.rule.PrefixCount, len(c.Mirrors), len(failures))
 	return errors.Join(append([]error{summary}, failures[:min(len(failures), maxReportedFailures)]...)...)
 }

@@ -2,6 +2,7 @@ package upload
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -18,6 +19,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/download"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/membership/membershiptest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/placement"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/protocol"
@@ -43,6 +45,8 @@ type fakeMesh struct {
 	ranking      []placement.ServerIndex
 	behaviors    []behavior
 	contactCount atomic.Int32
+	// members replaces the membership of the archive if it is not nil.
+	members *membership.Membership
 }
 
 func (m *fakeMesh) getBehavior(rank int) behavior {
@@ -94,6 +98,7 @@ func (m *fakeMesh) RoundTrip(request *http.Request) (*http.Response, error) {
 func (m *fakeMesh) upload(ctx context.Context, source []byte) (ranks []int, err error) {
 	m.data = make([]byte, maxInlineSize+1)
 	object, genesis := content.DescribeBytes(m.data), archive.Genesis
+	genesis.Members = cmp.Or(m.members, genesis.Members)
 	m.ranking = placement.New(genesis.Members, genesis.Policy.ShardBits).RankAll(content.Shard(object.ID, genesis.Policy.ShardBits))
 	batch := Batch{
 		ArchiveID: archive.ID, Key: archive.PublisherKey, Policy: genesis.Policy, Members: genesis.Members, LastValidEpoch: 9,
@@ -144,6 +149,27 @@ func TestOnlyCheckedReceiptsCountAndBackupsAreMinimal(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestReceiptsComeFromEnoughNetworkPrefixes(t *testing.T) {
+	members, err := signing.Decode[*membership.Membership](signing.Encode(archive.Genesis.Members))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for index := range 10 { // 3 prefixes remain. Ranks 0 to 2 have one each, and all later ranks share one.
+		members.Operators[index].Prefix = members.Operators[0].Prefix
+	}
+	synctest.Test(t, func(t *testing.T) {
+		mesh := &fakeMesh{members: members, behaviors: []behavior{slow, slow, slow}}
+		ranks, err := mesh.upload(t.Context(), make([]byte, maxInlineSize+1))
+		prefixes := map[string]bool{}
+		for _, rank := range ranks {
+			prefixes[members.Operators[members.Servers[mesh.ranking[rank]].OperatorIndex].Prefix] = true
+		}
+		if err != nil || len(ranks) != 4 || len(prefixes) != 3 {
+			t.Errorf("ranks=%v prefixCount=%d err=%v, expected 4 receipts from 3 prefixes", ranks, len(prefixes), err)
+		}
+	})
 }
 
 func TestFailuresNameTheCause(t *testing.T) {
