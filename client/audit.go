@@ -12,6 +12,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/challenge"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/download"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/evidence"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
@@ -124,7 +125,8 @@ func (c *Client) examineServer(ctx context.Context, mirror Mirror, statement *at
 	}
 	if index := slices.IndexFunc(samples, func(sample chunkSample) bool { return sample.object.Size > 0 }); index >= 0 {
 		sample := samples[index]
-		if err := c.downloader.ReadSpan(ctx, mirror, sample.object, audit.FindGroupSpan(sample.object.Size, sample.index)); err != nil {
+		query := download.ObjectQuery{Object: sample.object, Span: audit.FindGroupSpan(sample.object.Size, sample.index)}
+		if err := c.downloader.Probe(ctx, mirror, query, true); err != nil {
 			if result.Explanation = "read through the public URL: " + err.Error(); errors.Is(err, ErrVerification) {
 				result.Outcome = AuditWrongBytes
 			}

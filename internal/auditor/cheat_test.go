@@ -189,3 +189,11 @@ func TestWrongBytesLeadToChallengeAndEvidence(t *testing.T) {
 		m.waitForState(2*time.Second, audit.Excluded, 0)
 	})
 }
+
+func TestServerThatLiesOnlyOnPlainRoutesStaysUnverified(t *testing.T) {
+	runMesh(t, 4, func(m *testMesh) {
+		m.servers[0].holdings.edit(func(h *fakeHoldings) { h.liesOnPlainRoutes = true })
+		m.waitForState(30*time.Minute, audit.Unverified, 0)
+		m.keepState(5*time.Minute, audit.Unverified, 0)
+	})
+}

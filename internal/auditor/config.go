@@ -77,8 +77,8 @@ type Config struct {
 	Network                transport.Network
 	Gossip                 Gossip
 	Holdings               Holdings
-	// ReadPublic reads and verifies one span from a mirror, as download.Downloader.ReadSpan does.
-	ReadPublic func(ctx context.Context, mirror download.Mirror, object content.Object, span content.Span) error
+	// ReadPublic reads and verifies one span from a mirror, as download.Downloader.Probe does.
+	ReadPublic func(ctx context.Context, mirror download.Mirror, query download.ObjectQuery, isPlain bool) error
 
 	// Ready is closed once the ledger has caught up. Until then the service signs nothing. Nil means ready.
 	Ready <-chan struct{}

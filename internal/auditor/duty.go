@@ -25,7 +25,9 @@ type progress struct {
 	// that a server cannot pay its samples on a small claim and then claim the rest again.
 	suspectUntil time.Time
 	// baseline is the part of the last passed inventory that the server has claimed ever since.
-	baseline           attestation.Inventory
+	baseline attestation.Inventory
+	// failedRead is repeated until it passes. publicFailureCount counts the failed audits in a row.
+	failedRead         *publicRead
 	publicFailureCount int
 }
 
@@ -159,8 +161,9 @@ func (s *Service) updateDuty(self, server int, d *duty, now time.Time) {
 			d.requireRecovery(policy, now)
 		}
 	}
+	// Before its first attestation, this server reads its own verdicts from before a restart.
 	for auditor, verdict := range s.tracker.ListVerdicts(server) {
-		if auditor != self && (verdict.Outcome == attestation.OutcomeOpen || verdict.Outcome == attestation.OutcomeLoss) {
+		if (auditor != self || s.attester.last == nil) && (verdict.Outcome == attestation.OutcomeOpen || verdict.Outcome == attestation.OutcomeLoss) {
 			s.adoptChallenge(server, d, auditor, verdict.Samples, now)
 		}
 	}

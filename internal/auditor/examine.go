@@ -4,19 +4,16 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/challenge"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/content"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/download"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
 )
-
-// maxPublicReadCount bounds the public reads that a server must pass in a row after failing one.
-const maxPublicReadCount = 4
 
 // examination is one audit of one server. It runs on its own goroutine, and touches neither the
 // tracker nor its duty.
@@ -69,17 +66,18 @@ func (e *examination) run(ctx context.Context) {
 	if e.err = err; err != nil {
 		return
 	}
-	publicResult := make(chan error, 1)
-	go func() { publicResult <- e.readPublicURL(ctx, reads) }()
+	var publicErr error
+	var reader sync.WaitGroup
+	reader.Go(func() { e.failedRead, publicErr = e.readPublicURL(ctx, reads) })
 	isProven := e.askOpenSamples(ctx) && e.askNewSamples(ctx, shards) && e.askRepairProgress(ctx)
-	publicErr := <-publicResult
+	reader.Wait()
 	switch {
 	case ctx.Err() != nil:
 		e.outcome = 0
 	case !isProven:
 	case publicErr == nil:
 		e.outcome, e.baseline, e.publicFailureCount = attestation.OutcomePass, e.inventory, 0
-	case errors.Is(publicErr, errRetiredLater):
+	case errors.Is(publicErr, errChangedLater):
 		e.err = publicErr
 	default:
 		e.outcome, e.err = attestation.OutcomePublicRead, publicErr
@@ -195,34 +193,6 @@ func (e *examination) sendChallenge(ctx context.Context, probes []probe) audit.F
 		s.submitLoss(assessment.Loss)
 	}
 	return assessment.Finding
-}
-
-// publicRead is one group of one object, read through the public URL.
-type publicRead struct {
-	object content.Object
-	span   content.Span
-}
-
-var errRetiredLater = errors.New("the file was retired after the audit began, or in an epoch that this server lacks")
-
-func (e *examination) readPublicURL(ctx context.Context, reads []publicRead) error {
-	s, status := e.service, e.target.Status
-	mirror := download.Mirror{ID: status.Key, Operator: status.OperatorIndex, URL: e.target.Statement.PublicURL}
-	for _, read := range reads {
-		readCtx, cancel := context.WithTimeout(ctx, e.timeout)
-		err := s.config.ReadPublic(readCtx, mirror, read.object, read.span)
-		cancel()
-		if err == nil {
-			continue
-		}
-		// Neither case gives a pass, so a server gains nothing by claiming a later epoch.
-		if _, isLive := s.lookUpSample(challenge.Sample{ID: read.object.ID}); !isLive ||
-			errors.Is(err, download.ErrRetired) && e.target.Statement.Epoch > e.epoch {
-			return errRetiredLater
-		}
-		return err
-	}
-	return nil
 }
 
 func isValidSample(record ledger.ObjectRecord, sample challenge.Sample) bool {

@@ -119,6 +119,7 @@ type fakeHoldings struct {
 	// missing is the retracted files. A scrub retracts every absent one, unless skipsScrub.
 	missing                                   []content.ID
 	isSilent, skipsScrub, corrupts, isPrivate bool
+	liesOnPlainRoutes                         bool
 	proofCount, scrubCount                    int
 	proofCounts                               map[content.ID]int
 	repairs                                   []attestation.Repair

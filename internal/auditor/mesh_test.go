@@ -214,18 +214,18 @@ func (s *testServer) replaceHandler(handler transport.Handler) {
 	s.node.Handle(MethodChallenge, transport.Options{}, handler)
 }
 
-func (s *testServer) readPublic(_ context.Context, mirror download.Mirror, object content.Object, _ content.Span) (err error) {
+func (s *testServer) readPublic(_ context.Context, mirror download.Mirror, query download.ObjectQuery, isPlain bool) (err error) {
 	target := s.mesh.getServer(s.mesh.findIndex(mirror.ID))
 	if !target.isRunning.Load() || !s.mesh.isConnected(s.index, target.index) {
 		return download.ErrUnavailable
 	}
-	if record, _, _ := target.holdings.ledger.LookupID(object.ID); !record.IsLive() {
+	if record, _, _ := target.holdings.ledger.LookupID(query.Object.ID); !record.IsLive() {
 		return download.ErrRetired
 	}
 	// An absent file is served too, as a gateway does from another holder.
 	target.holdings.edit(func(h *fakeHoldings) {
-		if h.isPrivate {
-			err = errors.New("connection refused")
+		if h.isPrivate || h.liesOnPlainRoutes && isPlain {
+			err = errors.New("no bytes, or wrong ones")
 		}
 	})
 	return err

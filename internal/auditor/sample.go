@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/attestation"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/challenge"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/ledger"
@@ -125,23 +124,4 @@ func (e *examination) drawRepairProbes() ([]probe, error) {
 		}
 	}
 	return probes, nil
-}
-
-// drawPublicReads draws one group to read, and one more for each recent failure. The draws are
-// independent of the challenge, so the server cannot tell these reads from a reader's by their file.
-func (e *examination) drawPublicReads(shards []uint32) ([]publicRead, error) {
-	var reads []publicRead
-	for range min(1+e.publicFailureCount, maxPublicReadCount) {
-		object, found, err := e.drawObject(shards, 0, e.random.IntN(2) == 0)
-		if found && object.Size == 0 {
-			object, found, err = e.drawObject(shards, 0, true)
-		}
-		if err != nil {
-			return nil, err
-		}
-		if found && object.Size > 0 {
-			reads = append(reads, publicRead{object, audit.FindGroupSpan(object.Size, e.drawChunk(object).sample.Index)})
-		}
-	}
-	return reads, nil
 }
