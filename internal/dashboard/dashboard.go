@@ -15,8 +15,10 @@ import (
 	"sync"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/evidence"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/protocol"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
 )
 
 // maxRenderCount bounds concurrent renders, so that page views cannot starve reads and audits.
@@ -34,6 +36,7 @@ type Config struct {
 	Ledger    *ledger.Ledger
 	Status    func() (protocol.StatusReport, error)
 	Snapshot  func() *audit.Snapshot
+	Evidence  func(signing.PublicKey) (evidence.Evidence, bool)
 }
 
 // pageError is a failure with its HTTP status.

@@ -72,12 +72,23 @@ func (d *dashboard) buildMirrors(current *page, query url.Values) error {
 	return nil
 }
 
+type exclusionRow struct {
+	serverRow
+	Explanation string
+	HasEvidence bool
+}
+
 func (d *dashboard) buildExclusions(current *page, _ url.Values) error {
 	snapshot := d.config.Snapshot()
-	var rows []serverRow
+	var rows []exclusionRow
 	for _, status := range snapshot.Servers {
 		if status.State == audit.Excluded {
-			rows = append(rows, newServerRow(snapshot, status))
+			row := exclusionRow{serverRow: newServerRow(snapshot, status)}
+			if found, ok := d.config.Evidence(status.Key); ok {
+				finding, err := found.Verify(current.Status.ArchiveID)
+				row.Explanation, row.HasEvidence = finding.Explanation, err == nil
+			}
+			rows = append(rows, row)
 		}
 	}
 	current.Template, current.Title, current.Data = "exclusions", "Exclusions", rows

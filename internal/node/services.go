@@ -174,7 +174,7 @@ func (n *node) buildGateway(s *Services) (err error) {
 	routes.Handle("POST "+challenge.Route, s.Auditor)
 	routes.Handle("/", apiHandler)
 	if err := dashboard.Register(routes, dashboard.Config{
-		PublicURL: n.config.Public.URL, Ledger: s.Ledger, Status: apiHandler.BuildStatus, Snapshot: s.Auditor.Snapshot,
+		PublicURL: n.config.Public.URL, Ledger: s.Ledger, Status: apiHandler.BuildStatus, Snapshot: s.Auditor.Snapshot, Evidence: s.Gossip.Evidence,
 	}); err != nil {
 		return err
 	}
