@@ -45,6 +45,8 @@ Commit 27109bc moved SHA-256 to a second goroutine and started writeback every 8
 
 It was removed. 500 MB/s fills a 4 Gbit/s link. An idle machine with a faster disk may favor it; that was not measured.
 
+Storing a 5 GB object allocates 368 KB in all (`go test ./internal/holdings -run - -bench HugeObject`).
+
 ## Pins
 
 A pin is a file of IDs named by its epoch and hash, synced with the batch's first round. Memory holds only the names,

@@ -18,6 +18,10 @@ at an epoch boundary instead, wrongly assuming that the ledger yields additions 
 A shard that is no longer assigned stays claimed and current until the repairer retracts it. Dropping it at its first new
 file is cheaper, but when many operators join at once it could leave the shard with no claimant.
 
+With 100,000 stored files (`go test ./internal/holdings -run - -bench Scale -files 100000`, tmpfs, loaded AMD EPYC, one
+run), opening the service takes 2.3 ms and leaves 29 KB on the heap, and a full scrub checks 22,000 tiny files a second.
+A run with 500,000 files did not finish within its 110 s limit; 2 million were not measured.
+
 ## What the tests found
 
 - A shard that held the epoch back was retracted only when another event arrived. It is now checked periodically.
