@@ -1,3 +1,7 @@
+//go:build !race
+
+// The race detector makes these scenarios ten times slower. lifecycle_test.go runs under it.
+
 package auditor
 
 import (
@@ -31,19 +35,6 @@ func TestHealthyServersStayVerifiedThroughRotationWithOneAttestationPerRound(t *
 		after, _ := m.servers[0].gossip.Latest(m.servers[0].service.key)
 		if actual := after.Statement().Sequence - before.Statement().Sequence; actual < 5 || actual > 7 {
 			m.t.Errorf("attestationCount=%d in 3 minutes, expected 5 to 7", actual)
-		}
-	})
-}
-
-func TestKilledServerIsUnverifiedAndReturnsAfterRestart(t *testing.T) {
-	runMesh(t, 9, func(m *testMesh) {
-		m.killServers(0)
-		m.t.Log("unverified after", m.waitForState(40*time.Second, audit.Unverified, 0))
-		m.keepState(2*time.Minute, audit.Unverified, 0)
-		m.startServer(0)
-		m.t.Log("verified after", m.waitForState(10*time.Second, audit.Verified, 0))
-		if !m.isHolder(1, 0, testFiles()[1]) || m.lossCount.Load() != 0 {
-			m.t.Errorf("isHolder=%v lossCount=%d, expected true and 0", m.isHolder(1, 0, testFiles()[1]), m.lossCount.Load())
 		}
 	})
 }
@@ -131,29 +122,6 @@ func TestNewFileCountsOnlyAfterPassesThatSampledIt(t *testing.T) {
 	})
 }
 
-func TestDeletedFilesCauseOneLossThenScrubAndRecovery(t *testing.T) {
-	runMesh(t, 8, func(m *testMesh) {
-		lost, holdings := testFiles()[20:60], m.servers[0].holdings
-		holdings.edit(func(h *fakeHoldings) { h.deleteFiles(lost) })
-		m.waitForState(time.Minute, audit.Unverified, 0)
-		var proofCountBefore int
-		holdings.edit(func(h *fakeHoldings) { proofCountBefore = h.proofCount })
-		m.keepState(55*time.Second, audit.Unverified, 0)
-		if actual := m.getStatus(1, 0).Cause; actual != audit.CauseLoss {
-			m.t.Errorf("cause=%s, expected %s", actual, audit.CauseLoss)
-		}
-		m.waitForState(25*time.Second, audit.Verified, 0)
-		holdings.edit(func(h *fakeHoldings) {
-			if actual := h.proofCount - proofCountBefore; h.scrubCount != 1 || actual < 4*300 {
-				m.t.Errorf("scrubCount=%d proofCount=%d, expected 1 and at least 1200", h.scrubCount, actual)
-			}
-		})
-		if m.isHolder(1, 0, lost[0]) || !m.isHolder(1, 0, testFiles()[1]) {
-			m.t.Error("expected credit for the remaining files only")
-		}
-	})
-}
-
 func TestRestartWithEmptyDiskCausesNoLoss(t *testing.T) {
 	runMesh(t, 8, func(m *testMesh) {
 		m.killServers(0)
@@ -192,24 +160,6 @@ func TestServerReturnsAfterItsClockIsCorrected(t *testing.T) {
 			})
 		})
 	}
-}
-
-func TestOlderOfTwoLiveProcessesStopsSigning(t *testing.T) {
-	runMesh(t, 8, func(m *testMesh) {
-		older := m.servers[0]
-		newer := m.startServer(0)
-		m.waitUntil(30*time.Second, func() error {
-			if !isClosed(older.service.Superseded()) {
-				return fmt.Errorf("the older process still signs")
-			}
-			return nil
-		})
-		time.Sleep(2 * time.Minute)
-		m.keepState(time.Minute, audit.Verified, 0)
-		if isClosed(newer.service.Superseded()) || older.service.canSign.Load() || m.lossCount.Load() != 0 {
-			m.t.Error("expected only the newer process to sign, and no loss")
-		}
-	})
 }
 
 func TestProcessContinuesAfterAnotherCopyOfItsKeyHasStopped(t *testing.T) {

@@ -1,7 +1,10 @@
+//go:build !race
+
+// The race detector makes these scenarios ten times slower. lifecycle_test.go runs under it.
+
 package auditor
 
 import (
-	"context"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -14,25 +17,6 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
 )
-
-// answerAbsentFiles makes server answer for each absent file with edit, and sign the result unchecked.
-func answerAbsentFiles(server *testServer, edit func(*challenge.Answer)) {
-	s := server.service
-	server.replaceHandler(func(_ context.Context, _ signing.PublicKey, request []byte) ([]byte, error) {
-		question, err := challenge.Parse(request)
-		response := challenge.Response{ChallengeHash: question.Hash(), Incarnation: s.incarnation, Epoch: 1, UnixMilli: time.Now().UnixMilli()}
-		for _, sample := range question.Samples {
-			record, _, _ := s.config.Ledger.LookupID(sample.ID)
-			proof, proofErr := server.holdings.ProveChunk(record.Object, sample.Index)
-			answer := challenge.Answer{ID: sample.ID, Index: sample.Index, Status: challenge.StatusProven, Size: record.Object.Size, Proof: &proof}
-			if proofErr != nil {
-				edit(&answer)
-			}
-			response.Answers = append(response.Answers, answer)
-		}
-		return signing.Encode(signing.Sign(s.config.Key, s.config.ArchiveID, response)), err
-	})
-}
 
 // dropFiles deletes 15 of the 150 files. A test then fails by chance with probability below 1e-9.
 func dropFiles(server *testServer, isSilent bool) {
@@ -178,16 +162,6 @@ func TestBrokenPublicURLAndFalseRepairProgressMakeServerUnverified(t *testing.T)
 			})
 		})
 	}
-}
-
-func TestWrongBytesLeadToChallengeAndEvidence(t *testing.T) {
-	runMesh(t, 4, func(m *testMesh) {
-		cheat, file := m.servers[0], testFiles()[1]
-		cheat.holdings.edit(func(h *fakeHoldings) { h.isSilent = true; h.deleteFiles([]testFile{file}) })
-		answerAbsentFiles(cheat, func(answer *challenge.Answer) { answer.Proof = nil })
-		m.servers[1].service.ReportWrongBytes(cheat.service.key, file.object, 2*content.GroupSize)
-		m.waitForState(2*time.Second, audit.Excluded, 0)
-	})
 }
 
 func TestServerThatLiesOnlyOnPlainRoutesStaysUnverified(t *testing.T) {
