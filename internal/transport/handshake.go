@@ -160,6 +160,7 @@ func (t *Transport) wrapConnection(plain net.Conn) net.Conn {
 		// Pings detect a vanished peer; keep-alive probes would only add traffic.
 		_ = socket.SetKeepAlive(false)
 		limitUnsentBytes(socket)
+		plain = newRawSocket(socket)
 	}
 	return countingConnection{plain, t.metrics}
 }
