@@ -6,8 +6,8 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
 )
 
-// maxDeferredBytes bounds the change sets and signatures in a messageBuffer.
-const maxDeferredBytes = 2 * MaxChangeSetBytes
+// signatureBytes is the size of one voter's share of a quorum.
+const signatureBytes = 84
 
 type deferredMessage struct {
 	from    signing.PublicKey
@@ -16,22 +16,20 @@ type deferredMessage struct {
 
 // messageBuffer holds messages of later epochs: the latest of each sender and kind.
 // Dropping one costs time only, as losing it would.
-type messageBuffer struct {
-	entries   []deferredMessage
-	byteCount int
-}
+type messageBuffer struct{ entries []deferredMessage }
 
-func (b *messageBuffer) add(from signing.PublicKey, message *Message) {
+// add keeps message if its sender stays within its own budget, which fits a small change set
+// and four quorums of voterCount voters, so that no sender displaces another.
+func (b *messageBuffer) add(from signing.PublicKey, message *Message, voterCount int) {
+	byteCount := message.estimateBytes()
 	b.entries = slices.DeleteFunc(b.entries, func(entry deferredMessage) bool {
-		isReplaced := entry.message.Kind == message.Kind && entry.from == from
-		if isReplaced {
-			b.byteCount -= entry.message.estimateBytes()
+		if entry.from == from && entry.message.Kind != message.Kind {
+			byteCount += entry.message.estimateBytes()
 		}
-		return isReplaced
+		return entry.from == from && entry.message.Kind == message.Kind
 	})
-	if size := message.estimateBytes(); b.byteCount+size <= maxDeferredBytes {
+	if byteCount <= MaxInlineBytes+4*voterCount*signatureBytes {
 		b.entries = append(b.entries, deferredMessage{from, message})
-		b.byteCount += size
 	}
 }
 
@@ -42,7 +40,6 @@ func (b *messageBuffer) take(epoch uint64) (taken []deferredMessage) {
 			return false
 		}
 		taken = append(taken, entry)
-		b.byteCount -= entry.message.estimateBytes()
 		return true
 	})
 	return taken
@@ -50,7 +47,6 @@ func (b *messageBuffer) take(epoch uint64) (taken []deferredMessage) {
 
 // estimateBytes returns the size of the variable-length fields of m.
 func (m *Message) estimateBytes() int {
-	const signatureBytes = 84
 	size := len(m.ChangeSet) + 4*len(m.RelayTo)
 	if m.Entry != nil {
 		size += signatureBytes * len(m.Entry.Signatures)

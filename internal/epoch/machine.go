@@ -167,7 +167,7 @@ func (m *Machine) receiveFromLaterEpoch(from signing.PublicKey, message *Message
 		m.hintEpoch(from, message.Epoch-1)
 	}
 	if message.Kind != KindQuery && (message.Epoch == m.epoch+1 || message.Kind == KindAnswer) && slices.Contains(m.voters, from) {
-		m.deferred.add(from, message)
+		m.deferred.add(from, message, len(m.voters))
 	}
 }
 

@@ -170,6 +170,22 @@ func TestForgedMessageIsRefusedAndItsSenderIgnored(t *testing.T) {
 	}
 }
 
+func TestEarlyProposalSurvivesAFloodOfEarlyMessages(t *testing.T) {
+	m, header := newReadyMachine(t), certificate.Header{Epoch: testEpoch + 1, ChangeSetHash: signing.Hash{1}}
+	junk := make([]byte, MaxChangeSetBytes)
+	receive(t, m, 3, &Message{Kind: KindChangeSet, Epoch: header.Epoch, Header: &header, ChangeSet: junk})
+	receive(t, m, 3, &Message{Kind: KindPosition, Epoch: header.Epoch, ChangeSet: junk})
+	if len(m.deferred.entries) != 0 {
+		t.Errorf("deferredCount=%d, expected messages above the sender's budget to be dropped", len(m.deferred.entries))
+	}
+	proposer := ProposerIndex(header.Epoch, 0, len(testVoters))
+	vote := signVote(proposer, certificate.Vote{Type: certificate.Proposal, Epoch: header.Epoch, HeaderHash: header.Hash()})
+	receive(t, m, proposer, &Message{Kind: KindProposal, Epoch: header.Epoch, Header: &header, Vote: vote, ChangeSet: []byte{1}})
+	if effects := m.Advance(0, testEpoch, testVoters, 0); !hasVote(effects.Messages, certificate.Prepare) {
+		t.Errorf("effects=%+v, expected a prepare of the deferred proposal", effects)
+	}
+}
+
 func TestEachVoterProposesOncePerRotation(t *testing.T) {
 	for voterCount := 1; voterCount <= 300; voterCount++ {
 		isSeen := make([]bool, voterCount)
