@@ -15,6 +15,9 @@ const (
 	maxHedgeDelay     = time.Second
 	// largeHedgeDelay is the shortest hedge delay of a request with a large or a slow answer.
 	largeHedgeDelay = 250 * time.Millisecond
+	// A client hedges early at most one request in requestsPerHedge, after a burst of hedgeBurstCount.
+	requestsPerHedge = 10
+	hedgeBurstCount  = 16
 	// furtherAnswerTimeout bounds the wait for further answers after the first valid one.
 	furtherAnswerTimeout = 3 * time.Second
 	// maxAskCount bounds the servers that one request is sent to.
@@ -31,6 +34,8 @@ type askPlan struct {
 	isSmall bool
 	// isRandom skips the preferred server.
 	isRandom bool
+	// first, if set, has already been asked.
+	first *server
 }
 
 type askResult[T any] struct {
@@ -45,95 +50,133 @@ func askServers[T any](ctx context.Context, c *Client, call func(context.Context
 	return askFirst(ctx, c, askPlan{}, call)
 }
 
-func askFirst[T any](ctx context.Context, c *Client, plan askPlan, call func(context.Context, *server) (T, error)) (first T, err error) {
-	plan.answerCount = 1
-	err = collectAnswers(ctx, c.servers, plan, call, func(value T) int {
-		first = value
-		return 0
+// askFirst calls the first server on the calling goroutine, because most requests end with it.
+// Other servers are asked if that call fails or is late.
+func askFirst[T any](ctx context.Context, c *Client, plan askPlan, call func(context.Context, *server) (T, error)) (T, error) {
+	pool, startTime := c.servers, time.Now()
+	var winner askResult[T]
+	first := pool.selectNext(nil, !plan.isRandom)
+	if first == nil {
+		return winner.value, &askError{}
+	}
+	callContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	firstFailed, othersDone := make(chan struct{}), make(chan struct{})
+	plan.answerCount, plan.first = 1, first
+	askOthers := func() {
+		defer close(othersDone)
+		callOther := func(ctx context.Context, other *server) (askResult[T], error) {
+			value, err := call(ctx, other)
+			return askResult[T]{server: other, value: value}, err
+		}
+		winner.err = collectAnswers(callContext, pool, plan, callOther, func(result askResult[T]) int {
+			winner = result
+			cancel()
+			return 0
+		})
+	}
+	timer := time.AfterFunc(pool.computeHedgeDelay(plan), func() {
+		if !pool.takeHedgeToken() {
+			select {
+			case <-firstFailed:
+			case <-callContext.Done():
+			case <-time.After(maxHedgeDelay):
+			}
+		}
+		askOthers()
 	})
-	return first, err
+	value, err := call(callContext, first)
+	isHedged := !timer.Stop()
+	if err == nil {
+		pool.recordWinner(plan, first, time.Since(startTime))
+		return value, nil
+	}
+	if close(firstFailed); !isHedged {
+		askOthers()
+	}
+	<-othersDone
+	if ctx.Err() != nil {
+		return value, ctx.Err()
+	}
+	first.markFailed()
+	if others, ok := errors.AsType[*askError](winner.err); ok {
+		return value, &askError{append([]serverFailure{{first.url, err}}, others.failures...)}
+	}
+	if winner.err == nil {
+		pool.recordWinner(plan, winner.server, time.Since(startTime))
+	}
+	return winner.value, winner.err
 }
 
 // collectAnswers runs call on servers and passes each valid answer to accept, which returns how
 // many more it needs. It succeeds with fewer if it has one and no other server answers in time.
 func collectAnswers[T any](ctx context.Context, pool *serverPool, plan askPlan, call func(context.Context, *server) (T, error), accept func(T) int) error {
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
 	callContext, cancel := context.WithCancel(ctx)
 	defer cancel()
 	results := make(chan askResult[T], maxAskCount)
-	var tried, running []*server
+	var tried []*server
+	if plan.first != nil {
+		tried = append(tried, plan.first)
+	}
+	runningCount := 0
 	startCall := func() bool {
 		next := pool.selectNext(tried, !plan.isRandom)
 		if next == nil || len(tried) == maxAskCount {
 			return false
 		}
-		tried, running = append(tried, next), append(running, next)
+		tried = append(tried, next)
+		runningCount++
 		go func() {
 			value, err := call(callContext, next)
 			results <- askResult[T]{next, value, err}
 		}()
 		return true
 	}
-	startTime, hedgeDelay := time.Now(), pool.computeHedgeDelay()
-	if !plan.isSmall {
-		hedgeDelay = max(hedgeDelay, largeHedgeDelay)
-	}
+	hedgeDelay := pool.computeHedgeDelay(plan)
 	hedgeTimer := time.NewTimer(hedgeDelay)
 	defer hedgeTimer.Stop()
 	var furtherAnswerDeadline <-chan time.Time
 	var failures []serverFailure
 	for neededCount, hedgeCount := plan.answerCount, 0; ; {
-		for len(running) < neededCount+hedgeCount {
+		for runningCount < neededCount+hedgeCount {
 			if !startCall() {
 				break
 			}
 		}
-		if len(running) == 0 && furtherAnswerDeadline != nil {
+		if runningCount == 0 && furtherAnswerDeadline != nil {
 			return nil
-		} else if len(running) == 0 {
+		} else if runningCount == 0 {
 			return &askError{failures}
 		}
 		select {
 		case <-hedgeTimer.C:
-			hedgeCount++
-			hedgeTimer.Reset(hedgeDelay << min(hedgeCount, 5))
+			if hedgeDelay >= maxHedgeDelay || pool.takeHedgeToken() {
+				hedgeCount++
+			}
+			hedgeDelay = min(2*hedgeDelay, furtherAnswerTimeout)
+			hedgeTimer.Reset(hedgeDelay)
 		case <-furtherAnswerDeadline:
 			return nil
 		case result := <-results:
 			if ctx.Err() != nil {
 				return ctx.Err()
 			}
-			position := slices.Index(running, result.server)
-			running = slices.Delete(running, position, position+1)
+			runningCount--
 			if result.err != nil {
 				result.server.markFailed()
 				failures = append(failures, serverFailure{result.server.url, result.err})
 				continue
 			}
 			if neededCount = accept(result.value); neededCount == 0 {
-				pool.recordWinner(plan, result.server, running[:position], time.Since(startTime))
 				return nil
 			}
 			if furtherAnswerDeadline == nil {
 				furtherAnswerDeadline = time.After(furtherAnswerTimeout)
 			}
 		}
-	}
-}
-
-// recordWinner notes the outcome of a request for one answer. overtaken lists the servers that
-// were asked before winner and have not answered.
-func (p *serverPool) recordWinner(plan askPlan, winner *server, overtaken []*server, elapsed time.Duration) {
-	if plan.answerCount != 1 {
-		return
-	}
-	for _, slow := range overtaken {
-		slow.markFailed()
-	}
-	if !plan.isRandom {
-		p.preferred.Store(winner)
-	}
-	if plan.isSmall {
-		p.recordLatency(elapsed)
 	}
 }
 

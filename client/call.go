@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
@@ -62,16 +63,34 @@ func (c *Client) callServer(ctx context.Context, baseURL, method, route string, 
 		return nil, err
 	}
 	defer func() { _ = response.Body.Close() }()
-	if response.StatusCode != http.StatusOK {
-		text, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorTextBytes)) // The status is the error.
-		return nil, &statusError{response.StatusCode, string(bytes.TrimSpace(text))}
+	return readResponse(response.StatusCode, response.ContentLength, response.Body, maxBytes)
+}
+
+func readResponse(status int, contentLength int64, body io.Reader, maxBytes int64) ([]byte, error) {
+	if status != http.StatusOK {
+		text, _ := io.ReadAll(io.LimitReader(body, maxErrorTextBytes)) // The status is the error.
+		return nil, &statusError{status, string(bytes.TrimSpace(text))}
 	}
-	buffer := bytes.NewBuffer(make([]byte, 0, min(response.ContentLength, maxPreallocatedBytes)+bytes.MinRead+1))
-	if _, err := buffer.ReadFrom(io.LimitReader(response.Body, maxBytes+1)); err != nil {
+	buffer := bytes.NewBuffer(make([]byte, 0, min(contentLength, maxPreallocatedBytes)+bytes.MinRead+1))
+	if _, err := buffer.ReadFrom(io.LimitReader(body, maxBytes+1)); err != nil {
 		return nil, err
 	}
 	if int64(buffer.Len()) > maxBytes {
 		return nil, fmt.Errorf("the answer exceeds maxBytes=%d", maxBytes)
 	}
 	return buffer.Bytes(), nil
+}
+
+// callQuery sends an encoded query and returns the encoded answer. A small one travels over the
+// downloader's connections, on the calling goroutine: net/http would wake three more.
+func (c *Client) callQuery(ctx context.Context, baseURL string, query []byte) (answer []byte, err error) {
+	if len(query) > protocol.MaxSmallQueryBytes {
+		return c.callServer(ctx, baseURL, http.MethodPost, protocol.QueryRoute, query, protocol.MaxAnswerBytes)
+	}
+	route := protocol.SmallQueryRoute + base64.RawURLEncoding.EncodeToString(query)
+	err = c.downloader.Get(ctx, baseURL, route, protocol.MaxAnswerBytes, func(status int, contentLength int64, body io.Reader) (err error) {
+		answer, err = readResponse(status, contentLength, body, protocol.MaxAnswerBytes)
+		return err
+	})
+	return answer, err
 }

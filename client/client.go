@@ -13,20 +13,13 @@ import (
 	"sync"
 	"sync/atomic"
 
-	lru "github.com/hashicorp/golang-lru/v2"
-
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/download"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/membership"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/trustfile"
 )
 
-const (
-	defaultCacheBytes = 32 << 20
-	// locationCacheCount bounds the remembered paths of hash references.
-	locationCacheCount = 1 << 16
-)
+const defaultCacheBytes = 32 << 20
 
 // Hash is a 256-bit digest. Its text form is hexadecimal.
 type Hash = signing.Hash
@@ -69,7 +62,6 @@ type Client struct {
 	servers    *serverPool
 	epochs     *epochTracker
 	pages      *pageCache
-	locations  *lru.Cache[protocol.Digest, string]
 	holders    atomic.Pointer[holderMap]
 	members    atomic.Pointer[membership.Membership]
 	refresher  refresher
@@ -109,9 +101,6 @@ func New(archive *Archive, options Options) (*Client, error) {
 		httpClient: newHTTPClient(options.TLS), servers: servers,
 		epochs: newEpochTracker(archive.file.ArchiveID, archive.file.Checkpoint, options.StateDirectory),
 		pages:  newPageCache(options.CacheBytes),
-	}
-	if c.locations, err = lru.New[protocol.Digest, string](locationCacheCount); err != nil {
-		return nil, err
 	}
 	c.members.Store(c.genesis.Members)
 	c.lifetime, c.cancel = context.WithCancel(context.Background())

@@ -101,7 +101,9 @@ type epochTracker struct {
 	confirmedAt atomic.Pointer[time.Time]
 	// verifyMutex makes concurrent answers of one epoch share one verification.
 	verifyMutex sync.Mutex
-	filePath    string
+	// coldQuery is closed when the query that confirms the checkpoint ends. It is nil if none runs.
+	coldQuery atomic.Pointer[chan struct{}]
+	filePath  string
 }
 
 type checkpointFile struct {
@@ -144,6 +146,26 @@ func (t *epochTracker) adopt(next certificate.Checkpoint) {
 	for newest := t.newest.Load(); next.Header.Epoch > newest.Header.Epoch; newest = t.newest.Load() {
 		t.newest.CompareAndSwap(newest, &next)
 	}
+}
+
+// waitForColdQuery waits for a running query that may confirm the checkpoint, so that concurrent
+// first reads do not each download a certificate. If none runs, the caller's query is that one,
+// until it calls finish.
+func (t *epochTracker) waitForColdQuery(ctx context.Context) (finish func()) {
+	done := make(chan struct{})
+	if t.coldQuery.CompareAndSwap(nil, &done) {
+		return func() {
+			t.coldQuery.Store(nil)
+			close(done)
+		}
+	}
+	if running := t.coldQuery.Load(); running != nil {
+		select {
+		case <-*running:
+		case <-ctx.Done():
+		}
+	}
+	return func() {}
 }
 
 func (t *epochTracker) markConfirmed() {

@@ -1,13 +1,21 @@
 package client
 
 import (
+	"encoding/binary"
 	"math"
 	"sync"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/manifest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
+)
+
+const (
+	// pageOverheadBytes and indexEntryBytes estimate the memory beside a page's encoding.
+	pageOverheadBytes = 400
+	indexEntryBytes   = 64
 )
 
 // pageCache holds recently used manifest pages. A page is named by its hash, so it never goes
@@ -16,6 +24,9 @@ type pageCache struct {
 	mutex               sync.Mutex
 	pages               *simplelru.LRU[signing.Hash, *manifest.Page]
 	byteCount, maxBytes int64
+	// blake3Index and sha256Index map the start of a hash to a cached leaf that has it. Each is nil
+	// until the first lookup of its kind. They hold no pointers, so the garbage collector skips them.
+	blake3Index, sha256Index map[uint64]signing.Hash
 }
 
 func newPageCache(maxBytes int64) *pageCache {
@@ -42,13 +53,56 @@ func (p *pageCache) addPages(pages manifest.PageSet) {
 	for hash, page := range pages {
 		if _, ok := p.pages.Get(hash); !ok {
 			p.pages.Add(hash, page)
-			p.byteCount += int64(len(page.Bytes()))
+			p.byteCount += int64(len(page.Bytes())) + pageOverheadBytes
+		}
+		p.indexPage(page)
+	}
+	for p.pages.Len() > 0 && p.byteCount+int64(len(p.blake3Index)+len(p.sha256Index))*indexEntryBytes > p.maxBytes {
+		hash, page, _ := p.pages.RemoveOldest()
+		p.byteCount -= int64(len(page.Bytes())) + pageOverheadBytes
+		for _, object := range page.Objects() {
+			if key := truncateHash(object.ID); p.blake3Index[key] == hash {
+				delete(p.blake3Index, key)
+			}
+			if key := truncateHash(object.SHA256); p.sha256Index[key] == hash {
+				delete(p.sha256Index, key)
+			}
 		}
 	}
-	for p.byteCount > p.maxBytes {
-		_, page, _ := p.pages.RemoveOldest()
-		p.byteCount -= int64(len(page.Bytes()))
+}
+
+func truncateHash(hash signing.Hash) uint64 { return binary.LittleEndian.Uint64(hash[:]) }
+
+func (p *pageCache) indexPage(page *manifest.Page) {
+	for _, object := range page.Objects() {
+		if p.blake3Index != nil {
+			p.blake3Index[truncateHash(object.ID)] = page.Hash()
+		}
+		if p.sha256Index != nil {
+			p.sha256Index[truncateHash(object.SHA256)] = page.Hash()
+		}
 	}
+}
+
+// findPath returns a path that had digest in some epoch. Only a lookup shows whether it still has.
+func (p *pageCache) findPath(digest protocol.Digest) (string, bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	index := &p.blake3Index
+	if digest.IsSHA256 {
+		index = &p.sha256Index
+	}
+	if *index == nil {
+		*index = map[uint64]signing.Hash{}
+	}
+	if leaf, ok := p.pages.Get((*index)[truncateHash(digest.Hash)]); ok {
+		for position, object := range leaf.Objects() {
+			if digest.Matches(manifest.Entry{Object: object}) {
+				return leaf.Path(position), true
+			}
+		}
+	}
+	return "", false
 }
 
 // layeredSource reads pages from first, then from second. A query keeps its own pages in first,
@@ -64,14 +118,4 @@ func (s layeredSource) Page(hash signing.Hash) (*manifest.Page, error) {
 		return page, nil
 	}
 	return s.second.Page(hash)
-}
-
-// collectUpperPages returns the cached root page. A lookup by hash lists it as known, since it
-// cannot tell which lower pages it will need.
-func (p *pageCache) collectUpperPages(root signing.Hash) manifest.PageSet {
-	pages := manifest.PageSet{}
-	if page, err := p.Page(root); err == nil {
-		pages.Add(page)
-	}
-	return pages
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"net/http"
 	"slices"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/certificate"
@@ -47,8 +46,9 @@ func (c *Client) prepareQuery(query protocol.Query, base certificate.Checkpoint,
 		pending.local = &view{header: base.Header, trace: trace}
 	}
 	pending.knownPages = trace.Pages
-	if query.Digest != nil {
-		pending.knownPages = c.pages.collectUpperPages(query.Root)
+	// A lookup by hash cannot tell which pages it needs, except for the root.
+	if root, err := c.pages.Page(query.Root); err == nil && query.Digest != nil {
+		pending.knownPages.Add(root)
 	}
 	query.KnownPages = slices.Collect(maps.Keys(pending.knownPages))
 	query.KnownPages = query.KnownPages[:min(len(query.KnownPages), protocol.MaxKnownPageCount)]
@@ -58,7 +58,7 @@ func (c *Client) prepareQuery(query protocol.Query, base certificate.Checkpoint,
 
 // sendQuery sends pending to one server and verifies the answer.
 func (c *Client) sendQuery(ctx context.Context, target *server, pending *pendingQuery) (*view, error) {
-	data, err := c.callServer(ctx, target.url, http.MethodPost, protocol.QueryRoute, signing.Encode(pending.query), protocol.MaxAnswerBytes)
+	data, err := c.callQuery(ctx, target.url, signing.Encode(pending.query))
 	if err != nil {
 		return nil, err
 	}

@@ -50,7 +50,7 @@ func (c *Client) Read(ctx context.Context, reference string, options ReadOptions
 	resolved, ok := c.resolveLocally(target)
 	// No holder confirms a read of no bytes, or a refusal of its range.
 	if !ok || options.Epoch != 0 || options.Range.Offset >= resolved.file.Size {
-		if resolved, err = c.resolveRemotely(ctx, target, options.Epoch); err != nil {
+		if resolved, err = c.resolveRemotely(ctx, target, options.Epoch, c.holders.Load() == nil); err != nil {
 			return ReadResult{}, err
 		}
 	}
@@ -88,7 +88,7 @@ func (c *Client) checkStaleClaim(ctx context.Context, target target, epoch uint6
 		}
 		c.falseClaims.Store(claim.Mirror.ID, time.Now())
 	}
-	if next.mirrors == nil {
+	if len(next.mirrors) == 0 {
 		next.mirrors = c.findCachedMirrors(next.file.BLAKE3)
 	}
 	next.mirrors = slices.DeleteFunc(next.mirrors, func(mirror Mirror) bool { return mirror.ID == claim.Mirror.ID })

@@ -8,6 +8,7 @@ import (
 	"iter"
 	"math/rand/v2"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -104,7 +105,7 @@ func findError[T any](sequence iter.Seq2[T, error]) error {
 func rewriteAnswer(edit func(*protocol.Answer)) apitest.Fault {
 	return apitest.RewriteBody(func(request *http.Request, body []byte) []byte {
 		answer, err := signing.Decode[protocol.Answer](body)
-		if request.URL.Path != protocol.QueryRoute || err != nil {
+		if !strings.HasPrefix(request.URL.Path, protocol.QueryRoute) || err != nil {
 			return body
 		}
 		edit(&answer)

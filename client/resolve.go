@@ -50,7 +50,7 @@ func (c *Client) Resolve(ctx context.Context, reference string, epoch uint64) (F
 	if err != nil {
 		return File{}, err
 	}
-	resolved, err := c.resolveRemotely(ctx, target, epoch)
+	resolved, err := c.resolveRemotely(ctx, target, epoch, false)
 	return resolved.file, err
 }
 
@@ -59,7 +59,7 @@ type resolution struct {
 	file File
 	// epoch is that of the header that proves file.
 	epoch uint64
-	// mirrors is nil if the cache answered.
+	// mirrors is empty unless a server listed them.
 	mirrors []download.Mirror
 }
 
@@ -67,7 +67,7 @@ type resolution struct {
 func (c *Client) resolveLocally(target target) (resolution, bool) {
 	path, ok := target.path, true
 	if path == "" {
-		path, ok = c.locations.Get(target.digest)
+		path, ok = c.pages.findPath(target.digest)
 	}
 	if !ok || !c.isConfirmed() {
 		return resolution{}, false
@@ -81,8 +81,12 @@ func (c *Client) resolveLocally(target target) (resolution, bool) {
 }
 
 // resolveRemotely asks one server, and several operators unless its answer is a live, fresh file.
-func (c *Client) resolveRemotely(ctx context.Context, target target, epoch uint64) (resolution, error) {
+func (c *Client) resolveRemotely(ctx context.Context, target target, epoch uint64, withMirrors bool) (resolution, error) {
+	if !c.isConfirmed() {
+		defer c.epochs.waitForColdQuery(ctx)()
+	}
 	query := newLookupQuery(target, epoch)
+	query.WithMirrors = withMirrors
 	query.Newest = !c.isConfirmed() || query.AsOf > c.checkpoint().Header.Epoch
 	isFound := func(result *view) bool {
 		if query.AsOf != 0 {
@@ -120,9 +124,6 @@ func (c *Client) interpretLookup(target target, epoch uint64, result *view) (res
 	}
 	if !entry.IsLiveAt(epoch) {
 		return resolution{}, &RetiredError{newFile(entry)}
-	}
-	if target.path == "" {
-		c.locations.Add(target.digest, entry.Path)
 	}
 	return resolution{file: newFile(entry), epoch: result.header.Epoch, mirrors: convertMirrors(result.answer.Mirrors)}, nil
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -41,6 +42,8 @@ type serverPool struct {
 	preferred atomic.Pointer[server]
 	// latency is a moving average of the time of small queries, in nanoseconds.
 	latency atomic.Int64
+	// hedgeDebt grows with each hedge and shrinks with each answered request.
+	hedgeDebt atomic.Int32
 
 	mutex   sync.Mutex
 	learned []*server
@@ -114,19 +117,35 @@ func (p *serverPool) selectNext(tried []*server, usePreferred bool) *server {
 	return fallback
 }
 
-func (p *serverPool) recordLatency(sample time.Duration) {
-	average := p.latency.Load()
-	if average == 0 {
-		average = int64(sample)
+// recordWinner notes which server answered a request, and how soon.
+func (p *serverPool) recordWinner(plan askPlan, winner *server, elapsed time.Duration) {
+	if !plan.isRandom {
+		p.preferred.Store(winner)
 	}
-	p.latency.Store(average + (int64(sample)-average)/8)
+	if p.hedgeDebt.Load() > 0 {
+		p.hedgeDebt.Add(-1)
+	}
+	if plan.isSmall {
+		average := cmp.Or(p.latency.Load(), int64(elapsed))
+		p.latency.Store(average + (int64(elapsed)-average)/8)
+	}
 }
 
-// computeHedgeDelay returns how long a small query runs before another server is asked too.
-func (p *serverPool) computeHedgeDelay() time.Duration {
-	average := time.Duration(p.latency.Load())
-	if average == 0 {
-		return initialHedgeDelay
+// takeHedgeToken reports whether an early hedge is within the budget. Without one, overload would
+// cause hedges, and those more overload.
+func (p *serverPool) takeHedgeToken() bool {
+	if p.hedgeDebt.Load() >= hedgeBurstCount*requestsPerHedge {
+		return false
 	}
-	return min(max(3*average, minHedgeDelay), maxHedgeDelay)
+	p.hedgeDebt.Add(requestsPerHedge)
+	return true
+}
+
+// computeHedgeDelay returns how long a request runs before another server is asked too.
+func (p *serverPool) computeHedgeDelay(plan askPlan) time.Duration {
+	delay := min(max(cmp.Or(3*time.Duration(p.latency.Load()), initialHedgeDelay), minHedgeDelay), maxHedgeDelay)
+	if !plan.isSmall {
+		return max(delay, largeHedgeDelay)
+	}
+	return delay
 }

@@ -86,6 +86,7 @@ func New(config Config) *Handler {
 		Name: "mirrormesh_api_requests_total", Help: "Metadata requests, by route and HTTP status.",
 	}, []string{"route", "status"})
 	h.handleCBOR("POST "+protocol.QueryRoute, h.answerQuery)
+	h.handleCBOR("GET "+protocol.SmallQueryRoute+"{query}", h.answerSmallQuery)
 	h.handleCBOR("GET "+protocol.ChainRoute, h.limitConcurrency(h.getChain))
 	h.handleCBOR("GET "+protocol.AttestationsRoute, h.limitConcurrency(h.getAttestations))
 	h.handleJSON("GET "+protocol.IdentityRoute, h.getIdentity)

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"encoding/base64"
 	"errors"
 	"net/http"
 	"slices"
@@ -18,14 +19,22 @@ func (h *Handler) answerQuery(request *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	query, err := protocol.ParseQuery(body)
+	return h.buildAnswer(request.Context(), body)
+}
+
+func (h *Handler) answerSmallQuery(request *http.Request) (any, error) {
+	encoded, err := base64.RawURLEncoding.DecodeString(request.PathValue("query"))
+	if err != nil {
+		return nil, newStatusError(http.StatusBadRequest, "the query is not base64url: %w", err)
+	}
+	return h.buildAnswer(request.Context(), encoded)
+}
+
+func (h *Handler) buildAnswer(ctx context.Context, encodedQuery []byte) (*protocol.Answer, error) {
+	query, err := protocol.ParseQuery(encodedQuery)
 	if err != nil {
 		return nil, &statusError{http.StatusBadRequest, err}
 	}
-	return h.buildAnswer(request.Context(), query)
-}
-
-func (h *Handler) buildAnswer(ctx context.Context, query protocol.Query) (*protocol.Answer, error) {
 	if query.Refresh || h.config.Ledger.Current().Header.Epoch < query.Epoch {
 		// A server that knows that it is behind must not count as an operator that has nothing newer.
 		if err := h.config.Catchup.Refresh(ctx); errors.Is(err, catchup.ErrBehind) {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/download"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/protocol"
 )
 
 // exchange is the seam between the handlers and an HTTP server. The server
@@ -64,6 +65,7 @@ type route struct {
 
 var routes = []route{
 	{download.ObjectsRoute, (*Gateway).serveObject},
+	{protocol.SmallQueryRoute, (*Gateway).serveQuery},
 	{"/files/", (*Gateway).serveLatestPath},
 	{"/blake3/", (*Gateway).serveBLAKE3},
 	{"/sha256/", (*Gateway).serveSHA256},

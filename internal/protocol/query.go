@@ -19,6 +19,9 @@ const (
 	// QueryRoute takes a POST of an encoded [Query]. Status 200 carries an encoded [Answer]. Any
 	// other status carries a line of text: 400 malformed, 503 busy or behind Query.Epoch.
 	QueryRoute = "/v1/query"
+	// SmallQueryRoute is followed by an encoded [Query] in unpadded base64url, and takes a GET. It
+	// has the same answers, and shares connections with reads of objects.
+	SmallQueryRoute = "/v1/query/"
 	// ChainRoute takes a GET with the parameter after=EPOCH, and returns the encoded
 	// [certificate.Chain] from that epoch to the server's newest.
 	ChainRoute = "/v1/chain"
@@ -28,11 +31,13 @@ const (
 
 // Limits on a query and its answer.
 const (
-	MaxQueryBytes     = 2 << 20
-	MaxAnswerBytes    = 64 << 20
-	MaxQueryPathCount = 256
-	MaxListCount      = 4096
-	MaxKnownPageCount = 4096
+	MaxQueryBytes = 2 << 20
+	// MaxSmallQueryBytes keeps a URL of [SmallQueryRoute] within the limits of common proxies.
+	MaxSmallQueryBytes = 1 << 10
+	MaxAnswerBytes     = 64 << 20
+	MaxQueryPathCount  = 256
+	MaxListCount       = 4096
+	MaxKnownPageCount  = 4096
 	// AnswerPageBytes is the amount of pages after which a walk stops. The client continues it
 	// with another query.
 	AnswerPageBytes = 1 << 20
