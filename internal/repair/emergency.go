@@ -67,8 +67,7 @@ func (p *Planner) appendCountedHolders(buffer []*audit.ServerStatus, v *view, wi
 // reports whether it passed this server. A stalled repairer keeps trying, but it is not
 // counted while the others are too few to lift the shard above the threshold.
 func (e *emergency) chooseRepairers(v *view, window shardWindow, holders []*audit.ServerStatus, summary ShardSummary) (includesSelf bool) {
-	var groups [32]int
-	chosen := holderSet{v, groups[:0]}
+	chosen := holderSet{view: v}
 	for _, holder := range holders {
 		chosen.add(holder)
 	}

@@ -33,8 +33,7 @@ func (v *view) listMissing(inventory *attestation.Inventory, shard uint32) []con
 // through epoch, missing files aside. It also returns, for each file that some of them lack,
 // how many do.
 func (v *view) appendHolders(holders []*audit.ServerStatus, window shardWindow, epoch uint64, selectInventory inventorySelector) (_ []*audit.ServerStatus, missingCounts map[content.ID]int) {
-	var groups [32]int
-	set := holderSet{v, groups[:0]}
+	set := holderSet{view: v}
 	for _, index := range window.servers {
 		server := v.servers[index]
 		inventory := selectInventory(server)

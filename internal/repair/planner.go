@@ -96,7 +96,7 @@ func (p *Planner) Plan(input Input) Plan {
 	if v.self == nil || v.self.State == audit.Excluded || v.self.State == audit.Removed {
 		return plan
 	}
-	if !p.basis.update(v, p.lastAddedEpoch) && !p.hadTimers {
+	if !p.basis.update(v, p.lastAddedEpoch, p.isStarting(v.Now)) && !p.hadTimers {
 		return p.plan
 	}
 	p.updateWindows(v)
@@ -111,7 +111,7 @@ func (p *Planner) Plan(input Input) Plan {
 		}
 	}
 	plan.Assigned = attestation.NewShardSet(assigned...)
-	p.plan, p.hadTimers = plan, p.isStarting(v.Now) || len(p.filledAt)+len(p.auditLags)+len(p.emergencies) > 0
+	p.plan, p.hadTimers = plan, len(p.filledAt)+len(p.auditLags)+len(p.emergencies) > 0
 	return plan
 }
 

@@ -12,6 +12,7 @@ type planBasis struct {
 	table *placement.Table
 	// Epochs after lastAddedEpoch add no file, so settledEpoch is capped at it.
 	lastAddedEpoch, settledEpoch uint64
+	isStarting                   bool
 	servers                      []serverBasis
 }
 
@@ -21,13 +22,13 @@ type serverBasis struct {
 }
 
 // update records the basis of v, and reports whether it differs from the previous one.
-func (b *planBasis) update(v *view, lastAddedEpoch uint64) (isChanged bool) {
+func (b *planBasis) update(v *view, lastAddedEpoch uint64, isStarting bool) (isChanged bool) {
 	settledEpoch := min(v.settledEpoch, lastAddedEpoch)
-	isChanged = b.table != v.table || b.lastAddedEpoch != lastAddedEpoch || b.settledEpoch != settledEpoch
+	isChanged = b.table != v.table || b.lastAddedEpoch != lastAddedEpoch || b.settledEpoch != settledEpoch || b.isStarting != isStarting
 	if b.table != v.table {
 		b.servers = make([]serverBasis, len(v.servers))
 	}
-	b.table, b.lastAddedEpoch, b.settledEpoch = v.table, lastAddedEpoch, settledEpoch
+	b.table, b.lastAddedEpoch, b.settledEpoch, b.isStarting = v.table, lastAddedEpoch, settledEpoch, isStarting
 	for index, status := range v.servers {
 		previous, current := b.servers[index], serverBasis{status, v.isLost(status)}
 		isChanged = isChanged || previous.isLost != current.isLost || previous.status != status && !isEquivalent(previous.status, status, settledEpoch)

@@ -85,20 +85,23 @@ func (v *view) findWindow(shard uint32, usable []bool) []placement.ServerIndex {
 	return window
 }
 
-// holderSet counts servers that are independent of each other.
+// holderSet counts servers that are independent of each other, up to twice the largest
+// Policy.HolderCount. It does not allocate.
 type holderSet struct {
 	view   *view
-	groups []int
+	groups [64]uint16
+	size   int
 }
 
 // add reports whether server is the first of its network prefix. In a mesh with fewer
 // prefixes than holders, it reports whether server is the first of its operator.
 func (s *holderSet) add(server *audit.ServerStatus) bool {
-	group := s.findGroup(server)
-	if slices.Contains(s.groups, group) {
+	group := uint16(s.findGroup(server))
+	if s.size == len(s.groups) || slices.Contains(s.groups[:s.size], group) {
 		return false
 	}
-	s.groups = append(s.groups, group)
+	s.groups[s.size] = group
+	s.size++
 	return true
 }
 
@@ -109,7 +112,7 @@ func (s *holderSet) findGroup(server *audit.ServerStatus) int {
 	return s.view.table.FindPrefixIndex(server.OperatorIndex)
 }
 
-func (s *holderSet) count() int { return len(s.groups) }
+func (s *holderSet) count() int { return s.size }
 
 // isAvailable reports whether server keeps its rank for shard.
 func (v *view) isAvailable(server *audit.ServerStatus, shard uint32) bool {
@@ -143,8 +146,7 @@ func (v *view) isAssigned(window shardWindow) bool {
 	if v.self.Draining || v.self.Full && !v.self.Claimed.Shards.Contains(window.shard) {
 		return false
 	}
-	var groups [32]int
-	available := holderSet{v, groups[:0]}
+	available := holderSet{view: v}
 	for _, index := range window.servers {
 		server := v.servers[index]
 		if server == v.self {
