@@ -6,9 +6,13 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
 )
@@ -129,19 +133,28 @@ func (s Server) FetchEvidence(ctx context.Context, id signing.PublicKey) ([]byte
 // SumMetrics adds each of the given series of /metrics, written with its labels, over servers.
 func SumMetrics(ctx context.Context, servers []Server, series ...string) ([]float64, error) {
 	sums := make([]float64, len(series))
+	var mutex sync.Mutex
+	var group errgroup.Group
+	group.SetLimit(runtime.NumCPU())
 	for _, server := range servers {
-		text, err := Fetch(ctx, server.AdminURL+"/metrics")
-		if err != nil {
-			return nil, err
-		}
-		for index, name := range series {
-			_, rest, _ := strings.Cut(string(text), "\n"+name+" ")
-			var value float64
-			if _, err := fmt.Sscan(rest, &value); err != nil {
-				return nil, fmt.Errorf("%s has no value for the metric %s: %w", server.Name, name, err)
+		group.Go(func() error {
+			text, err := Fetch(ctx, server.AdminURL+"/metrics")
+			if err != nil {
+				return err
 			}
-			sums[index] += value
-		}
+			mutex.Lock()
+			defer mutex.Unlock()
+			for index, name := range series {
+				_, rest, _ := strings.Cut(string(text), "\n"+name+" ")
+				var value float64
+				if _, err := fmt.Sscan(rest, &value); err != nil {
+					return fmt.Errorf("%s has no value for the metric %s: %w", server.Name, name, err)
+				}
+				sums[index] += value
+			}
+			return nil
+		})
 	}
-	return sums, nil
+	err := group.Wait()
+	return sums, err
 }

@@ -32,8 +32,12 @@ func (r *runner) startFaults(ctx context.Context) (*faultDriver, error) {
 	driver := &faultDriver{network: r.network, meter: &r.meter, done: make(chan error, 1), random: rand.New(rand.NewPCG(r.Seed, math.MaxUint64))}
 	isCheat := func(server testnet.Server) bool { return server.Byzantine != "" }
 	if len(r.network.State().Select(isCheat)) == 0 {
+		namesByKind := make([][]string, len(r.CheatKinds))
 		for index, server := range driver.drawServers(r.CheatFraction) {
-			if err := r.network.SetByzantine(r.CheatKinds[index%len(r.CheatKinds)], server.Name); err != nil {
+			namesByKind[index%len(namesByKind)] = append(namesByKind[index%len(namesByKind)], server.Name)
+		}
+		for index, names := range namesByKind {
+			if err := r.network.SetByzantine(r.CheatKinds[index], names...); err != nil {
 				return nil, err
 			}
 		}

@@ -1,6 +1,7 @@
 package benchmark
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -76,7 +77,7 @@ func (r *runner) measureReads(ctx context.Context, readCase readCase) (result Re
 		cancel()
 	}
 	records, collectErr := generators.collectRecords(len(reads))
-	if err = errors.Join(err, collectErr); err != nil {
+	if err = cmp.Or(err, collectErr); err != nil {
 		return result, nil, err
 	}
 	result.WrongCount = markWrongAnswers(reads, records)
