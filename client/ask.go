@@ -32,6 +32,8 @@ type askPlan struct {
 	answerCount int
 	// isSmall marks a request whose time is about one round trip. It is hedged early.
 	isSmall bool
+	// expectedDuration postpones the hedge of a request that makes the server wait for something.
+	expectedDuration time.Duration
 	// isRandom skips the preferred server.
 	isRandom bool
 	// first, if set, has already been asked.

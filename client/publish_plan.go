@@ -8,6 +8,7 @@ import (
 	"path"
 	"runtime"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -43,22 +44,24 @@ func (p *Publisher) planPublication(ctx context.Context, files []SourceFile, all
 	if err != nil {
 		return nil, err
 	}
+	// Independent requests overlap, since round trips make up most of the time of a small save.
+	var prefetch sync.WaitGroup
+	defer prefetch.Wait()
+	prefetch.Go(func() { _, _ = p.getDirectory(ctx) }) // The upload repeats it after a failure.
 	if err := p.checkAuthority(ctx); err != nil {
 		return nil, err
 	}
-	if err := p.checkDirectories(ctx, directories); err != nil {
-		return nil, err
-	}
+	checks, checkContext := errgroup.WithContext(ctx)
+	checks.SetLimit(concurrentBatchCount)
+	checks.Go(func() error { return p.checkDirectories(checkContext, directories) })
 	plan := make([]plannedFile, len(files))
 	for index, file := range files {
 		plan[index] = plannedFile{PublishedFile: PublishedFile{Path: file.Path, Action: ActionAdd, Size: file.Size}, source: &files[index]}
 	}
 	for part := range slices.Chunk(plan, changeset.MaxOperationCount) {
-		if err := p.planPart(ctx, part, allowReplace); err != nil {
-			return nil, err
-		}
+		checks.Go(func() error { return p.planPart(checkContext, part, allowReplace) })
 	}
-	return plan, nil
+	return plan, checks.Wait()
 }
 
 // validateSourcePaths checks the paths against each other, and returns their directories.

@@ -17,6 +17,8 @@ const (
 	defaultCertifyTimeout = 45 * time.Second
 	firstRetryDelay       = 250 * time.Millisecond
 	maxRetryDelay         = 4 * time.Second
+	// expectedChangeBytesPerSecond is the rate at which a busy mesh certifies one publisher's change.
+	expectedChangeBytesPerSecond = 32 << 10
 	// rejectionConfirmationCount is the number of servers that must reject a change before the
 	// client stops asking. A rejection is unsigned.
 	rejectionConfirmationCount = 3
@@ -40,9 +42,15 @@ func (c *Client) certifyChange(ctx context.Context, change changeset.Change, tim
 	submitContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	body := signing.Encode(change)
+	// Every server that is asked forwards the change, so an early hedge slows the epoch that it waits for.
+	// Large changes go to different servers, which shares the work of checking and forwarding them.
+	plan := askPlan{
+		expectedDuration: c.genesis.Policy.RoundTimeout + time.Duration(len(body))*time.Second/expectedChangeBytesPerSecond,
+		isRandom:         len(body) > expectedChangeBytesPerSecond,
+	}
 	for delay := firstRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
 		s := &submission{client: c, body: body, isCertified: isCertified}
-		outcome, err := askServers(submitContext, c, s.submitTo)
+		outcome, err := askFirst(submitContext, c, plan, s.submitTo)
 		if err != nil {
 			outcome = s.getFinalRejection()
 		}

@@ -145,7 +145,7 @@ func (p *serverPool) takeHedgeToken() bool {
 func (p *serverPool) computeHedgeDelay(plan askPlan) time.Duration {
 	delay := min(max(cmp.Or(3*time.Duration(p.latency.Load()), initialHedgeDelay), minHedgeDelay), maxHedgeDelay)
 	if !plan.isSmall {
-		return max(delay, largeHedgeDelay)
+		return max(delay, largeHedgeDelay, plan.expectedDuration)
 	}
 	return delay
 }
