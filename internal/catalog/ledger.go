@@ -64,7 +64,7 @@ func (l *Ledger) ResolveLocally(reference gateway.Reference) (file gateway.File,
 		return file, 0, err
 	}
 	state := l.Ledger.Current()
-	if file, ok := l.resolutions.lookup(state.Header.Epoch, reference); ok {
+	if file, ok := l.resolutions.lookup(state, reference); ok {
 		return file, state.Header.Epoch, nil
 	}
 	reference.Path = strings.Clone(reference.Path) // It may be part of a larger request.

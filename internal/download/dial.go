@@ -13,6 +13,8 @@ import (
 	"strings"
 
 	"golang.org/x/net/proxy"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/rawio"
 )
 
 // endpoint is a parsed mirror URL and the way to reach it.
@@ -89,7 +91,7 @@ func (p *connectionPool) dial(ctx context.Context, target *endpoint) (*connectio
 	if err != nil {
 		return nil, err
 	}
-	c := &connection{socket: socket, stream: socket, endpoint: target, stallTimeout: p.stallTimeout}
+	c := &connection{socket: socket, stream: rawio.Wrap(socket), endpoint: target, stallTimeout: p.stallTimeout}
 	defer context.AfterFunc(ctx, c.close)()
 	err = p.secure(c, firstHop)
 	if err == nil && firstHop != target.url && target.url.Scheme == "https" {

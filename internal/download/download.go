@@ -89,6 +89,7 @@ type Downloader struct {
 	spreads spreadTable
 	// readAheadSlots bounds the segments beyond the first of each read.
 	readAheadSlots *semaphore.Weighted
+	hedges         hedgeBudget
 	counters       counters
 }
 

@@ -77,6 +77,7 @@ func (d *Downloader) raceMirrors(ctx context.Context, query ObjectQuery, mirrors
 	}
 	r.attemptContext, r.cancel = context.WithCancel(ctx)
 	defer r.cancel()
+	d.hedges.earn()
 	first := r.addFirstAttempt()
 	var winner *attempt
 	var err error
@@ -142,6 +143,7 @@ func (r *race) coordinate() (winner *attempt, err error) {
 		if done == nil {
 			if len(r.running) > 0 {
 				r.counters.hedgeCount.Add(1)
+				r.hedges.spend()
 			}
 			go r.run(r.addAttempt(&r.untried))
 			continue
@@ -186,6 +188,9 @@ func (d *Downloader) computeHedgeTime(running []*attempt) (latest time.Time) {
 	delay := d.options.HedgeDelay
 	if delay == 0 {
 		delay = d.timing.computeHedgeDelay()
+	}
+	if !d.hedges.isAvailable() {
+		delay = max(unbudgetedDelayFactor*delay, minUnbudgetedDelay)
 	}
 	for _, current := range running {
 		due := current.start.Add(delay + d.timing.computeTransferAllowance(current.receivedBytes.Load()))

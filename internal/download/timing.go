@@ -33,6 +33,31 @@ func (t *timing) computeTransferAllowance(byteCount int64) time.Duration {
 	return 3 * t.timePerKiB.load(initialTimePerKiB) * time.Duration(byteCount>>10)
 }
 
+// hedgeBudget limits prompt hedges to one in requestsPerHedge, so that an overload
+// is not answered with more load. A request that is very late is hedged regardless.
+type hedgeBudget struct{ debt atomic.Int64 }
+
+const (
+	requestsPerHedge      = 10
+	maxHedgeBurst         = 50
+	unbudgetedDelayFactor = 8
+	minUnbudgetedDelay    = 100 * time.Millisecond
+)
+
+func (b *hedgeBudget) isAvailable() bool { return b.debt.Load() < maxHedgeBurst*requestsPerHedge }
+
+func (b *hedgeBudget) earn() {
+	if b.debt.Load() > 0 {
+		b.debt.Add(-1)
+	}
+}
+
+func (b *hedgeBudget) spend() {
+	if b.isAvailable() {
+		b.debt.Add(requestsPerHedge)
+	}
+}
+
 // quantile estimates the 90th percentile of the last 128 samples.
 type quantile struct {
 	mutex       sync.Mutex

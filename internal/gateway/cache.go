@@ -32,9 +32,7 @@ type cacheEntry[V io.Closer] struct {
 // A key is admitted from its second request, and evicts only less popular keys.
 type cache[K comparable, V io.Closer] struct {
 	capacity int64
-	// dropsUsedEntries makes each sweep drop everything, which bounds an entry's age.
-	dropsUsedEntries bool
-	seed             maphash.Seed
+	seed     maphash.Seed
 
 	mutex        sync.Mutex
 	entries      *simplelru.LRU[K, *cacheEntry[V]]
@@ -44,8 +42,8 @@ type cache[K comparable, V io.Closer] struct {
 	sweepTimer   *time.Timer
 }
 
-func newCache[K comparable, V io.Closer](capacity int64, dropsUsedEntries bool) *cache[K, V] {
-	c := &cache[K, V]{capacity: capacity, dropsUsedEntries: dropsUsedEntries, seed: maphash.MakeSeed(), frequencies: new([frequencyCounterCount]uint8)}
+func newCache[K comparable, V io.Closer](capacity int64) *cache[K, V] {
+	c := &cache[K, V]{capacity: capacity, seed: maphash.MakeSeed(), frequencies: new([frequencyCounterCount]uint8)}
 	// NewLRU fails only for a size below 1.
 	c.entries, _ = simplelru.NewLRU(math.MaxInt, func(_ K, entry *cacheEntry[V]) { c.releaseLocked(entry) })
 	return c
@@ -155,7 +153,7 @@ func (c *cache[K, V]) sweep() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, key := range c.entries.Keys() {
-		if entry, _ := c.entries.Peek(key); entry.wasUsed && !c.dropsUsedEntries {
+		if entry, _ := c.entries.Peek(key); entry.wasUsed {
 			entry.wasUsed = false
 		} else {
 			c.entries.Remove(key)

@@ -18,9 +18,9 @@ const (
 	readBufferSize = 1 << 10
 	// maxSimpleHeaderBytes is the size above which a request goes to http.Server.
 	maxSimpleHeaderBytes = 8 << 10
-	// deadlineSlack is how much of a timeout may pass before its deadline is
-	// renewed. Renewing it for every request would cost two timer updates.
-	deadlineSlack = time.Second
+	// A deadline is renewed only when this fraction of its timeout has passed,
+	// because a change to a timer can wake another thread.
+	deadlineSlackDivisor = 4
 )
 
 var errHeaderNotSimple = errors.New("the request header exceeds maxSimpleHeaderBytes")
@@ -88,7 +88,7 @@ func (c *connection) serveRequests() (needsHandover bool) {
 		if !c.finishResponse() || c.server.draining.Err() != nil {
 			return false
 		}
-		if now := time.Now(); now.Sub(c.idleDeadlineAt) > deadlineSlack {
+		if now := time.Now(); now.Sub(c.idleDeadlineAt) > idleTimeout/deadlineSlackDivisor {
 			if c.idleDeadlineAt = now; c.setReadTimeout(idleTimeout) != nil {
 				return false
 			}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/download"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/protocol"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/rawio"
 )
 
 // exchange is the seam between the handlers and an HTTP server. The server
@@ -38,7 +39,7 @@ func copyFile(output io.Writer, file *os.File, offset, length int64) error {
 	defer blockPool.Put(block)
 	for end := offset + length; offset < end; offset += blockSize {
 		data := block[:min(blockSize, end-offset)]
-		if count, err := file.ReadAt(data, offset); count < len(data) {
+		if count, err := rawio.ReadAt(file, data, offset); count < len(data) {
 			return err
 		}
 		if _, err := output.Write(data); err != nil {

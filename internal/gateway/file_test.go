@@ -8,6 +8,9 @@ import (
 	"mime"
 	"mime/multipart"
 	"net/http"
+	"os"
+	"path/filepath"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -224,4 +227,21 @@ func FuzzParseRanges(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestOpenObjectIsDroppedWithItsFile(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux reports the removal of an open file here")
+	}
+	catalog := newFakeCatalog()
+	server := startServer(t, catalog)
+	name := publish(catalog, "f", generateData(70_000), server).ID.String()
+	target := "/v1/objects/" + name + "?size=70000&length=70000"
+	for range 3 {
+		server.expectStatus(target, http.StatusOK)
+	}
+	if err := os.Remove(filepath.Join(server.directory, "objects", name[:2], name)); err != nil {
+		t.Fatal(err)
+	}
+	server.expectStatus(target, http.StatusNotFound)
 }

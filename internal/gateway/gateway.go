@@ -99,9 +99,8 @@ func New(config Config) (*Gateway, error) {
 	g := &Gateway{config: config, pieces: newPieceHasher()}
 	g.replica, _ = config.Catalog.(Replica)
 	g.smallObjectReads.limit, g.largeObjectReads.limit, g.streamBytes.limit = maxObjectReads, maxObjectReads, maxStreamBytes
-	g.copies = newCache[copyKey, *verifiedCopy](config.CacheBytes, false)
-	// An open object outlives its file's repair or deletion, so its age is bounded.
-	g.openObjects = newCache[objectKey, *localObject](min(maxOpenObjects, config.CacheBytes/content.GroupSize), true)
+	g.copies = newCache[copyKey, *verifiedCopy](config.CacheBytes)
+	g.openObjects = newCache[objectKey, *localObject](min(maxOpenObjects, config.CacheBytes/content.GroupSize))
 	// A prefix such as /files is also a route; the proxy has to remove that one.
 	if prefix := strings.TrimRight(publicURL.Path, "/"); findRoute(prefix+"/") == nil {
 		g.pathPrefix = prefix

@@ -6,10 +6,12 @@ import (
 	"io"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/download"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/objectstore"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/rawio"
 )
 
 const (
@@ -18,6 +20,8 @@ const (
 	// maxOpenObjects bounds the objects that stay open between requests. Each has
 	// at most two descriptors and the proof of one segment.
 	maxOpenObjects = 1024
+	// maxOpenAge bounds the use of a tree file that has since been rebuilt.
+	maxOpenAge = time.Minute
 )
 
 var blockPool = sync.Pool{New: func() any { return new([blockSize]byte) }}
@@ -35,7 +39,9 @@ type objectKey struct {
 // localObject is an open object on this server's disk. Its bytes are unverified.
 type localObject struct {
 	*objectstore.Reader
-	key objectKey
+	key        objectKey
+	openedAt   time.Time
+	changeTime int64
 	// lastProof is that of the span that was requested last.
 	lastProof atomic.Pointer[spanProof]
 }
@@ -52,13 +58,18 @@ func (g *Gateway) openLocal(object content.Object) (*localObject, *cacheEntry[*l
 	}
 	key := objectKey{object.ID, object.Size}
 	if entry := g.openObjects.acquire(key); entry != nil {
-		return entry.value, entry, nil
+		// The file may have been deleted, quarantined or replaced by a repair.
+		if open := entry.value; time.Since(open.openedAt) < maxOpenAge && rawio.ReadChangeTime(open.File()) == open.changeTime {
+			return open, entry, nil
+		}
+		g.openObjects.release(entry)
+		g.openObjects.remove(key)
 	}
 	reader, err := g.config.Local.Open(object)
 	if err != nil {
 		return nil, nil, errNoLocalCopy
 	}
-	local := &localObject{Reader: reader, key: key}
+	local := &localObject{Reader: reader, key: key, openedAt: time.Now(), changeTime: rawio.ReadChangeTime(reader.File())}
 	if g.openObjects.reserve(key, 1) {
 		return local, g.openObjects.insert(key, local, 1), nil
 	}
@@ -87,7 +98,7 @@ func (o *localObject) readProof(span content.Span) ([]byte, error) {
 
 // readVerified fills data with the bytes of span.
 func (o *localObject) readVerified(span content.Span, data []byte) error {
-	if count, err := o.ReadAt(data, span.Offset); count < len(data) {
+	if count, err := rawio.ReadAt(o.File(), data, span.Offset); count < len(data) {
 		return fmt.Errorf("read offset=%d: %w", span.Offset, err)
 	}
 	if span.Length == o.key.size {

@@ -50,7 +50,35 @@ func (g *Gateway) serveObject(r *request, idText string) error {
 	if isCertified := file.Path != ""; query.SpreadWidth > 0 && query.IsSpreadable() && isCertified {
 		return g.sendSpreadSpan(r, &query, file)
 	}
+	if size := query.Object.Size; size > 0 && size <= content.GroupSize && g.sendSmallCopy(r, file) {
+		return nil
+	}
 	return g.sendLocalSpan(r, &query)
+}
+
+// sendSmallCopy sends a popular local object of one group, which has no proof,
+// from memory. It reports whether it did.
+func (g *Gateway) sendSmallCopy(r *request, file File) bool {
+	key, whole := copyKey{id: file.Object.ID, span: content.Span{Length: file.Object.Size}}, byteRange{0, file.Object.Size}
+	entry := g.copies.acquire(key)
+	if entry == nil {
+		entry, _ = g.fillCopy(key, whole.length, func(created *verifiedCopy) error {
+			_, err := g.copyLocal(file.Object, whole, created)
+			return err
+		})
+	}
+	if entry != nil {
+		g.sendCopy(r, entry)
+	}
+	return entry != nil
+}
+
+// sendCopy sends and releases a copy that is a proof followed by its span.
+func (g *Gateway) sendCopy(r *request, entry *cacheEntry[*verifiedCopy]) {
+	defer g.copies.release(entry)
+	if g.beginObject(r, entry.value.length) {
+		_ = entry.value.send(r.exchange, byteRange{0, entry.value.length}) // The client sees a short body.
+	}
 }
 
 // sendLocalSpan sends from the page cache without verifying: the client does.
@@ -94,10 +122,7 @@ func (g *Gateway) sendSpreadSpan(r *request, query *download.ObjectQuery, file F
 			return errNotHeld
 		}
 	}
-	defer g.copies.release(entry)
-	if g.beginObject(r, entry.value.length) {
-		_ = entry.value.send(r.exchange, byteRange{0, entry.value.length}) // The client sees a short body.
-	}
+	g.sendCopy(r, entry)
 	return nil
 }
 

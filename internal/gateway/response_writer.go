@@ -10,16 +10,21 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/rawio"
 )
 
-// maxCoalescedBytes is the size up to which copying a body behind its header
-// costs less than sending the two apart.
-const maxCoalescedBytes = 16 << 10
+// maxCoalescedBytes is how much of a body is copied behind its header, so that
+// the two take one system call.
+const maxCoalescedBytes = 64 << 10
 
 // statusLineSpace is left free before the fields, because the status comes last.
 const statusLineSpace = 64
 
-var outputPool = sync.Pool{New: func() any { return new([2 * maxCoalescedBytes]byte) }}
+// outputBuffer holds a header, a proof and maxCoalescedBytes.
+type outputBuffer [maxCoalescedBytes + 16<<10]byte
+
+var outputPool = sync.Pool{New: func() any { return new(outputBuffer) }}
 
 var errBodyTooLong = errors.New("the body exceeds its Content-Length")
 
@@ -29,13 +34,11 @@ type responseWriter struct {
 	// stream is the socket, or TLS on top of it.
 	stream net.Conn
 	// fileSender is nil if stream cannot send from a file.
-	fileSender *fileSender
+	fileSender rawio.FileSender
 
-	storage *[2 * maxCoalescedBytes]byte
+	storage *outputBuffer
 	// pending is the unsent output.
 	pending         []byte
-	vector          net.Buffers
-	vectorStorage   [2][]byte
 	isBodyOmitted   bool
 	hasWritten      bool
 	remainingBytes  int64
@@ -45,14 +48,16 @@ type responseWriter struct {
 }
 
 func newResponseWriter(socket net.Conn, tlsConfig *tls.Config) responseWriter {
+	socket = rawio.Wrap(socket)
 	if tlsConfig != nil {
 		return responseWriter{stream: tls.Server(socket, tlsConfig)}
 	}
-	return responseWriter{stream: socket, fileSender: newFileSender(socket)}
+	fileSender, _ := socket.(rawio.FileSender)
+	return responseWriter{stream: socket, fileSender: fileSender}
 }
 
 func (w *responseWriter) beginResponse(now time.Time, isBodyOmitted bool) {
-	w.storage = outputPool.Get().(*[2 * maxCoalescedBytes]byte)
+	w.storage = outputPool.Get().(*outputBuffer)
 	w.pending, w.isBodyOmitted, w.startedAt, w.hasWritten = w.storage[:statusLineSpace], isBodyOmitted, now, false
 	w.remainingBytes = -1
 }
@@ -101,7 +106,7 @@ func (w *responseWriter) prepareWrite(length int64) bool {
 	if w.hasWritten {
 		now = time.Now()
 	}
-	if w.hasWritten = true; w.err == nil && now.Sub(w.writeDeadlineAt) > deadlineSlack {
+	if w.hasWritten = true; w.err == nil && now.Sub(w.writeDeadlineAt) > writeTimeout/deadlineSlackDivisor {
 		w.writeDeadlineAt, w.err = now, w.stream.SetWriteDeadline(time.Now().Add(writeTimeout))
 	}
 	return w.err == nil
@@ -112,11 +117,11 @@ func (w *responseWriter) Write(data []byte) (int, error) {
 	case !w.prepareWrite(int64(len(data))):
 	case len(w.pending) == 0:
 		_, w.err = w.stream.Write(data)
-	case len(data) <= maxCoalescedBytes:
-		_, w.err = w.stream.Write(append(w.pending, data...))
 	default:
-		w.vector = append(w.vectorStorage[:0], w.pending, data)
-		_, w.err = w.vector.WriteTo(w.stream)
+		count := min(len(data), maxCoalescedBytes)
+		if _, w.err = w.stream.Write(append(w.pending, data[:count]...)); w.err == nil && count < len(data) {
+			_, w.err = w.stream.Write(data[count:])
+		}
 	}
 	if w.pending = w.storage[:0]; w.err != nil {
 		return 0, w.err
@@ -129,7 +134,7 @@ func (w *responseWriter) writeFile(file *os.File, offset, length int64) error {
 		return copyFile(w, file, offset, length)
 	}
 	if w.prepareWrite(length) {
-		w.err = w.fileSender.send(w.pending, file, offset, length)
+		w.err = w.fileSender.SendFile(w.pending, file, offset, length)
 	}
 	w.pending = w.storage[:0]
 	return w.err

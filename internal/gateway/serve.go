@@ -15,7 +15,7 @@ const (
 	// maxHeaderBytes is above the longest path with every byte percent-encoded.
 	maxHeaderBytes    = 32 << 10
 	readHeaderTimeout = 10 * time.Second
-	idleTimeout       = 2 * time.Minute
+	idleTimeout       = 3 * time.Minute
 	// writeTimeout bounds each write, which is at most one span.
 	writeTimeout     = 10 * time.Minute
 	shutdownTimeout  = 3 * time.Second

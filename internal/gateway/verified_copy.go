@@ -3,6 +3,9 @@ package gateway
 import (
 	"os"
 	"sync/atomic"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/rawio"
 )
 
 // maxMemoryFiles bounds the descriptors of a process's verified copies.
@@ -21,8 +24,8 @@ type verifiedCopy struct {
 
 func newVerifiedCopy(length int64) *verifiedCopy {
 	created := &verifiedCopy{length: length}
-	if length > maxCoalescedBytes && memoryFileCount.Load() < maxMemoryFiles {
-		created.file = createMemoryFile()
+	if length > content.GroupSize && memoryFileCount.Load() < maxMemoryFiles {
+		created.file = rawio.CreateMemoryFile()
 	}
 	if created.file != nil {
 		memoryFileCount.Add(1)
