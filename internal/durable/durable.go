@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"syscall"
 )
 
 // WriteFile atomically replaces path with data. The file is synced before the rename, so
@@ -57,4 +58,10 @@ func SyncDirectory(path string) error {
 		return err
 	}
 	return errors.Join(directory.Sync(), directory.Close())
+}
+
+// IsDiskFull reports whether a write failed for lack of space: on the volume, in the user's
+// quota, or under the process's file size limit.
+func IsDiskFull(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EFBIG)
 }

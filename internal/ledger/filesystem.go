@@ -1,16 +1,16 @@
 package ledger
 
 import (
-	"errors"
 	"fmt"
 	"log/slog"
 	"os"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/durable"
 )
 
 const diskFullRetryInterval = 250 * time.Millisecond
@@ -56,7 +56,7 @@ func (f *failStopFS) modify(operation func() error) bool {
 		if err == nil {
 			return true
 		}
-		if !isDiskFull(err) || !f.waitsForSpace.Load() {
+		if !durable.IsDiskFull(err) || !f.waitsForSpace.Load() {
 			_ = f.failure.set(fmt.Errorf("write to the ledger: %w", err))
 			break
 		}
@@ -64,10 +64,6 @@ func (f *failStopFS) modify(operation func() error) bool {
 		time.Sleep(diskFullRetryInterval)
 	}
 	return false
-}
-
-func isDiskFull(err error) bool {
-	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }
 
 func (f *failStopFS) createFile(create func() (vfs.File, error)) (vfs.File, error) {

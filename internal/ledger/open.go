@@ -76,7 +76,7 @@ func openDatabase(directory string, options Options) (*database, error) {
 		return nil, err
 	}
 	db, err := openPebble(directory, options, false)
-	if isDiskFull(err) {
+	if durable.IsDiskFull(err) {
 		if readOnly, readOnlyErr := openPebble(directory, options, true); readOnlyErr == nil {
 			options.Logger.Warn("the ledger's disk is full; it serves its stored epoch until there is free space", "error", err)
 			return readOnly, nil

@@ -21,6 +21,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/config"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/durable"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/trustfile"
@@ -177,7 +178,7 @@ func (n *node) supervise(ctx context.Context) error {
 // runOnVolume runs the services once, and returns why they stopped.
 func (n *node) runOnVolume(ctx context.Context) error {
 	dataVolume, err := volume.Open(n.config.DataDirectory, n.archive.ArchiveID)
-	if errors.Is(err, volume.ErrMissing) || errors.Is(err, syscall.ENOSPC) {
+	if errors.Is(err, volume.ErrMissing) || durable.IsDiskFull(err) {
 		return err
 	} else if err != nil {
 		return startError{err}
