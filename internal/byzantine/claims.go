@@ -13,6 +13,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/auditor"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/placement"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/repairer"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
@@ -23,44 +24,40 @@ import (
 type overclaimingHoldings struct {
 	auditor.Holdings
 	cheat     *cheat
-	getShards func(honest attestation.Inventory) attestation.ShardSet
+	getShards func() attestation.ShardSet
 }
 
 func (h overclaimingHoldings) Inventory() attestation.Inventory {
 	if h.cheat.services.Load() == nil {
 		return h.Holdings.Inventory()
 	}
-	return attestation.Inventory{Epoch: h.cheat.getLedgerState().Header.Epoch, Shards: h.getShards(h.Holdings.Inventory())}
+	return attestation.Inventory{Epoch: h.cheat.getLedgerState().Header.Epoch, Shards: h.getShards()}
 }
 
-func (c *cheat) overclaim(getShards func(honest attestation.Inventory) attestation.ShardSet) {
+// claimShards claims the shards for which the cheat is among the best rankCount servers, or all
+// shards if rankCount is 0.
+func (c *cheat) claimShards(rankCount int) {
+	getShards := sync.OnceValue(func() attestation.ShardSet {
+		table, ownIndex := placement.New(c.getLedgerState().Members, c.policy.ShardBits), placement.ServerIndex(c.findServerIndex(c.key.Public()))
+		var shards []uint32
+		for shard := range uint32(c.policy.ShardCount()) {
+			if rankCount == 0 || slices.Contains(table.RankFirst(shard, rankCount), ownIndex) {
+				shards = append(shards, shard)
+			}
+		}
+		return attestation.NewShardSet(shards...)
+	})
 	c.wrapAudited = func(holdings auditor.Holdings) auditor.Holdings { return overclaimingHoldings{holdings, c, getShards} }
+}
+
+func claimAllShards(c *cheat)      { c.claimShards(0) }
+func claimAssignedShards(c *cheat) { c.claimShards(c.policy.HolderCount) }
+
+// skipRepairs keeps the node from fetching any file that it lacks.
+func skipRepairs(c *cheat) {
 	c.wrapRepaired = func(holdings repairer.Holdings) repairer.Holdings {
 		return unrepairedHoldings{holdings, func(content.ID) bool { return true }}
 	}
-}
-
-func claimAllShards(c *cheat) {
-	shards := make([]uint32, c.policy.ShardCount())
-	for index := range shards {
-		shards[index] = uint32(index)
-	}
-	allShards := attestation.NewShardSet(shards...)
-	c.overclaim(func(attestation.Inventory) attestation.ShardSet { return allShards })
-}
-
-// claimAssignedShards keeps claiming every shard that the node has claimed since it started.
-func claimAssignedShards(c *cheat) {
-	var mutex sync.Mutex
-	var claimed attestation.ShardSet
-	c.overclaim(func(honest attestation.Inventory) attestation.ShardSet {
-		mutex.Lock()
-		defer mutex.Unlock()
-		if added := honest.Shards.Subtract(claimed); !added.IsEmpty() {
-			claimed = claimed.With(slices.Collect(added.All())...)
-		}
-		return claimed
-	})
 }
 
 // signEmptyReceipts discards each upload, and signs its receipt.

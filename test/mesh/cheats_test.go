@@ -93,6 +93,19 @@ func TestACheatingVoterIsExcludedAndNoSaveIsLost(t *testing.T) {
 	}
 }
 
+func (m *testMesh) requireNoCreditWithoutCopy(cheats []testnet.Server, files []dataset.File) {
+	m.t.Helper()
+	for _, file := range files {
+		report, err := m.selectResponsive()[0].FetchHolders(m.t.Context(), file.ID)
+		m.require(err)
+		for _, cheat := range cheats {
+			if report.Includes(cheat) && !cheat.HasObject(file.ID) {
+				m.t.Errorf("%s counts as a holder of %s, which it does not store", cheat.Name, file.Path)
+			}
+		}
+	}
+}
+
 func TestAFalseRepairerIsDistrustedAndReplaced(t *testing.T) {
 	mesh := startMesh(t, testnet.Topology{OperatorCount: 12})
 	files := mesh.publishAndWait("data", 40, drawSmallOrLarge)
@@ -109,15 +122,21 @@ func TestAFalseRepairerIsDistrustedAndReplaced(t *testing.T) {
 	// The cheats lose their credit for as long as they report a repair that they do not do.
 	mesh.waitForState(cheats, testnet.StateUnverified)
 	mesh.waitForHolders(files, mesh.policy.RepairThreshold+1)
-	for _, file := range files {
-		report, err := mesh.selectResponsive()[0].FetchHolders(t.Context(), file.ID)
-		mesh.require(err)
-		for _, cheat := range cheats {
-			if report.Includes(cheat) && !cheat.HasObject(file.ID) {
-				t.Errorf("%s counts as a holder of %s, which it only promised to repair", cheat.Name, file.Path)
-			}
-		}
-	}
+	mesh.requireNoCreditWithoutCopy(cheats, files)
+	mesh.requireSavedFiles()
+}
+
+// Three such cheats and one honest server make a quorum of receipts.
+func TestAFalseReceiptGivesNoHolderCreditAndLosesNothing(t *testing.T) {
+	mesh := startMesh(t, testnet.Topology{OperatorCount: 10})
+	mesh.require(mesh.SetByzantine("receipt-without-claiming", mesh.selectNames(7, 8, 9)...))
+	cheats := mesh.selectServers(7, 8, 9)
+	mesh.require(testnet.WaitUntilReady(mesh.newContext(), cheats))
+	mesh.waitForState(mesh.State().Servers, testnet.StateVerified)
+	files := mesh.publish("data", 40, drawSmallOrLarge)
+	mesh.waitForHolders(files, mesh.policy.RepairThreshold+1)
+	mesh.requireNoCreditWithoutCopy(cheats, files)
+	mesh.require(mesh.Kill(testnet.Names(cheats)...))
 	mesh.requireSavedFiles()
 }
 

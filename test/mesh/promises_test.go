@@ -194,6 +194,11 @@ func TestP6SamplingCatchesALossOfOnePercent(t *testing.T) {
 // with no holder credit for any of files, without interruption for two pass lifetimes.
 func (m *testMesh) requireLastingDistrust(cheats []testnet.Server, files []dataset.File) {
 	m.t.Helper()
+	// An honest server that restarts later than the cheats is verified first, which shows that
+	// neither a restart nor a slow machine explains their state.
+	control := m.selectResponsive()[0]
+	m.require(errors.Join(m.Kill(control.Name), m.Start(control.Name)))
+	m.waitForState(m.selectResponsive(), testnet.StateVerified)
 	ctx, observers := m.newContext(), m.selectObservers()
 	m.require(testnet.WaitUntilReady(ctx, m.State().Select(func(server testnet.Server) bool { return server.Byzantine != "" })))
 	lastCreditTime, lastCredit := time.Now(), errors.New("nothing observed")
