@@ -6,7 +6,7 @@ FUZZ_TIME ?= 10s
 UNRACED_PACKAGES = $(sort $(dir $(shell grep -rlE --include='*_test.go' '^//go:build .*!race' .)))
 GOLANGCI_LINT := .tools/golangci-lint
 
-.PHONY: simulate simulate-mutations install release update-golden build format lint test fuzz demo check clean
+.PHONY: verifier simulate simulate-mutations install release update-golden build format lint test fuzz demo check clean
 
 build:
 	CGO_ENABLED=0 go build -trimpath -ldflags '-X main.version=$(VERSION)' -o bin/ ./cmd/...
@@ -33,6 +33,13 @@ simulate:
 # Removes each safety rule in turn, and requires that the simulator finds a violation.
 simulate-mutations:
 	go test -tags mutation ./internal/simulation -run Removed -v -timeout 0
+
+verifier/node_modules: verifier/package-lock.json
+	cd verifier && npm ci --no-audit --no-fund --ignore-scripts && touch node_modules
+
+# Lints the independent JavaScript verifier, and runs it on the shared test vectors.
+verifier: verifier/node_modules
+	cd verifier && npm run lint && npm test
 
 $(GOLANGCI_LINT): tools/go.mod
 	go build -C tools -o ../$@ github.com/golangci/golangci-lint/v2/cmd/golangci-lint

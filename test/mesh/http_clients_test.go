@@ -17,6 +17,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/config"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testnet"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testnet/dataset"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testprogram"
 )
 
 // startGateway runs `mirrormesh gateway` with firstServer as its first contact, and returns its URL.
@@ -40,9 +41,7 @@ func (m *testMesh) startGateway(firstServer testnet.Server) string {
 // runClient runs a third-party HTTP client in directory, and returns directory.
 func runClient(t *testing.T, directory string, arguments ...string) string {
 	t.Helper()
-	if _, err := exec.LookPath(arguments[0]); err != nil {
-		t.Skipf("%s is not installed", arguments[0])
-	}
+	testprogram.Require(t, arguments[0])
 	command := exec.CommandContext(t.Context(), arguments[0], arguments[1:]...)
 	command.Dir, command.Env = directory, []string{"HOME=" + t.TempDir(), "LANG=C.UTF-8"}
 	if output, err := command.CombinedOutput(); err != nil {

@@ -1,0 +1,123 @@
+// The structures of docs/formats/{signing,membership,certificate,attestation,evidence}.md.
+import { boolean, bytes, int64, list, optional, structure, text, tuple, uint32, uint64, uint8 } from "./schema.js";
+import { shardSet } from "./shards.js";
+
+const hash = bytes(32);
+const key = bytes(32);
+const incarnation = bytes(16);
+const signature = bytes(64);
+const flag = optional(boolean);
+
+const envelope = structure({ signer: key, payload: bytes(), signature });
+
+const membership = structure({
+  adminKeys: list(key),
+  adminThreshold: uint64,
+  adminRevision: optional(uint64),
+  publishers: list(structure({ key, revoked: flag })),
+  operators: list(
+    structure({
+      key,
+      name: text,
+      prefix: text,
+      capacity: uint64,
+      serverQuota: uint64,
+      voterKey: key,
+      voterEpoch: optional(uint64),
+      voterCandidates: optional(list(key)),
+      revision: optional(uint64),
+      removed: flag,
+      needsApproval: flag,
+      voteBarred: flag,
+    }),
+  ),
+  servers: list(structure({ key, name: text, operatorIndex: uint32, state: optional(uint8), voteSuspended: flag })),
+  purges: optional(list(structure({ id: hash, epoch: uint64 }))),
+});
+
+// No check here depends on the value of a policy parameter.
+const policy = structure(Object.fromEntries(Array.from({ length: 27 }, (_, index) => [`parameter${index + 1}`, uint64])));
+
+export const genesis = structure({ version: uint64, name: text, policy, members: membership });
+
+export const header = structure({
+  epoch: uint64,
+  parentHash: hash,
+  manifestRoot: hash,
+  membershipRoot: hash,
+  voterSetHash: hash,
+  nextVoterSetHash: hash,
+  changeSetHash: hash,
+  time: int64,
+  fileCount: uint64,
+  byteCount: uint64,
+});
+
+export const vote = structure({ type: uint8, incarnation, epoch: uint64, round: uint64, headerHash: hash });
+
+export const certificate = structure({
+  header,
+  commits: structure({ round: uint64, signatures: list(tuple({ voterIndex: uint32, incarnation, signature })) }),
+});
+
+export const chain = structure({
+  transitions: optional(list(structure({ certificate, voters: list(key) }))),
+  latest: certificate,
+});
+
+const verdict = tuple({
+  server: uint32,
+  outcome: uint8,
+  age: uint32,
+  epoch: uint64,
+  claim: bytes(16),
+  samples: list(tuple({ id: hash, chunkIndex: int64 })),
+});
+
+const repair = structure({
+  shard: uint32,
+  startTime: optional(int64),
+  storedCount: optional(uint32),
+  totalCount: optional(uint32),
+  remainingBytes: optional(uint64),
+  cursor: optional(uint64),
+  epoch: optional(uint64),
+});
+
+export const attestation = structure({
+  incarnation,
+  sequence: uint64,
+  time: int64,
+  epoch: uint64,
+  headerHash: hash,
+  manifestRoot: hash,
+  publicURL: text,
+  peerAddress: text,
+  inventory: structure({ epoch: uint64, shards: shardSet, missing: optional(list(hash)) }),
+  verdicts: optional(list(verdict)),
+  repairs: optional(list(repair)),
+  full: flag,
+  draining: flag,
+  scrubbing: flag,
+  duplicate: optional(structure({ incarnation, sequence: uint64, firstSequence: uint64 })),
+});
+
+export const answer = structure({
+  id: hash,
+  chunkIndex: int64,
+  status: uint8,
+  size: optional(int64),
+  proof: optional(structure({ chunk: bytes(), path: list(hash) })),
+});
+
+export const response = structure({ challengeHash: hash, incarnation, epoch: uint64, time: int64, answers: list(answer) });
+
+export const evidence = structure({
+  version: uint64,
+  archiveID: hash,
+  kind: uint8,
+  response: optional(envelope),
+  votes: optional(list(envelope)),
+  attestations: optional(list(envelope)),
+  header: optional(header),
+});
