@@ -1,0 +1,217 @@
+package history
+
+import (
+	"slices"
+	"strings"
+)
+
+// reconnectTime is how long after a partition a server or client may still be behind.
+const reconnectTime = 30 * second
+
+// file holds the writes of one path. Its state n is the result of its first n writes.
+type file struct {
+	writes   []*Event
+	contents map[int][]byte
+}
+
+func (f *file) getContent(state int) []byte {
+	if f.contents[state] == nil {
+		write := f.writes[state-1].Write
+		f.contents[state] = GenerateContent(write.Path, write.Version, write.Size)
+	}
+	return f.contents[state]
+}
+
+func (f *file) isLive(state int) bool { return state > 0 && !f.writes[state-1].Write.IsRetirement }
+
+// countWrites returns the state after the last write that satisfies isSelected.
+func (f *file) countWrites(isSelected func(*Event) bool) int {
+	for state := len(f.writes); state > 0; state-- {
+		if isSelected(f.writes[state-1]) {
+			return state
+		}
+	}
+	return 0
+}
+
+// checkFiles checks each read and listing against the writes of its path.
+func (c *checker) checkFiles() {
+	files, reads := map[string]*file{}, map[string][]*Event{}
+	var listings []*Event
+	for _, event := range c.events {
+		switch {
+		case event.Write != nil:
+			if files[event.Write.Path] == nil {
+				files[event.Write.Path] = &file{contents: map[int][]byte{}}
+			}
+			files[event.Write.Path].writes = append(files[event.Write.Path].writes, event)
+		case event.Read != nil && (event.Read.Client != "" || c.isHonest(event.Read.Server, event.End)):
+			reads[event.Read.Path] = append(reads[event.Read.Path], event)
+		case event.Listing != nil:
+			listings = append(listings, event)
+		}
+	}
+	for path, events := range reads {
+		if files[path] == nil {
+			c.reportViolation(PromiseRightBytes, events[0], "the record has a read of %s and no write", path)
+		}
+	}
+	for _, event := range listings {
+		for name := range event.Listing.Digests {
+			if files[event.Listing.Directory+"/"+name] == nil {
+				c.reportViolation(PromiseSaved, event, "epoch %d lists %s, which nobody published", event.Listing.Epoch, name)
+			}
+		}
+	}
+	for path, f := range files {
+		slices.SortFunc(f.writes, func(a, b *Event) int { return a.Write.Version - b.Write.Version })
+		digests := make([]string, len(f.writes)+1)
+		for index, event := range f.writes {
+			if f.isLive(index + 1) {
+				digests[index+1] = ComputeDigest(f.getContent(index + 1))
+			}
+			if certified := event.Write.CertifiedDigest; certified != "" && certified != digests[index+1] {
+				c.reportViolation(PromiseSaved, event, "the save certificate of %s proves %q, expected %s", path, certified, digests[index+1])
+			}
+		}
+		for _, event := range listings {
+			c.checkListing(event, path, f, digests)
+		}
+		for _, event := range reads[path] {
+			c.checkRead(event, f)
+		}
+		f.contents = nil
+	}
+}
+
+// checkListing checks P3: an epoch shows each write that it or an earlier epoch acknowledged.
+func (c *checker) checkListing(event *Event, path string, f *file, digests []string) {
+	name, ok := strings.CutPrefix(path, event.Listing.Directory+"/")
+	if !ok {
+		return
+	}
+	oldest := f.countWrites(func(write *Event) bool { return write.Write.Epoch != 0 && write.Write.Epoch <= event.Listing.Epoch })
+	newest := max(oldest, f.countWrites(func(write *Event) bool { return write.Start <= event.End }))
+	if actual := event.Listing.Digests[name]; !slices.Contains(digests[oldest:newest+1], actual) {
+		c.reportViolation(PromiseSaved, event, "epoch %d lists %s with digest %q, expected one of %q", event.Listing.Epoch, path, actual, digests[oldest:newest+1])
+	} else if oldest > 0 {
+		c.report.addCase(PromiseSaved)
+	}
+}
+
+// explainsRead reports whether a file in state gives the outcome and the bytes of read.
+func (f *file) explainsRead(state int, read *Read) bool {
+	isLive := f.isLive(state) && (read.Hash == "" || state == read.Version)
+	isUnknown := state == 0 || (read.Hash != "" && state < read.Version)
+	switch {
+	case read.Outcome == OutcomeNotFound:
+		return isUnknown && read.ByteCount == 0
+	case read.Outcome == OutcomeRetired && read.ByteCount == 0:
+		return !isLive && !isUnknown
+	case !isLive:
+		return false
+	}
+	content := f.getContent(state)
+	expected := content[min(read.Offset, int64(len(content))):]
+	if read.Length > 0 {
+		expected = expected[:min(read.Length, int64(len(expected)))]
+	}
+	if read.Outcome != OutcomeOK {
+		expected = expected[:min(read.ByteCount, int64(len(expected)))]
+	}
+	return read.ByteCount == int64(len(expected)) && read.Digest == ComputeDigest(expected)
+}
+
+func (c *checker) checkRead(event *Event, f *file) {
+	read, route, source := event.Read, "library", "library client "+event.Read.Client
+	if read.Client == "" {
+		route, source = "http", c.getName(read.Server)
+	}
+	c.report.ReadCounts[route+"_"+read.Outcome]++
+	if read.EpochAfter < read.EpochBefore {
+		c.reportViolation(PromiseNoOlderEpoch, event, "%s went from epoch %d to %d", source, read.EpochBefore, read.EpochAfter)
+	}
+	if read.Outcome == OutcomeError {
+		if c.mustSucceed(event) {
+			c.reportViolation(ProgressReads, event, "%s failed to read %s after %d ms: %s", source, read.Path, event.End-event.Start, read.Error)
+		}
+		if read.ByteCount == 0 {
+			return
+		}
+	} else if c.report.addCase(ProgressReads); read.Outcome == OutcomeOK {
+		c.report.addSample(FigureRead, event.End-event.Start)
+	}
+	state := f.countWrites(func(write *Event) bool { return write.Start <= event.End })
+	for state >= 0 && !f.explainsRead(state, read) {
+		state--
+	}
+	acknowledged := f.countWrites(func(write *Event) bool { return write.Write.Epoch != 0 && write.End < event.Start })
+	switch {
+	case state < 0 && read.ByteCount == 0 && read.Outcome != OutcomeOK:
+		c.reportViolation(PromiseSaved, event, "%s reports %s as %s, which no write explains", source, read.Path, read.Outcome)
+		return
+	case state < 0:
+		c.reportViolation(PromiseRightBytes, event, "%s delivered bytes that match no version: %+v", source, *read)
+		return
+	case read.ByteCount > 0:
+		c.report.addCase(PromiseRightBytes)
+	}
+	if state < acknowledged {
+		c.checkStaleRead(event, source, f.writes[state])
+	} else if acknowledged > 1 {
+		c.report.addCase(PromiseRetirement)
+	} else {
+		c.report.addCase(PromiseReadAfterSave)
+	}
+}
+
+// checkStaleRead judges a read that does not show missed, a write acknowledged before it started.
+// A source that has shown the write's epoch has no excuse. Otherwise "not found" needs a partition,
+// and old bytes need a partition or an age below the documented three epoch intervals.
+func (c *checker) checkStaleRead(event *Event, source string, missed *Event) {
+	read, age := event.Read, event.Start-missed.End
+	server, knownEpoch := -1, read.EpochBefore
+	if read.Client == "" {
+		server = read.Server
+		if previous := c.findAnswer(server, event.Start-c.clockSkew-1); previous != nil && c.isUp(server, previous.End, event.End) {
+			knownEpoch = previous.Status.Epoch
+		}
+	}
+	promise, maxAge := PromiseRetirement, c.scaleInterval(3*minute)
+	if read.ByteCount == 0 {
+		promise, maxAge = PromiseReadAfterSave, 0
+	}
+	isPartitioned := c.mayBePartitioned(server, event.Start-reconnectTime, event.End)
+	if !isPartitioned {
+		c.report.addSample(FigureStaleness, age)
+	}
+	if knownEpoch >= missed.Write.Epoch || (!isPartitioned && age > maxAge) {
+		c.reportViolation(promise, event, "%s, known to hold epoch %d, answered %s for %s %d ms after epoch %d acknowledged version %d",
+			source, knownEpoch, read.Outcome, read.Path, age, missed.Write.Epoch, missed.Write.Version)
+	}
+}
+
+// mustSucceed reports whether the record proves that a source of the file was reachable: a known
+// holder was up, or fewer operators were failing than a save needs.
+func (c *checker) mustSucceed(event *Event) bool {
+	read, from := event.Read, event.Start-c.scaleInterval(90*second)
+	isSource := func(server int) bool { return c.isUp(server, max(from, c.advances[0].End+c.getMaxGap()), event.End) }
+	if read.Client == "" {
+		if _, isConnected := c.findConnection(read.Server, event.Start-reconnectTime, event.End); !isConnected {
+			return false
+		}
+	}
+	for observer := range c.answers {
+		changes := c.holders[holdersKey{read.Path, observer}]
+		count := len(changes)
+		for count > 0 && changes[count-1].End > event.Start {
+			count--
+		}
+		if count > 0 && slices.ContainsFunc(changes[count-1].Holders.Servers, func(holder int) bool {
+			return isSource(holder) && (read.Client != "" || c.areConnected(holder, read.Server, event.Start-reconnectTime, event.End))
+		}) {
+			return true
+		}
+	}
+	return c.countOperators(func(server int) bool { return !isSource(server) }) < minHolderCount && !c.mayBePartitioned(-1, from, event.End)
+}
