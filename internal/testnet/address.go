@@ -91,7 +91,8 @@ func leaseLoopbackListeners(directory string, serverCount int) (listeners []List
 			return nil, "", fmt.Errorf("servers=%d exceeds %d, the limit on %s", serverCount, portBlockSize/portsPerServer, runtime.GOOS)
 		}
 	}
-	leaseDirectory := filepath.Join(os.TempDir(), fmt.Sprintf("mirrormesh-testnet-leases-%d", os.Getuid()))
+	// The addresses belong to the machine, so the path must not depend on TMPDIR.
+	leaseDirectory := fmt.Sprintf("/tmp/mirrormesh-testnet-leases-%d", os.Getuid())
 	if err := os.MkdirAll(leaseDirectory, 0o700); err != nil {
 		return nil, "", err
 	}
@@ -100,7 +101,7 @@ func leaseLoopbackListeners(directory string, serverCount int) (listeners []List
 		return nil, "", err
 	}
 	defer unlock()
-	// Starting from a hash of directory separates meshes whose temporary directories differ too.
+	// Starting from a hash of directory separates the meshes of different users too.
 	firstBlock := hashToIndex(directory, blockCount)
 	for offset := range blockCount {
 		block := (firstBlock + offset) % blockCount
