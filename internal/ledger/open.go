@@ -9,6 +9,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/durable"
 )
 
 const memtableBytes = 4 << 20
