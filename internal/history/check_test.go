@@ -64,7 +64,7 @@ var doctoredHistories = []struct {
 	name, expected string
 	edit           func(*fixture)
 }{
-	{"offline server excluded", PromiseEvidence, func(f *fixture) { f.setState(200, fixtureSeconds, offlineServer, StateExcluded) }},
+	{"offline server excluded", PromiseEvidence, func(f *fixture) { f.setState(990, fixtureSeconds, offlineServer, StateExcluded) }},
 	{"no evidence", PromiseEvidence, func(f *fixture) { f.deleteEvents(func(event Event) bool { return event.Evidence != nil }) }},
 	{"invalid evidence", PromiseEvidence, editPayload(20, getEvidence, func(found *Evidence) { found.Error = "invalid" })},
 	{"more exclusions than cheats", PromiseEvidence, func(f *fixture) { f.editStatus(990, 991, 4, func(status *Status) { status.ExcludedCount = 2 }) }},
