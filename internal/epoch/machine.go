@@ -163,7 +163,9 @@ func (m *Machine) receive(from signing.PublicKey, message *Message) error {
 func (m *Machine) receiveFromLaterEpoch(from signing.PublicKey, message *Message) {
 	// The next proposer may overtake the certificate that this voter is about to receive.
 	isCertificateExpected := message.Epoch == m.epoch+1 && m.round.hasPrepared && message.Kind != KindPosition && !message.IsResent
-	if !isCertificateExpected {
+	if message.Kind == KindDecision {
+		m.hintEpoch(from, message.Epoch)
+	} else if !isCertificateExpected {
 		m.hintEpoch(from, message.Epoch-1)
 	}
 	if message.Kind != KindQuery && (message.Epoch == m.epoch+1 || message.Kind == KindAnswer) && slices.Contains(m.voters, from) {

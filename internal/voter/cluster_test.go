@@ -129,11 +129,11 @@ func (c *cluster) saveFile(serverIndex int, timeout time.Duration) {
 	}
 }
 
-// findProposer returns the server that proposes next, in the view of a voter.
-func (c *cluster) findProposer(voterServerIndex int) int {
-	s := c.servers[voterServerIndex]
+// findProposer returns the server that proposes roundOffset rounds from now, in the view of server 0.
+func (c *cluster) findProposer(roundOffset uint64) int {
+	s := c.servers[0]
 	status, state := s.Status(), s.ledger.Current()
-	serverIndex, _ := state.Members.FindServer(state.Voters[epoch.ProposerIndex(status.Epoch, status.Round, len(state.Voters))])
+	serverIndex, _ := state.Members.FindServer(state.Voters[epoch.ProposerIndex(status.Epoch, status.Round+roundOffset, len(state.Voters))])
 	return serverIndex
 }
 

@@ -42,15 +42,14 @@ func (n interceptingNetwork) Handle(method string, options transport.Options, ha
 	n.Network.Handle(method, options, handler)
 }
 
-// runWithFaultyProposer makes the next proposer of a settled mesh answer requests with respond,
-// which returns false to pass one on, and saves a file through a server that does not vote.
-func runWithFaultyProposer(t *testing.T, timeout time.Duration, respond func(ctx context.Context, method string) ([]byte, bool)) {
-	var faultyIndex atomic.Int64
-	faultyIndex.Store(-1)
+// runWithFaultyProposers makes the next faultyCount proposers of a settled mesh answer requests with
+// respond, which returns false to pass one on, and saves a file through a server that does not vote.
+func runWithFaultyProposers(t *testing.T, faultyCount uint64, timeout time.Duration, respond func(ctx context.Context, method string) ([]byte, bool)) {
+	var isFaulty [11]atomic.Bool
 	configure := func(serverIndex int, config *Config) {
 		config.Network = interceptingNetwork{Network: config.Network, wrap: func(method string, handler transport.Handler) transport.Handler {
 			return func(ctx context.Context, from signing.PublicKey, request []byte) ([]byte, error) {
-				if faultyIndex.Load() == int64(serverIndex) {
+				if isFaulty[serverIndex].Load() {
 					if response, isHandled := respond(ctx, method); isHandled {
 						return response, nil
 					}
@@ -59,23 +58,27 @@ func runWithFaultyProposer(t *testing.T, timeout time.Duration, respond func(ctx
 			}
 		}}
 	}
-	runCluster(t, 7, 8, configure, func(c *cluster) {
+	runCluster(t, len(isFaulty)-1, len(isFaulty), configure, func(c *cluster) {
 		c.saveFile(1, noTimeout)
 		time.Sleep(5 * time.Second)
-		faultyIndex.Store(int64(c.findProposer(0)))
+		for roundOffset := range faultyCount {
+			isFaulty[c.findProposer(roundOffset)].Store(true)
+		}
 		c.saveFile(1, timeout)
 	})
 }
 
-func TestPausedProposerCostsNoRoundTimeout(t *testing.T) {
-	runWithFaultyProposer(t, 2*noTimeout/3, func(ctx context.Context, _ string) ([]byte, bool) {
-		<-ctx.Done()
-		return nil, true
-	})
+func TestPausedProposersCostNoRoundTimeout(t *testing.T) {
+	for _, pausedCount := range []uint64{1, 3} {
+		runWithFaultyProposers(t, pausedCount, 2*noTimeout/3, func(ctx context.Context, _ string) ([]byte, bool) {
+			<-ctx.Done()
+			return nil, true
+		})
+	}
 }
 
 func TestChangeSurvivesACensoringProposer(t *testing.T) {
-	runWithFaultyProposer(t, 2*time.Second, func(_ context.Context, method string) ([]byte, bool) {
+	runWithFaultyProposers(t, 1, 2*time.Second, func(_ context.Context, method string) ([]byte, bool) {
 		return signing.Encode(epoch.Position{}), method == MethodSubmit
 	})
 }

@@ -24,6 +24,9 @@ const (
 type watchdog struct {
 	deadline  time.Duration
 	wakeCount int
+	// followsWake is set if the previous epoch needed a wake message. Its proposer may have
+	// omitted the change, and proposes again if its round was not round 0.
+	followsWake bool
 }
 
 // Enqueue offers a change that every voter receives by gossip, such as evidence, to this
@@ -93,16 +96,20 @@ func (s *Service) probeProposers() {
 		return
 	}
 	s.probed = position
+	s.probeLookahead(s.config.Policy.RoundTimeout)
+}
+
+func (s *Service) probeLookahead(maxAge time.Duration) {
 	for offset := range uint64(lookaheadCount) {
-		s.probeProposer(offset, s.config.Policy.RoundTimeout)
+		s.probeProposer(offset, maxAge)
 	}
 }
 
-// wake starts this voter's round timer, and checks that the proposer runs.
+// wake starts this voter's round timer, and checks which of the next proposers run.
 func (s *Service) wake() {
 	s.perform(s.machine.Wake(s.getElapsed()))
 	if !s.machine.Position().HasProposal {
-		s.probeProposer(0, s.config.Policy.RoundTimeout/4)
+		s.probeLookahead(s.config.Policy.RoundTimeout / 4)
 	}
 }
 
@@ -116,11 +123,15 @@ func (s *Service) watchPool() {
 	if state.deadline == epoch.Never {
 		state.deadline = now + s.config.Policy.RoundTimeout/2
 	}
-	// A round that is skipped in advance ends within moments, and needs no wake message.
-	if state.wakeCount == 0 && s.isSuspected(s.parent.Members, s.getProposer(0)) {
+	// The short delay lets an honest proposal arrive, or a round that is skipped in advance end.
+	if state.wakeCount == 0 && (state.followsWake || s.isSuspected(s.parent.Members, s.getProposer(0))) {
 		state.deadline = min(state.deadline, now+s.config.Policy.RoundTimeout/16)
 	}
 	if now < state.deadline {
+		return
+	}
+	if state.followsWake && s.machine.Position().HasProposal {
+		*state = watchdog{deadline: now + s.config.Policy.RoundTimeout/2}
 		return
 	}
 	// Drop certified and rejected changes up to the first that is still pending.

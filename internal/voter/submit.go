@@ -117,23 +117,20 @@ func (u *submission) searchNewEpochs() uint64 {
 }
 
 // forwardUntil sends the change to more and more upcoming proposers until the next epoch.
-// The first one proposes it. The second wakes the voters if the first does not, and replaces it.
+// The first one proposes it. The others wake the voters if it does not, and replace it.
 func (u *submission) forwardUntil(ctx context.Context, ledgerChanged <-chan struct{}) error {
 	s := u.service
 	state := s.config.Ledger.Current()
 	if u.request == nil {
 		u.request = signing.Encode(SubmitRequest{Epoch: state.Header.Epoch, Change: u.change})
 	}
-	start, targetCount := epoch.Position{Epoch: state.Header.Epoch + 1}, 2
-	if len(u.request) > epoch.MaxInlineBytes {
-		targetCount = 1
-	}
+	start := epoch.Position{Epoch: state.Header.Epoch + 1}
 	u.failedVoters = nil
 	firstDelay := s.config.Policy.RoundTimeout/4 + time.Duration(len(u.request))*time.Second/submitBytesPerSecond
 	retry := time.NewTimer(firstDelay)
 	defer retry.Stop()
 	for retryCount := 0; ; {
-		u.sendToProposers(ctx, state, start, targetCount+retryCount)
+		u.sendToProposers(ctx, state, start, u.getTargetCount(retryCount))
 		select {
 		case <-ctx.Done():
 			return fmt.Errorf("submit change: %s: %w", s.Status().Explanation, ctx.Err())
@@ -151,6 +148,15 @@ func (u *submission) forwardUntil(ctx context.Context, ledgerChanged <-chan stru
 			u.followReply(ctx, state, reply)
 		}
 	}
+}
+
+// getTargetCount returns how many proposers get the change. A paused one looks reachable, so
+// a small change goes to several at once, and each retry doubles their number.
+func (u *submission) getTargetCount(retryCount int) int {
+	if len(u.request) > epoch.MaxInlineBytes {
+		return 1 + retryCount
+	}
+	return lookaheadCount << min(retryCount, maxRetryShift-1)
 }
 
 // followReply sends the change to the proposer that a voter's position names. The position is unproven.
