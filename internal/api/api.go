@@ -36,6 +36,8 @@ const (
 
 // Catchup fetches what the ledger lacks from peers.
 type Catchup interface {
+	// Ready is closed once the ledger has the newest epoch that peers can prove.
+	Ready() <-chan struct{}
 	// Refresh waits, for a bounded time, for a newer epoch if a peer has one.
 	Refresh(ctx context.Context) error
 	// Certificate returns the certificate of a past epoch.
@@ -100,6 +102,19 @@ func New(config Config) *Handler {
 	return h
 }
 
+// callIfReady refuses a request until the server has caught up, since an old or empty disk would
+// give old answers. Peers bootstrap from the identity, so that route answers at once.
+func (h *Handler) callIfReady(serve endpoint, request *http.Request) (any, error) {
+	select {
+	case <-h.config.Catchup.Ready():
+	default:
+		if request.URL.Path != protocol.IdentityRoute {
+			return nil, newStatusError(http.StatusServiceUnavailable, "the server is starting, and has not yet caught up with its peers")
+		}
+	}
+	return serve(request)
+}
+
 func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	h.mux.ServeHTTP(writer, request)
 }
@@ -130,7 +145,7 @@ func (h *Handler) classifyError(pattern string, err error) (int, string) {
 
 func (h *Handler) handleCBOR(pattern string, serve endpoint) {
 	h.mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
-		if value, err := serve(request); err != nil {
+		if value, err := h.callIfReady(serve, request); err != nil {
 			status, text := h.classifyError(pattern, err)
 			h.writeResponse(writer, pattern, status, "text/plain; charset=utf-8", []byte(text+"\n"))
 		} else {
@@ -142,7 +157,7 @@ func (h *Handler) handleCBOR(pattern string, serve endpoint) {
 func (h *Handler) handleJSON(pattern string, serve endpoint) {
 	h.mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
 		status, body := http.StatusOK, []byte(nil)
-		value, err := serve(request)
+		value, err := h.callIfReady(serve, request)
 		if encoded, ok := value.(json.RawMessage); ok {
 			body = encoded
 		} else if err == nil {

@@ -2,6 +2,7 @@ package api_test
 
 import (
 	"bytes"
+	"encoding/base64"
 	"encoding/json"
 	"net/http"
 	"net/http/httptest"
@@ -98,6 +99,20 @@ func TestBadRequestsNameTheCause(t *testing.T) {
 		if actual := sendRequest(mesh, method, test.target, test.body); actual.Code != test.expectedStatus || !strings.Contains(actual.Body.String(), test.expectedText) {
 			t.Errorf("%s %s: status=%d body=%q, expected %d and %q", method, test.target, actual.Code, actual.Body, test.expectedStatus, test.expectedText)
 		}
+	}
+}
+
+func TestStartingServerAnswersOnlyItsIdentity(t *testing.T) {
+	mesh := apitest.Start(t, 1)
+	mesh.Servers[0].IsStarting.Store(true)
+	smallQuery := protocol.SmallQueryRoute + base64.RawURLEncoding.EncodeToString(signing.Encode(protocol.Query{}))
+	for _, target := range []string{"/v1/status", "/v1/epoch", "/v1/servers", "/v1/attestations", smallQuery} {
+		if actual := sendRequest(mesh, http.MethodGet, target, nil); actual.Code != http.StatusServiceUnavailable {
+			t.Errorf("GET %s: status=%d, expected 503", target, actual.Code)
+		}
+	}
+	if actual := getJSON[protocol.IdentityReport](t, mesh, "/v1/identity"); actual.PublicURL != mesh.Servers[0].URL {
+		t.Errorf("identity = %+v, expected publicURL=%s", actual, mesh.Servers[0].URL)
 	}
 }
 

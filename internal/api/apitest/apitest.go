@@ -62,6 +62,8 @@ type Fault func(writer http.ResponseWriter, request *http.Request, honest http.H
 type Server struct {
 	URL     string
 	Handler *api.Handler
+	// IsStarting makes the server act as one that has not caught up yet.
+	IsStarting atomic.Bool
 
 	mesh     *Mesh
 	ledger   *ledger.Ledger
@@ -230,6 +232,14 @@ type peers struct{ server *Server }
 func (peers) Refresh(context.Context) error        { return nil }
 func (peers) Attestations() []attestation.Verified { return nil }
 func (peers) Now() time.Time                       { return time.Now() }
+
+func (p peers) Ready() <-chan struct{} {
+	ready := make(chan struct{})
+	if !p.server.IsStarting.Load() {
+		close(ready)
+	}
+	return ready
+}
 
 func (p peers) Certificate(_ context.Context, epoch uint64) (certificate.Certificate, error) {
 	return p.server.ledger.Certificate(epoch)
