@@ -11,7 +11,7 @@ import (
 
 const (
 	initialHedgeDelay = 100 * time.Millisecond
-	minHedgeDelay     = 2 * time.Millisecond
+	minHedgeDelay     = 10 * time.Millisecond
 	maxHedgeDelay     = time.Second
 	// largeHedgeDelay is the shortest hedge delay of a request with a large or a slow answer.
 	largeHedgeDelay = 250 * time.Millisecond

@@ -23,6 +23,8 @@ type view struct {
 	trace  *protocol.Trace
 	// answer has the unverified parts. It is zero if the cache answered.
 	answer protocol.Answer
+	// source is the server that sent answer.
+	source *server
 	// others holds the remaining answers of a poll.
 	others []*view
 }
@@ -68,9 +70,12 @@ func (c *Client) sendQuery(ctx context.Context, target *server, pending *pending
 	}
 	result, err := c.verifyAnswer(pending, answer)
 	if err != nil && !errors.Is(err, certificate.ErrOlderEpoch) {
-		err = fmt.Errorf("%w: %w", ErrVerification, err)
+		return nil, fmt.Errorf("%w: %w", ErrVerification, err)
+	} else if err != nil {
+		return nil, err
 	}
-	return result, err
+	result.source = target
+	return result, nil
 }
 
 func (c *Client) verifyAnswer(pending *pendingQuery, answer protocol.Answer) (*view, error) {
@@ -142,6 +147,9 @@ func (c *Client) pollOperators(ctx context.Context, query protocol.Query, isFina
 		return nil, err
 	}
 	c.epochs.markConfirmed()
+	if best.header.Epoch > pending.base.Header.Epoch {
+		c.servers.preferred.Store(best.source)
+	}
 	best.others = slices.DeleteFunc(all, func(other *view) bool { return other == best })
 	return best, nil
 }

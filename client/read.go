@@ -58,11 +58,20 @@ func (c *Client) Read(ctx context.Context, reference string, options ReadOptions
 		confirmPath := target.path != "" && resolutionCount < maxResolutionCount
 		result, err := c.readResolved(ctx, resolved, options, confirmPath, output)
 		claim, isStale := errors.AsType[*download.StaleError](err)
-		if !isStale {
+		switch {
+		case isStale:
+			resolved, err = c.checkStaleClaim(ctx, target, options.Epoch, resolved, claim)
+		case errors.Is(err, ErrRetired) && target.path != "" && options.Epoch == 0:
+			// The bytes are retired, but the path may have been replaced and still be live.
+			resolved, err = c.resolveRemotely(ctx, target, 0, true)
+			if err == nil && (result.ByteCount > 0 || !confirmPath) {
+				err = fmt.Errorf("%s: %w: the file was replaced during the read", target, ErrUnavailable)
+			}
+		default:
 			return result, err
 		}
-		if resolved, err = c.checkStaleClaim(ctx, target, options.Epoch, resolved, claim); err != nil {
-			return ReadResult{}, err
+		if err != nil {
+			return result, err
 		}
 	}
 }

@@ -122,6 +122,23 @@ func TestWarmReadFollowsPublishReplaceAndRetire(t *testing.T) {
 	}
 }
 
+func TestReplacedPathIsNotReportedAsRetired(t *testing.T) {
+	mesh := apitest.Start(t, 1)
+	mesh.Publish(map[string][]byte{"file": []byte("first")})
+	reader := openReader(t, mesh, client.Options{})
+	warmUp(t, mesh, reader, "file")
+	mesh.Publish(map[string][]byte{"file": []byte("second")})
+	// No holder of the first version is left to say that the path has changed.
+	firstID := content.DescribeBytes([]byte("first")).ID.String()
+	mesh.Servers[0].SetFault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+		if strings.HasSuffix(request.URL.Path, firstID) {
+			honest = http.NotFoundHandler()
+		}
+		honest.ServeHTTP(writer, request)
+	})
+	checkRead(t, reader, "file", []byte("second"))
+}
+
 func TestReadFindsFileWithoutAuditedHolder(t *testing.T) {
 	mesh := apitest.Start(t, 4)
 	mesh.SetStatuses(func(status *audit.ServerStatus) {

@@ -35,10 +35,9 @@ func (s *server) hasRecentFailure() bool {
 // serverPool orders the servers to ask. It keeps the seeds, which the user supplied, apart from
 // the servers that a holder map named, so that a false map cannot displace the seeds.
 type serverPool struct {
-	// first is Options.ServerURL, or nil.
-	first *server
 	seeds []*server
-	// preferred is the last server to answer. Asking it again reuses its connection.
+	// preferred is the last server to answer. It has the root that it sent, which a server that
+	// skipped that epoch lacks, and asking it again reuses its connection.
 	preferred atomic.Pointer[server]
 	// latency is a moving average of the time of small queries, in nanoseconds.
 	latency atomic.Int64
@@ -52,33 +51,28 @@ type serverPool struct {
 func newServerPool(firstURL string, seedURLs []string) (*serverPool, error) {
 	pool := new(serverPool)
 	if firstURL != "" {
-		parsed, err := trustfile.ParseServerURL(firstURL)
-		if err != nil {
+		var err error
+		if firstURL, err = trustfile.ParseServerURL(firstURL); err != nil {
 			return nil, fmt.Errorf("%w: %w", ErrInvalidArgument, err)
 		}
-		pool.first = &server{url: parsed}
-		pool.seeds = append(pool.seeds, pool.first)
-		pool.preferred.Store(pool.first)
+		pool.seeds = append(pool.seeds, &server{url: firstURL})
+		pool.preferred.Store(pool.seeds[0])
 	}
 	for _, url := range seedURLs {
-		if pool.first == nil || url != pool.first.url {
+		if url != firstURL {
 			pool.seeds = append(pool.seeds, &server{url: url})
 		}
 	}
 	return pool, nil
 }
 
-// setLearned replaces the learned servers. The first call also releases the preferred seed, so
-// that long-lived clients spread over the whole mesh.
+// setLearned replaces the learned servers.
 func (p *serverPool) setLearned(mirrors []download.Mirror) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	existing := make(map[string]*server, len(p.seeds)+len(p.learned))
 	for _, known := range slices.Concat(p.seeds, p.learned) {
 		existing[known.url] = known
-	}
-	if len(p.learned) == 0 {
-		p.preferred.Store(p.first)
 	}
 	p.learned = make([]*server, len(mirrors))
 	for index, mirror := range mirrors {
@@ -119,9 +113,7 @@ func (p *serverPool) selectNext(tried []*server, usePreferred bool) *server {
 
 // recordWinner notes which server answered a request, and how soon.
 func (p *serverPool) recordWinner(plan askPlan, winner *server, elapsed time.Duration) {
-	if !plan.isRandom {
-		p.preferred.Store(winner)
-	}
+	p.preferred.Store(winner)
 	if p.hedgeDebt.Load() > 0 {
 		p.hedgeDebt.Add(-1)
 	}

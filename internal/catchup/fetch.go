@@ -19,6 +19,8 @@ import (
 const (
 	// maxReplayedEpochCount is the largest gap that is closed with change sets instead of pages.
 	maxReplayedEpochCount = 8
+	// maxLargeReplayedEpochCount replaces it under a large quorum, since an import checks one certificate.
+	maxLargeReplayedEpochCount = 2
 	// callTimeout bounds a call for an epoch or a snapshot: 4 MiB at about 1 Mbit/s.
 	callTimeout = 40 * time.Second
 	// firstPageTimeout is the first timeout for a batch of pages. It doubles each time it expires.
@@ -36,7 +38,7 @@ const (
 
 // fetchNewerEpoch moves the ledger past state with the help of claim.peer, and names the means.
 func (s *Service) fetchNewerEpoch(ctx context.Context, state *ledger.State, claim hint) (string, error) {
-	if claim.epoch-state.Header.Epoch <= maxReplayedEpochCount {
+	if gap := claim.epoch - state.Header.Epoch; gap <= maxLargeReplayedEpochCount || gap <= maxReplayedEpochCount && !state.HasLargeQuorum() {
 		err := s.fetchNextEpoch(ctx, state, claim.peer)
 		// A peer that imported the epoch has no change set for it, but has its pages.
 		if _, isRefused := errors.AsType[*transport.RemoteError](err); !isRefused {
@@ -83,7 +85,7 @@ func (s *Service) fetchSnapshot(ctx context.Context, state *ledger.State, peer s
 		callCtx, cancel := context.WithTimeout(ctx, callTimeout)
 		response, err := call[snapshotResponse](callCtx, s, peer, snapshotMethod, snapshotRequest{afterEpoch, state.Header.MembershipRoot})
 		if cancel(); err == nil {
-			checkpoint, err = checkpoint.Advance(s.ledger.ArchiveID(), response.Chain)
+			checkpoint, err = s.ledger.AdvanceCheckpoint(checkpoint, response.Chain)
 		}
 		if err != nil {
 			return snapshotResponse{}, err

@@ -58,7 +58,7 @@ func (s *Service) exchange(ctx context.Context, peer signing.PublicKey, finish f
 	}
 	s.metrics.exchanges.Inc()
 	s.sampleClock(members, peer, time.UnixMilli(response.UnixMilli), time.Since(startedAt))
-	s.observeEpoch(peer, response.Epoch)
+	s.observeExchangedEpoch(peer, response.Epoch)
 	if updates, _ := selectUpdates(records, needed, request.Salt, maxUpdateBytes); len(updates) > 0 {
 		s.config.Network.Send(peer, MethodPush, signing.Encode(Push{Updates: updates}))
 	}
@@ -104,7 +104,7 @@ func (s *Service) handleExchange(_ context.Context, from signing.PublicKey, requ
 	if err != nil {
 		return nil, err
 	}
-	s.observeEpoch(from, request.Epoch)
+	s.observeExchangedEpoch(from, request.Epoch)
 	operatorIndex, subscriberLimit, maxBytes := findOperator(members, from), maxSubscribersPerOperator, maxUpdateBytes
 	if operatorIndex == findOperator(members, s.self) {
 		subscriberLimit = maxSiblingSubscribers

@@ -17,6 +17,8 @@ const (
 	// pushesPerExchange bounds the rate of forwarding, which makes it batch under load.
 	pushesPerExchange = 4
 	pushBurst         = 4
+	// exchangesPerAdvance paces the epochs that are not announced: 6 s under the default policy.
+	exchangesPerAdvance = 3
 )
 
 // pushQueue holds the indexes of the servers whose latest attestations await forwarding.
@@ -85,16 +87,35 @@ func (s *Service) sendToPeers(peerCount int, method string, body []byte) {
 	}
 }
 
-// announceEpochs tells some peers of each epoch that the ledger commits.
+// announceEpochs tells some peers of each epoch that the ledger commits. Under a large quorum it
+// omits epochs that only add files: a server refreshes before it says "not found", and otherwise
+// learns of them from exchanges. See journal/read-latency.md.
 func (s *Service) announceEpochs(ctx context.Context) {
-	for changed := s.config.Ledger.Changed(); ; {
+	changed := s.config.Ledger.Changed()
+	for previous := s.config.Ledger.Current(); ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-changed:
 		}
 		changed = s.config.Ledger.Changed()
-		s.sendToPeers(pushFanout, MethodEpoch, signing.Encode(EpochAnnouncement{s.config.Ledger.Current().Header.Epoch}))
+		state, now := s.config.Ledger.Current(), time.Now()
+		s.epochChangedAt.Store(&now)
+		if !state.HasLargeQuorum() || state.Header.Epoch-previous.Header.Epoch > state.AddOnlyEpochCount {
+			s.sendToPeers(pushFanout, MethodEpoch, signing.Encode(EpochAnnouncement{state.Header.Epoch}))
+		}
+		previous = state
+	}
+}
+
+// observeExchangedEpoch is observeEpoch for the epoch in an exchange. Under a large quorum, a server
+// that does not vote ignores it for a few exchanges after each advance, and so covers several
+// epochs with one certificate.
+func (s *Service) observeExchangedEpoch(peer signing.PublicKey, epoch uint64) {
+	state, changedAt := s.config.Ledger.Current(), s.epochChangedAt.Load()
+	isRecent := changedAt != nil && time.Since(*changedAt) < exchangesPerAdvance*s.exchangeInterval
+	if !isRecent || !state.HasLargeQuorum() || slices.Contains(state.Voters, s.self) {
+		s.observeEpoch(peer, epoch)
 	}
 }
 

@@ -16,6 +16,7 @@ import (
 	"net/http"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -81,8 +82,10 @@ type Service struct {
 
 	// introductions carries the bootstrap servers that are due for an exchange.
 	introductions chan signing.PublicKey
-	peersChanged  chan struct{}
-	synced        chan struct{}
+	// epochChangedAt is when the ledger last advanced, or nil.
+	epochChangedAt atomic.Pointer[time.Time]
+	peersChanged   chan struct{}
+	synced         chan struct{}
 
 	onAttestation callbacks[func(attestation.Verified)]
 	onEpoch       callbacks[func(signing.PublicKey, uint64)]

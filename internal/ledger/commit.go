@@ -3,11 +3,13 @@ package ledger
 import (
 	"bytes"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/changeset"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/manifest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
 )
@@ -72,7 +74,7 @@ func (l *Ledger) commit(state *State, next certificate.Certificate, set changese
 		return err
 	}
 	l.pages.add(result.Delta.NewPages...)
-	l.finishUpdate(update, next, result.Members)
+	l.finishUpdate(update, next, result.Members, areAllLive(result.Entries))
 	return nil
 }
 
@@ -87,10 +89,18 @@ func (l *Ledger) writeHead(writer keyWriter, update *indexUpdate, members *membe
 }
 
 // finishUpdate publishes an epoch that is durable.
-func (l *Ledger) finishUpdate(update *indexUpdate, latest certificate.Certificate, members *membership.Membership) {
+func (l *Ledger) finishUpdate(update *indexUpdate, latest certificate.Certificate, members *membership.Membership, isAddOnly bool) {
 	l.shards.store(update.shards)
-	l.publishState(latest, members)
+	previous, addOnlyEpochCount := l.Current(), uint64(0)
+	if isAddOnly && previous.Header.MembershipRoot == latest.Header.MembershipRoot {
+		addOnlyEpochCount = previous.AddOnlyEpochCount + latest.Header.Epoch - previous.Header.Epoch
+	}
+	l.publishState(latest, members, addOnlyEpochCount)
 	l.proposals.clear() // Last, so that a reader of HasRecentProposal and then Current misses neither.
+}
+
+func areAllLive(entries []manifest.Entry) bool {
+	return !slices.ContainsFunc(entries, func(entry manifest.Entry) bool { return !entry.IsLive() })
 }
 
 // ChangeSet returns the set that led to epoch. The error wraps [ErrNotStored] unless the set is

@@ -47,10 +47,30 @@ func (l *Ledger) Import(ctx context.Context, chain certificate.Chain, members *m
 	return nil
 }
 
+// verifiedAdvance is a result of [Ledger.AdvanceCheckpoint], with the hash of its arguments.
+type verifiedAdvance struct {
+	argumentsHash signing.Hash
+	result        certificate.Checkpoint
+}
+
+// AdvanceCheckpoint is [certificate.Checkpoint.Advance], and remembers its last success, so that
+// [Ledger.Import] does not verify again a chain that its caller has just verified.
+func (l *Ledger) AdvanceCheckpoint(checkpoint certificate.Checkpoint, chain certificate.Chain) (certificate.Checkpoint, error) {
+	argumentsHash := signing.HashValue("advance/1", []any{checkpoint, chain})
+	if last := l.lastAdvance.Load(); last != nil && last.argumentsHash == argumentsHash {
+		return last.result, nil
+	}
+	result, err := checkpoint.Advance(l.archiveID, chain)
+	if err == nil {
+		l.lastAdvance.Store(&verifiedAdvance{argumentsHash, result})
+	}
+	return result, err
+}
+
 // verifyChain returns the certificates of chain whose signatures it verified, in ascending order.
 // [certificate.Checkpoint.Advance] skips the others, so they must not be stored.
 func (l *Ledger) verifyChain(checkpoint certificate.Checkpoint, chain certificate.Chain) ([]certificate.Transition, error) {
-	final, err := checkpoint.Advance(l.archiveID, chain)
+	final, err := l.AdvanceCheckpoint(checkpoint, chain)
 	if err != nil {
 		return nil, err
 	}
@@ -109,7 +129,7 @@ func (l *Ledger) install(ctx context.Context, verified []certificate.Transition,
 	if err != nil {
 		return err
 	}
-	l.finishUpdate(update, latest, members)
+	l.finishUpdate(update, latest, members, isIncremental && areAllLive(changed))
 	return l.database.write(pebble.NoSync, func(writes batch) error {
 		for _, key := range stagedKeys {
 			writes.delete(key)

@@ -78,9 +78,18 @@ type State struct {
 	Voters membership.VoterSet
 	// Tree is this epoch's manifest. It stays readable for [PageRetention] after the next epoch.
 	Tree manifest.Tree
+	// AddOnlyEpochCount is a number of epochs, ending with this one, that retired no entry and left
+	// the membership unchanged. A server that lacks only those gives no wrong answer.
+	AddOnlyEpochCount uint64
 
 	superseded chan struct{}
 }
+
+// largeVoterCount is the number of voters from which checking a certificate takes over a millisecond.
+const largeVoterCount = 32
+
+// HasLargeQuorum reports whether certificates cost enough to make skipping some worthwhile.
+func (s *State) HasLargeQuorum() bool { return len(s.Voters) >= largeVoterCount }
 
 // Checkpoint returns the checkpoint from which later certificates are verified.
 func (s *State) Checkpoint() certificate.Checkpoint {
@@ -99,14 +108,15 @@ type head struct {
 
 // Ledger is safe for concurrent use. Reads never wait for a commit.
 type Ledger struct {
-	genesis   membership.Genesis
-	archiveID signing.Hash
-	options   Options
-	database  *database
-	pages     *pageCache
-	shards    shardTable
-	state     atomic.Pointer[State]
-	proposals proposalCache
+	genesis     membership.Genesis
+	archiveID   signing.Hash
+	options     Options
+	database    *database
+	pages       *pageCache
+	shards      shardTable
+	state       atomic.Pointer[State]
+	lastAdvance atomic.Pointer[verifiedAdvance]
+	proposals   proposalCache
 
 	// importMutex serializes imports. Holding it also suspends the deletion of pages.
 	importMutex              sync.Mutex
@@ -156,7 +166,7 @@ func (l *Ledger) loadState() error {
 	case err != nil:
 		return err
 	case !ok:
-		l.publishState(certificate.Certificate{Header: certificate.GenesisHeader(l.genesis)}, l.genesis.Members)
+		l.publishState(certificate.Certificate{Header: certificate.GenesisHeader(l.genesis)}, l.genesis.Members, 0)
 		return nil
 	case current.Version != formatVersion:
 		return fmt.Errorf("format version=%d, expected %d; it was written by another release", current.Version, formatVersion)
@@ -177,15 +187,15 @@ func (l *Ledger) loadState() error {
 	if !hasCertificate || members == nil || members.Root() != latest.Header.MembershipRoot {
 		return fmt.Errorf("%w: epoch=%d lacks its certificate or its membership", ErrCorrupt, current.Epoch)
 	}
-	l.publishState(latest, members)
+	l.publishState(latest, members, 0)
 	_, err = l.Tree().Summary()
 	return l.checkMissingPage(l.Current(), err)
 }
 
-func (l *Ledger) publishState(latest certificate.Certificate, members *membership.Membership) {
+func (l *Ledger) publishState(latest certificate.Certificate, members *membership.Membership, addOnlyEpochCount uint64) {
 	previous := l.state.Swap(&State{
 		Certificate: latest, Header: latest.Header, HeaderHash: latest.Header.Hash(), Members: members, Voters: members.VoterSet(),
-		Tree: l.newTree(latest.Header.ManifestRoot), superseded: make(chan struct{}),
+		Tree: l.newTree(latest.Header.ManifestRoot), AddOnlyEpochCount: addOnlyEpochCount, superseded: make(chan struct{}),
 	})
 	if previous != nil {
 		close(previous.superseded)
