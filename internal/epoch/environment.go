@@ -24,8 +24,9 @@ type Config struct {
 // Application supplies the contents of epochs. Change sets are opaque, non-empty byte strings.
 type Application interface {
 	// BuildProposal returns a child of the last header passed to [Machine.Advance]. It returns
-	// false on failure, and if no change is pending unless allowEmpty is set.
-	BuildProposal(allowEmpty bool) (header certificate.Header, changeSet []byte, ok bool)
+	// false on failure, and if no change is pending unless allowEmpty is set. The change set
+	// exceeds targetBytes only if its first change does. The target halves with each stalled round.
+	BuildProposal(allowEmpty bool, targetBytes int) (header certificate.Header, changeSet []byte, ok bool)
 	// CheckProposal returns nil if changeSet leads from the parent to header. It uses no clock.
 	CheckProposal(header certificate.Header, changeSet []byte) error
 	// IsTimely reports whether the time of a header that is proposed for the first time is plausible.

@@ -109,22 +109,25 @@ func (m *Machine) adoptLocks() {
 	m.offers = slices.DeleteFunc(m.offers, func(offer lockOffer) bool { return offer.lock.Rank() <= m.lock.Rank() })
 }
 
-// fetchChangeSets asks the proposer for a change set that no relay has delivered, and asks
-// the senders of offered locks for theirs, one at a time and in rotation.
+// fetchChangeSets asks for a change set that no relay has delivered, and asks the senders of
+// offered locks for theirs, one at a time and in rotation. Each voter starts at another peer,
+// so that a slow proposer is not asked by all of them.
 func (m *Machine) fetchChangeSets() {
 	proposal := m.round.proposal
 	if proposal != nil && m.findBody(proposal.vote.Vote.HeaderHash) == nil && m.hasElapsed(proposal.fetchAt) {
-		proposal.fetchAt = Never
-		m.sendToVoter(&Message{Kind: KindFetch, Header: &proposal.header}, m.getProposer(m.round.number))
+		proposal.fetchCount++
+		proposal.fetchAt = m.now + m.getTransferAllowance()/2 + m.config.RoundTimeout/4
+		m.hasElapsed(proposal.fetchAt)
+		m.sendToVoter(&Message{Kind: KindFetch, Header: &proposal.header}, (m.selfIndex+proposal.fetchCount*m.getRelayGroupSize())%len(m.voters))
 	}
 	if len(m.offers) == 0 || !m.isActive && m.restart.isFinished || !m.hasElapsed(m.fetchAt) {
 		return
 	}
 	offer := m.offers[0]
 	m.offers = append(m.offers[1:], offer)
-	m.fetchAt = m.now + m.getRoundTimeout()/4
+	m.fetchAt = m.now + m.getRoundTimeout()/4 + m.getTransferAllowance()/4
 	m.hasElapsed(m.fetchAt)
-	if !m.isProposed(offer.hash) || proposal.fetchAt == Never {
+	if !m.isProposed(offer.hash) || proposal.fetchCount > 0 {
 		m.sendToVoter(&Message{Kind: KindFetch, Header: &offer.lock.Header}, offer.senderIndex)
 	}
 }
@@ -138,7 +141,7 @@ func (m *Machine) answerFetch(voterIndex int, header certificate.Header) {
 	if m.nextFetchAt == nil {
 		m.nextFetchAt = map[int]time.Duration{}
 	}
-	m.nextFetchAt[voterIndex] = m.now + m.config.RoundTimeout/8 + getTransferTime(len(m.voters)*len(known.changeSet))/4
+	m.nextFetchAt[voterIndex] = m.now + m.config.RoundTimeout/8 + time.Duration(m.getRelayGroupSize())*getTransferTime(len(known.changeSet))
 	m.sendToVoter(&Message{Kind: KindChangeSet, Header: &header, ChangeSet: known.changeSet}, voterIndex)
 }
 

@@ -35,6 +35,8 @@ type Machine struct {
 	// previousVotes is the log of the last epoch, kept to detect late double votes.
 	previousVotes voteLog
 	deferred      messageBuffer
+	// congestionShift scales the transfer time of large proposals. It outlasts an epoch, as slow links do.
+	congestionShift int
 
 	effects  Effects
 	deadline time.Duration
@@ -53,6 +55,8 @@ type epochState struct {
 	// stalledCount and skippedCount count the rounds that ended without a certificate: those
 	// that were attempted, and those that this voter timed out at once.
 	stalledCount, skippedCount int
+	// parentChangeSetBytes is the size of the last proposal that this voter saw for the parent epoch.
+	parentChangeSetBytes int
 
 	lock       *Lock
 	lockedBody *body
@@ -79,12 +83,16 @@ func (m *Machine) Advance(now time.Duration, parentEpoch uint64, voters membersh
 	if parentEpoch < m.epoch {
 		return m.finishStep()
 	}
+	m.relaxCongestion()
 	previous := m.epochState
 	m.previousVotes = previous.votes
 	m.epochState = epochState{
 		epoch: parentEpoch + 1, voters: voters, selfIndex: slices.Index(voters, m.config.Key),
 		dueAt: now + m.config.EpochInterval - min(max(age, 0), m.config.EpochInterval),
 		votes: voteLog{epoch: parentEpoch + 1, voters: voters},
+	}
+	if m.round.proposal != nil {
+		m.parentChangeSetBytes = m.round.proposal.changeSetBytes
 	}
 	m.round = roundState{startedAt: now}
 	switch {
@@ -239,6 +247,7 @@ func (m *Machine) finishStep() Effects {
 		if !m.isActive && m.hasElapsed(m.dueAt) {
 			m.activate()
 		}
+		m.checkRelayedChangeSet()
 		m.adoptLocks()
 		m.runRestart()
 		m.propose()

@@ -28,7 +28,7 @@ const testEpoch, testVoter = 3, 2
 
 type testApplication struct{}
 
-func (testApplication) BuildProposal(bool) (certificate.Header, []byte, bool) {
+func (testApplication) BuildProposal(bool, int) (certificate.Header, []byte, bool) {
 	return certificate.Header{}, nil, false
 }
 func (testApplication) IsTimely(certificate.Header) bool   { return true }

@@ -12,10 +12,11 @@ import (
 
 // proposal is the first valid proposal of a round.
 type proposal struct {
-	vote           SignedVote
-	header         certificate.Header
-	changeSetBytes int
-	fetchAt        time.Duration
+	vote               SignedVote
+	header             certificate.Header
+	changeSetBytes     int
+	arrivedAt, fetchAt time.Duration
+	fetchCount         int
 }
 
 // ProposerIndex returns the voter that proposes in a round. The index advances by a stride
@@ -55,7 +56,7 @@ func (m *Machine) propose() {
 		}
 		// An epoch that a peer asked for is certified empty only if its change does not arrive.
 		allowEmpty := m.isActive && (m.hasElapsed(m.dueAt) || m.hasElapsed(m.round.timerStartedAt+m.getRoundTimeout()/2))
-		header, changeSet, ok := m.config.Application.BuildProposal(allowEmpty)
+		header, changeSet, ok := m.config.Application.BuildProposal(allowEmpty, MaxChangeSetBytes>>min(m.stalledCount, maxGrowthCount))
 		if !ok {
 			if allowEmpty {
 				m.round.buildAt = m.now + m.config.RoundTimeout/4
@@ -97,7 +98,7 @@ func (m *Machine) getRelayGroupSize() int { return int(math.Sqrt(float64(len(m.v
 func (m *Machine) acceptProposal(message *Message) {
 	m.activate()
 	m.round.timerStartedAt = m.now
-	m.round.proposal = &proposal{vote: *message.Vote, header: *message.Header, changeSetBytes: int(message.ChangeSetBytes)}
+	m.round.proposal = &proposal{vote: *message.Vote, header: *message.Header, changeSetBytes: int(message.ChangeSetBytes), arrivedAt: m.now}
 	m.round.proposal.fetchAt = m.now + m.getTransferAllowance()/2 + m.config.RoundTimeout/8
 }
 
@@ -124,14 +125,14 @@ func (m *Machine) receiveProposal(senderIndex int, message *Message) error {
 			return err
 		}
 	}
-	if len(message.ChangeSet) > 0 {
+	if len(message.ChangeSet) > 0 && m.round.relayed != message {
 		m.receiveChangeSet(senderIndex, *message.Header, message.ChangeSet)
 	}
 	return nil
 }
 
 func (m *Machine) relayProposal(message *Message) {
-	if m.round.hasRelayed || len(message.RelayTo) == 0 {
+	if m.round.hasRelayed || len(message.RelayTo) == 0 || len(message.ChangeSet) == 0 {
 		return
 	}
 	m.round.hasRelayed = true
@@ -144,5 +145,13 @@ func (m *Machine) relayProposal(message *Message) {
 	relayed := *message
 	relayed.RelayTo = nil
 	m.send(&relayed, receivers...)
+	m.round.relayed, m.round.relayedCheckAt = message, m.now+1
 }
 
+// checkRelayedChangeSet runs one step after the relay, so that the check does not delay the forwarding.
+func (m *Machine) checkRelayedChangeSet() {
+	if message := m.round.relayed; message != nil && m.hasElapsed(m.round.relayedCheckAt) {
+		m.round.relayed = nil
+		m.receiveChangeSet(m.getProposer(m.round.number), *message.Header, message.ChangeSet)
+	}
+}

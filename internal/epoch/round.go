@@ -14,7 +14,7 @@ type roundState struct {
 	number uint64
 	// entry holds the timeouts that opened the round. It is nil in round 0.
 	entry *certificate.Quorum
-	// timerStartedAt is the latest of the round's start, the epoch's activation and the proposal's arrival.
+	// timerStartedAt is the latest of the round's start, the epoch's activation, the proposal's arrival and the commit.
 	startedAt, timerStartedAt time.Duration
 
 	proposal *proposal
@@ -25,6 +25,9 @@ type roundState struct {
 	hasPrepared, hasCommitted                   bool
 	hasAggregatedPrepares, hasAggregatedCommits bool
 	hasRelayed, hasWitnessed                    bool
+	// relayed is a forwarded proposal whose change set is checked at relayedCheckAt.
+	relayed        *Message
+	relayedCheckAt time.Duration
 	// buildAt is when the proposer may next try to build a proposal after a failure.
 	buildAt time.Duration
 	timeout timeoutState
@@ -61,7 +64,7 @@ func (m *Machine) commit() {
 	if m.round.hasCommitted || m.lock.Rank() != m.round.number+1 || !m.mayVote() {
 		return
 	}
-	m.round.hasCommitted = true
+	m.round.hasCommitted, m.round.timerStartedAt = true, m.now
 	m.sendToVoter(&Message{Kind: KindVote, Vote: m.signVote(certificate.Commit, m.lockedBody.hash)}, m.getProposer(m.round.number))
 }
 

@@ -13,13 +13,19 @@ const (
 	// maxGrowthCount caps the round timeout at 1.5^12, about 130, times its first value.
 	maxGrowthCount = 12
 	// transferBytesPerSecond is the uplink that the timeout of a large proposal assumes.
-	transferBytesPerSecond = 25 << 20
+	transferBytesPerSecond = 8 << 20
+	// A large proposal that times out multiplies the transfer time by 8, up to 2^maxCongestionShift
+	// and maxTransferAllowance, which bounds what a Byzantine proposer gains by naming a large size.
+	maxCongestionShift   = 8
+	maxTransferAllowance = 40 * time.Second
+	// buildTimeFactor is the time to commit and to build a change set, in multiples of its transfer time.
+	buildTimeFactor = 8
 	// resendAggregatorCount is the number of later proposers that receive the first resend.
 	resendAggregatorCount = 3
 	// maxResendShift caps the interval between resends at 2^5 quarters of the first timeout.
 	maxResendShift = 5
-	// minSkipLimit is the fewest rounds of an epoch that may be skipped on suspicion.
-	minSkipLimit = 8
+	// maxSkipCount bounds the rounds of an epoch that end without making the timeout grow.
+	maxSkipCount = 16
 )
 
 // timeoutState is the part of a round that ends it without a certificate.
@@ -39,8 +45,13 @@ type timeoutState struct {
 	resendCount     int
 }
 
+// getRoundTimeout returns the timeout without the transfer of the proposal. After a large epoch
+// it includes time for the proposer to commit that epoch and to build another.
 func (m *Machine) getRoundTimeout() time.Duration {
-	timeout := m.config.RoundTimeout
+	return m.growTimeout(m.config.RoundTimeout + buildTimeFactor*getTransferTime(m.parentChangeSetBytes))
+}
+
+func (m *Machine) growTimeout(timeout time.Duration) time.Duration {
 	for range min(m.stalledCount, maxGrowthCount) {
 		timeout += timeout / 2
 	}
@@ -52,7 +63,19 @@ func (m *Machine) getTransferAllowance() time.Duration {
 	if m.round.proposal == nil {
 		return 0
 	}
-	return 2 * time.Duration(m.getRelayGroupSize()) * getTransferTime(m.round.proposal.changeSetBytes)
+	allowance := 2 * time.Duration(m.getRelayGroupSize()) * getTransferTime(m.round.proposal.changeSetBytes)
+	return m.growTimeout(min(allowance<<m.congestionShift, maxTransferAllowance))
+}
+
+func (m *Machine) hasLargeProposal() bool {
+	return m.round.proposal != nil && m.round.proposal.changeSetBytes > MaxInlineBytes
+}
+
+// relaxCongestion is called when an epoch ends. It shortens the allowance if a quarter of it was enough.
+func (m *Machine) relaxCongestion() {
+	if !m.hasLargeProposal() || m.now-m.round.proposal.arrivedAt < m.getTransferAllowance()/4 {
+		m.congestionShift = max(0, m.congestionShift-1)
+	}
 }
 
 func getTransferTime(byteCount int) time.Duration {
@@ -101,8 +124,9 @@ func (m *Machine) isRoundFutile() bool {
 	if !m.mayVote() || m.round.timeout.isDeclined || slices.Contains(m.round.checkedSenders, proposerIndex) {
 		return true
 	}
-	// Suspicion may be wrong. Its two limits keep it from ending every round.
-	if proposerIndex == m.selfIndex || m.skippedCount >= max(len(m.voters), minSkipLimit) || !m.config.Application.IsSuspected(m.voters[proposerIndex]) {
+	// Suspicion may be wrong, and usually is while the proposer's links carry a large change set.
+	// Its limits keep it from ending every round.
+	if m.hasLargeProposal() || proposerIndex == m.selfIndex || m.skippedCount >= maxSkipCount || !m.config.Application.IsSuspected(m.voters[proposerIndex]) {
 		return false
 	}
 	suspectedCount := 0
@@ -213,10 +237,13 @@ func (m *Machine) receiveEntry(message *Message) error {
 }
 
 func (m *Machine) enterRound(entry *certificate.Quorum, isAggregator bool) {
-	if m.round.timeout.isSkipped {
+	if m.round.timeout.isSkipped && m.round.proposal == nil && m.skippedCount < maxSkipCount {
 		m.skippedCount++
 	} else if m.isActive {
 		m.stalledCount++
+	}
+	if m.hasLargeProposal() {
+		m.congestionShift = min(m.congestionShift+3, maxCongestionShift)
 	}
 	m.round = roundState{number: entry.Round + 1, entry: entry, startedAt: m.now, timerStartedAt: m.now}
 	m.votes.setRound(m.round.number)

@@ -225,7 +225,7 @@ func (p *process) commit(decision epoch.Decision) {
 }
 
 // BuildProposal implements [epoch.Application].
-func (p *process) BuildProposal(allowEmpty bool) (certificate.Header, []byte, bool) {
+func (p *process) BuildProposal(allowEmpty bool, _ int) (certificate.Header, []byte, bool) {
 	return p.world.buildProposal(p.world.chain[p.disk.epoch], p.serverIndex, (p.world.now + p.wallOffset).Milliseconds(), allowEmpty)
 }
 

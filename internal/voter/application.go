@@ -15,29 +15,28 @@ const maxHeaderTimeOffset = 2 * time.Minute
 // application implements epoch.Application over the ledger and the pool, on the event loop.
 type application struct{ *Service }
 
-func (a application) BuildProposal(allowEmpty bool) (certificate.Header, []byte, bool) {
-	pending := a.pool.entries
-	if len(pending) == 0 && !allowEmpty {
-		return certificate.Header{}, nil, false
+func (a application) BuildProposal(allowEmpty bool, targetBytes int) (certificate.Header, []byte, bool) {
+	for len(a.pool.entries) > 0 || allowEmpty {
+		entryCount := len(a.pool.entries)
+		proposal, err := a.config.Ledger.BuildProposal(a.pool.listOldestChanges(targetBytes), a.config.Now())
+		if err != nil {
+			a.config.Logger.Error("could not build a proposal", "error", err)
+			break
+		}
+		a.pool.removeIf(func(entry *poolEntry) bool {
+			rejection := proposal.Rejections[entry.hash]
+			return rejection != nil && rejection.Code != changeset.CodeDeferred
+		})
+		if len(proposal.Set) == 0 && len(a.pool.entries) < entryCount {
+			continue // The oldest changes were certified already, and others may wait behind them.
+		}
+		// The ledger may have caught up since the machine last advanced.
+		if proposal.Header.ParentHash != a.parent.HeaderHash || len(proposal.Set) == 0 && !allowEmpty {
+			break
+		}
+		return proposal.Header, signing.Encode(proposal.Set), true
 	}
-	changes := make([]changeset.Change, len(pending))
-	for index, entry := range pending {
-		changes[index] = entry.change
-	}
-	proposal, err := a.config.Ledger.BuildProposal(changes, a.config.Now())
-	if err != nil {
-		a.config.Logger.Error("could not build a proposal", "error", err)
-		return certificate.Header{}, nil, false
-	}
-	a.pool.removeIf(func(entry *poolEntry) bool {
-		rejection := proposal.Rejections[entry.hash]
-		return rejection != nil && rejection.Code != changeset.CodeDeferred
-	})
-	// The ledger may have caught up since the machine last advanced.
-	if proposal.Header.ParentHash != a.parent.HeaderHash || len(proposal.Set) == 0 && !allowEmpty {
-		return certificate.Header{}, nil, false
-	}
-	return proposal.Header, signing.Encode(proposal.Set), true
+	return certificate.Header{}, nil, false
 }
 
 func (a application) CheckProposal(header certificate.Header, changeSet []byte) error {

@@ -78,6 +78,15 @@ func (s *Service) handleMessage(ctx context.Context, from signing.PublicKey, req
 }
 
 func (s *Service) handleSubmit(ctx context.Context, from signing.PublicKey, data []byte) ([]byte, error) {
+	// Large changes are checked one at a time, which leaves a core to answer probes and votes.
+	if len(data) > epoch.MaxInlineBytes {
+		select {
+		case s.bulkCheckSlot <- struct{}{}:
+			defer func() { <-s.bulkCheckSlot }()
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
 	request, err := signing.Decode[SubmitRequest](data)
 	if err != nil {
 		return nil, err

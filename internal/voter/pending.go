@@ -121,17 +121,20 @@ func (s *Service) watchPool() {
 		return
 	}
 	if state.deadline == epoch.Never {
-		state.deadline = now + s.config.Policy.RoundTimeout/2
+		// The proposer needs time to receive and check the large changes that this voter holds.
+		largeBytes := min(max(0, s.pool.total.byteCount-epoch.MaxInlineBytes), changeset.MaxSetBytes)
+		state.deadline = now + s.config.Policy.RoundTimeout/2 + getSubmitTime(largeBytes)/4
 	}
 	// The short delay lets an honest proposal arrive, or a round that is skipped in advance end.
-	if state.wakeCount == 0 && (state.followsWake || s.isSuspected(s.parent.Members, s.getProposer(0))) {
+	if state.wakeCount == 0 && !s.machine.Position().HasProposal && (state.followsWake || s.isSuspected(s.parent.Members, s.getProposer(0))) {
 		state.deadline = min(state.deadline, now+s.config.Policy.RoundTimeout/16)
 	}
 	if now < state.deadline {
 		return
 	}
-	if state.followsWake && s.machine.Position().HasProposal {
-		*state = watchdog{deadline: now + s.config.Policy.RoundTimeout/2}
+	// A proposal wakes the voters itself. One that reached only this voter leaves it stalled.
+	if s.machine.Position().HasProposal && s.machine.Phase() != epoch.PhaseStalled {
+		state.deadline, state.followsWake = now+s.config.Policy.RoundTimeout/2, false
 		return
 	}
 	// Drop certified and rejected changes up to the first that is still pending.

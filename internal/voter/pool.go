@@ -109,6 +109,16 @@ func (p *pool) removeExpired(epoch uint64) {
 	p.removeIf(func(entry *poolEntry) bool { return !entry.isLocal && entry.addedEpoch+entryEpochCount <= epoch })
 }
 
+// listOldestChanges returns the first change, and each later one that still fits targetBytes.
+func (p *pool) listOldestChanges(targetBytes int) (changes []changeset.Change) {
+	for _, entry := range p.entries {
+		if len(changes) == 0 || entry.byteCount <= targetBytes {
+			changes, targetBytes = append(changes, entry.change), targetBytes-entry.byteCount
+		}
+	}
+	return changes
+}
+
 func (p *pool) hasLocalEntry() bool {
 	return slices.ContainsFunc(p.entries, func(entry *poolEntry) bool { return entry.isLocal })
 }

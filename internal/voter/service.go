@@ -105,10 +105,11 @@ type Service struct {
 	// budgets also bound the messages that wait.
 	events chan func()
 	// enqueued carries the changes of [Service.Enqueue].
-	enqueued     chan *poolEntry
-	stopped      chan struct{}
-	requestSlots requestLimiter
-	workers      sync.WaitGroup
+	enqueued      chan *poolEntry
+	stopped       chan struct{}
+	requestSlots  requestLimiter
+	bulkCheckSlot chan struct{}
+	workers       sync.WaitGroup
 
 	// The remaining fields belong to the event loop.
 	machine *epoch.Machine
@@ -132,7 +133,7 @@ func New(config Config) (*Service, error) {
 	s := &Service{
 		config: config, key: config.Key.Public(), startedAt: time.Now(),
 		events: make(chan func()), enqueued: make(chan *poolEntry, maxLocalEntryCount), stopped: make(chan struct{}),
-		requestSlots: newRequestLimiter(), wakeLimiters: map[signing.PublicKey]*rate.Limiter{},
+		requestSlots: newRequestLimiter(), bulkCheckSlot: make(chan struct{}, 1), wakeLimiters: map[signing.PublicKey]*rate.Limiter{},
 	}
 	s.detector = newDetector(config.Network, config.Policy.RoundTimeout/5)
 	s.metrics = newMetrics(config.Metrics, s)

@@ -12,14 +12,19 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/epoch"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transport"
 )
 
 const (
 	// maxRetryShift caps the interval between a submitter's retries at 2^4 quarters of the round timeout.
 	maxRetryShift = 4
-	// submitBytesPerSecond is the transfer rate that the first retry of a large change assumes.
-	submitBytesPerSecond = 8 << 20
+	// submitBytesPerSecond is the transfer rate that retries assume: one cold, distant, shared link.
+	submitBytesPerSecond = 256 << 10
 )
+
+func getSubmitTime(byteCount int) time.Duration {
+	return time.Duration(byteCount) * time.Second / submitBytesPerSecond
+}
 
 // Submit sends change to the upcoming proposers until this server has committed an epoch with
 // its effect, and returns that epoch. A *[changeset.Rejection] is this server's own verdict on
@@ -126,7 +131,7 @@ func (u *submission) forwardUntil(ctx context.Context, ledgerChanged <-chan stru
 	}
 	start := epoch.Position{Epoch: state.Header.Epoch + 1}
 	u.failedVoters = nil
-	firstDelay := s.config.Policy.RoundTimeout/4 + time.Duration(len(u.request))*time.Second/submitBytesPerSecond
+	firstDelay := s.config.Policy.RoundTimeout/4 + getSubmitTime(len(u.request))
 	retry := time.NewTimer(firstDelay)
 	defer retry.Stop()
 	for retryCount := 0; ; {
@@ -163,6 +168,10 @@ func (u *submission) getTargetCount(retryCount int) int {
 func (u *submission) followReply(ctx context.Context, state *ledger.State, reply submitReply) {
 	position := reply.position
 	if reply.err != nil {
+		// A busy voter keeps its turn until the next retry, or overload would send a large change to every voter.
+		if len(u.request) > epoch.MaxInlineBytes && !errors.Is(reply.err, transport.ErrUnreachable) {
+			return
+		}
 		u.failedVoters = append(u.failedVoters, reply.voter)
 		delete(u.sentEpochs, reply.voter)
 		return
@@ -188,7 +197,7 @@ func (u *submission) sendToProposers(ctx context.Context, state *ledger.State, p
 		// A suspected voter is not counted, but gets a small change: the suspicion may be old.
 		if !u.service.isSuspected(state.Members, voter) {
 			count--
-		} else if len(u.request) > epoch.MaxInlineBytes && count == 1 {
+		} else if len(u.request) > epoch.MaxInlineBytes {
 			continue
 		}
 		if sentEpoch, wasSent := u.sentEpochs[voter]; !wasSent || sentEpoch+entryEpochCount/2 < state.Header.Epoch {
