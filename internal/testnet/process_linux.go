@@ -11,8 +11,10 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// newProcessAttributes gives a server its own process group, but not its own session: Linux shares
+// the CPU between sessions first (autogroup), so 600 of them would leave 1/600 to all readers together.
 func newProcessAttributes(attached bool) *syscall.SysProcAttr {
-	attributes := &syscall.SysProcAttr{Setsid: true}
+	attributes := &syscall.SysProcAttr{Setpgid: true}
 	if attached {
 		attributes.Pdeathsig = syscall.SIGKILL
 	}
