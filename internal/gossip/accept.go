@@ -2,6 +2,7 @@ package gossip
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/attestation"
@@ -63,45 +64,55 @@ func (s *Service) acceptUpdates(peer signing.PublicKey, updates []Update) accept
 	members := s.config.Ledger.Current().Members
 	peerOperator := findOperator(members, peer)
 	var result acceptance
-	for len(updates) > 0 && !s.budgets.invalidCount.isExhausted(peerOperator, time.Now()) {
-		skipsLate := s.budgets.lateCount.isExhausted(peerOperator, time.Now())
-		var batch []Update
-		var envelopes []attestation.Signed
-		for ; len(updates) > 0 && len(batch) < verifyBatchSize; updates = updates[1:] {
-			if signed, ok := s.decodeUpdate(members, updates[0], skipsLate); ok {
-				batch, envelopes = append(batch, updates[0]), append(envelopes, signed)
-			}
+	for batch := range slices.Chunk(updates, verifyBatchSize) {
+		if s.budgets.invalidCount.isExhausted(peerOperator, time.Now()) {
+			break
 		}
-		valid := attestation.VerifyBatch(s.config.ArchiveID, envelopes)
-		for position, update := range batch {
-			if len(valid) == 0 || !isSameEnvelope(valid[0].Signed(), envelopes[position]) {
-				s.metrics.invalidAttestations.Inc()
-				s.budgets.invalidCount.spend(peerOperator, 1)
-				continue
-			}
-			verified := valid[0]
-			if valid = valid[1:]; verified.Statement().Sequence != update.Sequence {
-				s.budgets.invalidCount.spend(peerOperator, 1)
-			}
-			held, isLatest := s.storeAttestation(members, verified, update)
-			if !isLatest {
-				s.metrics.lateAttestations.Inc()
-				s.budgets.lateCount.spend(peerOperator, 1)
-				continue
-			}
-			s.metrics.newAttestations.Inc()
-			result.indexes = append(result.indexes, int(update.ServerIndex))
-			result.hasNewServer = result.hasNewServer || held == nil
-		}
+		s.acceptBatch(members, peerOperator, batch, &result)
 	}
 	return result
+}
+
+// acceptBatch runs one at a time, so that an attestation that several peers send at once is
+// verified once, and gossip never takes more than one core.
+func (s *Service) acceptBatch(members *membership.Membership, peerOperator int, batch []Update, result *acceptance) {
+	s.acceptMutex.Lock()
+	defer s.acceptMutex.Unlock()
+	skipsLate := s.budgets.lateCount.isExhausted(peerOperator, time.Now())
+	updates, envelopes := make([]*Update, 0, len(batch)), make([]attestation.Signed, 0, len(batch))
+	for position := range batch {
+		if signed, ok := s.decodeUpdate(members, batch[position], skipsLate); ok {
+			updates, envelopes = append(updates, &batch[position]), append(envelopes, signed)
+		}
+	}
+	valid := attestation.VerifyBatch(s.config.ArchiveID, envelopes)
+	for position, update := range updates {
+		if len(valid) == 0 || !isSameEnvelope(valid[0].Signed(), envelopes[position]) {
+			s.metrics.invalidAttestations.Inc()
+			s.budgets.invalidCount.spend(peerOperator, 1)
+			continue
+		}
+		verified := valid[0]
+		if valid = valid[1:]; verified.Statement().Sequence != update.Sequence {
+			s.budgets.invalidCount.spend(peerOperator, 1)
+		}
+		held, isLatest := s.storeAttestation(members, verified, *update)
+		if !isLatest {
+			s.metrics.lateAttestations.Inc()
+			s.budgets.lateCount.spend(peerOperator, 1)
+			continue
+		}
+		s.metrics.newAttestations.Inc()
+		result.indexes = append(result.indexes, int(update.ServerIndex))
+		result.hasNewServer = result.hasNewServer || held == nil
+	}
 }
 
 func isSameEnvelope(a, b attestation.Signed) bool {
 	return a.Signer == b.Signer && a.Signature == b.Signature && bytes.Equal(a.Payload, b.Payload)
 }
 
-// decodeUpdate reports false for an update that is refused, already held, or not decodable.
+// decodeUpdate reports false for an update that is refused, adds nothing, or is not decodable.
 func (s *Service) decodeUpdate(members *membership.Membership, update Update, skipsLate bool) (attestation.Signed, bool) {
 	index := int(update.ServerIndex)
 	if index >= len(members.Servers) || s.isRefused(members, index, time.Now()) {
@@ -111,7 +122,8 @@ func (s *Service) decodeUpdate(members *membership.Membership, update Update, sk
 	if update.BaseTag == 0 {
 		signed.Payload = update.Data
 	}
-	for _, held := range s.store.get(index).listVersions() {
+	versions := s.store.get(index).listVersions()
+	for _, held := range versions {
 		if skipsLate && update.Sequence <= held.sequence || held.signed.Signature == update.Signature && (update.BaseTag != 0 || bytes.Equal(held.signed.Payload, update.Data)) {
 			s.metrics.duplicateAttestations.Inc()
 			return attestation.Signed{}, false
@@ -119,6 +131,12 @@ func (s *Service) decodeUpdate(members *membership.Membership, update Update, sk
 		if update.BaseTag == held.getTag() {
 			signed.Payload, _ = applyDelta(held.signed.Payload, update.Data, attestation.MaxPayloadBytes) // Nil on an error.
 		}
+	}
+	if len(versions) > 0 && update.Sequence < versions[0].sequence && update.Sequence != versions[len(versions)-1].sequence &&
+		bytes.Contains(signed.Payload, versions[0].incarnation[:]) {
+		// It is superseded, comes from the same incarnation, and has nothing to be compared with.
+		s.metrics.duplicateAttestations.Inc()
+		return attestation.Signed{}, false
 	}
 	return signed, len(signed.Payload) > 0 && len(signed.Payload) <= attestation.MaxPayloadBytes
 }

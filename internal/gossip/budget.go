@@ -65,7 +65,7 @@ type budgets struct {
 func newBudgets(interval time.Duration) budgets {
 	return budgets{
 		signedBytes:        newOperatorLimiter(4<<20, interval),
-		urgentCount:        newOperatorLimiter(32, interval),
+		urgentCount:        newOperatorLimiter(16, interval),
 		servedBytes:        newOperatorLimiter(4<<20, interval),
 		invalidCount:       newOperatorLimiter(256, interval),
 		lateCount:          newOperatorLimiter(256, interval),

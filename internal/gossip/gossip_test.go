@@ -215,7 +215,8 @@ func TestPeerThatRelaysOutdatedAttestationsIsStillHeard(t *testing.T) {
 		m := newTestMesh(t, newArchive(4, 4, 0))
 		target, relay := m.start(0), m.archive.ServerKeys[1].Public()
 		deliver := func(signer int, sequence uint64) {
-			target.acceptUpdates(relay, []Update{newFullUpdate(signer, m.sign(signer, signing.Incarnation{}, sequence, nil))})
+			incarnation := signing.NewIncarnation()
+			target.acceptUpdates(relay, []Update{newFullUpdate(signer, m.sign(signer, incarnation, sequence, nil))})
 		}
 		deliver(3, 1000)
 		for sequence := range uint64(400) {

@@ -56,6 +56,25 @@ func TestMeasureSteadyState(t *testing.T) {
 		slices.Sort(rates)
 		t.Logf("bytes/s sent plus received: median %d, maximum %d", rates[len(rates)/2], rates[len(rates)-1])
 		t.Logf("attestation delay: p50 %v, p99 %v, maximum %v", sorted[len(sorted)/2], sorted[len(sorted)*99/100], sorted[len(sorted)-1])
+		for _, node := range honest {
+			node.network.ReceivedBytes.Store(0)
+		}
+		mutex.Lock()
+		delays = nil
+		mutex.Unlock()
+		for index := range honest {
+			m.attest(index, true)
+			time.Sleep(interval / 3 / time.Duration(len(honest)))
+		}
+		for _, signer := range honest {
+			sequence := signer.getSequence(signer.self)
+			m.waitUntil("the urgent attestations arrive", interval, honest, func(node *testNode) bool { return node.getSequence(signer.self) == sequence })
+		}
+		mutex.Lock()
+		sorted = slices.Sorted(slices.Values(delays))
+		mutex.Unlock()
+		t.Logf("every server urgent within 10 s: %d bytes received by one, delay p50 %v, p99 %v",
+			honest[9].network.ReceivedBytes.Load(), sorted[len(sorted)/2], sorted[len(sorted)*99/100])
 		if err := honest[2].SubmitEvidence(m.newEvidence(3)); err != nil {
 			t.Fatal(err)
 		}

@@ -19,13 +19,25 @@ const (
 	pushBurst         = 4
 	// exchangesPerAdvance paces the epochs that are not announced: 6 s under the default policy.
 	exchangesPerAdvance = 3
+	// forwardsPerInterval bounds the urgent attestations that a node forwards. Each costs it
+	// pushFanout copies, so when many servers change at once, faster exchanges take over.
+	forwardsPerInterval = 45
 )
 
 // pushQueue holds the indexes of the servers whose latest attestations await forwarding.
 type pushQueue struct {
-	mutex   sync.Mutex
-	indexes []int
-	ready   chan struct{}
+	mutex    sync.Mutex
+	indexes  []int
+	forwards *rate.Limiter
+	// ready signals new indexes, and overflow an urgent attestation that was not forwarded.
+	ready, overflow chan struct{}
+}
+
+func newPushQueue(interval time.Duration) pushQueue {
+	return pushQueue{
+		forwards: rate.NewLimiter(rate.Every(interval/forwardsPerInterval), forwardsPerInterval),
+		ready:    make(chan struct{}, 1), overflow: make(chan struct{}, 1),
+	}
 }
 
 func (s *Service) handlePush(_ context.Context, from signing.PublicKey, push Push) ([]byte, error) {
@@ -40,10 +52,16 @@ func (s *Service) handlePush(_ context.Context, from signing.PublicKey, push Pus
 	s.pushes.mutex.Lock()
 	defer s.pushes.mutex.Unlock()
 	for _, index := range accepted.indexes {
-		if operatorIndex := members.Servers[index].OperatorIndex; !s.budgets.urgentCount.isExhausted(operatorIndex, now) {
-			s.budgets.urgentCount.spend(operatorIndex, 1)
+		operatorIndex := members.Servers[index].OperatorIndex
+		if s.budgets.urgentCount.isExhausted(operatorIndex, now) {
+			continue
+		}
+		s.budgets.urgentCount.spend(operatorIndex, 1)
+		if s.pushes.forwards.Allow() {
 			s.pushes.indexes = append(s.pushes.indexes, index)
 			notify(s.pushes.ready)
+		} else {
+			notify(s.pushes.overflow)
 		}
 	}
 	return nil, nil

@@ -10,8 +10,9 @@ import (
 )
 
 const (
-	// catchUpSpeedup divides the exchange interval while exchanges name unknown servers.
-	catchUpSpeedup = 16
+	// catchUpSpeedup divides the exchange interval while exchanges name unknown servers,
+	// or urgent attestations are too many to forward.
+	catchUpSpeedup = 8
 	// maxOpenExchangeCount leaves a slot for every peer, so that silent ones cannot use them all.
 	maxOpenExchangeCount = neighborCount + bootstrapBatchSize
 	// syncPeerCount is the number of peers that answer before a starting node counts as synced.
@@ -30,7 +31,8 @@ type scheduler struct {
 	// delay doubles after each exchange, up to the exchange interval.
 	delay       time.Duration
 	refreshedAt time.Time
-	open        map[signing.PublicKey]bool
+	// open holds the start times of the running exchanges.
+	open map[signing.PublicKey]time.Time
 	// answered holds the peers that answered. It is nil once the service is synced.
 	answered map[signing.PublicKey]bool
 }
@@ -39,12 +41,12 @@ func (s *Service) runExchanges(ctx context.Context) {
 	var exchanges sync.WaitGroup
 	defer exchanges.Wait()
 	minDelay := s.exchangeInterval / catchUpSpeedup
-	d := scheduler{service: s, startedAt: time.Now(), delay: minDelay, open: map[signing.PublicKey]bool{}, answered: map[signing.PublicKey]bool{}}
+	d := scheduler{service: s, startedAt: time.Now(), delay: minDelay, open: map[signing.PublicKey]time.Time{}, answered: map[signing.PublicKey]bool{}}
 	results := make(chan exchangeResult, maxOpenExchangeCount)
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	startExchange := func(peer signing.PublicKey) {
-		d.open[peer] = true
+		d.open[peer] = time.Now()
 		exchanges.Go(func() { s.exchange(ctx, peer, func(result exchangeResult) { results <- result }) })
 	}
 	for {
@@ -53,6 +55,8 @@ func (s *Service) runExchanges(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-s.peersChanged:
+			isBehind = true
+		case <-s.pushes.overflow:
 			isBehind = true
 		case peer := <-s.introductions:
 			if d.refreshedAt = (time.Time{}); d.canStart(peer) {
@@ -86,6 +90,12 @@ func (s *Service) runExchanges(ctx context.Context) {
 
 func (d *scheduler) choosePeer() (signing.PublicKey, bool) {
 	s := d.service
+	for _, startedAt := range d.open {
+		// A second exchange would fetch the same attestations, and add to whatever delays the first.
+		if d.answered == nil && time.Since(startedAt) < s.exchangeInterval/2 {
+			return signing.PublicKey{}, false
+		}
+	}
 	if d.delay < s.exchangeInterval || time.Since(d.refreshedAt) > refreshRounds*s.exchangeInterval {
 		d.refreshedAt = time.Now()
 		round := uint64(time.Since(d.startedAt) / s.exchangeInterval)
@@ -108,7 +118,7 @@ func (d *scheduler) choosePeer() (signing.PublicKey, bool) {
 }
 
 func (d *scheduler) canStart(peer signing.PublicKey) bool {
-	return !d.open[peer] && len(d.open) < maxOpenExchangeCount
+	return d.open[peer].IsZero() && len(d.open) < maxOpenExchangeCount
 }
 
 func (d *scheduler) checkSynced() {

@@ -70,15 +70,16 @@ type Service struct {
 	exchangeInterval time.Duration
 	metrics          *metrics
 
-	store     *attestationStore
-	reports   *reportStore
-	clock     *meshClock
-	chooser   neighborChooser
-	peers     peerSet
-	addresses addressBook
-	pushes    pushQueue
-	headers   headerCache
-	budgets   budgets
+	acceptMutex sync.Mutex
+	store       *attestationStore
+	reports     *reportStore
+	clock       *meshClock
+	chooser     neighborChooser
+	peers       peerSet
+	addresses   addressBook
+	pushes      pushQueue
+	headers     headerCache
+	budgets     budgets
 
 	// introductions carries the bootstrap servers that are due for an exchange.
 	introductions chan signing.PublicKey
@@ -109,7 +110,7 @@ func New(config Config) (*Service, error) {
 		chooser:      neighborChooser{config.Key.Public(), maphash.MakeSeed(), config.Network.IsReachable},
 		peers:        peerSet{subscribers: map[int][]subscriber{}},
 		addresses:    addressBook{signed: map[signing.PublicKey]string{}, bootstrapPeers: map[string]signing.PublicKey{}},
-		pushes:       pushQueue{ready: make(chan struct{}, 1)},
+		pushes:       newPushQueue(config.Policy.AttestationInterval),
 		budgets:      newBudgets(config.Policy.AttestationInterval),
 		peersChanged: make(chan struct{}, 1), synced: make(chan struct{}),
 		introductions: make(chan signing.PublicKey, bootstrapBatchSize),

@@ -13,6 +13,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/rawio"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
 )
 
@@ -160,7 +161,7 @@ func (t *Transport) wrapConnection(plain net.Conn) net.Conn {
 		// Pings detect a vanished peer; keep-alive probes would only add traffic.
 		_ = socket.SetKeepAlive(false)
 		limitUnsentBytes(socket)
-		plain = newRawSocket(socket)
+		plain = rawio.Wrap(socket)
 	}
 	return countingConnection{plain, t.metrics}
 }
