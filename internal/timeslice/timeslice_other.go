@@ -1,0 +1,5 @@
+//go:build !linux
+
+package timeslice
+
+func lengthenSlice() (restore func()) { return func() {} }
