@@ -22,7 +22,7 @@ A new operator also gets operator.key, and sends the request to the archive's ow
 An existing operator signs and submits the request itself. The server may start at once:
 it waits until the request is certified, then fills its disk.`,
 		Example: `  mirrormesh join /etc/mirrormesh --archive invitation.json --operator "Example Institute" \
-      --url https://mirror.example.org --capacity 4TB --data-directory /var/lib/mirrormesh`,
+      --url https://mirror.example.org --capacity 4TB --data-directory /mnt/disk/mirrormesh`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			if err := flags.complete(arguments[0]); err != nil {

@@ -30,7 +30,8 @@ const (
 	requestFileName     = "request.json"
 )
 
-const systemDataDirectory = "/var/lib/mirrormesh"
+// systemDataDirectory is one level below the mount point of a data disk, so that it is missing when that disk is.
+const systemDataDirectory = "/var/lib/mirrormesh/data"
 
 // setupFlags describe a new server and its operator, for init and join.
 type setupFlags struct {
@@ -49,7 +50,7 @@ func (f *setupFlags) register(command *cobra.Command) {
 	flags.StringVar(&f.config.Public.URL, "url", "", "the public `URL` of this server")
 	flags.Var(&f.capacity, "capacity", "the storage that this server offers, such as 4TB; also its disk quota")
 	flags.StringVar(&f.serverName, "server-name", "", "this server's `NAME` (default: the host of --url)")
-	flags.StringVar(&f.config.DataDirectory, "data-directory", "", "the `DIRECTORY` for objects and state (default: DIRECTORY/data; for /etc/mirrormesh, "+systemDataDirectory+")")
+	flags.StringVar(&f.config.DataDirectory, "data-directory", "", "the `DIRECTORY` for objects and state, below a mount point and not at one (default: DIRECTORY/data; for /etc/mirrormesh, "+systemDataDirectory+")")
 	flags.StringVar(&f.config.Public.Listen, "listen", "", "the public listener's `ADDRESS` (default: the port of --url, else :8470)")
 	flags.StringVar(&f.config.Peer.Address, "peer-address", "", "the `HOST:PORT` that other servers dial (default: the host of --url, port 8471)")
 	flags.StringVar(&f.config.Admin.Listen, "admin-listen", f.config.Admin.Listen, "the admin listener's `ADDRESS`")
@@ -94,7 +95,7 @@ func (f *setupFlags) complete(directory string) error {
 			bindToHost(address.String(), &settings.Admin.Listen)
 		}
 	}
-	if settings.DataDirectory == "" && filepath.Join(directory, configFileName) == defaultConfigFile {
+	if settings.DataDirectory == "" && isSystemDirectory(directory) {
 		settings.DataDirectory = systemDataDirectory
 	} else if settings.DataDirectory == "" {
 		settings.DataDirectory = "data"
@@ -107,6 +108,12 @@ func (f *setupFlags) complete(directory string) error {
 		}
 	}
 	return withExitCode(exitUsage, settings.Validate())
+}
+
+// isSystemDirectory reports whether directory is the one whose configuration the systemd unit reads.
+func isSystemDirectory(directory string) bool {
+	configFile, err := filepath.Abs(filepath.Join(directory, configFileName))
+	return err == nil && configFile == defaultConfigFile
 }
 
 // bindToHost moves listeners to host, so that a server with a loopback URL is not reachable from outside.
@@ -145,7 +152,11 @@ func (f *setupFlags) writeFiles(directory string, archive []byte, keys map[strin
 			return cmp.Or(err, fmt.Errorf("%s already has a %s; use another directory", directory, name))
 		}
 	}
+	_, statErr := os.Stat(dataDirectory)
 	err := errors.Join(os.MkdirAll(directory, 0o755), os.MkdirAll(dataDirectory, 0o755))
+	if err == nil && errors.Is(statErr, fs.ErrNotExist) && isSystemDirectory(directory) {
+		err = assignToServiceAccount(dataDirectory)
+	}
 	for name, key := range keys {
 		if err == nil {
 			err = trustfile.SaveKey(filepath.Join(directory, name), key)

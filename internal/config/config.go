@@ -22,7 +22,7 @@ const maxFileBytes = 4 << 20
 type Config struct {
 	ArchiveFile   string  `toml:"archive_file" comment:"The archive file from the archive's owner. Relative paths start at this file's directory."`
 	KeyFile       string  `toml:"key_file" comment:"This server's private key. Never run two servers with one key."`
-	DataDirectory string  `toml:"data_directory" comment:"Objects and state. If it is empty the server refills it; if it is missing the server waits."`
+	DataDirectory string  `toml:"data_directory" comment:"Objects and state. If it is empty the server refills it; if it is missing the server waits. So put it below a mount point, not at one."`
 	LogLevel      string  `toml:"log_level" comment:"debug, info, warn or error."`
 	LogFormat     string  `toml:"log_format" comment:"text or json."`
 	StateHook     string  `toml:"state_hook" comment:"A program to run when this server's state changes, with MIRRORMESH_STATE, _REASON and _REMEDY set."`

@@ -13,12 +13,13 @@ import (
 )
 
 var templateFunctions = template.FuncMap{
-	"formatCount": func(count any) string { return humanize.Comma(convertToInt64(count)) },
-	"formatBytes": func(count any) string { return humanize.IBytes(uint64(convertToInt64(count))) },
-	"formatAge":   formatAge,
-	"formatTime":  func(instant time.Time) string { return instant.UTC().Format(time.DateTime) + " UTC" },
-	"escapePath":  escapePath,
-	"quoteShell":  quoteShell,
+	"formatCount":     func(count any) string { return humanize.Comma(convertToInt64(count)) },
+	"formatBytes":     func(count any) string { return humanize.IBytes(uint64(convertToInt64(count))) },
+	"formatAge":       formatAge,
+	"formatTime":      func(instant time.Time) string { return instant.UTC().Format(time.DateTime) + " UTC" },
+	"escapePath":      escapePath,
+	"quoteShell":      quoteShell,
+	"formatReference": formatReference,
 }
 
 func convertToInt64(count any) int64 {
@@ -42,6 +43,14 @@ func escapePath(path string) string {
 		segments[index] = url.PathEscape(segment)
 	}
 	return strings.Join(segments, "/")
+}
+
+// formatReference returns the argument of `get` for path, which could otherwise be read as a hash.
+func formatReference(path string) string {
+	if path == "" || strings.HasPrefix(path, "blake3:") || strings.HasPrefix(path, "sha256:") {
+		path = "/" + path
+	}
+	return quoteShell(path)
 }
 
 var plainWordPattern = regexp.MustCompile(`^[A-Za-z0-9_./:%+=,@-]+$`)

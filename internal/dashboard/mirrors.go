@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit"
@@ -13,6 +14,8 @@ import (
 // maxGroupRowCount bounds the rows of one operator in the list of all operators. That operator's
 // own page has every row.
 const maxGroupRowCount = 12
+
+var stateOrder = []audit.State{audit.Unverified, audit.Excluded, audit.Verified, audit.Removed}
 
 type serverRow struct {
 	*audit.ServerStatus
@@ -50,7 +53,12 @@ func (d *dashboard) buildMirrors(current *page, query url.Values) error {
 		return pageError{fmt.Errorf("the archive has no operator %.100q", data.Operator), http.StatusNotFound}
 	}
 	groups := make([]operatorGroup, len(snapshot.Members.Operators))
-	for _, status := range snapshot.Servers {
+	// Servers that need attention come first, so that the row limit does not hide them.
+	statuses := slices.Clone(snapshot.Servers)
+	slices.SortStableFunc(statuses, func(a, b *audit.ServerStatus) int {
+		return slices.Index(stateOrder, a.State) - slices.Index(stateOrder, b.State)
+	})
+	for _, status := range statuses {
 		group := &groups[status.OperatorIndex]
 		if group.ServerCount++; status.State == audit.Verified {
 			group.VerifiedCount++

@@ -75,6 +75,9 @@ func checkFiles(settings config.Config) Result {
 	if info, err := os.Stat(settings.KeyFile); err == nil && info.Mode().Perm()&0o007 != 0 {
 		return newResult("files", Warning, "Every user can read %s. Run chmod o= on it.", settings.KeyFile)
 	}
+	if isMountPoint(settings.DataDirectory) {
+		return newResult("files", Warning, "data_directory=%s is a mount point, so an unmounted disk would look like a new one. Move the data into a directory below it.", settings.DataDirectory)
+	}
 	return newResult("files", Passed, "Archive %q, ID %s.", archive.Genesis.Name, archive.ArchiveID)
 }
 

@@ -25,7 +25,7 @@ const (
 var publicClient = &http.Client{
 	Timeout:       checkTimeout,
 	CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-	Transport:     &http.Transport{DisableCompression: true, DisableKeepAlives: true},
+	Transport:     &http.Transport{DisableCompression: true, DisableKeepAlives: true, ExpectContinueTimeout: checkTimeout / 2},
 }
 
 // publicResponse is a response whose body has been read and closed.
@@ -40,6 +40,9 @@ func callPublicURL(ctx context.Context, method, url string, body []byte) (*publi
 		return nil, err
 	}
 	request.Header.Set("Accept-Encoding", "gzip")
+	if len(body) > 0 { // A refusal then arrives before the body, and is not lost in a connection reset.
+		request.Header.Set("Expect", "100-continue")
+	}
 	response, err := publicClient.Do(request)
 	if err != nil {
 		return nil, err

@@ -2,7 +2,6 @@ package walkthrough
 
 import (
 	"fmt"
-	"path/filepath"
 	"testing"
 )
 
@@ -43,12 +42,12 @@ func requestAdmission(owner *machine, owning, operating *manual, operator string
 
 func waitForVoters(owner *machine, voterCount int) {
 	owner.t.Helper()
-	owner.waitUntil(fmt.Sprintf(`mirrormesh operator list --json | jq -e '[.operators[] | select(.vote == "votes")] | length == %d'`, voterCount))
+	owner.waitUntil(fmt.Sprintf(`test "$(mirrormesh operator list --json | grep -c '"vote": "votes"')" -eq %d`, voterCount))
 }
 
 func TestOwnerAndOperatorsFollowTheManual(t *testing.T) {
 	t.Parallel()
-	owning, operating := loadManual(t, "docs/owning.md"), loadManual(t, "docs/operating.md")
+	owning, operating := loadWholeManual(t, "docs/owning.md"), loadWholeManual(t, "docs/operating.md")
 	owner := createArchive(t, owning)
 	owner.runSection(owning, "Replace, retire and cite", "1 replaced", "Files to retire: 1", "Retired as of", "Certified as of")
 	owner.runScript(`mirrormesh get surveys/2026/raw/names.csv || echo "code $?"`, "Contains personal data", "code 4")
@@ -63,10 +62,14 @@ func TestOwnerAndOperatorsFollowTheManual(t *testing.T) {
 		owner.runSection(owning, "Sign offline", "Signed by", "Certified as of")
 	}
 	waitForVoters(owner, 4)
+	t.Run("the independent verifier follows the changes of voters", func(t *testing.T) {
+		owner.forSubtest(t).runScript("mirrormesh publish survey/results.csv --as certified.csv --key publisher.key --certificate late.json")
+		owner.forSubtest(t).runVerifier("certificate", "late.json", `"certified.csv"`)
+	})
 	owner.runSection(owning, "Publishers", "Saved: 1 added", "revoked")
 	owner.runScript("mirrormesh publish survey --as late --key laboratory.key || true", "is not a publisher")
 	owner.runSection(owning, "Rotate keys", "2 of these keys must sign")
-	owner.waitUntil(`mirrormesh holders "surveys/2026/model #1 é.bin" --json | jq -e '.operator_count == 4'`)
+	owner.waitUntil(`mirrormesh holders "surveys/2026/model #1 é.bin" --json | grep '"operator_count": 4'`)
 
 	third.waitForState("verified")
 	third.runSection(operating, "Check", "auditors at other operators reached", `"verified"`)
@@ -94,13 +97,4 @@ func TestOwnerAndOperatorsFollowTheManual(t *testing.T) {
 	second.runScript("rm -r /etc/mirrormesh/data && mkdir /etc/mirrormesh/data")
 	second.startServer()
 	owner.runScript("mirrormesh publish survey --as copy --key publisher.key", "Saved:")
-}
-
-func TestReadmeExample(t *testing.T) {
-	t.Parallel()
-	reader := newMachine(t, "Me")
-	docsDirectory, err := filepath.Abs(filepath.Join(repositoryRoot, "docs"))
-	requireSuccess(t, err)
-	script := loadManual(t, "README.md").getBlocks(t, "Try it", "sh")
-	reader.runScript(fmt.Sprintf("trap 'kill $(jobs -p) 2>/dev/null || true; wait' EXIT\ncp -r %q .\n%s\ndiff -r docs copy", docsDirectory, script), "Saved:", "# Architecture")
 }

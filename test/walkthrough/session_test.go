@@ -1,7 +1,9 @@
-// Package walkthrough runs the commands of the manual against real servers, without the test network.
+// Package walkthrough runs the commands of the manual against real servers. The owner's walk-through
+// builds its mesh from those commands alone. The others use the test network for its short intervals.
 package walkthrough
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -10,6 +12,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -22,6 +25,7 @@ const (
 
 // shellPrelude replaces the commands that need root. The test starts and stops the servers itself.
 const shellPrelude = `set -euo pipefail
+trap 'kill $(jobs -p) 2>/dev/null || true; wait' EXIT
 sudo() { "$@"; }
 apt() { :; }
 systemctl() { :; }
@@ -36,16 +40,23 @@ type manual struct {
 	isRun    map[string]bool
 }
 
-// loadManual reads a page. The test fails if it leaves a section with commands unused.
+// loadManual reads a page. The page's title is the heading of its first section.
 func loadManual(t *testing.T, name string) *manual {
 	t.Helper()
 	text, err := os.ReadFile(filepath.Join(repositoryRoot, name))
 	requireSuccess(t, err)
 	page := &manual{sections: map[string]string{}, isRun: map[string]bool{}}
-	for _, section := range strings.Split(string(text), "\n## ")[1:] {
+	for _, section := range strings.Split(strings.TrimPrefix(string(text), "# "), "\n## ") {
 		heading, body, _ := strings.Cut(section, "\n")
 		page.sections[heading] = body
 	}
+	return page
+}
+
+// loadWholeManual is [loadManual] for a test that must run every section with commands.
+func loadWholeManual(t *testing.T, name string) *manual {
+	t.Helper()
+	page := loadManual(t, name)
 	t.Cleanup(func() {
 		for heading, body := range page.sections {
 			if strings.Contains(body, "```sh\n") && !page.isRun[heading] && !t.Failed() {
@@ -76,13 +87,37 @@ type machine struct {
 	t                           *testing.T
 	directory, host, configFile string
 	archiveFile                 string
+	binaryDirectory             string
+	// environment holds further NAME=VALUE pairs.
+	environment []string
 	// replacements maps the manual's example names to this machine's.
 	replacements []string
 	server       *exec.Cmd
 }
 
+// findBinaries returns the output directory of `make build`.
+func findBinaries(t *testing.T) string {
+	t.Helper()
+	if testing.Short() {
+		t.Skip("starts server processes")
+	}
+	directory := resolveRepositoryPath(t, "bin")
+	// This also makes the program an input of the test cache.
+	if _, err := os.Stat(filepath.Join(directory, "mirrormesh")); err != nil {
+		t.Fatalf("run `make build` first: %v", err)
+	}
+	return directory
+}
+
+func resolveRepositoryPath(t *testing.T, name string) string {
+	t.Helper()
+	path, err := filepath.Abs(filepath.Join(repositoryRoot, name))
+	requireSuccess(t, err)
+	return path
+}
+
 func newMachine(t *testing.T, operator string) *machine {
-	m := &machine{t: t, directory: t.TempDir(), host: fmt.Sprintf("127.%d.%d.1", 200+rand.IntN(50), rand.IntN(256))}
+	m := &machine{t: t, binaryDirectory: findBinaries(t), directory: t.TempDir(), host: fmt.Sprintf("127.%d.%d.1", 200+rand.IntN(50), rand.IntN(256))}
 	m.configFile, m.archiveFile = m.joinPath("etc/config.toml"), m.joinPath("etc/archive.json")
 	m.replacements = []string{
 		"mirror.example.edu", m.host, "mirror.example.org", m.host, "127.0.0.1", m.host,
@@ -100,12 +135,11 @@ func newMachine(t *testing.T, operator string) *machine {
 func (m *machine) joinPath(name string) string { return filepath.Join(m.directory, name) }
 
 func (m *machine) newCommand(ctx context.Context, script string) *exec.Cmd {
-	binaryDirectory, err := filepath.Abs(filepath.Join(repositoryRoot, "bin"))
-	requireSuccess(m.t, err)
 	command := exec.CommandContext(ctx, "bash", "-c", shellPrelude+strings.NewReplacer(m.replacements...).Replace(script))
 	command.Dir, command.WaitDelay = m.directory, time.Second
-	command.Env = append(os.Environ(), "PATH="+binaryDirectory+":"+os.Getenv("PATH"), "no_proxy=*",
+	command.Env = append(os.Environ(), "PATH="+m.binaryDirectory+":"+os.Getenv("PATH"), "no_proxy=*",
 		"MIRRORMESH_ARCHIVE="+m.archiveFile, "MIRRORMESH_CONFIG="+m.configFile, "MIRRORMESH_CACHE="+m.joinPath("cache"))
+	command.Env = append(command.Env, m.environment...)
 	return command
 }
 
@@ -153,7 +187,37 @@ func (m *machine) waitUntil(script string) {
 
 func (m *machine) waitForState(state string) {
 	m.t.Helper()
-	m.waitUntil(`test "$(curl -s http://127.0.0.1:8472/readyz | jq -r .state)" = ` + state)
+	m.waitUntil(fmt.Sprintf(`curl -s http://127.0.0.1:8472/readyz | grep '"state": %q'`, state))
+}
+
+// forSubtest returns a copy of m that reports to t.
+func (m *machine) forSubtest(t *testing.T) *machine {
+	result := *m
+	result.t = t
+	return &result
+}
+
+func (m *machine) writeFile(name, text string) string {
+	m.t.Helper()
+	requireSuccess(m.t, os.WriteFile(m.joinPath(name), []byte(text), 0o700))
+	return m.joinPath(name)
+}
+
+// startProgram runs script, which must exec a program, until the returned function is called or the test ends.
+func (m *machine) startProgram(script string) (stop func()) {
+	m.t.Helper()
+	var output bytes.Buffer
+	command := m.newCommand(context.Background(), script)
+	command.Stdout, command.Stderr = &output, &output
+	requireSuccess(m.t, command.Start())
+	stop = sync.OnceFunc(func() {
+		_ = command.Process.Signal(syscall.SIGTERM) // It may have exited.
+		if err := command.Wait(); m.t.Failed() {
+			m.t.Logf("%s ended with %v:\n%s", script, err, output.Bytes()[max(0, output.Len()-4000):])
+		}
+	})
+	m.t.Cleanup(stop)
+	return stop
 }
 
 func (m *machine) startServer() {

@@ -1,0 +1,5 @@
+//go:build !unix
+
+package doctor
+
+func isMountPoint(string) bool { return false }

@@ -1,0 +1,95 @@
+package walkthrough
+
+import (
+	"fmt"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testprogram"
+)
+
+// getClientCommand returns the command of one task in the table of clients, with its placeholders filled in.
+func getClientCommand(t *testing.T, page *manual, task string) string {
+	t.Helper()
+	match := regexp.MustCompile(`(?m)^\| ` + task + " \\| `(.*)` \\|$").FindStringSubmatch(page.sections["Clients"])
+	if match == nil {
+		t.Fatalf("the table of clients has no task %q", task)
+	}
+	testprogram.Require(t, strings.Fields(match[1])[0])
+	return strings.NewReplacer("URL", "$OTHER_URL", "PATH", "surveys/2026/large.bin", "DIRECTORY", "surveys/2026", "OUTPUT", "synced").Replace(match[1]) + "\n"
+}
+
+func TestResearcherFollowsTheManualDespiteALiar(t *testing.T) {
+	t.Parallel()
+	reading, overHTTP := loadWholeManual(t, "docs/reading.md"), loadWholeManual(t, "docs/http.md")
+	m := startMesh(t, 5)
+	m.runScript(`cp "$MIRRORMESH_ARCHIVE" archive.json
+head -c 5000000 /dev/urandom > survey/large.bin
+echo percent > "survey/100% of 'it'.txt"
+mirrormesh publish survey --as surveys/2026 --key "$KEY"`)
+	m.waitForHolders("surveys/2026/large.bin", 5)
+	requireSuccess(t, m.network.SetByzantine("wrong-bytes", m.own.Name))
+	m.waitUntil(`curl -fsS "$PUBLIC_URL/files/surveys/2026/large.bin" -o lie && ! cmp -s lie survey/large.bin`)
+
+	m.runSection(reading, "Reading an archive", "surveys/", "results.csv")
+	m.runScript(`cmp results.csv survey/results.csv && diff -r copy survey && rm results.csv`)
+	m.runScript(`mirrormesh get -r surveys/2026 -o from-liar --server "$PUBLIC_URL" && diff -r from-liar survey`)
+	m.runScript(`curl -fsS "$OTHER_URL/dashboard/files" | sed -n 's|<pre>\(.*\)</pre>.*|\1|p' | bash && diff -r download/surveys/2026 survey`)
+	// The manual's reader sees the gateway start before typing the next command.
+	m.runScript(`curl() { command curl --retry 200 --retry-delay 1 --retry-connrefused "$@"; }
+` + overHTTP.getBlocks(t, "Reading over HTTP", "sh") + "cmp results.csv survey/results.csv")
+
+	for _, test := range []struct{ task, prepare, check string }{
+		{"Resume a file", "head -c 1234567 survey/large.bin > large.bin", "cmp large.bin survey/large.bin && rm large.bin"},
+		{"Copy a tree", "", "diff -r surveys/2026 survey"},
+		{"Keep a copy current", "mkdir synced && touch synced/obsolete", "diff -r synced survey"},
+		{"Compare a copy", "", ""},
+		{"Read from the holders directly", "", "cmp large.bin survey/large.bin"},
+	} {
+		t.Run(test.task, func(t *testing.T) {
+			m.forSubtest(t).runScript("export HOME=$PWD LANG=C.UTF-8\n" + test.prepare + "\n" + getClientCommand(t, overHTTP, test.task) + test.check)
+		})
+	}
+	t.Run("exports", func(t *testing.T) { checkExports(m.forSubtest(t)) })
+	t.Run("evidence", func(t *testing.T) {
+		reader := m.forSubtest(t)
+		reader.waitUntil(fmt.Sprintf(`curl -fsS "$OTHER_URL/v1/evidence/%s" -o evidence.json`, m.own.ID))
+		reader.runScript(`mirrormesh evidence verify evidence.json`, m.own.ID.String())
+		reader.waitUntil(`curl -fsS "$OTHER_URL/dashboard/exclusions" | grep "do not match that hash"`)
+		reader.runVerifier("evidence", "evidence.json", "invalid-proof")
+	})
+
+	// A bad day: the local copy is damaged, and the cited version is replaced.
+	m.runScript(`echo damage >> copy/results.csv; mirrormesh verify copy --as surveys/2026 || echo "code $?"`, "modified", "code 6")
+	m.runScript(`mirrormesh get -r surveys/2026 -o copy && mirrormesh verify copy --as surveys/2026`)
+	m.runScript(`getEpoch() { mirrormesh status | awk '$1 == "Epoch" { print $2 + 0 }'; }
+cited=$(getEpoch)
+echo corrected >> survey/results.csv
+mirrormesh publish survey --as surveys/2026 --key "$KEY" --replace > /dev/null
+mirrormesh diff "$cited" "$(getEpoch)" | grep '^replaced.*results.csv'
+mirrormesh verify copy --as surveys/2026 --epoch "$cited"
+mirrormesh get surveys/2026/results.csv --epoch "$cited" -o - || echo "code $?"`, "code 4")
+	m.runScript(`mirrormesh __complete get surveys/2026/res`, "surveys/2026/results.csv")
+}
+
+// checkExports checks the exported lists with coreutils, against the honest copy and against the liar.
+func checkExports(reader *machine) {
+	reader.runScript(`mirrormesh export sha256sum surveys/2026 --server "$PUBLIC_URL" -o SHA256SUMS
+(cd copy && sha256sum --strict -c ../SHA256SUMS | grep -c OK)
+cp -r copy damaged && cp lie damaged/large.bin
+(cd damaged && sha256sum --quiet -c ../SHA256SUMS) || echo "code $?"`, "5\n", "large.bin: FAILED", "code 1")
+	reader.runScript(`mirrormesh export pooch surveys/2026 --url "$OTHER_URL" | grep "^'large.bin' " | {
+	read -r name hash url
+	curl -fsS "$url" -o fetched
+	echo "${hash#sha256:}  fetched" | sha256sum -c
+}`, "fetched: OK")
+	reader.runScript(`mirrormesh export bag surveys/2026 --url "$OTHER_URL" -o bag
+mirrormesh publish bag --bag --as bag --key "$KEY" --dry-run || echo "incomplete $?"
+cd bag
+sha256sum --strict -c tagmanifest-sha256.txt
+while read -r url size path; do curl -fsS --create-dirs "$url" -o "${path//%25/%}"; done < fetch.txt
+sed 's/%25/%/' manifest-sha256.txt | sha256sum --strict -c
+diff -r data ../survey
+mirrormesh publish . --bag --as bag --key "$KEY"`, "incomplete 6", "Saved: 10 added")
+}

@@ -1,0 +1,112 @@
+package walkthrough
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/config"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testnet"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testnet/dataset"
+)
+
+const createFiles = "mkdir tree; for index in {1..40}; do head -c 100000 /dev/urandom > tree/$index; done\n"
+
+func TestAFullServerKeepsItsQuotaAndStillServes(t *testing.T) {
+	t.Parallel()
+	m := startMesh(t, 5)
+	const quotaKiB = 1024
+	m.restartWith(func(settings *config.Config) { settings.Storage.Quota = quotaKiB << 10 })
+	m.runScript(createFiles + `mirrormesh publish tree --as tree --key "$KEY"`)
+	m.waitUntil(`curl -fsS "$ADMIN_URL/metrics" | grep '^mirrormesh_storage_full 1'`)
+	m.waitUntil("mirrormesh doctor | grep 'The server is full'")
+	m.runScript(`for index in {1..40}; do curl -fsS "$PUBLIC_URL/files/tree/$index" | cmp - tree/$index; done`)
+	m.runScript(fmt.Sprintf(`test "$(find "$DATA/objects" -type f -exec cat {} + | wc -c)" -le %d`, quotaKiB<<10))
+}
+
+func TestAdoptMakesNoSecondCopyAndNeverChangesTheTree(t *testing.T) {
+	t.Parallel()
+	m := startMesh(t, 5)
+	requireSuccess(t, m.network.Stop(m.own.Name))
+	m.runScript(createFiles + `mirrormesh publish tree --as tree --key "$KEY"; cp -r tree rsync; echo unrelated > rsync/extra`)
+	// The change time covers contents, modes, link counts and directory entries.
+	const describeTree = "ls -lciRa --time-style=full-iso rsync/* && stat rsync | grep Change"
+	expected := m.runScript(describeTree)
+	m.restartWith(func(settings *config.Config) { settings.Storage.AdoptDirectories = []string{m.joinPath("rsync")} })
+	m.waitUntil(`test "$(find "$DATA/objects" -type l | wc -l)" -ge 40`)
+	m.waitForHolders("tree/1", 5)
+	m.runScript(`mirrormesh scrub; curl -fsS "$PUBLIC_URL/files/tree/1" | cmp - tree/1`)
+	const countCopies = `test "$(find "$DATA/objects" -type f | wc -l)" -eq `
+	m.runScript(countCopies + "0")
+	if actual := m.runScript(describeTree); actual != expected {
+		t.Fatalf("the tree changed to:\n%s\nexpected:\n%s", actual, expected)
+	}
+
+	expected = m.runScript("head -c 100000 /dev/urandom > rsync/2; " + describeTree)
+	m.runScript(`curl -fsS "$PUBLIC_URL/files/tree/2" | cmp - tree/2`)
+	m.waitUntil(countCopies + "1")
+	m.waitForHolders("tree/2", 5)
+	if actual := m.runScript(describeTree); actual != expected {
+		t.Fatalf("the repair changed the tree to:\n%s\nexpected:\n%s", actual, expected)
+	}
+}
+
+func TestDrainWaitsForTheNewCopies(t *testing.T) {
+	t.Parallel()
+	m := startMesh(t, 9)
+	files := dataset.Plan(1, "tree", 40, dataset.FixedSize(100_000))
+	requireSuccess(t, dataset.Write(m.directory, files))
+	m.runScript(`mirrormesh publish tree --as tree --key "$KEY"`)
+	var ids []signing.Hash
+	for _, file := range files {
+		ids = append(ids, file.ID)
+	}
+	others := m.network.State().Servers[:8]
+	requireSuccess(t, testnet.WaitForHolders(m.newContext(), others, ids, 7))
+	countScarceFiles := func() (fileCount int) {
+		for _, id := range ids {
+			if len(slices.DeleteFunc(slices.Clone(others), func(server testnet.Server) bool { return !server.HasObject(id) })) < 7 {
+				fileCount++
+			}
+		}
+		return fileCount
+	}
+	if countScarceFiles() == 0 {
+		t.Fatal("no file depends on the server, so the drain would prove nothing")
+	}
+	m.runScript("mirrormesh drain", "still need other holders", "safe to switch off")
+	if fileCount := countScarceFiles(); fileCount != 0 {
+		t.Errorf("after the drain, %d files have fewer than 7 copies elsewhere", fileCount)
+	}
+}
+
+func TestPublishResumesAfterSIGKILL(t *testing.T) {
+	t.Parallel()
+	m := startMesh(t, 4)
+	m.runScript(createFiles)
+	// With two receipts of three, the publisher cannot finish before it is killed.
+	pausedNames := testnet.Names(m.network.State().Servers[2:])
+	requireSuccess(t, m.network.Pause(pausedNames...))
+	publisher := m.newCommand(m.newContext(), `exec mirrormesh publish tree --as tree --key "$KEY"`)
+	requireSuccess(t, publisher.Start())
+	holder := m.network.State().Servers[0]
+	m.waitUntil(fmt.Sprintf(`test "$(find %q/objects -type f | wc -l)" -eq 40`, holder.DataDirectory))
+	requireSuccess(t, publisher.Process.Kill())
+	if err := publisher.Wait(); err == nil || !strings.Contains(err.Error(), "killed") {
+		t.Fatalf("the publisher ended with %v, expected SIGKILL", err)
+	}
+	requireSuccess(t, m.network.Resume(pausedNames...))
+	m.runScript(`mirrormesh ls tree || echo "code $?"`, "code 3")
+
+	paths, err := holder.ListObjects()
+	requireSuccess(t, err)
+	before, err := os.Stat(paths[0])
+	requireSuccess(t, err)
+	m.runScript(`mirrormesh publish tree --as tree --key "$KEY"; mirrormesh get -r tree -o copy; diff -r tree copy`, "Saved: 40 added")
+	if after, err := os.Stat(paths[0]); err != nil || !after.ModTime().Equal(before.ModTime()) {
+		t.Errorf("%s was uploaded again: %v", paths[0], err)
+	}
+}
