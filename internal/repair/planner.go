@@ -40,6 +40,8 @@ type Plan struct {
 	Assigned attestation.ShardSet
 	// Emergencies maps each shard that the server must pull at once to its holder count.
 	Emergencies map[uint32]int
+	// Revision stays the same only while no holder count can have changed.
+	Revision uint64
 }
 
 // Planner keeps the timers of one server's decisions. It is not safe for concurrent use.
@@ -92,12 +94,13 @@ func NewPlanner(policy membership.Policy, self signing.PublicKey, startedAt time
 func (p *Planner) Plan(input Input) Plan {
 	p.observeEpoch(input)
 	v := p.newView(input)
-	plan := Plan{Emergencies: map[uint32]int{}}
-	if v.self == nil || v.self.State == audit.Excluded || v.self.State == audit.Removed {
-		return plan
-	}
 	if !p.basis.update(v, p.lastAddedEpoch, p.isStarting(v.Now)) && !p.hadTimers {
 		return p.plan
+	}
+	plan := Plan{Emergencies: map[uint32]int{}, Revision: p.plan.Revision + 1}
+	if v.self == nil || v.self.State == audit.Excluded || v.self.State == audit.Removed {
+		p.plan = plan
+		return plan
 	}
 	p.updateWindows(v)
 	var assigned []uint32

@@ -83,8 +83,8 @@ type Service struct {
 
 	plannerMutex sync.Mutex
 	planner      *repair.Planner
-	health       repair.Health
-	healthTime   time.Time
+	planRevision uint64
+	health       healthCache
 
 	checkerMutex    sync.Mutex
 	checker         *repair.Checker
@@ -143,6 +143,7 @@ func (s *Service) poll(state *pollState) {
 	}
 	s.plannerMutex.Lock()
 	plan := s.planner.Plan(input)
+	s.planRevision = plan.Revision
 	s.plannerMutex.Unlock()
 	if state.assigned == nil || !plan.Assigned.Equal(*state.assigned) {
 		s.config.Holdings.SetAssignedShards(plan.Assigned)

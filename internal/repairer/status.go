@@ -5,13 +5,35 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/protocol"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/repair"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
 )
 
 // maxEstimateSeconds keeps an estimate within the range of a duration.
 const maxEstimateSeconds = 10 * 365 * 24 * 3600
 
-// Status describes the replication of the whole archive, as this server sees it. It scans
-// every shard, at most once per polling interval, and leaves the paths of shards empty. The
+// healthCache saves a scan of every shard, which takes 10 ms, for each request of the metrics.
+type healthCache struct {
+	repair.Health
+	measuredAt   time.Time
+	planRevision uint64
+	manifestRoot signing.Hash
+}
+
+func (s *Service) measureHealth(input repair.Input) repair.Health {
+	root := s.config.Ledger.Current().Header.ManifestRoot
+	s.plannerMutex.Lock()
+	defer s.plannerMutex.Unlock()
+	cache := &s.health
+	isUnchanged := s.planRevision > 0 && cache.planRevision == s.planRevision && cache.manifestRoot == root
+	if !isUnchanged && input.Now.Sub(cache.measuredAt) >= s.pollInterval {
+		*cache = healthCache{s.planner.MeasureHealth(input), input.Now, s.planRevision, root}
+	}
+	return cache.Health
+}
+
+// Status describes the replication of the whole archive, as this server sees it. It is
+// at most one polling interval old, and leaves the paths of shards empty. The
 // estimate assumes that the files at risk need one more copy, at the rate that verified
 // servers report. The caller must not modify the result.
 func (s *Service) Status() protocol.RepairReport {
@@ -19,12 +41,7 @@ func (s *Service) Status() protocol.RepairReport {
 	if !ok {
 		return protocol.RepairReport{IsStarting: true}
 	}
-	s.plannerMutex.Lock()
-	if input.Now.Sub(s.healthTime) >= s.pollInterval {
-		s.health, s.healthTime = s.planner.MeasureHealth(input), input.Now
-	}
-	health := s.health
-	s.plannerMutex.Unlock()
+	health := s.measureHealth(input)
 	report := protocol.RepairReport{
 		IsStarting: health.IsStarting, HolderTarget: health.Target, SafeHolderCount: health.Threshold + 1,
 		FilesByHolderCount: health.FileCountByHolders, AtRiskFileCount: health.AtRiskFileCount,
