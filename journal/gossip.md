@@ -1,0 +1,61 @@
+# Digest exchanges for attestations, announcements for evidence
+
+## Problem
+
+Each of 600 servers signs about 650 bytes every 30 s, and every server needs all of them within 20 s: an auditor is replaced when its
+newest attestation is 50 s old. Receiving and sending each one once is already 26 KB/s, against a budget of 25 KB/s for everything.
+Evidence is rare, but must be everywhere in 2 s.
+
+## Options
+
+`go test ./internal/gossip -run Measure -servers 300 -v` runs the real service in virtual time at a 20 ms round trip, with 75 operators. Each
+row changes one thing in the chosen design. Bytes are payload, sent plus received, at the median server.
+
+| Design | Bytes/s | Delay p50 | p99 | Maximum |
+|---|---|---|---|---|
+| Everyone forwards everything to 6 peers, in batches | 73,400 | 0.6 s | 1.2 s | 3.1 s |
+| Digest exchange every 2 s, whole attestations | 14,100 | 4.4 s | 7.6 s | 10.1 s |
+| **The same with deltas (chosen)** | **6,300** | **4.3 s** | **7.6 s** | **10.0 s** |
+| The same every 3.75 s | 5,900 | 8.1 s | 14.2 s | 18.4 s |
+
+The chosen design at 600 servers: 12,400 bytes/s, p50 5.2 s, maximum 11.0 s. On 600 real processes, each attestation arrives 1.002 times. Slower
+exchanges would save wake-ups but leave no margin below 20 s.
+
+The delta coder is our own, 70 lines. The general compressors with dictionaries that I considered build tables of tens of kilobytes for each
+dictionary, and here every message has its own. I did not measure them. A delta that decodes wrongly fails the signature check.
+
+The starting design pulls from a fresh operator every few seconds. Each of those is a TLS handshake that is used once. Here the fresh operator, about every 16 s,
+replaces a neighbor, so its link is used for minutes.
+
+Evidence can be 160 KB, so it is announced and fetched. That takes three one-way trips per hop instead of one, and one copy instead of 24.
+In the simulation it reaches 600 servers in 100 ms.
+
+## What went wrong
+
+**Two meshes at start-up.** With 32 servers and two bootstrap servers of one operator, about a third of the runs had not converged after 15 s. Each server chose one
+neighbor per operator, hence one bootstrap server, and the two groups met only when those two exchanged: once in 24 s. A starting server now exchanges with every
+bootstrap server, repeatedly, for 10 s. Start-up converges in 1.4 s at 600 simulated servers and 2.0 s at 1,300.
+
+**Floods that fed themselves.** I assumed that urgent attestations are rare. At the start of 600 real servers, and when many fail together, nearly all are urgent. Counters after
+one start: 4.6 million new attestations, 8.9 million duplicates, and 2.1 million that were verified and then found not to be new, because several peers delivered them
+at once. The load failed audits, and each changed verdict was another flood. Three changes followed: batches are verified one at a time; a superseded attestation is dropped unread;
+and past 45 forwards per 30 s, faster exchanges take over. With every one of 300 servers urgent within 10 s:
+
+| | Bytes received | Delay p50 | p99 |
+|---|---|---|---|
+| Forward all | 1,379,000 | 0.7 s | 6.8 s |
+| Forward 45, then exchange faster | 465,000 | 1.1 s | 6.3 s |
+
+**A budget that a third party could spend.** Invalid and outdated attestations first shared one budget per sender, and exhausting it muted the sender. A cheat could
+give a target its newest attestation and let the target's honest neighbors relay older ones, until the target ignored them all. I found this by reading, not by a failure. Outdated
+attestations now have their own budget, which limits only outdated ones (`TestPeerThatRelaysOutdatedAttestationsIsStillHeard`).
+
+## Growth
+
+`go test ./internal/gossip -bench AttestationInterval` measures one server's exchanges, neighbor draws and audit snapshots for one interval, at four servers per operator, on a loaded
+32-vCPU EPYC. The cost per attesting server does not grow, so the total is linear.
+
+| Servers | 150 | 600 | 1,300 | 2,000 |
+|---|---|---|---|---|
+| CPU per attesting server | 256 µs | 152 µs | 161 µs | 129 µs |
+| Bytes per attesting server | 330 | 326 | 325 | 325 |
