@@ -97,7 +97,9 @@ func (c *checker) checkShortage(changes []*Event, first int) {
 	// A new file, and a restarted observer, count few holders until the first audits.
 	isLoss := first > 0 && c.isUp(drop.Holders.Observer, drop.Start-c.scaleInterval(90*second), drop.End)
 	if last+1 == len(changes) {
-		c.report.Verdicts[ProgressRepairs].UndecidedCount++
+		if c.isHonest(drop.Holders.Observer, c.end) {
+			c.report.Verdicts[ProgressRepairs].UndecidedCount++
+		}
 	} else if isLoss && repairTime != endOfTime {
 		c.report.addCase(ProgressRepairs)
 		c.report.addSample(FigureRepair, end-drop.End)

@@ -136,9 +136,14 @@ func Run(ctx context.Context, network *testnet.Network, options Options, output 
 	group.Go(func() { faultsErr = r.watchFaults(ctx, network.Directory()) })
 	group.Go(func() { r.runSweeps(ctx, sweepInterval) })
 	observers := slices.DeleteFunc(random.Perm(len(state.Servers)), func(server int) bool { return r.isCheat[server].Load() || state.Servers[server].Sybil })
-	observers = observers[:min(len(observers), options.ObserverCount)]
-	for position, server := range observers {
-		group.Go(func() { r.runObserver(ctx, server, position, len(observers), max(time.Second, sweepInterval/2)) })
+	observerCount := min(len(observers), options.ObserverCount)
+	for position := range observerCount {
+		group.Go(func() {
+			// Another server replaces an observer that becomes a cheat.
+			for index := position; index < len(observers); index += observerCount {
+				r.runObserver(ctx, observers[index], position, observerCount, max(time.Second, sweepInterval/2))
+			}
+		})
 	}
 	group.Go(func() { r.runWorkload(ctx, key) })
 	group.Wait()
