@@ -30,12 +30,23 @@ build_package() {
 	dpkg-deb --root-owner-group -Zgzip --build "$root" "$output_directory/mirrormesh_${debian_version}_$architecture.deb"
 }
 
-for platform in "$@"; do
-	system=${platform%/*} architecture=${platform#*/}
-	binary=$output_directory/mirrormesh-$system-$architecture
+build_platform() {
+	local system=${1%/*} architecture=${1#*/}
+	local binary=$output_directory/mirrormesh-$system-$architecture
 	[ "$system" != windows ] || binary+=.exe
 	CGO_ENABLED=0 GOOS=$system GOARCH=$architecture go build -trimpath -ldflags "-s -w -X main.version=$version" -o "$binary" ./cmd/mirrormesh
 	[ "$system" != linux ] || build_package "$binary" "$architecture"
+}
+
+pids=()
+for platform in "$@"; do
+	build_platform "$platform" &
+	pids+=($!)
 done
+exit_code=0
+for pid in "${pids[@]}"; do
+	wait "$pid" || exit_code=$?
+done
+[ "$exit_code" = 0 ] || exit "$exit_code"
 cd "$output_directory"
 sha256sum mirrormesh* >SHA256SUMS

@@ -19,6 +19,9 @@ func (s *ByteSize) UnmarshalText(text []byte) error {
 	if err != nil || count > math.MaxInt64 || strings.Contains(string(text), ",") {
 		return fmt.Errorf("size %.40q must be a number with no comma and an optional unit, such as \"1.5 TB\" or \"512 MiB\"", text)
 	}
+	if _, err := strconv.ParseFloat(strings.TrimSpace(string(text)), 64); err == nil && strings.Contains(string(text), ".") {
+		return fmt.Errorf("size %.40q has a fraction and no unit; write a unit, as in \"1.5 TB\"", text)
+	}
 	*s = ByteSize(count)
 	return nil
 }

@@ -51,9 +51,17 @@ func (c *Config) Validate() error {
 	_, err = blocklist.Parse(c.Public.Blocked)
 	report("public.blocked", err)
 	report("public", c.Public.validateTLS())
-	if c.Storage.ScrubBytesPerSecond == 0 {
-		report("storage.scrub_bytes_per_second", errors.New("must be positive"))
+	// A TOML integer is stored without passing through ByteSize.UnmarshalText.
+	reportSize := func(key string, size, minimum ByteSize) {
+		if size < minimum {
+			report(key, fmt.Errorf("%d must be at least %d", size, minimum))
+		}
 	}
+	reportSize("public.bytes_per_second", c.Public.BytesPerSecond, 0)
+	reportSize("public.bytes_per_month", c.Public.BytesPerMonth, 0)
+	reportSize("storage.quota", c.Storage.Quota, 0)
+	reportSize("storage.scrub_bytes_per_second", c.Storage.ScrubBytesPerSecond, 1)
+	reportSize("cache.size", c.Cache.Size, 0)
 	return errors.Join(problems...)
 }
 

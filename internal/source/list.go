@@ -35,13 +35,18 @@ func OpenChecksumList(ctx context.Context, directory, listPath string) (*Tree, e
 			}
 			name, expected, err := parseListLine(listPath, line)
 			if err == nil && checksums[name] == nil {
-				err = tree.addFile(name)
+				if err = tree.addFile(name); err != nil && strings.TrimSpace(name) != name {
+					err = fmt.Errorf("%w; white space around a name is part of it", err)
+				}
 			}
 			checksums[name] = append(checksums[name], expected)
 			return err
 		})
 		if err != nil {
 			return err
+		}
+		if len(checksums) == 0 {
+			return fmt.Errorf("%w: %s lists no file", ErrInvalid, listPath)
 		}
 		return tree.checkFiles(ctx, checksums)
 	})

@@ -67,6 +67,8 @@ func TestChecksumList(t *testing.T) {
 		{"%x  other\n", `"other" has sha256=`},
 		{"\n%x  ../a b\n", "line 2: path"},
 		{"%x  absent\n", `"absent" is not a regular file`},
+		{"%x  e/f \n", "white space around a name"},
+		{"# %x\n\n", "SUMS lists no file"},
 		{"other %x\n", "not a sha256 checksum"},
 	} {
 		listPath := filepath.Join(writeTree(t, map[string]string{"SUMS": fmt.Sprintf(testCase.list, digest)}), "SUMS")
