@@ -54,9 +54,15 @@ func (c *cheat) signEdited(own attestation.Verified, edit func(*attestation.Stat
 	return edited
 }
 
+// buildUpdate presents verified as an attestation of signer.
+func (c *cheat) buildUpdate(signer signing.PublicKey, verified attestation.Verified) gossip.Update {
+	signed := verified.Signed()
+	return gossip.Update{ServerIndex: c.findServerIndex(signer), Sequence: verified.Statement().Sequence, Signature: signed.Signature, Data: signed.Payload}
+}
+
 // pushAttestation sends own to one peer, which does not forward it at once.
 func (c *cheat) pushAttestation(to signing.PublicKey, own attestation.Verified) {
-	update := gossip.Update{ServerIndex: c.findServerIndex(own.Signer()), Signature: own.Signed().Signature, Data: own.Signed().Payload}
+	update := c.buildUpdate(own.Signer(), own)
 	c.services.Load().Network.Send(to, gossip.MethodPush, signing.Encode(gossip.Push{Updates: []gossip.Update{update}}))
 }
 

@@ -63,8 +63,8 @@ func floodPeers(c *cheat) {
 
 func (c *cheat) floodPeer(ctx context.Context, victim attestation.Verified, malformed []byte) {
 	network, key, statement := c.services.Load().Network, victim.Signer(), victim.Statement()
-	forged := c.signEdited(victim, func(statement *attestation.Statement) { statement.Sequence += 1 + rand.Uint64N(1000) }).Signed()
-	update := gossip.Update{ServerIndex: c.findServerIndex(key), Signature: forged.Signature, Data: forged.Payload}
+	forged := c.signEdited(victim, func(statement *attestation.Statement) { statement.Sequence += 1 + rand.Uint64N(1000) })
+	update := c.buildUpdate(key, forged)
 	network.Send(key, gossip.MethodPush, signing.Encode(gossip.Push{Updates: slices.Repeat([]gossip.Update{update}, 16), Urgent: true}))
 	network.Send(key, gossip.MethodEpoch, signing.Encode(gossip.EpochAnnouncement{Epoch: statement.Epoch + 1 + rand.Uint64N(1000)}))
 	for _, method := range []string{gossip.MethodPush, gossip.MethodAnnounce, voter.MethodMessage, voter.MethodSubmit} {
