@@ -31,6 +31,13 @@ I expected the second row to be enough. It was not, because halving the proposal
 allowance, and each epoch then found the right timeout again from the start, with the abandoned uploads
 still in the links. The minimum is 9 copies.
 
+My first rotation of fetches never came to the proposer among 4 voters, so one silent relay stalled
+every round. The simulator found it (seed 1273037 at the time), and `TestSilentRelayCostsNoRound`
+keeps it. Every third fetch now goes to the proposer.
+
+On the real machines the fix gave about 4,300 files/s from 8 publishers, with every epoch in round 0.
+That misses the target of 5,000: epochs took 4 to 9 s with servers at a fifth of a core.
+
 A larger model on virtual time (49 voters, 8 MiB/s uplinks, 90 ms round trip, no CPU cost) certified 32 changes of
 600 KB from 16 submitters in 22 s.
 

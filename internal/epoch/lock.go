@@ -110,15 +110,20 @@ func (m *Machine) adoptLocks() {
 }
 
 // fetchChangeSets asks for a change set that no relay has delivered, and asks the senders of
-// offered locks for theirs, one at a time and in rotation. Each voter starts at another peer,
-// so that a slow proposer is not asked by all of them.
+// offered locks for theirs, one at a time and in rotation. Each voter starts at two other peers,
+// so that a slow proposer is not asked by all of them. The third fetch, still within the round,
+// goes to the proposer, since only it is certain to have the change set.
 func (m *Machine) fetchChangeSets() {
 	proposal := m.round.proposal
 	if proposal != nil && m.findBody(proposal.vote.Vote.HeaderHash) == nil && m.hasElapsed(proposal.fetchAt) {
 		proposal.fetchCount++
-		proposal.fetchAt = m.now + m.getTransferAllowance()/2 + m.config.RoundTimeout/4
+		proposal.fetchAt = m.now + m.getTransferAllowance()/8 + m.config.RoundTimeout/8
 		m.hasElapsed(proposal.fetchAt)
-		m.sendToVoter(&Message{Kind: KindFetch, Header: &proposal.header}, (m.selfIndex+proposal.fetchCount*m.getRelayGroupSize())%len(m.voters))
+		source := (m.selfIndex + proposal.fetchCount*m.getRelayGroupSize()) % len(m.voters)
+		if proposal.fetchCount%3 == 0 {
+			source = m.getProposer(m.round.number)
+		}
+		m.sendToVoter(&Message{Kind: KindFetch, Header: &proposal.header}, source)
 	}
 	if len(m.offers) == 0 || !m.isActive && m.restart.isFinished || !m.hasElapsed(m.fetchAt) {
 		return

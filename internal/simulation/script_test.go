@@ -241,6 +241,25 @@ func TestRestartOutlastsLostChangeSets(t *testing.T) {
 	s.finish()
 }
 
+// TestSilentRelayCostsNoRound cuts off one relay, so that a quorum needs the voter behind it.
+// A rotation of fetches that never reached the proposer stalled every such round.
+func TestSilentRelayCostsNoRound(t *testing.T) {
+	s := newScript(t, 4)
+	s.scenario.hasLargeChangeSets = true
+	proposer, decidedEpoch := s.getProposer(0), s.getNewestEpoch()+1
+	var relay *process
+	s.setDropFilter(func(from, to *process, message *epoch.Message) bool {
+		if relay == nil && len(message.RelayTo) > 0 {
+			relay = to
+		}
+		return from == relay || message.Kind == epoch.KindChangeSet && from != proposer
+	})
+	s.saveFile()
+	if relay == nil || s.hasSigned(proposer, certificate.Commit, decidedEpoch, 1) || !s.hasSigned(proposer, certificate.Commit, decidedEpoch, 0) {
+		t.Errorf("hasRelay=%v, expected a relay and a certificate in round 0", relay != nil)
+	}
+}
+
 // TestWithheldCertificateBindsLaterRounds lets only the proposer learn that a quorum committed.
 func TestWithheldCertificateBindsLaterRounds(t *testing.T) {
 	s := newScript(t, 4)
