@@ -31,9 +31,11 @@ I expected the second row to be enough. It was not, because halving the proposal
 allowance, and each epoch then found the right timeout again from the start, with the abandoned uploads
 still in the links. The minimum is 9 copies.
 
-My first rotation of fetches never came to the proposer among 4 voters, so one silent relay stalled
-every round. The simulator found it (seed 1273037 at the time), and `TestSilentRelayCostsNoRound`
-keeps it. Every third fetch now goes to the proposer.
+My first rotation of fetches could miss the proposer for good among 4 voters. With one silent voter and
+one that the proposer wrongly suspected, round after round stalled. The simulator found it (seed 1273037 at the time), and `TestFetchReachesTheProposer`
+keeps it. Every second fetch now goes to the proposer. Three fetches a round, the third to the proposer,
+raised the copies to 35 to 49, above the test's limit of 36. Two, with one rate for all large answers,
+give 17 to 22 s and 22 to 31 copies.
 
 On the real machines the fix gave about 4,300 files/s from 8 publishers, with every epoch in round 0.
 That misses the target of 5,000: epochs took 4 to 9 s with servers at a fifth of a core.

@@ -110,17 +110,17 @@ func (m *Machine) adoptLocks() {
 }
 
 // fetchChangeSets asks for a change set that no relay has delivered, and asks the senders of
-// offered locks for theirs, one at a time and in rotation. Each voter starts at two other peers,
-// so that a slow proposer is not asked by all of them. The third fetch, still within the round,
+// offered locks for theirs, one at a time and in rotation. Each voter starts at another peer,
+// so that a slow proposer is not asked by all of them. The second fetch, still within the round,
 // goes to the proposer, since only it is certain to have the change set.
 func (m *Machine) fetchChangeSets() {
 	proposal := m.round.proposal
 	if proposal != nil && m.findBody(proposal.vote.Vote.HeaderHash) == nil && m.hasElapsed(proposal.fetchAt) {
 		proposal.fetchCount++
-		proposal.fetchAt = m.now + m.getTransferAllowance()/8 + m.config.RoundTimeout/8
+		proposal.fetchAt = m.now + m.getTransferAllowance()/4 + m.config.RoundTimeout/8
 		m.hasElapsed(proposal.fetchAt)
 		source := (m.selfIndex + proposal.fetchCount*m.getRelayGroupSize()) % len(m.voters)
-		if proposal.fetchCount%3 == 0 {
+		if proposal.fetchCount%2 == 0 {
 			source = m.getProposer(m.round.number)
 		}
 		m.sendToVoter(&Message{Kind: KindFetch, Header: &proposal.header}, source)
@@ -140,9 +140,11 @@ func (m *Machine) fetchChangeSets() {
 // answerFetch sends a change set, at a rate for each voter that falls with its size.
 func (m *Machine) answerFetch(voterIndex int, header certificate.Header) {
 	known := m.findBody(header.Hash())
-	if known == nil || m.now < m.nextFetchAt[voterIndex] {
+	// Large answers also share one rate, so that fetches never build a queue on a congested uplink.
+	if known == nil || m.now < m.nextFetchAt[voterIndex] || len(known.changeSet) > MaxInlineBytes && m.now < m.nextLargeFetchAt {
 		return
 	}
+	m.nextLargeFetchAt = m.now + getTransferTime(len(known.changeSet))<<m.congestionShift
 	if m.nextFetchAt == nil {
 		m.nextFetchAt = map[int]time.Duration{}
 	}

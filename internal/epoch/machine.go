@@ -64,9 +64,10 @@ type epochState struct {
 	offers     []lockOffer
 	fetchAt    time.Duration
 	// nextFetchAt holds, by voter index, the earliest time at which a fetch is answered again.
-	nextFetchAt map[int]time.Duration
-	votes       voteLog
-	distrusted  []signing.PublicKey
+	nextFetchAt      map[int]time.Duration
+	nextLargeFetchAt time.Duration
+	votes            voteLog
+	distrusted       []signing.PublicKey
 }
 
 // New returns a machine that resumes from loaded, which is the zero value for an empty disk.

@@ -241,22 +241,18 @@ func TestRestartOutlastsLostChangeSets(t *testing.T) {
 	s.finish()
 }
 
-// TestSilentRelayCostsNoRound cuts off one relay, so that a quorum needs the voter behind it.
-// A rotation of fetches that never reached the proposer stalled every such round.
-func TestSilentRelayCostsNoRound(t *testing.T) {
+// TestFetchReachesTheProposer needs the vote of a voter that the proposer wrongly suspects, and
+// so leaves out of its relay groups, while the peer that this voter asks first is silent.
+func TestFetchReachesTheProposer(t *testing.T) {
 	s := newScript(t, 4)
 	s.scenario.hasLargeChangeSets = true
 	proposer, decidedEpoch := s.getProposer(0), s.getNewestEpoch()+1
-	var relay *process
-	s.setDropFilter(func(from, to *process, message *epoch.Message) bool {
-		if relay == nil && len(message.RelayTo) > 0 {
-			relay = to
-		}
-		return from == relay || message.Kind == epoch.KindChangeSet && from != proposer
-	})
-	s.saveFile()
-	if relay == nil || s.hasSigned(proposer, certificate.Commit, decidedEpoch, 1) || !s.hasSigned(proposer, certificate.Commit, decidedEpoch, 0) {
-		t.Errorf("hasRelay=%v, expected a relay and a certificate in round 0", relay != nil)
+	proposerIndex := slices.Index(s.processes, proposer)
+	suspected, silent := s.processes[(proposerIndex+1)%4], s.processes[(proposerIndex+3)%4]
+	proposer.wronglySuspected = 1 << suspected.serverIndex
+	s.setDropFilter(func(from, _ *process, _ *epoch.Message) bool { return from == silent })
+	if s.saveFile(); !s.hasSigned(suspected, certificate.Commit, decidedEpoch, 0) {
+		t.Error("no commit in round 0, expected the suspected voter to fetch the change set in time")
 	}
 }
 
