@@ -42,6 +42,13 @@ func Wrap(connection net.Conn) net.Conn {
 	if err != nil {
 		return connection
 	}
+	if peer, ok := tcp.RemoteAddr().(*net.TCPAddr); ok && peer.IP.IsLoopback() {
+		// A local proxy or reader shares no link with anyone, and BBR's pacing timers
+		// would double the CPU cost of large responses. Reno is always permitted.
+		_ = raw.Control(func(descriptor uintptr) {
+			_ = unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno")
+		})
+	}
 	s := &socket{Conn: connection, raw: raw}
 	s.readOnce, s.writeOnce = s.tryRead, s.tryWrite
 	return s
