@@ -17,8 +17,11 @@ type attempt struct {
 	health *mirrorHealth
 	query  ObjectQuery
 	start  time.Time
-	// receivedBytes is the only field that may be read while the attempt runs.
-	receivedBytes atomic.Int64
+	// output, if set, receives verified bytes before the segment is complete.
+	output *rangeWriter
+	// Only these fields change and may be read while the attempt runs.
+	receivedBytes, outputTime atomic.Int64
+	isWriting                 atomic.Bool
 
 	proof, buffer *buffer
 	epoch         uint64
@@ -43,7 +46,7 @@ type responseHeader struct {
 	spreadWidth   int
 }
 
-// runAttempt fills current.buffer with the verified span. The caller releases
+// runAttempt reads the verified span. The caller releases
 // current, after an error too.
 func (d *Downloader) runAttempt(ctx context.Context, current *attempt) error {
 	return d.pool.get(ctx, current.mirror.URL, &current.query, current.readResponse)
@@ -73,31 +76,64 @@ func (a *attempt) readResponse(header responseHeader, body io.Reader) error {
 	if err != nil {
 		return &wrongBytesError{span.Offset, err}
 	}
-
-	// Groups are verified as they arrive, while they are in the CPU's cache.
-	a.buffer = acquireBuffer(int(span.Length))
-	data := a.buffer.data
-	for received, verified := 0, 0; verified < len(data); {
-		count, err := body.Read(data[received:min(received+maxReadSize, len(data))])
-		received += count
-		a.receivedBytes.Store(int64(received))
-		complete := received
-		if received < len(data) {
-			if err != nil {
-				return fmt.Errorf("body ends after %d of %d bytes: %w", received, len(data), err)
-			}
-			complete -= received % content.GroupSize
-		}
-		if complete > verified {
-			if err := verifier.Verify(span.Offset+int64(verified), data[verified:complete]); err != nil {
-				return &wrongBytesError{span.Offset + int64(verified), err}
-			}
-			verified = complete
-		}
-	}
-	a.transferTime = time.Since(a.start) - a.latency
-	return nil
+	err = a.readGroups(body, verifier)
+	a.transferTime = time.Since(a.start) - a.latency - time.Duration(a.outputTime.Load())
+	return err
 }
 
 // maxReadSize keeps the bytes of one read within the L2 cache.
 const maxReadSize = 256 << 10
+
+// readGroups verifies groups as they arrive, while they are in the CPU's cache. It
+// leaves the span in a.buffer, or passes it to a.output through a smaller buffer.
+func (a *attempt) readGroups(body io.Reader, verifier *content.SpanVerifier) error {
+	span := a.query.Span
+	isStreaming := a.output != nil && span.Length > maxReadSize
+	if isStreaming {
+		a.buffer = acquireBuffer(maxReadSize)
+	} else {
+		a.buffer = acquireBuffer(int(span.Length))
+	}
+	// window starts with the unverified bytes, which are at offset.
+	window, unverifiedCount := a.buffer.data, 0
+	for offset := span.Offset; offset < span.End(); {
+		remaining := int(span.End() - offset)
+		count, err := body.Read(window[unverifiedCount:min(maxReadSize, remaining)])
+		unverifiedCount += count
+		groups := window[:unverifiedCount]
+		if received := a.receivedBytes.Add(int64(count)); unverifiedCount < remaining {
+			if err != nil {
+				return fmt.Errorf("body ends after %d of %d bytes: %w", received, span.Length, err)
+			}
+			groups = groups[:unverifiedCount-unverifiedCount%content.GroupSize]
+		}
+		if len(groups) == 0 {
+			continue
+		}
+		if err := verifier.Verify(offset, groups); err != nil {
+			return &wrongBytesError{offset, err}
+		}
+		if !isStreaming {
+			window = window[len(groups):]
+		} else if err := a.writeOutput(offset, groups); err != nil {
+			return err
+		} else {
+			copy(window, window[len(groups):unverifiedCount])
+		}
+		offset, unverifiedCount = offset+int64(len(groups)), unverifiedCount-len(groups)
+	}
+	if isStreaming {
+		a.buffer.data = a.buffer.data[:0]
+	}
+	return nil
+}
+
+// writeOutput keeps the time that a slow consumer takes from counting against the mirror.
+func (a *attempt) writeOutput(offset int64, groups []byte) error {
+	before := time.Since(a.start)
+	a.isWriting.Store(true)
+	err := a.output.write(a, offset, groups)
+	a.outputTime.Add(int64(time.Since(a.start) - before))
+	a.isWriting.Store(false)
+	return err
+}

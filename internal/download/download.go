@@ -8,6 +8,7 @@ package download
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -123,13 +124,18 @@ func (d *Downloader) Read(ctx context.Context, request Request, output io.Writer
 	if request.Length == 0 {
 		return d.confirmEmptyRead(ctx, &request)
 	}
-	return d.readSegments(ctx, &request, output)
+	writer := &rangeWriter{request: &request, output: output}
+	err := d.readSegments(ctx, writer)
+	if failed, ok := errors.AsType[*outputError](err); ok {
+		err = failed.cause
+	}
+	return writer.result, err
 }
 
 // ReadWithProof writes the proof and then the bytes of one segment, verified, as
 // a mirror sends them. A server fills its cache with it.
 func (d *Downloader) ReadWithProof(ctx context.Context, object content.Object, span content.Span, mirrors []Mirror, output io.Writer) error {
-	segment, err := d.fetchSegment(ctx, ObjectQuery{Object: object, Span: span}, d.removeBlocked(mirrors))
+	segment, err := d.fetchSegment(ctx, ObjectQuery{Object: object, Span: span}, d.removeBlocked(mirrors), nil)
 	if err != nil {
 		return err
 	}

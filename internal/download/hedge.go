@@ -18,9 +18,10 @@ const (
 
 // fetchSegment returns an attempt with a verified buffer, which the caller
 // releases. It asks each mirror once, and again while some are only busy.
-func (d *Downloader) fetchSegment(ctx context.Context, query ObjectQuery, mirrors []Mirror) (*attempt, error) {
+// If output is set, it may receive some or all of the bytes instead of the buffer.
+func (d *Downloader) fetchSegment(ctx context.Context, query ObjectQuery, mirrors []Mirror, output *rangeWriter) (*attempt, error) {
 	for waited := time.Duration(0); ; {
-		segment, err := d.raceMirrors(ctx, query, mirrors)
+		segment, err := d.raceMirrors(ctx, query, mirrors, output)
 		delay := findRetryDelay(err, waited)
 		if waited += delay; delay == 0 {
 			return segment, err
@@ -70,7 +71,7 @@ type race struct {
 
 // raceMirrors makes the first attempt on the calling goroutine, because most
 // races end with it. A coordinator takes over if it fails or is late.
-func (d *Downloader) raceMirrors(ctx context.Context, query ObjectQuery, mirrors []Mirror) (*attempt, error) {
+func (d *Downloader) raceMirrors(ctx context.Context, query ObjectQuery, mirrors []Mirror, output *rangeWriter) (*attempt, error) {
 	r := &race{Downloader: d, query: query, ctx: ctx, untried: slices.Clone(mirrors), finished: make(chan *attempt, len(mirrors)+1)}
 	if len(mirrors) == 0 {
 		return nil, &Error{ID: query.Object.ID}
@@ -79,6 +80,7 @@ func (d *Downloader) raceMirrors(ctx context.Context, query ObjectQuery, mirrors
 	defer r.cancel()
 	d.hedges.earn()
 	first := r.addFirstAttempt()
+	first.output = output
 	var winner *attempt
 	var err error
 	coordinated := make(chan struct{})
@@ -87,11 +89,15 @@ func (d *Downloader) raceMirrors(ctx context.Context, query ObjectQuery, mirrors
 		close(coordinated)
 	})
 	r.run(first)
-	if !timer.Stop() {
-		<-coordinated
-		return winner, err
+	if timer.Stop() {
+		return r.coordinate()
 	}
-	return r.coordinate()
+	<-coordinated
+	if _, isOutputError := errors.AsType[*outputError](first.err); isOutputError && winner != nil {
+		winner.release()
+		return nil, first.err
+	}
+	return winner, err
 }
 
 // addFirstAttempt asks a cache if the object has spread, and otherwise a holder.
@@ -157,7 +163,7 @@ func (r *race) coordinate() (winner *attempt, err error) {
 		if r.ctx.Err() != nil {
 			return nil, r.ctx.Err()
 		}
-		if errors.Is(done.err, ErrStale) {
+		if _, isOutputError := errors.AsType[*outputError](done.err); isOutputError || errors.Is(done.err, ErrStale) {
 			return nil, done.err
 		}
 		r.recordFailure(done)
@@ -193,7 +199,11 @@ func (d *Downloader) computeHedgeTime(running []*attempt) (latest time.Time) {
 		delay = max(unbudgetedDelayFactor*delay, minUnbudgetedDelay)
 	}
 	for _, current := range running {
-		due := current.start.Add(delay + d.timing.computeTransferAllowance(current.receivedBytes.Load()))
+		allowance := d.timing.computeTransferAllowance(current.receivedBytes.Load())
+		if current.isWriting.Load() {
+			allowance = max(allowance, 2*time.Since(current.start))
+		}
+		due := current.start.Add(delay + allowance + time.Duration(current.outputTime.Load()))
 		if due.After(latest) {
 			latest = due
 		}

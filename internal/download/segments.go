@@ -27,27 +27,64 @@ func (r *Request) buildQuery(offset int64) ObjectQuery {
 	return query
 }
 
-// writeSegment writes the requested part of a verified segment and releases it.
-func (r *Request) writeSegment(segment *attempt, output io.Writer, result *Result) error {
-	defer segment.release()
-	if result.ByteCount == 0 {
-		result.Mirror, result.Epoch = segment.mirror, segment.epoch
+// rangeWriter writes each requested byte once, from verified groups that may
+// repeat earlier ones. Only the goroutine that called Read uses it.
+type rangeWriter struct {
+	request *Request
+	output  io.Writer
+	result  Result
+}
+
+// outputError is a failure of the caller's writer, which ends the read.
+type outputError struct{ cause error }
+
+func (e *outputError) Error() string { return e.cause.Error() }
+
+// write takes groups that start at offset, which is not past the next byte to write.
+func (w *rangeWriter) write(source *attempt, offset int64, groups []byte) error {
+	first, end := w.request.Offset+w.result.ByteCount-offset, min(int64(len(groups)), w.request.Offset+w.request.Length-offset)
+	if first >= end {
+		return nil
 	}
-	data := segment.buffer.data[r.Offset+result.ByteCount-segment.query.Span.Offset:]
-	written, err := output.Write(data[:min(int64(len(data)), r.Length-result.ByteCount)])
-	result.ByteCount += int64(written)
-	return err
+	if w.result.ByteCount == 0 {
+		w.result.Mirror, w.result.Epoch = source.mirror, source.epoch
+	}
+	count, err := w.output.Write(groups[first:end])
+	if w.result.ByteCount += int64(count); err == nil && int64(count) < end-first {
+		err = io.ErrShortWrite
+	}
+	if err != nil {
+		return &outputError{err}
+	}
+	return nil
+}
+
+// writeSegment writes what remains of a verified segment and releases it.
+func (w *rangeWriter) writeSegment(segment *attempt) error {
+	defer segment.release()
+	return w.write(segment, segment.query.Span.Offset, segment.buffer.data)
+}
+
+// readOneSegment lets the first mirror's bytes flow to the output as they arrive.
+func (d *Downloader) readOneSegment(ctx context.Context, output *rangeWriter) error {
+	query := output.request.buildQuery(output.request.Offset)
+	segment, err := d.fetchSegment(ctx, query, output.request.Mirrors, output)
+	if errors.Is(err, ErrStale) && output.result.ByteCount > 0 {
+		query.Path = "" // The first mirror confirmed the path, and a read in progress completes.
+		segment, err = d.fetchSegment(ctx, query, output.request.Mirrors, output)
+	}
+	if err != nil {
+		return err
+	}
+	return output.writeSegment(segment)
 }
 
 // readSegments fetches a window of segments concurrently and writes them in order.
-func (d *Downloader) readSegments(ctx context.Context, request *Request, output io.Writer) (result Result, err error) {
+func (d *Downloader) readSegments(ctx context.Context, output *rangeWriter) error {
+	request := output.request
 	end := request.Offset + request.Length
 	if request.Offset/SegmentSize == (end-1)/SegmentSize {
-		segment, err := d.fetchSegment(ctx, request.buildQuery(request.Offset), request.Mirrors)
-		if err == nil {
-			err = request.writeSegment(segment, output, &result)
-		}
-		return result, err
+		return d.readOneSegment(ctx, output)
 	}
 
 	type outcome struct {
@@ -73,7 +110,7 @@ func (d *Downloader) readSegments(ctx context.Context, request *Request, output 
 		for offset < end && len(window) <= slotCount {
 			query, pending := request.buildQuery(offset), make(chan outcome, 1)
 			go func() {
-				segment, err := d.fetchSegment(ctx, query, request.Mirrors)
+				segment, err := d.fetchSegment(ctx, query, request.Mirrors, nil)
 				pending <- outcome{segment, err}
 			}()
 			window = append(window, pending)
@@ -82,13 +119,13 @@ func (d *Downloader) readSegments(ctx context.Context, request *Request, output 
 		next := <-window[0]
 		window = window[1:]
 		if next.err != nil {
-			return result, next.err
+			return next.err
 		}
-		if err := request.writeSegment(next.segment, output, &result); err != nil {
-			return result, err
+		if err := output.writeSegment(next.segment); err != nil {
+			return err
 		}
 	}
-	return result, nil
+	return nil
 }
 
 // confirmEmptyRead handles a read of no bytes. The manifest alone determines
@@ -99,7 +136,7 @@ func (d *Downloader) confirmEmptyRead(ctx context.Context, request *Request) (Re
 		return Result{}, nil
 	}
 	query := ObjectQuery{Object: request.Object, Path: request.Path, Epoch: request.Epoch}
-	segment, err := d.fetchSegment(ctx, query, request.Mirrors)
+	segment, err := d.fetchSegment(ctx, query, request.Mirrors, nil)
 	switch {
 	case err == nil:
 		segment.release()
