@@ -57,7 +57,8 @@ func (s *Service) followLedger(ctx context.Context) error {
 	}
 	if hasClaims {
 		var visitErr error
-		err := s.config.Ledger.ScanAdded(afterEpoch, func(record ledger.ObjectRecord) bool {
+		isInClaimedShard := func(id content.ID) bool { return s.hasFlags(s.getShard(id), isClaimed) }
+		err := s.config.Ledger.ScanAdded(afterEpoch, isInClaimedShard, func(record ledger.ObjectRecord) bool {
 			if visitErr = ctx.Err(); visitErr == nil && record.AddedEpoch <= throughEpoch {
 				visitErr = s.followObject(record)
 			}

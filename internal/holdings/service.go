@@ -39,7 +39,7 @@ type Ledger interface {
 	Changed() <-chan struct{}
 	LookupID(id content.ID) (ledger.ObjectRecord, bool, error)
 	ScanShard(shard uint32, visit func(ledger.ObjectRecord) bool) error
-	ScanAdded(afterEpoch uint64, visit func(ledger.ObjectRecord) bool) error
+	ScanAdded(afterEpoch uint64, isSelected func(content.ID) bool, visit func(ledger.ObjectRecord) bool) error
 	ShardSummary(shard uint32) ledger.ShardSummary
 }
 

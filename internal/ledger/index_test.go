@@ -38,7 +38,7 @@ func TestScanAddedVisitsExactlyTheNewLiveObjects(t *testing.T) {
 		applyRandomEpoch(l, random)
 		afterEpoch := random.Uint64N(l.Current().Header.Epoch)
 		visited := map[content.ID]bool{}
-		requireNoError(t, l.ScanAdded(afterEpoch, func(record ledger.ObjectRecord) bool { visited[record.Object.ID] = true; return true }))
+		requireNoError(t, l.ScanAdded(afterEpoch, func(content.ID) bool { return true }, func(record ledger.ObjectRecord) bool { visited[record.Object.ID] = true; return true }))
 		for size := range 12 {
 			id := content.DescribeBytes(make([]byte, size)).ID
 			record, _, err := l.LookupID(id)

@@ -161,14 +161,15 @@ func (l *Ledger) ScanShard(shard uint32, visit func(ObjectRecord) bool) error {
 // ScanAdded calls visit, until it returns false, for each object that is live and has an AddedEpoch
 // after afterEpoch. The order is by path, not by epoch. It covers the epoch that is current when it
 // is called. An object with several paths is visited at most twice. The cost is
-// proportional to the number of entries changed since afterEpoch.
-func (l *Ledger) ScanAdded(afterEpoch uint64, visit func(ObjectRecord) bool) error {
+// proportional to the number of entries changed since afterEpoch. An object that isSelected refuses
+// is skipped before its record is read, which is most of that cost.
+func (l *Ledger) ScanAdded(afterEpoch uint64, isSelected func(content.ID) bool, visit func(ObjectRecord) bool) error {
 	state := l.Current()
 	visited := map[content.ID]bool{} // Only objects whose record names another path.
 	for after := (manifest.Key{}); ; {
 		var entries []manifest.Entry
 		err := state.Tree.ScanChanged("", after, afterEpoch, func(entry manifest.Entry) bool {
-			if after = entry.Key(); entry.IsLive() {
+			if after = entry.Key(); entry.IsLive() && isSelected(entry.Object.ID) {
 				entries = append(entries, entry)
 			}
 			return len(entries) < scanBatchEntryCount

@@ -16,6 +16,9 @@ import (
 )
 
 const (
+	// largeRecheckInterval is the number of epochs between checks of a large change that waits.
+	// Each costs thousands of index reads, and it rarely becomes invalid meanwhile.
+	largeRecheckInterval = 16
 	// maxRetryShift caps the interval between a submitter's retries at 2^4 quarters of the round timeout.
 	maxRetryShift = 4
 	// submitBytesPerSecond is the transfer rate that retries assume: one cold, distant, shared link.
@@ -62,6 +65,7 @@ type submission struct {
 	// checkedEpoch is the newest epoch that is known not to hold the change.
 	checkedEpoch uint64
 	request      []byte
+	checkCount   int
 	// sentEpochs holds the certified epoch at which each voter was last sent the change.
 	sentEpochs map[signing.PublicKey]uint64
 	// failedVoters lists those that refused the change or could not be reached in this epoch.
@@ -82,6 +86,9 @@ func (u *submission) findOutcome(ctx context.Context) (uint64, error) {
 	for isRefreshed := false; ; {
 		if appliedEpoch := u.searchNewEpochs(); appliedEpoch != 0 {
 			return appliedEpoch, nil
+		}
+		if u.checkCount++; len(u.request) > epoch.MaxInlineBytes && u.checkCount%largeRecheckInterval != 0 && !isRefreshed {
+			return 0, nil
 		}
 		err := source.CheckChange(u.change)
 		rejection, isRejection := errors.AsType[*changeset.Rejection](err)
