@@ -202,7 +202,7 @@ func (s *Service) observeClaim(d *duty, target *audit.Target, now time.Time) {
 	hasNewShards := !inventory.Shards.Equal(d.baseline.Shards)
 	hasNewFiles := len(d.baseline.Missing) > len(inventory.Missing) ||
 		inventory.Epoch > d.baseline.Epoch && len(s.listShards(inventory.Shards, d.baseline.Epoch)) > 0
-	if hasNewShards || hasNewFiles && s.schedule.admitEarlyAudit(now) {
+	if hasNewShards || hasNewFiles && len(s.Snapshot().Servers) <= maxEarlyAuditServerCount && s.schedule.admitEarlyAudit(now) {
 		d.auditAt(now)
 	}
 }

@@ -21,6 +21,10 @@ const (
 	maxOperatorRunningCount = 32
 )
 
+// maxEarlyAuditServerCount is the largest mesh in which a new file is audited before the next round.
+// One file's early audits end in up to 49 attestations, and every server verifies each of them.
+const maxEarlyAuditServerCount = 256
+
 // schedule decides when audits run. A round audits every assigned server and ends in an
 // attestation, so each pass is published when it is newest.
 type schedule struct {

@@ -23,6 +23,8 @@ const (
 	// pollTimeout bounds a poll. Once most peers have answered, the rest get stragglerDelay more.
 	pollTimeout    = 1500 * time.Millisecond
 	stragglerDelay = 20 * time.Millisecond
+	// sparePeerDelay is how long a poll waits for most peers before it asks as many again.
+	sparePeerDelay = 150 * time.Millisecond
 	// claimTimeout is how long a claimed epoch is awaited without progress.
 	claimTimeout = 1500 * time.Millisecond
 	// proposalTimeout is how long a refresh waits for an epoch that voters are still signing.
@@ -113,24 +115,33 @@ func (s *Service) refreshOnce(ctx context.Context) error {
 	return nil
 }
 
-// poll asks up to peerCount operators for their status, and turns each later epoch into a hint.
+// poll asks peerCount operators for their status, more if they are slow, and turns each later epoch into a hint.
 func (s *Service) poll(ctx context.Context, peerCount int) []status {
 	var calls sync.WaitGroup
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer calls.Wait()
 	defer cancel()
-	peers := s.pickPeers(peerCount)
-	results := make(chan *status, len(peers))
-	for _, peer := range peers {
-		calls.Go(func() { results <- s.fetchStatus(ctx, peer) })
+	candidates := s.pickPeers(2 * peerCount)
+	peers := candidates[:min(peerCount, len(candidates))]
+	results, runningCount := make(chan *status, len(candidates)), 0
+	askPeers := func(peers []signing.PublicKey) {
+		for _, peer := range peers {
+			runningCount++
+			calls.Go(func() { results <- s.fetchStatus(ctx, peer) })
+		}
 	}
+	askPeers(peers)
 	var answers []status
 	var stragglerTimer <-chan time.Time
-	for range peers {
+	for spareTimer := time.After(sparePeerDelay); runningCount > 0; {
 		select {
 		case answer := <-results:
-			if answer != nil {
+			if runningCount--; answer != nil {
 				answers = append(answers, *answer)
+			}
+		case <-spareTimer:
+			if stragglerTimer == nil {
+				askPeers(candidates[len(peers):])
 			}
 		case <-stragglerTimer:
 			return answers
