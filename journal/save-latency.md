@@ -1,0 +1,64 @@
+# Save latency with 150 voters
+
+The target for one small file with 10% of servers offline is p50 300 ms and p99 1 s, or p99 3 s at a
+100 ms round trip, and an offline proposer must not set the p99.
+
+## Choices made before measuring
+
+- Votes go to the proposer: 745 messages an epoch, where all-to-all takes 44,700. Each voter verifies two
+  batches either way. All-to-all remains for a stalled round.
+- With 10% offline, one epoch in ten has a dead proposer, so waiting out a 1 s timeout would set the p99.
+  Voters probe the next four proposers at each epoch, and skip a dead one while the mesh is still idle.
+- The rotation has a stride, so that 15 operators that were admitted together and fail together do not
+  cost 15 rounds in a row.
+
+## Measurements
+
+All are from one 32-vCPU AMD EPYC with ext4 that other jobs shared, at load averages of 100 to 900, so they
+are upper bounds and vary with that load. Faults start just before the first save. A save is
+`Publisher.Publish` of 4 KiB, every 400 ms in open loop (every second at 600 servers). None failed.
+
+```sh
+bin/mirrormesh-testnet up --dir D --operators 150 --servers 150
+go run ./benchmarks/saving -dir D -killed 0.1    # or -paused 0.1
+```
+
+| Servers, fault | Saves per run | p50 of each run (ms) | p99 of each run (ms) |
+|---|---|---|---|
+| 150, killed | 75, 150, 150, 150 | 195, 201, 204, 291 | 306, 284, 376, 2,106 |
+| 150, paused, before the change below | 75, 150 | 220, 203 | 509, 1,283 |
+| 150, paused, after it | 150 each | 227, 348, 420, 259 | 2,101, 2,188, 2,726, 1,124 |
+| 600, killed; paused | 60 | 554; 623 | 747; 1,490 |
+| 150, 100 ms round trip, killed; paused | 100 | 1,705; 1,857 | 2,252; 2,478 |
+
+In the 2,106 ms run, 40 consecutive saves were slow while other tests ran. The kernel had no netem, so the
+round trip was added by a temporary `-overlay` of package `net` that delays each TCP write by 50 ms and each dial by
+100 ms. `Submit` took 0.42 s of those saves; the rest is the publisher's sequential requests. On virtual time
+(`FULL_SIZE=1 go test ./internal/voter -run FullSize -v`), 30 saves with 15 voters offline all took 300 ms.
+
+## Paused servers
+
+A killed server refuses connections. A paused one accepts them, and looks reachable to a submitter that
+does not vote. On virtual time, with 6 of 25 voters paused, a change that went to two proposers and one more on
+each retry took 280 ms when two in a row were paused and 780 ms for three. Sending it to four at once cut
+the worst case, after first detection, to 220 ms. First detection costs 500 ms.
+
+I expected that to fix the p99 on real processes, and it did not. The servers' own histogram shows why:
+over the last three runs at 150 servers, 451 of 457 calls of `Submit` took under 1 s and 402 under 500 ms, and with 60
+servers 301 of 302 took under 500 ms. In a traced run, every save step above 600 ms was the publisher's first
+`Refresh`, before any vote. The paused target is missed end to end.
+
+## CPU
+
+An epoch costs 22 to 31 ms of CPU on each of 150 voters, all of the server's work included. Batch
+verification is 46% of it: about 5 ms for each of the two quorums. A server that does not vote verifies one.
+
+| 101 signatures, three runs | CPU (ms) |
+|---|---|
+| `ed25519consensus` (kept) | 4.6, 4.7, 4.1 |
+| `curve25519-voi`, ZIP 215 | 2.6, 2.6, 2.2 |
+| The same with cached keys | 2.5, 2.2, 1.6 |
+
+The faster library would save about a fifth of an epoch's CPU. It has had no release since 2023, which is too
+much risk for the code that decides what is certified. Caching decoded keys in a batch verifier of our own would
+save about 4%, by the profile, and was not built.
