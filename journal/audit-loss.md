@@ -37,6 +37,13 @@ Three further evasions, found by reading the rules as a cheat would:
 The incarnation in attestations is drawn inside the service, not passed in. The node restarts its services in one
 process after a corrupt ledger, and a second service with the old incarnation could have signed a sequence twice.
 
+## Two incarnations
+
+I first detected two live incarnations only from interleaved attestations. That passed my one run and then failed the
+test network's `equivocate-inventory-incarnations` test in 4 of 5: gossip relays only the higher sequence, so most nodes
+never saw the other. Each response names its incarnation, so an auditor now fails a server when the same incarnation
+answers for two successive attestations of another. A restart explains only one.
+
 ## Public reads
 
 The first version read one 16 KiB group by hash. The test network's `wrong-bytes-selective` cheat answers exactly those

@@ -31,6 +31,8 @@ type Assessment struct {
 	Finding Finding
 	// Err says why the finding is not FindingProven.
 	Err error
+	// Incarnation is the responder's. It is set for FindingProven.
+	Incarnation signing.Incarnation
 	// Evidence is set for FindingEvidence, and Loss for FindingRetracted.
 	Evidence evidence.Evidence
 	Loss     challenge.Loss
@@ -62,7 +64,7 @@ func Assess(archiveID signing.Hash, question challenge.Challenge, sizes []int64,
 	if err := response.CheckBinding(question); err != nil {
 		return Assessment{Err: err}
 	}
-	result := Assessment{Finding: FindingProven}
+	result := Assessment{Finding: FindingProven, Incarnation: response.Incarnation}
 	for index, answer := range response.Answers {
 		switch {
 		case answer.Status == challenge.StatusRetracted:

@@ -171,3 +171,18 @@ func TestServerThatLiesOnlyOnPlainRoutesStaysUnverified(t *testing.T) {
 		m.keepState(5*time.Minute, audit.Unverified, 0)
 	})
 }
+
+func TestSecondIncarnationIsDetectedWhenGossipRelaysOnlyIt(t *testing.T) {
+	runMesh(t, 8, func(m *testMesh) {
+		m.servers[0].rewriteAttestation.Store(new(func(statement *attestation.Statement) {
+			statement.Incarnation, statement.Inventory.Shards = signing.Incarnation{1}, attestation.NewShardSet(0)
+		}))
+		honest := m.listRunning(0)
+		isUnverified := func() error { return m.checkState(honest, audit.Unverified, []int{0}) }
+		m.waitUntil(2*time.Minute, isUnverified)
+		m.checkThroughout(4*time.Minute, isUnverified)
+		if actual := m.getStatus(1, 0).Cause; actual != audit.CauseDuplicate {
+			m.t.Errorf("cause=%s, expected %s", actual, audit.CauseDuplicate)
+		}
+	})
+}

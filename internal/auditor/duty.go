@@ -9,6 +9,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/challenge"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
 )
 
 // maxOpenCount bounds the unanswered samples kept for one server. Past it, the server owes the
@@ -29,6 +30,10 @@ type progress struct {
 	// failedRead is repeated until it passes. publicFailureCount counts the failed audits in a row.
 	failedRead         *publicRead
 	publicFailureCount int
+	// otherResponder is the last incarnation that answered for another one's attestation, and
+	// otherSequence the sequence of the first such attestation.
+	otherResponder signing.Incarnation
+	otherSequence  uint64
 }
 
 func (p *progress) requireRecovery(policy *membership.Policy, now time.Time) {

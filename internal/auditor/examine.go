@@ -32,10 +32,11 @@ type examination struct {
 	epoch     uint64
 
 	// outcome stays zero if this server could not judge. failed is the challenge behind a failure.
-	outcome     attestation.Outcome
-	err         error
-	failed      []challenge.Sample
-	hasNewFiles bool
+	outcome      attestation.Outcome
+	err          error
+	failed       []challenge.Sample
+	hasNewFiles  bool
+	isDuplicated bool
 }
 
 // probe is a sample with the size of its file in the local manifest.
@@ -75,6 +76,8 @@ func (e *examination) run(ctx context.Context) {
 	case ctx.Err() != nil:
 		e.outcome = 0
 	case !isProven:
+	case e.isDuplicated:
+		e.outcome, e.err = attestation.OutcomeDuplicate, errors.New("one incarnation answers challenges while another keeps attesting")
 	case publicErr == nil:
 		e.outcome, e.baseline, e.publicFailureCount = attestation.OutcomePass, e.inventory, 0
 	case errors.Is(publicErr, errChangedLater):
@@ -183,6 +186,9 @@ func (e *examination) sendChallenge(ctx context.Context, probes []probe) audit.F
 	}
 	assessment := audit.Assess(s.config.ArchiveID, question, sizes, e.epoch, reply)
 	e.err = assessment.Err
+	if assessment.Finding == audit.FindingProven {
+		e.observeResponder(assessment.Incarnation)
+	}
 	if assessment.Finding == audit.FindingEvidence {
 		s.logger.Warn("an audit produced evidence", "server", key, "error", assessment.Err)
 		if err := s.config.Gossip.SubmitEvidence(assessment.Evidence); err != nil {
@@ -193,6 +199,18 @@ func (e *examination) sendChallenge(ctx context.Context, probes []probe) audit.F
 		s.submitLoss(assessment.Loss)
 	}
 	return assessment.Finding
+}
+
+// observeResponder detects two live incarnations of which gossip relays only one. After a restart,
+// the new incarnation answers for the old one's last attestation, but the old one signs no further one.
+func (e *examination) observeResponder(responder signing.Incarnation) {
+	switch statement := e.target.Statement; {
+	case responder == statement.Incarnation:
+	case responder != e.otherResponder || e.otherSequence == 0:
+		e.otherResponder, e.otherSequence = responder, statement.Sequence
+	case statement.Sequence > e.otherSequence:
+		e.isDuplicated = true
+	}
 }
 
 func isValidSample(record ledger.ObjectRecord, sample challenge.Sample) bool {
