@@ -195,9 +195,13 @@ func (c *checker) checkStaleRead(event *Event, source string, missed *Event) {
 // holder was up, or fewer operators were failing than a save needs.
 func (c *checker) mustSucceed(event *Event) bool {
 	read, from := event.Read, event.Start-c.scaleInterval(90*second)
+	to := c.addDetectionDelay(event.End)
+	if c.mayHaveRestarted(from, to) {
+		return false
+	}
 	isSource := func(server int) bool { return c.isUp(server, max(from, c.advances[0].End+c.getMaxGap()), event.End) }
 	if read.Client == "" {
-		if _, isConnected := c.findConnection(read.Server, event.Start-reconnectTime, event.End); !isConnected {
+		if _, isConnected := c.findConnection(read.Server, event.Start-reconnectTime, to); !isConnected {
 			return false
 		}
 	}
@@ -208,7 +212,7 @@ func (c *checker) mustSucceed(event *Event) bool {
 			count--
 		}
 		if count > 0 && slices.ContainsFunc(changes[count-1].Holders.Servers, func(holder int) bool {
-			return isSource(holder) && (read.Client != "" || c.areConnected(holder, read.Server, event.Start-reconnectTime, event.End))
+			return isSource(holder) && (read.Client != "" || c.areConnected(holder, read.Server, event.Start-reconnectTime, to))
 		}) {
 			return true
 		}

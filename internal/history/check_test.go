@@ -145,8 +145,10 @@ func TestExternalFaultsAreDerivedFromTheRecord(t *testing.T) {
 	}
 	if report := checkExternal(func(f *fixture) {
 		f.editStatus(15, 200, 3, func(status *Status) { status.Epoch, status.ExcludedCount = 2, 0 })
+		f.addEvent(31, Event{Read: &Read{Server: 3, Path: "d/a", Outcome: OutcomeNotFound}})
+		f.addEvent(400, Event{Read: &Read{Server: 1, Path: "d/a", Outcome: OutcomeError, Error: "connect: connection refused"}})
 	}); len(report.ListViolated()) > 0 {
-		t.Errorf("a server that is cut off broke a promise:\n%s", report)
+		t.Errorf("a server that is cut off or restarts broke a promise:\n%s", report)
 	}
 	for _, test := range doctoredHistories {
 		// Only a declared fault proves a quorum loss, and a stall leaves reachability unknown.

@@ -2,8 +2,10 @@ package history
 
 import (
 	"cmp"
+	"regexp"
 	"slices"
 	"sort"
+	"strings"
 )
 
 const (
@@ -41,7 +43,12 @@ type timeline struct {
 	cheatTimes []Millis
 	// advances holds each status that first showed a higher epoch on an honest server.
 	advances []*Event
+	// refusalTimes holds, in order, the times for [timeline.mayHaveRestarted].
+	refusalTimes []Millis
 }
+
+// refusalPattern matches the error of a plain read from a server that is stopped or starting.
+var refusalPattern = regexp.MustCompile(`connection refused|connection reset|: EOF|still fetching the newest epoch`)
 
 func newTimeline(header Header, events []*Event, clockSkew Millis) *timeline {
 	slices.SortStableFunc(events, func(a, b *Event) int { return cmp.Compare(a.End, b.End) })
@@ -74,6 +81,12 @@ func newTimeline(header Header, events []*Event, clockSkew Millis) *timeline {
 			if t.isHonest(server, event.End) {
 				t.addAnswer(server, event)
 			}
+		}
+	}
+	for _, event := range events {
+		if read := event.Read; header.HasExternalFaults && read != nil && read.Client == "" && !strings.Contains(read.Error, "mirror http") &&
+			refusalPattern.MatchString(read.Error) && t.isUp(read.Server, event.Start, event.End) {
+			t.refusalTimes = append(t.refusalTimes, event.End)
 		}
 	}
 	return t
@@ -179,6 +192,21 @@ func (t *timeline) areConnected(first, second int, from, to Millis) bool {
 	return isFirstConnected && isSecondConnected && firstSide == secondSide
 }
 
+// addDetectionDelay returns when a fault that began at time would show in the record.
+func (t *timeline) addDetectionDelay(time Millis) Millis {
+	if t.header.HasExternalFaults {
+		return time + maxEpochLag + t.getMaxGap()
+	}
+	return time
+}
+
+// mayHaveRestarted reports whether some server may have restarted between two sweeps of the
+// interval: under external faults, one that seems to be up refused a plain read as if it had.
+func (t *timeline) mayHaveRestarted(from, to Millis) bool {
+	index, _ := slices.BinarySearch(t.refusalTimes, from)
+	return index < len(t.refusalTimes) && t.refusalTimes[index] <= to
+}
+
 // mayBePartitioned reports whether a partition may have existed at some time of the interval. Under
 // external faults it may have, unless server was connected throughout. Pass -1 for every server.
 func (t *timeline) mayBePartitioned(server int, from, to Millis) bool {
@@ -188,12 +216,15 @@ func (t *timeline) mayBePartitioned(server int, from, to Millis) bool {
 	if !t.header.HasExternalFaults {
 		return false
 	}
+	if to = t.addDetectionDelay(to); to > t.end {
+		return true
+	}
 	for index := range t.answers {
 		if server != -1 && index != server {
 			continue
 		}
 		// A server that is silent or a cheat has no answer here, and cannot make the others stale.
-		if next := t.findNextAnswer(index, to); next != nil && next.upSince <= to && next.connectedSince > max(from, next.upSince) {
+		if last := t.findAnswer(index, to); last != nil && last.End >= from && last.connectedSince > max(from, last.upSince) {
 			return true
 		}
 	}
