@@ -12,9 +12,15 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
 )
 
-// defaultMaxIncrementalEntryCount is the largest number of changed entries that an import indexes in one
-// batch. Above it the index is rebuilt, in bounded memory.
-const defaultMaxIncrementalEntryCount = 32768
+// An import updates the index in one batch if few entries changed, and otherwise rebuilds it in
+// bounded memory. A rebuild takes time in proportion to the whole manifest, so "few" grows with
+// the manifest: otherwise a server that lags during a bulk publish rebuilds again and again.
+const (
+	minIncrementalEntryCount        = 1 << 15
+	defaultMaxIncrementalEntryCount = 1 << 18
+	// rebuildSpeedup is how many entries a rebuild indexes in the time that a batch takes for one.
+	rebuildSpeedup = 4
+)
 
 // PageFetcher returns the pages with the given hashes, in the same order. It is called concurrently.
 type PageFetcher func(ctx context.Context, hashes []signing.Hash) ([]*manifest.Page, error)
@@ -99,14 +105,15 @@ func (l *Ledger) install(ctx context.Context, verified []certificate.Transition,
 		return l.checkMissingPage(state, err)
 	}
 	var changed []manifest.Entry
+	maxChangedCount := min(l.maxIncrementalEntryCount, max(minIncrementalEntryCount, int(state.Header.FileCount/rebuildSpeedup)))
 	err = target.ScanChanged("", manifest.Key{}, state.Header.Epoch, func(entry manifest.Entry) bool {
 		changed = append(changed, entry)
-		return len(changed) <= l.maxIncrementalEntryCount
+		return len(changed) <= maxChangedCount
 	})
 	if err != nil {
 		return l.checkMissingPage(state, err)
 	}
-	update, isIncremental := l.newIndexUpdate(state.Header, latest.Header), len(changed) <= l.maxIncrementalEntryCount
+	update, isIncremental := l.newIndexUpdate(state.Header, latest.Header), len(changed) <= maxChangedCount
 	// Everything but the index is harmless without the new head, so a rebuild can follow separately.
 	err = l.database.write(pebble.Sync, func(writes batch) error {
 		for _, transition := range verified {
