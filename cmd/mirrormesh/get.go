@@ -8,6 +8,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"runtime"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -16,7 +17,11 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/localcopy"
 )
 
-const maxJobCount = 256
+const (
+	maxJobCount = 256
+	// maxDownloadThreadCount threads verify faster than any link. More only add wakeups.
+	maxDownloadThreadCount = 8
+)
 
 func init() { registerCommand(newGetCommand) }
 
@@ -215,6 +220,7 @@ func (o *getOptions) downloadTree(command *cobra.Command, archive *client.Client
 		return err
 	}
 	defer func() { _ = local.Close() }()
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), maxDownloadThreadCount)))
 	progress := startProgress(o.selectDiagnostics(command), "Downloading")
 	tree := localcopy.Tree{Files: archive.Walk(ctx, directory, epoch), Directory: directory, Local: local, WorkerCount: o.jobCount, Observer: progress}
 	summary, err := tree.Download(ctx, archive)

@@ -55,14 +55,16 @@ func (t Tree) Compare(ctx context.Context, findExtra bool) (Comparison, error) {
 	var mutex sync.Mutex
 	comparison := Comparison{Mismatches: []Mismatch{}}
 	expectedPaths := map[string]bool{}
-	err := t.visitFiles(ctx, func(_ context.Context, file client.File) error {
-		path := t.trimDirectory(file.Path)
-		state, err := CompareFile(t.Local, path, file)
-		t.Observer.AddDone(1, file.Size)
-		mutex.Lock()
-		defer mutex.Unlock()
-		if comparison.Record(path, state, err); findExtra {
-			expectedPaths[path] = true
+	err := t.visitRuns(ctx, func(_ context.Context, run []*client.File) error {
+		for _, file := range run {
+			path := t.trimDirectory(file.Path)
+			state, err := CompareFile(t.Local, path, *file)
+			t.Observer.AddDone(1, file.Size)
+			mutex.Lock()
+			if comparison.Record(path, state, err); findExtra {
+				expectedPaths[path] = true
+			}
+			mutex.Unlock()
 		}
 		return nil
 	})

@@ -95,7 +95,8 @@ func (p *partialFile) open(file client.File) (int64, error) {
 	key := fmt.Appendf(file.BLAKE3[:], "%d %d %s", p.selection.Offset, p.selection.Length, p.finalName)
 	p.name = partialPrefix + signing.HashBytes("partial-name/1", key).String()[:32] + partialSuffix
 	var err error
-	if p.file, err = p.directory.OpenFile(p.name, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o666); !errors.Is(err, fs.ErrExist) {
+	// O_NONBLOCK means nothing for a regular file, and saves package os four calls of fcntl.
+	if p.file, err = p.directory.OpenFile(p.name, os.O_RDWR|os.O_CREATE|os.O_EXCL|syscall.O_NONBLOCK, 0o666); !errors.Is(err, fs.ErrExist) {
 		return 0, err
 	}
 	info, err := p.directory.Lstat(p.name)

@@ -24,6 +24,9 @@ const (
 	// A download buffers at most fileBufferBytes, and all together at most treeBufferBytes.
 	fileBufferBytes = 8 << 20
 	treeBufferBytes = 32 << 20
+	// A worker takes a run of at most maxRunCount files, which ends once it has maxRunBytes.
+	maxRunCount = 128
+	maxRunBytes = 1 << 20
 	// maxFailureCount is the number of failed files at which a download stops.
 	maxFailureCount = 20
 )
@@ -48,8 +51,9 @@ type Summary struct {
 	DownloadedByteCount int64 `json:"downloaded_byte_count"`
 }
 
-// visitFiles calls visit concurrently for every file, until one returns an error.
-func (t Tree) visitFiles(ctx context.Context, visit func(context.Context, client.File) error) error {
+// visitRuns calls visit concurrently for runs of consecutive files, until one returns an error.
+// Runs keep the workers in different directories, which the kernel locks for each new file.
+func (t Tree) visitRuns(ctx context.Context, visit func(context.Context, []*client.File) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	queue := make(chan *client.File, queuedFileCount)
 	group.Go(func() error {
@@ -67,17 +71,27 @@ func (t Tree) visitFiles(ctx context.Context, visit func(context.Context, client
 		}
 		return nil
 	})
+	var takeMutex sync.Mutex
+	takeRun := func() (run []*client.File) {
+		takeMutex.Lock()
+		defer takeMutex.Unlock()
+		// Runs shrink with the queue, so that every worker stays busy until the end.
+		count, byteCount := min(maxRunCount, len(queue)/t.WorkerCount), int64(0)
+		for file := range queue {
+			if run, byteCount = append(run, file), byteCount+file.Size; len(run) >= count || byteCount >= maxRunBytes {
+				break
+			}
+		}
+		return run
+	}
 	for range t.WorkerCount {
 		group.Go(func() error {
-			for file := range queue {
-				if ctx.Err() != nil {
-					return ctx.Err()
-				}
-				if err := visit(ctx, *file); err != nil {
+			for run := takeRun(); len(run) > 0 && ctx.Err() == nil; run = takeRun() {
+				if err := visit(ctx, run); err != nil {
 					return err
 				}
 			}
-			return nil
+			return ctx.Err()
 		})
 	}
 	return group.Wait()
@@ -92,11 +106,11 @@ func (t Tree) Download(ctx context.Context, archive *client.Client) (Summary, er
 	var summary Summary
 	var failures []error
 	buffers := semaphore.NewWeighted(treeBufferBytes)
-	err := t.visitFiles(ctx, func(ctx context.Context, file client.File) error {
+	download := func(ctx context.Context, parent *parentDirectory, file client.File) error {
 		if err := buffers.Acquire(ctx, min(file.Size, fileBufferBytes)); err != nil {
 			return err
 		}
-		isUnchanged, byteCount, err := t.downloadFile(ctx, archive, file)
+		isUnchanged, byteCount, err := t.downloadFile(ctx, archive, parent, file)
 		buffers.Release(min(file.Size, fileBufferBytes))
 		mutex.Lock()
 		defer mutex.Unlock()
@@ -115,28 +129,59 @@ func (t Tree) Download(ctx context.Context, archive *client.Client) (Summary, er
 			}
 		}
 		return nil
+	}
+	err := t.visitRuns(ctx, func(ctx context.Context, run []*client.File) error {
+		var parent parentDirectory
+		defer parent.close()
+		for _, file := range run {
+			if err := download(ctx, &parent, *file); err != nil {
+				return err
+			}
+		}
+		return nil
 	})
 	return summary, errors.Join(append(failures, err)...)
 }
 
-func (t Tree) downloadFile(ctx context.Context, archive *client.Client, file client.File) (isUnchanged bool, byteCount int64, err error) {
+// parentDirectory keeps the directory of the previous file open.
+type parentDirectory struct {
+	path string
+	root *os.Root
+}
+
+// open returns the directory at path under local, and creates it if necessary.
+func (p *parentDirectory) open(local *os.Root, path string) (_ *os.Root, err error) {
+	if p.root != nil && p.path == path {
+		return p.root, nil
+	}
+	p.close()
+	p.path = path
+	if p.root, err = local.OpenRoot(path); errors.Is(err, fs.ErrNotExist) {
+		// Another worker may create the same directory, so only the second open decides.
+		mkdirErr := local.MkdirAll(path, 0o777)
+		if p.root, err = local.OpenRoot(path); err != nil && mkdirErr != nil {
+			err = mkdirErr
+		}
+	}
+	return p.root, err
+}
+
+func (p *parentDirectory) close() {
+	if p.root != nil {
+		_ = p.root.Close() // Nothing is written through a directory handle.
+	}
+}
+
+func (t Tree) downloadFile(ctx context.Context, archive *client.Client, parent *parentDirectory, file client.File) (isUnchanged bool, byteCount int64, err error) {
 	localPath, err := filepath.Localize(t.trimDirectory(file.Path))
 	if err != nil {
 		return false, 0, fmt.Errorf("the name is not valid on this system: %w", err)
 	}
-	parent, name := filepath.Dir(localPath), filepath.Base(localPath)
-	directory, err := t.Local.OpenRoot(parent)
-	if errors.Is(err, fs.ErrNotExist) {
-		// Another worker may create the same directory, so only the second open decides.
-		mkdirErr := t.Local.MkdirAll(parent, 0o777)
-		if directory, err = t.Local.OpenRoot(parent); err != nil && mkdirErr != nil {
-			err = mkdirErr
-		}
-	}
+	name := filepath.Base(localPath)
+	directory, err := parent.open(t.Local, filepath.Dir(localPath))
 	if err != nil {
 		return false, 0, err
 	}
-	defer func() { _ = directory.Close() }()
 	// A local file that cannot be compared, such as a link out of the directory, is replaced.
 	if state, _ := CompareFile(directory, name, file); state == Equal {
 		t.Observer.AddDone(0, file.Size)
