@@ -80,10 +80,29 @@ func (s ShardSet) Subtract(other ShardSet) ShardSet {
 
 // Intersect returns the shards that are in both sets.
 func (s ShardSet) Intersect(other ShardSet) ShardSet {
-	if s == other {
+	// A claim usually grows or shrinks, and then no new set is needed.
+	if s.isSubset(other) {
 		return s
+	} else if other.isSubset(s) {
+		return other
 	}
 	return s.Subtract(s.Subtract(other))
+}
+
+func (s ShardSet) isSubset(other ShardSet) bool {
+	if s == other {
+		return true
+	}
+	inner, outer := s.readBitmap(), other.readBitmap()
+	if len(inner) > len(outer) {
+		return false
+	}
+	for index := range len(inner) {
+		if inner[index]&^outer[index] != 0 {
+			return false
+		}
+	}
+	return true
 }
 
 // Contains reports whether shard is in s.
