@@ -38,3 +38,26 @@ a bulk publish would put all 16,384 shards into emergency repair. A finished rep
 
 I expected large meshes to be the expensive ones. Small ones are: among 24 servers each is ranked for half of all shards. The snapshot's generation
 number was no use for skipping plans, because every inventory's epoch advances each minute. Capping epochs at the last one that added a file fixed that.
+
+## Measured on real processes
+
+A 32-vCPU EPYC shared with other work (load average 300 to 400), default policy, 8,000 files of 453 MB in all (log-normal, median 16 KiB). A random quarter of the servers is
+killed with `mirrormesh-testnet fault kill`. Times are from the kill to each job's `repair started` line, so they include detection and queueing. Necessary bytes are those that bring every file
+with 4 copies or fewer back to 7. Moved bytes are `mirrormesh_repair_fetched_bytes_total`. One run each, with the data in memory.
+
+| Servers, operators | First start | Median | Last | Moved / necessary | Files at risk after 72 s | Emergency repairs before the kill |
+|---|---|---|---|---|---|---|
+| 96, 32 | 2.4 s | 17 s | 48 s | 0.93 | 0 | 0 |
+| 600, 150 | 3.3 s | 21 s | 50 s | 0.96 | 0 | 0 |
+
+The ratio is below 1 because some shards ended at 5 or 6 copies: a server that first sees a shard after another has lifted it above 4 does not join. The 30-minute rule completes them.
+
+Refilling one server after `mirrormesh-testnet fault wipe`:
+
+| Limit | The limit's own rate | Repair |
+|---|---|---|
+| 200 Mbit/s on loopback (`tc qdisc ... tbf`), 2 runs | 25 MB/s | 24.2 and 23.9 MB/s |
+| The disk: `cp -r` and `sync` of the same files, alternately, 3 runs | 1.14, 1.21, 1.18 s | 2.4, 3.3, 1.9 s |
+
+Against the disk, repair reaches 36% to 62% of a plain copy, short of the goal of 70%. It also checks two hashes, and those runs competed with a 600-server mesh for CPU. With no limit and a load
+average of 500 to 850, the same refill took from 6 to 58 s. This kernel has no `netem`, so repair at a wide-area round trip is unmeasured.
