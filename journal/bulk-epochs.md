@@ -49,3 +49,10 @@ A Byzantine proposer can name a 4 MiB set and send nothing, which holds its roun
 voters, or up to 40 s once the allowance has grown. Before, it was 4 s. An allowance that follows bytes
 actually received would remove that, and needs the change set in authenticated pieces. The same pieces
 would let relays forward before they have the whole set.
+
+## Starvation
+
+With 8 publishers on the real machines, one waited 3 minutes while the others were certified. Each epoch has a
+new proposer, which took changes in order of arrival, so the same slow submitter could be last every time.
+Pools are now ordered by the publication's last valid epoch, which is signed and survives resubmission.
+That explanation and the fix were not checked on those machines. A change that arrives after the proposal still waits.

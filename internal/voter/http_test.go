@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"testing"
 
@@ -40,6 +41,25 @@ func TestChangesRouteReportsEachOutcome(t *testing.T) {
 		}
 		post(signing.Encode(c.newFileChange()), http.StatusServiceUnavailable, ErrBusy.Error())
 	})
+}
+
+func TestOlderPublicationIsProposedFirstWheneverItArrives(t *testing.T) {
+	var p pool
+	key, changeBytes := signing.GenerateKey(), 1000
+	for _, lastValidEpoch := range []uint64{1007, 1009, 1001} {
+		files := &changeset.FileChange{Publication: signing.Sign(key, signing.Hash{}, changeset.Publication{LastValidEpoch: lastValidEpoch})}
+		if err := p.add(newPoolEntry(changeset.Change{Files: files}, changeBytes, key.Public(), 0), 1); err != nil {
+			t.Fatal(err)
+		}
+	}
+	var actual []uint64
+	for _, change := range p.listOldestChanges(2 * changeBytes) {
+		publication, _ := change.Files.Publication.DecodeUnverified()
+		actual = append(actual, publication.LastValidEpoch)
+	}
+	if expected := []uint64{1001, 1007}; !slices.Equal(actual, expected) {
+		t.Errorf("lastValidEpochs=%v, expected %v", actual, expected)
+	}
 }
 
 func TestPoolBudgetsEachOperatorAndKeepsRoomForEvidence(t *testing.T) {

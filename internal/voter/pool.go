@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sort"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
@@ -35,20 +36,28 @@ type poolEntry struct {
 	// operatorIndex is charged for the entry.
 	operatorIndex int
 	addedEpoch    uint64
+	// lastValidEpoch is that of a publication, and 0 for any other change. The publisher signs it
+	// when it drafts the change, so it gives the change's age at every proposer.
+	lastValidEpoch uint64
 	// isLocal marks a change that reaches every voter by gossip. It stays until it is applied or rejected.
 	isLocal bool
 }
 
 func newPoolEntry(change changeset.Change, byteCount int, submitter signing.PublicKey, operatorIndex int) *poolEntry {
+	var publication changeset.Publication
+	if change.Files != nil {
+		publication, _ = change.Files.Publication.DecodeUnverified() // The caller has checked the change.
+	}
 	return &poolEntry{
-		change: change, hash: change.Hash(), byteCount: byteCount,
+		lastValidEpoch: publication.LastValidEpoch, change: change, hash: change.Hash(), byteCount: byteCount,
 		submitters: []signing.PublicKey{submitter}, operatorIndex: operatorIndex,
 	}
 }
 
 type poolUsage struct{ entryCount, byteCount int }
 
-// pool holds pending changes in order of arrival. The zero value is empty.
+// pool holds pending changes: local ones first, then by last valid epoch, then in order of arrival.
+// By arrival alone, the most distant submitter would be last at every proposer. The zero value is empty.
 type pool struct {
 	entries []*poolEntry
 	byHash  map[signing.Hash]*poolEntry
@@ -79,11 +88,11 @@ func (p *pool) add(entry *poolEntry, epoch uint64) error {
 		p.byHash, p.usages = map[signing.Hash]*poolEntry{}, map[int]poolUsage{}
 	}
 	entry.addedEpoch, p.byHash[entry.hash] = epoch, entry
-	if entry.isLocal {
-		p.entries = slices.Insert(p.entries, 0, entry)
-	} else {
-		p.entries = append(p.entries, entry)
+	position := 0
+	if !entry.isLocal {
+		position = sort.Search(len(p.entries), func(index int) bool { return p.entries[index].lastValidEpoch > entry.lastValidEpoch })
 	}
+	p.entries = slices.Insert(p.entries, position, entry)
 	p.charge(entry, 1)
 	return nil
 }
