@@ -36,6 +36,7 @@ type Ledger struct {
 	FindMirrors func(id content.ID, addedEpoch uint64) []protocol.Mirror
 
 	resolutions resolutionCache
+	pauses      pauseDetector
 }
 
 func (l *Ledger) checkReady() error {
@@ -63,6 +64,8 @@ func (l *Ledger) ResolveLocally(reference gateway.Reference) (file gateway.File,
 	if err := l.checkReady(); err != nil {
 		return file, 0, err
 	}
+	// Reads need no quorum, so they continue if no peer answers.
+	l.pauses.refreshAfterPause(func() { _ = l.Catchup.Refresh(context.Background()) })
 	state := l.Ledger.Current()
 	if file, ok := l.resolutions.lookup(state, reference); ok {
 		return file, state.Header.Epoch, nil

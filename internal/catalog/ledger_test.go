@@ -73,6 +73,7 @@ func TestResolutionsFollowEveryEpoch(t *testing.T) {
 
 func TestServerThatIsBehindCatchesUpBeforeItAnswers(t *testing.T) {
 	catalog, store, catchup := newTestCatalog(t)
+	_, _ = catalog.Resolve(t.Context(), byPath("f", gateway.LatestEpoch)) // It starts the heartbeat.
 	catchup.onRefresh = func() { store.Publish(map[string][]byte{"f": []byte("x")}) }
 	if _, err := catalog.Resolve(t.Context(), byPath("f", gateway.LatestEpoch)); err != nil {
 		t.Errorf("Resolve of a file in a newer epoch: %v", err)

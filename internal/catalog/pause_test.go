@@ -1,0 +1,28 @@
+package catalog
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestOnlyAMissedHeartbeatCausesARefresh(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var detector pauseDetector
+		refreshCount := 0
+		expectRefreshCount := func(expected int) {
+			t.Helper()
+			if detector.refreshAfterPause(func() { refreshCount++ }); refreshCount != expected {
+				t.Fatalf("refreshCount = %d, expected %d", refreshCount, expected)
+			}
+		}
+		expectRefreshCount(1)
+		time.Sleep(time.Minute + heartbeatInterval/2)
+		expectRefreshCount(1)
+		// The process resumes from a pause, and its heartbeat runs before the next request.
+		detector.lastBeat.Add(-int64(3 * time.Second))
+		time.Sleep(heartbeatInterval)
+		expectRefreshCount(2)
+		expectRefreshCount(2)
+	})
+}
