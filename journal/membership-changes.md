@@ -37,3 +37,14 @@ quorum is handled by a new archive that adopts the old objects in place.
 
 `curve25519-voi` verifies 101 signatures in half the time of `ed25519consensus` by the baseline table, and batch verification is
 46% of server CPU during saves at 150 voters. It has had no release for years, so it was declined.
+
+## What one operator or an outsider could do
+
+| Problem | Rule now |
+|---|---|
+| An operator advanced its own revision while its removal was being signed, so the removal never applied | `remove-operator` accepts any revision up to the current one. It is final, so a replay does nothing |
+| An operator replaced its servers until all 32,768 indexes were used, after which nobody could be admitted | Beyond 4 × its quota + 16 keys, adding a server needs the admins |
+| A 3.4 MB change with 136 valid signatures of an outsider took 13 s to refuse (one run, on a loaded machine) | Size times signature count is at most 8 MiB, checked before any signature |
+
+A key rotation by governance still needs the current revision, since an older one could be replayed. If whoever holds a
+stolen operator key keeps advancing the revision, governance removes the operator and admits it under a new name.

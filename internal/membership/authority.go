@@ -10,8 +10,17 @@ import (
 // ErrUnauthorized is wrapped by the error for a change that lacks a required signature.
 var ErrUnauthorized = errors.New("missing signatures")
 
-// sponsorCount is the number of other operators that co-sign a governance decision.
-const sponsorCount = 2
+const (
+	// sponsorCount is the number of other operators that co-sign a governance decision.
+	sponsorCount = 2
+	// maxEndorsedBytes bounds a change's encoded size times its endorsement count. Any key can
+	// endorse, and each check hashes the whole change.
+	maxEndorsedBytes = 8 << 20
+	// An operator certifies serverKeysPerQuota*ServerQuota + spareServerKeyCount keys, removed ones
+	// included, without the admins. Indexes are never reused, so it could otherwise take all of them.
+	serverKeysPerQuota  = 4
+	spareServerKeyCount = 16
+)
 
 // signerSet holds the keys whose signatures of a change are valid.
 type signerSet map[signing.PublicKey]bool
@@ -20,9 +29,13 @@ func verifyEndorsements(archiveID signing.Hash, signed SignedChange) (signerSet,
 	if len(signed.Endorsements) > MaxEndorsementCount {
 		return nil, fmt.Errorf("endorsementCount=%d exceeds %d", len(signed.Endorsements), MaxEndorsementCount)
 	}
-	signers := signerSet{}
+	signers, payload := signerSet{}, signing.Encode(signed.Change)
+	if len(payload)*len(signed.Endorsements) > maxEndorsedBytes {
+		return nil, fmt.Errorf("changeBytes=%d times endorsementCount=%d exceeds %d; split the change", len(payload), len(signed.Endorsements), maxEndorsedBytes)
+	}
 	for _, endorsement := range signed.Endorsements {
-		if _, err := signing.Assemble(endorsement.Signer, signed.Change, endorsement.Signature).Verify(archiveID); err != nil {
+		envelope := signing.Signed[Change]{Signer: endorsement.Signer, Payload: payload, Signature: endorsement.Signature}
+		if _, err := envelope.Verify(archiveID); err != nil {
 			return nil, err
 		}
 		signers[endorsement.Signer] = true
@@ -75,6 +88,16 @@ func (s signerSet) requireOperatorOrGovernance(m *Membership, operator Operator)
 	return nil
 }
 
+// countServerKeys counts the servers of the named operator, in every state.
+func (m *Membership) countServerKeys(operatorName string) (keyCount int) {
+	for _, server := range m.Servers {
+		if m.Operators[server.OperatorIndex].Name == operatorName {
+			keyCount++
+		}
+	}
+	return keyCount
+}
+
 // authorize checks that s may make change, which has passed validateShape, to m.
 // operator is the one that change names, if it names one.
 func (s signerSet) authorize(m *Membership, change Change, operator Operator) error {
@@ -91,7 +114,7 @@ func (s signerSet) authorize(m *Membership, change Change, operator Operator) er
 		if len(change.Servers) == 0 {
 			return s.requireOperatorOrGovernance(m, operator)
 		}
-		if operator.NeedsApproval {
+		if operator.NeedsApproval || m.countServerKeys(operator.Name)+len(change.Servers) > serverKeysPerQuota*operator.ServerQuota+spareServerKeyCount {
 			return errors.Join(s.requireKey("operator", operator.Key), s.requireAdmins(m))
 		}
 		return s.requireKey("operator", operator.Key)

@@ -22,7 +22,8 @@ const (
 	// ReinstateOperator lifts the restrictions that an exclusion set. Signers: the admins.
 	ReinstateOperator ChangeKind = "reinstate-operator"
 	// EditServers removes the servers in Keys and adds Servers. Signers: the operator, plus the
-	// admins to add one after an exclusion. Governance may remove servers without the operator.
+	// admins to add one after an exclusion or beyond its allowance of keys. Governance may remove
+	// servers without the operator.
 	EditServers ChangeKind = "edit-servers"
 	// SetVoterCandidates uses Keys as the standby list. Signers: the operator.
 	SetVoterCandidates ChangeKind = "set-voter-candidates"
@@ -68,6 +69,7 @@ type Change struct {
 	// Operator names the operator that the change is about, for the kinds that edit one.
 	Operator string `cbor:"3,keyasint,omitempty" json:"operator,omitempty"`
 	// Revision is that operator's Revision or, for SetAdmins and PurgeObjects, the AdminRevision.
+	// RemoveOperator may name an earlier one.
 	Revision      uint64              `cbor:"4,keyasint,omitempty" json:"revision,omitempty"`
 	Admission     *Admission          `cbor:"5,keyasint,omitempty" json:"admission,omitempty"`
 	Servers       []NewServer         `cbor:"6,keyasint,omitempty" json:"servers,omitempty"`

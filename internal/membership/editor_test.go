@@ -195,6 +195,78 @@ func TestLastVoterCannotLeave(t *testing.T) {
 	}
 }
 
+func TestOperatorCannotInvalidateItsRemovalByAdvancingItsRevision(t *testing.T) {
+	f := newFixture(4, 8)
+	removal := membership.Change{Kind: membership.RemoveOperator, Operator: "operator-3"}
+	governance := []signing.PrivateKey{f.AdminKey, f.OperatorKeys[0], f.OperatorKeys[1]}
+	requireSuccess(t, f.apply(membership.Change{Kind: membership.SetVoterCandidates, Operator: "operator-3"}, f.OperatorKeys[3]))
+	if f.apply(membership.Change{Kind: membership.RemoveOperator, Operator: "operator-3", Revision: 2}, governance...) == nil {
+		t.Fatal("a removal that names a future revision was applied")
+	}
+	requireSuccess(t, f.apply(removal, governance...))
+	if !f.members.HasEffect(removal) || f.apply(removal, governance...) == nil {
+		t.Error("the removal must take effect, and only once")
+	}
+}
+
+func TestOperatorAloneCannotExhaustTheServerIndexes(t *testing.T) {
+	f := newFixture(4, 8)
+	previousKey, expectedKeyCount := f.ServerKeys[1].Public(), 4*f.members.Operators[0].ServerQuota+16
+	for keyCount := 2; keyCount <= expectedKeyCount; keyCount++ {
+		key := deriveKey(fmt.Sprint("replacement", keyCount)).Public()
+		replacement := membership.Change{
+			Kind: membership.EditServers, Operator: "operator-0", Revision: f.members.Operators[0].Revision,
+			Keys: []signing.PublicKey{previousKey}, Servers: []membership.NewServer{{Key: key, Name: "replacement"}},
+		}
+		if previousKey = key; keyCount < expectedKeyCount {
+			requireSuccess(t, f.apply(replacement, f.OperatorKeys[0]))
+			continue
+		}
+		if err := f.apply(replacement, f.OperatorKeys[0]); !errors.Is(err, membership.ErrUnauthorized) {
+			t.Fatalf("adding key number %d without the admins = %v, expected ErrUnauthorized", keyCount+1, err)
+		}
+		requireSuccess(t, f.apply(replacement, f.OperatorKeys[0], f.AdminKey))
+	}
+}
+
+func TestSignatureWorkOfAChangeIsBounded(t *testing.T) {
+	f := newFixture(1, 1)
+	signed := membership.SignedChange{
+		Change:       membership.Change{Kind: membership.PurgeObjects, IDs: make([]signing.Hash, membership.MaxPurgeCount)},
+		Endorsements: make([]membership.Endorsement, membership.MaxEndorsementCount),
+	}
+	if err := signed.Validate(f.ID); err == nil || !strings.Contains(err.Error(), "split the change") {
+		t.Errorf("Validate = %v, expected a refusal before the first signature check", err)
+	}
+	requireSuccess(t, f.apply(signed.Change, f.AdminKey, f.OperatorKeys[0], f.PublisherKey))
+}
+
+func TestRefusedChangeHasNoEffect(t *testing.T) {
+	f := newFixture(4, 8)
+	requireSuccess(t,
+		f.apply(newAdmission("new", "192.0.2.0/24", 1), f.AdminKey, f.OperatorKeys[0], f.OperatorKeys[1], deriveKey("new")),
+		f.apply(membership.Change{Kind: membership.SetVoterCandidates, Operator: "operator-3"}, f.OperatorKeys[3]))
+	otherKey := newAdmission("new", "192.0.2.0/24", 1)
+	otherKey.Admission.Key = deriveKey("other").Public()
+	for name, change := range map[string]membership.Change{
+		"admission with another prefix":        newAdmission("new", "203.0.113.0/24", 1),
+		"admission with another operator key":  otherKey,
+		"removal of another operator's server": {Kind: membership.EditServers, Operator: "operator-3", Keys: []signing.PublicKey{f.ServerKeys[0].Public()}},
+	} {
+		if f.members.HasEffect(change) {
+			t.Errorf("HasEffect(%s) = true, expected false", name)
+		}
+	}
+}
+
+func TestParsedGenesisHasAPrintableName(t *testing.T) {
+	genesis := membershiptest.New(1, 1).Genesis
+	genesis.Name = "archive\x1b[2K"
+	if _, err := membership.ParseGenesis(signing.Encode(genesis)); err == nil || !strings.Contains(err.Error(), "printable") {
+		t.Errorf("ParseGenesis(name=%q) = %v, expected an error about the name", genesis.Name, err)
+	}
+}
+
 func FuzzChange(f *testing.F) {
 	archive := membershiptest.New(4, 8)
 	for _, change := range []membership.Change{

@@ -12,7 +12,7 @@ func (m *Membership) HasEffect(change Change) bool {
 	switch change.Kind {
 	case AdmitOperator:
 		index, ok := m.FindOperator(change.Admission.Name)
-		return ok && !m.Operators[index].Removed && m.hasServers(index, change.Admission.Servers)
+		return ok && m.Operators[index].matchesAdmission(change.Admission) && m.hasServers(index, change.Admission.Servers)
 	case SetAdmins:
 		return m.AdminRevision > change.Revision && slices.Equal(m.Admins, change.Keys) && m.AdminThreshold == change.Threshold
 	case AddPublisher:
@@ -25,6 +25,12 @@ func (m *Membership) HasEffect(change Change) bool {
 		index, ok := m.FindOperator(change.Operator)
 		return ok && m.hasOperatorEffect(index, change)
 	}
+}
+
+// matchesAdmission compares the fields that a later change can edit only while there has been none.
+func (o Operator) matchesAdmission(admission *Admission) bool {
+	return !o.Removed && o.Prefix == admission.Prefix &&
+		(o.Revision > 0 || o.Key == admission.Key && o.CapacityBytes == admission.CapacityBytes && o.ServerQuota == admission.ServerQuota)
 }
 
 func (m *Membership) hasOperatorEffect(index int, change Change) bool {
@@ -45,8 +51,11 @@ func (m *Membership) hasOperatorEffect(index int, change Change) bool {
 	case ReinstateOperator:
 		return !operator.NeedsApproval && !operator.VoteBarred
 	case EditServers:
-		isActive := func(key signing.PublicKey) bool { return m.findActiveServer(index, key) != nil }
-		return m.hasServers(index, change.Servers) && !slices.ContainsFunc(change.Keys, isActive)
+		isNotRemoved := func(key signing.PublicKey) bool {
+			serverIndex, ok := m.FindServer(key)
+			return !ok || m.Servers[serverIndex].OperatorIndex != index || m.Servers[serverIndex].State == ServerActive
+		}
+		return m.hasServers(index, change.Servers) && !slices.ContainsFunc(change.Keys, isNotRemoved)
 	default: // SetVoterCandidates
 		return slices.Equal(operator.VoterCandidates, change.Keys)
 	}

@@ -66,7 +66,7 @@ func ParseGenesis(data []byte) (Genesis, error) {
 	return genesis, nil
 }
 
-// Validate checks the version, the policy, every index and every voter of a decoded genesis.
+// Validate checks the version, the name, the policy, every index and every voter of a decoded genesis.
 func (g Genesis) Validate() error {
 	if g.Version != GenesisVersion {
 		return fmt.Errorf("version=%d is not supported, expected %d; upgrade mirrormesh", g.Version, GenesisVersion)
@@ -91,7 +91,7 @@ func (g Genesis) Validate() error {
 			return err
 		}
 	}
-	return g.Policy.Validate()
+	return errors.Join(validateName("archive", g.Name), g.Policy.Validate())
 }
 
 // ArchiveID returns the hash that every signature of the archive covers. It encodes the

@@ -56,6 +56,11 @@ func (m *Membership) applyToOperator(index int, change Change, epoch uint64) err
 	if change.Kind == ClaimVote {
 		return m.claimVote(index, change, epoch)
 	}
+	// A removal is final, so it cannot be replayed. If it needed the current revision, the operator
+	// could invalidate every removal by submitting another change while the signatures are collected.
+	if change.Kind == RemoveOperator {
+		change.Revision = max(change.Revision, operator.Revision)
+	}
 	if err := advanceRevision(&operator.Revision, change.Revision); err != nil {
 		return err
 	}
