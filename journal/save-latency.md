@@ -46,7 +46,11 @@ the worst case, after first detection, to 220 ms. First detection costs 500 ms.
 I expected that to fix the p99 on real processes, and it did not. The servers' own histogram shows why:
 over the last three runs at 150 servers, 451 of 457 calls of `Submit` took under 1 s and 402 under 500 ms, and with 60
 servers 301 of 302 took under 500 ms. In a traced run, every save step above 600 ms was the publisher's first
-`Refresh`, before any vote. The paused target is missed end to end.
+`Refresh`, before any vote. The paused target was missed end to end.
+
+A refresh polled three voters and needed two. It now asks spare ones when they are slow. After that change, two runs with
+60 servers and 6 paused, one save every 250 ms, gave p50 161 and 132 ms and p99 565 and 869 ms; two runs before it gave
+p99 1,387 and 871 ms. It has not been measured again with 150 servers.
 
 ## CPU
 
