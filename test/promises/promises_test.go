@@ -34,10 +34,7 @@ var (
 )
 
 func TestPromisesHoldUnderFaults(t *testing.T) {
-	if testing.Short() {
-		t.Skip("starts server processes")
-	}
-	network := startNetwork(t)
+	network := startNetwork(t, testnet.Topology{Seed: *seed, OperatorCount: *operatorCount, ServerCount: *serverCount, Acceleration: *acceleration}, *outputDirectory)
 	recordPath := filepath.Join(network.Directory(), "record.jsonl")
 	file, err := os.Create(recordPath)
 	requireSuccess(t, err)
@@ -85,9 +82,13 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	}
 }
 
-// startNetwork starts a mesh whose directory stays if t fails or -output names it.
-func startNetwork(t *testing.T) *testnet.Network {
-	binaries, directory := *binaryDirectory, *outputDirectory
+// startNetwork starts a mesh whose directory stays if t fails or if directory names it.
+func startNetwork(t *testing.T, topology testnet.Topology, directory string) *testnet.Network {
+	if testing.Short() {
+		t.Skip("starts server processes")
+	}
+	t.Parallel()
+	binaries := *binaryDirectory
 	if binaries == "" {
 		binaries = t.TempDir()
 		command := exec.Command("go", "build", "-trimpath", "-o", binaries, "../../cmd/...")
@@ -112,8 +113,7 @@ func startNetwork(t *testing.T) *testnet.Network {
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	defer cancel()
 	network, err := testnet.Up(ctx, testnet.Options{
-		Topology:  testnet.Topology{Seed: *seed, OperatorCount: *operatorCount, ServerCount: *serverCount, Acceleration: *acceleration},
-		Directory: directory, BinaryDirectory: binaries, Attached: true, Environment: []string{"GOMAXPROCS=2"},
+		Topology: topology, Directory: directory, BinaryDirectory: binaries, Attached: true, Environment: []string{"GOMAXPROCS=2"},
 	})
 	requireSuccess(t, err)
 	t.Cleanup(func() { requireSuccess(t, network.Down()) })
