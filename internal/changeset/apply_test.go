@@ -33,7 +33,7 @@ func sign(operations ...changeset.Operation) changeset.Change {
 }
 
 // advance applies changes as one epoch, and checks that a voter and a follower reach the same header.
-func advance(t testing.TB, state *changeset.MemoryState, changes ...changeset.Change) *changeset.Result {
+func advance(t testing.TB, state *changesettest.MemoryState, changes ...changeset.Change) *changeset.Result {
 	t.Helper()
 	result, rejections, err := state.Build(changes, 1_700_000_000_000)
 	if err != nil || len(rejections) > 0 {
@@ -49,8 +49,8 @@ func advance(t testing.TB, state *changeset.MemoryState, changes ...changeset.Ch
 }
 
 // newState returns epoch 2, with the live files "file" and "directory/file", and the retired file "retired".
-func newState(t testing.TB) *changeset.MemoryState {
-	state := changeset.NewMemoryState(archive.Genesis)
+func newState(t testing.TB) *changesettest.MemoryState {
+	state := changesettest.NewMemoryState(archive.Genesis)
 	advance(t, state, sign(add("file"), add("directory/file"), add("retired")))
 	advance(t, state, sign(changesettest.Retire(state.Tree, "retired", "test")))
 	return state
@@ -207,7 +207,7 @@ func TestOperatorsOfOnePrefixCannotSaveAFileAmongThemselves(t *testing.T) {
 }
 
 // makeHeader returns a header for set that is right in everything but the roots.
-func makeHeader(t testing.TB, state *changeset.MemoryState, set changeset.Set) certificate.Header {
+func makeHeader(t testing.TB, state *changesettest.MemoryState, set changeset.Set) certificate.Header {
 	result, _, err := state.Build(set, 0)
 	if err != nil {
 		t.Fatal(err)
@@ -307,7 +307,7 @@ func TestEvidenceExcludesAndConflictSuspends(t *testing.T) {
 	}
 }
 
-func makeSampleSet(state *changeset.MemoryState) changeset.Set {
+func makeSampleSet(state *changesettest.MemoryState) changeset.Set {
 	files := sign(add("new"), changesettest.Put(state.Tree, "file", nil), changesettest.Retire(state.Tree, "directory/file", "withdrawn"))
 	return sortSet(files, claimVote(0))
 }

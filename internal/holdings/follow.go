@@ -93,7 +93,7 @@ func (s *Service) followObject(record ledger.ObjectRecord) error {
 	return nil
 }
 
-// recordStored enters an object that has just got its final name. The caller holds the mutex.
+// recordStored enters an object that was just renamed to its final name. The caller holds the mutex.
 func (s *Service) recordStored(id content.ID) {
 	s.storeCount++
 	s.claims.addPresent(id)

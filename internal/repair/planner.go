@@ -51,7 +51,7 @@ type Planner struct {
 	startedAt time.Time
 
 	epochs []epochObservation // Oldest first.
-	// filledAt holds when each shard got its first file, during the grace period after that.
+	// filledAt holds when each shard received its first file, during the grace period after that.
 	filledAt       map[uint32]time.Time
 	isFilled       []bool
 	lastAddedEpoch uint64

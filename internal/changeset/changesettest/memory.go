@@ -1,17 +1,18 @@
-package changeset
+package changesettest
 
 import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/certificate"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/manifest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
 )
 
-// MemoryState is a [State] that keeps its pages and index in memory and never frees them,
-// for simulations and tests. It is not safe for concurrent use.
+// MemoryState is a [changeset.State] that keeps its pages and index in memory and never frees them.
+// It is not safe for concurrent use.
 type MemoryState struct {
-	State
+	changeset.State
 	pages   manifest.PageSet
 	objects memoryIndex
 }
@@ -19,7 +20,7 @@ type MemoryState struct {
 // NewMemoryState returns epoch 0 of genesis.
 func NewMemoryState(genesis membership.Genesis) *MemoryState {
 	m := &MemoryState{pages: manifest.PageSet{}, objects: memoryIndex{map[signing.Hash]content.Object{}, map[signing.Hash]content.Object{}}}
-	m.State = State{
+	m.State = changeset.State{
 		ArchiveID: genesis.ArchiveID(), Policy: genesis.Policy, Header: certificate.GenesisHeader(genesis),
 		Members: genesis.Members, Tree: manifest.Tree{Source: m.pages}, Objects: m.objects,
 	}
@@ -27,7 +28,7 @@ func NewMemoryState(genesis membership.Genesis) *MemoryState {
 }
 
 // Advance moves m to the epoch of result, which was computed from m.
-func (m *MemoryState) Advance(result *Result) {
+func (m *MemoryState) Advance(result *changeset.Result) {
 	m.pages.Add(result.Delta.NewPages...)
 	for _, entry := range result.Entries {
 		m.objects.byID[entry.Object.ID], m.objects.bySHA256[entry.Object.SHA256] = entry.Object, entry.Object
