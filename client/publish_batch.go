@@ -18,7 +18,7 @@ import (
 const (
 	// maxBatchTextBytes bounds a batch's paths and reasons, so that it fits a change set with its receipts.
 	maxBatchTextBytes = 1 << 20
-	// maxBatchContentBytes bounds the work that an interruption loses. A larger file is a batch of its own.
+	// maxBatchContentBytes bounds the work that an interruption loses. The file that reaches it ends its batch.
 	maxBatchContentBytes = 512 << 20
 	replacementReason    = "replaced by a newer version"
 )
