@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"crypto/subtle"
+	"errors"
 	"net/http"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/holdings"
@@ -19,6 +20,8 @@ const (
 	ControlAdoptRoute  = "/control/adopt"
 	ControlReloadRoute = "/control/reload"
 )
+
+var errServicesStopping = errors.New("the server is stopping or restarting its services; repeat the command when it runs")
 
 // DeriveControlToken returns the token that proves read access to the server's key file, so that
 // other users of the machine cannot drain the server.
@@ -83,6 +86,8 @@ func (s *Services) runTask(ctx context.Context, task func(context.Context) error
 	result := make(chan error, 1)
 	select {
 	case s.tasks <- func(servicesContext context.Context) { result <- task(servicesContext) }:
+	case <-s.stopping:
+		return errServicesStopping
 	case <-ctx.Done():
 		return ctx.Err()
 	}

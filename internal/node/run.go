@@ -51,7 +51,7 @@ func (n *node) runServices(ctx context.Context, dataVolume *volume.Volume, store
 	if n.options.OnStart != nil {
 		n.options.OnStart(ctx, s)
 	}
-	s.stop = stop
+	s.stop, s.stopping = stop, ctx.Done()
 	n.reloadMutex.Lock()
 	s.applyConfig(n.reloaded.Load())
 	n.services.Store(s)

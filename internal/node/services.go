@@ -57,6 +57,7 @@ type Services struct {
 	publicTLS  *tls.Config
 	storage    config.Storage
 	stop       context.CancelCauseFunc
+	stopping   <-chan struct{}
 	// tasks carries work that the admin listener starts and that must end with the services.
 	tasks chan func(context.Context)
 }
