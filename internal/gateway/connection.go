@@ -97,6 +97,12 @@ func (c *connection) serveRequests() (needsHandover bool) {
 }
 
 func isSimple(request *http.Request) bool {
+	// http.ReadRequest accepts a space in a field name, and leaves the refusal to http.Server.
+	for name := range request.Header {
+		if strings.Contains(name, " ") {
+			return false
+		}
+	}
 	return (request.Method == http.MethodGet || request.Method == http.MethodHead) && request.Proto == "HTTP/1.1" &&
 		request.Body == http.NoBody && !request.Close && request.Host != "" && request.Header["Expect"] == nil
 }

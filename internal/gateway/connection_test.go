@@ -65,6 +65,21 @@ func TestPipelinedRequestsKeepTheirOrderAcrossTheHandover(t *testing.T) {
 	}
 }
 
+// RFC 9112, section 5.1. A proxy that reads such a field as Content-Length would take the second request for a body.
+func TestWhitespaceBeforeAColonIsRefused(t *testing.T) {
+	server := startServer(t, newFakeCatalog())
+	connection, err := net.Dial("tcp", strings.TrimPrefix(server.URL, "http://"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = connection.Close() }()
+	const second = "GET /files/ HTTP/1.0\r\n\r\n"
+	fmt.Fprintf(connection, "GET /files/ HTTP/1.1\r\nHost: h\r\nContent-Length : %d\r\n\r\n%s", len(second), second)
+	if actual, _ := io.ReadAll(connection); !bytes.HasPrefix(actual, []byte("HTTP/1.1 400 ")) || bytes.Count(actual, []byte("HTTP/1.")) != 1 {
+		t.Errorf("received %.40q in %d responses, expected one with status 400", actual, bytes.Count(actual, []byte("HTTP/1.")))
+	}
+}
+
 func TestHTTPSOverIPv6ServesPlainAndVerifyingClients(t *testing.T) {
 	listener, err := net.Listen("tcp", "[::1]:0")
 	if err != nil {
@@ -96,12 +111,14 @@ func TestStalledClientsAreDisconnected(t *testing.T) {
 		readsResponses bool
 		expected       time.Duration
 	}{
-		"silent":                {expected: readHeaderTimeout, readsResponses: true},
-		"partial header":        {input: head + "GET /fi", expected: readHeaderTimeout, readsResponses: true},
-		"idle":                  {input: head, expected: idleTimeout, readsResponses: true},
-		"not reading":           {input: head, expected: writeTimeout},
-		"idle at shutdown":      {input: head, shutsDown: true, readsResponses: true},
-		"not reading, shutdown": {input: head, shutsDown: true, expected: shutdownTimeout},
+		"silent":                   {expected: readHeaderTimeout, readsResponses: true},
+		"partial header":           {input: head + "GET /fi", expected: readHeaderTimeout, readsResponses: true},
+		"idle":                     {input: head, expected: idleTimeout, readsResponses: true},
+		"not reading":              {input: head, expected: writeTimeout},
+		"missing body":             {input: "POST /v1/query HTTP/1.1\r\nHost: h\r\nContent-Length: 9\r\n\r\n", expected: readTimeout, readsResponses: true},
+		"not reading the fallback": {input: "GET /v1/status HTTP/1.1\r\nHost: h\r\n\r\n", expected: writeTimeout},
+		"idle at shutdown":         {input: head, shutsDown: true, readsResponses: true},
+		"not reading, shutdown":    {input: head, shutsDown: true, expected: shutdownTimeout},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {

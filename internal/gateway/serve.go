@@ -15,7 +15,9 @@ const (
 	// maxHeaderBytes is above the longest path with every byte percent-encoded.
 	maxHeaderBytes    = 32 << 10
 	readHeaderTimeout = 10 * time.Second
-	idleTimeout       = 3 * time.Minute
+	// readTimeout bounds a request with its body. An upload extends it while it makes progress.
+	readTimeout = time.Minute
+	idleTimeout = 3 * time.Minute
 	// writeTimeout bounds each write, which is at most one span.
 	writeTimeout     = 10 * time.Minute
 	shutdownTimeout  = 3 * time.Second
@@ -52,6 +54,8 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
 		Handler:           g,
 		MaxHeaderBytes:    maxHeaderBytes,
 		ReadHeaderTimeout: readHeaderTimeout,
+		ReadTimeout:       readTimeout,
+		WriteTimeout:      writeTimeout,
 		IdleTimeout:       idleTimeout,
 		ErrorLog:          slog.NewLogLogger(g.config.Logger.Handler(), slog.LevelDebug),
 	}
