@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/catchup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/download"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/gateway"
@@ -48,12 +49,23 @@ func (l *Ledger) checkReady() error {
 	}
 }
 
+// refresh fails only if the local epoch is known to be old. Reads need no quorum,
+// so they continue if no peer answers.
+func (l *Ledger) refresh(ctx context.Context) error {
+	if err := l.Catchup.Refresh(ctx); errors.Is(err, catchup.ErrBehind) {
+		return err
+	}
+	return nil
+}
+
 // Resolve implements gateway.Catalog. A retired path may have been published
 // again, so that answer waits for a refresh too.
 func (l *Ledger) Resolve(ctx context.Context, reference gateway.Reference) (gateway.File, error) {
 	file, _, err := l.ResolveLocally(reference)
 	if errors.Is(err, gateway.ErrNotFound) || errors.Is(err, gateway.ErrRetired) {
-		_ = l.Catchup.Refresh(ctx) // Without a newer epoch, the local one still answers.
+		if err := l.refresh(ctx); err != nil {
+			return file, err
+		}
 		file, _, err = l.ResolveLocally(reference)
 	}
 	return file, err
@@ -64,8 +76,9 @@ func (l *Ledger) ResolveLocally(reference gateway.Reference) (file gateway.File,
 	if err := l.checkReady(); err != nil {
 		return file, 0, err
 	}
-	// Reads need no quorum, so they continue if no peer answers.
-	l.pauses.refreshAfterPause(func() { _ = l.Catchup.Refresh(context.Background()) })
+	if err := l.pauses.refreshAfterPause(func() error { return l.refresh(context.Background()) }); err != nil {
+		return file, 0, err
+	}
 	state := l.Ledger.Current()
 	if file, ok := l.resolutions.lookup(state, reference); ok {
 		return file, state.Header.Epoch, nil
@@ -133,7 +146,9 @@ func (l *Ledger) RefreshEpoch(ctx context.Context) (uint64, error) {
 	if err := l.checkReady(); err != nil {
 		return 0, err
 	}
-	_ = l.Catchup.Refresh(ctx) // Without a newer epoch, the local one still answers.
+	if err := l.refresh(ctx); err != nil {
+		return 0, err
+	}
 	return l.Ledger.Current().Header.Epoch, nil
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/catchup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/gateway"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/ledger/ledgertest"
@@ -15,6 +16,7 @@ import (
 type fakeCatchup struct {
 	ready     chan struct{}
 	onRefresh func()
+	err       error
 }
 
 func (c *fakeCatchup) Ready() <-chan struct{} { return c.ready }
@@ -23,7 +25,7 @@ func (c *fakeCatchup) Refresh(context.Context) error {
 	if c.onRefresh != nil {
 		c.onRefresh()
 	}
-	return nil
+	return c.err
 }
 
 func newTestCatalog(t *testing.T) (*Ledger, *ledgertest.Ledger, *fakeCatchup) {
@@ -102,5 +104,26 @@ func TestListingKeepsItsEpochAcrossBatches(t *testing.T) {
 	})
 	if expected := (gateway.ListEntry{Name: "sub", IsDirectory: true}); err != nil || len(actual) != len(files) || actual[len(actual)-1] != expected {
 		t.Errorf("List = %d entries, %v; expected %d that end with %+v", len(actual), err, len(files), expected)
+	}
+}
+
+func TestServerThatKnowsThatItIsBehindIsUnavailable(t *testing.T) {
+	catalog, store, peers := newTestCatalog(t)
+	store.Publish(map[string][]byte{"f": []byte("x")})
+	expect := func(path string, refreshError, expected error) {
+		t.Helper()
+		peers.err = refreshError
+		if _, err := catalog.Resolve(t.Context(), byPath(path, gateway.LatestEpoch)); !errors.Is(err, expected) {
+			t.Errorf("Resolve(%q) after %v: error = %v, expected %v", path, refreshError, err, expected)
+		}
+	}
+	// A catalog without a heartbeat is in the state that follows a pause.
+	expect("f", catchup.ErrBehind, catchup.ErrBehind)
+	expect("f", catchup.ErrBehind, catchup.ErrBehind)
+	expect("f", catchup.ErrNoPeer, nil)
+	expect("new", catchup.ErrNoPeer, gateway.ErrNotFound)
+	expect("new", catchup.ErrBehind, catchup.ErrBehind)
+	if _, err := catalog.RefreshEpoch(t.Context()); !errors.Is(err, catchup.ErrBehind) {
+		t.Errorf("RefreshEpoch: error = %v, expected ErrBehind", err)
 	}
 }

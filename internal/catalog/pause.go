@@ -29,26 +29,26 @@ func (d *pauseDetector) isBeating(now time.Time) bool {
 	return time.Duration(now.UnixNano()-d.lastBeat.Load()).Abs() <= maxHeartbeatGap
 }
 
-// refreshAfterPause calls refresh if the process was paused since its last call,
-// and makes concurrent callers wait for it.
-func (d *pauseDetector) refreshAfterPause(refresh func()) {
+// refreshAfterPause calls refresh if the process has been paused since refresh
+// last succeeded. Concurrent callers each call it.
+func (d *pauseDetector) refreshAfterPause(refresh func() error) error {
 	if d.idleBeatCount.Load() != 0 {
 		d.idleBeatCount.Store(0)
 	}
 	if d.isBeating(time.Now()) {
-		return
+		return nil
+	}
+	if err := refresh(); err != nil {
+		return err
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if d.isBeating(time.Now()) {
-		return
-	}
-	refresh()
 	d.lastBeat.Store(time.Now().UnixNano())
 	if d.timer == nil {
 		d.timer = time.AfterFunc(heartbeatInterval, d.beat)
 	}
 	d.timer.Reset(heartbeatInterval)
+	return nil
 }
 
 func (d *pauseDetector) beat() {

@@ -12,7 +12,11 @@ func TestOnlyAMissedHeartbeatCausesARefresh(t *testing.T) {
 		refreshCount := 0
 		expectRefreshCount := func(expected int) {
 			t.Helper()
-			if detector.refreshAfterPause(func() { refreshCount++ }); refreshCount != expected {
+			err := detector.refreshAfterPause(func() error {
+				refreshCount++
+				return nil
+			})
+			if err != nil || refreshCount != expected {
 				t.Fatalf("refreshCount = %d, expected %d", refreshCount, expected)
 			}
 		}
