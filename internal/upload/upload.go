@@ -89,15 +89,16 @@ type event struct {
 
 type collector struct {
 	Batch
-	table        *placement.Table
-	rule         changeset.ReceiptRule
-	states       []itemState
-	receipts     []changeset.AttachedReceipt
-	failures     map[signing.PublicKey]error
-	runningCount int
-	events       chan event
-	slots        chan struct{}
-	transfers    sync.WaitGroup
+	table          *placement.Table
+	rule           changeset.ReceiptRule
+	states         []itemState
+	receipts       []changeset.AttachedReceipt
+	failures       map[signing.PublicKey]error
+	stalledServers []int
+	runningCount   int
+	events         chan event
+	slots          chan struct{}
+	transfers      sync.WaitGroup
 	// slowestReceiptDuration is written by the collector and read by the transfers.
 	slowestReceiptDuration atomic.Int64
 }
@@ -168,6 +169,19 @@ func (c *collector) collectQuorum(ctx context.Context, holderTarget int) error {
 // ranks, and has enough receipts and active transfers for a quorum.
 func (c *collector) assignHolders(ctx context.Context, holderTarget int) {
 	transfers := map[signing.PublicKey]*transfer{}
+	isUsable := make([]bool, len(c.Members.Servers))
+	for serverIndex, server := range c.Members.Servers {
+		_, isKnown := c.Mirrors[server.Key]
+		isUsable[serverIndex] = isKnown && server.State == membership.ServerActive && c.failures[server.Key] == nil
+	}
+	assign := func(index int, serverIndex placement.ServerIndex) {
+		server := c.Members.Servers[serverIndex]
+		if transfers[server.Key] == nil {
+			transfers[server.Key] = &transfer{batch: c, mirror: c.Mirrors[server.Key]}
+		}
+		transfers[server.Key].itemIndexes = append(transfers[server.Key].itemIndexes, uint32(index))
+		c.states[index].candidates = append(c.states[index].candidates, server.OperatorIndex)
+	}
 	for index := range c.states {
 		state, shard := &c.states[index], content.Shard(c.Items[index].Object.ID, c.Policy.ShardBits)
 		for ; state.nextRank < holderTarget || !c.rule.IsMetBy(state.candidates); state.nextRank++ {
@@ -175,16 +189,21 @@ func (c *collector) assignHolders(ctx context.Context, holderTarget int) {
 			if state.nextRank >= len(ranking) {
 				break
 			}
-			key := c.Members.Servers[ranking[state.nextRank]].Key
-			mirror, isKnown := c.Mirrors[key]
-			if !isKnown || c.failures[key] != nil {
-				continue
+			if isUsable[ranking[state.nextRank]] {
+				assign(index, ranking[state.nextRank])
 			}
-			if transfers[key] == nil {
-				transfers[key] = &transfer{batch: c, mirror: mirror}
+		}
+	}
+	// A small mesh can run out of operators. Another server then stands in for its operator's ranked one.
+	for _, serverIndex := range c.stalledServers {
+		isUsable[serverIndex] = false
+	}
+	for index := range c.states {
+		state, shard := &c.states[index], content.Shard(c.Items[index].Object.ID, c.Policy.ShardBits)
+		for operator := 0; operator < len(c.Members.Operators) && !c.rule.IsMetBy(state.candidates); operator++ {
+			if serverIndex, found := c.table.ChooseServer(shard, operator, isUsable); found && !slices.Contains(state.candidates, operator) {
+				assign(index, serverIndex)
 			}
-			transfers[key].itemIndexes = append(transfers[key].itemIndexes, uint32(index))
-			state.candidates = append(state.candidates, c.findOperator(key))
 		}
 	}
 	for _, next := range transfers {
@@ -221,11 +240,16 @@ func (c *collector) record(next event) {
 	operator := c.findOperator(t.mirror.ID)
 	for _, index := range t.itemIndexes {
 		state := &c.states[index]
+		if slices.Contains(state.signers, operator) {
+			continue
+		}
 		if state.candidates = removeOperator(state.candidates, operator); hasReceipt {
 			state.signers, state.candidates = append(state.signers, operator), append(state.candidates, operator)
 		}
 	}
 	if t.isStalled = next.isStalled; t.isStalled {
+		serverIndex, _ := c.Members.FindServer(t.mirror.ID)
+		c.stalledServers = append(c.stalledServers, serverIndex)
 		return
 	}
 	c.runningCount--

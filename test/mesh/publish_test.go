@@ -1,0 +1,24 @@
+package mesh
+
+import (
+	"fmt"
+	"path/filepath"
+	"testing"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testnet"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testnet/dataset"
+)
+
+func TestSaveUsesAnOperatorsOtherServerWhenNoOperatorIsLeft(t *testing.T) {
+	mesh := startMesh(t, testnet.Topology{OperatorCount: 4, ServerCount: 8})
+	// Half of the shards now lack two or more of their four ranked servers, and a save needs three.
+	mesh.require(mesh.Kill(mesh.selectNames(1, 3, 5)...))
+	tree := map[string][]byte{}
+	for index := range 64 {
+		tree[fmt.Sprint(index)] = fmt.Append(nil, "file ", index)
+	}
+	source, outputDirectory := mesh.writeTree(tree), filepath.Join(t.TempDir(), "output")
+	mesh.run("publish", source, "--as", "tree", "--key", mesh.State().PublisherKey)
+	mesh.run("get", "-r", "tree", "-o", outputDirectory)
+	mesh.require(dataset.CompareTrees(source, outputDirectory))
+}
