@@ -21,6 +21,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/catchup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/evidence"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/ledger"
@@ -215,10 +216,12 @@ func readBody(request *http.Request, maxBytes int64) ([]byte, error) {
 	return body, nil
 }
 
-// refreshLedger fetches a newer epoch if a peer has one. A server that reaches no peer answers
-// from its own epoch: reads need no quorum.
-func (h *Handler) refreshLedger(ctx context.Context) {
-	if err := h.config.Catchup.Refresh(ctx); err != nil {
-		h.config.Logger.Debug("answering from the local epoch", "error", err)
+// refreshLedger fetches a newer epoch if a peer has one. It fails while a certified epoch is still
+// being fetched, since "not found" would then be false. A server that reaches no peer answers from
+// its own epoch: reads need no quorum.
+func (h *Handler) refreshLedger(ctx context.Context) error {
+	if err := h.config.Catchup.Refresh(ctx); errors.Is(err, catchup.ErrBehind) {
+		return &statusError{http.StatusServiceUnavailable, err}
 	}
+	return nil
 }

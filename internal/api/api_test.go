@@ -116,6 +116,17 @@ func TestStartingServerAnswersOnlyItsIdentity(t *testing.T) {
 	}
 }
 
+func TestServerThatIsBehindDeniesNothing(t *testing.T) {
+	mesh := apitest.Start(t, 1)
+	mesh.Servers[0].IsImporting.Store(true)
+	smallQuery := protocol.SmallQueryRoute + base64.RawURLEncoding.EncodeToString(signing.Encode(protocol.Query{Refresh: true, Paths: []string{"a"}}))
+	for _, target := range []string{"/v1/epochs/1", "/v1/holders/" + (signing.Hash{1}).String(), smallQuery} {
+		if actual := sendRequest(mesh, http.MethodGet, target, nil); actual.Code != http.StatusServiceUnavailable {
+			t.Errorf("GET %s: status=%d, expected 503", target, actual.Code)
+		}
+	}
+}
+
 func TestOnlyValidEvidenceIsStored(t *testing.T) {
 	mesh := apitest.Start(t, 4)
 	archive := mesh.Source.Archive

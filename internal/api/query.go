@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strconv"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/catchup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/manifest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/protocol"
@@ -36,9 +35,8 @@ func (h *Handler) buildAnswer(ctx context.Context, encodedQuery []byte) (*protoc
 		return nil, &statusError{http.StatusBadRequest, err}
 	}
 	if query.Refresh || h.config.Ledger.Current().Header.Epoch < query.Epoch {
-		// A server that knows that it is behind must not count as an operator that has nothing newer.
-		if err := h.config.Catchup.Refresh(ctx); errors.Is(err, catchup.ErrBehind) {
-			return nil, &statusError{http.StatusServiceUnavailable, err}
+		if err := h.refreshLedger(ctx); err != nil {
+			return nil, err
 		}
 	}
 	if query.List != nil || query.Scan != nil || len(query.Paths) > 1 || query.WithHolderMap || query.WithDirectory || query.WithMembership {

@@ -37,7 +37,9 @@ func (h *Handler) getEpoch(request *http.Request) (any, error) {
 		return nil, newStatusError(http.StatusBadRequest, "epoch=%.40q must be a whole number", request.PathValue("epoch"))
 	}
 	if epoch > h.config.Ledger.Current().Header.Epoch {
-		h.refreshLedger(request.Context())
+		if err := h.refreshLedger(request.Context()); err != nil {
+			return nil, err
+		}
 	}
 	state := h.config.Ledger.Current()
 	if epoch > state.Header.Epoch {
@@ -88,7 +90,9 @@ func (h *Handler) getHolders(request *http.Request) (any, error) {
 	}
 	record, ok, err := h.config.Ledger.LookupID(id)
 	if err == nil && (!ok || !record.IsLive()) {
-		h.refreshLedger(request.Context())
+		if err := h.refreshLedger(request.Context()); err != nil {
+			return nil, err
+		}
 		record, ok, err = h.config.Ledger.LookupID(id)
 	}
 	switch {

@@ -19,6 +19,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/api"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/catchup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/certificate/certificatetest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/changeset"
@@ -64,6 +65,8 @@ type Server struct {
 	Handler *api.Handler
 	// IsStarting makes the server act as one that has not caught up yet.
 	IsStarting atomic.Bool
+	// IsImporting makes it act as one that is still fetching a newer epoch.
+	IsImporting atomic.Bool
 
 	mesh     *Mesh
 	ledger   *ledger.Ledger
@@ -229,9 +232,15 @@ func (w countingWriter) Write(data []byte) (int, error) {
 // peers is the catchup and the gossip of a server that reaches no peer.
 type peers struct{ server *Server }
 
-func (peers) Refresh(context.Context) error        { return nil }
 func (peers) Attestations() []attestation.Verified { return nil }
 func (peers) Now() time.Time                       { return time.Now() }
+
+func (p peers) Refresh(context.Context) error {
+	if p.server.IsImporting.Load() {
+		return catchup.ErrBehind
+	}
+	return nil
+}
 
 func (p peers) Ready() <-chan struct{} {
 	ready := make(chan struct{})
