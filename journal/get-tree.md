@@ -32,6 +32,9 @@ Alternating runs on a busy machine, wall seconds and (user + system) CPU seconds
 Runs and the thread limit were kept. `GOGC` was within the noise and costs memory. A run shrinks with the queue and ends at 1 MiB,
 so a small tree or a slow link still keeps every worker busy.
 
+On the idle machine the result is 473 ms, against 1,389 ms for `rclone` with its defaults (2.9 times) and 901 ms tuned (1.9 times).
+A cold `get` of one file takes 11 ms with 7 voters, and one of 1 GiB takes 0.57 s in 44 MB.
+
 ## Rules that cost time and stay
 
 - Every file is written under a partial name and renamed. The name is a hash of the content and the final name, so a repeated
