@@ -6,6 +6,8 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -153,5 +155,38 @@ func TestReadsContinueWithoutQuorum(t *testing.T) {
 	warmUp(t, mesh, reader, "file")
 	if !reader.Epoch().IsStale {
 		t.Errorf("Epoch() = %+v, expected IsStale", reader.Epoch())
+	}
+}
+
+func TestSlowMeshDoesNotMultiplyLookups(t *testing.T) {
+	mesh := apitest.Start(t, 8)
+	mesh.Publish(map[string][]byte{"file": {1}})
+	reader := openReader(t, mesh, client.Options{})
+	for range 5 {
+		if _, err := reader.Resolve(t.Context(), "file", 0); err != nil {
+			t.Fatal(err)
+		}
+	}
+	var requestCount atomic.Int64
+	for _, server := range mesh.Servers {
+		server.SetFault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+			requestCount.Add(1)
+			time.Sleep(200 * time.Millisecond)
+			honest.ServeHTTP(writer, request)
+		})
+	}
+	const lookupCount = 60
+	var lookups sync.WaitGroup
+	for range lookupCount {
+		lookups.Go(func() {
+			if _, err := reader.Resolve(t.Context(), "file", 0); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	lookups.Wait()
+	// Without a budget each lookup reaches about six servers.
+	if actual := requestCount.Load(); actual > 3*lookupCount {
+		t.Errorf("requestCount=%d for %d lookups, expected at most 3 for each", actual, lookupCount)
 	}
 }

@@ -54,7 +54,7 @@ changes to the byte path and to gossip that landed in between and have their own
 3. **Add-only epochs are not announced** with 32 voters or more. A non-voter imports them about every 6 s with one certificate, at its own
    moment. This is safe because a server asks its peers before it says "not found". Retirements, replacements and membership changes are still
    pushed. The price: `/v1/epoch` of a non-voter lags by some seconds, and it lacks the roots that it skipped, so a client keeps to the
-   server that gave it its root. Checking certificates and catching up then took about 12% of server CPU.
+   server that gave it its root. Afterwards checking quorums took 9% of server CPU, and catching up 3%.
 4. **A fault of the benchmark.** The test network gave each server its own session, and Linux's autogroup scheduling shares the CPU between sessions
    first. All load generators together had the weight of one server: they got 0.2 cores while the servers had 18. Servers now get a process
    group instead. This is no gain of the product, and it makes the baseline's latency at 600 servers incomparable.
@@ -65,7 +65,7 @@ changes to the byte path and to gossip that landed in between and have their own
 
 ## What remains
 
-The 600 servers use 10 or more cores without any read, and 20 in the first minutes after 60 of them die. A profile of that period: accepting
+At 2,000 to 5,000 reads/s the 600 servers use 20 cores in the first minutes after 60 of them die. A profile of that period: accepting
 attestations 20%, checking quorums 9%, evaluating audits 11%, the scheduler and its monitor 12%, garbage collection 5%, planning repairs 3%. At 70 to 85%
 utilization a read waits behind that work on three wakeups; the load generator's own start delay is half of the p99. That cost is about 3% of a core for each
 server, and adds up only because they share a machine. Next steps, largest first: fewer attestations under churn, a decoder for attestations that
