@@ -85,7 +85,7 @@ func TestReadAtReportsAShortFile(t *testing.T) {
 	if count, err := ReadAt(file, actual, 4050); count != 100 || err != nil || !bytes.Equal(actual, data[4050:4150]) {
 		t.Errorf("ReadAt = %d, %v", count, err)
 	}
-	if count, err := ReadAt(file, actual, 4950); count != 50 || err != io.EOF {
+	if count, err := ReadAt(file, actual, 4950); count != 50 || !errors.Is(err, io.EOF) {
 		t.Errorf("ReadAt across the end = %d, %v; expected 50, EOF", count, err)
 	}
 }
