@@ -1,6 +1,7 @@
 package testnet
 
 import (
+	"errors"
 	"fmt"
 	"net"
 	"time"
@@ -30,23 +31,20 @@ func (s State) BuildConfig(server Server) config.Config {
 }
 
 func writeConfig(state *State, server Server) error {
-	return replaceFile(server.ConfigFile, state.BuildConfig(server).Encode())
+	return writePrivateFile(server.ConfigFile, state.BuildConfig(server).Encode())
 }
 
 // reloadConfigs rewrites the configuration of every local server, then makes the running ones read it.
 func reloadConfigs(state *State) error {
-	var servers []*Server
-	for index, server := range state.Servers {
-		if server.Remote {
-			continue
-		}
-		if err := writeConfig(state, server); err != nil {
-			return err
-		}
-		if err := waitForSignalHandler(server); err != nil {
-			return err
-		}
-		servers = append(servers, &state.Servers[index])
+	err := runForLocalServers(state, func(server Server) error {
+		return errors.Join(writeConfig(state, server), waitForSignalHandler(server))
+	})
+	if err != nil {
+		return err
+	}
+	servers := make([]*Server, len(state.Servers))
+	for index := range servers {
+		servers[index] = &state.Servers[index]
 	}
 	return signalProcesses(servers, signalReload)
 }

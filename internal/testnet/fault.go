@@ -120,7 +120,7 @@ func (n *Network) Impair(impairment string, names ...string) error {
 			if server.Impairment = impairment; server.Remote {
 				continue
 			}
-			if err := replaceFile(server.impairmentPath(), []byte(impairment)); err != nil {
+			if err := writePrivateFile(server.impairmentPath(), []byte(impairment)); err != nil {
 				return err
 			}
 		}

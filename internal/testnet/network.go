@@ -12,9 +12,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/durable"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/trustfile"
 )
+
+const concurrentFileOperationCount = 64
 
 // Options configure [Create] and [Up].
 type Options struct {
@@ -78,7 +81,7 @@ func Create(options Options) (*Network, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := os.MkdirAll(directory, 0o755); err != nil {
+	if err := errors.Join(os.MkdirAll(directory, 0o755), durable.SyncDirectory(filepath.Dir(directory))); err != nil {
 		return nil, err
 	}
 	unlock, err := lockFile(filepath.Join(directory, lockFileName))
@@ -224,21 +227,31 @@ func writeNetworkFiles(state *State, genesis membership.Genesis) error {
 	}
 	err := errors.Join(
 		archive.Save(state.ArchiveFile),
-		replaceFile(state.PublisherKey, state.Topology.DeriveKey("publisher").EncodePEM()),
-		replaceFile(state.AdminKey, state.Topology.DeriveKey("admin").EncodePEM()))
+		writePrivateFile(state.PublisherKey, state.Topology.DeriveKey("publisher").EncodePEM()),
+		writePrivateFile(state.AdminKey, state.Topology.DeriveKey("admin").EncodePEM()))
 	if err != nil {
 		return err
 	}
-	for _, server := range state.Select(isLocal) {
-		err := errors.Join(
-			os.MkdirAll(server.DataDirectory, 0o755),
-			replaceFile(server.KeyFile, state.Topology.DeriveKey(server.Name).EncodePEM()),
-			writeConfig(state, server))
-		if err != nil {
-			return err
-		}
+	if err := durable.MakeDirectory(filepath.Join(filepath.Dir(state.ArchiveFile), "servers")); err != nil {
+		return err
 	}
-	return nil
+	return runForLocalServers(state, func(server Server) error {
+		return errors.Join(
+			durable.MakeDirectory(filepath.Dir(server.DataDirectory)),
+			durable.MakeDirectory(server.DataDirectory),
+			writePrivateFile(server.KeyFile, state.Topology.DeriveKey(server.Name).EncodePEM()),
+			writeConfig(state, server))
+	})
+}
+
+// runForLocalServers calls action concurrently, so that the servers' disk syncs overlap.
+func runForLocalServers(state *State, action func(Server) error) error {
+	var group errgroup.Group
+	group.SetLimit(concurrentFileOperationCount)
+	for _, server := range state.Select(isLocal) {
+		group.Go(func() error { return action(server) })
+	}
+	return group.Wait()
 }
 
 // RemoveDirectory deletes the directory of a stopped network. It deletes the servers' files
@@ -246,7 +259,7 @@ func writeNetworkFiles(state *State, genesis membership.Genesis) error {
 func RemoveDirectory(directory string) error {
 	entries, _ := os.ReadDir(filepath.Join(directory, "servers")) // The last step reports any error.
 	var group errgroup.Group
-	group.SetLimit(64)
+	group.SetLimit(concurrentFileOperationCount)
 	for _, entry := range entries {
 		group.Go(func() error { return os.RemoveAll(filepath.Join(directory, "servers", entry.Name())) })
 	}

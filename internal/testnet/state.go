@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/durable"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
 )
 
@@ -166,14 +167,11 @@ func saveState(directory string, state State) error {
 	if err != nil {
 		return err
 	}
-	return replaceFile(filepath.Join(directory, stateFileName), append(data, '\n'))
+	return writePrivateFile(filepath.Join(directory, stateFileName), append(data, '\n'))
 }
 
-// replaceFile replaces path atomically. It does not sync: a partition rewrites every server's
-// configuration, and must take effect on all of them at nearly the same time.
-func replaceFile(path string, data []byte) error {
-	if err := os.WriteFile(path+".tmp", data, 0o600); err != nil {
-		return err
-	}
-	return os.Rename(path+".tmp", path)
+// writePrivateFile replaces path atomically and durably, so a host can start its servers again
+// after a power loss.
+func writePrivateFile(path string, data []byte) error {
+	return durable.WriteFile(path, data, 0o600)
 }
