@@ -76,10 +76,10 @@ func (p *Publisher) saveBatch(ctx context.Context, files []*plannedFile) error {
 			return err
 		}
 		p.expireDirectory()
-		if _, err := p.client.Refresh(ctx); err != nil {
+		if _, err := retryUnavailable(ctx, p.Timeout, p.client.Refresh); err != nil {
 			return err
 		}
-		states, err := p.client.findOperationStates(ctx, operations)
+		states, err := p.findOperationStates(ctx, operations)
 		if err != nil {
 			return err
 		}
@@ -91,11 +91,11 @@ func (p *Publisher) saveBatch(ctx context.Context, files []*plannedFile) error {
 
 func (p *Publisher) uploadAndCertify(ctx context.Context, operations []changeset.Operation, items []upload.Item) error {
 	c := p.client
-	members, err := c.fetchMembership(ctx)
+	members, err := retryUnavailable(ctx, p.Timeout, c.fetchMembership)
 	if err != nil {
 		return err
 	}
-	directory, err := p.getDirectory(ctx)
+	directory, err := retryUnavailable(ctx, p.Timeout, p.getDirectory)
 	if err != nil {
 		return err
 	}
@@ -132,7 +132,7 @@ func (p *Publisher) certifyOperations(ctx context.Context, operations []changese
 	publication := changeset.Publication{LastValidEpoch: p.computeLastValidEpoch(), Operations: operations}
 	change := changeset.Change{Files: &changeset.FileChange{Publication: signing.Sign(p.key, p.client.archiveID, publication), Receipts: receipts}}
 	return p.client.certifyChange(ctx, change, p.Timeout, func(ctx context.Context) (bool, error) {
-		states, err := p.client.findOperationStates(ctx, operations)
+		states, err := p.findOperationStates(ctx, operations)
 		pendingCount := len(selectPending(operations, states))
 		if err == nil && pendingCount > 0 && pendingCount < len(operations) {
 			err = errPartlyApplied
@@ -143,12 +143,12 @@ func (p *Publisher) certifyOperations(ctx context.Context, operations []changese
 
 // findOperationStates reports, for each operation, whether the newest verified manifest shows its
 // effect. A path in any third state is an [ErrConflict].
-func (c *Client) findOperationStates(ctx context.Context, operations []changeset.Operation) ([]bool, error) {
+func (p *Publisher) findOperationStates(ctx context.Context, operations []changeset.Operation) ([]bool, error) {
 	paths := make([]string, len(operations))
 	for index, operation := range operations {
 		paths[index] = operation.Path
 	}
-	proof, err := c.lookupPaths(ctx, c.checkpoint().Header, paths)
+	proof, err := p.lookupNewestPaths(ctx, paths)
 	if err != nil {
 		return nil, err
 	}

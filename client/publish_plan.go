@@ -28,10 +28,7 @@ type plannedFile struct {
 
 // checkAuthority refreshes the epoch and checks that the key may publish in it.
 func (p *Publisher) checkAuthority(ctx context.Context) error {
-	if _, err := p.client.Refresh(ctx); err != nil {
-		return err
-	}
-	members, err := p.client.fetchMembership(ctx)
+	members, err := retryUnavailable(ctx, p.Timeout, p.client.FetchMembership)
 	if err == nil && !members.IsPublisher(p.key.Public()) {
 		err = fmt.Errorf("key %s is not a publisher of archive %q", p.key.Public(), p.client.genesis.Name)
 	}
@@ -91,7 +88,7 @@ func newKindConflictError(path string) error {
 }
 
 func (p *Publisher) checkDirectories(ctx context.Context, directories []string) error {
-	proof, err := p.client.lookupPaths(ctx, p.client.checkpoint().Header, directories)
+	proof, err := p.lookupNewestPaths(ctx, directories)
 	for _, entry := range proof.entries {
 		if changeset.VersionOf(entry).IsLive() {
 			return newKindConflictError(entry.Path)
@@ -105,13 +102,7 @@ func (p *Publisher) planPart(ctx context.Context, part []plannedFile, allowRepla
 	for index := range part {
 		paths[index] = part[index].Path
 	}
-	// Hashing the previous part may have taken longer than servers keep the pages of a root.
-	if !p.client.isConfirmed() {
-		if _, err := p.client.Refresh(ctx); err != nil {
-			return err
-		}
-	}
-	proof, err := p.client.lookupPaths(ctx, p.client.checkpoint().Header, paths)
+	proof, err := p.lookupNewestPaths(ctx, paths)
 	if err != nil {
 		return err
 	}

@@ -25,7 +25,7 @@ func (p *Publisher) PlanRetirement(ctx context.Context, path string, options Ret
 	if err := p.checkAuthority(ctx); err != nil {
 		return nil, err
 	}
-	proof, err := p.client.lookupPaths(ctx, p.client.checkpoint().Header, []string{path})
+	proof, err := p.lookupNewestPaths(ctx, []string{path})
 	if err != nil {
 		return nil, err
 	}
@@ -73,7 +73,7 @@ func (p *Publisher) retireBatch(ctx context.Context, operations []changeset.Oper
 		if err := p.certifyOperations(ctx, operations, nil); !errors.Is(err, errPartlyApplied) {
 			return err
 		}
-		states, err := p.client.findOperationStates(ctx, operations)
+		states, err := p.findOperationStates(ctx, operations)
 		if err != nil {
 			return err
 		}

@@ -116,7 +116,7 @@ func (s *submission) getFinalRejection() error {
 
 // explainRejection prefers what the manifest proves to what the servers said.
 func (s *submission) explainRejection(ctx context.Context, rejection error) error {
-	if _, err := s.client.Refresh(ctx); err != nil {
+	if _, err := retryUnavailable(ctx, defaultCertifyTimeout, s.client.Refresh); err != nil {
 		return errors.Join(rejection, err)
 	}
 	if isCertified, err := s.isCertified(ctx); isCertified || err != nil {

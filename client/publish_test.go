@@ -142,3 +142,31 @@ func TestRetireKeepsAVersionThatReplacedThePlannedOne(t *testing.T) {
 	}
 	checkRead(t, reader, "directory/file", []byte("replacement"))
 }
+
+func TestPublishRetriesWhileEveryServerIsUnavailable(t *testing.T) {
+	mesh, _, publisher := startWritableMesh(t, certifyChange)
+	recoveryTime := time.Now().Add(time.Hour)
+	var mutex sync.Mutex
+	for _, server := range mesh.Servers {
+		server.SetFault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+			mutex.Lock()
+			isDown := time.Now().Before(recoveryTime)
+			mutex.Unlock()
+			if isDown {
+				panic(http.ErrAbortHandler)
+			}
+			honest.ServeHTTP(writer, request)
+		})
+	}
+	files, defaultTimeout := []client.SourceFile{newSourceFile("directory/file", storedText)}, publisher.Timeout
+	publisher.Timeout = 300 * time.Millisecond
+	if _, err := publisher.Publish(t.Context(), files, client.PublishOptions{}); !errors.Is(err, client.ErrUnavailable) {
+		t.Fatalf("Publish with every server down = %v, expected ErrUnavailable", err)
+	}
+	mutex.Lock()
+	publisher.Timeout, recoveryTime = defaultTimeout, time.Now().Add(time.Second)
+	mutex.Unlock()
+	if _, err := publisher.Publish(t.Context(), files, client.PublishOptions{}); err != nil {
+		t.Errorf("Publish with every server down for 1 s = %v, expected success", err)
+	}
+}

@@ -1,0 +1,37 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"time"
+)
+
+// maxQueryRetryDuration covers a restart of the whole mesh, and keeps the error for a mesh that is down prompt.
+const maxQueryRetryDuration = 15 * time.Second
+
+// retryUnavailable calls query until its error is not [ErrUnavailable], with exponential backoff.
+// It starts no attempt later than timeout, or maxQueryRetryDuration, after the first failure.
+func retryUnavailable[T any](ctx context.Context, timeout time.Duration, query func(context.Context) (T, error)) (T, error) {
+	result, err := query(ctx)
+	deadline := time.Now().Add(min(timeout, maxQueryRetryDuration))
+	for delay := firstRetryDelay; errors.Is(err, ErrUnavailable) && time.Until(deadline) > delay; delay = min(2*delay, maxRetryDelay) {
+		if sleepContext(ctx, delay) != nil {
+			return result, context.Cause(ctx)
+		}
+		result, err = query(ctx)
+	}
+	return result, err
+}
+
+// lookupNewestPaths looks up paths in the newest verified epoch, and retries while no server answers.
+func (p *Publisher) lookupNewestPaths(ctx context.Context, paths []string) (pathProof, error) {
+	return retryUnavailable(ctx, p.Timeout, func(ctx context.Context) (pathProof, error) {
+		// Hashing or uploading may have taken longer than servers keep the pages of a root.
+		if !p.client.isConfirmed() {
+			if _, err := p.client.Refresh(ctx); err != nil {
+				return pathProof{}, err
+			}
+		}
+		return p.client.lookupPaths(ctx, p.client.checkpoint().Header, paths)
+	})
+}
