@@ -36,16 +36,6 @@ func (a *attempt) release() {
 	a.buffer.release()
 }
 
-// responseHeader is the part of a mirror's response header that matters here.
-type responseHeader struct {
-	status int
-	// contentLength is negative if it is unknown.
-	contentLength int64
-	epoch         uint64
-	retryAfter    time.Duration
-	spreadWidth   int
-}
-
 // runAttempt reads the verified span. The caller releases
 // current, after an error too.
 func (d *Downloader) runAttempt(ctx context.Context, current *attempt) error {

@@ -9,7 +9,6 @@ import (
 	"net"
 	"net/http"
 	"os"
-	"strconv"
 	"sync"
 	"time"
 
@@ -23,7 +22,7 @@ const (
 )
 
 // readerPool holds buffers that take a typical response in one system call.
-var readerPool = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, 2*content.GroupSize) }}
+var readerPool = sync.Pool{New: func() any { return &responseReader{Reader: bufio.NewReaderSize(nil, 2*content.GroupSize)} }}
 
 // errNoResponse marks a failure before the first byte of a response.
 var errNoResponse = errors.New("no response")
@@ -67,7 +66,7 @@ func (p *connectionPool) get(ctx context.Context, baseURL string, query outgoing
 // exchange makes one request, and then returns c to the pool or closes it.
 func (p *connectionPool) exchange(ctx context.Context, c *connection, query outgoingRequest, consume consumer) error {
 	stopWatching := context.AfterFunc(ctx, c.close)
-	reader := readerPool.Get().(*bufio.Reader)
+	reader := readerPool.Get().(*responseReader)
 	reader.Reset(c)
 	isReusable, err := c.exchange(reader, query, consume)
 	if stopWatching() && isReusable && reader.Buffered() == 0 {
@@ -125,7 +124,7 @@ func (c *connection) Read(data []byte) (int, error) {
 	return count, err
 }
 
-func (c *connection) exchange(reader *bufio.Reader, query outgoingRequest, consume consumer) (isReusable bool, err error) {
+func (c *connection) exchange(reader *responseReader, query outgoingRequest, consume consumer) (isReusable bool, err error) {
 	c.readLimit = maxResponseHeaderBytes
 	request := acquireBuffer(0)
 	if err = c.restartStallTimeout(); err == nil {
@@ -138,37 +137,19 @@ func (c *connection) exchange(reader *bufio.Reader, query outgoingRequest, consu
 	if err != nil {
 		return false, fmt.Errorf("%w: %w", errNoResponse, err)
 	}
-	response, err := http.ReadResponse(reader, nil) //nolint:bodyclose // Close would read the rest; the caller closes the socket.
+	header, body, err := reader.readResponse()
 	if err != nil {
 		return false, err
 	}
 	// The factor leaves room for a proxy's chunk headers.
 	c.readLimit = 2*query.maxBodyLength() + maxDrainedBytes
-	err = consume(parseResponseHeader(response), response.Body)
-	if response.Close || response.StatusCode < http.StatusOK || err != nil && response.StatusCode < http.StatusMultipleChoices {
+	err = consume(header, body)
+	if header.isLast || header.status < http.StatusOK || err != nil && header.status < http.StatusMultipleChoices {
 		return false, err
 	}
 	// Waiting for the rest of a refusal would delay the request to the next mirror.
-	if err != nil && (response.ContentLength < 0 || response.ContentLength > int64(reader.Buffered())) {
+	if err != nil && (header.contentLength < 0 || header.contentLength > int64(reader.Buffered())) {
 		return false, err
 	}
-	_, drainError := io.CopyN(io.Discard, response.Body, maxDrainedBytes)
-	return errors.Is(drainError, io.EOF), err
-}
-
-func parseResponseHeader(response *http.Response) responseHeader {
-	// A field that is absent or malformed counts as zero.
-	parseNumber := func(name string, bitSize int) (number uint64) {
-		if values := response.Header[name]; len(values) > 0 {
-			number, _ = strconv.ParseUint(values[0], 10, bitSize)
-		}
-		return number
-	}
-	return responseHeader{
-		status:        response.StatusCode,
-		contentLength: response.ContentLength,
-		epoch:         parseNumber(EpochHeader, 64),
-		spreadWidth:   int(parseNumber(SpreadHeader, 16)),
-		retryAfter:    time.Duration(parseNumber("Retry-After", 31)) * time.Second,
-	}
+	return drainBody(body), err
 }
