@@ -22,9 +22,11 @@ type urgency uint8
 const (
 	// urgencyNone waits for the end of the next audit round.
 	urgencyNone urgency = iota
+	// urgencyOptional is urgencyEarly in a small mesh, and urgencyNone in a large one.
+	urgencyOptional
 	// urgencyEarly is signed under the rate limit, and spreads by routine exchanges.
 	urgencyEarly
-	// urgencyFlood is signed under the rate limit, and every server forwards it at once.
+	// urgencyFlood is signed under the rate limit, and in a small mesh every server forwards it at once.
 	urgencyFlood
 	// urgencyRetraction is flooded, and signed within one tick.
 	urgencyRetraction
@@ -54,7 +56,11 @@ func newAttester(policy membership.Policy) attester {
 	return attester{limiter: rate.NewLimiter(rate.Every(policy.AttestationMinInterval), changeBurst)}
 }
 
-func (a *attester) request(level urgency, now time.Time) {
+func (s *Service) requestAttestation(level urgency, now time.Time) {
+	if level == urgencyOptional && s.Snapshot().IsLargeMesh() {
+		return
+	}
+	a := &s.attester
 	if a.pending == urgencyNone {
 		a.pendingSince = now
 	}
@@ -73,7 +79,7 @@ func (s *Service) observeOwnKey(statement *attestation.Statement) {
 		return
 	}
 	a.duplicate, a.duplicateSeenAt = statement, now
-	a.request(urgencyFlood, now)
+	s.requestAttestation(urgencyFlood, now)
 	reply := statement.Duplicate
 	if reply == nil || reply.Incarnation != s.incarnation || reply.Sequence < a.nonceSequence || isClosed(s.superseded) {
 		return
@@ -88,7 +94,7 @@ func (s *Service) observeOwnKey(statement *attestation.Statement) {
 func (s *Service) attestIfDue(now time.Time) {
 	a, policy := &s.attester, &s.config.Policy
 	statement := s.describeServer()
-	a.request(s.compareStatements(&statement, now), now)
+	s.requestAttestation(s.compareStatements(&statement, now), now)
 	isIdle := s.schedule.runningCount == 0
 	switch {
 	case a.last == nil:
@@ -138,7 +144,7 @@ func (s *Service) compareStatements(next *attestation.Statement, now time.Time) 
 	case next.Inventory.Epoch > max(last.Inventory.Epoch, a.checkedEpoch):
 		a.checkedEpoch = next.Inventory.Epoch
 		if len(s.listShards(next.Inventory.Shards, last.Inventory.Epoch)) > 0 {
-			return urgencyEarly
+			return urgencyOptional
 		}
 	}
 	return urgencyNone
@@ -185,7 +191,7 @@ func (s *Service) signStatement(statement attestation.Statement, now time.Time) 
 	if a.last == nil {
 		a.firstSequence = statement.Sequence
 	}
-	isUrgent := a.pending >= urgencyFlood
+	isUrgent := a.pending == urgencyRetraction || a.pending == urgencyFlood && !s.Snapshot().IsLargeMesh()
 	a.last, a.signedAt, a.pending = verified.Statement(), now, urgencyNone
 	s.metrics.attestations.Inc()
 	s.config.Gossip.PublishAttestation(verified, isUrgent)

@@ -193,21 +193,21 @@ func (s *Service) findHold(d *duty, target *audit.Target, now time.Time) attesta
 	return 0
 }
 
-// observeClaim narrows the baseline to what a new attestation still claims, and brings the next
-// audit forward if it claims more.
+// observeClaim narrows the baseline to what a new attestation still claims, and in a small mesh
+// brings the next audit forward if it claims more.
 func (s *Service) observeClaim(d *duty, target *audit.Target, now time.Time) {
 	inventory := &target.Statement.Inventory
 	if d.baseline = d.baseline.Intersect(inventory); len(d.baseline.Missing) > maxOpenCount {
 		d.baseline = attestation.Inventory{}
 		d.requireRecovery(&s.config.Policy, now)
 	}
-	if d.outcome != attestation.OutcomePass {
+	if d.outcome != attestation.OutcomePass || s.Snapshot().IsLargeMesh() {
 		return
 	}
 	hasNewShards := !inventory.Shards.Equal(d.baseline.Shards)
 	hasNewFiles := len(d.baseline.Missing) > len(inventory.Missing) ||
 		inventory.Epoch > d.baseline.Epoch && len(s.listShards(inventory.Shards, d.baseline.Epoch)) > 0
-	if hasNewShards || hasNewFiles && len(s.Snapshot().Servers) <= maxEarlyAuditServerCount && s.schedule.admitEarlyAudit(now) {
+	if hasNewShards || hasNewFiles && s.schedule.admitEarlyAudit(now) {
 		d.auditAt(now)
 	}
 }
@@ -250,9 +250,9 @@ func (s *Service) setOutcome(d *duty, target *audit.Target, outcome attestation.
 	switch {
 	case outcome == previous:
 	case outcome == attestation.OutcomePass && !target.HasCurrentMajority, outcome != attestation.OutcomePass && target.Status.State == audit.Verified:
-		s.attester.request(urgencyFlood, now)
+		s.requestAttestation(urgencyFlood, now)
 	case previous != 0 || outcome != attestation.OutcomePass:
-		s.attester.request(urgencyEarly, now)
+		s.requestAttestation(urgencyOptional, now)
 	}
 }
 

@@ -21,10 +21,6 @@ const (
 	maxOperatorRunningCount = 32
 )
 
-// maxEarlyAuditServerCount is the largest mesh in which a new file is audited before the next round.
-// One file's early audits end in up to 49 attestations, and every server verifies each of them.
-const maxEarlyAuditServerCount = 256
-
 // schedule decides when audits run. A round audits every assigned server and ends in an
 // attestation, so each pass is published when it is newest.
 type schedule struct {
@@ -140,7 +136,7 @@ func (s *Service) finishAudit(e *examination, now time.Time) {
 	if e.outcome == attestation.OutcomePass {
 		// Counting a new claim ends a repair, so a pass that covers more is published early.
 		if d.outcome == attestation.OutcomePass && e.hasNewFiles {
-			s.attester.request(urgencyEarly, now)
+			s.requestAttestation(urgencyOptional, now)
 		}
 		d.passedAt, d.passed.epoch, d.passed.digest = now, e.inventory.Epoch, e.inventory.Digest()
 		d.failureCount, d.listed = 0, nil
@@ -160,7 +156,7 @@ func (s *Service) finishAudit(e *examination, now time.Time) {
 		if e.outcome != d.outcome {
 			s.logger.Info("audit failed", "server", server.Key, "outcome", e.outcome.String(), "error", e.err)
 		} else if !slices.Equal(d.listed, e.failed) {
-			s.attester.request(urgencyEarly, now)
+			s.requestAttestation(urgencyOptional, now)
 		}
 		d.listed = e.failed
 	}
