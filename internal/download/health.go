@@ -14,6 +14,10 @@ const (
 	initialBackoff    = time.Second
 	maxBackoff        = time.Minute
 	wrongBytesBackoff = 10 * time.Minute
+	// explorationInterval is how often a read ignores which mirrors are connected, so that faster ones are found.
+	explorationInterval = time.Second
+	// maxPreferredInFlight is the number of requests from which a connected mirror loses its preference.
+	maxPreferredInFlight = 4
 )
 
 // mirrorHealth is what one mirror has done recently.
@@ -22,8 +26,13 @@ type mirrorHealth struct {
 	failureCount atomic.Int32
 	// latency is a moving average in nanoseconds; zero means unknown.
 	latency atomic.Int64
-	// avoidUntil is in Unix nanoseconds.
-	avoidUntil atomic.Int64
+	// avoidUntil and succeededAt are in Unix nanoseconds.
+	avoidUntil, succeededAt atomic.Int64
+}
+
+// isConnected reports whether the pool probably has a connection to the mirror, and the mirror is not busy.
+func (h *mirrorHealth) isConnected(now time.Time) bool {
+	return time.Duration(now.UnixNano()-h.succeededAt.Load()) < idleSweepInterval && h.inFlight.Load() < maxPreferredInFlight
 }
 
 func (h *mirrorHealth) addLatency(sample time.Duration) {
@@ -34,6 +43,7 @@ func (h *mirrorHealth) addLatency(sample time.Duration) {
 }
 
 func (h *mirrorHealth) avoidFor(duration time.Duration) {
+	h.succeededAt.Store(0)
 	h.avoidUntil.Store(max(h.avoidUntil.Load(), time.Now().Add(duration).UnixNano()))
 }
 
@@ -61,6 +71,8 @@ func (h *mirrorHealth) computeCost() int64 {
 type healthTable struct {
 	mutex   sync.RWMutex
 	mirrors map[string]*mirrorHealth
+	// exploredAt is in Unix nanoseconds.
+	exploredAt atomic.Int64
 }
 
 func (t *healthTable) lookup(url string) *mirrorHealth {
@@ -81,44 +93,55 @@ func (t *healthTable) lookup(url string) *mirrorHealth {
 	return t.mirrors[url]
 }
 
-// takeBest removes one mirror from the non-empty candidates and counts it as in
-// flight. It takes the cheaper of two random mirrors of the best tier: verified,
-// then unverified, then the same among those that are being avoided.
-func (t *healthTable) takeBest(candidates *[]Mirror, now time.Time) (Mirror, *mirrorHealth) {
-	mirrors := *candidates
-	rand.Shuffle(len(mirrors), func(i, j int) { mirrors[i], mirrors[j] = mirrors[j], mirrors[i] })
-	var best *mirrorHealth
-	bestIndex, bestTier, comparedCount := 0, 4, 0
-	for index, mirror := range mirrors {
-		health, tier := t.lookup(mirror.URL), 0
-		if !mirror.Verified {
-			tier++
+// startExploration returns true once in each explorationInterval.
+func (t *healthTable) startExploration(now time.Time) bool {
+	last := t.exploredAt.Load()
+	return time.Duration(now.UnixNano()-last).Abs() >= explorationInterval && t.exploredAt.CompareAndSwap(last, now.UnixNano())
+}
+
+// selectBest returns one of the non-empty candidates and counts it as in flight.
+// It takes the cheaper of two random mirrors of the best tier: verified, then
+// unverified, then the same among those that are being avoided. prefersConnected
+// splits each tier, because a new connection costs more than a small read.
+func (t *healthTable) selectBest(candidates []Mirror, now time.Time, prefersConnected bool) (Mirror, *mirrorHealth) {
+	type choice struct {
+		index, tier int
+		tieBreaker  uint32
+		health      *mirrorHealth
+	}
+	precedes := func(a, b choice) bool {
+		return b.health == nil || a.tier < b.tier || a.tier == b.tier && a.tieBreaker < b.tieBreaker
+	}
+	var best, second choice
+	for index := range candidates {
+		next := choice{index: index, tieBreaker: rand.Uint32(), health: t.lookup(candidates[index].URL)}
+		if prefersConnected && !next.health.isConnected(now) {
+			next.tier++
 		}
-		if health.isAvoided(now) {
-			tier += 2
+		if !candidates[index].Verified {
+			next.tier += 2
 		}
-		if tier < bestTier {
-			best, bestIndex, bestTier, comparedCount = health, index, tier, 1
-		} else if tier == bestTier && comparedCount == 1 {
-			if comparedCount++; health.computeCost() < best.computeCost() {
-				best, bestIndex = health, index
-			}
+		if next.health.isAvoided(now) {
+			next.tier += 4
 		}
-		if bestTier == 0 && comparedCount == 2 {
-			break
+		if precedes(next, best) {
+			best, second = next, best
+		} else if precedes(next, second) {
+			second = next
 		}
 	}
-	mirror := mirrors[bestIndex]
-	mirrors[bestIndex] = mirrors[len(mirrors)-1]
-	*candidates = mirrors[:len(mirrors)-1]
-	best.inFlight.Add(1)
-	return mirror, best
+	if second.health != nil && second.tier == best.tier && second.health.computeCost() < best.health.computeCost() {
+		best = second
+	}
+	best.health.inFlight.Add(1)
+	return candidates[best.index], best.health
 }
 
 func (d *Downloader) recordSuccess(done *attempt) {
 	length := done.query.Span.Length
 	d.counters.verifiedBytes.Add(length)
 	done.health.failureCount.Store(0)
+	done.health.succeededAt.Store(done.start.UnixNano())
 	if done.spreadWidth > 0 && d.options.AllMirrors != nil && done.query.IsSpreadable() {
 		d.spreads.update(done.query.Object.ID, done.spreadWidth, d.options.AllMirrors)
 	}

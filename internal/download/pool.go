@@ -61,9 +61,10 @@ func (p *connectionPool) findEndpoint(baseURL string) (*endpoint, error) {
 }
 
 // takeIdle returns the connection that was used last, or nil.
-func (p *connectionPool) takeIdle(target *endpoint) *connection {
+func (p *connectionPool) takeIdle(baseURL string) *connection {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	target := p.endpoints[baseURL]
 	idle := p.idle[target]
 	if len(idle) == 0 {
 		return nil

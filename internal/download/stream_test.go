@@ -2,9 +2,12 @@ package download
 
 import (
 	"bytes"
+	"context"
 	"errors"
+	"io"
 	"net/http"
 	"strconv"
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -81,5 +84,46 @@ func TestHedgesAreLimitedToOneInTenRequestsAfterABurst(t *testing.T) {
 	}
 	if expected := maxHedgeBurst + 1000/requestsPerHedge; hedgeCount != expected {
 		t.Errorf("%d hedges in 1000 late requests, expected %d", hedgeCount, expected)
+	}
+}
+
+func TestSmallReadsKeepToConnectedMirrorsAndStillExplore(t *testing.T) {
+	var table healthTable
+	now := time.Now()
+	mirrors := []Mirror{{URL: "new", Verified: true}, {URL: "connected", Verified: true}, {URL: "unverified"}}
+	for _, url := range []string{"connected", "unverified"} {
+		table.lookup(url).addLatency(time.Millisecond)
+		table.lookup(url).succeededAt.Store(now.UnixNano())
+	}
+	for inFlight := range maxPreferredInFlight {
+		if actual, _ := table.selectBest(mirrors, now, true); actual.URL != "connected" {
+			t.Errorf("selectBest with inFlight=%d = %s, expected the connected mirror", inFlight, actual.URL)
+		}
+	}
+	if actual, _ := table.selectBest(mirrors, now, true); actual.URL != "new" {
+		t.Errorf("selectBest beside a busy mirror = %s, expected the new verified mirror", actual.URL)
+	}
+	if !table.startExploration(now) || table.startExploration(now.Add(explorationInterval/2)) || !table.startExploration(now.Add(explorationInterval)) {
+		t.Error("startExploration must return true once in each explorationInterval")
+	}
+}
+
+func TestCancellationEndsAReadOnAReusedConnection(t *testing.T) {
+	object := newTestObject(100)
+	ctx, cancel := context.WithCancel(t.Context())
+	var isWarm atomic.Bool
+	mirror := object.startMirror(t, func(writer http.ResponseWriter, request *http.Request, body []byte) {
+		if !isWarm.Swap(true) {
+			sendBody(writer, request, body)
+			return
+		}
+		cancel()
+		neverRespond(writer, request, body)
+	})
+	downloader := newTestDownloader(t, Options{StallTimeout: time.Hour, HedgeDelay: time.Hour})
+	for _, expected := range []error{nil, context.Canceled} {
+		if _, err := downloader.Read(ctx, Request{Object: object.Object, Mirrors: []Mirror{mirror.Mirror}}, io.Discard); !errors.Is(err, expected) {
+			t.Errorf("Read: error = %v, expected %v", err, expected)
+		}
 	}
 }

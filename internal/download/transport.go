@@ -46,26 +46,34 @@ func (q *ObjectQuery) maxBodyLength() int64 { return q.Span.Length + content.Max
 // get sends query to the mirror at baseURL and passes the response to consume,
 // all on the calling goroutine. It never follows a redirect.
 func (p *connectionPool) get(ctx context.Context, baseURL string, query outgoingRequest, consume consumer) error {
+	if idle := p.takeIdle(baseURL); idle != nil {
+		if err := p.exchange(idle, query, consume, context.AfterFunc(ctx, idle.close)); !isClosedByMirror(err) {
+			return err
+		}
+	}
+	return p.getOnNewConnection(ctx, baseURL, query, consume)
+}
+
+// isClosedByMirror reports whether err may mean that a connection was closed while it was idle.
+func isClosedByMirror(err error) bool {
+	return errors.Is(err, errNoResponse) && !errors.Is(err, errStalled) && !errors.Is(err, net.ErrClosed)
+}
+
+func (p *connectionPool) getOnNewConnection(ctx context.Context, baseURL string, query outgoingRequest, consume consumer) error {
 	target, err := p.findEndpoint(baseURL)
 	if err != nil {
 		return err
-	}
-	if idle := p.takeIdle(target); idle != nil {
-		// The mirror may have closed the connection while it was idle.
-		if err := p.exchange(ctx, idle, query, consume); !errors.Is(err, errNoResponse) || errors.Is(err, errStalled) || ctx.Err() != nil {
-			return err
-		}
 	}
 	fresh, err := p.dial(ctx, target)
 	if err != nil {
 		return err
 	}
-	return p.exchange(ctx, fresh, query, consume)
+	return p.exchange(fresh, query, consume, context.AfterFunc(ctx, fresh.close))
 }
 
-// exchange makes one request, and then returns c to the pool or closes it.
-func (p *connectionPool) exchange(ctx context.Context, c *connection, query outgoingRequest, consume consumer) error {
-	stopWatching := context.AfterFunc(ctx, c.close)
+// exchange makes one request, and then returns c to the pool or closes it. Until exchange calls
+// stopWatching, another goroutine may close c; stopWatching reports whether none will.
+func (p *connectionPool) exchange(c *connection, query outgoingRequest, consume consumer, stopWatching func() bool) error {
 	reader := readerPool.Get().(*responseReader)
 	reader.Reset(c)
 	isReusable, err := c.exchange(reader, query, consume)
