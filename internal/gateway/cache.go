@@ -29,10 +29,11 @@ type cacheEntry[V io.Closer] struct {
 
 // cache holds values whose total cost is at most capacity. An evicted value
 // counts until its last reader has finished, so slow readers cannot add memory.
-// A key is admitted from its second request, and evicts only less popular keys.
+// A key is admitted from its minRequestCount-th request, and evicts only less popular keys.
 type cache[K comparable, V io.Closer] struct {
-	capacity int64
-	seed     maphash.Seed
+	capacity        int64
+	minRequestCount int
+	seed            maphash.Seed
 
 	mutex        sync.Mutex
 	entries      *simplelru.LRU[K, *cacheEntry[V]]
@@ -42,8 +43,8 @@ type cache[K comparable, V io.Closer] struct {
 	sweepTimer   *time.Timer
 }
 
-func newCache[K comparable, V io.Closer](capacity int64) *cache[K, V] {
-	c := &cache[K, V]{capacity: capacity, seed: maphash.MakeSeed(), frequencies: new([frequencyCounterCount]uint8)}
+func newCache[K comparable, V io.Closer](capacity int64, minRequestCount int) *cache[K, V] {
+	c := &cache[K, V]{capacity: capacity, minRequestCount: minRequestCount, seed: maphash.MakeSeed(), frequencies: new([frequencyCounterCount]uint8)}
 	// NewLRU fails only for a size below 1.
 	c.entries, _ = simplelru.NewLRU(math.MaxInt, func(_ K, entry *cacheEntry[V]) { c.releaseLocked(entry) })
 	return c
@@ -89,7 +90,7 @@ func (c *cache[K, V]) mayAdmitLocked(key K, cost int64) bool {
 	}
 	frequency := int(*c.findFrequency(key))
 	if c.usedCost+cost <= c.capacity {
-		return frequency >= 2
+		return frequency >= c.minRequestCount
 	}
 	// The margin keeps equally popular keys from evicting each other in turn.
 	oldest, _, ok := c.entries.GetOldest()

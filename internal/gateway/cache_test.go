@@ -23,7 +23,7 @@ func requestKey(c *cache[int, closeCounter], key int, closeCount *int) *cacheEnt
 }
 
 func TestScanDoesNotEvictPopularEntries(t *testing.T) {
-	c, closeCount := newCache[int, closeCounter](4), 0
+	c, closeCount := newCache[int, closeCounter](4, 2), 0
 	defer c.clear()
 	for key := range 4 * 50 {
 		if entry := requestKey(c, key%4, &closeCount); entry != nil {
@@ -42,7 +42,7 @@ func TestScanDoesNotEvictPopularEntries(t *testing.T) {
 
 func TestEntryInUseStaysOpenAndCountsAgainstTheCapacity(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c, closeCount := newCache[int, closeCounter](4), 0
+		c, closeCount := newCache[int, closeCounter](4, 2), 0
 		var held []*cacheEntry[closeCounter]
 		for key := range 4 {
 			c.acquire(key)

@@ -99,8 +99,9 @@ func New(config Config) (*Gateway, error) {
 	g := &Gateway{config: config, pieces: newPieceHasher()}
 	g.replica, _ = config.Catalog.(Replica)
 	g.smallObjectReads.limit, g.largeObjectReads.limit, g.streamBytes.limit = maxObjectReads, maxObjectReads, maxStreamBytes
-	g.copies = newCache[copyKey, *verifiedCopy](config.CacheBytes)
-	g.openObjects = newCache[objectKey, *localObject](min(maxOpenObjects, config.CacheBytes/content.GroupSize))
+	// A copy costs a hash of the whole file, but keeping an object open costs nothing.
+	g.copies = newCache[copyKey, *verifiedCopy](config.CacheBytes, 2)
+	g.openObjects = newCache[objectKey, *localObject](min(maxOpenObjects, config.CacheBytes/content.GroupSize), 1)
 	// A prefix such as /files is also a route; the proxy has to remove that one.
 	if prefix := strings.TrimRight(publicURL.Path, "/"); findRoute(prefix+"/") == nil {
 		g.pathPrefix = prefix
