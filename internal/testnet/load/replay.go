@@ -51,8 +51,10 @@ func Replay(ctx context.Context, requests []Request, options Options) []Record {
 	queue := make(chan int)
 	var workers sync.WaitGroup
 	workerCount := 0
+	timer := newPreciseTimer()
+	defer timer.close()
 	for _, index := range schedule {
-		if err := sleepUntil(ctx, options.StartTime.Add(requests[index].Offset)); err != nil {
+		if err := sleepUntil(ctx, timer, options.StartTime.Add(requests[index].Offset)); err != nil {
 			records[index] = Record{Index: index, Error: "not started: " + err.Error()}
 			continue
 		}
@@ -118,15 +120,15 @@ func (w *countingWriter) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-// sleepUntil uses the runtime's timers, whose resolution is 1 ms, for all but the last 2 ms.
-func sleepUntil(ctx context.Context, deadline time.Time) error {
-	const preciseDuration = 2 * time.Millisecond
+// sleepUntil uses the runtime's timers, whose resolution is 1 ms, for all but the last 20 ms.
+func sleepUntil(ctx context.Context, timer *preciseTimer, deadline time.Time) error {
+	const preciseDuration = 20 * time.Millisecond
 	for ctx.Err() == nil {
 		switch remaining := time.Until(deadline); {
 		case remaining <= 0:
 			return nil
 		case remaining <= preciseDuration:
-			sleepPrecisely(remaining)
+			timer.sleep(remaining)
 		default:
 			select {
 			case <-ctx.Done():

@@ -1,12 +1,49 @@
 package load
 
 import (
+	"os"
 	"syscall"
 	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
-// sleepPrecisely may return early.
-func sleepPrecisely(duration time.Duration) {
-	timespec := syscall.NsecToTimespec(duration.Nanoseconds())
-	_ = syscall.Nanosleep(&timespec, nil) // After EINTR the caller sleeps again.
+// preciseTimer waits for a timerfd in the runtime's poller, so the thread that the timer wakes can
+// run the request. After nanosleep, a request would wait for a second thread to wake.
+type preciseTimer struct {
+	file *os.File
+	// raw is nil if no timerfd is available.
+	raw syscall.RawConn
+}
+
+func newPreciseTimer() *preciseTimer {
+	timer := new(preciseTimer)
+	if descriptor, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC); err == nil {
+		timer.file = os.NewFile(uintptr(descriptor), "timerfd")
+		timer.raw, _ = timer.file.SyscallConn() // It fails only for a nil file.
+	}
+	return timer
+}
+
+// sleep may return early. duration is positive.
+func (t *preciseTimer) sleep(duration time.Duration) {
+	isArmed := false
+	// Arming resets the count of expirations, so it is never read.
+	armOnce := func(descriptor uintptr) (isDone bool) {
+		if isArmed {
+			return true
+		}
+		setting := unix.ItimerSpec{Value: unix.NsecToTimespec(duration.Nanoseconds())}
+		_, _, errno := unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, descriptor, 0, uintptr(unsafe.Pointer(&setting)), 0, 0, 0)
+		isArmed = errno == 0
+		return !isArmed
+	}
+	if t.raw == nil || t.raw.Read(armOnce) != nil || !isArmed {
+		time.Sleep(duration)
+	}
+}
+
+func (t *preciseTimer) close() {
+	_ = t.file.Close() // Nothing was written, and a nil file is allowed.
 }

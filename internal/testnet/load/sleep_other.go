@@ -4,4 +4,11 @@ package load
 
 import "time"
 
-func sleepPrecisely(duration time.Duration) { time.Sleep(duration) }
+// preciseTimer uses the runtime's timers.
+type preciseTimer struct{}
+
+func newPreciseTimer() *preciseTimer { return new(preciseTimer) }
+
+func (*preciseTimer) sleep(duration time.Duration) { time.Sleep(duration) }
+
+func (*preciseTimer) close() {}
