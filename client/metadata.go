@@ -13,6 +13,9 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
 )
 
+// maxChainPartCount bounds the chain of a save certificate or an archive file to about 256 MiB.
+const maxChainPartCount = 64
+
 // fetchMembership returns the membership of the checkpoint or of a later epoch.
 func (c *Client) fetchMembership(ctx context.Context) (*membership.Membership, error) {
 	if !c.isConfirmed() {
@@ -34,13 +37,8 @@ func (c *Client) fetchMembership(ctx context.Context) (*membership.Membership, e
 // fetchChain returns a verified chain from base to an epoch no older than the checkpoint.
 func (c *Client) fetchChain(ctx context.Context, base certificate.Checkpoint) (certificate.Chain, error) {
 	known := c.checkpoint()
-	route := protocol.ChainRoute + "?after=" + strconv.FormatUint(base.Header.Epoch, 10)
 	return askServers(ctx, c, func(ctx context.Context, target *server) (certificate.Chain, error) {
-		data, err := c.callServer(ctx, target.url, http.MethodGet, route, nil, protocol.MaxAnswerBytes)
-		if err != nil {
-			return certificate.Chain{}, err
-		}
-		chain, err := signing.Decode[certificate.Chain](data)
+		chain, err := c.fetchChainParts(ctx, target, base.Header.Epoch)
 		if err != nil {
 			return chain, err
 		}
@@ -55,6 +53,28 @@ func (c *Client) fetchChain(ctx context.Context, base certificate.Checkpoint) (c
 		c.epochs.adopt(next)
 		return chain, nil
 	})
+}
+
+// fetchChainParts returns the unverified chain of target from afterEpoch. A part that ends at a
+// transition may be partial, so the next one is requested.
+func (c *Client) fetchChainParts(ctx context.Context, target *server, afterEpoch uint64) (chain certificate.Chain, err error) {
+	for range maxChainPartCount {
+		route := protocol.ChainRoute + "?after=" + strconv.FormatUint(afterEpoch, 10)
+		data, err := c.callServer(ctx, target.url, http.MethodGet, route, nil, 2*certificate.MaxChainPartBytes)
+		if err != nil {
+			return chain, err
+		}
+		part, err := signing.Decode[certificate.Chain](data)
+		if err != nil {
+			return chain, err
+		}
+		chain = certificate.Chain{Transitions: append(chain.Transitions, part.Transitions...), Latest: part.Latest}
+		if part.Latest.Header.Epoch <= afterEpoch || !part.Latest.Header.ChangesVoters() {
+			return chain, nil
+		}
+		afterEpoch = part.Latest.Header.Epoch
+	}
+	return chain, fmt.Errorf("the chain exceeds partCount=%d", maxChainPartCount)
 }
 
 // pathProof is the result of lookups under one certified header.

@@ -60,22 +60,39 @@ func (c *Client) prepareQuery(query protocol.Query, base certificate.Checkpoint,
 
 // sendQuery sends pending to one server and verifies the answer.
 func (c *Client) sendQuery(ctx context.Context, target *server, pending *pendingQuery) (*view, error) {
-	data, err := c.callQuery(ctx, target.url, signing.Encode(pending.query))
-	if err != nil {
+	for {
+		data, err := c.callQuery(ctx, target.url, signing.Encode(pending.query))
+		if err != nil {
+			return nil, err
+		}
+		answer, err := signing.Decode[protocol.Answer](data)
+		if err != nil {
+			return nil, err
+		}
+		var result *view
+		if answer.IsPartial {
+			pending, err = c.advanceQuery(pending, answer.Chain)
+		} else if result, err = c.verifyAnswer(pending, answer); err == nil {
+			result.source = target
+			return result, nil
+		}
+		if errors.Is(err, certificate.ErrOlderEpoch) {
+			return nil, err
+		} else if err != nil {
+			return nil, fmt.Errorf("%w: %w", ErrVerification, err)
+		}
+	}
+}
+
+// advanceQuery verifies the chain of a partial answer, and returns pending bound to a later checkpoint.
+func (c *Client) advanceQuery(pending *pendingQuery, chain *certificate.Chain) (*pendingQuery, error) {
+	if pending.query.Pinned || chain == nil || chain.Latest.Header.Epoch <= pending.base.Header.Epoch || !chain.Latest.Header.ChangesVoters() {
+		return nil, fmt.Errorf("the partial answer does not end at a transition after epoch=%d", pending.base.Header.Epoch)
+	}
+	if _, err := c.epochs.verify(pending.base, *chain); err != nil {
 		return nil, err
 	}
-	answer, err := signing.Decode[protocol.Answer](data)
-	if err != nil {
-		return nil, err
-	}
-	result, err := c.verifyAnswer(pending, answer)
-	if err != nil && !errors.Is(err, certificate.ErrOlderEpoch) {
-		return nil, fmt.Errorf("%w: %w", ErrVerification, err)
-	} else if err != nil {
-		return nil, err
-	}
-	result.source = target
-	return result, nil
+	return c.prepareQuery(pending.query, c.checkpoint(), pending.knownPages), nil
 }
 
 func (c *Client) verifyAnswer(pending *pendingQuery, answer protocol.Answer) (*view, error) {

@@ -26,8 +26,7 @@ I expected signatures: 20 attestations per second. Go's own profiler agreed, giv
 - The first change removed 5% of the profile, and the total did not show it: noise between runs is larger.
 - Any ordinary system call wakes the Go runtime's monitor thread, which then polls every 20 µs while the process is busy. That was 25% of all CPU time. A non-blocking socket
   needs no monitor, so peer links use raw calls.
-- Pebble's default compaction scheduler wakes every 100 ms to notice a changed concurrency limit. Ours is constant. The variant without the ticker is exported under a name that
-  ends in `ForTest`, so a Pebble upgrade may remove it. The build would then fail.
+- Pebble's default compaction scheduler wakes every 100 ms to notice a changed concurrency limit. Ours is constant. The ledger has its own scheduler, without the ticker.
 
 ## Result: bytes met, CPU missed
 

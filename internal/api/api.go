@@ -5,6 +5,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -33,6 +34,8 @@ const (
 	// maxLargeRequestCount bounds the requests with large answers that are computed at once.
 	maxLargeRequestCount = 4
 	largeRequestTimeout  = 2 * time.Second
+	// maxSmallChainBytes is the size of transitions above which a query is a large request.
+	maxSmallChainBytes = 64 << 10
 )
 
 // Catchup fetches what the ledger lacks from peers.
@@ -53,7 +56,7 @@ type Gossip interface {
 	Now() time.Time
 }
 
-// Config holds the dependencies of a [Handler]. Only Logger and Metrics are optional.
+// Config holds the dependencies of a [Handler]. Only MaxChainBytes, Logger and Metrics are optional.
 type Config struct {
 	// ServerKey, PublicURL and PeerAddress identify this server.
 	ServerKey              signing.PublicKey
@@ -66,6 +69,9 @@ type Config struct {
 	// VoterStatus and RepairStatus feed /v1/status.
 	VoterStatus  func() VoterStatus
 	RepairStatus func() protocol.RepairReport
+
+	// MaxChainBytes bounds the transitions of one answer. Zero means [certificate.MaxChainPartBytes].
+	MaxChainBytes int
 
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
@@ -84,6 +90,7 @@ func New(config Config) *Handler {
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
+	config.MaxChainBytes = cmp.Or(config.MaxChainBytes, certificate.MaxChainPartBytes)
 	h := &Handler{config: config, mux: http.NewServeMux(), largeRequests: semaphore.NewWeighted(maxLargeRequestCount)}
 	h.requests = promauto.With(config.Metrics).NewCounterVec(prometheus.CounterOpts{
 		Name: "mirrormesh_api_requests_total", Help: "Metadata requests, by route and HTTP status.",

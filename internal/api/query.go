@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/manifest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/protocol"
@@ -39,7 +40,8 @@ func (h *Handler) buildAnswer(ctx context.Context, encodedQuery []byte) (*protoc
 			return nil, err
 		}
 	}
-	if query.List != nil || query.Scan != nil || len(query.Paths) > 1 || query.WithHolderMap || query.WithDirectory || query.WithMembership {
+	isLarge := query.List != nil || query.Scan != nil || len(query.Paths) > 1 || query.WithHolderMap || query.WithDirectory || query.WithMembership
+	if isLarge {
 		if err := h.acquireLargeRequest(ctx); err != nil {
 			return nil, err
 		}
@@ -62,9 +64,12 @@ func (h *Handler) buildAnswer(ctx context.Context, encodedQuery []byte) (*protoc
 	}
 	answer.Location, answer.Pages = location, trace.NewPages
 	if isNewest && (state.Header.Epoch != query.Epoch || state.Header.ManifestRoot != query.Root) {
-		chain, err := h.config.Ledger.ChainTo(state, query.Epoch)
+		chain, err := h.buildChain(ctx, state, query.Epoch, isLarge)
 		if err != nil {
 			return nil, err
+		}
+		if chain.Latest.Header.Epoch < state.Header.Epoch {
+			return &protocol.Answer{Operator: answer.Operator, Chain: &chain, IsPartial: true}, nil
 		}
 		answer.Chain = &chain
 	}
@@ -73,6 +78,22 @@ func (h *Handler) buildAnswer(ctx context.Context, encodedQuery []byte) (*protoc
 	}
 	h.addMirrors(answer, query, trace)
 	return answer, nil
+}
+
+// buildChain returns the chain from afterEpoch towards state. A long one counts as a large request,
+// unless isLarge says that its query already does.
+func (h *Handler) buildChain(ctx context.Context, state *ledger.State, afterEpoch uint64, isLarge bool) (certificate.Chain, error) {
+	if !isLarge {
+		chain, err := h.config.Ledger.ChainTo(state, afterEpoch, min(maxSmallChainBytes, h.config.MaxChainBytes))
+		if err != nil || chain.Latest.Header.Epoch == state.Header.Epoch {
+			return chain, err
+		}
+		if err := h.acquireLargeRequest(ctx); err != nil {
+			return certificate.Chain{}, err
+		}
+		defer h.largeRequests.Release(1)
+	}
+	return h.config.Ledger.ChainTo(state, afterEpoch, h.config.MaxChainBytes)
 }
 
 // locateDigest returns where the manifest has digest, or nil, and a state that has that entry.
@@ -140,5 +161,5 @@ func (h *Handler) getChain(request *http.Request) (any, error) {
 	if err != nil {
 		return nil, newStatusError(http.StatusBadRequest, "parameter after=%.40q must be an epoch number", text)
 	}
-	return h.config.Ledger.Chain(afterEpoch)
+	return h.config.Ledger.ChainTo(h.config.Ledger.Current(), afterEpoch, h.config.MaxChainBytes)
 }

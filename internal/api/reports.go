@@ -46,6 +46,10 @@ func (h *Handler) getEpoch(request *http.Request) (any, error) {
 		return nil, newStatusError(http.StatusNotFound, "epoch=%d is after this server's newest epoch=%d", epoch, state.Header.Epoch)
 	}
 	found, err := h.config.Catchup.Certificate(request.Context(), epoch)
+	if errors.Is(err, ledger.ErrNotStored) && request.Context().Err() == nil && !h.config.Ledger.IsRecent(epoch) {
+		return nil, newStatusError(http.StatusGone, "no server asked has the certificate of epoch=%d: after epochCount=%d they keep only those of epochs "+
+			"that changed the archive; its files are still at /epochs/%[1]d/files/", epoch, ledger.RecentCertificateCount)
+	}
 	if err != nil {
 		return nil, &statusError{http.StatusServiceUnavailable, err}
 	}
@@ -68,13 +72,7 @@ func (h *Handler) countVoters(state *ledger.State, header certificate.Header) (i
 	if header.VoterSetHash == state.Header.NextVoterSetHash {
 		return len(state.Voters), nil
 	}
-	chain, err := h.config.Ledger.ChainTo(state, 0)
-	voters := h.config.Ledger.Genesis().Members.VoterSet()
-	for _, transition := range chain.Transitions {
-		if transition.Certificate.Header.Epoch < header.Epoch {
-			voters = transition.NextVoters
-		}
-	}
+	voters, err := h.config.Ledger.FindVoters(header.Epoch)
 	return len(voters), err
 }
 

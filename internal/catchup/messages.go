@@ -25,8 +25,6 @@ const (
 )
 
 const (
-	// maxChainBytes bounds the transitions of one snapshot response. A longer chain takes several.
-	maxChainBytes = 4 << 20
 	// maxProposalAge is how long a checked proposal suggests that its certificate may exist.
 	maxProposalAge = 3 * time.Second
 )
@@ -107,18 +105,12 @@ func (s *Service) serveEpoch(epoch uint64) (response epochResponse[cbor.RawMessa
 
 func (s *Service) serveSnapshot(request snapshotRequest) (snapshotResponse, error) {
 	state := s.ledger.Current()
-	chain, err := s.ledger.ChainTo(state, request.AfterEpoch)
+	chain, err := s.ledger.ChainTo(state, request.AfterEpoch, certificate.MaxChainPartBytes)
 	if err != nil {
 		return snapshotResponse{}, err
 	}
-	byteCount := 0
-	for index, transition := range chain.Transitions {
-		if byteCount += len(signing.Encode(transition)); byteCount > maxChainBytes {
-			return snapshotResponse{Chain: certificate.Chain{Transitions: chain.Transitions[:index+1], Latest: transition.Certificate}, IsPartial: true}, nil
-		}
-	}
-	response := snapshotResponse{Chain: chain}
-	if request.MembershipRoot != state.Header.MembershipRoot {
+	response := snapshotResponse{Chain: chain, IsPartial: chain.Latest.Header.Epoch < state.Header.Epoch}
+	if !response.IsPartial && request.MembershipRoot != state.Header.MembershipRoot {
 		response.Members = state.Members
 	}
 	return response, nil

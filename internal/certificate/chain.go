@@ -11,6 +11,10 @@ import (
 // ErrOlderEpoch is wrapped by the error for a chain that ends before the checkpoint.
 var ErrOlderEpoch = errors.New("older epoch")
 
+// MaxChainPartBytes is the size of transitions after which a server ends a [Chain] early, at the
+// last of them. The verifier asks again from that epoch.
+const MaxChainPartBytes = 4 << 20
+
 // Transition is the certificate of an epoch that changed the voter set, with the new set.
 type Transition struct {
 	Certificate Certificate         `cbor:"1,keyasint"`

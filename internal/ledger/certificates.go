@@ -6,20 +6,67 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/certificate"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/changeset"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
 )
+
+// The certificate of an epoch with an empty change set only proves freshness: citations, save
+// certificates and newcomers need none of them. See journal/review.md.
+const (
+	// RecentCertificateCount is the number of most recent epochs whose certificates are all kept:
+	// a week at one epoch a minute. Older ones are kept if their change set is not empty.
+	RecentCertificateCount = 7 * 24 * 60
+	// pruneStepEpochCount is the number of epochs between deletions. Each leaves a range tombstone.
+	pruneStepEpochCount = 256
+)
+
+var emptySetHash = changeset.Set{}.Hash()
+
+func makeCertificateKey(header certificate.Header) []byte {
+	if header.ChangeSetHash == emptySetHash {
+		return makeEpochKey(emptyEpochPrefix, header.Epoch)
+	}
+	return makeEpochKey(certificatePrefix, header.Epoch)
+}
 
 // writeCertificate stores a verified certificate, and the next voters if its epoch changed them.
 func writeCertificate(writes batch, verified certificate.Transition) {
 	header := verified.Certificate.Header
-	writes.set(makeEpochKey(certificatePrefix, header.Epoch), signing.Encode(verified.Certificate))
+	writes.set(makeCertificateKey(header), signing.Encode(verified.Certificate))
 	if header.ChangesVoters() {
 		writes.set(makeEpochKey(transitionPrefix, header.Epoch), signing.Encode(verified))
 	}
 }
 
+// findFirstRecentEpoch returns the epoch from which a ledger at currentEpoch keeps every certificate.
+func (l *Ledger) findFirstRecentEpoch(currentEpoch uint64) uint64 {
+	return (currentEpoch - min(currentEpoch, l.recentCertificateCount)) / pruneStepEpochCount * pruneStepEpochCount
+}
+
+// pruneCertificates deletes the certificates of old, empty epochs in a write that moves from
+// currentEpoch to nextEpoch. It keeps that of currentEpoch, since the new head may follow separately.
+func (l *Ledger) pruneCertificates(writes batch, currentEpoch, nextEpoch uint64) {
+	if end := l.findFirstRecentEpoch(nextEpoch); end > l.findFirstRecentEpoch(currentEpoch) {
+		writes.deleteRange([]byte(emptyEpochPrefix), makeEpochKey(emptyEpochPrefix, min(end, currentEpoch)))
+	}
+}
+
+// IsRecent reports whether the certificate of epoch is kept even if its change set is empty.
+func (l *Ledger) IsRecent(epoch uint64) bool {
+	return epoch >= l.findFirstRecentEpoch(l.Current().Header.Epoch)
+}
+
+func (l *Ledger) readCertificate(epoch uint64) (stored certificate.Certificate, ok bool, err error) {
+	if stored, ok, err = getDecoded[certificate.Certificate](l.database, makeEpochKey(certificatePrefix, epoch)); ok || err != nil {
+		return stored, ok, err
+	}
+	return getDecoded[certificate.Certificate](l.database, makeEpochKey(emptyEpochPrefix, epoch))
+}
+
 // Certificate returns the certificate of epoch. The error wraps [ErrNotStored] for a future epoch,
-// and for one that [Ledger.Import] skipped, until [Ledger.AddCertificate] supplies it.
+// for an empty one before the last [RecentCertificateCount], and for one that [Ledger.Import]
+// skipped, until [Ledger.AddCertificate] supplies it.
 func (l *Ledger) Certificate(epoch uint64) (certificate.Certificate, error) {
 	state := l.Current()
 	switch {
@@ -28,29 +75,35 @@ func (l *Ledger) Certificate(epoch uint64) (certificate.Certificate, error) {
 	case epoch == 0:
 		return certificate.Certificate{Header: certificate.GenesisHeader(l.genesis)}, nil
 	case epoch < state.Header.Epoch:
-		if stored, ok, err := getDecoded[certificate.Certificate](l.database, makeEpochKey(certificatePrefix, epoch)); ok || err != nil {
+		if stored, ok, err := l.readCertificate(epoch); ok || err != nil {
 			return stored, err
 		}
 	}
 	return certificate.Certificate{}, fmt.Errorf("certificate of epoch=%d at epoch=%d: %w", epoch, state.Header.Epoch, ErrNotStored)
 }
 
-// Chain proves the current epoch to a verifier that holds afterEpoch.
+// Chain is [Ledger.ChainTo] for the current epoch and [certificate.MaxChainPartBytes].
 func (l *Ledger) Chain(afterEpoch uint64) (certificate.Chain, error) {
-	return l.ChainTo(l.Current(), afterEpoch)
+	return l.ChainTo(l.Current(), afterEpoch, certificate.MaxChainPartBytes)
 }
 
-// ChainTo is [Ledger.Chain] for state, a result of [Ledger.Current] that may have been superseded.
-func (l *Ledger) ChainTo(state *State, afterEpoch uint64) (certificate.Chain, error) {
+// ChainTo proves state, a result of [Ledger.Current], to a verifier that holds afterEpoch. Once
+// its transitions exceed maxBytes the chain is partial: it ends at the last of them, before the
+// epoch of state, and a call with that epoch continues it.
+func (l *Ledger) ChainTo(state *State, afterEpoch uint64, maxBytes int) (certificate.Chain, error) {
 	chain := certificate.Chain{Latest: state.Certificate}
 	if afterEpoch >= state.Header.Epoch {
 		return chain, nil
 	}
 	start, end := makeEpochKey(transitionPrefix, afterEpoch+1), makeEpochKey(transitionPrefix, state.Header.Epoch+1)
+	byteCount := 0
 	err := l.database.scan(start, end, func(_, value []byte) (bool, error) {
 		transition, err := signing.Decode[certificate.Transition](value)
 		chain.Transitions = append(chain.Transitions, transition)
-		return true, err
+		if byteCount += len(value); byteCount > maxBytes {
+			chain.Latest = transition.Certificate
+		}
+		return byteCount <= maxBytes, err
 	})
 	if err != nil {
 		return certificate.Chain{}, err
@@ -58,18 +111,25 @@ func (l *Ledger) ChainTo(state *State, afterEpoch uint64) (certificate.Chain, er
 	return chain, nil
 }
 
-// AddCertificate verifies and stores the certificate of a skipped epoch.
-func (l *Ledger) AddCertificate(skipped certificate.Certificate) error {
-	epoch, currentEpoch := skipped.Header.Epoch, l.Current().Header.Epoch
-	if epoch == 0 || epoch >= currentEpoch {
-		return fmt.Errorf("add certificate: epoch=%d must be between 0 and the current epoch=%d, exclusive", epoch, currentEpoch)
-	}
+// FindVoters returns the voters that certify epoch, which is at most one after the current epoch.
+func (l *Ledger) FindVoters(epoch uint64) (membership.VoterSet, error) {
 	voters := l.genesis.Members.VoterSet()
 	err := l.database.scanBackward([]byte(transitionPrefix), makeEpochKey(transitionPrefix, epoch), func(_, value []byte) (bool, error) {
 		transition, err := signing.Decode[certificate.Transition](value)
 		voters = transition.NextVoters
 		return false, err
 	})
+	return voters, err
+}
+
+// AddCertificate verifies and stores the certificate of a skipped epoch. That of an old, empty
+// epoch lasts until the next deletion.
+func (l *Ledger) AddCertificate(skipped certificate.Certificate) error {
+	epoch, currentEpoch := skipped.Header.Epoch, l.Current().Header.Epoch
+	if epoch == 0 || epoch >= currentEpoch {
+		return fmt.Errorf("add certificate: epoch=%d must be between 0 and the current epoch=%d, exclusive", epoch, currentEpoch)
+	}
+	voters, err := l.FindVoters(epoch)
 	if err != nil {
 		return err
 	}
@@ -77,7 +137,7 @@ func (l *Ledger) AddCertificate(skipped certificate.Certificate) error {
 		return err
 	}
 	return l.database.write(pebble.NoSync, func(writes batch) error {
-		writes.set(makeEpochKey(certificatePrefix, epoch), signing.Encode(skipped))
+		writes.set(makeCertificateKey(skipped.Header), signing.Encode(skipped))
 		return nil
 	})
 }

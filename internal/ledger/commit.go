@@ -58,6 +58,7 @@ func (l *Ledger) commit(state *State, next certificate.Certificate, set changese
 		}
 		l.markGarbage(writes, result.Delta.ObsoletePages)
 		writeCertificate(writes, certificate.Transition{Certificate: next, NextVoters: result.Members.VoterSet()})
+		l.pruneCertificates(writes, state.Header.Epoch, header.Epoch)
 		if len(result.Set) > 0 {
 			writes.set(makeEpochKey(setPrefix, header.Epoch), signing.Encode(result.Set))
 		}
@@ -127,8 +128,8 @@ func (l *Ledger) EncodedChangeSet(epoch uint64) (encoded []byte, err error) {
 	if err != nil {
 		return nil, err
 	}
-	if empty := (changeset.Set{}); stored.Header.ChangeSetHash == empty.Hash() {
-		return signing.Encode(empty), nil
+	if stored.Header.ChangeSetHash == emptySetHash {
+		return signing.Encode(changeset.Set{}), nil
 	}
 	return nil, fmt.Errorf("change set of epoch=%d: %w", epoch, ErrNotStored)
 }

@@ -5,6 +5,12 @@ import "testing"
 // SetMaxIncrementalEntryCount lowers the size from which an import rebuilds the index.
 func (l *Ledger) SetMaxIncrementalEntryCount(count int) { l.maxIncrementalEntryCount = count }
 
+// SetRecentCertificateCount lowers the number of epochs whose certificates are all kept.
+func (l *Ledger) SetRecentCertificateCount(count uint64) { l.recentCertificateCount = count }
+
+// CountCompactions returns the number of compactions that have ended.
+func (l *Ledger) CountCompactions() int64 { return l.database.pebble.Metrics().Compact.Count }
+
 // CountKeys returns the number of stored keys with prefix.
 func (l *Ledger) CountKeys(t testing.TB, prefix string) (count int) {
 	t.Helper()
@@ -22,6 +28,9 @@ const (
 	PagePrefix    = pagePrefix
 	GarbagePrefix = garbagePrefix
 	AliasPrefix   = aliasPrefix
+
+	EmptyEpochPrefix    = emptyEpochPrefix
+	PruneStepEpochCount = pruneStepEpochCount
 )
 
 var DiscardIn = discard

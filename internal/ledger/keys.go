@@ -10,6 +10,7 @@ import (
 // current epoch only, and a rebuild replaces that whole range atomically.
 const (
 	certificatePrefix = "c" // epoch -> certificate.Certificate
+	emptyEpochPrefix  = "e" // epoch -> certificate.Certificate, if the epoch is recent and its change set empty
 	garbagePrefix     = "g" // time in nanoseconds, first hash -> hashes of pages that may be unreferenced
 	indexPrefix       = "i"
 	aliasPrefix       = "ia" // ID, path -> nothing: a live path of the ID other than ObjectRecord.Path

@@ -118,6 +118,8 @@ type Ledger struct {
 	lastAdvance atomic.Pointer[verifiedAdvance]
 	proposals   proposalCache
 
+	recentCertificateCount uint64
+
 	// importMutex serializes imports. Holding it also suspends the deletion of pages.
 	importMutex              sync.Mutex
 	maxIncrementalEntryCount int
@@ -135,7 +137,7 @@ func Open(directory string, genesis membership.Genesis, options Options) (*Ledge
 		return nil, fmt.Errorf("open ledger %s: %w", directory, err)
 	}
 	l := &Ledger{genesis: genesis, archiveID: genesis.ArchiveID(), options: options, database: db, pages: newPageCache(db, options.CacheBytes/2)}
-	l.maxIncrementalEntryCount = defaultMaxIncrementalEntryCount
+	l.maxIncrementalEntryCount, l.recentCertificateCount = defaultMaxIncrementalEntryCount, RecentCertificateCount
 	if err := l.loadState(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open ledger %s: %w", directory, err), db.close())
 	}
@@ -173,7 +175,7 @@ func (l *Ledger) loadState() error {
 	case current.ArchiveID != l.archiveID:
 		return fmt.Errorf("it belongs to archive %s, and the archive file names %s", current.ArchiveID, l.archiveID)
 	}
-	latest, hasCertificate, err := getDecoded[certificate.Certificate](l.database, makeEpochKey(certificatePrefix, current.Epoch))
+	latest, hasCertificate, err := l.readCertificate(current.Epoch)
 	if err != nil {
 		return err
 	}

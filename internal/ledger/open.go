@@ -51,9 +51,7 @@ func newPebbleOptions(fileSystem *failStopFS, cacheBytes int64) *pebble.Options 
 			BackgroundError: func(err error) { _ = fileSystem.failure.set(classifyReadError(err)) },
 		},
 	}
-	// The default scheduler wakes ten times a second, only to notice a changed concurrency limit.
-	// Ours is constant, and each compaction that ends starts the next. See journal/idle-cost.md.
-	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
+	options.Experimental.CompactionScheduler = &serialScheduler{}
 	options.Experimental.FileCacheShards = 1
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true } // Keeps the order that writeSequence relies on.
 	options.Experimental.ReadSamplingMultiplier = -1                            // Reads never cause compactions.

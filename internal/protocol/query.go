@@ -23,7 +23,8 @@ const (
 	// has the same answers, and shares connections with reads of objects.
 	SmallQueryRoute = "/v1/query/"
 	// ChainRoute takes a GET with the parameter after=EPOCH, and returns the encoded
-	// [certificate.Chain] from that epoch to the server's newest.
+	// [certificate.Chain] from that epoch to the server's newest, or its first
+	// [certificate.MaxChainPartBytes].
 	ChainRoute = "/v1/chain"
 	// ContentType is the media type of every encoded message.
 	ContentType = "application/cbor"
@@ -118,6 +119,9 @@ type Answer struct {
 	HolderMap  []MirrorShards         `cbor:"6,keyasint,omitempty"`
 	Membership *membership.Membership `cbor:"7,keyasint,omitempty"`
 	Directory  []Mirror               `cbor:"8,keyasint,omitempty"`
+	// IsPartial means that the answer has only Chain, which ends at a transition before the
+	// server's epoch. The client repeats the query from there.
+	IsPartial bool `cbor:"9,keyasint,omitempty"`
 }
 
 // Location names the lookup that proves a digest. AsOf is zero for a live file.

@@ -18,7 +18,7 @@ import (
 
 const (
 	format          = "mirrormesh-archive/1"
-	maxFileBytes    = 64 << 20
+	maxFileBytes    = 512 << 20
 	maxKeyFileBytes = 64 << 10
 	maxURLCount     = 4096
 )

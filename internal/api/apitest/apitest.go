@@ -88,7 +88,7 @@ func Start(t testing.TB, serverCount int) *Mesh {
 		server.URL = "http://" + server.listener.Listener.Addr().String() + pathPrefix
 		server.Handler = api.New(api.Config{
 			ServerKey: key.Public(), PublicURL: server.URL, Ledger: server.ledger, Catchup: peers{server}, Gossip: peers{server},
-			Snapshot:    mesh.snapshot.Load,
+			Snapshot: mesh.snapshot.Load, MaxChainBytes: 1, // Every transition ends a part.
 			VoterStatus: func() api.VoterStatus { return mesh.VoterStatus }, RepairStatus: func() protocol.RepairReport { return mesh.RepairStatus },
 		})
 		server.listener.Start()
