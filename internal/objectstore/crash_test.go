@@ -39,7 +39,8 @@ func runWorkload(store *objectstore.Store) (acknowledged acknowledgements) {
 func checkAfterCrash(t *testing.T, disk *objectstoretest.Disk, acknowledged acknowledgements) {
 	t.Helper()
 	store := openOnDisk(t, disk)
-	removed, _ := store.Remove(listIDs(acknowledged.objects), 4, allowAll) // A torn pin is an error.
+	removed, err := store.Remove(listIDs(acknowledged.objects), 4, allowAll)
+	requireError(t, err, nil) // No torn pin blocks deletion.
 	if len(removed) > 0 {
 		t.Fatalf("acknowledged objects were not pinned: %v", removed)
 	}
@@ -55,7 +56,7 @@ func checkAfterCrash(t *testing.T, disk *objectstoretest.Disk, acknowledged ackn
 		t.Fatalf("record=%v err=%v, expected at least %d", value, err, acknowledged.recordValue)
 	}
 	// Every object that remains is named by a pin, so nothing leaks.
-	_, err := store.ExpirePins(5, allowAll)
+	_, err = store.ExpirePins(5, allowAll)
 	requireError(t, err, nil)
 	for _, object := range slices.Concat(crashBatches...) {
 		requireError(t, readObject(store, object), objectstore.ErrNotFound)

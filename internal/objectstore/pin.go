@@ -15,7 +15,11 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
 )
 
-const idSize = len(content.ID{})
+const (
+	idSize = len(content.ID{})
+	// unsyncedSuffix marks a pin that may be torn, and for which no receipt was signed if it is.
+	unsyncedSuffix = ".new"
+)
 
 // pinTable indexes the pin files. Their IDs stay on disk: only deletion, which is rare, reads them.
 type pinTable struct {
@@ -48,6 +52,9 @@ func (s *Store) loadPins() error {
 	names, err := s.list(s.join(pinsName))
 	s.pins.entries = make(map[string]*pinEntry, len(names))
 	for _, name := range names {
+		if name = s.recoverPin(name); s.pins.entries[name] != nil {
+			continue
+		}
 		epochText, _, _ := strings.Cut(name, "-")
 		if epoch, err := strconv.ParseUint(epochText, 10, 64); err == nil {
 			byteCount, _ := s.measureFile(s.join(pinsName, name)) // An unreadable file counts nothing.
@@ -56,6 +63,24 @@ func (s *Store) loadPins() error {
 		}
 	}
 	return err
+}
+
+// recoverPin finishes a write that a crash interrupted, and returns the file's name, or "" if it
+// deleted a torn file. On a read-only disk the file keeps its name, and counts as any other pin.
+func (s *Store) recoverPin(name string) string {
+	finalName, isUnsynced := strings.CutSuffix(name, unsyncedSuffix)
+	if !isUnsynced {
+		return name
+	}
+	path := s.join(pinsName, name)
+	_, err := s.readRecord(path)
+	if errors.Is(err, ErrDamaged) && s.fileSystem.Remove(path) == nil {
+		return ""
+	}
+	if err == nil && s.fileSystem.Sync([]string{path}) == nil && s.fileSystem.Rename(path, s.join(pinsName, finalName)) == nil {
+		return finalName
+	}
+	return name
 }
 
 // Pin protects ids from the moment that it returns, and writes the pin in the background. The
@@ -88,19 +113,27 @@ func (s *Store) Pin(lastValidEpoch uint64, ids []content.ID) *Pin {
 	return pin
 }
 
-// writePin writes in place, which needs one sync round instead of two. The name determines the
-// contents, and an intact file is never rewritten, so a crash tears only an unacknowledged pin.
+// writePin needs one sync round: the rename need not be durable, since recoverPin repeats it. A
+// file under a final name is therefore never torn, and a damaged one may have been acknowledged.
 func (s *Store) writePin(path string, data, sealed []byte) error {
 	stored, err := s.readRecord(path)
 	if err != nil && !IsLost(err) {
 		return err
 	}
-	if err != nil || !bytes.Equal(stored, data) {
-		if err := s.writeFile(path, sealed); err != nil {
-			return err
-		}
+	if err == nil && bytes.Equal(stored, data) {
+		return s.syncNames([]string{path}, path)
 	}
-	return s.syncNames([]string{path}, path)
+	unsyncedPath := path + unsyncedSuffix
+	if err = s.writeFile(unsyncedPath, sealed); err == nil {
+		err = s.syncNames([]string{unsyncedPath}, unsyncedPath)
+	}
+	if err == nil {
+		err = s.fileSystem.Rename(unsyncedPath, path)
+	}
+	if err != nil {
+		_ = s.fileSystem.Remove(unsyncedPath) // Otherwise the next start recovers it.
+	}
+	return err
 }
 
 // wait returns nil once the pin is durable.
@@ -112,8 +145,8 @@ func (p *Pin) wait() error {
 	return nil
 }
 
-// Close ends the upload. The pin lasts until its epoch, unless it could not be written: a
-// partial pin would block every deletion, on a disk that is probably full.
+// Close ends the upload. The pin lasts until its epoch, unless it could not be written: an
+// entry without a file would block every deletion, on a disk that is probably full.
 func (p *Pin) Close() {
 	<-p.done
 	p.store.pins.mutex.Lock()

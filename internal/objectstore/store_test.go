@@ -263,3 +263,13 @@ func TestDamagedPinBlocksDeletionUntilItExpires(t *testing.T) {
 	requireError(t, err, nil)
 	requireError(t, readObject(store, object), objectstore.ErrNotFound)
 }
+
+func TestPinThatACrashToreBlocksNoDeletion(t *testing.T) {
+	directory, object := t.TempDir(), newObject(1, 100)
+	requireError(t, putObjects(openStore(t, directory, objectstore.Options{}), 5, object), nil)
+	requireError(t, os.WriteFile(filepath.Join(directory, "pins", "900-00.new"), []byte("torn"), 0o644), nil)
+	removed, err := openStore(t, directory, objectstore.Options{}).Remove([]content.ID{object.ID}, 5, allowAll)
+	if len(removed) != 1 || err != nil {
+		t.Errorf("Remove = %v, %v; expected one removed object", removed, err)
+	}
+}
