@@ -12,6 +12,7 @@ import (
 	"golang.org/x/text/encoding/ianaindex"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+	"golang.org/x/text/unicode/norm"
 )
 
 const payloadPrefix = "data/"
@@ -33,7 +34,9 @@ type bag struct {
 	version   string
 	encoding  encoding.Encoding
 	isPresent map[string]bool
-	checksums map[string][]checksum
+	// namesByNFC lists the files under the NFC form of their names.
+	namesByNFC map[string][]string
+	checksums  map[string][]checksum
 }
 
 // OpenBag validates a BagIt bag (RFC 8493, or drafts 0.93 to 0.97) and lists all its files,
@@ -44,9 +47,10 @@ func OpenBag(ctx context.Context, directory string) (*Tree, error) {
 		if err := tree.walk(false); err != nil {
 			return err
 		}
-		b := &bag{Tree: tree, isPresent: map[string]bool{}, checksums: map[string][]checksum{}}
+		b := &bag{Tree: tree, isPresent: map[string]bool{}, namesByNFC: map[string][]string{}, checksums: map[string][]checksum{}}
 		for _, file := range tree.Files {
-			b.isPresent[file.Name] = true
+			normalized := norm.NFC.String(file.Name)
+			b.isPresent[file.Name], b.namesByNFC[normalized] = true, append(b.namesByNFC[normalized], file.Name)
 		}
 		for _, check := range []func() error{b.readDeclaration, b.checkFetchList, b.readManifests} {
 			if err := check(); err != nil {
@@ -108,7 +112,8 @@ func (b *bag) readDeclaration() error {
 }
 
 // resolveName returns the file that a manifest line names. Common tools do not encode "%",
-// so the literal name is used when the decoded one is absent.
+// so the literal name is used when the decoded one is absent. A copy between systems may change
+// the Unicode normalization of a name, so the only file with an equivalent name matches too.
 func (b *bag) resolveName(listed string, isPayload bool) (string, error) {
 	literal, err := cleanListedName(listed)
 	if err != nil {
@@ -117,9 +122,15 @@ func (b *bag) resolveName(listed string, isPayload bool) (string, error) {
 	if isPayload && !strings.HasPrefix(literal, payloadPrefix) {
 		return "", fmt.Errorf("path %q is outside the payload directory %s", listed, payloadPrefix)
 	}
-	for _, name := range []string{bagUnescaper.Replace(literal), literal} {
+	candidates := []string{bagUnescaper.Replace(literal), literal}
+	for _, name := range candidates {
 		if b.isPresent[name] {
 			return name, nil
+		}
+	}
+	for _, name := range candidates {
+		if equivalent := b.namesByNFC[norm.NFC.String(name)]; len(equivalent) == 1 {
+			return equivalent[0], nil
 		}
 	}
 	return "", fmt.Errorf("%q is listed, but is not in the bag", listed)

@@ -91,6 +91,15 @@ func writeBag(t *testing.T, overrides map[string]string) string {
 	return writeTree(t, files)
 }
 
+func TestBagMatchesNamesInAnotherUnicodeNormalization(t *testing.T) {
+	tree, err := OpenBag(t.Context(), writeBag(t, map[string]string{
+		"bag-info.txt": "", "data/e\u0301": "x", "manifest-md5.txt": bagManifest + fmt.Sprintf("%x data/\u00e9\n", md5.Sum([]byte("x"))),
+	}))
+	if actual := checkResult(t, tree, err, ""); !slices.Contains(actual, "data/e\u0301") {
+		t.Errorf("files = %q, expected the name as it is on disk", actual)
+	}
+}
+
 func TestBag(t *testing.T) {
 	for expectedError, overrides := range map[string]map[string]string{
 		"":                        nil,
