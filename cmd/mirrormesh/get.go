@@ -29,6 +29,7 @@ type getOptions struct {
 	*globalOptions
 	output             string
 	recursive, isQuiet bool
+	deletesExtra       bool
 	rangeText          string
 	jobCount           int
 	read               client.ReadOptions
@@ -51,7 +52,7 @@ func newGetCommand(global *globalOptions) *cobra.Command {
 REFERENCE is a path, blake3:HEX or sha256:HEX. A file gets its final name only
 when all of it is verified. Repeat an interrupted command to resume it.
 With -r, OUTPUT receives the contents of the directory: correct files are kept,
-others are replaced, and nothing is deleted.`,
+others are replaced, and nothing is deleted without --delete.`,
 		Example: `  mirrormesh get surveys/2026/results.csv
   mirrormesh get -r surveys/2026 -o copy
   mirrormesh get surveys/2026/results.csv --range 0-1023 -o -`,
@@ -72,6 +73,7 @@ others are replaced, and nothing is deleted.`,
 	flags := command.Flags()
 	flags.StringVarP(&options.output, "output", "o", "", "file or directory to write, or - for standard output (default: the last path segment)")
 	flags.BoolVarP(&options.recursive, "recursive", "r", false, "download every file under a directory")
+	flags.BoolVar(&options.deletesExtra, "delete", false, "with -r and -o, first delete every file in OUTPUT that the directory lacks")
 	flags.StringVar(&options.rangeText, "range", "", "download only bytes `FIRST-LAST`, FIRST- or -LENGTH")
 	flags.IntVarP(&options.jobCount, "jobs", "j", 16, "number of files to download at once")
 	flags.BoolVarP(&options.isQuiet, "quiet", "q", false, "print no progress and no summary")
@@ -83,6 +85,8 @@ func (o *getOptions) validate() (err error) {
 	switch {
 	case o.recursive && (o.rangeText != "" || o.output == "-"):
 		return newUsageError("-r cannot be combined with --range or -o -")
+	case o.deletesExtra && (!o.recursive || o.output == ""):
+		return newUsageError("--delete needs -r, and -o to name the directory that it deletes from")
 	case o.json && o.output == "-":
 		return newUsageError("--json cannot be combined with -o -, since both use standard output")
 	case o.jobCount < 1 || o.jobCount > maxJobCount:
@@ -223,7 +227,15 @@ func (o *getOptions) downloadTree(command *cobra.Command, archive *client.Client
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), maxDownloadThreadCount)))
 	progress := startProgress(o.selectDiagnostics(command), "Downloading")
 	tree := localcopy.Tree{Files: archive.Walk(ctx, directory, epoch), Directory: directory, Local: local, WorkerCount: o.jobCount, Observer: progress}
-	summary, err := tree.Download(ctx, archive)
+	var summary localcopy.Summary
+	var deletedCount int64
+	// Deleting first frees the name of a file that became a directory, and withdraws retired files even if a download fails.
+	if o.deletesExtra {
+		deletedCount, err = tree.DeleteExtra(ctx)
+	}
+	if err == nil {
+		summary, err = tree.Download(ctx, archive)
+	}
 	progress.stop()
 	if err != nil {
 		return fmt.Errorf("%w\n%d files are complete; repeat the command to resume", err, summary.FileCount)
@@ -233,7 +245,11 @@ func (o *getOptions) downloadTree(command *cobra.Command, archive *client.Client
 			Epoch  uint64 `json:"epoch"`
 			Output string `json:"output"`
 			localcopy.Summary
-		}{epoch, output, summary})
+			DeletedCount int64 `json:"deleted_count"`
+		}{epoch, output, summary, deletedCount})
+	}
+	if o.deletesExtra {
+		printLine(o.selectDiagnostics(command), "Deleted %d files that the archive lacks", deletedCount)
 	}
 	printLine(o.selectDiagnostics(command), "Saved %d files of epoch %d in %s: %s downloaded and verified, %d files already correct",
 		summary.FileCount, epoch, escapeText(output), formatBytes(summary.DownloadedByteCount), summary.UnchangedCount)

@@ -2,7 +2,6 @@ package localcopy
 
 import (
 	"context"
-	"io/fs"
 	"slices"
 	"strings"
 	"sync"
@@ -69,11 +68,9 @@ func (t Tree) Compare(ctx context.Context, findExtra bool) (Comparison, error) {
 		return nil
 	})
 	if err == nil && findExtra {
-		err = fs.WalkDir(t.Local.FS(), ".", func(path string, entry fs.DirEntry, err error) error {
-			if err != nil || !entry.IsDir() && !expectedPaths[path] {
-				comparison.Record(path, Extra, err)
-			}
-			return ctx.Err()
+		err = t.walkExtra(ctx, expectedPaths, func(path string, err error) error {
+			comparison.Record(path, Extra, err)
+			return nil
 		})
 	}
 	slices.SortFunc(comparison.Mismatches, func(a, b Mismatch) int { return strings.Compare(a.Path, b.Path) })

@@ -76,6 +76,7 @@ func TestOwnerAndOperatorsFollowTheManual(t *testing.T) {
 	third.runScript("mkdir -p /srv/rsync")
 	third.copyFrom(owner, "survey", "/srv/rsync/climate")
 	third.runSection(operating, "Adopt an existing copy", "Found 3 files")
+	third.runSection(operating, "Mirror one directory", "Saved 2 files", "Found 5 files")
 	second.runScript(`find /etc/mirrormesh/data/objects -size +1M -type f -exec dd if=/dev/zero of={} bs=1 count=64 conv=notrunc status=none ';'`)
 	second.runSection(operating, "Scrub", "objects")
 	second.waitUntil(`curl -s http://127.0.0.1:8472/metrics | grep '^mirrormesh_storage_damaged_objects_total [1-9]'`)

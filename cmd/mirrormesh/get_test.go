@@ -1,0 +1,34 @@
+package main
+
+import (
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+)
+
+func TestGetWithDeleteMirrorsOneDirectory(t *testing.T) {
+	f := newReaderFixture(t, 1)
+	f.Publish(map[string][]byte{"a/kept": {1}, "a/old/deep/retired": {2}, "a/changed": {3}, "b/other": {4}})
+	f.run(exitSuccess, "get", "-r", "a", "-o", "copy")
+	f.Source.Retire("obsolete", "a/old/deep/retired", "a/changed")
+	f.Publish(map[string][]byte{"a/changed/file": {5}})
+	outside := filepath.Join(t.TempDir(), "outside")
+	f.checkNoError(os.WriteFile(outside, nil, 0o600))
+	f.checkNoError(os.Symlink(filepath.Dir(outside), "copy/link"))
+	f.checkNoError(os.WriteFile("copy/.mirrormesh-00.part", nil, 0o600))
+
+	f.run(exitUsage, "get", "-r", "a", "--delete")
+	f.run(exitNotFound, "get", "-r", "misspelled", "-o", "copy", "--delete")
+	f.checkContains(f.run(exitSuccess, "get", "-r", "a", "-o", "copy", "--delete", "--json"), `"deleted_count": 3`)
+	expected := []string{".mirrormesh-00.part", "changed/file", "kept"}
+	if actual := slices.Sorted(maps.Keys(f.readTree("copy"))); !slices.Equal(actual, expected) {
+		t.Errorf("files=%q, expected %q", actual, expected)
+	}
+	if _, err := os.Stat("copy/old"); err == nil {
+		t.Error("the emptied directory copy/old remains")
+	}
+	_, err := os.Stat(outside)
+	f.checkNoError(err)
+}
