@@ -40,6 +40,10 @@ groups:
         expr: increase(mirrormesh_storage_damaged_objects_total[1d]) > 0
         labels: {severity: warning}
         annotations: {summary: "Stored files were damaged and are being fetched again. Check the disk."}
+      - alert: MirrormeshMonthlyCapNearlyUsed
+        expr: mirrormesh_bandwidth_monthly_used_bytes > 0.9 * mirrormesh_bandwidth_monthly_cap_bytes
+        labels: {severity: warning}
+        annotations: {summary: "Nine tenths of public.bytes_per_month are used. At the cap, readers are refused until the month ends."}
       - alert: MirrormeshClockSkew
         expr: abs(mirrormesh_clock_offset_seconds) > 30
         for: 30m

@@ -63,7 +63,7 @@ func verifyCertificateFile(command *cobra.Command, global *globalOptions, path s
 	}{true, finding}
 	return global.printResult(command, result, func(output io.Writer) {
 		printLine(output, "Valid save certificate of archive %q\nArchive ID %s (%s)", finding.ArchiveName, finding.ArchiveID, archiveNote)
-		printLine(output, "%d operators signed epoch %d with manifest root %s.\nFiles proven to be in it: %d",
+		printLine(output, "Operators that signed: %d\nEpoch %d, manifest root %s\nFiles proven to be in it: %d",
 			finding.SignerCount, finding.Epoch, finding.ManifestRoot, len(finding.Files))
 		printSample(output, finding.Files, func(claim saveproof.Claim) string {
 			return fmt.Sprintf("%s\t%s\tblake3:%s", escapeText(claim.Path), formatBytes(claim.Size), claim.ID)

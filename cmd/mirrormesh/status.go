@@ -77,7 +77,7 @@ func printEpochStatus(output io.Writer, status client.Status) {
 
 func printRepairStatus(output io.Writer, repair protocol.RepairReport) {
 	if repair.IsStarting {
-		printLine(output, "Holders\tThe server has just started and waits for audits: the counts below are too low.")
+		printLine(output, "Note\tThe server has just started and waits for audits: the counts below are too low.")
 	}
 	for holderCount, fileCount := range repair.FilesByHolderCount {
 		if fileCount > 0 {

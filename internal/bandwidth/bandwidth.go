@@ -16,6 +16,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/time/rate"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/durable"
@@ -39,6 +41,7 @@ type Config struct {
 	// UsageFile holds the month's count. It is used only with BytesPerMonth.
 	UsageFile string
 	Logger    *slog.Logger
+	Metrics   prometheus.Registerer
 }
 
 type usage struct {
@@ -81,7 +84,17 @@ func New(config Config) *Limiter {
 			config.Logger.Warn("the monthly bandwidth count starts at 0", "file", config.UsageFile, "error", err)
 		}
 	}
+	l.registerMetrics()
 	return l
+}
+
+func (l *Limiter) registerMetrics() {
+	register := func(name, help string, getValue func() int64) {
+		promauto.With(l.config.Metrics).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(getValue()) })
+	}
+	register("mirrormesh_bandwidth_cap_bytes_per_second", "The configured rate cap, or 0.", func() int64 { return l.config.BytesPerSecond })
+	register("mirrormesh_bandwidth_monthly_cap_bytes", "The configured monthly cap, or 0.", func() int64 { return l.config.BytesPerMonth })
+	register("mirrormesh_bandwidth_monthly_used_bytes", "Bytes counted against the monthly cap.", l.MonthlyBytes)
 }
 
 func (l *Limiter) load() error {

@@ -31,13 +31,27 @@ func evaluatePreconditions(r *request, entityTag string, modifiedUnix int64) int
 	return http.StatusOK
 }
 
+// answerPreconditions answers 304 or 412 for a generated document, which has no validator, and
+// reports whether it did.
+func (r *request) answerPreconditions() bool {
+	status := evaluatePreconditions(r, "", 0)
+	switch status {
+	case http.StatusNotModified:
+		r.addHeader("Cache-Control", cacheControl)
+		r.writeHeader(status, -1)
+	case http.StatusPreconditionFailed:
+		r.writeText(status, "precondition failed: the document has no entity tag")
+	}
+	return status != http.StatusOK
+}
+
 func containsEntityTag(list, entityTag string, acceptWeak bool) bool {
 	for candidate := range strings.SplitSeq(list, ",") {
 		candidate = strings.TrimSpace(candidate)
 		if acceptWeak {
 			candidate = strings.TrimPrefix(candidate, "W/")
 		}
-		if candidate == entityTag || list == "*" {
+		if candidate == entityTag && candidate != "" || list == "*" {
 			return true
 		}
 	}

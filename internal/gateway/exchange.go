@@ -21,6 +21,8 @@ import (
 type exchange interface {
 	// requestHeader joins the values of a request field, given by its canonical name.
 	requestHeader(name string) string
+	// getDate returns a time that is not after the response's Date.
+	getDate() time.Time
 	// addHeader adds a response field. value is free of CR and LF.
 	addHeader(name, value string)
 	// writeHeader ends the response header. A negative contentLength is omitted.

@@ -13,7 +13,7 @@ func (g *Gateway) serveFile(r *request, file File, kind ReferenceKind) error {
 	if err := g.checkBlocked(file); err != nil && !r.isHead {
 		return err
 	}
-	described, size := describeFile(file, kind), file.Object.Size
+	described, size := describeFile(file, kind, r.getDate()), file.Object.Size
 	switch status := evaluatePreconditions(r, described.entityTag, described.modifiedUnix); status {
 	case http.StatusNotModified:
 		described.addValidators(r)
@@ -38,7 +38,7 @@ func (g *Gateway) serveFile(r *request, file File, kind ReferenceKind) error {
 		length = ranges[0].length
 	}
 	if err := g.applyCaps(r, length, maxPlainClientDelay); err != nil {
-		return err
+		return g.offerOtherHolder(r, file, err)
 	}
 	if len(ranges) > 1 {
 		return g.serveMultipart(r, file, &described, ranges)

@@ -52,6 +52,9 @@ type Config struct {
 	CacheBytes int64
 	// Bandwidth, if set, caps the file bytes sent to readers.
 	Bandwidth *bandwidth.Limiter
+	// RedirectAtCap sends a plain client that Bandwidth refuses to another holder, instead of a 429.
+	// It is off by default, because that client cannot verify the holder's bytes. See journal/review.md.
+	RedirectAtCap bool
 	// Audits, if set, exempts audit reads from Bandwidth, SetBlocked and load shedding.
 	Audits *Audits
 	// TrustedProxies may name the client in X-Forwarded-For, which Fallback sees as RemoteAddr.

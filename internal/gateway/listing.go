@@ -37,10 +37,13 @@ func (g *Gateway) serveListing(r *request, directory string, epoch uint64) error
 	if entryCount == 0 && directory != "" {
 		return fmt.Errorf("directory=%q: %w in epoch=%d", directory, ErrNotFound, epoch)
 	}
+	if r.answerPreconditions() {
+		return nil
+	}
 	body := &deferredBody{request: r, writeHeader: func() {
 		r.addContentType("text/html; charset=utf-8")
 		r.addHeader("Content-Security-Policy", "default-src 'none'; style-src 'unsafe-inline'")
-		r.addHeader("Cache-Control", "no-cache, no-transform")
+		r.addHeader("Cache-Control", cacheControl)
 		r.writeHeader(http.StatusOK, measured.length)
 	}}
 	switch {

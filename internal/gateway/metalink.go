@@ -80,9 +80,12 @@ func (g *Gateway) serveMetalink(r *request, rawPath string) error {
 	pieceLength := computePieceLength(file.Object.Size)
 	pieceCount := max((file.Object.Size+pieceLength-1)/pieceLength, 1)
 	header := formatMetalinkHeader(file, mirrors, pieceLength)
+	if r.answerPreconditions() {
+		return nil
+	}
 	body := &deferredBody{request: r, writeHeader: func() {
 		r.addContentType("application/metalink4+xml")
-		r.addHeader("Cache-Control", "no-cache, no-transform")
+		r.addHeader("Cache-Control", cacheControl)
 		pieceLineLength := int64(len(fmt.Sprintf(pieceFormat, signing.Hash{})))
 		r.writeHeader(http.StatusOK, int64(len(header)+len(metalinkTrailer))+pieceCount*pieceLineLength)
 	}}
@@ -108,8 +111,7 @@ func formatMetalinkHeader(file File, mirrors []download.Mirror, pieceLength int6
 	fmt.Fprintf(&header, "%s<metalink xmlns=\"urn:ietf:params:xml:ns:metalink\">\n  <file name=\"%s\">\n", xml.Header, escapeXML(path.Base(file.Path)))
 	fmt.Fprintf(&header, "    <size>%d</size>\n    <hash type=\"sha-256\">%s</hash>\n", file.Object.Size, file.Object.SHA256)
 	for rank, index := range rand.Perm(len(mirrors)) {
-		mirrorURL := strings.TrimRight(mirrors[index].URL, "/") + "/blake3/" + file.Object.ID.String()
-		fmt.Fprintf(&header, "    <url priority=\"%d\">%s</url>\n", rank+1, escapeXML(mirrorURL))
+		fmt.Fprintf(&header, "    <url priority=\"%d\">%s</url>\n", rank+1, escapeXML(formatHashURL(mirrors[index], file)))
 	}
 	fmt.Fprintf(&header, "    <pieces length=\"%d\" type=\"sha-256\">\n", pieceLength)
 	return header.String()

@@ -43,6 +43,8 @@ func (e *netHTTPExchange) requestHeader(name string) string {
 	return strings.Join(e.request.Header[name], ", ")
 }
 
+func (*netHTTPExchange) getDate() time.Time { return time.Now() }
+
 func (e *netHTTPExchange) addHeader(name, value string) { e.writer.Header().Add(name, value) }
 
 func (e *netHTTPExchange) writeHeader(status int, contentLength int64) {

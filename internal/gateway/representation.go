@@ -8,7 +8,10 @@ import (
 	"time"
 )
 
-const binaryType = "application/octet-stream"
+const (
+	binaryType   = "application/octet-stream"
+	cacheControl = "no-cache, no-transform"
+)
 
 // passiveTypes holds the types that a browser displays without running script.
 // HTML, SVG, XML and JavaScript are absent on purpose: they would run on the
@@ -39,7 +42,8 @@ type representation struct {
 	legacyDigest string
 }
 
-func describeFile(file File, kind ReferenceKind) representation {
+// describeFile replaces a modification time after now with now, as RFC 9110, section 8.8.2.1, requires.
+func describeFile(file File, kind ReferenceKind, now time.Time) representation {
 	digest := base64.StdEncoding.EncodeToString(file.Object.SHA256[:])
 	described := representation{
 		entityTag:    `"` + file.Object.ID.String() + `"`,
@@ -53,8 +57,8 @@ func describeFile(file File, kind ReferenceKind) representation {
 	if passiveType, ok := passiveTypes[strings.ToLower(path.Ext(file.Path))]; ok {
 		described.contentType = passiveType
 	}
-	if modified := time.Unix(file.ModifiedUnix, 0).UTC(); file.ModifiedUnix != 0 && modified.Year() >= 1 && modified.Year() <= 9999 {
-		described.lastModified, described.modifiedUnix = modified.Format(http.TimeFormat), file.ModifiedUnix
+	if modified := time.Unix(min(file.ModifiedUnix, now.Unix()), 0).UTC(); file.ModifiedUnix != 0 && modified.Year() >= 1 {
+		described.lastModified, described.modifiedUnix = modified.Format(http.TimeFormat), modified.Unix()
 	}
 	return described
 }
@@ -63,7 +67,7 @@ func describeFile(file File, kind ReferenceKind) representation {
 // hash URL, because its file can be retired.
 func (d *representation) addValidators(r *request) {
 	r.addHeader("ETag", d.entityTag)
-	r.addHeader("Cache-Control", "no-cache, no-transform")
+	r.addHeader("Cache-Control", cacheControl)
 }
 
 func (d *representation) addHeaders(r *request, contentType string) {

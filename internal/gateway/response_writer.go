@@ -72,6 +72,8 @@ func (w *responseWriter) finishResponse() bool {
 	return w.err == nil && w.remainingBytes == 0
 }
 
+func (w *responseWriter) getDate() time.Time { return w.startedAt }
+
 func (w *responseWriter) addHeader(name, value string) {
 	w.pending = append(append(append(append(w.pending, name...), ": "...), value...), "\r\n"...)
 }

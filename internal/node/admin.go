@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/pprof"
-	"net/url"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -15,7 +14,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/publictls"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/textfile"
 )
 
@@ -100,10 +98,9 @@ func (n *node) registerMetrics(s *Services) {
 		}
 		return 0
 	})
-	publicURL, err := url.Parse(n.config.Public.URL)
-	if s.publicTLS == nil || err != nil {
+	if s.publicTLS.TLS == nil {
 		return
 	}
 	registerGauge("mirrormesh_tls_certificate_expiry_timestamp_seconds", "When the public TLS certificate expires; 0 if there is none yet.",
-		func() float64 { return float64(max(0, publictls.FindExpiry(s.publicTLS, publicURL.Hostname()).Unix())) })
+		func() float64 { return float64(max(0, s.publicTLS.FindExpiry().Unix())) })
 }

@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"crypto/tls"
 	"net"
 	"net/http"
 	"path/filepath"
@@ -31,6 +30,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/protocol"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/publictls"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/repairer"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transport"
@@ -54,7 +54,7 @@ type Services struct {
 	downloader *download.Downloader
 	gateway    *gateway.Gateway
 	metrics    *prometheus.Registry
-	publicTLS  *tls.Config
+	publicTLS  publictls.Source
 	storage    config.Storage
 	stop       context.CancelCauseFunc
 	stopping   <-chan struct{}
@@ -62,7 +62,7 @@ type Services struct {
 	tasks chan func(context.Context)
 }
 
-func (n *node) buildServices(store *ledger.Ledger, peerListener net.Listener, publicTLS *tls.Config) (*Services, error) {
+func (n *node) buildServices(store *ledger.Ledger, peerListener net.Listener, publicTLS publictls.Source) (*Services, error) {
 	s := &Services{ArchiveID: n.archive.ArchiveID, Ledger: store, metrics: prometheus.NewRegistry(), publicTLS: publicTLS, tasks: make(chan func(context.Context))}
 	if err := n.buildNetwork(s, peerListener); err != nil {
 		return nil, err
@@ -187,12 +187,12 @@ func (n *node) buildGateway(s *Services) (err error) {
 	s.gateway, err = gateway.New(gateway.Config{
 		Catalog:    ledgerCatalog,
 		Downloader: s.downloader, Local: s.Holdings, ServerID: n.key.Public(), PublicURL: n.config.Public.URL,
-		CacheBytes: int64(n.config.Cache.Size), Fallback: routes, TLS: s.publicTLS, Logger: n.logger, Metrics: s.metrics,
-		TrustedProxies: trustedProxies,
-		Audits:         &gateway.Audits{ArchiveID: s.ArchiveID, Interval: n.archive.Genesis.Policy.AuditInterval, FindOperator: ledgerCatalog.FindOperator},
+		CacheBytes: int64(n.config.Cache.Size), Fallback: routes, TLS: s.publicTLS.TLS, Logger: n.logger, Metrics: s.metrics,
+		TrustedProxies: trustedProxies, RedirectAtCap: n.config.Public.RedirectAtCap,
+		Audits: &gateway.Audits{ArchiveID: s.ArchiveID, Interval: n.archive.Genesis.Policy.AuditInterval, FindOperator: ledgerCatalog.FindOperator},
 		Bandwidth: bandwidth.New(bandwidth.Config{
 			BytesPerSecond: int64(n.config.Public.BytesPerSecond), BytesPerMonth: int64(n.config.Public.BytesPerMonth),
-			UsageFile: filepath.Join(n.config.DataDirectory, "bandwidth.json"), Logger: n.logger,
+			UsageFile: filepath.Join(n.config.DataDirectory, "bandwidth.json"), Logger: n.logger, Metrics: s.metrics,
 		}),
 	})
 	return err

@@ -13,6 +13,7 @@ import (
 	"net/url"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -26,20 +27,27 @@ import (
 // reloadInterval is the shortest time between two reads of the certificate files.
 const reloadInterval = 5 * time.Second
 
-// New returns the TLS configuration for public, or nil for plain HTTP. ACME state is kept under
+// Source supplies the public listener's certificate. The zero value stands for plain HTTP.
+type Source struct {
+	TLS *tls.Config
+	// FindExpiry returns when the current certificate expires, or the zero time if there is none yet.
+	FindExpiry func() time.Time
+}
+
+// New returns the source that public configures. ACME state is kept under
 // dataDirectory, and renewal runs until ctx ends.
-func New(ctx context.Context, public config.Public, dataDirectory string, logger *slog.Logger) (*tls.Config, error) {
+func New(ctx context.Context, public config.Public, dataDirectory string, logger *slog.Logger) (Source, error) {
 	switch {
 	case public.CertificateFile != "":
 		files := &certificateFiles{certificatePath: public.CertificateFile, keyPath: public.KeyFile, logger: logger}
 		if _, err := files.getCertificate(nil); err != nil {
-			return nil, err
+			return Source{}, err
 		}
-		return &tls.Config{MinVersion: tls.VersionTLS12, NextProtos: []string{"http/1.1"}, GetCertificate: files.getCertificate}, nil
+		return Source{&tls.Config{MinVersion: tls.VersionTLS12, NextProtos: []string{"http/1.1"}, GetCertificate: files.getCertificate}, files.findExpiry}, nil
 	case public.ACMEDirectory != "":
 		return manageWithACME(ctx, public, filepath.Join(dataDirectory, "acme"), logger)
 	default:
-		return nil, nil
+		return Source{}, nil
 	}
 }
 
@@ -71,11 +79,16 @@ func (f *certificateFiles) getCertificate(*tls.ClientHelloInfo) (*tls.Certificat
 	return f.certificate, nil
 }
 
+func (f *certificateFiles) findExpiry() time.Time {
+	certificate, _ := f.getCertificate(nil) // It fails only before the first load, which New has made.
+	return certificate.Leaf.NotAfter
+}
+
 // manageWithACME uses the TLS-ALPN challenge, so the public port is the only one that must be open.
-func manageWithACME(ctx context.Context, public config.Public, storageDirectory string, logger *slog.Logger) (*tls.Config, error) {
+func manageWithACME(ctx context.Context, public config.Public, storageDirectory string, logger *slog.Logger) (Source, error) {
 	publicURL, err := url.Parse(public.URL)
 	if err != nil {
-		return nil, err
+		return Source{}, err
 	}
 	warnings := zapcore.AddSync(slog.NewLogLogger(logger.Handler(), slog.LevelWarn).Writer())
 	acmeLogger := zap.New(zapcore.NewCore(zapcore.NewConsoleEncoder(zapcore.EncoderConfig{MessageKey: "message"}), warnings, zapcore.WarnLevel))
@@ -93,11 +106,19 @@ func manageWithACME(ctx context.Context, public config.Public, storageDirectory 
 		DisableHTTPChallenge: true, AltTLSALPNPort: parseListenPort(public.Listen), Logger: acmeLogger,
 	})}
 	if err := manager.ManageAsync(ctx, []string{publicURL.Hostname()}); err != nil {
-		return nil, fmt.Errorf("manage the certificate of %s: %w", publicURL.Hostname(), err)
+		return Source{}, fmt.Errorf("manage the certificate of %s: %w", publicURL.Hostname(), err)
 	}
 	tlsConfig := manager.TLSConfig()
 	tlsConfig.NextProtos = append([]string{"http/1.1"}, tlsConfig.NextProtos...)
-	return tlsConfig, nil
+	// CertMagic's GetCertificate needs a real connection, so the expiry comes from its cache.
+	return Source{tlsConfig, func() (expiry time.Time) {
+		for _, certificate := range cache.AllMatchingCertificates(strings.ToLower(publicURL.Hostname())) {
+			if certificate.Leaf.NotAfter.After(expiry) {
+				expiry = certificate.Leaf.NotAfter
+			}
+		}
+		return expiry
+	}}, nil
 }
 
 // parseListenPort returns the port of a validated listen address.
@@ -105,13 +126,4 @@ func parseListenPort(address string) int {
 	_, text, _ := net.SplitHostPort(address)
 	port, _ := strconv.Atoi(text)
 	return port
-}
-
-// FindExpiry returns when the certificate that tlsConfig serves for host expires, or the zero time if it has none yet.
-func FindExpiry(tlsConfig *tls.Config, host string) time.Time {
-	certificate, err := tlsConfig.GetCertificate(&tls.ClientHelloInfo{ServerName: host})
-	if err != nil || certificate == nil || certificate.Leaf == nil {
-		return time.Time{}
-	}
-	return certificate.Leaf.NotAfter
 }

@@ -44,6 +44,7 @@ func TestEveryAlertUsesMetricsThatExist(t *testing.T) {
 	m.environment = []string{"SSL_CERT_FILE=" + m.createAuthority()}
 	m.issueCertificate(90)
 	m.editConfig(m.configureTLSFiles)
+	m.editConfig(func(settings *config.Config) { settings.Public.BytesPerMonth = 1 << 40 })
 	m.startServer()
 	m.waitForState("verified")
 	rulesFile := resolveRepositoryPath(t, "packaging/alerts.yml")
