@@ -43,7 +43,8 @@ The epoch is verified. The rest is the report of one server: choose it with
 }
 
 func printEpochStatus(output io.Writer, status client.Status) {
-	printLine(output, "Archive\t%s (%.16s)", escapeText(status.Archive), status.ArchiveID)
+	// The ID is that of the archive file. It precedes all text from the server, and is whole, because readers compare it.
+	printLine(output, "Archive ID\t%s\nArchive\t%s", status.ArchiveID, escapeText(status.Archive))
 	if status.Epoch == 0 {
 		printLine(output, "Epoch\t0, the genesis")
 	} else {
