@@ -63,6 +63,19 @@ func NewRoster(members *membership.Membership, policy membership.Policy, isAvail
 	return roster
 }
 
+// listChangedOperators marks the operators whose available servers differ from those in previous, a
+// roster of the same membership. It returns nil if the available operators differ, since every draw may then change.
+func (r *Roster) listChangedOperators(previous *Roster) []bool {
+	if !slices.Equal(r.operators, previous.operators) {
+		return nil
+	}
+	changed := make([]bool, len(r.servers))
+	for operator, servers := range r.servers {
+		changed[operator] = !slices.Equal(servers, previous.servers[operator])
+	}
+	return changed
+}
+
 func (r *Roster) findOperator(server int) int {
 	return r.merged[r.members.Servers[server].OperatorIndex]
 }

@@ -42,6 +42,8 @@ type Tracker struct {
 	// window is the rotation window of the seats, which are recomputed if hasStaleSeats.
 	window        int64
 	hasStaleSeats bool
+	// roster is that of the seats. It is nil if more than the available servers has changed since.
+	roster *Roster
 	seatVersion   uint64
 	updatedAt     time.Time
 }
@@ -71,7 +73,7 @@ func (t *Tracker) SetMembers(members *membership.Membership) {
 	if members == t.members {
 		return
 	}
-	t.members, t.hasStaleSeats = members, true
+	t.members, t.hasStaleSeats, t.roster = members, true, nil
 	t.holderOperators = mergeOperators(members, t.policy.HolderTarget(members.StoringOperatorCount()))
 	t.records = append(t.records, make([]record, len(members.Servers)-len(t.records))...)
 	t.reviewAll()
@@ -118,10 +120,22 @@ func (t *Tracker) ObserveAttestation(verified attestation.Verified, now time.Tim
 			before := *s
 			s.recordVerdict(verdict, statement.Time())
 			if !target.hasCurrentMajority || s.outcome != attestation.OutcomePass || before.outcome != s.outcome ||
-				s.digest != before.digest || s.epoch != before.epoch || s.verdictAt.Before(before.verdictAt) {
+				s.digest != before.digest || s.verdictAt.Before(before.verdictAt) {
 				target.reviewAt = time.Time{}
+			} else if s.epoch != before.epoch {
+				t.scheduleEpochReview(target, now)
 			}
 		}
+	}
+}
+
+// scheduleEpochReview follows a pass that only covers newer files. Under steady publishing every
+// pass does, so a large mesh reviews a server once for several of them.
+func (t *Tracker) scheduleEpochReview(r *record, now time.Time) {
+	if !t.snapshot.IsLargeMesh() {
+		r.reviewAt = time.Time{}
+	} else if deadline := now.Add(t.policy.AttestationMinInterval); deadline.Before(r.reviewAt) {
+		r.reviewAt = deadline
 	}
 }
 
@@ -137,7 +151,7 @@ func (r *record) findSeat(auditor int) int {
 // Exclude records that the caller has verified evidence against key.
 func (t *Tracker) Exclude(key signing.PublicKey) {
 	if r, _ := t.touchRecord(key); r != nil {
-		r.hasEvidence, t.hasStaleSeats = true, true
+		r.hasEvidence, t.hasStaleSeats, t.roster = true, true, nil
 	}
 }
 
@@ -217,17 +231,26 @@ func (t *Tracker) updateSeats(now time.Time) {
 	roster := NewRoster(t.members, t.policy, func(server int) bool { return t.records[server].isAvailable })
 	// A node that starts just after a rotation needs the outgoing auditors too.
 	if previous := ComputeWindow(t.policy, now.Add(-t.policy.PassLifetime)); t.seatVersion == 0 && previous != window {
-		t.assignSeats(roster, previous, now)
+		t.assignSeats(roster, previous, nil, now)
 	}
-	t.assignSeats(roster, window, now)
-	t.window, t.hasStaleSeats = window, false
+	var changedOperators []bool
+	if t.roster != nil && window == t.window {
+		changedOperators = roster.listChangedOperators(t.roster)
+	}
+	t.assignSeats(roster, window, changedOperators, now)
+	t.window, t.hasStaleSeats, t.roster = window, false, roster
 	t.seatVersion++
 }
 
-func (t *Tracker) assignSeats(roster *Roster, window int64, now time.Time) {
+// assignSeats recomputes the auditors of each server that has a seat of one of changedOperators,
+// or of every server if that is nil.
+func (t *Tracker) assignSeats(roster *Roster, window int64, changedOperators []bool, now time.Time) {
 	var auditors []int
 	for target := range t.records {
 		r := &t.records[target]
+		if changedOperators != nil && !r.hasSeatOf(changedOperators) {
+			continue
+		}
 		auditors = auditors[:0]
 		if t.members.Servers[target].State == membership.ServerActive && !r.hasEvidence {
 			auditors = roster.AppendAuditors(auditors, target, window)
@@ -242,6 +265,15 @@ func (t *Tracker) assignSeats(roster *Roster, window int64, now time.Time) {
 			t.replaceSeats(roster, target, auditors, now)
 		}
 	}
+}
+
+func (r *record) hasSeatOf(operators []bool) bool {
+	for index := range r.seats {
+		if operators[r.seats[index].operator] {
+			return true
+		}
+	}
+	return false
 }
 
 func (t *Tracker) replaceSeats(roster *Roster, target int, auditors []int, now time.Time) {
