@@ -9,7 +9,6 @@ package audit
 import (
 	"math/bits"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/attestation"
@@ -74,36 +73,6 @@ type Snapshot struct {
 	blocks    []*claimBlock
 }
 
-const (
-	// blockSize servers share one word for each bucket of shards.
-	blockSize = 64
-	// maxBucketBits bounds a block's index at 128 KiB.
-	maxBucketBits = 14
-)
-
-// claimBlock indexes the claimed shards of blockSize consecutive servers. Snapshots share it
-// until one of those servers claims other shards, and it is built on first use.
-type claimBlock struct {
-	shards [blockSize]attestation.ShardSet
-	once   sync.Once
-	masks  []uint64
-}
-
-func (b *claimBlock) findClaimants(shard uint32, shardBits int) uint64 {
-	shift := max(shardBits-maxBucketBits, 0)
-	b.once.Do(func() {
-		b.masks = make([]uint64, 1<<(shardBits-shift))
-		for offset, shards := range b.shards {
-			for claimed := range shards.All() {
-				if bucket := int(claimed >> shift); bucket < len(b.masks) {
-					b.masks[bucket] |= 1 << offset
-				}
-			}
-		}
-	})
-	return b.masks[shard>>shift]
-}
-
 // NewSnapshot returns a snapshot that owns servers. A [Tracker] is the source of a node's snapshots.
 func NewSnapshot(now time.Time, members *membership.Membership, shardBits int, servers []*ServerStatus) *Snapshot {
 	return (&Snapshot{shardBits: shardBits}).derive(now, members, servers, 1)
@@ -119,11 +88,11 @@ func (s *Snapshot) derive(now time.Time, members *membership.Membership, servers
 			next.blocks = append(next.blocks, s.blocks[start/blockSize])
 			continue
 		}
-		block := new(claimBlock)
-		for offset, status := range current {
-			block.shards[offset] = status.Claimed.Shards
+		var previous *claimBlock
+		if start < len(s.Servers) {
+			previous = s.blocks[start/blockSize]
 		}
-		next.blocks = append(next.blocks, block)
+		next.blocks = append(next.blocks, newClaimBlock(current, previous))
 	}
 	return next
 }
