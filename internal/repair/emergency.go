@@ -25,10 +25,13 @@ func (p *Planner) checkEmergency(v *view, window shardWindow) (holderCount int, 
 	if !p.isFilled[shard] || p.isInGracePeriod(shard, v.Now) {
 		return 0, false
 	}
+	state := p.emergencies[shard]
+	if _, isLagging := p.auditLags[shard]; state == nil && !isLagging && v.isAboveThreshold(window) {
+		return 0, false
+	}
 	summary := v.Summarize(shard)
 	var buffer [32]*audit.ServerStatus
 	holders := p.appendCountedHolders(buffer[:0], v, window)
-	state := p.emergencies[shard]
 	switch {
 	case summary.FileCount == 0 || len(holders) >= v.target:
 		delete(p.emergencies, shard)

@@ -51,6 +51,20 @@ func (v *view) appendHolders(holders []*audit.ServerStatus, window shardWindow, 
 	return holders, missingCounts
 }
 
+// isAboveThreshold reports whether more than the threshold of the window's servers are audited
+// holders of the whole shard. It reads only as many as it needs, which settles most shards.
+func (v *view) isAboveThreshold(window shardWindow) bool {
+	holders, epoch := holderSet{view: v}, v.getRequiredEpoch(window.shard)
+	for _, index := range window.servers {
+		server := v.servers[index]
+		isHolder := server.State == audit.Verified && covers(&server.Audited, window.shard, epoch) && len(v.listMissing(&server.Audited, window.shard)) == 0
+		if isHolder && holders.add(server) && holders.count() > v.threshold {
+			return true
+		}
+	}
+	return false
+}
+
 // appendFewestHolders appends the holders of the shard's file that has the fewest.
 func (v *view) appendFewestHolders(holders []*audit.ServerStatus, window shardWindow, epoch uint64, selectInventory inventorySelector) []*audit.ServerStatus {
 	holders, missingCounts := v.appendHolders(holders, window, epoch, selectInventory)

@@ -8,6 +8,8 @@
 package repair
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -60,6 +62,8 @@ type Planner struct {
 	windows []shardWindow
 	table   *placement.Table
 	usable  []bool
+	// scannedAt is when windows was computed.
+	scannedAt time.Time
 
 	auditLags   map[uint32]auditLag
 	emergencies map[uint32]*emergency
@@ -102,7 +106,7 @@ func (p *Planner) Plan(input Input) Plan {
 		p.plan = plan
 		return plan
 	}
-	p.updateWindows(v)
+	isPostponed := p.updateWindows(v)
 	var assigned []uint32
 	for _, window := range p.windows {
 		isAssigned := v.isAssigned(window)
@@ -114,7 +118,7 @@ func (p *Planner) Plan(input Input) Plan {
 		}
 	}
 	plan.Assigned = attestation.NewShardSet(assigned...)
-	p.plan, p.hadTimers = plan, len(p.filledAt)+len(p.auditLags)+len(p.emergencies) > 0
+	p.plan, p.hadTimers = plan, isPostponed || len(p.filledAt)+len(p.auditLags)+len(p.emergencies) > 0
 	return plan
 }
 
@@ -156,23 +160,33 @@ func (p *Planner) isStarting(now time.Time) bool {
 	return now.Sub(p.startedAt) < p.policy.StartGracePeriod
 }
 
-// updateWindows scans all shards, but only when the membership or a server's state changed.
-func (p *Planner) updateWindows(v *view) {
+// updateWindows scans all shards, but only when the membership or a server's state changed. In a
+// large mesh some state always has, so it postpones a scan until Policy.RepairStartTimeout after the
+// last. That delays only the servers of extended windows.
+func (p *Planner) updateWindows(v *view) (isPostponed bool) {
 	// A server that cannot accept a shard, or has just started, has no use for extended windows.
 	var usable []bool
 	if isUsable(v.self) && !p.isStarting(v.Now) {
 		usable = v.listUsable()
 	}
 	if p.table == v.table && slices.Equal(p.usable, usable) {
-		return
+		return false
 	}
-	p.table, p.usable, p.windows = v.table, usable, p.windows[:0]
+	if p.table == v.table && v.Snapshot.IsLargeMesh() && v.Now.Sub(p.scannedAt) < p.policy.RepairStartTimeout {
+		return true
+	}
+	p.table, p.usable, p.windows, p.scannedAt = v.table, usable, p.windows[:0], v.Now
 	for shard := range uint32(p.policy.ShardCount()) {
 		if servers := v.findWindow(shard, usable); slices.Contains(servers, placement.ServerIndex(v.self.Index)) {
 			p.windows = append(p.windows, shardWindow{shard, servers})
-		} else if len(p.emergencies)+len(p.auditLags) > 0 {
-			delete(p.emergencies, shard)
-			delete(p.auditLags, shard)
 		}
 	}
+	maps.DeleteFunc(p.emergencies, func(shard uint32, _ *emergency) bool { return !p.hasWindow(shard) })
+	maps.DeleteFunc(p.auditLags, func(shard uint32, _ auditLag) bool { return !p.hasWindow(shard) })
+	return false
+}
+
+func (p *Planner) hasWindow(shard uint32) bool {
+	_, found := slices.BinarySearchFunc(p.windows, shard, func(window shardWindow, shard uint32) int { return cmp.Compare(window.shard, shard) })
+	return found
 }
