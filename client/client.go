@@ -13,6 +13,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/download"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
@@ -65,6 +67,7 @@ type Client struct {
 	holders    atomic.Pointer[holderMap]
 	members    atomic.Pointer[membership.Membership]
 	refresher  refresher
+	lookups    *semaphore.Weighted
 	// falseClaims holds the time of each mirror's last false claim that a path had changed.
 	falseClaims sync.Map
 
@@ -100,7 +103,7 @@ func New(archive *Archive, options Options) (*Client, error) {
 		archiveID: archive.file.ArchiveID, genesis: archive.file.Genesis,
 		httpClient: newHTTPClient(options.TLS), servers: servers,
 		epochs: newEpochTracker(archive.file.ArchiveID, archive.file.Checkpoint, options.StateDirectory),
-		pages:  newPageCache(options.CacheBytes),
+		pages:  newPageCache(options.CacheBytes), lookups: semaphore.NewWeighted(maxConcurrentLookupCount),
 	}
 	c.members.Store(c.genesis.Members)
 	c.lifetime, c.cancel = context.WithCancel(context.Background())

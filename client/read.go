@@ -47,12 +47,9 @@ func (c *Client) Read(ctx context.Context, reference string, options ReadOptions
 		return ReadResult{}, err
 	}
 	c.scheduleRefresh()
-	resolved, ok := c.resolveLocally(target)
-	// No holder confirms a read of no bytes, or a refusal of its range.
-	if !ok || options.Epoch != 0 || options.Range.Offset >= resolved.file.Size {
-		if resolved, err = c.resolveRemotely(ctx, target, options.Epoch, c.holders.Load() == nil); err != nil {
-			return ReadResult{}, err
-		}
+	resolved, err := c.resolveForRead(ctx, target, options)
+	if err != nil {
+		return ReadResult{}, err
 	}
 	for resolutionCount := 1; ; resolutionCount++ {
 		confirmPath := target.path != "" && resolutionCount < maxResolutionCount

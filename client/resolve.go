@@ -80,6 +80,33 @@ func (c *Client) resolveLocally(target target) (resolution, bool) {
 	return resolution{file: newFile(entry), epoch: header.Epoch}, true
 }
 
+// maxConcurrentLookupCount bounds the lookups of a client's reads. Past it a read waits, and often
+// finds its page cached by then. Without it, a backlog opens a connection for each waiting read.
+const maxConcurrentLookupCount = 128
+
+// resolveForRead returns the file of target from the cache if it can, and otherwise from a server.
+func (c *Client) resolveForRead(ctx context.Context, target target, options ReadOptions) (resolution, error) {
+	resolveCached := func() (resolution, bool) {
+		resolved, ok := c.resolveLocally(target)
+		// No holder confirms a read of no bytes, or a refusal of its range.
+		return resolved, ok && options.Epoch == 0 && options.Range.Offset < resolved.file.Size
+	}
+	if resolved, ok := resolveCached(); ok {
+		return resolved, nil
+	}
+	if !c.lookups.TryAcquire(1) {
+		if err := c.lookups.Acquire(ctx, 1); err != nil {
+			return resolution{}, fmt.Errorf("resolve %s: %w", target, err)
+		}
+		if resolved, ok := resolveCached(); ok {
+			c.lookups.Release(1)
+			return resolved, nil
+		}
+	}
+	defer c.lookups.Release(1)
+	return c.resolveRemotely(ctx, target, options.Epoch, c.holders.Load() == nil)
+}
+
 // resolveRemotely asks one server, and several operators unless its answer is a live, fresh file.
 func (c *Client) resolveRemotely(ctx context.Context, target target, epoch uint64, withMirrors bool) (resolution, error) {
 	if !c.isConfirmed() {
