@@ -43,9 +43,9 @@ type Tracker struct {
 	window        int64
 	hasStaleSeats bool
 	// roster is that of the seats. It is nil if more than the available servers has changed since.
-	roster *Roster
-	seatVersion   uint64
-	updatedAt     time.Time
+	roster      *Roster
+	seatVersion uint64
+	updatedAt   time.Time
 }
 
 // NewTracker returns a tracker that has seen no attestation.
