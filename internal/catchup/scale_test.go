@@ -26,8 +26,9 @@ import (
 )
 
 var (
-	scaleFileCount = flag.Int("file-count", 100_000, "the number of files in the manifest of BenchmarkScale")
-	scaleDirectory = flag.String("source-directory", "", "keeps the source ledger of BenchmarkScale for later runs")
+	scaleFileCount     = flag.Int("file-count", 100_000, "the number of files in the manifest of BenchmarkScale")
+	scaleOperatorCount = flag.Int("operator-count", 150, "the number of voting operators of BenchmarkScale, with four servers each")
+	scaleDirectory     = flag.String("source-directory", "", "keeps the source ledger of BenchmarkScale for later runs")
 )
 
 // makeScalePath returns a path of about 60 bytes. Consecutive indexes are adjacent in the manifest.
@@ -86,18 +87,23 @@ func measure(b *testing.B, name string, count int, run func(index int)) {
 		(measureCPU()-cpu)/time.Duration(count), (readProcessCounter(b, "io", "wchar")-written)/1000/float64(count))
 }
 
-// BenchmarkScale prints the costs of a ledger with 150 voters on disk. Run it with -benchtime 1x.
+// BenchmarkScale prints the costs of a ledger on disk. Run it with -benchtime 1x.
 // The source and the follower share the process, so a sync's CPU time and memory include both.
 func BenchmarkScale(b *testing.B) {
-	archive, directory := membershiptest.New(150, 600), filepath.Join(b.TempDir(), "follower")
+	archive, directory := membershiptest.New(*scaleOperatorCount, 4**scaleOperatorCount), filepath.Join(b.TempDir(), "follower")
 	source := ledgertest.OpenDirectory(b, archive, cmp.Or(*scaleDirectory, filepath.Join(b.TempDir(), "source")), ledger.Options{})
 	if source.Current().Header.Epoch == 0 {
-		measure(b, "build and commit 5,000 adds", *scaleFileCount/changeset.MaxOperationCount, func(epoch int) {
-			operations := make([]changeset.Operation, changeset.MaxOperationCount)
-			for index := range operations {
-				operations[index] = makeScaleAdd(makeScalePath(epoch*len(operations) + index))
+		const changeCount = 5 // As many as fit a set.
+		measure(b, "build and commit 25,000 adds", *scaleFileCount/changeset.MaxOperationCount/changeCount, func(epoch int) {
+			changes := make([]changeset.Change, changeCount)
+			for changeIndex := range changes {
+				operations := make([]changeset.Operation, changeset.MaxOperationCount)
+				for index := range operations {
+					operations[index] = makeScaleAdd(makeScalePath((epoch*changeCount+changeIndex)*len(operations) + index))
+				}
+				changes[changeIndex] = changesettest.Sign(archive, operations...)
 			}
-			source.Apply(operations...)
+			source.Advance(changes...)
 		})
 	}
 	mesh, follower := newMesh(b), ledgertest.OpenDirectory(b, archive, directory, ledger.Options{})
