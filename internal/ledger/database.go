@@ -19,6 +19,7 @@ import (
 type database struct {
 	pebble     *pebble.DB
 	options    *pebble.Options
+	cache      *blockCache
 	directory  string
 	fileSystem *failStopFS
 	failure    *failure
@@ -71,6 +72,7 @@ func (d *database) close() (err error) {
 		if closeErr := d.pebble.Close(); d.failure.get() == nil {
 			err = closeErr
 		}
+		d.cache.close()
 	})
 	return err
 }
@@ -199,6 +201,9 @@ func (d *database) write(durability *pebble.WriteOptions, fill func(batch) error
 		}
 		writes := d.pebble.NewBatch()
 		err := fill(batch{writes})
+		if writes.Len() > memtableBytes/4 {
+			d.cache.expand()
+		}
 		if err == nil {
 			err = d.sequence.commit(batch{writes}, func() error { return writes.Commit(durability) })
 		}

@@ -35,12 +35,12 @@ func (l pebbleLogger) Fatalf(format string, arguments ...any) {
 }
 
 // newPebbleOptions is sized for many servers on one machine. See journal/ledger-storage.md.
-func newPebbleOptions(fileSystem *failStopFS, cacheBytes int64) *pebble.Options {
+func newPebbleOptions(fileSystem *failStopFS, cache *blockCache) *pebble.Options {
 	options := &pebble.Options{
 		FS:                    fileSystem,
 		Logger:                pebbleLogger{fileSystem.logger, fileSystem.failure},
 		FormatMajorVersion:    pebble.FormatValueSeparation,
-		CacheSize:             cacheBytes + 2*memtableBytes, // Pebble reserves its memtables from the cache.
+		Cache:                 cache.Cache,
 		MemTableSize:          memtableBytes,
 		L0CompactionThreshold: 4,
 		L0StopWritesThreshold: 64,
@@ -89,10 +89,12 @@ func openPebble(directory string, options Options, isReadOnly bool) (*database, 
 	db := &database{directory: directory, failure: &failure{notification: make(chan error, 1)}}
 	db.fileSystem = &failStopFS{FS: options.FileSystem, failure: db.failure, logger: options.Logger}
 	_ = db.fileSystem.RemoveAll(db.fileSystem.PathJoin(directory, rebuildDirectoryName)) // A rebuild overwrites what remains.
-	db.options = newPebbleOptions(db.fileSystem, options.CacheBytes/2)
+	db.cache = newBlockCache(options.CacheBytes/2 + 2*memtableBytes)                     // Pebble reserves its memtables from the cache.
+	db.options = newPebbleOptions(db.fileSystem, db.cache)
 	db.options.ReadOnly = isReadOnly
 	var err error
 	if db.pebble, err = pebble.Open(directory, db.options); err != nil {
+		db.cache.close()
 		return nil, cmp.Or(db.failure.get(), classifyReadError(err))
 	}
 	if err := db.sequence.load(db); err != nil {
