@@ -12,12 +12,8 @@ import (
 
 // checkFiles judges change against the parent epoch alone, and returns its operations.
 func (s State) checkFiles(change *FileChange) ([]Operation, error) {
-	if publisher := change.Publication.Signer; !s.Members.IsPublisher(publisher) {
-		return nil, reject(CodeUnauthorized, "", "key %s is not a publisher of this archive", publisher)
-	}
-	var batch signing.Batch
-	if change.Publication.AddTo(&batch, s.ArchiveID); batch.Verify() != nil {
-		return nil, reject(CodeInvalid, "", "the signature of publisher %s is invalid for archive %s", change.Publication.Signer, s.ArchiveID)
+	if err := s.checkPublisher(change); err != nil {
+		return nil, err
 	}
 	publication, err := change.decodePublication()
 	if err != nil {
@@ -38,6 +34,17 @@ func (s State) checkFiles(change *FileChange) ([]Operation, error) {
 		return nil, err
 	}
 	return operations, s.checkAdditions(operations)
+}
+
+func (s State) checkPublisher(change *FileChange) error {
+	if publisher := change.Publication.Signer; !s.Members.IsPublisher(publisher) {
+		return reject(CodeUnauthorized, "", "key %s is not a publisher of this archive", publisher)
+	}
+	var batch signing.Batch
+	if change.Publication.AddTo(&batch, s.ArchiveID); batch.Verify() != nil {
+		return reject(CodeInvalid, "", "the signature of publisher %s is invalid for archive %s", change.Publication.Signer, s.ArchiveID)
+	}
+	return nil
 }
 
 // checkPriors compares each operation's Prior with the manifest. If they differ only because

@@ -55,6 +55,12 @@ func (l *Ledger) CheckChange(change changeset.Change) error {
 	return l.checkMissingPage(state, l.newRules(state).Check(change))
 }
 
+// ScreenChange is [Ledger.CheckChange] with the cheaper test of [changeset.State.Screen].
+func (l *Ledger) ScreenChange(change changeset.Change) error {
+	state := l.Current()
+	return l.checkMissingPage(state, l.newRules(state).Screen(change))
+}
+
 // Proposal is a candidate for the next epoch.
 type Proposal struct {
 	Header certificate.Header

@@ -97,7 +97,12 @@ func (s *Service) handleSubmit(ctx context.Context, from signing.PublicKey, data
 		defer cancel()
 		_ = s.config.Ledger.WaitForEpoch(waitCtx, request.Epoch) // The check below decides.
 	}
-	if err := s.config.Ledger.CheckChange(request.Change); err != nil {
+	// Every proposer receives every waiting change, and checks in full only those that it proposes.
+	check := s.config.Ledger.CheckChange
+	if len(data) > epoch.MaxInlineBytes {
+		check = s.config.Ledger.ScreenChange
+	}
+	if err := check(request.Change); err != nil {
 		return nil, err
 	}
 	members := s.config.Ledger.Current().Members

@@ -72,6 +72,22 @@ func (s *Service) admitChange(ctx context.Context, entry *poolEntry) (epoch.Posi
 	return position, err
 }
 
+// removeCertifiedChanges drops the large changes that the epochs after s.parent, up to newestEpoch,
+// certified. They are the oldest of the pool, so they would displace pending ones from a proposal.
+func (s *Service) removeCertifiedChanges(newestEpoch uint64) {
+	if s.pool.total.byteCount <= epoch.MaxInlineBytes {
+		return
+	}
+	isCertified := map[signing.Hash]bool{}
+	for number := newestEpoch; number > s.parent.Header.Epoch && number+entryEpochCount > newestEpoch; number-- {
+		set, _ := s.config.Ledger.ChangeSet(number) // Without the set, BuildProposal finds them.
+		for _, change := range set {
+			isCertified[change.Hash()] = true
+		}
+	}
+	s.pool.removeIf(func(entry *poolEntry) bool { return isCertified[entry.hash] })
+}
+
 func (s *Service) isRejected(entry *poolEntry) bool {
 	rejection, ok := errors.AsType[*changeset.Rejection](s.config.Ledger.CheckChange(entry.change))
 	return ok && rejection.Code != changeset.CodeDeferred

@@ -27,7 +27,7 @@ const (
 // ErrBusy is wrapped by the error for a change that a full pool or too many requests keep out.
 var ErrBusy = errors.New("too many pending changes")
 
-// poolEntry is a change that was valid when it arrived.
+// poolEntry is a change that passed its check when it arrived.
 type poolEntry struct {
 	change     changeset.Change
 	hash       signing.Hash
@@ -44,12 +44,12 @@ type poolEntry struct {
 }
 
 func newPoolEntry(change changeset.Change, byteCount int, submitter signing.PublicKey, operatorIndex int) *poolEntry {
-	var publication changeset.Publication
+	var lastValidEpoch uint64
 	if change.Files != nil {
-		publication, _ = change.Files.Publication.DecodeUnverified() // The caller has checked the change.
+		lastValidEpoch = change.Files.GetLastValidEpoch() // The caller has checked the signature.
 	}
 	return &poolEntry{
-		lastValidEpoch: publication.LastValidEpoch, change: change, hash: change.Hash(), byteCount: byteCount,
+		lastValidEpoch: lastValidEpoch, change: change, hash: change.Hash(), byteCount: byteCount,
 		submitters: []signing.PublicKey{submitter}, operatorIndex: operatorIndex,
 	}
 }

@@ -210,6 +210,7 @@ func (s *Service) followLedger() {
 		if s.parent == nil {
 			age = s.config.Now().Sub(current.Header.Time())
 		}
+		s.removeCertifiedChanges(current.Header.Epoch)
 		s.parent, s.watchdog = current, watchdog{deadline: epoch.Never, followsWake: s.watchdog.wakeCount > 0}
 		s.pool.removeExpired(current.Header.Epoch)
 		s.pool.removeIf(func(entry *poolEntry) bool { return entry.isLocal && s.isRejected(entry) })
