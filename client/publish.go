@@ -5,10 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/content"
@@ -17,9 +16,6 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/textfile"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/trustfile"
 )
-
-// concurrentBatchCount lets hashing, uploading and certifying of consecutive batches overlap.
-const concurrentBatchCount = 4
 
 // ErrConflict means that a path exists with other content, or would be both a file and a directory.
 var ErrConflict = errors.New("conflict")
@@ -126,18 +122,15 @@ func (p *Publisher) Publish(ctx context.Context, files []SourceFile, options Pub
 			pending = append(pending, &plan[index])
 		}
 	}
-	group, groupContext := errgroup.WithContext(ctx)
-	group.SetLimit(concurrentBatchCount)
-	for batch := range splitBatches(pending, func(file *plannedFile) (int, int64) { return len(file.Path), file.Size }) {
-		group.Go(func() error {
-			err := p.saveBatch(groupContext, batch)
-			if err == nil {
-				reportProgress(batch...)
-			}
-			return err
-		})
-	}
-	if err := group.Wait(); err != nil {
+	batches := slices.Collect(splitBatches(pending, func(file *plannedFile) (int, int64) { return len(file.Path), file.Size }))
+	err = runBatches(ctx, len(batches), p.Timeout/4, func(ctx context.Context, index int) error {
+		err := p.saveBatch(ctx, batches[index])
+		if err == nil {
+			reportProgress(batches[index]...)
+		}
+		return err
+	})
+	if err != nil {
 		return PublishResult{}, err
 	}
 	result := PublishResult{Epoch: p.client.Epoch(), Files: make([]PublishedFile, len(plan))}

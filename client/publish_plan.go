@@ -49,7 +49,7 @@ func (p *Publisher) planPublication(ctx context.Context, files []SourceFile, all
 		return nil, err
 	}
 	checks, checkContext := errgroup.WithContext(ctx)
-	checks.SetLimit(concurrentBatchCount)
+	checks.SetLimit(maxBatchWindow)
 	checks.Go(func() error { return p.checkDirectories(checkContext, directories) })
 	plan := make([]plannedFile, len(files))
 	for index, file := range files {
