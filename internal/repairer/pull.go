@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -98,7 +99,12 @@ func (p *puller) prefetchObjects(objects []content.Object) {
 		if p.window.Acquire(p.ctx, countWindowBytes(object)) != nil {
 			return
 		}
+		releaseSlot, err := p.service.pacer.acquireSlot(p.ctx)
+		if err != nil {
+			return
+		}
 		p.goroutines.Go(func() {
+			defer releaseSlot()
 			buffer := bytes.NewBuffer(make([]byte, 0, object.Size))
 			err := p.fetch(object, buffer)
 			result <- prefetch{buffer.Bytes(), err}
@@ -146,6 +152,7 @@ func (p *puller) fetch(object content.Object, output io.Writer) error {
 		isPreferred := source.isClaimant && server.State == audit.Verified && !server.Claimed.IsMissing(object.ID)
 		mirrors[index] = download.Mirror{ID: server.Key, Operator: server.OperatorIndex, URL: server.PublicURL, Verified: isPreferred}
 	}
+	startTime := time.Now()
 	result, err := s.config.Downloader.Read(p.ctx, download.Request{Object: object, Mirrors: mirrors}, output)
 	s.metrics.fetchedBytes.Add(float64(result.ByteCount))
 	if err != nil {
@@ -155,6 +162,7 @@ func (p *puller) fetch(object content.Object, output io.Writer) error {
 		return err
 	}
 	s.metrics.fetchedObjects.Inc()
+	s.pacer.recordFetch(result.Mirror.ID, object.Size, time.Since(startTime))
 	return nil
 }
 
