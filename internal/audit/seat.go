@@ -127,16 +127,33 @@ func (r *record) computeAudited(votes *tally) attestation.Inventory {
 	slices.SortFunc(sampled, func(a, b *seat) int { return cmp.Compare(b.sampledEpoch, a.sampledEpoch) })
 	epoch := min(sampled[majority-1].sampledEpoch, r.latest.Inventory.Epoch)
 	slices.SortFunc(sampled, func(a, b *seat) int { return cmp.Compare(b.sampled.order, a.sampled.order) })
-	audited, previous := r.latest.Inventory, r.claims[len(r.claims)-1]
-	for _, s := range sampled[:majority] {
-		if s.sampled != previous {
-			audited, previous = audited.Intersect(&s.sampled.inventory), s.sampled
-		}
-	}
+	audited := r.intersectClaims(sampled[:majority])
 	audited.Epoch = epoch
 	if majority < fullMajority {
 		// A handover keeps a server verified with fewer votes, but makes no new claim count.
 		return audited.Intersect(&r.status.Audited)
 	}
 	return audited
+}
+
+// intersection is what several claims of one server all cover.
+type intersection struct {
+	claims    []*claim
+	inventory attestation.Inventory
+}
+
+// intersectClaims returns what the latest claim and those that the seats sampled all cover. The
+// seats are in descending order of claim. Most reviews find the claims of the previous one.
+func (r *record) intersectClaims(seats []*seat) attestation.Inventory {
+	claims := append(make([]*claim, 0, maxSeatCount+1), r.claims[len(r.claims)-1])
+	for _, s := range seats {
+		claims = append(claims, s.sampled)
+	}
+	if claims = slices.Compact(claims); !slices.Equal(claims, r.intersection.claims) {
+		r.intersection = intersection{slices.Clone(claims), claims[0].inventory}
+		for _, older := range claims[1:] {
+			r.intersection.inventory = r.intersection.inventory.Intersect(&older.inventory)
+		}
+	}
+	return r.intersection.inventory
 }

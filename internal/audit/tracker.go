@@ -15,6 +15,7 @@ type record struct {
 	claims       claimHistory
 	incarnations incarnationHistory
 	seats        []seat
+	intersection intersection
 	isAvailable  bool
 	hasEvidence  bool
 	loss         LossRecord
