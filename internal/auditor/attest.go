@@ -102,11 +102,21 @@ func (s *Service) attestIfDue(now time.Time) {
 		s.schedule.roundDeadline = time.Time{}
 	case now.Sub(a.signedAt) > policy.AttestationInterval+4*s.tick:
 	case a.pending == urgencyRetraction && now.Sub(a.signedAt) >= s.tick/2:
-	case a.pending != urgencyNone && (isIdle || now.Sub(a.pendingSince) >= s.tick/2) && a.limiter.AllowN(now, 1):
+	case a.pending != urgencyNone && (isIdle || now.Sub(a.pendingSince) >= s.tick/2) && s.admitEarlyAttestation(now):
 	default:
 		return
 	}
 	s.signStatement(statement, now)
+}
+
+// admitEarlyAttestation applies the rate limit. In a large mesh it allows one for each routine
+// attestation, so that no fault can more than double the work of every server.
+func (s *Service) admitEarlyAttestation(now time.Time) bool {
+	cost := 1
+	if s.Snapshot().IsLargeMesh() {
+		cost = changeBurst
+	}
+	return s.attester.limiter.AllowN(now, cost)
 }
 
 // describeServer returns the next statement, without its sequence, verdicts and header hash.
@@ -150,9 +160,9 @@ func (s *Service) compareStatements(next *attestation.Statement, now time.Time) 
 	return urgencyNone
 }
 
-// isRetraction reports whether next withdraws a file or a shard that last claimed.
+// isRetraction reports whether next withdraws a file, or a shard with files, that last claimed.
 func (s *Service) isRetraction(last, next *attestation.Inventory) bool {
-	return !last.Shards.Subtract(next.Shards).IsEmpty() || slices.ContainsFunc(next.Missing, func(id content.ID) bool {
+	return len(s.listShards(last.Shards.Subtract(next.Shards), 0)) > 0 || slices.ContainsFunc(next.Missing, func(id content.ID) bool {
 		if last.IsMissing(id) {
 			return false
 		}

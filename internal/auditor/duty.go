@@ -249,7 +249,10 @@ func (s *Service) setOutcome(d *duty, target *audit.Target, outcome attestation.
 	d.outcome = outcome
 	switch {
 	case outcome == previous:
-	case outcome == attestation.OutcomePass && !target.HasCurrentMajority, outcome != attestation.OutcomePass && target.Status.State == audit.Verified:
+	case outcome == attestation.OutcomePass && !target.HasCurrentMajority:
+		s.requestAttestation(urgencyFlood, now)
+	case outcome != attestation.OutcomePass && target.Status.State == audit.Verified && !s.Snapshot().IsLargeMesh():
+		// In a large mesh the rounds of most auditors end within seconds anyway.
 		s.requestAttestation(urgencyFlood, now)
 	case previous != 0 || outcome != attestation.OutcomePass:
 		s.requestAttestation(urgencyOptional, now)
