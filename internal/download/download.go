@@ -90,8 +90,10 @@ type Downloader struct {
 	spreads spreadTable
 	// readAheadSlots bounds the segments beyond the first of each read.
 	readAheadSlots *semaphore.Weighted
-	hedges         hedgeBudget
-	counters       counters
+	// admissions bounds the reads of one segment that are in flight.
+	admissions *semaphore.Weighted
+	hedges     hedgeBudget
+	counters   counters
 }
 
 // New returns a Downloader. It starts no goroutine.
@@ -102,7 +104,10 @@ func New(options Options) *Downloader {
 	if options.StallTimeout <= 0 {
 		options.StallTimeout = 10 * time.Second
 	}
-	return &Downloader{options: options, pool: newConnectionPool(options), readAheadSlots: semaphore.NewWeighted(maxReadAheadSegments)}
+	return &Downloader{
+		options: options, pool: newConnectionPool(options),
+		readAheadSlots: semaphore.NewWeighted(maxReadAheadSegments), admissions: semaphore.NewWeighted(maxAdmittedBytes),
+	}
 }
 
 // Close closes the idle connections.

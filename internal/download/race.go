@@ -15,10 +15,11 @@ const maxUnwatchedTime = 20 * time.Millisecond
 // race is the attempts at one segment. The first verified segment wins.
 type race struct {
 	*Downloader
-	ctx     context.Context
-	query   ObjectQuery
-	mirrors []Mirror
-	first   attempt
+	ctx       context.Context
+	query     ObjectQuery
+	mirrors   []Mirror
+	first     attempt
+	admission admission
 	// firstConnection is the idle connection that first took. Whoever replaces it with nil owns it.
 	firstConnection atomic.Pointer[connection]
 	// coordinator is done when winner and err are set, if the hedge timer has fired.
@@ -45,14 +46,24 @@ func (d *Downloader) raceMirrors(ctx context.Context, query ObjectQuery, mirrors
 		return nil, ctx.Err()
 	}
 	d.hedges.earn()
-	r := &race{Downloader: d, ctx: ctx, query: query, mirrors: mirrors, first: attempt{query: query, start: time.Now(), output: output}}
+	r := &race{Downloader: d, ctx: ctx, query: query, mirrors: mirrors, first: attempt{query: query, output: output}}
+	if output != nil {
+		if err := r.admission.acquire(ctx, d.admissions, query.Span.Length); err != nil {
+			return nil, err
+		}
+		defer r.admission.release()
+	}
 	first := &r.first
+	first.start = time.Now()
 	r.selectFirstMirror()
 	idle := d.pool.takeIdle(first.mirror.URL)
 	r.firstConnection.Store(idle)
 	r.coordinator.Add(1)
 	timer := time.AfterFunc(min(d.computeHedgeTime([]*attempt{first}).Sub(first.start), maxUnwatchedTime), func() {
 		defer r.coordinator.Done()
+		if first.isWriting.Load() {
+			r.admission.release() // A slow output delays only its own read.
+		}
 		r.expand()
 		r.winner, r.err = r.coordinate()
 	})
@@ -144,6 +155,7 @@ func (r *race) startAttempt() {
 // coordinate asks one more mirror whenever an attempt fails or all running
 // attempts are behind schedule. It returns after every attempt has ended.
 func (r *race) coordinate() (winner *attempt, err error) {
+	defer time.AfterFunc(maxAdmissionTime, r.admission.release).Stop()
 	defer func() {
 		r.cancel()
 		for range r.running {

@@ -1,0 +1,45 @@
+package download
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+)
+
+// Reads of one segment wait in a queue when too many are in flight. Without it, a reader that
+// falls behind gives each new read its own connection and buffer, which cost several reads, and so
+// never catches up. See journal/read-cost.md.
+const (
+	// maxAdmittedBytes is 16 whole segments, or 64 small reads.
+	maxAdmittedBytes = 16 * SegmentSize
+	minAdmittedBytes = maxAdmittedBytes / 64
+	// maxAdmissionTime is how long a late read still counts, so that slow mirrors cannot stop the queue.
+	maxAdmissionTime = 500 * time.Millisecond
+)
+
+// admission is one read's share of maxAdmittedBytes. The zero value holds none.
+type admission struct {
+	queue     *semaphore.Weighted
+	byteCount atomic.Int64
+}
+
+func (a *admission) acquire(ctx context.Context, queue *semaphore.Weighted, length int64) error {
+	byteCount := max(length, minAdmittedBytes)
+	if !queue.TryAcquire(byteCount) {
+		if err := queue.Acquire(ctx, byteCount); err != nil {
+			return err
+		}
+	}
+	a.queue = queue
+	a.byteCount.Store(byteCount)
+	return nil
+}
+
+// release may be called more than once, and concurrently.
+func (a *admission) release() {
+	if byteCount := a.byteCount.Swap(0); byteCount > 0 {
+		a.queue.Release(byteCount)
+	}
+}
