@@ -100,7 +100,11 @@ func (s *Services) applyConfig(settings *config.Config) {
 }
 
 func listen(ctx context.Context, key, address string) (net.Listener, error) {
-	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", address)
+	var settings net.ListenConfig
+	if key == "public.listen" {
+		settings.KeepAlive = -1 // The gateway's timeouts end dead connections, without probes to each idle reader.
+	}
+	listener, err := settings.Listen(ctx, "tcp", address)
 	if err != nil {
 		return nil, startError{fmt.Errorf("%s: %w", key, err)}
 	}
