@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"net"
 	"net/http"
 	"net/netip"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -170,4 +172,45 @@ func TestForwardedAddressIsBelievedOnlyFromTrustedProxies(t *testing.T) {
 			t.Errorf("findClientAddress(%+v) = %s", test, actual)
 		}
 	}
+}
+
+func TestStalledLargeReadsAreBoundedAndLeaveSmallReadsAndAuditsAlone(t *testing.T) {
+	const freeSlotCount = 3
+	catalog, member := newFakeCatalog(), signing.GenerateKey()
+	server := startServer(t, catalog, func(config *Config) {
+		config.Audits = &Audits{Interval: time.Hour, FindOperator: func(signing.PublicKey) (int, bool) { return 0, true }}
+	})
+	object := publish(catalog, "f", generateData(content.MaxSpanSize), server)
+	reads := &server.gateway.largeObjectReads
+	reads.used.Add(maxObjectReads - freeSlotCount)
+	query := download.ObjectQuery{Object: object, Span: content.Span{Length: object.Size}}
+	target := string(query.AppendTarget(nil))
+	var stalled []net.Conn
+	for range freeSlotCount {
+		socket, err := net.Dial("tcp", strings.TrimPrefix(server.URL, "http://"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		stalled = append(stalled, socket)
+		// Pipelining exceeds any socket buffer. The first byte shows that a slot is taken.
+		_, writeError := io.WriteString(socket, strings.Repeat("GET "+target+" HTTP/1.1\r\nHost: h\r\n\r\n", 8))
+		_, readError := socket.Read(make([]byte, 1))
+		if err := errors.Join(writeError, readError); err != nil {
+			t.Fatal(err)
+		}
+	}
+	server.expectStatus(target, http.StatusServiceUnavailable)
+	server.expectStatus(download.ObjectsRoute+object.ID.String()+"?size=8388608&length=16384", http.StatusOK)
+	if err := newDownloader(t, download.Options{AuditKey: &member}).ReadSpan(t.Context(), server.Mirror, object, content.Span{Length: content.GroupSize}); err != nil {
+		t.Errorf("audit read: %v", err)
+	}
+	for _, socket := range stalled {
+		_ = socket.Close()
+	}
+	for deadline := time.Now().Add(20 * time.Second); reads.used.Load() > maxObjectReads-freeSlotCount; time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("used=%d after the readers left, expected %d", reads.used.Load(), maxObjectReads-freeSlotCount)
+		}
+	}
+	server.expectStatus(target, http.StatusOK)
 }

@@ -62,3 +62,24 @@ func TestEntryInUseStaysOpenAndCountsAgainstTheCapacity(t *testing.T) {
 		}
 	})
 }
+
+// A retired file gets no further requests, so this is how it leaves memory.
+func TestUnusedEntryIsClosedWithinTwoSweeps(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		copies := newCache[int, *verifiedCopy](100, 1)
+		defer copies.clear()
+		for key := range 2 {
+			if copies.acquire(key); !copies.reserve(key, 10) {
+				t.Fatalf("key=%d was not admitted", key)
+			}
+			copies.release(copies.insert(key, newVerifiedCopy(1), 10))
+		}
+		for range 3 {
+			time.Sleep(sweepInterval * 3 / 4)
+			copies.release(copies.acquire(0))
+		}
+		if actual := copies.readUsedCost(); actual != 10 || copies.acquire(1) != nil {
+			t.Errorf("usedCost = %d, expected only the 10 of the entry that is in use", actual)
+		}
+	})
+}
