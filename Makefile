@@ -6,7 +6,7 @@ FUZZ_TIME ?= 10s
 UNRACED_PACKAGES = $(sort $(dir $(shell grep -rlE --include='*_test.go' '^//go:build .*!race' .)))
 GOLANGCI_LINT := .tools/golangci-lint
 
-.PHONY: verifier simulate simulate-mutations install release update-golden build format lint test fuzz demo check clean
+.PHONY: benchmark verifier simulate simulate-mutations install release update-golden build format lint test fuzz demo check clean
 
 build:
 	CGO_ENABLED=0 go build -trimpath -ldflags '-X main.version=$(VERSION)' -o bin/ ./cmd/...
@@ -25,6 +25,10 @@ demo: build
 test: build
 	go test -race -shuffle=on -timeout 80m $(PACKAGES)
 	$(if $(UNRACED_PACKAGES),go test -shuffle=on -timeout 80m $(UNRACED_PACKAGES))
+
+# Measures the table of docs/performance.md with its peers. benchmarks/run.sh lists the variables.
+benchmark: build
+	benchmarks/run.sh
 
 # SEED=n replays one schedule with its trace; SCHEDULES=n and FIRST_SEED=n select a longer run.
 simulate:

@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # Times the reader's commands on a local mesh, and rclone from nginx on the same files.
 #
-# Needs Linux, `make build`, nginx, rclone, hyperfine, python3 and GNU time. Data goes under $TMPDIR.
+# `make benchmark PARTS=commands` runs it. It needs Linux, `make build`, nginx, rclone,
+# hyperfine, python3 and GNU time. Data goes under $TMPDIR.
 # Settings: OPERATORS, SERVERS, FILE_COUNT, FILE_BYTES, RUN_COUNT, and LARGE_MIB (0 skips the large file).
 set -euo pipefail
 
