@@ -231,19 +231,8 @@ func (m *Machine) broadcast(message *Message) {
 }
 
 // sendPosition answers cause, with the proof of the round if its sender is in a lower one.
-// A healed link delivers a backlog of resent timeouts at once, and one proof answers them all.
 func (m *Machine) sendPosition(to signing.PublicKey, cause *Message) {
-	entry := m.getEntryFor(cause)
-	if entry != nil {
-		if m.now < m.round.nextProofAt[to] {
-			return
-		}
-		if m.round.nextProofAt == nil {
-			m.round.nextProofAt = map[signing.PublicKey]time.Duration{}
-		}
-		m.round.nextProofAt[to] = m.now + m.config.RoundTimeout
-	}
-	m.send(&Message{Kind: KindPosition, Entry: entry}, to)
+	m.send(&Message{Kind: KindPosition, Entry: m.getEntryFor(cause)}, to)
 }
 
 func (m *Machine) getEntryFor(peer *Message) *certificate.Quorum {

@@ -11,9 +11,7 @@ import (
 
 // roundState is reset by every new round.
 type roundState struct {
-	// nextProofAt holds the earliest time at which each peer is sent entry again.
-	nextProofAt map[signing.PublicKey]time.Duration
-	number      uint64
+	number uint64
 	// entry holds the timeouts that opened the round. It is nil in round 0.
 	entry *certificate.Quorum
 	// timerStartedAt is the latest of the round's start, the epoch's activation, the proposal's arrival and the commit.
