@@ -78,6 +78,6 @@ func runInit(command *cobra.Command, global *globalOptions, flags *initFlags, di
 	return global.printResult(command, result, func(output io.Writer) {
 		printLine(output, "Created archive %q with ID %s", flags.name, genesis.ArchiveID())
 		printLine(output, "Every key in %s except %s belongs offline, with a backup.", directory, serverKeyFileName)
-		printLine(output, "Start the first server:\n  mirrormesh serve --config %s", configFile)
+		printLine(output, "Start the first server:\n  %s", formatStartCommand(configFile))
 	})
 }

@@ -74,6 +74,6 @@ func runJoin(global *globalOptions, state changeContext, flags *setupFlags, dire
 		} else {
 			printLine(output, "Submit the request with your operator key:\n  mirrormesh change submit %s --key operator.key", requestFile)
 		}
-		printLine(output, "Start the server:\n  mirrormesh serve --config %s", configFile)
+		printLine(output, "Start the server:\n  %s", formatStartCommand(configFile))
 	})
 }

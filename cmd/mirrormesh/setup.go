@@ -116,6 +116,15 @@ func isSystemDirectory(directory string) bool {
 	return err == nil && configFile == defaultConfigFile
 }
 
+// formatStartCommand names the systemd unit where that applies: a server that root starts by hand
+// leaves files that the service account cannot open.
+func formatStartCommand(configFile string) string {
+	if isSystemDirectory(filepath.Dir(configFile)) {
+		return "sudo systemctl enable --now mirrormesh"
+	}
+	return "mirrormesh serve --config " + configFile
+}
+
 // bindToHost moves listeners to host, so that a server with a loopback URL is not reachable from outside.
 func bindToHost(host string, listenAddresses ...*string) {
 	for _, address := range listenAddresses {

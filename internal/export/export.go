@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"regexp"
 	"strconv"
 	"strings"
 
@@ -58,13 +59,20 @@ func (l Listing) WriteChecksums(output io.Writer) error {
 	})
 }
 
+// plainWordPattern matches a name that needs no quotes, which pooch 1.6 takes for part of the name.
+var plainWordPattern = regexp.MustCompile(`^[\pL\pN_./+=,:@%-]+$`)
+
 // WritePoochRegistry writes a registry of the Python library pooch: shell-quoted name, hash and URL.
 func (l Listing) WritePoochRegistry(output io.Writer) error {
 	return l.writeLines(output, func(file client.File) (string, error) {
 		if strings.ContainsAny(file.Path, "\r\n") {
 			return "", fmt.Errorf("path %q has a line break, which a pooch registry cannot hold", file.Path)
 		}
-		return fmt.Sprintf("'%s' sha256:%s %s", strings.ReplaceAll(file.Path, "'", `'"'"'`), file.SHA256, l.formatURL(file)), nil
+		name := file.Path
+		if !plainWordPattern.MatchString(name) {
+			name = "'" + strings.ReplaceAll(name, "'", `'"'"'`) + "'"
+		}
+		return fmt.Sprintf("%s sha256:%s %s", name, file.SHA256, l.formatURL(file)), nil
 	})
 }
 

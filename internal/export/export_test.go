@@ -64,6 +64,11 @@ func TestTablesKeepEachPathInOneField(t *testing.T) {
 	if expected := `'a b'"'"'s #?.txt' sha256:`; !strings.HasPrefix(registry.String(), expected) {
 		t.Errorf("registry = %q, expected the prefix %q", registry.String(), expected)
 	}
+	registry.Reset()
+	requireSuccess(t, newListing([]string{"plain/é.txt"}).WritePoochRegistry(&registry))
+	if expected := "plain/é.txt sha256:"; !strings.HasPrefix(registry.String(), expected) {
+		t.Errorf("registry = %q, expected the prefix %q", registry.String(), expected)
+	}
 	if newListing(awkwardNames).WritePoochRegistry(&registry) == nil {
 		t.Error("a pooch registry accepted a line break")
 	}

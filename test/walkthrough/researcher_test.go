@@ -79,7 +79,7 @@ func checkExports(reader *machine) {
 (cd copy && sha256sum --strict -c ../SHA256SUMS | grep -c OK)
 cp -r copy damaged && cp lie damaged/large.bin
 (cd damaged && sha256sum --quiet -c ../SHA256SUMS) || echo "code $?"`, "5\n", "large.bin: FAILED", "code 1")
-	reader.runScript(`mirrormesh export pooch surveys/2026 --url "$OTHER_URL" | grep "^'large.bin' " | {
+	reader.runScript(`mirrormesh export pooch surveys/2026 --url "$OTHER_URL" | grep "^large.bin " | {
 	read -r name hash url
 	curl -fsS "$url" -o fetched
 	echo "${hash#sha256:}  fetched" | sha256sum -c
