@@ -29,13 +29,26 @@ const (
 	OutcomeDuplicate
 	// OutcomeFalseProgress means that the server lacks a file that it reported as repaired.
 	OutcomeFalseProgress
+	// OutcomeMisconduct means that the server sent the auditor invalid reports or challenges, or a flood.
+	OutcomeMisconduct
+	// OutcomeWithholding means that the server does not serve gossip that the auditor sent it.
+	OutcomeWithholding
+	// OutcomeFalseVerdicts means that the server keeps failing servers that most auditors pass.
+	OutcomeFalseVerdicts
+	// OutcomeFalseReceipt means that the server cannot prove a file for which it signed a receipt.
+	OutcomeFalseReceipt
+
+	// MaxOutcome is the highest valid outcome.
+	MaxOutcome = OutcomeFalseReceipt
 )
 
 func (o Outcome) String() string {
-	if o < OutcomePass || o > OutcomeFalseProgress {
+	if o < OutcomePass || o > MaxOutcome {
 		return fmt.Sprintf("outcome %d", uint8(o))
 	}
-	return [...]string{"pass", "open", "public_read", "loss", "duplicate", "false_progress"}[o-1]
+	return [...]string{
+		"pass", "open", "public_read", "loss", "duplicate", "false_progress", "misconduct", "withholding", "false_verdicts", "false_receipt",
+	}[o-1]
 }
 
 // Verdict is an auditor's report on one server. It is an accusation at most, never evidence.
@@ -66,7 +79,7 @@ func validateVerdicts(verdicts []Verdict) error {
 		switch {
 		case index > 0 && verdict.Server <= verdicts[index-1].Server:
 			return fmt.Errorf("verdict on server=%d is not in ascending order", verdict.Server)
-		case verdict.Outcome < OutcomePass || verdict.Outcome > OutcomeFalseProgress:
+		case verdict.Outcome < OutcomePass || verdict.Outcome > MaxOutcome:
 			return fmt.Errorf("verdict on server=%d has unknown %s", verdict.Server, verdict.Outcome)
 		case len(verdict.Samples) > challenge.MaxSampleCount || sampleCount > MaxOpenSampleCount:
 			return fmt.Errorf("verdict on server=%d exceeds the limits of %d samples in a verdict and %d in an attestation",

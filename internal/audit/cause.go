@@ -16,6 +16,10 @@ const (
 	CausePublicRead    Cause = "public_read"
 	CauseLoss          Cause = "audit_loss"
 	CauseFalseProgress Cause = "false_progress"
+	CauseMisconduct    Cause = "misconduct"
+	CauseWithholding   Cause = "withholding"
+	CauseFalseVerdicts Cause = "false_verdicts"
+	CauseFalseReceipt  Cause = "false_receipt"
 	CauseDuplicate     Cause = "duplicate_key"
 	CauseVoteConflict  Cause = "vote_conflict"
 	CauseEvidence      Cause = "evidence"
@@ -69,6 +73,22 @@ var explanations = map[Cause]struct {
 	CauseFalseProgress: {
 		Unverified, "It could not prove a file that it reported as repaired.",
 		"Check the disk. The server is verified again when its repair reports pass an audit.",
+	},
+	CauseMisconduct: {
+		Unverified, "It sent its auditors invalid evidence, invalid challenges or a flood of requests.",
+		"Check that the server runs a released build, and replace its key if it may be stolen. It is verified again by itself after it stops.",
+	},
+	CauseWithholding: {
+		Unverified, "It does not pass on the gossip that its auditors send it.",
+		"Check that the server runs a released build. It is verified again as soon as it answers gossip exchanges.",
+	},
+	CauseFalseVerdicts: {
+		Unverified, "It keeps failing servers that most of their auditors pass.",
+		"Check that the server runs a released build, and replace its key if it may be stolen. It is verified again by itself after it stops.",
+	},
+	CauseFalseReceipt: {
+		Unverified, "It could not prove a new file for which it signed a storage receipt.",
+		"Check the disk. The server is verified again when it has fetched the file, or when its auditors stop asking for it.",
 	},
 	CauseDuplicate: {
 		Unverified, "Two running processes sign with its key.",

@@ -15,6 +15,10 @@ var causeByOutcome = map[attestation.Outcome]Cause{
 	attestation.OutcomeLoss:          CauseLoss,
 	attestation.OutcomeDuplicate:     CauseDuplicate,
 	attestation.OutcomeFalseProgress: CauseFalseProgress,
+	attestation.OutcomeMisconduct:    CauseMisconduct,
+	attestation.OutcomeWithholding:   CauseWithholding,
+	attestation.OutcomeFalseVerdicts: CauseFalseVerdicts,
+	attestation.OutcomeFalseReceipt:  CauseFalseReceipt,
 }
 
 // reviewServer replaces the status of one server and schedules its next review.

@@ -65,7 +65,7 @@ func (r *record) readOutcome(s *seat, now time.Time, policy *membership.Policy) 
 // substitutes for one that has not reported, so that a handover leaves no gap.
 func (r *record) countVerdicts(buffer []*seat, now time.Time, policy *membership.Policy) tally {
 	result := tally{passes: buffer[:0]}
-	var failureCounts [attestation.OutcomeFalseProgress + 1]int
+	var failureCounts [attestation.MaxOutcome + 1]int
 	operators := make([]int, 0, maxSeatCount)
 	count := func(s *seat, outcome attestation.Outcome) {
 		operators = append(operators, s.operator)

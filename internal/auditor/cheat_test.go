@@ -115,7 +115,7 @@ func TestDelayDoublesWithEachLoss(t *testing.T) {
 	})
 }
 
-func TestFalseVerdictsOfMinorityChangeNothing(t *testing.T) {
+func TestFalseVerdictsOfMinorityMakeOnlyTheirSignersUnverified(t *testing.T) {
 	runMesh(t, 8, func(m *testMesh) {
 		for index, outcome := range map[int]attestation.Outcome{1: attestation.OutcomeOpen, 2: attestation.OutcomeLoss, 3: attestation.OutcomeDuplicate} {
 			m.servers[index].rewriteAttestation.Store(new(func(statement *attestation.Statement) {
@@ -127,12 +127,19 @@ func TestFalseVerdictsOfMinorityChangeNothing(t *testing.T) {
 				}
 			}))
 		}
-		m.keepState(150*time.Second, audit.Verified, m.listRunning()...)
+		honest := m.listRunning(1, 2, 3)
+		m.keepState(150*time.Second, audit.Verified, honest...)
 		m.servers[0].holdings.edit(func(h *fakeHoldings) {
 			if h.scrubCount != 0 || m.lossCount.Load() != 0 || h.proofCount > 2000 {
 				m.t.Errorf("scrubCount=%d lossCount=%d proofCount=%d, expected 0, 0 and at most 2000", h.scrubCount, m.lossCount.Load(), h.proofCount)
 			}
 		})
+		m.keepState(100*time.Second, audit.Verified, honest...)
+		m.requireCause(honest, audit.CauseFalseVerdicts, 1, 2, 3)
+		for _, liar := range m.servers[1:4] {
+			liar.rewriteAttestation.Store(nil)
+		}
+		m.waitForState(90*time.Second, audit.Verified, m.listRunning()...)
 	})
 }
 

@@ -17,11 +17,13 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/challenge"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/download"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/evidence"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/misconduct"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transport"
 )
@@ -35,6 +37,7 @@ type Ledger interface {
 	Current() *ledger.State
 	LookupID(id content.ID) (ledger.ObjectRecord, bool, error)
 	ScanShard(shard uint32, visit func(ledger.ObjectRecord) bool) error
+	ChangeSet(epoch uint64) (changeset.Set, error)
 	ShardSummary(shard uint32) ledger.ShardSummary
 	SampleObject(random *rand.Rand, shards []uint32, afterEpoch, throughEpoch uint64, byByte bool) (ledger.ObjectRecord, bool, error)
 }
@@ -46,6 +49,8 @@ type Gossip interface {
 	Latest(key signing.PublicKey) (attestation.Verified, bool)
 	Attestations() []attestation.Verified
 	PublishAttestation(verified attestation.Verified, urgent bool)
+	// CheckRelay returns an error if peer does not serve gossip that this server sends it.
+	CheckRelay(ctx context.Context, peer signing.PublicKey) error
 	SubmitEvidence(e evidence.Evidence) error
 	SubmitLoss(loss challenge.Loss) error
 	OnAttestation(callback func(attestation.Verified))
@@ -77,6 +82,8 @@ type Config struct {
 	Network                transport.Network
 	Gossip                 Gossip
 	Holdings               Holdings
+	// Misconduct receives invalid challenges, and says which servers fail for what they sent.
+	Misconduct *misconduct.Monitor
 	// ReadPublic reads and verifies one span from a mirror, as download.Downloader.Probe does.
 	ReadPublic func(ctx context.Context, mirror download.Mirror, query download.ObjectQuery, isPlain bool) error
 
@@ -89,8 +96,8 @@ type Config struct {
 }
 
 func (c *Config) validate() error {
-	if c.Ledger == nil || c.Network == nil || c.Gossip == nil || c.Holdings == nil || c.ReadPublic == nil {
-		return errors.New("Ledger, Network, Gossip, Holdings and ReadPublic are required")
+	if c.Ledger == nil || c.Network == nil || c.Gossip == nil || c.Holdings == nil || c.Misconduct == nil || c.ReadPublic == nil {
+		return errors.New("Ledger, Network, Gossip, Holdings, Misconduct and ReadPublic are required")
 	}
 	addresses := attestation.Statement{PublicURL: c.PublicURL, PeerAddress: c.PeerAddress}
 	return errors.Join(c.Policy.Validate(), addresses.Validate())

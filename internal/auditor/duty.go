@@ -89,6 +89,7 @@ type duty struct {
 	// last gossiped one that it has acted on.
 	loss           audit.LossRecord
 	admittedLossAt time.Time
+	conduct        conductRecord
 }
 
 func (d *duty) auditAt(at time.Time) {
@@ -249,6 +250,7 @@ func (s *Service) setOutcome(d *duty, target *audit.Target, outcome attestation.
 	d.outcome = outcome
 	switch {
 	case outcome == previous:
+	case outcome >= attestation.OutcomeMisconduct: // A verdict on conduct waits for the attestation of the round.
 	case outcome == attestation.OutcomePass && !target.HasCurrentMajority:
 		s.requestAttestation(urgencyFlood, now)
 	case outcome != attestation.OutcomePass && target.Status.State == audit.Verified && !s.Snapshot().IsLargeMesh():

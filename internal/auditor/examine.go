@@ -23,6 +23,7 @@ type examination struct {
 	// duty is nil for a reader's challenge, which asks only the open samples and gives no verdict.
 	duty *duty
 	progress
+	conductChecks
 	timeout   time.Duration
 	startedAt time.Time
 
@@ -70,7 +71,13 @@ func (e *examination) run(ctx context.Context) {
 	var publicErr error
 	var reader sync.WaitGroup
 	reader.Go(func() { e.failedRead, publicErr = e.readPublicURL(ctx, reads) })
+	if e.hasRelayCheck {
+		reader.Go(func() { e.checkRelay(ctx) })
+	}
 	isProven := e.askOpenSamples(ctx) && e.askNewSamples(ctx, shards) && e.askRepairProgress(ctx)
+	if isProven {
+		e.askReceipts(ctx)
+	}
 	reader.Wait()
 	switch {
 	case ctx.Err() != nil:

@@ -15,6 +15,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/challenge"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/evidence"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/ledger"
@@ -52,6 +53,8 @@ type fakeLedger struct{ atomic.Pointer[fakeEpoch] }
 type fakeEpoch struct {
 	state   *ledger.State
 	records map[content.ID]ledger.ObjectRecord
+	// set is the change set of this epoch.
+	set changeset.Set
 	// shards holds the live records of each shard, in order of ID.
 	shards [1 << testShardBits][]ledger.ObjectRecord
 }
@@ -83,6 +86,13 @@ func (l *fakeLedger) Current() *ledger.State { return l.Load().state }
 func (l *fakeLedger) LookupID(id content.ID) (ledger.ObjectRecord, bool, error) {
 	record, found := l.Load().records[id]
 	return record, found, nil
+}
+
+func (l *fakeLedger) ChangeSet(epoch uint64) (changeset.Set, error) {
+	if current := l.Load(); current.state.Header.Epoch == epoch {
+		return current.set, nil
+	}
+	return nil, ledger.ErrNotStored
 }
 
 func (l *fakeLedger) ScanShard(shard uint32, visit func(ledger.ObjectRecord) bool) error {
@@ -198,10 +208,12 @@ func (*fakeHoldings) IsDraining() bool { return false }
 
 // fakeGossip delivers an urgent attestation after 200 ms, and any other after up to 12 s.
 type fakeGossip struct {
-	server      *testServer
-	clockOffset atomic.Int64
-	mutex       sync.Mutex
-	latest      map[signing.PublicKey]attestation.Verified
+	server          *testServer
+	clockOffset     atomic.Int64
+	isWithholding   atomic.Bool
+	relayCheckCount atomic.Int64
+	mutex           sync.Mutex
+	latest          map[signing.PublicKey]attestation.Verified
 
 	onAttestation func(attestation.Verified)
 	onEvidence    func(evidence.Evidence, evidence.Finding)
@@ -250,6 +262,14 @@ func (g *fakeGossip) PublishAttestation(verified attestation.Verified, urgent bo
 	}
 	g.server.mesh.recordAttestation(verified)
 	g.server.mesh.broadcast(g.server, urgent, func(peer *fakeGossip) { peer.receive(verified) })
+}
+
+func (g *fakeGossip) CheckRelay(_ context.Context, peer signing.PublicKey) error {
+	g.relayCheckCount.Add(1)
+	if m := g.server.mesh; m.getServer(m.findIndex(peer)).gossip.isWithholding.Load() {
+		return errors.New("withheld")
+	}
+	return nil
 }
 
 func (g *fakeGossip) SubmitEvidence(e evidence.Evidence) error {

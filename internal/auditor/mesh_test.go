@@ -19,6 +19,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/membership/membershiptest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/misconduct"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transport"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transport/transporttest"
@@ -110,7 +111,7 @@ func (m *testMesh) startServer(index int) *testServer {
 	server.service, err = New(Config{
 		ArchiveID: m.archive.ID, Key: key, Policy: m.archive.Genesis.Policy, PublicURL: fmt.Sprintf("http://server-%d.invalid", index),
 		Ledger: server.holdings.ledger, Network: server.node, Gossip: server.gossip, Holdings: server.holdings,
-		ReadPublic: server.readPublic, Repairs: server.holdings.listRepairs,
+		Misconduct: misconduct.NewMonitor(m.archive.Genesis.Policy), ReadPublic: server.readPublic, Repairs: server.holdings.listRepairs,
 	})
 	if err != nil {
 		m.t.Fatal(err)
@@ -327,6 +328,7 @@ func newIdleServer(t testing.TB) *testServer {
 	server.service, err = New(Config{
 		ArchiveID: archive.ID, Key: archive.ServerKeys[0], Policy: archive.Genesis.Policy, Ledger: holdings.ledger,
 		Network: network.Join(archive.ServerKeys[0].Public()), Gossip: new(fakeGossip), Holdings: holdings, ReadPublic: server.readPublic,
+		Misconduct: misconduct.NewMonitor(archive.Genesis.Policy),
 	})
 	if err != nil {
 		t.Fatal(err)

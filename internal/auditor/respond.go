@@ -18,7 +18,8 @@ import (
 var errNotSigning = errors.New("the server signs nothing now: it is starting, superseded or not an active member")
 
 func (s *Service) handlePeerChallenge(ctx context.Context, from signing.PublicKey, request []byte) ([]byte, error) {
-	return s.answerRequest(ctx, request, func(sampleCount int) (func(), error) {
+	onInvalid := func(offense error) { s.config.Misconduct.ReportOffense(from, offense) }
+	return s.answerRequest(ctx, request, onInvalid, func(sampleCount int) (func(), error) {
 		status := s.Snapshot().Find(from)
 		if status == nil || status.State == audit.Excluded || status.State == audit.Removed {
 			return nil, fmt.Errorf("challenger=%s is not an active member", from)
@@ -39,7 +40,7 @@ func (s *Service) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		http.Error(writer, fmt.Sprintf("read a challenge of at most %d bytes: %v", challenge.MaxChallengeBytes, err), http.StatusBadRequest)
 		return
 	}
-	reply, err := s.answerRequest(request.Context(), body, func(sampleCount int) (func(), error) {
+	reply, err := s.answerRequest(request.Context(), body, nil, func(sampleCount int) (func(), error) {
 		return s.limits.admitReader(request.RemoteAddr, sampleCount)
 	})
 	switch {
@@ -57,7 +58,8 @@ func (s *Service) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	}
 }
 
-func (s *Service) answerRequest(ctx context.Context, request []byte, admit func(sampleCount int) (release func(), err error)) ([]byte, error) {
+// answerRequest calls onInvalid, unless it is nil, for samples that no released auditor asks.
+func (s *Service) answerRequest(ctx context.Context, request []byte, onInvalid func(error), admit func(sampleCount int) (release func(), err error)) ([]byte, error) {
 	question, err := challenge.Parse(request)
 	if err != nil {
 		return nil, err
@@ -70,7 +72,7 @@ func (s *Service) answerRequest(ctx context.Context, request []byte, admit func(
 		return nil, err
 	}
 	defer release()
-	signed, err := s.answerChallenge(ctx, question)
+	signed, err := s.answerChallenge(ctx, question, onInvalid)
 	if err != nil {
 		return nil, err
 	}
@@ -79,7 +81,7 @@ func (s *Service) answerRequest(ctx context.Context, request []byte, admit func(
 }
 
 // answerChallenge signs a response, or returns an error, which leaves the challenge open.
-func (s *Service) answerChallenge(ctx context.Context, question challenge.Challenge) (challenge.SignedResponse, error) {
+func (s *Service) answerChallenge(ctx context.Context, question challenge.Challenge, onInvalid func(error)) (challenge.SignedResponse, error) {
 	if !s.canSign.Load() {
 		return challenge.SignedResponse{}, errNotSigning
 	}
@@ -91,6 +93,11 @@ func (s *Service) answerChallenge(ctx context.Context, question challenge.Challe
 		}
 		if err := s.appendAnswer(&response, sample, &claimed); err != nil {
 			return challenge.SignedResponse{}, err
+		}
+	}
+	if onInvalid != nil {
+		if offense := s.checkSamples(&question, &response); offense != nil {
+			onInvalid(offense)
 		}
 	}
 	response.Epoch = max(response.Epoch, s.config.Ledger.Current().Header.Epoch)

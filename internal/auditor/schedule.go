@@ -27,6 +27,8 @@ type schedule struct {
 	duties            map[int]*duty
 	assignmentVersion uint64
 	nextRoundAt       time.Time
+	// receiptEpoch is the last epoch whose receipts were read.
+	receiptEpoch uint64
 	// roundDeadline is when the round's attestation stops waiting for audits. It is zero between rounds.
 	roundDeadline          time.Time
 	runningCount           int
@@ -80,7 +82,8 @@ func (s *Service) startAudits(ctx context.Context, now time.Time) {
 		d.isRunning, d.isDue, d.nextAt = true, false, time.Time{}
 		// A slow server gets up to a whole interval, so that slowness alone delays a pass and no more.
 		timeout := min(s.config.Policy.AuditTimeout<<min(d.failureCount, 8), max(interval, s.config.Policy.AuditTimeout))
-		s.startExamination(ctx, &examination{target: target, duty: d, progress: d.progress, timeout: timeout})
+		checks := d.conduct.planChecks(target.Statement, now, &s.config.Policy)
+		s.startExamination(ctx, &examination{target: target, duty: d, progress: d.progress, conductChecks: checks, timeout: timeout})
 	}
 	for _, e := range c.readerChallenges {
 		if s.hasCapacity(e.target.Status) {
@@ -134,15 +137,18 @@ func (s *Service) finishAudit(e *examination, now time.Time) {
 	d.isRunning, d.finishedAt, d.progress = false, now, e.progress
 	target := s.tracker.Target(server.Index)
 	if e.outcome == attestation.OutcomePass {
+		e.outcome, e.err = s.judgeConduct(e, now)
+		d.failureCount, d.listed = 0, nil
+	} else {
+		d.auditAt(now.Add(min(s.tick<<min(d.failureCount, 8), policy.AttestationMinInterval)))
+		d.failureCount++
+	}
+	if e.outcome == attestation.OutcomePass {
 		// Counting a new claim ends a repair, so a pass that covers more is published early.
 		if d.outcome == attestation.OutcomePass && e.hasNewFiles {
 			s.requestAttestation(urgencyOptional, now)
 		}
 		d.passedAt, d.passed.epoch, d.passed.digest = now, e.inventory.Epoch, e.inventory.Digest()
-		d.failureCount, d.listed = 0, nil
-	} else {
-		d.auditAt(now.Add(min(s.tick<<min(d.failureCount, 8), policy.AttestationMinInterval)))
-		d.failureCount++
 	}
 	if e.outcome == 0 {
 		s.logger.Debug("audit postponed", "server", server.Key, "error", e.err)

@@ -123,6 +123,7 @@ func (s *Service) step(ctx context.Context) {
 	}
 	s.startScrub(ctx, own)
 	s.updateDuties(own.Index, events.suspicions, now)
+	s.observeReceipts(now)
 	s.startAudits(ctx, now)
 	s.attestIfDue(now)
 }

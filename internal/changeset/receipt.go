@@ -49,3 +49,12 @@ func AttachReceipt(signed signing.Signed[Receipt], operationIndexes []uint32) (A
 	receipt, err := signed.DecodeUnverified()
 	return AttachedReceipt{signed.Signer, receipt.LastValidEpoch, operationIndexes, signed.Signature}, err
 }
+
+// AssembleEnvelope returns the unverified envelope of r. Its indexes are in the range of operations.
+func (r AttachedReceipt) AssembleEnvelope(operations []Operation) signing.Signed[Receipt] {
+	objects := make([]content.Object, len(r.OperationIndexes))
+	for objectIndex, operationIndex := range r.OperationIndexes {
+		objects[objectIndex] = operations[operationIndex].Object
+	}
+	return signing.Assemble(r.Server, Receipt{r.LastValidEpoch, HashObjects(objects)}, r.Signature)
+}

@@ -110,11 +110,7 @@ func (s State) verifyReceipts(receipts []AttachedReceipt, operations []Operation
 	var batch signing.Batch
 	envelopes := make([]signing.Signed[Receipt], len(receipts))
 	for position, receipt := range receipts {
-		objects := make([]content.Object, len(receipt.OperationIndexes))
-		for objectIndex, operationIndex := range receipt.OperationIndexes {
-			objects[objectIndex] = operations[operationIndex].Object
-		}
-		envelopes[position] = signing.Assemble(receipt.Server, Receipt{receipt.LastValidEpoch, HashObjects(objects)}, receipt.Signature)
+		envelopes[position] = receipt.AssembleEnvelope(operations)
 		envelopes[position].AddTo(&batch, s.ArchiveID)
 	}
 	if batch.Verify() == nil {

@@ -123,7 +123,9 @@ func (s *Service) fetchReport(ctx context.Context, peer signing.PublicKey, id Re
 		return nil
 	}
 	if err == nil {
-		err = s.submitReport(id.Kind, encoded)
+		if err = s.submitReport(id.Kind, encoded); err != nil {
+			s.observeRejectedReport(peer, id.Kind, encoded)
+		}
 	}
 	if err == nil && s.reports.lacks(id) {
 		err = fmt.Errorf("the %s differs from the one announced for serverIndex=%d", id.Kind, id.ServerIndex)

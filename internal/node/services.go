@@ -29,6 +29,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/holdings"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/misconduct"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/publictls"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/repairer"
@@ -51,6 +52,7 @@ type Services struct {
 	Voter    *voter.Service
 
 	transport  *transport.Transport
+	misconduct *misconduct.Monitor
 	downloader *download.Downloader
 	gateway    *gateway.Gateway
 	metrics    *prometheus.Registry
@@ -84,7 +86,8 @@ func (n *node) buildNetwork(s *Services, peerListener net.Listener) (err error) 
 	if err != nil {
 		return err
 	}
-	s.Network = applyWrapper[transport.Network](n.options.WrapNetwork, s.transport)
+	s.misconduct = misconduct.NewMonitor(n.archive.Genesis.Policy)
+	s.Network = applyWrapper(n.options.WrapNetwork, s.misconduct.WatchNetwork(s.transport, gossip.MethodExchange, gossip.MethodPush, auditor.MethodChallenge))
 	s.Catchup, err = catchup.New(catchup.Config{Self: n.key.Public(), Ledger: s.Ledger, Network: s.Network, Logger: n.logger, Metrics: s.metrics})
 	if err != nil {
 		return err
@@ -92,7 +95,7 @@ func (n *node) buildNetwork(s *Services, peerListener net.Listener) (err error) 
 	s.Gossip, err = gossip.New(gossip.Config{
 		DataDirectory: n.config.DataDirectory, ArchiveID: s.ArchiveID, Key: n.key, Policy: n.archive.Genesis.Policy,
 		Network: s.Network, SetAddress: s.transport.SetAddress, Ledger: s.Ledger, BootstrapURLs: n.archive.ServerURLs,
-		Clock: n.options.Now, Logger: n.logger, Metrics: s.metrics,
+		OnInvalidReport: s.misconduct.ReportInvalidMessage, Clock: n.options.Now, Logger: n.logger, Metrics: s.metrics,
 	})
 	if err == nil {
 		s.Gossip.OnEpoch(s.Catchup.Notify)
@@ -120,7 +123,7 @@ func (n *node) buildStorage(s *Services) (err error) {
 	})
 	s.Auditor, err = auditor.New(auditor.Config{
 		ArchiveID: s.ArchiveID, Key: n.key, Policy: policy, PublicURL: n.config.Public.URL, PeerAddress: n.config.Peer.Address,
-		Ledger: s.Ledger, Network: s.Network, ReadPublic: s.downloader.Probe, Ready: s.Catchup.Ready(),
+		Ledger: s.Ledger, Network: s.Network, Misconduct: s.misconduct, ReadPublic: s.downloader.Probe, Ready: s.Catchup.Ready(),
 		Gossip:   applyWrapper[auditor.Gossip](n.options.WrapAuditorGossip, s.Gossip),
 		Holdings: applyWrapper[auditor.Holdings](n.options.WrapAuditedHoldings, s.Holdings),
 		Repairs:  func() []attestation.Repair { return s.Repairer.Repairs() },

@@ -51,6 +51,7 @@ type ServerReport struct {
 	ID        signing.PublicKey `json:"id"`
 	Operator  string            `json:"operator"`
 	State     string            `json:"state"`
+	Cause     string            `json:"cause"`
 	Reason    string            `json:"reason"`
 	PublicURL string            `json:"public_url"`
 }

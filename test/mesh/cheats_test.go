@@ -2,6 +2,7 @@ package mesh
 
 import (
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"net/http"
 	"path/filepath"
@@ -127,7 +128,7 @@ func TestAFalseRepairerIsDistrustedAndReplaced(t *testing.T) {
 }
 
 // Three such cheats and one honest server make a quorum of receipts.
-func TestAFalseReceiptGivesNoHolderCreditAndLosesNothing(t *testing.T) {
+func TestAFalseReceiptMakesItsSignerUnverifiedAndLosesNothing(t *testing.T) {
 	mesh := startMesh(t, testnet.Topology{OperatorCount: 10})
 	mesh.require(mesh.SetByzantine("receipt-without-claiming", mesh.selectNames(7, 8, 9)...))
 	cheats := mesh.selectServers(7, 8, 9)
@@ -136,38 +137,67 @@ func TestAFalseReceiptGivesNoHolderCreditAndLosesNothing(t *testing.T) {
 	files := mesh.publish("data", 40, drawSmallOrLarge)
 	mesh.waitForHolders(files, mesh.policy.RepairThreshold+1)
 	mesh.requireNoCreditWithoutCopy(cheats, files)
+	mesh.requireLastingDistrust(cheats, files)
+	mesh.requireCause(cheats, "false_receipt")
 	mesh.require(mesh.Kill(testnet.Names(cheats)...))
 	mesh.requireSavedFiles()
+	mesh.requireRecoveryAsHonest(cheats)
+}
+
+// requireCause waits until every observer reports each of cheats as unverified for one of expectedCauses.
+func (m *testMesh) requireCause(cheats []testnet.Server, expectedCauses ...string) {
+	m.t.Helper()
+	ctx := m.newContext()
+	m.require(testnet.WaitForEach(ctx, m.selectObservers(), func(observer testnet.Server) error {
+		reports, err := observer.FetchServers(ctx)
+		for _, cheat := range cheats {
+			if report := reports[cheat.ID]; report.State != testnet.StateUnverified || !slices.Contains(expectedCauses, report.Cause) {
+				err = errors.Join(err, fmt.Errorf("%s has state=%q and cause=%q, expected unverified and one of %q", cheat.Name, report.State, report.Cause, expectedCauses))
+			}
+		}
+		return err
+	}))
+}
+
+// requireRecoveryAsHonest restarts cheats as honest servers, and waits until they are verified.
+func (m *testMesh) requireRecoveryAsHonest(cheats []testnet.Server) {
+	m.t.Helper()
+	m.require(m.SetByzantine("", testnet.Names(cheats)...))
+	m.waitForState(cheats, testnet.StateVerified)
 }
 
 // These cheats store and prove their files and sign no lie about themselves, so nothing counts as
-// evidence against them. They must change nobody's state, and must not shield another cheat.
-func TestAccusationsAndFloodsChangeNoState(t *testing.T) {
+// evidence against them. They must be unverified until they stop, must change no honest server's
+// state, and must not shield another cheat.
+func TestAccusationsAndFloodsMakeOnlyTheirSendersUnverified(t *testing.T) {
 	t.Parallel()
 	for name, group := range map[string]struct {
-		kinds []string
+		kinds, expectedCauses []string
 		// refusalMetric rises on honest servers, which shows that the cheats were active.
 		refusalMetric string
 	}{
-		"verdicts":    {[]string{"false-accusation", "collude", "invalid-challenges"}, invalidReportMetric},
-		"collusion":   {[]string{"collude", "collude", "collude"}, ""},
-		"evidence":    {[]string{"forged-evidence", "replayed-evidence", "cross-archive-evidence"}, invalidReportMetric},
-		"withholding": {slices.Repeat([]string{"withhold-gossip"}, 6), ""},
-		"flooding":    {[]string{"flood"}, "mirrormesh_voter_invalid_messages_total"},
+		"verdicts":    {[]string{"false-accusation", "collude", "invalid-challenges"}, []string{"false_verdicts", "misconduct"}, invalidReportMetric},
+		"collusion":   {[]string{"collude", "collude", "collude"}, []string{"false_verdicts"}, ""},
+		"evidence":    {[]string{"forged-evidence", "replayed-evidence", "cross-archive-evidence"}, []string{"misconduct"}, invalidReportMetric},
+		"withholding": {slices.Repeat([]string{"withhold-gossip"}, 6), []string{"withholding"}, ""},
+		"flooding":    {[]string{"flood"}, []string{"misconduct"}, "mirrormesh_voter_invalid_messages_total"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			mesh := startMesh(t, cheatTopology)
 			files := mesh.publishAndWait("before", 40, drawSmallOrLarge)
-			mesh.require(testnet.WaitUntilReady(mesh.newContext(), mesh.startCheats(group.kinds...)))
+			cheats := mesh.startCheats(group.kinds...)
+			mesh.require(testnet.WaitUntilReady(mesh.newContext(), cheats))
 			mesh.require(errors.Join(mesh.SetByzantine("claim-all-shards", "server-015"), mesh.SetByzantine("wrong-bytes", "server-017")))
 			mesh.requireExclusion(mesh.selectServers(17)[0])
-			mesh.requireLastingDistrust(mesh.selectServers(15), files)
+			mesh.requireLastingDistrust(append(mesh.selectServers(15), cheats...), files)
+			mesh.requireCause(cheats, group.expectedCauses...)
 			if group.refusalMetric != "" {
 				if sums, err := testnet.SumMetrics(t.Context(), mesh.selectResponsive(), group.refusalMetric); err != nil || sums[0] == 0 {
 					t.Errorf("SumMetrics(%s) = %v, %v, expected refusals", group.refusalMetric, sums, err)
 				}
 			}
 			mesh.requireNoDamage()
+			mesh.requireRecoveryAsHonest(cheats)
 		})
 	}
 }

@@ -1,0 +1,124 @@
+package auditor
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/attestation"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/challenge"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/membership"
+)
+
+// Periods of the conduct checks, in audit intervals.
+const (
+	// relayCheckRounds is the mean time between checks of a server that relays gossip.
+	relayCheckRounds = 4
+	// withholdingRounds is how long every check must fail before the verdict does.
+	withholdingRounds = 2
+)
+
+// streak measures how long a condition has held. A gap of one pass lifetime between observations ends it.
+type streak struct{ startedAt, observedAt time.Time }
+
+func (s *streak) isActive(now time.Time, policy *membership.Policy) bool {
+	return now.Sub(s.observedAt) < policy.PassLifetime
+}
+
+// extend records that the condition holds at now.
+func (s *streak) extend(now time.Time, policy *membership.Policy) {
+	if !s.isActive(now, policy) {
+		s.startedAt = now
+	}
+	s.observedAt = now
+}
+
+// hasLasted reports whether the streak is active and spans roundCount audit intervals, to the nearest one.
+func (s *streak) hasLasted(roundCount int, now time.Time, policy *membership.Policy) bool {
+	return s.isActive(now, policy) && s.observedAt.Sub(s.startedAt).Round(policy.AuditInterval) >= time.Duration(roundCount)*policy.AuditInterval
+}
+
+// update extends the streak if the condition holds, and ends it otherwise.
+func (s *streak) update(holds bool, now time.Time, policy *membership.Policy) {
+	if holds {
+		s.extend(now, policy)
+	} else {
+		*s = streak{}
+	}
+}
+
+// conductRecord is what one auditor knows about a server's conduct. The goroutine of Run owns it.
+type conductRecord struct {
+	nextRelayCheckAt     time.Time
+	withholding, dissent streak
+	receipts             receiptRecord
+}
+
+// conductChecks is the part of an examination that concerns conduct.
+type conductChecks struct {
+	hasRelayCheck bool
+	relayErr      error
+	// dueReceipts are the receipted files to ask for, and receiptErr says why they were not proven.
+	dueReceipts []receiptedFile
+	receiptErr  error
+}
+
+// planChecks returns the checks of an audit that starts now.
+func (c *conductRecord) planChecks(statement *attestation.Statement, now time.Time, policy *membership.Policy) conductChecks {
+	if c.nextRelayCheckAt.IsZero() {
+		c.nextRelayCheckAt = now.Add(rand.N(relayCheckRounds * policy.AuditInterval))
+	}
+	return conductChecks{hasRelayCheck: !now.Before(c.nextRelayCheckAt), dueReceipts: c.receipts.listDue(statement, now, policy)}
+}
+
+func (e *examination) checkRelay(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, e.timeout)
+	defer cancel()
+	e.relayErr = e.service.config.Gossip.CheckRelay(ctx, e.target.Status.Key)
+}
+
+// judgeConduct returns the verdict on a server that has passed e, and the reason if it fails.
+func (s *Service) judgeConduct(e *examination, now time.Time) (attestation.Outcome, error) {
+	c, policy := &e.duty.conduct, &s.config.Policy
+	if e.hasRelayCheck {
+		if c.withholding.update(e.relayErr != nil, now, policy); e.relayErr == nil {
+			c.nextRelayCheckAt = now.Add((relayCheckRounds - 1) * policy.AuditInterval).Add(rand.N(policy.AuditInterval))
+		}
+	}
+	verdicts := countDissent(s.Snapshot(), e.target.Statement.Verdicts, s.isVerified)
+	c.dissent.update(verdicts.isExcessive(), now, policy)
+	c.receipts.removeProven(e)
+	if err := s.config.Misconduct.CheckPeer(e.target.Status.Key); err != nil {
+		return attestation.OutcomeMisconduct, err
+	}
+	switch {
+	case c.withholding.hasLasted(withholdingRounds, now, policy):
+		return attestation.OutcomeWithholding, e.relayErr
+	case c.dissent.hasLasted(falseVerdictRounds, now, policy):
+		return attestation.OutcomeFalseVerdicts, fmt.Errorf("it fails verified servers of %d operators, and passes those of %d", len(verdicts.failed), verdicts.passedCount)
+	case e.receiptErr != nil:
+		return attestation.OutcomeFalseReceipt, e.receiptErr
+	}
+	return attestation.OutcomePass, nil
+}
+
+// checkSamples returns an error for a challenge that no released auditor sends. One that names this
+// incarnation was drawn from an epoch that this server has attested, so its manifest has every file.
+// response answers question.
+func (s *Service) checkSamples(question *challenge.Challenge, response *challenge.Response) error {
+	if question.Incarnation != s.incarnation {
+		return nil
+	}
+	for _, answer := range response.Answers {
+		if answer.Status != challenge.StatusNotClaimed {
+			continue
+		}
+		record, found, err := s.config.Ledger.LookupID(answer.ID)
+		if err == nil && (!found || answer.Index < 0 || answer.Index >= content.ChunkCount(record.Object.Size)) {
+			return fmt.Errorf("it challenged chunkIndex=%d of file %s, which the manifest does not have", answer.Index, answer.ID)
+		}
+	}
+	return nil
+}
