@@ -2,6 +2,7 @@ package auditor
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/challenge"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/gossip"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/membership"
 )
 
@@ -19,6 +21,10 @@ const (
 	// withholdingRounds is how long every check must fail before the verdict does.
 	withholdingRounds = 2
 )
+
+// maxUnansweredCheckCount is the number of relay checks in a row that may fail without an answer
+// (14 minutes by default). An overloaded server answers challenges sooner than it accepts gossip.
+const maxUnansweredCheckCount = 8
 
 // streak measures how long a condition has held. A gap of one pass lifetime between observations ends it.
 type streak struct{ startedAt, observedAt time.Time }
@@ -52,6 +58,7 @@ func (s *streak) update(holds bool, now time.Time, policy *membership.Policy) {
 // conductRecord is what one auditor knows about a server's conduct. The goroutine of Run owns it.
 type conductRecord struct {
 	nextRelayCheckAt     time.Time
+	unansweredCheckCount int
 	withholding, dissent streak
 	receipts             receiptRecord
 }
@@ -79,13 +86,22 @@ func (e *examination) checkRelay(ctx context.Context) {
 	e.relayErr = e.service.config.Gossip.CheckRelay(ctx, e.target.Status.Key)
 }
 
+// recordRelayCheck leaves the next check due at once if this one counts as withholding.
+func (c *conductRecord) recordRelayCheck(err error, now time.Time, policy *membership.Policy) {
+	if c.unansweredCheckCount++; err == nil {
+		c.unansweredCheckCount = 0
+	}
+	isWithheld := errors.Is(err, gossip.ErrWithheld) || c.unansweredCheckCount > maxUnansweredCheckCount
+	if c.withholding.update(isWithheld, now, policy); !isWithheld {
+		c.nextRelayCheckAt = now.Add((relayCheckRounds-1)*policy.AuditInterval + rand.N(policy.AuditInterval))
+	}
+}
+
 // judgeConduct returns the verdict on a server that has passed e, and the reason if it fails.
 func (s *Service) judgeConduct(e *examination, now time.Time) (attestation.Outcome, error) {
 	c, policy := &e.duty.conduct, &s.config.Policy
 	if e.hasRelayCheck {
-		if c.withholding.update(e.relayErr != nil, now, policy); e.relayErr == nil {
-			c.nextRelayCheckAt = now.Add((relayCheckRounds - 1) * policy.AuditInterval).Add(rand.N(policy.AuditInterval))
-		}
+		c.recordRelayCheck(e.relayErr, now, policy)
 	}
 	verdicts := countDissent(s.Snapshot(), e.target.Statement.Verdicts, s.isVerified)
 	c.dissent.update(verdicts.isExcessive(), now, policy)

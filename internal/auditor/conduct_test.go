@@ -12,6 +12,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/challenge"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/gossip"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
 )
 
@@ -78,22 +79,31 @@ func TestMisconductTowardMostAuditorsMakesServerUnverifiedForOnePeriod(t *testin
 
 func TestLastingWithholdingMakesServerUnverified(t *testing.T) {
 	runMesh(t, 4, func(m *testMesh) {
-		gossip := m.servers[0].gossip
+		cheat := m.servers[0].gossip
 		for range 4 { // Outages shorter than two rounds have no effect.
-			gossip.isWithholding.Store(true)
+			cheat.relayErr.Store(&gossip.ErrWithheld)
 			m.keepState(40*time.Second, audit.Verified, 0)
-			gossip.isWithholding.Store(false)
+			cheat.relayErr.Store(nil)
 			m.keepState(35*time.Second, audit.Verified, 0)
 		}
-		if actual, limit := gossip.relayCheckCount.Load(), int64(3*4); actual == 0 || actual > limit {
+		if actual, limit := cheat.relayCheckCount.Load(), int64(3*4); actual == 0 || actual > limit {
 			m.t.Errorf("relayCheckCount=%d in 10 rounds of 3 audits, expected 1 to %d", actual, limit)
 		}
-		gossip.isWithholding.Store(true)
+		cheat.relayErr.Store(&gossip.ErrWithheld)
 		m.waitForState(4*time.Minute, audit.Unverified, 0)
 		m.requireCause(m.listRunning(), audit.CauseWithholding, 0)
 		m.keepState(2*time.Minute, audit.Unverified, 0)
-		gossip.isWithholding.Store(false)
+		cheat.relayErr.Store(nil)
 		m.waitForState(45*time.Second, audit.Verified, 0)
+	})
+}
+
+func TestRelayTimeoutsCountOnlyAfterQuarterOfAnHour(t *testing.T) {
+	runMesh(t, 4, func(m *testMesh) {
+		m.servers[0].gossip.relayErr.Store(&context.DeadlineExceeded)
+		m.keepState(14*time.Minute, audit.Verified, 0)
+		m.waitForState(6*time.Minute, audit.Unverified, 0)
+		m.requireCause(m.listRunning(), audit.CauseWithholding, 0)
 	})
 }
 
@@ -196,7 +206,7 @@ func TestOneRestartExcusesReceiptsAndSecondDoesNot(t *testing.T) {
 		loseAfterReceipt := func(files []testFile) {
 			m.servers[0].holdings.edit(func(h *fakeHoldings) { h.deleteFiles(files) })
 			m.commitReceipts(files, nil, 0)
-			time.Sleep(5 * time.Second)
+			time.Sleep(20 * time.Second) // Two attestations in transit at a restart would look like a duplicate key.
 			m.killServers(0)
 			m.startServer(0)
 			m.waitForState(25*time.Second, audit.Verified, 0)

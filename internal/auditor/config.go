@@ -50,6 +50,7 @@ type Gossip interface {
 	Attestations() []attestation.Verified
 	PublishAttestation(verified attestation.Verified, urgent bool)
 	// CheckRelay returns an error if peer does not serve gossip that this server sends it.
+	// It wraps gossip.ErrWithheld if peer answered.
 	CheckRelay(ctx context.Context, peer signing.PublicKey) error
 	SubmitEvidence(e evidence.Evidence) error
 	SubmitLoss(loss challenge.Loss) error

@@ -210,7 +210,7 @@ func (*fakeHoldings) IsDraining() bool { return false }
 type fakeGossip struct {
 	server          *testServer
 	clockOffset     atomic.Int64
-	isWithholding   atomic.Bool
+	relayErr        atomic.Pointer[error]
 	relayCheckCount atomic.Int64
 	mutex           sync.Mutex
 	latest          map[signing.PublicKey]attestation.Verified
@@ -266,8 +266,8 @@ func (g *fakeGossip) PublishAttestation(verified attestation.Verified, urgent bo
 
 func (g *fakeGossip) CheckRelay(_ context.Context, peer signing.PublicKey) error {
 	g.relayCheckCount.Add(1)
-	if m := g.server.mesh; m.getServer(m.findIndex(peer)).gossip.isWithholding.Load() {
-		return errors.New("withheld")
+	if err := g.server.mesh.getServer(g.server.mesh.findIndex(peer)).gossip.relayErr.Load(); err != nil {
+		return *err
 	}
 	return nil
 }

@@ -2,21 +2,16 @@ package byzantine
 
 import (
 	"context"
-	"errors"
 	"io"
 	"math"
-	"net/http"
 	"slices"
 	"sync"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/auditor"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/placement"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/repairer"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
 )
 
 // overclaimingHoldings claims every file of some shards, whatever is on disk. The node then finds a
@@ -58,20 +53,6 @@ func skipRepairs(c *cheat) {
 	c.wrapRepaired = func(holdings repairer.Holdings) repairer.Holdings {
 		return unrepairedHoldings{holdings, func(content.ID) bool { return true }}
 	}
-}
-
-// signEmptyReceipts discards each upload, and signs its receipt.
-func signEmptyReceipts(c *cheat) {
-	c.handlePost(protocol.UploadRoute, func(request *http.Request, _ http.Handler) ([]byte, error) {
-		header, err := protocol.ReadUploadHeader(request.Body)
-		if err != nil {
-			return nil, err
-		}
-		offer, err := header.Verify(c.archiveID)
-		_, readErr := io.Copy(io.Discard, request.Body)
-		receipt := signing.Sign(c.key, c.archiveID, changeset.Receipt{LastValidEpoch: offer.LastValidEpoch, ObjectsHash: changeset.HashObjects(offer.Objects)})
-		return signing.Encode(protocol.UploadResult{Receipt: &receipt.Signature}), errors.Join(err, readErr)
-	})
 }
 
 // stalledHoldings accepts repair jobs and never finishes one.

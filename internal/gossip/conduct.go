@@ -13,6 +13,9 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
 )
 
+// ErrWithheld is wrapped by the error of [Service.CheckRelay] for a peer that answers, but without the attestation.
+var ErrWithheld = errors.New("it does not serve an attestation that it was sent")
+
 // observeRejectedReport calls Config.OnInvalidReport if the report that peer served is in a format
 // that this release knows, and does not verify. A server verifies a report each time it serves it,
 // so a damaged disk cannot cause that.
@@ -48,7 +51,7 @@ func (s *Service) CheckRelay(ctx context.Context, peer signing.PublicKey) error 
 	if isServed, err := s.requestOwnAttestation(ctx, peer, index, own); isServed || err != nil {
 		return err
 	}
-	return fmt.Errorf("it does not serve the attestation with sequence=%d that it was sent", own.Statement().Sequence)
+	return fmt.Errorf("%w: sequence=%d", ErrWithheld, own.Statement().Sequence)
 }
 
 // requestOwnAttestation sends a digest that refuses every attestation but that of this server, at

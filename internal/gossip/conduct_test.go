@@ -2,6 +2,7 @@ package gossip
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"testing/synctest"
 
@@ -21,7 +22,7 @@ func TestRelayCheckFailsOnlyForPeerThatWithholds(t *testing.T) {
 		m.SetFilter(func(from, to signing.PublicKey, _ string) bool { return from != auditor.self && to != auditor.self })
 		sequence := m.attest(3, false)
 		synctest.Wait()
-		m.SetFilter(func(from, to signing.PublicKey, _ string) bool { return true })
+		m.SetFilter(func(_, _ signing.PublicKey, _ string) bool { return true })
 		if err := auditor.CheckRelay(t.Context(), peer.self); err != nil || peer.getSequence(auditor.self) != sequence {
 			t.Errorf("CheckRelay of an outdated peer = %v with sequence=%d, expected nil and %d", err, peer.getSequence(auditor.self), sequence)
 		}
@@ -33,8 +34,8 @@ func TestRelayCheckFailsOnlyForPeerThatWithholds(t *testing.T) {
 			peer.network.Handle(MethodExchange, transport.Options{}, func(context.Context, signing.PublicKey, []byte) ([]byte, error) {
 				return signing.Encode(ExchangeResponse{Updates: updates}), nil
 			})
-			if auditor.CheckRelay(t.Context(), peer.self) == nil {
-				t.Errorf("CheckRelay of a peer that serves %s = nil, expected an error", name)
+			if err := auditor.CheckRelay(t.Context(), peer.self); !errors.Is(err, ErrWithheld) {
+				t.Errorf("CheckRelay of a peer that serves %s = %v, expected ErrWithheld", name, err)
 			}
 		}
 	})

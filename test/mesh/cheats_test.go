@@ -137,8 +137,11 @@ func TestAFalseReceiptMakesItsSignerUnverifiedAndLosesNothing(t *testing.T) {
 	files := mesh.publish("data", 40, drawSmallOrLarge)
 	mesh.waitForHolders(files, mesh.policy.RepairThreshold+1)
 	mesh.requireNoCreditWithoutCopy(cheats, files)
-	mesh.requireLastingDistrust(cheats, files)
+	// A save names only the first signers, so each cheat may need several.
+	stopPublishing := mesh.keepPublishing("more")
 	mesh.requireCause(cheats, "false_receipt")
+	stopPublishing()
+	mesh.requireLastingDistrust(cheats, files)
 	mesh.require(mesh.Kill(testnet.Names(cheats)...))
 	mesh.requireSavedFiles()
 	mesh.requireRecoveryAsHonest(cheats)
@@ -189,6 +192,8 @@ func TestAccusationsAndFloodsMakeOnlyTheirSendersUnverified(t *testing.T) {
 			mesh.require(testnet.WaitUntilReady(mesh.newContext(), cheats))
 			mesh.require(errors.Join(mesh.SetByzantine("claim-all-shards", "server-015"), mesh.SetByzantine("wrong-bytes", "server-017")))
 			mesh.requireExclusion(mesh.selectServers(17)[0])
+			// Repairs may have given server-015 every earlier file, which would make its claim true.
+			mesh.publish("during", 20, drawSmallOrLarge)
 			mesh.requireLastingDistrust(append(mesh.selectServers(15), cheats...), files)
 			mesh.requireCause(cheats, group.expectedCauses...)
 			if group.refusalMetric != "" {
