@@ -66,13 +66,15 @@ type incarnationSpan struct {
 	incarnation                 signing.Incarnation
 	firstSequence, lastSequence uint64
 	firstAt, lastAt             time.Time
+	// restartReversalCount counts the reversals between this incarnation and one that ended before it began.
+	restartReversalCount int
 }
 
 // incarnationHistory tells two live incarnations from a restart.
 type incarnationHistory struct {
 	spans []incarnationSpan
 	// reversals are the arrival times of the last attestations that came from another incarnation
-	// than the latest one and did not succeed it. A restart causes at most two.
+	// than the latest one and did not succeed it. A restart adds at most two.
 	reversals  [3]time.Time
 	overlapsAt time.Time
 }
@@ -101,12 +103,32 @@ func (h *incarnationHistory) add(statement, latest *attestation.Statement, now t
 		}
 	}
 	// Times and sequences are the signer's own choice, so the order of arrival counts as well.
-	if latest != nil && latest.Incarnation != statement.Incarnation && (isKnown || statement.Sequence <= latest.Sequence) {
+	if latest != nil && latest.Incarnation != statement.Incarnation && (isKnown || statement.Sequence <= latest.Sequence) &&
+		h.countRestartReversal(span, latest.Incarnation) <= len(h.reversals)-1 {
 		h.reversals = [3]time.Time{h.reversals[1], h.reversals[2], now}
 		if now.Sub(h.reversals[0]).Abs() < policy.PassLifetime {
 			h.overlapsAt = now
 		}
 	}
+}
+
+// countRestartReversal returns the number of reversals so far between span and the other incarnation
+// if one ended before the other began, and 0 otherwise. Each attestation that was in transit at a
+// crash causes up to two, since the new process reuses its sequence.
+func (h *incarnationHistory) countRestartReversal(span *incarnationSpan, other signing.Incarnation) int {
+	index := slices.IndexFunc(h.spans, func(candidate incarnationSpan) bool { return candidate.incarnation == other })
+	if index < 0 {
+		return 0
+	}
+	older, newer := span, &h.spans[index]
+	if newer.firstAt.Before(older.firstAt) {
+		older, newer = newer, older
+	}
+	if !older.lastAt.Before(newer.firstAt) {
+		return 0
+	}
+	newer.restartReversalCount++
+	return newer.restartReversalCount
 }
 
 // LossRecord counts a server's audit losses. The zero value has none.

@@ -27,6 +27,13 @@ func (m *testMesh) requireCause(observers []int, expected audit.Cause, targets .
 	}
 }
 
+// restartServer first delivers the attestations in transit, which the fake gossip never gives to a later process.
+func (m *testMesh) restartServer(index int) {
+	m.killServers(index)
+	time.Sleep(13 * time.Second)
+	m.startServer(index)
+}
+
 func TestOnlySamplesThatNoAuditorDrawsAreOffenses(t *testing.T) {
 	published, unpublished := testFiles()[1].object, testFiles()[199].object
 	for name, test := range map[string]struct {
@@ -206,9 +213,8 @@ func TestOneRestartExcusesReceiptsAndSecondDoesNot(t *testing.T) {
 		loseAfterReceipt := func(files []testFile) {
 			m.servers[0].holdings.edit(func(h *fakeHoldings) { h.deleteFiles(files) })
 			m.commitReceipts(files, nil, 0)
-			time.Sleep(20 * time.Second) // Two attestations in transit at a restart would look like a duplicate key.
-			m.killServers(0)
-			m.startServer(0)
+			time.Sleep(5 * time.Second)
+			m.restartServer(0)
 			m.waitForState(25*time.Second, audit.Verified, 0)
 		}
 		loseAfterReceipt(testFiles()[150:160])
@@ -224,8 +230,7 @@ func TestRestartsOfMinorityDoNotShortenLossDelay(t *testing.T) {
 	runMesh(t, 6, func(m *testMesh) {
 		for number, delay := range []time.Duration{time.Minute, 2 * time.Minute, 4 * time.Minute} {
 			for _, index := range []int{1, 2} {
-				m.killServers(index)
-				m.startServer(index)
+				m.restartServer(index)
 			}
 			m.waitForState(25*time.Second, audit.Verified, m.listRunning()...)
 			m.servers[0].holdings.edit(func(h *fakeHoldings) { h.deleteFiles(testFiles()[40*number:][:40]) })
