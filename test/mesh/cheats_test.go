@@ -165,6 +165,7 @@ func (m *testMesh) requireCause(cheats []testnet.Server, expectedCauses ...strin
 // requireRecoveryAsHonest restarts cheats as honest servers, and waits until they are verified.
 func (m *testMesh) requireRecoveryAsHonest(cheats []testnet.Server) {
 	m.t.Helper()
+	m.hasFormerCheats = true
 	m.require(m.SetByzantine("", testnet.Names(cheats)...))
 	m.waitForState(cheats, testnet.StateVerified)
 }

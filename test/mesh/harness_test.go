@@ -13,6 +13,8 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -82,6 +84,8 @@ type testMesh struct {
 	policy membership.Policy
 	// files are the generated files that have been saved.
 	files []dataset.File
+	// hasFormerCheats is set once a cheat has been restarted as an honest server.
+	hasFormerCheats bool
 }
 
 // prepareTest marks t as parallel, builds the programs, and returns a new directory that stays if t fails.
@@ -148,8 +152,13 @@ func (m *testMesh) newContextWithin(timeout time.Duration) context.Context {
 	return ctx
 }
 
+// conductFailure matches the log line of a verdict that no accident explains. A false receipt is not
+// among them, since an accident can destroy a file just after its receipt.
+var conductFailure = regexp.MustCompile(`msg="audit failed" .* outcome=(misconduct|withholding|false_verdicts) .*`)
+
 func (m *testMesh) checkHonestServers() error {
 	ctx, state := context.Background(), m.State()
+	hadCheats := m.hasFormerCheats || slices.ContainsFunc(state.Servers, func(server testnet.Server) bool { return server.Byzantine != "" })
 	var errs []error
 	for _, server := range state.Servers {
 		if server.PID != 0 && !server.IsRunning() {
@@ -159,6 +168,8 @@ func (m *testMesh) checkHonestServers() error {
 			errs = append(errs, err) // A server that never started has no log.
 		} else if bytes.Contains(log, []byte("goroutine ")) {
 			errs = append(errs, fmt.Errorf("%s holds a stack trace", server.LogFile))
+		} else if line := conductFailure.Find(log); line != nil && !hadCheats {
+			errs = append(errs, fmt.Errorf("%s failed an honest server for its conduct: %s", server.Name, line))
 		}
 	}
 	errs = append(errs, testnet.WaitForEach(m.newContext(), m.selectObservers(), func(observer testnet.Server) error {
