@@ -34,14 +34,12 @@ visible one, so that variant is untested.
 - "The cheat is unverified" also holds for any server that has just restarted. The check now restarts an honest server
   after the cheats, waits until it is verified, and then requires two pass lifetimes without credit.
 
-## Cheats that stay verified
+## Cheats that stayed verified
 
 False verdicts, collusion, forged or replayed evidence, invalid challenges, withheld gossip, flooding, and a receipt for
-a file that the signer never claims leave the cheat verified. It proves every file that it claims, and an accusation or
-silence is never evidence. Punishing them would need a judgment that other servers cannot check, which would let a
-group of cheats punish an honest server. The tests require instead that no honest server loses its state, that another
-cheat is still caught, and that nothing saved is lost. A proposal that omits a saved file is likewise only refused;
-`omit-file` is excluded because it also attests to its false root.
+a file that the signer never claims first left the cheat verified. The reasoning was that punishing them needs a judgment
+that other servers cannot check. [misconduct.md](misconduct.md) replaces it: that judgment is an ordinary verdict. A
+proposal that omits a saved file is still only refused; `omit-file` is excluded because it also attests to its false root.
 
 ## Default policy
 
