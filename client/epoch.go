@@ -14,6 +14,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/wakeup"
 )
 
 const (
@@ -61,22 +62,13 @@ func (c *Client) waitForEpoch(ctx context.Context, epoch uint64) error {
 			answer, err = c.pollOperators(ctx, protocol.Query{}, hasEpoch)
 		}
 		if err == nil && !hasEpoch(answer) {
-			err = sleepContext(ctx, epochPollInterval)
+			err = wakeup.Sleep(ctx, epochPollInterval)
 		}
 		if err != nil {
 			return fmt.Errorf("wait for epoch=%d: %w", epoch, err)
 		}
 	}
 	return nil
-}
-
-func sleepContext(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(duration):
-		return nil
-	}
 }
 
 func (c *Client) checkpoint() certificate.Checkpoint { return *c.epochs.newest.Load() }

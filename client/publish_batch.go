@@ -13,6 +13,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/manifest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/upload"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/wakeup"
 )
 
 const (
@@ -72,7 +73,7 @@ func (p *Publisher) saveBatch(ctx context.Context, files []*plannedFile) error {
 		if time.Until(deadline) < delay {
 			return fmt.Errorf("%w: %w", ErrUnavailable, err)
 		}
-		if err := sleepContext(ctx, delay); err != nil {
+		if err := wakeup.Sleep(ctx, delay); err != nil {
 			return err
 		}
 		p.expireDirectory()

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/wakeup"
 )
 
 // maxQueryRetryDuration covers a restart of the whole mesh, and keeps the error for a mesh that is down prompt.
@@ -15,7 +17,7 @@ func retryUnavailable[T any](ctx context.Context, timeout time.Duration, query f
 	result, err := query(ctx)
 	deadline := time.Now().Add(min(timeout, maxQueryRetryDuration))
 	for delay := firstRetryDelay; errors.Is(err, ErrUnavailable) && time.Until(deadline) > delay; delay = min(2*delay, maxRetryDelay) {
-		if sleepContext(ctx, delay) != nil {
+		if wakeup.Sleep(ctx, delay) != nil {
 			return result, context.Cause(ctx)
 		}
 		result, err = query(ctx)

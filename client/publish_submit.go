@@ -11,6 +11,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/wakeup"
 )
 
 const (
@@ -59,7 +60,7 @@ func (c *Client) certifyChange(ctx context.Context, change changeset.Change, tim
 		} else if err == nil {
 			return outcome
 		}
-		if sleepContext(submitContext, delay) != nil {
+		if wakeup.Sleep(submitContext, delay) != nil {
 			if ctx.Err() != nil {
 				return context.Cause(ctx)
 			}

@@ -86,5 +86,6 @@ The full RFC texts were not at hand, so the other rows rest on the model's knowl
 ## Layout
 
 `deadcode` found one function that only tests use, a constructor for fixtures. A search for repeated runs of six lines found only
-imports and declarations. The direction of imports was not enforced: `test/repository` now checks it against the table in
+imports and declarations; a search by name found three copies of a cancellable sleep and six of a non-blocking signal, now `wakeup`.
+The direction of imports was not enforced: `test/repository` now checks it against the table in
 [architecture.md](../docs/architecture.md).

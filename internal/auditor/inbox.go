@@ -11,6 +11,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/evidence"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/wakeup"
 )
 
 // Bounds on what waits for one step. Gossip delivers a bounded number of observations for each
@@ -89,10 +90,7 @@ func (i *inbox) add(edit func(queued *events)) {
 }
 
 func (i *inbox) wakeLoop() {
-	select {
-	case i.wake <- struct{}{}:
-	default:
-	}
+	wakeup.Signal(i.wake)
 }
 
 func (i *inbox) take() events {

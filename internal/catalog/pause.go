@@ -17,8 +17,8 @@ const (
 // pauseDetector notices that the process has not been running, and so may have
 // missed an epoch. It reads the wall clock, which also counts a suspended machine.
 type pauseDetector struct {
-	// lastBeat is in Unix nanoseconds. A late heartbeat does not advance it.
-	lastBeat      atomic.Int64
+	// lastHeartbeat is in Unix nanoseconds. A late heartbeat does not advance it.
+	lastHeartbeat atomic.Int64
 	idleBeatCount atomic.Int32
 
 	mutex sync.Mutex
@@ -26,7 +26,7 @@ type pauseDetector struct {
 }
 
 func (d *pauseDetector) isBeating(now time.Time) bool {
-	return time.Duration(now.UnixNano()-d.lastBeat.Load()).Abs() <= maxHeartbeatGap
+	return time.Duration(now.UnixNano()-d.lastHeartbeat.Load()).Abs() <= maxHeartbeatGap
 }
 
 // refreshAfterPause calls refresh if the process has been paused since refresh
@@ -43,19 +43,19 @@ func (d *pauseDetector) refreshAfterPause(refresh func() error) error {
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.lastBeat.Store(time.Now().UnixNano())
+	d.lastHeartbeat.Store(time.Now().UnixNano())
 	if d.timer == nil {
-		d.timer = time.AfterFunc(heartbeatInterval, d.beat)
+		d.timer = time.AfterFunc(heartbeatInterval, d.recordHeartbeat)
 	}
 	d.timer.Reset(heartbeatInterval)
 	return nil
 }
 
-func (d *pauseDetector) beat() {
+func (d *pauseDetector) recordHeartbeat() {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if now := time.Now(); d.isBeating(now) && d.idleBeatCount.Add(1) < maxIdleHeartbeats {
-		d.lastBeat.Store(now.UnixNano())
+		d.lastHeartbeat.Store(now.UnixNano())
 		d.timer.Reset(heartbeatInterval)
 	}
 }

@@ -24,7 +24,7 @@ func TestOnlyAMissedHeartbeatCausesARefresh(t *testing.T) {
 		time.Sleep(time.Minute + heartbeatInterval/2)
 		expectRefreshCount(1)
 		// The process resumes from a pause, and its heartbeat runs before the next request.
-		detector.lastBeat.Add(-int64(3 * time.Second))
+		detector.lastHeartbeat.Add(-int64(3 * time.Second))
 		time.Sleep(heartbeatInterval)
 		expectRefreshCount(2)
 		expectRefreshCount(2)

@@ -19,6 +19,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transport"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transport/transporttest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/wakeup"
 )
 
 // testTimeout bounds a wait that only a defect exhausts.
@@ -239,7 +240,7 @@ func testFaultyPeer(t *testing.T, faultyMethod string, fault func(context.Contex
 		if method != faultyMethod {
 			return response, nil
 		}
-		wake(asked)
+		wakeup.Signal(asked)
 		return fault(ctx, response)
 	})
 	s := joinServer(t, mesh, 1, ledgertest.Open(t, archive), nil).start(t)

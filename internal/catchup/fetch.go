@@ -52,7 +52,7 @@ func (s *Service) fetchNextEpoch(ctx context.Context, state *ledger.State, peer 
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	epoch := state.Header.Epoch + 1
-	response, err := call[epochResponse[changeset.Set]](ctx, s, peer, epochMethod, epoch)
+	response, err := callPeer[epochResponse[changeset.Set]](ctx, s, peer, epochMethod, epoch)
 	if err != nil {
 		return err
 	}
@@ -83,7 +83,7 @@ func (s *Service) fetchSnapshot(ctx context.Context, state *ledger.State, peer s
 	for checkpoint := state.Checkpoint(); ; {
 		afterEpoch := checkpoint.Header.Epoch
 		callCtx, cancel := context.WithTimeout(ctx, callTimeout)
-		response, err := call[snapshotResponse](callCtx, s, peer, snapshotMethod, snapshotRequest{afterEpoch, state.Header.MembershipRoot})
+		response, err := callPeer[snapshotResponse](callCtx, s, peer, snapshotMethod, snapshotRequest{afterEpoch, state.Header.MembershipRoot})
 		if cancel(); err == nil {
 			checkpoint, err = s.ledger.AdvanceCheckpoint(checkpoint, response.Chain)
 		}
@@ -154,7 +154,7 @@ func (f *pageFetcher) replacePeer(failed signing.PublicKey, timeout time.Duratio
 func (f *pageFetcher) fetchFrom(ctx context.Context, peer signing.PublicKey, timeout time.Duration, hashes []signing.Hash) ([]*manifest.Page, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	encoded, err := call[[][]byte](ctx, f.service, peer, pagesMethod, hashes)
+	encoded, err := callPeer[[][]byte](ctx, f.service, peer, pagesMethod, hashes)
 	if err != nil {
 		return nil, err
 	}
@@ -189,7 +189,7 @@ func (s *Service) Certificate(ctx context.Context, epoch uint64) (certificate.Ce
 	}
 	for _, peer := range s.pickPeers(certificatePeerCount) {
 		callCtx, cancel := context.WithTimeout(ctx, certificateTimeout)
-		fetched, err := call[certificate.Certificate](callCtx, s, peer, certificateMethod, epoch)
+		fetched, err := callPeer[certificate.Certificate](callCtx, s, peer, certificateMethod, epoch)
 		if cancel(); err == nil && fetched.Header.Epoch == epoch && s.ledger.AddCertificate(fetched) == nil {
 			break
 		}

@@ -57,14 +57,14 @@ type snapshotResponse struct {
 }
 
 func (s *Service) registerHandlers() {
-	handle(s.network, statusMethod, transport.PriorityHigh, func([]bool) (status, error) { return s.getStatus(), nil })
-	handle(s.network, epochMethod, transport.PriorityBulk, s.serveEpoch)
-	handle(s.network, snapshotMethod, transport.PriorityBulk, s.serveSnapshot)
-	handle(s.network, pagesMethod, transport.PriorityBulk, s.servePages)
-	handle(s.network, certificateMethod, transport.PriorityBulk, s.ledger.Certificate)
+	registerHandler(s.network, statusMethod, transport.PriorityHigh, func([]bool) (status, error) { return s.getStatus(), nil })
+	registerHandler(s.network, epochMethod, transport.PriorityBulk, s.serveEpoch)
+	registerHandler(s.network, snapshotMethod, transport.PriorityBulk, s.serveSnapshot)
+	registerHandler(s.network, pagesMethod, transport.PriorityBulk, s.servePages)
+	registerHandler(s.network, certificateMethod, transport.PriorityBulk, s.ledger.Certificate)
 }
 
-func handle[Request, Response any](network transport.Network, method string, priority transport.Priority, serve func(Request) (Response, error)) {
+func registerHandler[Request, Response any](network transport.Network, method string, priority transport.Priority, serve func(Request) (Response, error)) {
 	options := transport.Options{MaxBytes: 16 << 10, Priority: priority}
 	network.Handle(method, options, func(_ context.Context, _ signing.PublicKey, data []byte) ([]byte, error) {
 		request, err := signing.Decode[Request](data)
@@ -79,7 +79,7 @@ func handle[Request, Response any](network transport.Network, method string, pri
 	})
 }
 
-func call[Response any](ctx context.Context, s *Service, peer signing.PublicKey, method string, request any) (response Response, err error) {
+func callPeer[Response any](ctx context.Context, s *Service, peer signing.PublicKey, method string, request any) (response Response, err error) {
 	data, err := s.network.Call(ctx, peer, method, signing.Encode(request))
 	if err == nil {
 		s.receivedBytes.Add(float64(len(data)))

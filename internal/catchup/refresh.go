@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/wakeup"
 )
 
 // Errors of [Service.Refresh]. After either, the local epoch is still valid, but may not be the newest.
@@ -54,7 +55,7 @@ func (s *Service) Refresh(ctx context.Context) error {
 	s.refreshMutex.Lock()
 	if s.nextRefresh == nil {
 		s.nextRefresh = &refresh{done: make(chan struct{})}
-		wake(s.refreshRequested)
+		wakeup.Signal(s.refreshRequested)
 	}
 	pending := s.nextRefresh
 	s.refreshMutex.Unlock()
@@ -88,7 +89,7 @@ func (s *Service) serveRefreshes(ctx context.Context) {
 			pending.err = err
 			close(pending.done)
 		}
-		sleep(ctx, minRefreshInterval-time.Since(startedAt))
+		_ = wakeup.Sleep(ctx, minRefreshInterval-time.Since(startedAt))
 	}
 }
 
@@ -154,7 +155,7 @@ func (s *Service) poll(ctx context.Context, peerCount int) []status {
 }
 
 func (s *Service) fetchStatus(ctx context.Context, peer signing.PublicKey) *status {
-	answer, err := call[status](ctx, s, peer, statusMethod, []bool{})
+	answer, err := callPeer[status](ctx, s, peer, statusMethod, []bool{})
 	if err != nil {
 		return nil
 	}
@@ -192,7 +193,7 @@ func (s *Service) waitUntilCurrent(ctx context.Context) bool {
 			len(state.Members.Servers) == 1 && state.Members.Servers[0].Key == s.self:
 			return ctx.Err() == nil
 		}
-		sleep(ctx, min(max(startRetryInterval, elapsed/10), isolatedStartDelay))
+		_ = wakeup.Sleep(ctx, min(max(startRetryInterval, elapsed/10), isolatedStartDelay))
 	}
 	return false
 }
@@ -210,12 +211,5 @@ func (s *Service) awaitClaim(ctx context.Context, epoch uint64) {
 		case s.importCount.Load() == 0:
 			return
 		}
-	}
-}
-
-func sleep(ctx context.Context, duration time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(duration):
 	}
 }

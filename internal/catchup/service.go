@@ -19,6 +19,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transport"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/wakeup"
 )
 
 // Config holds the dependencies of a [Service]. Logger and Metrics may be nil.
@@ -94,7 +95,7 @@ func (s *Service) Run(ctx context.Context) error {
 func (s *Service) Notify(peer signing.PublicKey, epoch uint64) {
 	if state := s.ledger.Current(); epoch > state.Header.Epoch && peer != s.self {
 		s.peers.addHint(findOperator(state.Members, peer), peer, epoch)
-		wake(s.hinted)
+		wakeup.Signal(s.hinted)
 	}
 }
 
@@ -112,10 +113,3 @@ func (s *Service) isReady() bool {
 }
 
 func (s *Service) getEpoch() uint64 { return s.ledger.Current().Header.Epoch }
-
-func wake(signal chan struct{}) {
-	select {
-	case signal <- struct{}{}:
-	default:
-	}
-}

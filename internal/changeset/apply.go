@@ -123,7 +123,7 @@ func (s State) ApplyCertified(header certificate.Header, set Set) (*Result, erro
 // matchSet checks that set is in canonical order and is the one that header names.
 func matchSet(header certificate.Header, set Set) ([]candidate, error) {
 	if len(set) > MaxChangeCount {
-		return nil, reject(CodeInvalid, "", "changeCount=%d exceeds the limit of %d", len(set), MaxChangeCount)
+		return nil, newRejection(CodeInvalid, "", "changeCount=%d exceeds the limit of %d", len(set), MaxChangeCount)
 	}
 	candidates := newCandidates(set)
 	if hash := hashCandidates(candidates); hash != header.ChangeSetHash {
@@ -131,7 +131,7 @@ func matchSet(header certificate.Header, set Set) ([]candidate, error) {
 	}
 	for index := 1; index < len(candidates); index++ {
 		if compareCandidates(candidates[index-1], candidates[index]) >= 0 {
-			return nil, reject(CodeInvalid, "", "change %d of the set is not in ascending order of hash", index)
+			return nil, newRejection(CodeInvalid, "", "change %d of the set is not in ascending order of hash", index)
 		}
 	}
 	return candidates, nil
@@ -169,7 +169,7 @@ func (s *selection) add(member candidate) error {
 		return err
 	}
 	if len(s.accepted) == MaxChangeCount || s.byteCount+member.byteCount > MaxChangeBytes {
-		return reject(CodeDeferred, "", "the set is full: changeCount=%d length=%d bytes", len(s.accepted), s.byteCount)
+		return newRejection(CodeDeferred, "", "the set is full: changeCount=%d length=%d bytes", len(s.accepted), s.byteCount)
 	}
 	if member.Files != nil {
 		operations, err := s.addFiles(member.Files)

@@ -77,10 +77,10 @@ func hashCandidates(candidates []candidate) signing.Hash {
 func (c candidate) checkShape() error {
 	present := []bool{c.Files != nil, c.Membership != nil, c.Evidence != nil, c.Conflict != nil}
 	if fieldCount := len(slices.DeleteFunc(present, func(isSet bool) bool { return !isSet })); fieldCount != 1 {
-		return reject(CodeInvalid, "", "a change has %d of the fields files, membership, evidence and conflict, expected 1", fieldCount)
+		return newRejection(CodeInvalid, "", "a change has %d of the fields files, membership, evidence and conflict, expected 1", fieldCount)
 	}
 	if c.byteCount > MaxChangeBytes {
-		return reject(CodeInvalid, "", "the change's length=%d bytes exceeds the limit of %d", c.byteCount, MaxChangeBytes)
+		return newRejection(CodeInvalid, "", "the change's length=%d bytes exceeds the limit of %d", c.byteCount, MaxChangeBytes)
 	}
 	return nil
 }

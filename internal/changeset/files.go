@@ -24,7 +24,7 @@ func (s State) checkFiles(change *FileChange) ([]Operation, error) {
 		return nil, err
 	}
 	if publication.LastValidEpoch < s.nextEpoch() {
-		return nil, reject(CodeExpired, "", "lastValidEpoch=%d is before epoch=%d", publication.LastValidEpoch, s.nextEpoch())
+		return nil, newRejection(CodeExpired, "", "lastValidEpoch=%d is before epoch=%d", publication.LastValidEpoch, s.nextEpoch())
 	}
 	receipts, err := s.countReceipts(change.Receipts, operations)
 	if err != nil {
@@ -38,11 +38,11 @@ func (s State) checkFiles(change *FileChange) ([]Operation, error) {
 
 func (s State) checkPublisher(change *FileChange) error {
 	if publisher := change.Publication.Signer; !s.Members.IsPublisher(publisher) {
-		return reject(CodeUnauthorized, "", "key %s is not a publisher of this archive", publisher)
+		return newRejection(CodeUnauthorized, "", "key %s is not a publisher of this archive", publisher)
 	}
 	var batch signing.Batch
 	if change.Publication.AddTo(&batch, s.ArchiveID); batch.Verify() != nil {
-		return reject(CodeInvalid, "", "the signature of publisher %s is invalid for archive %s", change.Publication.Signer, s.ArchiveID)
+		return newRejection(CodeInvalid, "", "the signature of publisher %s is invalid for archive %s", change.Publication.Signer, s.ArchiveID)
 	}
 	return nil
 }
@@ -62,7 +62,7 @@ func (s State) checkPriors(operations []Operation) error {
 			continue
 		}
 		if stale == nil {
-			stale = reject(CodeStale, operation.Path, "the latest version is %+v, and the %s expects %+v", actual, operation.Kind, operation.Prior)
+			stale = newRejection(CodeStale, operation.Path, "the latest version is %+v, and the %s expects %+v", actual, operation.Kind, operation.Prior)
 		}
 		if hasEffect(latest, operation) {
 			appliedCount++
@@ -104,7 +104,7 @@ func (s State) checkAdditions(operations []Operation) error {
 	}
 	for index, object := range objects {
 		if known, ok := found[index]; ok && known != object {
-			return reject(CodeDescription, paths[index], "%s", describeMismatch(object, known))
+			return newRejection(CodeDescription, paths[index], "%s", describeMismatch(object, known))
 		}
 	}
 	return nil
@@ -116,7 +116,7 @@ func (s State) checkNewPath(path string, checkedDirectories map[string]bool) err
 		return err
 	}
 	if isDirectory {
-		return reject(CodePathConflict, path, "it is a directory; retire its files first")
+		return newRejection(CodePathConflict, path, "it is a directory; retire its files first")
 	}
 	for directory := range listAncestors(path) {
 		if checkedDirectories[directory] {
@@ -127,7 +127,7 @@ func (s State) checkNewPath(path string, checkedDirectories map[string]bool) err
 			return err
 		}
 		if ok && latest.IsLive() {
-			return reject(CodePathConflict, path, "%q is a file; retire it first", directory)
+			return newRejection(CodePathConflict, path, "%q is a file; retire it first", directory)
 		}
 		checkedDirectories[directory] = true
 	}
@@ -158,7 +158,7 @@ func (s State) appendEntries(entries []manifest.Entry, operations []Operation) (
 				return nil, err
 			}
 			if !ok {
-				return nil, reject(CodeStale, operation.Path, "there is no version to retire")
+				return nil, newRejection(CodeStale, operation.Path, "there is no version to retire")
 			}
 			retired.RetiredEpoch, retired.Reason = s.nextEpoch(), operation.Reason
 			entries = append(entries, retired)

@@ -25,25 +25,25 @@ func newFootprint(capacity int) *footprint {
 func (f *footprint) findConflict(operation *Operation) *Rejection {
 	path := operation.Path
 	if _, ok := f.paths[path]; ok {
-		return reject(CodeInvalid, path, "another operation has the same path")
+		return newRejection(CodeInvalid, path, "another operation has the same path")
 	}
 	if operation.Kind == Retire {
 		return nil
 	}
 	if f.directories[path] {
-		return reject(CodePathConflict, path, "another operation adds a file under it")
+		return newRejection(CodePathConflict, path, "another operation adds a file under it")
 	}
 	for directory := range listAncestors(path) {
 		if f.directories[directory] {
 			break
 		}
 		if kind, ok := f.paths[directory]; ok && kind != Retire {
-			return reject(CodePathConflict, path, "another operation adds the file %q", directory)
+			return newRejection(CodePathConflict, path, "another operation adds the file %q", directory)
 		}
 	}
 	for _, known := range [...]*content.Object{f.byID[operation.Object.ID], f.bySHA256[operation.Object.SHA256]} {
 		if known != nil && *known != operation.Object {
-			return reject(CodeDescription, path, "%s in another operation", describeMismatch(operation.Object, *known))
+			return newRejection(CodeDescription, path, "%s in another operation", describeMismatch(operation.Object, *known))
 		}
 	}
 	return nil

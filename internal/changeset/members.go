@@ -22,10 +22,10 @@ func (s State) newMemberEditor() *memberEditor {
 func (e *memberEditor) apply(change Change) error {
 	subject, edit, err := e.prepareEdit(change)
 	if err != nil {
-		return reject(CodeInvalid, "", "%v", err)
+		return newRejection(CodeInvalid, "", "%v", err)
 	}
 	if e.subjects[subject] {
-		return reject(CodeDeferred, "", "another change in the set is about %.200s", subject)
+		return newRejection(CodeDeferred, "", "another change in the set is about %.200s", subject)
 	}
 	switch err := edit(); {
 	case err == nil:
@@ -33,15 +33,15 @@ func (e *memberEditor) apply(change Change) error {
 		return nil
 	case len(e.subjects) > 0:
 		// An earlier member of the set may be the cause, so the next epoch judges the change again.
-		return reject(CodeDeferred, "", "%v", err)
+		return newRejection(CodeDeferred, "", "%v", err)
 	case errors.Is(err, membership.ErrNoEffect):
 		return e.state.rejectAsApplied(err.Error())
 	case errors.Is(err, membership.ErrExpired):
-		return reject(CodeExpired, "", "%v", err)
+		return newRejection(CodeExpired, "", "%v", err)
 	case errors.Is(err, membership.ErrUnauthorized):
-		return reject(CodeUnauthorized, "", "%v", err)
+		return newRejection(CodeUnauthorized, "", "%v", err)
 	default:
-		return reject(CodeInvalid, "", "%v", err)
+		return newRejection(CodeInvalid, "", "%v", err)
 	}
 }
 

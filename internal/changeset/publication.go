@@ -90,14 +90,14 @@ type FileChange struct {
 func (c *FileChange) decodePublication() (Publication, error) {
 	publication, err := c.Publication.DecodeUnverified()
 	if err != nil {
-		return Publication{}, reject(CodeInvalid, "", "%v", err)
+		return Publication{}, newRejection(CodeInvalid, "", "%v", err)
 	}
 	if count := len(publication.Operations); count == 0 || count > MaxOperationCount {
-		return Publication{}, reject(CodeInvalid, "", "operationCount=%d must be between 1 and %d", count, MaxOperationCount)
+		return Publication{}, newRejection(CodeInvalid, "", "operationCount=%d must be between 1 and %d", count, MaxOperationCount)
 	}
 	for index, operation := range publication.Operations {
 		if err := operation.Validate(); err != nil {
-			return Publication{}, reject(CodeInvalid, "", "operation %d (path %.200q): %v", index, operation.Path, err)
+			return Publication{}, newRejection(CodeInvalid, "", "operation %d (path %.200q): %v", index, operation.Path, err)
 		}
 	}
 	return publication, nil

@@ -79,7 +79,7 @@ func (s State) countReceipts(receipts []AttachedReceipt, operations []Operation)
 	}
 	for _, operation := range operations {
 		if signers := operators[operation.Object]; operation.Kind != Retire && !rule.IsMetBy(signers) {
-			return nil, reject(CodeReceipts, operation.Path, "%d operators have an active server with a receipt valid in epoch=%d, expected at least %d in %d network prefixes",
+			return nil, newRejection(CodeReceipts, operation.Path, "%d operators have an active server with a receipt valid in epoch=%d, expected at least %d in %d network prefixes",
 				len(signers), s.nextEpoch(), rule.OperatorCount, rule.PrefixCount)
 		}
 	}
@@ -88,16 +88,16 @@ func (s State) countReceipts(receipts []AttachedReceipt, operations []Operation)
 
 func checkReceiptIndexes(receipts []AttachedReceipt, operations []Operation) error {
 	if len(receipts) > MaxReceiptCount {
-		return reject(CodeInvalid, "", "receiptCount=%d exceeds the limit of %d", len(receipts), MaxReceiptCount)
+		return newRejection(CodeInvalid, "", "receiptCount=%d exceeds the limit of %d", len(receipts), MaxReceiptCount)
 	}
 	indexCount := 0
 	for _, receipt := range receipts {
 		if indexCount += len(receipt.OperationIndexes); indexCount > maxReceiptIndexCount {
-			return reject(CodeInvalid, "", "the receipts list more than %d operations in all", maxReceiptIndexCount)
+			return newRejection(CodeInvalid, "", "the receipts list more than %d operations in all", maxReceiptIndexCount)
 		}
 		for _, index := range receipt.OperationIndexes {
 			if uint64(index) >= uint64(len(operations)) || operations[index].Kind == Retire {
-				return reject(CodeInvalid, "", "receipt of server %s: operationIndex=%d is not an add or a replace among %d operations",
+				return newRejection(CodeInvalid, "", "receipt of server %s: operationIndex=%d is not an add or a replace among %d operations",
 					receipt.Server, index, len(operations))
 			}
 		}
@@ -118,7 +118,7 @@ func (s State) verifyReceipts(receipts []AttachedReceipt, operations []Operation
 	}
 	for _, envelope := range envelopes {
 		if _, err := envelope.Verify(s.ArchiveID); err != nil {
-			return reject(CodeInvalid, "", "%v", err)
+			return newRejection(CodeInvalid, "", "%v", err)
 		}
 	}
 	return nil

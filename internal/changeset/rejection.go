@@ -45,6 +45,6 @@ func (r *Rejection) Error() string {
 	return fmt.Sprintf("change rejected (%s): path %q: %s", r.Code, r.Path, r.Message)
 }
 
-func reject(code Code, path, format string, arguments ...any) *Rejection {
+func newRejection(code Code, path, format string, arguments ...any) *Rejection {
 	return &Rejection{Code: code, Path: path, Message: fmt.Sprintf(format, arguments...)}
 }

@@ -103,14 +103,14 @@ func Load(path string) (Config, error) {
 	if err != nil {
 		return Config{}, err
 	}
-	config, err := parse(data, directory)
+	config, err := parseConfig(data, directory)
 	if err != nil {
 		return Config{}, fmt.Errorf("configuration %s: %w", path, err)
 	}
 	return config, nil
 }
 
-func parse(data []byte, directory string) (Config, error) {
+func parseConfig(data []byte, directory string) (Config, error) {
 	config := Default()
 	if err := toml.NewDecoder(bytes.NewReader(data)).DisallowUnknownFields().Decode(&config); err != nil {
 		return Config{}, describeDecodeError(err)

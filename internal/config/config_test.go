@@ -63,13 +63,13 @@ func FuzzParse(f *testing.F) {
 	f.Add([]byte(minimalFile))
 	f.Add([]byte(minimalFile + "[storage]\nquota = '1234567'\n"))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		config, err := parse(data, "/etc")
+		config, err := parseConfig(data, "/etc")
 		if err != nil {
 			return
 		}
-		actual, err := parse(config.Encode(), "/etc")
+		actual, err := parseConfig(config.Encode(), "/etc")
 		if err != nil || !bytes.Equal(actual.Encode(), config.Encode()) {
-			t.Errorf("parse(Encode) = %+v, %v, expected %+v", actual, err, config)
+			t.Errorf("parseConfig(Encode) = %+v, %v, expected %+v", actual, err, config)
 		}
 	})
 }

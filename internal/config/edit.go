@@ -43,7 +43,7 @@ func AddAdoptDirectory(path, directory string) error {
 	if err != nil {
 		return err
 	}
-	if actual, err := parse(text, filepath.Dir(absolutePath)); err != nil || !bytes.Equal(actual.Encode(), expected.Encode()) {
+	if actual, err := parseConfig(text, filepath.Dir(absolutePath)); err != nil || !bytes.Equal(actual.Encode(), expected.Encode()) {
 		return fmt.Errorf("%s has a layout that this command cannot edit; set this in [storage] and repeat: %s", path, bytes.TrimSpace(line))
 	}
 	info, err := os.Stat(path)

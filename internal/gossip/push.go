@@ -9,6 +9,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/wakeup"
 )
 
 const (
@@ -43,7 +44,7 @@ func newPushQueue(interval time.Duration) pushQueue {
 func (s *Service) handlePush(_ context.Context, from signing.PublicKey, push Push) ([]byte, error) {
 	accepted := s.acceptUpdates(from, push.Updates)
 	if accepted.hasNewServer {
-		notify(s.peersChanged)
+		wakeup.Signal(s.peersChanged)
 	}
 	if !push.Urgent {
 		return nil, nil
@@ -59,9 +60,9 @@ func (s *Service) handlePush(_ context.Context, from signing.PublicKey, push Pus
 		s.budgets.urgentCount.spend(operatorIndex, 1)
 		if s.pushes.forwards.Allow() {
 			s.pushes.indexes = append(s.pushes.indexes, index)
-			notify(s.pushes.ready)
+			wakeup.Signal(s.pushes.ready)
 		} else {
-			notify(s.pushes.overflow)
+			wakeup.Signal(s.pushes.overflow)
 		}
 	}
 	return nil, nil

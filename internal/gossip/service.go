@@ -186,11 +186,3 @@ func (c *callbacks[F]) list() []F {
 	defer c.mutex.Unlock()
 	return c.functions
 }
-
-// notify wakes the reader of signal, a channel of capacity 1.
-func notify(signal chan struct{}) {
-	select {
-	case signal <- struct{}{}:
-	default:
-	}
-}

@@ -135,7 +135,7 @@ func (c *checker) findFaultTime(previousHolders []int, drop *Event) (faultTime M
 			faultTime, ok = max(faultTime, last.Start), true
 		}
 		for _, fault := range slices.Concat(c.faults[server], c.faults[drop.Holders.Observer]) {
-			if fault.Fault.Kind != FaultCheat && overlaps(fault, drop.End, drop.End) {
+			if fault.Fault.Kind != FaultCheat && overlapsInterval(fault, drop.End, drop.End) {
 				faultTime, ok = max(faultTime, fault.Start), true
 			}
 		}

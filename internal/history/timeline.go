@@ -130,15 +130,17 @@ func (t *timeline) getName(server int) string { return t.header.Servers[server].
 
 func (t *timeline) isHonest(server int, time Millis) bool { return time < t.cheatTimes[server] }
 
-func overlaps(event *Event, from, to Millis) bool { return event.Start <= to && event.End >= from }
+func overlapsInterval(event *Event, from, to Millis) bool {
+	return event.Start <= to && event.End >= from
+}
 
 func (t *timeline) hasFault(server int, from, to Millis, kind string) bool {
-	return slices.ContainsFunc(t.faults[server], func(event *Event) bool { return event.Fault.Kind == kind && overlaps(event, from, to) })
+	return slices.ContainsFunc(t.faults[server], func(event *Event) bool { return event.Fault.Kind == kind && overlapsInterval(event, from, to) })
 }
 
 func (t *timeline) findSide(server int, time Millis) string {
 	for _, event := range t.faults[server] {
-		if event.Fault.Kind == FaultPartition && overlaps(event, time, time) {
+		if event.Fault.Kind == FaultPartition && overlapsInterval(event, time, time) {
 			return event.Fault.Detail
 		}
 	}
@@ -210,7 +212,7 @@ func (t *timeline) mayHaveRestarted(from, to Millis) bool {
 // mayBePartitioned reports whether a partition may have existed at some time of the interval. Under
 // external faults it may have, unless server was connected throughout. Pass -1 for every server.
 func (t *timeline) mayBePartitioned(server int, from, to Millis) bool {
-	if slices.ContainsFunc(t.partitions, func(event *Event) bool { return overlaps(event, from, to+faultSlack) }) {
+	if slices.ContainsFunc(t.partitions, func(event *Event) bool { return overlapsInterval(event, from, to+faultSlack) }) {
 		return true
 	}
 	if !t.header.HasExternalFaults {
@@ -246,7 +248,7 @@ func (t *timeline) countOperators(isSelected func(server int) bool) int {
 func (t *timeline) countLargestSide(time Millis, isSelected func(server int) bool) int {
 	sides, largest := []string{""}, 0
 	for _, event := range t.partitions {
-		if overlaps(event, time, time) && !slices.Contains(sides, event.Fault.Detail) {
+		if overlapsInterval(event, time, time) && !slices.Contains(sides, event.Fault.Detail) {
 			sides = append(sides, event.Fault.Detail)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/objectstore"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/wakeup"
 )
 
 // The pause between walks of the adopted trees is a multiple of a walk's own duration, so that
@@ -31,7 +32,7 @@ func (s *Service) AdoptStatus() (status AdoptStatus) {
 // Adopt reads the configured directories now: it hashes new and changed files, serves them in
 // place, and retracts those that changed or disappeared. [Service.Run] also does so periodically.
 func (s *Service) Adopt(ctx context.Context) error {
-	if err := acquire(ctx, s.adoptSlot); err != nil {
+	if err := acquireSlot(ctx, s.adoptSlot); err != nil {
 		return err
 	}
 	defer func() { <-s.adoptSlot }()
@@ -65,7 +66,7 @@ func (s *Service) runAdopter(ctx context.Context) {
 		}
 		s.updateClaims(func(*claims) {})
 		s.announce()
-		if len(s.config.AdoptDirectories) == 0 || sleep(ctx, min(adoptLossPauseFactor*duration, maxAdoptPause)) != nil {
+		if len(s.config.AdoptDirectories) == 0 || wakeup.Sleep(ctx, min(adoptLossPauseFactor*duration, maxAdoptPause)) != nil {
 			return
 		}
 		select {

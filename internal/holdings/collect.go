@@ -10,6 +10,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/wakeup"
 )
 
 // release is a retracted shard whose objects are deleted at dueTime.
@@ -55,7 +56,7 @@ func (s *Service) runCollector(ctx context.Context) {
 		s.logFailure("delete released shards", s.deleteReleased(ctx))
 		s.updateClaims(func(*claims) {}) // A shard may have held the epoch back for too long.
 		s.updateFull()
-		if sleep(ctx, s.config.Policy.AttestationInterval) != nil {
+		if wakeup.Sleep(ctx, s.config.Policy.AttestationInterval) != nil {
 			return
 		}
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/objectstore"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/wakeup"
 )
 
 const (
@@ -55,7 +56,7 @@ func (s *Service) ScrubStatus() (status ScrubStatus) {
 func (s *Service) Scrub(ctx context.Context) error {
 	s.scrubCount.Add(1)
 	defer s.scrubCount.Add(-1)
-	if err := acquire(ctx, s.scrubSlot); err != nil {
+	if err := acquireSlot(ctx, s.scrubSlot); err != nil {
 		return err
 	}
 	defer func() { <-s.scrubSlot }()
@@ -133,13 +134,13 @@ func (s *Service) runScrubber(ctx context.Context) {
 			return ctx.Err()
 		}
 		defer func() { debt = 0 }()
-		return sleep(ctx, debt)
+		return wakeup.Sleep(ctx, debt)
 	}
 	for {
 		var position scrubPosition
 		s.withLock(func() { position = s.scrubPosition })
 		// The bound covers a position that was saved under a clock that was ahead.
-		if position.Prefix == 0 && sleep(ctx, min(time.Until(time.Unix(position.StartUnix, 0)), s.getScrubInterval())) != nil {
+		if position.Prefix == 0 && wakeup.Sleep(ctx, min(time.Until(time.Unix(position.StartUnix, 0)), s.getScrubInterval())) != nil {
 			return
 		}
 		if position.Prefix == 0 {
@@ -148,7 +149,7 @@ func (s *Service) runScrubber(ctx context.Context) {
 		}
 		err := s.scrubPrefix(byte(position.Prefix), throttle, func(bool) error { return throttle(seekCostBytes) })
 		// A prefix that fails is left for the next pass, so that it does not block the others.
-		if s.logFailure("scrub", err) && sleep(ctx, s.config.Policy.AttestationInterval) != nil {
+		if s.logFailure("scrub", err) && wakeup.Sleep(ctx, s.config.Policy.AttestationInterval) != nil {
 			return
 		}
 		if position.Prefix++; position.Prefix == objectstore.PrefixCount {

@@ -25,6 +25,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/objectstore"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/wakeup"
 )
 
 const (
@@ -114,10 +115,7 @@ type Service struct {
 type trigger chan struct{}
 
 func (t trigger) fire() {
-	select {
-	case t <- struct{}{}:
-	default:
-	}
+	wakeup.Signal(t)
 }
 
 // New opens the storage in config.DataDirectory. It reads one state file and lists no
@@ -183,7 +181,7 @@ func (s *Service) runOnTrigger(ctx context.Context, t trigger, pause time.Durati
 			delay = s.config.Policy.AttestationMinInterval
 			t.fire()
 		}
-		if sleep(ctx, delay) != nil {
+		if wakeup.Sleep(ctx, delay) != nil {
 			return
 		}
 	}
@@ -197,18 +195,8 @@ func (s *Service) logFailure(task string, err error) bool {
 	return err != nil
 }
 
-func sleep(ctx context.Context, duration time.Duration) error {
-	timer := time.NewTimer(duration)
-	defer timer.Stop()
-	select {
-	case <-ctx.Done():
-	case <-timer.C:
-	}
-	return ctx.Err()
-}
-
-// acquire takes a slot of a semaphore. The caller releases it by receiving.
-func acquire(ctx context.Context, slots chan struct{}) error {
+// acquireSlot takes a slot of a semaphore. The caller releases it by receiving.
+func acquireSlot(ctx context.Context, slots chan struct{}) error {
 	select {
 	case slots <- struct{}{}:
 		return nil

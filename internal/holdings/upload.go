@@ -35,7 +35,7 @@ type uploadError struct {
 	error
 }
 
-func refuse(status int, format string, arguments ...any) error {
+func newUploadError(status int, format string, arguments ...any) error {
 	return uploadError{status, fmt.Errorf(format, arguments...)}
 }
 
@@ -96,7 +96,7 @@ func (b *uploadBody) Read(buffer []byte) (int, error) {
 		b.byteCount, b.waitDuration = 0, 0
 	}
 	if err != nil && !errors.Is(err, io.EOF) {
-		err = refuse(http.StatusBadRequest, "read upload: %w", err)
+		err = newUploadError(http.StatusBadRequest, "read upload: %w", err)
 	}
 	return byteCount, err
 }
@@ -112,7 +112,7 @@ func (s *Service) receiveUpload(ctx context.Context, body io.Reader) (protocol.U
 	}
 	queueContext, cancel := context.WithTimeout(ctx, uploadQueueTimeout)
 	defer cancel()
-	if acquire(queueContext, s.uploadSlots) != nil {
+	if acquireSlot(queueContext, s.uploadSlots) != nil {
 		return protocol.UploadResult{}, fmt.Errorf("server is busy with %d uploads", maxUploadCount)
 	}
 	defer func() { <-s.uploadSlots }()
@@ -139,7 +139,7 @@ func (s *Service) receiveUpload(ctx context.Context, body io.Reader) (protocol.U
 func (s *Service) admitUpload(header protocol.UploadHeader) (protocol.UploadOffer, error) {
 	state := s.config.Ledger.Current()
 	if !state.Members.IsPublisher(header.Offer.Signer) {
-		return protocol.UploadOffer{}, refuse(http.StatusForbidden, "key=%s is not a publisher at epoch=%d", header.Offer.Signer, state.Header.Epoch)
+		return protocol.UploadOffer{}, newUploadError(http.StatusForbidden, "key=%s is not a publisher at epoch=%d", header.Offer.Signer, state.Header.Epoch)
 	}
 	offer, err := header.Verify(s.config.ArchiveID)
 	epoch, maxEpoch := state.Header.Epoch, state.Header.Epoch+2*s.config.Policy.ValidEpochCount
@@ -149,11 +149,11 @@ func (s *Service) admitUpload(header protocol.UploadHeader) (protocol.UploadOffe
 	case err != nil:
 		err = uploadError{http.StatusBadRequest, err}
 	case offer.Server != s.config.Key.Public():
-		err = refuse(http.StatusForbidden, "offer is for server=%s, and this is server=%s", offer.Server, s.config.Key.Public())
+		err = newUploadError(http.StatusForbidden, "offer is for server=%s, and this is server=%s", offer.Server, s.config.Key.Public())
 	case offer.LastValidEpoch <= epoch || offer.LastValidEpoch > maxEpoch:
-		err = refuse(http.StatusConflict, "lastValidEpoch=%d must be from %d to %d", offer.LastValidEpoch, epoch+1, maxEpoch)
+		err = newUploadError(http.StatusConflict, "lastValidEpoch=%d must be from %d to %d", offer.LastValidEpoch, epoch+1, maxEpoch)
 	case s.IsDraining():
-		err = refuse(http.StatusInsufficientStorage, "server is draining")
+		err = newUploadError(http.StatusInsufficientStorage, "server is draining")
 	case s.store.Usage().AvailableBytes == 0:
 		err = fmt.Errorf("%w: availableBytes=0", objectstore.ErrFull)
 	case s.store.PinCount() >= maxPinCount:
@@ -174,7 +174,7 @@ func receiveObjects(writer *writer, objects []content.Object, included []uint32,
 		isSeen[object] = true
 	}
 	if byteCount, _ := body.Read(make([]byte, 1)); byteCount > 0 {
-		return nil, refuse(http.StatusBadRequest, "upload continues after its %d included objects", len(included))
+		return nil, newUploadError(http.StatusBadRequest, "upload continues after its %d included objects", len(included))
 	}
 	for index, object := range objects {
 		if isSeen[object] {

@@ -21,7 +21,7 @@ const adminHeaderTimeout = 10 * time.Second
 
 // listenForAdmin binds the admin listener, and returns the function that serves it until its context ends.
 func (n *node) listenForAdmin() (func(context.Context) error, error) {
-	listener, err := listen(context.Background(), "admin.listen", n.config.Admin.Listen)
+	listener, err := openListener(context.Background(), "admin.listen", n.config.Admin.Listen)
 	if err != nil {
 		return nil, err
 	}

@@ -29,12 +29,12 @@ func (n *node) runServices(ctx context.Context, dataVolume *volume.Volume, store
 	defer func() { _ = closeLedger() }() // Every commit was synced.
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
-	peerListener, err := listen(ctx, "peer.listen", n.config.Peer.Listen)
+	peerListener, err := openListener(ctx, "peer.listen", n.config.Peer.Listen)
 	if err != nil {
 		return err
 	}
 	defer func() { _ = peerListener.Close() }()
-	publicListener, err := listen(ctx, "public.listen", cmp.Or(n.options.PublicListen, n.config.Public.Listen))
+	publicListener, err := openListener(ctx, "public.listen", cmp.Or(n.options.PublicListen, n.config.Public.Listen))
 	if err != nil {
 		return err
 	}
@@ -99,7 +99,7 @@ func (s *Services) applyConfig(settings *config.Config) {
 	}
 }
 
-func listen(ctx context.Context, key, address string) (net.Listener, error) {
+func openListener(ctx context.Context, key, address string) (net.Listener, error) {
 	var settings net.ListenConfig
 	if key == "public.listen" {
 		settings.KeepAlive = -1 // The gateway's timeouts end dead connections, without probes to each idle reader.

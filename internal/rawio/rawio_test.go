@@ -12,20 +12,20 @@ import (
 	"time"
 )
 
-func require(t *testing.T, err error) {
+func requireSuccess(t *testing.T, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
 	}
 }
 
-func connect(t *testing.T) (sender, receiver net.Conn) {
+func connectSockets(t *testing.T) (sender, receiver net.Conn) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require(t, err)
+	requireSuccess(t, err)
 	sender, err = net.Dial("tcp", listener.Addr().String())
-	require(t, err)
+	requireSuccess(t, err)
 	receiver, err = listener.Accept()
-	require(t, errors.Join(err, listener.Close()))
+	requireSuccess(t, errors.Join(err, listener.Close()))
 	t.Cleanup(func() { _, _ = sender.Close(), receiver.Close() })
 	return Wrap(sender), Wrap(receiver)
 }
@@ -34,22 +34,22 @@ func createFile(t *testing.T, size int) (*os.File, []byte) {
 	data := make([]byte, size)
 	_, _ = rand.Read(data)
 	file, err := os.Create(filepath.Join(t.TempDir(), "file"))
-	require(t, err)
+	requireSuccess(t, err)
 	t.Cleanup(func() { _ = file.Close() })
 	_, err = file.Write(data)
-	require(t, err)
+	requireSuccess(t, err)
 	return file, data
 }
 
 func TestBytesAndFilesLargerThanTheSocketBufferArriveInOrder(t *testing.T) {
-	sender, receiver := connect(t)
+	sender, receiver := connectSockets(t)
 	fileSender, ok := sender.(FileSender)
 	if !ok {
 		t.Skip("no sendfile on this system")
 	}
 	file, data := createFile(t, 9<<20)
 	// A hole is not in the page cache, so it takes the blocking call.
-	require(t, file.Truncate(10<<20))
+	requireSuccess(t, file.Truncate(10<<20))
 	sendError := make(chan error)
 	go func() {
 		err := fileSender.SendFile(data, file, 5, 11<<20)
@@ -65,8 +65,8 @@ func TestBytesAndFilesLargerThanTheSocketBufferArriveInOrder(t *testing.T) {
 }
 
 func TestDeadlinesAndCloseEndBlockedCalls(t *testing.T) {
-	sender, receiver := connect(t)
-	require(t, sender.SetDeadline(time.Now().Add(50*time.Millisecond)))
+	sender, receiver := connectSockets(t)
+	requireSuccess(t, sender.SetDeadline(time.Now().Add(50*time.Millisecond)))
 	if count, err := sender.Write(make([]byte, 64<<20)); !errors.Is(err, os.ErrDeadlineExceeded) || count == 64<<20 {
 		t.Errorf("Write to a full socket = %d, %v; expected a timeout", count, err)
 	}

@@ -37,7 +37,7 @@ func (v *view) appendHolders(holders []*audit.ServerStatus, window shardWindow, 
 	for _, index := range window.servers {
 		server := v.servers[index]
 		inventory := selectInventory(server)
-		if server.State != audit.Verified || !covers(inventory, window.shard, epoch) || !set.add(server) {
+		if server.State != audit.Verified || !coversShard(inventory, window.shard, epoch) || !set.add(server) {
 			continue
 		}
 		holders = append(holders, server)
@@ -57,7 +57,7 @@ func (v *view) isAboveThreshold(window shardWindow) bool {
 	holders, epoch := holderSet{view: v}, v.getRequiredEpoch(window.shard)
 	for _, index := range window.servers {
 		server := v.servers[index]
-		isHolder := server.State == audit.Verified && covers(&server.Audited, window.shard, epoch) && len(v.listMissing(&server.Audited, window.shard)) == 0
+		isHolder := server.State == audit.Verified && coversShard(&server.Audited, window.shard, epoch) && len(v.listMissing(&server.Audited, window.shard)) == 0
 		if isHolder && holders.add(server) && holders.count() > v.threshold {
 			return true
 		}

@@ -165,9 +165,9 @@ func (v *view) getRequiredEpoch(shard uint32) uint64 {
 
 // holdsAll reports whether inventory covers every file of shard that is past the grace period.
 func (v *view) holdsAll(inventory *attestation.Inventory, shard uint32) bool {
-	return covers(inventory, shard, v.getRequiredEpoch(shard)) && len(v.listMissing(inventory, shard)) == 0
+	return coversShard(inventory, shard, v.getRequiredEpoch(shard)) && len(v.listMissing(inventory, shard)) == 0
 }
 
-func covers(inventory *attestation.Inventory, shard uint32, epoch uint64) bool {
+func coversShard(inventory *attestation.Inventory, shard uint32, epoch uint64) bool {
 	return inventory.Epoch >= epoch && inventory.Shards.Contains(shard)
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/wakeup"
 )
 
 const (
@@ -53,7 +54,7 @@ func (s *Service) runJob(ctx context.Context, j *job) (failed map[uint32]bool) {
 		}
 		s.queue.setProgress(j, progress)
 		if len(remaining) == len(objects) && j.tasks[0].priority != routinePriority {
-			notify(s.changes)
+			wakeup.Signal(s.changes)
 		}
 		step := remaining[:countStep(remaining)]
 		remaining = remaining[len(step):]

@@ -10,6 +10,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/repair"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/wakeup"
 )
 
 const (
@@ -101,7 +102,7 @@ func (q *queue) update(incomplete []uint32, emergencies map[uint32]int) {
 
 func (q *queue) signalLocked() {
 	if len(q.waiting) > 0 {
-		notify(q.ready)
+		wakeup.Signal(q.ready)
 	}
 }
 
@@ -161,12 +162,4 @@ func (s *Service) Repairs() []attestation.Repair {
 	}
 	slices.SortFunc(repairs, func(a, b attestation.Repair) int { return cmp.Compare(a.Shard, b.Shard) })
 	return repairs
-}
-
-// notify wakes the reader of signal, a channel of capacity 1.
-func notify(signal chan struct{}) {
-	select {
-	case signal <- struct{}{}:
-	default:
-	}
 }

@@ -39,7 +39,7 @@ type knownProposal struct {
 
 func newAdversary(w *world) *adversary {
 	a := &adversary{
-		world: w, cooperationRate: choose(w.random, 0, 0.5, 0.9, 1), doubleVoteRate: choose(w.random, 0, 0.1), isExcludable: w.drawChance(0.3),
+		world: w, cooperationRate: chooseOption(w.random, 0, 0.5, 0.9, 1), doubleVoteRate: chooseOption(w.random, 0, 0.1), isExcludable: w.drawChance(0.3),
 	}
 	for _, operatorIndex := range w.random.Perm(w.scenario.operatorCount)[:w.scenario.byzantineCount] {
 		a.operators |= 1 << operatorIndex
@@ -152,7 +152,7 @@ func (a *adversary) drawLock(round uint64) *epoch.Lock {
 	if len(a.locks) == 0 || a.world.drawChance(0.3) {
 		return nil
 	}
-	if lock := choose(a.world.random, a.locks...); lock.Prepares.Round < round {
+	if lock := chooseOption(a.world.random, a.locks...); lock.Prepares.Round < round {
 		return lock
 	}
 	return nil
@@ -176,7 +176,7 @@ func (a *adversary) inventProposal(own int) knownProposal {
 func (a *adversary) propose(own int, round uint64) {
 	w := a.world
 	var messages []*epoch.Message
-	for range choose(w.random, 0, 1, 1, 2, 2) {
+	for range chooseOption(w.random, 0, 1, 1, 2, 2) {
 		proposal, lock := a.inventProposal(own), a.drawLock(round)
 		if lock != nil {
 			if index := slices.IndexFunc(a.proposals, func(known knownProposal) bool { return known.header == lock.Header }); index >= 0 {

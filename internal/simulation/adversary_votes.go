@@ -64,7 +64,7 @@ func (a *adversary) vote(own int, voteType certificate.VoteType, round uint64, h
 		w.record("invalid signature", w.archive.serverIndexes[vote.Voter])
 		vote.Vote.HeaderHash = hash
 	}
-	a.send(own, choose(w.random, a.getProposer(round), w.random.IntN(len(a.getVoters()))), &epoch.Message{Kind: epoch.KindVote, Round: round, Vote: vote})
+	a.send(own, chooseOption(w.random, a.getProposer(round), w.random.IntN(len(a.getVoters()))), &epoch.Message{Kind: epoch.KindVote, Round: round, Vote: vote})
 }
 
 // aggregate adds an honest vote to the adversary's own, and reveals a quorum to some voters only.

@@ -27,7 +27,9 @@ const (
 func (w *world) injectFaults() {
 	w.runGossip()
 	for at := w.drawDuration(w.scenario.faultInterval); at < w.scenario.faultDuration && len(w.scenario.faults) > 0; at += w.drawDuration(w.scenario.faultInterval) {
-		w.runAfter(at, func() { w.injectFault(choose(w.random, w.scenario.faults...), choose(w.random, w.processes...)) })
+		w.runAfter(at, func() {
+			w.injectFault(chooseOption(w.random, w.scenario.faults...), chooseOption(w.random, w.processes...))
+		})
 	}
 	for index, kind := range w.scenario.changes {
 		w.runAfter(w.drawDuration(w.scenario.faultDuration)-1, func() { w.startChange(kind, index) })
@@ -78,14 +80,14 @@ func (w *world) injectFault(kind faultKind, p *process) {
 		w.partition()
 	case dropFault:
 		// Losing one kind of message leaves locks and certificates with a few voters only.
-		dropped := choose(w.random, epoch.KindProposal, epoch.KindPrepared, epoch.KindDecision, epoch.KindDecision, epoch.KindLockReport, epoch.KindPosition, 0)
+		dropped := chooseOption(w.random, epoch.KindProposal, epoch.KindPrepared, epoch.KindDecision, epoch.KindDecision, epoch.KindLockReport, epoch.KindPosition, 0)
 		receivers := w.random.Uint64() | w.random.Uint64()
 		w.trace("drop kind=%d to %b", dropped, receivers)
 		w.dropFilter = func(_, to int, message *epoch.Message) bool { return message.Kind == dropped && receivers>>to&1 == 1 }
 	case clockFault:
 		w.record("clock jump", p.serverIndex)
-		p.wallOffset = choose(w.random, 0, time.Minute, -3*time.Hour, 3*time.Hour)
-		p.monotonicOffset += choose(w.random, 0, roundTimeout, time.Hour)
+		p.wallOffset = chooseOption(w.random, 0, time.Minute, -3*time.Hour, 3*time.Hour)
+		p.monotonicOffset += chooseOption(w.random, 0, roundTimeout, time.Hour)
 		p.tick()
 	case diskFault:
 		w.stop(p)
@@ -122,7 +124,7 @@ func (w *world) partition() {
 // stop ends a process, and starts another on its disk later.
 func (w *world) stop(p *process) {
 	p.machine = nil
-	w.runAfter(w.drawDuration(choose(w.random, 10*time.Millisecond, 10*time.Millisecond, 2*roundTimeout)), p.start)
+	w.runAfter(w.drawDuration(chooseOption(w.random, 10*time.Millisecond, 10*time.Millisecond, 2*roundTimeout)), p.start)
 }
 
 func (w *world) crash(p *process) {
@@ -144,7 +146,7 @@ func (w *world) loseDisk(p *process) {
 		return
 	}
 	w.record("old disk", p.serverIndex)
-	p.disk = choose(w.random, p.backups...)
+	p.disk = chooseOption(w.random, p.backups...)
 }
 
 func (w *world) cloneKey(p *process) {

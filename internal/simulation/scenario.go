@@ -33,13 +33,13 @@ type scenario struct {
 func drawScenario(seed uint64) scenario {
 	random := rand.New(rand.NewPCG(seed, 0))
 	s := scenario{
-		operatorCount: choose(random, 1, 2, 3, 4, 4, 4, 4, 4, 4, 4, 4, 4, 4, 5, 5, 5, 7, 7, 7, 7, 4, 4, 5, 10),
-		epochInterval: choose(random, 300*time.Millisecond, time.Second, time.Second, time.Minute),
-		faultDuration: choose(random, 2*time.Second, 4*time.Second, 8*time.Second),
-		faultInterval: choose(random, 200*time.Millisecond, 500*time.Millisecond, 2*time.Second),
-		maxDelay:      choose(random, 5*time.Millisecond, 30*time.Millisecond, 100*time.Millisecond, 300*time.Millisecond),
-		lossRate:      choose(random, 0, 0, 0.02, 0.15), duplicationRate: choose(random, 0, 0, 0.05),
-		stragglerRate: choose(random, 0, 0.02, 0.1), crashRate: choose(random, 0, 0, 0.01, 0.05),
+		operatorCount: chooseOption(random, 1, 2, 3, 4, 4, 4, 4, 4, 4, 4, 4, 4, 4, 5, 5, 5, 7, 7, 7, 7, 4, 4, 5, 10),
+		epochInterval: chooseOption(random, 300*time.Millisecond, time.Second, time.Second, time.Minute),
+		faultDuration: chooseOption(random, 2*time.Second, 4*time.Second, 8*time.Second),
+		faultInterval: chooseOption(random, 200*time.Millisecond, 500*time.Millisecond, 2*time.Second),
+		maxDelay:      chooseOption(random, 5*time.Millisecond, 30*time.Millisecond, 100*time.Millisecond, 300*time.Millisecond),
+		lossRate:      chooseOption(random, 0, 0, 0.02, 0.15), duplicationRate: chooseOption(random, 0, 0, 0.05),
+		stragglerRate: chooseOption(random, 0, 0.02, 0.1), crashRate: chooseOption(random, 0, 0, 0.01, 0.05),
 		isBeyondLimit: random.IntN(20) == 0, hasLargeChangeSets: random.IntN(30) == 0, hasWrongSuspicion: random.IntN(6) == 0,
 	}
 	for kind := range faultKindCount {
@@ -61,4 +61,6 @@ func drawScenario(seed uint64) scenario {
 	return s
 }
 
-func choose[T any](random *rand.Rand, options ...T) T { return options[random.IntN(len(options))] }
+func chooseOption[T any](random *rand.Rand, options ...T) T {
+	return options[random.IntN(len(options))]
+}

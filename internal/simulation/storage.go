@@ -83,7 +83,7 @@ func (s *Simulator) newStorageWorld(seed uint64) *storageWorld {
 	w.archive = membershiptest.NewWithPolicy(operatorCount, operatorCount+3, w.policy)
 	members := w.archive.Genesis.Members
 	// One operator may cheat, with all of its servers.
-	cheatOperator, cheat := w.random.IntN(operatorCount), choose(w.random, honest, honest, inventsProofs, claimsEverything, accusesFalsely)
+	cheatOperator, cheat := w.random.IntN(operatorCount), chooseOption(w.random, honest, honest, inventsProofs, claimsEverything, accusesFalsely)
 	for index, server := range members.Servers {
 		w.servers = append(w.servers, &storageServer{world: w, index: index, operatorIndex: server.OperatorIndex, files: make([]*storedFile, len(listFiles()))})
 		if server.OperatorIndex == cheatOperator {
@@ -124,14 +124,14 @@ func (w *storageWorld) injectFaults() {
 		faults = append(faults, w.partition, w.shiftClock)
 	}
 	for range 1 + w.random.IntN(8) {
-		fault, server := choose(w.random, faults...), choose(w.random, w.servers...)
+		fault, server := chooseOption(w.random, faults...), chooseOption(w.random, w.servers...)
 		w.runAfter(storageFaultStart+w.drawDuration(storageFaultDuration-storageFaultStart)-1, func() { fault(server) })
 	}
 	w.runAfter(storageFaultStart, w.checkRepairDeadline)
 }
 
 func (w *storageWorld) damageFile(server *storageServer) {
-	fileIndex := choose(w.random, 0, w.random.IntN(len(server.files)))
+	fileIndex := chooseOption(w.random, 0, w.random.IntN(len(server.files)))
 	if server.files[fileIndex] == nil {
 		return
 	}
@@ -186,13 +186,13 @@ func (w *storageWorld) killHolders(*storageServer) {
 }
 
 func (w *storageWorld) partition(*storageServer) {
-	w.side = choose(w.random, 0, w.random.Uint64(), w.random.Uint64()&w.random.Uint64())
+	w.side = chooseOption(w.random, 0, w.random.Uint64(), w.random.Uint64()&w.random.Uint64())
 	w.record("partition", -1)
 }
 
 func (w *storageWorld) shiftClock(server *storageServer) {
 	w.record("clock jump", server.index)
-	server.clockOffset = choose(w.random, -3*time.Hour, -20*time.Second, 20*time.Second, 3*time.Hour)
+	server.clockOffset = chooseOption(w.random, -3*time.Hour, -20*time.Second, 20*time.Second, 3*time.Hour)
 }
 
 // listHonestServers returns the running honest servers.

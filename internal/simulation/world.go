@@ -133,7 +133,7 @@ var catchUpMessage = &epoch.Message{Kind: epoch.KindDecision}
 func (w *world) runGossip() {
 	for _, p := range w.processes {
 		if p.disk.epoch < w.getNewestEpoch() {
-			w.scheduleCatchUp(p, choose(w.random, w.processes...), w.drawDuration(time.Second))
+			w.scheduleCatchUp(p, chooseOption(w.random, w.processes...), w.drawDuration(time.Second))
 		}
 	}
 	w.runAfter(time.Second, w.runGossip)

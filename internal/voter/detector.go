@@ -7,6 +7,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transport"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/wakeup"
 )
 
 // probeTimeout bounds one probe. A late answer still clears the suspicion.
@@ -102,8 +103,5 @@ func (d *detector) probe(key signing.PublicKey, maxAge time.Duration) {
 
 func (d *detector) suspect(peer *peerHealth) {
 	peer.isSuspected = true
-	select {
-	case d.suspicions <- struct{}{}:
-	default:
-	}
+	wakeup.Signal(d.suspicions)
 }

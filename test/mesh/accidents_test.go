@@ -25,12 +25,12 @@ type accident struct {
 	isDisabling bool
 }
 
-func impair(impairment string) faultFunc {
+func newImpairment(impairment string) faultFunc {
 	return func(network *testnet.Network, names ...string) error { return network.Impair(impairment, names...) }
 }
 
 func newImpairmentAccident(impairment string) accident {
-	return accident{name: impairment, begin: impair(impairment), end: impair("")}
+	return accident{name: impairment, begin: newImpairment(impairment), end: newImpairment("")}
 }
 
 // corruptManifestAndRestart makes the server read the damaged files instead of its caches.
