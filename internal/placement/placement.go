@@ -7,7 +7,6 @@ package placement
 
 import (
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/membership"
@@ -31,25 +30,22 @@ type Table struct {
 	// prefixIndexes maps a storing operator's index to that of its group.
 	prefixIndexes []int
 	rankCount     int
-	blocks        []rankingBlock
-}
-
-type rankingBlock struct {
-	once    sync.Once
-	servers []ServerIndex
+	// blocks holds the cached rankings of each blockShardCount shards, or nil.
+	blocks []atomic.Pointer[[]ServerIndex]
 }
 
 var latestTable atomic.Pointer[Table]
 
 // New returns the table of members. Consecutive calls with an equal membership share one table.
 func New(members *membership.Membership, shardBits int) *Table {
-	if table := latestTable.Load(); table != nil && table.shardBits == shardBits && table.members.Root() == members.Root() {
-		return table
+	previous := latestTable.Load()
+	if previous != nil && previous.shardBits == shardBits && previous.members.Root() == members.Root() {
+		return previous
 	}
 	table := &Table{
 		members: members, shardBits: shardBits, groups: groupOperators(members),
 		rankCount: min(CachedRankCount, members.StoringOperatorCount()),
-		blocks:    make([]rankingBlock, 1<<shardBits/blockShardCount+1),
+		blocks:    make([]atomic.Pointer[[]ServerIndex], 1<<shardBits/blockShardCount+1),
 	}
 	table.prefixIndexes = make([]int, len(members.Operators))
 	for groupIndex, group := range table.groups {
@@ -57,8 +53,40 @@ func New(members *membership.Membership, shardBits int) *Table {
 			table.prefixIndexes[operator.index] = groupIndex
 		}
 	}
+	if previous != nil && previous.shardBits == shardBits && slices.EqualFunc(previous.groups, table.groups, slices.Equal) {
+		table.inheritRankings(previous)
+	}
 	latestTable.Store(table)
 	return table
+}
+
+// inheritRankings copies the rankings of a table with the same weights. Adding or excluding a
+// server leaves the order of operators as it is, and computing that is most of the work.
+func (t *Table) inheritRankings(previous *Table) {
+	isStale := make([]bool, len(previous.members.Servers))
+	for _, group := range t.groups {
+		for _, operator := range group {
+			if servers := previous.members.ActiveServers(operator.index); !slices.Equal(servers, t.members.ActiveServers(operator.index)) {
+				for _, index := range servers {
+					isStale[index] = true
+				}
+			}
+		}
+	}
+	for blockIndex := range t.blocks {
+		inherited := previous.blocks[blockIndex].Load()
+		if inherited == nil {
+			continue
+		}
+		servers := slices.Clone(*inherited)
+		for position, index := range servers {
+			if isStale[index] {
+				shard := uint32(blockIndex*blockShardCount + position/t.rankCount)
+				servers[position], _ = t.ChooseServer(shard, previous.members.Servers[index].OperatorIndex, nil) // The operator still stores.
+			}
+		}
+		t.blocks[blockIndex].Store(&servers)
+	}
 }
 
 // PrefixCount returns the number of distinct network prefixes among the storing operators.
@@ -71,16 +99,22 @@ func (t *Table) FindPrefixIndex(operatorIndex int) int { return t.prefixIndexes[
 // Rank returns the best [CachedRankCount] servers for shard, one per operator, best first.
 // The caller must not modify them.
 func (t *Table) Rank(shard uint32) []ServerIndex {
-	block := &t.blocks[shard/blockShardCount]
-	block.once.Do(func() {
-		block.servers = make([]ServerIndex, 0, blockShardCount*t.rankCount)
-		first := shard - shard%blockShardCount
-		for offset := range uint32(blockShardCount) {
-			block.servers = t.appendRanking(block.servers, first+offset, t.rankCount)
-		}
-	})
+	block := t.blocks[shard/blockShardCount].Load()
+	if block == nil {
+		block = t.computeBlock(shard / blockShardCount)
+	}
 	start := int(shard%blockShardCount) * t.rankCount
-	return slices.Clip(block.servers[start : start+t.rankCount])
+	return slices.Clip((*block)[start : start+t.rankCount])
+}
+
+// computeBlock may run concurrently for one block, with equal results.
+func (t *Table) computeBlock(blockIndex uint32) *[]ServerIndex {
+	servers := make([]ServerIndex, 0, blockShardCount*t.rankCount)
+	for offset := range uint32(blockShardCount) {
+		servers = t.appendRanking(servers, blockIndex*blockShardCount+offset, t.rankCount)
+	}
+	t.blocks[blockIndex].Store(&servers)
+	return &servers
 }
 
 // RankFirst returns the best count entries of [Table.RankAll], or all if there are fewer.

@@ -125,3 +125,22 @@ func BenchmarkRankEveryShard(b *testing.B) {
 		})
 	}
 }
+
+func TestInheritedRankingsEqualComputedOnes(t *testing.T) {
+	previous := New(buildMembers(20), shardBits)
+	for shard := range uint32(shardCount) {
+		previous.Rank(shard)
+	}
+	members := buildMembers(20)
+	members.Servers[5].State = membership.ServerExcluded
+	members.Servers = append(members.Servers, membership.Server{OperatorIndex: 9})
+	table := New(members, shardBits)
+	if table.blocks[0].Load() == nil {
+		t.Fatal("the table inherited no ranking, although the weights are equal")
+	}
+	for shard := range uint32(shardCount) {
+		if actual, expected := table.Rank(shard), table.RankAll(shard)[:CachedRankCount]; !slices.Equal(actual, expected) {
+			t.Fatalf("shard=%d has ranking %v, expected %v", shard, actual, expected)
+		}
+	}
+}
