@@ -9,12 +9,8 @@ import (
 	"hash"
 	"io"
 	"slices"
-	"sync"
 	"time"
 )
-
-// maxWorkerCount bounds the requests in flight. A request beyond it is recorded as failed.
-const maxWorkerCount = 50_000
 
 // Reader performs one request as one independent client. It is called concurrently, and returns
 // the URL of the server that sent the first bytes.
@@ -47,10 +43,7 @@ func Replay(ctx context.Context, requests []Request, options Options) []Record {
 	}
 	options.StartTime = now.Add(options.StartTime.Sub(now)) // Use the monotonic clock from here on.
 
-	// Workers are reused, since growing a new goroutine's stack costs as much as a small read.
-	queue := make(chan int)
-	var workers sync.WaitGroup
-	workerCount := 0
+	workers := &workerPool{perform: func(index int) { records[index] = performRequest(ctx, index, requests[index], options) }}
 	timer := newPreciseTimer()
 	defer timer.close()
 	for _, index := range schedule {
@@ -58,25 +51,11 @@ func Replay(ctx context.Context, requests []Request, options Options) []Record {
 			records[index] = Record{Index: index, Error: "not started: " + err.Error()}
 			continue
 		}
-		select {
-		case queue <- index:
-			continue
-		default:
-		}
-		if workerCount == maxWorkerCount {
+		if !workers.start(index) {
 			records[index] = Record{Index: index, Error: fmt.Sprintf("not started: %d requests are in flight", maxWorkerCount)}
-			continue
 		}
-		workerCount++
-		workers.Go(func() {
-			records[index] = performRequest(ctx, index, requests[index], options)
-			for index := range queue {
-				records[index] = performRequest(ctx, index, requests[index], options)
-			}
-		})
 	}
-	close(queue)
-	workers.Wait()
+	workers.wait()
 	return records
 }
 
