@@ -256,6 +256,28 @@ func TestSnapshotMatchesScanOfEveryServerAndIsImmutable(t *testing.T) {
 	}
 }
 
+func TestSeatsFollowEachChangeOfAvailability(t *testing.T) {
+	f, random := newFixture(t, 20, 60), rand.New(rand.NewPCG(3, 4))
+	for range 200 {
+		f.now = f.now.Add(5 * time.Second)
+		for range 12 {
+			f.attest(random.IntN(60), func(*attestation.Statement) {})
+		}
+		f.Update(f.now)
+		roster := NewRoster(f.members, f.policy, func(server int) bool { return f.records[server].isAvailable })
+		for target := range f.records {
+			var actual []int
+			for _, s := range f.records[target].seats[:f.records[target].countCurrentSeats()] {
+				actual = append(actual, s.auditor)
+			}
+			expected := roster.AppendAuditors(nil, target, ComputeWindow(f.policy, f.now))
+			if slices.Sort(actual); !slices.Equal(actual, slices.Sorted(slices.Values(expected))) {
+				t.Fatalf("target=%d has auditors %v, expected %v", target, actual, expected)
+			}
+		}
+	}
+}
+
 func FuzzTrackerSurvivesAnyValidStatement(f *testing.F) {
 	f.Add(signing.Encode(attestation.Statement{Sequence: 9, UnixMilli: 1_800_000_100_000, Verdicts: []attestation.Verdict{{Outcome: 1, AgeMillis: 1 << 31}, {Server: 1 << 31, Outcome: 2}}}))
 	f.Fuzz(func(t *testing.T, payload []byte) {

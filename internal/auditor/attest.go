@@ -22,9 +22,8 @@ type urgency uint8
 const (
 	// urgencyNone waits for the end of the next audit round.
 	urgencyNone urgency = iota
-	// urgencyOptional is urgencyEarly in a small mesh, and urgencyNone in a large one.
-	urgencyOptional
-	// urgencyEarly is signed under the rate limit, and spreads by routine exchanges.
+	// urgencyEarly is signed under the rate limit, and spreads by routine exchanges. In a large
+	// mesh it is urgencyNone.
 	urgencyEarly
 	// urgencyFlood is signed under the rate limit, and in a small mesh every server forwards it at once.
 	urgencyFlood
@@ -59,7 +58,7 @@ func newAttester(policy membership.Policy) attester {
 }
 
 func (s *Service) requestAttestation(level urgency, now time.Time) {
-	if level == urgencyOptional && s.Snapshot().IsLargeMesh() {
+	if level == urgencyEarly && s.Snapshot().IsLargeMesh() {
 		return
 	}
 	a := &s.attester
@@ -149,14 +148,14 @@ func (s *Service) compareStatements(next *attestation.Statement, now time.Time) 
 		return urgencyRetraction
 	case next.Scrubbing != last.Scrubbing, next.Full != last.Full, next.Draining != last.Draining,
 		clockStep.Abs() > s.config.Policy.AttestationMinInterval, now.Sub(a.signedAt) > 2*s.config.Policy.AttestationInterval,
-		len(last.Repairs) == 0 && len(next.Repairs) > 0:
+		len(last.Repairs) == 0 && len(next.Repairs) > 0 && !s.Snapshot().IsLargeMesh():
 		return urgencyFlood
 	case !isSameClaim, !slices.EqualFunc(last.Repairs, next.Repairs, func(a, b attestation.Repair) bool { return a.Shard == b.Shard }):
 		return urgencyEarly
 	case next.Inventory.Epoch > max(last.Inventory.Epoch, a.checkedEpoch):
 		a.checkedEpoch = next.Inventory.Epoch
 		if len(s.listShards(next.Inventory.Shards, last.Inventory.Epoch)) > 0 {
-			return urgencyOptional
+			return urgencyEarly
 		}
 	}
 	return urgencyNone

@@ -257,7 +257,7 @@ func (s *Service) setOutcome(d *duty, target *audit.Target, outcome attestation.
 		// In a large mesh the rounds of most auditors end within seconds anyway.
 		s.requestAttestation(urgencyFlood, now)
 	case previous != 0 || outcome != attestation.OutcomePass:
-		s.requestAttestation(urgencyOptional, now)
+		s.requestAttestation(urgencyEarly, now)
 	}
 }
 

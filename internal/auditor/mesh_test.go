@@ -57,6 +57,11 @@ type testServer struct {
 // runMesh runs scenario on a mesh of one server for each operator, once all are verified.
 // The first 150 test files are published.
 func runMesh(t *testing.T, operatorCount int, scenario func(*testMesh)) {
+	runMeshAfter(t, operatorCount, 25*time.Second, scenario)
+}
+
+// runMeshAfter is runMesh for a mesh that has startTimeout to become verified.
+func runMeshAfter(t *testing.T, operatorCount int, startTimeout time.Duration, scenario func(*testMesh)) {
 	t.Parallel()
 	archive := newTestArchive(operatorCount)
 	synctest.Test(t, func(t *testing.T) {
@@ -80,7 +85,7 @@ func runMesh(t *testing.T, operatorCount int, scenario func(*testMesh)) {
 		for index := range operatorCount {
 			m.startServer(index)
 		}
-		m.waitForState(25*time.Second, audit.Verified, m.listRunning()...)
+		m.waitForState(startTimeout, audit.Verified, m.listRunning()...)
 		scenario(m)
 	})
 }

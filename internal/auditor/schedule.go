@@ -146,7 +146,7 @@ func (s *Service) finishAudit(e *examination, now time.Time) {
 	if e.outcome == attestation.OutcomePass {
 		// Counting a new claim ends a repair, so a pass that covers more is published early.
 		if d.outcome == attestation.OutcomePass && e.hasNewFiles {
-			s.requestAttestation(urgencyOptional, now)
+			s.requestAttestation(urgencyEarly, now)
 		}
 		d.passedAt, d.passed.epoch, d.passed.digest = now, e.inventory.Epoch, e.inventory.Digest()
 	}
@@ -162,7 +162,7 @@ func (s *Service) finishAudit(e *examination, now time.Time) {
 		if e.outcome != d.outcome {
 			s.logger.Info("audit failed", "server", server.Key, "outcome", e.outcome.String(), "error", e.err)
 		} else if !slices.Equal(d.listed, e.failed) {
-			s.requestAttestation(urgencyOptional, now)
+			s.requestAttestation(urgencyEarly, now)
 		}
 		d.listed = e.failed
 	}

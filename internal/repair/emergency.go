@@ -96,6 +96,9 @@ func (e *emergency) chooseRepairers(v *view, window shardWindow, holders []*audi
 // isStalled reports whether server, chosen elapsed ago, did not start or did not finish in
 // time. Work on other shards counts as a start, since a server repairs only a few at a time.
 func (v *view) isStalled(server *audit.ServerStatus, shard uint32, summary ShardSummary, elapsed time.Duration) bool {
+	if v.Snapshot.IsLargeMesh() {
+		elapsed -= v.policy.AttestationInterval // A repair is reported only with the next routine attestation.
+	}
 	if elapsed < v.policy.RepairStartTimeout {
 		return false
 	}

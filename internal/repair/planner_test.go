@@ -70,6 +70,24 @@ func TestRepairerThatDoesNotStartIsReplaced(t *testing.T) {
 	s.requireRepairers(t, 7, 8, 9, 10)
 }
 
+func TestLargeMeshWaitsOneAttestationLongerForARepairer(t *testing.T) {
+	s := newScenario(260, 260)
+	s.fail(0, 1, 2)
+	s.advance(44 * time.Second)
+	s.requireRepairers(t, 7, 8, 9)
+	s.advance(2 * time.Second)
+	s.requireRepairers(t, 7, 8, 9, 10)
+}
+
+func TestLargeMeshExtendsAWindowAfterAPostponedScan(t *testing.T) {
+	s := newScenario(260, 260)
+	s.fail(7, 8, 9, 10, 11, 12)
+	s.advance(0)
+	s.fail(0, 1, 2, 3, 4)
+	s.advance(16 * time.Second)
+	s.requireRepairers(t, 13, 14, 15, 16, 17)
+}
+
 func TestPromisedRepairThatIsNotDoneIsReplaced(t *testing.T) {
 	s := newScenario(20, 20)
 	s.fail(0, 1, 2)
