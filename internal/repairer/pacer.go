@@ -2,43 +2,54 @@ package repairer
 
 import (
 	"context"
+	"fmt"
+	"os"
 	"sync"
 	"time"
-
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
 )
 
 const (
-	minFetchWindow, initialFetchWindow, maxFetchWindow = 3, 8, 64
-	// targetQueueDelay is the median delay that repair may add to a small request.
-	targetQueueDelay = 10 * time.Millisecond
-	// maxSampleBytes is the largest object whose fetch is timed. It fits TCP's initial window.
-	maxSampleBytes = 12 << 10
+	minFetchWindow, maxFetchWindow = 2, 64
+	// maxCPUPressure is the share of time in which some task of the machine may wait for a CPU.
+	maxCPUPressure = 0.4
+	// pressureInterval is the least time between two changes of the window.
+	pressureInterval = 200 * time.Millisecond
 	// slotTimeout frees the slot of a fetch that stalls, so that unreachable sources cannot stop the others.
 	slotTimeout = 500 * time.Millisecond
-	// baselineLifetime lets a source's shortest fetch follow a changed route.
-	baselineLifetime = 10 * time.Minute
 )
 
-// pacer limits the concurrent fetches of small objects by their queueing delay, as LEDBAT does for
-// packets. Readers wait in the same queues: links, disks and CPUs. It is safe for concurrent use.
-type pacer struct {
-	mutex        sync.Mutex
-	window       float64
-	runningCount int
-	// changed is closed when a slot may have become free.
-	changed chan struct{}
-	// baselines holds the shortest fetch from each source since baselineTime.
-	baselines    map[signing.PublicKey]time.Duration
-	baselineTime time.Time
+// readCPUWaitTime returns the total time in which some task waited for a CPU, from Linux's
+// pressure stall information. It returns 0 on a system that has none.
+func readCPUWaitTime() time.Duration {
+	data, _ := os.ReadFile("/proc/pressure/cpu")
+	var average float64
+	var microseconds int64
+	_, _ = fmt.Sscanf(string(data), "some avg10=%f avg60=%f avg300=%f total=%d", &average, &average, &average, &microseconds)
+	return time.Duration(microseconds) * time.Microsecond
 }
 
-func newPacer() *pacer { return &pacer{window: initialFetchWindow, changed: make(chan struct{})} }
+// pacer limits the concurrent fetches of small objects while the machine's CPUs are saturated,
+// since readers wait for the same CPUs. It is safe for concurrent use. See journal/separate-machines.md.
+type pacer struct {
+	readWaitTime func() time.Duration
+
+	mutex                sync.Mutex
+	window, runningCount int
+	// changed is closed when a slot may have become free.
+	changed chan struct{}
+	// waitTime is the result of readWaitTime at sampleTime.
+	waitTime   time.Duration
+	sampleTime time.Time
+}
+
+func newPacer(readWaitTime func() time.Duration) *pacer {
+	return &pacer{readWaitTime: readWaitTime, window: maxFetchWindow, changed: make(chan struct{}), waitTime: readWaitTime(), sampleTime: time.Now()}
+}
 
 // acquireSlot waits until the window has room. The caller calls release when its fetch ends.
 func (p *pacer) acquireSlot(ctx context.Context) (release func(), err error) {
 	p.mutex.Lock()
-	for p.runningCount >= int(p.window) {
+	for p.adjustWindowLocked(); p.runningCount >= p.window; {
 		changed := p.changed
 		p.mutex.Unlock()
 		select {
@@ -63,27 +74,17 @@ func (p *pacer) acquireSlot(ctx context.Context) (release func(), err error) {
 	}, nil
 }
 
-// recordFetch moves the window by the same step in either direction, so it settles where the median
-// delay is the target. A few slow sources or new connections therefore do not shrink it.
-func (p *pacer) recordFetch(source signing.PublicKey, byteCount int64, duration time.Duration) {
-	const step = 0.25
-	if byteCount > maxSampleBytes {
+// adjustWindowLocked halves the window under pressure, and otherwise widens it by an eighth.
+func (p *pacer) adjustWindowLocked() {
+	elapsed := time.Since(p.sampleTime)
+	if elapsed < pressureInterval {
 		return
 	}
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if time.Since(p.baselineTime) > baselineLifetime {
-		p.baselines, p.baselineTime = map[signing.PublicKey]time.Duration{}, time.Now()
+	waitTime := p.readWaitTime()
+	if float64(waitTime-p.waitTime) > maxCPUPressure*float64(elapsed) {
+		p.window = max(minFetchWindow, p.window/2)
+	} else {
+		p.window = min(maxFetchWindow, p.window+1+p.window/8)
 	}
-	baseline, isKnown := p.baselines[source]
-	if !isKnown || duration < baseline {
-		p.baselines[source] = duration
-	}
-	switch {
-	case !isKnown:
-	case duration-baseline > targetQueueDelay:
-		p.window = max(minFetchWindow, p.window-step)
-	default:
-		p.window = min(maxFetchWindow, p.window+step)
-	}
+	p.waitTime, p.sampleTime = waitTime, time.Now()
 }

@@ -4,42 +4,36 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
 )
 
-func TestFetchWindowFollowsTheMedianQueueDelay(t *testing.T) {
-	const roundTrip = 200 * time.Millisecond
-	for _, testCase := range []struct {
-		name           string
-		delayedPercent int
-		byteCount      int64
-		expected       int
-	}{
-		{"a distant idle source", 0, 1000, maxFetchWindow},
-		{"a minority of slow fetches", 30, 1000, maxFetchWindow},
-		{"a majority of slow fetches", 70, 1000, minFetchWindow},
-		{"large objects", 70, 1 << 20, initialFetchWindow},
-	} {
-		p := newPacer()
-		p.recordFetch(signing.PublicKey{1}, testCase.byteCount, roundTrip)
-		for index := range 2000 {
-			duration := roundTrip
-			if index%10*10 < testCase.delayedPercent {
-				duration += 3 * targetQueueDelay
+func TestFetchWindowFollowsCPUPressure(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var waitTime time.Duration
+		p := newPacer(func() time.Duration { return waitTime })
+		for _, phase := range []struct {
+			pressure float64
+			expected int
+		}{{0, maxFetchWindow}, {0.9, minFetchWindow}, {0.2, maxFetchWindow}} {
+			for range 30 {
+				time.Sleep(pressureInterval)
+				waitTime += time.Duration(phase.pressure * float64(pressureInterval))
+				release, err := p.acquireSlot(t.Context())
+				if err != nil {
+					t.Fatal(err)
+				}
+				release()
 			}
-			p.recordFetch(signing.PublicKey{1}, testCase.byteCount, duration)
+			if p.window != phase.expected {
+				t.Errorf("pressure=%v: window=%d, expected %d", phase.pressure, p.window, phase.expected)
+			}
 		}
-		if actual := int(p.window); actual != testCase.expected {
-			t.Errorf("%s: window=%d, expected %d", testCase.name, actual, testCase.expected)
-		}
-	}
+	})
 }
 
 func TestStalledFetchesFreeTheirSlots(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		p, startTime := newPacer(), time.Now()
-		for range initialFetchWindow + 1 {
+		p, startTime := newPacer(func() time.Duration { return 0 }), time.Now()
+		for range maxFetchWindow + 1 {
 			release, err := p.acquireSlot(t.Context())
 			if err != nil {
 				t.Fatal(err)

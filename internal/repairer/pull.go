@@ -6,7 +6,6 @@ import (
 	"errors"
 	"io"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -152,7 +151,6 @@ func (p *puller) fetch(object content.Object, output io.Writer) error {
 		isPreferred := source.isClaimant && server.State == audit.Verified && !server.Claimed.IsMissing(object.ID)
 		mirrors[index] = download.Mirror{ID: server.Key, Operator: server.OperatorIndex, URL: server.PublicURL, Verified: isPreferred}
 	}
-	startTime := time.Now()
 	result, err := s.config.Downloader.Read(p.ctx, download.Request{Object: object, Mirrors: mirrors}, output)
 	s.metrics.fetchedBytes.Add(float64(result.ByteCount))
 	if err != nil {
@@ -162,7 +160,6 @@ func (p *puller) fetch(object content.Object, output io.Writer) error {
 		return err
 	}
 	s.metrics.fetchedObjects.Inc()
-	s.pacer.recordFetch(result.Mirror.ID, object.Size, time.Since(startTime))
 	return nil
 }
 

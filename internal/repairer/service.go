@@ -100,7 +100,7 @@ func New(config Config) (*Service, error) {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	s := &Service{
 		config: config, pollInterval: config.Policy.RepairStartTimeout / pollsPerStartTimeout,
-		changes: make(chan struct{}, 1), pacer: newPacer(), planner: repair.NewPlanner(config.Policy, config.Server, time.Now()),
+		changes: make(chan struct{}, 1), pacer: newPacer(readCPUWaitTime), planner: repair.NewPlanner(config.Policy, config.Server, time.Now()),
 	}
 	s.queue = newQueue(s.pollInterval, s.summarize)
 	s.metrics = newMetrics(config.Metrics, s)
