@@ -72,3 +72,14 @@ Every mesh test without a cheat now fails if any log has a `misconduct`, `withho
 A restarted node forgets them. I did not persist them, because a dropper cannot use that: auditors that remember keep
 reporting the loss until their own delay ends, and the restarted node counts their verdicts
 (`TestRestartsOfMinorityDoNotShortenLossDelay`). The delay resets only when most auditors restart, which the dropper cannot cause.
+
+## Runs
+
+One run each, on 4 cores shared with other work. No honest server was excluded, and no mesh without a cheat logged a
+`misconduct`, `withholding` or `false_verdicts` verdict.
+
+| `go test ./test/mesh` | Result |
+|---|---|
+| The cheat, Sybil, promise and accident tests, under `-accelerate 10` | Pass. All nine kinds are unverified for two pass lifetimes, and verified after a restart as honest |
+| `-accelerate 1 -run TestAccusations/collusion` | Pass. Three colluders among 18 servers lost their credit after about 2.5 minutes |
+| `-accelerate 1 -run LongPause` | Pass. Both servers were verified again after the full 10 minutes |
