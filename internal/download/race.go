@@ -170,7 +170,7 @@ func (r *race) coordinate() (winner *attempt, err error) {
 		if done == nil {
 			if len(r.running) > 0 {
 				r.counters.hedgeCount.Add(1)
-				r.hedges.spend()
+				r.hedges.spend(r.query.Span.Length)
 			}
 			r.startAttempt()
 			continue

@@ -78,7 +78,7 @@ func TestHedgesAreLimitedToOneInTenRequestsAfterABurst(t *testing.T) {
 	hedgeCount := 0
 	for range 1000 {
 		if budget.earn(); budget.isAvailable() {
-			budget.spend()
+			budget.spend(1)
 			hedgeCount++
 		}
 	}
@@ -125,5 +125,16 @@ func TestCancellationEndsAReadOnAReusedConnection(t *testing.T) {
 		if _, err := downloader.Read(ctx, Request{Object: object.Object, Mirrors: []Mirror{mirror.Mirror}}, io.Discard); !errors.Is(err, expected) {
 			t.Errorf("Read: error = %v, expected %v", err, expected)
 		}
+	}
+}
+
+func TestHedgeOfAWholeSegmentCostsTenSmallOnes(t *testing.T) {
+	var budget hedgeBudget
+	hedgeCount := 0
+	for ; budget.isAvailable(); hedgeCount++ {
+		budget.spend(SegmentSize)
+	}
+	if expected := maxHedgeBurst / 10; hedgeCount != expected {
+		t.Errorf("the burst has %d hedges of whole segments, expected %d", hedgeCount, expected)
 	}
 }

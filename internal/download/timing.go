@@ -34,11 +34,13 @@ func (t *timing) computeTransferAllowance(byteCount int64) time.Duration {
 }
 
 // hedgeBudget limits prompt hedges to one in requestsPerHedge, so that an overload
-// is not answered with more load. A request that is very late is hedged regardless.
+// is not answered with more load, and to one in a hundred for whole segments, which
+// cost more. A request that is very late is hedged regardless.
 type hedgeBudget struct{ debt atomic.Int64 }
 
 const (
 	requestsPerHedge      = 10
+	bytesPerHedge         = 100 << 10
 	maxHedgeBurst         = 50
 	unbudgetedDelayFactor = 8
 	minUnbudgetedDelay    = 100 * time.Millisecond
@@ -52,9 +54,10 @@ func (b *hedgeBudget) earn() {
 	}
 }
 
-func (b *hedgeBudget) spend() {
+// spend charges one hedge for each bytesPerHedge of length, and at least one.
+func (b *hedgeBudget) spend(length int64) {
 	if b.isAvailable() {
-		b.debt.Add(requestsPerHedge)
+		b.debt.Add(requestsPerHedge * max(1, length/bytesPerHedge))
 	}
 }
 
