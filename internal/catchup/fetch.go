@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/background"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/ledger"
@@ -59,7 +60,8 @@ func (s *Service) fetchNextEpoch(ctx context.Context, state *ledger.State, peer 
 	if actual := response.Certificate.Header.Epoch; actual != epoch {
 		return fmt.Errorf("the answer has epoch=%d, expected %d", actual, epoch)
 	}
-	return s.ledger.Commit(response.Certificate, response.Set)
+	background.Run(func() { err = s.ledger.Commit(response.Certificate, response.Set) })
+	return err
 }
 
 func (s *Service) importSnapshot(ctx context.Context, state *ledger.State, peer signing.PublicKey) error {
@@ -85,7 +87,7 @@ func (s *Service) fetchSnapshot(ctx context.Context, state *ledger.State, peer s
 		callCtx, cancel := context.WithTimeout(ctx, callTimeout)
 		response, err := callPeer[snapshotResponse](callCtx, s, peer, snapshotMethod, snapshotRequest{afterEpoch, state.Header.MembershipRoot})
 		if cancel(); err == nil {
-			checkpoint, err = s.ledger.AdvanceCheckpoint(checkpoint, response.Chain)
+			background.Run(func() { checkpoint, err = s.ledger.AdvanceCheckpoint(checkpoint, response.Chain) })
 		}
 		if err != nil {
 			return snapshotResponse{}, err

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/attestation"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/background"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/evidence"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
@@ -68,7 +69,7 @@ func (s *Service) acceptUpdates(peer signing.PublicKey, updates []Update) accept
 		if s.budgets.invalidCount.isExhausted(peerOperator, time.Now()) {
 			break
 		}
-		s.acceptBatch(members, peerOperator, batch, &result)
+		background.Run(func() { s.acceptBatch(members, peerOperator, batch, &result) })
 	}
 	return result
 }

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/background"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/config"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/publictls"
@@ -127,6 +128,7 @@ func (n *node) watchServices(ctx context.Context, s *Services, dataVolume *volum
 	defer ticker.Stop()
 	inventoryChanges := s.Holdings.Changes()
 	for {
+		background.SetEnabled(s.Auditor.Snapshot().IsLargeMesh())
 		select {
 		case <-ticker.C:
 			if err := dataVolume.Check(); err != nil {

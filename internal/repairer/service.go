@@ -18,6 +18,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/background"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/download"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/ledger"
@@ -122,7 +123,7 @@ func (s *Service) Run(ctx context.Context) error {
 	defer ticker.Stop()
 	var state pollState
 	for {
-		s.poll(&state)
+		background.Run(func() { s.poll(&state) })
 		select {
 		case <-ctx.Done():
 			return nil

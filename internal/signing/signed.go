@@ -7,8 +7,6 @@ import (
 	"fmt"
 
 	"github.com/hdevalence/ed25519consensus"
-
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/timeslice"
 )
 
 // ErrInvalidSignature is wrapped by every error for a signature that does not verify.
@@ -62,9 +60,6 @@ func (s Signed[T]) signedBytes(archiveID Hash) []byte {
 	return append(append(buffer, archiveID[:]...), s.Payload...)
 }
 
-// longBatchSize is the number of signatures from which a batch takes long enough to delay reads.
-const longBatchSize = 8
-
 // Batch verifies many signatures at about half the cost of verifying each.
 // Every signer must have passed [PublicKey.Validate], as every key in a membership has;
 // for those keys the result equals that of [Signed.Verify]. The zero value is an empty batch.
@@ -81,13 +76,7 @@ func (s Signed[T]) AddTo(batch *Batch, archiveID Hash) {
 
 // Verify returns nil if every queued signature is valid. It does not identify an invalid one.
 func (b *Batch) Verify() error {
-	isValid := true
-	if b.size >= longBatchSize {
-		timeslice.RunLong(func() { isValid = b.verifier.Verify() })
-	} else if b.size > 0 {
-		isValid = b.verifier.Verify()
-	}
-	if !isValid {
+	if b.size > 0 && !b.verifier.Verify() {
 		return fmt.Errorf("verify batch of %d signatures: %w", b.size, ErrInvalidSignature)
 	}
 	return nil

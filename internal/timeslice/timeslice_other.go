@@ -1,5 +1,0 @@
-//go:build !linux
-
-package timeslice
-
-func lengthenSlice() (restore func()) { return func() {} }
