@@ -19,7 +19,8 @@ const (
 )
 
 var (
-	isEnabled atomic.Bool
+	isEnabled   atomic.Bool
+	expiryCount atomic.Uint64
 	// slot is held while a thread is demoted. With one at most, reads always find a free processor.
 	slot sync.Mutex
 	// suspendedUntil is guarded by slot.
@@ -34,6 +35,9 @@ func SetEnabled(enabled bool) bool {
 	isEnabled.Store(enabled)
 	return enabled
 }
+
+// CountExpiries returns how often a computation has outlasted maxDemotionTime at the lowest priority.
+func CountExpiries() uint64 { return expiryCount.Load() }
 
 // Run calls compute on the calling goroutine, at the lowest priority if that is possible now.
 func Run(compute func()) {
@@ -51,6 +55,7 @@ func Run(compute func()) {
 	demoteThread()
 	defer func() {
 		if hasExpired := restoreThread(); hasExpired {
+			expiryCount.Add(1)
 			suspendedUntil = time.Now().Add(suspensionTime)
 		}
 		runtime.UnlockOSThread()

@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/background"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/textfile"
 )
 
@@ -70,6 +71,9 @@ func writeJSON(writer http.ResponseWriter, status int, value any) {
 func (n *node) newProcessMetrics() *prometheus.Registry {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	promauto.With(registry).NewCounterFunc(prometheus.CounterOpts{
+		Name: "mirrormesh_background_expiries_total", Help: "Periodic computations that found too little idle CPU time, and finished at normal priority.",
+	}, func() float64 { return float64(background.CountExpiries()) })
 	for _, state := range []string{
 		stateStopped, stateCatchingUp, stateNotAdmitted, string(audit.Verified), string(audit.Unverified), string(audit.Excluded), string(audit.Removed),
 	} {
