@@ -93,7 +93,7 @@ func (l *Ledger) writeHead(writer keyWriter, update *indexUpdate, members *membe
 func (l *Ledger) finishUpdate(update *indexUpdate, latest certificate.Certificate, members *membership.Membership, isAddOnly bool) {
 	l.shards.store(update.shards)
 	previous, addOnlyEpochCount := l.Current(), uint64(0)
-	if isAddOnly && previous.Header.MembershipRoot == latest.Header.MembershipRoot {
+	if isAddOnly && members.OnlyExcludes(previous.Members) {
 		addOnlyEpochCount = previous.AddOnlyEpochCount + latest.Header.Epoch - previous.Header.Epoch
 	}
 	l.publishState(latest, members, addOnlyEpochCount)
