@@ -92,7 +92,7 @@ func (s *Service) Run(ctx context.Context) error {
 	ticker := time.NewTicker(s.tick)
 	defer ticker.Stop()
 	for {
-		background.Run(func() { s.step(ctx) })
+		background.Run(background.RoutineTime, func() { s.step(ctx) })
 		select {
 		case <-ctx.Done():
 			return nil

@@ -1,7 +1,7 @@
 // Package background runs periodic computation at the lowest CPU priority, so that reads preempt it.
 // See journal/background-priority.md.
 //
-// Invariant: no thread keeps that priority for longer than maxDemotionTime, whatever the Go
+// Invariant: no thread keeps that priority for longer than the caller allows, whatever the Go
 // scheduler and garbage collector do. A busy machine therefore delays votes and gossip by a bounded time.
 package background
 
@@ -12,11 +12,16 @@ import (
 	"time"
 )
 
+// The times for which a computation may keep the lowest priority.
 const (
-	maxDemotionTime = 250 * time.Millisecond
-	// suspensionTime is how long no thread is demoted after one has reached maxDemotionTime.
-	suspensionTime = 5 * time.Second
+	// UrgentTime is for work that a vote waits for. It is well below the default round timeout.
+	UrgentTime = 400 * time.Millisecond
+	// RoutineTime is for the rest. It is below the time for which a refresh awaits a claimed epoch.
+	RoutineTime = time.Second
 )
+
+// suspensionTime is how long no thread is demoted after one has used up its time.
+const suspensionTime = 3 * time.Second
 
 var (
 	isEnabled   atomic.Bool
@@ -36,11 +41,11 @@ func SetEnabled(enabled bool) bool {
 	return enabled
 }
 
-// CountExpiries returns how often a computation has outlasted maxDemotionTime at the lowest priority.
+// CountExpiries returns how often a computation has used up its time at the lowest priority.
 func CountExpiries() uint64 { return expiryCount.Load() }
 
-// Run calls compute on the calling goroutine, at the lowest priority if that is possible now.
-func Run(compute func()) {
+// Run calls compute on the calling goroutine, for up to maxTime at the lowest priority if that is possible now.
+func Run(maxTime time.Duration, compute func()) {
 	if !isEnabled.Load() || runtime.GOMAXPROCS(0) < 2 || !slot.TryLock() {
 		compute()
 		return
@@ -52,7 +57,7 @@ func Run(compute func()) {
 	}
 	// While a thread is locked, the runtime clones new threads from another one, at normal priority.
 	runtime.LockOSThread()
-	demoteThread()
+	demoteThread(maxTime)
 	defer func() {
 		if hasExpired := restoreThread(); hasExpired {
 			expiryCount.Add(1)

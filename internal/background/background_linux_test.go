@@ -30,7 +30,7 @@ func enableDemotion(t *testing.T) {
 
 func TestDisabledRunKeepsThePriority(t *testing.T) {
 	hasRun := false
-	Run(func() { hasRun = !isDemoted(t) })
+	Run(UrgentTime, func() { hasRun = !isDemoted(t) })
 	if !hasRun {
 		t.Error("the function did not run at normal priority")
 	}
@@ -44,10 +44,10 @@ func TestOnlyOneThreadIsDemotedAndOnlyDuringTheCall(t *testing.T) {
 	// On a saturated machine the watchdog may end a demotion before the function sees it.
 	for attempt := 0; attempt < 100 && !isFirstDemoted; attempt++ {
 		suspendedUntil = time.Time{}
-		Run(func() {
+		Run(UrgentTime, func() {
 			isFirstDemoted = isDemoted(t)
 			result := make(chan bool)
-			go Run(func() { result <- isDemoted(t) })
+			go Run(UrgentTime, func() { result <- isDemoted(t) })
 			isSecondDemoted = <-result
 		})
 	}
@@ -58,7 +58,7 @@ func TestOnlyOneThreadIsDemotedAndOnlyDuringTheCall(t *testing.T) {
 
 func TestWatchdogRestoresThePriorityWithoutAProcessorAndSuspendsDemotion(t *testing.T) {
 	enableDemotion(t)
-	Run(func() {
+	Run(UrgentTime, func() {
 		// This goroutine keeps the only processor, and the collector stops the world repeatedly.
 		runtime.GOMAXPROCS(1)
 		for deadline := time.Now().Add(time.Minute); isDemoted(t); runtime.GC() {
@@ -72,7 +72,7 @@ func TestWatchdogRestoresThePriorityWithoutAProcessorAndSuspendsDemotion(t *test
 	}
 	runtime.GOMAXPROCS(2)
 	suspendedUntil = time.Now().Add(time.Hour)
-	Run(func() {
+	Run(UrgentTime, func() {
 		if isDemoted(t) {
 			t.Error("a thread is demoted during the suspension")
 		}

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -95,10 +96,10 @@ func setTimer(interval unix.Timespec) bool {
 }
 
 // demoteThread gives the calling thread SCHED_IDLE. The timer repeats, in case it first expires before that.
-func demoteThread() {
+func demoteThread(maxTime time.Duration) {
 	atomic.StoreUint32(&watchdog.threadID, uint32(unix.Gettid()))
 	atomic.StoreUint32(&watchdog.expiryCount, 0)
-	if setTimer(unix.NsecToTimespec(int64(maxDemotionTime))) {
+	if setTimer(unix.NsecToTimespec(int64(maxTime))) {
 		setPolicy(0, unix.SCHED_IDLE)
 	}
 }

@@ -2,8 +2,10 @@
 
 package background
 
+import "time"
+
 func startWatchdog() bool { return false }
 
-func demoteThread() {}
+func demoteThread(time.Duration) {}
 
 func restoreThread() (hasExpired bool) { return false }

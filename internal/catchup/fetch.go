@@ -60,7 +60,7 @@ func (s *Service) fetchNextEpoch(ctx context.Context, state *ledger.State, peer 
 	if actual := response.Certificate.Header.Epoch; actual != epoch {
 		return fmt.Errorf("the answer has epoch=%d, expected %d", actual, epoch)
 	}
-	background.Run(func() { err = s.ledger.Commit(response.Certificate, response.Set) })
+	background.Run(background.RoutineTime, func() { err = s.ledger.Commit(response.Certificate, response.Set) })
 	return err
 }
 
@@ -87,7 +87,7 @@ func (s *Service) fetchSnapshot(ctx context.Context, state *ledger.State, peer s
 		callCtx, cancel := context.WithTimeout(ctx, callTimeout)
 		response, err := callPeer[snapshotResponse](callCtx, s, peer, snapshotMethod, snapshotRequest{afterEpoch, state.Header.MembershipRoot})
 		if cancel(); err == nil {
-			background.Run(func() { checkpoint, err = s.ledger.AdvanceCheckpoint(checkpoint, response.Chain) })
+			background.Run(background.RoutineTime, func() { checkpoint, err = s.ledger.AdvanceCheckpoint(checkpoint, response.Chain) })
 		}
 		if err != nil {
 			return snapshotResponse{}, err

@@ -69,7 +69,7 @@ func (s *Service) acceptUpdates(peer signing.PublicKey, updates []Update) accept
 		if s.budgets.invalidCount.isExhausted(peerOperator, time.Now()) {
 			break
 		}
-		background.Run(func() { s.acceptBatch(members, peerOperator, batch, &result) })
+		background.Run(background.RoutineTime, func() { s.acceptBatch(members, peerOperator, batch, &result) })
 	}
 	return result
 }

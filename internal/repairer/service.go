@@ -123,7 +123,7 @@ func (s *Service) Run(ctx context.Context) error {
 	defer ticker.Stop()
 	var state pollState
 	for {
-		background.Run(func() { s.poll(&state) })
+		background.Run(background.RoutineTime, func() { s.poll(&state) })
 		select {
 		case <-ctx.Done():
 			return nil

@@ -171,7 +171,7 @@ func (s *Service) Run(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		case event := <-s.events:
-			background.Run(event)
+			background.Run(background.UrgentTime, event)
 		case entry := <-s.enqueued:
 			s.addLocalEntry(entry)
 		case <-ledgerChanged:
