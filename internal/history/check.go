@@ -67,6 +67,7 @@ func Check(records []Record, faults []Event) (*Report, error) {
 	c.checkFiles()
 	c.checkRepairs()
 	c.checkServerStates()
+	c.checkConduct()
 	c.checkWriteProgress()
 	c.report.Seconds = float64(c.end-c.start) / float64(second)
 	return c.report, nil

@@ -131,6 +131,9 @@ func (c *checker) checkRead(event *Event, f *file) {
 	if read.EpochAfter < read.EpochBefore {
 		c.reportViolation(PromiseNoOlderEpoch, event, "%s went from epoch %d to %d", source, read.EpochBefore, read.EpochAfter)
 	}
+	if read.IsFinal {
+		c.checkFinalRead(event)
+	}
 	if read.Outcome == OutcomeError {
 		if c.mustSucceed(event) {
 			c.reportViolation(ProgressReads, event, "%s failed to read %s after %d ms: %s", source, read.Path, event.End-event.Start, read.Error)
@@ -163,6 +166,23 @@ func (c *checker) checkRead(event *Event, f *file) {
 	} else {
 		c.report.addCase(PromiseReadAfterSave)
 	}
+}
+
+// checkFinalRead checks that a saved file survived. An error is undecided while an honest server,
+// which may hold the only copy, is absent from the last sweeps.
+func (c *checker) checkFinalRead(event *Event) {
+	if event.Read.Outcome == OutcomeOK || event.Read.Outcome == OutcomeRetired { // checkRead matches both with the writes.
+		c.report.addCase(PromiseDurable)
+		return
+	}
+	lastSweepTime := c.statuses[len(c.statuses)-1].End
+	for server := range c.answers {
+		if last := c.findAnswer(server, lastSweepTime); c.isHonest(server, c.end) && (last == nil || lastSweepTime-last.End > c.getMaxGap()) {
+			c.report.Verdicts[PromiseDurable].UndecidedCount++
+			return
+		}
+	}
+	c.reportViolation(PromiseDurable, event, "%s is unreadable while every honest server answers: %s %s", event.Read.Path, event.Read.Outcome, event.Read.Error)
 }
 
 // checkStaleRead judges a read that does not show missed, a write acknowledged before it started.

@@ -19,6 +19,9 @@ func TestCorrectHistoryExercisesAndKeepsEveryPromise(t *testing.T) {
 	if len(report.ListViolated())+len(report.ListUnexercised()) > 0 {
 		t.Errorf("expected every promise to be kept:\n%s", report)
 	}
+	if expected := []CheatResult{{Server: "s7", Kind: "drop-files", Duration: 989_010, DetectionDelay: 10_010, LastState: "x"}}; !slices.Equal(report.Cheats, expected) {
+		t.Errorf("Cheats = %+v, expected %+v", report.Cheats, expected)
+	}
 	for figure, expected := range map[string]Millis{FigureExclusion: 1010, FigureDropToRepair: 3000, FigureFaultToRepair: 58_010, FigureCatch: 10_010} {
 		if actual := report.Figures[figure]; !slices.Equal(actual, []Millis{expected}) {
 			t.Errorf("%s = %v, expected %d", figure, actual, expected)
@@ -81,6 +84,10 @@ var doctoredHistories = []struct {
 	{"unpublished file listed", PromiseSaved, editPayload(90, getListing, func(listing *Listing) { listing.Digests["c"] = "00" })},
 	{"saved file reported as retired", PromiseSaved, func(f *fixture) { f.addRead(400, "", "d/a", OutcomeRetired, 0) }},
 	{"wrong save certificate", PromiseSaved, editPayload(50, getWrite, func(write *Write) { write.CertifiedDigest = "invalid" })},
+	{"saved bytes lost", PromiseDurable, func(f *fixture) {
+		f.addEvent(fixtureSeconds+1, Event{Read: &Read{Client: "0", Path: "d/a", Outcome: OutcomeError, IsFinal: true}})
+	}},
+	{"honest server failed for its conduct", PromiseConduct, func(f *fixture) { f.setState(500, 502, 4, StateMisconduct) }},
 	{"late repair", PromiseRepairStart, delayRepair(158, 119)},
 	{"wrong bytes", PromiseRightBytes, editPayload(40, getRead, func(read *Read) { read.Digest = "00" })},
 	{"shifted range", PromiseRightBytes, editPayload(40, getRead, func(read *Read) {

@@ -115,6 +115,8 @@ func newFixture() *fixture {
 	f.addRead(40, "", "d/a", OutcomeOK, 1)
 	f.addRead(60, "0", "d/b", OutcomeOK, 2)
 	f.addRead(80, "", "d/b", OutcomeRetired, 0)
+	f.addRead(fixtureSeconds-1, "0", "d/a", OutcomeOK, 1)
+	f.Events[len(f.Events)-1].Read.IsFinal = true
 	f.addEvent(90, Event{Listing: &Listing{Directory: "d", Epoch: 10, Digests: map[string]string{"a": computeVersionDigest("d/a", 1)}}})
 
 	f.addEvent(40, Event{Holders: &Holders{Subject: "d/a", Count: 4, ClaimedCount: 4, Servers: []int{2, 3, 4, offlineServer}}})

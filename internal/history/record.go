@@ -98,6 +98,8 @@ type Read struct {
 	// ByteCount and Digest describe the delivered bytes, after an error too.
 	ByteCount int64  `json:"bytes,omitempty"`
 	Digest    string `json:"digest,omitempty"`
+	// IsFinal marks the read of a live file after the workload has ended, with its retries.
+	IsFinal bool `json:"final,omitempty"`
 	// EpochBefore and EpochAfter are the library client's newest epoch.
 	EpochBefore uint64 `json:"epoch_before,omitempty"`
 	EpochAfter  uint64 `json:"epoch_after,omitempty"`
@@ -136,6 +138,7 @@ const (
 	StateVerified    = 'v'
 	StateUnverified  = 'u'
 	StateFailedAudit = 'f' // Unverified because an audit failed.
+	StateMisconduct  = 'c' // Unverified for misconduct, withholding or false verdicts.
 	StateExcluded    = 'x'
 	StateRemoved     = 'r'
 )

@@ -19,6 +19,8 @@ const (
 	PromiseRightBytes    = "P5 right bytes or an error"
 	PromiseSampling      = "P6 dropped files are caught"
 	PromiseHolderCredit  = "I2, I3 holder credit"
+	PromiseDurable       = "P3 saved bytes are readable at the end"
+	PromiseConduct       = "I2 no honest server fails for conduct"
 	PromiseReadAfterSave = "read after publish"
 	PromiseRetirement    = "no read after retire or replace"
 	PromiseNoOlderEpoch  = "no older epoch"
@@ -30,8 +32,8 @@ const (
 )
 
 var promiseNames = []string{
-	PromiseEvidence, PromiseExclusion, PromiseOffline, PromiseOneRoot, PromiseNoQuorum, PromiseSaved, PromiseRepairStart,
-	PromiseRightBytes, PromiseSampling, PromiseHolderCredit, PromiseReadAfterSave, PromiseRetirement, PromiseNoOlderEpoch,
+	PromiseEvidence, PromiseExclusion, PromiseOffline, PromiseOneRoot, PromiseNoQuorum, PromiseSaved, PromiseDurable, PromiseRepairStart,
+	PromiseRightBytes, PromiseSampling, PromiseConduct, PromiseHolderCredit, PromiseReadAfterSave, PromiseRetirement, PromiseNoOlderEpoch,
 	ProgressEpochs, ProgressWrites, ProgressReads, ProgressRepairs, ProgressVerified,
 }
 
@@ -63,6 +65,7 @@ type Report struct {
 	Verdicts map[string]*Verdict `json:"verdicts"`
 	// Figures holds the samples of each measured duration.
 	Figures map[string][]Millis `json:"-"`
+	Cheats  []CheatResult       `json:"cheats,omitempty"`
 	// ReadCounts counts reads by route and outcome.
 	ReadCounts          map[string]int `json:"read_counts"`
 	Seconds             float64        `json:"seconds"`
@@ -131,6 +134,9 @@ func (r *Report) String() string {
 			return float64(samples[min(len(samples)*percent/100, len(samples)-1)]) / float64(second)
 		}
 		fmt.Fprintf(&text, "%-54s %8d %9.3f %9.3f %9.3f\n", name, len(samples), getPercentile(50), getPercentile(99), getPercentile(100))
+	}
+	for _, cheat := range r.Cheats {
+		fmt.Fprintf(&text, "\n%s", cheat)
 	}
 	text.WriteString("\nReads:")
 	for _, name := range slices.Sorted(maps.Keys(r.ReadCounts)) {

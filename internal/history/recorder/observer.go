@@ -25,7 +25,10 @@ const (
 	safeHolderCount = 5
 )
 
-var failedAuditCauses = []string{"open_challenge", "public_read", "audit_loss", "false_progress"}
+var (
+	failedAuditCauses = []string{"open_challenge", "public_read", "audit_loss", "false_progress", "false_receipt"}
+	conductCauses     = []string{"misconduct", "withholding", "false_verdicts"}
+)
 
 type serverAnswer struct {
 	ID    client.ServerID `json:"id"`
@@ -78,6 +81,8 @@ func (o *observer) pollServers(ctx context.Context) bool {
 			states[index], excludedCount = history.StateExcluded, excludedCount+1
 		case slices.Contains(failedAuditCauses, server.Cause):
 			states[index] = history.StateFailedAudit
+		case slices.Contains(conductCauses, server.Cause):
+			states[index] = history.StateMisconduct
 		default:
 			states[index] = history.StateUnverified
 		}

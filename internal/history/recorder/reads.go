@@ -5,11 +5,14 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"hash"
 	"io"
 	"math/rand/v2"
 	"net/http"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/history"
@@ -21,6 +24,9 @@ const (
 	readTimeout = 30 * time.Second
 	// maxReadCount bounds the reads in progress. Beyond it, the schedule waits.
 	maxReadCount = 4096
+	// finalReadConcurrency bounds the final reads in progress, and finalAttemptCount the attempts of each.
+	finalReadConcurrency = 64
+	finalAttemptCount    = 3
 	// newClientInterval is the mean number of library reads for each one by a new client.
 	newClientInterval = 50
 )
@@ -46,9 +52,9 @@ func (r *recorder) readVersion(ctx context.Context, random *rand.Rand, file vers
 	read := history.Read{Path: file.path}
 	reference, route := file.path, "/files/"+file.path
 	if choice := random.IntN(4); choice < 2 && !file.isRetired() {
-		hash := []string{file.blake3, file.sha256}[choice]
+		digest := []string{file.blake3, file.sha256}[choice]
 		read.Hash, read.Version = []string{"blake3", "sha256"}[choice], file.number
-		reference, route = read.Hash+":"+hash, "/"+read.Hash+"/"+hash
+		reference, route = read.Hash+":"+digest, "/"+read.Hash+"/"+digest
 	}
 	if random.IntN(3) == 0 {
 		read.Offset = random.Int64N(file.baseSize)
@@ -57,22 +63,46 @@ func (r *recorder) readVersion(ctx context.Context, random *rand.Rand, file vers
 	readCtx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	var err error
-	start, digest := readClock(), sha256.New()
-	output := &countingWriter{Writer: digest}
+	start, output := readClock(), &digestWriter{Hash: sha256.New()}
 	if random.IntN(2) == 0 {
 		err = r.readByLibrary(readCtx, random, reference, &read, output)
 	} else {
 		read.Server = r.selectHonestServer(random)
 		err = r.readByHTTP(readCtx, route, read, output)
 	}
+	if classifyError(err) != history.OutcomeError || ctx.Err() == nil { // Otherwise the record has ended.
+		r.emitRead(start, read, output, err)
+	}
+}
+
+// readLiveFiles reads every live file in full, and records the last attempt of each.
+func (r *recorder) readLiveFiles(ctx context.Context) {
+	var group errgroup.Group
+	group.SetLimit(finalReadConcurrency)
+	for _, file := range r.files.listLive() {
+		group.Go(func() error {
+			for attempt := range finalAttemptCount {
+				start, output := readClock(), &digestWriter{Hash: sha256.New()}
+				readCtx, cancel := context.WithTimeout(ctx, pollTimeout)
+				_, err := r.readers[attempt].Read(readCtx, file.path, client.ReadOptions{}, output)
+				cancel()
+				if classifyError(err) != history.OutcomeError || attempt == finalAttemptCount-1 {
+					r.emitRead(start, history.Read{Client: fmt.Sprint(attempt), Path: file.path, IsFinal: true}, output, err)
+					break
+				}
+			}
+			return nil
+		})
+	}
+	_ = group.Wait() // Every error is in the record.
+}
+
+func (r *recorder) emitRead(start history.Millis, read history.Read, output *digestWriter, err error) {
 	if read.Outcome = classifyError(err); read.Outcome == history.OutcomeError {
-		if ctx.Err() != nil {
-			return // The record has ended.
-		}
 		read.Error = describeError(err)
 	}
 	if read.ByteCount = output.byteCount; read.ByteCount > 0 {
-		read.Digest = history.FormatDigest(digest.Sum(nil))
+		read.Digest = history.FormatDigest(output.Sum(nil))
 	}
 	r.emit(history.Event{Start: start, End: readClock(), Read: &read})
 }
@@ -136,12 +166,12 @@ func classifyError(err error) string {
 	}
 }
 
-type countingWriter struct {
-	io.Writer
+type digestWriter struct {
+	hash.Hash
 	byteCount int64
 }
 
-func (w *countingWriter) Write(data []byte) (int, error) {
+func (w *digestWriter) Write(data []byte) (int, error) {
 	w.byteCount += int64(len(data))
-	return w.Writer.Write(data)
+	return w.Hash.Write(data)
 }

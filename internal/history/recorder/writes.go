@@ -7,8 +7,10 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"maps"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -63,6 +65,17 @@ func (c *catalog) listPermanent() []version {
 	return c.versions[:c.permanentCount]
 }
 
+// listLive returns the newest version of each path that is not retired.
+func (c *catalog) listLive() []version {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	newest := map[string]version{}
+	for _, file := range c.versions {
+		newest[file.path] = file
+	}
+	return slices.DeleteFunc(slices.Collect(maps.Values(newest)), version.isRetired)
+}
+
 // selectVersion draws a permanent file, a recent version or any version, a third of the time each.
 func (c *catalog) selectVersion(random *rand.Rand) version {
 	c.mutex.RLock()
@@ -94,6 +107,7 @@ func (r *recorder) runWorkload(ctx context.Context, key client.Key) {
 		r.listFiles(ctx, random)
 	}
 	group.Wait()
+	r.readLiveFiles(context.WithoutCancel(ctx))
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), pollTimeout)
 	defer cancel()
 	r.listFiles(ctx, random)
