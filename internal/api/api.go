@@ -224,10 +224,10 @@ func readBody(request *http.Request, maxBytes int64) ([]byte, error) {
 }
 
 // refreshLedger fetches a newer epoch if a peer has one. It fails while a certified epoch is still
-// being fetched, since "not found" would then be false. A server that reaches no peer answers from
-// its own epoch: reads need no quorum.
+// being fetched, or if the search was interrupted, since "not found" could then be false. An isolated
+// server answers from its own epoch: reads need no quorum.
 func (h *Handler) refreshLedger(ctx context.Context) error {
-	if err := h.config.Catchup.Refresh(ctx); errors.Is(err, catchup.ErrBehind) {
+	if err := h.config.Catchup.Refresh(ctx); err != nil && !errors.Is(err, catchup.ErrNoPeer) {
 		return &statusError{http.StatusServiceUnavailable, err}
 	}
 	return nil

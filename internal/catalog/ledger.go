@@ -49,10 +49,10 @@ func (l *Ledger) checkReady() error {
 	}
 }
 
-// refresh fails only if the local epoch is known to be old. Reads need no quorum,
-// so they continue if no peer answers.
+// refresh fails if the local epoch is known to be old, or if the search for a newer one
+// was interrupted. Reads need no quorum, so they continue on an isolated server.
 func (l *Ledger) refresh(ctx context.Context) error {
-	if err := l.Catchup.Refresh(ctx); errors.Is(err, catchup.ErrBehind) {
+	if err := l.Catchup.Refresh(ctx); !errors.Is(err, catchup.ErrNoPeer) {
 		return err
 	}
 	return nil

@@ -122,6 +122,7 @@ func TestServerThatKnowsThatItIsBehindIsUnavailable(t *testing.T) {
 	expect("f", catchup.ErrBehind, catchup.ErrBehind)
 	expect("f", catchup.ErrNoPeer, nil)
 	expect("new", catchup.ErrNoPeer, gateway.ErrNotFound)
+	expect("new", context.DeadlineExceeded, context.DeadlineExceeded)
 	expect("new", catchup.ErrBehind, catchup.ErrBehind)
 	if _, err := catalog.RefreshEpoch(t.Context()); !errors.Is(err, catchup.ErrBehind) {
 		t.Errorf("RefreshEpoch: error = %v, expected ErrBehind", err)

@@ -30,3 +30,25 @@ func TestOnlyAMissedHeartbeatCausesARefresh(t *testing.T) {
 		expectRefreshCount(2)
 	})
 }
+
+func TestRefreshThatSpansAPauseIsRepeated(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var detector pauseDetector
+		refreshCount := 0
+		for range 3 {
+			err := detector.refreshAfterPause(func() error {
+				if refreshCount++; refreshCount == 1 {
+					detector.lastHeartbeat.Add(-int64(3 * time.Second))
+				}
+				time.Sleep(2 * maxHeartbeatGap) // A slow refresh is not a pause.
+				return nil
+			})
+			if err != nil {
+				t.Fatal(err)
+			}
+		}
+		if refreshCount != 2 {
+			t.Errorf("refreshCount = %d, expected 2", refreshCount)
+		}
+	})
+}

@@ -100,8 +100,13 @@ func (t *peerTable) isBackedOff(operator int) bool {
 // pickPeers returns up to limit reachable servers of distinct operators, in random order. Voters
 // come first, since they learn of an epoch first; operators that failed recently come last.
 func (s *Service) pickPeers(limit int) []signing.PublicKey {
+	return s.pickMatchingPeers(limit, s.network.IsReachable)
+}
+
+// pickMatchingPeers is pickPeers with isMatch as the condition on a server.
+func (s *Service) pickMatchingPeers(limit int, isMatch func(signing.PublicKey) bool) []signing.PublicKey {
 	members := s.ledger.Current().Members
-	isUsable := func(key signing.PublicKey) bool { return key != s.self && s.network.IsReachable(key) }
+	isUsable := func(key signing.PublicKey) bool { return key != s.self && isMatch(key) }
 	var voters, others, backedOff []signing.PublicKey
 	for _, operatorIndex := range rand.Perm(len(members.Operators)) {
 		operator := members.Operators[operatorIndex]

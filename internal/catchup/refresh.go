@@ -3,7 +3,6 @@ package catchup
 import (
 	"context"
 	"errors"
-	"fmt"
 	"sync"
 	"time"
 
@@ -13,9 +12,12 @@ import (
 
 // Errors of [Service.Refresh]. After either, the local epoch is still valid, but may not be the newest.
 var (
+	// ErrNoPeer is the only error after which a caller may answer from the local epoch.
 	ErrNoPeer = errors.New("no peer answered")
 	ErrBehind = errors.New("a newer epoch exists and is still being fetched")
 )
+
+var errStopped = errors.New("refresh: the catch-up service has stopped")
 
 const (
 	// refreshPeerCount and startPeerCount are the operators that one poll asks.
@@ -50,7 +52,8 @@ type refresh struct {
 
 // Refresh asks a few voters for their epoch, after the call starts, and waits for the newest one.
 // Call it before answering "not found", so that a file is readable everywhere once it is saved.
-// Concurrent calls share a poll. It takes one round trip if nothing is newer, and a few seconds at most.
+// Concurrent calls share a poll. It takes one round trip if nothing is newer, and a few seconds at most:
+// if too few peers answer, it polls again for isolationTimeout.
 func (s *Service) Refresh(ctx context.Context) error {
 	s.refreshMutex.Lock()
 	if s.nextRefresh == nil {
@@ -63,7 +66,7 @@ func (s *Service) Refresh(ctx context.Context) error {
 	case <-pending.done:
 		return pending.err
 	case <-s.stopped:
-		return fmt.Errorf("refresh: %w: the service has stopped", ErrNoPeer)
+		return errStopped
 	case <-ctx.Done():
 		return ctx.Err()
 	}
@@ -85,46 +88,31 @@ func (s *Service) serveRefreshes(ctx context.Context) {
 		s.nextRefresh = nil
 		s.refreshMutex.Unlock()
 		startedAt := time.Now()
-		if err := s.refreshOnce(ctx); pending != nil {
-			pending.err = err
+		if pending == nil {
+			s.poll(ctx, s.pickPeers(2*refreshPeerCount), refreshPeerCount)
+		} else {
+			pending.err = s.refreshUntilConfirmed(ctx)
 			close(pending.done)
 		}
 		_ = wakeup.Sleep(ctx, minRefreshInterval-time.Since(startedAt))
 	}
 }
 
-func (s *Service) refreshOnce(ctx context.Context) error {
-	local, voters := s.getStatus(), s.ledger.Current().Voters
-	if len(voters) == 1 && voters[0] == s.self {
-		return nil
-	}
-	answers := s.poll(ctx, refreshPeerCount)
-	var claimedEpoch, proposedEpoch uint64
-	for _, answer := range append(answers, local) {
-		if claimedEpoch = max(claimedEpoch, answer.Epoch); answer.HasProposal {
-			proposedEpoch = max(proposedEpoch, answer.Epoch+1)
-		}
-	}
-	if s.waitForEpoch(ctx, claimedEpoch, claimTimeout) {
-		s.waitForEpoch(ctx, proposedEpoch, proposalTimeout)
-	} else if s.importCount.Load() > 0 {
-		return ErrBehind
-	}
-	if len(answers) == 0 {
-		return ErrNoPeer
-	}
-	return nil
+// peerStatus is one answer to a poll.
+type peerStatus struct {
+	status
+	peer signing.PublicKey
 }
 
-// poll asks peerCount operators for their status, more if they are slow, and turns each later epoch into a hint.
-func (s *Service) poll(ctx context.Context, peerCount int) []status {
+// poll asks the first peerCount candidates for their status, the rest if those are slow, and turns
+// each later epoch into a hint.
+func (s *Service) poll(ctx context.Context, candidates []signing.PublicKey, peerCount int) []peerStatus {
 	var calls sync.WaitGroup
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer calls.Wait()
 	defer cancel()
-	candidates := s.pickPeers(2 * peerCount)
 	peers := candidates[:min(peerCount, len(candidates))]
-	results, runningCount := make(chan *status, len(candidates)), 0
+	results, runningCount := make(chan *peerStatus, len(candidates)), 0
 	askPeers := func(peers []signing.PublicKey) {
 		for _, peer := range peers {
 			runningCount++
@@ -132,7 +120,7 @@ func (s *Service) poll(ctx context.Context, peerCount int) []status {
 		}
 	}
 	askPeers(peers)
-	var answers []status
+	var answers []peerStatus
 	var stragglerTimer <-chan time.Time
 	for spareTimer := time.After(sparePeerDelay); runningCount > 0; {
 		select {
@@ -154,13 +142,13 @@ func (s *Service) poll(ctx context.Context, peerCount int) []status {
 	return answers
 }
 
-func (s *Service) fetchStatus(ctx context.Context, peer signing.PublicKey) *status {
+func (s *Service) fetchStatus(ctx context.Context, peer signing.PublicKey) *peerStatus {
 	answer, err := callPeer[status](ctx, s, peer, statusMethod, []bool{})
 	if err != nil {
 		return nil
 	}
 	s.Notify(peer, answer.Epoch)
-	return &answer
+	return &peerStatus{answer, peer}
 }
 
 func (s *Service) waitForEpoch(ctx context.Context, epoch uint64, timeout time.Duration) bool {
@@ -173,7 +161,7 @@ func (s *Service) waitForEpoch(ctx context.Context, epoch uint64, timeout time.D
 func (s *Service) waitUntilCurrent(ctx context.Context) bool {
 	for startedAt, fetchCount := time.Now(), 0; ctx.Err() == nil; {
 		state, claimedEpoch, readyCount := s.ledger.Current(), uint64(0), 0
-		answers := s.poll(ctx, startPeerCount)
+		answers := s.poll(ctx, s.pickPeers(2*startPeerCount), startPeerCount)
 		for _, answer := range answers {
 			if claimedEpoch = max(claimedEpoch, answer.Epoch); answer.IsReady {
 				readyCount++

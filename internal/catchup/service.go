@@ -48,6 +48,8 @@ type Service struct {
 
 	refreshMutex sync.Mutex
 	nextRefresh  *refresh
+	// isolation is used only by serveRefreshes.
+	isolation isolationTimer
 
 	certificateFetches chan struct{}
 

@@ -1,0 +1,25 @@
+# Refresh after a pause
+
+**Problem.** `TestResumedServerServesNoRetiredBytes` failed in 1 of 5 traced runs on 4 shared cores: a resumed server
+answered 200 for a file that had been retired 18 s before. The same refresh precedes every 404.
+
+**Trace.** Peers close a link after 12 s of silence. On resuming, all three status calls failed on such links (EOF,
+broken pipe), and the refresh returned `ErrNoPeer` after 12 ms. The catalog took that for isolation and answered from
+epoch 2; the next poll, 11 ms later, found epoch 6. The other guess, an epoch that was claimed but not yet fetched, was
+not the cause in any traced run, but the code had that defect too.
+
+| Option | Result |
+|---|---|
+| 503 on `ErrNoPeer` | Not built: an isolated server would never serve (I4) |
+| Poll again until any peer answers | Not built: servers that were paused together keep their links to each other, and confirm each other's old epoch |
+| 503 while any claim is unfetched | Not built: one false claim would deny service |
+| Poll for up to 3 s until two ready operators answer and half are reachable; 503 for a claim only with its certificate | Chosen. 15 of 15 runs pass |
+
+A refresh that is cancelled, or that spans a pause, no longer counts as a success.
+
+**Cost.** A server that reaches fewer than half of the operators delays a 404 or 410 by 3 s if it has had no such
+request for 10 s, and by a further 1.5 s for each poll if packets are dropped silently. Reads of live files wait only
+after a start, a pause or 10 idle minutes.
+
+**Remaining weakness.** Two stale or lying operators can be the only answers of a poll while the other links still
+appear open. A certificate that takes more than 1.25 s to arrive counts as no proof.
