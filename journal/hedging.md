@@ -24,13 +24,14 @@ for the bytes that it has delivered. So a trickle is hedged at once, and a slow 
 
 **Wrong guess.** I expected an adaptive delay to need no budget, since overload raises the p90. Only winners supply
 samples, and a new client has none. The first 600-server run collapsed, with hedges and closed connections adding to an
-overload that had other causes too. Prompt hedges are now limited to one in ten requests after a burst of 50; past that
+overload that had other causes too. Prompt hedges are now limited to one in ten requests after a burst of 50, and fewer
+for large segments ([read-cost.md](read-cost.md)); past that
 the delay is 8 times longer, and at least 100 ms. Its own share in that collapse was not measured.
 
 **A bug.** The stall timeout failed two honest mirrors in a test on a starved machine: the deadline passed while the
 reader was not running. A read now gets one further quarter of the timeout.
 
-**Choice of mirror.** The cheaper of two random verified holders, by latency times requests in flight. A failed or
+**Choice of mirror.** The cheaper of two random verified holders, connected ones first, by latency times requests in flight. A failed or
 overtaken mirror is avoided for 1 s, doubling to a minute; a liar for 10 minutes. Avoided mirrors remain the last resort.
 
 **Result.** `mirrormesh-testnet benchmark --files 10000 --warmup 6s --duration 10s --cases mixed,pause,partition,kill`

@@ -1,0 +1,56 @@
+# The CPU cost of a read inside a mesh
+
+**Problem.** Under `wrk` a read costs its server 20 to 40 us. In a mesh it cost about 210 us there and 311 us in the client, and 1 MiB reads at
+20,000 a second collapsed. All figures are from an otherwise idle 32-vCPU EPYC virtual machine, on tmpfs, with 60 servers.
+
+## Small reads
+
+Each of 600 servers gets 33 reads a second, so its thread is asleep and its CPU caches are cold. This reproduces that rate on 4 cores:
+`taskset -c 0-3 mirrormesh-testnet benchmark --cases mixed --files 2000 --rate 2000 --processes 1 --warmup 10s --duration 10s --save-interval 0`.
+The five builds are 856a56a plus the changes in turn. They ran at the same time on separate cores, three times. Microseconds for each read:
+
+| Change | Gateway's goroutines, by `perf` | Client process | p50, ms |
+|---|---|---|---|
+| None | 135, 174, 152 | 294, 374, 316 | 0.56, 0.84, 0.59 |
+| 61f114e: [own header parser](http-server.md) | 123, 164, 170 | 284, 348, 331 | 0.52, 0.74, 0.58 |
+| cefd2d7: prefer connected mirrors; no context for a first attempt | 121, 171, 132 | 273, 343, 293 | 0.51, 0.81, 0.52 |
+| 99f84fc: an object stays open from its first request | 113, 154, 133 | 272, 335, 318 | 0.49, 0.72, 0.55 |
+| bdd2fb6: the load generator sleeps in the poller | 109, 151, 125 | 251, 298, 269 | 0.44, 0.63, 0.47 |
+
+Together they save 13 to 19% in the gateway and 15 to 20% in the client, in each of the three runs. **No single step is larger than the noise,
+and the last one, which is over half of the client's gain, changes the benchmark and not the product.** I expected twice as much from the
+parser, from a profile of a busier machine. Preferring connected mirrors should matter more at 600 servers, where it was not timed apart; one read a
+second ignores the preference, so that faster mirrors are still found. 9854459 (no TCP keepalive on the public port) was not timed.
+
+At 20,000 reads/s a read now costs 198 us in the servers, control plane included, and 297 us in the client (one run). That is far from the 90 us
+of the roofline. In the client's profile, system calls on the socket take about 70 us, the scheduler 70, hashing 25, the generator 20 and the lookup 17. Three threads
+wake for each read: for its start, for its hedge timer (the runtime wakes a poller for a new earliest timer), and for the response.
+With `GOMAXPROCS=1` one of those goes:
+
+| Load generators, three runs | Client, us | p50, ms | p99, ms |
+|---|---|---|---|
+| 8 processes of 4 threads (kept) | 300, 288, 288 | 0.67, 0.62, 0.61 | 3.4, 3.0, 3.0 |
+| 16 of 1 thread | 210, 206, 218 | 0.41, 0.40, 0.43 | 3.1, 3.2, 3.5 |
+| 8 of 1 thread | 199, 210, 199 | 0.54, 0.57, 0.52 | 154, 143, 52 |
+
+Not built: a raw `openat` for an object's first read, which would not wake the monitor thread but would freeze the process on a hung network
+file system; and one shared hedge timer, which at 312 reads/s for each client would fire about as often.
+
+## 1 MiB reads at 20 GB/s
+
+The floor is about 370 us of hashing (2.9 GB/s when every core is busy), 200 us of copying and 200 us of sending: 15 cores.
+`mirrormesh-testnet benchmark --cases 1mib --warmup 6s --duration 8s`; the first two rows have 5% cheats, and the first a shorter run.
+
+| Version | Failed | p99, ms | Cores, servers + clients |
+|---|---|---|---|
+| bdd2fb6 | 93% | 12,600 | 8.6 + 15.6 |
+| 723a3f7: a downloader queues its reads beyond 16 MiB in flight | 0 | 170, 179 | 8.6 + 17.3 |
+| The same, alternating with the next row | 0 | 342, 231, 125 | 8.5 + 17.5 |
+| fdddc3e: a hedge is charged by its size | 0 | 7.0, 9.4, 6.8 | 7.7 + 16.4 |
+
+- **The collapse** sustained itself. A client that fell behind gave each new read a connection and a fresh buffer: 21% of the machine was clearing
+  pages. A late read stops counting after 500 ms, and one that is blocked on its output sooner, so slow peers cannot stop the queue. The price is a limit of 64
+  small reads for each round trip and client. A limit of 4 MiB was no better (8.9, 9.7 and 7.4 ms, against 7.7, 6.7 and 8.4).
+- **Hedges** caused the remaining tail. I had taken it for the host's noise. A budget of one in ten let hedges, and the connections that replace
+  their losers, take a tenth of the clients' CPU when the machine was busiest. Whole segments now get one in a hundred.
+- With cheats and 10,000 further files just published, one run of fdddc3e gave 34 ms. The target of 25 ms has little margin.
