@@ -2,6 +2,7 @@ package gossip
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -18,7 +19,7 @@ const (
 	// pushesPerExchange bounds the rate of forwarding, which makes it batch under load.
 	pushesPerExchange = 4
 	pushBurst         = 4
-	// exchangesPerAdvance paces the epochs that are not announced: 6 s under the default policy.
+	// exchangesPerAdvance sets the delay for an epoch that is not announced: 6 to 12 s under the default policy.
 	exchangesPerAdvance = 3
 	// forwardsPerInterval bounds the urgent attestations that a node forwards. Each costs it
 	// pushFanout copies, so when many servers change at once, faster exchanges take over.
@@ -118,8 +119,8 @@ func (s *Service) announceEpochs(ctx context.Context) {
 		case <-changed:
 		}
 		changed = s.config.Ledger.Changed()
-		state, now := s.config.Ledger.Current(), time.Now()
-		s.epochChangedAt.Store(&now)
+		state := s.config.Ledger.Current()
+		s.advanceAt.Store(nil)
 		if !state.HasLargeQuorum() || state.Header.Epoch-previous.Header.Epoch > state.AddOnlyEpochCount {
 			s.sendToPeers(pushFanout, MethodEpoch, signing.Encode(EpochAnnouncement{state.Header.Epoch}))
 		}
@@ -128,14 +129,21 @@ func (s *Service) announceEpochs(ctx context.Context) {
 }
 
 // observeExchangedEpoch is observeEpoch for the epoch in an exchange. Under a large quorum, a server
-// that does not vote ignores it for a few exchanges after each advance, and so covers several
-// epochs with one certificate.
+// that does not vote ignores it for a random time after it first hears of a newer one. It so covers
+// several epochs with one certificate, and not at the same moment as the other servers.
 func (s *Service) observeExchangedEpoch(peer signing.PublicKey, epoch uint64) {
-	state, changedAt := s.config.Ledger.Current(), s.epochChangedAt.Load()
-	isRecent := changedAt != nil && time.Since(*changedAt) < exchangesPerAdvance*s.exchangeInterval
-	if !isRecent || !state.HasLargeQuorum() || slices.Contains(state.Voters, s.self) {
-		s.observeEpoch(peer, epoch)
+	state := s.config.Ledger.Current()
+	if epoch <= state.Header.Epoch {
+		return
 	}
+	if state.HasLargeQuorum() && !slices.Contains(state.Voters, s.self) {
+		minDelay := exchangesPerAdvance * s.exchangeInterval
+		s.advanceAt.CompareAndSwap(nil, new(time.Now().Add(minDelay+rand.N(minDelay))))
+		if advanceAt := s.advanceAt.Load(); advanceAt == nil || time.Now().Before(*advanceAt) {
+			return
+		}
+	}
+	s.observeEpoch(peer, epoch)
 }
 
 func (s *Service) handleEpoch(_ context.Context, from signing.PublicKey, announcement EpochAnnouncement) ([]byte, error) {

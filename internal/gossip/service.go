@@ -85,10 +85,10 @@ type Service struct {
 
 	// introductions carries the bootstrap servers that are due for an exchange.
 	introductions chan signing.PublicKey
-	// epochChangedAt is when the ledger last advanced, or nil.
-	epochChangedAt atomic.Pointer[time.Time]
-	peersChanged   chan struct{}
-	synced         chan struct{}
+	// advanceAt is when an epoch from an exchange is acted on. It is nil until a newer one is heard of.
+	advanceAt    atomic.Pointer[time.Time]
+	peersChanged chan struct{}
+	synced       chan struct{}
 
 	onAttestation callbacks[func(attestation.Verified)]
 	onEpoch       callbacks[func(signing.PublicKey, uint64)]
