@@ -1,7 +1,7 @@
 # The HTTP server and client of the byte path
 
-**Problem.** A verified read should cost its server no more than nginx's unverified one. The first gateway, on `net/http`, reached
-about 0.3 of nginx at 4 KiB. The kernel needs about 18 us for such a request, so the target leaves 2 us for everything else.
+**Problem.** A verified read should cost its server no more than nginx's unverified one. nginx needs 20 us for 4 KiB, and the gateway
+on `net/http` needs 57 us. In a profile of the own loop, most of a request's time is in the kernel, so little is left for the HTTP server.
 
 ## Server
 

@@ -23,7 +23,7 @@ parser, from a profile of a busier machine. Preferring connected mirrors should 
 second ignores the preference, so that faster mirrors are still found. 9854459 (no TCP keepalive on the public port) was not timed.
 
 At 20,000 reads/s a read now costs 198 us in the servers, control plane included, and 297 us in the client (one run). That is far from the 90 us
-of the roofline. In the client's profile, system calls on the socket take about 70 us, the scheduler 70, hashing 25, the generator 20 and the lookup 17. Three threads
+of the roofline. In the client's profile, system calls on the socket take about 70 us, the scheduler 70, hashing 25, the generator 20 and the lookup 17. I infer that three threads
 wake for each read: for its start, for its hedge timer (the runtime wakes a poller for a new earliest timer), and for the response.
 With `GOMAXPROCS=1` one of those goes:
 
