@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/http"
@@ -9,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/download"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
 )
 
@@ -21,11 +23,31 @@ func (g *Gateway) serveHash(r *request, kind ReferenceKind, text string) error {
 	if err != nil {
 		return newStatusError(http.StatusBadRequest, "%v", err)
 	}
-	file, err := g.config.Catalog.Resolve(r.ctx, Reference{Kind: kind, Hash: hash})
+	return g.serveReference(r, Reference{Kind: kind, Hash: hash})
+}
+
+// serveReference resolves reference and serves its file. If the holders call the file
+// retired, they may be an epoch ahead: it looks for that epoch and resolves again. Their
+// claim is unproven, so it changes the answer only if the manifest agrees.
+func (g *Gateway) serveReference(r *request, reference Reference) error {
+	file, err := g.config.Catalog.Resolve(r.ctx, reference)
 	if err != nil {
 		return err
 	}
-	return g.serveFile(r, file, kind)
+	unpaced := r.exchange
+	readError := g.serveFile(r, file, reference.Kind)
+	if !errors.Is(readError, download.ErrRetired) {
+		return readError
+	}
+	if _, err := g.config.Catalog.RefreshEpoch(r.ctx); err != nil {
+		return err
+	}
+	current, err := g.config.Catalog.Resolve(r.ctx, reference)
+	if err != nil || current == file {
+		return cmp.Or(err, readError)
+	}
+	r.exchange = unpaced
+	return g.serveFile(r, current, reference.Kind)
 }
 
 // serveLatestPath serves /files/PATH, which ?epoch=N may pin.
@@ -63,15 +85,12 @@ func (g *Gateway) servePath(r *request, rawPath string, epoch uint64) error {
 	if path == "" || strings.HasSuffix(rawPath, "/") {
 		return g.serveListing(r, path, epoch)
 	}
-	file, err := g.config.Catalog.Resolve(r.ctx, Reference{Path: path, Epoch: epoch})
+	err = g.serveReference(r, Reference{Path: path, Epoch: epoch})
 	if errors.Is(err, ErrIsDirectory) {
 		r.redirectToDirectory(rawPath)
 		return nil
 	}
-	if err != nil {
-		return err
-	}
-	return g.serveFile(r, file, ByPath)
+	return err
 }
 
 // redirectToDirectory appends a slash. The Location is relative, so it keeps the
