@@ -61,7 +61,7 @@ attestations now have their own budget, which limits only outdated ones (`TestPe
 | Bytes per attesting server | 330 | 326 | 325 | 325 |
 
 Sybils add no more than their share. In the simulation, 177 servers of one operator beside 152 honest ones (2.16 times the servers, the proportion of 1,300 to 600) raise the median honest
-server's traffic from 3,300 to 7,200 bytes/s: 2.18 times (`-servers 152 -sybils 177`). The idle cost of 1,300 real processes is unmeasured.
+server's traffic from 3,300 to 7,200 bytes/s: 2.18 times (`-servers 152 -sybils 177`). [thousand-machines.md](thousand-machines.md) has 1,300 real processes.
 
 With 44 honest real processes and 52 Sybils that withhold gossip, three pieces of evidence reached the last honest server 0.33, 0.31 and 0.08 s after the first, by the
 `report accepted` lines of their logs. The first two are consistent with one 300 ms wait for a withholding peer.

@@ -60,4 +60,4 @@ Refilling one server after `mirrormesh-testnet fault wipe`:
 | The disk: `cp -r` and `sync` of the same files, alternately, 3 runs | 1.14, 1.21, 1.18 s | 2.4, 3.3, 1.9 s |
 
 Against the disk, repair reaches 36% to 62% of a plain copy, short of the goal of 70%. It also checks two hashes, and those runs competed with a 600-server mesh for CPU. With no limit and a load
-average of 500 to 850, the same refill took from 6 to 58 s. This kernel has no `netem`, so repair at a wide-area round trip is unmeasured.
+average of 500 to 850, the same refill took from 6 to 58 s. [separate-machines.md](separate-machines.md) has repair at wide-area round trips.
