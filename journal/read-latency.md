@@ -1,7 +1,7 @@
 # Read latency at 20,000 reads a second
 
-Target: p99 5 ms and p99.9 25 ms, with 600 servers of 150 operators on one 32-core machine. **It is met at 60 servers and
-missed at 600.** The figures are from an otherwise idle 32-vCPU AMD EPYC virtual machine with data on tmpfs, and nearly all are
+Target: p99 5 ms and p99.9 25 ms, with 600 servers of 150 operators on one 32-core machine. This entry covers the first attempt, which met it at 60 servers and
+collapsed at 600. The figures are from an otherwise idle 32-vCPU AMD EPYC virtual machine with data on tmpfs, and nearly all are
 single runs. The load is 64 independent clients, 10,000 files (mean read 57 KiB, 1.18 GB/s), half by path and half by hash, 10% of
 servers offline and changing, 5% cheating, and two saves a second:
 
@@ -63,10 +63,8 @@ changes to the byte path and to gossip that landed in between and have their own
 6. **No early audits of new files above 256 servers.** One saved file caused up to 49 early attestations, each verified 540 times.
    New files wait for the next round, as they already did under steady publishing.
 
-## What remains
+## What followed
 
-At 2,000 to 5,000 reads/s the 600 servers use 20 cores in the first minutes after 60 of them die. A profile of that period: accepting
-attestations 20%, checking quorums 9%, evaluating audits 11%, the scheduler and its monitor 12%, garbage collection 5%, planning repairs 3%. At 70 to 85%
-utilization a read waits behind that work on three wakeups; the load generator's own start delay is half of the p99. That cost is about 3% of a core for each
-server, and adds up only because they share a machine. Next steps, largest first: fewer attestations under churn, a decoder for attestations that
-does not use reflection, and a faster Ed25519 batch. `curve25519-voi` is twice as fast, and was not adopted because it is no longer maintained.
+At fdbe730 the 600 servers still used 20 cores in the first minutes after 60 of them died. [control-plane.md](control-plane.md) cuts that work,
+[background-priority.md](background-priority.md) replaces change 5, and [read-cost.md](read-cost.md) cuts the cost of a read.
+[baseline.md](baseline.md) compares the result with the baseline.
