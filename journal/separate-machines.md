@@ -25,7 +25,7 @@ Four publishers, 400,000 files. A server has half a vCPU.
 
 | State | Files/s | Epochs |
 |---|---|---|
-| Before | 4,440 | About 14,000 files each |
+| Before | 4,440 | About 15,000 files each |
 | Larger block cache, certified changes dropped from pools, up to 16 batches in flight | 2,520 | 5,000 to 25,000 files, up to 11.8 s |
 | Also no full check when a large change arrives (chosen) | 6,000 | Mostly 25,000 files, 3.2 to 5.0 s |
 

@@ -11,8 +11,8 @@ each way. The mesh ran for 10 minutes, once. [docs/scale.md](../docs/scale.md) h
 | 37 | 10 publishers send 100,000 files | Certified in 31 s |
 | 175 | The recorder starts, for 250 s | 217 epochs |
 | 230 | 20,000 reads/s start, for 200 s | 4,002,836 reads; none failed or wrong; 98.58% on time |
-| 240 to 260 | 10% of the servers are killed | From the fault to the start of repair, 37 s (one sample) |
-| 350 to 400 | 14 servers start to cheat | The 10 that signed a lie were excluded, and nobody else |
+| 253 to 260 | 10% of the servers are killed | From the fault to the start of repair, 37 s (one sample) |
+| 360 to 400 | 14 servers start to cheat | The 10 that signed a lie were excluded, and nobody else |
 | 508 | 60 s without load | 0.88% of a core and 28 KB/s at the median |
 
 Nothing had to change for the mesh to form.
@@ -20,7 +20,8 @@ Nothing had to change for the mesh to form.
 ## What broke
 
 **A gateway that lags behind a retirement answers 503.** The checker found three plain HTTP reads that failed although holders were up. Each holder was an epoch ahead and answered 410, and the
-gateway reported that as a failure of its mirrors. At 200 ms, with about one epoch a second, that window is wide enough to hit. No smaller recorded run had shown it.
+gateway reported that as a failure of its mirrors. At 200 ms, with about one epoch a second, that window is wide enough to hit. The run on 150 machines had not shown it.
+The gateway now refreshes its epoch and resolves again (f46b15e). That has a unit test, and the run was not repeated.
 
 **The read deadline.** A new connection to another site takes 400 ms to deliver its first byte, and one lost packet adds more than the remaining 100 ms. Cold clients had 93.7% on time, and warm ones, whose median
 is 3.5 ms because they have found a holder in their own site, 99.6%. The test bed also delays the first packet between two machines that have not talked for 30 s. I could not separate that from the mesh's share.
