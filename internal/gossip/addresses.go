@@ -84,6 +84,9 @@ func (s *Service) saveAddresses() {
 	}
 	if err != nil {
 		s.config.Logger.Warn("cannot store the peer addresses", "error", err)
+		book.mutex.Lock()
+		defer book.mutex.Unlock()
+		book.isDirty = true
 	}
 }
 
@@ -128,6 +131,7 @@ func (s *Service) maintainAddresses(ctx context.Context) {
 			delay, retryDelay = retryDelay, min(2*retryDelay, interval)
 		}
 		if delay == interval {
+			s.syncPendingReports()
 			s.saveAddresses()
 		}
 		select {

@@ -145,8 +145,9 @@ func (s *Service) readReport(slot reportSlot) (report, bool) {
 	return r, err == nil
 }
 
-// syncReport writes the report in slot to disk. After a failure it stays in memory.
-func (s *Service) syncReport(slot reportSlot) {
+// syncReport writes the report in slot to disk. After a failure it returns false, and the report
+// stays in memory for syncPendingReports.
+func (s *Service) syncReport(slot reportSlot) bool {
 	store := s.reports
 	store.writeMutex.Lock()
 	defer store.writeMutex.Unlock()
@@ -154,13 +155,27 @@ func (s *Service) syncReport(slot reportSlot) {
 	held := store.reports[slot]
 	store.mutex.Unlock()
 	if held == nil || held.unsynced == nil {
-		return
+		return true
 	}
 	if err := durable.WriteFile(s.getReportPath(slot.kind, held.server), held.unsynced, 0o644); err != nil {
 		s.config.Logger.Error("cannot store a report; it is kept in memory", "server", held.server, "error", err)
-		return
+		return false
 	}
 	store.mutex.Lock()
 	defer store.mutex.Unlock()
 	held.unsynced = nil
+	return true
+}
+
+// syncPendingReports retries the writes that failed, evidence first, until one fails again.
+func (s *Service) syncPendingReports() {
+	if s.isDirectoryMissing {
+		s.isDirectoryMissing = durable.MakeDirectory(s.directory) != nil
+	}
+	ids, _ := s.reports.summarize()
+	for _, id := range ids {
+		if !s.syncReport(id.getSlot()) {
+			return
+		}
+	}
 }

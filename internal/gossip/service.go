@@ -93,6 +93,9 @@ type Service struct {
 	onAttestation callbacks[func(attestation.Verified)]
 	onEpoch       callbacks[func(signing.PublicKey, uint64)]
 	onReport      [reportKindCount]callbacks[func(report)]
+
+	// isDirectoryMissing is set by New, and then used only by syncPendingReports.
+	isDirectoryMissing bool
 }
 
 // New loads the stored reports and addresses, and registers the peer handlers.
@@ -121,6 +124,7 @@ func New(config Config) (*Service, error) {
 	if err := durable.MakeDirectory(s.directory); err != nil {
 		// A full disk must not stop the server. Reports then stay in memory.
 		config.Logger.Warn("cannot create the gossip directory", "error", err)
+		s.isDirectoryMissing = true
 	}
 	s.loadReports()
 	s.loadAddresses()
