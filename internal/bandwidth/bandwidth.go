@@ -105,6 +105,9 @@ func (l *Limiter) load() error {
 	if err == nil && l.usage.Version != usageVersion {
 		err = fmt.Errorf("version=%d, expected %d", l.usage.Version, usageVersion)
 	}
+	if err == nil && l.usage.ByteCount < 0 {
+		err = fmt.Errorf("byte_count=%d must not be negative", l.usage.ByteCount)
+	}
 	return err
 }
 
