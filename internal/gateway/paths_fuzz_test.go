@@ -1,0 +1,28 @@
+package gateway
+
+import (
+	"net/url"
+	"strings"
+	"testing"
+)
+
+func FuzzPathAndEpochQuery(f *testing.F) {
+	f.Add("a//./b c/", "x=1&epoch=007")
+	f.Add("a/../b", "epoch=9223372036854775808")
+	f.Fuzz(func(t *testing.T, rawPath, rawQuery string) {
+		if path, err := cleanPath(rawPath); err == nil && path != "" {
+			for segment := range strings.SplitSeq(path, "/") {
+				unescaped, err := url.PathUnescape(escapeSegment(segment))
+				if segment == "" || segment == "." || segment == ".." || err != nil || unescaped != segment {
+					t.Errorf("cleanPath(%q) has segment=%q, which unescapes to %q, %v", rawPath, segment, unescaped, err)
+				}
+			}
+		}
+		if expected, err := parseEpochQuery(rawQuery); err == nil {
+			formatted := strings.TrimPrefix((&request{rawQuery: rawQuery}).formatEpochQuery(), "?")
+			if actual, err := parseEpochQuery(formatted); err != nil || actual != expected {
+				t.Errorf("rawQuery=%q: round trip = %d, %v, expected %d", rawQuery, actual, err, expected)
+			}
+		}
+	})
+}
