@@ -60,8 +60,16 @@ func (s *Service) fetchNextEpoch(ctx context.Context, state *ledger.State, peer 
 	if actual := response.Certificate.Header.Epoch; actual != epoch {
 		return fmt.Errorf("the answer has epoch=%d, expected %d", actual, epoch)
 	}
-	background.Run(background.RoutineTime, func() { err = s.ledger.Commit(response.Certificate, response.Set) })
+	s.verifyAnswer(func() { err = s.ledger.Commit(response.Certificate, response.Set) })
 	return err
+}
+
+// verifyAnswer runs verify in the background. No attempt is hedged meanwhile, since the delay is
+// then the local CPU's, and another attempt would verify the same certificates.
+func (s *Service) verifyAnswer(verify func()) {
+	s.verificationCount.Add(1)
+	defer s.verificationCount.Add(-1)
+	background.Run(background.RoutineTime, verify)
 }
 
 func (s *Service) importSnapshot(ctx context.Context, state *ledger.State, peer signing.PublicKey) error {
@@ -87,7 +95,7 @@ func (s *Service) fetchSnapshot(ctx context.Context, state *ledger.State, peer s
 		callCtx, cancel := context.WithTimeout(ctx, callTimeout)
 		response, err := callPeer[snapshotResponse](callCtx, s, peer, snapshotMethod, snapshotRequest{afterEpoch, state.Header.MembershipRoot})
 		if cancel(); err == nil {
-			background.Run(background.RoutineTime, func() { checkpoint, err = s.ledger.AdvanceCheckpoint(checkpoint, response.Chain) })
+			s.verifyAnswer(func() { checkpoint, err = s.ledger.AdvanceCheckpoint(checkpoint, response.Chain) })
 		}
 		if err != nil {
 			return snapshotResponse{}, err

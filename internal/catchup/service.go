@@ -45,6 +45,8 @@ type Service struct {
 	ready, stopped           chan struct{}
 	// importCount is the number of running imports, each of an epoch with a verified certificate.
 	importCount atomic.Int32
+	// verificationCount is the number of answers whose certificates are being verified.
+	verificationCount atomic.Int32
 
 	refreshMutex sync.Mutex
 	nextRefresh  *refresh

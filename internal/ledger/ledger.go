@@ -79,8 +79,8 @@ type State struct {
 	// Tree is this epoch's manifest. It stays readable for [PageRetention] after the next epoch.
 	Tree manifest.Tree
 	// AddOnlyEpochCount is a number of epochs, ending with this one, that retired no entry and changed
-	// the membership at most by exclusions, which take effect with their evidence. A server that lacks
-	// only those gives no wrong answer.
+	// the membership at most by exclusions, which take effect with their evidence, and by votes. A server
+	// that lacks only those gives no wrong answer.
 	AddOnlyEpochCount uint64
 
 	superseded chan struct{}

@@ -143,16 +143,15 @@ func (m *Membership) Root() signing.Hash { return m.getIndexes().root }
 // VoterSet returns the voters of the next epoch. The caller must not modify it.
 func (m *Membership) VoterSet() VoterSet { return m.getIndexes().voters }
 
-// OnlyExcludes reports whether m, a successor of previous, has its keys and purges, no new voter, and
-// no other change of a server's state than exclusions.
+// OnlyExcludes reports whether m, a successor of previous, has its keys and purges, and no other
+// change of a server's state than exclusions. The voters may differ, as they do after one is excluded.
 func (m *Membership) OnlyExcludes(previous *Membership) bool {
 	if m.Root() == previous.Root() {
 		return true
 	}
 	isKeptOrExcluded := func(now, before Server) bool { return now.State == before.State || now.State == ServerExcluded }
-	isNewVoter := func(key signing.PublicKey) bool { return !slices.Contains(previous.VoterSet(), key) }
 	return m.AdminRevision == previous.AdminRevision && slices.Equal(m.Publishers, previous.Publishers) &&
-		slices.EqualFunc(m.Servers, previous.Servers, isKeptOrExcluded) && !slices.ContainsFunc(m.VoterSet(), isNewVoter)
+		slices.EqualFunc(m.Servers, previous.Servers, isKeptOrExcluded)
 }
 
 // FindServer returns the index of the server with key, in any state.

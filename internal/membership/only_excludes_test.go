@@ -24,7 +24,7 @@ func TestOnlyExcludesRefusesEveryOtherChangeOfRights(t *testing.T) {
 		}
 		next.Servers[7].State = membership.ServerExcluded
 		edit(next)
-		if actual, expected := next.OnlyExcludes(previous), name == "none"; actual != expected {
+		if actual, expected := next.OnlyExcludes(previous), name == "none" || name == "takeover"; actual != expected {
 			t.Errorf("an exclusion with the further change %q: OnlyExcludes=%v, expected %v", name, actual, expected)
 		}
 	}

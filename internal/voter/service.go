@@ -173,7 +173,7 @@ func (s *Service) Run(ctx context.Context) error {
 		case event := <-s.events:
 			background.Run(background.UrgentTime, event)
 		case entry := <-s.enqueued:
-			s.addLocalEntry(entry)
+			background.Run(background.UrgentTime, func() { s.addLocalEntry(entry) })
 		case <-ledgerChanged:
 		case <-s.detector.suspicions:
 			s.perform(s.machine.Tick(s.getElapsed()))
