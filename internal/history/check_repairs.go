@@ -131,11 +131,14 @@ func (c *checker) findFaultTime(previousHolders []int, drop *Event) (faultTime M
 		if slices.Contains(drop.Holders.Servers, server) {
 			continue
 		}
+		if !c.isHonest(server, drop.End) {
+			return 0, false // A cheat is not polled, so its last answer is no fault time.
+		}
 		if last := c.findAnswer(server, drop.End); last != nil && drop.End-last.End > c.getMaxGap()/2 {
 			faultTime, ok = max(faultTime, last.Start), true
 		}
 		for _, fault := range slices.Concat(c.faults[server], c.faults[drop.Holders.Observer]) {
-			if fault.Fault.Kind != FaultCheat && overlapsInterval(fault, drop.End, drop.End) {
+			if (fault.Fault.Kind == FaultDown || fault.Fault.Kind == FaultPartition) && overlapsInterval(fault, drop.End, drop.End) {
 				faultTime, ok = max(faultTime, fault.Start), true
 			}
 		}
