@@ -1,0 +1,62 @@
+# Baseline
+
+The baseline is `c66dc07`, the first commit with the whole main job. Each comparison runs the baseline and a later
+commit alternately, three times each, with a new mesh for each run. Every run is listed, in the order of execution.
+
+Hardware: a 32-vCPU AMD EPYC virtual machine that runs nothing else, on a shared host. Servers and load generators
+share its cores, and data is on tmpfs. Steal time is the share of all CPU time in `/proc/stat` over the whole run.
+
+## Harness fixes
+
+Two faults of the baseline's test harness distort latency, so the baseline is built with their fixes and no product change.
+
+- Each server ran in its own session. With autogroup scheduling, Linux divides CPU time between sessions, so all load
+  generators together had the weight of one server. `Setpgid` replaces `Setsid`.
+- The load generator's idle workers prolonged a backlog. The baseline gets the later commit's worker pool and timer.
+
+```sh
+git worktree add --detach ../baseline c66dc07 && cd ../baseline
+sed -i s/Setsid/Setpgid/ internal/testnet/process_linux.go
+git checkout 47eff5a -- internal/testnet/load/{replay,workers,sleep_linux,sleep_other}.go
+make build
+export TMPDIR=$(mktemp -d /dev/shm/mesh.XXXX); export XDG_CACHE_HOME=$TMPDIR   # for each run of either commit
+```
+
+## 600 servers
+
+```sh
+bin/mirrormesh-testnet benchmark --operators 150 --servers 600 --cases idle,mixed --idle-duration 30s
+```
+
+Each run measures 600,243 reads in 30 s and 60 saves, with 10% of the servers offline and 5% cheating. No run returned
+wrong bytes, failed a save or excluded an honest server. A failed read counts as at least the 10 s timeout.
+
+| | `c66dc07` runs | Median | `47eff5a` runs | Median |
+|---|---|---|---|---|
+| Read p50, ms | 13,268 / 13,185 / 11,622 | 13,185 | 0.59 / 0.73 / 0.62 | 0.62 |
+| Read p99, ms | 28,176 / 33,443 / 24,412 | **28,176** | 21.69 / 119.43 / 31.06 | **31.06** |
+| Read p99.9, ms | 30,241 / 36,859 / 27,539 | 30,241 | 166 / 320 / 211 | 211 |
+| Failed reads | 579,909 / 585,594 / 556,661 | 579,909 | 0 / 0 / 0 | 0 |
+| Reads/s | 495 / 303 / 1,072 | 495 | 20,007 / 20,006 / 20,004 | 20,006 |
+| p99 of the worst 10 s, ms | 29,750 / 36,479 / 26,316 | 29,750 | 55.8 / 216.2 / 147.6 | 147.6 |
+| Warm-up p99, ms | 22,796 / 39,777 / 16,479 | 22,796 | 1,809 / 1,296 / 595 | 1,296 |
+| Failed warm-up reads | 148,516 / 148,359 / 72,858 | 148,359 | 0 / 0 / 0 | 0 |
+| Generator delay p99, ms | 28,074 / 33,442 / 24,159 | 28,074 | 12.80 / 71.65 / 17.12 | 17.12 |
+| Server CPU per read, µs | 378,129 / 244,574 / 19,981 | 244,574 | 756 / 803 / 762 | 762 |
+| Client CPU per read, µs | 42,871 / 27,239 / 2,478 | 27,239 | 313 / 336 / 325 | 325 |
+| Cores used by servers | 28.4 / 28.0 / 28.0 | 28.0 | 15.3 / 16.1 / 15.2 | 15.3 |
+| Save p50, ms | 1,368 / 1,891 / 1,203 | 1,368 | 185 / 248 / 199 | 199 |
+| Save p99 (the slowest of 60), ms | 7,640 / 7,394 / 2,968 | 7,394 | 1,032 / 1,091 / 541 | 1,032 |
+| Publish 20,000 files, s | 37.8 / 30.5 / 29.5 | 30.5 | 8.5 / 10.7 / 8.9 | 8.9 |
+| Idle CPU per server, % of a core | 0.79 / 0.69 / 0.72 | 0.72 | 0.40 / 0.50 / 0.43 | 0.43 |
+| Idle bytes sent to peers, KB/s | 7.9 / 8.0 / 8.2 | 8.0 | 7.6 / 7.6 / 7.4 | 7.6 |
+| Idle resident memory, MB | 124 / 101 / 102 | 102 | 110 / 114 / 112 | 112 |
+| Idle anonymous memory, MB | 97 / 74 / 75 | 75 | 83 / 87 / 85 | 85 |
+| Cheats excluded by the end, of 30 | 13 / 13 / 13 | 13 | 12 / 12 / 11 | 12 |
+| Steal time, % | 0.80 / 0.67 / 0.13 | 0.67 | 0.09 / 1.86 / 0.41 | 0.41 |
+
+- The baseline saturates all 32 cores and fails 93% to 98% of the reads. Its latency and CPU per read describe that
+  overload, so their ratios to the later commit's are not speedups of a single read.
+- The later commit's p99 varies by a factor of 5.5, in the same order as steal time and generator delay. Three runs do
+  not separate the host's share from the mesh's.
+- Idle memory did not improve: its median is 10 MB higher, inside the baseline's range.
