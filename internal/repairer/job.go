@@ -1,8 +1,10 @@
 package repairer
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -58,8 +60,9 @@ func (s *Service) runJob(ctx context.Context, j *job) (failed map[uint32]bool) {
 		}
 		step := remaining[:countStep(remaining)]
 		remaining = remaining[len(step):]
-		if err := s.pullObjects(ctx, step, failed); firstErr == nil {
-			firstErr = err
+		err := s.pullObjects(ctx, step, failed)
+		if firstErr = cmp.Or(firstErr, err); errors.Is(err, errAbandoned) {
+			break
 		}
 	}
 	switch {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -27,7 +28,10 @@ const (
 	maxSourcesPerOperator = 3
 )
 
-var errShardSkipped = errors.New("too many objects of the shard were unavailable")
+var (
+	errShardSkipped = errors.New("too many objects of the shard were unavailable")
+	errAbandoned    = errors.New("the sources of an object timed out")
+)
 
 // puller fetches the objects of one call of [Holdings.Store].
 type puller struct {
@@ -41,6 +45,9 @@ type puller struct {
 	mutex         sync.Mutex
 	failureCounts map[uint32]int
 	sources       map[uint32][]source
+	// isAbandoned is set when a fetch has failed slowly. The job then starts no further fetch, so
+	// that the queue can separate the shards whose sources are cut off from the others.
+	isAbandoned bool
 }
 
 type prefetch struct {
@@ -55,6 +62,7 @@ type source struct {
 }
 
 // pullObjects stores objects, and marks in failed the shards of those that it could not store.
+// After [errAbandoned], it marks only those with a failed fetch.
 func (s *Service) pullObjects(ctx context.Context, objects []content.Object, failed map[uint32]bool) error {
 	pullCtx, cancel := context.WithCancel(ctx)
 	p := &puller{
@@ -70,6 +78,12 @@ func (s *Service) pullObjects(ctx context.Context, objects []content.Object, fai
 	err := s.config.Holdings.Store(ctx, objects, p.open)
 	cancel()
 	p.goroutines.Wait()
+	if p.isAbandoned {
+		for shard := range p.failureCounts {
+			failed[shard] = true
+		}
+		return errors.Join(errAbandoned, err)
+	}
 	if err != nil {
 		// Store does not say which objects failed, so every shard is checked.
 		checked := map[uint32]bool{}
@@ -140,8 +154,11 @@ func (p *puller) fetch(object content.Object, output io.Writer) error {
 	if p.sources[shard] == nil {
 		p.sources[shard] = s.listSources(shard)
 	}
-	sources, failureCount := p.sources[shard], p.failureCounts[shard]
+	sources, failureCount, isAbandoned := p.sources[shard], p.failureCounts[shard], p.isAbandoned
 	p.mutex.Unlock()
+	if isAbandoned {
+		return errAbandoned
+	}
 	if failureCount >= maxShardFailureCount {
 		return errShardSkipped
 	}
@@ -151,12 +168,14 @@ func (p *puller) fetch(object content.Object, output io.Writer) error {
 		isPreferred := source.isClaimant && server.State == audit.Verified && !server.Claimed.IsMissing(object.ID)
 		mirrors[index] = download.Mirror{ID: server.Key, Operator: server.OperatorIndex, URL: server.PublicURL, Verified: isPreferred}
 	}
+	startedAt := time.Now()
 	result, err := s.config.Downloader.Read(p.ctx, download.Request{Object: object, Mirrors: mirrors}, output)
 	s.metrics.fetchedBytes.Add(float64(result.ByteCount))
 	if err != nil {
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
 		p.failureCounts[shard]++
+		p.isAbandoned = p.isAbandoned || time.Since(startedAt) > s.config.Policy.RepairStartTimeout/3
 		return err
 	}
 	s.metrics.fetchedObjects.Inc()

@@ -37,6 +37,9 @@ type task struct {
 	isRunning           bool
 }
 
+// isDoubtful reports whether the shard may have no reachable source. Each fetch then waits for timeouts.
+func (t *task) isDoubtful() bool { return t.priority == 0 || t.failureCount > 0 }
+
 // job is a group of shards that one worker pulls.
 type job struct {
 	tasks []task
@@ -51,10 +54,11 @@ type queue struct {
 	// ready has a value when waiting may hold a task.
 	ready chan struct{}
 
-	mutex   sync.Mutex
-	tasks   map[uint32]*task
-	waiting []*task // The due tasks that are not running, most urgent first.
-	jobs    []*job
+	mutex sync.Mutex
+	tasks map[uint32]*task
+	// waiting and doubtful hold the due tasks that are not running, most urgent first.
+	waiting, doubtful []*task
+	jobs              []*job
 }
 
 func newQueue(pollInterval time.Duration, summarize func(uint32) repair.ShardSummary) *queue {
@@ -88,22 +92,43 @@ func (q *queue) update(incomplete []uint32, emergencies map[uint32]int) {
 			tasks[shard] = t
 		}
 	}
-	q.tasks, q.waiting = tasks, nil
+	q.tasks, q.waiting, q.doubtful = tasks, nil, nil
 	for _, t := range tasks {
-		if !t.isRunning && !t.notBefore.After(now) {
+		switch {
+		case t.isRunning || t.notBefore.After(now):
+		case t.isDoubtful():
+			q.doubtful = append(q.doubtful, t)
+		default:
 			q.waiting = append(q.waiting, t)
 		}
 	}
-	slices.SortFunc(q.waiting, func(a, b *task) int {
-		return cmp.Or(cmp.Compare(a.priority, b.priority), cmp.Compare(a.order, b.order))
-	})
+	compareTasks := func(a, b *task) int {
+		return cmp.Or(cmp.Compare(a.failureCount, b.failureCount), cmp.Compare(a.priority, b.priority), cmp.Compare(a.order, b.order))
+	}
+	slices.SortFunc(q.waiting, compareTasks)
+	slices.SortFunc(q.doubtful, compareTasks)
 	q.signalLocked()
 }
 
 func (q *queue) signalLocked() {
-	if len(q.waiting) > 0 {
+	if len(q.waiting)+len(q.doubtful) > 0 {
 		wakeup.Signal(q.ready)
 	}
+}
+
+// selectList returns the list that the next job comes from, and the number of workers that may share
+// it. Doubtful tasks have jobs of their own on at most half of the workers, so they never block the others.
+func (q *queue) selectList(workerCount int) (_ *[]*task, freeCount int) {
+	freeCount = max(1, workerCount/2)
+	for _, j := range q.jobs {
+		if j.tasks[0].isDoubtful() {
+			freeCount--
+		}
+	}
+	if len(q.doubtful) > 0 && freeCount > 0 && (len(q.waiting) == 0 || workerCount > 1 && q.doubtful[0].priority <= q.waiting[0].priority) {
+		return &q.doubtful, freeCount
+	}
+	return &q.waiting, max(1, workerCount-len(q.jobs))
 }
 
 // take returns the next job, or nil. It leaves a share of the waiting tasks for each of the
@@ -111,16 +136,17 @@ func (q *queue) signalLocked() {
 func (q *queue) take(workerCount int) *job {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if len(q.waiting) == 0 {
+	list, freeCount := q.selectList(workerCount)
+	if len(*list) == 0 {
 		return nil
 	}
 	j := &job{}
-	shardLimit := min(maxJobShardCount, 1+(len(q.waiting)-1)/max(1, workerCount-len(q.jobs)))
+	shardLimit := min(maxJobShardCount, 1+(len(*list)-1)/freeCount)
 	var objectCount, byteCount int64
 	for len(j.tasks) < shardLimit && objectCount < maxJobObjectCount && byteCount < maxJobBytes {
-		t := q.waiting[0]
+		t := (*list)[0]
 		summary := q.summarize(t.shard)
-		t.isRunning, q.waiting, j.tasks = true, q.waiting[1:], append(j.tasks, *t)
+		t.isRunning, *list, j.tasks = true, (*list)[1:], append(j.tasks, *t)
 		objectCount, byteCount = objectCount+summary.FileCount, byteCount+summary.ByteCount
 	}
 	q.jobs = append(q.jobs, j)

@@ -3,6 +3,7 @@ package repairer
 import (
 	"bytes"
 	"context"
+	"errors"
 	"encoding/binary"
 	"slices"
 	"sync/atomic"
@@ -142,4 +143,38 @@ func TestQueueTakesFewestHoldersFirstAndBacksOff(t *testing.T) {
 			time.Sleep(time.Second)
 		}
 	})
+}
+
+func TestShardsWithoutAHolderTakeOnlyHalfOfTheWorkers(t *testing.T) {
+	q := newQueue(time.Second, func(uint32) repair.ShardSummary { return repair.ShardSummary{ByteCount: maxJobBytes} })
+	q.update([]uint32{1, 2, 3, 4, 5, 6, 7}, map[uint32]int{1: 0, 2: 0, 3: 0, 4: 0, 5: 0, 6: 1, 7: 3})
+	var holderCounts []int
+	for j := q.take(4); j != nil; j = q.take(4) {
+		holderCounts = append(holderCounts, j.tasks[0].priority)
+	}
+	if expected := []int{0, 0, 1, 3}; !slices.Equal(holderCounts, expected) {
+		t.Errorf("the running jobs have holderCounts=%v, expected %v", holderCounts, expected)
+	}
+}
+
+func TestJobEndsAtTheFirstTimeoutAndMarksOnlyItsShards(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 4)
+	var readCount atomic.Int64
+	f.edit(func() {
+		f.beforeRead = func(ctx context.Context, _ download.Request) error {
+			if ctx.Value(&readCount) != nil {
+				readCount.Add(1)
+			}
+			time.Sleep(f.config.Policy.RepairStartTimeout)
+			return download.ErrUnavailable
+		}
+	})
+	objects, failed := f.publish(400), map[uint32]bool{}
+	slices.SortFunc(objects, func(a, b content.Object) int { return bytes.Compare(a.ID[:], b.ID[:]) })
+	err := f.pullObjects(context.WithValue(t.Context(), &readCount, true), objects, failed)
+	isLastFailed := failed[f.getShard(objects[len(objects)-1])]
+	if !errors.Is(err, errAbandoned) || readCount.Load() > prefetchCount || len(failed) == 0 || isLastFailed {
+		t.Errorf("err=%v readCount=%d failed=%v, expected errAbandoned after at most %d reads, and only their shards", err, readCount.Load(), failed, prefetchCount)
+	}
 }
