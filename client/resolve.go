@@ -82,7 +82,7 @@ func (c *Client) resolveLocally(target target) (resolution, bool) {
 
 // maxConcurrentLookupCount bounds the lookups of a client's reads. Past it a read waits, and often
 // finds its page cached by then. Without it, a backlog opens a connection for each waiting read.
-const maxConcurrentLookupCount = 128
+const maxConcurrentLookupCount = 1024
 
 // resolveForRead returns the file of target from the cache if it can, and otherwise from a server.
 func (c *Client) resolveForRead(ctx context.Context, target target, options ReadOptions) (resolution, error) {

@@ -41,7 +41,7 @@ from the first minute after the faults. While the machine was saturated, freeing
 | 7. One early attestation per round, none for failed audits or repairs | Accepting attestations (65 a second before) | 3.1 | 1.6 |
 | 8. Rankings are inherited when only servers change | Ranking all shards after each exclusion | 8.3, for 13 s | about 0.1 |
 | 9. Imports of an unannounced epoch are spread over 6 s, and exclusions are not announced | All servers importing at once | 4, for 2 s | Not profiled again |
-| 10. At most 128 lookups of a client run at once | A connection for each waiting read | Not timed alone | |
+| 10. At most 128 lookups of a client run at once (now 1,024: 128 would cap a distant client at 1,000 a second) | A connection for each waiting read | Not timed alone | |
 
 | After changes | Failed reads | p50 | p99 |
 |---|---|---|---|

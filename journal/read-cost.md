@@ -50,7 +50,7 @@ The floor is about 370 us of hashing (2.9 GB/s when every core is busy), 200 us 
 
 - **The collapse** sustained itself. A client that fell behind gave each new read a connection and a fresh buffer: 21% of the machine was clearing
   pages. A late read stops counting after 500 ms, and one that is blocked on its output sooner, so slow peers cannot stop the queue. The price is a limit of 64
-  small reads for each round trip and client, since raised to 256. A limit of 4 MiB was no better (8.9, 9.7 and 7.4 ms, against 7.7, 6.7 and 8.4).
+  small reads for each round trip and client, which failed 10% of reads over a 120 ms round trip ([promise-check.md](promise-check.md)). It is now 1,024. A limit of 4 MiB was no better (8.9, 9.7 and 7.4 ms, against 7.7, 6.7 and 8.4).
 - **Hedges** caused the remaining tail. I had taken it for the host's noise. A budget of one in ten let hedges, and the connections that replace
   their losers, take a tenth of the clients' CPU when the machine was busiest. Whole segments now get one in a hundred.
 - With cheats and 10,000 further files just published, one run of fdddc3e gave 34 ms. The target of 25 ms has little margin.

@@ -12,9 +12,9 @@ import (
 // falls behind gives each new read its own connection and buffer, which cost several reads, and so
 // never catches up. See journal/read-cost.md.
 const (
-	// maxAdmittedBytes is 16 whole segments, or 256 small reads: 2,500 a second at a 100 ms round trip.
+	// maxAdmittedBytes is 16 whole segments, or 1,024 small reads: 10,000 a second at a 100 ms round trip.
 	maxAdmittedBytes = 16 * SegmentSize
-	minAdmittedBytes = maxAdmittedBytes / 256
+	minAdmittedBytes = maxAdmittedBytes / 1024
 	// maxAdmissionTime is how long a late read still counts, so that slow mirrors cannot stop the queue.
 	maxAdmissionTime = 500 * time.Millisecond
 )
