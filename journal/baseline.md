@@ -60,3 +60,37 @@ wrong bytes, failed a save or excluded an honest server. A failed read counts as
 - The later commit's p99 varies by a factor of 5.5, in the same order as steal time and generator delay. Three runs do
   not separate the host's share from the mesh's.
 - Idle memory did not improve: its median is 10 MB higher, inside the baseline's range.
+
+## 60 servers
+
+```sh
+bin/mirrormesh-testnet benchmark --idle-duration 30s
+```
+
+The workload is the same. Both commits complete 20,000 reads/s. No run returned wrong bytes, failed a read or a save, or
+excluded an honest server. Each run excluded 1 of the 3 cheats by its end.
+
+| | `c66dc07` runs | Median | `01dfefb` runs | Median |
+|---|---|---|---|---|
+| Read p50, ms | 1.09 / 1.14 / 1.22 | 1.14 | 0.58 / 0.65 / 0.63 | 0.63 |
+| Read p99, ms | 7.54 / 9.13 / 9.05 | **9.05** | 3.61 / 4.57 / 3.83 | **3.83** |
+| Read p99.9, ms | 25.03 / 28.75 / 29.11 | 28.75 | 7.27 / 10.64 / 6.92 | 7.27 |
+| Failed reads | 0 / 0 / 0 | 0 | 0 / 0 / 0 | 0 |
+| p99 of the worst 10 s, ms | 9.15 / 13.31 / 11.56 | 11.56 | 4.14 / 5.52 / 4.02 | 4.14 |
+| Warm-up p99, ms | 4.16 / 92.70 / 23.00 | 23.00 | 3.97 / 4.30 / 5.00 | 4.30 |
+| Generator delay p99, ms | 3.09 / 3.93 / 3.88 | 3.88 | 1.25 / 1.89 / 1.46 | 1.46 |
+| Server CPU per read, µs | 578 / 577 / 604 | 578 | 202 / 226 / 221 | 221 |
+| Client CPU per read, µs | 525 / 528 / 537 | 528 | 283 / 309 / 303 | 303 |
+| Cores used by servers | 11.6 / 11.6 / 12.1 | 11.6 | 4.0 / 4.5 / 4.4 | 4.4 |
+| Save p50, ms | 24.4 / 24.6 / 27.7 | 24.6 | 20.7 / 22.0 / 21.5 | 21.5 |
+| Save p99 (the slowest of 60), ms | 65.3 / 53.3 / 53.0 | 53.3 | 50.2 / 58.6 / 59.1 | 58.6 |
+| Publish 20,000 files, s | 7.2 / 4.6 / 5.3 | 5.3 | 4.3 / 4.1 / 4.3 | 4.3 |
+| Idle CPU per server, % of a core | 0.56 / 0.58 / 0.62 | 0.58 | 0.33 / 0.31 / 0.37 | 0.33 |
+| Idle bytes sent to peers, KB/s | 4.6 / 4.1 / 4.1 | 4.1 | 4.2 / 4.2 / 4.2 | 4.2 |
+| Idle resident memory, MB | 86 / 87 / 76 | 86 | 100 / 100 / 99 | 100 |
+| Idle anonymous memory, MB | 59 / 61 / 50 | 59 | 73 / 73 / 72 | 73 |
+| Steal time, % | 1.79 / 2.48 / 2.34 | 2.34 | 0.07 / 0.66 / 0.32 | 0.32 |
+
+- The median p99 is lower by a factor of 2.4, and server CPU per read by 2.6. Every baseline run had more steal time than
+  every run of the later commit, so the latency ratio may overstate the gain.
+- Idle memory is 14 MB higher, outside the baseline's range. Save p99 and idle peer traffic are inside its range.
