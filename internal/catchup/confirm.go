@@ -51,7 +51,10 @@ func (s *Service) refreshUntilConfirmed(ctx context.Context) error {
 			s.isolation = isolationTimer{}
 		}
 		if isFinal {
-			err := s.waitForClaimedEpochs(ctx, append(answers, local))
+			err := s.waitForClaimedEpochs(ctx, answers)
+			if err == nil {
+				err = s.waitForProposedEpoch(ctx, append(answers, local))
+			}
 			switch {
 			case ctx.Err() != nil:
 				return errStopped
@@ -72,13 +75,17 @@ func (s *Service) refreshUntilConfirmed(ctx context.Context) error {
 func (s *Service) pollForRefresh(ctx context.Context) (answers []peerStatus, isConclusive bool) {
 	requiredCount := max(1, s.ledger.Current().Members.StoringOperatorCount()/2)
 	isMajorityReachable := func() bool { return len(s.pickPeers(requiredCount)) == requiredCount }
-	wasMajorityReachable, candidates := isMajorityReachable(), s.pickPeers(2*refreshPeerCount)
+	peerCount := refreshPeerCount
+	if s.ledger.Current().HasLargeQuorum() {
+		peerCount = largeRefreshPeerCount
+	}
+	wasMajorityReachable, candidates := isMajorityReachable(), s.pickPeers(2*peerCount)
 	if !wasMajorityReachable && len(candidates) < refreshPeerCount {
 		// A call dials at once, whereas IsReachable waits for its backoff.
 		isUntried := func(key signing.PublicKey) bool { return !slices.Contains(candidates, key) }
 		candidates = append(candidates, s.pickMatchingPeers(refreshPeerCount, isUntried)...)
 	}
-	answers = s.poll(ctx, candidates, refreshPeerCount)
+	answers = s.poll(ctx, candidates, peerCount)
 	readyCount := 0
 	for _, answer := range answers {
 		if answer.IsReady {
@@ -91,11 +98,9 @@ func (s *Service) pollForRefresh(ctx context.Context) (answers []peerStatus, isC
 // waitForClaimedEpochs waits for the newest epoch in answers. After claimTimeout it returns
 // ErrBehind if a certificate proves a missing epoch, and ignores the claims otherwise.
 func (s *Service) waitForClaimedEpochs(ctx context.Context, answers []peerStatus) error {
-	var claimedEpoch, proposedEpoch uint64
+	var claimedEpoch uint64
 	for _, answer := range answers {
-		if claimedEpoch = max(claimedEpoch, answer.Epoch); answer.HasProposal {
-			proposedEpoch = max(proposedEpoch, answer.Epoch+1)
-		}
+		claimedEpoch = max(claimedEpoch, answer.Epoch)
 	}
 	if !s.waitForEpoch(ctx, claimedEpoch, proofDelay) {
 		provenEpochs := make([]uint64, len(answers))
@@ -107,14 +112,35 @@ func (s *Service) waitForClaimedEpochs(ctx context.Context, answers []peerStatus
 		isFetched := s.waitForEpoch(ctx, claimedEpoch, claimTimeout-proofDelay)
 		cancel()
 		proofs.Wait()
-		if !isFetched {
-			if s.importCount.Load() > 0 || slices.Max(provenEpochs) > s.getEpoch() {
-				return ErrBehind
-			}
-			return nil
+		if !isFetched && (s.importCount.Load() > 0 || slices.Max(provenEpochs) > s.getEpoch()) {
+			return ErrBehind
 		}
 	}
-	s.waitForEpoch(ctx, proposedEpoch, proposalTimeout)
+	return nil
+}
+
+// waitForProposedEpoch waits for the next epoch if one of answers has a proposal for it, since a
+// publisher may already hold its certificate. It asks those peers again until one has committed
+// it: an epoch that only adds files is not announced.
+func (s *Service) waitForProposedEpoch(ctx context.Context, answers []peerStatus) error {
+	epoch := s.getEpoch() + 1
+	for deadline := time.Now().Add(proposalTimeout); time.Now().Before(deadline) && ctx.Err() == nil; {
+		var signers []signing.PublicKey
+		for _, answer := range answers {
+			if answer.HasProposal && answer.Epoch+1 == epoch {
+				signers = append(signers, answer.peer)
+			}
+		}
+		if len(signers) == 0 || s.waitForEpoch(ctx, epoch, proposalPollInterval) {
+			return nil
+		}
+		isSelf := func(key signing.PublicKey) bool { return key == s.self }
+		answers = s.poll(ctx, slices.DeleteFunc(signers, isSelf), len(signers))
+		if slices.ContainsFunc(answers, func(answer peerStatus) bool { return answer.Epoch >= epoch }) {
+			return s.waitForClaimedEpochs(ctx, answers)
+		}
+		answers = append(answers, peerStatus{s.getStatus(), s.self})
+	}
 	return nil
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -137,5 +138,25 @@ func TestStoppedServiceDoesNotReportIsolation(t *testing.T) {
 	cancel()
 	if err := errors.Join(s.Run(ctx), s.Refresh(t.Context())); !errors.Is(err, errStopped) || errors.Is(err, ErrNoPeer) {
 		t.Errorf("Refresh after Run = %v, expected errStopped", err)
+	}
+}
+
+// The voters still report a proposal for an epoch whose certificate a publisher holds, and announce nothing.
+func TestRefreshFetchesAProposedEpochThatNobodyAnnounces(t *testing.T) {
+	t.Parallel()
+	mesh, source := newMesh(t), ledgertest.Open(t, archive)
+	publishFiles(source, "a", 1)
+	for _, operator := range []int{0, 2} {
+		var answerCount atomic.Int64
+		close(joinServer(t, mesh, operator, source, func(_ context.Context, method string, response []byte) ([]byte, error) {
+			if method == statusMethod && answerCount.Add(1) <= 2 {
+				return signing.Encode(status{IsReady: true, HasProposal: true}), nil
+			}
+			return response, nil
+		}).ready)
+	}
+	s := joinServer(t, mesh, 1, ledgertest.Open(t, archive), nil).startWithoutInitialPoll(t)
+	if err := s.Refresh(t.Context()); err != nil || s.getEpoch() != 1 {
+		t.Errorf("Refresh = %v at epoch=%d, expected epoch 1", err, s.getEpoch())
 	}
 }

@@ -23,6 +23,8 @@ const (
 	// refreshPeerCount and startPeerCount are the operators that one poll asks.
 	refreshPeerCount = 3
 	startPeerCount   = 8
+	// largeRefreshPeerCount applies under a large quorum, where up to a third of the voters lag behind each epoch.
+	largeRefreshPeerCount = 7
 	// pollTimeout bounds a poll. Once most peers have answered, the rest get stragglerDelay more.
 	pollTimeout    = 1500 * time.Millisecond
 	stragglerDelay = 20 * time.Millisecond
@@ -31,7 +33,8 @@ const (
 	// claimTimeout is how long a claimed epoch is awaited without progress.
 	claimTimeout = 1500 * time.Millisecond
 	// proposalTimeout is how long a refresh waits for an epoch that voters are still signing.
-	proposalTimeout = 300 * time.Millisecond
+	proposalTimeout      = 1500 * time.Millisecond
+	proposalPollInterval = 50 * time.Millisecond
 	// minRefreshInterval bounds the peer traffic that requests for missing files can cause.
 	minRefreshInterval = 5 * time.Millisecond
 
