@@ -77,3 +77,14 @@ generations of repairers still start within the 2 minutes of the promise. Below 
 | Our own batch verifier with tables for the voters' keys | 1.5 cores, by counting point additions | Our own cryptography for what decides certification |
 | At most one epoch a second | 2.8 cores at this save rate | Saves would take twice as long, to fix a cost that exists only because 135 voters share a machine |
 | A hand-written attestation decoder | 0.4 cores | A second definition of the format |
+
+## What is left: the burst of each exclusion
+
+With all of this, a steady minute has p99 4.7 ms. A window with exclusions has 22 to 728 ms. A profile in 1 s buckets showed two bursts.
+
+- **A change of voters** was announced, and its fetches were hedged while their answers waited at idle priority. The hedges verified the same certificates at normal
+  priority: 12.5 cores for a second. bd204d0 removes both causes. The runs after it gave 5.6 and 167 ms, so its own gain is within the noise of the next item.
+- **The evidence itself** is announced on every link, fetched, verified and synced by 540 servers: about 3 CPU-seconds within 200 ms, mostly in socket calls, which cannot be demoted.
+  Pacing it would trade the speed of exclusion for a benchmark, so I left it.
+
+The default window of the benchmark starts 10 s after 30 servers turn into cheats, and so contains a varying number of exclusions. I did not move it. The steady figure uses `--warmup 120s`.

@@ -23,3 +23,12 @@ after a start, a pause or 10 idle minutes.
 
 **Remaining weakness.** Two stale or lying operators can be the only answers of a poll while the other links still
 appear open. A certificate that takes more than 1.25 s to arrive counts as no proof.
+
+## A proposed epoch that nobody announces
+
+A history recorded at 600 servers under the full read load (587922b) had 7 answers of 404 for a file whose save had just been acknowledged. Each took 350 to 600 ms. The
+polled voters had not yet processed the certificate, and reported a proposal. The server then waited 300 ms for that epoch, but an epoch that only adds files is
+[not announced](read-latency.md), so nothing could have brought it. Idle priority makes voters late by up to 400 ms, which widened the window.
+
+A refresh now asks those voters again every 50 ms, for up to 1.5 s, and under a large quorum it polls 7 voters instead of 3. A voter that falsely reports a proposal delays a
+404 by that 1.5 s. The answer is still wrong if the first 4 voters to reply have not even seen the proposal. Only asking a third of all voters would exclude that.
