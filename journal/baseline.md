@@ -61,6 +61,39 @@ wrong bytes, failed a save or excluded an honest server. A failed read counts as
   not separate the host's share from the mesh's.
 - Idle memory did not improve: its median is 10 MB higher, inside the baseline's range.
 
+## 600 servers, second comparison
+
+```sh
+bin/mirrormesh-testnet benchmark --operators 150 --servers 600 --cases mixed
+```
+
+This repeats the reads with a later commit, on another virtual machine of the same type and without the idle case. No run
+returned wrong bytes, failed a save or excluded an honest server.
+
+| | `c66dc07` runs | Median | `ec3feca` runs | Median |
+|---|---|---|---|---|
+| Read p50, ms | 12,385 / 18,118 / 13,345 | 13,345 | 1.00 / 0.72 / 0.65 | 0.72 |
+| Read p99, ms | 27,352 / 31,381 / 32,772 | **31,381** | 150.05 / 48.35 / 65.68 | **65.68** |
+| Read p99.9, ms | 29,818 / 34,290 / 38,198 | 34,290 | 409 / 240 / 237 | 240 |
+| Failed reads | 580,040 / 597,593 / 580,564 | 580,564 | 0 / 0 / 0 | 0 |
+| Reads/s | 475 / 61 / 478 | 475 | 20,003 / 20,007 / 20,007 | 20,007 |
+| p99 of the worst 10 s, ms | 28,802 / 32,415 / 37,705 | 32,415 | 267.9 / 159.0 / 176.6 | 176.6 |
+| Warm-up p99, ms | 26,618 / 37,485 / 40,101 | 37,485 | 11.4 / 40.5 / 332.5 | 40.5 |
+| Failed warm-up reads | 148,685 / 148,327 / 142,720 | 148,327 | 0 / 0 / 0 | 0 |
+| Generator delay p99, ms | 26,457 / 31,353 / 32,616 | 31,353 | 82.30 / 20.83 / 35.17 | 35.17 |
+| Server CPU per read, µs | 297,541 / 827,535 / 93,081 | 297,541 | 869 / 805 / 787 | 805 |
+| Client CPU per read, µs | 36,195 / 69,185 / 9,822 | 36,195 | 305 / 314 / 310 | 310 |
+| Cores used by servers | 27.5 / 28.6 / 27.5 | 27.5 | 17.4 / 16.1 / 15.7 | 16.1 |
+| Save p50, ms | 1,366 / 3,307 / 1,581 | 1,581 | 292 / 250 / 210 | 250 |
+| Save p99 (the slowest of 60), ms | 11,893 / 7,917 / 7,365 | 7,917 | 1,200 / 941 / 956 | 956 |
+| Publish 20,000 files, s | 47.7 / 21.1 / 41.7 | 41.7 | 8.1 / 8.5 / 10.2 | 8.5 |
+| Cheats excluded by the end, of 30 | 13 / 13 / 13 | 13 | 12 / 12 / 12 | 12 |
+| Steal time, % | 6.20 / 4.17 / 9.29 | 6.20 | 4.39 / 1.85 / 2.62 | 2.62 |
+
+- The median p99 is twice that of `47eff5a`, with six times the median steal time. The ranges overlap and the two commits
+  did not alternate, so these runs show neither a gain nor a regression between them.
+- Every warm-up p99 is below every one of `47eff5a`, whose warm-up followed the idle case.
+
 ## 60 servers
 
 ```sh
