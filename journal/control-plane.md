@@ -80,7 +80,7 @@ generations of repairers still start within the 2 minutes of the promise. Below 
 
 ## What is left: the burst of each exclusion
 
-With all of this, a steady minute has p99 4.7 ms. A window with exclusions has 22 to 728 ms. A profile in 1 s buckets showed two bursts.
+With all of this, a steady minute has p99 4.7 ms, or 6.8 ms in a second run that had one burst. A window with exclusions has 22 to 728 ms. A profile in 1 s buckets showed two bursts.
 
 - **A change of voters** was announced, and its fetches were hedged while their answers waited at idle priority. The hedges verified the same certificates at normal
   priority: 12.5 cores for a second. bd204d0 removes both causes. The runs after it gave 5.6 and 167 ms, so its own gain is within the noise of the next item.
