@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -24,6 +26,8 @@ const (
 	maxPrefetchedBytes = prefetchBytes / 2
 	// maxShardFailureCount is the number of failed objects after which a step skips their shard.
 	maxShardFailureCount = 2 * prefetchCount
+	// maxFailedSearchCount bounds the objects for which a step asks every server in vain.
+	maxFailedSearchCount = 2
 	// maxSourcesPerOperator bounds the unverified claimants that one operator makes a job try.
 	maxSourcesPerOperator = 3
 )
@@ -48,6 +52,8 @@ type puller struct {
 	// isAbandoned is set when a fetch has failed slowly. The job then starts no further fetch, so
 	// that the queue can separate the shards whose sources are cut off from the others.
 	isAbandoned bool
+
+	failedSearchCount atomic.Int32
 }
 
 type prefetch struct {
@@ -170,16 +176,46 @@ func (p *puller) fetch(object content.Object, output io.Writer) error {
 	}
 	startedAt := time.Now()
 	result, err := s.config.Downloader.Read(p.ctx, download.Request{Object: object, Mirrors: mirrors}, output)
+	isSlow := time.Since(startedAt) > s.config.Policy.RepairStartTimeout/3
+	if err != nil && result.ByteCount == 0 && !isSlow {
+		result, err = p.searchOtherServers(object, mirrors, output, err)
+	}
 	s.metrics.fetchedBytes.Add(float64(result.ByteCount))
 	if err != nil {
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
 		p.failureCounts[shard]++
-		p.isAbandoned = p.isAbandoned || time.Since(startedAt) > s.config.Policy.RepairStartTimeout/3
+		p.isAbandoned = p.isAbandoned || isSlow
 		return err
 	}
 	s.metrics.fetchedObjects.Inc()
 	return nil
+}
+
+// searchOtherServers asks every verified server that is not in tried, after those failed with
+// cause. A publisher that reached few servers may have got its receipts from any of them.
+func (p *puller) searchOtherServers(object content.Object, tried []download.Mirror, output io.Writer, cause error) (download.Result, error) {
+	// The count includes running searches, so that files which nobody has cost few requests.
+	if p.failedSearchCount.Add(1) > maxFailedSearchCount {
+		p.failedSearchCount.Add(-1)
+		return download.Result{}, cause
+	}
+	var mirrors []download.Mirror
+	for _, server := range p.service.config.Snapshot().Servers {
+		isTried := slices.ContainsFunc(tried, func(mirror download.Mirror) bool { return mirror.ID == server.Key })
+		if server.State == audit.Verified && server.Key != p.service.config.Server && !isTried {
+			mirrors = append(mirrors, download.Mirror{ID: server.Key, Operator: server.OperatorIndex, URL: server.PublicURL})
+		}
+	}
+	if len(mirrors) == 0 {
+		return download.Result{}, cause
+	}
+	result, err := p.service.config.Downloader.Read(p.ctx, download.Request{Object: object, Mirrors: mirrors}, output)
+	if err != nil {
+		return result, cause
+	}
+	p.failedSearchCount.Add(-1)
+	return result, nil
 }
 
 // listSources returns every other server that claims shard, verified or not, and the ranked

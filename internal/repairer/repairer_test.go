@@ -178,3 +178,24 @@ func TestJobEndsAtTheFirstTimeoutAndMarksOnlyItsShards(t *testing.T) {
 		t.Errorf("err=%v readCount=%d failed=%v, expected errAbandoned after at most %d reads, and only their shards", err, readCount.Load(), failed, prefetchCount)
 	}
 }
+
+func TestFileThatOnlyALowRankedServerStoresIsRepaired(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 20)
+	var searchCount atomic.Int64
+	f.edit(func() {
+		f.beforeRead = func(_ context.Context, request download.Request) error {
+			ranking := f.table.RankAll(f.getShard(request.Object))
+			lowest := f.archive.Genesis.Members.Servers[ranking[len(ranking)-1]].Key
+			if !slices.ContainsFunc(request.Mirrors, func(mirror download.Mirror) bool { return mirror.ID == lowest }) {
+				return download.ErrUnavailable
+			}
+			searchCount.Add(1)
+			return nil
+		}
+	})
+	assigned := slices.DeleteFunc(f.publish(40), func(object content.Object) bool { return f.getRank(f.getShard(object), 0) >= 7 })
+	if f.waitUntilStored(assigned); searchCount.Load() == 0 {
+		t.Errorf("no search for any of %d assigned files", len(assigned))
+	}
+}
