@@ -80,7 +80,7 @@ full keeps surplus copies, and writes continue. The ledger grew by 9 MB in the l
 | A | P4 | In that partition, files with 1 or 2 reachable holders got no new copy for over 120 s | Shards with no reachable holder came first, and filled every worker with dial timeouts | de9afa5, confirmed by B |
 | C | Read after publish | 7 reads got 404 | A non-voter waited for an epoch that is never announced | e0e270e, confirmed by D |
 | A, 587922b | P4 | With sides of 15% of the servers, 55 watched files of one recorder waited over 120 s | Each side must copy the whole archive, fewest holders first | **Open** |
-| A, e0e270e | P3 | A publish began 1 s after all servers restarted from a power loss, and was acknowledged 10 s later. One read of the file succeeded. All others got 404 from every mirror asked, until the record ended 100 s later. The publisher ran 983c9b8 | Inferred: the upload walks the whole ranking until it has 4 receipts, and neither readers nor repairers ask a signer below the 14 best-ranked that does not claim the shard | **Open** when this check ended |
+| A, e0e270e | P3 | A publish began 1 s after all servers restarted from a power loss, and was acknowledged 10 s later. One read of the file succeeded. All others got 404 from every mirror asked, until the record ended 100 s later. The publisher ran 983c9b8 | Inferred: the upload walks the whole ranking until it has 4 receipts, and neither readers nor repairers ask a signer below the 14 best-ranked that does not claim the shard | 4b8949d makes repair ask every verified server. It has a unit test, and **no recorded run has confirmed it** or the inferred cause |
 | A, 587922b | Reads succeed | On those small sides, 5 plain reads failed despite a reachable holder. 1,690 of 4.9 million generated reads timed out, starting with a pause of several servers | Not established. The client may know only the paused holder | **Open** |
 | A, B | Reads succeed | During a bulk publish, 4 and 10 plain reads got 503 from a server that was still importing the epoch | The fix of the 404 above | **Open** |
 
