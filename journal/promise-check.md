@@ -15,7 +15,10 @@ in three sites with round trips of 40, 90 and 120 ms. Traffic crosses tunnels, a
 | B | e0e270e | 6 minutes, 26 server-hours | A fresh mesh, 6,667 reads/s, 10% offline, 8 cheats, and A's three-way partition of 210 s again |
 | C, D | 587922b, e0e270e | 200 s and 150 s, 28 and 21 server-hours | 600 servers on one machine under the benchmark's 20,000 reads/s. The product's author ran these with this checker, and reported them. C found one violation, below. D found none and left two promises unexercised |
 
-Each record was checked twice: with reachability derived from the answers, and with every fault declared. Only the second
+After the last fix, 4b8949d, only `go test ./test/promises -seed 4417` ran (18 servers, accelerated). It kept every promise, and does not
+reproduce the stranded file.
+
+Each record of A and B was checked twice: with reachability derived from the answers, and with every fault declared. Only the second
 runs the deadlines of P1 and P4 while there is no quorum, and only it found the P4 violations.
 
 ## Results
