@@ -57,7 +57,7 @@ func (v *view) isAboveThreshold(window shardWindow) bool {
 	holders, epoch := holderSet{view: v}, v.getRequiredEpoch(window.shard)
 	for _, index := range window.servers {
 		server := v.servers[index]
-		isHolder := server.State == audit.Verified && coversShard(&server.Audited, window.shard, epoch) && len(v.listMissing(&server.Audited, window.shard)) == 0
+		isHolder := server.State == audit.Verified && v.holdsThrough(&server.Audited, window.shard, epoch)
 		if isHolder && holders.add(server) && holders.count() > v.threshold {
 			return true
 		}

@@ -28,7 +28,7 @@ func (p *Planner) TrackSurplus(input Input, held attestation.ShardSet) []Surplus
 			timer = epochObservation{input.Now, input.Summarize(shard).LastAddedEpoch}
 		}
 		holderCount := v.countBetterRanked(shard, func(audited *attestation.Inventory) bool {
-			return coversShard(audited, shard, timer.epoch) && len(v.listMissing(audited, shard)) == 0
+			return v.holdsThrough(audited, shard, timer.epoch)
 		})
 		if holderCount < v.target {
 			continue

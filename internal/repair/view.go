@@ -165,7 +165,12 @@ func (v *view) getRequiredEpoch(shard uint32) uint64 {
 
 // holdsAll reports whether inventory covers every file of shard that is past the grace period.
 func (v *view) holdsAll(inventory *attestation.Inventory, shard uint32) bool {
-	return coversShard(inventory, shard, v.getRequiredEpoch(shard)) && len(v.listMissing(inventory, shard)) == 0
+	return v.holdsThrough(inventory, shard, v.getRequiredEpoch(shard))
+}
+
+// holdsThrough reports whether inventory covers every file of shard that was added by epoch.
+func (v *view) holdsThrough(inventory *attestation.Inventory, shard uint32, epoch uint64) bool {
+	return coversShard(inventory, shard, epoch) && len(v.listMissing(inventory, shard)) == 0
 }
 
 func coversShard(inventory *attestation.Inventory, shard uint32, epoch uint64) bool {
