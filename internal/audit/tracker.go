@@ -40,9 +40,8 @@ type Tracker struct {
 	holderOperators []int
 	records         []record
 	snapshot        *Snapshot
-	// window is the rotation window of the seats, which are recomputed if hasStaleSeats.
-	window        int64
-	hasStaleSeats bool
+	// window is the rotation window of the seats.
+	window int64
 	// roster is that of the seats. It is nil if more than the available servers has changed since.
 	roster      *Roster
 	seatVersion uint64
@@ -74,7 +73,7 @@ func (t *Tracker) SetMembers(members *membership.Membership) {
 	if members == t.members {
 		return
 	}
-	t.members, t.hasStaleSeats, t.roster = members, true, nil
+	t.members, t.roster = members, nil
 	t.holderOperators = mergeOperators(members, t.policy.HolderTarget(members.StoringOperatorCount()))
 	t.records = append(t.records, make([]record, len(members.Servers)-len(t.records))...)
 	t.reviewAll()
@@ -152,7 +151,7 @@ func (r *record) findSeat(auditor int) int {
 // Exclude records that the caller has verified evidence against key.
 func (t *Tracker) Exclude(key signing.PublicKey) {
 	if r, _ := t.touchRecord(key); r != nil {
-		r.hasEvidence, t.hasStaleSeats, t.roster = true, true, nil
+		r.hasEvidence, t.roster = true, nil
 	}
 }
 
@@ -216,17 +215,18 @@ func (t *Tracker) rewindClock(now time.Time) {
 // updateSeats recomputes every server's auditors if the window, the membership or the set of
 // available servers has changed.
 func (t *Tracker) updateSeats(now time.Time) {
+	hasStaleSeats := t.roster == nil
 	for index := range t.records {
 		r := &t.records[index]
 		if now.Before(r.reviewAt) {
 			continue
 		}
 		isAvailable := r.latest != nil && !r.hasEvidence && isWithin(now, r.latest.Time(), computeReplacementAge(&t.policy), &t.policy)
-		t.hasStaleSeats = t.hasStaleSeats || isAvailable != r.isAvailable
+		hasStaleSeats = hasStaleSeats || isAvailable != r.isAvailable
 		r.isAvailable = isAvailable
 	}
 	window := ComputeWindow(t.policy, now)
-	if !t.hasStaleSeats && window == t.window {
+	if !hasStaleSeats && window == t.window {
 		return
 	}
 	roster := NewRoster(t.members, t.policy, func(server int) bool { return t.records[server].isAvailable })
@@ -239,7 +239,7 @@ func (t *Tracker) updateSeats(now time.Time) {
 		changedOperators = roster.listChangedOperators(t.roster)
 	}
 	t.assignSeats(roster, window, changedOperators, now)
-	t.window, t.hasStaleSeats, t.roster = window, false, roster
+	t.window, t.roster = window, roster
 	t.seatVersion++
 }
 

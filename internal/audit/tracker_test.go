@@ -349,7 +349,9 @@ func BenchmarkOneSecond(b *testing.B) {
 				for _, verified := range batch {
 					f.ObserveAttestation(verified, f.now)
 				}
-				f.hasStaleSeats = changesSeats
+				if changesSeats {
+					f.roster = nil
+				}
 				f.Update(f.now)
 			}
 			f.checkCause(CausePassing)
