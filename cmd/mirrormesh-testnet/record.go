@@ -35,6 +35,7 @@ cheats that testnet.json shows are recorded. Name any others here or in check.`,
 	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the workload and of the choice of observers")
 	flags.Float64Var(&options.ReadsPerSecond, "read-rate", 50, "reads a second")
 	flags.Float64Var(&options.WritesPerSecond, "write-rate", 1, "publishes, replacements and retirements a second")
+	flags.DurationVar(&options.WriteDuration, "write-duration", 0, "time after which no write starts; 0 writes throughout")
 	flags.IntVar(&options.FileCount, "files", 256, "files to publish first, whose holders the observers poll")
 	flags.IntVar(&options.ObserverCount, "observers", 8, "servers whose states, evidence and holders are polled")
 	flags.BoolVar(&options.HasExternalFaults, "external-faults", false, "testnet.json may lack faults (implied if a server is on another host)")

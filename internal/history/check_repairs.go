@@ -20,7 +20,7 @@ func (c *checker) checkRepairs() {
 				continue
 			}
 			c.report.addCase(PromiseHolderCredit)
-			if expected := c.countOperators(func(server int) bool { return slices.Contains(holders.Servers, server) }); holders.Count != expected {
+			if expected := c.countHolderOperators(holders); holders.Count != expected {
 				c.reportViolation(PromiseHolderCredit, event, "%s counts %d operators for %s, and its holders have %d", c.getName(key.observer), holders.Count, key.subject, expected)
 			}
 			for _, server := range holders.Servers {
@@ -40,6 +40,16 @@ func (c *checker) checkRepairs() {
 			c.checkShortage(changes, 0)
 		}
 	}
+}
+
+// countHolderOperators returns the number of distinct operators among a path's holders.
+func (c *checker) countHolderOperators(holders *Holders) int {
+	operators := slices.Clone(holders.UnlistedOperators)
+	for _, server := range holders.Servers {
+		operators = append(operators, c.header.Servers[server].Operator)
+	}
+	slices.Sort(operators)
+	return len(slices.Compact(operators))
 }
 
 // findEnd returns the time until which changes[index] stands.

@@ -102,6 +102,7 @@ var doctoredHistories = []struct {
 		f.addFault(FaultCheat, "drop-files-silent", 200, fixtureSeconds, offlineServer)
 	}},
 	{"two copies of one operator", PromiseHolderCredit, editPayload(40, getHolders, func(holders *Holders) { holders.Servers, holders.Count = append(holders.Servers, 1), 5 })},
+	{"second copy on a rotated key", PromiseHolderCredit, editPayload(40, getHolders, func(holders *Holders) { holders.UnlistedOperators, holders.Count = []string{"o2"}, 5 })},
 	{"excluded holder", PromiseHolderCredit, editPayload(165, getHolders, func(holders *Holders) { holders.Servers[3] = cheatServer })},
 	{"404 after publish", PromiseReadAfterSave, func(f *fixture) { f.addRead(31, "", "d/a", OutcomeNotFound, 0) }},
 	{"not found by a new client", PromiseReadAfterSave, func(f *fixture) {
@@ -175,8 +176,9 @@ func TestPermittedBehaviorIsAccepted(t *testing.T) {
 			delayExclusion(150)(f)
 			f.addFault(FaultPartition, "2", 15, 100, 3)
 		},
-		"old version during a write": func(f *fixture) { f.addRead(50, "", "d/b", OutcomeOK, 1) },
-		"wrong bytes from a cheat":   editPayload(40, getRead, func(read *Read) { read.Server, read.Digest = cheatServer, "00" }),
+		"holder of a newly admitted operator": editPayload(40, getHolders, func(holders *Holders) { holders.UnlistedOperators, holders.Count = []string{"new"}, 5 }),
+		"old version during a write":          func(f *fixture) { f.addRead(50, "", "d/b", OutcomeOK, 1) },
+		"wrong bytes from a cheat":            editPayload(40, getRead, func(read *Read) { read.Server, read.Digest = cheatServer, "00" }),
 		"unacknowledged write takes effect": func(f *fixture) {
 			f.addEvent(400, Event{Write: &Write{Path: "d/a", Version: 2, Size: fixtureSize}})
 			f.addRead(410, "", "d/a", OutcomeOK, 1)

@@ -169,6 +169,8 @@ type Holders struct {
 	Servers       []int `json:"servers,omitempty"`
 	ClaimedCount  int   `json:"claimed_count,omitempty"`
 	RepairerCount int   `json:"repairer_count,omitempty"`
+	// UnlistedOperators names the operator of each holder whose key was admitted after the genesis.
+	UnlistedOperators []string `json:"unlisted_operators,omitempty"`
 }
 
 // The kinds of fault.

@@ -235,6 +235,9 @@ func writeNetworkFiles(state *State, genesis membership.Genesis) error {
 	if err := durable.MakeDirectory(filepath.Join(filepath.Dir(state.ArchiveFile), "servers")); err != nil {
 		return err
 	}
+	if err := writeOperatorKeys(state); err != nil {
+		return err
+	}
 	return runForLocalServers(state, func(server Server) error {
 		return errors.Join(
 			durable.MakeDirectory(filepath.Dir(server.DataDirectory)),
@@ -242,6 +245,18 @@ func writeNetworkFiles(state *State, genesis membership.Genesis) error {
 			writePrivateFile(server.KeyFile, state.Topology.DeriveKey(server.Name).EncodePEM()),
 			writeConfig(state, server))
 	})
+}
+
+// writeOperatorKeys writes the key of each voting operator, for admissions and key rotations. The
+// files are not synced, since no server reads them.
+func writeOperatorKeys(state *State) error {
+	directory := filepath.Join(filepath.Dir(state.ArchiveFile), "operators")
+	err := os.MkdirAll(directory, 0o700)
+	for _, server := range state.Select(func(server Server) bool { return server.Voter }) {
+		key := state.Topology.DeriveKey("operator/" + server.Operator)
+		err = errors.Join(err, os.WriteFile(filepath.Join(directory, server.Operator+".key"), key.EncodePEM(), 0o600))
+	}
+	return err
 }
 
 // runForLocalServers calls action concurrently, so that the servers' disk syncs overlap.

@@ -31,9 +31,10 @@ var (
 )
 
 type serverAnswer struct {
-	ID    client.ServerID `json:"id"`
-	State string          `json:"state"`
-	Cause string          `json:"cause"`
+	ID       client.ServerID `json:"id"`
+	Operator string          `json:"operator"`
+	State    string          `json:"state"`
+	Cause    string          `json:"cause"`
 }
 
 // observer polls one server in detail, and records what changes.
@@ -168,9 +169,14 @@ func (o *observer) pollHolders(ctx context.Context, file version) {
 	}
 	holders := history.Holders{Subject: file.path, Count: answer.Count, ClaimedCount: answer.ClaimedCount}
 	for _, holder := range answer.Holders {
-		holders.Servers = append(holders.Servers, o.indexes[holder.ID])
+		if index, ok := o.indexes[holder.ID]; ok {
+			holders.Servers = append(holders.Servers, index)
+		} else {
+			holders.UnlistedOperators = append(holders.UnlistedOperators, holder.Operator)
+		}
 	}
 	slices.Sort(holders.Servers)
+	slices.Sort(holders.UnlistedOperators)
 	o.emitChange(start, holders)
 }
 

@@ -26,7 +26,7 @@ import (
 const (
 	pollTimeout    = 10 * time.Second
 	maxAnswerBytes = 32 << 20
-	maxErrorBytes  = 300
+	maxErrorBytes  = 1000
 	// MaxFileCount bounds [Options.FileCount].
 	MaxFileCount = 5000
 )
@@ -36,6 +36,8 @@ type Options struct {
 	// Seed determines the workload. File contents also depend on the recorder's new directory.
 	Seed                            uint64
 	ReadsPerSecond, WritesPerSecond float64
+	// WriteDuration, if not 0, is the time after the first files are saved at which no further write starts.
+	WriteDuration time.Duration
 	// FileCount files are published first and never changed. The observers poll their holders.
 	FileCount     int
 	ObserverCount int

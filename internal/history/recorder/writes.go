@@ -123,9 +123,13 @@ func (r *recorder) newFile(random *rand.Rand, name string) version {
 func (r *recorder) runWriter(ctx context.Context, key client.Key, writer int) {
 	random := r.newRandom(uint64(10 + writer))
 	var latest []version
+	startTime := time.Now()
 	var probes sync.WaitGroup
 	defer probes.Wait()
 	for testnet.Sleep(ctx, time.Duration(random.ExpFloat64()*writerCount/r.options.WritesPerSecond*float64(time.Second))) == nil {
+		if limit := r.options.WriteDuration; limit != 0 && time.Since(startTime) > limit {
+			return
+		}
 		index, isRetirement := len(latest), false
 		if index > 0 && random.IntN(2) == 0 {
 			index = random.IntN(index)

@@ -18,7 +18,7 @@ const (
 	baseDeadline           = 500 * time.Millisecond
 	deadlineBytesPerSecond = 5e6
 	windowSeconds          = 10
-	maxErrorCount          = 20
+	maxErrorCount          = 1000
 )
 
 // sizeBounds are the inclusive upper bounds of the size classes.
@@ -88,7 +88,7 @@ type Report struct {
 	StartTime  time.Time `json:"start_time"`
 	Seconds    []Second  `json:"seconds"`
 	WrongCount int       `json:"wrong_count"`
-	// Errors holds the first failure of some seconds.
+	// Errors holds the first failure of each second and size class, up to maxErrorCount.
 	Errors []string `json:"errors,omitempty"`
 }
 
@@ -99,19 +99,20 @@ func (r *Report) getSecond(index int) *Second {
 	return &r.Seconds[index]
 }
 
-func (r *Report) addRead(offset time.Duration, size int64, record load.Record) {
+func (r *Report) addRead(request load.Request, size int64, record load.Record) {
 	class, _ := slices.BinarySearch(sizeBounds[:], size)
 	deadline := baseDeadline + time.Duration(float64(size)/deadlineBytesPerSecond*float64(time.Second))
-	r.addRecord(&r.getSecond(int(offset / time.Second)).ReadsBySize[class], offset, record, deadline, readTimeout)
+	r.addRecord(&r.getSecond(int(request.Offset / time.Second)).ReadsBySize[class], request, record, deadline, readTimeout)
 }
 
-func (r *Report) addSave(offset time.Duration, record load.Record) {
-	r.addRecord(&r.getSecond(int(offset/time.Second)).Saves, offset, record, saveTimeout, saveTimeout)
+func (r *Report) addSave(request load.Request, record load.Record) {
+	r.addRecord(&r.getSecond(int(request.Offset/time.Second)).Saves, request, record, saveTimeout, saveTimeout)
 }
 
-func (r *Report) addRecord(tally *Tally, offset time.Duration, record load.Record, deadline, timeout time.Duration) {
+func (r *Report) addRecord(tally *Tally, request load.Request, record load.Record, deadline, timeout time.Duration) {
 	if record.Error != "" && tally.FailureCount == 0 && len(r.Errors) < maxErrorCount {
-		r.Errors = append(r.Errors, fmt.Sprintf("at %.0f s: %.600s", offset.Seconds(), record.Error))
+		r.Errors = append(r.Errors, fmt.Sprintf("at %.1f s: reference=%s latency_ms=%d start_delay_ms=%d: %.1000s",
+			request.Offset.Seconds(), request.Reference, record.LatencyMicroseconds/1000, record.StartDelayMicroseconds/1000, record.Error))
 	}
 	tally.add(record, deadline, timeout)
 }

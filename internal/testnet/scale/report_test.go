@@ -2,6 +2,7 @@ package scale
 
 import (
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -18,9 +19,9 @@ func TestMergedReportCountsFailuresAsLate(t *testing.T) {
 			if generator == 1 && index >= 1950 {
 				record.Error = "refused"
 			}
-			report.addRead(time.Duration(index)*10*time.Millisecond, 100, record)
+			report.addRead(load.Request{Offset: time.Duration(index) * 10 * time.Millisecond, Reference: "a"}, 100, record)
 		}
-		report.addRead(0, 5e6, load.Record{LatencyMicroseconds: 1_400_000}) // Within 500 ms plus 1 s.
+		report.addRead(load.Request{}, 5e6, load.Record{LatencyMicroseconds: 1_400_000}) // Within 500 ms plus 1 s.
 		if err := sum.Merge(report); err != nil {
 			t.Fatal(err)
 		}
@@ -30,6 +31,9 @@ func TestMergedReportCountsFailuresAsLate(t *testing.T) {
 		if !strings.Contains(actual, expected) {
 			t.Errorf("expected %q in:\n%s", expected, actual)
 		}
+	}
+	if expected := []string{"at 19.5 s: reference=a latency_ms=1 start_delay_ms=0: refused"}; !slices.Equal(sum.Errors, expected) {
+		t.Errorf("Errors = %q, expected %q", sum.Errors, expected)
 	}
 	if sum.Merge(Report{StartTime: time.Unix(2, 0)}) == nil {
 		t.Error("reports of different runs were merged")

@@ -93,10 +93,10 @@ func (w Workload) Run(ctx context.Context) (*Report, error) {
 			record.Error = "wrong bytes for " + reads[index].Reference
 			report.WrongCount++
 		}
-		report.addRead(reads[index].Offset, object.Size, record)
+		report.addRead(reads[index], object.Size, record)
 	}
 	for index, record := range saveRecords {
-		report.addSave(saves[index].Offset, record)
+		report.addSave(saves[index], record)
 	}
 	return report, nil
 }
