@@ -2,8 +2,7 @@ package history
 
 import "fmt"
 
-// CheatResult describes how the observers judged one cheat. It is a measurement and no verdict,
-// because the threat model lists cheats that may stay verified.
+// CheatResult describes how the observers judged one cheat, without the allowances of [PromiseCheats].
 type CheatResult struct {
 	Server   string `json:"server"`
 	Kind     string `json:"kind"`
@@ -24,7 +23,7 @@ func (r CheatResult) String() string {
 	return fmt.Sprintf("%s ran as %s for %d s: %s; last state %s", r.Server, r.Kind, r.Duration/second, detection, r.LastState)
 }
 
-// checkConduct checks that no honest server is unverified for its conduct, and measures each cheat.
+// checkConduct checks that no honest server is unverified for its conduct, and measures and judges each cheat.
 func (c *checker) checkConduct() {
 	for _, event := range c.views {
 		c.report.addCase(PromiseConduct)
@@ -43,6 +42,7 @@ func (c *checker) checkConduct() {
 		}
 		if first != nil {
 			c.report.Cheats = append(c.report.Cheats, c.measureCheat(server, first))
+			c.checkCheat(server, first)
 		}
 	}
 }

@@ -62,6 +62,14 @@ func delayExclusion(untilSeconds int) func(*fixture) {
 	return func(f *fixture) { f.editStatus(0, untilSeconds, 3, func(status *Status) { status.ExcludedCount = 0 }) }
 }
 
+// addFlooder makes offlineServer a cheat from 400 s, which is unverified from one time up to another.
+func addFlooder(from, to int) func(*fixture) {
+	return func(f *fixture) {
+		f.addFault(FaultCheat, "flood", 400, fixtureSeconds, offlineServer)
+		f.setState(from, to, offlineServer, StateMisconduct)
+	}
+}
+
 // doctoredHistories each break exactly one promise.
 var doctoredHistories = []struct {
 	name, expected string
@@ -88,6 +96,13 @@ var doctoredHistories = []struct {
 		f.addEvent(fixtureSeconds+1, Event{Read: &Read{Client: "0", Path: "d/a", Outcome: OutcomeError, IsFinal: true}})
 	}},
 	{"honest server failed for its conduct", PromiseConduct, func(f *fixture) { f.setState(500, 502, 4, StateMisconduct) }},
+	{"cheat never detected", PromiseCheats, addFlooder(0, 0)},
+	{"cheat detected late", PromiseCheats, addFlooder(540, fixtureSeconds)},
+	{"cheat verified again", PromiseCheats, addFlooder(410, fixtureSeconds-17)},
+	{"file-dropping cheat verified again", PromiseCheats, func(f *fixture) {
+		f.addFault(FaultCheat, "drop-files-silent", 400, fixtureSeconds, offlineServer)
+		f.setState(420, 800, offlineServer, StateFailedAudit)
+	}},
 	{"late repair", PromiseRepairStart, delayRepair(158, 119)},
 	{"wrong bytes", PromiseRightBytes, editPayload(40, getRead, func(read *Read) { read.Digest = "00" })},
 	{"shifted range", PromiseRightBytes, editPayload(40, getRead, func(read *Read) {
@@ -176,9 +191,11 @@ func TestPermittedBehaviorIsAccepted(t *testing.T) {
 			delayExclusion(150)(f)
 			f.addFault(FaultPartition, "2", 15, 100, 3)
 		},
-		"holder of a newly admitted operator": editPayload(40, getHolders, func(holders *Holders) { holders.UnlistedOperators, holders.Count = []string{"new"}, 5 }),
-		"old version during a write":          func(f *fixture) { f.addRead(50, "", "d/b", OutcomeOK, 1) },
-		"wrong bytes from a cheat":            editPayload(40, getRead, func(read *Read) { read.Server, read.Digest = cheatServer, "00" }),
+		"holder of a newly admitted operator":     editPayload(40, getHolders, func(holders *Holders) { holders.UnlistedOperators, holders.Count = []string{"new"}, 5 }),
+		"cheat detected within its deadline":      addFlooder(520, fixtureSeconds),
+		"cheat verified in under 3% of the views": addFlooder(410, fixtureSeconds-15),
+		"old version during a write":              func(f *fixture) { f.addRead(50, "", "d/b", OutcomeOK, 1) },
+		"wrong bytes from a cheat":                editPayload(40, getRead, func(read *Read) { read.Server, read.Digest = cheatServer, "00" }),
 		"unacknowledged write takes effect": func(f *fixture) {
 			f.addEvent(400, Event{Write: &Write{Path: "d/a", Version: 2, Size: fixtureSize}})
 			f.addRead(410, "", "d/a", OutcomeOK, 1)

@@ -21,6 +21,7 @@ const (
 	PromiseHolderCredit  = "I2, I3 holder credit"
 	PromiseDurable       = "P3 saved bytes are readable at the end"
 	PromiseConduct       = "I2 no honest server fails for conduct"
+	PromiseCheats        = "I2 cheats stay excluded or unverified"
 	PromiseReadAfterSave = "read after publish"
 	PromiseRetirement    = "no read after retire or replace"
 	PromiseNoOlderEpoch  = "no older epoch"
@@ -33,7 +34,7 @@ const (
 
 var promiseNames = []string{
 	PromiseEvidence, PromiseExclusion, PromiseOffline, PromiseOneRoot, PromiseNoQuorum, PromiseSaved, PromiseDurable, PromiseRepairStart,
-	PromiseRightBytes, PromiseSampling, PromiseConduct, PromiseHolderCredit, PromiseReadAfterSave, PromiseRetirement, PromiseNoOlderEpoch,
+	PromiseRightBytes, PromiseSampling, PromiseCheats, PromiseConduct, PromiseHolderCredit, PromiseReadAfterSave, PromiseRetirement, PromiseNoOlderEpoch,
 	ProgressEpochs, ProgressWrites, ProgressReads, ProgressRepairs, ProgressVerified,
 }
 
