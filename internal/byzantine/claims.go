@@ -3,6 +3,7 @@ package byzantine
 import (
 	"context"
 	"io"
+	"iter"
 	"math"
 	"slices"
 	"sync"
@@ -58,7 +59,7 @@ func skipRepairs(c *cheat) {
 // stalledHoldings accepts repair jobs and never finishes one.
 type stalledHoldings struct{ repairer.Holdings }
 
-func (stalledHoldings) Store(ctx context.Context, _ []content.Object, _ func(content.Object) (io.ReadCloser, error)) error {
+func (stalledHoldings) Store(ctx context.Context, _ iter.Seq[content.Object], _ func(content.Object) (io.ReadCloser, error)) error {
 	<-ctx.Done()
 	return ctx.Err()
 }

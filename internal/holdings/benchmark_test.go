@@ -7,6 +7,7 @@ import (
 	"io"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"testing"
 	"time"
 
@@ -40,7 +41,7 @@ func BenchmarkScale(b *testing.B) {
 			object := content.DescribeBytes(data)
 			h.contents[object.ID], last = data, append(last, object)
 		}
-		requireError(b, h.Store(b.Context(), last, h.openContents), nil)
+		requireError(b, h.Store(b.Context(), slices.Values(last), h.openContents), nil)
 		files := map[string][]byte{}
 		for _, data := range h.contents {
 			files["file/"+hex.EncodeToString(data)] = data
@@ -79,7 +80,7 @@ func BenchmarkHugeObject(b *testing.B) {
 	b.SetBytes(size)
 	b.ReportAllocs()
 	for b.Loop() {
-		requireError(b, h.Store(b.Context(), []content.Object{object}, func(content.Object) (io.ReadCloser, error) {
+		requireError(b, h.Store(b.Context(), slices.Values([]content.Object{object}), func(content.Object) (io.ReadCloser, error) {
 			return io.NopCloser(zeroReader{}), nil
 		}), nil)
 	}

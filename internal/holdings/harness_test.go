@@ -174,7 +174,7 @@ func (h *harness) repair(objects ...content.Object) []content.Object {
 	waitUntil(h.t, "the repair is complete", func() bool {
 		for _, shard := range h.IncompleteShards() {
 			missing, err := h.MissingObjects(shard, 1000)
-			requireError(h.t, errors.Join(err, h.Store(h.t.Context(), missing, h.openContents)), nil)
+			requireError(h.t, errors.Join(err, h.Store(h.t.Context(), slices.Values(missing), h.openContents)), nil)
 			for _, object := range missing {
 				fetched[object] = true
 			}

@@ -57,7 +57,7 @@ func TestUnfetchedAdditionsAreNeverCovered(t *testing.T) {
 		for _, shard := range h.IncompleteShards() {
 			missing, err := h.MissingObjects(shard, count)
 			requireError(t, err, nil)
-			requireError(t, h.Store(t.Context(), missing[min(1, len(missing)):], h.openContents), nil)
+			requireError(t, h.Store(t.Context(), slices.Values(missing[min(1, len(missing)):]), h.openContents), nil)
 			unfetched := slices.DeleteFunc(slices.Clone(absent), h.isStored)
 			requireEqual(t, "covered absent objects", h.countCovered(unfetched...), 0)
 			requireEqual(t, "covered old objects", h.countCovered(old...), len(old))
@@ -81,7 +81,7 @@ func TestObjectStoredDuringAScanIsNotRetracted(t *testing.T) {
 		if path != h.formatPath("objects", absent[1]) {
 			return nil
 		}
-		return h.Store(t.Context(), absent[:1], h.openContents)
+		return h.Store(t.Context(), slices.Values(absent[:1]), h.openContents)
 	})
 	changes := h.Changes()
 	_, err := h.MissingObjects(0, 10)
@@ -115,7 +115,7 @@ func TestRetiredObjectStopsBeingMissing(t *testing.T) {
 func TestStoreKeepsWhatSucceeded(t *testing.T) {
 	h := newHarness(t).start()
 	objects, failure := h.newObjects(3, 100), errors.New("no source")
-	err := h.Store(t.Context(), objects, func(object content.Object) (io.ReadCloser, error) {
+	err := h.Store(t.Context(), slices.Values(objects), func(object content.Object) (io.ReadCloser, error) {
 		switch object {
 		case objects[0]:
 			return nil, failure

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/content"
@@ -72,10 +73,10 @@ func (s *Service) MissingObjects(shard uint32, limit int) ([]content.Object, err
 // Store reads each object from what open returns, checks it, and commits in batches. It goes on
 // past an object that fails, keeps those that succeed, and returns the first error. That wraps
 // [objectstore.ErrFull] if there was no space. Calls may run concurrently.
-func (s *Service) Store(ctx context.Context, objects []content.Object, open func(content.Object) (io.ReadCloser, error)) error {
+func (s *Service) Store(ctx context.Context, objects iter.Seq[content.Object], open func(content.Object) (io.ReadCloser, error)) error {
 	writer := s.newWriter(nil)
 	var firstErr error
-	for _, object := range objects {
+	for object := range objects {
 		err := ctx.Err()
 		if err == nil {
 			err = s.storeObject(writer, object, open)

@@ -119,7 +119,7 @@ func TestFullServerKeepsItsClaimsAndAnswersAudits(t *testing.T) {
 	response, _ := h.post(h.encodeFullUpload(absent...))
 	requireEqual(t, "status", response.Code, http.StatusInsufficientStorage)
 	h.certify(absent...)
-	requireError(t, h.Store(t.Context(), absent, h.openContents), objectstore.ErrFull)
+	requireError(t, h.Store(t.Context(), slices.Values(absent), h.openContents), objectstore.ErrFull)
 	time.Sleep(20 * h.config.Policy.UnavailableDelay)
 	_, err := h.start().ProveChunk(old[0], 0)
 	requireError(t, err, nil)
@@ -132,7 +132,7 @@ func TestFullServerKeepsItsClaimsAndAnswersAudits(t *testing.T) {
 func TestRepairThatExceedsTheQuotaMakesTheServerFull(t *testing.T) {
 	h := newHarness(t)
 	h.config.QuotaBytes = largeSize * 5 / 2
-	requireError(t, h.start().Store(t.Context(), h.newObjects(4, largeSize), h.openContents), objectstore.ErrFull)
+	requireError(t, h.start().Store(t.Context(), slices.Values(h.newObjects(4, largeSize)), h.openContents), objectstore.ErrFull)
 	requireEqual(t, "full", h.IsFull(), true)
 	requireEqual(t, "usedBytes", h.Usage().UsedBytes, 2*objectstore.Footprint(largeSize))
 }
@@ -156,7 +156,7 @@ func TestWritesThatACrashLeftUncountedAreCountedAgain(t *testing.T) {
 	savedBytes := 2 * objectstore.Footprint(100) // The object and its pin.
 	waitUntil(t, "the counters are saved", func() bool { return h.loadSavedUsage() == savedBytes })
 	h.open() // A service that is not running saves no state, as if it crashed first.
-	requireError(t, h.Store(t.Context(), h.newObjects(3, largeSize), h.openContents), nil)
+	requireError(t, h.Store(t.Context(), slices.Values(h.newObjects(3, largeSize)), h.openContents), nil)
 	requireEqual(t, "usedBytes in the saved state", h.loadSavedUsage(), savedBytes)
 	expectedBytes := savedBytes + 3*objectstore.Footprint(largeSize)
 	h.start()

@@ -1,9 +1,11 @@
 package repair
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit"
 )
 
@@ -13,21 +15,57 @@ const minRepairBytesPerSecond = 256 << 10
 // auditLag marks a shard whose claimed holders were not enough audited ones, as of epoch.
 type auditLag = epochObservation
 
-// emergency lasts from when a shard falls to the threshold until it is back at the target.
-type emergency struct {
-	// chosenAt holds when each server was first expected to repair the shard, by index.
-	chosenAt map[int]time.Time
+// Emergency describes the copy of a shard that one server must make at once.
+type Emergency struct {
+	HolderCount int
+	// Position is the number of better-ranked servers that are expected to make a copy too.
+	Position int
+	// AwaitsFirstCopy means that the shard is below the threshold, and has gained no copy since its last loss.
+	AwaitsFirstCopy bool
+	// IsUrgent means that no other server can be relied on for that first copy.
+	IsUrgent bool
+}
+
+// Compare orders the copies that one server must make, the most needed first. Every shard below the
+// threshold gets one new copy before any gets a second, which is what starts each repair in time.
+// After that, a copy counts by the holders that its shard has without it. See journal/repair-order.md.
+func (e Emergency) Compare(other Emergency) int {
+	switch {
+	case e.AwaitsFirstCopy && other.AwaitsFirstCopy:
+		return cmp.Or(cmp.Compare(e.Position, other.Position), cmp.Compare(e.HolderCount, other.HolderCount))
+	case e.AwaitsFirstCopy:
+		return -1
+	case other.AwaitsFirstCopy:
+		return 1
+	}
+	return cmp.Compare(e.HolderCount+e.Position, other.HolderCount+other.Position)
+}
+
+// emergencyState lasts from when a shard falls to the threshold until it is back at the target.
+type emergencyState struct {
+	// repairers holds the servers that are expected to repair the shard, by index.
+	repairers   map[int]chosenRepairer
+	holderCount int
+	// lostAt is when holderCount last fell. hasNewCopy means that a repairer has finished since.
+	lostAt     time.Time
+	hasNewCopy bool
+}
+
+type chosenRepairer struct {
+	chosenAt time.Time
+	// hasClaim is true of a repairer that has finished, and of a holder whose audit is overdue.
+	hasClaim bool
 }
 
 // checkEmergency reports whether this server is one of those that must repair the shard now.
-func (p *Planner) checkEmergency(v *view, window shardWindow) (holderCount int, mustRepair bool) {
+func (p *Planner) checkEmergency(v *view, window shardWindow) (_ Emergency, mustRepair bool) {
 	shard := window.shard
 	if !p.isFilled[shard] || p.isInGracePeriod(shard, v.Now) {
-		return 0, false
+		return Emergency{}, false
 	}
 	state := p.emergencies[shard]
 	if _, isLagging := p.auditLags[shard]; state == nil && !isLagging && v.isAboveThreshold(window) {
-		return 0, false
+		return Emergency{}, false
 	}
 	summary := v.Summarize(shard)
 	var buffer [32]*audit.ServerStatus
@@ -35,14 +73,28 @@ func (p *Planner) checkEmergency(v *view, window shardWindow) (holderCount int, 
 	switch {
 	case summary.FileCount == 0 || len(holders) >= v.target:
 		delete(p.emergencies, shard)
-		return 0, false
+		return Emergency{}, false
 	case state == nil && len(holders) > v.threshold:
-		return 0, false
+		return Emergency{}, false
 	case state == nil:
-		state = &emergency{chosenAt: map[int]time.Time{}}
+		state = &emergencyState{repairers: map[int]chosenRepairer{}, holderCount: v.target}
 		p.emergencies[shard] = state
 	}
-	return len(holders), state.chooseRepairers(v, window, holders, summary)
+	state.recordHolders(v, shard, len(holders))
+	return state.chooseRepairers(v, window, holders, summary)
+}
+
+// recordHolders notes a further loss, and the repairers that have finished.
+func (e *emergencyState) recordHolders(v *view, shard uint32, holderCount int) {
+	if holderCount < e.holderCount {
+		e.lostAt, e.hasNewCopy = v.Now, false
+	}
+	e.holderCount = holderCount
+	for index, repairer := range e.repairers {
+		if !repairer.hasClaim && v.holdsAll(&v.servers[index].Claimed, shard) {
+			e.repairers[index], e.hasNewCopy = chosenRepairer{repairer.chosenAt, true}, true
+		}
+	}
 }
 
 // appendCountedHolders counts a verified server's claim while its audit is on the way, since
@@ -69,40 +121,58 @@ func (p *Planner) appendCountedHolders(buffer []*audit.ServerStatus, v *view, wi
 // chooseRepairers walks down the ranking until holders and repairers reach the target, and
 // reports whether it passed this server. A stalled repairer keeps trying, but it is not
 // counted while the others are too few to lift the shard above the threshold.
-func (e *emergency) chooseRepairers(v *view, window shardWindow, holders []*audit.ServerStatus, summary ShardSummary) (includesSelf bool) {
+func (e *emergencyState) chooseRepairers(v *view, window shardWindow, holders []*audit.ServerStatus, summary ShardSummary) (own Emergency, includesSelf bool) {
 	chosen := holderSet{view: v}
 	for _, holder := range holders {
 		chosen.add(holder)
 	}
-	effectiveCount := len(holders)
+	// isCovered means that a better-ranked repairer reports this shard, or still has time to.
+	effectiveCount, isCovered := len(holders), false
 	for _, index := range window.servers {
 		server := v.servers[index]
 		isSatisfied := chosen.count() >= v.target && effectiveCount > v.threshold
 		if isSatisfied || !isUsable(server) || slices.Contains(holders, server) || !chosen.add(server) {
-			delete(e.chosenAt, server.Index)
+			delete(e.repairers, server.Index)
 			continue
 		}
-		if _, found := e.chosenAt[server.Index]; !found {
-			e.chosenAt[server.Index] = v.Now
+		repairer, found := e.repairers[server.Index]
+		if !found {
+			repairer = chosenRepairer{v.Now, v.holdsAll(&server.Claimed, window.shard)}
+			e.repairers[server.Index] = repairer
 		}
-		if !v.isStalled(server, window.shard, summary, v.Now.Sub(e.chosenAt[server.Index])) {
+		if server == v.self {
+			awaitsFirstCopy := len(holders) < v.threshold && !e.hasNewCopy
+			own, includesSelf = Emergency{len(holders), effectiveCount - len(holders), awaitsFirstCopy, awaitsFirstCopy && !isCovered && len(holders) > 0}, true
+		}
+		if !v.isStalled(server, window.shard, summary, v.Now.Sub(repairer.chosenAt)) {
 			effectiveCount++
+			isCovered = isCovered || v.Now.Sub(e.lostAt) < v.getStartTimeout() ||
+				slices.ContainsFunc(server.Repairs, func(reported attestation.Repair) bool { return reported.Shard == window.shard })
 		}
-		includesSelf = includesSelf || server == v.self
 	}
-	return includesSelf
+	return own, includesSelf
+}
+
+// getStartTimeout returns the time in which a repairer must report that it has started.
+func (v *view) getStartTimeout() time.Duration {
+	return v.policy.RepairStartTimeout + v.getReportDelay()
+}
+
+// getReportDelay returns how long a repair may stay unreported. In a large mesh it waits for the next routine attestation.
+func (v *view) getReportDelay() time.Duration {
+	if v.Snapshot.IsLargeMesh() {
+		return v.policy.AttestationInterval
+	}
+	return 0
 }
 
 // isStalled reports whether server, chosen elapsed ago, did not start or did not finish in
 // time. Work on other shards counts as a start, since a server repairs only a few at a time.
 func (v *view) isStalled(server *audit.ServerStatus, shard uint32, summary ShardSummary, elapsed time.Duration) bool {
-	if v.Snapshot.IsLargeMesh() {
-		elapsed -= v.policy.AttestationInterval // A repair is reported only with the next routine attestation.
-	}
-	if elapsed < v.policy.RepairStartTimeout {
+	if elapsed < v.getStartTimeout() {
 		return false
 	}
 	hasStarted := len(server.Repairs) > 0 || v.holdsAll(&server.Claimed, shard)
 	transferTime := time.Duration(min(summary.ByteCount/minRepairBytesPerSecond, 1<<30)) * time.Second
-	return !hasStarted || elapsed > v.policy.ReceiptGracePeriod+transferTime
+	return !hasStarted || elapsed > v.getReportDelay()+v.policy.ReceiptGracePeriod+transferTime
 }

@@ -40,8 +40,8 @@ type Input struct {
 type Plan struct {
 	// Assigned holds every shard that the server must hold in full, Emergencies included.
 	Assigned attestation.ShardSet
-	// Emergencies maps each shard that the server must pull at once to its holder count.
-	Emergencies map[uint32]int
+	// Emergencies holds each shard that the server must pull at once.
+	Emergencies map[uint32]Emergency
 	// Revision stays the same only while no holder count can have changed.
 	Revision uint64
 }
@@ -66,7 +66,7 @@ type Planner struct {
 	scannedAt time.Time
 
 	auditLags   map[uint32]auditLag
-	emergencies map[uint32]*emergency
+	emergencies map[uint32]*emergencyState
 	surplus     map[uint32]epochObservation
 
 	// plan stays valid while basis does, unless a timer was running when it was made.
@@ -89,7 +89,7 @@ type shardWindow struct {
 func NewPlanner(policy membership.Policy, self signing.PublicKey, startedAt time.Time) *Planner {
 	return &Planner{
 		policy: policy, self: self, startedAt: startedAt,
-		filledAt: map[uint32]time.Time{}, auditLags: map[uint32]auditLag{}, emergencies: map[uint32]*emergency{},
+		filledAt: map[uint32]time.Time{}, auditLags: map[uint32]auditLag{}, emergencies: map[uint32]*emergencyState{},
 	}
 }
 
@@ -101,7 +101,7 @@ func (p *Planner) Plan(input Input) Plan {
 	if !p.basis.update(v, p.lastAddedEpoch, p.isStarting(v.Now)) && !p.hadTimers {
 		return p.plan
 	}
-	plan := Plan{Emergencies: map[uint32]int{}, Revision: p.plan.Revision + 1}
+	plan := Plan{Emergencies: map[uint32]Emergency{}, Revision: p.plan.Revision + 1}
 	if v.self == nil || v.self.State == audit.Excluded || v.self.State == audit.Removed {
 		p.plan = plan
 		return plan
@@ -110,8 +110,8 @@ func (p *Planner) Plan(input Input) Plan {
 	var assigned []uint32
 	for _, window := range p.windows {
 		isAssigned := v.isAssigned(window)
-		if holderCount, mustRepair := p.checkEmergency(v, window); mustRepair {
-			plan.Emergencies[window.shard], isAssigned = holderCount, true
+		if emergency, mustRepair := p.checkEmergency(v, window); mustRepair {
+			plan.Emergencies[window.shard], isAssigned = emergency, true
 		}
 		if isAssigned {
 			assigned = append(assigned, window.shard)
@@ -181,7 +181,7 @@ func (p *Planner) updateWindows(v *view) (isPostponed bool) {
 			p.windows = append(p.windows, shardWindow{shard, servers})
 		}
 	}
-	maps.DeleteFunc(p.emergencies, func(shard uint32, _ *emergency) bool { return !p.hasWindow(shard) })
+	maps.DeleteFunc(p.emergencies, func(shard uint32, _ *emergencyState) bool { return !p.hasWindow(shard) })
 	maps.DeleteFunc(p.auditLags, func(shard uint32, _ auditLag) bool { return !p.hasWindow(shard) })
 	return false
 }

@@ -50,7 +50,7 @@ func TestRepairStartsAtTheThresholdAndEndsAtTheTarget(t *testing.T) {
 	s.fail(1, 2, 5, 8)
 	s.advance(0)
 	s.requireRepairers(t, 7, 9, 10)
-	if actual := s.plans[s.ranked[7].Index].Emergencies[testShard]; actual != 4 {
+	if actual := s.plans[s.ranked[7].Index].Emergencies[testShard].HolderCount; actual != 4 {
 		t.Errorf("holder count = %d, expected 4", actual)
 	}
 	s.claim(7)

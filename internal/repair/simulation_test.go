@@ -87,7 +87,7 @@ func (s *simulation) run(duration, stepDuration time.Duration, beforeStep func()
 			}
 			plan := planner.Plan(Input{Now: s.now, Snapshot: s.snapshots[index%len(s.snapshots)], Epoch: 1, Summarize: summarizeEqualShard})
 			missing := slices.Collect(plan.Assigned.Subtract(s.held[index]).All())
-			slices.SortStableFunc(missing, func(a, b uint32) int { return plan.Emergencies[a] - plan.Emergencies[b] })
+			slices.SortStableFunc(missing, func(a, b uint32) int { return plan.Emergencies[a].Compare(plan.Emergencies[b]) })
 			missing = slices.DeleteFunc(missing, func(shard uint32) bool { return s.countCopies(shard) == 0 })
 			missing = missing[:min(len(missing), copiesPerStep)]
 			s.held[index], s.isBusy[index], s.copyCount = s.held[index].With(missing...), len(missing) > 0, s.copyCount+len(missing)

@@ -125,19 +125,27 @@ func (f *fixture) Read(ctx context.Context, request download.Request, output io.
 	return download.Result{ByteCount: int64(byteCount)}, err
 }
 
-// publish certifies count small files and the extra ones, without uploading them.
-func (f *fixture) publish(count int, extra ...[]byte) (objects []content.Object) {
-	epoch, files := f.ledger.Current().Header.Epoch, map[string][]byte{}
+// describe gives the sources the extra files and count small ones, and returns them in that order.
+func (f *fixture) describe(count int, extra ...[]byte) (objects []content.Object) {
 	for index := range count {
-		extra = append(extra, fmt.Appendf(nil, "file %d after epoch %d", index, epoch))
+		extra = append(extra, fmt.Appendf(nil, "file %d after epoch %d", index, f.ledger.Current().Header.Epoch))
 	}
-	for index, data := range extra {
+	for _, data := range extra {
 		object, err := content.Describe(bytes.NewReader(data))
 		if err != nil {
 			f.t.Fatal(err)
 		}
-		files[fmt.Sprint(epoch, "/", index)], objects = data, append(objects, object)
+		objects = append(objects, object)
 		f.edit(func() { f.contents[object.ID] = data })
+	}
+	return objects
+}
+
+// publish certifies the files of describe, without uploading them.
+func (f *fixture) publish(count int, extra ...[]byte) []content.Object {
+	objects, files := f.describe(count, extra...), map[string][]byte{}
+	for index, object := range objects {
+		f.edit(func() { files[fmt.Sprint(f.ledger.Current().Header.Epoch, "/", index)] = f.contents[object.ID] })
 	}
 	f.ledger.Publish(files)
 	return objects

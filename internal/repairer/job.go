@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
-	"errors"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -30,24 +29,26 @@ func (s *Service) runJobs(ctx context.Context) {
 		case <-s.queue.ready:
 		}
 		for ctx.Err() == nil {
-			j := s.queue.take(s.config.Policy.ConcurrentRepairCount)
+			j := s.queue.take()
 			if j == nil {
 				break
 			}
-			s.queue.finish(j, s.runJob(ctx, j))
+			failed, isInterrupted := s.runJob(ctx, j)
+			s.queue.finish(j, failed, isInterrupted)
 		}
 	}
 }
 
-// runJob pulls what the shards of j lack, and returns those that are still incomplete.
-func (s *Service) runJob(ctx context.Context, j *job) (failed map[uint32]bool) {
+// runJob pulls what the shards of j lack, and returns those with a failed fetch. If it was
+// interrupted, the other shards may be incomplete too.
+func (s *Service) runJob(ctx context.Context, j *job) (failed map[uint32]bool, isInterrupted bool) {
 	// The scans that follow are at this epoch or a later one, so they cover it.
 	epoch := s.config.Holdings.Inventory().Epoch
 	objects, failed := s.listMissing(j)
 	snapshot := s.config.Snapshot()
 	startedAt, startUnixMilli := time.Now(), snapshot.Time.UnixMilli()
 	var firstErr error
-	for remaining := objects; len(remaining) > 0 && ctx.Err() == nil; {
+	for remaining := objects; len(remaining) > 0 && ctx.Err() == nil && !isInterrupted; {
 		progress := s.measureProgress(remaining)
 		progress.StartUnixMilli = startUnixMilli
 		isRetry := slices.ContainsFunc(j.tasks, func(t task) bool { return t.shard == progress.Shard && t.failureCount > 0 })
@@ -55,25 +56,24 @@ func (s *Service) runJob(ctx context.Context, j *job) (failed map[uint32]bool) {
 			progress.Cursor, progress.Epoch = binary.BigEndian.Uint64(remaining[0].ID[:]), epoch
 		}
 		s.queue.setProgress(j, progress)
-		if len(remaining) == len(objects) && j.tasks[0].priority != routinePriority {
+		if len(remaining) == len(objects) && j.tasks[0].isEmergency {
 			wakeup.Signal(s.changes)
 		}
 		step := remaining[:countStep(remaining)]
 		remaining = remaining[len(step):]
-		err := s.pullObjects(ctx, step, failed)
-		if firstErr = cmp.Or(firstErr, err); errors.Is(err, errAbandoned) {
-			break
-		}
+		var err error
+		isInterrupted, err = s.pullObjects(ctx, j, step, failed)
+		firstErr = cmp.Or(firstErr, err)
 	}
 	switch {
 	case ctx.Err() != nil || len(objects) == 0:
 	case firstErr != nil:
 		s.metrics.failedShards.Add(float64(len(failed)))
 		s.config.Logger.Warn("repair incomplete, will retry", "shard_count", len(failed), "error", firstErr)
-	default:
+	case !isInterrupted:
 		s.config.Logger.Debug("repair finished", "object_count", len(objects), "elapsed", time.Since(startedAt))
 	}
-	return failed
+	return failed, isInterrupted
 }
 
 // listMissing returns the objects that the shards of j lack, shard by shard, and logs the start.
@@ -101,8 +101,8 @@ func (s *Service) listMissing(j *job) (objects []content.Object, failed map[uint
 	if len(started) > 0 {
 		first := started[0]
 		attributes := []any{"kind", first.getKind(), "shard", first.shard, "shard_count", len(started), "object_count", len(objects)}
-		if first.priority != routinePriority {
-			attributes = append(attributes, "holder_count", first.priority)
+		if first.isEmergency {
+			attributes = append(attributes, "holder_count", first.HolderCount, "urgent", first.IsUrgent)
 		}
 		s.config.Logger.Info("repair started", attributes...)
 	}
@@ -110,10 +110,10 @@ func (s *Service) listMissing(j *job) (objects []content.Object, failed map[uint
 }
 
 func (t task) getKind() string {
-	if t.priority == routinePriority {
-		return kindRoutine
+	if t.isEmergency {
+		return kindEmergency
 	}
-	return kindEmergency
+	return kindRoutine
 }
 
 // measureProgress describes the shard of remaining[0].

@@ -10,6 +10,8 @@ import (
 
 const (
 	minFetchWindow, maxFetchWindow = 2, 64
+	// atRiskFetchWindow is the least window for a shard below the repair threshold, which reads must not delay.
+	atRiskFetchWindow = 32
 	// maxCPUPressure is the share of time in which some task of the machine may wait for a CPU.
 	maxCPUPressure = 0.4
 	// pressureInterval is the least time between two changes of the window.
@@ -46,10 +48,10 @@ func newPacer(readWaitTime func() time.Duration) *pacer {
 	return &pacer{readWaitTime: readWaitTime, window: maxFetchWindow, changed: make(chan struct{}), waitTime: readWaitTime(), sampleTime: time.Now()}
 }
 
-// acquireSlot waits until the window has room. The caller calls release when its fetch ends.
-func (p *pacer) acquireSlot(ctx context.Context) (release func(), err error) {
+// acquireSlot waits until the window, or minWindow if that is larger, has room. The caller calls release when its fetch ends.
+func (p *pacer) acquireSlot(ctx context.Context, minWindow int) (release func(), err error) {
 	p.mutex.Lock()
-	for p.adjustWindowLocked(); p.runningCount >= p.window; {
+	for p.adjustWindowLocked(); p.runningCount >= max(p.window, minWindow); {
 		changed := p.changed
 		p.mutex.Unlock()
 		select {

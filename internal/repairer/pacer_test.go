@@ -17,7 +17,7 @@ func TestFetchWindowFollowsCPUPressure(t *testing.T) {
 			for range 30 {
 				time.Sleep(pressureInterval)
 				waitTime += time.Duration(phase.pressure * float64(pressureInterval))
-				release, err := p.acquireSlot(t.Context())
+				release, err := p.acquireSlot(t.Context(), 0)
 				if err != nil {
 					t.Fatal(err)
 				}
@@ -34,7 +34,7 @@ func TestStalledFetchesFreeTheirSlots(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		p, startTime := newPacer(func() time.Duration { return 0 }), time.Now()
 		for range maxFetchWindow + 1 {
-			release, err := p.acquireSlot(t.Context())
+			release, err := p.acquireSlot(t.Context(), 0)
 			if err != nil {
 				t.Fatal(err)
 			}

@@ -12,146 +12,208 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/download"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/placement"
 )
 
 const (
-	// The storage reads one object at a time, so a job fetches small objects ahead of it:
-	// at most prefetchCount of them, in at most prefetchBytes. Larger objects are streamed.
+	// The storage reads one object at a time, so a job fetches small objects ahead of it, in at
+	// most prefetchBytes. Larger objects are streamed. The downloader reports the progress of one segment only.
 	prefetchBytes      = 4 << 20
-	prefetchCount      = 16
-	maxPrefetchedBytes = prefetchBytes / 2
+	maxPrefetchedBytes = download.SegmentSize
+	// doubtfulPrefetchCount bounds the concurrent fetches of a job whose sources are likely to be unreachable.
+	doubtfulPrefetchCount = 16
 	// maxShardFailureCount is the number of failed objects after which a step skips their shard.
-	maxShardFailureCount = 2 * prefetchCount
+	maxShardFailureCount = 32
 	// maxFailedSearchCount bounds the objects for which a step asks every server in vain.
 	maxFailedSearchCount = 2
-	// maxSourcesPerOperator bounds the unverified claimants that one operator makes a job try.
-	maxSourcesPerOperator = 3
+	// maxTimeoutDoublings bounds how often retries double the stall timeout.
+	maxTimeoutDoublings = 3
 )
 
-var (
-	errShardSkipped = errors.New("too many objects of the shard were unavailable")
-	errAbandoned    = errors.New("the sources of an object timed out")
-)
-
-// puller fetches the objects of one call of [Holdings.Store].
+// puller fetches the objects of one call of [Holdings.Store]. It stores small objects in the order
+// in which they arrive, so a shard whose sources do not answer delays no other.
 type puller struct {
-	service    *Service
-	ctx        context.Context
-	goroutines sync.WaitGroup
-	window     *semaphore.Weighted
-	// prefetches holds the result of each small object.
-	prefetches map[content.ID]chan prefetch
+	service *Service
+	job     *job
+	// prefetchCtx also ends when all running prefetches have stalled for timeout.
+	ctx, prefetchCtx context.Context
+	timeout          time.Duration
+	stalls           *stallTimer
+	goroutines       sync.WaitGroup
+	window           *semaphore.Weighted
+	prefetches       chan prefetch
+	// current is the small object that Store is about to open.
+	current prefetch
+
+	// isInterrupted means that some object was not tried, although its shard had no failure.
+	isInterrupted     atomic.Bool
+	failedSearchCount atomic.Int32
 
 	mutex         sync.Mutex
 	failureCounts map[uint32]int
 	sources       map[uint32][]source
-	// isAbandoned is set when a fetch has failed slowly. The job then starts no further fetch, so
-	// that the queue can separate the shards whose sources are cut off from the others.
-	isAbandoned bool
-
-	failedSearchCount atomic.Int32
 }
 
 type prefetch struct {
-	data []byte
-	err  error
+	object content.Object
+	data   []byte
+	err    error
 }
 
-// source is a server that may have files of a shard.
-type source struct {
-	server     *audit.ServerStatus
-	isClaimant bool
-}
-
-// pullObjects stores objects, and marks in failed the shards of those that it could not store.
-// After [errAbandoned], it marks only those with a failed fetch.
-func (s *Service) pullObjects(ctx context.Context, objects []content.Object, failed map[uint32]bool) error {
+// pullObjects stores objects, which are grouped by shard, and marks in failed the shards of those that it
+// could not store. If it is interrupted by a stall or an urgent job, it marks only those with a failed fetch.
+func (s *Service) pullObjects(ctx context.Context, j *job, objects []content.Object, failed map[uint32]bool) (isInterrupted bool, err error) {
 	pullCtx, cancel := context.WithCancel(ctx)
+	prefetchCtx, cancelPrefetches := context.WithCancel(pullCtx)
 	p := &puller{
-		service: s, ctx: pullCtx, window: semaphore.NewWeighted(prefetchBytes),
-		prefetches: map[content.ID]chan prefetch{}, failureCounts: map[uint32]int{}, sources: map[uint32][]source{},
+		service: s, job: j, ctx: pullCtx, prefetchCtx: prefetchCtx,
+		timeout: s.config.Policy.RepairStartTimeout / 3 << min(j.tasks[0].failureCount, maxTimeoutDoublings),
+		window:  semaphore.NewWeighted(prefetchBytes), prefetches: make(chan prefetch, len(objects)),
+		failureCounts: map[uint32]int{}, sources: map[uint32][]source{},
 	}
-	for _, object := range objects {
-		if object.Size <= maxPrefetchedBytes {
-			p.prefetches[object.ID] = make(chan prefetch, 1)
-		}
-	}
-	p.goroutines.Go(func() { p.prefetchObjects(objects) })
-	err := s.config.Holdings.Store(ctx, objects, p.open)
+	p.stalls = newStallTimer(p.timeout, cancelPrefetches)
+	p.goroutines.Go(func() { p.prefetchObjects(slices.DeleteFunc(slices.Clone(objects), isLarge)) })
+	err = s.config.Holdings.Store(ctx, func(yield func(content.Object) bool) { p.yieldObjects(objects, yield) }, p.open)
 	cancel()
 	p.goroutines.Wait()
-	if p.isAbandoned {
-		for shard := range p.failureCounts {
-			failed[shard] = true
-		}
-		return errors.Join(errAbandoned, err)
+	for shard := range p.failureCounts {
+		failed[shard] = true
 	}
-	if err != nil {
-		// Store does not say which objects failed, so every shard is checked.
-		checked := map[uint32]bool{}
-		for _, object := range objects {
-			if shard := s.getShard(object); !checked[shard] && !failed[shard] {
-				missing, scanErr := s.config.Holdings.MissingObjects(shard, 1)
-				if checked[shard] = true; scanErr != nil || len(missing) > 0 {
-					failed[shard] = true
-				}
+	if err == nil || p.isInterrupted.Load() && len(p.failureCounts) > 0 {
+		return p.isInterrupted.Load(), err
+	}
+	// Store does not say which objects it refused, so every shard is checked.
+	checked := map[uint32]bool{}
+	for _, object := range objects {
+		if shard := s.getShard(object); !checked[shard] && !failed[shard] {
+			missing, scanErr := s.config.Holdings.MissingObjects(shard, 1)
+			if checked[shard] = true; scanErr != nil || len(missing) > 0 {
+				failed[shard] = true
 			}
 		}
 	}
-	return err
+	return p.isInterrupted.Load(), err
 }
 
-func countWindowBytes(object content.Object) int64 {
-	return max(object.Size, prefetchBytes/prefetchCount)
+func isLarge(object content.Object) bool { return object.Size > maxPrefetchedBytes }
+
+func (p *puller) isRetry() bool { return p.job.tasks[0].failureCount > 0 }
+
+func (p *puller) getFailureCount(object content.Object) int {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.failureCounts[p.service.getShard(object)]
 }
 
-func (p *puller) prefetchObjects(objects []content.Object) {
+// yieldObjects yields each small object when its fetch has ended, and then the large ones.
+func (p *puller) yieldObjects(objects []content.Object, yield func(content.Object) bool) {
+	for p.current = range p.prefetches {
+		isContinued := yield(p.current.object)
+		if p.window.Release(p.countWindowBytes(p.current.object)); !isContinued {
+			return
+		}
+	}
 	for _, object := range objects {
-		result := p.prefetches[object.ID]
-		if result == nil {
+		// A retry tries the large objects too, since a small one may be lost for good.
+		if !isLarge(object) || p.getFailureCount(object) > 0 && !p.isRetry() {
 			continue
 		}
-		if p.window.Acquire(p.ctx, countWindowBytes(object)) != nil {
+		startedAt, failureCount := time.Now(), p.getFailureCount(object)
+		if p.service.queue.mustYield(p.job) || !yield(object) || p.getFailureCount(object) > failureCount && time.Since(startedAt) > p.timeout {
+			p.isInterrupted.Store(true)
 			return
 		}
-		releaseSlot, err := p.service.pacer.acquireSlot(p.ctx)
-		if err != nil {
-			return
-		}
-		p.goroutines.Go(func() {
-			defer releaseSlot()
-			buffer := bytes.NewBuffer(make([]byte, 0, object.Size))
-			err := p.fetch(object, buffer)
-			result <- prefetch{buffer.Bytes(), err}
-		})
 	}
 }
 
-// open must be called once for each object, in order, until the caller stops.
+// open must be called for the object that was yielded last.
 func (p *puller) open(object content.Object) (io.ReadCloser, error) {
-	result := p.prefetches[object.ID]
-	if result == nil {
-		reader, writer := io.Pipe()
-		p.goroutines.Go(func() { writer.CloseWithError(p.fetch(object, writer)) })
-		return reader, nil
+	if !isLarge(object) {
+		return io.NopCloser(bytes.NewReader(p.current.data)), p.current.err
 	}
-	select {
-	case fetched := <-result:
-		p.window.Release(countWindowBytes(object))
-		if fetched.err != nil {
-			return nil, fetched.err
+	reader, writer := io.Pipe()
+	p.goroutines.Go(func() { writer.CloseWithError(p.fetch(p.ctx, object, writer)) })
+	return reader, nil
+}
+
+func (p *puller) countWindowBytes(object content.Object) int64 {
+	if p.job.tasks[0].isDoubtful() {
+		return max(object.Size, prefetchBytes/doubtfulPrefetchCount)
+	}
+	return max(object.Size, prefetchBytes/maxJobShardCount)
+}
+
+// prefetchObjects fetches the first object of each shard, and the shard's others when that fetch has
+// ended. A shard whose sources do not answer therefore occupies one fetch.
+func (p *puller) prefetchObjects(objects []content.Object) {
+	var fetches sync.WaitGroup
+	defer func() {
+		fetches.Wait()
+		close(p.prefetches)
+	}()
+	remainders, shardCount := make(chan []content.Object, len(objects)), 0
+	for ; len(objects) > 0; shardCount++ {
+		count := 1
+		for count < len(objects) && p.service.getShard(objects[count]) == p.service.getShard(objects[0]) {
+			count++
 		}
-		return io.NopCloser(bytes.NewReader(fetched.data)), nil
-	case <-p.ctx.Done():
-		return nil, p.ctx.Err()
+		remainder := objects[1:count]
+		if !p.startPrefetch(&fetches, objects[0], func() { remainders <- remainder }) {
+			return
+		}
+		objects = objects[count:]
+	}
+	for range shardCount {
+		for _, object := range <-remainders {
+			if p.getFailureCount(object) >= maxShardFailureCount {
+				break
+			}
+			if !p.startPrefetch(&fetches, object, func() {}) {
+				return
+			}
+		}
 	}
 }
 
-func (p *puller) fetch(object content.Object, output io.Writer) error {
+// startPrefetch returns false, and starts nothing, if the job must end.
+func (p *puller) startPrefetch(fetches *sync.WaitGroup, object content.Object, onEnd func()) bool {
+	releaseSlot, err := p.acquireSlot(object)
+	if err != nil {
+		p.isInterrupted.Store(true)
+		return false
+	}
+	p.stalls.recordActivity(1)
+	fetches.Go(func() {
+		buffer := bytes.NewBuffer(make([]byte, 0, object.Size))
+		err := p.fetch(p.prefetchCtx, object, watchedWriter{buffer, p.stalls})
+		p.stalls.recordActivity(-1)
+		releaseSlot()
+		p.prefetches <- prefetch{object, buffer.Bytes(), err}
+		onEnd()
+	})
+	return true
+}
+
+var errYielded = errors.New("an urgent job needs the worker")
+
+func (p *puller) acquireSlot(object content.Object) (release func(), err error) {
+	if p.service.queue.mustYield(p.job) {
+		return nil, errYielded
+	}
+	if err := p.window.Acquire(p.prefetchCtx, p.countWindowBytes(object)); err != nil {
+		return nil, err
+	}
+	minWindow := 0
+	if first := p.job.tasks[0]; first.HolderCount > 0 && first.HolderCount < p.service.config.Policy.RepairThreshold {
+		minWindow = atRiskFetchWindow
+	}
+	return p.service.pacer.acquireSlot(p.prefetchCtx, minWindow)
+}
+
+// fetch reads object from the sources of its shard until ctx ends. If they deliver nothing, it searches
+// the other servers, at once if the sources refused, and on a retry if they timed out.
+func (p *puller) fetch(ctx context.Context, object content.Object, output io.Writer) error {
 	if object.Size == 0 {
 		return nil
 	}
@@ -160,84 +222,37 @@ func (p *puller) fetch(object content.Object, output io.Writer) error {
 	if p.sources[shard] == nil {
 		p.sources[shard] = s.listSources(shard)
 	}
-	sources, failureCount, isAbandoned := p.sources[shard], p.failureCounts[shard], p.isAbandoned
+	sources := p.sources[shard]
 	p.mutex.Unlock()
-	if isAbandoned {
-		return errAbandoned
-	}
-	if failureCount >= maxShardFailureCount {
-		return errShardSkipped
-	}
-	mirrors := make([]download.Mirror, len(sources))
-	for index, source := range sources {
-		server := source.server
-		isPreferred := source.isClaimant && server.State == audit.Verified && !server.Claimed.IsMissing(object.ID)
-		mirrors[index] = download.Mirror{ID: server.Key, Operator: server.OperatorIndex, URL: server.PublicURL, Verified: isPreferred}
-	}
-	startedAt := time.Now()
-	result, err := s.config.Downloader.Read(p.ctx, download.Request{Object: object, Mirrors: mirrors}, output)
-	isSlow := time.Since(startedAt) > s.config.Policy.RepairStartTimeout/3
-	if err != nil && result.ByteCount == 0 && !isSlow {
-		result, err = p.searchOtherServers(object, mirrors, output, err)
+	request, startedAt := download.Request{Object: object, Mirrors: listMirrors(sources, object)}, time.Now()
+	result, err := s.config.Downloader.Read(ctx, request, output)
+	isTimeout := ctx.Err() != nil || time.Since(startedAt) > p.timeout
+	if err != nil && result.ByteCount == 0 && (!isTimeout || p.isRetry()) {
+		if request.Mirrors = p.search(object, request.Mirrors); request.Mirrors != nil {
+			result, err = s.config.Downloader.Read(p.ctx, request, output)
+		}
 	}
 	s.metrics.fetchedBytes.Add(float64(result.ByteCount))
 	if err != nil {
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
-		p.failureCounts[shard]++
-		p.isAbandoned = p.isAbandoned || isSlow
+		if p.failureCounts[shard]++; isTimeout {
+			p.failureCounts[shard] += maxShardFailureCount
+		}
 		return err
 	}
 	s.metrics.fetchedObjects.Inc()
 	return nil
 }
 
-// searchOtherServers asks every verified server that is not in tried, after those failed with
-// cause. A publisher that reached few servers may have got its receipts from any of them.
-func (p *puller) searchOtherServers(object content.Object, tried []download.Mirror, output io.Writer, cause error) (download.Result, error) {
-	// The count includes running searches, so that files which nobody has cost few requests.
+// search counts running searches as failed, so that files which nobody has cost few requests.
+func (p *puller) search(object content.Object, tried []download.Mirror) (found []download.Mirror) {
 	if p.failedSearchCount.Add(1) > maxFailedSearchCount {
 		p.failedSearchCount.Add(-1)
-		return download.Result{}, cause
+		return nil
 	}
-	var mirrors []download.Mirror
-	for _, server := range p.service.config.Snapshot().Servers {
-		isTried := slices.ContainsFunc(tried, func(mirror download.Mirror) bool { return mirror.ID == server.Key })
-		if server.State == audit.Verified && server.Key != p.service.config.Server && !isTried {
-			mirrors = append(mirrors, download.Mirror{ID: server.Key, Operator: server.OperatorIndex, URL: server.PublicURL})
-		}
+	if found = p.service.searchOtherServers(p.ctx, object, tried, p.timeout); found != nil {
+		p.failedSearchCount.Add(-1)
 	}
-	if len(mirrors) == 0 {
-		return download.Result{}, cause
-	}
-	result, err := p.service.config.Downloader.Read(p.ctx, download.Request{Object: object, Mirrors: mirrors}, output)
-	if err != nil {
-		return result, cause
-	}
-	p.failedSearchCount.Add(-1)
-	return result, nil
-}
-
-// listSources returns every other server that claims shard, verified or not, and the ranked
-// servers that do not: they may hold uploads or a copy that they have retracted.
-func (s *Service) listSources(shard uint32) []source {
-	snapshot := s.config.Snapshot()
-	sources := []source{}
-	add := func(server *audit.ServerStatus, isClaimant bool) {
-		if server.Key != s.config.Server && server.PublicURL != "" && server.State != audit.Excluded {
-			sources = append(sources, source{server, isClaimant})
-		}
-	}
-	claimCounts := map[int]int{}
-	for _, server := range snapshot.ShardClaimants(shard) {
-		if claimCounts[server.OperatorIndex]++; server.State == audit.Verified || claimCounts[server.OperatorIndex] <= maxSourcesPerOperator {
-			add(server, true)
-		}
-	}
-	for _, index := range placement.New(snapshot.Members, s.config.Policy.ShardBits).RankFirst(shard, s.config.Policy.RankedHolderCount) {
-		if server := snapshot.Servers[index]; !server.Claimed.Shards.Contains(shard) {
-			add(server, false)
-		}
-	}
-	return sources
+	return found
 }

@@ -2,7 +2,7 @@ package repairer
 
 import (
 	"cmp"
-	"math"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -21,15 +21,14 @@ const (
 	maxJobBytes       = 16 << 20
 	// maxRetryPolls bounds the backoff of a shard whose files cannot be fetched.
 	maxRetryPolls = 16
-	// routinePriority sorts after every holder count.
-	routinePriority = math.MaxInt
 )
 
 // task is an incomplete shard.
 type task struct {
 	shard uint32
-	// priority is the holder count in an emergency, and otherwise routinePriority.
-	priority int
+	// Emergency is zero unless isEmergency.
+	repair.Emergency
+	isEmergency bool
 	// order is random, so that the repairers of a shard do not all read it at the same time.
 	order               uint32
 	queuedAt, notBefore time.Time
@@ -38,36 +37,53 @@ type task struct {
 }
 
 // isDoubtful reports whether the shard may have no reachable source. Each fetch then waits for timeouts.
-func (t *task) isDoubtful() bool { return t.priority == 0 || t.failureCount > 0 }
+func (t *task) isDoubtful() bool { return t.isEmergency && t.HolderCount == 0 || t.failureCount > 0 }
 
-// job is a group of shards that one worker pulls.
+// compareNeed puts the more needed copy first.
+func (t *task) compareNeed(other *task) int {
+	switch {
+	case t.isEmergency == other.isEmergency:
+		return t.Compare(other.Emergency)
+	case t.isEmergency:
+		return -1
+	}
+	return 1
+}
+
+// job is a group of shards that one worker pulls. Either all of its tasks are urgent or none is, and likewise doubtful.
 type job struct {
 	tasks []task
 	// progress describes the shard that is being stored. queue.mutex guards it.
 	progress attestation.Repair
 }
 
-// queue orders the incomplete shards.
+func (j *job) isUrgent() bool { return j.tasks[0].IsUrgent }
+
+// backlog holds due tasks that are not running, the most needed first.
+type backlog struct{ waiting, doubtful []*task }
+
+// queue orders the incomplete shards. It runs maxJobCount jobs, but an urgent job waits only for
+// other urgent ones: the others yield to it.
 type queue struct {
+	maxJobCount  int
 	pollInterval time.Duration
 	summarize    func(uint32) repair.ShardSummary
-	// ready has a value when waiting may hold a task.
+	// ready has a value when a backlog may hold a task.
 	ready chan struct{}
 
-	mutex sync.Mutex
-	tasks map[uint32]*task
-	// waiting and doubtful hold the due tasks that are not running, most urgent first.
-	waiting, doubtful []*task
-	jobs              []*job
+	mutex            sync.Mutex
+	tasks            map[uint32]*task
+	urgent, ordinary backlog
+	jobs             []*job
 }
 
-func newQueue(pollInterval time.Duration, summarize func(uint32) repair.ShardSummary) *queue {
-	return &queue{pollInterval: pollInterval, summarize: summarize, ready: make(chan struct{}, 1)}
+func newQueue(maxJobCount int, pollInterval time.Duration, summarize func(uint32) repair.ShardSummary) *queue {
+	return &queue{maxJobCount: maxJobCount, pollInterval: pollInterval, summarize: summarize, ready: make(chan struct{}, 1)}
 }
 
 // update replaces the set of incomplete shards. A routine task waits for one poll, since the
 // publisher's upload of a new file may still be arriving.
-func (q *queue) update(incomplete []uint32, emergencies map[uint32]int) {
+func (q *queue) update(incomplete []uint32, emergencies map[uint32]repair.Emergency) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if len(incomplete)+len(q.tasks) == 0 {
@@ -75,69 +91,70 @@ func (q *queue) update(incomplete []uint32, emergencies map[uint32]int) {
 	}
 	now, tasks := time.Now(), make(map[uint32]*task, len(incomplete))
 	for _, shard := range incomplete {
-		holderCount, isEmergency := emergencies[shard]
+		emergency, isEmergency := emergencies[shard]
 		t := q.tasks[shard]
 		if t == nil {
 			t = &task{shard: shard, order: rand.Uint32(), queuedAt: now}
 			if !isEmergency {
 				t.notBefore = now.Add(q.pollInterval / 2)
 			}
+		} else if t.isEmergency && emergency.HolderCount > t.HolderCount {
+			t.failureCount, t.notBefore = 0, now // The new holder has not failed.
 		}
-		if t.priority, tasks[shard] = routinePriority, t; isEmergency {
-			t.priority = holderCount
-		}
+		t.Emergency, t.isEmergency, tasks[shard] = emergency, isEmergency, t
 	}
 	for shard, t := range q.tasks {
 		if t.isRunning {
 			tasks[shard] = t
 		}
 	}
-	q.tasks, q.waiting, q.doubtful = tasks, nil, nil
-	for _, t := range tasks {
-		switch {
-		case t.isRunning || t.notBefore.After(now):
-		case t.isDoubtful():
-			q.doubtful = append(q.doubtful, t)
-		default:
-			q.waiting = append(q.waiting, t)
+	q.tasks, q.urgent, q.ordinary = tasks, backlog{}, backlog{}
+	due := slices.DeleteFunc(slices.Collect(maps.Values(tasks)), func(t *task) bool { return t.isRunning || t.notBefore.After(now) })
+	slices.SortFunc(due, func(a, b *task) int {
+		return cmp.Or(cmp.Compare(a.failureCount, b.failureCount), a.compareNeed(b), cmp.Compare(a.order, b.order))
+	})
+	for _, t := range due {
+		b := &q.ordinary
+		if t.IsUrgent {
+			b = &q.urgent
+		}
+		if t.isDoubtful() {
+			b.doubtful = append(b.doubtful, t)
+		} else {
+			b.waiting = append(b.waiting, t)
 		}
 	}
-	compareTasks := func(a, b *task) int {
-		return cmp.Or(cmp.Compare(a.failureCount, b.failureCount), cmp.Compare(a.priority, b.priority), cmp.Compare(a.order, b.order))
-	}
-	slices.SortFunc(q.waiting, compareTasks)
-	slices.SortFunc(q.doubtful, compareTasks)
-	q.signalLocked()
+	wakeup.Signal(q.ready)
 }
 
-func (q *queue) signalLocked() {
-	if len(q.waiting)+len(q.doubtful) > 0 {
-		wakeup.Signal(q.ready)
-	}
-}
-
-// selectList returns the list that the next job comes from, and the number of workers that may share
-// it. Doubtful tasks have jobs of their own on at most half of the workers, so they never block the others.
-func (q *queue) selectList(workerCount int) (_ *[]*task, freeCount int) {
-	freeCount = max(1, workerCount/2)
-	for _, j := range q.jobs {
+// selectList returns the list that the next job comes from, and the number of workers that may share it,
+// given the running jobs. Doubtful tasks have jobs of their own on at most half of the workers.
+func (b *backlog) selectList(running []*job, workerCount int) (_ *[]*task, freeCount int) {
+	freeCount = workerCount - len(running)
+	doubtfulFreeCount := max(1, workerCount/2)
+	for _, j := range running {
 		if j.tasks[0].isDoubtful() {
-			freeCount--
+			doubtfulFreeCount--
 		}
 	}
-	if len(q.doubtful) > 0 && freeCount > 0 && (len(q.waiting) == 0 || workerCount > 1 && q.doubtful[0].priority <= q.waiting[0].priority) {
-		return &q.doubtful, freeCount
+	switch {
+	case len(b.doubtful) > 0 && doubtfulFreeCount > 0 && (len(b.waiting) == 0 || workerCount > 1 && b.doubtful[0].compareNeed(b.waiting[0]) <= 0):
+		return &b.doubtful, min(freeCount, doubtfulFreeCount)
+	case len(b.waiting) > 0:
+		return &b.waiting, freeCount
 	}
-	return &q.waiting, max(1, workerCount-len(q.jobs))
+	return nil, 0
 }
 
-// take returns the next job, or nil. It leaves a share of the waiting tasks for each of the
-// other workerCount-1 workers.
-func (q *queue) take(workerCount int) *job {
+// take returns the next job, or nil. It leaves a share of the tasks for each other free worker.
+func (q *queue) take() *job {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	list, freeCount := q.selectList(workerCount)
-	if len(*list) == 0 {
+	list, freeCount := q.urgent.selectList(slices.DeleteFunc(slices.Clone(q.jobs), func(j *job) bool { return !j.isUrgent() }), q.maxJobCount)
+	if freeCount <= 0 {
+		list, freeCount = q.ordinary.selectList(q.jobs, q.maxJobCount)
+	}
+	if freeCount <= 0 {
 		return nil
 	}
 	j := &job{}
@@ -150,12 +167,20 @@ func (q *queue) take(workerCount int) *job {
 		objectCount, byteCount = objectCount+summary.FileCount, byteCount+summary.ByteCount
 	}
 	q.jobs = append(q.jobs, j)
-	q.signalLocked()
+	wakeup.Signal(q.ready)
 	return j
 }
 
-// finish ends j. The shards in failed are retried with exponential backoff.
-func (q *queue) finish(j *job, failed map[uint32]bool) {
+// mustYield reports whether j should start no further fetch, because an urgent job has taken its worker.
+func (q *queue) mustYield(j *job) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return !j.isUrgent() && len(q.jobs) > q.maxJobCount
+}
+
+// finish ends j. The shards in failed are retried with exponential backoff. If j was interrupted,
+// the others keep their age and failure count.
+func (q *queue) finish(j *job, failed map[uint32]bool, isInterrupted bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.jobs = slices.DeleteFunc(q.jobs, func(other *job) bool { return other == j })
@@ -163,6 +188,8 @@ func (q *queue) finish(j *job, failed map[uint32]bool) {
 		t := q.tasks[finished.shard]
 		if t.isRunning = false; failed[t.shard] {
 			t.failureCount++
+		} else if isInterrupted {
+			continue
 		} else {
 			t.failureCount, t.queuedAt = 0, time.Now()
 		}
@@ -176,13 +203,17 @@ func (q *queue) setProgress(j *job, progress attestation.Repair) {
 	j.progress = progress
 }
 
-// Repairs returns the shard that each running job is storing, in ascending order.
+// Repairs returns the shard that each running job is storing, in ascending order. It omits the
+// oldest jobs while they yield to urgent ones.
 func (s *Service) Repairs() []attestation.Repair {
 	s.queue.mutex.Lock()
 	defer s.queue.mutex.Unlock()
 	var repairs []attestation.Repair
+	excessCount := len(s.queue.jobs) - s.queue.maxJobCount
 	for _, j := range s.queue.jobs {
-		if j.progress.TotalCount > 0 {
+		if excessCount > 0 && !j.isUrgent() {
+			excessCount--
+		} else if j.progress.TotalCount > 0 {
 			repairs = append(repairs, j.progress)
 		}
 	}

@@ -4,7 +4,8 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
-	"errors"
+	"io"
+	"maps"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -15,7 +16,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/download"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/repair"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/placement"
 )
 
 func TestServerFetchesEachMissedFileOnce(t *testing.T) {
@@ -113,69 +114,106 @@ func TestShutdownInterruptsAStalledSource(t *testing.T) {
 	var readCount atomic.Int64
 	f.edit(func() {
 		f.beforeRead = func(ctx context.Context, _ download.Request) error {
-			readCount.Add(1)
+			if actual, limit := readCount.Add(1), int64(f.config.Policy.ConcurrentRepairCount*17); actual > limit {
+				t.Errorf("%d concurrent reads, expected at most %d", actual, limit)
+			}
+			defer readCount.Add(-1)
 			<-ctx.Done()
 			return ctx.Err()
 		}
 	})
 	f.publish(400, bytes.Repeat([]byte{1}, maxPrefetchedBytes+1))
-	f.waitUntil("reads are waiting", func() bool { return readCount.Load() >= prefetchCount })
-	if actual, limit := readCount.Load(), int64(f.config.Policy.ConcurrentRepairCount*(prefetchCount+1)); actual > limit {
-		t.Errorf("%d concurrent reads, expected at most %d", actual, limit)
-	}
+	f.waitUntil("reads are waiting", func() bool { return readCount.Load() > 0 })
 }
 
-func TestQueueTakesFewestHoldersFirstAndBacksOff(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		q := newQueue(time.Second, func(uint32) repair.ShardSummary { return repair.ShardSummary{ByteCount: maxJobBytes} })
-		runDue := func() (shards []uint32) {
-			q.update([]uint32{1, 2, 3, 4}, map[uint32]int{2: 4, 3: 1, 4: 3})
-			for j := q.take(4); j != nil; j = q.take(4) {
-				shards = append(shards, j.tasks[0].shard)
-				q.finish(j, map[uint32]bool{3: true})
-			}
-			return shards
-		}
-		for _, expected := range [][]uint32{{3, 4, 2}, {4, 2, 1}, {3, 4, 2, 1}} {
-			if actual := runDue(); !slices.Equal(actual, expected) {
-				t.Errorf("order = %v, expected %v", actual, expected)
-			}
-			time.Sleep(time.Second)
-		}
-	})
+// pullDirectly runs one job for objects, which no manifest names, so that the service does not pull them too.
+func (f *fixture) pullDirectly(first task, objects []content.Object) (failed map[uint32]bool, err error) {
+	failed = map[uint32]bool{}
+	slices.SortFunc(objects, func(a, b content.Object) int { return bytes.Compare(a.ID[:], b.ID[:]) })
+	_, err = f.pullObjects(f.t.Context(), &job{tasks: []task{first}}, objects, failed)
+	return failed, err
 }
 
-func TestShardsWithoutAHolderTakeOnlyHalfOfTheWorkers(t *testing.T) {
-	q := newQueue(time.Second, func(uint32) repair.ShardSummary { return repair.ShardSummary{ByteCount: maxJobBytes} })
-	q.update([]uint32{1, 2, 3, 4, 5, 6, 7}, map[uint32]int{1: 0, 2: 0, 3: 0, 4: 0, 5: 0, 6: 1, 7: 3})
-	var holderCounts []int
-	for j := q.take(4); j != nil; j = q.take(4) {
-		holderCounts = append(holderCounts, j.tasks[0].priority)
-	}
-	if expected := []int{0, 0, 1, 3}; !slices.Equal(holderCounts, expected) {
-		t.Errorf("the running jobs have holderCounts=%v, expected %v", holderCounts, expected)
-	}
-}
-
-func TestJobEndsAtTheFirstTimeoutAndMarksOnlyItsShards(t *testing.T) {
+func TestSilentSourceCostsOneFetchAndFailsOnlyItsShard(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, 4)
-	var readCount atomic.Int64
+	var stalledCount atomic.Int64
+	isSilent := func(object content.Object) bool { return f.getShard(object)%2 == 0 }
 	f.edit(func() {
-		f.beforeRead = func(ctx context.Context, _ download.Request) error {
-			if ctx.Value(&readCount) != nil {
-				readCount.Add(1)
+		f.beforeRead = func(ctx context.Context, request download.Request) error {
+			if isSilent(request.Object) {
+				stalledCount.Add(1)
+				<-ctx.Done()
+				return ctx.Err()
 			}
-			time.Sleep(f.config.Policy.RepairStartTimeout)
-			return download.ErrUnavailable
+			return nil
 		}
 	})
-	objects, failed := f.publish(400), map[uint32]bool{}
-	slices.SortFunc(objects, func(a, b content.Object) int { return bytes.Compare(a.ID[:], b.ID[:]) })
-	err := f.pullObjects(context.WithValue(t.Context(), &readCount, true), objects, failed)
-	isLastFailed := failed[f.getShard(objects[len(objects)-1])]
-	if !errors.Is(err, errAbandoned) || readCount.Load() > prefetchCount || len(failed) == 0 || isLastFailed {
-		t.Errorf("err=%v readCount=%d failed=%v, expected errAbandoned after at most %d reads, and only their shards", err, readCount.Load(), failed, prefetchCount)
+	objects := f.describe(400)
+	failed, err := f.pullDirectly(task{}, objects)
+	expected := map[uint32]bool{0: true, 2: true, 4: true, 6: true, 8: true, 10: true, 12: true, 14: true}
+	if err == nil || !maps.Equal(failed, expected) || stalledCount.Load() != int64(len(expected)) {
+		t.Errorf("err=%v failed=%v stalledCount=%d, expected an error, and one fetch for each of %v", err, failed, stalledCount.Load(), expected)
+	}
+	if others := slices.DeleteFunc(objects, isSilent); f.countStored(others) != len(others) {
+		t.Errorf("%d of the other shards' %d objects are stored", f.countStored(others), len(others))
+	}
+}
+
+func TestRetryStoresLargeObjectsAlthoughASmallOneTimesOut(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 4)
+	f.edit(func() {
+		f.beforeRead = func(ctx context.Context, request download.Request) error {
+			if !isLarge(request.Object) {
+				<-ctx.Done()
+			}
+			return ctx.Err()
+		}
+	})
+	objects := f.describe(200, bytes.Repeat([]byte{1}, maxPrefetchedBytes+1))
+	large := objects[0]
+	if _, err := f.pullDirectly(task{failureCount: 1}, objects); err == nil || f.countStored([]content.Object{large}) != 1 {
+		t.Errorf("err=%v, expected an error, and the large object stored", err)
+	}
+}
+
+func TestSlowSourceIsNoStall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var isStalled atomic.Bool
+		timer := newStallTimer(5*time.Second, func() { isStalled.Store(true) })
+		timer.recordActivity(1)
+		for range 10 {
+			time.Sleep(4 * time.Second)
+			_, _ = watchedWriter{io.Discard, timer}.Write([]byte{1})
+		}
+		timer.recordActivity(-1)
+		if time.Sleep(time.Minute); isStalled.Load() {
+			t.Fatal("a fetch that received bytes, or had ended, counted as stalled")
+		}
+		timer.recordActivity(1)
+		if time.Sleep(6 * time.Second); !isStalled.Load() {
+			t.Fatal("a fetch without bytes did not count as stalled")
+		}
+	})
+}
+
+func TestSearchFollowsATimeoutOfTheRankedServers(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 40)
+	objects := f.describe(1)
+	ranking := slices.DeleteFunc(slices.Clone(f.table.RankAll(f.getShard(objects[0]))), func(index placement.ServerIndex) bool { return index == 0 })
+	lowest := f.archive.Genesis.Members.Servers[ranking[len(ranking)-1]].Key
+	f.edit(func() {
+		f.beforeRead = func(ctx context.Context, request download.Request) error {
+			if !slices.ContainsFunc(request.Mirrors, func(mirror download.Mirror) bool { return mirror.ID == lowest }) {
+				<-ctx.Done()
+			}
+			return ctx.Err()
+		}
+	})
+	if failed, err := f.pullDirectly(task{failureCount: maxTimeoutDoublings}, objects); err != nil || len(failed) > 0 || f.countStored(objects) != 1 {
+		t.Errorf("err=%v failed=%v, expected the object from the lowest-ranked server", err, failed)
 	}
 }
 

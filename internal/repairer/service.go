@@ -1,8 +1,8 @@
 // Package repairer carries out a server's repair plan: it tells the storage which shards to
 // hold, pulls what they lack from other servers, and releases surplus copies.
 //
-// Invariants: at most Policy.ConcurrentRepairCount jobs run, those with the fewest holders
-// first, and reported progress never exceeds what is durably stored.
+// Invariants: neither a running job nor an unreachable source keeps an urgent copy from starting,
+// and reported progress never exceeds what is durably stored.
 package repairer
 
 import (
@@ -10,6 +10,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"iter"
 	"log/slog"
 	"sync"
 	"time"
@@ -49,7 +50,7 @@ type Holdings interface {
 	SetAssignedShards(assigned attestation.ShardSet)
 	IncompleteShards() []uint32
 	MissingObjects(shard uint32, limit int) ([]content.Object, error)
-	Store(ctx context.Context, objects []content.Object, open func(content.Object) (io.ReadCloser, error)) error
+	Store(ctx context.Context, objects iter.Seq[content.Object], open func(content.Object) (io.ReadCloser, error)) error
 	SurplusShards() []uint32
 	RetractShard(shard uint32)
 	ReleaseShard(shard uint32, isStillSafe func(content.ID) bool)
@@ -103,7 +104,7 @@ func New(config Config) (*Service, error) {
 		config: config, pollInterval: config.Policy.RepairStartTimeout / pollsPerStartTimeout,
 		changes: make(chan struct{}, 1), pacer: newPacer(readCPUWaitTime), planner: repair.NewPlanner(config.Policy, config.Server, time.Now()),
 	}
-	s.queue = newQueue(s.pollInterval, s.summarize)
+	s.queue = newQueue(config.Policy.ConcurrentRepairCount, s.pollInterval, s.summarize)
 	s.metrics = newMetrics(config.Metrics, s)
 	return s, nil
 }
@@ -116,7 +117,7 @@ func (s *Service) Changes() <-chan struct{} { return s.changes }
 func (s *Service) Run(ctx context.Context) error {
 	var workers sync.WaitGroup
 	defer workers.Wait()
-	for range s.config.Policy.ConcurrentRepairCount {
+	for range 2 * s.config.Policy.ConcurrentRepairCount { // Urgent jobs start while those that yield to them end.
 		workers.Go(func() { s.runJobs(ctx) })
 	}
 	ticker := time.NewTicker(s.pollInterval)
