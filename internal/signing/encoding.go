@@ -10,6 +10,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"reflect"
 
 	"github.com/fxamacker/cbor/v2"
 )
@@ -17,8 +18,12 @@ import (
 // ErrMalformed is wrapped by every error for bytes that are not a canonical encoding.
 var ErrMalformed = errors.New("malformed encoding")
 
-// maxContainerLength bounds the element count of one decoded array or map.
-const maxContainerLength = 1 << 18
+const (
+	// maxContainerLength bounds the element count of one decoded array or map.
+	maxContainerLength = 1 << 18
+	// maxUncheckedBytes is the longest input that skips [checkSchema]. It cannot allocate much.
+	maxUncheckedBytes = 2 << 10
+)
 
 var encodeMode, decodeMode = newModes()
 
@@ -54,6 +59,11 @@ func Encode(value any) []byte {
 // The caller bounds len(data). The result does not alias data.
 func Decode[T any](data []byte) (T, error) {
 	var value, zero T
+	if len(data) > maxUncheckedBytes {
+		if err := checkSchema(data, reflect.TypeFor[T]()); err != nil {
+			return zero, fmt.Errorf("decode %T: %w: %w", value, ErrMalformed, err)
+		}
+	}
 	if err := decodeMode.Unmarshal(data, &value); err != nil {
 		return zero, fmt.Errorf("decode %T: %w: %w", value, ErrMalformed, err)
 	}
