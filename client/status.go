@@ -5,7 +5,9 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/protocol"
 )
 
@@ -15,7 +17,8 @@ const maxStatusBytes = 8 << 20
 type Status = protocol.StatusReport
 
 // FetchStatus returns the report of a server that has the newest epoch that [Client.Refresh] finds.
-// The report carries no proof. Afterwards [Client.Epoch] returns the proven epoch.
+// The archive's name, and the epoch's number, time, hashes and totals, are those that c has
+// verified. The rest of the report carries no proof.
 func (c *Client) FetchStatus(ctx context.Context) (Status, error) {
 	newest, err := c.Refresh(ctx)
 	if err != nil {
@@ -24,7 +27,7 @@ func (c *Client) FetchStatus(ctx context.Context) (Status, error) {
 	status, err := askServers(ctx, c, func(ctx context.Context, target *server) (status Status, err error) {
 		data, err := c.callServer(ctx, target.url, http.MethodGet, protocol.StatusRoute, nil, maxStatusBytes)
 		if err == nil {
-			err = json.Unmarshal(data, &status)
+			status, err = parseStatus(data)
 		}
 		switch {
 		case err != nil:
@@ -39,5 +42,41 @@ func (c *Client) FetchStatus(ctx context.Context) (Status, error) {
 	if err != nil {
 		return Status{}, fmt.Errorf("fetch the status: %w", err)
 	}
+	header := c.checkpoint().Header
+	if header.Epoch != status.Epoch && header.Epoch > 0 {
+		status.AgeSeconds = max(0, time.Since(header.Time()).Seconds())
+	}
+	status.Archive = c.genesis.Name
+	status.Epoch, status.Time, status.HeaderHash, status.ParentHash = header.Epoch, header.Time().UTC(), header.Hash(), header.ParentHash
+	status.ManifestRoot, status.MembershipRoot = header.ManifestRoot, header.MembershipRoot
+	status.FileCount, status.ByteCount = header.FileCount, header.ByteCount
 	return status, nil
+}
+
+// boundedList is a JSON array that is only counted. No list of a status is longer than that of all voters.
+type boundedList struct{}
+
+func (*boundedList) UnmarshalJSON(data []byte) error {
+	var elements []struct{} // It takes no memory.
+	err := json.Unmarshal(data, &elements)
+	if len(elements) > membership.MaxOperatorCount {
+		return fmt.Errorf("a list's length=%d exceeds the limit of %d", len(elements), membership.MaxOperatorCount)
+	}
+	return err
+}
+
+// parseStatus first counts the lists of objects, since "{}" decodes to a hundred times its length.
+func parseStatus(data []byte) (status Status, err error) {
+	var lists struct {
+		Consensus struct {
+			MissingVoters boundedList `json:"missing_voters"`
+		}
+		Repair struct {
+			Shards boundedList `json:"shards_at_risk"`
+		}
+	}
+	if err = json.Unmarshal(data, &lists); err == nil {
+		err = json.Unmarshal(data, &status)
+	}
+	return status, err
 }
