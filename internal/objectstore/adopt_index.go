@@ -3,6 +3,7 @@ package objectstore
 import (
 	"bufio"
 	"errors"
+	"hash/crc32"
 	"io"
 	"math"
 	"strings"
@@ -24,6 +25,13 @@ type adoptedFile struct {
 	Size             int64      `cbor:"2,keyasint"`
 	ModifiedUnixNano int64      `cbor:"3,keyasint"`
 	ID               content.ID `cbor:"4,keyasint"`
+	// Checksum covers the other fields. It is absent in an index of the first release.
+	Checksum *uint32 `cbor:"5,keyasint,omitempty"`
+}
+
+func (f adoptedFile) computeChecksum() uint32 {
+	f.Checksum = nil
+	return crc32.ChecksumIEEE(signing.Encode(f))
 }
 
 // comparePaths orders paths as [filepath.WalkDir] visits them.
@@ -61,14 +69,18 @@ func (s *Store) openAdoptIndex() (index *adoptIndex, err error) {
 // advance returns the head and reads the entry after it.
 func (x *adoptIndex) advance() *adoptedFile {
 	head := x.head
-	x.head = new(adoptedFile)
-	if x.decoder.Decode(x.head) != nil {
-		x.head = nil
+	x.head = nil
+	var encoded cbor.RawMessage
+	if x.decoder.Decode(&encoded) == nil {
+		if next, err := signing.Decode[adoptedFile](encoded); err == nil && (next.Checksum == nil || *next.Checksum == next.computeChecksum()) {
+			x.head = &next
+		}
 	}
 	return head
 }
 
 func (x *adoptIndex) add(file *adoptedFile) {
+	file.Checksum = new(file.computeChecksum())
 	_, _ = x.output.Write(signing.Encode(file)) // Flush reports the error.
 }
 
