@@ -111,6 +111,7 @@ func ParseServerURL(text string) (string, error) {
 		parsed.User != nil || parsed.RawQuery != "" || parsed.Fragment != "" {
 		return "", fmt.Errorf("server URL %.200q must have the form http[s]://HOST[:PORT][/PREFIX]", text)
 	}
+	parsed.ForceQuery = false // A final "?" would turn every appended route into a query.
 	return strings.TrimRight(parsed.String(), "/"), nil
 }
 
