@@ -67,7 +67,8 @@ func runInit(command *cobra.Command, global *globalOptions, flags *initFlags, di
 	if err != nil {
 		return withExitCode(exitUsage, err)
 	}
-	if err := flags.writeFiles(directory, trustfile.File{Genesis: genesis, ServerURLs: []string{flags.config.Public.URL}}.Encode(), keys); err != nil {
+	archive := trustfile.File{Genesis: genesis, ServerURLs: []string{flags.config.Public.URL}}
+	if err := flags.writeFiles(directory, map[string][]byte{archiveFileName: archive.Encode()}, keys); err != nil {
 		return err
 	}
 	configFile := filepath.Join(directory, configFileName)

@@ -56,16 +56,13 @@ func runJoin(global *globalOptions, state changeContext, flags *setupFlags, dire
 		return err
 	}
 	archive, err := state.archive.FetchArchiveFile(ctx)
-	if err == nil {
-		err = flags.writeFiles(directory, archive, keys)
-	}
-	requestFile, configFile := filepath.Join(directory, requestFileName), filepath.Join(directory, configFileName)
 	if request.SignedChange = request.Endorse(request.ArchiveID, signers...); err == nil {
-		err = request.Save(requestFile)
+		err = flags.writeFiles(directory, map[string][]byte{archiveFileName: archive, requestFileName: request.Encode()}, keys)
 	}
 	if err != nil {
 		return err
 	}
+	requestFile, configFile := filepath.Join(directory, requestFileName), filepath.Join(directory, configFileName)
 	result := map[string]any{"archive_id": request.ArchiveID, "server_id": serverKey.Public(), "request_file": requestFile, "config_file": configFile}
 	return global.printResult(state.command, result, func(output io.Writer) {
 		printLine(output, "Prepared server %s\nfor archive %q with ID %s", serverKey.Public(), state.archive.ArchiveName(), request.ArchiveID)

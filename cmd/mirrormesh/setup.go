@@ -151,7 +151,7 @@ func (f *setupFlags) buildAdmission(ctx context.Context, operatorKey, serverKey 
 }
 
 // writeFiles creates the server's directory. The configuration is last, and no key is ever replaced.
-func (f *setupFlags) writeFiles(directory string, archive []byte, keys map[string]signing.PrivateKey) error {
+func (f *setupFlags) writeFiles(directory string, publicFiles map[string][]byte, keys map[string]signing.PrivateKey) error {
 	dataDirectory := f.config.DataDirectory
 	if !filepath.IsAbs(dataDirectory) {
 		dataDirectory = filepath.Join(directory, dataDirectory)
@@ -174,8 +174,10 @@ func (f *setupFlags) writeFiles(directory string, archive []byte, keys map[strin
 	if err == nil {
 		err = copyOwner(dataDirectory, filepath.Join(directory, serverKeyFileName))
 	}
-	if err == nil {
-		err = durable.WriteFile(filepath.Join(directory, archiveFileName), archive, 0o644)
+	for name, data := range publicFiles {
+		if err == nil {
+			err = durable.WriteFile(filepath.Join(directory, name), data, 0o644)
+		}
 	}
 	if err == nil {
 		err = durable.CreateFile(filepath.Join(directory, configFileName), f.config.Encode(), 0o644)

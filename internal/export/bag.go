@@ -3,13 +3,14 @@ package export
 import (
 	"bytes"
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"maps"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/durable"
 )
 
 // RFC 8493, section 2.1.3.
@@ -43,8 +44,11 @@ func (l Listing) WriteBag(directory, identifier string) error {
 		return err
 	}
 	err := os.Mkdir(filepath.Join(directory, "data"), 0o755)
-	for name, data := range files {
-		err = errors.Join(err, os.WriteFile(filepath.Join(directory, name), data, 0o644))
+	// The declaration is last, so that an interrupted export is not a bag.
+	for _, name := range []string{"bag-info.txt", "manifest-sha256.txt", "fetch.txt", "tagmanifest-sha256.txt", "bagit.txt"} {
+		if err == nil {
+			err = durable.WriteFile(filepath.Join(directory, name), files[name], 0o644)
+		}
 	}
 	return err
 }

@@ -48,5 +48,8 @@ func LoadChangeFile(path string) (ChangeFile, error) {
 
 // Save atomically writes f to path.
 func (f ChangeFile) Save(path string) error {
-	return durable.WriteFile(path, textfile.EncodeJSON(f), 0o644)
+	return durable.WriteFile(path, f.Encode(), 0o644)
 }
+
+// Encode returns the contents of the file.
+func (f ChangeFile) Encode() []byte { return textfile.EncodeJSON(f) }
