@@ -22,6 +22,8 @@ const (
 	// maxBatchContentBytes bounds the work that an interruption loses. The file that reaches it ends its batch.
 	maxBatchContentBytes = 512 << 20
 	replacementReason    = "replaced by a newer version"
+	// maxSubstitutionDelay covers the start of a server, and the spread of its address.
+	maxSubstitutionDelay = 5 * time.Second
 )
 
 // splitBatches divides items into runs that each fit one publication. measure returns the
@@ -42,8 +44,7 @@ func splitBatches[T any](items []T, measure func(T) (int, int64)) iter.Seq[[]T] 
 	}
 }
 
-// saveBatch hashes, uploads and certifies files. It uploads again, which costs little for objects
-// that the holders kept, when receipts are too few or have expired.
+// saveBatch hashes, uploads and certifies files.
 func (p *Publisher) saveBatch(ctx context.Context, files []*plannedFile) error {
 	if err := describeFiles(ctx, files); err != nil {
 		return err
@@ -59,9 +60,39 @@ func (p *Publisher) saveBatch(ctx context.Context, files []*plannedFile) error {
 		}
 		items[index] = upload.Item{Name: file.Path, Object: file.object(), Open: file.source.Open}
 	}
+	substitution := &upload.Substitution{Delay: min(maxSubstitutionDelay, p.Timeout/4)}
+	if err := p.saveItems(ctx, operations, items, substitution); err != nil {
+		return err
+	}
+	if substituted := substitution.ListItems(); len(substituted) > 0 {
+		p.replicateItems(ctx, substituted, substitution.Delay)
+	}
+	return nil
+}
+
+// replicateItems offers saved items to their ranked holders again, and retries for timeout. Those
+// may have been down only while the mesh had no quorum, and readers and repairers ask them first.
+// A failure leaves the items saved on the substitutes.
+func (p *Publisher) replicateItems(ctx context.Context, items []upload.Item, timeout time.Duration) {
+	deadline := time.Now().Add(timeout)
+	for delay := firstRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
+		p.expireDirectory()
+		batch, err := p.prepareUpload(ctx, items)
+		if err == nil {
+			err = batch.Replicate(ctx)
+		}
+		if !errors.Is(err, upload.ErrTooFewReceipts) || time.Until(deadline) < delay || wakeup.Sleep(ctx, delay) != nil {
+			return
+		}
+	}
+}
+
+// saveItems uploads again with a new directory, which costs little for objects that the holders
+// kept, when receipts are too few or have expired.
+func (p *Publisher) saveItems(ctx context.Context, operations []changeset.Operation, items []upload.Item, substitution *upload.Substitution) error {
 	var deadline time.Time
 	for delay := firstRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
-		err := p.uploadAndCertify(ctx, operations, items)
+		err := p.uploadAndCertify(ctx, operations, items, substitution)
 		rejection, isRejected := errors.AsType[*changeset.Rejection](err)
 		if !errors.Is(err, upload.ErrTooFewReceipts) && !errors.Is(err, errPartlyApplied) &&
 			(!isRejected || rejection.Code != changeset.CodeExpired && rejection.Code != changeset.CodeReceipts) {
@@ -90,20 +121,25 @@ func (p *Publisher) saveBatch(ctx context.Context, files []*plannedFile) error {
 	}
 }
 
-func (p *Publisher) uploadAndCertify(ctx context.Context, operations []changeset.Operation, items []upload.Item) error {
+func (p *Publisher) prepareUpload(ctx context.Context, items []upload.Item) (upload.Batch, error) {
 	c := p.client
 	members, err := retryUnavailable(ctx, p.Timeout, c.fetchMembership)
 	if err != nil {
-		return err
+		return upload.Batch{}, err
 	}
 	directory, err := retryUnavailable(ctx, p.Timeout, p.getDirectory)
+	return upload.Batch{
+		ArchiveID: c.archiveID, Key: p.key, Policy: c.genesis.Policy, Members: members, LastValidEpoch: p.computeLastValidEpoch(),
+		Mirrors: directory, Items: items, HTTPClient: c.httpClient, ReadSpan: c.spotCheckSpan,
+	}, err
+}
+
+func (p *Publisher) uploadAndCertify(ctx context.Context, operations []changeset.Operation, items []upload.Item, substitution *upload.Substitution) error {
+	batch, err := p.prepareUpload(ctx, items)
 	if err != nil {
 		return err
 	}
-	batch := upload.Batch{
-		ArchiveID: c.archiveID, Key: p.key, Policy: c.genesis.Policy, Members: members, LastValidEpoch: p.computeLastValidEpoch(),
-		Mirrors: directory, Items: items, HTTPClient: c.httpClient, ReadSpan: c.spotCheckSpan,
-	}
+	batch.Substitution = substitution
 	return batch.Run(ctx, func(receipts []changeset.AttachedReceipt) error {
 		return p.certifyOperations(ctx, operations, receipts)
 	})

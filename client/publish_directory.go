@@ -14,11 +14,12 @@ const (
 	directoryLifetime    = 30 * time.Second
 )
 
-// fetchDirectory returns each server's URL by majority of several servers' lists. The lists are
+// fetchDirectory returns each server's URL and audit state by majority of several servers' lists. The lists are
 // unsigned, and a single false one could hide every honest holder from the upload.
 func (c *Client) fetchDirectory(ctx context.Context) (map[ServerID]Mirror, error) {
 	pending := c.prepareQuery(protocol.Query{WithDirectory: true}, c.checkpoint(), nil)
 	directory, reportCounts, neededCount := map[ServerID]Mirror{}, map[Mirror]int{}, directoryAnswerCount
+	verifiedMargins := map[ServerID]int{}
 	err := collectAnswers(ctx, c.servers, askPlan{answerCount: neededCount, isSmall: true},
 		func(ctx context.Context, target *server) (*view, error) { return c.sendQuery(ctx, target, pending) },
 		func(result *view) int {
@@ -29,6 +30,11 @@ func (c *Client) fetchDirectory(ctx context.Context) (map[ServerID]Mirror, error
 					continue
 				}
 				isReported[mirror.ID] = true
+				if reported.Verified {
+					verifiedMargins[mirror.ID]++
+				} else {
+					verifiedMargins[mirror.ID]--
+				}
 				if reportCounts[mirror]++; reportCounts[mirror] > reportCounts[directory[mirror.ID]] {
 					directory[mirror.ID] = mirror
 				}
@@ -38,6 +44,10 @@ func (c *Client) fetchDirectory(ctx context.Context) (map[ServerID]Mirror, error
 		})
 	if err != nil {
 		return nil, fmt.Errorf("fetch the server list: %w", err)
+	}
+	for id, mirror := range directory {
+		mirror.Verified = verifiedMargins[id] > 0
+		directory[id] = mirror
 	}
 	return directory, nil
 }

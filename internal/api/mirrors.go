@@ -37,35 +37,46 @@ func (h *Handler) describeMirror(status *audit.ServerStatus) protocol.Mirror {
 	return mirror
 }
 
-// FindMirrors lists the servers to read a live object from, at most one per operator: its audited
-// holders, then, if those are few, the servers that placement ranks for it, then the servers that
-// claim its shard. A file that was just saved has no audited holder yet, so while holders
-// are few, a verified server that claims the shard or is among its targets also has Verified set.
+// FindMirrors lists the servers to read a live object from: its audited holders, then, if those are
+// few, the servers of its placement window, then the servers that claim its shard. It lists one server
+// per operator, or two if the window has two. A file that was just saved has no audited holder yet, so
+// while holders are few, a verified server that claims the shard or is among its targets also has
+// Verified set.
 func (h *Handler) FindMirrors(id content.ID, addedEpoch uint64) []protocol.Mirror {
 	snapshot, policy := h.config.Snapshot(), h.config.Ledger.Genesis().Policy
 	mirrors := make([]protocol.Mirror, 0, policy.HolderCount)
-	add := func(status *audit.ServerStatus, isLikelyHolder bool) {
+	add := func(status *audit.ServerStatus, isLikelyHolder, allowsSibling bool) {
 		mirror := h.describeMirror(status)
 		mirror.Verified = mirror.Verified && isLikelyHolder
-		isListed := slices.ContainsFunc(mirrors, func(other protocol.Mirror) bool { return other.Operator == mirror.Operator })
+		isListed := slices.ContainsFunc(mirrors, func(other protocol.Mirror) bool {
+			return other.ID == mirror.ID || other.Operator == mirror.Operator && !allowsSibling
+		})
 		isActive := status.State == audit.Verified || status.State == audit.Unverified
 		if !isListed && isActive && mirror.URL != "" && len(mirrors) < protocol.MaxMirrorCount {
 			mirrors = append(mirrors, mirror)
 		}
 	}
 	for _, holder := range snapshot.Holders(id, addedEpoch) {
-		add(holder, true)
+		add(holder, true, false)
 	}
 	hasFewHolders := len(mirrors) < policy.ReceiptCount
 	if hasFewHolders {
 		// Placement goes first here: a server that claims every shard must not displace a receipt's signer.
-		ranking := placement.New(snapshot.Members, policy.ShardBits).Rank(content.Shard(id, policy.ShardBits))
-		for rank, serverIndex := range ranking {
-			add(snapshot.Servers[serverIndex], rank < policy.HolderCount)
+		isVerified := make([]bool, len(snapshot.Servers))
+		for index, status := range snapshot.Servers {
+			isVerified[index] = status.State == audit.Verified
+		}
+		table, shard := placement.New(snapshot.Members, policy.ShardBits), content.Shard(id, policy.ShardBits)
+		rankedCount := len(table.FindWindow(shard, &policy, nil))
+		for rank, serverIndex := range table.FindWindow(shard, &policy, isVerified) {
+			// An upload uses only the verified servers of the extension.
+			if isExtension := rank >= rankedCount; !isExtension || isVerified[serverIndex] {
+				add(snapshot.Servers[serverIndex], rank < policy.HolderCount || isExtension, isExtension)
+			}
 		}
 	}
 	for _, claimant := range snapshot.Claimants(id) {
-		add(claimant, hasFewHolders)
+		add(claimant, hasFewHolders, false)
 	}
 	return mirrors
 }

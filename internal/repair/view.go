@@ -9,10 +9,6 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/placement"
 )
 
-// maxWindowFactor bounds an extended window, in multiples of Policy.RankedHolderCount. It
-// bounds what the servers on the small side of a partition take on.
-const maxWindowFactor = 4
-
 // view answers questions about one [Input].
 type view struct {
 	Input
@@ -52,37 +48,9 @@ func (v *view) listUsable() []bool {
 	return usable
 }
 
-// findWindow returns the servers whose copies of shard count, best first: the best-ranked
-// Policy.RankedHolderCount. If fewer than target of those are usable, the window extends down
-// the ranking, and then to the other servers of the operators in it. A nil usable never extends it.
+// findWindow returns the servers whose copies of shard count, best first.
 func (v *view) findWindow(shard uint32, usable []bool) []placement.ServerIndex {
-	window := v.table.RankFirst(shard, v.policy.RankedHolderCount)
-	if usable == nil {
-		return window
-	}
-	shortfall := v.target
-	for _, index := range window {
-		if usable[index] {
-			if shortfall--; shortfall == 0 {
-				return window
-			}
-		}
-	}
-	for _, index := range v.table.RankFirst(shard, maxWindowFactor*v.policy.RankedHolderCount)[len(window):] {
-		if window = append(window, index); usable[index] {
-			if shortfall--; shortfall == 0 {
-				return window
-			}
-		}
-	}
-	for _, index := range window {
-		if !usable[index] && shortfall > 0 {
-			if sibling, found := v.table.ChooseServer(shard, v.servers[index].OperatorIndex, usable); found {
-				window, shortfall = append(window, sibling), shortfall-1
-			}
-		}
-	}
-	return window
+	return v.table.FindWindow(shard, v.policy, usable)
 }
 
 // holderSet counts servers that are independent of each other, up to twice the largest

@@ -1,7 +1,8 @@
 // Package upload sends a batch of objects to their holders and collects storage receipts.
 //
-// Invariant: a receipt counts only if its signature verifies and its signer then returns a
-// randomly chosen part of the batch; and each object's receipts are from distinct operators.
+// Invariants: a receipt counts only if its signature verifies and its signer then returns a
+// randomly chosen part of the batch; each object's receipts are from distinct operators; and an
+// object leaves its placement window only under a [Substitution].
 package upload
 
 import (
@@ -53,13 +54,15 @@ type Batch struct {
 	Policy         membership.Policy
 	Members        *membership.Membership
 	LastValidEpoch uint64
-	// Mirrors holds the address of each server that may receive objects.
+	// Mirrors holds the address and the audit state of each server that may receive objects.
 	Mirrors map[signing.PublicKey]download.Mirror
 	// Items are in the order of the publication's operations.
 	Items      []Item
 	HTTPClient *http.Client
 	// ReadSpan reads and verifies part of an object from one mirror.
 	ReadSpan func(context.Context, download.Mirror, content.Object, content.Span) error
+	// Substitution is nil if no server outside an object's placement window may receive it.
+	Substitution *Substitution
 }
 
 // itemState tracks an item's holders by operator index. Ranks below nextRank have been tried.
@@ -95,29 +98,44 @@ type collector struct {
 	receipts       []changeset.AttachedReceipt
 	failures       map[signing.PublicKey]error
 	stalledServers []int
-	runningCount   int
-	events         chan event
-	slots          chan struct{}
-	transfers      sync.WaitGroup
+	// runningCount counts the transfers that have not ended, and progressingCount those that have not stalled either.
+	runningCount, progressingCount int
+	events                         chan event
+	slots                          chan struct{}
+	transfers                      sync.WaitGroup
 	// slowestReceiptDuration is written by the collector and read by the transfers.
 	slowestReceiptDuration atomic.Int64
+}
+
+func (b Batch) newCollector() *collector {
+	return &collector{
+		Batch: b, table: placement.New(b.Members, b.Policy.ShardBits), rule: changeset.NewReceiptRule(b.Policy, b.Members),
+		states: make([]itemState, len(b.Items)), failures: map[signing.PublicKey]error{},
+		events: make(chan event), slots: make(chan struct{}, maxTransferCount),
+	}
+}
+
+// Replicate uploads certified objects to their placement windows, and ignores Substitution. It
+// returns nil once each has a quorum of receipts there, and does not wait for stalled servers.
+func (b Batch) Replicate(ctx context.Context) error {
+	b.Substitution = nil
+	c := b.newCollector()
+	ctx, cancel := context.WithCancel(ctx)
+	defer c.transfers.Wait()
+	defer cancel()
+	return c.collectQuorum(ctx, &c.progressingCount)
 }
 
 // Run uploads the batch to every ranked holder. As soon as each object has enough receipts it
 // calls certify, while the remaining holders finish; these get as much time again as the quorum
 // took, after which repair completes their copies. Run returns the error of certify.
 func (b Batch) Run(ctx context.Context, certify func([]changeset.AttachedReceipt) error) error {
-	operatorCount := b.Members.StoringOperatorCount()
-	c := &collector{
-		Batch: b, table: placement.New(b.Members, b.Policy.ShardBits), rule: changeset.NewReceiptRule(b.Policy, b.Members),
-		states: make([]itemState, len(b.Items)), failures: map[signing.PublicKey]error{},
-		events: make(chan event), slots: make(chan struct{}, maxTransferCount),
-	}
+	c := b.newCollector()
 	ctx, cancel := context.WithCancel(ctx)
 	defer c.transfers.Wait()
 	defer cancel()
 	startTime := time.Now()
-	if err := c.collectQuorum(ctx, b.Policy.HolderTarget(operatorCount)); err != nil {
+	if err := c.collectQuorum(ctx, &c.runningCount); err != nil {
 		return err
 	}
 	stragglerTimer := time.NewTimer(max(minStragglerTimeout, time.Since(startTime)))
@@ -137,15 +155,16 @@ func (b Batch) Run(ctx context.Context, certify func([]changeset.AttachedReceipt
 	return <-certified
 }
 
-func (c *collector) collectQuorum(ctx context.Context, holderTarget int) error {
-	c.assignHolders(ctx, holderTarget)
+// collectQuorum fails when awaitedCount, one of the collector's counts of transfers, falls to 0.
+func (c *collector) collectQuorum(ctx context.Context, awaitedCount *int) error {
+	substitutionTimer := c.assignHolders(ctx)
 	var reassignment <-chan time.Time
 	for delay := firstReassignmentDelay; ; {
 		lackingIndex := slices.IndexFunc(c.states, func(state itemState) bool { return !c.rule.IsMetBy(state.signers) })
 		if lackingIndex < 0 {
 			return nil
 		}
-		if c.runningCount == 0 && reassignment == nil {
+		if *awaitedCount == 0 && reassignment == nil {
 			return c.describeFailure(lackingIndex)
 		}
 		select {
@@ -157,58 +176,12 @@ func (c *collector) collectQuorum(ctx context.Context, holderTarget int) error {
 				reassignment, delay = time.After(delay), min(2*delay, maxReassignmentDelay)
 			}
 		case <-reassignment:
-			reassignment = nil
-			c.assignHolders(ctx, holderTarget)
+			reassignment, substitutionTimer = nil, c.assignHolders(ctx)
+		case <-substitutionTimer:
+			substitutionTimer = c.assignHolders(ctx)
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
-	}
-}
-
-// assignHolders starts transfers until each item has been offered to its first holderTarget
-// ranks, and has enough receipts and active transfers for a quorum.
-func (c *collector) assignHolders(ctx context.Context, holderTarget int) {
-	transfers := map[signing.PublicKey]*transfer{}
-	isUsable := make([]bool, len(c.Members.Servers))
-	for serverIndex, server := range c.Members.Servers {
-		_, isKnown := c.Mirrors[server.Key]
-		isUsable[serverIndex] = isKnown && server.State == membership.ServerActive && c.failures[server.Key] == nil
-	}
-	assign := func(index int, serverIndex placement.ServerIndex) {
-		server := c.Members.Servers[serverIndex]
-		if transfers[server.Key] == nil {
-			transfers[server.Key] = &transfer{batch: c, mirror: c.Mirrors[server.Key]}
-		}
-		transfers[server.Key].itemIndexes = append(transfers[server.Key].itemIndexes, uint32(index))
-		c.states[index].candidates = append(c.states[index].candidates, server.OperatorIndex)
-	}
-	for index := range c.states {
-		state, shard := &c.states[index], content.Shard(c.Items[index].Object.ID, c.Policy.ShardBits)
-		for ; state.nextRank < holderTarget || !c.rule.IsMetBy(state.candidates); state.nextRank++ {
-			ranking := c.table.RankFirst(shard, state.nextRank+1)
-			if state.nextRank >= len(ranking) {
-				break
-			}
-			if isUsable[ranking[state.nextRank]] {
-				assign(index, ranking[state.nextRank])
-			}
-		}
-	}
-	// A small mesh can run out of operators. Another server then stands in for its operator's ranked one.
-	for _, serverIndex := range c.stalledServers {
-		isUsable[serverIndex] = false
-	}
-	for index := range c.states {
-		state, shard := &c.states[index], content.Shard(c.Items[index].Object.ID, c.Policy.ShardBits)
-		for operator := 0; operator < len(c.Members.Operators) && !c.rule.IsMetBy(state.candidates); operator++ {
-			if serverIndex, found := c.table.ChooseServer(shard, operator, isUsable); found && !slices.Contains(state.candidates, operator) {
-				assign(index, serverIndex)
-			}
-		}
-	}
-	for _, next := range transfers {
-		c.runningCount++
-		c.transfers.Go(func() { c.runTransfer(ctx, next) })
 	}
 }
 
@@ -246,6 +219,9 @@ func (c *collector) record(next event) {
 		if state.candidates = removeOperator(state.candidates, operator); hasReceipt {
 			state.signers, state.candidates = append(state.signers, operator), append(state.candidates, operator)
 		}
+	}
+	if !t.isStalled {
+		c.progressingCount--
 	}
 	if t.isStalled = next.isStalled; t.isStalled {
 		serverIndex, _ := c.Members.FindServer(t.mirror.ID)

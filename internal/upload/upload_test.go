@@ -47,6 +47,11 @@ type fakeMesh struct {
 	contactCount atomic.Int32
 	// members replaces the membership of the archive if it is not nil.
 	members *membership.Membership
+	// largeArchive replaces archive if it is not nil.
+	largeArchive *membershiptest.Archive
+	substitution *Substitution
+	// isVerified is the directory's audit state of a rank. Nil means that no server is verified.
+	isVerified func(rank int) bool
 }
 
 func (m *fakeMesh) getBehavior(rank int) behavior {
@@ -58,6 +63,7 @@ func (m *fakeMesh) getBehavior(rank int) behavior {
 
 func (m *fakeMesh) RoundTrip(request *http.Request) (*http.Response, error) {
 	defer func() { _ = request.Body.Close() }()
+	archive := cmp.Or(m.largeArchive, &archive)
 	rank, _ := strconv.Atoi(request.URL.Host)
 	header, err := protocol.ReadUploadHeader(request.Body)
 	if err != nil {
@@ -94,15 +100,15 @@ func (m *fakeMesh) RoundTrip(request *http.Request) (*http.Response, error) {
 	return recorder.Result(), err
 }
 
-// upload returns the ranks of the servers whose receipts were certified.
-func (m *fakeMesh) upload(ctx context.Context, source []byte) (ranks []int, err error) {
+func (m *fakeMesh) newBatch(source []byte) Batch {
+	archive := cmp.Or(m.largeArchive, &archive)
 	m.data = make([]byte, maxInlineSize+1)
 	object, genesis := content.DescribeBytes(m.data), archive.Genesis
 	genesis.Members = cmp.Or(m.members, genesis.Members)
 	m.ranking = placement.New(genesis.Members, genesis.Policy.ShardBits).RankAll(content.Shard(object.ID, genesis.Policy.ShardBits))
 	batch := Batch{
 		ArchiveID: archive.ID, Key: archive.PublisherKey, Policy: genesis.Policy, Members: genesis.Members, LastValidEpoch: 9,
-		Mirrors: map[signing.PublicKey]download.Mirror{}, HTTPClient: &http.Client{Transport: m},
+		Mirrors: map[signing.PublicKey]download.Mirror{}, HTTPClient: &http.Client{Transport: m}, Substitution: m.substitution,
 		Items: []Item{{"file", object, func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(source)), nil }}},
 		ReadSpan: func(_ context.Context, mirror download.Mirror, _ content.Object, _ content.Span) error {
 			if m.getBehavior(mirror.Operator) == storesNothing {
@@ -113,8 +119,14 @@ func (m *fakeMesh) upload(ctx context.Context, source []byte) (ranks []int, err 
 	}
 	for rank, index := range m.ranking {
 		key := archive.ServerKeys[index].Public()
-		batch.Mirrors[key] = download.Mirror{ID: key, Operator: rank, URL: "http://" + strconv.Itoa(rank)}
+		batch.Mirrors[key] = download.Mirror{ID: key, Operator: rank, URL: "http://" + strconv.Itoa(rank), Verified: m.isVerified != nil && m.isVerified(rank)}
 	}
+	return batch
+}
+
+// upload returns the ranks of the servers whose receipts were certified.
+func (m *fakeMesh) upload(ctx context.Context, source []byte) (ranks []int, err error) {
+	batch := m.newBatch(source)
 	err = batch.Run(ctx, func(receipts []changeset.AttachedReceipt) error {
 		for _, receipt := range receipts {
 			ranks = append(ranks, batch.Mirrors[receipt.Server].Operator)
