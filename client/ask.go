@@ -18,10 +18,6 @@ const (
 	// A client hedges early at most one request in requestsPerHedge, after a burst of hedgeBurstCount.
 	requestsPerHedge = 10
 	hedgeBurstCount  = 16
-	// furtherAnswerTimeout bounds the wait for further answers after the first valid one.
-	furtherAnswerTimeout = 3 * time.Second
-	// maxAskCount bounds the servers that one request is sent to.
-	maxAskCount = 32
 	// maxReportedFailureCount bounds the servers that an error names.
 	maxReportedFailureCount = 8
 )
@@ -34,10 +30,14 @@ type askPlan struct {
 	isSmall bool
 	// expectedDuration postpones the hedge of a request that makes the server wait for something.
 	expectedDuration time.Duration
-	// isRandom skips the preferred server.
+	// sweepInterval, if not 0, marks a cheap request that is sent to every server if none responds.
+	// isSmall implies lookupSweepInterval.
+	sweepInterval time.Duration
+	// isRandom skips the preferred server at first.
 	isRandom bool
-	// first, if set, has already been asked.
-	first *server
+	// first, if set, was asked at startTime.
+	first     *server
+	startTime time.Time
 }
 
 type askResult[T any] struct {
@@ -64,7 +64,7 @@ func askFirst[T any](ctx context.Context, c *Client, plan askPlan, call func(con
 	callContext, cancel := context.WithCancel(ctx)
 	defer cancel()
 	firstFailed, othersDone := make(chan struct{}), make(chan struct{})
-	plan.answerCount, plan.first = 1, first
+	plan.answerCount, plan.first, plan.startTime = 1, first, startTime
 	askOthers := func() {
 		defer close(othersDone)
 		callOther := func(ctx context.Context, other *server) (askResult[T], error) {
@@ -73,17 +73,14 @@ func askFirst[T any](ctx context.Context, c *Client, plan askPlan, call func(con
 		}
 		winner.err = collectAnswers(callContext, pool, plan, callOther, func(result askResult[T]) int {
 			winner = result
+			pool.preferred.Store(result.server) // Before the end of a sweep wakes the other requests.
 			cancel()
 			return 0
 		})
 	}
 	timer := time.AfterFunc(pool.computeHedgeDelay(plan), func() {
 		if !pool.takeHedgeToken() {
-			select {
-			case <-firstFailed:
-			case <-callContext.Done():
-			case <-time.After(maxHedgeDelay):
-			}
+			waitWithoutHedge(callContext, first, startTime, firstFailed)
 		}
 		askOthers()
 	})
@@ -92,6 +89,9 @@ func askFirst[T any](ctx context.Context, c *Client, plan askPlan, call func(con
 	if err == nil {
 		pool.recordWinner(plan, first, time.Since(startTime))
 		return value, nil
+	}
+	if callContext.Err() == nil {
+		first.markFailed()
 	}
 	if close(firstFailed); !isHedged {
 		askOthers()
@@ -110,75 +110,23 @@ func askFirst[T any](ctx context.Context, c *Client, plan askPlan, call func(con
 	return winner.value, winner.err
 }
 
-// collectAnswers runs call on servers and passes each valid answer to accept, which returns how
-// many more it needs. It succeeds with fewer if it has one and no other server answers in time.
-func collectAnswers[T any](ctx context.Context, pool *serverPool, plan askPlan, call func(context.Context, *server) (T, error), accept func(T) int) error {
-	if ctx.Err() != nil {
-		return ctx.Err()
-	}
-	callContext, cancel := context.WithCancel(ctx)
-	defer cancel()
-	results := make(chan askResult[T], maxAskCount)
-	var tried []*server
-	if plan.first != nil {
-		tried = append(tried, plan.first)
-	}
-	runningCount := 0
-	startCall := func() bool {
-		next := pool.selectNext(tried, !plan.isRandom)
-		if next == nil || len(tried) == maxAskCount {
-			return false
-		}
-		tried = append(tried, next)
-		runningCount++
-		go func() {
-			value, err := call(callContext, next)
-			results <- askResult[T]{next, value, err}
-		}()
-		return true
-	}
-	hedgeDelay := pool.computeHedgeDelay(plan)
-	hedgeTimer := time.NewTimer(hedgeDelay)
-	defer hedgeTimer.Stop()
-	var furtherAnswerDeadline <-chan time.Time
-	var failures []serverFailure
-	for neededCount, hedgeCount := plan.answerCount, 0; ; {
-		for runningCount < neededCount+hedgeCount {
-			if !startCall() {
-				break
-			}
-		}
-		if runningCount == 0 && furtherAnswerDeadline != nil {
-			return nil
-		} else if runningCount == 0 {
-			return &askError{failures}
+// waitWithoutHedge delays a hedge that is over the budget. The delay ends early if another request
+// has overtaken first and first has sent nothing since startTime: it is then silent, not overloaded.
+func waitWithoutHedge(ctx context.Context, first *server, startTime time.Time, firstFailed <-chan struct{}) {
+	timeout := time.After(maxHedgeDelay)
+	for {
+		overtaken := first.watchFailure()
+		if failedAt := first.failedAt.Load(); failedAt != nil && failedAt.After(startTime) && !first.hasRespondedSince(startTime) {
+			return
 		}
 		select {
-		case <-hedgeTimer.C:
-			if hedgeDelay >= maxHedgeDelay || pool.takeHedgeToken() {
-				hedgeCount++
-			}
-			hedgeDelay = min(2*hedgeDelay, furtherAnswerTimeout)
-			hedgeTimer.Reset(hedgeDelay)
-		case <-furtherAnswerDeadline:
-			return nil
-		case result := <-results:
-			if ctx.Err() != nil {
-				return ctx.Err()
-			}
-			runningCount--
-			if result.err != nil {
-				result.server.markFailed()
-				failures = append(failures, serverFailure{result.server.url, result.err})
-				continue
-			}
-			if neededCount = accept(result.value); neededCount == 0 {
-				return nil
-			}
-			if furtherAnswerDeadline == nil {
-				furtherAnswerDeadline = time.After(furtherAnswerTimeout)
-			}
+		case <-overtaken:
+			continue
+		case <-firstFailed:
+		case <-ctx.Done():
+		case <-timeout:
 		}
+		return
 	}
 }
 

@@ -83,12 +83,13 @@ func readResponse(status int, contentLength int64, body io.Reader, maxBytes int6
 
 // callQuery sends an encoded query and returns the encoded answer. A small one travels over the
 // downloader's connections, on the calling goroutine: net/http would wake three more.
-func (c *Client) callQuery(ctx context.Context, baseURL string, query []byte) (answer []byte, err error) {
+func (c *Client) callQuery(ctx context.Context, target *server, query []byte) (answer []byte, err error) {
 	if len(query) > protocol.MaxSmallQueryBytes {
-		return c.callServer(ctx, baseURL, http.MethodPost, protocol.QueryRoute, query, protocol.MaxAnswerBytes)
+		return c.callServer(ctx, target.url, http.MethodPost, protocol.QueryRoute, query, protocol.MaxAnswerBytes)
 	}
 	route := protocol.SmallQueryRoute + base64.RawURLEncoding.EncodeToString(query)
-	err = c.downloader.Get(ctx, baseURL, route, protocol.MaxAnswerBytes, func(status int, contentLength int64, body io.Reader) (err error) {
+	err = c.downloader.Get(ctx, target.url, route, protocol.MaxAnswerBytes, func(status int, contentLength int64, body io.Reader) (err error) {
+		target.respondedAt.Store(time.Now().UnixNano())
 		answer, err = readResponse(status, contentLength, body, protocol.MaxAnswerBytes)
 		return err
 	})

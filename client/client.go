@@ -68,6 +68,7 @@ type Client struct {
 	members    atomic.Pointer[membership.Membership]
 	refresher  refresher
 	lookups    *semaphore.Weighted
+	locator    locator
 	// falseClaims holds the time of each mirror's last false claim that a path had changed.
 	falseClaims sync.Map
 
@@ -108,6 +109,7 @@ func New(archive *Archive, options Options) (*Client, error) {
 	c.members.Store(c.genesis.Members)
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	c.downloader = download.New(download.Options{TLS: options.TLS, AllMirrors: c.listVerifiedMirrors, OnWrongBytes: c.handleWrongBytes})
+	c.locator.client, servers.isSilent = c, c.downloader.IsSilent
 	return c, nil
 }
 

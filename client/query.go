@@ -61,7 +61,7 @@ func (c *Client) prepareQuery(query protocol.Query, base certificate.Checkpoint,
 // sendQuery sends pending to one server and verifies the answer.
 func (c *Client) sendQuery(ctx context.Context, target *server, pending *pendingQuery) (*view, error) {
 	for {
-		data, err := c.callQuery(ctx, target.url, signing.Encode(pending.query))
+		data, err := c.callQuery(ctx, target, signing.Encode(pending.query))
 		if err != nil {
 			return nil, err
 		}
@@ -127,7 +127,11 @@ func (c *Client) askQuery(ctx context.Context, query protocol.Query) (*view, err
 
 func (c *Client) askPending(ctx context.Context, pending *pendingQuery) (*view, error) {
 	query := pending.query
-	plan := askPlan{isSmall: !query.Newest && (len(query.Paths) == 1 || query.Digest != nil), isRandom: query.WithHolderMap}
+	isLookup := len(query.Paths) == 1 || query.Digest != nil
+	plan := askPlan{isSmall: isLookup && !query.Newest, isRandom: query.WithHolderMap}
+	if isLookup {
+		plan.sweepInterval = lookupSweepInterval
+	}
 	result, err := askFirst(ctx, c, plan, func(ctx context.Context, target *server) (*view, error) {
 		return c.sendQuery(ctx, target, pending)
 	})
@@ -142,7 +146,7 @@ func (c *Client) askPending(ctx context.Context, pending *pendingQuery) (*view, 
 func (c *Client) pollOperators(ctx context.Context, query protocol.Query, isFinal func(*view) bool) (*view, error) {
 	query.Refresh = true
 	pending := c.prepareQuery(query, c.checkpoint(), nil)
-	plan := askPlan{answerCount: min(polledOperatorCount, len(pending.base.Voters))}
+	plan := askPlan{answerCount: min(polledOperatorCount, len(pending.base.Voters)), sweepInterval: pollSweepInterval}
 	var best *view
 	var all []*view
 	var operators []int
@@ -164,7 +168,7 @@ func (c *Client) pollOperators(ctx context.Context, query protocol.Query, isFina
 		return nil, err
 	}
 	c.epochs.markConfirmed()
-	if best.header.Epoch > pending.base.Header.Epoch {
+	if best.header.Epoch > pending.base.Header.Epoch || c.servers.findPreferred() == nil {
 		c.servers.preferred.Store(best.source)
 	}
 	best.others = slices.DeleteFunc(all, func(other *view) bool { return other == best })

@@ -101,8 +101,8 @@ func (c *Client) checkStaleClaim(ctx context.Context, target target, epoch uint6
 	return next, nil
 }
 
-// readResolved downloads a resolved file. If every known mirror fails, it continues from the
-// mirrors that servers of other operators name.
+// readResolved downloads a resolved file. If that fails, it asks servers of several operators
+// whether the file is retired, and otherwise continues with the mirrors that they name too.
 func (c *Client) readResolved(ctx context.Context, resolved resolution, options ReadOptions, confirmPath bool, output io.Writer) (ReadResult, error) {
 	result := ReadResult{File: resolved.file}
 	request, err := newDownloadRequest(resolved.file, options)
@@ -112,11 +112,10 @@ func (c *Client) readResolved(ctx context.Context, resolved resolution, options 
 	if confirmPath {
 		request.Path, request.Epoch = resolved.file.Path, resolved.epoch
 	}
-	request.Mirrors = resolved.mirrors
+	request.Mirrors, request.Locator, request.StopsAtRetirement = resolved.mirrors, &c.locator, true
 	if len(request.Mirrors) == 0 {
-		if request.Mirrors, err = c.FindMirrors(ctx, resolved.file); err != nil {
-			return result, err
-		}
+		c.scheduleRefresh()
+		request.Mirrors = c.findCachedMirrors(resolved.file.BLAKE3)
 	}
 	for isRetry := false; ; isRetry = true {
 		part, err := c.downloader.Read(ctx, request, output)
@@ -133,10 +132,10 @@ func (c *Client) readResolved(ctx context.Context, resolved resolution, options 
 		mirrors, pollErr := c.pollMirrors(ctx, resolved.file)
 		if errors.Is(pollErr, ErrRetired) {
 			return result, pollErr
-		} else if pollErr != nil {
+		} else if pollErr != nil && !errors.Is(err, download.ErrRetired) {
 			return result, wrapDownloadError(resolved.file, err)
 		}
-		request.Mirrors = mergeMirrors(mirrors, request.Mirrors)
+		request.Mirrors, request.StopsAtRetirement = mergeMirrors(mirrors, request.Mirrors), false
 		request.Offset, request.Length = request.Offset+part.ByteCount, request.Length-part.ByteCount
 		if result.ByteCount > 0 {
 			request.Path = ""

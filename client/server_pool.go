@@ -13,18 +13,43 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/trustfile"
 )
 
-// failureBackoff is how long a server that failed or was too slow is asked last.
-const failureBackoff = 30 * time.Second
+const (
+	// failureBackoff is how long a server that failed or was too slow is asked last.
+	failureBackoff       = 30 * time.Second
+	maxFormerServerCount = 1024
+)
 
 // server is a source of metadata.
 type server struct {
 	url      string
 	failedAt atomic.Pointer[time.Time]
+	// respondedAt is when the header of the last answer to a small query arrived, in Unix nanoseconds.
+	respondedAt atomic.Int64
+	// failed, if not nil, is closed by the next failure.
+	failed atomic.Pointer[chan struct{}]
+}
+
+func (s *server) hasRespondedSince(start time.Time) bool {
+	return s.respondedAt.Load() >= start.UnixNano()
+}
+
+// watchFailure returns a channel that is closed when another request to s fails or is overtaken.
+func (s *server) watchFailure() <-chan struct{} {
+	for {
+		if failed := s.failed.Load(); failed != nil {
+			return *failed
+		}
+		created := make(chan struct{})
+		s.failed.CompareAndSwap(nil, &created)
+	}
 }
 
 func (s *server) markFailed() {
 	now := time.Now()
 	s.failedAt.Store(&now)
+	if failed := s.failed.Swap(nil); failed != nil {
+		close(*failed)
+	}
 }
 
 func (s *server) hasRecentFailure() bool {
@@ -43,13 +68,18 @@ type serverPool struct {
 	latency atomic.Int64
 	// hedgeDebt grows with each hedge and shrinks with each answered request.
 	hedgeDebt atomic.Int32
+	// sweep is closed when the running sweep ends. It is nil if none runs.
+	sweep atomic.Pointer[chan struct{}]
+	// isSilent reports whether the server at a URL leaves reads unanswered.
+	isSilent func(url string) bool
 
-	mutex   sync.Mutex
-	learned []*server
+	mutex sync.Mutex
+	// former holds servers of earlier holder maps. In a partition, a map lists few servers or none.
+	learned, former []*server
 }
 
 func newServerPool(firstURL string, seedURLs []string) (*serverPool, error) {
-	pool := new(serverPool)
+	pool := &serverPool{isSilent: func(string) bool { return false }}
 	if firstURL != "" {
 		var err error
 		if firstURL, err = trustfile.ParseServerURL(firstURL); err != nil {
@@ -71,7 +101,8 @@ func (p *serverPool) setLearned(mirrors []download.Mirror) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	existing := make(map[string]*server, len(p.seeds)+len(p.learned))
-	for _, known := range slices.Concat(p.seeds, p.learned) {
+	previous := slices.Concat(p.learned, p.former)
+	for _, known := range slices.Concat(p.seeds, previous) {
 		existing[known.url] = known
 	}
 	p.learned = make([]*server, len(mirrors))
@@ -80,16 +111,33 @@ func (p *serverPool) setLearned(mirrors []download.Mirror) {
 			p.learned[index] = &server{url: mirror.URL}
 		}
 	}
+	for _, current := range slices.Concat(p.seeds, p.learned) {
+		delete(existing, current.url)
+	}
+	previous = slices.DeleteFunc(previous, func(known *server) bool { return existing[known.url] != known })
+	p.former = previous[:min(len(previous), maxFormerServerCount)]
+}
+
+func (p *serverPool) isHealthy(candidate *server) bool {
+	return !candidate.hasRecentFailure() && !p.isSilent(candidate.url)
+}
+
+// findPreferred returns the last server to answer, or nil if it has failed since.
+func (p *serverPool) findPreferred() *server {
+	if preferred := p.preferred.Load(); preferred != nil && !preferred.hasRecentFailure() {
+		return preferred
+	}
+	return nil
 }
 
 // selectNext returns a server that is not in tried, or nil: the preferred one if usePreferred is
-// set, then learned servers and seeds alternately at random, and those with a recent failure last.
+// set, then learned servers and seeds alternately at random, then former ones, and unhealthy ones last.
 func (p *serverPool) selectNext(tried []*server, usePreferred bool) *server {
-	if preferred := p.preferred.Load(); usePreferred && len(tried) == 0 && preferred != nil && !preferred.hasRecentFailure() {
+	if preferred := p.findPreferred(); usePreferred && preferred != nil && !slices.Contains(tried, preferred) {
 		return preferred
 	}
 	p.mutex.Lock()
-	groups := [2][]*server{p.learned, p.seeds}
+	groups := [3][]*server{p.learned, p.seeds, p.former}
 	p.mutex.Unlock()
 	if len(tried)%2 == 1 {
 		groups[0], groups[1] = groups[1], groups[0]
@@ -101,7 +149,7 @@ func (p *serverPool) selectNext(tried []*server, usePreferred bool) *server {
 			candidate := group[(start+offset)%len(group)]
 			switch {
 			case slices.Contains(tried, candidate):
-			case !candidate.hasRecentFailure():
+			case p.isHealthy(candidate):
 				return candidate
 			case fallback == nil:
 				fallback = candidate
@@ -113,7 +161,9 @@ func (p *serverPool) selectNext(tried []*server, usePreferred bool) *server {
 
 // recordWinner notes which server answered a request, and how soon.
 func (p *serverPool) recordWinner(plan askPlan, winner *server, elapsed time.Duration) {
-	p.preferred.Store(winner)
+	if p.preferred.Store(winner); winner.failedAt.Load() != nil {
+		winner.failedAt.Store(nil)
+	}
 	if p.hedgeDebt.Load() > 0 {
 		p.hedgeDebt.Add(-1)
 	}
@@ -121,6 +171,21 @@ func (p *serverPool) recordWinner(plan askPlan, winner *server, elapsed time.Dur
 		average := cmp.Or(p.latency.Load(), int64(elapsed))
 		p.latency.Store(average + (int64(elapsed)-average)/8)
 	}
+}
+
+// startSweep makes the caller's request the pool's one sweep, until it calls finish. If another
+// request has that role, finish is nil, and ended is closed when that request ends.
+func (p *serverPool) startSweep() (finish func(), ended <-chan struct{}) {
+	done := make(chan struct{})
+	for !p.sweep.CompareAndSwap(nil, &done) {
+		if running := p.sweep.Load(); running != nil {
+			return nil, *running
+		}
+	}
+	return func() {
+		p.sweep.Store(nil)
+		close(done)
+	}, nil
 }
 
 // takeHedgeToken reports whether an early hedge is within the budget. Without one, overload would

@@ -21,7 +21,10 @@ type attempt struct {
 	output *rangeWriter
 	// Only these fields change and may be read while the attempt runs.
 	receivedBytes, outputTime atomic.Int64
-	isWriting                 atomic.Bool
+	isWriting, hasResponse    atomic.Bool
+	// isSuspected means that the mirror had left an earlier request unanswered at start, and
+	// isLastResort that it was silent and being avoided. isHedged is set by the first hedge beside it.
+	isSuspected, isLastResort, isHedged bool
 
 	proof, buffer *buffer
 	epoch         uint64
@@ -29,6 +32,14 @@ type attempt struct {
 	latency       time.Duration
 	transferTime  time.Duration
 	err           error
+}
+
+// assignMirror is called once, after start is set.
+func (a *attempt) assignMirror(mirror Mirror, health *mirrorHealth) {
+	a.mirror, a.health = mirror, health
+	if a.isSuspected = health.silence.isSuspected(); a.isSuspected {
+		a.isLastResort = health.silence.isConfirmed.Load() && health.isAvoided(a.start)
+	}
 }
 
 func (a *attempt) release() {
@@ -44,6 +55,9 @@ func (d *Downloader) runAttempt(ctx context.Context, current *attempt) error {
 
 func (a *attempt) readResponse(header responseHeader, body io.Reader) error {
 	a.latency, a.epoch, a.spreadWidth = time.Since(a.start), header.epoch, header.spreadWidth
+	if a.hasResponse.Store(true); a.health != nil {
+		a.health.silence.recordResponse(a.start.Add(a.latency))
+	}
 	if header.status == http.StatusConflict && a.query.Path != "" && header.epoch > a.query.Epoch {
 		return &StaleError{Mirror: a.mirror, Epoch: header.epoch}
 	}

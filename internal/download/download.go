@@ -68,6 +68,22 @@ type Request struct {
 	// Epoch is the epoch at which Path was resolved.
 	Epoch   uint64
 	Mirrors []Mirror
+	// Locator, if set, names further servers when Mirrors have all failed or are all late.
+	Locator Locator
+	// StopsAtRetirement ends the read, without a search or a wait for late mirrors, if one mirror
+	// calls the object retired and no listed one delivers. The caller then checks the manifest.
+	StopsAtRetirement bool
+}
+
+// sources is the part of a Request that says whom to ask.
+type sources struct {
+	mirrors           []Mirror
+	locator           Locator
+	stopsAtRetirement bool
+}
+
+func (r *Request) describeSources() sources {
+	return sources{r.Mirrors, r.Locator, r.StopsAtRetirement}
 }
 
 // Result describes a read. After an error, ByteCount is the length of the
@@ -83,11 +99,12 @@ type Result struct {
 // Downloader reads objects and remembers how each mirror behaved. It is safe
 // for concurrent use.
 type Downloader struct {
-	options Options
-	pool    *connectionPool
-	health  healthTable
-	timing  timing
-	spreads spreadTable
+	options  Options
+	pool     *connectionPool
+	health   healthTable
+	timing   timing
+	spreads  spreadTable
+	searches *searchTable
 	// readAheadSlots bounds the segments beyond the first of each read.
 	readAheadSlots *semaphore.Weighted
 	// admissions bounds the reads of one segment that are in flight.
@@ -105,7 +122,7 @@ func New(options Options) *Downloader {
 		options.StallTimeout = 10 * time.Second
 	}
 	return &Downloader{
-		options: options, pool: newConnectionPool(options),
+		options: options, pool: newConnectionPool(options), searches: newSearchTable(),
 		readAheadSlots: semaphore.NewWeighted(maxReadAheadSegments), admissions: semaphore.NewWeighted(maxAdmittedBytes),
 	}
 }
@@ -140,7 +157,7 @@ func (d *Downloader) Read(ctx context.Context, request Request, output io.Writer
 // ReadWithProof writes the proof and then the bytes of one segment, verified, as
 // a mirror sends them. A server fills its cache with it.
 func (d *Downloader) ReadWithProof(ctx context.Context, object content.Object, span content.Span, mirrors []Mirror, output io.Writer) error {
-	segment, err := d.fetchSegment(ctx, ObjectQuery{Object: object, Span: span}, d.removeBlocked(mirrors), nil)
+	segment, err := d.fetchSegment(ctx, ObjectQuery{Object: object, Span: span}, sources{mirrors: d.removeBlocked(mirrors)}, nil)
 	if err != nil {
 		return err
 	}

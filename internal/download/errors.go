@@ -3,6 +3,7 @@ package download
 import (
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"slices"
 	"strings"
@@ -27,6 +28,12 @@ var (
 	errStalled = errors.New("timeout: less than one group arrived within the stall timeout")
 )
 
+// isTimeout reports whether err ended a request that the mirror neither answered nor refused.
+func isTimeout(err error) bool {
+	networkError, ok := errors.AsType[net.Error](err)
+	return errors.Is(err, errStalled) || ok && networkError.Timeout()
+}
+
 // Failure is one mirror's reason for not delivering a segment.
 type Failure struct {
 	Mirror Mirror
@@ -38,15 +45,27 @@ type Failure struct {
 type Error struct {
 	ID       content.ID
 	Failures []Failure
+	// SearchError, if set, says why the read did not ask every server of its Locator.
+	SearchError error
 }
 
+// maxNamedMirrorCount bounds the mirrors that an Error's text names, apart from those that sent wrong bytes.
+const maxNamedMirrorCount = 24
+
 func (e *Error) Error() string {
-	if len(e.Failures) == 0 {
-		return fmt.Sprintf("read %s: %v: no mirror is known", e.ID, e.Unwrap())
-	}
-	causes := make([]string, len(e.Failures))
+	var causes []string
 	for index, failure := range e.Failures {
-		causes[index] = fmt.Sprintf("mirror %s (%.16s): %v", failure.Mirror.URL, failure.Mirror.ID, failure.Err)
+		if index < maxNamedMirrorCount || errors.Is(failure.Err, ErrVerification) {
+			causes = append(causes, fmt.Sprintf("mirror %s (%.16s): %v", failure.Mirror.URL, failure.Mirror.ID, failure.Err))
+		}
+	}
+	if omittedCount := len(e.Failures) - len(causes); omittedCount > 0 {
+		causes = append(causes, fmt.Sprintf("%d more mirrors failed", omittedCount))
+	} else if len(causes) == 0 {
+		causes = append(causes, "no mirror is known")
+	}
+	if e.SearchError != nil {
+		causes = append(causes, e.SearchError.Error())
 	}
 	return fmt.Sprintf("read %s: %v: %s", e.ID, e.Unwrap(), strings.Join(causes, "; "))
 }

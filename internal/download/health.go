@@ -28,6 +28,7 @@ type mirrorHealth struct {
 	latency atomic.Int64
 	// avoidUntil and succeededAt are in Unix nanoseconds.
 	avoidUntil, succeededAt atomic.Int64
+	silence                 silence
 }
 
 // isConnected reports whether the pool probably has a connection to the mirror, and the mirror is not busy.
@@ -101,9 +102,11 @@ func (t *healthTable) startExploration(now time.Time) bool {
 
 // selectBest returns one of the non-empty candidates and counts it as in flight.
 // It takes the cheaper of two random mirrors of the best tier: verified, then
-// unverified, then the same among those that are being avoided. prefersConnected
-// splits each tier, because a new connection costs more than a small read.
-func (t *healthTable) selectBest(candidates []Mirror, now time.Time, prefersConnected bool) (Mirror, *mirrorHealth) {
+// unverified, then the same among those that are being avoided, then among those that
+// do not answer. prefersConnected splits each tier, because a new connection costs more
+// than a small read.
+// Only a first attempt tests whether a silent mirror has recovered.
+func (t *healthTable) selectBest(candidates []Mirror, now time.Time, prefersConnected, isFirst bool) (Mirror, *mirrorHealth) {
 	type choice struct {
 		index, tier int
 		tieBreaker  uint32
@@ -121,7 +124,10 @@ func (t *healthTable) selectBest(candidates []Mirror, now time.Time, prefersConn
 		if !candidates[index].Verified {
 			next.tier += 2
 		}
-		if next.health.isAvoided(now) {
+		isAvoided, silence := next.health.isAvoided(now), &next.health.silence
+		if silence.isSuspected() && (isAvoided || next.health.inFlight.Load() > 0 || !isFirst && silence.isConfirmed.Load()) {
+			next.tier += 8
+		} else if isAvoided {
 			next.tier += 4
 		}
 		if precedes(next, best) {
@@ -162,6 +168,11 @@ func (d *Downloader) recordFailure(done *attempt) {
 		}
 		return
 	}
+	if isTimeout(done.err) {
+		d.recordTimeout(done, time.Now())
+	} else if !done.hasResponse.Load() {
+		done.health.silence.recordResponse(time.Now()) // A refused connection costs no wait.
+	}
 	status, ok := errors.AsType[*statusError](done.err)
 	switch {
 	case ok && status.concernsObject():
@@ -169,6 +180,17 @@ func (d *Downloader) recordFailure(done *attempt) {
 		done.health.avoidFor(min(status.retryAfter, maxBackoff))
 	default:
 		done.health.backOff()
+	}
+}
+
+// recordTimeout accounts for an attempt that is late at now.
+func (d *Downloader) recordTimeout(late *attempt, now time.Time) {
+	if late.hasResponse.Load() {
+		return
+	}
+	silence := &late.health.silence
+	if silence.recordTimeout(late.start, now, d.computeSilenceThreshold()); silence.isConfirmed.Load() {
+		late.health.backOff()
 	}
 }
 
@@ -183,11 +205,12 @@ func (d *Downloader) recordLoser(loser, winner *attempt) {
 	if winner != nil && loser.start.Before(winner.start) {
 		loser.health.addLatency(time.Since(loser.start))
 		loser.health.backOff()
+		d.recordTimeout(loser, time.Now())
 	}
 }
 
 type counters struct {
-	verifiedBytes, wastedBytes, hedgeCount, failureCount atomic.Int64
+	verifiedBytes, wastedBytes, hedgeCount, failureCount, searchCount atomic.Int64
 }
 
 // Statistics holds a Downloader's totals.
@@ -200,6 +223,8 @@ type Statistics struct {
 	HedgeCount int64
 	// FailureCount is the number of requests that failed.
 	FailureCount int64
+	// SearchCount is the number of segments that started or joined a search of all servers.
+	SearchCount int64
 }
 
 // Statistics returns the totals since New.
@@ -209,5 +234,6 @@ func (d *Downloader) Statistics() Statistics {
 		WastedBytes:   d.counters.wastedBytes.Load(),
 		HedgeCount:    d.counters.hedgeCount.Load(),
 		FailureCount:  d.counters.failureCount.Load(),
+		SearchCount:   d.counters.searchCount.Load(),
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"time"
 )
 
@@ -18,10 +19,14 @@ const (
 // fetchSegment returns an attempt with a verified buffer, which the caller
 // releases. It asks each mirror once, and again while some are only busy.
 // If output is set, it may receive some or all of the bytes instead of the buffer.
-func (d *Downloader) fetchSegment(ctx context.Context, query ObjectQuery, mirrors []Mirror, output *rangeWriter) (*attempt, error) {
+func (d *Downloader) fetchSegment(ctx context.Context, query ObjectQuery, from sources, output *rangeWriter) (*attempt, error) {
 	for waited := time.Duration(0); ; {
-		segment, err := d.raceMirrors(ctx, query, mirrors, output)
-		delay := findRetryDelay(err, waited)
+		segment, err := d.raceMirrors(ctx, query, from, output, waited > 0)
+		readError, ok := errors.AsType[*Error](err)
+		if !ok || from.stopsAtRetirement && errors.Is(err, ErrRetired) {
+			return segment, err
+		}
+		delay := findRetryDelay(readError.Failures, waited)
 		if waited += delay; delay == 0 {
 			return segment, err
 		}
@@ -35,12 +40,8 @@ func (d *Downloader) fetchSegment(ctx context.Context, query ObjectQuery, mirror
 
 // findRetryDelay returns the shortest Retry-After among the failures that is
 // worth waiting for, or zero.
-func findRetryDelay(err error, waited time.Duration) (delay time.Duration) {
-	readError, ok := errors.AsType[*Error](err)
-	if !ok || errors.Is(err, ErrRetired) {
-		return 0
-	}
-	for _, failure := range readError.Failures {
+func findRetryDelay(failures []Failure, waited time.Duration) (delay time.Duration) {
+	for _, failure := range failures {
 		status, ok := errors.AsType[*statusError](failure.Err)
 		if !ok || status.retryAfter == 0 {
 			continue
@@ -56,17 +57,35 @@ func findRetryDelay(err error, waited time.Duration) (delay time.Duration) {
 	return delay
 }
 
+func (d *Downloader) computeHedgeDelay() time.Duration {
+	if d.options.HedgeDelay != 0 {
+		return d.options.HedgeDelay
+	}
+	return d.timing.computeHedgeDelay()
+}
+
+// computeSilenceThreshold returns how long a mirror must leave requests unanswered to count as silent.
+func (d *Downloader) computeSilenceThreshold() time.Duration {
+	return max(minSilenceTime, 4*d.computeHedgeDelay())
+}
+
 // computeHedgeTime returns the time at which every running attempt is behind
 // schedule unless it receives more bytes. With none running it is the zero time.
 func (d *Downloader) computeHedgeTime(running []*attempt) (latest time.Time) {
-	delay := d.options.HedgeDelay
-	if delay == 0 {
-		delay = d.timing.computeHedgeDelay()
-	}
-	if !d.hedges.isAvailable() {
-		delay = max(unbudgetedDelayFactor*delay, minUnbudgetedDelay)
-	}
+	promptDelay, hasBudget := d.computeHedgeDelay(), d.hedges.isAvailable()
+	// The long delay for a missing budget applies once, so that it does not add up over silent mirrors.
+	hasWaited := slices.ContainsFunc(running, func(current *attempt) bool { return current.isHedged && !current.isSuspected })
 	for _, current := range running {
+		delay, hasResponse := promptDelay, current.hasResponse.Load()
+		switch {
+		case current.isLastResort && !hasResponse:
+			continue
+		case hasBudget || current.isSuspected && !hasResponse:
+		case hasWaited && !hasResponse:
+			delay = max(delay, minUnbudgetedDelay)
+		default:
+			delay = max(delay, minUnbudgetedDelay, min(unbudgetedDelayFactor*delay, maxUnbudgetedDelay))
+		}
 		allowance := d.timing.computeTransferAllowance(current.receivedBytes.Load())
 		if current.isWriting.Load() {
 			allowance = max(allowance, 2*time.Since(current.start))

@@ -15,11 +15,14 @@ const maxUnwatchedTime = 20 * time.Millisecond
 // race is the attempts at one segment. The first verified segment wins.
 type race struct {
 	*Downloader
-	ctx       context.Context
-	query     ObjectQuery
-	mirrors   []Mirror
-	first     attempt
-	admission admission
+	ctx     context.Context
+	query   ObjectQuery
+	sources sources
+	// maySearchWhileBusy is set once the segment has waited for a Retry-After.
+	maySearchWhileBusy bool
+	first              attempt
+	isFirstLocated     bool
+	admission          admission
 	// firstConnection is the idle connection that first took. Whoever replaces it with nil owns it.
 	firstConnection atomic.Pointer[connection]
 	// coordinator is done when winner and err are set, if the hedge timer has fired.
@@ -32,21 +35,31 @@ type race struct {
 	// attemptContext ends when ctx or the race does.
 	attemptContext context.Context
 	cancel         context.CancelFunc
-	untried        []Mirror
-	running        []*attempt
-	finished       chan *attempt
+	// listed holds the URL of each mirror that is or has been in untried.
+	listed     map[string]bool
+	untried    []Mirror
+	running    []*attempt
+	finished   chan *attempt
+	failures   []Failure
+	retries    []retry
+	retryCount int
+	fallback   fallback
 }
 
 // raceMirrors makes the first attempt on the calling goroutine, because most
 // races end with it. A coordinator takes over if it fails or is late.
-func (d *Downloader) raceMirrors(ctx context.Context, query ObjectQuery, mirrors []Mirror, output *rangeWriter) (*attempt, error) {
-	if len(mirrors) == 0 {
+func (d *Downloader) raceMirrors(ctx context.Context, query ObjectQuery, from sources, output *rangeWriter, maySearchWhileBusy bool) (*attempt, error) {
+	if len(from.mirrors) == 0 && from.locator == nil {
 		return nil, &Error{ID: query.Object.ID}
 	} else if ctx.Err() != nil {
 		return nil, ctx.Err()
 	}
 	d.hedges.earn()
-	r := &race{Downloader: d, ctx: ctx, query: query, mirrors: mirrors, first: attempt{query: query, output: output}}
+	r := &race{Downloader: d, ctx: ctx, query: query, sources: from, maySearchWhileBusy: maySearchWhileBusy, first: attempt{query: query, output: output}}
+	if len(from.mirrors) == 0 {
+		r.expand()
+		return r.coordinate()
+	}
 	if output != nil {
 		if err := r.admission.acquire(ctx, d.admissions, query.Span.Length); err != nil {
 			return nil, err
@@ -88,10 +101,13 @@ func (d *Downloader) raceMirrors(ctx context.Context, query ObjectQuery, mirrors
 	return r.winner, r.err
 }
 
-// selectFirstMirror selects a cache if the object has spread, and otherwise a holder.
-// Every later attempt asks a holder.
+// selectFirstMirror selects a cache if the object has spread, the mirror that a Locator led to,
+// or otherwise a holder. Every later attempt asks a holder.
 func (r *race) selectFirstMirror() {
-	first, candidates := &r.first, r.mirrors
+	first, candidates := &r.first, r.sources.mirrors
+	if located, ok := r.searches.findLocation(r.query.Object.ID, first.start); ok && !r.isBlocked(located) && !r.health.lookup(located.URL).isAvoided(first.start) {
+		candidates, r.isFirstLocated = []Mirror{located}, true
+	}
 	if r.options.AllMirrors != nil && r.query.IsSpreadable() {
 		caches, width := r.spreads.sample(r.query.Object.ID)
 		caches = slices.DeleteFunc(caches, func(cache Mirror) bool {
@@ -103,7 +119,7 @@ func (r *race) selectFirstMirror() {
 	}
 	// The segments of a longer read, which have no output, gain from many mirrors.
 	prefersConnected := first.output != nil && !r.health.startExploration(first.start)
-	first.mirror, first.health = r.health.selectBest(candidates, first.start, prefersConnected)
+	first.assignMirror(r.health.selectBest(candidates, first.start, prefersConnected, true))
 }
 
 // runFirstAttempt uses idle, which may be nil, without creating a context.
@@ -117,7 +133,9 @@ func (r *race) runFirstAttempt(idle *connection) {
 		}
 	}
 	r.expand()
-	first.err = r.pool.getOnNewConnection(r.attemptContext, first.mirror.URL, &first.query, first.readResponse)
+	first.err = first.health.silence.passCircuit(r.attemptContext, r.options.StallTimeout, func() error {
+		return r.pool.getOnNewConnection(r.attemptContext, first.mirror.URL, &first.query, first.readResponse)
+	})
 }
 
 // expand prepares the race for further attempts and for cancellation.
@@ -131,80 +149,11 @@ func (r *race) expand() {
 				}
 			})
 		}
-		r.untried, r.running, r.finished = slices.Clone(r.mirrors), []*attempt{&r.first}, make(chan *attempt, len(r.mirrors)+1)
-		r.markTried(r.first.mirror)
+		// The first attempt may send before the coordinator starts.
+		r.listed, r.finished = map[string]bool{}, make(chan *attempt, 1)
+		if r.first.health != nil {
+			r.listed[r.first.mirror.URL], r.running = true, []*attempt{&r.first}
+		}
+		r.addMirrors(r.sources.mirrors)
 	})
-}
-
-func (r *race) markTried(tried Mirror) {
-	r.untried = slices.DeleteFunc(r.untried, func(holder Mirror) bool { return holder.URL == tried.URL })
-}
-
-func (r *race) startAttempt() {
-	next := &attempt{query: r.query, start: time.Now()}
-	next.mirror, next.health = r.health.selectBest(r.untried, next.start, r.first.output != nil)
-	r.markTried(next.mirror)
-	r.running = append(r.running, next)
-	go func() {
-		next.err = r.runAttempt(r.attemptContext, next)
-		next.health.inFlight.Add(-1)
-		r.finished <- next
-	}()
-}
-
-// coordinate asks one more mirror whenever an attempt fails or all running
-// attempts are behind schedule. It returns after every attempt has ended.
-func (r *race) coordinate() (winner *attempt, err error) {
-	defer time.AfterFunc(maxAdmissionTime, r.admission.release).Stop()
-	defer func() {
-		r.cancel()
-		for range r.running {
-			loser := <-r.finished
-			r.recordLoser(loser, winner)
-			loser.release()
-		}
-	}()
-	var failures []Failure
-	for len(r.running) > 0 || len(r.untried) > 0 {
-		done := r.waitForAttempt()
-		if done == nil {
-			if len(r.running) > 0 {
-				r.counters.hedgeCount.Add(1)
-				r.hedges.spend(r.query.Span.Length)
-			}
-			r.startAttempt()
-			continue
-		}
-		r.running = slices.DeleteFunc(r.running, func(other *attempt) bool { return other == done })
-		if done.err == nil {
-			r.recordSuccess(done)
-			return done, nil
-		}
-		done.release()
-		if r.ctx.Err() != nil {
-			return nil, r.ctx.Err()
-		}
-		if _, isOutputError := errors.AsType[*outputError](done.err); isOutputError || errors.Is(done.err, ErrStale) {
-			return nil, done.err
-		}
-		r.recordFailure(done)
-		failures = append(failures, Failure{Mirror: done.mirror, Err: done.err})
-	}
-	return nil, &Error{ID: r.query.Object.ID, Failures: failures}
-}
-
-// waitForAttempt returns an attempt that has ended, or nil when another is due.
-func (r *race) waitForAttempt() *attempt {
-	for len(r.finished) == 0 && len(r.untried) > 0 {
-		delay := time.Until(r.computeHedgeTime(r.running))
-		if delay <= 0 {
-			return nil
-		}
-		select {
-		case done := <-r.finished:
-			return done
-		case <-time.After(delay):
-		}
-	}
-	return <-r.finished
 }

@@ -68,10 +68,10 @@ func (w *rangeWriter) writeSegment(segment *attempt) error {
 // readOneSegment lets the first mirror's bytes flow to the output as they arrive.
 func (d *Downloader) readOneSegment(ctx context.Context, output *rangeWriter) error {
 	query := output.request.buildQuery(output.request.Offset)
-	segment, err := d.fetchSegment(ctx, query, output.request.Mirrors, output)
+	segment, err := d.fetchSegment(ctx, query, output.request.describeSources(), output)
 	if errors.Is(err, ErrStale) && output.result.ByteCount > 0 {
 		query.Path = "" // The first mirror confirmed the path, and a read in progress completes.
-		segment, err = d.fetchSegment(ctx, query, output.request.Mirrors, output)
+		segment, err = d.fetchSegment(ctx, query, output.request.describeSources(), output)
 	}
 	if err != nil {
 		return err
@@ -110,7 +110,7 @@ func (d *Downloader) readSegments(ctx context.Context, output *rangeWriter) erro
 		for offset < end && len(window) <= slotCount {
 			query, pending := request.buildQuery(offset), make(chan outcome, 1)
 			go func() {
-				segment, err := d.fetchSegment(ctx, query, request.Mirrors, nil)
+				segment, err := d.fetchSegment(ctx, query, request.describeSources(), nil)
 				pending <- outcome{segment, err}
 			}()
 			window = append(window, pending)
@@ -136,7 +136,7 @@ func (d *Downloader) confirmEmptyRead(ctx context.Context, request *Request) (Re
 		return Result{}, nil
 	}
 	query := ObjectQuery{Object: request.Object, Path: request.Path, Epoch: request.Epoch}
-	segment, err := d.fetchSegment(ctx, query, request.Mirrors, nil)
+	segment, err := d.fetchSegment(ctx, query, sources{mirrors: request.Mirrors}, nil)
 	switch {
 	case err == nil:
 		segment.release()

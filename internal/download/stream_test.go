@@ -96,11 +96,11 @@ func TestSmallReadsKeepToConnectedMirrorsAndStillExplore(t *testing.T) {
 		table.lookup(url).succeededAt.Store(now.UnixNano())
 	}
 	for inFlight := range maxPreferredInFlight {
-		if actual, _ := table.selectBest(mirrors, now, true); actual.URL != "connected" {
+		if actual, _ := table.selectBest(mirrors, now, true, true); actual.URL != "connected" {
 			t.Errorf("selectBest with inFlight=%d = %s, expected the connected mirror", inFlight, actual.URL)
 		}
 	}
-	if actual, _ := table.selectBest(mirrors, now, true); actual.URL != "new" {
+	if actual, _ := table.selectBest(mirrors, now, true, true); actual.URL != "new" {
 		t.Errorf("selectBest beside a busy mirror = %s, expected the new verified mirror", actual.URL)
 	}
 	if !table.startExploration(now) || table.startExploration(now.Add(explorationInterval/2)) || !table.startExploration(now.Add(explorationInterval)) {

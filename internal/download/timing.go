@@ -44,6 +44,7 @@ const (
 	maxHedgeBurst         = 50
 	unbudgetedDelayFactor = 8
 	minUnbudgetedDelay    = 100 * time.Millisecond
+	maxUnbudgetedDelay    = 2 * maxHedgeDelay
 )
 
 func (b *hedgeBudget) isAvailable() bool { return b.debt.Load() < maxHedgeBurst*requestsPerHedge }

@@ -62,10 +62,15 @@ func (g *Gateway) sendRange(body *deferredBody, file File, selected byteRange) e
 	entry := g.copies.acquire(key)
 	// A small range does not pay for reading a whole file.
 	if entry == nil && size <= 4*max(selected.length, content.GroupSize) {
-		// After a failure the direct read below delivers what it can, or the error.
-		entry, _ = g.fillCopy(key, size, func(created *verifiedCopy) error {
+		var err error
+		entry, err = g.fillCopy(key, size, func(created *verifiedCopy) error {
 			return g.copyVerified(ctx, file, byteRange{0, size}, created)
 		})
+		// Repeating that read would double the wait for silent holders. After any other failure,
+		// the direct read below delivers what it can, or the error.
+		if _, ok := errors.AsType[noFirstByteError](err); ok && selected.offset == 0 {
+			return err
+		}
 	}
 	if entry == nil {
 		return g.copyVerified(ctx, file, selected, body)

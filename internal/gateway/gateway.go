@@ -40,6 +40,8 @@ type Local interface {
 type Config struct {
 	Catalog    Catalog
 	Downloader *download.Downloader
+	// Locator, if set, names the servers that Downloader asks after those of Catalog.Mirrors.
+	Locator download.Locator
 	// Local is nil on a reader's machine.
 	Local Local
 	// ServerID is this server's key, which is never used as a source.

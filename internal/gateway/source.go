@@ -10,6 +10,11 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/download"
 )
 
+// noFirstByteError is a failure in which no source had the start of the range.
+type noFirstByteError struct{ error }
+
+func (e noFirstByteError) Unwrap() error { return e.error }
+
 // copyVerified writes a non-empty range of file to output: from disk while that
 // verifies, and from other holders for the rest.
 func (g *Gateway) copyVerified(ctx context.Context, file File, selected byteRange, output io.Writer) error {
@@ -18,8 +23,11 @@ func (g *Gateway) copyVerified(ctx context.Context, file File, selected byteRang
 	if !errors.Is(err, errNoLocalCopy) {
 		return err
 	}
-	written, err = g.copyFromHolders(ctx, file, byteRange{selected.offset + written, selected.length - written}, output)
-	g.metrics.holderBytes.Add(float64(written))
+	fetched, err := g.copyFromHolders(ctx, file, byteRange{selected.offset + written, selected.length - written}, output)
+	g.metrics.holderBytes.Add(float64(fetched))
+	if written+fetched == 0 && errors.Is(err, download.ErrUnavailable) {
+		return noFirstByteError{err}
+	}
 	return err
 }
 
@@ -36,9 +44,24 @@ func (g *Gateway) copyFromHolders(ctx context.Context, file File, selected byteR
 	if err != nil {
 		return 0, err
 	}
-	request := download.Request{Object: file.Object, Offset: selected.offset, Length: selected.length, Mirrors: mirrors}
+	request := download.Request{
+		Object: file.Object, Offset: selected.offset, Length: selected.length,
+		Mirrors: mirrors, Locator: g.config.Locator, StopsAtRetirement: true,
+	}
 	result, err := g.config.Downloader.Read(ctx, request, output)
-	return result.ByteCount, err
+	if written = result.ByteCount; errors.Is(err, download.ErrRetired) && !g.isRetired(ctx, file) {
+		request.Offset, request.Length, request.StopsAtRetirement = request.Offset+written, request.Length-written, false
+		result, err = g.config.Downloader.Read(ctx, request, output)
+		written += result.ByteCount
+	}
+	return written, err
+}
+
+// isRetired checks a holder's claim against the newest manifest that can be found.
+func (g *Gateway) isRetired(ctx context.Context, file File) bool {
+	_, _ = g.config.Catalog.RefreshEpoch(ctx) // After a failure, the local epoch decides.
+	_, err := g.config.Catalog.Resolve(ctx, Reference{Kind: ByBLAKE3, Hash: file.Object.ID})
+	return errors.Is(err, ErrRetired)
 }
 
 func (g *Gateway) findOtherMirrors(ctx context.Context, file File) ([]download.Mirror, error) {

@@ -188,7 +188,7 @@ func (n *node) buildGateway(s *Services) (err error) {
 	}
 	ledgerCatalog := &catalog.Ledger{Ledger: s.Ledger, Catchup: s.Catchup, FindMirrors: apiHandler.FindMirrors}
 	s.gateway, err = gateway.New(gateway.Config{
-		Catalog:    ledgerCatalog,
+		Catalog: ledgerCatalog, Locator: &catalog.Locator{Self: n.key.Public(), ShardBits: n.archive.Genesis.Policy.ShardBits, Snapshot: s.Auditor.Snapshot},
 		Downloader: s.downloader, Local: s.Holdings, ServerID: n.key.Public(), PublicURL: n.config.Public.URL,
 		CacheBytes: int64(n.config.Cache.Size), Fallback: routes, TLS: s.publicTLS.TLS, Logger: n.logger, Metrics: s.metrics,
 		TrustedProxies: trustedProxies, RedirectAtCap: n.config.Public.RedirectAtCap,

@@ -1,0 +1,170 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+)
+
+const (
+	// furtherAnswerTimeout bounds the wait for further answers after the first valid one.
+	furtherAnswerTimeout = 3 * time.Second
+	// maxAskCount bounds the servers that one request is sent to, unless it may sweep. It then
+	// bounds those that refuse the request or answer it wrongly.
+	maxAskCount = 32
+	// A request that is unanswered after sweepDelay becomes the pool's sweep, if there is none: it
+	// doubles its running calls in each askPlan.sweepInterval, up to maxSweepCallCount. Most servers may be
+	// paused or cut off, and one more call for each hedge delay would not find the others in time.
+	sweepDelay          = time.Second
+	lookupSweepInterval = 250 * time.Millisecond
+	// pollSweepInterval is longer, because a server may take seconds to check with its peers.
+	pollSweepInterval = time.Second
+	maxSweepCallCount = 1024
+)
+
+// collection is the calls of one request to several servers.
+type collection[T any] struct {
+	pool    *serverPool
+	plan    askPlan
+	call    func(context.Context, *server) (T, error)
+	results chan askResult[T]
+	// tried is in the order of the calls.
+	tried    []*server
+	running  map[*server]time.Time
+	failures []serverFailure
+	// refusalCount counts the failures of servers that were reached.
+	refusalCount int
+	hedgeCount   int
+}
+
+// collectAnswers runs call on servers and passes each valid answer to accept, which returns how
+// many more it needs. It succeeds with fewer if it has one and no other server answers in time.
+func collectAnswers[T any](ctx context.Context, pool *serverPool, plan askPlan, call func(context.Context, *server) (T, error), accept func(T) int) error {
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	callContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if plan.isSmall {
+		plan.sweepInterval = lookupSweepInterval
+	}
+	c := &collection[T]{pool: pool, plan: plan, call: call, results: make(chan askResult[T]), running: map[*server]time.Time{}}
+	sweepTime := time.Now().Add(sweepDelay)
+	if plan.first != nil {
+		c.tried, sweepTime = append(c.tried, plan.first), plan.startTime.Add(sweepDelay)
+	}
+	hedgeDelay := pool.computeHedgeDelay(plan)
+	hedgeTimeout := time.After(hedgeDelay)
+	var sweepTimeout, furtherAnswerDeadline <-chan time.Time
+	if plan.sweepInterval > 0 {
+		sweepTimeout = time.After(max(time.Until(sweepTime), hedgeDelay))
+	}
+	var finishSweep func()
+	var otherSweepEnded <-chan struct{}
+	defer func() {
+		if finishSweep != nil {
+			finishSweep()
+		}
+	}()
+	for neededCount := plan.answerCount; ; {
+		c.startCalls(callContext, neededCount+c.hedgeCount)
+		if len(c.running) == 0 && furtherAnswerDeadline != nil {
+			return nil
+		} else if len(c.running) == 0 {
+			return &askError{c.failures}
+		}
+		select {
+		case <-hedgeTimeout:
+			if hedgeDelay >= maxHedgeDelay || pool.takeHedgeToken() {
+				c.hedgeCount++
+			}
+			hedgeDelay = min(2*hedgeDelay, furtherAnswerTimeout)
+			hedgeTimeout = time.After(hedgeDelay)
+		case <-sweepTimeout:
+			sweepTimeout = time.After(max(plan.sweepInterval, pool.computeHedgeDelay(plan)))
+			if c.countResponding() >= neededCount {
+				continue // The answers are only slow or large.
+			}
+			if finishSweep == nil {
+				finishSweep, otherSweepEnded = pool.startSweep()
+			}
+			if finishSweep != nil {
+				c.hedgeCount = min(c.hedgeCount+len(c.running), maxSweepCallCount)
+			}
+		case <-otherSweepEnded:
+			// That sweep has probably made a responsive server the preferred one.
+			otherSweepEnded = nil
+			if preferred := pool.findPreferred(); preferred != nil && !slices.Contains(c.tried, preferred) {
+				c.hedgeCount++
+			}
+		case <-furtherAnswerDeadline:
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		case result := <-c.results:
+			if ctx.Err() != nil {
+				return ctx.Err()
+			}
+			if c.recordResult(result); result.err != nil {
+				continue
+			}
+			if neededCount = accept(result.value); neededCount == 0 {
+				return nil
+			}
+			if furtherAnswerDeadline == nil {
+				furtherAnswerDeadline = time.After(furtherAnswerTimeout)
+			}
+		}
+	}
+}
+
+// countResponding returns the number of calls whose server has sent any answer since their start.
+func (c *collection[T]) countResponding() (count int) {
+	if first := c.plan.first; first != nil && first.hasRespondedSince(c.plan.startTime) && !first.hasRecentFailure() {
+		count++
+	}
+	for target, startTime := range c.running {
+		if target.hasRespondedSince(startTime) {
+			count++
+		}
+	}
+	return count
+}
+
+// startCalls asks further servers until runningCount calls run or none is left.
+func (c *collection[T]) startCalls(ctx context.Context, runningCount int) {
+	for len(c.running) < runningCount && c.refusalCount < maxAskCount && (c.plan.sweepInterval > 0 || len(c.tried) < maxAskCount) {
+		next := c.pool.selectNext(c.tried, !c.plan.isRandom || len(c.tried) > 0)
+		if next == nil {
+			return
+		}
+		c.tried, c.running[next] = append(c.tried, next), time.Now()
+		go func() {
+			value, err := c.call(ctx, next)
+			select {
+			case c.results <- askResult[T]{next, value, err}:
+			case <-ctx.Done():
+			}
+		}()
+	}
+}
+
+// recordResult marks a server that failed, or the silent ones that a later call has overtaken.
+func (c *collection[T]) recordResult(result askResult[T]) {
+	startTime := c.running[result.server]
+	delete(c.running, result.server)
+	if result.err != nil {
+		result.server.markFailed()
+		c.failures = append(c.failures, serverFailure{result.server.url, result.err})
+		if _, isStatus := errors.AsType[*statusError](result.err); isStatus || errors.Is(result.err, ErrVerification) {
+			c.refusalCount++
+		}
+		return
+	}
+	for other, otherStartTime := range c.running {
+		if startTime.Sub(otherStartTime) >= minHedgeDelay && !other.hasRespondedSince(otherStartTime) {
+			other.markFailed()
+		}
+	}
+}

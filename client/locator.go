@@ -1,0 +1,86 @@
+package client
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/protocol"
+)
+
+// directoryRenewalTimeout bounds a search's wait for a new directory if it has an expired one.
+const directoryRenewalTimeout = time.Second
+
+// locator is the download.Locator of a client. It names the servers that a read asks when the
+// mirrors that it started with have failed or are late.
+type locator struct {
+	client *Client
+
+	mutex     sync.Mutex
+	directory []Mirror
+	fetchedAt time.Time
+	// renewed is closed when the running fetch of the directory ends. It is nil if none runs.
+	renewed chan struct{}
+}
+
+// FindCandidates returns the mirrors that one server names now. Unlike the holder map, they
+// include unverified servers and those that placement ranks.
+func (l *locator) FindCandidates(ctx context.Context, object content.Object) []Mirror {
+	if l.client.lookups.Acquire(ctx, 1) != nil {
+		return nil
+	}
+	defer l.client.lookups.Release(1)
+	result, err := l.client.askQuery(ctx, newLookupQuery(target{digest: protocol.Digest{Hash: object.ID}}, 0))
+	if err != nil {
+		return nil // The search follows.
+	}
+	return convertMirrors(result.answer.Mirrors)
+}
+
+// ListServers returns the servers of the directory and of the holder map.
+func (l *locator) ListServers(ctx context.Context, _ content.Object) []Mirror {
+	if renewed, hasDirectory := l.renewDirectory(); renewed != nil {
+		var timeout <-chan time.Time
+		if hasDirectory {
+			timeout = time.After(directoryRenewalTimeout)
+		}
+		select {
+		case <-renewed:
+		case <-timeout:
+		case <-ctx.Done():
+		case <-l.client.lifetime.Done():
+		}
+	}
+	l.mutex.Lock()
+	servers := slices.Concat(l.directory, l.client.listVerifiedMirrors())
+	l.mutex.Unlock()
+	isListed := make(map[string]bool, len(servers))
+	return slices.DeleteFunc(servers, func(server Mirror) bool {
+		defer func() { isListed[server.URL] = true }()
+		return isListed[server.URL]
+	})
+}
+
+// renewDirectory starts a fetch unless the directory is recent, in which case renewed is nil.
+// The fetch outlives the read that caused it, since other reads wait for it too.
+func (l *locator) renewDirectory() (renewed <-chan struct{}, hasDirectory bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.renewed == nil && time.Since(l.fetchedAt) > directoryLifetime {
+		l.renewed = make(chan struct{})
+		l.client.startBackground(func(ctx context.Context) {
+			directory, err := l.client.fetchDirectory(ctx)
+			l.mutex.Lock()
+			defer l.mutex.Unlock()
+			if err == nil {
+				l.directory, l.fetchedAt = slices.Collect(maps.Values(directory)), time.Now()
+			}
+			close(l.renewed)
+			l.renewed = nil
+		})
+	}
+	return l.renewed, l.directory != nil
+}

@@ -1,0 +1,136 @@
+package client_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/client"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/api/apitest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/attestation"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit"
+)
+
+// stallTimeout is the client's limit for one silent request. A read that waits for it has failed.
+const stallTimeout = 10 * time.Second
+
+func checkReadBeforeStallTimeout(t *testing.T, reader *client.Client, reference string, expected []byte) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), stallTimeout)
+	defer cancel()
+	var actual bytes.Buffer
+	if _, err := reader.Read(ctx, reference, client.ReadOptions{}, &actual); err != nil || !bytes.Equal(actual.Bytes(), expected) {
+		t.Errorf("Read(%q) = %.40q, %v; expected %.40q", reference, actual.Bytes(), err, expected)
+	}
+}
+
+// denyObjects makes a server answer queries, and count and deny each request for an object.
+func denyObjects(requestCount *atomic.Int64) apitest.Fault {
+	return func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+		if !apitest.IsObjectRequest(request) {
+			honest.ServeHTTP(writer, request)
+			return
+		}
+		requestCount.Add(1)
+		writer.WriteHeader(http.StatusNotFound)
+	}
+}
+
+// limitClaims leaves the first claimantCount servers as the only ones that claim any shard.
+func limitClaims(mesh *apitest.Mesh, claimantCount int) {
+	mesh.SetStatuses(func(status *audit.ServerStatus) {
+		if status.Index >= claimantCount {
+			status.Claimed, status.Audited = attestation.Inventory{}, attestation.Inventory{}
+		}
+	})
+}
+
+func TestReadLeavesAHolderMapWithOnlyPausedHolders(t *testing.T) {
+	t.Parallel()
+	mesh := apitest.Start(t, 5)
+	mesh.Publish(map[string][]byte{"file": []byte("data")})
+	limitClaims(mesh, 2)
+	reader := openReader(t, mesh, client.Options{})
+	warmUp(t, mesh, reader, "file")
+	mesh.Servers[0].SetFault(pauseRequest)
+	mesh.Servers[1].SetFault(pauseRequest)
+	checkReadBeforeStallTimeout(t, reader, "file", []byte("data"))
+}
+
+func TestRetiredFileIsReportedWhileAHolderIsPaused(t *testing.T) {
+	t.Parallel()
+	mesh := apitest.Start(t, 5)
+	mesh.Publish(map[string][]byte{"file": []byte("old")})
+	reader := openReader(t, mesh, client.Options{})
+	file, err := reader.Resolve(t.Context(), "file", 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	mesh.Publish(map[string][]byte{"file": []byte("new")})
+	mesh.Servers[0].SetFault(pauseRequest)
+	ctx, cancel := context.WithTimeout(t.Context(), stallTimeout)
+	defer cancel()
+	if _, err := reader.ReadFile(ctx, file, client.ReadOptions{}, io.Discard); !errors.Is(err, client.ErrRetired) {
+		t.Errorf("ReadFile: err=%v, expected ErrRetired", err)
+	}
+}
+
+func TestReadsInALargeMesh(t *testing.T) {
+	t.Parallel()
+	mesh := apitest.Start(t, 40)
+	mesh.Publish(map[string][]byte{"file": []byte("data")})
+	limitClaims(mesh, 7)
+	holder := mesh.Servers[39]
+	setOtherFaults := func(fault apitest.Fault) {
+		for _, server := range mesh.Servers[:39] {
+			server.SetFault(fault)
+		}
+	}
+	t.Run("find the only server that has the file", func(t *testing.T) {
+		setOtherFaults(denyObjects(new(atomic.Int64)))
+		checkReadBeforeStallTimeout(t, openReader(t, mesh, client.Options{}), "file", []byte("data"))
+	})
+	t.Run("find the only server that answers", func(t *testing.T) {
+		setOtherFaults(pauseRequest)
+		reader := openReader(t, mesh, client.Options{ServerURL: mesh.Servers[0].URL})
+		ctx, cancel := context.WithTimeout(t.Context(), stallTimeout)
+		defer cancel()
+		if _, err := reader.Resolve(ctx, "file", 0); err != nil {
+			t.Fatal(err)
+		}
+		checkReadBeforeStallTimeout(t, reader, "file", []byte("data"))
+	})
+	t.Run("ask each server once for a popular lost file", func(t *testing.T) {
+		var requestCount atomic.Int64
+		setOtherFaults(denyObjects(new(atomic.Int64)))
+		holder.SetFault(denyObjects(&requestCount))
+		reader, startTime := openReader(t, mesh, client.Options{}), time.Now()
+		var reads sync.WaitGroup
+		for range 20 {
+			reads.Go(func() {
+				if _, err := reader.Read(t.Context(), "file", client.ReadOptions{}, io.Discard); !errors.Is(err, client.ErrUnavailable) {
+					t.Errorf("Read: err=%v, expected ErrUnavailable", err)
+				}
+			})
+		}
+		reads.Wait()
+		if actual, limit := requestCount.Load(), 1+int64(time.Since(startTime)/(10*time.Second)); actual < 1 || actual > limit {
+			t.Errorf("an unlisted server received requestCount=%d, expected from 1 to %d", actual, limit)
+		}
+	})
+	t.Run("find the only server that accepts connections", func(t *testing.T) {
+		holder.SetFault(nil)
+		for _, server := range mesh.Servers[:39] {
+			server.Kill()
+		}
+		for range 10 {
+			checkReadBeforeStallTimeout(t, openReader(t, mesh, client.Options{}), "file", []byte("data"))
+		}
+	})
+}

@@ -1,0 +1,70 @@
+package catalog
+
+import (
+	"context"
+	"slices"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/attestation"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/download"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/placement"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
+)
+
+const (
+	maxCandidateCount = 64
+	// maxCandidatesPerOperator keeps an operator whose servers claim every shard from displacing others.
+	maxCandidatesPerOperator = 4
+)
+
+// Locator is the download.Locator of a server. It lists verified and unverified servers other
+// than Self, and sends no request. All fields are required.
+type Locator struct {
+	Self      signing.PublicKey
+	ShardBits int
+	Snapshot  func() *audit.Snapshot
+}
+
+// FindCandidates returns the servers that claim or are repairing the shard of object, also several
+// of one operator, and those that placement ranks best for it.
+func (l *Locator) FindCandidates(_ context.Context, object content.Object) []download.Mirror {
+	snapshot, shard := l.Snapshot(), content.Shard(object.ID, l.ShardBits)
+	servers := snapshot.ShardClaimants(shard)
+	for _, index := range placement.New(snapshot.Members, l.ShardBits).Rank(shard) {
+		servers = append(servers, snapshot.Servers[index])
+	}
+	for _, server := range snapshot.Servers {
+		if slices.ContainsFunc(server.Repairs, func(repair attestation.Repair) bool { return repair.Shard == shard }) {
+			servers = append(servers, server)
+		}
+	}
+	countByOperator := map[int]int{}
+	mirrors := slices.DeleteFunc(l.convertServers(servers), func(mirror download.Mirror) bool {
+		countByOperator[mirror.Operator]++
+		return countByOperator[mirror.Operator] > maxCandidatesPerOperator
+	})
+	return mirrors[:min(len(mirrors), maxCandidateCount)]
+}
+
+// ListServers returns one server of each operator in the order of placement, and then the others.
+func (l *Locator) ListServers(_ context.Context, object content.Object) []download.Mirror {
+	snapshot := l.Snapshot()
+	var ranked []*audit.ServerStatus
+	for _, index := range placement.New(snapshot.Members, l.ShardBits).RankAll(content.Shard(object.ID, l.ShardBits)) {
+		ranked = append(ranked, snapshot.Servers[index])
+	}
+	return l.convertServers(append(ranked, snapshot.Servers...))
+}
+
+// convertServers omits repeated servers and those that must not or cannot be asked.
+func (l *Locator) convertServers(servers []*audit.ServerStatus) (mirrors []download.Mirror) {
+	isListed := map[signing.PublicKey]bool{l.Self: true}
+	for _, server := range servers {
+		if isActive := server.State == audit.Verified || server.State == audit.Unverified; isActive && server.PublicURL != "" && !isListed[server.Key] {
+			isListed[server.Key] = true
+			mirrors = append(mirrors, download.Mirror{ID: server.Key, Operator: server.OperatorIndex, URL: server.PublicURL})
+		}
+	}
+	return mirrors
+}

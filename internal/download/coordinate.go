@@ -1,0 +1,177 @@
+package download
+
+import (
+	"errors"
+	"slices"
+	"time"
+)
+
+const (
+	// maxWaveSize bounds the attempts that a race starts at one time.
+	maxWaveSize = 128
+	// maxRetryCount bounds how often one race repeats a request to a busy mirror.
+	maxRetryCount = 16
+)
+
+// retry is a mirror that answered with Retry-After. A race that is still waiting for other
+// mirrors at dueAt asks it again.
+type retry struct {
+	mirror Mirror
+	dueAt  time.Time
+}
+
+// addMirrors appends the mirrors that are new to the race to untried.
+func (r *race) addMirrors(mirrors []Mirror) {
+	for _, mirror := range mirrors {
+		if !r.listed[mirror.URL] && !r.isBlocked(mirror) {
+			r.listed[mirror.URL], r.untried = true, append(r.untried, mirror)
+		}
+	}
+}
+
+// coordinate asks more mirrors whenever all running attempts have failed or are behind schedule.
+// It returns after every attempt has ended.
+func (r *race) coordinate() (winner *attempt, err error) {
+	defer time.AfterFunc(maxAdmissionTime, r.admission.release).Stop()
+	hasAskedAll := false
+	defer func() {
+		r.cancel()
+		r.finishFallback(winner, hasAskedAll)
+		for range r.running {
+			loser := <-r.finished
+			r.recordLoser(loser, winner)
+			loser.release()
+		}
+	}()
+	for r.ctx.Err() == nil {
+		timeout, isOver := r.startDueRequests()
+		if isOver {
+			hasAskedAll = len(r.running) == 0 && r.fallback.next == nil && r.fallback.runningCount == 0
+			return nil, &Error{ID: r.query.Object.ID, Failures: r.failures, SearchError: r.fallback.err}
+		}
+		select {
+		case <-timeout:
+		case step := <-r.fallback.steps:
+			r.applyFallbackStep(step)
+		case done := <-r.finished:
+			r.running = slices.DeleteFunc(r.running, func(other *attempt) bool { return other == done })
+			if done.err == nil {
+				r.recordSuccess(done)
+				return done, nil
+			}
+			if err := r.handleFailure(done); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return nil, r.ctx.Err()
+}
+
+// handleFailure returns an error if the failure of done ends the race.
+func (r *race) handleFailure(done *attempt) error {
+	done.release()
+	if r.ctx.Err() != nil {
+		return r.ctx.Err()
+	}
+	if _, isOutputError := errors.AsType[*outputError](done.err); isOutputError {
+		return done.err
+	}
+	if done == &r.first && r.isFirstLocated {
+		r.searches.deleteLocation(r.query.Object.ID, done.mirror)
+	}
+	if errors.Is(done.err, ErrStale) {
+		return done.err
+	}
+	r.recordFailure(done)
+	r.failures = slices.DeleteFunc(r.failures, func(earlier Failure) bool { return earlier.Mirror.URL == done.mirror.URL })
+	r.failures = append(r.failures, Failure{Mirror: done.mirror, Err: done.err})
+	if delay := findRetryDelay(r.failures[len(r.failures)-1:], 0); delay > 0 && r.retryCount < maxRetryCount {
+		r.retries, r.retryCount = append(r.retries, retry{done.mirror, time.Now().Add(delay)}), r.retryCount+1
+	}
+	return nil
+}
+
+// startDueRequests starts the attempts and fallback steps that are due. It returns a timeout
+// for the next ones, or that the race has nothing left to wait for.
+func (r *race) startDueRequests() (timeout <-chan time.Time, isOver bool) {
+	for len(r.finished) == 0 {
+		now := time.Now()
+		// Each wake-up also records which mirrors are still silent.
+		due, start := now.Add(minSilenceTime/2), func() {}
+		r.retries = slices.DeleteFunc(r.retries, func(busy retry) bool {
+			if !busy.dueAt.After(now) {
+				r.untried = append(r.untried, busy.mirror)
+			}
+			return !busy.dueAt.After(now)
+		})
+		hedgeTime := r.computeHedgeTime(r.running)
+		isLate := !hedgeTime.After(now)
+		for _, current := range r.running {
+			if isLate && !current.isLastResort || now.Sub(current.start) >= minSilenceTime {
+				r.recordTimeout(current, now)
+			}
+		}
+		if len(r.untried) > 0 {
+			due, start = hedgeTime, r.startWave
+		} else if isLate && r.shouldStopAtRetirement() {
+			return nil, true
+		} else if fallbackTime, ok := r.findFallbackTime(hedgeTime); ok {
+			due, start = fallbackTime, r.startFallbackStep
+		} else if len(r.running) == 0 && r.fallback.runningCount == 0 {
+			return nil, true
+		}
+		if due.After(now) {
+			return time.After(due.Sub(now)), false
+		}
+		start()
+	}
+	return nil, false
+}
+
+func (r *race) shouldStopAtRetirement() bool {
+	return r.sources.stopsAtRetirement && slices.ContainsFunc(r.failures, func(failure Failure) bool { return errors.Is(failure.Err, ErrRetired) })
+}
+
+// startWave asks as many further mirrors as have so far been unreachable or lacked the object, so
+// that the time to find the one that delivers grows with the logarithm of their number. Mirrors
+// that are slow or busy do not count: they are replaced one at a time.
+func (r *race) startWave() {
+	waveSize, isHedge, isCharged := 0, false, false
+	for _, current := range r.running {
+		if !current.hasResponse.Load() && !current.isLastResort {
+			waveSize++
+		}
+		if !current.isHedged {
+			// A hedge beside a mirror that was not answering adds no load to the mesh.
+			current.isHedged, isHedge, isCharged = true, true, isCharged || !current.isSuspected || current.hasResponse.Load()
+		}
+	}
+	for _, failure := range r.failures {
+		if status, ok := errors.AsType[*statusError](failure.Err); !ok || status.concernsObject() {
+			waveSize++
+		}
+	}
+	if isHedge {
+		r.counters.hedgeCount.Add(1)
+	}
+	if isCharged {
+		r.hedges.spend(r.query.Span.Length)
+	}
+	for range min(max(waveSize, 1), maxWaveSize, len(r.untried)) {
+		r.startAttempt()
+	}
+}
+
+func (r *race) startAttempt() {
+	next := &attempt{query: r.query, start: time.Now()}
+
+	candidates := r.untried[:min(len(r.untried), maxWaveSize)] // The rest of a search waits in its order.
+	next.assignMirror(r.health.selectBest(candidates, next.start, r.first.output != nil, false))
+	index := slices.Index(candidates, next.mirror)
+	r.untried, r.running = slices.Delete(r.untried, index, index+1), append(r.running, next)
+	go func() {
+		next.err = next.health.silence.passCircuit(r.attemptContext, r.options.StallTimeout, func() error { return r.runAttempt(r.attemptContext, next) })
+		next.health.inFlight.Add(-1)
+		r.finished <- next
+	}()
+}
