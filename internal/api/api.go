@@ -34,6 +34,8 @@ const (
 	// maxLargeRequestCount bounds the requests with large answers that are computed at once.
 	maxLargeRequestCount = 4
 	largeRequestTimeout  = 2 * time.Second
+	// importTimeout is how long a request waits for the ledger to reach an epoch that peers have proven.
+	importTimeout = 1500 * time.Millisecond
 	// maxSmallChainBytes is the size of transitions above which a query is a large request.
 	maxSmallChainBytes = 64 << 10
 )
@@ -42,8 +44,8 @@ const (
 type Catchup interface {
 	// Ready is closed once the ledger has the newest epoch that peers can prove.
 	Ready() <-chan struct{}
-	// Refresh waits, for a bounded time, for a newer epoch if a peer has one.
-	Refresh(ctx context.Context) error
+	// FindNewestEpoch asks peers, for a bounded time. The ledger may not have that epoch yet.
+	FindNewestEpoch(ctx context.Context, scope catchup.Scope) (uint64, error)
 	// Certificate returns the certificate of a past epoch.
 	Certificate(ctx context.Context, epoch uint64) (certificate.Certificate, error)
 }
@@ -224,11 +226,16 @@ func readBody(request *http.Request, maxBytes int64) ([]byte, error) {
 }
 
 // refreshLedger fetches a newer epoch if a peer has one. It fails while a certified epoch is still
-// being fetched, or if the search was interrupted, since "not found" could then be false. An isolated
-// server answers from its own epoch: reads need no quorum.
-func (h *Handler) refreshLedger(ctx context.Context) error {
-	if err := h.config.Catchup.Refresh(ctx); err != nil && !errors.Is(err, catchup.ErrNoPeer) {
+// being fetched, since "not found" could then be false. The client library asks another server.
+func (h *Handler) refreshLedger(ctx context.Context, scope catchup.Scope) error {
+	epoch, err := h.config.Catchup.FindNewestEpoch(ctx, scope)
+	if err != nil {
 		return &statusError{http.StatusServiceUnavailable, err}
+	}
+	ctx, cancel := context.WithTimeout(ctx, importTimeout)
+	defer cancel()
+	if h.config.Ledger.WaitForEpoch(ctx, epoch) != nil {
+		return &statusError{http.StatusServiceUnavailable, catchup.ErrBehind}
 	}
 	return nil
 }

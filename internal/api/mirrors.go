@@ -62,10 +62,7 @@ func (h *Handler) FindMirrors(id content.ID, addedEpoch uint64) []protocol.Mirro
 	hasFewHolders := len(mirrors) < policy.ReceiptCount
 	if hasFewHolders {
 		// Placement goes first here: a server that claims every shard must not displace a receipt's signer.
-		isVerified := make([]bool, len(snapshot.Servers))
-		for index, status := range snapshot.Servers {
-			isVerified[index] = status.State == audit.Verified
-		}
+		isVerified := snapshot.MarkVerified()
 		table, shard := placement.New(snapshot.Members, policy.ShardBits), content.Shard(id, policy.ShardBits)
 		rankedCount := len(table.FindWindow(shard, &policy, nil))
 		for rank, serverIndex := range table.FindWindow(shard, &policy, isVerified) {

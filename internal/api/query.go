@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/catchup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/manifest"
@@ -36,7 +37,12 @@ func (h *Handler) buildAnswer(ctx context.Context, encodedQuery []byte) (*protoc
 		return nil, &statusError{http.StatusBadRequest, err}
 	}
 	if query.Refresh || h.config.Ledger.Current().Header.Epoch < query.Epoch {
-		if err := h.refreshLedger(ctx); err != nil {
+		if err := h.refreshLedger(ctx, catchup.ScopeSample); err != nil {
+			return nil, err
+		}
+	}
+	if query.Refresh && h.isMiss(query) {
+		if err := h.refreshLedger(ctx, catchup.ScopeQuorum); err != nil {
 			return nil, err
 		}
 	}
@@ -80,6 +86,23 @@ func (h *Handler) buildAnswer(ctx context.Context, encodedQuery []byte) (*protoc
 	return answer, nil
 }
 
+// isMiss reports whether query looks for one file and the ledger has no live one. It ignores a read
+// error, which the walk reports.
+func (h *Handler) isMiss(query protocol.Query) bool {
+	state := h.config.Ledger.Current()
+	switch {
+	case query.AsOf != 0:
+		return query.AsOf > state.Header.Epoch
+	case query.Digest != nil:
+		record, exists, _ := h.config.Ledger.LookupHash(query.Digest.Hash, query.Digest.IsSHA256)
+		return !exists || !record.IsLive()
+	case len(query.Paths) == 1:
+		entry, exists, _ := state.Tree.Latest(query.Paths[0])
+		return !exists || !entry.IsLive()
+	}
+	return false
+}
+
 // buildChain returns the chain from afterEpoch towards state. A long one counts as a large request,
 // unless isLarge says that its query already does.
 func (h *Handler) buildChain(ctx context.Context, state *ledger.State, afterEpoch uint64, isLarge bool) (certificate.Chain, error) {
@@ -101,13 +124,9 @@ func (h *Handler) locateDigest(ctx context.Context, digest *protocol.Digest) (*p
 	if digest == nil {
 		return nil, h.config.Ledger.Current(), nil
 	}
-	lookup := h.config.Ledger.LookupID
-	if digest.IsSHA256 {
-		lookup = h.config.Ledger.LookupSHA256
-	}
 	for isRetry := false; ; isRetry = true {
 		state := h.config.Ledger.Current()
-		record, ok, err := lookup(digest.Hash)
+		record, ok, err := h.config.Ledger.LookupHash(digest.Hash, digest.IsSHA256)
 		if err != nil || !ok {
 			return nil, state, err
 		}

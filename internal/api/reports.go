@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/catchup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/evidence"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/ledger"
@@ -37,7 +38,7 @@ func (h *Handler) getEpoch(request *http.Request) (any, error) {
 		return nil, newStatusError(http.StatusBadRequest, "epoch=%.40q must be a whole number", request.PathValue("epoch"))
 	}
 	if epoch > h.config.Ledger.Current().Header.Epoch {
-		if err := h.refreshLedger(request.Context()); err != nil {
+		if err := h.refreshLedger(request.Context(), catchup.ScopeQuorum); err != nil {
 			return nil, err
 		}
 	}
@@ -88,7 +89,7 @@ func (h *Handler) getHolders(request *http.Request) (any, error) {
 	}
 	record, ok, err := h.config.Ledger.LookupID(id)
 	if err == nil && (!ok || !record.IsLive()) {
-		if err := h.refreshLedger(request.Context()); err != nil {
+		if err := h.refreshLedger(request.Context(), catchup.ScopeQuorum); err != nil {
 			return nil, err
 		}
 		record, ok, err = h.config.Ledger.LookupID(id)

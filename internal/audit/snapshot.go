@@ -174,3 +174,12 @@ func CountOperators(servers []*ServerStatus) int {
 	}
 	return count
 }
+
+// MarkVerified reports, by server index, whether each server is verified.
+func (s *Snapshot) MarkVerified() []bool {
+	isVerified := make([]bool, len(s.Servers))
+	for index, status := range s.Servers {
+		isVerified[index] = status.State == Verified
+	}
+	return isVerified
+}

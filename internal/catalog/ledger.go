@@ -25,8 +25,9 @@ var errNotReady = errors.New("this server is still fetching the newest epoch")
 // Catchup finds newer epochs. catchup.Service implements it.
 type Catchup interface {
 	Ready() <-chan struct{}
-	// Refresh returns within a bounded time, with or without a newer epoch.
-	Refresh(ctx context.Context) error
+	// FindNewestEpoch returns within a bounded time. The epoch is the ledger's, or else NewerEpoch's.
+	FindNewestEpoch(ctx context.Context, scope catchup.Scope) (uint64, error)
+	NewerEpoch() *catchup.NewerEpoch
 }
 
 // Ledger is the gateway.Replica of a server. All exported fields are required.
@@ -49,69 +50,89 @@ func (l *Ledger) checkReady() error {
 	}
 }
 
-// refresh fails if the local epoch is known to be old, or if the search for a newer one
-// was interrupted. Reads need no quorum, so they continue on an isolated server.
-func (l *Ledger) refresh(ctx context.Context) error {
-	if err := l.Catchup.Refresh(ctx); !errors.Is(err, catchup.ErrNoPeer) {
+// checkCurrent looks for a newer epoch if the process has been paused.
+func (l *Ledger) checkCurrent() error {
+	if err := l.checkReady(); err != nil {
 		return err
 	}
-	return nil
+	return l.pauses.refreshAfterPause(func() error {
+		_, err := l.Catchup.FindNewestEpoch(context.Background(), catchup.ScopeSample)
+		return err
+	})
 }
 
-// Resolve implements gateway.Catalog. A retired path may have been published
-// again, so that answer waits for a refresh too.
+// Resolve implements gateway.Catalog. A retired path may have been published again, so that answer
+// waits for a refresh too. A few voters find almost every new file, so only a real miss asks many.
 func (l *Ledger) Resolve(ctx context.Context, reference gateway.Reference) (gateway.File, error) {
-	file, _, err := l.ResolveLocally(reference)
-	if errors.Is(err, gateway.ErrNotFound) || errors.Is(err, gateway.ErrRetired) {
-		if err := l.refresh(ctx); err != nil {
-			return file, err
+	var result resolution
+	result.file, result.epoch, result.err = l.ResolveLocally(reference)
+	for _, scope := range [...]catchup.Scope{catchup.ScopeSample, catchup.ScopeQuorum} {
+		if !result.isMiss() {
+			break
 		}
-		file, _, err = l.ResolveLocally(reference)
+		epoch, err := l.Catchup.FindNewestEpoch(ctx, scope)
+		if err != nil {
+			return gateway.File{}, err
+		}
+		if epoch > result.epoch {
+			result = l.resolveNewest(ctx, reference)
+		}
 	}
-	return file, err
+	return result.file, result.err
 }
 
-// ResolveLocally implements gateway.Replica.
-func (l *Ledger) ResolveLocally(reference gateway.Reference) (file gateway.File, epoch uint64, err error) {
-	if err := l.checkReady(); err != nil {
-		return file, 0, err
+// ResolveLocally implements gateway.Replica. While the ledger is known to be behind, it checks a
+// live file against the newer epoch, which may have retired it.
+func (l *Ledger) ResolveLocally(reference gateway.Reference) (gateway.File, uint64, error) {
+	if err := l.checkCurrent(); err != nil {
+		return gateway.File{}, 0, err
 	}
-	if err := l.pauses.refreshAfterPause(func() error { return l.refresh(context.Background()) }); err != nil {
-		return file, 0, err
+	newer := l.Catchup.NewerEpoch()
+	result := l.resolveStored(reference)
+	if result.err == nil && newer != nil && newer.Epoch > result.epoch {
+		result = l.resolveAhead(context.Background(), newer, reference, result)
 	}
+	return result.file, result.epoch, result.err
+}
+
+// resolveStored resolves reference in the ledger's epoch.
+func (l *Ledger) resolveStored(reference gateway.Reference) resolution {
 	state := l.Ledger.Current()
-	if file, ok := l.resolutions.lookup(state, reference); ok {
-		return file, state.Header.Epoch, nil
+	result := resolution{epoch: state.Header.Epoch}
+	var isCached bool
+	if result.file, isCached = l.resolutions.lookup(state, reference); isCached {
+		return result
 	}
 	reference.Path = strings.Clone(reference.Path) // It may be part of a larger request.
 	if reference.Kind == gateway.ByPath {
-		file, err = resolvePath(state, reference.Path, reference.Epoch)
+		result.file, result.err = resolvePath(state.Tree, result.epoch, reference.Path, reference.Epoch)
 	} else {
-		file, err = l.resolveHash(reference)
+		result.file, result.err = l.resolveHash(reference)
 	}
-	if err == nil {
-		l.resolutions.store(state.Header.Epoch, reference, file)
+	if result.err == nil {
+		l.resolutions.store(result.epoch, reference, result.file)
 	}
-	return file, state.Header.Epoch, err
+	return result
 }
 
-func resolvePath(state *ledger.State, path string, epoch uint64) (gateway.File, error) {
+// resolvePath resolves path as of epoch in tree, the manifest of newestEpoch.
+func resolvePath(tree manifest.Tree, newestEpoch uint64, path string, epoch uint64) (gateway.File, error) {
 	if epoch == gateway.LatestEpoch {
-		epoch = state.Header.Epoch
-	} else if epoch > state.Header.Epoch {
-		return gateway.File{}, fmt.Errorf("epoch=%d: %w: the newest is %d", epoch, gateway.ErrNotFound, state.Header.Epoch)
+		epoch = newestEpoch
+	} else if epoch > newestEpoch {
+		return gateway.File{}, fmt.Errorf("epoch=%d: %w: the newest is %d", epoch, gateway.ErrNotFound, newestEpoch)
 	}
 	if err := manifest.ValidatePath(path); err != nil {
 		return gateway.File{}, fmt.Errorf("%w: %w", gateway.ErrNotFound, err)
 	}
-	entry, exists, err := state.Tree.Lookup(path, epoch)
+	entry, exists, err := tree.Lookup(path, epoch)
 	if err != nil {
 		return gateway.File{}, err
 	}
 	if exists && entry.IsLive() {
 		return gateway.File{Path: path, Object: entry.Object, AddedEpoch: entry.AddedEpoch, ModifiedUnix: entry.ModifiedUnix}, nil
 	}
-	isDirectory, err := state.Tree.IsDirectory(path, epoch)
+	isDirectory, err := tree.IsDirectory(path, epoch)
 	switch {
 	case err != nil:
 	case isDirectory:
@@ -125,11 +146,7 @@ func resolvePath(state *ledger.State, path string, epoch uint64) (gateway.File, 
 }
 
 func (l *Ledger) resolveHash(reference gateway.Reference) (gateway.File, error) {
-	lookup := l.Ledger.LookupID
-	if reference.Kind == gateway.BySHA256 {
-		lookup = l.Ledger.LookupSHA256
-	}
-	record, exists, err := lookup(reference.Hash)
+	record, exists, err := l.Ledger.LookupHash(reference.Hash, reference.Kind == gateway.BySHA256)
 	switch {
 	case err != nil:
 		return gateway.File{}, err
@@ -146,10 +163,7 @@ func (l *Ledger) RefreshEpoch(ctx context.Context) (uint64, error) {
 	if err := l.checkReady(); err != nil {
 		return 0, err
 	}
-	if err := l.refresh(ctx); err != nil {
-		return 0, err
-	}
-	return l.Ledger.Current().Header.Epoch, nil
+	return l.Catchup.FindNewestEpoch(ctx, catchup.ScopeQuorum)
 }
 
 // List implements gateway.Catalog. Each batch uses the newest tree, which answers
@@ -159,7 +173,7 @@ func (l *Ledger) List(ctx context.Context, directory string, epoch uint64, visit
 		return nil
 	}
 	for after := ""; ctx.Err() == nil; {
-		children, err := l.Ledger.Tree().List(directory, after, epoch, listBatchSize)
+		children, err := l.listChildren(directory, after, epoch)
 		if err != nil {
 			return err
 		}
@@ -191,9 +205,12 @@ func (l *Ledger) FindOperator(key signing.PublicKey) (int, bool) {
 // Mirrors implements gateway.Catalog.
 func (l *Ledger) Mirrors(_ context.Context, file gateway.File) ([]download.Mirror, error) {
 	// The object may be older than this path, and audited since then.
-	record, _, err := l.Ledger.LookupID(file.Object.ID)
+	record, exists, err := l.Ledger.LookupID(file.Object.ID)
 	if err != nil {
 		return nil, err
+	}
+	if !exists || !record.IsLive() {
+		record.AddedEpoch = file.AddedEpoch // It is from an epoch that the ledger lacks.
 	}
 	found := l.FindMirrors(file.Object.ID, record.AddedEpoch)
 	mirrors := make([]download.Mirror, len(found))

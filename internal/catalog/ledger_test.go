@@ -17,20 +17,24 @@ type fakeCatchup struct {
 	ready     chan struct{}
 	onRefresh func()
 	err       error
+	store     *ledgertest.Ledger
 }
 
 func (c *fakeCatchup) Ready() <-chan struct{} { return c.ready }
 
-func (c *fakeCatchup) Refresh(context.Context) error {
+func (c *fakeCatchup) NewerEpoch() *catchup.NewerEpoch { return nil }
+
+func (c *fakeCatchup) FindNewestEpoch(context.Context, catchup.Scope) (uint64, error) {
 	if c.onRefresh != nil {
 		c.onRefresh()
 	}
-	return c.err
+	return c.store.Current().Header.Epoch, c.err
 }
 
 func newTestCatalog(t *testing.T) (*Ledger, *ledgertest.Ledger, *fakeCatchup) {
 	store, catchup := ledgertest.Open(t, membershiptest.New(1, 1)), &fakeCatchup{ready: make(chan struct{})}
 	close(catchup.ready)
+	catchup.store = store
 	return &Ledger{Ledger: store.Ledger, Catchup: catchup}, store, catchup
 }
 
@@ -120,8 +124,8 @@ func TestServerThatKnowsThatItIsBehindIsUnavailable(t *testing.T) {
 	// A catalog without a heartbeat is in the state that follows a pause.
 	expect("f", catchup.ErrBehind, catchup.ErrBehind)
 	expect("f", catchup.ErrBehind, catchup.ErrBehind)
-	expect("f", catchup.ErrNoPeer, nil)
-	expect("new", catchup.ErrNoPeer, gateway.ErrNotFound)
+	expect("f", nil, nil)
+	expect("new", nil, gateway.ErrNotFound)
 	expect("new", context.DeadlineExceeded, context.DeadlineExceeded)
 	expect("new", catchup.ErrBehind, catchup.ErrBehind)
 	if _, err := catalog.RefreshEpoch(t.Context()); !errors.Is(err, catchup.ErrBehind) {

@@ -16,6 +16,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/ledger/ledgertest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/membership/membershiptest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transport"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transport/transporttest"
@@ -151,6 +152,11 @@ func TestIsolatedServerIsReadyUnlessItIsEmpty(t *testing.T) {
 	if oldErr, soleErr := old.Refresh(t.Context()), sole.Refresh(t.Context()); !errors.Is(oldErr, ErrNoPeer) || soleErr != nil {
 		t.Errorf("Refresh = %v when isolated and %v as the sole voter, expected ErrNoPeer and nil", oldErr, soleErr)
 	}
+	for scope := range scopeCount {
+		if actual, err := old.FindNewestEpoch(t.Context(), scope); err != nil || actual != old.getEpoch() {
+			t.Errorf("FindNewestEpoch(scope=%d) = %d, %v when isolated, expected the local epoch=%d", scope, actual, err, old.getEpoch())
+		}
+	}
 }
 
 func TestTransferIsProportionalToTheDifference(t *testing.T) {
@@ -279,11 +285,11 @@ func TestUnprovableClaimsAreRateLimitedAndDoNotBlockReadiness(t *testing.T) {
 func FuzzRequests(f *testing.F) {
 	mesh, source := newMesh(f), newSource(f)
 	target, node := joinServer(f, mesh, 0, source, nil), mesh.Join(archive.AdminKey.Public())
-	for _, request := range []any{[]bool{}, uint64(1), snapshotRequest{}, []signing.Hash{source.Current().Header.ManifestRoot}} {
+	for _, request := range []any{[]bool{}, uint64(1), snapshotRequest{}, []signing.Hash{source.Current().Header.ManifestRoot}, protocol.Digest{}} {
 		f.Add(signing.Encode(request))
 	}
 	f.Fuzz(func(t *testing.T, request []byte) {
-		for _, method := range []string{statusMethod, epochMethod, snapshotMethod, pagesMethod, certificateMethod} {
+		for _, method := range []string{statusMethod, epochMethod, snapshotMethod, pagesMethod, certificateMethod, locateMethod} {
 			if _, err := node.Call(t.Context(), target.self, method, request); len(source.Failed()) > 0 {
 				t.Fatalf("%s failed the ledger: %v", method, err)
 			}

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/ledger"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/wakeup"
 )
@@ -18,14 +20,23 @@ const (
 	maxPollGap = 10 * time.Second
 	// pollRetryInterval is the delay after an inconclusive poll.
 	pollRetryInterval = 100 * time.Millisecond
-	// proofDelay is how long a claimed epoch is awaited before its certificate is requested.
-	proofDelay = 250 * time.Millisecond
 )
 
 // isolationTimer measures how long polls have been inconclusive. It reads the wall clock, which
 // also counts a suspended machine.
 type isolationTimer struct {
+	mutex                   sync.Mutex
 	firstPollAt, lastPollAt time.Time
+}
+
+// recordPoll reports whether a refresh may end with this poll.
+func (t *isolationTimer) recordPoll(isConclusive bool) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if isConclusive {
+		t.firstPollAt, t.lastPollAt = time.Time{}, time.Time{}
+	}
+	return isConclusive || t.recordInconclusivePoll(time.Now())
 }
 
 // recordInconclusivePoll reports whether isolationTimeout has expired.
@@ -39,19 +50,19 @@ func (t *isolationTimer) recordInconclusivePoll(now time.Time) bool {
 
 // refreshUntilConfirmed polls until a poll is conclusive or the server is isolated. One failed poll
 // does not show isolation: after a pause, every call fails on a link that the peer has closed.
-func (s *Service) refreshUntilConfirmed(ctx context.Context) error {
+func (s *Service) refreshUntilConfirmed(ctx context.Context, r *refresher) error {
 	if voters := s.ledger.Current().Voters; len(voters) == 1 && voters[0] == s.self {
 		return nil
 	}
 	for {
 		local := peerStatus{s.getStatus(), s.self}
-		answers, isConclusive := s.pollForRefresh(ctx)
-		isFinal := isConclusive || s.isolation.recordInconclusivePoll(time.Now())
-		if isConclusive {
-			s.isolation = isolationTimer{}
+		answers, isConnected, hasVoters := s.pollForRefresh(ctx, r)
+		isFinal := s.isolation.recordPoll(isConnected)
+		if isConnected {
+			isFinal = r.voterShortage.recordPoll(hasVoters)
 		}
 		if isFinal {
-			err := s.waitForClaimedEpochs(ctx, answers)
+			err := s.confirmClaims(ctx, answers)
 			if err == nil {
 				err = s.waitForProposedEpoch(ctx, append(answers, local))
 			}
@@ -63,97 +74,68 @@ func (s *Service) refreshUntilConfirmed(ctx context.Context) error {
 			}
 			return err
 		}
-		if wakeup.Sleep(ctx, pollRetryInterval) != nil {
+		if wakeup.Sleep(ctx, max(pollRetryInterval, r.minInterval)) != nil {
 			return errStopped
 		}
 	}
 }
 
-// pollForRefresh is conclusive if two ready operators answer (one in a mesh of three or fewer) while
+// pollForRefresh reports isConnected if two ready operators answer (one in a mesh of three or fewer) while
 // most operators are reachable. Servers that were paused together keep only their links to each
-// other, so their answers alone confirm nothing.
-func (s *Service) pollForRefresh(ctx context.Context) (answers []peerStatus, isConclusive bool) {
-	requiredCount := max(1, s.ledger.Current().Members.StoringOperatorCount()/2)
+// other, so their answers alone confirm nothing. hasVoters means that as many voters have answered as
+// the scope requires.
+func (s *Service) pollForRefresh(ctx context.Context, r *refresher) (answers []peerStatus, isConnected, hasVoters bool) {
+	state := s.ledger.Current()
+	requiredCount := max(1, state.Members.StoringOperatorCount()/2)
 	isMajorityReachable := func() bool { return len(s.pickPeers(requiredCount)) == requiredCount }
 	peerCount := refreshPeerCount
-	if s.ledger.Current().HasLargeQuorum() {
+	if state.HasLargeQuorum() {
 		peerCount = largeRefreshPeerCount
 	}
-	wasMajorityReachable, candidates := isMajorityReachable(), s.pickPeers(2*peerCount)
+	hasEnoughVoters, order := func([]peerStatus) bool { return true }, drawOperatorOrder(state.Members)
+	if r.scope == ScopeQuorum {
+		voterCount := s.countIntersectingVoters(state)
+		hasEnoughVoters = func(answers []peerStatus) bool { return countReadyVoters(state, answers) >= voterCount }
+		if spareCount := voterCount / 4; voterCount+spareCount > peerCount {
+			if len(r.order) != len(order) {
+				r.order = order
+			}
+			peerCount, order = voterCount+spareCount, r.order
+			r.minInterval = max(minRefreshInterval, time.Duration(peerCount)*minCallInterval)
+		}
+	}
+	wasMajorityReachable, candidates := isMajorityReachable(), s.pickMatchingPeers(state.Members, order, 2*peerCount, s.network.IsReachable)
 	if !wasMajorityReachable && len(candidates) < refreshPeerCount {
 		// A call dials at once, whereas IsReachable waits for its backoff.
 		isUntried := func(key signing.PublicKey) bool { return !slices.Contains(candidates, key) }
-		candidates = append(candidates, s.pickMatchingPeers(refreshPeerCount, isUntried)...)
+		candidates = append(candidates, s.pickMatchingPeers(state.Members, order, refreshPeerCount, isUntried)...)
 	}
-	answers = s.poll(ctx, candidates, peerCount)
+	answers = s.pollUntil(ctx, candidates, peerCount, hasEnoughVoters)
 	readyCount := 0
 	for _, answer := range answers {
 		if answer.IsReady {
 			readyCount++
 		}
 	}
-	return answers, readyCount >= min(2, requiredCount) && wasMajorityReachable && isMajorityReachable()
+	return answers, readyCount >= min(2, requiredCount) && wasMajorityReachable && isMajorityReachable(), hasEnoughVoters(answers)
 }
 
-// waitForClaimedEpochs waits for the newest epoch in answers. After claimTimeout it returns
-// ErrBehind if a certificate proves a missing epoch, and ignores the claims otherwise.
-func (s *Service) waitForClaimedEpochs(ctx context.Context, answers []peerStatus) error {
-	var claimedEpoch uint64
+// countIntersectingVoters returns the number of other voters that, with this server, have a
+// member in every quorum.
+func (s *Service) countIntersectingVoters(state *ledger.State) int {
+	voterCount := len(state.Voters) - membership.QuorumSize(len(state.Voters)) + 1
+	if slices.Contains(state.Voters, s.self) {
+		voterCount--
+	}
+	return voterCount
+}
+
+// countReadyVoters leaves out a voter that is starting, since it may have forgotten its commit.
+func countReadyVoters(state *ledger.State, answers []peerStatus) (voterCount int) {
 	for _, answer := range answers {
-		claimedEpoch = max(claimedEpoch, answer.Epoch)
-	}
-	if !s.waitForEpoch(ctx, claimedEpoch, proofDelay) {
-		provenEpochs := make([]uint64, len(answers))
-		proofCtx, cancel := context.WithCancel(ctx)
-		var proofs sync.WaitGroup
-		for index, answer := range answers {
-			proofs.Go(func() { provenEpochs[index] = s.fetchProvenEpoch(proofCtx, answer) })
-		}
-		isFetched := s.waitForEpoch(ctx, claimedEpoch, claimTimeout-proofDelay)
-		cancel()
-		proofs.Wait()
-		if !isFetched && (s.importCount.Load() > 0 || slices.Max(provenEpochs) > s.getEpoch()) {
-			return ErrBehind
+		if answer.IsReady && slices.Contains(state.Voters, answer.peer) {
+			voterCount++
 		}
 	}
-	return nil
-}
-
-// waitForProposedEpoch waits for the next epoch if one of answers has a proposal for it, since a
-// publisher may already hold its certificate. It asks those peers again until one has committed
-// it: an epoch that only adds files is not announced.
-func (s *Service) waitForProposedEpoch(ctx context.Context, answers []peerStatus) error {
-	epoch := s.getEpoch() + 1
-	for deadline := time.Now().Add(proposalTimeout); time.Now().Before(deadline) && ctx.Err() == nil; {
-		var signers []signing.PublicKey
-		for _, answer := range answers {
-			if answer.HasProposal && answer.Epoch+1 == epoch {
-				signers = append(signers, answer.peer)
-			}
-		}
-		if len(signers) == 0 || s.waitForEpoch(ctx, epoch, proposalPollInterval) {
-			return nil
-		}
-		isSelf := func(key signing.PublicKey) bool { return key == s.self }
-		answers = s.poll(ctx, slices.DeleteFunc(signers, isSelf), len(signers))
-		if slices.ContainsFunc(answers, func(answer peerStatus) bool { return answer.Epoch >= epoch }) {
-			return s.waitForClaimedEpochs(ctx, answers)
-		}
-		answers = append(answers, peerStatus{s.getStatus(), s.self})
-	}
-	return nil
-}
-
-// fetchProvenEpoch returns the newest epoch, up to claim.Epoch, that claim.peer proves with a
-// certificate, or 0 if it proves none after the local epoch.
-func (s *Service) fetchProvenEpoch(ctx context.Context, claim peerStatus) uint64 {
-	state := s.ledger.Current()
-	if claim.Epoch <= state.Header.Epoch {
-		return 0
-	}
-	snapshot, err := s.fetchSnapshot(ctx, state, claim.peer)
-	if err != nil {
-		return 0
-	}
-	return min(claim.Epoch, snapshot.Chain.Latest.Header.Epoch)
+	return voterCount
 }

@@ -60,6 +60,11 @@ func (s *Service) fetchNextEpoch(ctx context.Context, state *ledger.State, peer 
 	if actual := response.Certificate.Header.Epoch; actual != epoch {
 		return fmt.Errorf("the answer has epoch=%d, expected %d", actual, epoch)
 	}
+	defer time.AfterFunc(slowFetchDelay, func() {
+		if response.Certificate.Verify(s.ledger.ArchiveID(), state.Voters) == nil {
+			s.recordCertifiedHeader(response.Certificate.Header, peer)
+		}
+	}).Stop()
 	s.verifyAnswer(func() { err = s.ledger.Commit(response.Certificate, response.Set) })
 	return err
 }
@@ -79,6 +84,7 @@ func (s *Service) importSnapshot(ctx context.Context, state *ledger.State, peer 
 	}
 	s.importCount.Add(1)
 	defer s.importCount.Add(-1)
+	defer time.AfterFunc(slowFetchDelay, func() { s.recordCertifiedHeader(snapshot.Chain.Latest.Header, peer) }).Stop()
 	startedAt, source := time.Now(), &pageFetcher{service: s, peer: peer, timeout: firstPageTimeout}
 	if err := s.ledger.Import(ctx, snapshot.Chain, snapshot.Members, source.fetch); err != nil {
 		return err
@@ -164,7 +170,12 @@ func (f *pageFetcher) replacePeer(failed signing.PublicKey, timeout time.Duratio
 func (f *pageFetcher) fetchFrom(ctx context.Context, peer signing.PublicKey, timeout time.Duration, hashes []signing.Hash) ([]*manifest.Page, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	encoded, err := callPeer[[][]byte](ctx, f.service, peer, pagesMethod, hashes)
+	return f.service.fetchPages(ctx, peer, hashes)
+}
+
+// fetchPages returns the pages with the given hashes, verified.
+func (s *Service) fetchPages(ctx context.Context, peer signing.PublicKey, hashes []signing.Hash) ([]*manifest.Page, error) {
+	encoded, err := callPeer[[][]byte](ctx, s, peer, pagesMethod, hashes)
 	if err != nil {
 		return nil, err
 	}

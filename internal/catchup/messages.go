@@ -11,6 +11,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transport"
 )
@@ -22,11 +23,12 @@ const (
 	snapshotMethod    = "catchup.snapshot/1"    // snapshotRequest -> snapshotResponse
 	pagesMethod       = "catchup.pages/1"       // array of hashes -> array of pages
 	certificateMethod = "catchup.certificate/1" // epoch -> certificate.Certificate
+	locateMethod      = "catchup.locate/1"      // protocol.Digest -> a live path, or the empty string
 )
 
 const (
 	// maxProposalAge is how long a checked proposal suggests that its certificate may exist.
-	maxProposalAge = 3 * time.Second
+	maxProposalAge = 10 * time.Second
 )
 
 type status struct {
@@ -62,6 +64,7 @@ func (s *Service) registerHandlers() {
 	registerHandler(s.network, snapshotMethod, transport.PriorityBulk, s.serveSnapshot)
 	registerHandler(s.network, pagesMethod, transport.PriorityBulk, s.servePages)
 	registerHandler(s.network, certificateMethod, transport.PriorityBulk, s.ledger.Certificate)
+	registerHandler(s.network, locateMethod, transport.PriorityNormal, s.serveLocation)
 }
 
 func registerHandler[Request, Response any](network transport.Network, method string, priority transport.Priority, serve func(Request) (Response, error)) {
@@ -128,4 +131,12 @@ func (s *Service) servePages(hashes []signing.Hash) ([][]byte, error) {
 		}
 	}
 	return pages, nil
+}
+
+func (s *Service) serveLocation(digest protocol.Digest) (string, error) {
+	record, exists, err := s.ledger.LookupHash(digest.Hash, digest.IsSHA256)
+	if !exists || !record.IsLive() {
+		return "", err
+	}
+	return record.Path, nil
 }

@@ -100,15 +100,19 @@ func (t *peerTable) isBackedOff(operator int) bool {
 // pickPeers returns up to limit reachable servers of distinct operators, in random order. Voters
 // come first, since they learn of an epoch first; operators that failed recently come last.
 func (s *Service) pickPeers(limit int) []signing.PublicKey {
-	return s.pickMatchingPeers(limit, s.network.IsReachable)
+	members := s.ledger.Current().Members
+	return s.pickMatchingPeers(members, drawOperatorOrder(members), limit, s.network.IsReachable)
 }
 
-// pickMatchingPeers is pickPeers with isMatch as the condition on a server.
-func (s *Service) pickMatchingPeers(limit int, isMatch func(signing.PublicKey) bool) []signing.PublicKey {
-	members := s.ledger.Current().Members
+func drawOperatorOrder(members *membership.Membership) []int {
+	return rand.Perm(len(members.Operators))
+}
+
+// pickMatchingPeers is pickPeers with a given order of operator indexes, and isMatch as the condition on a server.
+func (s *Service) pickMatchingPeers(members *membership.Membership, order []int, limit int, isMatch func(signing.PublicKey) bool) []signing.PublicKey {
 	isUsable := func(key signing.PublicKey) bool { return key != s.self && isMatch(key) }
 	var voters, others, backedOff []signing.PublicKey
-	for _, operatorIndex := range rand.Perm(len(members.Operators)) {
+	for _, operatorIndex := range order {
 		operator := members.Operators[operatorIndex]
 		peer, group := operator.Voter, &voters
 		if !operator.HasVoter() || !isUsable(peer) {

@@ -12,7 +12,6 @@ import (
 
 // Errors of [Service.Refresh]. After either, the local epoch is still valid, but may not be the newest.
 var (
-	// ErrNoPeer is the only error after which a caller may answer from the local epoch.
 	ErrNoPeer = errors.New("no peer answered")
 	ErrBehind = errors.New("a newer epoch exists and is still being fetched")
 )
@@ -37,14 +36,20 @@ const (
 	proposalPollInterval = 50 * time.Millisecond
 	// minRefreshInterval bounds the peer traffic that requests for missing files can cause.
 	minRefreshInterval = 5 * time.Millisecond
+	// minCallInterval does so for a poll of many voters, which waits this long for each.
+	minCallInterval = time.Millisecond
+)
 
-	startRetryInterval = 100 * time.Millisecond
-	// After partialStartDelay, answers from servers that are themselves starting suffice. After
-	// isolatedStartDelay no answer is needed, unless the ledger is empty.
-	partialStartDelay  = time.Second
-	isolatedStartDelay = 5 * time.Second
-	// maxStartFetchCount bounds the polls that find a newer epoch, since a busy archive always has one.
-	maxStartFetchCount = 3
+// Scope says how many voters a refresh asks.
+type Scope int
+
+const (
+	// ScopeSample asks a few voters. It misses an epoch whose proposal none of them has seen yet.
+	ScopeSample Scope = iota
+	// ScopeQuorum asks more than a third of the voters, so one of them has signed every certificate.
+	// It costs a call to each: use it only before an answer of "not found".
+	ScopeQuorum
+	scopeCount
 )
 
 // refresh is one poll, shared by every caller that arrived before it started.
@@ -53,18 +58,51 @@ type refresh struct {
 	err  error
 }
 
-// Refresh asks a few voters for their epoch, after the call starts, and waits for the newest one.
-// Call it before answering "not found", so that a file is readable everywhere once it is saved.
-// Concurrent calls share a poll. It takes one round trip if nothing is newer, and a few seconds at most:
-// if too few peers answer, it polls again for isolationTimeout.
-func (s *Service) Refresh(ctx context.Context) error {
-	s.refreshMutex.Lock()
-	if s.nextRefresh == nil {
-		s.nextRefresh = &refresh{done: make(chan struct{})}
-		wakeup.Signal(s.refreshRequested)
+// refresher runs the refreshes of one scope, one at a time.
+type refresher struct {
+	scope     Scope
+	requested chan struct{}
+	mutex     sync.Mutex
+	next      *refresh
+
+	// The remaining fields belong to its goroutine.
+	voterShortage isolationTimer
+	minInterval   time.Duration
+	// order lists the operator indexes of a poll of many voters. It is fixed, so that polls reuse their links.
+	order []int
+}
+
+// FindNewestEpoch asks voters for their epoch, after the call starts, and returns the newest certified
+// one. That is the ledger's, or else [Service.NewerEpoch]. Call it before answering "not found", so that
+// a file is readable everywhere once it is saved. Concurrent calls share a poll. It takes one round trip
+// if nothing is newer. If too few peers answer, it polls again for isolationTimeout and then returns
+// what it knows, since reads need no quorum. After an error the caller must not answer.
+func (s *Service) FindNewestEpoch(ctx context.Context, scope Scope) (uint64, error) {
+	if err := s.joinRefresh(ctx, scope); err != nil && !errors.Is(err, ErrNoPeer) {
+		return 0, err
 	}
-	pending := s.nextRefresh
-	s.refreshMutex.Unlock()
+	return s.getKnownEpoch(), nil
+}
+
+// Refresh returns nil only if a peer has answered and the ledger has the newest epoch that a few
+// voters know. It is for a voter, which must not mistake isolation for being current.
+func (s *Service) Refresh(ctx context.Context) error {
+	err := s.joinRefresh(ctx, ScopeSample)
+	if err == nil && !s.waitForEpoch(ctx, s.getKnownEpoch(), claimTimeout) {
+		return ErrBehind
+	}
+	return err
+}
+
+func (s *Service) joinRefresh(ctx context.Context, scope Scope) error {
+	r := s.refreshers[scope]
+	r.mutex.Lock()
+	if r.next == nil {
+		r.next = &refresh{done: make(chan struct{})}
+		wakeup.Signal(r.requested)
+	}
+	pending := r.next
+	r.mutex.Unlock()
 	select {
 	case <-pending.done:
 		return pending.err
@@ -77,27 +115,33 @@ func (s *Service) Refresh(ctx context.Context) error {
 
 // serveRefreshes also polls when two epoch intervals pass without an epoch, in case hints were lost.
 func (s *Service) serveRefreshes(ctx context.Context) {
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	for _, r := range s.refreshers {
+		workers.Go(func() { s.runRefresher(ctx, r) })
+	}
 	for ctx.Err() == nil {
+		if !s.waitForEpoch(ctx, s.getEpoch()+1, 2*s.ledger.Genesis().Policy.EpochInterval) && ctx.Err() == nil {
+			s.poll(ctx, s.pickPeers(2*refreshPeerCount), refreshPeerCount)
+		}
+	}
+}
+
+func (s *Service) runRefresher(ctx context.Context, r *refresher) {
+	for {
 		select {
 		case <-ctx.Done():
 			return
-		case <-s.ledger.Changed():
-			continue
-		case <-s.refreshRequested:
-		case <-time.After(2 * s.ledger.Genesis().Policy.EpochInterval):
+		case <-r.requested:
 		}
-		s.refreshMutex.Lock()
-		pending := s.nextRefresh
-		s.nextRefresh = nil
-		s.refreshMutex.Unlock()
+		r.mutex.Lock()
+		pending := r.next
+		r.next = nil
+		r.mutex.Unlock()
 		startedAt := time.Now()
-		if pending == nil {
-			s.poll(ctx, s.pickPeers(2*refreshPeerCount), refreshPeerCount)
-		} else {
-			pending.err = s.refreshUntilConfirmed(ctx)
-			close(pending.done)
-		}
-		_ = wakeup.Sleep(ctx, minRefreshInterval-time.Since(startedAt))
+		pending.err = s.refreshUntilConfirmed(ctx, r)
+		close(pending.done)
+		_ = wakeup.Sleep(ctx, r.minInterval-time.Since(startedAt))
 	}
 }
 
@@ -110,6 +154,11 @@ type peerStatus struct {
 // poll asks the first peerCount candidates for their status, the rest if those are slow, and turns
 // each later epoch into a hint.
 func (s *Service) poll(ctx context.Context, candidates []signing.PublicKey, peerCount int) []peerStatus {
+	return s.pollUntil(ctx, candidates, peerCount, func([]peerStatus) bool { return true })
+}
+
+// pollUntil is poll, and also waits for answers that isEnough accepts.
+func (s *Service) pollUntil(ctx context.Context, candidates []signing.PublicKey, peerCount int, isEnough func([]peerStatus) bool) []peerStatus {
 	var calls sync.WaitGroup
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer calls.Wait()
@@ -138,7 +187,7 @@ func (s *Service) poll(ctx context.Context, candidates []signing.PublicKey, peer
 		case <-stragglerTimer:
 			return answers
 		}
-		if stragglerTimer == nil && 2*len(answers) > len(peers) {
+		if stragglerTimer == nil && 2*len(answers) > len(peers) && isEnough(answers) {
 			stragglerTimer = time.After(stragglerDelay)
 		}
 	}
@@ -158,49 +207,4 @@ func (s *Service) waitForEpoch(ctx context.Context, epoch uint64, timeout time.D
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	return s.ledger.WaitForEpoch(ctx, epoch) == nil
-}
-
-// waitUntilCurrent implements the condition of [Service.Ready]. It is false if ctx ended first.
-func (s *Service) waitUntilCurrent(ctx context.Context) bool {
-	for startedAt, fetchCount := time.Now(), 0; ctx.Err() == nil; {
-		state, claimedEpoch, readyCount := s.ledger.Current(), uint64(0), 0
-		answers := s.poll(ctx, s.pickPeers(2*startPeerCount), startPeerCount)
-		for _, answer := range answers {
-			if claimedEpoch = max(claimedEpoch, answer.Epoch); answer.IsReady {
-				readyCount++
-			}
-		}
-		s.awaitClaim(ctx, claimedEpoch)
-		if s.ledger.Current() != state && fetchCount < maxStartFetchCount {
-			fetchCount++
-			continue
-		}
-		elapsed, epoch := time.Since(startedAt), s.getEpoch()
-		switch {
-		case epoch == 0 && claimedEpoch > 0 && elapsed < isolatedStartDelay:
-		case readyCount >= min(2, max(1, state.Members.StoringOperatorCount()-1)),
-			len(answers) > 0 && elapsed >= partialStartDelay,
-			epoch > 0 && elapsed >= isolatedStartDelay,
-			len(state.Members.Servers) == 1 && state.Members.Servers[0].Key == s.self:
-			return ctx.Err() == nil
-		}
-		_ = wakeup.Sleep(ctx, min(max(startRetryInterval, elapsed/10), isolatedStartDelay))
-	}
-	return false
-}
-
-// awaitClaim waits for epoch while an import runs or the ledger advances, for no more steps than
-// a true claim needs.
-func (s *Service) awaitClaim(ctx context.Context, epoch uint64) {
-	for epochCount := 0; ctx.Err() == nil && epochCount <= maxReplayedEpochCount; {
-		current := s.getEpoch()
-		switch {
-		case current >= epoch:
-			return
-		case s.waitForEpoch(ctx, current+1, claimTimeout):
-			epochCount++
-		case s.importCount.Load() == 0:
-			return
-		}
-	}
 }

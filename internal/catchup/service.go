@@ -15,6 +15,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/time/rate"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
@@ -40,18 +41,21 @@ type Service struct {
 	logger  *slog.Logger
 
 	peers peerTable
-	// hinted and refreshRequested each wake one goroutine of Run.
-	hinted, refreshRequested chan struct{}
-	ready, stopped           chan struct{}
+	// hinted wakes a goroutine of Run.
+	hinted         chan struct{}
+	ready, stopped chan struct{}
 	// importCount is the number of running imports, each of an epoch with a verified certificate.
 	importCount atomic.Int32
 	// verificationCount is the number of answers whose certificates are being verified.
 	verificationCount atomic.Int32
 
-	refreshMutex sync.Mutex
-	nextRefresh  *refresh
-	// isolation is used only by serveRefreshes.
-	isolation isolationTimer
+	refreshers [scopeCount]*refresher
+	isolation  isolationTimer
+
+	newer newerEpochTracker
+	// lookups and locationLimiter bound the peer calls for reads of a [NewerEpoch].
+	lookups         chan struct{}
+	locationLimiter *rate.Limiter
 
 	certificateFetches chan struct{}
 
@@ -68,7 +72,9 @@ func New(config Config) (*Service, error) {
 	s := &Service{
 		self: config.Self, ledger: config.Ledger, network: config.Network, logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		peers:  peerTable{operators: map[int]*operatorRecord{}},
-		hinted: make(chan struct{}, 1), refreshRequested: make(chan struct{}, 1), ready: make(chan struct{}), stopped: make(chan struct{}),
+		hinted: make(chan struct{}, 1), ready: make(chan struct{}), stopped: make(chan struct{}),
+		newer: newerEpochTracker{changed: make(chan struct{})}, lookups: make(chan struct{}, maxLookupCount),
+		locationLimiter:    rate.NewLimiter(maxLocationsPerSecond, maxLocationsPerSecond),
 		certificateFetches: make(chan struct{}, maxCertificateFetchCount),
 		syncs: metrics.NewCounterVec(prometheus.CounterOpts{
 			Name: "mirrormesh_catchup_attempts_total", Help: "Attempts to fetch a newer epoch, by outcome: change_set, tree or failed.",
@@ -76,6 +82,9 @@ func New(config Config) (*Service, error) {
 		receivedBytes: metrics.NewCounter(prometheus.CounterOpts{
 			Name: "mirrormesh_catchup_received_bytes_total", Help: "Bytes of certificates, change sets and manifest pages received from peers.",
 		}),
+	}
+	for scope := range scopeCount {
+		s.refreshers[scope] = &refresher{scope: scope, requested: make(chan struct{}, 1), minInterval: minRefreshInterval}
 	}
 	s.registerHandlers()
 	return s, nil

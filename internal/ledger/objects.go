@@ -198,3 +198,11 @@ func (l *Ledger) ScanAdded(afterEpoch uint64, isSelected func(content.ID) bool, 
 		}
 	}
 }
+
+// LookupHash is [Ledger.LookupSHA256] if isSHA256 is set, and [Ledger.LookupID] otherwise.
+func (l *Ledger) LookupHash(hash signing.Hash, isSHA256 bool) (ObjectRecord, bool, error) {
+	if isSHA256 {
+		return l.LookupSHA256(hash)
+	}
+	return l.LookupID(hash)
+}

@@ -26,8 +26,8 @@ type source struct {
 	isClaimant bool
 }
 
-// listSources returns every other server that claims shard, verified or not, and the ranked
-// servers that do not: they may hold uploads or a copy that they have retracted.
+// listSources returns every other server that claims shard, verified or not, and the servers
+// of its placement window that do not: they may hold uploads or a copy that they have retracted.
 func (s *Service) listSources(shard uint32) []source {
 	snapshot := s.config.Snapshot()
 	sources := []source{}
@@ -42,7 +42,7 @@ func (s *Service) listSources(shard uint32) []source {
 			add(server, true)
 		}
 	}
-	for _, index := range placement.New(snapshot.Members, s.config.Policy.ShardBits).RankFirst(shard, s.config.Policy.RankedHolderCount) {
+	for _, index := range placement.New(snapshot.Members, s.config.Policy.ShardBits).FindWindow(shard, &s.config.Policy, snapshot.MarkVerified()) {
 		if server := snapshot.Servers[index]; !server.Claimed.Shards.Contains(shard) {
 			add(server, false)
 		}

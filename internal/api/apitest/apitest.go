@@ -235,11 +235,11 @@ type peers struct{ server *Server }
 func (peers) Attestations() []attestation.Verified { return nil }
 func (peers) Now() time.Time                       { return time.Now() }
 
-func (p peers) Refresh(context.Context) error {
+func (p peers) FindNewestEpoch(context.Context, catchup.Scope) (uint64, error) {
 	if p.server.IsImporting.Load() {
-		return catchup.ErrBehind
+		return 0, catchup.ErrBehind
 	}
-	return nil
+	return 0, nil
 }
 
 func (p peers) Ready() <-chan struct{} {
