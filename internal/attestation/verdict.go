@@ -2,6 +2,7 @@ package attestation
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/challenge"
 )
@@ -60,13 +61,22 @@ type Verdict struct {
 	Outcome Outcome
 	// AgeMillis is the time from the audit to the attestation's own time.
 	AgeMillis uint32
-	// Epoch and Claim name the inventory that a pass sampled. They are zero for other outcomes.
+	// Epoch and Claim name the inventory that a pass sampled. They are zero for other outcomes, except that
+	// the Epoch of OutcomeFalseProgress, OutcomeMisconduct and OutcomeFalseReceipt may be from [EncodeExpiry].
 	Epoch uint64
 	Claim ClaimDigest
 	// Samples is the open challenge, which the server's other auditors ask too. When an open
 	// verdict has none, they require the recovery sample count instead.
+	// For OutcomeFalseProgress and OutcomeFalseReceipt it names files that the server has denied.
 	Samples []challenge.Sample
 }
+
+// EncodeExpiry returns the Epoch of a failing verdict that lasts until the mesh time expiry. It rounds
+// to seconds, so that an auditor that inherits an expiry publishes the same value.
+func EncodeExpiry(expiry time.Time) uint64 { return uint64(max(expiry.Round(time.Second).Unix(), 0)) }
+
+// DecodeExpiry reverses [EncodeExpiry]. A verdict without an expiry gives a time in the past.
+func DecodeExpiry(epoch uint64) time.Time { return time.Unix(int64(min(epoch, maxUnixMilli/1000)), 0) }
 
 func validateVerdicts(verdicts []Verdict) error {
 	if len(verdicts) > MaxVerdictCount {

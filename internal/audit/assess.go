@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/challenge"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/evidence"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
 )
@@ -36,6 +37,9 @@ type Assessment struct {
 	// Evidence is set for FindingEvidence, and Loss for FindingRetracted.
 	Evidence evidence.Evidence
 	Loss     challenge.Loss
+	// ProvenIDs and DeniedIDs are set for a signed response that proves only some samples, or none.
+	// DeniedIDs holds the files that the challenged incarnation answered with "not claimed".
+	ProvenIDs, DeniedIDs []content.ID
 }
 
 // Assess classifies reply, the bytes that came back for question. sizes holds each sample's size
@@ -80,6 +84,16 @@ func Assess(archiveID signing.Hash, question challenge.Challenge, sizes []int64,
 			result = Assessment{Err: fmt.Errorf("file %s is not claimed by incarnation=%s at epoch=%d", answer.ID, response.Incarnation, response.Epoch)}
 		default:
 			result = Assessment{Finding: FindingDenied, Err: fmt.Errorf("the server denies file %s, which its inventory covers", answer.ID)}
+		}
+	}
+	if result.Finding == FindingProven {
+		return result
+	}
+	for index, answer := range response.Answers {
+		if answer.Status == challenge.StatusProven && answer.Size == sizes[index] {
+			result.ProvenIDs = append(result.ProvenIDs, answer.ID)
+		} else if answer.Status == challenge.StatusNotClaimed && response.Incarnation == question.Incarnation {
+			result.DeniedIDs = append(result.DeniedIDs, answer.ID)
 		}
 	}
 	return result

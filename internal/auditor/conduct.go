@@ -46,6 +46,13 @@ func (s *streak) hasLasted(roundCount int, now time.Time, policy *membership.Pol
 	return s.isActive(now, policy) && s.observedAt.Sub(s.startedAt).Round(policy.AuditInterval) >= time.Duration(roundCount)*policy.AuditInterval
 }
 
+// backdate makes an active streak span at least roundCount audit intervals.
+func (s *streak) backdate(roundCount int, policy *membership.Policy) {
+	if startedAt := s.observedAt.Add(-time.Duration(roundCount) * policy.AuditInterval); startedAt.Before(s.startedAt) {
+		s.startedAt = startedAt
+	}
+}
+
 // update extends the streak if the condition holds, and ends it otherwise.
 func (s *streak) update(holds bool, now time.Time, policy *membership.Policy) {
 	if holds {
@@ -60,16 +67,19 @@ type conductRecord struct {
 	nextRelayCheckAt     time.Time
 	unansweredCheckCount int
 	withholding, dissent streak
-	receipts             receiptRecord
+	// suspicion lasts while most auditors fail the server's conduct. One failed check then suffices.
+	suspicion streak
+	// receipts holds files from the server's receipts, and repairs those that it reported as repaired and then denied.
+	receipts, repairs requiredFiles
 }
 
 // conductChecks is the part of an examination that concerns conduct.
 type conductChecks struct {
-	hasRelayCheck bool
-	relayErr      error
-	// dueReceipts are the receipted files to ask for, and receiptErr says why they were not proven.
-	dueReceipts []receiptedFile
-	receiptErr  error
+	hasRelayCheck     bool
+	relayErr          error
+	receipts, repairs fileCheck
+	// deniedRepairs holds the files of the current repair progress that the server denied.
+	deniedRepairs []content.ID
 }
 
 // planChecks returns the checks of an audit that starts now.
@@ -77,7 +87,10 @@ func (c *conductRecord) planChecks(statement *attestation.Statement, now time.Ti
 	if c.nextRelayCheckAt.IsZero() {
 		c.nextRelayCheckAt = now.Add(rand.N(relayCheckRounds * policy.AuditInterval))
 	}
-	return conductChecks{hasRelayCheck: !now.Before(c.nextRelayCheckAt), dueReceipts: c.receipts.listDue(statement, now, policy)}
+	return conductChecks{
+		hasRelayCheck: !now.Before(c.nextRelayCheckAt) || c.suspicion.isActive(now, policy),
+		receipts:      fileCheck{due: c.receipts.listDue(statement, now, policy)}, repairs: fileCheck{due: c.repairs.listDue(statement, now, policy)},
+	}
 }
 
 func (e *examination) checkRelay(ctx context.Context) {
@@ -90,6 +103,8 @@ func (e *examination) checkRelay(ctx context.Context) {
 func (c *conductRecord) recordRelayCheck(err error, now time.Time, policy *membership.Policy) {
 	if c.unansweredCheckCount++; err == nil {
 		c.unansweredCheckCount = 0
+	} else if c.suspicion.isActive(now, policy) {
+		c.unansweredCheckCount = maxUnansweredCheckCount + 1
 	}
 	isWithheld := errors.Is(err, gossip.ErrWithheld) || c.unansweredCheckCount > maxUnansweredCheckCount
 	if c.withholding.update(isWithheld, now, policy); !isWithheld {
@@ -105,7 +120,12 @@ func (s *Service) judgeConduct(e *examination, now time.Time) (attestation.Outco
 	}
 	verdicts := countDissent(s.Snapshot(), e.target.Statement.Verdicts, s.isVerified)
 	c.dissent.update(verdicts.isExcessive(), now, policy)
-	c.receipts.removeProven(e)
+	if c.suspicion.isActive(now, policy) {
+		c.withholding.backdate(withholdingRounds, policy)
+		c.dissent.backdate(falseVerdictRounds, policy)
+	}
+	c.receipts.recordCheck(&e.receipts, e)
+	c.repairs.recordCheck(&e.repairs, e)
 	if err := s.config.Misconduct.CheckPeer(e.target.Status.Key); err != nil {
 		return attestation.OutcomeMisconduct, err
 	}
@@ -114,10 +134,26 @@ func (s *Service) judgeConduct(e *examination, now time.Time) (attestation.Outco
 		return attestation.OutcomeWithholding, e.relayErr
 	case c.dissent.hasLasted(falseVerdictRounds, now, policy):
 		return attestation.OutcomeFalseVerdicts, fmt.Errorf("it fails verified servers of %d operators, and passes those of %d", len(verdicts.failed), verdicts.passedCount)
-	case e.receiptErr != nil:
-		return attestation.OutcomeFalseReceipt, e.receiptErr
+	case e.receipts.err != nil:
+		return attestation.OutcomeFalseReceipt, e.receipts.err
+	case e.repairs.err != nil:
+		return attestation.OutcomeFalseProgress, e.repairs.err
 	}
 	return attestation.OutcomePass, nil
+}
+
+// computeFalseProgressLifetime returns how long a denied file of a repair is asked for (10 minutes by default).
+func computeFalseProgressLifetime(policy *membership.Policy) time.Duration {
+	return policy.AuditorRotationInterval
+}
+
+// requireDeniedRepairs keeps asking for the denied files, so that withdrawing the report does not end the failure.
+func (s *Service) requireDeniedRepairs(e *examination, now time.Time) {
+	for _, id := range e.deniedRepairs {
+		s.requireFile(&e.duty.conduct.repairs, requiredFile{
+			id: id, expiresAt: now.Add(computeFalseProgressLifetime(&s.config.Policy)), incarnation: e.target.Statement.Incarnation, isDenied: true,
+		})
+	}
 }
 
 // checkSamples returns an error for a challenge that no released auditor sends. One that names this

@@ -21,6 +21,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/download"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/evidence"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/gossip"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/misconduct"
@@ -28,9 +29,16 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transport"
 )
 
-// MethodChallenge is the only peer method. Its request is an encoded [challenge.Challenge], and
+// MethodChallenge is the peer method of an audit. Its request is an encoded [challenge.Challenge], and
 // its response an encoded [challenge.SignedResponse]. A POST to [challenge.Route] has the same bodies.
 const MethodChallenge = "audit.challenge/1"
+
+// The one-way peer methods. A release that lacks them ignores them.
+const (
+	methodReferReport   = "audit.refer/1"   // reportReferral
+	methodReceiptSample = "audit.receipt/1" // receiptSample
+	maxOneWayBytes      = 512
+)
 
 // Ledger is the part of [ledger.Ledger] that audits read.
 type Ledger interface {
@@ -52,6 +60,8 @@ type Gossip interface {
 	// CheckRelay returns an error if peer does not serve gossip that this server sends it.
 	// It wraps gossip.ErrWithheld if peer answered.
 	CheckRelay(ctx context.Context, peer signing.PublicKey) error
+	// CheckReport fetches a report from peer, and returns an offense only if peer serves an invalid one.
+	CheckReport(ctx context.Context, peer signing.PublicKey, id gossip.ReportID) (encoded []byte, offense error)
 	SubmitEvidence(e evidence.Evidence) error
 	SubmitLoss(loss challenge.Loss) error
 	OnAttestation(callback func(attestation.Verified))

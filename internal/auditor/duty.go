@@ -174,6 +174,7 @@ func (s *Service) updateDuty(self, server int, d *duty, now time.Time) {
 		}
 	}
 	maps.DeleteFunc(d.adoptions, func(_ int, a adoption) bool { return now.Sub(a.at) > policy.AuditorRotationInterval })
+	s.inheritFailures(d, &target, now)
 	switch hold := s.findHold(d, &target, now); {
 	case hold != 0:
 		s.setOutcome(d, &target, hold, now)
@@ -283,11 +284,11 @@ func (s *Service) listVerdicts(now time.Time) []attestation.Verdict {
 		}
 		if d.outcome == attestation.OutcomePass {
 			verdict.AgeMillis, verdict.Epoch, verdict.Claim = uint32(age.Milliseconds()), d.passed.epoch, d.passed.digest
-		} else if d.isOnline && len(d.listed) <= sampleBudget {
+		} else if s.describeFailure(&verdict, d); !d.isOnline || len(verdict.Samples) > sampleBudget {
 			// An offline server's samples are left out: they would double the gossip of an idle mesh.
-			verdict.Samples = d.listed
-			sampleBudget -= len(d.listed)
+			verdict.Samples = nil
 		}
+		sampleBudget -= len(verdict.Samples)
 		verdicts = append(verdicts, verdict)
 	}
 	return verdicts

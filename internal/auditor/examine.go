@@ -76,7 +76,8 @@ func (e *examination) run(ctx context.Context) {
 	}
 	isProven := e.askOpenSamples(ctx) && e.askNewSamples(ctx, shards) && e.askRepairProgress(ctx)
 	if isProven {
-		e.askReceipts(ctx)
+		e.askRequiredFiles(ctx, &e.receipts)
+		e.askRequiredFiles(ctx, &e.repairs)
 	}
 	reader.Wait()
 	switch {
@@ -148,7 +149,7 @@ func (e *examination) askNewSamples(ctx context.Context, shards []uint32) bool {
 func (e *examination) askProbes(ctx context.Context, probes []probe) bool {
 	for {
 		batch := probes[:min(len(probes), challenge.MaxSampleCount)]
-		finding := e.sendChallenge(ctx, batch)
+		finding := e.sendChallenge(ctx, batch).Finding
 		if finding != audit.FindingProven {
 			e.outcome, e.failed = attestation.OutcomeOpen, listSamples(batch)
 			if finding == audit.FindingRetracted || finding == audit.FindingDenied {
@@ -169,15 +170,18 @@ func (e *examination) askRepairProgress(ctx context.Context) bool {
 	if e.err = err; err != nil {
 		return false
 	}
-	if len(probes) > 0 && e.sendChallenge(ctx, probes) != audit.FindingProven {
-		e.outcome = attestation.OutcomeFalseProgress
+	if len(probes) == 0 {
+		return true
+	}
+	if assessment := e.sendChallenge(ctx, probes); assessment.Finding != audit.FindingProven {
+		e.outcome, e.deniedRepairs = attestation.OutcomeFalseProgress, assessment.DeniedIDs
 		return false
 	}
 	return true
 }
 
 // sendChallenge asks at most [challenge.MaxSampleCount] probes, and submits any evidence or loss.
-func (e *examination) sendChallenge(ctx context.Context, probes []probe) audit.Finding {
+func (e *examination) sendChallenge(ctx context.Context, probes []probe) audit.Assessment {
 	s, key := e.service, e.target.Status.Key
 	question := challenge.New(key, e.target.Statement.Incarnation, e.target.Statement.Sequence, listSamples(probes))
 	ctx, cancel := context.WithTimeout(ctx, e.timeout)
@@ -185,7 +189,7 @@ func (e *examination) sendChallenge(ctx context.Context, probes []probe) audit.F
 	reply, err := s.config.Network.Call(ctx, key, MethodChallenge, signing.Encode(question))
 	if err != nil {
 		e.err = err
-		return audit.FindingUnanswered
+		return audit.Assessment{Finding: audit.FindingUnanswered, Err: err}
 	}
 	sizes := make([]int64, len(probes))
 	for index, p := range probes {
@@ -205,7 +209,7 @@ func (e *examination) sendChallenge(ctx context.Context, probes []probe) audit.F
 	if assessment.Finding == audit.FindingRetracted {
 		s.submitLoss(assessment.Loss)
 	}
-	return assessment.Finding
+	return assessment
 }
 
 // observeResponder detects two live incarnations of which gossip relays only one. After a restart,

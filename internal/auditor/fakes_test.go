@@ -18,6 +18,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/evidence"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/gossip"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
@@ -48,7 +49,11 @@ var testFiles = sync.OnceValue(func() []testFile {
 })
 
 // fakeLedger is an immutable epoch that a test replaces.
-type fakeLedger struct{ atomic.Pointer[fakeEpoch] }
+type fakeLedger struct {
+	atomic.Pointer[fakeEpoch]
+	// skipsChangeSets is set for a server that imports each epoch.
+	skipsChangeSets atomic.Bool
+}
 
 type fakeEpoch struct {
 	state   *ledger.State
@@ -89,7 +94,7 @@ func (l *fakeLedger) LookupID(id content.ID) (ledger.ObjectRecord, bool, error) 
 }
 
 func (l *fakeLedger) ChangeSet(epoch uint64) (changeset.Set, error) {
-	if current := l.Load(); current.state.Header.Epoch == epoch {
+	if current := l.Load(); current.state.Header.Epoch == epoch && !l.skipsChangeSets.Load() {
 		return current.set, nil
 	}
 	return nil, ledger.ErrNotStored
@@ -208,12 +213,13 @@ func (*fakeHoldings) IsDraining() bool { return false }
 
 // fakeGossip delivers an urgent attestation after 200 ms, and any other after up to 12 s.
 type fakeGossip struct {
-	server          *testServer
-	clockOffset     atomic.Int64
-	relayErr        atomic.Pointer[error]
-	relayCheckCount atomic.Int64
-	mutex           sync.Mutex
-	latest          map[signing.PublicKey]attestation.Verified
+	server                            *testServer
+	clockOffset                       atomic.Int64
+	relayErr                          atomic.Pointer[error]
+	relayCheckCount, reportCheckCount atomic.Int64
+	servesInvalidReports              atomic.Bool
+	mutex                             sync.Mutex
+	latest                            map[signing.PublicKey]attestation.Verified
 
 	onAttestation func(attestation.Verified)
 	onEvidence    func(evidence.Evidence, evidence.Finding)
@@ -270,6 +276,15 @@ func (g *fakeGossip) CheckRelay(_ context.Context, peer signing.PublicKey) error
 		return *err
 	}
 	return nil
+}
+
+// CheckReport returns an offense, with new bytes for each id, while peer serves invalid reports.
+func (g *fakeGossip) CheckReport(_ context.Context, peer signing.PublicKey, id gossip.ReportID) ([]byte, error) {
+	accused := g.server.mesh.getServer(g.server.mesh.findIndex(peer)).gossip
+	if accused.reportCheckCount.Add(1); accused.servesInvalidReports.Load() {
+		return signing.Encode(id), evidence.ErrInvalid
+	}
+	return nil, nil
 }
 
 func (g *fakeGossip) SubmitEvidence(e evidence.Evidence) error {

@@ -17,8 +17,9 @@ import (
 // Bounds on what waits for one step. Gossip delivers a bounded number of observations for each
 // server, and each running audit has one result.
 const (
-	maxQueuedAttestationCount = 4096
-	maxQueuedSuspicionCount   = 64
+	maxQueuedAttestationCount   = 4096
+	maxQueuedSuspicionCount     = 64
+	maxQueuedReceiptSampleCount = attestation.MaxVerdictCount
 )
 
 // suspicion is a group for which a server sent this one wrong bytes.
@@ -36,6 +37,9 @@ type events struct {
 	observations []func(tracker *audit.Tracker, now time.Time)
 	results      []*examination
 	suspicions   []suspicion
+	// referrals are to be sent, and receiptSamples have been received.
+	referrals      []reportReferral
+	receiptSamples []receiptSample
 }
 
 // inbox queues events without blocking. Attestations wait for the next tick; the rest wake the loop.

@@ -11,7 +11,7 @@ import (
 
 func TestLargeMeshLosesAQuarterWithAtMostTwoAttestationsPerRound(t *testing.T) {
 	const serverCount = 260
-	runMeshAfter(t, serverCount, 90*time.Second, func(m *testMesh) {
+	runMeshOf(t, serverCount, serverCount, 90*time.Second, func(m *testMesh) {
 		killed, survivors := m.listRunning()[:serverCount/4], m.listRunning()[serverCount/4:]
 		getSequence := func(index int) uint64 {
 			latest, _ := m.getServer(index).gossip.Latest(m.getServer(index).service.key)

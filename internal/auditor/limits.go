@@ -26,6 +26,10 @@ const (
 	maxPrefixCount          = 1024
 )
 
+// maxReferralCount bounds the referrals that a server sends, and those that it follows for one
+// operator, in one audit interval.
+const maxReferralCount = 8
+
 var errRateLimited = errors.New("too many challenges; retry in a few seconds")
 
 // budget limits the rate and the concurrency of one party's challenges.
@@ -41,6 +45,8 @@ type limits struct {
 	operators     map[int]*budget
 	readers       budget
 	prefixes      *simplelru.LRU[string, *rate.Limiter]
+	referralRate  rate.Limit
+	referrals     map[int]*rate.Limiter
 }
 
 func newLimits(policy membership.Policy) *limits {
@@ -52,6 +58,7 @@ func newLimits(policy membership.Policy) *limits {
 	return &limits{
 		operatorRate: rate.Limit(float64(burst) / policy.AuditInterval.Seconds()), operatorBurst: burst, operators: map[int]*budget{},
 		readers: budget{limiter: rate.NewLimiter(readerRate, readerBurst)}, prefixes: prefixes,
+		referralRate: rate.Every(policy.AuditInterval / maxReferralCount), referrals: map[int]*rate.Limiter{},
 	}
 }
 
@@ -63,6 +70,16 @@ func (l *limits) admitOperator(operator, sampleCount int) (release func(), err e
 		l.operators[operator] = &budget{limiter: rate.NewLimiter(l.operatorRate, l.operatorBurst)}
 	}
 	return l.charge(l.operators[operator], maxOperatorInFlight, sampleCount)
+}
+
+// admitReferral charges one referral to an operator.
+func (l *limits) admitReferral(operator int) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.referrals[operator] == nil {
+		l.referrals[operator] = rate.NewLimiter(l.referralRate, maxReferralCount)
+	}
+	return l.referrals[operator].Allow()
 }
 
 // admitReader is [limits.admitOperator] for a reader at remoteAddress (host:port).

@@ -57,17 +57,17 @@ type testServer struct {
 // runMesh runs scenario on a mesh of one server for each operator, once all are verified.
 // The first 150 test files are published.
 func runMesh(t *testing.T, operatorCount int, scenario func(*testMesh)) {
-	runMeshAfter(t, operatorCount, 25*time.Second, scenario)
+	runMeshOf(t, operatorCount, operatorCount, 25*time.Second, scenario)
 }
 
-// runMeshAfter is runMesh for a mesh that has startTimeout to become verified.
-func runMeshAfter(t *testing.T, operatorCount int, startTimeout time.Duration, scenario func(*testMesh)) {
+// runMeshOf is runMesh for a mesh of serverCount servers that has startTimeout to become verified.
+func runMeshOf(t *testing.T, operatorCount, serverCount int, startTimeout time.Duration, scenario func(*testMesh)) {
 	t.Parallel()
-	archive := newTestArchive(operatorCount)
+	archive := newTestArchive(operatorCount, serverCount)
 	synctest.Test(t, func(t *testing.T) {
 		m := &testMesh{
 			t: t, archive: archive, network: transporttest.NewMesh(), closedChannel: make(chan struct{}),
-			servers: make([]*testServer, operatorCount), signed: map[string]attestation.Verified{},
+			servers: make([]*testServer, serverCount), signed: map[string]attestation.Verified{},
 			epoch: newFirstEpoch(archive),
 		}
 		close(m.closedChannel)
@@ -82,7 +82,7 @@ func runMeshAfter(t *testing.T, operatorCount int, startTimeout time.Duration, s
 			}
 			time.Sleep(15 * time.Second) // Lets the delayed deliveries end.
 		}()
-		for index := range operatorCount {
+		for index := range serverCount {
 			m.startServer(index)
 		}
 		m.waitForState(startTimeout, audit.Verified, m.listRunning()...)
@@ -185,7 +185,7 @@ func (m *testMesh) broadcast(from *testServer, urgent bool, deliver func(*fakeGo
 		if !urgent {
 			delay += rand.N(12 * time.Second)
 		}
-		if m.isConnected(from.index, peer.index) {
+		if peer.isRunning.Load() && m.isConnected(from.index, peer.index) {
 			time.AfterFunc(delay, func() {
 				if peer.isRunning.Load() {
 					deliver(peer.gossip)
@@ -324,7 +324,7 @@ func (m *testMesh) commitEpoch(added, retired []testFile, behind ...int) {
 
 // newIdleServer returns a service that answers challenges and does not run.
 func newIdleServer(t testing.TB) *testServer {
-	archive, network := newTestArchive(2), transporttest.NewMesh()
+	archive, network := newTestArchive(2, 2), transporttest.NewMesh()
 	t.Cleanup(network.Close)
 	holdings := newFakeHoldings(new(fakeLedger))
 	holdings.ledger.Store(newFirstEpoch(archive))
@@ -342,10 +342,10 @@ func newIdleServer(t testing.TB) *testServer {
 	return server
 }
 
-func newTestArchive(operatorCount int) membershiptest.Archive {
+func newTestArchive(operatorCount, serverCount int) membershiptest.Archive {
 	policy := membership.DefaultPolicy()
 	policy.ShardBits = testShardBits
-	return membershiptest.NewWithPolicy(operatorCount, operatorCount, policy)
+	return membershiptest.NewWithPolicy(operatorCount, serverCount, policy)
 }
 
 func newFirstEpoch(archive membershiptest.Archive) *fakeEpoch {

@@ -4,12 +4,9 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"time"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/challenge"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/ledger"
@@ -26,44 +23,57 @@ func computeReceiptLifetime(policy *membership.Policy) time.Duration {
 	return min(policy.UnavailableDelay*2/3, policy.SurplusDelay)
 }
 
-// receiptedFile is a file for which a certified change set holds the audited server's receipt.
-type receiptedFile struct {
-	id     content.ID
-	seenAt time.Time
-	// epoch is that of the change set, and incarnation the server's at seenAt.
-	epoch       uint64
-	incarnation signing.Incarnation
+// receiptSample holds files for which the change set of Epoch has a valid receipt of Server.
+type receiptSample struct {
+	Server signing.PublicKey `cbor:"1,keyasint"`
+	Epoch  uint64            `cbor:"2,keyasint"`
+	IDs    []content.ID      `cbor:"3,keyasint"`
 }
 
-// receiptRecord holds the receipted files that a server has neither claimed nor proven, oldest first.
-type receiptRecord struct {
-	files []receiptedFile
-	// drawnAt is the time of the last draw, and excusedAt that of the last restart that cleared files.
-	drawnAt, excusedAt time.Time
-}
-
-// observeReceipts draws files from the assigned servers' receipts in each new change set. A set that
-// this server skipped, or cannot read, is left to the other auditors.
-func (s *Service) observeReceipts(now time.Time) {
+// observeReceipts draws files from the receipts in each new change set. A server that does not vote
+// may skip change sets, so a voter also draws for the other servers of its operator.
+func (s *Service) observeReceipts(own *audit.ServerStatus, forwarded []receiptSample, now time.Time) {
+	for _, sample := range forwarded {
+		s.requireReceiptedFiles(sample, now)
+	}
 	state := s.config.Ledger.Current()
+	if s.schedule.nextRoundAt.IsZero() {
+		// A set from before this server's start may precede a restart of the signer that it has not seen.
+		s.schedule.receiptEpoch = state.Header.Epoch
+	}
 	firstEpoch := max(s.schedule.receiptEpoch, state.Header.Epoch-min(state.Header.Epoch, ledger.RecentSetCount)) + 1
 	s.schedule.receiptEpoch = state.Header.Epoch
 	for epoch := firstEpoch; epoch <= state.Header.Epoch; epoch++ {
 		set, _ := s.config.Ledger.ChangeSet(epoch)
 		for _, change := range set {
 			if change.Files != nil {
-				s.drawReceiptedFiles(state.Members, change.Files, epoch, now)
+				s.drawReceiptedFiles(own, change.Files, epoch, now)
 			}
 		}
 	}
 }
 
-func (s *Service) drawReceiptedFiles(members *membership.Membership, change *changeset.FileChange, epoch uint64, now time.Time) {
+// findReceiptAuditor returns the auditor of server for which this server draws from receipts, or nil.
+func (s *Service) findReceiptAuditor(own, server *audit.ServerStatus) *audit.ServerStatus {
+	snapshot := s.Snapshot()
+	isVoter := snapshot.Members.Operators[own.OperatorIndex].Voter == s.key
+	for index := range s.tracker.ListAuditors(server.Index) {
+		if auditor := snapshot.Servers[index]; index == own.Index || isVoter && auditor.OperatorIndex == own.OperatorIndex {
+			return auditor
+		}
+	}
+	return nil
+}
+
+func (s *Service) drawReceiptedFiles(own *audit.ServerStatus, change *changeset.FileChange, epoch uint64, now time.Time) {
 	var operations []changeset.Operation
 	for _, receipt := range change.Receipts {
-		server, isMember := members.FindServer(receipt.Server)
-		d := s.schedule.duties[server]
-		if !isMember || d == nil || d.statement == nil || len(receipt.OperationIndexes) == 0 || now.Sub(d.conduct.receipts.drawnAt) < s.config.Policy.AuditInterval {
+		signer := s.Snapshot().Find(receipt.Server)
+		if signer == nil || len(receipt.OperationIndexes) == 0 || now.Sub(s.schedule.receiptDrawTimes[signer.Index]) < s.config.Policy.AuditInterval {
+			continue
+		}
+		auditor := s.findReceiptAuditor(own, signer)
+		if auditor == nil {
 			continue
 		}
 		if operations == nil {
@@ -73,59 +83,58 @@ func (s *Service) drawReceiptedFiles(members *membership.Membership, change *cha
 			}
 			operations = publication.Operations
 		}
-		record := &d.conduct.receipts
-		record.drawnAt = now
+		s.schedule.receiptDrawTimes[signer.Index] = now
 		// The ledger has checked every index, but only the signatures that the quorum needed.
 		if _, err := receipt.AssembleEnvelope(operations).Verify(s.config.ArchiveID); err != nil || receipt.LastValidEpoch < epoch {
 			continue
 		}
-		record.removeExpired(now, &s.config.Policy)
+		sample := receiptSample{Server: receipt.Server, Epoch: epoch}
 		for range min(receiptSampleCount, len(receipt.OperationIndexes)) {
-			operation := operations[receipt.OperationIndexes[rand.IntN(len(receipt.OperationIndexes))]]
-			record.files = append(record.files, receiptedFile{operation.Object.ID, now, epoch, d.statement.Incarnation})
+			sample.IDs = append(sample.IDs, operations[receipt.OperationIndexes[rand.IntN(len(receipt.OperationIndexes))]].Object.ID)
+		}
+		if auditor.Index == own.Index {
+			s.requireReceiptedFiles(sample, now)
+		} else {
+			s.config.Network.Send(auditor.Key, methodReceiptSample, signing.Encode(sample))
 		}
 	}
 }
 
-func (r *receiptRecord) removeExpired(now time.Time, policy *membership.Policy) {
-	r.files = slices.DeleteFunc(r.files, func(file receiptedFile) bool { return now.Sub(file.seenAt) >= computeReceiptLifetime(policy) })
+func (s *Service) requireReceiptedFiles(sample receiptSample, now time.Time) {
+	server, isMember := s.Snapshot().Members.FindServer(sample.Server)
+	d, policy := s.schedule.duties[server], &s.config.Policy
+	if !isMember || d == nil || d.statement == nil {
+		return
+	}
+	for _, id := range sample.IDs {
+		d.conduct.receipts.add(requiredFile{
+			id: id, dueAt: now.Add(policy.ReceiptGracePeriod), expiresAt: now.Add(computeReceiptLifetime(policy)),
+			epoch: sample.Epoch, incarnation: d.statement.Incarnation,
+		})
+	}
 }
 
-// listDue returns the newest files whose grace period has ended and whose epoch the server has attested.
-// A restart may bring an empty or an old disk, so one in each lifetime clears the earlier files.
-func (r *receiptRecord) listDue(statement *attestation.Statement, now time.Time, policy *membership.Policy) []receiptedFile {
-	r.removeExpired(now, policy)
-	precedesRestart := func(file receiptedFile) bool { return file.incarnation != statement.Incarnation }
-	if now.Sub(r.excusedAt) >= computeReceiptLifetime(policy) && slices.ContainsFunc(r.files, precedesRestart) {
-		r.files, r.excusedAt = slices.DeleteFunc(r.files, precedesRestart), now
+// handleReceiptSample trusts only the voter of this server's operator, which can thus affect no
+// other operator's verdict.
+func (s *Service) handleReceiptSample(_ context.Context, from signing.PublicKey, request []byte) ([]byte, error) {
+	snapshot := s.Snapshot()
+	if own := snapshot.Find(s.key); own == nil || snapshot.Members.Operators[own.OperatorIndex].Voter != from {
+		return nil, fmt.Errorf("sender=%s is not the voter of this server's operator", from)
 	}
-	var due []receiptedFile
-	for _, file := range slices.Backward(r.files) {
-		if len(due) < challenge.MaxSampleCount && now.Sub(file.seenAt) >= policy.ReceiptGracePeriod && file.epoch <= statement.Epoch {
-			due = append(due, file)
-		}
+	if _, err := s.findActiveMember(from); err != nil {
+		return nil, err
 	}
-	return due
-}
-
-// removeProven removes the files that the passed audit e has proven, or whose claim it has sampled.
-func (r *receiptRecord) removeProven(e *examination) {
-	r.files = slices.DeleteFunc(r.files, func(file receiptedFile) bool {
-		return e.inventory.Covers(file.id, file.epoch, e.service.config.Policy.ShardBits) || e.receiptErr == nil && slices.Contains(e.dueReceipts, file)
-	})
-}
-
-// askReceipts challenges the due files that the inventory does not cover. A server proves any file on
-// its disk, so one that signed as a substitute holder, or has not completed the shard, passes.
-func (e *examination) askReceipts(ctx context.Context) {
-	var probes []probe
-	for _, file := range e.dueReceipts {
-		record, isLive := e.service.lookUpSample(challenge.Sample{ID: file.id})
-		if isLive && record.AddedEpoch <= file.epoch && !e.inventory.Covers(file.id, file.epoch, e.service.config.Policy.ShardBits) {
-			probes = append(probes, e.drawChunk(record.Object))
-		}
+	sample, err := signing.Decode[receiptSample](request)
+	if err != nil {
+		return nil, err
 	}
-	if len(probes) > 0 && e.sendChallenge(ctx, probes) != audit.FindingProven {
-		e.receiptErr = fmt.Errorf("it does not prove fileCount=%d files for which it signed receipts: %w", len(probes), e.err)
+	if len(sample.IDs) > receiptSampleCount {
+		return nil, fmt.Errorf("fileCount=%d exceeds the limit %d", len(sample.IDs), receiptSampleCount)
 	}
+	s.inbox.mutex.Lock()
+	defer s.inbox.mutex.Unlock()
+	if queued := &s.inbox.queued; len(queued.receiptSamples) < maxQueuedReceiptSampleCount {
+		queued.receiptSamples = append(queued.receiptSamples, sample)
+	}
+	return nil, nil
 }

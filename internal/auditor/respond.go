@@ -20,12 +20,20 @@ var errNotSigning = errors.New("the server signs nothing now: it is starting, su
 func (s *Service) handlePeerChallenge(ctx context.Context, from signing.PublicKey, request []byte) ([]byte, error) {
 	onInvalid := func(offense error) { s.config.Misconduct.ReportOffense(from, offense) }
 	return s.answerRequest(ctx, request, onInvalid, func(sampleCount int) (func(), error) {
-		status := s.Snapshot().Find(from)
-		if status == nil || status.State == audit.Excluded || status.State == audit.Removed {
-			return nil, fmt.Errorf("challenger=%s is not an active member", from)
+		status, err := s.findActiveMember(from)
+		if err != nil {
+			return nil, err
 		}
 		return s.limits.admitOperator(status.OperatorIndex, sampleCount)
 	})
+}
+
+func (s *Service) findActiveMember(key signing.PublicKey) (*audit.ServerStatus, error) {
+	status := s.Snapshot().Find(key)
+	if status == nil || status.State == audit.Excluded || status.State == audit.Removed {
+		return nil, fmt.Errorf("server=%s is not an active member", key)
+	}
+	return status, nil
 }
 
 // ServeHTTP answers a reader's POST to [challenge.Route].

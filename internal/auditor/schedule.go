@@ -27,8 +27,9 @@ type schedule struct {
 	duties            map[int]*duty
 	assignmentVersion uint64
 	nextRoundAt       time.Time
-	// receiptEpoch is the last epoch whose receipts were read.
-	receiptEpoch uint64
+	// receiptEpoch is the last epoch whose receipts were read, and receiptDrawTimes holds the last draw for each signer.
+	receiptEpoch     uint64
+	receiptDrawTimes map[int]time.Time
 	// roundDeadline is when the round's attestation stops waiting for audits. It is zero between rounds.
 	roundDeadline          time.Time
 	runningCount           int
@@ -44,7 +45,7 @@ type schedule struct {
 
 func newSchedule(policy membership.Policy) schedule {
 	return schedule{
-		duties: map[int]*duty{}, runningCountByOperator: map[int]int{},
+		duties: map[int]*duty{}, runningCountByOperator: map[int]int{}, receiptDrawTimes: map[int]time.Time{},
 		earlyLimiter: rate.NewLimiter(rate.Every(4*policy.AuditInterval), 3), earlyPeriod: policy.AttestationMinInterval,
 		readerLimiter: rate.NewLimiter(rate.Every(policy.AttestationMinInterval), 4),
 	}
@@ -142,6 +143,7 @@ func (s *Service) finishAudit(e *examination, now time.Time) {
 	} else {
 		d.auditAt(now.Add(min(s.tick<<min(d.failureCount, 8), policy.AttestationMinInterval)))
 		d.failureCount++
+		s.requireDeniedRepairs(e, now)
 	}
 	if e.outcome == attestation.OutcomePass {
 		// Counting a new claim ends a repair, so a pass that covers more is published early.

@@ -64,6 +64,8 @@ func New(config Config) (*Service, error) {
 	s.updateSnapshot()
 	s.metrics = newMetrics(config.Metrics, s)
 	config.Network.Handle(MethodChallenge, transport.Options{MaxBytes: challenge.MaxChallengeBytes}, s.handlePeerChallenge)
+	config.Network.Handle(methodReferReport, transport.Options{MaxBytes: maxOneWayBytes}, s.handleReportReferral)
+	config.Network.Handle(methodReceiptSample, transport.Options{MaxBytes: maxOneWayBytes}, s.handleReceiptSample)
 	return s, nil
 }
 
@@ -124,7 +126,8 @@ func (s *Service) step(ctx context.Context) {
 	}
 	s.startScrub(ctx, own)
 	s.updateDuties(own.Index, events.suspicions, now)
-	s.observeReceipts(now)
+	s.observeReceipts(own, events.receiptSamples, now)
+	s.sendReferrals(own.Index, events.referrals)
 	s.startAudits(ctx, now)
 	s.attestIfDue(now)
 }

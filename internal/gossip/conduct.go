@@ -16,21 +16,32 @@ import (
 // ErrWithheld is wrapped by the error of [Service.CheckRelay] for a peer that answers, but without the attestation.
 var ErrWithheld = errors.New("it does not serve an attestation that it was sent")
 
-// observeRejectedReport calls Config.OnInvalidReport if the report that peer served is in a format
-// that this release knows, and does not verify. A server verifies a report each time it serves it,
-// so a damaged disk cannot cause that.
-func (s *Service) observeRejectedReport(peer signing.PublicKey, kind ReportKind, encoded []byte) {
+// findOffense returns an error if a served report is in a format that this release knows, and does
+// not verify. A server verifies a report each time it serves it, so a damaged disk cannot cause that.
+func (s *Service) findOffense(kind ReportKind, encoded []byte) error {
 	_, err := verifyReport(s.config.ArchiveID, kind, encoded)
-	if err == nil || errors.Is(err, signing.ErrMalformed) || s.config.OnInvalidReport == nil {
-		return
+	if err == nil || kind >= reportKindCount || errors.Is(err, signing.ErrMalformed) {
+		return nil
 	}
 	if kind == ReportEvidence {
 		decoded, decodeErr := signing.Decode[evidence.Evidence](encoded)
 		if decodeErr != nil || decoded.Version != evidence.Version || decoded.Kind > evidence.KindWrongRoot {
-			return
+			return nil
 		}
 	}
-	s.config.OnInvalidReport(peer, encoded, err)
+	return err
+}
+
+// CheckReport fetches the report id from peer. offense is nil unless peer serves one that no
+// released server would. A refusal or a timeout is no offense.
+func (s *Service) CheckReport(ctx context.Context, peer signing.PublicKey, id ReportID) (encoded []byte, offense error) {
+	if !s.reports.lacks(id) {
+		return nil, nil
+	}
+	if encoded, err := s.config.Network.Call(ctx, peer, MethodFetch, signing.Encode(id)); err == nil {
+		return encoded, s.findOffense(id.Kind, encoded)
+	}
+	return nil, nil
 }
 
 // CheckRelay returns an error unless peer serves this server's latest attestation in an exchange,

@@ -45,7 +45,7 @@ func TestOnlyInvalidReportsOfKnownFormatAreOffenses(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m, offenseCount := newTestMesh(t, newArchive(4, 4, 0)), 0
 		receiver := m.start(0, func(config *Config) {
-			config.OnInvalidReport = func(signing.PublicKey, []byte, error) { offenseCount++ }
+			config.OnInvalidReport = func(signing.PublicKey, ReportID, []byte, error) { offenseCount++ }
 		})
 		sender := m.Join(m.archive.ServerKeys[2].Public())
 		editEvidence := func(edit func(*evidence.Evidence)) []byte {

@@ -123,8 +123,10 @@ func (s *Service) fetchReport(ctx context.Context, peer signing.PublicKey, id Re
 		return nil
 	}
 	if err == nil {
-		if err = s.submitReport(id.Kind, encoded); err != nil {
-			s.observeRejectedReport(peer, id.Kind, encoded)
+		if err = s.submitReport(id.Kind, encoded); err != nil && s.config.OnInvalidReport != nil {
+			if offense := s.findOffense(id.Kind, encoded); offense != nil {
+				s.config.OnInvalidReport(peer, id, encoded, offense)
+			}
 		}
 	}
 	if err == nil && s.reports.lacks(id) {

@@ -56,7 +56,7 @@ type Config struct {
 	// HTTPClient asks the bootstrap URLs. Nil means [http.DefaultClient].
 	HTTPClient *http.Client
 	// OnInvalidReport, if set, is called for each report that peer serves and that no released server would.
-	OnInvalidReport func(peer signing.PublicKey, encoded []byte, cause error)
+	OnInvalidReport func(peer signing.PublicKey, id ReportID, encoded []byte, cause error)
 	// Clock reads the uncorrected local time. Nil means [time.Now].
 	Clock   func() time.Time
 	Logger  *slog.Logger

@@ -6,6 +6,7 @@
 package misconduct
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -27,7 +28,10 @@ const (
 	maxDigestCount = 8
 )
 
-var errFlood = errors.New("it sent gossip and challenges far above the rate of any released server")
+var (
+	errFlood     = errors.New("it sent gossip and challenges far above the rate of any released server")
+	errInherited = errors.New("most of its auditors fail it for what it sent them")
+)
 
 // peerRecord holds two leaky buckets, each as the time at which it is empty.
 type peerRecord struct {
@@ -82,15 +86,46 @@ func (m *Monitor) ReportOffense(peer signing.PublicKey, offense error) {
 
 // ReportInvalidMessage counts one offense for each distinct message. Repeats do not count, since a
 // newer release offers a report that this one cannot verify again at every exchange.
-func (m *Monitor) ReportInvalidMessage(peer signing.PublicKey, message []byte, offense error) {
+func (m *Monitor) ReportInvalidMessage(peer signing.PublicKey, message []byte, offense error) (isCounted bool) {
 	digest := signing.HashBytes("misconduct/1", message)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	record := m.getRecord(peer)
-	if !slices.Contains(record.digests, digest) {
-		record.digests = append(slices.Delete(record.digests, 0, max(len(record.digests)+1-maxDigestCount, 0)), digest)
-		m.addOffense(record, offense)
+	if slices.Contains(record.digests, digest) {
+		return false
 	}
+	record.digests = append(slices.Delete(record.digests, 0, max(len(record.digests)+1-maxDigestCount, 0)), digest)
+	m.addOffense(record, offense)
+	return true
+}
+
+// FlagPeer flags peer for at least duration, which is capped at one period. It is for a flag that
+// most of peer's auditors hold. As with any flag, one further offense renews it.
+func (m *Monitor) FlagPeer(peer signing.PublicKey, duration time.Duration) {
+	if duration <= 0 {
+		return
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	record := m.getRecord(peer)
+	if expireAt := time.Now().Add(min(duration, m.period) + (flaggedOffenseCount-1)*m.period); expireAt.After(record.offensesExpireAt) {
+		record.offensesExpireAt, record.lastOffense = expireAt, cmp.Or(record.lastOffense, errInherited)
+	}
+}
+
+// GetFlagExpiry returns the local time at which the flag of peer ends. It is in the past if there is no flag.
+func (m *Monitor) GetFlagExpiry(peer signing.PublicKey) time.Time {
+	expiry, _ := m.readFlag(peer)
+	return expiry
+}
+
+func (m *Monitor) readFlag(peer signing.PublicKey) (expiry time.Time, lastOffense error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if record := m.peers[peer]; record != nil {
+		return record.offensesExpireAt.Add(-(flaggedOffenseCount - 1) * m.period), record.lastOffense
+	}
+	return time.Time{}, nil
 }
 
 func (m *Monitor) countRequest(peer signing.PublicKey) {
@@ -104,10 +139,8 @@ func (m *Monitor) countRequest(peer signing.PublicKey) {
 
 // CheckPeer returns the last offense of peer while it is flagged, and nil otherwise.
 func (m *Monitor) CheckPeer(peer signing.PublicKey) error {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	if record := m.peers[peer]; record != nil && time.Until(record.offensesExpireAt) > (flaggedOffenseCount-1)*m.period {
-		return record.lastOffense
+	if expiry, lastOffense := m.readFlag(peer); time.Until(expiry) > 0 {
+		return lastOffense
 	}
 	return nil
 }

@@ -95,7 +95,12 @@ func (n *node) buildNetwork(s *Services, peerListener net.Listener) (err error) 
 	s.Gossip, err = gossip.New(gossip.Config{
 		DataDirectory: n.config.DataDirectory, ArchiveID: s.ArchiveID, Key: n.key, Policy: n.archive.Genesis.Policy,
 		Network: s.Network, SetAddress: s.transport.SetAddress, Ledger: s.Ledger, BootstrapURLs: n.archive.ServerURLs,
-		OnInvalidReport: s.misconduct.ReportInvalidMessage, Clock: n.options.Now, Logger: n.logger, Metrics: s.metrics,
+		Clock: n.options.Now, Logger: n.logger, Metrics: s.metrics,
+		OnInvalidReport: func(peer signing.PublicKey, id gossip.ReportID, encoded []byte, offense error) {
+			if s.misconduct.ReportInvalidMessage(peer, encoded, offense) {
+				s.Auditor.ReferReport(peer, id)
+			}
+		},
 	})
 	if err == nil {
 		s.Gossip.OnEpoch(s.Catchup.Notify)

@@ -1,0 +1,41 @@
+package audit
+
+import (
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/attestation"
+)
+
+// ListAuditors yields the current auditors of server.
+func (t *Tracker) ListAuditors(server int) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for _, s := range t.records[server].seats {
+			if !s.isCurrent() || !yield(s.auditor) {
+				return
+			}
+		}
+	}
+}
+
+// FindMajorityFailure reports whether most of server's current auditors have a fresh verdict with one
+// of outcomes. The majority is of a full group, however few operators are online.
+//
+// expiry is the latest time that the verdicts of a majority reach. A minority therefore cannot raise
+// it, and neither can an auditor that repeats it in its own verdict.
+func (t *Tracker) FindMajorityFailure(server int, outcomes ...attestation.Outcome) (expiry time.Time, isFound bool) {
+	r := &t.records[server]
+	majority := min(t.policy.AuditorCount, max(t.members.StoringOperatorCount()-1, 1))/2 + 1
+	var expiries []time.Time
+	for index := range r.countCurrentSeats() {
+		if s := &r.seats[index]; slices.Contains(outcomes, r.readOutcome(s, t.updatedAt, &t.policy)) {
+			expiries = append(expiries, attestation.DecodeExpiry(s.epoch))
+		}
+	}
+	if len(expiries) < majority {
+		return time.Time{}, false
+	}
+	slices.SortFunc(expiries, time.Time.Compare)
+	return expiries[len(expiries)-majority], true
+}

@@ -1,0 +1,159 @@
+//go:build !race
+
+package auditor
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/attestation"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/gossip"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
+)
+
+var conductCauses = []audit.Cause{audit.CauseMisconduct, audit.CauseWithholding, audit.CauseFalseVerdicts, audit.CauseFalseReceipt, audit.CauseFalseProgress}
+
+// conductCheat misbehaves as server. Its step is called each second, with the time since it started.
+type conductCheat struct {
+	name string
+	step func(m *testMesh, server *testServer, elapsed time.Duration)
+}
+
+// drawVictims returns each running server with the given probability.
+func (m *testMesh) drawVictims(cheat *testServer, probability float64) (victims []*Service) {
+	for _, index := range m.listRunning(cheat.index) {
+		if rand.Float64() < probability {
+			victims = append(victims, m.servers[index].service)
+		}
+	}
+	return victims
+}
+
+// The rates are those that one server sees from the cheats of package byzantine in a mesh of 272.
+var conductCheats = []conductCheat{
+	{"invalid reports", func(m *testMesh, server *testServer, elapsed time.Duration) {
+		server.gossip.servesInvalidReports.Store(true)
+		if elapsed%(10*time.Second) != 0 {
+			return
+		}
+		id := gossip.ReportID{Rank: uint64(elapsed)}
+		for _, victim := range m.drawVictims(server, 16.0/272) {
+			victim.config.Misconduct.ReportInvalidMessage(server.service.key, signing.Encode(id), errors.New("invalid report"))
+			victim.ReferReport(server.service.key, id)
+		}
+	}},
+	{"flood", func(m *testMesh, server *testServer, _ time.Duration) {
+		for _, victim := range m.drawVictims(server, 0.1) {
+			victim.config.Misconduct.ReportOffense(server.service.key, errors.New("flood"))
+		}
+	}},
+	{"withholding", func(_ *testMesh, server *testServer, _ time.Duration) {
+		server.gossip.relayErr.Store(&gossip.ErrWithheld)
+	}},
+	{"false verdicts", func(m *testMesh, server *testServer, _ time.Duration) {
+		server.rewriteAttestation.Store(new(func(statement *attestation.Statement) {
+			statement.Verdicts = nil
+			for index := range m.archive.ServerKeys {
+				statement.Verdicts = append(statement.Verdicts, attestation.Verdict{Server: uint32(index), Outcome: attestation.OutcomePublicRead})
+			}
+		}))
+	}},
+	{"false receipts", func(m *testMesh, server *testServer, elapsed time.Duration) {
+		if elapsed%time.Minute == 0 {
+			files := testFiles()[150+elapsed/time.Minute:][:1]
+			server.holdings.edit(func(h *fakeHoldings) { h.deleteFiles(files) })
+			m.commitReceipts(files, nil, server.index)
+		}
+	}},
+	{"false repairs", func(_ *testMesh, server *testServer, elapsed time.Duration) {
+		server.holdings.edit(func(h *fakeHoldings) {
+			h.shards, h.repairs = attestation.NewShardSet(0, 1, 2), nil
+			if elapsed > time.Minute {
+				h.deleteFiles(slices.DeleteFunc(slices.Clone(testFiles()), func(file testFile) bool { return content.Shard(file.object.ID, testShardBits) != 3 }))
+			}
+			if elapsed%(4*time.Minute) > 3*time.Minute {
+				h.repairs = []attestation.Repair{{Shard: 3, Cursor: 0xf << 60, Epoch: 1}}
+			}
+		})
+	}},
+}
+
+// runChurn keeps a tenth of the servers offline, and changes them every 30 s. It calls step each second.
+// The servers of spared keep running.
+func (m *testMesh) runChurn(duration time.Duration, spared []int, step func(elapsed time.Duration)) {
+	var offline []int
+	startOffline := func() {
+		for _, index := range offline {
+			m.startServer(index)
+		}
+	}
+	for elapsed := time.Duration(0); elapsed < duration; elapsed += time.Second {
+		if elapsed%(30*time.Second) == 0 {
+			candidates := m.listRunning(spared...)
+			rand.Shuffle(len(candidates), func(a, b int) { candidates[a], candidates[b] = candidates[b], candidates[a] })
+			startOffline()
+			offline = candidates[:len(m.servers)/10]
+			m.killServers(offline...)
+		}
+		step(elapsed)
+		time.Sleep(time.Second)
+		synctest.Wait()
+	}
+	startOffline()
+}
+
+func TestConductCheatsStayUnverifiedUnderChurnAndRecoverAfterTheyStop(t *testing.T) {
+	const operatorCount, serverCount, observer = 16, 32, 0
+	runMeshOf(t, operatorCount, serverCount, 45*time.Second, func(m *testMesh) {
+		members, spared := m.archive.Genesis.Members, []int{observer}
+		for index, server := range members.Servers {
+			m.servers[index].holdings.ledger.skipsChangeSets.Store(members.Operators[server.OperatorIndex].Voter != server.Key)
+		}
+		var cheats []int
+		for position := range conductCheats {
+			cheats = append(cheats, members.ActiveServers(position + 1)[1])
+		}
+		spared = append(spared, cheats...)
+		requireHonestConduct := func() {
+			for _, status := range m.servers[observer].service.Snapshot().Servers {
+				if slices.Contains(conductCauses, status.Cause) && !slices.Contains(cheats, status.Index) {
+					m.t.Fatalf("the honest server=%d has cause=%s", status.Index, status.Cause)
+				}
+			}
+		}
+		pollCounts, verifiedCounts := make([]int, len(cheats)), make([]int, len(cheats))
+		const duration = 30 * time.Minute
+		m.runChurn(duration, spared, func(elapsed time.Duration) {
+			requireHonestConduct()
+			for position, cheat := range conductCheats {
+				cheat.step(m, m.servers[cheats[position]], elapsed)
+				status := m.getStatus(observer, cheats[position])
+				if pollCounts[position] > 0 || slices.Contains(conductCauses, status.Cause) {
+					if pollCounts[position]++; status.State == audit.Verified {
+						verifiedCounts[position]++
+					}
+				}
+			}
+		})
+		for position, cheat := range conductCheats {
+			undetected, verified := duration-time.Duration(pollCounts[position])*time.Second, time.Duration(verifiedCounts[position])*time.Second
+			m.t.Logf("%s: detected after %v, then verified for %v", cheat.name, undetected, verified)
+			if undetected > duration/2 || verified > (duration-undetected)/100 {
+				m.t.Errorf("%s: expected detection within %v, and then a verified state for at most 1%% of the time", cheat.name, duration/2)
+			}
+			server := m.servers[cheats[position]]
+			server.gossip.relayErr.Store(nil)
+			server.rewriteAttestation.Store(nil)
+			server.holdings.edit(func(h *fakeHoldings) { h.repairs = nil })
+		}
+		// The files that were never stored stay absent, so only the expiries end those failures.
+		m.runChurn(21*time.Minute, spared, func(time.Duration) { requireHonestConduct() })
+		m.waitForState(time.Minute, audit.Verified, cheats...)
+	})
+}

@@ -1,0 +1,135 @@
+package auditor
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/attestation"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/challenge"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
+)
+
+const (
+	// maxRequiredFileCount bounds one list of required files. Those that expire first are dropped.
+	maxRequiredFileCount = 256
+	// maxListedFileCount is the number of denied files that a verdict lists.
+	maxListedFileCount = 4
+)
+
+// requiredFile is a file that a server must prove without claiming it, because it signed a receipt
+// for it or reported it as repaired.
+type requiredFile struct {
+	id               content.ID
+	dueAt, expiresAt time.Time
+	// epoch is one in which the file was live, and incarnation the server's when the file was added to the list.
+	epoch       uint64
+	incarnation signing.Incarnation
+	// isDenied is set once the server has signed "not claimed" for the file, which a timeout cannot cause.
+	isDenied bool
+}
+
+// requiredFiles holds the required files that a server has neither claimed nor proven.
+type requiredFiles struct {
+	// files is in ascending order of expiresAt.
+	files []requiredFile
+	// excusedAt is the time of the last restart that cleared files.
+	excusedAt time.Time
+	// inheritedExpiry is the latest expiry, in mesh time, whose files were inherited.
+	inheritedExpiry time.Time
+}
+
+// add keeps the later expiry of a file that is already in the list.
+func (r *requiredFiles) add(added requiredFile) {
+	if index := slices.IndexFunc(r.files, func(file requiredFile) bool { return file.id == added.id }); index < 0 {
+		r.files = append(r.files, added)
+	} else if added.expiresAt.After(r.files[index].expiresAt) {
+		r.files[index].expiresAt = added.expiresAt
+	}
+	slices.SortStableFunc(r.files, func(a, b requiredFile) int { return a.expiresAt.Compare(b.expiresAt) })
+	r.files = slices.Delete(r.files, 0, max(len(r.files)-maxRequiredFileCount, 0))
+}
+
+// listDue returns the newest files that are due and whose epoch the server has attested.
+// A restart may bring an empty or an old disk, so one in each receipt lifetime clears the earlier files.
+func (r *requiredFiles) listDue(statement *attestation.Statement, now time.Time, policy *membership.Policy) []requiredFile {
+	r.files = slices.DeleteFunc(r.files, func(file requiredFile) bool { return !now.Before(file.expiresAt) })
+	precedesRestart := func(file requiredFile) bool { return file.incarnation != statement.Incarnation }
+	if now.Sub(r.excusedAt) >= computeReceiptLifetime(policy) && slices.ContainsFunc(r.files, precedesRestart) {
+		r.files, r.excusedAt = slices.DeleteFunc(r.files, precedesRestart), now
+	}
+	var due []requiredFile
+	for _, file := range slices.Backward(r.files) {
+		if len(due) < challenge.MaxSampleCount && !now.Before(file.dueAt) && file.epoch <= statement.Epoch {
+			due = append(due, file)
+		}
+	}
+	return due
+}
+
+// recordCheck removes the files that check has settled, or whose claim the passed audit e has sampled.
+func (r *requiredFiles) recordCheck(check *fileCheck, e *examination) {
+	r.files = slices.DeleteFunc(r.files, func(file requiredFile) bool {
+		isAsked := slices.ContainsFunc(check.due, func(due requiredFile) bool { return due.id == file.id })
+		return e.inventory.Covers(file.id, file.epoch, e.service.config.Policy.ShardBits) || isAsked && !slices.Contains(check.unproven, file.id)
+	})
+	for index := range r.files {
+		r.files[index].isDenied = r.files[index].isDenied || slices.Contains(check.denied, r.files[index].id)
+	}
+}
+
+// listDenied returns the denied files that expire last, and the latest of their expiries.
+func (r *requiredFiles) listDenied() (samples []challenge.Sample, expiresAt time.Time) {
+	for _, file := range slices.Backward(r.files) {
+		if file.isDenied && len(samples) < maxListedFileCount {
+			if samples = append(samples, challenge.Sample{ID: file.id}); len(samples) == 1 {
+				expiresAt = file.expiresAt
+			}
+		}
+	}
+	return samples, expiresAt
+}
+
+// fileCheck is the challenge of one list of required files. err says why unproven is not empty.
+type fileCheck struct {
+	due              []requiredFile
+	unproven, denied []content.ID
+	err              error
+}
+
+// askRequiredFiles challenges the due files that the inventory does not cover. A server proves any file
+// on its disk, so one that signed as a substitute holder, or has not completed the shard, passes.
+func (e *examination) askRequiredFiles(ctx context.Context, check *fileCheck) {
+	var probes []probe
+	for _, file := range check.due {
+		record, isLive := e.service.lookUpSample(challenge.Sample{ID: file.id})
+		if isLive && record.AddedEpoch <= file.epoch && !e.inventory.Covers(file.id, file.epoch, e.service.config.Policy.ShardBits) {
+			probes = append(probes, e.drawChunk(record.Object))
+		}
+	}
+	if len(probes) == 0 {
+		return
+	}
+	assessment := e.sendChallenge(ctx, probes)
+	if assessment.Finding == audit.FindingProven {
+		return
+	}
+	for _, p := range probes {
+		if !slices.Contains(assessment.ProvenIDs, p.sample.ID) {
+			check.unproven = append(check.unproven, p.sample.ID)
+		}
+	}
+	check.denied, check.err = assessment.DeniedIDs, fmt.Errorf("it does not prove fileCount=%d files that it reported as stored: %w", len(check.unproven), e.err)
+}
+
+// requireFile adds file, which is due at once, to list if it is live.
+func (s *Service) requireFile(list *requiredFiles, file requiredFile) {
+	if record, isLive := s.lookUpSample(challenge.Sample{ID: file.id}); isLive {
+		file.epoch = record.AddedEpoch
+		list.add(file)
+	}
+}
