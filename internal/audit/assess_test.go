@@ -52,6 +52,18 @@ func TestAssessClassifiesEachReply(t *testing.T) {
 	}
 }
 
+func TestAssessListsDenialsOnlyOfTheChallengedIncarnation(t *testing.T) {
+	key, archiveID := signing.NewKeyFromSeed([32]byte{1}), signing.Hash{2}
+	for incarnation, expectedDeniedCount := range map[signing.Incarnation]int{{1}: 1, {2}: 0} {
+		question, response := newExchange(key)
+		response.Incarnation, response.Epoch, response.Answers[0].Status = incarnation, 6, challenge.StatusNotClaimed
+		actual := Assess(archiveID, question, []int64{4, 4}, 5, signing.Encode(signing.Sign(key, archiveID, response)))
+		if len(actual.ProvenIDs) != 1 || len(actual.DeniedIDs) != expectedDeniedCount {
+			t.Errorf("provenCount=%d deniedCount=%d, expected 1 and %d", len(actual.ProvenIDs), len(actual.DeniedIDs), expectedDeniedCount)
+		}
+	}
+}
+
 func FuzzAssessPassesOnlyTheFile(f *testing.F) {
 	key, archiveID := signing.NewKeyFromSeed([32]byte{1}), signing.Hash{2}
 	question, response := newExchange(key)

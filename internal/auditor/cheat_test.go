@@ -193,3 +193,38 @@ func TestSecondIncarnationIsDetectedWhenGossipRelaysOnlyIt(t *testing.T) {
 		}
 	})
 }
+
+// accuseFirstServer makes s fail server 0 with outcome, an expiry that is always an hour ahead, and absentFile.
+func (s *testServer) accuseFirstServer(outcome attestation.Outcome, absentFile testFile) {
+	s.rewriteAttestation.Store(new(func(statement *attestation.Statement) {
+		statement.Verdicts = slices.DeleteFunc(statement.Verdicts, func(verdict attestation.Verdict) bool { return verdict.Server == 0 })
+		statement.Verdicts = slices.Insert(statement.Verdicts, 0, attestation.Verdict{
+			Outcome: outcome, Epoch: attestation.EncodeExpiry(time.Now().Add(time.Hour)), Samples: []challenge.Sample{{ID: absentFile.object.ID}},
+		})
+	}))
+}
+
+func TestOnlyMajorityIsInheritedAndMinorityCannotExtendIt(t *testing.T) {
+	for _, outcome := range []attestation.Outcome{attestation.OutcomeMisconduct, attestation.OutcomeFalseProgress} {
+		t.Run(outcome.String(), func(t *testing.T) {
+			runMesh(t, 4, func(m *testMesh) {
+				file, honest := testFiles()[20], []int{0, 3}
+				isVerified := func() error { return m.checkState(honest, audit.Verified, []int{0}) }
+				m.servers[0].holdings.edit(func(h *fakeHoldings) { h.retract(file.object.ID) })
+				time.Sleep(35 * time.Second)
+				m.servers[0].holdings.edit(func(h *fakeHoldings) { h.deleteFiles([]testFile{file}) })
+				m.servers[1].accuseFirstServer(outcome, file)
+				m.restartServer(0) // The server is briefly unverified, with the accusation as its only verdict.
+				m.waitUntil(45*time.Second, isVerified)
+				m.checkThroughout(90*time.Second, isVerified)
+
+				m.servers[2].accuseFirstServer(outcome, file)
+				time.Sleep(45 * time.Second)
+				m.servers[2].rewriteAttestation.Store(nil)
+				m.checkThroughout(8*time.Minute, func() error { return m.checkState(honest, audit.Unverified, []int{0}) })
+				m.waitUntil(4*time.Minute, isVerified)
+				m.checkThroughout(time.Minute, isVerified)
+			})
+		})
+	}
+}

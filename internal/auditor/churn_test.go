@@ -112,9 +112,7 @@ func TestConductCheatsStayUnverifiedUnderChurnAndRecoverAfterTheyStop(t *testing
 	const operatorCount, serverCount, observer = 16, 32, 0
 	runMeshOf(t, operatorCount, serverCount, 45*time.Second, func(m *testMesh) {
 		members, spared := m.archive.Genesis.Members, []int{observer}
-		for index, server := range members.Servers {
-			m.servers[index].holdings.ledger.skipsChangeSets.Store(members.Operators[server.OperatorIndex].Voter != server.Key)
-		}
+		m.skipChangeSetsOnNonVoters()
 		var cheats []int
 		for position := range conductCheats {
 			cheats = append(cheats, members.ActiveServers(position + 1)[1])

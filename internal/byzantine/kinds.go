@@ -19,6 +19,7 @@ func newKind(name, description string, behaviors ...behavior) kind {
 var kinds = slices.Concat(listByteKinds(), listDropKinds(), []kind{
 	newKind("receipt-without-storing", "deletes each upload after the publisher's spot check, and claims it", discardUploads, skipRepairs, claimAssignedShards),
 	newKind("receipt-without-claiming", "the same, but claims only what it has", discardUploads, skipRepairs),
+	newKind("receipt-failing-spot-check", "deletes each upload before it returns the receipt, and claims only what it has", discardUploadsAtOnce, skipRepairs),
 	newKind("claim-all-shards", "claims every shard, and ignores a challenge that it cannot answer", skipRepairs, claimAllShards),
 	newKind("false-repair", "reports each repair as nearly finished, and stores nothing", reportFalseRepairs),
 	newKind("equivocate-inventory", "signs different inventories for different peers", equivocateAttestations(alterInventory, false)),

@@ -20,7 +20,7 @@ func discardUploads(c *cheat) {
 	var uploads sync.Map // content.ID -> []content.Object, the objects of its upload
 	c.publicWrappers = append(c.publicWrappers, func(next http.Handler) http.Handler {
 		return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-			if request.Method == http.MethodPost && request.URL.Path == protocol.UploadRoute {
+			if isUploadRequest(request) {
 				objects := c.peekUploadedObjects(request)
 				for _, object := range objects {
 					uploads.Store(object.ID, objects)
@@ -32,17 +32,41 @@ func discardUploads(c *cheat) {
 				next.ServeHTTP(writer, request)
 				return
 			}
-			recorder := httptest.NewRecorder()
-			next.ServeHTTP(recorder, request)
 			for _, object := range objects.([]content.Object) {
 				uploads.Delete(object.ID)
-				_ = os.Remove(testnet.Server{DataDirectory: c.dataDirectory}.ObjectPath(object.ID)) // A failed upload may have left none.
 			}
-			maps.Copy(writer.Header(), recorder.Header())
-			writer.WriteHeader(recorder.Code)
-			_, _ = writer.Write(recorder.Body.Bytes()) // The publisher has gone if this fails.
+			c.serveAndDelete(writer, request, next, objects.([]content.Object))
 		})
 	})
+}
+
+// discardUploadsAtOnce deletes each upload before it returns the receipt, so the spot check fails.
+func discardUploadsAtOnce(c *cheat) {
+	c.publicWrappers = append(c.publicWrappers, func(next http.Handler) http.Handler {
+		return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if isUploadRequest(request) {
+				c.serveAndDelete(writer, request, next, c.peekUploadedObjects(request))
+			} else {
+				next.ServeHTTP(writer, request)
+			}
+		})
+	})
+}
+
+func isUploadRequest(request *http.Request) bool {
+	return request.Method == http.MethodPost && request.URL.Path == protocol.UploadRoute
+}
+
+// serveAndDelete deletes objects after next has served request, and before the response is sent.
+func (c *cheat) serveAndDelete(writer http.ResponseWriter, request *http.Request, next http.Handler, objects []content.Object) {
+	recorder := httptest.NewRecorder()
+	next.ServeHTTP(recorder, request)
+	for _, object := range objects {
+		_ = os.Remove(testnet.Server{DataDirectory: c.dataDirectory}.ObjectPath(object.ID)) // A failed upload may have left none.
+	}
+	maps.Copy(writer.Header(), recorder.Header())
+	writer.WriteHeader(recorder.Code)
+	_, _ = writer.Write(recorder.Body.Bytes()) // The publisher has gone if this fails.
 }
 
 // peekUploadedObjects returns the objects that an upload offers, and leaves its body unread.

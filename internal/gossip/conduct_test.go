@@ -67,8 +67,15 @@ func TestOnlyInvalidReportsOfKnownFormatAreOffenses(t *testing.T) {
 			{"valid evidence", signing.Encode(m.newEvidence(3)), 0},
 		} {
 			sender.Handle(MethodFetch, transport.Options{}, func(context.Context, signing.PublicKey, []byte) ([]byte, error) { return test.encoded, nil })
+			id := ReportID{Kind: ReportEvidence, ServerIndex: 3}
+			if _, offense := receiver.CheckReport(t.Context(), m.archive.ServerKeys[2].Public(), id); (offense != nil) != (test.expectedCount > 0) {
+				t.Errorf("%s: CheckReport = %v, expected offenseCount=%d", test.name, offense, test.expectedCount)
+			}
+			if _, offense := receiver.CheckReport(t.Context(), m.archive.ServerKeys[2].Public(), ReportID{Kind: reportKindCount}); offense != nil {
+				t.Errorf("%s: CheckReport of an unknown kind = %v, expected nil", test.name, offense)
+			}
 			offenseCount = 0
-			receiver.fetchReports(t.Context(), m.archive.ServerKeys[2].Public(), []ReportID{{Kind: ReportEvidence, ServerIndex: 3}})
+			receiver.fetchReports(t.Context(), m.archive.ServerKeys[2].Public(), []ReportID{id})
 			if offenseCount != test.expectedCount {
 				t.Errorf("%s: offenseCount=%d, expected %d", test.name, offenseCount, test.expectedCount)
 			}

@@ -85,3 +85,25 @@ func TestOnlyFloodOfWatchedMethodsFlagsPeer(t *testing.T) {
 		requireFlag(t, m, errFlood)
 	})
 }
+
+func TestInheritedFlagLastsOnePeriodAtMostAndOneOffenseRenewsIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := NewMonitor(membership.DefaultPolicy())
+		m.FlagPeer(offender, -time.Second)
+		m.ReportOffense(offender, errOffense)
+		requireFlag(t, m, nil)
+		m = NewMonitor(membership.DefaultPolicy())
+		m.FlagPeer(offender, time.Hour)
+		m.FlagPeer(offender, time.Second)
+		if actual := time.Until(m.GetFlagExpiry(offender)); actual != m.period {
+			t.Errorf("the flag lasts %v, expected %v", actual, m.period)
+		}
+		time.Sleep(m.period - time.Second)
+		requireFlag(t, m, errInherited)
+		m.ReportOffense(offender, errOffense)
+		time.Sleep(m.period - time.Second)
+		requireFlag(t, m, errOffense)
+		time.Sleep(time.Second)
+		requireFlag(t, m, nil)
+	})
+}

@@ -7,7 +7,9 @@ import (
 	"net/http"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/evidence"
@@ -145,6 +147,35 @@ func TestAFalseReceiptMakesItsSignerUnverifiedAndLosesNothing(t *testing.T) {
 	mesh.require(mesh.Kill(testnet.Names(cheats)...))
 	mesh.requireSavedFiles()
 	mesh.requireRecoveryAsHonest(cheats)
+}
+
+func TestAReceiptThatFailsTheSpotCheckSavesNothingAndGainsNoCredit(t *testing.T) {
+	mesh := startMesh(t, testnet.Topology{OperatorCount: 7})
+	startCheats := func(indexes ...int) {
+		mesh.require(mesh.SetByzantine("receipt-failing-spot-check", mesh.selectNames(indexes...)...))
+		mesh.require(testnet.WaitUntilReady(mesh.newContext(), mesh.selectServers(indexes...)))
+	}
+	startCheats(4, 5, 6)
+	mesh.waitForState(mesh.selectResponsive(), testnet.StateVerified)
+	files := mesh.publish("data", 20, drawSmallOrLarge)
+	mesh.waitForHolders(files, mesh.policy.ReceiptCount)
+	for _, file := range files {
+		if actual := testnet.Names(mesh.selectHolders(file)); !slices.Equal(actual, mesh.selectNames(0, 1, 2, 3)) {
+			t.Fatalf("%v store %s, expected the four honest servers", actual, file.Path)
+		}
+	}
+	// The credit is checked until the receipts' grace period and one pass lifetime have ended.
+	for deadline := time.Now().Add(mesh.policy.ReceiptGracePeriod + mesh.policy.PassLifetime); time.Now().Before(deadline); {
+		mesh.requireNoCreditWithoutCopy(mesh.selectServers(4, 5, 6), files)
+		mesh.require(testnet.Sleep(t.Context(), mesh.policy.AttestationMinInterval))
+	}
+
+	// All seven sign a receipt, but only three pass the spot check.
+	startCheats(3)
+	if _, err := mesh.tryPublish(mesh.newContext(), "refused", 1, dataset.FixedSize(2000)); err == nil || !strings.Contains(err.Error(), "failed the spot check") {
+		t.Fatalf("publish = %v, expected a failed spot check", err)
+	}
+	mesh.requireSavedFiles()
 }
 
 // requireCause waits until every observer reports each of cheats as unverified for one of expectedCauses.
