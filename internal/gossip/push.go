@@ -99,10 +99,10 @@ func (s *Service) runPushes(ctx context.Context) {
 	}
 }
 
-func (s *Service) sendPush(push Push) { s.sendToPeers(pushFanout, MethodPush, signing.Encode(push)) }
+func (s *Service) sendPush(push Push) { s.sendToPeers(MethodPush, signing.Encode(push)) }
 
-func (s *Service) sendToPeers(peerCount int, method string, body []byte) {
-	for _, peer := range s.peers.sample(peerCount) {
+func (s *Service) sendToPeers(method string, body []byte) {
+	for _, peer := range s.peers.sample(pushFanout) {
 		s.config.Network.Send(peer, method, body)
 	}
 }
@@ -122,7 +122,7 @@ func (s *Service) announceEpochs(ctx context.Context) {
 		state := s.config.Ledger.Current()
 		s.advanceAt.Store(nil)
 		if !state.HasLargeQuorum() || state.Header.Epoch-previous.Header.Epoch > state.AddOnlyEpochCount {
-			s.sendToPeers(pushFanout, MethodEpoch, signing.Encode(EpochAnnouncement{state.Header.Epoch}))
+			s.sendToPeers(MethodEpoch, signing.Encode(EpochAnnouncement{state.Header.Epoch}))
 		}
 		previous = state
 	}

@@ -3,7 +3,6 @@ package gossip
 import (
 	"context"
 	"fmt"
-	"math"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/evidence"
@@ -34,7 +33,7 @@ func (s *Service) submitReport(kind ReportKind, encoded []byte) error {
 		return fmt.Errorf("loss of server %s: its time is more than %v ahead", r.server, maxLossLead)
 	}
 	if s.reports.add(id.getSlot(), &storedReport{server: r.server, rank: r.rank, unsynced: encoded}) {
-		s.sendToPeers(math.MaxInt, MethodAnnounce, signing.Encode([]ReportID{id}))
+		s.announceReport(id)
 		s.metrics.newReports.Inc()
 		s.config.Logger.Info("report accepted", "kind", kind.String(), "server", r.server)
 		if kind == ReportLoss {
@@ -85,6 +84,7 @@ func (s *Service) offerReports(peer signing.PublicKey, theirs []ReportID) {
 
 func (s *Service) handleAnnouncement(ctx context.Context, from signing.PublicKey, ids []ReportID) ([]byte, error) {
 	s.fetchReports(ctx, from, ids)
+	s.announcements.recordInformed(from, ids)
 	return nil, nil
 }
 

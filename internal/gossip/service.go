@@ -72,16 +72,17 @@ type Service struct {
 	exchangeInterval time.Duration
 	metrics          *metrics
 
-	acceptMutex sync.Mutex
-	store       *attestationStore
-	reports     *reportStore
-	clock       *meshClock
-	chooser     neighborChooser
-	peers       peerSet
-	addresses   addressBook
-	pushes      pushQueue
-	headers     headerCache
-	budgets     budgets
+	acceptMutex   sync.Mutex
+	store         *attestationStore
+	reports       *reportStore
+	clock         *meshClock
+	chooser       neighborChooser
+	peers         peerSet
+	addresses     addressBook
+	pushes        pushQueue
+	announcements announcementQueue
+	headers       headerCache
+	budgets       budgets
 
 	// introductions carries the bootstrap servers that are due for an exchange.
 	introductions chan signing.PublicKey
@@ -112,12 +113,13 @@ func New(config Config) (*Service, error) {
 		config: config, self: config.Key.Public(), directory: filepath.Join(config.DataDirectory, "gossip"),
 		exchangeInterval: config.Policy.AttestationInterval / exchangesPerAttestation,
 		store:            &attestationStore{}, reports: newReportStore(), clock: newMeshClock(config.Clock),
-		chooser:      neighborChooser{config.Key.Public(), maphash.MakeSeed(), config.Network.IsReachable},
-		peers:        peerSet{subscribers: map[int][]subscriber{}},
-		addresses:    addressBook{signed: map[signing.PublicKey]string{}, bootstrapPeers: map[string]signing.PublicKey{}},
-		pushes:       newPushQueue(config.Policy.AttestationInterval),
-		budgets:      newBudgets(config.Policy.AttestationInterval),
-		peersChanged: make(chan struct{}, 1), synced: make(chan struct{}),
+		chooser:       neighborChooser{config.Key.Public(), maphash.MakeSeed(), config.Network.IsReachable},
+		peers:         peerSet{subscribers: map[int][]subscriber{}},
+		addresses:     addressBook{signed: map[signing.PublicKey]string{}, bootstrapPeers: map[string]signing.PublicKey{}},
+		pushes:        newPushQueue(config.Policy.AttestationInterval),
+		announcements: announcementQueue{informed: map[ReportID]map[signing.PublicKey]bool{}, ready: make(chan struct{}, 1)},
+		budgets:       newBudgets(config.Policy.AttestationInterval),
+		peersChanged:  make(chan struct{}, 1), synced: make(chan struct{}),
 		introductions: make(chan signing.PublicKey, bootstrapBatchSize),
 	}
 	s.metrics = newMetrics(config.Metrics, s)
@@ -154,7 +156,7 @@ func decodeRequest[T any](handle func(context.Context, signing.PublicKey, T) ([]
 // Run gossips until ctx ends.
 func (s *Service) Run(ctx context.Context) error {
 	var loops sync.WaitGroup
-	for _, loop := range []func(context.Context){s.maintainAddresses, s.runExchanges, s.runPushes, s.announceEpochs} {
+	for _, loop := range []func(context.Context){s.maintainAddresses, s.runExchanges, s.runPushes, s.runAnnouncements, s.announceEpochs} {
 		loops.Go(func() { loop(ctx) })
 	}
 	loops.Wait()
