@@ -20,18 +20,19 @@ func (c *FileChange) GetLastValidEpoch() uint64 {
 
 // Screen is [State.Check], except that it accepts a file change as soon as a publisher's signature
 // is valid, the publication has not expired, and its first operation has not taken effect. So it
-// is cheap, and refuses forged and replayed changes, but what it accepts may be invalid.
-func (s State) Screen(change Change) error {
+// is cheap, and refuses forged and replayed changes, but what it accepts may be invalid. It also
+// returns [FileChange.GetLastValidEpoch] of a file change that it accepts.
+func (s State) Screen(change Change) (lastValidEpoch uint64, err error) {
 	if change.Files == nil || s.checkPublisher(change.Files) != nil {
-		return s.Check(change)
+		return 0, s.Check(change)
 	}
 	outline, err := signing.Decode[publicationOutline](change.Files.Publication.Payload)
 	if err != nil || len(outline.Operations) == 0 || outline.LastValidEpoch < s.nextEpoch() {
-		return s.Check(change)
+		return 0, s.Check(change)
 	}
 	first, err := signing.Decode[Operation](outline.Operations[0])
 	if err != nil || first.Validate() != nil || s.checkPriors([]Operation{first}) != nil {
-		return s.Check(change)
+		return 0, s.Check(change)
 	}
-	return nil
+	return outline.LastValidEpoch, nil
 }

@@ -21,7 +21,11 @@ func TestScreenRefusesForgedAndReplayedChanges(t *testing.T) {
 		"replayed":              {sign(add("file"), add("directory/file")), changeset.CodeApplied},
 		"empty":                 {changeset.Change{}, changeset.CodeInvalid},
 	} {
-		if actual := getCode(state.Screen(testCase.change)); actual != testCase.expected {
+		lastValidEpoch, err := state.Screen(testCase.change)
+		if err == nil && lastValidEpoch != testCase.change.Files.GetLastValidEpoch() {
+			t.Errorf("Screen(%s) has lastValidEpoch=%d, expected %d", name, lastValidEpoch, testCase.change.Files.GetLastValidEpoch())
+		}
+		if actual := getCode(err); actual != testCase.expected {
 			t.Errorf("Screen(%s) has code=%q, expected %q", name, actual, testCase.expected)
 		}
 	}
@@ -30,7 +34,8 @@ func TestScreenRefusesForgedAndReplayedChanges(t *testing.T) {
 	if actual := change.Files.GetLastValidEpoch(); actual != state.Header.Epoch {
 		t.Errorf("GetLastValidEpoch = %d, expected %d", actual, state.Header.Epoch)
 	}
-	if actual := getCode(state.Screen(change)); actual != changeset.CodeExpired {
+	_, err := state.Screen(change)
+	if actual := getCode(err); actual != changeset.CodeExpired {
 		t.Errorf("Screen after the last valid epoch has code=%q, expected %q", actual, changeset.CodeExpired)
 	}
 }

@@ -56,9 +56,10 @@ func (l *Ledger) CheckChange(change changeset.Change) error {
 }
 
 // ScreenChange is [Ledger.CheckChange] with the cheaper test of [changeset.State.Screen].
-func (l *Ledger) ScreenChange(change changeset.Change) error {
+func (l *Ledger) ScreenChange(change changeset.Change) (lastValidEpoch uint64, err error) {
 	state := l.Current()
-	return l.checkMissingPage(state, l.newRules(state).Screen(change))
+	lastValidEpoch, err = l.newRules(state).Screen(change)
+	return lastValidEpoch, l.checkMissingPage(state, err)
 }
 
 // Proposal is a candidate for the next epoch.

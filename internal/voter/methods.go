@@ -97,12 +97,8 @@ func (s *Service) handleSubmit(ctx context.Context, from signing.PublicKey, data
 		defer cancel()
 		_ = s.config.Ledger.WaitForEpoch(waitCtx, request.Epoch) // The check below decides.
 	}
-	// Every proposer receives every waiting change, and checks in full only those that it proposes.
-	check := s.config.Ledger.CheckChange
-	if len(data) > epoch.MaxInlineBytes {
-		check = s.config.Ledger.ScreenChange
-	}
-	if err := check(request.Change); err != nil {
+	lastValidEpoch, err := s.checkSubmittedChange(request.Change, len(data))
+	if err != nil {
 		return nil, err
 	}
 	members := s.config.Ledger.Current().Members
@@ -110,11 +106,23 @@ func (s *Service) handleSubmit(ctx context.Context, from signing.PublicKey, data
 	if !ok {
 		return nil, fmt.Errorf("submit change: sender=%s: %w", from, transport.ErrNotMember)
 	}
-	position, err := s.admitChange(ctx, newPoolEntry(request.Change, len(data), from, members.Servers[serverIndex].OperatorIndex))
+	position, err := s.admitChange(ctx, newPoolEntry(request.Change, lastValidEpoch, len(data), from, members.Servers[serverIndex].OperatorIndex))
 	if err != nil {
 		return nil, err
 	}
 	return signing.Encode(position), nil
+}
+
+// checkSubmittedChange returns the last valid epoch of a publication, and 0 for any other change.
+// Every proposer receives every waiting change, and checks in full only the large ones that it proposes.
+func (s *Service) checkSubmittedChange(change changeset.Change, byteCount int) (lastValidEpoch uint64, err error) {
+	if byteCount > epoch.MaxInlineBytes {
+		return s.config.Ledger.ScreenChange(change)
+	}
+	if err := s.config.Ledger.CheckChange(change); err != nil || change.Files == nil {
+		return 0, err
+	}
+	return change.Files.GetLastValidEpoch(), nil
 }
 
 func (s *Service) handleWake(ctx context.Context, from signing.PublicKey, request []byte) ([]byte, error) {

@@ -43,11 +43,7 @@ type poolEntry struct {
 	isLocal bool
 }
 
-func newPoolEntry(change changeset.Change, byteCount int, submitter signing.PublicKey, operatorIndex int) *poolEntry {
-	var lastValidEpoch uint64
-	if change.Files != nil {
-		lastValidEpoch = change.Files.GetLastValidEpoch() // The caller has checked the signature.
-	}
+func newPoolEntry(change changeset.Change, lastValidEpoch uint64, byteCount int, submitter signing.PublicKey, operatorIndex int) *poolEntry {
 	return &poolEntry{
 		lastValidEpoch: lastValidEpoch, change: change, hash: change.Hash(), byteCount: byteCount,
 		submitters: []signing.PublicKey{submitter}, operatorIndex: operatorIndex,
