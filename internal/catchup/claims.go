@@ -3,8 +3,10 @@ package catchup
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
@@ -41,48 +43,58 @@ func (s *Service) isBusy() bool {
 	return s.importCount.Load() > 0 || s.verificationCount.Load() > 0 || s.NewerEpoch() != nil
 }
 
-// confirmClaims waits until the newest epoch in answers is known. It ignores a claim that stays
-// unproven for claimTimeout, unless the delay may be this server's own: it then returns ErrBehind.
+// confirmClaims waits until the newest epoch in answers is known. It ignores a claim that its own peer
+// has refuted, and one that stays unproven for claimTimeout. If an import may have delayed the proof,
+// it returns ErrBehind instead.
 func (s *Service) confirmClaims(ctx context.Context, answers []peerStatus) error {
 	claims := slices.SortedStableFunc(slices.Values(answers), func(a, b peerStatus) int { return cmp.Compare(b.Epoch, a.Epoch) })
-	if len(claims) == 0 {
-		return nil
+	isRefuted := make([]atomic.Bool, len(claims))
+	findClaimedEpoch := func() uint64 {
+		for index, claim := range claims {
+			if !isRefuted[index].Load() {
+				return claim.Epoch
+			}
+		}
+		return 0
 	}
-	claimedEpoch, startedAt := claims[0].Epoch, time.Now()
 	var proofs sync.WaitGroup
 	ctx, cancel := context.WithCancel(ctx)
 	defer proofs.Wait()
 	defer cancel()
-	delay := proofDelay
+	startedAt, delay := time.Now(), proofDelay
 	if s.NewerEpoch() != nil {
 		delay = 0 // The ledger is known to be slow.
 	}
-	for requestCount := 2; !s.waitForKnownEpoch(ctx, claimedEpoch, delay) && ctx.Err() == nil; requestCount *= 2 {
-		switch elapsed := time.Since(startedAt); {
-		case elapsed >= claimTimeout && !s.isBusy():
+	for requestCount := 0; ctx.Err() == nil; delay = proofDelay {
+		if s.waitForKnownEpoch(ctx, findClaimedEpoch(), delay) {
 			return nil
+		}
+		switch elapsed := time.Since(startedAt); {
 		case elapsed >= busyClaimTimeout && s.importCount.Load() > 0:
 			return ErrBehind
-		case elapsed >= busyClaimTimeout:
+		case elapsed >= busyClaimTimeout, elapsed >= claimTimeout && !s.isBusy():
 			return nil
 		}
-		requestCount = min(requestCount, len(claims))
-		for _, claim := range claims[:requestCount] {
-			proofs.Go(func() { s.fetchProof(ctx, claim) })
+		for limit := min(2*requestCount+2, len(claims)); requestCount < limit; requestCount++ {
+			index := requestCount
+			proofs.Go(func() { isRefuted[index].Store(s.refuteClaim(ctx, claims[index])) })
 		}
-		claims, delay = claims[requestCount:], proofDelay
 	}
 	return nil
 }
 
-// fetchProof records the newest epoch that claim.peer proves with a certificate.
-func (s *Service) fetchProof(ctx context.Context, claim peerStatus) {
+// refuteClaim asks claim.peer for its newest certificate and records it. It reports whether the peer
+// has answered without proving claim.Epoch.
+func (s *Service) refuteClaim(ctx context.Context, claim peerStatus) bool {
 	if claim.Epoch <= s.getKnownEpoch() {
-		return
+		return false
 	}
-	if snapshot, err := s.fetchSnapshot(ctx, s.ledger.Current(), claim.peer); err == nil {
-		s.recordCertifiedHeader(snapshot.Chain.Latest.Header, claim.peer)
+	snapshot, err := s.fetchSnapshot(ctx, s.ledger.Current(), claim.peer)
+	if err != nil {
+		return errors.Is(err, errNoProof)
 	}
+	s.recordCertifiedHeader(snapshot.Chain.Latest.Header, claim.peer)
+	return snapshot.Chain.Latest.Header.Epoch < claim.Epoch
 }
 
 // waitForProposedEpoch waits for the next epoch if one of answers has a proposal for it, since a

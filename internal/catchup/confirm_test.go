@@ -160,3 +160,28 @@ func TestRefreshFetchesAProposedEpochThatNobodyAnnounces(t *testing.T) {
 		t.Errorf("Refresh = %v at epoch=%d, expected epoch 1", err, s.getEpoch())
 	}
 }
+
+func TestOnlyAnAnswerWithoutTheClaimedEpochRefutesAClaim(t *testing.T) {
+	t.Parallel()
+	mesh, source := newMesh(t), ledgertest.Open(t, archive)
+	publishFiles(source, "a", 1)
+	ahead, current := joinServer(t, mesh, 0, source, nil), joinServer(t, mesh, 2, ledgertest.Open(t, archive), nil)
+	s := joinServer(t, mesh, 1, ledgertest.Open(t, archive), nil)
+	for _, test := range []struct {
+		name     string
+		claim    peerStatus
+		expected bool
+	}{
+		{"no newer epoch", peerStatus{status{Epoch: 1}, current.self}, true},
+		{"unreachable", peerStatus{status{Epoch: 1}, archive.Genesis.Members.Operators[3].Voter}, false},
+		{"true", peerStatus{status{Epoch: 1}, ahead.self}, false},
+		{"too high", peerStatus{status{Epoch: 2}, ahead.self}, true},
+	} {
+		if actual := s.refuteClaim(t.Context(), test.claim); actual != test.expected {
+			t.Errorf("refuteClaim(%s) = %t, expected %t", test.name, actual, test.expected)
+		}
+	}
+	if actual := s.getKnownEpoch(); actual != 1 {
+		t.Errorf("knownEpoch=%d, expected 1", actual)
+	}
+}

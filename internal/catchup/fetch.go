@@ -37,6 +37,9 @@ const (
 	certificateTimeout       = 2 * time.Second
 )
 
+// errNoProof marks a snapshot that arrived and proves nothing. A peer that has a newer epoch never sends one.
+var errNoProof = errors.New("the answer proves no epoch")
+
 // fetchNewerEpoch moves the ledger past state with the help of claim.peer, and names the means.
 func (s *Service) fetchNewerEpoch(ctx context.Context, state *ledger.State, claim hint) (string, error) {
 	if gap := claim.epoch - state.Header.Epoch; gap <= maxLargeReplayedEpochCount || gap <= maxReplayedEpochCount && !state.HasLargeQuorum() {
@@ -100,14 +103,14 @@ func (s *Service) fetchSnapshot(ctx context.Context, state *ledger.State, peer s
 		afterEpoch := checkpoint.Header.Epoch
 		callCtx, cancel := context.WithTimeout(ctx, callTimeout)
 		response, err := callPeer[snapshotResponse](callCtx, s, peer, snapshotMethod, snapshotRequest{afterEpoch, state.Header.MembershipRoot})
-		if cancel(); err == nil {
-			s.verifyAnswer(func() { checkpoint, err = s.ledger.AdvanceCheckpoint(checkpoint, response.Chain) })
-		}
-		if err != nil {
+		if cancel(); err != nil {
 			return snapshotResponse{}, err
 		}
+		if s.verifyAnswer(func() { checkpoint, err = s.ledger.AdvanceCheckpoint(checkpoint, response.Chain) }); err != nil {
+			return snapshotResponse{}, fmt.Errorf("%w: %w", errNoProof, err)
+		}
 		if checkpoint.Header.Epoch == state.Header.Epoch || response.IsPartial && checkpoint.Header.Epoch == afterEpoch {
-			return snapshotResponse{}, fmt.Errorf("the answer proves no epoch after epoch=%d", afterEpoch)
+			return snapshotResponse{}, fmt.Errorf("%w after epoch=%d", errNoProof, afterEpoch)
 		}
 		if transitions = append(transitions, response.Chain.Transitions...); response.IsPartial {
 			if len(transitions) > maxTransitionCount {
