@@ -31,4 +31,23 @@ polled voters had not yet processed the certificate, and reported a proposal. Th
 [not announced](read-latency.md), so nothing could have brought it. Idle priority makes voters late by up to 400 ms, which widened the window.
 
 A refresh now asks those voters again every 50 ms, for up to 1.5 s, and under a large quorum it polls 7 voters instead of 3. A voter that falsely reports a proposal delays a
-404 by that 1.5 s. The answer is still wrong if the first 4 voters to reply have not even seen the proposal. Only asking a third of all voters would exclude that.
+404 by that 1.5 s. The answer is still wrong if the first 4 voters to reply have not even seen the proposal. Only asking a third of all voters excludes that.
+
+## A third of the voters
+
+A quorum of n voters leaves out n - q, so any n - q + 1 include a signer. The unit test has 40 voters, of which the 12 outside the quorum answer at once and
+the signers after 400 ms. A poll that ends with a majority of its answers sees only the 12.
+
+| Option | Result |
+|---|---|
+| Poll a third for every refresh | Not built. Every save refreshes several times, and so does each server's first read: 62 calls and new links instead of 7, at 150 voters |
+| Poll a third only if the file is still missing after the small poll | Chosen. A real 404 takes two round trips instead of one. A file that was just saved is almost always found by the first |
+| Draw the third at random each time | Not built. A server would open links to every voter. The order is drawn once for each process |
+| Answer 503 while any voter reports a proposal | Not built. One liar, or a stalled epoch, would turn every 404 into a 503 |
+
+The two kinds of poll have their own goroutines, so a save does not queue behind a flood of misses. A large poll is followed by 1 ms of delay for each voter that it asked.
+With so many voters asked, one that claims a false epoch is in most polls and would add 1.5 s to each. A claim is now dropped as soon as its claimant answers without
+a proof. One that withholds the answer still costs the 1.5 s.
+
+**Remaining weakness.** The intersection may be a Byzantine voter alone; excluding that takes two thirds of the voters. A signer that has not received the
+certificate 1.5 s after the poll also leaves a wrong 404. The client library's `Refresh`, which precedes `ls`, uses the small poll on three operators.

@@ -1,0 +1,26 @@
+# Reads on a server that lags
+
+**Problem.** During a bulk publish, 4 and 10 plain reads in [two runs](promise-check.md) got 503 for a file that had been saved seconds before. The
+server knew of the epoch and was still importing it.
+
+**Reproduction.** `TestLaggingServerAnswersFromTheNewestEpoch` fills the disk of a server that does not vote, so that its ledger stays behind.
+On 0422538 every read of a new file by path, BLAKE3 and SHA-256 got 503, and so did an absent path. It also showed a defect that no run had reported: the
+server answered 200 for a file that the epoch it knew of had retired.
+
+| Option | Result |
+|---|---|
+| Wait for the import | Not built. An import has no time bound, and one on a full disk never ends |
+| Run the client library inside the server | Not built. It brings a second checkpoint, page cache and connection pool, and its queries make three other servers refresh |
+| Walk the newer root with `manifest.Tree`, over a page source that falls back to `catchup.pages/1` | Chosen. The walk is the proof, and is the code that the client runs. Unchanged pages are local, and released servers serve the rest |
+
+A hash needs a hint, since the manifest is ordered by path: `catchup.locate/1`. A released server refuses it, and the request then waits for the import.
+Nothing proves that a hash is absent, so that request waits too. Believing three peers would have let them cause a 404 for a saved file.
+
+**When to start.** I first meant to consult the newer root only if it had retired something. A page's summary counts only live entries, so the root cannot show that.
+Every live file is therefore checked, but only once a fetch has taken 0.5 s or a poll has found the certificate. Servers that do not vote import all the time under steady publishing,
+and a read would otherwise wait for pages that the import delivers as soon.
+
+**A conflict.** "Serve nothing from an epoch known to be old" and "reads need no quorum" disagree on a server that is cut off between the certificate and its pages: without the root page
+it could serve nothing for the whole partition. After a search of up to 8 peers has failed, it serves files that are live in its ledger, unless the pages that it has prove otherwise. It still reports no file as missing.
+
+**Cost.** A server that is current pays one atomic load for each lookup. 300 concurrent requests for absent paths on a lagging one fetch each page once.
