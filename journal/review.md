@@ -27,6 +27,7 @@ their own key prefix, and one range deletion every 256 epochs removes them witho
 
 The second row looked like a failure. One kept certificate holds its whole blob file until Pebble rewrites it, and the run was
 shorter than that age. A real server reaches the first deletion after a week, so the third row applies to it. No server was run for a week.
+The certificates of epochs with a change got [a limit later](ledger-growth.md).
 
 ## A chain had no limit
 

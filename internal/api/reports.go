@@ -48,8 +48,8 @@ func (h *Handler) getEpoch(request *http.Request) (any, error) {
 	}
 	found, err := h.config.Catchup.Certificate(request.Context(), epoch)
 	if errors.Is(err, ledger.ErrNotStored) && request.Context().Err() == nil && !h.config.Ledger.IsRecent(epoch) {
-		return nil, newStatusError(http.StatusGone, "no server asked has the certificate of epoch=%d: after epochCount=%d they keep only those of epochs "+
-			"that changed the archive; its files are still at /epochs/%[1]d/files/", epoch, ledger.RecentCertificateCount)
+		return nil, newStatusError(http.StatusGone, "no server asked has the certificate of epoch=%d: after epochCount=%d they keep only those of the last %d epochs "+
+			"that changed the archive; its files are still at /epochs/%[1]d/files/", epoch, ledger.RecentCertificateCount, ledger.ChangeCertificateCount)
 	}
 	if err != nil {
 		return nil, &statusError{http.StatusServiceUnavailable, err}

@@ -1,7 +1,9 @@
 package ledger
 
 import (
+	"bytes"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -11,12 +13,15 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
 )
 
-// The certificate of an epoch with an empty change set only proves freshness: citations, save
-// certificates and newcomers need none of them. See journal/review.md.
+// Citations, save certificates and newcomers need only the certificates that changed the voters.
+// See journal/ledger-growth.md.
 const (
 	// RecentCertificateCount is the number of most recent epochs whose certificates are all kept:
-	// a week at one epoch a minute. Older ones are kept if their change set is not empty.
+	// a week at one epoch a minute.
 	RecentCertificateCount = 7 * 24 * 60
+	// ChangeCertificateCount is the number of most recent epochs with a change whose certificates are
+	// kept, however old: 18 years at 10 changes a day.
+	ChangeCertificateCount = 1 << 16
 	// pruneStepEpochCount is the number of epochs between deletions. Each leaves a range tombstone.
 	pruneStepEpochCount = 256
 )
@@ -44,12 +49,30 @@ func (l *Ledger) findFirstRecentEpoch(currentEpoch uint64) uint64 {
 	return (currentEpoch - min(currentEpoch, l.recentCertificateCount)) / pruneStepEpochCount * pruneStepEpochCount
 }
 
-// pruneCertificates deletes the certificates of old, empty epochs in a write that moves from
-// currentEpoch to nextEpoch. It keeps that of currentEpoch, since the new head may follow separately.
-func (l *Ledger) pruneCertificates(writes batch, currentEpoch, nextEpoch uint64) {
-	if end := l.findFirstRecentEpoch(nextEpoch); end > l.findFirstRecentEpoch(currentEpoch) {
-		writes.deleteRange([]byte(emptyEpochPrefix), makeEpochKey(emptyEpochPrefix, min(end, currentEpoch)))
+// pruneCertificates deletes old certificates in a write that moves from currentEpoch to nextEpoch.
+// It keeps that of currentEpoch, since the new head may follow separately.
+func (l *Ledger) pruneCertificates(writes batch, currentEpoch, nextEpoch uint64) error {
+	firstRecentEpoch := l.findFirstRecentEpoch(nextEpoch)
+	if firstRecentEpoch <= l.findFirstRecentEpoch(currentEpoch) {
+		return nil
 	}
+	endEpoch := min(firstRecentEpoch, currentEpoch)
+	writes.deleteRange([]byte(emptyEpochPrefix), makeEpochKey(emptyEpochPrefix, endEpoch))
+	startEpoch, isStored, err := getDecoded[uint64](l.database, firstPrunedEpochKey)
+	if err != nil {
+		return err
+	}
+	if !isStored {
+		// An earlier release promised to keep the certificates that it has stored.
+		writes.set(firstPrunedEpochKey, signing.Encode(currentEpoch+1))
+		return nil
+	}
+	start := makeEpochKey(certificatePrefix, startEpoch)
+	oldestKept, err := l.database.findKeyFromEnd(start, makePrefixEnd(certificatePrefix), l.changeCertificateCount)
+	if end := slices.MinFunc([][]byte{oldestKept, makeEpochKey(certificatePrefix, endEpoch)}, bytes.Compare); bytes.Compare(start, end) < 0 {
+		writes.deleteRange(start, end)
+	}
+	return err
 }
 
 // IsRecent reports whether the certificate of epoch is kept even if its change set is empty.
@@ -61,11 +84,15 @@ func (l *Ledger) readCertificate(epoch uint64) (stored certificate.Certificate, 
 	if stored, ok, err = getDecoded[certificate.Certificate](l.database, makeEpochKey(certificatePrefix, epoch)); ok || err != nil {
 		return stored, ok, err
 	}
-	return getDecoded[certificate.Certificate](l.database, makeEpochKey(emptyEpochPrefix, epoch))
+	if stored, ok, err = getDecoded[certificate.Certificate](l.database, makeEpochKey(emptyEpochPrefix, epoch)); ok || err != nil {
+		return stored, ok, err
+	}
+	transition, ok, err := getDecoded[certificate.Transition](l.database, makeEpochKey(transitionPrefix, epoch))
+	return transition.Certificate, ok, err
 }
 
 // Certificate returns the certificate of epoch. The error wraps [ErrNotStored] for a future epoch,
-// for an empty one before the last [RecentCertificateCount], and for one that [Ledger.Import]
+// for one outside [RecentCertificateCount] and [ChangeCertificateCount] that changed no voter, and for one that [Ledger.Import]
 // skipped, until [Ledger.AddCertificate] supplies it.
 func (l *Ledger) Certificate(epoch uint64) (certificate.Certificate, error) {
 	state := l.Current()
@@ -122,7 +149,7 @@ func (l *Ledger) FindVoters(epoch uint64) (membership.VoterSet, error) {
 	return voters, err
 }
 
-// AddCertificate verifies and stores the certificate of a skipped epoch. That of an old, empty
+// AddCertificate verifies and stores the certificate of a skipped epoch. That of an expired
 // epoch lasts until the next deletion.
 func (l *Ledger) AddCertificate(skipped certificate.Certificate) error {
 	epoch, currentEpoch := skipped.Header.Epoch, l.Current().Header.Epoch

@@ -58,7 +58,9 @@ func (l *Ledger) commit(state *State, next certificate.Certificate, set changese
 		}
 		l.markGarbage(writes, result.Delta.ObsoletePages)
 		writeCertificate(writes, certificate.Transition{Certificate: next, NextVoters: result.Members.VoterSet()})
-		l.pruneCertificates(writes, state.Header.Epoch, header.Epoch)
+		if err := l.pruneCertificates(writes, state.Header.Epoch, header.Epoch); err != nil {
+			return err
+		}
 		if len(result.Set) > 0 {
 			writes.set(makeEpochKey(setPrefix, header.Epoch), signing.Encode(result.Set))
 		}

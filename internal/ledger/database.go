@@ -181,6 +181,26 @@ func (d *database) iterate(start, end []byte, begin, advance func(*pebble.Iterat
 	})
 }
 
+// findKeyFromEnd returns the first of the last keyCount keys from start up to end, or nil if there
+// are fewer. It reads no value.
+func (d *database) findKeyFromEnd(start, end []byte, keyCount int) (key []byte, err error) {
+	err = d.use(func() error {
+		iterator, err := d.pebble.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
+		if err != nil {
+			return d.checkRead(err)
+		}
+		more := iterator.Last()
+		for ; more && keyCount > 1; keyCount-- {
+			more = iterator.Prev()
+		}
+		if more {
+			key = bytes.Clone(iterator.Key())
+		}
+		return d.checkRead(iterator.Close())
+	})
+	return key, err
+}
+
 // keyWriter receives keys and values, and copies them.
 type keyWriter interface{ set(key, value []byte) }
 

@@ -8,6 +8,23 @@ func (l *Ledger) SetMaxIncrementalEntryCount(count int) { l.maxIncrementalEntryC
 // SetRecentCertificateCount lowers the number of epochs whose certificates are all kept.
 func (l *Ledger) SetRecentCertificateCount(count uint64) { l.recentCertificateCount = count }
 
+// SetChangeCertificateCount lowers the number of epochs with a change whose certificates are kept.
+func (l *Ledger) SetChangeCertificateCount(count int) { l.changeCertificateCount = count }
+
+// MeasureBytes returns the size of the stored keys and values, by the first byte of the key.
+func (l *Ledger) MeasureBytes(t testing.TB) map[string]int {
+	t.Helper()
+	byteCounts := map[string]int{}
+	err := l.database.scan(nil, nil, func(key, value []byte) (bool, error) {
+		byteCounts[string(key[:1])] += len(key) + len(value)
+		return true, nil
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return byteCounts
+}
+
 // CountCompactions returns the number of compactions that have ended.
 func (l *Ledger) CountCompactions() int64 { return l.database.pebble.Metrics().Compact.Count }
 
@@ -29,6 +46,8 @@ const (
 	GarbagePrefix = garbagePrefix
 	AliasPrefix   = aliasPrefix
 
+	CertificatePrefix   = certificatePrefix
+	SetPrefix           = setPrefix
 	EmptyEpochPrefix    = emptyEpochPrefix
 	PruneStepEpochCount = pruneStepEpochCount
 )

@@ -119,7 +119,9 @@ func (l *Ledger) install(ctx context.Context, verified []certificate.Transition,
 		for _, transition := range verified {
 			writeCertificate(writes, transition)
 		}
-		l.pruneCertificates(writes, state.Header.Epoch, latest.Header.Epoch)
+		if err := l.pruneCertificates(writes, state.Header.Epoch, latest.Header.Epoch); err != nil {
+			return err
+		}
 		l.markGarbage(writes, obsoletePages)
 		if latest.Header.Epoch > RecentSetCount {
 			writes.deleteRange([]byte(setPrefix), makeEpochKey(setPrefix, latest.Header.Epoch-RecentSetCount+1))

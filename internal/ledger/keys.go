@@ -24,6 +24,8 @@ const (
 )
 
 var (
+	firstPrunedEpochKey = []byte("f") // -> the epoch before which no key of certificatePrefix is deleted
+
 	headKey    = []byte("it") // -> head
 	membersKey = []byte("iu") // -> membership.Membership, once it differs from that of the genesis
 )

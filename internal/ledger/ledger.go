@@ -120,6 +120,7 @@ type Ledger struct {
 	proposals   proposalCache
 
 	recentCertificateCount uint64
+	changeCertificateCount int
 
 	// importMutex serializes imports. Holding it also suspends the deletion of pages.
 	importMutex              sync.Mutex
@@ -139,6 +140,7 @@ func Open(directory string, genesis membership.Genesis, options Options) (*Ledge
 	}
 	l := &Ledger{genesis: genesis, archiveID: genesis.ArchiveID(), options: options, database: db, pages: newPageCache(db, options.CacheBytes/2)}
 	l.maxIncrementalEntryCount, l.recentCertificateCount = defaultMaxIncrementalEntryCount, RecentCertificateCount
+	l.changeCertificateCount = ChangeCertificateCount
 	if err := l.loadState(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open ledger %s: %w", directory, err), db.close())
 	}
