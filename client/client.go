@@ -68,6 +68,7 @@ type Client struct {
 	members    atomic.Pointer[membership.Membership]
 	refresher  refresher
 	lookups    *semaphore.Weighted
+	polls      *semaphore.Weighted
 	locator    locator
 	// falseClaims holds the time of each mirror's last false claim that a path had changed.
 	falseClaims sync.Map
@@ -105,6 +106,7 @@ func New(archive *Archive, options Options) (*Client, error) {
 		httpClient: newHTTPClient(options.TLS), servers: servers,
 		epochs: newEpochTracker(archive.file.ArchiveID, archive.file.Checkpoint, options.StateDirectory),
 		pages:  newPageCache(options.CacheBytes), lookups: semaphore.NewWeighted(maxConcurrentLookupCount),
+		polls: semaphore.NewWeighted(maxConcurrentPollCount),
 	}
 	c.members.Store(c.genesis.Members)
 	c.lifetime, c.cancel = context.WithCancel(context.Background())

@@ -10,9 +10,13 @@ import (
 const (
 	// furtherAnswerTimeout bounds the wait for further answers after the first valid one.
 	furtherAnswerTimeout = 3 * time.Second
-	// maxAskCount bounds the servers that one request is sent to, unless it may sweep. It then
-	// bounds those that refuse the request or answer it wrongly.
+	// maxAskCount bounds the servers that one request is sent to, unless it is the pool's sweep. It
+	// then bounds those that refuse the request or answer it wrongly.
 	maxAskCount = 32
+	// outageAskCount replaces maxAskCount for outageLifetime after a sweep has reached no server,
+	// so that an outage does not cost maxAskCount connections for each read.
+	outageAskCount = 2
+	outageLifetime = time.Second
 	// A request that is unanswered after sweepDelay becomes the pool's sweep, if there is none: it
 	// doubles its running calls in each askPlan.sweepInterval, up to maxSweepCallCount. Most servers may be
 	// paused or cut off, and one more call for each hedge delay would not find the others in time.
@@ -36,6 +40,11 @@ type collection[T any] struct {
 	// refusalCount counts the failures of servers that were reached.
 	refusalCount int
 	hedgeCount   int
+	// extraAskCount is added to the limit of a request that has waited for another's sweep.
+	extraAskCount int
+	// finishSweep is set while this request is the sweep, and otherSweepEnded while it waits for one.
+	finishSweep     func()
+	otherSweepEnded <-chan struct{}
 }
 
 // collectAnswers runs call on servers and passes each valid answer to accept, which returns how
@@ -60,18 +69,19 @@ func collectAnswers[T any](ctx context.Context, pool *serverPool, plan askPlan, 
 	if plan.sweepInterval > 0 {
 		sweepTimeout = time.After(max(time.Until(sweepTime), hedgeDelay))
 	}
-	var finishSweep func()
-	var otherSweepEnded <-chan struct{}
 	defer func() {
-		if finishSweep != nil {
-			finishSweep()
+		if c.finishSweep != nil {
+			c.finishSweep()
 		}
 	}()
 	for neededCount := plan.answerCount; ; {
 		c.startCalls(callContext, neededCount+c.hedgeCount)
 		if len(c.running) == 0 && furtherAnswerDeadline != nil {
 			return nil
-		} else if len(c.running) == 0 {
+		} else if len(c.running) == 0 && c.otherSweepEnded == nil {
+			if c.finishSweep != nil && c.refusalCount == 0 {
+				pool.outageAt.Store(time.Now().UnixNano())
+			}
 			return &askError{c.failures}
 		}
 		select {
@@ -86,15 +96,15 @@ func collectAnswers[T any](ctx context.Context, pool *serverPool, plan askPlan, 
 			if c.countResponding() >= neededCount {
 				continue // The answers are only slow or large.
 			}
-			if finishSweep == nil {
-				finishSweep, otherSweepEnded = pool.startSweep()
-			}
-			if finishSweep != nil {
+			if c.startSweep() {
 				c.hedgeCount = min(c.hedgeCount+len(c.running), maxSweepCallCount)
 			}
-		case <-otherSweepEnded:
+		case <-c.otherSweepEnded:
+			if c.otherSweepEnded = nil; pool.isInOutage() && len(c.running) == 0 {
+				return &askError{c.failures}
+			}
 			// That sweep has probably made a responsive server the preferred one.
-			otherSweepEnded = nil
+			c.extraAskCount += maxAskCount
 			if preferred := pool.findPreferred(); preferred != nil && !slices.Contains(c.tried, preferred) {
 				c.hedgeCount++
 			}
@@ -132,9 +142,24 @@ func (c *collection[T]) countResponding() (count int) {
 	return count
 }
 
+// startSweep reports whether this request is the pool's sweep, and makes it so if it can.
+func (c *collection[T]) startSweep() bool {
+	if c.finishSweep == nil && c.otherSweepEnded == nil && c.plan.sweepInterval > 0 {
+		c.finishSweep, c.otherSweepEnded = c.pool.startSweep()
+	}
+	return c.finishSweep != nil
+}
+
 // startCalls asks further servers until runningCount calls run or none is left.
 func (c *collection[T]) startCalls(ctx context.Context, runningCount int) {
-	for len(c.running) < runningCount && c.refusalCount < maxAskCount && (c.plan.sweepInterval > 0 || len(c.tried) < maxAskCount) {
+	askLimit := maxAskCount
+	if c.plan.sweepInterval > 0 && c.pool.isInOutage() {
+		askLimit = outageAskCount
+	}
+	for len(c.running) < runningCount && c.refusalCount < maxAskCount {
+		if len(c.tried) >= askLimit+c.extraAskCount && !c.startSweep() {
+			return
+		}
 		next := c.pool.selectNext(c.tried, !c.plan.isRandom || len(c.tried) > 0)
 		if next == nil {
 			return
@@ -162,6 +187,7 @@ func (c *collection[T]) recordResult(result askResult[T]) {
 		}
 		return
 	}
+	c.pool.outageAt.Store(0)
 	for other, otherStartTime := range c.running {
 		if startTime.Sub(otherStartTime) >= minHedgeDelay && !other.hasRespondedSince(otherStartTime) {
 			other.markFailed()

@@ -12,8 +12,12 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/protocol"
 )
 
-// maxResolutionCount bounds how often one read follows a path that keeps changing.
-const maxResolutionCount = 4
+const (
+	// maxResolutionCount bounds how often one read follows a path that keeps changing.
+	maxResolutionCount = 4
+	// maxConcurrentPollCount bounds the polls that follow failed downloads, since in an outage all fail.
+	maxConcurrentPollCount = 128
+)
 
 // ReadOptions selects what a read returns. The zero value selects the whole live file.
 type ReadOptions struct {
@@ -168,6 +172,10 @@ func wrapDownloadError(file File, err error) error {
 
 // pollMirrors returns the mirrors of file that servers of several operators name.
 func (c *Client) pollMirrors(ctx context.Context, file File) ([]Mirror, error) {
+	if err := c.polls.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer c.polls.Release(1)
 	target := target{digest: protocol.Digest{Hash: file.BLAKE3}}
 	result, err := c.pollOperators(ctx, newLookupQuery(target, 0), func(*view) bool { return false })
 	if err != nil {

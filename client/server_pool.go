@@ -70,6 +70,8 @@ type serverPool struct {
 	hedgeDebt atomic.Int32
 	// sweep is closed when the running sweep ends. It is nil if none runs.
 	sweep atomic.Pointer[chan struct{}]
+	// outageAt is when a sweep last reached no server, in Unix nanoseconds. An answer resets it.
+	outageAt atomic.Int64
 	// isSilent reports whether the server at a URL leaves reads unanswered.
 	isSilent func(url string) bool
 
@@ -142,13 +144,17 @@ func (p *serverPool) selectNext(tried []*server, usePreferred bool) *server {
 	if len(tried)%2 == 1 {
 		groups[0], groups[1] = groups[1], groups[0]
 	}
+	isTried := make(map[*server]bool, len(tried))
+	for _, earlier := range tried {
+		isTried[earlier] = true
+	}
 	var fallback *server
 	for _, group := range groups {
 		start := rand.IntN(max(1, len(group)))
 		for offset := range group {
 			candidate := group[(start+offset)%len(group)]
 			switch {
-			case slices.Contains(tried, candidate):
+			case isTried[candidate]:
 			case p.isHealthy(candidate):
 				return candidate
 			case fallback == nil:
@@ -171,6 +177,10 @@ func (p *serverPool) recordWinner(plan askPlan, winner *server, elapsed time.Dur
 		average := cmp.Or(p.latency.Load(), int64(elapsed))
 		p.latency.Store(average + (int64(elapsed)-average)/8)
 	}
+}
+
+func (p *serverPool) isInOutage() bool {
+	return time.Since(time.Unix(0, p.outageAt.Load())).Abs() < outageLifetime
 }
 
 // startSweep makes the caller's request the pool's one sweep, until it calls finish. If another

@@ -3,6 +3,7 @@ package catalog
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit"
@@ -10,12 +11,16 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/download"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/placement"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/wakeup"
 )
 
 const (
 	maxCandidateCount = 64
 	// maxCandidatesPerOperator keeps an operator whose servers claim every shard from displacing others.
 	maxCandidatesPerOperator = 4
+	// addressTimeout bounds the wait for the attestations that carry other servers' addresses.
+	addressTimeout      = 5 * time.Second
+	addressPollInterval = 100 * time.Millisecond
 )
 
 // Locator is the download.Locator of a server. It lists verified and unverified servers other
@@ -48,8 +53,14 @@ func (l *Locator) FindCandidates(_ context.Context, object content.Object) []dow
 }
 
 // ListServers returns one server of each operator in the order of placement, and then the others.
-func (l *Locator) ListServers(_ context.Context, object content.Object) []download.Mirror {
+// A server that has just started knows few addresses, so it first waits for most of them.
+func (l *Locator) ListServers(ctx context.Context, object content.Object) []download.Mirror {
+	ctx, cancel := context.WithTimeout(ctx, addressTimeout)
+	defer cancel()
 	snapshot := l.Snapshot()
+	for lacksMostAddresses(snapshot) && wakeup.Sleep(ctx, addressPollInterval) == nil {
+		snapshot = l.Snapshot()
+	}
 	var ranked []*audit.ServerStatus
 	for _, index := range placement.New(snapshot.Members, l.ShardBits).RankAll(content.Shard(object.ID, l.ShardBits)) {
 		ranked = append(ranked, snapshot.Servers[index])
@@ -57,11 +68,27 @@ func (l *Locator) ListServers(_ context.Context, object content.Object) []downlo
 	return l.convertServers(append(ranked, snapshot.Servers...))
 }
 
+func isActive(server *audit.ServerStatus) bool {
+	return server.State == audit.Verified || server.State == audit.Unverified
+}
+
+func lacksMostAddresses(snapshot *audit.Snapshot) bool {
+	activeCount, unknownCount := 0, 0
+	for _, server := range snapshot.Servers {
+		if isActive(server) {
+			if activeCount++; server.PublicURL == "" {
+				unknownCount++
+			}
+		}
+	}
+	return 2*unknownCount >= activeCount
+}
+
 // convertServers omits repeated servers and those that must not or cannot be asked.
 func (l *Locator) convertServers(servers []*audit.ServerStatus) (mirrors []download.Mirror) {
 	isListed := map[signing.PublicKey]bool{l.Self: true}
 	for _, server := range servers {
-		if isActive := server.State == audit.Verified || server.State == audit.Unverified; isActive && server.PublicURL != "" && !isListed[server.Key] {
+		if isActive(server) && server.PublicURL != "" && !isListed[server.Key] {
 			isListed[server.Key] = true
 			mirrors = append(mirrors, download.Mirror{ID: server.Key, Operator: server.OperatorIndex, URL: server.PublicURL})
 		}

@@ -1,7 +1,9 @@
 package download
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 )
@@ -64,14 +66,27 @@ func (r *race) coordinate() (winner *attempt, err error) {
 			}
 		}
 	}
-	return nil, r.ctx.Err()
+	return nil, r.describeInterruption(r.running)
+}
+
+// describeInterruption returns the error of r.ctx. After a deadline it names the mirrors.
+func (r *race) describeInterruption(unfinished []*attempt) error {
+	err := r.ctx.Err()
+	if !errors.Is(err, context.DeadlineExceeded) {
+		return err
+	}
+	var failures []Failure
+	for _, current := range unfinished {
+		failures = append(failures, Failure{current.mirror, errUnfinished})
+	}
+	return fmt.Errorf("read %s: %w: %s", r.query.Object.ID, err, formatFailures(append(failures, r.failures...), r.fallback.err))
 }
 
 // handleFailure returns an error if the failure of done ends the race.
 func (r *race) handleFailure(done *attempt) error {
 	done.release()
 	if r.ctx.Err() != nil {
-		return r.ctx.Err()
+		return r.describeInterruption(append([]*attempt{done}, r.running...))
 	}
 	if _, isOutputError := errors.AsType[*outputError](done.err); isOutputError {
 		return done.err
@@ -170,7 +185,7 @@ func (r *race) startAttempt() {
 	index := slices.Index(candidates, next.mirror)
 	r.untried, r.running = slices.Delete(r.untried, index, index+1), append(r.running, next)
 	go func() {
-		next.err = next.health.silence.passCircuit(r.attemptContext, r.options.StallTimeout, func() error { return r.runAttempt(r.attemptContext, next) })
+		next.err = r.runAttempt(r.attemptContext, next)
 		next.health.inFlight.Add(-1)
 		r.finished <- next
 	}()

@@ -24,6 +24,7 @@ type endpoint struct {
 	proxy *url.URL
 	// requestPrefix and requestSuffix surround a request's route. Further fields may follow.
 	requestPrefix, requestSuffix string
+	gate                         dialGate
 }
 
 func newEndpoint(baseURL string, findProxy func(*http.Request) (*url.URL, error)) (*endpoint, error) {

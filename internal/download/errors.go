@@ -24,8 +24,9 @@ var (
 	// ErrStale is matched by every *StaleError.
 	ErrStale = errors.New("stale resolution")
 
-	errBlocked = errors.New("blocked by the local configuration")
-	errStalled = errors.New("timeout: less than one group arrived within the stall timeout")
+	errBlocked    = errors.New("blocked by the local configuration")
+	errUnfinished = errors.New("no complete response yet")
+	errStalled    = errors.New("timeout: less than one group arrived within the stall timeout")
 )
 
 // isTimeout reports whether err ended a request that the mirror neither answered nor refused.
@@ -53,21 +54,25 @@ type Error struct {
 const maxNamedMirrorCount = 24
 
 func (e *Error) Error() string {
+	return fmt.Sprintf("read %s: %v: %s", e.ID, e.Unwrap(), formatFailures(e.Failures, e.SearchError))
+}
+
+func formatFailures(failures []Failure, searchError error) string {
 	var causes []string
-	for index, failure := range e.Failures {
+	for index, failure := range failures {
 		if index < maxNamedMirrorCount || errors.Is(failure.Err, ErrVerification) {
 			causes = append(causes, fmt.Sprintf("mirror %s (%.16s): %v", failure.Mirror.URL, failure.Mirror.ID, failure.Err))
 		}
 	}
-	if omittedCount := len(e.Failures) - len(causes); omittedCount > 0 {
+	if omittedCount := len(failures) - len(causes); omittedCount > 0 {
 		causes = append(causes, fmt.Sprintf("%d more mirrors failed", omittedCount))
 	} else if len(causes) == 0 {
 		causes = append(causes, "no mirror is known")
 	}
-	if e.SearchError != nil {
-		causes = append(causes, e.SearchError.Error())
+	if searchError != nil {
+		causes = append(causes, searchError.Error())
 	}
-	return fmt.Sprintf("read %s: %v: %s", e.ID, e.Unwrap(), strings.Join(causes, "; "))
+	return strings.Join(causes, "; ")
 }
 
 // Unwrap returns the sentinel that summarizes the failures.

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -168,7 +169,9 @@ func (d *Downloader) recordFailure(done *attempt) {
 		}
 		return
 	}
-	if isTimeout(done.err) {
+	if errors.Is(done.err, syscall.EMFILE) {
+		return // The cause is in this process.
+	} else if isTimeout(done.err) {
 		d.recordTimeout(done, time.Now())
 	} else if !done.hasResponse.Load() {
 		done.health.silence.recordResponse(time.Now()) // A refused connection costs no wait.

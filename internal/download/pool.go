@@ -6,16 +6,21 @@ import (
 	"net/url"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
 const (
 	maxIdleConnectionsPerMirror = 64
 	maxIdleConnections          = 2048
+	// maxSpareIdleConnections applies to the process, however many Downloaders it has.
+	maxSpareIdleConnections = 8192
 	// An idle connection is closed after between one and two of these intervals,
 	// which is before the mirror closes it.
 	idleSweepInterval = 45 * time.Second
 )
+
+var processIdleCount atomic.Int32
 
 // connectionPool keeps idle connections to mirrors. An idle connection has no
 // goroutine and no buffer.
@@ -64,7 +69,11 @@ func (p *connectionPool) findEndpoint(baseURL string) (*endpoint, error) {
 func (p *connectionPool) takeIdle(baseURL string) *connection {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	target := p.endpoints[baseURL]
+	return p.removeIdle(p.endpoints[baseURL])
+}
+
+// removeIdle is takeIdle for a caller that holds the mutex.
+func (p *connectionPool) removeIdle(target *endpoint) *connection {
 	idle := p.idle[target]
 	if len(idle) == 0 {
 		return nil
@@ -72,16 +81,20 @@ func (p *connectionPool) takeIdle(baseURL string) *connection {
 	last := idle[len(idle)-1]
 	p.idle[target] = slices.Delete(idle, len(idle)-1, len(idle))
 	p.idleCount--
+	processIdleCount.Add(-1)
 	return last
 }
 
 func (p *connectionPool) putIdle(c *connection) {
 	c.idleSince = time.Now()
 	p.mutex.Lock()
-	// From half the total limit, only a mirror without an idle connection gets one.
+	// Past maxSpareIdleConnections or half the total limit, only a mirror without an idle connection gets one.
 	count := len(p.idle[c.endpoint])
-	hasRoom := count < maxIdleConnectionsPerMirror && p.idleCount < maxIdleConnections/2 || count == 0 && p.idleCount < maxIdleConnections
+	hasSpareRoom := p.idleCount < maxIdleConnections/2 && processIdleCount.Load() < maxSpareIdleConnections
+	hasRoom := count < maxIdleConnectionsPerMirror && hasSpareRoom || count == 0 && p.idleCount < maxIdleConnections
 	if hasRoom {
+		processIdleCount.Add(1)
+		c.endpoint.gate.wakeWaiter()
 		p.idle[c.endpoint] = append(p.idle[c.endpoint], c)
 		if p.idleCount++; p.sweepTimer == nil {
 			p.sweepTimer = time.AfterFunc(idleSweepInterval, func() { p.closeIdle(idleSweepInterval) })
@@ -107,6 +120,7 @@ func (p *connectionPool) closeIdle(minIdleTime time.Duration) {
 			delete(p.idle, target)
 		}
 	}
+	processIdleCount.Add(-int32(len(expired)))
 	if p.idleCount -= len(expired); p.idleCount > 0 {
 		p.sweepTimer.Reset(idleSweepInterval)
 	} else if p.sweepTimer != nil {

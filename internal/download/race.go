@@ -3,6 +3,7 @@ package download
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -62,7 +63,7 @@ func (d *Downloader) raceMirrors(ctx context.Context, query ObjectQuery, from so
 	}
 	if output != nil {
 		if err := r.admission.acquire(ctx, d.admissions, query.Span.Length); err != nil {
-			return nil, err
+			return nil, fmt.Errorf("read %s: wait behind other reads: %w", query.Object.ID, err)
 		}
 		defer r.admission.release()
 	}
@@ -133,9 +134,7 @@ func (r *race) runFirstAttempt(idle *connection) {
 		}
 	}
 	r.expand()
-	first.err = first.health.silence.passCircuit(r.attemptContext, r.options.StallTimeout, func() error {
-		return r.pool.getOnNewConnection(r.attemptContext, first.mirror.URL, &first.query, first.readResponse)
-	})
+	first.err = r.pool.getOnNewConnection(r.attemptContext, first.mirror.URL, &first.query, first.readResponse)
 }
 
 // expand prepares the race for further attempts and for cancellation.

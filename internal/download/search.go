@@ -20,7 +20,7 @@ const (
 	// MaxSearchedServerCount bounds the servers of one search, and is the burst of searchRequestRate.
 	MaxSearchedServerCount = 4096
 	searchRequestRate      = 100
-	// silentServersPerRequest silent servers count as one request, since their circuit passes few.
+	// silentServersPerRequest silent servers count as one request, since the dial gate passes few.
 	silentServersPerRequest = 8
 	// maxSearchDelay is the longest wait for searchRequestRate. A search that needs more is refused.
 	maxSearchDelay = 5 * time.Second

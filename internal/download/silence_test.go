@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -76,7 +77,7 @@ func TestRetirementClaimEndsTheWaitForASilentMirror(t *testing.T) {
 	}
 }
 
-func TestOpenCircuitPassesFewRequestsAndAllAfterAResponse(t *testing.T) {
+func TestSilentMirrorHoldsFewSocketsAndServesAllReadsAfterItResumes(t *testing.T) {
 	t.Parallel()
 	const readCount = 200
 	object, resumed := newTestObject(100), make(chan struct{})
@@ -85,20 +86,57 @@ func TestOpenCircuitPassesFewRequestsAndAllAfterAResponse(t *testing.T) {
 		sendBody(writer, request, body)
 	})
 	downloader := newTestDownloader(t, Options{StallTimeout: time.Hour})
-	health := downloader.health.lookup(mirror.URL)
-	health.silence.recordTimeout(time.Now().Add(-time.Hour), time.Now(), minSilenceTime)
+	target, err := downloader.pool.findEndpoint(mirror.URL)
+	if err != nil {
+		t.Fatal(err)
+	}
+	target.gate.unansweredSince = time.Now().Add(-time.Hour)
 	var reads sync.WaitGroup
-	startTime := time.Now()
 	for range readCount {
 		reads.Go(func() { expectRead(t, downloader, object, Request{Mirrors: []Mirror{mirror.Mirror}}) })
 	}
-	time.Sleep(2 * silentProbeInterval)
-	if actual, limit := mirror.requestCount.Load(), 1+int64(time.Since(startTime)/silentProbeInterval); actual > limit {
-		t.Errorf("requestCount=%d for %d reads of a silent mirror, expected at most %d", actual, readCount, limit)
+	for deadline := time.Now().Add(20 * time.Second); !downloader.IsSilent(mirror.URL) && time.Now().Before(deadline); {
+		time.Sleep(10 * time.Millisecond)
+	}
+	if actual := mirror.requestCount.Load(); actual != reservedPendingCount || !downloader.IsSilent(mirror.URL) {
+		t.Errorf("requestCount=%d isSilent=%v after %d reads, expected %d and true", actual, downloader.IsSilent(mirror.URL), readCount, reservedPendingCount)
 	}
 	close(resumed)
-	if reads.Wait(); downloader.IsSilent(mirror.URL) {
-		t.Error("the mirror counts as silent after a response")
+	if reads.Wait(); downloader.IsSilent(mirror.URL) || target.gate.pendingCount != 0 {
+		t.Errorf("isSilent=%v pendingCount=%d after the reads, expected false and 0", downloader.IsSilent(mirror.URL), target.gate.pendingCount)
+	}
+}
+
+func TestPendingConnectionsOfAllDownloadersShareOneLimit(t *testing.T) {
+	pools, targets := [2]*connectionPool{newConnectionPool(Options{}), newConnectionPool(Options{})}, [2]*endpoint{{}, {}}
+	var pendingCounts [2]int
+	for index, target := range targets {
+		for target.gate.tryAcquire(time.Hour) {
+			pendingCounts[index]++
+		}
+	}
+	if expected := [2]int{reservedPendingCount + maxSharedPendingCount, reservedPendingCount}; pendingCounts != expected {
+		t.Errorf("pendingCounts=%v, expected %v", pendingCounts, expected)
+	}
+	for index, target := range targets {
+		for range pendingCounts[index] {
+			pools[index].releasePending(target, false)
+		}
+	}
+	if actual := sharedPendingCount.Load(); actual != 0 {
+		t.Errorf("sharedPendingCount=%d after every release, expected 0", actual)
+	}
+}
+
+func TestDeadlineErrorNamesTheSilentMirror(t *testing.T) {
+	t.Parallel()
+	object := newTestObject(100)
+	mirror := object.startMirror(t, neverRespond)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	_, err := newTestDownloader(t, Options{}).Read(ctx, Request{Object: object.Object, Mirrors: []Mirror{mirror.Mirror}}, io.Discard)
+	if !errors.Is(err, context.DeadlineExceeded) || !strings.Contains(err.Error(), mirror.URL) {
+		t.Errorf("err=%v, expected context.DeadlineExceeded and %s", err, mirror.URL)
 	}
 }
 

@@ -64,11 +64,36 @@ func (p *connectionPool) getOnNewConnection(ctx context.Context, baseURL string,
 	if err != nil {
 		return err
 	}
+	for {
+		idle, err := p.waitForConnection(ctx, target)
+		if err != nil {
+			return err
+		} else if idle == nil {
+			return p.dialAndExchange(ctx, target, query, consume)
+		}
+		if err := p.exchange(idle, query, consume, context.AfterFunc(ctx, idle.close)); !isClosedByMirror(err) {
+			return err
+		}
+	}
+}
+
+// dialAndExchange releases the caller's pending connection with the response's header or an error.
+func (p *connectionPool) dialAndExchange(ctx context.Context, target *endpoint, query outgoingRequest, consume consumer) (err error) {
+	isPending := true
+	defer func() {
+		if isPending {
+			p.releasePending(target, ctx.Err() == nil && !isTimeout(err))
+		}
+	}()
 	fresh, err := p.dial(ctx, target)
 	if err != nil {
 		return err
 	}
-	return p.exchange(fresh, query, consume, context.AfterFunc(ctx, fresh.close))
+	return p.exchange(fresh, query, func(header responseHeader, body io.Reader) error {
+		isPending = false
+		p.releasePending(target, true)
+		return consume(header, body)
+	}, context.AfterFunc(ctx, fresh.close))
 }
 
 // exchange makes one request, and then returns c to the pool or closes it. Until exchange calls

@@ -1,0 +1,104 @@
+package download
+
+import (
+	"container/list"
+	"context"
+	"sync/atomic"
+	"time"
+)
+
+// A new connection is pending until its first response or its failure. Without a bound on them,
+// each read holds a socket to each silent mirror for the stall timeout, and the process runs out
+// of descriptors for the mirrors that answer. See journal/silent-servers.md.
+const (
+	// reservedPendingCount connections to one mirror may always be pending.
+	reservedPendingCount = 2
+	// maxSharedPendingCount bounds the further ones of the process, however many Downloaders it has.
+	maxSharedPendingCount = 2048
+)
+
+var sharedPendingCount atomic.Int32
+
+// dialGate admits the new connections to one mirror. The pool's mutex guards it.
+type dialGate struct {
+	pendingCount int
+	// unansweredSince is the time of the first dial since the last response or refusal.
+	unansweredSince time.Time
+	// waiters holds a channel with capacity 1 for each waiting request, the newest last.
+	waiters list.List
+}
+
+// tryAcquire counts one more pending connection if the limits allow it. A mirror that has been
+// silent for a quarter of stallTimeout gets only its reserved ones.
+func (g *dialGate) tryAcquire(stallTimeout time.Duration) bool {
+	if g.unansweredSince.IsZero() {
+		g.unansweredSince = time.Now()
+	}
+	if g.pendingCount >= reservedPendingCount {
+		if time.Since(g.unansweredSince) >= stallTimeout/4 {
+			return false
+		}
+		if sharedPendingCount.Add(1) > maxSharedPendingCount {
+			sharedPendingCount.Add(-1)
+			return false
+		}
+	}
+	g.pendingCount++
+	return true
+}
+
+// wakeWaiter wakes the newest waiter, which is the least likely to be near its deadline.
+func (g *dialGate) wakeWaiter() {
+	if newest := g.waiters.Back(); newest != nil {
+		g.waiters.Remove(newest).(chan struct{}) <- struct{}{}
+	}
+}
+
+// releasePending ends a pending connection to target.
+func (p *connectionPool) releasePending(target *endpoint, isAnswered bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	gate := &target.gate
+	if gate.pendingCount--; gate.pendingCount >= reservedPendingCount {
+		sharedPendingCount.Add(-1)
+	}
+	if isAnswered {
+		gate.unansweredSince = time.Time{}
+	}
+	gate.wakeWaiter()
+}
+
+// waitForConnection returns nil when the caller may dial target, and must then call releasePending.
+// If a connection becomes idle while it waits, it returns that one instead.
+func (p *connectionPool) waitForConnection(ctx context.Context, target *endpoint) (*connection, error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	gate := &target.gate
+	if gate.tryAcquire(p.stallTimeout) {
+		return nil, nil
+	}
+	woken, timeout := make(chan struct{}, 1), time.After(p.stallTimeout)
+	for {
+		waiter := gate.waiters.PushBack(woken)
+		p.mutex.Unlock()
+		var err error
+		select {
+		case <-woken:
+		case <-timeout:
+			err = errStalled
+		case <-ctx.Done():
+			err = ctx.Err()
+		}
+		p.mutex.Lock()
+		if gate.waiters.Remove(waiter); err != nil {
+			if len(woken) > 0 {
+				gate.wakeWaiter()
+			}
+			return nil, err
+		}
+		if idle := p.removeIdle(target); idle != nil || gate.tryAcquire(p.stallTimeout) {
+			gate.wakeWaiter() // There may be room for it too.
+			return idle, nil
+		}
+	}
+}
