@@ -12,8 +12,11 @@ const (
 	// maxVerifiedPercent is the documented share of auditor groups with a Byzantine majority, if a
 	// fifth of the operators are Byzantine.
 	maxVerifiedPercent = 3
-	// intermittentKind is documented as unverified only while it reports a repair.
-	intermittentKind = "false-repair"
+	// falseRepairKind is documented as unverified for falseRepairPenalty after each false report.
+	falseRepairKind    = "false-repair"
+	falseRepairPenalty = 10 * minute
+	// rejectedReceiptKind has no receipt in a certified change, so the mesh has nothing to judge.
+	rejectedReceiptKind = "receipt-failing-spot-check"
 )
 
 var (
@@ -21,18 +24,21 @@ var (
 	conductKinds = []string{
 		"false-accusation", "collude", "forged-evidence", "replayed-evidence", "cross-archive-evidence", "invalid-challenges", "flood", "withhold-gossip",
 	}
-	// opportunisticKinds can cheat only in a vote, a proposal or a receipt, which the record does not show.
-	opportunisticKinds = []string{"equivocate-vote", "split-proposal", "receipt-without-storing", "receipt-without-claiming"}
+	// opportunisticKinds can cheat only in a vote, a proposal, a receipt or a repair, which the record does not show.
+	opportunisticKinds = []string{"equivocate-vote", "split-proposal", "receipt-without-storing", "receipt-without-claiming", falseRepairKind}
 )
 
 // checkCheat checks I2 for one cheat: it is detected in time, and is not verified afterwards.
 func (c *checker) checkCheat(server int, fault *Event) {
 	kind := fault.Fault.Detail
-	if kind == intermittentKind {
+	if kind == rejectedReceiptKind {
 		return
 	}
-	countingTime := c.findDetectionTime(server, fault) + exclusionDeadline
-	isDetected := countingTime < endOfTime
+	detectionTime := c.findDetectionTime(server, fault)
+	countingTime, endTime := detectionTime+exclusionDeadline, fault.End
+	if kind == falseRepairKind {
+		endTime = min(endTime, detectionTime+c.scaleInterval(falseRepairPenalty)-exclusionDeadline)
+	}
 	// P6 sets the deadline for a cheat that drops files.
 	if !strings.HasPrefix(kind, "drop-") && !slices.Contains(opportunisticKinds, kind) {
 		countingTime = min(countingTime, fault.Start+c.scaleInterval(cheatDetectionTime)+exclusionDeadline)
@@ -40,7 +46,7 @@ func (c *checker) checkCheat(server int, fault *Event) {
 	var firstVerified *Event
 	viewCount, verifiedCount := 0, 0
 	for _, event := range c.views {
-		if event.Start < countingTime || event.End > fault.End || !c.isUp(event.View.Observer, event.Start-exclusionDeadline, event.End) {
+		if event.Start < countingTime || event.End > endTime || !c.isUp(event.View.Observer, event.Start-exclusionDeadline, event.End) {
 			continue
 		}
 		if viewCount++; event.View.States[server] == StateVerified {
@@ -53,7 +59,7 @@ func (c *checker) checkCheat(server int, fault *Event) {
 	case 100*verifiedCount > maxVerifiedPercent*viewCount:
 		c.reportViolation(PromiseCheats, firstVerified, "%s runs as %s and is verified in %d of %d views, expected at most %d%%",
 			c.getName(server), kind, verifiedCount, viewCount, maxVerifiedPercent)
-	case isDetected || viewCount > 0:
+	case detectionTime < endOfTime || viewCount > 0:
 		c.report.addCase(PromiseCheats)
 	default:
 		c.report.Verdicts[PromiseCheats].UndecidedCount++

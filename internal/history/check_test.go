@@ -103,6 +103,11 @@ var doctoredHistories = []struct {
 		f.addFault(FaultCheat, "drop-files-silent", 400, fixtureSeconds, offlineServer)
 		f.setState(420, 800, offlineServer, StateFailedAudit)
 	}},
+	{"false repairer verified during its penalty", PromiseCheats, func(f *fixture) {
+		f.Header.Acceleration = 2
+		f.addFault(FaultCheat, "false-repair", 400, fixtureSeconds, offlineServer)
+		f.setState(450, 600, offlineServer, StateFailedAudit)
+	}},
 	{"late repair", PromiseRepairStart, delayRepair(158, 119)},
 	{"wrong bytes", PromiseRightBytes, editPayload(40, getRead, func(read *Read) { read.Digest = "00" })},
 	{"shifted range", PromiseRightBytes, editPayload(40, getRead, func(read *Read) {
