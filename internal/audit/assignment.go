@@ -42,6 +42,8 @@ type Roster struct {
 	// servers holds the available servers of each operator, and operators those that have any.
 	servers   [][]int
 	operators []int
+	// operatorCount is the number of operators with an active server, available or not.
+	operatorCount int
 }
 
 // NewRoster returns the roster of the active servers for which isAvailable is true.
@@ -49,6 +51,9 @@ func NewRoster(members *membership.Membership, policy membership.Policy, isAvail
 	roster := &Roster{members: members, auditorCount: policy.AuditorCount, servers: make([][]int, len(members.Operators))}
 	roster.merged = mergeOperators(members, minAuditingPrefixCount)
 	for operator, first := range roster.merged {
+		if operator == first && len(members.ActiveServers(operator)) > 0 {
+			roster.operatorCount++
+		}
 		for _, server := range members.ActiveServers(operator) {
 			if isAvailable(server) {
 				roster.servers[first] = append(roster.servers[first], server)

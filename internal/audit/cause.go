@@ -26,6 +26,11 @@ const (
 	CauseRemoved       Cause = "removed"
 )
 
+// IsConduct reports whether c is a failure of a server that proves its claims.
+func (c Cause) IsConduct() bool {
+	return c == CauseMisconduct || c == CauseWithholding || c == CauseFalseVerdicts || c == CauseFalseReceipt || c == CauseFalseProgress
+}
+
 const noRemedy = "No action is needed."
 
 // explanations gives the state, the reason and the remedy of each cause.

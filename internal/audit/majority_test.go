@@ -48,13 +48,27 @@ func TestMinorityNeitherCausesNorExtendsMajorityFailure(t *testing.T) {
 	f.checkMajorityFailure(0)
 }
 
-func TestFormerAuditorsAndSmallGroupsGiveNoMajorityFailure(t *testing.T) {
-	f := newFixture(t, 8, 8)
+func TestFormerAuditorsGiveNoMajorityFailure(t *testing.T) {
+	f := newFixture(t, 24, 24)
 	auditors := f.listAuditors()
-	f.reportMisconduct(time.Hour, auditors...)
+	f.reportMisconduct(time.Hour, auditors[:4]...)
 	f.checkMajorityFailure(time.Hour)
-	// The other four go offline with verdicts that are still fresh.
-	f.now = f.now.Add(time.Minute)
-	f.reportMisconduct(time.Hour, auditors[:3]...)
+	f.now = f.now.Add(time.Minute) // The first auditor goes offline with a verdict that is still fresh.
+	for server := range f.statements {
+		if server != auditors[0] {
+			f.attest(server, func(*attestation.Statement) {})
+		}
+	}
 	f.checkMajorityFailure(0)
+}
+
+func TestAuditorsOfMostlyOfflineMeshGiveNoMajorityFailure(t *testing.T) {
+	f := newFixture(t, 24, 24)
+	f.now = f.now.Add(time.Hour)
+	for server := range 16 {
+		f.reportMisconduct(time.Hour, server)
+		f.checkMajorityFailure(0)
+	}
+	f.reportMisconduct(time.Hour, 16)
+	f.checkMajorityFailure(time.Hour)
 }

@@ -17,8 +17,6 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
 )
 
-var conductCauses = []audit.Cause{audit.CauseMisconduct, audit.CauseWithholding, audit.CauseFalseVerdicts, audit.CauseFalseReceipt, audit.CauseFalseProgress}
-
 // conductCheat misbehaves as server. Its step is called each second, with the time since it started.
 type conductCheat struct {
 	name string
@@ -120,7 +118,7 @@ func TestConductCheatsStayUnverifiedUnderChurnAndRecoverAfterTheyStop(t *testing
 		spared = append(spared, cheats...)
 		requireHonestConduct := func() {
 			for _, status := range m.servers[observer].service.Snapshot().Servers {
-				if slices.Contains(conductCauses, status.Cause) && !slices.Contains(cheats, status.Index) {
+				if status.Cause.IsConduct() && !slices.Contains(cheats, status.Index) {
 					m.t.Fatalf("the honest server=%d has cause=%s", status.Index, status.Cause)
 				}
 			}
@@ -132,7 +130,7 @@ func TestConductCheatsStayUnverifiedUnderChurnAndRecoverAfterTheyStop(t *testing
 			for position, cheat := range conductCheats {
 				cheat.step(m, m.servers[cheats[position]], elapsed)
 				status := m.getStatus(observer, cheats[position])
-				if pollCounts[position] > 0 || slices.Contains(conductCauses, status.Cause) {
+				if pollCounts[position] > 0 || status.Cause.IsConduct() {
 					if pollCounts[position]++; status.State == audit.Verified {
 						verifiedCounts[position]++
 					}
@@ -153,5 +151,44 @@ func TestConductCheatsStayUnverifiedUnderChurnAndRecoverAfterTheyStop(t *testing
 		// The files that were never stored stay absent, so only the expiries end those failures.
 		m.runChurn(21*time.Minute, spared, func(time.Duration) { requireHonestConduct() })
 		m.waitForState(time.Minute, audit.Verified, cheats...)
+	})
+}
+
+// A partition, its end and a power loss each replace or restart nearly every auditor.
+func TestConductCheatsStayUnverifiedWhenAllAuditorsChangeAtOnce(t *testing.T) {
+	runMeshOf(t, 24, 24, 45*time.Second, func(m *testMesh) {
+		cheats, side := []int{1, 2, 3}, []int{0, 1, 2, 3, 4, 5}
+		startCheat := func(server *testServer) {
+			if server.index == 2 || server.index == 3 {
+				conductCheats[server.index].step(m, server, 0)
+			}
+		}
+		startCheat(m.servers[2])
+		startCheat(m.servers[3])
+		m.waitForState(6*time.Minute, audit.Unverified, 2, 3)
+		for _, victim := range m.listAuditors(1) {
+			for range 3 {
+				m.servers[victim].service.config.Misconduct.ReportOffense(m.servers[1].service.key, errors.New("offense"))
+			}
+		}
+		m.waitForState(45*time.Second, audit.Unverified, 1)
+		keepUnverified := func(duration time.Duration) {
+			m.t.Helper()
+			m.checkThroughout(duration, func() error { return m.checkState(m.listRunning(cheats...), audit.Unverified, cheats) })
+		}
+		keepUnverified(90 * time.Second)
+		m.setPartition(side...)
+		keepUnverified(2 * time.Minute)
+		m.setPartition()
+		keepUnverified(time.Minute)
+
+		all := m.listRunning()
+		m.killServers(all...)
+		time.Sleep(20 * time.Second)
+		for _, index := range all {
+			m.startServer(index, startCheat)
+		}
+		keepUnverified(2 * time.Minute)
+		m.keepState(time.Second, audit.Verified, m.listRunning(cheats...)...)
 	})
 }

@@ -67,8 +67,9 @@ type conductRecord struct {
 	nextRelayCheckAt     time.Time
 	unansweredCheckCount int
 	withholding, dissent streak
-	// suspicion lasts while most auditors fail the server's conduct. One failed check then suffices.
-	suspicion streak
+	// isSuspected is set while most auditors have recently failed the server's conduct. One failed check then suffices.
+	isSuspected   bool
+	firstJudgedAt time.Time
 	// receipts holds files from the server's receipts, and repairs those that it reported as repaired and then denied.
 	receipts, repairs requiredFiles
 }
@@ -88,7 +89,7 @@ func (c *conductRecord) planChecks(statement *attestation.Statement, now time.Ti
 		c.nextRelayCheckAt = now.Add(rand.N(relayCheckRounds * policy.AuditInterval))
 	}
 	return conductChecks{
-		hasRelayCheck: !now.Before(c.nextRelayCheckAt) || c.suspicion.isActive(now, policy),
+		hasRelayCheck: !now.Before(c.nextRelayCheckAt) || c.isSuspected,
 		receipts:      fileCheck{due: c.receipts.listDue(statement, now, policy)}, repairs: fileCheck{due: c.repairs.listDue(statement, now, policy)},
 	}
 }
@@ -103,8 +104,6 @@ func (e *examination) checkRelay(ctx context.Context) {
 func (c *conductRecord) recordRelayCheck(err error, now time.Time, policy *membership.Policy) {
 	if c.unansweredCheckCount++; err == nil {
 		c.unansweredCheckCount = 0
-	} else if c.suspicion.isActive(now, policy) {
-		c.unansweredCheckCount = maxUnansweredCheckCount + 1
 	}
 	isWithheld := errors.Is(err, gossip.ErrWithheld) || c.unansweredCheckCount > maxUnansweredCheckCount
 	if c.withholding.update(isWithheld, now, policy); !isWithheld {
@@ -112,15 +111,18 @@ func (c *conductRecord) recordRelayCheck(err error, now time.Time, policy *membe
 	}
 }
 
-// judgeConduct returns the verdict on a server that has passed e, and the reason if it fails.
+// judgeConduct returns the verdict on a server that has passed e, or zero for none yet, and the reason unless it is a pass.
 func (s *Service) judgeConduct(e *examination, now time.Time) (attestation.Outcome, error) {
 	c, policy := &e.duty.conduct, &s.config.Policy
+	if c.firstJudgedAt.IsZero() {
+		c.firstJudgedAt = now
+	}
 	if e.hasRelayCheck {
 		c.recordRelayCheck(e.relayErr, now, policy)
 	}
 	verdicts := countDissent(s.Snapshot(), e.target.Statement.Verdicts, s.isVerified)
 	c.dissent.update(verdicts.isExcessive(), now, policy)
-	if c.suspicion.isActive(now, policy) {
+	if c.isSuspected {
 		c.withholding.backdate(withholdingRounds, policy)
 		c.dissent.backdate(falseVerdictRounds, policy)
 	}
@@ -138,20 +140,18 @@ func (s *Service) judgeConduct(e *examination, now time.Time) (attestation.Outco
 		return attestation.OutcomeFalseReceipt, e.receipts.err
 	case e.repairs.err != nil:
 		return attestation.OutcomeFalseProgress, e.repairs.err
+	case c.isSuspected && now.Sub(c.firstJudgedAt) < policy.AuditInterval:
+		// Just after a start, this server has no attestation to relay and the other has no verdicts.
+		return 0, errors.New("a server that recently failed for its conduct is observed for one round before its first pass")
 	}
 	return attestation.OutcomePass, nil
-}
-
-// computeFalseProgressLifetime returns how long a denied file of a repair is asked for (10 minutes by default).
-func computeFalseProgressLifetime(policy *membership.Policy) time.Duration {
-	return policy.AuditorRotationInterval
 }
 
 // requireDeniedRepairs keeps asking for the denied files, so that withdrawing the report does not end the failure.
 func (s *Service) requireDeniedRepairs(e *examination, now time.Time) {
 	for _, id := range e.deniedRepairs {
 		s.requireFile(&e.duty.conduct.repairs, requiredFile{
-			id: id, expiresAt: now.Add(computeFalseProgressLifetime(&s.config.Policy)), incarnation: e.target.Statement.Incarnation, isDenied: true,
+			id: id, expiresAt: now.Add(s.computeFailureLifetime(attestation.OutcomeFalseProgress)), incarnation: e.target.Statement.Incarnation, isDenied: true,
 		})
 	}
 }

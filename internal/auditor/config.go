@@ -98,6 +98,8 @@ type Config struct {
 	// ReadPublic reads and verifies one span from a mirror, as download.Downloader.Probe does.
 	ReadPublic func(ctx context.Context, mirror download.Mirror, query download.ObjectQuery, isPlain bool) error
 
+	// DataDirectory keeps the failures of conduct across restarts. If it is empty, they stay in memory.
+	DataDirectory string
 	// Ready is closed once the ledger has caught up. Until then the service signs nothing. Nil means ready.
 	Ready <-chan struct{}
 	// Repairs returns the repairs in progress, without blocking.

@@ -174,7 +174,7 @@ func (s *Service) updateDuty(self, server int, d *duty, now time.Time) {
 		}
 	}
 	maps.DeleteFunc(d.adoptions, func(_ int, a adoption) bool { return now.Sub(a.at) > policy.AuditorRotationInterval })
-	s.inheritFailures(d, &target, now)
+	s.inheritFailures(target.Status.Key, &d.conduct, now)
 	switch hold := s.findHold(d, &target, now); {
 	case hold != 0:
 		s.setOutcome(d, &target, hold, now)

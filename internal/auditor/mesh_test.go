@@ -49,6 +49,7 @@ type testServer struct {
 	node               *transporttest.Node
 	gossip             *fakeGossip
 	holdings           *fakeHoldings
+	dataDirectory      string
 	rewriteAttestation atomic.Pointer[func(*attestation.Statement)]
 	isRunning          atomic.Bool
 	stop               func()
@@ -101,15 +102,16 @@ func (m *testMesh) getServer(index int) *testServer {
 	return m.servers[index]
 }
 
-// startServer starts a process with the disk of the previous one, if there is one.
-func (m *testMesh) startServer(index int) *testServer {
+// startServer starts a process with the disk of the previous one, if there is one. It calls each
+// of configure before the process runs.
+func (m *testMesh) startServer(index int, configure ...func(*testServer)) *testServer {
 	key := m.archive.ServerKeys[index]
 	server := &testServer{mesh: m, index: index, node: m.network.Join(key.Public())}
 	server.gossip = &fakeGossip{server: server, latest: map[signing.PublicKey]attestation.Verified{}}
 	if previous := m.servers[index]; previous != nil {
-		server.holdings = previous.holdings
+		server.holdings, server.dataDirectory = previous.holdings, previous.dataDirectory
 	} else {
-		server.holdings = newFakeHoldings(new(fakeLedger))
+		server.holdings, server.dataDirectory = newFakeHoldings(new(fakeLedger)), m.t.TempDir()
 	}
 	server.holdings.ledger.Store(m.epoch)
 	var err error
@@ -117,9 +119,13 @@ func (m *testMesh) startServer(index int) *testServer {
 		ArchiveID: m.archive.ID, Key: key, Policy: m.archive.Genesis.Policy, PublicURL: fmt.Sprintf("http://server-%d.invalid", index),
 		Ledger: server.holdings.ledger, Network: server.node, Gossip: server.gossip, Holdings: server.holdings,
 		Misconduct: misconduct.NewMonitor(m.archive.Genesis.Policy), ReadPublic: server.readPublic, Repairs: server.holdings.listRepairs,
+		DataDirectory: server.dataDirectory,
 	})
 	if err != nil {
 		m.t.Fatal(err)
+	}
+	for _, apply := range configure {
+		apply(server)
 	}
 	server.isRunning.Store(true)
 	m.mutex.Lock()

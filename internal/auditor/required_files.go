@@ -39,8 +39,8 @@ type requiredFiles struct {
 	files []requiredFile
 	// excusedAt is the time of the last restart that cleared files.
 	excusedAt time.Time
-	// inheritedExpiry is the latest expiry, in mesh time, whose files were inherited.
-	inheritedExpiry time.Time
+	// inheritedExpiry is that of the last majorityFailure whose files were inherited.
+	inheritedExpiry uint64
 }
 
 // add keeps the later expiry of a file that is already in the list.

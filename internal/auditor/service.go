@@ -35,10 +35,11 @@ type Service struct {
 	canSign, isScrubbing atomic.Bool
 
 	// The goroutine of Run owns the rest.
-	tracker  *audit.Tracker
-	schedule schedule
-	attester attester
-	workers  sync.WaitGroup
+	tracker      *audit.Tracker
+	schedule     schedule
+	attester     attester
+	failureStore failureStore
+	workers      sync.WaitGroup
 }
 
 // view is a snapshot with the channel that announces the next generation.
@@ -58,6 +59,9 @@ func New(config Config) (*Service, error) {
 		limits: newLimits(config.Policy), superseded: make(chan struct{}),
 		tracker:  audit.NewTracker(config.Ledger.Current().Members, config.Policy),
 		schedule: newSchedule(config.Policy), attester: newAttester(config.Policy),
+	}
+	if err := s.failureStore.load(config.DataDirectory); err != nil {
+		s.logger.Warn("ignoring the stored conduct failures", "error", err)
 	}
 	s.inbox.subscribe(config)
 	s.view.Store(&view{snapshot: new(audit.Snapshot), changed: make(chan struct{})})
@@ -130,6 +134,7 @@ func (s *Service) step(ctx context.Context) {
 	s.sendReferrals(own.Index, events.referrals)
 	s.startAudits(ctx, now)
 	s.attestIfDue(now)
+	s.maintainFailures(ctx, now)
 }
 
 // updateSnapshot feeds the inbox to the tracker, publishes the result, and returns what it took.
@@ -155,20 +160,25 @@ func (s *Service) updateSnapshot() events {
 		s.view.Store(next)
 		close(previous.changed)
 	}
-	s.logChanges(previous.snapshot, next.snapshot)
+	for index, status := range next.snapshot.Servers {
+		if index >= len(previous.snapshot.Servers) {
+			s.recordMajorityFailures(status)
+		} else if before := previous.snapshot.Servers[index]; status != before {
+			s.recordMajorityFailures(status)
+			s.logChange(before, status)
+		}
+	}
 	return taken
 }
 
-// logChanges logs each new exclusion, and each further cause while this server is unverified.
-func (s *Service) logChanges(previous, next *audit.Snapshot) {
-	for index, before := range previous.Servers {
-		switch after := next.Servers[index]; {
-		case after == before || after.Cause == before.Cause:
-		case after.Key == s.key && after.State == audit.Unverified && before.State == audit.Unverified:
-			s.logger.Info("this server is unverified for another reason", "cause", after.Cause, "reason", after.Reason, "remedy", after.Remedy)
-		case after.State == audit.Excluded:
-			s.logger.Warn("server is excluded", "server", after.Key)
-		}
+// logChange logs a new exclusion, and each further cause while this server is unverified.
+func (s *Service) logChange(before, after *audit.ServerStatus) {
+	switch {
+	case after.Cause == before.Cause:
+	case after.Key == s.key && after.State == audit.Unverified && before.State == audit.Unverified:
+		s.logger.Info("this server is unverified for another reason", "cause", after.Cause, "reason", after.Reason, "remedy", after.Remedy)
+	case after.State == audit.Excluded:
+		s.logger.Warn("server is excluded", "server", after.Key)
 	}
 }
 

@@ -129,10 +129,10 @@ func (n *node) buildStorage(s *Services) (err error) {
 	s.Auditor, err = auditor.New(auditor.Config{
 		ArchiveID: s.ArchiveID, Key: n.key, Policy: policy, PublicURL: n.config.Public.URL, PeerAddress: n.config.Peer.Address,
 		Ledger: s.Ledger, Network: s.Network, Misconduct: s.misconduct, ReadPublic: s.downloader.Probe, Ready: s.Catchup.Ready(),
-		Gossip:   applyWrapper[auditor.Gossip](n.options.WrapAuditorGossip, s.Gossip),
-		Holdings: applyWrapper[auditor.Holdings](n.options.WrapAuditedHoldings, s.Holdings),
-		Repairs:  func() []attestation.Repair { return s.Repairer.Repairs() },
-		Logger:   n.logger, Metrics: s.metrics,
+		Gossip:        applyWrapper[auditor.Gossip](n.options.WrapAuditorGossip, s.Gossip),
+		Holdings:      applyWrapper[auditor.Holdings](n.options.WrapAuditedHoldings, s.Holdings),
+		Repairs:       func() []attestation.Repair { return s.Repairer.Repairs() },
+		DataDirectory: n.config.DataDirectory, Logger: n.logger, Metrics: s.metrics,
 	})
 	if err != nil {
 		return err

@@ -1,0 +1,102 @@
+package auditor
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/attestation"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/durable"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
+)
+
+// failureFileName holds an array of majorityFailure. It exists only after a server has failed for its conduct.
+const failureFileName = "conduct-v1.cbor"
+
+// outcomeSuspicion is the key of the failure that is recorded for any mix of suspicionOutcomes.
+const outcomeSuspicion = attestation.OutcomeWithholding
+
+// majorityFailure records that most auditors of Server failed it with Outcome.
+type majorityFailure struct {
+	Server  signing.PublicKey   `cbor:"1,keyasint"`
+	Outcome attestation.Outcome `cbor:"2,keyasint"`
+	// Expiry is from [attestation.EncodeExpiry].
+	Expiry uint64 `cbor:"3,keyasint"`
+	// Files are those that the verdicts list as denied, and Incarnation is the server's at that time.
+	Files       []content.ID        `cbor:"4,keyasint,omitempty"`
+	Incarnation signing.Incarnation `cbor:"5,keyasint"`
+}
+
+type failureKey struct {
+	server  signing.PublicKey
+	outcome attestation.Outcome
+}
+
+// failureStore holds at most four failures of each server. Losing it delays a verdict and no more.
+// The goroutine of Run owns it, except for isWriting.
+type failureStore struct {
+	failures  map[failureKey]majorityFailure
+	isChanged bool
+	writtenAt time.Time
+	isWriting atomic.Bool
+}
+
+// add keeps the failure with the later expiry.
+func (f *failureStore) add(failure majorityFailure) {
+	if key := (failureKey{failure.Server, failure.Outcome}); failure.Expiry > f.failures[key].Expiry {
+		f.failures[key], f.isChanged = failure, true
+	}
+}
+
+// load reads the file in directory, unless directory is empty or has none.
+func (f *failureStore) load(directory string) error {
+	f.failures = map[failureKey]majorityFailure{}
+	if directory == "" {
+		return nil
+	}
+	encoded, err := os.ReadFile(filepath.Join(directory, failureFileName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	var failures []majorityFailure
+	if err == nil {
+		failures, err = signing.Decode[[]majorityFailure](encoded)
+	}
+	if err != nil {
+		return fmt.Errorf("load %s: %w", failureFileName, err)
+	}
+	for _, failure := range failures {
+		f.failures[failureKey{failure.Server, failure.Outcome}] = failure
+	}
+	return nil
+}
+
+// maintainFailures drops the failures that are not in force, and writes the others after a change.
+// It does so at most once in an audit interval.
+func (s *Service) maintainFailures(ctx context.Context, now time.Time) {
+	f := &s.failureStore
+	if len(f.failures) == 0 || now.Sub(f.writtenAt) < s.config.Policy.AuditInterval || f.isWriting.Load() {
+		return
+	}
+	maps.DeleteFunc(f.failures, func(_ failureKey, failure majorityFailure) bool { return s.computeRemainingTime(&failure) <= 0 })
+	if !f.isChanged || s.config.DataDirectory == "" {
+		return
+	}
+	encoded := signing.Encode(slices.AppendSeq([]majorityFailure{}, maps.Values(f.failures)))
+	f.isChanged, f.writtenAt = false, now
+	f.isWriting.Store(true)
+	s.workers.Go(func() {
+		defer f.isWriting.Store(false)
+		if err := durable.WriteFile(filepath.Join(s.config.DataDirectory, failureFileName), encoded, 0o644); err != nil && ctx.Err() == nil {
+			s.logger.Warn("cannot store the conduct failures; they are kept in memory", "error", err)
+		}
+	})
+}
