@@ -54,6 +54,7 @@ type Services struct {
 	transport  *transport.Transport
 	misconduct *misconduct.Monitor
 	downloader *download.Downloader
+	locator    *catalog.Locator
 	gateway    *gateway.Gateway
 	metrics    *prometheus.Registry
 	publicTLS  publictls.Source
@@ -137,8 +138,9 @@ func (n *node) buildStorage(s *Services) (err error) {
 	if err != nil {
 		return err
 	}
+	s.locator = &catalog.Locator{Self: n.key.Public(), ShardBits: policy.ShardBits, Snapshot: s.Auditor.Snapshot}
 	s.Repairer, err = repairer.New(repairer.Config{
-		Server: n.key.Public(), Policy: policy, Ledger: s.Ledger, Downloader: s.downloader, Snapshot: s.Auditor.Snapshot,
+		Server: n.key.Public(), Policy: policy, Ledger: s.Ledger, Downloader: s.downloader, Locator: s.locator, Snapshot: s.Auditor.Snapshot,
 		Holdings: applyWrapper[repairer.Holdings](n.options.WrapRepairedHoldings, s.Holdings), Logger: n.logger, Metrics: s.metrics,
 	})
 	return err
@@ -193,7 +195,7 @@ func (n *node) buildGateway(s *Services) (err error) {
 	}
 	ledgerCatalog := &catalog.Ledger{Ledger: s.Ledger, Catchup: s.Catchup, FindMirrors: apiHandler.FindMirrors}
 	s.gateway, err = gateway.New(gateway.Config{
-		Catalog: ledgerCatalog, Locator: &catalog.Locator{Self: n.key.Public(), ShardBits: n.archive.Genesis.Policy.ShardBits, Snapshot: s.Auditor.Snapshot},
+		Catalog: ledgerCatalog, Locator: s.locator,
 		Downloader: s.downloader, Local: s.Holdings, ServerID: n.key.Public(), PublicURL: n.config.Public.URL,
 		CacheBytes: int64(n.config.Cache.Size), Fallback: routes, TLS: s.publicTLS.TLS, Logger: n.logger, Metrics: s.metrics,
 		TrustedProxies: trustedProxies, RedirectAtCap: n.config.Public.RedirectAtCap,

@@ -13,6 +13,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/catalog"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/download"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/holdings"
@@ -62,7 +63,10 @@ func newFixture(t *testing.T, operatorCount int) *fixture {
 		t.Fatal(err)
 	}
 	f.holdings = &observedHoldings{Service: storage}
-	f.Service, err = New(Config{Server: archive.ServerKeys[0].Public(), Policy: policy, Ledger: f.ledger, Holdings: f.holdings, Downloader: f, Snapshot: f.takeSnapshot})
+	f.Service, err = New(Config{
+		Server: archive.ServerKeys[0].Public(), Policy: policy, Ledger: f.ledger, Holdings: f.holdings, Downloader: f, Snapshot: f.takeSnapshot,
+		Locator: &catalog.Locator{Self: archive.ServerKeys[0].Public(), ShardBits: testShardBits, Snapshot: f.takeSnapshot},
+	})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -113,6 +117,9 @@ func (f *fixture) Read(ctx context.Context, request download.Request, output io.
 	f.mutex.Lock()
 	data, beforeRead := f.contents[request.Object.ID], f.beforeRead
 	f.mutex.Unlock()
+	if request.Locator != nil {
+		request.Mirrors = slices.Concat(request.Mirrors, request.Locator.ListServers(ctx, request.Object))
+	}
 	if len(request.Mirrors) == 0 || slices.ContainsFunc(request.Mirrors, func(mirror download.Mirror) bool { return mirror.ID == f.config.Server }) {
 		f.t.Errorf("mirrors = %v, expected other servers", request.Mirrors)
 	}

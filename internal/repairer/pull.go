@@ -47,8 +47,9 @@ type puller struct {
 	current prefetch
 
 	// isInterrupted means that some object was not tried, although its shard had no failure.
-	isInterrupted     atomic.Bool
-	failedSearchCount atomic.Int32
+	isInterrupted atomic.Bool
+	// searches is held by each running or failed search, so that files which nobody has cost few requests.
+	searches *semaphore.Weighted
 
 	mutex         sync.Mutex
 	failureCounts map[uint32]int
@@ -68,9 +69,9 @@ func (s *Service) pullObjects(ctx context.Context, j *job, objects []content.Obj
 	prefetchCtx, cancelPrefetches := context.WithCancel(pullCtx)
 	p := &puller{
 		service: s, job: j, ctx: pullCtx, prefetchCtx: prefetchCtx,
-		timeout: s.config.Policy.RepairStartTimeout / 3 << min(j.tasks[0].failureCount, maxTimeoutDoublings),
+		timeout: s.stallTimeout << min(j.tasks[0].failureCount, maxTimeoutDoublings),
 		window:  semaphore.NewWeighted(prefetchBytes), prefetches: make(chan prefetch, len(objects)),
-		failureCounts: map[uint32]int{}, sources: map[uint32][]source{},
+		searches: semaphore.NewWeighted(maxFailedSearchCount), failureCounts: map[uint32]int{}, sources: map[uint32][]source{},
 	}
 	p.stalls = newStallTimer(p.timeout, cancelPrefetches)
 	p.goroutines.Go(func() { p.prefetchObjects(slices.DeleteFunc(slices.Clone(objects), isLarge)) })
@@ -211,8 +212,7 @@ func (p *puller) acquireSlot(object content.Object) (release func(), err error) 
 	return p.service.pacer.acquireSlot(p.prefetchCtx, minWindow)
 }
 
-// fetch reads object from the sources of its shard until ctx ends. If they deliver nothing, it searches
-// the other servers, at once if the sources refused, and on a retry if they timed out.
+// fetch reads object from the sources of its shard until ctx ends. A retry also searches the other servers.
 func (p *puller) fetch(ctx context.Context, object content.Object, output io.Writer) error {
 	if object.Size == 0 {
 		return nil
@@ -225,34 +225,22 @@ func (p *puller) fetch(ctx context.Context, object content.Object, output io.Wri
 	sources := p.sources[shard]
 	p.mutex.Unlock()
 	request, startedAt := download.Request{Object: object, Mirrors: listMirrors(sources, object)}, time.Now()
+	if p.isRetry() && p.searches.TryAcquire(1) {
+		request.Locator = s.config.Locator
+	}
 	result, err := s.config.Downloader.Read(ctx, request, output)
-	isTimeout := ctx.Err() != nil || time.Since(startedAt) > p.timeout
-	if err != nil && result.ByteCount == 0 && (!isTimeout || p.isRetry()) {
-		if request.Mirrors = p.search(object, request.Mirrors); request.Mirrors != nil {
-			result, err = s.config.Downloader.Read(p.ctx, request, output)
-		}
+	if err == nil && request.Locator != nil {
+		p.searches.Release(1)
 	}
 	s.metrics.fetchedBytes.Add(float64(result.ByteCount))
 	if err != nil {
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
-		if p.failureCounts[shard]++; isTimeout {
+		if p.failureCounts[shard]++; ctx.Err() != nil || time.Since(startedAt) > p.timeout {
 			p.failureCounts[shard] += maxShardFailureCount
 		}
 		return err
 	}
 	s.metrics.fetchedObjects.Inc()
 	return nil
-}
-
-// search counts running searches as failed, so that files which nobody has cost few requests.
-func (p *puller) search(object content.Object, tried []download.Mirror) (found []download.Mirror) {
-	if p.failedSearchCount.Add(1) > maxFailedSearchCount {
-		p.failedSearchCount.Add(-1)
-		return nil
-	}
-	if found = p.service.searchOtherServers(p.ctx, object, tried, p.timeout); found != nil {
-		p.failedSearchCount.Add(-1)
-	}
-	return found
 }

@@ -113,17 +113,19 @@ func TestShutdownInterruptsAStalledSource(t *testing.T) {
 	f := newFixture(t, 4)
 	var readCount atomic.Int64
 	f.edit(func() {
+		f.stallTimeout = time.Hour
 		f.beforeRead = func(ctx context.Context, _ download.Request) error {
-			if actual, limit := readCount.Add(1), int64(f.config.Policy.ConcurrentRepairCount*17); actual > limit {
-				t.Errorf("%d concurrent reads, expected at most %d", actual, limit)
-			}
-			defer readCount.Add(-1)
+			readCount.Add(1)
 			<-ctx.Done()
 			return ctx.Err()
 		}
 	})
 	f.publish(400, bytes.Repeat([]byte{1}, maxPrefetchedBytes+1))
-	f.waitUntil("reads are waiting", func() bool { return readCount.Load() > 0 })
+	const shardCount = 1 << testShardBits
+	f.waitUntil("a read of each shard is waiting", func() bool { return readCount.Load() >= shardCount })
+	if actual := readCount.Load(); actual > shardCount {
+		t.Errorf("%d concurrent reads, expected one for each of %d shards", actual, shardCount)
+	}
 }
 
 // pullDirectly runs one job for objects, which no manifest names, so that the service does not pull them too.

@@ -31,6 +31,8 @@ import (
 const (
 	// pollsPerStartTimeout divides Policy.RepairStartTimeout into the polling interval.
 	pollsPerStartTimeout = 8
+	// stallsPerStartTimeout divides it into the time for which a first attempt waits for any byte.
+	stallsPerStartTimeout = 3
 	// surplusChecksPerDelay divides Policy.SurplusDelay into the interval of surplus checks.
 	surplusChecksPerDelay = 120
 )
@@ -69,6 +71,8 @@ type Config struct {
 	Ledger     Ledger
 	Holdings   Holdings
 	Downloader Downloader
+	// Locator names the servers to search for a file that its sources do not deliver.
+	Locator download.Locator
 	// Snapshot returns the newest audit snapshot. It is polled, and may return nil at first.
 	Snapshot func() *audit.Snapshot
 	Logger   *slog.Logger
@@ -79,6 +83,7 @@ type Config struct {
 type Service struct {
 	config       Config
 	pollInterval time.Duration
+	stallTimeout time.Duration
 	metrics      *metrics
 	queue        *queue
 	pacer        *pacer
@@ -96,13 +101,14 @@ type Service struct {
 
 // New returns a service that does nothing until [Service.Run].
 func New(config Config) (*Service, error) {
-	if config.Ledger == nil || config.Holdings == nil || config.Downloader == nil || config.Snapshot == nil {
-		return nil, errors.New("create repairer: Ledger, Holdings, Downloader and Snapshot are required")
+	if config.Ledger == nil || config.Holdings == nil || config.Downloader == nil || config.Locator == nil || config.Snapshot == nil {
+		return nil, errors.New("create repairer: Ledger, Holdings, Downloader, Locator and Snapshot are required")
 	}
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	s := &Service{
 		config: config, pollInterval: config.Policy.RepairStartTimeout / pollsPerStartTimeout,
-		changes: make(chan struct{}, 1), pacer: newPacer(readCPUWaitTime), planner: repair.NewPlanner(config.Policy, config.Server, time.Now()),
+		stallTimeout: config.Policy.RepairStartTimeout / stallsPerStartTimeout,
+		changes:      make(chan struct{}, 1), pacer: newPacer(readCPUWaitTime), planner: repair.NewPlanner(config.Policy, config.Server, time.Now()),
 	}
 	s.queue = newQueue(config.Policy.ConcurrentRepairCount, s.pollInterval, s.summarize)
 	s.metrics = newMetrics(config.Metrics, s)

@@ -1,24 +1,14 @@
 package repairer
 
 import (
-	"context"
-	"io"
-	"slices"
-	"sync"
-	"time"
-
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/download"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/placement"
 )
 
-const (
-	// maxSourcesPerOperator bounds the unverified claimants that one operator makes a job try.
-	maxSourcesPerOperator = 3
-	// searchGroupSize is the number of servers that one goroutine of a search asks.
-	searchGroupSize = 8
-)
+// maxSourcesPerOperator bounds the unverified claimants that one operator makes a job try.
+const maxSourcesPerOperator = 3
 
 // source is a server that may have files of a shard.
 type source struct {
@@ -50,42 +40,13 @@ func (s *Service) listSources(shard uint32) []source {
 	return sources
 }
 
-func newMirror(server *audit.ServerStatus, isPreferred bool) download.Mirror {
-	return download.Mirror{ID: server.Key, Operator: server.OperatorIndex, URL: server.PublicURL, Verified: isPreferred}
-}
-
 // listMirrors prefers the verified sources that claim object.
 func listMirrors(sources []source, object content.Object) []download.Mirror {
 	mirrors := make([]download.Mirror, len(sources))
 	for index, source := range sources {
 		server := source.server
-		mirrors[index] = newMirror(server, source.isClaimant && server.State == audit.Verified && !server.Claimed.IsMissing(object.ID))
+		isPreferred := source.isClaimant && server.State == audit.Verified && !server.Claimed.IsMissing(object.ID)
+		mirrors[index] = download.Mirror{ID: server.Key, Operator: server.OperatorIndex, URL: server.PublicURL, Verified: isPreferred}
 	}
 	return mirrors
-}
-
-// searchOtherServers asks every verified server that is not in tried for the first byte of object,
-// and returns a small group that includes one that has it. It returns nil after timeout.
-func (s *Service) searchOtherServers(ctx context.Context, object content.Object, tried []download.Mirror, timeout time.Duration) (found []download.Mirror) {
-	var mirrors []download.Mirror
-	for _, server := range s.config.Snapshot().Servers {
-		isTried := slices.ContainsFunc(tried, func(mirror download.Mirror) bool { return mirror.ID == server.Key })
-		if server.State == audit.Verified && server.Key != s.config.Server && !isTried {
-			mirrors = append(mirrors, newMirror(server, false))
-		}
-	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	var searches sync.WaitGroup
-	var first sync.Once
-	for group := range slices.Chunk(mirrors, searchGroupSize) {
-		searches.Go(func() {
-			if _, err := s.config.Downloader.Read(ctx, download.Request{Object: object, Length: 1, Mirrors: group}, io.Discard); err == nil {
-				first.Do(func() { found = group })
-				cancel()
-			}
-		})
-	}
-	searches.Wait()
-	return found
 }
