@@ -1,9 +1,7 @@
 package download
 
 import (
-	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 )
@@ -13,6 +11,8 @@ const (
 	maxWaveSize = 128
 	// maxRetryCount bounds how often one race repeats a request to a busy mirror.
 	maxRetryCount = 16
+	// maxWakeInterval is how often a waiting race checks which mirrors are silent, deferred or busy.
+	maxWakeInterval = minSilenceTime / 2
 )
 
 // retry is a mirror that answered with Retry-After. A race that is still waiting for other
@@ -35,10 +35,9 @@ func (r *race) addMirrors(mirrors []Mirror) {
 // It returns after every attempt has ended.
 func (r *race) coordinate() (winner *attempt, err error) {
 	defer time.AfterFunc(maxAdmissionTime, r.admission.release).Stop()
-	hasAskedAll := false
 	defer func() {
 		r.cancel()
-		r.finishFallback(winner, hasAskedAll)
+		r.finishFallback(winner)
 		for range r.running {
 			loser := <-r.finished
 			r.recordLoser(loser, winner)
@@ -48,8 +47,7 @@ func (r *race) coordinate() (winner *attempt, err error) {
 	for r.ctx.Err() == nil {
 		timeout, isOver := r.startDueRequests()
 		if isOver {
-			hasAskedAll = len(r.running) == 0 && r.fallback.next == nil && r.fallback.runningCount == 0
-			return nil, &Error{ID: r.query.Object.ID, Failures: r.failures, SearchError: r.fallback.err}
+			return nil, r.buildError(nil)
 		}
 		select {
 		case <-timeout:
@@ -66,27 +64,45 @@ func (r *race) coordinate() (winner *attempt, err error) {
 			}
 		}
 	}
-	return nil, r.describeInterruption(r.running)
+	return nil, describeInterruption(r.ctx, *r.buildError(r.running))
 }
 
-// describeInterruption returns the error of r.ctx. After a deadline it names the mirrors.
-func (r *race) describeInterruption(unfinished []*attempt) error {
-	err := r.ctx.Err()
-	if !errors.Is(err, context.DeadlineExceeded) {
-		return err
-	}
+// buildError describes every mirror that has failed, is deferred or is among unfinished.
+func (r *race) buildError(unfinished []*attempt) *Error {
 	var failures []Failure
 	for _, current := range unfinished {
 		failures = append(failures, Failure{current.mirror, errUnfinished})
 	}
-	return fmt.Errorf("read %s: %w: %s", r.query.Object.ID, err, formatFailures(append(failures, r.failures...), r.fallback.err))
+	// The listed mirrors precede those of a search.
+	count := min(len(r.deferred), len(r.sources.mirrors))
+	for _, mirror := range r.deferred[:count] {
+		failures = append(failures, Failure{mirror, errDeferred})
+	}
+	failures = append(failures, r.failures...)
+	for _, mirror := range r.deferred[count:] {
+		failures = append(failures, Failure{mirror, errDeferred})
+	}
+	return &Error{ID: r.query.Object.ID, Failures: failures, SearchError: r.fallback.err}
+}
+
+// deferSaturated moves the saturated mirrors from untried to deferred, and the others back.
+func (r *race) deferSaturated() {
+	waiting := slices.Concat(r.deferred, r.untried)
+	r.untried, r.deferred = r.untried[:0], r.deferred[:0]
+	for _, mirror := range waiting {
+		if health := r.health.lookup(mirror.URL); r.isSaturated(health, health.inFlight.Load(), len(r.running) > 0) {
+			r.deferred = append(r.deferred, mirror)
+		} else {
+			r.untried = append(r.untried, mirror)
+		}
+	}
 }
 
 // handleFailure returns an error if the failure of done ends the race.
 func (r *race) handleFailure(done *attempt) error {
 	done.release()
 	if r.ctx.Err() != nil {
-		return r.describeInterruption(append([]*attempt{done}, r.running...))
+		return describeInterruption(r.ctx, *r.buildError(append([]*attempt{done}, r.running...)))
 	}
 	if _, isOutputError := errors.AsType[*outputError](done.err); isOutputError {
 		return done.err
@@ -111,8 +127,7 @@ func (r *race) handleFailure(done *attempt) error {
 func (r *race) startDueRequests() (timeout <-chan time.Time, isOver bool) {
 	for len(r.finished) == 0 {
 		now := time.Now()
-		// Each wake-up also records which mirrors are still silent.
-		due, start := now.Add(minSilenceTime/2), func() {}
+		due, start := now.Add(maxWakeInterval), func() {}
 		r.retries = slices.DeleteFunc(r.retries, func(busy retry) bool {
 			if !busy.dueAt.After(now) {
 				r.untried = append(r.untried, busy.mirror)
@@ -126,6 +141,8 @@ func (r *race) startDueRequests() (timeout <-chan time.Time, isOver bool) {
 				r.recordTimeout(current, now)
 			}
 		}
+		r.deferSaturated()
+		r.shareFailedSearch()
 		if len(r.untried) > 0 {
 			due, start = hedgeTime, r.startWave
 		} else if isLate && r.shouldStopAtRetirement() {
@@ -136,7 +153,7 @@ func (r *race) startDueRequests() (timeout <-chan time.Time, isOver bool) {
 			return nil, true
 		}
 		if due.After(now) {
-			return time.After(due.Sub(now)), false
+			return time.After(min(due.Sub(now), maxWakeInterval)), false
 		}
 		start()
 	}

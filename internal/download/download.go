@@ -109,8 +109,10 @@ type Downloader struct {
 	readAheadSlots *semaphore.Weighted
 	// admissions bounds the reads of one segment that are in flight.
 	admissions *semaphore.Weighted
-	hedges     hedgeBudget
-	counters   counters
+	// candidateSlots and searchSlots bound the running steps of fallbacks.
+	candidateSlots, searchSlots *semaphore.Weighted
+	hedges                      hedgeBudget
+	counters                    counters
 }
 
 // New returns a Downloader. It starts no goroutine.
@@ -124,6 +126,7 @@ func New(options Options) *Downloader {
 	return &Downloader{
 		options: options, pool: newConnectionPool(options), searches: newSearchTable(),
 		readAheadSlots: semaphore.NewWeighted(maxReadAheadSegments), admissions: semaphore.NewWeighted(maxAdmittedBytes),
+		candidateSlots: semaphore.NewWeighted(maxFallbackStepCount), searchSlots: semaphore.NewWeighted(maxFallbackStepCount),
 	}
 }
 

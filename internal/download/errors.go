@@ -1,6 +1,7 @@
 package download
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net"
@@ -25,6 +26,7 @@ var (
 	ErrStale = errors.New("stale resolution")
 
 	errBlocked    = errors.New("blocked by the local configuration")
+	errDeferred   = errors.New("timeout: the mirror has not answered earlier requests")
 	errUnfinished = errors.New("no complete response yet")
 	errStalled    = errors.New("timeout: less than one group arrived within the stall timeout")
 )
@@ -55,6 +57,14 @@ const maxNamedMirrorCount = 24
 
 func (e *Error) Error() string {
 	return fmt.Sprintf("read %s: %v: %s", e.ID, e.Unwrap(), formatFailures(e.Failures, e.SearchError))
+}
+
+// describeInterruption returns the error of ctx, which has ended. After a deadline it names the mirrors.
+func describeInterruption(ctx context.Context, state Error) error {
+	if !errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		return ctx.Err()
+	}
+	return fmt.Errorf("read %s: %w: %s", state.ID, ctx.Err(), formatFailures(state.Failures, state.SearchError))
 }
 
 func formatFailures(failures []Failure, searchError error) string {

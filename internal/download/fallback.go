@@ -1,12 +1,19 @@
 package download
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
 )
+
+// maxFallbackStepCount bounds the reads that wait for candidates, and those that wait for a search.
+const maxFallbackStepCount = 256
+
+var errFallbackBusy = fmt.Errorf("other servers were not asked: %d reads are already waiting for them", maxFallbackStepCount)
 
 // fallback is the state of a race that has run out of mirrors. Each step runs in a goroutine and
 // yields further mirrors: the Locator's candidates, then the search in two batches.
@@ -35,6 +42,7 @@ type fallbackStep struct {
 
 // startSearch is the first step of a search. If another read leads one, it waits for that result.
 func (r *race) startSearch(ctx context.Context, tried map[string]bool) fallbackStep {
+	r.counters.searchCount.Add(1)
 	timeout := time.After(3 * r.options.StallTimeout)
 	for {
 		record, isLeader := r.searches.joinSearch(r.query.Object.ID, tried)
@@ -105,31 +113,49 @@ func (r *race) findFallbackTime(hedgeTime time.Time) (due time.Time, ok bool) {
 func (r *race) startFallbackStep() {
 	r.admission.release() // The wait for an unreachable object must not delay other reads.
 	state := &r.fallback
-	state.runningCount++
-	if !state.hasAskedCandidates {
+	run, slots, isSearch := state.next, r.searchSlots, state.hasAskedCandidates
+	if isSearch {
+		state.hasStartedSearch, state.next = true, nil
+	} else {
+		run, slots = r.findCandidates, r.candidateSlots
 		state.hasAskedCandidates, state.candidatesAskedAt, state.next = true, time.Now(), r.startSearch
 		state.steps = make(chan fallbackStep)
-		go func() {
-			state.steps <- fallbackStep{mirrors: r.sources.locator.FindCandidates(r.attemptContext, r.query.Object)}
-		}()
+	}
+	if !slots.TryAcquire(1) {
+		state.err = errFallbackBusy
 		return
 	}
-	if !state.hasStartedSearch {
-		r.counters.searchCount.Add(1)
-	}
-	run, tried := state.next, maps.Clone(r.listed)
-	state.hasStartedSearch, state.next = true, nil
+	state.runningCount++
+	tried := maps.Clone(r.listed)
 	go func() {
 		step := run(r.attemptContext, tried)
-		step.isSearch = true
+		slots.Release(1)
+		step.isSearch = isSearch
 		state.steps <- step
 	}()
+}
+
+func (r *race) findCandidates(ctx context.Context, _ map[string]bool) fallbackStep {
+	return fallbackStep{mirrors: r.sources.locator.FindCandidates(ctx, r.query.Object)}
+}
+
+// shareFailedSearch ends the search that the race leads once only silent servers remain, so that
+// the reads that wait for it do not wait for their timeouts too.
+func (r *race) shareFailedSearch() {
+	state := &r.fallback
+	mayDeliver := func(current *attempt) bool {
+		return current.hasResponse.Load() || !current.health.silence.isConfirmed.Load()
+	}
+	if state.done != nil && state.next == nil && state.runningCount == 0 && len(r.untried) == 0 && !slices.ContainsFunc(r.running, mayDeliver) {
+		r.searches.finishSearch(r.query.Object.ID, state.done, state.err == nil)
+		state.done = nil
+	}
 }
 
 func (r *race) applyFallbackStep(step fallbackStep) {
 	state := &r.fallback
 	if state.runningCount--; step.isSearch {
-		state.next, state.err = step.next, step.err
+		state.next, state.err = step.next, cmp.Or(state.err, step.err)
 	}
 	if step.done != nil {
 		state.done = step.done
@@ -138,7 +164,7 @@ func (r *race) applyFallbackStep(step fallbackStep) {
 }
 
 // finishFallback waits for the cancelled steps, and shares the race's result with other reads.
-func (r *race) finishFallback(winner *attempt, hasAskedAll bool) {
+func (r *race) finishFallback(winner *attempt) {
 	state, id := &r.fallback, r.query.Object.ID
 	for state.runningCount > 0 {
 		r.applyFallbackStep(<-state.steps)
@@ -147,6 +173,6 @@ func (r *race) finishFallback(winner *attempt, hasAskedAll bool) {
 		r.searches.storeLocation(id, winner.mirror)
 	}
 	if state.done != nil {
-		r.searches.finishSearch(id, state.done, hasAskedAll && state.err == nil)
+		r.searches.finishSearch(id, state.done, false)
 	}
 }

@@ -7,6 +7,8 @@ import (
 	"net/http"
 	"slices"
 	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/wakeup"
 )
 
 // These bound the total time that one segment waits for mirrors that answered
@@ -16,24 +18,24 @@ const (
 	maxCappedWait = 2 * time.Minute
 )
 
-// fetchSegment returns an attempt with a verified buffer, which the caller
-// releases. It asks each mirror once, and again while some are only busy.
+// fetchSegment returns an attempt with a verified buffer, which the caller releases. It asks
+// each mirror once, and again while some are only busy or, for the stall timeout, deferred.
 // If output is set, it may receive some or all of the bytes instead of the buffer.
 func (d *Downloader) fetchSegment(ctx context.Context, query ObjectQuery, from sources, output *rangeWriter) (*attempt, error) {
-	for waited := time.Duration(0); ; {
+	for start, waited := time.Now(), time.Duration(0); ; {
 		segment, err := d.raceMirrors(ctx, query, from, output, waited > 0)
-		readError, ok := errors.AsType[*Error](err)
+		failed, ok := errors.AsType[*Error](err)
 		if !ok || from.stopsAtRetirement && errors.Is(err, ErrRetired) {
 			return segment, err
 		}
-		delay := findRetryDelay(readError.Failures, waited)
-		if waited += delay; delay == 0 {
-			return segment, err
+		if delay := findRetryDelay(failed.Failures, waited); delay > 0 {
+			waited += delay
+			_ = wakeup.Sleep(ctx, delay+rand.N(delay/4)) // The context is checked below.
+		} else if time.Since(start) >= d.options.StallTimeout || !d.waitForDeferred(ctx, failed) {
+			return nil, err
 		}
-		select {
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		case <-time.After(delay + rand.N(delay/4)):
+		if ctx.Err() != nil {
+			return nil, describeInterruption(ctx, *failed)
 		}
 	}
 }

@@ -37,8 +37,10 @@ type race struct {
 	attemptContext context.Context
 	cancel         context.CancelFunc
 	// listed holds the URL of each mirror that is or has been in untried.
-	listed     map[string]bool
-	untried    []Mirror
+	listed  map[string]bool
+	untried []Mirror
+	// deferred holds the untried mirrors that are saturated.
+	deferred   []Mirror
 	running    []*attempt
 	finished   chan *attempt
 	failures   []Failure
@@ -57,10 +59,6 @@ func (d *Downloader) raceMirrors(ctx context.Context, query ObjectQuery, from so
 	}
 	d.hedges.earn()
 	r := &race{Downloader: d, ctx: ctx, query: query, sources: from, maySearchWhileBusy: maySearchWhileBusy, first: attempt{query: query, output: output}}
-	if len(from.mirrors) == 0 {
-		r.expand()
-		return r.coordinate()
-	}
 	if output != nil {
 		if err := r.admission.acquire(ctx, d.admissions, query.Span.Length); err != nil {
 			return nil, fmt.Errorf("read %s: wait behind other reads: %w", query.Object.ID, err)
@@ -69,7 +67,10 @@ func (d *Downloader) raceMirrors(ctx context.Context, query ObjectQuery, from so
 	}
 	first := &r.first
 	first.start = time.Now()
-	r.selectFirstMirror()
+	if !r.selectFirstMirror() {
+		r.expand()
+		return r.coordinate()
+	}
 	idle := d.pool.takeIdle(first.mirror.URL)
 	r.firstConnection.Store(idle)
 	r.coordinator.Add(1)
@@ -103,8 +104,9 @@ func (d *Downloader) raceMirrors(ctx context.Context, query ObjectQuery, from so
 }
 
 // selectFirstMirror selects a cache if the object has spread, the mirror that a Locator led to,
-// or otherwise a holder. Every later attempt asks a holder.
-func (r *race) selectFirstMirror() {
+// or otherwise a holder. Every later attempt asks a holder. It reports false, and leaves the
+// first attempt unused, if there is no mirror or the selected one is saturated.
+func (r *race) selectFirstMirror() bool {
 	first, candidates := &r.first, r.sources.mirrors
 	if located, ok := r.searches.findLocation(r.query.Object.ID, first.start); ok && !r.isBlocked(located) && !r.health.lookup(located.URL).isAvoided(first.start) {
 		candidates, r.isFirstLocated = []Mirror{located}, true
@@ -118,9 +120,18 @@ func (r *race) selectFirstMirror() {
 			candidates, first.query.SpreadWidth = caches, width
 		}
 	}
+	if len(candidates) == 0 {
+		return false
+	}
 	// The segments of a longer read, which have no output, gain from many mirrors.
 	prefersConnected := first.output != nil && !r.health.startExploration(first.start)
-	first.assignMirror(r.health.selectBest(candidates, first.start, prefersConnected, true))
+	mirror, health := r.health.selectBest(candidates, first.start, prefersConnected, true)
+	if r.isSaturated(health, health.inFlight.Load()-1, false) {
+		health.inFlight.Add(-1)
+		return false
+	}
+	first.assignMirror(mirror, health)
+	return true
 }
 
 // runFirstAttempt uses idle, which may be nil, without creating a context.

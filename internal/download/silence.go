@@ -1,13 +1,30 @@
 package download
 
 import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/wakeup"
 )
 
-// minSilenceTime is how long requests must stay unanswered before their mirror counts as silent.
-const minSilenceTime = time.Second
+const (
+	// minSilenceTime is how long requests must stay unanswered before their mirror counts as silent.
+	minSilenceTime = time.Second
+	// A mirror gets no further request while this many are unanswered and it is silent, or, for a
+	// hedge, suspected. The reads wait for its response without a goroutine for each mirror, and do
+	// not all ask all of their mirrors at once when an outage ends.
+	maxSilentInFlight    = 2
+	maxSuspectedInFlight = 16
+	// silencePollInterval is how often a waiting read checks for that response.
+	silencePollInterval = 200 * time.Millisecond
+	// maxPolledMirrorCount bounds the mirrors that it checks.
+	maxPolledMirrorCount = 32
+)
 
 // silence tracks a mirror that accepts or drops requests without answering, as a paused or
 // partitioned one does. Any response ends it, so an overloaded mirror does not count as silent.
@@ -46,6 +63,37 @@ func (s *silence) recordResponse(now time.Time) {
 	defer s.mutex.Unlock()
 	s.suspectedSince.Store(0)
 	s.isConfirmed.Store(false)
+}
+
+// isSaturated reports whether a further request to a mirror with inFlight of them must be deferred.
+func (d *Downloader) isSaturated(health *mirrorHealth, inFlight int32, isHedge bool) bool {
+	since := health.silence.suspectedSince.Load()
+	if since == 0 || inFlight < maxSilentInFlight {
+		return false
+	}
+	return isHedge && inFlight >= maxSuspectedInFlight ||
+		health.silence.isConfirmed.Load() && time.Since(time.Unix(0, since)) >= d.options.StallTimeout/10
+}
+
+// waitForDeferred returns when a mirror that failures lists as deferred has responded to another
+// read, or after a quarter of the stall timeout. It reports false at once if nothing was deferred.
+func (d *Downloader) waitForDeferred(ctx context.Context, failed *Error) bool {
+	var deferred []*mirrorHealth
+	for _, failure := range failed.Failures {
+		if errors.Is(failure.Err, errDeferred) && len(deferred) < maxPolledMirrorCount {
+			deferred = append(deferred, d.health.lookup(failure.Mirror.URL))
+		}
+	}
+	if len(deferred) == 0 && !errors.Is(failed.SearchError, errFallbackBusy) {
+		return false
+	}
+	hasResponded := func(health *mirrorHealth) bool { return !health.silence.isSuspected() }
+	for start := time.Now(); time.Since(start) < d.options.StallTimeout/4; {
+		if wakeup.Sleep(ctx, silencePollInterval/2+rand.N(silencePollInterval)) != nil || slices.ContainsFunc(deferred, hasResponded) {
+			break
+		}
+	}
+	return true
 }
 
 // IsSilent reports whether the mirror at baseURL has left reads unanswered for at least a second,
