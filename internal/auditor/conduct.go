@@ -67,7 +67,7 @@ type conductRecord struct {
 	nextRelayCheckAt     time.Time
 	unansweredCheckCount int
 	withholding, dissent streak
-	// isSuspected is set while most auditors have recently failed the server's conduct. One failed check then suffices.
+	// isSuspected is set while this auditor, or most auditors, have recently failed the server's conduct. One failed check then suffices.
 	isSuspected   bool
 	firstJudgedAt time.Time
 	// receipts holds files from the server's receipts, and repairs those that it reported as repaired and then denied.

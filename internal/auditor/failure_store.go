@@ -18,14 +18,14 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
 )
 
-// failureFileName holds an array of majorityFailure. It exists only after a server has failed for its conduct.
+// failureFileName holds an array of storedFailure. It exists only after a server has failed for its conduct.
 const failureFileName = "conduct-v1.cbor"
 
 // outcomeSuspicion is the key of the failure that is recorded for any mix of suspicionOutcomes.
 const outcomeSuspicion = attestation.OutcomeWithholding
 
-// majorityFailure records that most auditors of Server failed it with Outcome.
-type majorityFailure struct {
+// storedFailure records that this server, or most auditors of Server, failed it with Outcome.
+type storedFailure struct {
 	Server  signing.PublicKey   `cbor:"1,keyasint"`
 	Outcome attestation.Outcome `cbor:"2,keyasint"`
 	// Expiry is from [attestation.EncodeExpiry].
@@ -43,14 +43,14 @@ type failureKey struct {
 // failureStore holds at most four failures of each server. Losing it delays a verdict and no more.
 // The goroutine of Run owns it, except for isWriting.
 type failureStore struct {
-	failures  map[failureKey]majorityFailure
+	failures  map[failureKey]storedFailure
 	isChanged bool
 	writtenAt time.Time
 	isWriting atomic.Bool
 }
 
 // add keeps the failure with the later expiry.
-func (f *failureStore) add(failure majorityFailure) {
+func (f *failureStore) add(failure storedFailure) {
 	if key := (failureKey{failure.Server, failure.Outcome}); failure.Expiry > f.failures[key].Expiry {
 		f.failures[key], f.isChanged = failure, true
 	}
@@ -58,7 +58,7 @@ func (f *failureStore) add(failure majorityFailure) {
 
 // load reads the file in directory, unless directory is empty or has none.
 func (f *failureStore) load(directory string) error {
-	f.failures = map[failureKey]majorityFailure{}
+	f.failures = map[failureKey]storedFailure{}
 	if directory == "" {
 		return nil
 	}
@@ -66,9 +66,9 @@ func (f *failureStore) load(directory string) error {
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	var failures []majorityFailure
+	var failures []storedFailure
 	if err == nil {
-		failures, err = signing.Decode[[]majorityFailure](encoded)
+		failures, err = signing.Decode[[]storedFailure](encoded)
 	}
 	if err != nil {
 		return fmt.Errorf("load %s: %w", failureFileName, err)
@@ -86,11 +86,11 @@ func (s *Service) maintainFailures(ctx context.Context, now time.Time) {
 	if len(f.failures) == 0 || now.Sub(f.writtenAt) < s.config.Policy.AuditInterval || f.isWriting.Load() {
 		return
 	}
-	maps.DeleteFunc(f.failures, func(_ failureKey, failure majorityFailure) bool { return s.computeRemainingTime(&failure) <= 0 })
+	maps.DeleteFunc(f.failures, func(_ failureKey, failure storedFailure) bool { return s.computeRemainingTime(&failure) <= 0 })
 	if !f.isChanged || s.config.DataDirectory == "" {
 		return
 	}
-	encoded := signing.Encode(slices.AppendSeq([]majorityFailure{}, maps.Values(f.failures)))
+	encoded := signing.Encode(slices.AppendSeq([]storedFailure{}, maps.Values(f.failures)))
 	f.isChanged, f.writtenAt = false, now
 	f.isWriting.Store(true)
 	s.workers.Go(func() {

@@ -28,7 +28,7 @@ func TestStoredFailureAppliesOnlyIfIntactAndWithinItsLifetime(t *testing.T) {
 				if _, err := os.Stat(path); err == nil {
 					m.t.Errorf("%s exists in a mesh without a failure", failureFileName)
 				}
-				encoded := signing.Encode([]majorityFailure{{
+				encoded := signing.Encode([]storedFailure{{
 					Server: m.servers[0].service.key, Outcome: attestation.OutcomeMisconduct, Expiry: attestation.EncodeExpiry(time.Now().Add(test.remaining)),
 				}})
 				if test.isDamaged {

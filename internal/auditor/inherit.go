@@ -7,12 +7,14 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/challenge"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
 )
 
 // suspicionOutcomes are the verdicts that no accident explains.
 var suspicionOutcomes = []attestation.Outcome{attestation.OutcomeMisconduct, attestation.OutcomeWithholding, attestation.OutcomeFalseVerdicts}
+
+// expiringOutcomes are the verdicts that carry an expiry.
+var expiringOutcomes = []attestation.Outcome{attestation.OutcomeMisconduct, attestation.OutcomeFalseReceipt, attestation.OutcomeFalseProgress}
 
 // computeFailureLifetime returns the longest time for which a failure with outcome stands.
 func (s *Service) computeFailureLifetime(outcome attestation.Outcome) time.Duration {
@@ -24,7 +26,7 @@ func (s *Service) computeFailureLifetime(outcome attestation.Outcome) time.Durat
 
 // computeRemainingTime returns the time until failure expires. It is not positive for an expiry that
 // is further ahead than any can be, which means that the clock has been wrong.
-func (s *Service) computeRemainingTime(failure *majorityFailure) time.Duration {
+func (s *Service) computeRemainingTime(failure *storedFailure) time.Duration {
 	remaining := attestation.DecodeExpiry(failure.Expiry).Sub(s.config.Gossip.Now())
 	if remaining > s.computeFailureLifetime(failure.Outcome)+s.config.Policy.AuditInterval {
 		return 0
@@ -38,34 +40,52 @@ func (s *Service) recordMajorityFailures(status *audit.ServerStatus) {
 	if !status.Cause.IsConduct() {
 		return
 	}
-	record := func(outcome attestation.Outcome, expiry time.Time, files []content.ID) {
-		latestExpiry := attestation.EncodeExpiry(s.Snapshot().Time.Add(s.computeFailureLifetime(outcome)))
-		s.failureStore.add(majorityFailure{
-			Server: status.Key, Outcome: outcome, Expiry: min(attestation.EncodeExpiry(expiry), latestExpiry),
-			Files: files, Incarnation: s.tracker.Target(status.Index).Statement.Incarnation,
-		})
-	}
 	if _, isFound := s.tracker.FindMajorityFailure(status.Index, suspicionOutcomes...); isFound {
-		record(outcomeSuspicion, s.Snapshot().Time.Add(s.computeFailureLifetime(outcomeSuspicion)), nil)
+		s.recordSuspicion(status.Index)
 	}
-	for _, outcome := range []attestation.Outcome{attestation.OutcomeMisconduct, attestation.OutcomeFalseReceipt, attestation.OutcomeFalseProgress} {
+	for _, outcome := range expiringOutcomes {
 		if expiry, isFound := s.tracker.FindMajorityFailure(status.Index, outcome); isFound {
-			record(outcome, expiry, s.listDeniedFiles(status.Index, outcome))
+			var verdicts []*attestation.Verdict
+			for _, verdict := range s.tracker.ListVerdicts(status.Index) {
+				verdicts = append(verdicts, verdict)
+			}
+			s.recordFailure(status.Index, outcome, expiry, verdicts...)
 		}
 	}
 }
 
-// listDeniedFiles returns the files that the verdicts on server with outcome list.
-func (s *Service) listDeniedFiles(server int, outcome attestation.Outcome) []content.ID {
-	var files []content.ID
-	for _, verdict := range s.tracker.ListVerdicts(server) {
+// recordOwnFailure stores this auditor's verdict on conduct, so that the verdicts of auditors that
+// restart add up to a majority.
+func (s *Service) recordOwnFailure(server int, d *duty) {
+	if slices.Contains(suspicionOutcomes, d.outcome) {
+		s.recordSuspicion(server)
+	}
+	if slices.Contains(expiringOutcomes, d.outcome) {
+		verdict := attestation.Verdict{Server: uint32(server), Outcome: d.outcome}
+		s.describeFailure(&verdict, d)
+		s.recordFailure(server, d.outcome, attestation.DecodeExpiry(verdict.Epoch), &verdict)
+	}
+}
+
+func (s *Service) recordSuspicion(server int) {
+	s.recordFailure(server, outcomeSuspicion, s.Snapshot().Time.Add(s.computeFailureLifetime(outcomeSuspicion)))
+}
+
+// recordFailure stores a failure of server for at most one lifetime, with the files that the verdicts with outcome list.
+func (s *Service) recordFailure(server int, outcome attestation.Outcome, expiry time.Time, verdicts ...*attestation.Verdict) {
+	target, latestExpiry := s.tracker.Target(server), s.Snapshot().Time.Add(s.computeFailureLifetime(outcome))
+	failure := storedFailure{
+		Server: target.Status.Key, Outcome: outcome, Incarnation: target.Statement.Incarnation,
+		Expiry: min(attestation.EncodeExpiry(expiry), attestation.EncodeExpiry(latestExpiry)),
+	}
+	for _, verdict := range verdicts {
 		for _, sample := range verdict.Samples[:min(len(verdict.Samples), maxListedFileCount)] {
-			if verdict.Outcome == outcome && len(files) < challenge.MaxSampleCount && !slices.Contains(files, sample.ID) {
-				files = append(files, sample.ID)
+			if verdict.Outcome == outcome && len(failure.Files) < challenge.MaxSampleCount && !slices.Contains(failure.Files, sample.ID) {
+				failure.Files = append(failure.Files, sample.ID)
 			}
 		}
 	}
-	return files
+	s.failureStore.add(failure)
 }
 
 // inheritFailures takes over the stored failures of server, so that a new or restarted auditor does not
@@ -75,7 +95,7 @@ func (s *Service) inheritFailures(server signing.PublicKey, c *conductRecord, no
 		c.isSuspected = false
 		return
 	}
-	find := func(outcome attestation.Outcome) (majorityFailure, time.Duration) {
+	find := func(outcome attestation.Outcome) (storedFailure, time.Duration) {
 		failure := s.failureStore.failures[failureKey{server, outcome}]
 		return failure, s.computeRemainingTime(&failure)
 	}

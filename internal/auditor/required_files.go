@@ -39,7 +39,7 @@ type requiredFiles struct {
 	files []requiredFile
 	// excusedAt is the time of the last restart that cleared files.
 	excusedAt time.Time
-	// inheritedExpiry is that of the last majorityFailure whose files were inherited.
+	// inheritedExpiry is that of the last storedFailure whose files were inherited.
 	inheritedExpiry uint64
 }
 

@@ -170,4 +170,5 @@ func (s *Service) finishAudit(e *examination, now time.Time) {
 	}
 	s.metrics.audits.WithLabelValues(e.outcome.String()).Inc()
 	s.setOutcome(d, &target, e.outcome, now)
+	s.recordOwnFailure(server.Index, d)
 }
