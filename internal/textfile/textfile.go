@@ -26,12 +26,16 @@ func Read(path string, maxBytes int64) ([]byte, error) {
 		return nil, err
 	}
 	defer func() { _ = file.Close() }()
+	tooLargeErr := fmt.Errorf("read %s: the file exceeds maxBytes=%d", path, maxBytes)
+	if info, err := file.Stat(); err == nil && info.Mode().IsRegular() && info.Size() > 2*(maxBytes+1) { // UTF-16 may be twice as long.
+		return nil, tooLargeErr
+	}
 	data, err := io.ReadAll(io.LimitReader(NewReader(file), maxBytes+1))
 	if err != nil {
 		return nil, fmt.Errorf("read %s: %w", path, err)
 	}
 	if int64(len(data)) > maxBytes {
-		return nil, fmt.Errorf("read %s: the file exceeds maxBytes=%d", path, maxBytes)
+		return nil, tooLargeErr
 	}
 	return data, nil
 }
