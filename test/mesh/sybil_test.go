@@ -5,13 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 
 	"golang.org/x/sync/errgroup"
@@ -21,7 +19,6 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testnet"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testnet/dataset"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/transport"
 )
 
 const sybilKeyCount = 700
@@ -110,22 +107,9 @@ func TestSybilsGainNoVoteNoCopyAndNoIsolation(t *testing.T) {
 
 // callAsPeer makes one gossip exchange with target, authenticated by key.
 func callAsPeer(ctx context.Context, key signing.PrivateKey, members *membership.Membership, target testnet.Server) error {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		return testnet.Fatal(err)
-	}
-	peer, err := transport.New(transport.Config{Key: key, Listener: listener, Members: func() *membership.Membership { return members }})
-	if err != nil {
-		return testnet.Fatal(errors.Join(err, listener.Close()))
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	var running sync.WaitGroup
-	defer running.Wait()
-	defer cancel()
-	running.Go(func() { _ = peer.Run(ctx) }) // It ends with ctx.
-	peer.SetAddress(target.ID, target.Listeners.Peer)
-	_, err = peer.Call(ctx, target.ID, gossip.MethodExchange, signing.Encode(gossip.ExchangeRequest{}))
-	return err
+	return usePeerLink(ctx, key, members, target, func(call func(string, []byte) error) error {
+		return call(gossip.MethodExchange, signing.Encode(gossip.ExchangeRequest{}))
+	})
 }
 
 func TestKeysThatWereNeverAdmittedGetReadsAndNothingElse(t *testing.T) {

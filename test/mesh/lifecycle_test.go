@@ -1,0 +1,156 @@
+package mesh
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testnet"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testnet/dataset"
+)
+
+// restartWithPolicy replaces the archive with an empty one whose policy edit has changed.
+func (m *testMesh) restartWithPolicy(edit func(*membership.Policy)) {
+	m.t.Helper()
+	archive, names := m.loadArchive(), testnet.Names(m.State().Servers)
+	edit(&archive.Genesis.Policy)
+	m.policy = archive.Genesis.Policy
+	m.require(errors.Join(m.Kill(names...), archive.Save(m.State().ArchiveFile), m.Wipe(names...), m.WaitUntilWritable(m.newContext())))
+}
+
+// expirePins certifies epochs until every earlier upload has passed its last valid epoch.
+func (m *testMesh) expirePins(prefix string) {
+	m.t.Helper()
+	for index := range m.policy.ValidEpochCount + 1 {
+		m.publish(fmt.Sprintf("%s/%d", prefix, index), 1, dataset.FixedSize(100))
+	}
+}
+
+// waitForDeletion waits until no server stores file, and returns when the first one was seen without it.
+func (m *testMesh) waitForDeletion(file dataset.File, beforePoll func()) (firstDeletionTime time.Time) {
+	m.t.Helper()
+	m.require(testnet.WaitUntil(m.newContext(), func() error {
+		beforePoll()
+		holders := m.selectHolders(file)
+		if firstDeletionTime.IsZero() && len(holders) < len(m.State().Servers) {
+			firstDeletionTime = time.Now()
+		}
+		if len(holders) > 0 {
+			return fmt.Errorf("%v still store %s", testnet.Names(holders), file.Path)
+		}
+		return nil
+	}))
+	return firstDeletionTime
+}
+
+func TestRetiredBytesAreDeletedAfterRetentionAndNeverWhileAPathIsLive(t *testing.T) {
+	mesh := startMesh(t, testnet.Topology{OperatorCount: 4})
+	mesh.restartWithPolicy(func(policy *membership.Policy) { policy.ValidEpochCount, policy.RetentionPeriod = 10, 20*time.Second })
+	files := mesh.publishAndWait("retired", 2, dataset.FixedSize(200_000))
+	expiring, shared := files[0], files[1]
+	_, err := mesh.Publish(mesh.newContext(), filepath.Join(mesh.Directory(), "source", shared.Path), "second-path")
+	mesh.require(err)
+	mesh.files = nil
+	mesh.expirePins("later")
+
+	// The offline server applies the retirement late, and must delete too.
+	mesh.require(mesh.Kill("server-003"))
+	retirementTime := time.Now().Truncate(time.Second) // The manifest records whole seconds.
+	mesh.run("retire", "-r", "retired", "--key", mesh.State().PublisherKey, "--reason", "obsolete", "--yes")
+	mesh.require(errors.Join(mesh.Start("server-003"), testnet.WaitUntilReady(mesh.newContext(), mesh.State().Servers)))
+	deletionTime := mesh.waitForDeletion(expiring, func() {
+		for _, server := range mesh.State().Servers {
+			mesh.run("scrub", "--config", server.ConfigFile)
+		}
+	})
+	if elapsed := deletionTime.Sub(retirementTime); elapsed < mesh.policy.RetentionPeriod {
+		t.Errorf("a copy was deleted after %v, expected at least retentionPeriod=%v", elapsed, mesh.policy.RetentionPeriod)
+	}
+	if holders := mesh.selectHolders(shared); len(holders) != len(mesh.State().Servers) {
+		t.Errorf("only %v store the content of a live path", testnet.Names(holders))
+	}
+	mesh.require(checkContent(shared, mesh.run("get", "second-path", "-o", "-")))
+	mesh.requireExitCode(4, "obsolete", "get", expiring.Path, "-o", "-")
+	mesh.requireNoDamage()
+}
+
+func TestAPurgeDeletesOnlyItsFileOnEveryServer(t *testing.T) {
+	mesh := startMesh(t, testnet.Topology{OperatorCount: 4})
+	mesh.restartWithPolicy(func(policy *membership.Policy) { policy.ValidEpochCount = 10 })
+	files, state := mesh.publishAndWait("retired", 2, dataset.FixedSize(200_000)), mesh.State()
+	purged, retained := files[0], files[1]
+	mesh.files = nil
+	mesh.requireExitCode(1, "retire", "admin", "purge", purged.Path, "--key", state.AdminKey, "--yes")
+	mesh.run("retire", "-r", "retired", "--key", state.PublisherKey, "--reason", "personal data", "--yes")
+	mesh.requireExitCode(1, "admin", "admin", "purge", purged.Path, "--key", state.PublisherKey, "--yes")
+
+	mesh.require(mesh.Kill("server-003"))
+	mesh.run("admin", "purge", purged.Path, "--key", state.AdminKey, "--yes")
+	mesh.expirePins("later")
+	mesh.require(errors.Join(mesh.Start("server-003"), testnet.WaitUntilReady(mesh.newContext(), mesh.State().Servers)))
+	mesh.waitForDeletion(purged, func() {})
+	for _, server := range state.Servers {
+		mesh.run("scrub", "--config", server.ConfigFile)
+		mesh.requireStatus(http.StatusGone, server.PublicURL+"/blake3/"+purged.ID.String())
+		if paths, err := filepath.Glob(filepath.Join(server.DataDirectory, "*", "*", purged.ID.String())); err != nil || len(paths) > 0 || !server.HasObject(retained.ID) {
+			t.Errorf("%s has %q, %v and hasRetained=%t, expected only the retained file", server.Name, paths, err, server.HasObject(retained.ID))
+		}
+	}
+
+	// The purge does not apply to the same bytes once they are published again.
+	mesh.publishAndWait("retired", 2, dataset.FixedSize(200_000))
+	mesh.expirePins("after")
+	mesh.requireNoDamage()
+}
+
+func TestARotatedKeyLosesItsPowerAndTheNewOneHasIt(t *testing.T) {
+	mesh := startMesh(t, testnet.Topology{OperatorCount: 4})
+	mesh.publishAndWait("before", 10, dataset.MixedSizes)
+	state := mesh.State()
+	voter := state.Servers[3]
+	directory := mesh.writeTree(map[string][]byte{"old-operator": state.Topology.DeriveKey("operator/" + voter.Operator).EncodePEM()})
+	generateKey := func(name string) (path, publicKey string) {
+		path = filepath.Join(directory, name)
+		return path, string(bytes.TrimSpace(mesh.run("keygen", path)))
+	}
+
+	adminFile, adminKey := generateKey("admin")
+	_, publisherKey := generateKey("publisher")
+	mesh.run("admin", "rotate", adminKey, "--threshold", "1", "--key", state.AdminKey, "--key", adminFile, "--yes")
+	mesh.requireExitCode(1, "admin", "publisher", "add", publisherKey, "--key", state.AdminKey, "--yes")
+	mesh.run("publisher", "add", publisherKey, "--key", adminFile, "--yes")
+
+	oldOperatorFile := filepath.Join(directory, "old-operator")
+	operatorFile, operatorKey := generateKey("operator")
+	serverFile, serverKey := generateKey("server")
+	mesh.run("operator", "rotate-key", voter.Operator, operatorKey, "--key", oldOperatorFile, "--key", operatorFile, "--yes")
+	mesh.requireExitCode(1, "operator", "server", "rotate-key", voter.Name, serverKey, "--key", oldOperatorFile, "--yes")
+	mesh.run("server", "rotate-key", voter.Name, serverKey, "--key", operatorFile, "--yes")
+
+	// The process with the old key still runs, and counts for nothing.
+	mesh.require(testnet.WaitForState(mesh.newContext(), mesh.selectServers(0, 1, 2), []testnet.Server{voter}, "removed"))
+	if report, err := state.Servers[0].FetchHolders(t.Context(), mesh.files[0].ID); err != nil || report.Includes(voter) {
+		t.Errorf("FetchHolders = %+v, %v, expected no credit for the old key", report, err)
+	}
+	encodedKey, err := os.ReadFile(serverFile)
+	mesh.require(errors.Join(err, mesh.Stop(voter.Name), os.WriteFile(voter.KeyFile, encodedKey, 0o600), mesh.Start(voter.Name)))
+	mesh.waitForHolders(mesh.files, 4)
+	mesh.require(testnet.WaitUntil(mesh.newContext(), func() error {
+		if output := string(mesh.run("operator", "list", "--json")); strings.Count(output, `"vote": "votes"`) != 4 {
+			return fmt.Errorf("operator list printed %s, expected 4 voters", output)
+		}
+		return nil
+	}))
+
+	// With another voter down, a save needs the new key's receipt and its vote.
+	mesh.require(mesh.Kill("server-002"))
+	mesh.publish("after", 10, dataset.MixedSizes)
+	mesh.requireSavedFiles()
+}
