@@ -18,7 +18,8 @@ type attempt struct {
 	query  ObjectQuery
 	start  time.Time
 	// output, if set, receives verified bytes before the segment is complete.
-	output *rangeWriter
+	output     *rangeWriter
+	onProgress func()
 	// Only these fields change and may be read while the attempt runs.
 	receivedBytes, outputTime atomic.Int64
 	isWriting, hasResponse    atomic.Bool
@@ -116,6 +117,9 @@ func (a *attempt) readGroups(body io.Reader, verifier *content.SpanVerifier) err
 		}
 		if err := verifier.Verify(offset, groups); err != nil {
 			return &wrongBytesError{offset, err}
+		}
+		if a.onProgress != nil {
+			a.onProgress()
 		}
 		if !isStreaming {
 			window = window[len(groups):]

@@ -195,7 +195,7 @@ func (r *race) startWave() {
 }
 
 func (r *race) startAttempt() {
-	next := &attempt{query: r.query, start: time.Now()}
+	next := &attempt{query: r.query, start: time.Now(), onProgress: r.sources.onProgress}
 
 	candidates := r.untried[:min(len(r.untried), maxWaveSize)] // The rest of a search waits in its order.
 	next.assignMirror(r.health.selectBest(candidates, next.start, r.first.output != nil, false))

@@ -73,17 +73,21 @@ type Request struct {
 	// StopsAtRetirement ends the read, without a search or a wait for late mirrors, if one mirror
 	// calls the object retired and no listed one delivers. The caller then checks the manifest.
 	StopsAtRetirement bool
+	// OnProgress, if set, is called from any goroutine when a request has verified further bytes,
+	// which may reach the output much later. It must not block.
+	OnProgress func()
 }
 
-// sources is the part of a Request that says whom to ask.
+// sources is the part of a Request that says whom to ask, and whom to tell of progress.
 type sources struct {
 	mirrors           []Mirror
 	locator           Locator
 	stopsAtRetirement bool
+	onProgress        func()
 }
 
 func (r *Request) describeSources() sources {
-	return sources{r.Mirrors, r.Locator, r.StopsAtRetirement}
+	return sources{r.Mirrors, r.Locator, r.StopsAtRetirement, r.OnProgress}
 }
 
 // Result describes a read. After an error, ByteCount is the length of the

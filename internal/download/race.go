@@ -58,7 +58,7 @@ func (d *Downloader) raceMirrors(ctx context.Context, query ObjectQuery, from so
 		return nil, ctx.Err()
 	}
 	d.hedges.earn()
-	r := &race{Downloader: d, ctx: ctx, query: query, sources: from, maySearchWhileBusy: maySearchWhileBusy, first: attempt{query: query, output: output}}
+	r := &race{Downloader: d, ctx: ctx, query: query, sources: from, maySearchWhileBusy: maySearchWhileBusy, first: attempt{query: query, output: output, onProgress: from.onProgress}}
 	if output != nil {
 		if err := r.admission.acquire(ctx, d.admissions, query.Span.Length); err != nil {
 			return nil, fmt.Errorf("read %s: wait behind other reads: %w", query.Object.ID, err)

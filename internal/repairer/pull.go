@@ -13,20 +13,19 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/content"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/download"
 )
 
 const (
-	// The storage reads one object at a time, so a job fetches small objects ahead of it, in at
-	// most prefetchBytes. Larger objects are streamed. The downloader reports the progress of one segment only.
+	// The storage reads one object at a time, so a job fetches small objects ahead of it:
+	// at most prefetchCount of them, in at most prefetchBytes. Larger objects are streamed.
 	prefetchBytes      = 4 << 20
-	maxPrefetchedBytes = download.SegmentSize
-	// doubtfulPrefetchCount bounds the concurrent fetches of a job whose sources are likely to be unreachable.
-	doubtfulPrefetchCount = 16
+	prefetchCount      = 32
+	maxPrefetchedBytes = prefetchBytes / 2
 	// maxShardFailureCount is the number of failed objects after which a step skips their shard.
 	maxShardFailureCount = 32
-	// maxFailedSearchCount bounds the objects for which a step asks every server in vain.
-	maxFailedSearchCount = 2
+	// maxSearchCount bounds the concurrent searches of a step, which ends them after as many consecutive
+	// failures. Files that nobody has therefore cost few requests.
+	maxSearchCount = 2
 	// maxTimeoutDoublings bounds how often retries double the stall timeout.
 	maxTimeoutDoublings = 3
 )
@@ -47,9 +46,9 @@ type puller struct {
 	current prefetch
 
 	// isInterrupted means that some object was not tried, although its shard had no failure.
-	isInterrupted atomic.Bool
-	// searches is held by each running or failed search, so that files which nobody has cost few requests.
-	searches *semaphore.Weighted
+	isInterrupted     atomic.Bool
+	searches          *semaphore.Weighted
+	failedSearchCount atomic.Int32
 
 	mutex         sync.Mutex
 	failureCounts map[uint32]int
@@ -71,7 +70,7 @@ func (s *Service) pullObjects(ctx context.Context, j *job, objects []content.Obj
 		service: s, job: j, ctx: pullCtx, prefetchCtx: prefetchCtx,
 		timeout: s.stallTimeout << min(j.tasks[0].failureCount, maxTimeoutDoublings),
 		window:  semaphore.NewWeighted(prefetchBytes), prefetches: make(chan prefetch, len(objects)),
-		searches: semaphore.NewWeighted(maxFailedSearchCount), failureCounts: map[uint32]int{}, sources: map[uint32][]source{},
+		searches: semaphore.NewWeighted(maxSearchCount), failureCounts: map[uint32]int{}, sources: map[uint32][]source{},
 	}
 	p.stalls = newStallTimer(p.timeout, cancelPrefetches)
 	p.goroutines.Go(func() { p.prefetchObjects(slices.DeleteFunc(slices.Clone(objects), isLarge)) })
@@ -111,7 +110,7 @@ func (p *puller) getFailureCount(object content.Object) int {
 func (p *puller) yieldObjects(objects []content.Object, yield func(content.Object) bool) {
 	for p.current = range p.prefetches {
 		isContinued := yield(p.current.object)
-		if p.window.Release(p.countWindowBytes(p.current.object)); !isContinued {
+		if p.window.Release(countWindowBytes(p.current.object)); !isContinued {
 			return
 		}
 	}
@@ -138,11 +137,8 @@ func (p *puller) open(object content.Object) (io.ReadCloser, error) {
 	return reader, nil
 }
 
-func (p *puller) countWindowBytes(object content.Object) int64 {
-	if p.job.tasks[0].isDoubtful() {
-		return max(object.Size, prefetchBytes/doubtfulPrefetchCount)
-	}
-	return max(object.Size, prefetchBytes/maxJobShardCount)
+func countWindowBytes(object content.Object) int64 {
+	return max(object.Size, prefetchBytes/prefetchCount)
 }
 
 // prefetchObjects fetches the first object of each shard, and the shard's others when that fetch has
@@ -187,7 +183,7 @@ func (p *puller) startPrefetch(fetches *sync.WaitGroup, object content.Object, o
 	p.stalls.recordActivity(1)
 	fetches.Go(func() {
 		buffer := bytes.NewBuffer(make([]byte, 0, object.Size))
-		err := p.fetch(p.prefetchCtx, object, watchedWriter{buffer, p.stalls})
+		err := p.fetch(p.prefetchCtx, object, buffer)
 		p.stalls.recordActivity(-1)
 		releaseSlot()
 		p.prefetches <- prefetch{object, buffer.Bytes(), err}
@@ -202,7 +198,7 @@ func (p *puller) acquireSlot(object content.Object) (release func(), err error) 
 	if p.service.queue.mustYield(p.job) {
 		return nil, errYielded
 	}
-	if err := p.window.Acquire(p.prefetchCtx, p.countWindowBytes(object)); err != nil {
+	if err := p.window.Acquire(p.prefetchCtx, countWindowBytes(object)); err != nil {
 		return nil, err
 	}
 	minWindow := 0
@@ -210,37 +206,4 @@ func (p *puller) acquireSlot(object content.Object) (release func(), err error) 
 		minWindow = atRiskFetchWindow
 	}
 	return p.service.pacer.acquireSlot(p.prefetchCtx, minWindow)
-}
-
-// fetch reads object from the sources of its shard until ctx ends. A retry also searches the other servers.
-func (p *puller) fetch(ctx context.Context, object content.Object, output io.Writer) error {
-	if object.Size == 0 {
-		return nil
-	}
-	s, shard := p.service, p.service.getShard(object)
-	p.mutex.Lock()
-	if p.sources[shard] == nil {
-		p.sources[shard] = s.listSources(shard)
-	}
-	sources := p.sources[shard]
-	p.mutex.Unlock()
-	request, startedAt := download.Request{Object: object, Mirrors: listMirrors(sources, object)}, time.Now()
-	if p.isRetry() && p.searches.TryAcquire(1) {
-		request.Locator = s.config.Locator
-	}
-	result, err := s.config.Downloader.Read(ctx, request, output)
-	if err == nil && request.Locator != nil {
-		p.searches.Release(1)
-	}
-	s.metrics.fetchedBytes.Add(float64(result.ByteCount))
-	if err != nil {
-		p.mutex.Lock()
-		defer p.mutex.Unlock()
-		if p.failureCounts[shard]++; ctx.Err() != nil || time.Since(startedAt) > p.timeout {
-			p.failureCounts[shard] += maxShardFailureCount
-		}
-		return err
-	}
-	s.metrics.fetchedObjects.Inc()
-	return nil
 }

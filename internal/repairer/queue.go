@@ -187,7 +187,7 @@ func (q *queue) finish(j *job, failed map[uint32]bool, isInterrupted bool) {
 	for _, finished := range j.tasks {
 		t := q.tasks[finished.shard]
 		if t.isRunning = false; failed[t.shard] {
-			t.failureCount++
+			t.failureCount, t.order = t.failureCount+1, rand.Uint32() // Lost files must not always come first.
 		} else if isInterrupted {
 			continue
 		} else {

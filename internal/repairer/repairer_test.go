@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
-	"io"
 	"maps"
 	"slices"
 	"sync/atomic"
@@ -187,7 +186,7 @@ func TestSlowSourceIsNoStall(t *testing.T) {
 		timer.recordActivity(1)
 		for range 10 {
 			time.Sleep(4 * time.Second)
-			_, _ = watchedWriter{io.Discard, timer}.Write([]byte{1})
+			timer.recordActivity(0)
 		}
 		timer.recordActivity(-1)
 		if time.Sleep(time.Minute); isStalled.Load() {

@@ -1,12 +1,11 @@
 package repairer
 
 import (
-	"io"
 	"sync"
 	"time"
 )
 
-// stallTimer calls a function when fetches are running and none of them has received a byte or
+// stallTimer calls a function when fetches are running and none of them has made progress or
 // ended for a timeout. A slow link therefore does not trigger it. It is safe for concurrent use.
 type stallTimer struct {
 	timeout time.Duration
@@ -31,15 +30,4 @@ func (t *stallTimer) recordActivity(delta int) {
 	} else {
 		t.timer.Reset(t.timeout)
 	}
-}
-
-// watchedWriter reports each write to its timer.
-type watchedWriter struct {
-	io.Writer
-	timer *stallTimer
-}
-
-func (w watchedWriter) Write(data []byte) (int, error) {
-	w.timer.recordActivity(0)
-	return w.Writer.Write(data)
 }

@@ -1,0 +1,38 @@
+# Starting every repair in time
+
+## Problem
+
+The [promise check](promise-check.md) found files with 2 or 3 holders that got no repair for over 120 s, on a side of a partition with 15% of the servers.
+**My first explanation was wrong.** I wrote that such a side must copy the whole archive, that bandwidth is finite, and so that no order could keep P4.
+I had not measured the repair's throughput. The side's CPUs were 17% busy, and its median server fetched 13 files a second.
+
+To reproduce it on one machine: 272 servers of 68 operators, 200,000 files, then SIGSTOP of all but 40 servers, and of a different 4 of those every 30 s.
+A stopped process accepts connections and never answers, like a partition that drops packets. `fault partition` refuses at once, which is why no earlier test saw this.
+
+## Causes
+
+| Cause | Effect |
+|---|---|
+| A job stored its files in order, and ended at the first timeout | One paused sole holder among a job's 60 shards stopped it. Each job did a few shards in 10 s |
+| All 4 to 6 repairers of a shard took it at the same priority | A shard with 3 holders waited until every shard with fewer had 7 |
+| A shard that had failed once waited behind all those with no holder | It stayed there after a holder had returned |
+| Under CPU pressure the pacer allowed 2 fetches | A promise was traded for read latency |
+| A running job was never interrupted | Found by reading: 4 routine jobs of 1 GB on a slow link would delay any emergency for an hour |
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Count a queued shard as started | Rejected: it changes the report and protects no file |
+| Give each queued shard a time slice | Rejected for the same reason. It also delays the shards with one holder |
+| Order by holders plus the repairer's position | Best for the rarest file, but a shard with 3 holders still waits for 3 copies of each shard with 1. Kept for the later copies |
+| **The first copy of every shard below 4, then the above** | Chosen. The work before the last start is one copy of the files at risk, spread over all servers. The price: the third copy of the rarest files waits for that |
+| Cancel a running job for an urgent one | It would discard a partly fetched large file. An urgent job instead starts beside the 4, which stop after their current files |
+| A timeout for each fetch | On a slow link all fetches share the bandwidth and would all expire. The timer is per job, and any progress restarts it |
+
+## What review found in the first version
+
+- The stall timer watched the writes to a fetch's buffer. The downloader writes a file of up to 256 KiB only when it is complete, so below about 27 Mbit/s
+  every job was cancelled with its link full of useful bytes. It now watches verified groups (`TestSlowLinkIsNoStallWithTheRealDownloader`).
+- Only the 2 fetches that held a search permit searched, and the others failed. A retry stored 6 of 200 stranded files. They now wait for a permit.
+- The repairer had its own search of all servers, beside the downloader's. It uses the downloader's.
