@@ -13,8 +13,8 @@ const (
 	// maxAskCount bounds the servers that one request is sent to, unless it is the pool's sweep. It
 	// then bounds those that refuse the request or answer it wrongly.
 	maxAskCount = 32
-	// outageAskCount replaces maxAskCount for outageLifetime after a sweep has reached no server,
-	// so that an outage does not cost maxAskCount connections for each read.
+	// outageAskCount replaces maxAskCount for outageLifetime after a request has reached no server,
+	// and no sweep starts in that time. Otherwise an outage costs maxAskCount calls for each read.
 	outageAskCount = 2
 	outageLifetime = time.Second
 	// A request that is unanswered after sweepDelay becomes the pool's sweep, if there is none: it
@@ -40,6 +40,7 @@ type collection[T any] struct {
 	// refusalCount counts the failures of servers that were reached.
 	refusalCount int
 	hedgeCount   int
+	hasAskedAll  bool
 	// extraAskCount is added to the limit of a request that has waited for another's sweep.
 	extraAskCount int
 	// finishSweep is set while this request is the sweep, and otherSweepEnded while it waits for one.
@@ -79,7 +80,7 @@ func collectAnswers[T any](ctx context.Context, pool *serverPool, plan askPlan, 
 		if len(c.running) == 0 && furtherAnswerDeadline != nil {
 			return nil
 		} else if len(c.running) == 0 && c.otherSweepEnded == nil {
-			if c.finishSweep != nil && c.refusalCount == 0 {
+			if c.hasAskedAll && c.refusalCount == 0 {
 				pool.outageAt.Store(time.Now().UnixNano())
 			}
 			return &askError{c.failures}
@@ -144,7 +145,7 @@ func (c *collection[T]) countResponding() (count int) {
 
 // startSweep reports whether this request is the pool's sweep, and makes it so if it can.
 func (c *collection[T]) startSweep() bool {
-	if c.finishSweep == nil && c.otherSweepEnded == nil && c.plan.sweepInterval > 0 {
+	if c.finishSweep == nil && c.otherSweepEnded == nil && c.plan.sweepInterval > 0 && !c.pool.isInOutage() {
 		c.finishSweep, c.otherSweepEnded = c.pool.startSweep()
 	}
 	return c.finishSweep != nil
@@ -161,7 +162,7 @@ func (c *collection[T]) startCalls(ctx context.Context, runningCount int) {
 			return
 		}
 		next := c.pool.selectNext(c.tried, !c.plan.isRandom || len(c.tried) > 0)
-		if next == nil {
+		if c.hasAskedAll = next == nil; c.hasAskedAll {
 			return
 		}
 		c.tried, c.running[next] = append(c.tried, next), time.Now()

@@ -29,7 +29,7 @@ type locator struct {
 // FindCandidates returns the mirrors that one server names now. Unlike the holder map, they
 // include unverified servers and those that placement ranks.
 func (l *locator) FindCandidates(ctx context.Context, object content.Object) []Mirror {
-	if l.client.lookups.Acquire(ctx, 1) != nil {
+	if l.client.servers.isInOutage() || l.client.lookups.Acquire(ctx, 1) != nil {
 		return nil
 	}
 	defer l.client.lookups.Release(1)
@@ -42,6 +42,9 @@ func (l *locator) FindCandidates(ctx context.Context, object content.Object) []M
 
 // ListServers returns the servers of the directory and of the holder map.
 func (l *locator) ListServers(ctx context.Context, _ content.Object) []Mirror {
+	if l.client.servers.isInOutage() {
+		return nil
+	}
 	if renewed, hasDirectory := l.renewDirectory(); renewed != nil {
 		var timeout <-chan time.Time
 		if hasDirectory {

@@ -121,6 +121,9 @@ func (c *Client) readResolved(ctx context.Context, resolved resolution, options 
 		c.scheduleRefresh()
 		request.Mirrors = c.findCachedMirrors(resolved.file.BLAKE3)
 	}
+	if len(request.Mirrors) == 0 {
+		request.Mirrors = c.locator.FindCandidates(ctx, request.Object) // Once, not for each segment.
+	}
 	for isRetry := false; ; isRetry = true {
 		part, err := c.downloader.Read(ctx, request, output)
 		if result.ByteCount == 0 {

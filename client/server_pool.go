@@ -70,7 +70,7 @@ type serverPool struct {
 	hedgeDebt atomic.Int32
 	// sweep is closed when the running sweep ends. It is nil if none runs.
 	sweep atomic.Pointer[chan struct{}]
-	// outageAt is when a sweep last reached no server, in Unix nanoseconds. An answer resets it.
+	// outageAt is when a request last asked every server and reached none, in Unix nanoseconds. An answer resets it.
 	outageAt atomic.Int64
 	// isSilent reports whether the server at a URL leaves reads unanswered.
 	isSilent func(url string) bool

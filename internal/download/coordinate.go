@@ -26,8 +26,9 @@ type retry struct {
 func (r *race) addMirrors(mirrors []Mirror) {
 	for _, mirror := range mirrors {
 		if !r.listed[mirror.URL] && !r.isBlocked(mirror) {
-			r.listed[mirror.URL], r.untried = true, append(r.untried, mirror)
+			r.untried = append(r.untried, mirror)
 		}
+		r.listed[mirror.URL] = true
 	}
 }
 
@@ -96,6 +97,20 @@ func (r *race) deferSaturated() {
 			r.untried = append(r.untried, mirror)
 		}
 	}
+}
+
+// listUndecided returns the mirrors that have neither delivered nor denied the object, the busy ones first.
+func (r *race) listUndecided() (undecided []Mirror) {
+	for index, failure := range r.failures {
+		if findRetryDelay(r.failures[index:index+1], 0) > 0 {
+			undecided = append(undecided, failure.Mirror)
+		}
+	}
+	for _, current := range r.running {
+		undecided = append(undecided, current.mirror)
+	}
+	undecided = slices.DeleteFunc(append(undecided, r.deferred...), func(mirror Mirror) bool { return slices.Contains(r.sources.mirrors, mirror) })
+	return slices.Clone(undecided[:min(len(undecided), maxPolledMirrorCount)])
 }
 
 // handleFailure returns an error if the failure of done ends the race.

@@ -3,7 +3,9 @@ package download
 import (
 	"container/list"
 	"context"
+	"errors"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -15,6 +17,10 @@ const (
 	reservedPendingCount = 2
 	// maxSharedPendingCount bounds the further ones of the process, however many Downloaders it has.
 	maxSharedPendingCount = 2048
+	// After minRefusalCount refused dials in a row, requests get the last refusal for refusalLifetime.
+	// A server that starts needs longer than that to catch up.
+	minRefusalCount = 3
+	refusalLifetime = 250 * time.Millisecond
 )
 
 var sharedPendingCount atomic.Int32
@@ -24,6 +30,10 @@ type dialGate struct {
 	pendingCount int
 	// unansweredSince is the time of the first dial since the last response or refusal.
 	unansweredSince time.Time
+	// refusal is the error of the last of refusalCount dials in a row.
+	refusal      error
+	refusalCount int
+	refusedAt    time.Time
 	// waiters holds a channel with capacity 1 for each waiting request, the newest last.
 	waiters list.List
 }
@@ -45,6 +55,29 @@ func (g *dialGate) tryAcquire(stallTimeout time.Duration) bool {
 	}
 	g.pendingCount++
 	return true
+}
+
+// findRefusal returns the error of a mirror that is down. Once that has expired, one caller
+// gets nil and dials, while the others get the error for another refusalLifetime.
+func (g *dialGate) findRefusal() error {
+	if g.refusalCount < minRefusalCount {
+		return nil
+	} else if time.Since(g.refusedAt) < refusalLifetime {
+		return g.refusal
+	}
+	g.refusedAt = time.Now()
+	return nil
+}
+
+// recordDial takes the result of a dial that was not cancelled.
+func (p *connectionPool) recordDial(target *endpoint, err error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if gate := &target.gate; err == nil || isTimeout(err) || errors.Is(err, syscall.EMFILE) {
+		gate.refusalCount = 0
+	} else {
+		gate.refusal, gate.refusalCount, gate.refusedAt = err, gate.refusalCount+1, time.Now()
+	}
 }
 
 // wakeWaiter wakes the newest waiter, which is the least likely to be near its deadline.
@@ -74,8 +107,8 @@ func (p *connectionPool) waitForConnection(ctx context.Context, target *endpoint
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	gate := &target.gate
-	if gate.tryAcquire(p.stallTimeout) {
-		return nil, nil
+	if err := gate.findRefusal(); err != nil || gate.tryAcquire(p.stallTimeout) {
+		return nil, err
 	}
 	woken, timeout := make(chan struct{}, 1), time.After(p.stallTimeout)
 	for {

@@ -48,14 +48,18 @@ func (r *race) startSearch(ctx context.Context, tried map[string]bool) fallbackS
 		record, isLeader := r.searches.joinSearch(r.query.Object.ID, tried)
 		switch {
 		case isLeader:
-			servers := slices.DeleteFunc(r.sources.locator.ListServers(ctx, r.query.Object), func(server Mirror) bool { return tried[server.URL] })
+			servers := r.sources.locator.ListServers(ctx, r.query.Object)
+			if servers == nil {
+				return fallbackStep{done: record.done, err: errNoServerList}
+			}
+			servers = slices.DeleteFunc(servers, func(server Mirror) bool { return tried[server.URL] })
 			step := r.takeSearchBatch(ctx, r.orderServers(servers), firstSearchBatchSize)
 			step.done = record.done
 			return step
 		case record.mirror.URL != "":
 			return fallbackStep{mirrors: []Mirror{record.mirror}, next: r.startSearch}
 		case record.done == nil:
-			return fallbackStep{err: errSearchFailedRecently}
+			return fallbackStep{mirrors: record.undecided, err: errSearchFailedRecently}
 		}
 		select {
 		case <-record.done:
@@ -147,7 +151,7 @@ func (r *race) shareFailedSearch() {
 		return current.hasResponse.Load() || !current.health.silence.isConfirmed.Load()
 	}
 	if state.done != nil && state.next == nil && state.runningCount == 0 && len(r.untried) == 0 && !slices.ContainsFunc(r.running, mayDeliver) {
-		r.searches.finishSearch(r.query.Object.ID, state.done, state.err == nil)
+		r.searches.finishSearch(r.query.Object.ID, state.done, state.err == nil, r.listUndecided())
 		state.done = nil
 	}
 }
@@ -173,6 +177,6 @@ func (r *race) finishFallback(winner *attempt) {
 		r.searches.storeLocation(id, winner.mirror)
 	}
 	if state.done != nil {
-		r.searches.finishSearch(id, state.done, false)
+		r.searches.finishSearch(id, state.done, false, nil)
 	}
 }

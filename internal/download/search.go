@@ -2,6 +2,7 @@ package download
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -36,6 +37,7 @@ const (
 
 var (
 	errSearchFailedRecently = fmt.Errorf("every server was asked within the last %v", failedSearchLifetime)
+	errNoServerList         = errors.New("no list of the other servers is available")
 	errSearchRateExceeded   = fmt.Errorf("the other servers were not all asked: searches exceed %d requests a second", searchRequestRate)
 )
 
@@ -44,7 +46,7 @@ var (
 type Locator interface {
 	// FindCandidates returns a short, current list of the servers that probably hold object.
 	FindCandidates(ctx context.Context, object content.Object) []Mirror
-	// ListServers returns every server that may hold object, the most probable first.
+	// ListServers returns every server that may hold object, the most probable first, or nil if it has no list.
 	ListServers(ctx context.Context, object content.Object) []Mirror
 }
 
@@ -53,7 +55,9 @@ type searchRecord struct {
 	// done is nil unless the search is running.
 	done chan struct{}
 	// mirror is the zero value if the search found nothing.
-	mirror    Mirror
+	mirror Mirror
+	// undecided holds the servers that were then busy or silent. Later reads still ask them.
+	undecided []Mirror
 	expiresAt time.Time
 }
 
@@ -130,13 +134,13 @@ func (t *searchTable) joinSearch(id content.ID, tried map[string]bool) (record s
 
 // finishSearch ends the search that done identifies, unless a location has ended it. After an
 // incomplete one, a waiting read leads the next.
-func (t *searchTable) finishSearch(id content.ID, done chan struct{}, hasAskedAll bool) {
+func (t *searchTable) finishSearch(id content.ID, done chan struct{}, hasAskedAll bool, undecided []Mirror) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.records[id].done != done {
 		return
 	}
-	if t.replaceRecord(id, searchRecord{expiresAt: time.Now().Add(failedSearchLifetime)}); !hasAskedAll {
+	if t.replaceRecord(id, searchRecord{undecided: undecided, expiresAt: time.Now().Add(failedSearchLifetime)}); !hasAskedAll {
 		delete(t.records, id)
 	}
 }

@@ -140,9 +140,7 @@ func TestWaitingReadLeadsTheSearchOfACancelledOne(t *testing.T) {
 	reads.Go(func() { _, _ = downloader.Read(ctx, request, io.Discard) })
 	<-isFirstRequest
 	reads.Go(func() { expectRead(t, downloader, object, request) })
-	for downloader.Statistics().SearchCount < 2 {
-		time.Sleep(time.Millisecond)
-	}
+	waitUntil(t, func() bool { return downloader.Statistics().SearchCount == 2 })
 	cancel()
 	reads.Wait()
 }
@@ -159,5 +157,23 @@ func TestSlowTransferCausesNoSearch(t *testing.T) {
 	expectRead(t, newTestDownloader(t, Options{HedgeDelay: time.Second}), object, Request{Mirrors: []Mirror{slow.Mirror}, Locator: locator})
 	if actual := locator.listCount.Load(); actual != 0 {
 		t.Errorf("listCount=%d, expected no search", actual)
+	}
+}
+
+func TestHolderThatWasBusyDuringTheSearchIsAskedAgain(t *testing.T) {
+	t.Parallel()
+	object := newTestObject(5000)
+	request := Request{Locator: &fakeLocator{servers: []Mirror{object.startMirror(t, refuseFirstRequest()).Mirror}}}
+	expectRead(t, newTestDownloader(t, Options{}), object, request)
+}
+
+func TestSearchReplacesALocationThatHasBeenBlocked(t *testing.T) {
+	object := newTestObject(5000)
+	blocked, holder := object.startMirror(t, sendBody), object.startMirror(t, sendBody)
+	downloader := newTestDownloader(t, Options{IsBlocked: func(id signing.PublicKey) bool { return id == blocked.ID }})
+	downloader.searches.storeLocation(object.ID, blocked.Mirror)
+	expectRead(t, downloader, object, Request{Locator: &fakeLocator{servers: []Mirror{holder.Mirror}}})
+	if actual := downloader.Statistics().SearchCount; actual > 2 || blocked.requestCount.Load() > 0 {
+		t.Errorf("searchCount=%d requestCount=%d on the blocked mirror, expected at most 2 and 0", actual, blocked.requestCount.Load())
 	}
 }

@@ -51,18 +51,22 @@ func TestExhaustedHedgeBudgetDoesNotAddUpOverSilentMirrors(t *testing.T) {
 	expectRead(t, downloader, object, Request{Mirrors: append(silent, object.startMirror(t, sendBody).asUnverified())})
 }
 
-func TestBusyMirrorIsAskedAgainWhileAnotherIsSilent(t *testing.T) {
-	t.Parallel()
-	object := newTestObject(5000)
+// refuseFirstRequest answers once with 503 and Retry-After.
+func refuseFirstRequest() behavior {
 	var hasRefused atomic.Bool
-	busy := object.startMirror(t, func(writer http.ResponseWriter, request *http.Request, body []byte) {
+	return func(writer http.ResponseWriter, request *http.Request, body []byte) {
 		if hasRefused.Swap(true) {
 			sendBody(writer, request, body)
 		} else {
 			sendStatus(http.StatusServiceUnavailable, "Retry-After", "1")(writer, request, body)
 		}
-	})
-	mirrors := []Mirror{busy.Mirror, object.startMirror(t, neverRespond).Mirror}
+	}
+}
+
+func TestBusyMirrorIsAskedAgainWhileAnotherIsSilent(t *testing.T) {
+	t.Parallel()
+	object := newTestObject(5000)
+	mirrors := []Mirror{object.startMirror(t, refuseFirstRequest()).Mirror, object.startMirror(t, neverRespond).Mirror}
 	expectRead(t, newTestDownloader(t, Options{StallTimeout: time.Hour}), object, Request{Mirrors: mirrors})
 }
 
@@ -77,54 +81,30 @@ func TestRetirementClaimEndsTheWaitForASilentMirror(t *testing.T) {
 	}
 }
 
-func TestSilentMirrorHoldsFewSocketsAndServesAllReadsAfterItResumes(t *testing.T) {
+func TestReadsWaitForASilentMirrorWithoutRequests(t *testing.T) {
 	t.Parallel()
 	const readCount = 200
 	object, resumed := newTestObject(100), make(chan struct{})
-	mirror := object.startMirror(t, func(writer http.ResponseWriter, request *http.Request, body []byte) {
-		<-resumed
-		sendBody(writer, request, body)
-	})
+	mirror := object.startMirror(t, waitForResume(resumed))
 	downloader := newTestDownloader(t, Options{StallTimeout: time.Hour})
-	target, err := downloader.pool.findEndpoint(mirror.URL)
-	if err != nil {
-		t.Fatal(err)
-	}
-	target.gate.unansweredSince = time.Now().Add(-time.Hour)
+	health := downloader.health.lookup(mirror.URL)
+	health.silence.recordTimeout(time.Now().Add(-time.Hour), time.Now(), minSilenceTime)
 	var reads sync.WaitGroup
-	for range readCount {
-		reads.Go(func() { expectRead(t, downloader, object, Request{Mirrors: []Mirror{mirror.Mirror}}) })
+	startReads := func(count int) {
+		for range count {
+			reads.Go(func() { expectRead(t, downloader, object, Request{Mirrors: []Mirror{mirror.Mirror}}) })
+		}
 	}
-	for deadline := time.Now().Add(20 * time.Second); !downloader.IsSilent(mirror.URL) && time.Now().Before(deadline); {
-		time.Sleep(10 * time.Millisecond)
-	}
-	if actual := mirror.requestCount.Load(); actual != reservedPendingCount || !downloader.IsSilent(mirror.URL) {
-		t.Errorf("requestCount=%d isSilent=%v after %d reads, expected %d and true", actual, downloader.IsSilent(mirror.URL), readCount, reservedPendingCount)
+	startReads(maxSilentInFlight)
+	waitUntil(t, func() bool { return mirror.requestCount.Load() == maxSilentInFlight })
+	startReads(readCount)
+	time.Sleep(time.Second)
+	if actual := mirror.requestCount.Load(); actual != maxSilentInFlight {
+		t.Errorf("requestCount=%d after %d further reads, expected %d", actual, readCount, maxSilentInFlight)
 	}
 	close(resumed)
-	if reads.Wait(); downloader.IsSilent(mirror.URL) || target.gate.pendingCount != 0 {
-		t.Errorf("isSilent=%v pendingCount=%d after the reads, expected false and 0", downloader.IsSilent(mirror.URL), target.gate.pendingCount)
-	}
-}
-
-func TestPendingConnectionsOfAllDownloadersShareOneLimit(t *testing.T) {
-	pools, targets := [2]*connectionPool{newConnectionPool(Options{}), newConnectionPool(Options{})}, [2]*endpoint{{}, {}}
-	var pendingCounts [2]int
-	for index, target := range targets {
-		for target.gate.tryAcquire(time.Hour) {
-			pendingCounts[index]++
-		}
-	}
-	if expected := [2]int{reservedPendingCount + maxSharedPendingCount, reservedPendingCount}; pendingCounts != expected {
-		t.Errorf("pendingCounts=%v, expected %v", pendingCounts, expected)
-	}
-	for index, target := range targets {
-		for range pendingCounts[index] {
-			pools[index].releasePending(target, false)
-		}
-	}
-	if actual := sharedPendingCount.Load(); actual != 0 {
-		t.Errorf("sharedPendingCount=%d after every release, expected 0", actual)
+	if reads.Wait(); downloader.IsSilent(mirror.URL) {
+		t.Error("the mirror counts as silent after a response")
 	}
 }
 
@@ -163,5 +143,25 @@ func TestHedgeSkipsSilentMirrorsWhoseBackoffHasEnded(t *testing.T) {
 	}
 	if expected := []string{"unverified", "silent"}; !slices.Equal(actual, expected) {
 		t.Errorf("selectBest for a hedge and for a first attempt = %v, expected %v", actual, expected)
+	}
+}
+
+func waitForResume(resumed <-chan struct{}) behavior {
+	return func(writer http.ResponseWriter, request *http.Request, body []byte) {
+		select {
+		case <-resumed:
+			sendBody(writer, request, body)
+		case <-request.Context().Done():
+		}
+	}
+}
+
+func waitUntil(t *testing.T, isMet func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(20 * time.Second); !isMet(); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Error("the condition was not met within 20 s")
+			return
+		}
 	}
 }

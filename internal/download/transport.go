@@ -86,6 +86,9 @@ func (p *connectionPool) dialAndExchange(ctx context.Context, target *endpoint, 
 		}
 	}()
 	fresh, err := p.dial(ctx, target)
+	if ctx.Err() == nil {
+		p.recordDial(target, err)
+	}
 	if err != nil {
 		return err
 	}
