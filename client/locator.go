@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/protocol"
 )
 
@@ -40,7 +41,8 @@ func (l *locator) FindCandidates(ctx context.Context, object content.Object) []M
 	return convertMirrors(result.answer.Mirrors)
 }
 
-// ListServers returns the servers of the directory and of the holder map.
+// ListServers returns the active members at the URLs of the directory and of the holder map. Both
+// are unsigned, so each may name only one URL for a member.
 func (l *locator) ListServers(ctx context.Context, _ content.Object) []Mirror {
 	if l.client.servers.isInOutage() {
 		return nil
@@ -58,13 +60,23 @@ func (l *locator) ListServers(ctx context.Context, _ content.Object) []Mirror {
 		}
 	}
 	l.mutex.Lock()
-	servers := slices.Concat(l.directory, l.client.listVerifiedMirrors())
+	directory := l.directory
 	l.mutex.Unlock()
-	isListed := make(map[string]bool, len(servers))
-	return slices.DeleteFunc(servers, func(server Mirror) bool {
-		defer func() { isListed[server.URL] = true }()
-		return isListed[server.URL]
-	})
+	members, isURLListed := l.client.members.Load(), map[string]bool{}
+	var servers []Mirror
+	for _, reported := range [][]Mirror{directory, l.client.listVerifiedMirrors()} {
+		isIDListed := make([]bool, len(members.Servers))
+		for _, server := range reported {
+			index, isMember := members.FindServer(server.ID)
+			if !isMember || members.Servers[index].State != membership.ServerActive || isIDListed[index] {
+				continue
+			}
+			if isIDListed[index] = true; !isURLListed[server.URL] {
+				isURLListed[server.URL], servers = true, append(servers, server)
+			}
+		}
+	}
+	return servers
 }
 
 // renewDirectory starts a fetch unless the directory is recent, in which case renewed is nil.
@@ -76,6 +88,9 @@ func (l *locator) renewDirectory() (renewed <-chan struct{}, hasDirectory bool) 
 		l.renewed = make(chan struct{})
 		l.client.startBackground(func(ctx context.Context) {
 			directory, err := l.client.fetchDirectory(ctx)
+			if err == nil {
+				_, _ = l.client.fetchMembership(ctx) // After a failure, the search uses the last known one.
+			}
 			l.mutex.Lock()
 			defer l.mutex.Unlock()
 			if err == nil {

@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -15,6 +17,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/api/apitest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/protocol"
 )
 
 // stallTimeout is the client's limit for one silent request. A read that waits for it has failed.
@@ -133,4 +136,44 @@ func TestReadsInALargeMesh(t *testing.T) {
 			checkReadBeforeStallTimeout(t, openReader(t, mesh, client.Options{}), "file", []byte("data"))
 		}
 	})
+}
+
+func TestSearchAsksNoServerOutsideTheMembership(t *testing.T) {
+	var requestCount atomic.Int64
+	outsider := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { requestCount.Add(1) }))
+	defer outsider.Close()
+	mesh := apitest.Start(t, 1)
+	mesh.Publish(map[string][]byte{"file": []byte("data")})
+	inventServers := rewriteAnswer(func(answer *protocol.Answer) {
+		for index := range min(len(answer.Directory), 1) * 100 {
+			answer.Directory = append(answer.Directory, protocol.Mirror{ID: client.ServerID{byte(index)}, URL: fmt.Sprint(outsider.URL, "/", index)})
+		}
+	})
+	mesh.Servers[0].SetFault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+		denyObjects(new(atomic.Int64))(writer, request, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			inventServers(writer, request, honest)
+		}))
+	})
+	_ = checkReadError(t, openReader(t, mesh, client.Options{}), "file", client.ErrUnavailable)
+	if actual := requestCount.Load(); actual != 0 {
+		t.Errorf("a server outside the membership received requestCount=%d, expected 0", actual)
+	}
+}
+
+func TestReadWithoutAHolderMapDoesNotLookUpEachSegment(t *testing.T) {
+	const segmentCount = 8
+	mesh := apitest.Start(t, 1)
+	mesh.Publish(map[string][]byte{"large": generateBytes(segmentCount << 20)})
+	reader := openReader(t, mesh, client.Options{})
+	file := collectValues(t, reader.Walk(t.Context(), "", 0))[0]
+	// A late segment also asks for candidates, so only the first lookup names a mirror.
+	var hasListed atomic.Bool
+	mesh.Servers[0].SetFault(rewriteAnswer(func(answer *protocol.Answer) {
+		if answer.Directory = nil; hasListed.Swap(true) {
+			answer.Mirrors, answer.HolderMap = nil, nil
+		}
+	}))
+	if _, err := reader.ReadFile(t.Context(), file, client.ReadOptions{}, io.Discard); err != nil {
+		t.Error(err)
+	}
 }
