@@ -23,6 +23,8 @@ type record struct {
 	lossUnixMilli int64
 	conflictEpoch uint64
 	conflictAt    time.Time
+	// withholdingReportedAt is the time of the latest verdict of withholding, from any server.
+	withholdingReportedAt time.Time
 
 	status *ServerStatus
 	// hasCurrentMajority is true if the server is verified without the passes of former auditors.
@@ -114,6 +116,9 @@ func (t *Tracker) ObserveAttestation(verified attestation.Verified, now time.Tim
 			break
 		}
 		target := &t.records[verdict.Server]
+		if verdict.Outcome == attestation.OutcomeWithholding {
+			target.withholdingReportedAt = now
+		}
 		if position := target.findSeat(auditor); position >= 0 {
 			s := &target.seats[position]
 			// Most verdicts only renew a pass that counts, which the target's next review picks up.

@@ -192,3 +192,21 @@ func TestConductCheatsStayUnverifiedWhenAllAuditorsChangeAtOnce(t *testing.T) {
 		m.keepState(time.Second, audit.Verified, m.listRunning(cheats...)...)
 	})
 }
+
+// The large side has seen nothing of the cheat, and supplies most of its auditors after the partition.
+func TestWithholderThatIsDetectedInPartitionStaysUnverifiedAfterIt(t *testing.T) {
+	runMeshOf(t, 24, 24, 45*time.Second, func(m *testMesh) {
+		const cheat = 0
+		auditors := m.listAuditors(cheat)
+		side := append(m.listRunning(append(auditors, cheat)...)[:5], cheat)
+		m.setPartition(side...)
+		time.Sleep(time.Minute)
+		m.servers[cheat].gossip.relayErr.Store(&gossip.ErrWithheld)
+		isUnverified := func() error { return m.checkState(m.listRunning(), audit.Unverified, []int{cheat}) }
+		time.Sleep(4 * time.Minute)
+		m.requireCause(side, audit.CauseWithholding, cheat)
+		m.setPartition()
+		m.checkThroughout(3*time.Minute, isUnverified)
+		m.requireCause(m.listRunning(), audit.CauseWithholding, cheat)
+	})
+}

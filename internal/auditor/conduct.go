@@ -140,6 +140,8 @@ func (s *Service) judgeConduct(e *examination, now time.Time) (attestation.Outco
 		return attestation.OutcomeFalseReceipt, e.receipts.err
 	case e.repairs.err != nil:
 		return attestation.OutcomeFalseProgress, e.repairs.err
+	case errors.Is(e.relayErr, gossip.ErrWithheld) && e.duty.outcome != attestation.OutcomePass:
+		return 0, e.relayErr // A wrong answer is too little to end a pass, and enough not to start one.
 	case c.isSuspected && now.Sub(c.firstJudgedAt) < policy.AuditInterval:
 		// Just after a start, this server has no attestation to relay and the other has no verdicts.
 		return 0, errors.New("a server that recently failed for its conduct is observed for one round before its first pass")

@@ -80,6 +80,12 @@ func (s *Service) startAudits(ctx context.Context, now time.Time) {
 		if s.findHold(d, &target, now) != 0 || !s.hasCapacity(target.Status) {
 			continue
 		}
+		if target.IsAccusedOfWithholding && d.outcome != attestation.OutcomePass {
+			// The accusation only brings the check forward, which needs an attestation of this server.
+			if d.conduct.nextRelayCheckAt = now; s.attester.last == nil {
+				continue
+			}
+		}
 		d.isRunning, d.isDue, d.nextAt = true, false, time.Time{}
 		// A slow server gets up to a whole interval, so that slowness alone delays a pass and no more.
 		timeout := min(s.config.Policy.AuditTimeout<<min(d.failureCount, 8), max(interval, s.config.Policy.AuditTimeout))
