@@ -47,7 +47,11 @@ the signers after 400 ms. A poll that ends with a majority of its answers sees o
 
 The two kinds of poll have their own goroutines, so a save does not queue behind a flood of misses. A large poll is followed by 1 ms of delay for each voter that it asked.
 With so many voters asked, one that claims a false epoch is in most polls and would add 1.5 s to each. A claim is now dropped as soon as its claimant answers without
-a proof. One that withholds the answer still costs the 1.5 s.
+a proof. A review then showed that one that withholds the answer, or always reports a proposal, added 1.5 s to every miss on the 40% of servers whose fixed order
+held it. It now moves to the end of the order after one such poll. Ignoring it instead would have weakened the intersection if it was honest and slow.
+
+I first used the large poll for every directory listing, which limited a serial crawl to 16 directories a second at 150 voters. Only a listing that would be a 404 uses it now, so
+one of an existing directory can still lack a file saved a moment before.
 
 **Remaining weakness.** The intersection may be a Byzantine voter alone; excluding that takes two thirds of the voters. A signer that has not received the
 certificate 1.5 s after the poll also leaves a wrong 404. The client library's `Refresh`, which precedes `ls`, uses the small poll on three operators.

@@ -163,6 +163,11 @@ func (l *Ledger) RefreshEpoch(ctx context.Context) (uint64, error) {
 	if err := l.checkReady(); err != nil {
 		return 0, err
 	}
+	return l.Catchup.FindNewestEpoch(ctx, catchup.ScopeSample)
+}
+
+// ConfirmEpoch implements gateway.Replica.
+func (l *Ledger) ConfirmEpoch(ctx context.Context) (uint64, error) {
 	return l.Catchup.FindNewestEpoch(ctx, catchup.ScopeQuorum)
 }
 

@@ -83,11 +83,11 @@ func locateHash(ctx context.Context, newer *catchup.NewerEpoch, tree manifest.Tr
 	return file, nil
 }
 
-// listChildren lists one batch from the manifest of the newest known epoch.
+// listChildren lists one batch, from the ledger if that has epoch.
 func (l *Ledger) listChildren(directory, after string, epoch uint64) ([]manifest.Child, error) {
-	if newer := l.Catchup.NewerEpoch(); newer != nil {
+	if newer := l.Catchup.NewerEpoch(); newer != nil && l.Ledger.Current().Header.Epoch < epoch {
 		children, err := newer.Tree.List(directory, after, epoch, listBatchSize)
-		if err == nil || l.Ledger.Current().Header.Epoch < newer.Epoch {
+		if err == nil || l.Ledger.Current().Header.Epoch < epoch {
 			return children, err
 		}
 	}

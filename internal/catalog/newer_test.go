@@ -187,6 +187,14 @@ func TestServerThatIsCutOffDuringAnImportDoesNotGoBack(t *testing.T) {
 	server.expect(t, byPath("old/0599", gateway.LatestEpoch), "old/0599", nil)
 	server.expect(t, byPath("old/0001", gateway.LatestEpoch), "", gateway.ErrRetired)
 	server.expect(t, byPath("new/0300", gateway.LatestEpoch), "", catchup.ErrNoPage)
+	entryCount := 0
+	err := server.List(t.Context(), "old", 1, func(gateway.ListEntry) error {
+		entryCount++
+		return nil
+	})
+	if err != nil || entryCount != 600 {
+		t.Errorf("List in the ledger's epoch = %d entries, %v; expected 600", entryCount, err)
+	}
 }
 
 func TestMirrorsOfAFileAheadOfTheLedgerUseItsOwnEpoch(t *testing.T) {

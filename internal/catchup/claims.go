@@ -115,9 +115,33 @@ func (s *Service) waitForProposedEpoch(ctx context.Context, answers []peerStatus
 		isSelf := func(key signing.PublicKey) bool { return key == s.self }
 		answers = s.poll(ctx, slices.DeleteFunc(signers, isSelf), largeRefreshPeerCount)
 		if slices.ContainsFunc(answers, func(answer peerStatus) bool { return answer.Epoch >= epoch }) {
-			return s.confirmClaims(ctx, answers)
+			// If the claim is false, the other signers are still awaited.
+			if err := s.confirmClaims(ctx, answers); err != nil || s.getKnownEpoch() >= epoch {
+				return err
+			}
 		}
 		answers = append(answers, peerStatus{s.getStatus(), s.self})
 	}
 	return nil
+}
+
+// demoteClaimants moves to the end of r.order the operators whose epoch or proposal is still unproven,
+// so that one liar does not delay every poll. Other voters take their part, so demoting an honest one
+// loses nothing. If most answers are unproven, the mesh or this server is slow, and the order stays.
+func (s *Service) demoteClaimants(r *refresher, answers []peerStatus) {
+	members, knownEpoch := s.ledger.Current().Members, s.getKnownEpoch()
+	var claimants []int
+	for _, answer := range answers {
+		if answer.Epoch > knownEpoch || answer.Epoch == knownEpoch && answer.HasProposal {
+			claimants = append(claimants, findOperator(members, answer.peer))
+		}
+	}
+	if len(claimants) == 0 || 2*len(claimants) > len(answers) {
+		return
+	}
+	for _, operator := range claimants {
+		if index := slices.Index(r.order, operator); index >= 0 {
+			r.order = append(slices.Delete(r.order, index, index+1), operator)
+		}
+	}
 }

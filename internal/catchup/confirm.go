@@ -66,6 +66,7 @@ func (s *Service) refreshUntilConfirmed(ctx context.Context, r *refresher) error
 			if err == nil {
 				err = s.waitForProposedEpoch(ctx, append(answers, local))
 			}
+			s.demoteClaimants(r, answers)
 			switch {
 			case ctx.Err() != nil:
 				return errStopped

@@ -10,6 +10,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/ledger/ledgertest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/membership/membershiptest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
 )
 
 const quorumTestVoterCount = 40
@@ -65,5 +66,72 @@ func TestConcurrentMissesSharePollsAtABoundedRate(t *testing.T) {
 	callers.Wait()
 	if actual, limit := statusCount.Load(), int64(time.Since(startedAt)/minCallInterval)+quorumTestVoterCount; actual > limit {
 		t.Errorf("statusCount=%d for 2,000 misses, expected at most %d", actual, limit)
+	}
+}
+
+func TestVoterWithAnUnprovenClaimLeavesThePoll(t *testing.T) {
+	t.Parallel()
+	for name, lie := range map[string]status{"epoch": {Epoch: 99, IsReady: true}, "proposal": {IsReady: true, HasProposal: true}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			mesh, largerArchive := newMesh(t), membershiptest.New(quorumTestVoterCount, quorumTestVoterCount)
+			store := ledgertest.Open(t, largerArchive)
+			var lieCount atomic.Int64
+			close(joinServer(t, mesh, 1, store, func(ctx context.Context, method string, _ []byte) ([]byte, error) {
+				if method == statusMethod {
+					lieCount.Add(1)
+					return signing.Encode(lie), nil
+				}
+				<-ctx.Done()
+				return nil, ctx.Err()
+			}).ready)
+			for operator := 2; operator < quorumTestVoterCount; operator++ {
+				close(joinServer(t, mesh, operator, store, nil).ready)
+			}
+			s := joinServer(t, mesh, 0, store, nil)
+			for operator := range quorumTestVoterCount { // The liar is asked first.
+				s.refreshers[ScopeQuorum].order = append(s.refreshers[ScopeQuorum].order, operator)
+			}
+			s.startWithoutInitialPoll(t)
+			affectedCount := 0
+			for range 6 {
+				before := lieCount.Load()
+				if actual, err := s.FindNewestEpoch(t.Context(), ScopeQuorum); err != nil || actual != 0 {
+					t.Errorf("FindNewestEpoch = %d, %v, expected epoch 0", actual, err)
+				}
+				if lieCount.Load() > before {
+					affectedCount++
+				}
+			}
+			// A poll may end before the liar's answer, and then asks it again.
+			if affectedCount < 1 || affectedCount > 3 {
+				t.Errorf("the liar was in pollCount=%d of 6, expected 1 to 3", affectedCount)
+			}
+		})
+	}
+}
+
+func TestFalseClaimDoesNotEndTheWaitForAProposedEpoch(t *testing.T) {
+	t.Parallel()
+	mesh, source, stale := newMesh(t), ledgertest.Open(t, archive), ledgertest.Open(t, archive)
+	publishFiles(source, "a", 1)
+	proposal := status{IsReady: true, HasProposal: true}
+	var isProofRequested atomic.Bool
+	liar := joinServer(t, mesh, 0, stale, func(_ context.Context, method string, response []byte) ([]byte, error) {
+		if method == statusMethod {
+			return signing.Encode(status{Epoch: 1, IsReady: true}), nil
+		}
+		isProofRequested.Store(true)
+		return response, nil
+	})
+	signer := joinServer(t, mesh, 2, source, func(_ context.Context, method string, response []byte) ([]byte, error) {
+		if method == statusMethod && !isProofRequested.Load() {
+			return signing.Encode(proposal), nil
+		}
+		return response, nil
+	})
+	s := joinServer(t, mesh, 1, ledgertest.Open(t, archive), nil)
+	if err := s.waitForProposedEpoch(t.Context(), []peerStatus{{proposal, liar.self}, {proposal, signer.self}}); err != nil || s.getKnownEpoch() != 1 {
+		t.Errorf("waitForProposedEpoch = %v with knownEpoch=%d, expected 1", err, s.getKnownEpoch())
 	}
 }

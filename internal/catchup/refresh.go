@@ -68,7 +68,7 @@ type refresher struct {
 	// The remaining fields belong to its goroutine.
 	voterShortage isolationTimer
 	minInterval   time.Duration
-	// order lists the operator indexes of a poll of many voters. It is fixed, so that polls reuse their links.
+	// order lists the operator indexes of a poll of many voters. It rarely changes, so that polls reuse their links.
 	order []int
 }
 

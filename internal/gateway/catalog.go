@@ -78,6 +78,8 @@ type Replica interface {
 	// ResolveLocally is Resolve without the search for a newer epoch. It also
 	// returns the epoch of its answer.
 	ResolveLocally(reference Reference) (File, uint64, error)
+	// ConfirmEpoch follows RefreshEpoch before an answer of "not found". It asks more servers.
+	ConfirmEpoch(ctx context.Context) (uint64, error)
 }
 
 // HolderReader is a Catalog that reads from the holders itself. A Gateway with

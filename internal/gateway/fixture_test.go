@@ -30,6 +30,8 @@ type fakeCatalog struct {
 	mutex   sync.Mutex
 	epochs  []map[string]File
 	mirrors []download.Mirror
+	// onConfirm, if not nil, runs in ConfirmEpoch.
+	onConfirm func()
 }
 
 func newFakeCatalog() *fakeCatalog { return &fakeCatalog{epochs: []map[string]File{{}}} }
@@ -92,6 +94,13 @@ func (c *fakeCatalog) RefreshEpoch(context.Context) (uint64, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return uint64(len(c.epochs) - 1), nil
+}
+
+func (c *fakeCatalog) ConfirmEpoch(ctx context.Context) (uint64, error) {
+	if c.onConfirm != nil {
+		c.onConfirm()
+	}
+	return c.RefreshEpoch(ctx)
 }
 
 func (c *fakeCatalog) List(_ context.Context, directory string, epoch uint64, visit func(ListEntry) error) error {

@@ -3,7 +3,9 @@ package gateway
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"html"
 	"io"
@@ -15,14 +17,27 @@ import (
 // instead of being kept in memory.
 const maxBufferedListing = 512 << 10
 
-// serveListing sends a directory as one page, which rclone, wget and fsspec need.
-// The page is measured first: rclone sync deletes the files that a truncated
-// listing lacks, and only Content-Length reveals truncation through every proxy.
+// serveListing reports a missing directory or epoch only after a wider search for a newer epoch.
 func (g *Gateway) serveListing(r *request, directory string, epoch uint64) error {
 	latestEpoch, err := g.config.Catalog.RefreshEpoch(r.ctx)
 	if err != nil {
 		return err
 	}
+	listError := g.sendListing(r, directory, epoch, latestEpoch)
+	if g.replica == nil || !errors.Is(listError, ErrNotFound) {
+		return listError
+	}
+	confirmedEpoch, err := g.replica.ConfirmEpoch(r.ctx)
+	if err != nil || confirmedEpoch == latestEpoch {
+		return cmp.Or(err, listError)
+	}
+	return g.sendListing(r, directory, epoch, confirmedEpoch)
+}
+
+// sendListing sends a directory as one page, which rclone, wget and fsspec need.
+// The page is measured first: rclone sync deletes the files that a truncated
+// listing lacks, and only Content-Length reveals truncation through every proxy.
+func (g *Gateway) sendListing(r *request, directory string, epoch, latestEpoch uint64) error {
 	if epoch == LatestEpoch {
 		epoch = latestEpoch
 	} else if epoch > latestEpoch {

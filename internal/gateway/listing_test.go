@@ -12,6 +12,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 )
 
@@ -114,5 +115,22 @@ func TestMetalinkHasPieceHashesAndOnlyVerifiedHolders(t *testing.T) {
 		if fmt.Sprint(actual.File) != fmt.Sprint(expected) {
 			t.Errorf("metalink = %+v, expected %+v", actual.File, expected)
 		}
+	}
+}
+
+func TestOnlyAMissingDirectoryConfirmsTheEpoch(t *testing.T) {
+	catalog := newFakeCatalog()
+	var confirmationCount atomic.Int32
+	catalog.onConfirm = func() {
+		if confirmationCount.Add(1) == 1 {
+			catalog.commit("new/file", []byte("x"))
+		}
+	}
+	server := startServer(t, catalog)
+	server.expectStatus("/files/new/", http.StatusOK)
+	server.expectStatus("/files/new/", http.StatusOK)
+	server.expectStatus("/files/absent/", http.StatusNotFound)
+	if actual := confirmationCount.Load(); actual != 2 {
+		t.Errorf("confirmationCount=%d, expected 2", actual)
 	}
 }
