@@ -31,8 +31,12 @@ type race struct {
 	winner      *attempt
 	err         error
 
-	// expand sets the remaining fields, which most races never need.
 	expandOnce sync.Once
+	*expansion
+}
+
+// expansion is the state that expand allocates, which most races never need.
+type expansion struct {
 	// attemptContext ends when ctx or the race does.
 	attemptContext context.Context
 	cancel         context.CancelFunc
@@ -85,7 +89,7 @@ func (d *Downloader) raceMirrors(ctx context.Context, query ObjectQuery, from so
 	r.runFirstAttempt(idle)
 	isLate := !timer.Stop()
 	if !isLate && first.err == nil {
-		if r.cancel != nil {
+		if r.expansion != nil {
 			r.cancel()
 		}
 		d.recordSuccess(first)
@@ -151,6 +155,7 @@ func (r *race) runFirstAttempt(idle *connection) {
 // expand prepares the race for further attempts and for cancellation.
 func (r *race) expand() {
 	r.expandOnce.Do(func() {
+		r.expansion = new(expansion)
 		r.attemptContext, r.cancel = context.WithCancel(r.ctx)
 		if r.firstConnection.Load() != nil {
 			context.AfterFunc(r.attemptContext, func() {
