@@ -21,9 +21,9 @@ func (f *fixture) reportMisconduct(lifetime time.Duration, servers ...int) {
 func (f *fixture) checkMajorityFailure(expectedLifetime time.Duration) {
 	f.t.Helper()
 	f.Update(f.now)
-	expiry, isFound := f.FindMajorityFailure(0, attestation.OutcomeMisconduct)
-	if isFound != (expectedLifetime != 0) || isFound && expiry.Sub(f.now) != expectedLifetime {
-		f.t.Fatalf("isFound=%v lifetime=%v, expected lifetime=%v", isFound, expiry.Sub(f.now), expectedLifetime)
+	failure, isFound := f.FindMajorityFailure(0, attestation.OutcomeMisconduct)
+	if isFound != (expectedLifetime != 0) || isFound && failure.Expiry.Sub(f.now) != expectedLifetime {
+		f.t.Fatalf("isFound=%v lifetime=%v, expected lifetime=%v", isFound, failure.Expiry.Sub(f.now), expectedLifetime)
 	}
 }
 

@@ -214,12 +214,12 @@ func TestOnlyMajorityIsInheritedAndMinorityCannotExtendIt(t *testing.T) {
 				time.Sleep(35 * time.Second)
 				m.servers[0].holdings.edit(func(h *fakeHoldings) { h.deleteFiles([]testFile{file}) })
 				m.servers[1].accuseFirstServer(outcome, file)
-				m.restartServer(0) // The server is briefly unverified, with the accusation as its only verdict.
-				m.waitUntil(45*time.Second, isVerified)
+				m.restartServer(0)           // The server is briefly unverified, with the accusation as its only verdict.
+				time.Sleep(45 * time.Second) // A pass from before the restart may precede a late verdict of an open challenge.
 				m.checkThroughout(90*time.Second, isVerified)
 
 				m.servers[2].accuseFirstServer(outcome, file)
-				time.Sleep(45 * time.Second)
+				time.Sleep(90 * time.Second) // One round for the accusation, one for the inherited verdict, and their delivery.
 				m.servers[2].rewriteAttestation.Store(nil)
 				m.checkThroughout(8*time.Minute, func() error { return m.checkState(honest, audit.Unverified, []int{0}) })
 				m.waitUntil(4*time.Minute, isVerified)
@@ -227,4 +227,25 @@ func TestOnlyMajorityIsInheritedAndMinorityCannotExtendIt(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Server 0 loses a receipted file and gets it back. Two of its 7 auditors list a file that it never held.
+func TestFilesThatMinorityListsDoNotProlongFailure(t *testing.T) {
+	runMesh(t, 8, func(m *testMesh) {
+		victim, lost, foreign := m.servers[0].holdings, testFiles()[150], testFiles()[20]
+		victim.edit(func(h *fakeHoldings) { h.retract(foreign.object.ID) })
+		time.Sleep(time.Minute)
+		victim.edit(func(h *fakeHoldings) { h.deleteFiles([]testFile{lost, foreign}) })
+		for index, server := range m.servers { // The auditors' expiries then differ, as they do in a real mesh.
+			server.gossip.clockOffset.Store(int64(index) * int64(400*time.Millisecond))
+		}
+		m.servers[1].accuseFirstServer(attestation.OutcomeFalseReceipt, foreign)
+		m.servers[2].accuseFirstServer(attestation.OutcomeFalseReceipt, foreign)
+		m.commitReceipts([]testFile{lost}, nil, 0)
+		m.waitForState(2*time.Minute, audit.Unverified, 0)
+		m.keepState(time.Minute, audit.Unverified, 0)
+		victim.edit(func(h *fakeHoldings) { h.files[lost.object.ID] = lost })
+		m.waitForState(45*time.Second, audit.Verified, 0)
+		m.keepState(2*time.Minute, audit.Verified, 0)
+	})
 }

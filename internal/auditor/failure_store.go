@@ -30,17 +30,24 @@ type storedFailure struct {
 	Outcome attestation.Outcome `cbor:"2,keyasint"`
 	// Expiry is from [attestation.EncodeExpiry].
 	Expiry uint64 `cbor:"3,keyasint"`
-	// Files are those that the verdicts list as denied, and Incarnation is the server's at that time.
-	Files       []content.ID        `cbor:"4,keyasint,omitempty"`
-	Incarnation signing.Incarnation `cbor:"5,keyasint"`
+	// FileLists holds the denied files of each verdict. The failure stands while MajorityCount of the lists
+	// have an unproven file. Incarnation is the server's when the failure was recorded.
+	FileLists     [][]content.ID      `cbor:"4,keyasint,omitempty"`
+	Incarnation   signing.Incarnation `cbor:"5,keyasint"`
+	MajorityCount int                 `cbor:"6,keyasint,omitempty"`
+	// IsOwn marks the files that this server saw denied itself, which are stored apart from those of a majority.
+	IsOwn bool `cbor:"7,keyasint,omitempty"`
 }
 
 type failureKey struct {
 	server  signing.PublicKey
 	outcome attestation.Outcome
+	isOwn   bool
 }
 
-// failureStore holds at most four failures of each server. Losing it delays a verdict and no more.
+func (f *storedFailure) getKey() failureKey { return failureKey{f.Server, f.Outcome, f.IsOwn} }
+
+// failureStore holds at most six failures of each server. Losing it delays a verdict and no more.
 // The goroutine of Run owns it, except for isWriting.
 type failureStore struct {
 	failures  map[failureKey]storedFailure
@@ -51,7 +58,7 @@ type failureStore struct {
 
 // add keeps the failure with the later expiry.
 func (f *failureStore) add(failure storedFailure) {
-	if key := (failureKey{failure.Server, failure.Outcome}); failure.Expiry > f.failures[key].Expiry {
+	if key := failure.getKey(); failure.Expiry > f.failures[key].Expiry {
 		f.failures[key], f.isChanged = failure, true
 	}
 }
@@ -74,7 +81,7 @@ func (f *failureStore) load(directory string) error {
 		return fmt.Errorf("load %s: %w", failureFileName, err)
 	}
 	for _, failure := range failures {
-		f.failures[failureKey{failure.Server, failure.Outcome}] = failure
+		f.failures[failure.getKey()] = failure
 	}
 	return nil
 }

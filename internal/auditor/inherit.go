@@ -7,6 +7,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/challenge"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
 )
 
@@ -44,12 +45,9 @@ func (s *Service) recordMajorityFailures(status *audit.ServerStatus) {
 		s.recordSuspicion(status.Index)
 	}
 	for _, outcome := range expiringOutcomes {
-		if expiry, isFound := s.tracker.FindMajorityFailure(status.Index, outcome); isFound {
-			var verdicts []*attestation.Verdict
-			for _, verdict := range s.tracker.ListVerdicts(status.Index) {
-				verdicts = append(verdicts, verdict)
-			}
-			s.recordFailure(status.Index, outcome, expiry, verdicts...)
+		failure, isFound := s.tracker.FindMajorityFailure(status.Index, outcome)
+		if isFound && (outcome == attestation.OutcomeMisconduct || len(failure.SampleLists) >= failure.MajorityCount) {
+			s.recordFailure(status.Index, storedFailure{Outcome: outcome, MajorityCount: failure.MajorityCount}, failure.Expiry, failure.SampleLists...)
 		}
 	}
 }
@@ -63,26 +61,26 @@ func (s *Service) recordOwnFailure(server int, d *duty) {
 	if slices.Contains(expiringOutcomes, d.outcome) {
 		verdict := attestation.Verdict{Server: uint32(server), Outcome: d.outcome}
 		s.describeFailure(&verdict, d)
-		s.recordFailure(server, d.outcome, attestation.DecodeExpiry(verdict.Epoch), &verdict)
+		s.recordFailure(server, storedFailure{Outcome: d.outcome, IsOwn: len(verdict.Samples) > 0}, attestation.DecodeExpiry(verdict.Epoch), verdict.Samples)
 	}
 }
 
 func (s *Service) recordSuspicion(server int) {
-	s.recordFailure(server, outcomeSuspicion, s.Snapshot().Time.Add(s.computeFailureLifetime(outcomeSuspicion)))
+	s.recordFailure(server, storedFailure{Outcome: outcomeSuspicion}, s.Snapshot().Time.Add(s.computeFailureLifetime(outcomeSuspicion)))
 }
 
-// recordFailure stores a failure of server for at most one lifetime, with the files that the verdicts with outcome list.
-func (s *Service) recordFailure(server int, outcome attestation.Outcome, expiry time.Time, verdicts ...*attestation.Verdict) {
-	target, latestExpiry := s.tracker.Target(server), s.Snapshot().Time.Add(s.computeFailureLifetime(outcome))
-	failure := storedFailure{
-		Server: target.Status.Key, Outcome: outcome, Incarnation: target.Statement.Incarnation,
-		Expiry: min(attestation.EncodeExpiry(expiry), attestation.EncodeExpiry(latestExpiry)),
-	}
-	for _, verdict := range verdicts {
-		for _, sample := range verdict.Samples[:min(len(verdict.Samples), maxListedFileCount)] {
-			if verdict.Outcome == outcome && len(failure.Files) < challenge.MaxSampleCount && !slices.Contains(failure.Files, sample.ID) {
-				failure.Files = append(failure.Files, sample.ID)
-			}
+// recordFailure completes failure, and stores it for at most one lifetime.
+func (s *Service) recordFailure(server int, failure storedFailure, expiry time.Time, sampleLists ...[]challenge.Sample) {
+	target, latestExpiry := s.tracker.Target(server), s.Snapshot().Time.Add(s.computeFailureLifetime(failure.Outcome))
+	failure.Server, failure.Incarnation = target.Status.Key, target.Statement.Incarnation
+	failure.Expiry = min(attestation.EncodeExpiry(expiry), attestation.EncodeExpiry(latestExpiry))
+	for _, samples := range sampleLists {
+		var files []content.ID
+		for _, sample := range samples[:min(len(samples), maxListedFileCount)] {
+			files = append(files, sample.ID)
+		}
+		if len(files) > 0 {
+			failure.FileLists = append(failure.FileLists, files)
 		}
 	}
 	s.failureStore.add(failure)
@@ -95,24 +93,36 @@ func (s *Service) inheritFailures(server signing.PublicKey, c *conductRecord, no
 		c.isSuspected = false
 		return
 	}
-	find := func(outcome attestation.Outcome) (storedFailure, time.Duration) {
-		failure := s.failureStore.failures[failureKey{server, outcome}]
-		return failure, s.computeRemainingTime(&failure)
-	}
-	_, remaining := find(outcomeSuspicion)
-	c.isSuspected = remaining > 0
-	_, remaining = find(attestation.OutcomeMisconduct)
-	s.config.Misconduct.FlagPeer(server, remaining)
-	inheritFiles := func(outcome attestation.Outcome, list *requiredFiles) {
-		if failure, remaining := find(outcome); remaining > 0 && failure.Expiry > list.inheritedExpiry {
-			list.inheritedExpiry = failure.Expiry
-			for _, id := range failure.Files {
-				s.requireFile(list, requiredFile{id: id, expiresAt: now.Add(remaining), incarnation: failure.Incarnation})
+	suspicion := s.failureStore.failures[failureKey{server: server, outcome: outcomeSuspicion}]
+	c.isSuspected = s.computeRemainingTime(&suspicion) > 0
+	flag := s.failureStore.failures[failureKey{server: server, outcome: attestation.OutcomeMisconduct}]
+	s.config.Misconduct.FlagPeer(server, s.computeRemainingTime(&flag))
+	s.inheritFiles(&c.receipts, server, attestation.OutcomeFalseReceipt, now)
+	s.inheritFiles(&c.repairs, server, attestation.OutcomeFalseProgress, now)
+}
+
+// inheritFiles adds the files of this server's own stored failure to list once, and those of a majority
+// once for each expiry.
+func (s *Service) inheritFiles(list *requiredFiles, server signing.PublicKey, outcome attestation.Outcome, now time.Time) {
+	requireFiles := func(failure *storedFailure) {
+		remaining := s.computeRemainingTime(failure)
+		for _, id := range slices.Concat(failure.FileLists...) {
+			if remaining > 0 && list.findFile(id) < 0 {
+				s.requireFile(list, requiredFile{
+					id: id, expiresAt: now.Add(remaining), incarnation: failure.Incarnation, isDenied: failure.IsOwn, isInherited: !failure.IsOwn,
+				})
 			}
 		}
 	}
-	inheritFiles(attestation.OutcomeFalseReceipt, &c.receipts)
-	inheritFiles(attestation.OutcomeFalseProgress, &c.repairs)
+	if !list.isRestored {
+		list.isRestored = true
+		requireFiles(new(s.failureStore.failures[failureKey{server, outcome, true}]))
+	}
+	if failure := s.failureStore.failures[failureKey{server, outcome, false}]; failure.Expiry > list.inherited.Expiry {
+		list.removeInherited()
+		list.inherited = failure
+		requireFiles(&failure)
+	}
 }
 
 // describeFailure adds to a failing verdict what the other auditors need to take it over.

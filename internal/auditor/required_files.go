@@ -31,6 +31,9 @@ type requiredFile struct {
 	incarnation signing.Incarnation
 	// isDenied is set once the server has signed "not claimed" for the file, which a timeout cannot cause.
 	isDenied bool
+	// isInherited marks a file that only another auditor has listed. That auditor may be lying, so the
+	// file counts only together with those of a majority, and is never listed again.
+	isInherited bool
 }
 
 // requiredFiles holds the required files that a server has neither claimed nor proven.
@@ -39,15 +42,29 @@ type requiredFiles struct {
 	files []requiredFile
 	// excusedAt is the time of the last restart that cleared files.
 	excusedAt time.Time
-	// inheritedExpiry is that of the last storedFailure whose files were inherited.
-	inheritedExpiry uint64
+	// inherited is the last failure of a majority whose files were added. isRestored is set once those of
+	// this server's own stored failure were.
+	inherited  storedFailure
+	isRestored bool
 }
 
-// add keeps the later expiry of a file that is already in the list.
+// findFile returns the index of id, or -1.
+func (r *requiredFiles) findFile(id content.ID) int {
+	return slices.IndexFunc(r.files, func(file requiredFile) bool { return file.id == id })
+}
+
+func (r *requiredFiles) removeInherited() {
+	r.files = slices.DeleteFunc(r.files, func(file requiredFile) bool { return file.isInherited })
+}
+
+// add replaces an inherited entry for the same file, and gives any other one the later expiry.
 func (r *requiredFiles) add(added requiredFile) {
-	if index := slices.IndexFunc(r.files, func(file requiredFile) bool { return file.id == added.id }); index < 0 {
+	switch index := r.findFile(added.id); {
+	case index < 0:
 		r.files = append(r.files, added)
-	} else if added.expiresAt.After(r.files[index].expiresAt) {
+	case r.files[index].isInherited:
+		r.files[index] = added
+	case added.expiresAt.After(r.files[index].expiresAt):
 		r.files[index].expiresAt = added.expiresAt
 	}
 	slices.SortStableFunc(r.files, func(a, b requiredFile) int { return a.expiresAt.Compare(b.expiresAt) })
@@ -72,6 +89,7 @@ func (r *requiredFiles) listDue(statement *attestation.Statement, now time.Time,
 }
 
 // recordCheck removes the files that check has settled, or whose claim the passed audit e has sampled.
+// It clears check.err unless the unproven files fail the server.
 func (r *requiredFiles) recordCheck(check *fileCheck, e *examination) {
 	r.files = slices.DeleteFunc(r.files, func(file requiredFile) bool {
 		isAsked := slices.ContainsFunc(check.due, func(due requiredFile) bool { return due.id == file.id })
@@ -80,12 +98,24 @@ func (r *requiredFiles) recordCheck(check *fileCheck, e *examination) {
 	for index := range r.files {
 		r.files[index].isDenied = r.files[index].isDenied || slices.Contains(check.denied, r.files[index].id)
 	}
+	unprovenListCount := 0
+	for _, files := range r.inherited.FileLists {
+		if slices.ContainsFunc(files, func(id content.ID) bool { return r.findFile(id) >= 0 }) {
+			unprovenListCount++
+		}
+	}
+	if unprovenListCount < r.inherited.MajorityCount {
+		r.removeInherited()
+	}
+	if !slices.ContainsFunc(check.unproven, func(id content.ID) bool { return r.findFile(id) >= 0 }) {
+		check.err = nil
+	}
 }
 
 // listDenied returns the denied files that expire last, and the latest of their expiries.
 func (r *requiredFiles) listDenied() (samples []challenge.Sample, expiresAt time.Time) {
 	for _, file := range slices.Backward(r.files) {
-		if file.isDenied && len(samples) < maxListedFileCount {
+		if file.isDenied && !file.isInherited && len(samples) < maxListedFileCount {
 			if samples = append(samples, challenge.Sample{ID: file.id}); len(samples) == 1 {
 				expiresAt = file.expiresAt
 			}
