@@ -24,3 +24,18 @@ and a read would otherwise wait for pages that the import delivers as soon.
 it could serve nothing for the whole partition. After a search of up to 8 peers has failed, it serves files that are live in its ledger, unless the pages that it has prove otherwise. It still reports no file as missing.
 
 **Cost.** A server that is current pays one atomic load for each lookup. 300 concurrent requests for absent paths on a lagging one fetch each page once.
+
+## Measured
+
+54 server processes of 36 operators on 5 cores of a shared machine, default policy. During a publish of 60,000 files, three publishers saved single files, and each was read at once
+through all 18 servers that do not vote, half by path and half by hash. Old and new ran alternately, from a throwaway test in `test/mesh`.
+
+| | 0422538, three runs | d74a88f, three runs |
+|---|---|---|
+| Reads that got 503 | 74 of 2,088; 29 of 2,088; 71 of 2,052 | 0 of 2,340; 0 of 2,160; 0 of 1,926 |
+| Read p50, ms | 48, 47, 48 | 45, 43, 44 |
+| Read p99, s | 3.1, 1.9, 2.8 | 1.2, 0.8, 0.7 |
+| The bulk publish, s | 56, 48, 46 | 53, 44, 48 |
+| A 404 on the idle mesh, p50 in ms | 2.7, 3.0, 2.6 | 4.5, 3.4, 4.3 |
+
+The slower 404 is the [second poll](refresh-after-pause.md#a-third-of-the-voters).

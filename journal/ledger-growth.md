@@ -23,3 +23,18 @@ Certificates are 6.3 MB of the soak's 9 MB in 1,500 epochs, and would be 280 GB 
 
 The released manual says that these certificates stay for good, and they cannot be recomputed. So a server records an epoch at its first deletion, and never deletes one from before it.
 The count needs no stored cursor: every 256 epochs, a scan of at most 65,536 keys finds the oldest to keep, and reads no value.
+
+## On disk
+
+One run of that command, with both limits lowered to 1,024 and 10 epochs a second, on a shared machine. The 1,280 certificates from before the first deletion stay.
+
+| Epoch | Certificates, MB | Index and pages, MB | Pebble's blob files, MB | Its tables and logs, MB |
+|---|---|---|---|---|
+| 2,560 | 9.6 | 1.8 | 11.0 | 16.5 |
+| 5,120 | 9.6 | 2.4 | 23.0 | 14.3 |
+| 10,240 | 9.6 | 4.0 | 39.8 | 16.7 |
+| 12,800 | 9.6 | 5.0 | 41.9 | 20.0 |
+| 15,360 | 9.6 | 5.7 | 34.4 | 17.9 |
+
+Without the limit, the certificates alone would be 64 MB by then. The blob files level off late, at about three times their live values: Pebble rewrites one only after 10 real minutes,
+which is 6,000 epochs here. The default limit was not reached in any run.

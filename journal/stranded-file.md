@@ -30,7 +30,8 @@ The submission then waited for a quorum, and by then the ranked holders were up 
 Upload, the mirror list and repair now call one function, `placement.Table.FindWindow`.
 
 **Cost.** A publish takes about 12 s longer (7.75 s and 3.75 s of backoff) if an object's ranked holders have just failed so that fewer
-than 4 remain. That is rare in a large mesh, and common for 90 s after two failures in a mesh of four operators.
+than 4 remain. That is rare in a large mesh, and common for 90 s after two failures in a mesh of four operators:
+`go test ./test/mesh -run TestSaveUsesAnOperatorsOther -accelerate 1` took 5.1 s before and 16.4 s after (one run each, shared machine).
 
 **Left.** If all 14 are down from the upload until after the save, the file is on substitutes that the window reaches only once the audits have found
 the failures. If the 14 return before repair has copied it, the window shrinks again. Both cases rely on the last resort of readers and repairers,
