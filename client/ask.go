@@ -102,7 +102,9 @@ func askFirst[T any](ctx context.Context, c *Client, plan askPlan, call func(con
 	}
 	first.markFailed()
 	if others, ok := errors.AsType[*askError](winner.err); ok {
-		return value, &askError{append([]serverFailure{{first.url, err}}, others.failures...)}
+		others.failures = append([]serverFailure{{first.url, err}}, others.failures...)
+		pool.recordFailure(others)
+		return value, others
 	}
 	if winner.err == nil {
 		pool.recordWinner(plan, winner.server, time.Since(startTime))
@@ -136,7 +138,16 @@ type serverFailure struct {
 }
 
 // askError reports that every server failed. It matches [ErrVerification] or [ErrUnavailable].
-type askError struct{ failures []serverFailure }
+type askError struct {
+	failures    []serverFailure
+	hasAskedAll bool
+}
+
+// isRefusal reports whether err came from a server that was reached.
+func isRefusal(err error) bool {
+	_, isStatus := errors.AsType[*statusError](err)
+	return isStatus || errors.Is(err, ErrVerification)
+}
 
 func (e *askError) Error() string {
 	if len(e.failures) == 0 {

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"time"
 )
@@ -80,10 +79,11 @@ func collectAnswers[T any](ctx context.Context, pool *serverPool, plan askPlan, 
 		if len(c.running) == 0 && furtherAnswerDeadline != nil {
 			return nil
 		} else if len(c.running) == 0 && c.otherSweepEnded == nil {
-			if c.hasAskedAll && c.refusalCount == 0 {
-				pool.outageAt.Store(time.Now().UnixNano())
+			failure := &askError{failures: c.failures, hasAskedAll: c.hasAskedAll}
+			if plan.first == nil {
+				pool.recordFailure(failure)
 			}
-			return &askError{c.failures}
+			return failure
 		}
 		select {
 		case <-hedgeTimeout:
@@ -102,7 +102,7 @@ func collectAnswers[T any](ctx context.Context, pool *serverPool, plan askPlan, 
 			}
 		case <-c.otherSweepEnded:
 			if c.otherSweepEnded = nil; pool.isInOutage() && len(c.running) == 0 {
-				return &askError{c.failures}
+				return &askError{failures: c.failures}
 			}
 			// That sweep has probably made a responsive server the preferred one.
 			c.extraAskCount += maxAskCount
@@ -183,12 +183,12 @@ func (c *collection[T]) recordResult(result askResult[T]) {
 	if result.err != nil {
 		result.server.markFailed()
 		c.failures = append(c.failures, serverFailure{result.server.url, result.err})
-		if _, isStatus := errors.AsType[*statusError](result.err); isStatus || errors.Is(result.err, ErrVerification) {
+		if isRefusal(result.err) {
 			c.refusalCount++
 		}
 		return
 	}
-	c.pool.outageAt.Store(0)
+	c.pool.endOutage()
 	for other, otherStartTime := range c.running {
 		if startTime.Sub(otherStartTime) >= minHedgeDelay && !other.hasRespondedSince(otherStartTime) {
 			other.markFailed()

@@ -170,12 +170,25 @@ func (p *serverPool) recordWinner(plan askPlan, winner *server, elapsed time.Dur
 	if p.preferred.Store(winner); winner.failedAt.Load() != nil {
 		winner.failedAt.Store(nil)
 	}
-	if p.hedgeDebt.Load() > 0 {
+	if p.endOutage(); p.hedgeDebt.Load() > 0 {
 		p.hedgeDebt.Add(-1)
 	}
 	if plan.isSmall {
 		average := cmp.Or(p.latency.Load(), int64(elapsed))
 		p.latency.Store(average + (int64(elapsed)-average)/8)
+	}
+}
+
+// recordFailure starts an outage if a request has asked every server and reached none.
+func (p *serverPool) recordFailure(failed *askError) {
+	if failed.hasAskedAll && !slices.ContainsFunc(failed.failures, func(failure serverFailure) bool { return isRefusal(failure.err) }) {
+		p.outageAt.Store(time.Now().UnixNano())
+	}
+}
+
+func (p *serverPool) endOutage() {
+	if p.outageAt.Load() != 0 {
+		p.outageAt.Store(0)
 	}
 }
 

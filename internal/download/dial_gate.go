@@ -57,16 +57,12 @@ func (g *dialGate) tryAcquire(stallTimeout time.Duration) bool {
 	return true
 }
 
-// findRefusal returns the error of a mirror that is down. Once that has expired, one caller
-// gets nil and dials, while the others get the error for another refusalLifetime.
+// findRefusal returns the error of a mirror that has refused a dial within refusalLifetime, or nil.
 func (g *dialGate) findRefusal() error {
-	if g.refusalCount < minRefusalCount {
+	if g.refusalCount < minRefusalCount || time.Since(g.refusedAt) >= refusalLifetime {
 		return nil
-	} else if time.Since(g.refusedAt) < refusalLifetime {
-		return g.refusal
 	}
-	g.refusedAt = time.Now()
-	return nil
+	return g.refusal
 }
 
 // recordDial takes the result of a dial that was not cancelled.

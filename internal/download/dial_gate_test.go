@@ -2,6 +2,9 @@ package download
 
 import (
 	"errors"
+	"io"
+	"net"
+	"net/http"
 	"sync"
 	"testing"
 	"time"
@@ -53,7 +56,7 @@ func TestPendingConnectionsOfAllDownloadersShareOneLimit(t *testing.T) {
 	}
 }
 
-func TestMirrorThatIsDownIsDialedOnceInEachRefusalLifetime(t *testing.T) {
+func TestRepeatedRefusalIsRememberedOnlyForItsLifetime(t *testing.T) {
 	pool, target, refusal := newConnectionPool(Options{}), new(endpoint), errors.New("connection refused")
 	expectRefusal := func(step string, expected error) {
 		t.Helper()
@@ -69,6 +72,26 @@ func TestMirrorThatIsDownIsDialedOnceInEachRefusalLifetime(t *testing.T) {
 	expectRefusal("within refusalLifetime", refusal)
 	target.gate.refusedAt = time.Now().Add(-refusalLifetime)
 	expectRefusal("after refusalLifetime", nil)
+	expectRefusal("beside the first dial after refusalLifetime", nil)
 	pool.recordDial(target, nil)
 	expectRefusal("after a connection", nil)
+}
+
+func TestOldRefusalDoesNotFailAReadFromARestartedMirror(t *testing.T) {
+	object, downloader := newTestObject(8*SegmentSize), newTestDownloader(t, Options{})
+	holder := object.startMirror(t, sendBody)
+	address, request := holder.server.Listener.Addr().String(), Request{Object: object.Object, Mirrors: []Mirror{holder.Mirror}}
+	holder.server.Close()
+	for range minRefusalCount {
+		_, _ = downloader.Read(t.Context(), request, io.Discard)
+	}
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		t.Fatal(err)
+	}
+	restarted := &http.Server{Handler: object.newHandler(t, holder, sendBody)}
+	go func() { _ = restarted.Serve(listener) }()
+	defer func() { _ = restarted.Close() }()
+	time.Sleep(refusalLifetime)
+	expectRead(t, downloader, object, request)
 }

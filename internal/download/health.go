@@ -153,7 +153,7 @@ func (d *Downloader) recordSuccess(done *attempt) {
 		d.spreads.update(done.query.Object.ID, done.spreadWidth, d.options.AllMirrors)
 	}
 	done.health.addLatency(done.latency + done.transferTime)
-	d.timing.latency.add(done.latency)
+	d.timing.addLatency(done.start, done.latency, done.health.silence.endedAt.Load() >= done.start.UnixNano())
 	if length >= minTransferSample {
 		d.timing.timePerKiB.add(done.transferTime / time.Duration(length>>10))
 	}

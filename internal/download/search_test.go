@@ -150,11 +150,11 @@ func TestSlowTransferCausesNoSearch(t *testing.T) {
 	object := newTestObject(5000)
 	slow := object.startMirror(t, func(writer http.ResponseWriter, _ *http.Request, body []byte) {
 		writer.(http.Flusher).Flush()
-		time.Sleep(6 * time.Second) // Longer than the silence threshold of 4 s.
+		time.Sleep(3 * time.Second) // Longer than the silence threshold of 2 s.
 		_, _ = writer.Write(body)
 	})
 	locator := new(fakeLocator)
-	expectRead(t, newTestDownloader(t, Options{HedgeDelay: time.Second}), object, Request{Mirrors: []Mirror{slow.Mirror}, Locator: locator})
+	expectRead(t, newTestDownloader(t, Options{HedgeDelay: time.Second / 2}), object, Request{Mirrors: []Mirror{slow.Mirror}, Locator: locator})
 	if actual := locator.listCount.Load(); actual != 0 {
 		t.Errorf("listCount=%d, expected no search", actual)
 	}

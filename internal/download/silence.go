@@ -35,7 +35,9 @@ type silence struct {
 	suspectedSince atomic.Int64
 	// isConfirmed is set once requests have stayed unanswered for the threshold of recordTimeout.
 	isConfirmed atomic.Bool
-	// mutex orders the changes of the last two fields.
+	// endedAt is the time of the last response that ended a confirmed silence.
+	endedAt atomic.Int64
+	// mutex orders the changes of the last three fields.
 	mutex sync.Mutex
 }
 
@@ -62,7 +64,9 @@ func (s *silence) recordResponse(now time.Time) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.suspectedSince.Store(0)
-	s.isConfirmed.Store(false)
+	if s.isConfirmed.Swap(false) {
+		s.endedAt.Store(now.UnixNano())
+	}
 }
 
 // isSaturated reports whether a further request to a mirror with inFlight of them must be deferred.

@@ -120,6 +120,23 @@ func TestDeadlineErrorNamesTheSilentMirror(t *testing.T) {
 	}
 }
 
+func TestHedgeDelayFollowsASlowLinkButNotAPause(t *testing.T) {
+	const latency = 5 * time.Second
+	for interval, expected := range map[time.Duration]time.Duration{time.Millisecond: initialHedgeDelay, latency: maxHedgeDelay} {
+		downloader, start := newTestDownloader(t, Options{}), time.Now()
+		for range 32 {
+			done := &attempt{start: start, latency: latency, health: new(mirrorHealth)}
+			done.health.silence.recordTimeout(start, start.Add(latency), minSilenceTime)
+			done.health.silence.recordResponse(start.Add(latency))
+			downloader.recordSuccess(done)
+			start = start.Add(interval)
+		}
+		if actual := downloader.computeHedgeDelay(); actual != expected {
+			t.Errorf("hedge delay after requests at interval=%v with latency=%v is %v, expected %v", interval, latency, actual, expected)
+		}
+	}
+}
+
 func TestMirrorThatAnswersOtherRequestsIsNotSilent(t *testing.T) {
 	var state silence
 	start := time.Now().Add(-time.Minute)

@@ -22,6 +22,21 @@ const (
 type timing struct {
 	latency    quantile
 	timePerKiB quantile
+	// silenceEndedAt is the time of the first of the latest samples, if they all span a silence, or 0.
+	silenceEndedAt atomic.Int64
+}
+
+// addLatency omits the requests that a resumed mirror answers: their latency is that of the pause,
+// and would postpone the next hedges by seconds. If later requests are as late, the link is slow.
+func (t *timing) addLatency(start time.Time, latency time.Duration, spansSilence bool) {
+	if spansSilence {
+		if t.silenceEndedAt.CompareAndSwap(0, start.Add(latency).UnixNano()); start.UnixNano() < t.silenceEndedAt.Load() {
+			return
+		}
+	} else if t.silenceEndedAt.Load() != 0 {
+		t.silenceEndedAt.Store(0)
+	}
+	t.latency.add(latency)
 }
 
 func (t *timing) computeHedgeDelay() time.Duration {
