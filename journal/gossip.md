@@ -30,6 +30,18 @@ replaces a neighbor, so its link is used for minutes.
 Evidence can be 160 KB, so it is announced and fetched. That takes three one-way trips per hop instead of one, and one copy instead of 24.
 In the simulation it reaches 600 servers in 100 ms.
 
+Announcing it on all 24 links at once was 13,000 messages among 600 servers, and [a burst](control-plane.md#what-is-left-the-burst-of-each-exclusion) that reads on the same
+machine waited behind. e75d95a announces to 6 peers at once, and 0.25 to 0.75 s later to those that have not announced it themselves. Every link still carries it, so
+withholding costs at most that delay a hop. Dropping the other links was rejected: reach would then depend on how many peers withhold.
+The mixed benchmark at 600 servers, alternating, with 11 to 13 exclusions and no failed read in each run:
+
+| Commit | Read p99, ms | Median | Steal time, % |
+|---|---|---|---|
+| 6de7c6d, all links at once | 228 / 1,261 / 209 / 4.6 | 219 | 16.9 / 5.1 / 1.3 / 0.1 |
+| e75d95a | 103 / 140 / 9.5 / 5.5 | 56 | 4.3 / 5.3 / 0.1 / 0.7 |
+
+The ranges overlap and p99 follows the host's steal time, so **this shows no gain**. I kept the change for the count of messages in the burst, a quarter.
+
 ## What went wrong
 
 **Two meshes at start-up.** With 32 servers and two bootstrap servers of one operator, about a third of the runs had not converged after 15 s. Each server chose one
