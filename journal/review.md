@@ -90,3 +90,96 @@ The full RFC texts were not at hand, so the other rows rest on the model's knowl
 imports and declarations; a search by name found three copies of a cancellable sleep and six of a non-blocking signal, now `wakeup`.
 The direction of imports was not enforced: `test/repository` now checks it against the table in
 [architecture.md](../docs/architecture.md).
+
+## Audit of the tests
+
+A second model listed every decoder, durable write, input, cheat and accident from the source, and looked for the test of each.
+Writing the missing tests found these faults. Each test fails on 0422538.
+
+| Fault | Measured | Fix |
+|---|---|---|
+| A malformed CBOR list of empty maps allocates a struct for each byte. Anyone can post one to `/v1/changes` | 862 MB for a change set of 1 MiB | Inputs above 2 KiB are first checked against a schema derived from the Go type |
+| `status` said that its epoch is verified, and printed the server's number, roots and totals | A reply with a later epoch or another root was accepted | Those fields come from the client's checkpoint |
+| A status reply with a long list of `{}` | 748 MB for 1.5 MB | The lists are counted first |
+| The adoption index had no checksum | 29 of 39 changed bytes withdrew an intact file until the next walk, or linked it under a wrong ID | An optional checksum in each entry |
+| A server URL that ends in `?` turned each route into a query | Clients requested a path of that server's choice | The `?` is dropped |
+| A killed `join` left `config.toml` without `request.json`; `export bag` wrote its files in random order | SIGKILL at each rename and link, by strace | The defining file is written last |
+| A large file named as a save certificate was read up to the limit of 2 GiB | | A file above twice its limit is refused unread |
+
+The 57 existing fuzz tests missed the first one because they assert results and not allocation, and their inputs stay small.
+
+| Option against the allocation | Result |
+|---|---|
+| A lower limit on list elements | No: a receipt list may have 160,000 indexes, and lists nest |
+| A budget of memory for each input byte | No: valid lists need a factor of about 30, which leaves 1 GB for the 32 MiB of open requests |
+| A minimum length and a major type for each Go type (chosen) | It rejects only what the canonical-form check rejects later, so versions cannot disagree. The format packages' tests also passed once with it applied to every input |
+
+The first two were reasoned, not built.
+
+### Decoders and verifiers
+
+Each new fuzz test ran for 22 s on 3 shared cores, with 5,800 to 980,000 inputs, and found nothing after these fixes.
+
+| Input | Had a fuzz test | New |
+|---|---|---|
+| Signed formats | Envelopes, keys, genesis, membership changes, pages, chunk and span proofs, chains, change sets, publications, attestations, challenges, evidence, save certificates | Audit passes, the schema check |
+| Peers | Frames, epoch messages, gossip, catch-up, challenges, referrals | The voter's handlers and `/v1/changes` |
+| HTTP requests | Headers, paths, ranges, queries, object queries, uploads | `X-Forwarded-For` |
+| Replies to a client | Headers, query answers, attestations, holder maps, challenge responses | Status, upload and change replies; server URLs |
+| A server's disk | Object records, voter state, holdings state, reports, addresses, usage, the volume marker | Shard table, write sequence, pins, records, adoption index, conduct failures |
+| A user's files | Configuration, archive, change, evidence and key files, checksum lists, bag manifests, blocklists, checkpoints | Other bag tag files, partial downloads |
+
+Three replies have none, since each is one bounded call of `encoding/json`: `/v1/identity` in gossip and in `doctor`, and the admin listener's.
+
+### Durable writes
+
+| State | Crash test |
+|---|---|
+| Objects, pins, `holdings.state`; the ledger; voter state | Power loss at every write and sync, on a simulated disk |
+| Tree rebuilds, quarantine, refetch, deletion of orphans | The same (new) |
+| Adoption links and index | A failure at each create, link, rename, removal and sync (new). The simulated disk has no links, so nothing unsynced is discarded |
+| Evidence, addresses, conduct failures, usage, the volume marker, keys, configuration, archive, change and certificate files | All use `durable`, which is killed and failed at each system call |
+| The directories of `init`, `join` and `export bag` | SIGKILL at each rename and link (new) |
+| Downloads; the client's checkpoint | Never synced. An interruption at each write, with any bytes left in the partial file (new); any bytes in the checkpoint |
+| ACME accounts and certificates | None: CertMagic writes them |
+
+### Limits, cheats and accidents
+
+Every input had a limit, but few were documented. [limits.md](../docs/limits.md) lists them, and a test sends each input past the
+figure on that page. It also fails if the source has a peer method that the page lacks.
+
+Each cheat and accident had a test with real processes. These were added:
+
+| Gap | Test |
+|---|---|
+| 680 of the 700 admitted Sybil keys never acted | Each key opens its own link, claims every shard, fails every honest server and passes other Sybils. None gains credit, and evidence still spreads |
+| Retention and purges were tested within one package | Both on 4 servers, one of them offline meanwhile, under a policy with 20 s of retention |
+| Nothing checked that a rotated key stops working | Admin, operator and server keys |
+| No test mixed two versions | The rolling upgrade below |
+
+The Sybil test first used `equivocate-inventory` as its cheat, and evidence took 341 s. That cheat draws its victims from all
+attesting servers, so it almost always lied to Sybils. With `wrong-bytes` it took 2.5 s.
+
+Still weak: a kill of the whole mesh on one machine keeps unsynced writes, a full disk is `EFBIG`, and CI shortens the 10-minute pause to one minute.
+
+`-sybil-processes 100` passed on 3 shared cores. All 700 as processes were not run in this audit; [thousand-machines.md](thousand-machines.md) has such a run.
+
+### Rolling upgrade
+
+`test/compatibility` starts 14 servers of 0422538 and restarts them one at a time with the new program, on the same data. Both
+versions' clients record meanwhile. While every quorum needs both versions, each version refills an empty disk and has a cheat, and
+three voters fail. At the end two servers go back to 0422538.
+
+| Upgraded to | Seed | Result, on 3 shared cores under `-accelerate 5` |
+|---|---|---|
+| b5c6887 | 1 | No violation in 308 epochs and 6,071 reads; every honest server stayed verified in all four steady phases |
+| 9723634 | 5 | The same, in 307 epochs and 6,114 reads |
+
+### Review of the later fixes
+
+| Finding | Reproduction | Outcome |
+|---|---|---|
+| An auditor inherited the denied files of all verdicts, so a minority could add files that the server never held | An honest server that got a lost file back stayed unverified for 18 minutes, against 9 to 15 s | Fixed: 16 to 20 s |
+| Honest auditors inherit the lie of a brief Byzantine majority | Unverified for 11 or 21 minutes after that majority ends, against 16 to 28 s for other false verdicts | Kept, and stated in [audits.md](../docs/audits.md) |
+| A client without a holder map looked up the mirrors for each segment | 24 queries for 24 MiB | Fixed: 1 |
+| Each listing polled a third of the voters, and one voter that always reported a proposal delayed each miss | By reading only | Both changed |
