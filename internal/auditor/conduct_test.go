@@ -215,12 +215,13 @@ func TestOneRestartExcusesReceiptsAndSecondDoesNot(t *testing.T) {
 			m.commitReceipts(files, nil, 0)
 			time.Sleep(5 * time.Second)
 			m.restartServer(0)
-			m.waitForState(25*time.Second, audit.Verified, 0)
+			time.Sleep(13 * time.Second) // Passes from before the restart stand until the verdicts of its open challenges arrive.
+			m.waitForState(12*time.Second, audit.Verified, 0)
 		}
 		loseAfterReceipt(testFiles()[150:160])
 		m.keepState(150*time.Second, audit.Verified, 0)
 		loseAfterReceipt(testFiles()[160:170])
-		m.waitForState(100*time.Second, audit.Unverified, 0)
+		m.waitForState(87*time.Second, audit.Unverified, 0)
 		m.requireCause(m.listRunning(), audit.CauseFalseReceipt, 0)
 	})
 }
