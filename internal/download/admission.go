@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/wakeup"
 )
 
 // Reads of one segment wait in a queue when too many are in flight. Without it, a reader that
@@ -28,7 +30,7 @@ type admission struct {
 func (a *admission) acquire(ctx context.Context, queue *semaphore.Weighted, length int64) error {
 	byteCount := max(length, minAdmittedBytes)
 	if !queue.TryAcquire(byteCount) {
-		if err := queue.Acquire(ctx, byteCount); err != nil {
+		if err := wakeup.AcquireInTime(ctx, queue, byteCount); err != nil {
 			return err
 		}
 	}

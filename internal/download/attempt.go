@@ -23,9 +23,9 @@ type attempt struct {
 	// Only these fields change and may be read while the attempt runs.
 	receivedBytes, outputTime atomic.Int64
 	isWriting, hasResponse    atomic.Bool
-	// isSuspected means that the mirror had left an earlier request unanswered at start, and
-	// isLastResort that it was silent and being avoided. isHedged is set by the first hedge beside it.
-	isSuspected, isLastResort, isHedged bool
+	// isLastResort means that the mirror was silent and being avoided at start. isHedged is set by
+	// the first hedge beside the attempt.
+	isLastResort, isHedged bool
 
 	proof, buffer *buffer
 	epoch         uint64
@@ -38,9 +38,12 @@ type attempt struct {
 // assignMirror is called once, after start is set.
 func (a *attempt) assignMirror(mirror Mirror, health *mirrorHealth) {
 	a.mirror, a.health = mirror, health
-	if a.isSuspected = health.silence.isSuspected(); a.isSuspected {
-		a.isLastResort = health.silence.isConfirmed.Load() && health.isAvoided(a.start)
-	}
+	a.isLastResort = a.isSilent() && health.isAvoided(a.start)
+}
+
+// isSilent reports whether the attempt is unanswered and its mirror is known to be silent.
+func (a *attempt) isSilent() bool {
+	return a.health != nil && a.health.silence.isConfirmed.Load() && !a.hasResponse.Load()
 }
 
 func (a *attempt) release() {

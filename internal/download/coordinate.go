@@ -35,8 +35,10 @@ func (r *race) addMirrors(mirrors []Mirror) {
 // coordinate asks more mirrors whenever all running attempts have failed or are behind schedule.
 // It returns after every attempt has ended.
 func (r *race) coordinate() (winner *attempt, err error) {
-	defer time.AfterFunc(maxAdmissionTime, r.admission.release).Stop()
+	admissionTimeout := time.NewTimer(maxAdmissionTime)
+	defer admissionTimeout.Stop()
 	defer func() {
+		r.admission.release() // The first attempt may be blocked in a slow output.
 		r.cancel()
 		r.finishFallback(winner)
 		for range r.running {
@@ -51,7 +53,14 @@ func (r *race) coordinate() (winner *attempt, err error) {
 			return nil, r.buildError(nil)
 		}
 		select {
-		case <-timeout:
+		case dueAt := <-timeout:
+			r.starvation.recordTimer(dueAt)
+		case dueAt := <-admissionTimeout.C:
+			if r.starvation.recordTimer(dueAt); r.starvation.isActive(time.Now()) && time.Since(r.first.start) < maxUnbudgetedDelay {
+				admissionTimeout.Reset(maxAdmissionTime)
+			} else {
+				r.admission.release()
+			}
 		case step := <-r.fallback.steps:
 			r.applyFallbackStep(step)
 		case done := <-r.finished:
@@ -179,18 +188,14 @@ func (r *race) shouldStopAtRetirement() bool {
 	return r.sources.stopsAtRetirement && slices.ContainsFunc(r.failures, func(failure Failure) bool { return errors.Is(failure.Err, ErrRetired) })
 }
 
-// startWave asks as many further mirrors as have so far been unreachable or lacked the object, so
-// that the time to find the one that delivers grows with the logarithm of their number. Mirrors
-// that are slow or busy do not count: they are replaced one at a time.
+// startWave asks as many further mirrors as have so far refused, lacked the object or, beside a
+// silent one, not answered. The time to find the one that delivers then grows with the logarithm
+// of their number. Mirrors that are only late or busy are replaced one at a time.
 func (r *race) startWave() {
-	waveSize, isHedge, isCharged := 0, false, false
+	waveSize, hasSilentMirror := 0, slices.ContainsFunc(r.running, (*attempt).isSilent)
 	for _, current := range r.running {
-		if !current.hasResponse.Load() && !current.isLastResort {
+		if hasSilentMirror && !current.hasResponse.Load() && !current.isLastResort {
 			waveSize++
-		}
-		if !current.isHedged {
-			// A hedge beside a mirror that was not answering adds no load to the mesh.
-			current.isHedged, isHedge, isCharged = true, true, isCharged || !current.isSuspected || current.hasResponse.Load()
 		}
 	}
 	for _, failure := range r.failures {
@@ -198,14 +203,23 @@ func (r *race) startWave() {
 			waveSize++
 		}
 	}
-	if isHedge {
-		r.counters.hedgeCount.Add(1)
-	}
-	if isCharged {
-		r.hedges.spend(r.query.Span.Length)
-	}
+	r.chargeHedges()
 	for range min(max(waveSize, 1), maxWaveSize, len(r.untried)) {
 		r.startAttempt()
+	}
+}
+
+// chargeHedges accounts for asking beyond the running attempts. A hedge beside a silent mirror
+// adds no load to the mesh, and is free.
+func (r *race) chargeHedges() {
+	for _, current := range r.running {
+		if current.isHedged {
+			continue
+		}
+		current.isHedged = true
+		if r.counters.hedgeCount.Add(1); !current.isSilent() {
+			r.hedges.spend(r.query.Span.Length)
+		}
 	}
 }
 

@@ -93,6 +93,7 @@ func (p *connectionPool) dial(ctx context.Context, target *endpoint) (*connectio
 		return nil, err
 	}
 	c := &connection{socket: socket, stream: rawio.Wrap(socket), endpoint: target, stallTimeout: p.stallTimeout}
+	openConnectionCount.Add(1)
 	defer context.AfterFunc(ctx, c.close)()
 	err = p.secure(c, firstHop)
 	if err == nil && firstHop != target.url && target.url.Scheme == "https" {

@@ -45,7 +45,7 @@ func (g *dialGate) tryAcquire(stallTimeout time.Duration) bool {
 		g.unansweredSince = time.Now()
 	}
 	if g.pendingCount >= reservedPendingCount {
-		if time.Since(g.unansweredSince) >= stallTimeout/4 {
+		if time.Since(g.unansweredSince) >= stallTimeout/4 || openConnectionCount.Load() >= maxAmpleConnections {
 			return false
 		}
 		if sharedPendingCount.Add(1) > maxSharedPendingCount {

@@ -116,6 +116,7 @@ type Downloader struct {
 	// candidateSlots and searchSlots bound the running steps of fallbacks.
 	candidateSlots, searchSlots *semaphore.Weighted
 	hedges                      hedgeBudget
+	starvation                  starvation
 	counters                    counters
 }
 

@@ -100,14 +100,14 @@ func (r *race) findFallbackTime(hedgeTime time.Time) (due time.Time, ok bool) {
 	case !r.maySearchWhileBusy && len(r.running) == 0 && findRetryDelay(r.failures, 0) > 0:
 		return due, false
 	}
-	if state.runningCount > 0 {
-		due = state.candidatesAskedAt.Add(r.computeSilenceThreshold())
+	if due = hedgeTime; state.runningCount > 0 {
+		due = slices.MaxFunc([]time.Time{due, state.candidatesAskedAt.Add(r.computeSilenceThreshold())}, time.Time.Compare)
 	}
 	for _, current := range r.running {
 		if current.hasResponse.Load() {
 			return time.Now().Add(minSilenceTime), true // It may stall or fail later.
 		}
-		if silentAt := current.start.Add(r.computeSilenceThreshold()); silentAt.After(due) && !current.health.silence.isConfirmed.Load() {
+		if silentAt := current.start.Add(r.computeSilenceThreshold()); silentAt.After(due) && !current.isSilent() {
 			due = silentAt
 		}
 	}
@@ -115,8 +115,10 @@ func (r *race) findFallbackTime(hedgeTime time.Time) (due time.Time, ok bool) {
 }
 
 func (r *race) startFallbackStep() {
-	r.admission.release() // The wait for an unreachable object must not delay other reads.
 	state := &r.fallback
+	if r.chargeHedges(); state.hasAskedCandidates {
+		r.admission.release() // The wait for an unreachable object must not delay other reads.
+	}
 	run, slots, isSearch := state.next, r.searchSlots, state.hasAskedCandidates
 	if isSearch {
 		state.hasStartedSearch, state.next = true, nil
@@ -148,7 +150,7 @@ func (r *race) findCandidates(ctx context.Context, _ map[string]bool) fallbackSt
 func (r *race) shareFailedSearch() {
 	state := &r.fallback
 	mayDeliver := func(current *attempt) bool {
-		return current.hasResponse.Load() || !current.health.silence.isConfirmed.Load()
+		return !current.isSilent()
 	}
 	if state.done != nil && state.next == nil && state.runningCount == 0 && len(r.untried) == 0 && !slices.ContainsFunc(r.running, mayDeliver) {
 		r.searches.finishSearch(r.query.Object.ID, state.done, state.err == nil, r.listUndecided())

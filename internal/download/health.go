@@ -188,7 +188,7 @@ func (d *Downloader) recordFailure(done *attempt) {
 
 // recordTimeout accounts for an attempt that is late at now.
 func (d *Downloader) recordTimeout(late *attempt, now time.Time) {
-	if late.hasResponse.Load() {
+	if late.hasResponse.Load() || d.starvation.isActive(now) && now.Sub(late.start) < maxUnbudgetedDelay {
 		return
 	}
 	silence := &late.health.silence

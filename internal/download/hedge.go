@@ -75,18 +75,21 @@ func (d *Downloader) computeSilenceThreshold() time.Duration {
 // schedule unless it receives more bytes. With none running it is the zero time.
 func (d *Downloader) computeHedgeTime(running []*attempt) (latest time.Time) {
 	promptDelay, hasBudget := d.computeHedgeDelay(), d.hedges.isAvailable()
-	// The long delay for a missing budget applies once, so that it does not add up over silent mirrors.
-	hasWaited := slices.ContainsFunc(running, func(current *attempt) bool { return current.isHedged && !current.isSuspected })
+	// Beside a silent mirror, the long delay for a missing budget must not add up over further ones.
+	hasSilentMirror := slices.ContainsFunc(running, (*attempt).isSilent)
 	for _, current := range running {
-		delay, hasResponse := promptDelay, current.hasResponse.Load()
+		delay := promptDelay
 		switch {
-		case current.isLastResort && !hasResponse:
+		case current.isSilent() && current.isLastResort:
 			continue
-		case hasBudget || current.isSuspected && !hasResponse:
-		case hasWaited && !hasResponse:
+		case hasBudget || current.isSilent():
+		case hasSilentMirror && !current.hasResponse.Load():
 			delay = max(delay, minUnbudgetedDelay)
 		default:
 			delay = max(delay, minUnbudgetedDelay, min(unbudgetedDelayFactor*delay, maxUnbudgetedDelay))
+		}
+		if !current.isSilent() && d.starvation.isActive(time.Now()) {
+			delay = max(delay, min(d.starvation.computeRemainingTime(current.start), maxUnbudgetedDelay))
 		}
 		allowance := d.timing.computeTransferAllowance(current.receivedBytes.Load())
 		if current.isWriting.Load() {

@@ -13,14 +13,16 @@ import (
 const (
 	maxIdleConnectionsPerMirror = 64
 	maxIdleConnections          = 2048
-	// maxSpareIdleConnections applies to the process, however many Downloaders it has.
-	maxSpareIdleConnections = 8192
+	// A process with maxAmpleConnections, however many Downloaders it has, keeps only one idle
+	// connection to a mirror and opens only the reserved pending ones.
+	maxAmpleConnections = 10_000
 	// An idle connection is closed after between one and two of these intervals,
 	// which is before the mirror closes it.
 	idleSweepInterval = 45 * time.Second
 )
 
-var processIdleCount atomic.Int32
+// openConnectionCount counts the connections of the process, idle or not.
+var openConnectionCount atomic.Int32
 
 // connectionPool keeps idle connections to mirrors. An idle connection has no
 // goroutine and no buffer.
@@ -81,19 +83,17 @@ func (p *connectionPool) removeIdle(target *endpoint) *connection {
 	last := idle[len(idle)-1]
 	p.idle[target] = slices.Delete(idle, len(idle)-1, len(idle))
 	p.idleCount--
-	processIdleCount.Add(-1)
 	return last
 }
 
 func (p *connectionPool) putIdle(c *connection) {
 	c.idleSince = time.Now()
 	p.mutex.Lock()
-	// Past maxSpareIdleConnections or half the total limit, only a mirror without an idle connection gets one.
+	// Past maxAmpleConnections or half the total limit, only a mirror without an idle connection gets one.
 	count := len(p.idle[c.endpoint])
-	hasSpareRoom := p.idleCount < maxIdleConnections/2 && processIdleCount.Load() < maxSpareIdleConnections
+	hasSpareRoom := p.idleCount < maxIdleConnections/2 && openConnectionCount.Load() < maxAmpleConnections
 	hasRoom := count < maxIdleConnectionsPerMirror && hasSpareRoom || count == 0 && p.idleCount < maxIdleConnections
 	if hasRoom {
-		processIdleCount.Add(1)
 		c.endpoint.gate.wakeWaiter()
 		p.idle[c.endpoint] = append(p.idle[c.endpoint], c)
 		if p.idleCount++; p.sweepTimer == nil {
@@ -120,7 +120,6 @@ func (p *connectionPool) closeIdle(minIdleTime time.Duration) {
 			delete(p.idle, target)
 		}
 	}
-	processIdleCount.Add(-int32(len(expired)))
 	if p.idleCount -= len(expired); p.idleCount > 0 {
 		p.sweepTimer.Reset(idleSweepInterval)
 	} else if p.sweepTimer != nil {

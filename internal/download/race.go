@@ -80,6 +80,7 @@ func (d *Downloader) raceMirrors(ctx context.Context, query ObjectQuery, from so
 	r.coordinator.Add(1)
 	timer := time.AfterFunc(min(d.computeHedgeTime([]*attempt{first}).Sub(first.start), maxUnwatchedTime), func() {
 		defer r.coordinator.Done()
+		r.starvation.recordTimer(first.start.Add(maxUnwatchedTime))
 		if first.isWriting.Load() {
 			r.admission.release() // A slow output delays only its own read.
 		}

@@ -130,7 +130,11 @@ type connection struct {
 }
 
 // close skips the TLS close notification, whose write could block.
-func (c *connection) close() { _ = c.socket.Close() }
+func (c *connection) close() {
+	if err := c.socket.Close(); !errors.Is(err, net.ErrClosed) {
+		openConnectionCount.Add(-1)
+	}
+}
 
 func (c *connection) restartStallTimeout() error {
 	c.bytesUntilProgress, c.hasUsedGrace = content.GroupSize, false
