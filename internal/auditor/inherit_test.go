@@ -115,3 +115,29 @@ func FuzzOneWayMessagesStayWithinLimits(f *testing.F) {
 		}
 	})
 }
+
+func TestRetirementCancelsReceiptOnlyBeforeItsFileIsDenied(t *testing.T) {
+	runMesh(t, 4, func(m *testMesh) {
+		holdings := m.servers[0].holdings
+		signFalseReceipt := func(files []testFile) {
+			holdings.edit(func(h *fakeHoldings) { h.deleteFiles(files) })
+			m.commitReceipts(files, nil, 0)
+		}
+		retire := func(files []testFile) {
+			m.commitEpoch(nil, files)
+			holdings.edit(func(h *fakeHoldings) { h.isSilent, h.missing = true, nil })
+		}
+		early, late := testFiles()[150:151], testFiles()[151:152]
+		signFalseReceipt(early)
+		time.Sleep(30 * time.Second)
+		retire(early)
+		m.keepState(2*time.Minute, audit.Verified, 0)
+		signFalseReceipt(late)
+		time.Sleep(110 * time.Second)
+		retire(late)
+		m.restartServer(1)
+		m.keepState(2*time.Minute, audit.Unverified, 0)
+		holdings.edit(func(h *fakeHoldings) { h.files[late[0].object.ID] = late[0] })
+		m.waitForState(45*time.Second, audit.Verified, 0)
+	})
+}

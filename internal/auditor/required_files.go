@@ -36,6 +36,12 @@ type requiredFile struct {
 	isInherited bool
 }
 
+// isWaived reports whether the audit e need not ask for f: it samples the claim instead, or the file is
+// retired. Once a file has been denied, only a proof ends the failure.
+func (f *requiredFile) isWaived(e *examination, isLive bool) bool {
+	return !f.isDenied && !f.isInherited && (!isLive || e.inventory.Covers(f.id, f.epoch, e.service.config.Policy.ShardBits))
+}
+
 // requiredFiles holds the required files that a server has neither claimed nor proven.
 type requiredFiles struct {
 	// files is in ascending order of expiresAt.
@@ -93,7 +99,7 @@ func (r *requiredFiles) listDue(statement *attestation.Statement, now time.Time,
 func (r *requiredFiles) recordCheck(check *fileCheck, e *examination) {
 	r.files = slices.DeleteFunc(r.files, func(file requiredFile) bool {
 		isAsked := slices.ContainsFunc(check.due, func(due requiredFile) bool { return due.id == file.id })
-		return e.inventory.Covers(file.id, file.epoch, e.service.config.Policy.ShardBits) || isAsked && !slices.Contains(check.unproven, file.id)
+		return file.isWaived(e, true) || isAsked && !slices.Contains(check.unproven, file.id)
 	})
 	for index := range r.files {
 		r.files[index].isDenied = r.files[index].isDenied || slices.Contains(check.denied, r.files[index].id)
@@ -131,13 +137,13 @@ type fileCheck struct {
 	err              error
 }
 
-// askRequiredFiles challenges the due files that the inventory does not cover. A server proves any file
+// askRequiredFiles challenges the due files that are not waived. A server proves any file
 // on its disk, so one that signed as a substitute holder, or has not completed the shard, passes.
 func (e *examination) askRequiredFiles(ctx context.Context, check *fileCheck) {
 	var probes []probe
 	for _, file := range check.due {
-		record, isLive := e.service.lookUpSample(challenge.Sample{ID: file.id})
-		if isLive && record.AddedEpoch <= file.epoch && !e.inventory.Covers(file.id, file.epoch, e.service.config.Policy.ShardBits) {
+		record, found, err := e.service.config.Ledger.LookupID(file.id)
+		if err == nil && found && record.AddedEpoch <= file.epoch && !file.isWaived(e, record.IsLive()) {
 			probes = append(probes, e.drawChunk(record.Object))
 		}
 	}
@@ -156,9 +162,9 @@ func (e *examination) askRequiredFiles(ctx context.Context, check *fileCheck) {
 	check.denied, check.err = assessment.DeniedIDs, fmt.Errorf("it does not prove fileCount=%d files that it reported as stored: %w", len(check.unproven), e.err)
 }
 
-// requireFile adds file, which is due at once, to list if it is live.
+// requireFile adds file, which is due at once, to list if the manifest has it.
 func (s *Service) requireFile(list *requiredFiles, file requiredFile) {
-	if record, isLive := s.lookUpSample(challenge.Sample{ID: file.id}); isLive {
+	if record, found, err := s.config.Ledger.LookupID(file.id); err == nil && found {
 		file.epoch = record.AddedEpoch
 		list.add(file)
 	}
