@@ -1,11 +1,13 @@
 package main
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"math"
 	"os"
+	"runtime/pprof"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -90,11 +92,22 @@ func newSustainCommand() *cobra.Command {
 	flags.DurationVar(&workload.Duration, "duration", time.Minute, "duration of the load")
 	flags.TimeVar(&workload.StartTime, "start-at", time.Time{}, []string{time.RFC3339Nano}, "RFC 3339 `TIME` at which every generator starts")
 	clientCount, outputPath := flags.Int("clients", 4, "number of independent clients"), flags.String("output", "", "report `FILE` to write")
+	profilePath := flags.String("cpu-profile", "", "`FILE` for a CPU profile of the generator")
 	requireFlags(command, "start-at", "output")
 	return setArchiveRunner(command, func(state testnet.State, archive scale.Archive, publisher *client.Publisher) (err error) {
 		requestCount := (workload.ReadsPerSecond + workload.SavesPerSecond) * workload.Duration.Seconds()
 		if *clientCount < 1 || *clientCount > maxClientCount || requestCount > load.MaxRequestCount {
 			return usageError{fmt.Errorf("clients=%d must be from 1 to %d, and requestCount=%.0f at most %d", *clientCount, maxClientCount, requestCount, load.MaxRequestCount)}
+		}
+		if *profilePath != "" {
+			var profile bytes.Buffer
+			if err := pprof.StartCPUProfile(&profile); err != nil {
+				return err
+			}
+			defer func() {
+				pprof.StopCPUProfile()
+				err = errors.Join(err, os.WriteFile(*profilePath, profile.Bytes(), 0o644))
+			}()
 		}
 		var closeReaders func() error
 		if workload.Readers, closeReaders, err = load.OpenReaders(state.ArchiveFile, *clientCount); err != nil {
