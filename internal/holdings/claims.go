@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// maxListedCount bounds the missing IDs in an inventory. Past it, whole shards are retracted.
+	// maxListedCount bounds the missing IDs in an inventory, apart from those of partial claims. Past it, whole shards are retracted.
 	maxListedCount = min(attestation.MaxMissingCount, 64)
 	// maxListedNewCount is the length of that list up to which it takes newly added files. Past
 	// it the inventory's epoch stays behind instead, which leaves room in the list for damage.
@@ -35,6 +35,8 @@ const (
 	isIncomplete
 	// needsScan: the shard lacked objects at its last scan, or had none, and may be complete.
 	needsScan
+	// isPartial: the shard was claimed with missing objects, which count against maxPartialListedCount.
+	isPartial
 
 	savedFlags = isClaimed | isOccupied
 )
@@ -123,7 +125,7 @@ func (c *claims) retractShard(shard uint32) {
 	if !c.has(shard, isClaimed) {
 		return
 	}
-	c.shards[shard] &^= isClaimed
+	c.shards[shard] &^= isClaimed | isPartial
 	if c.has(shard, isAssigned) {
 		c.shards[shard] |= isIncomplete
 	}
@@ -187,6 +189,7 @@ func (c *claims) forgetMissing(shard uint32, id content.ID) {
 	}
 	if len(c.missing[shard]) == 0 {
 		delete(c.missing, shard)
+		c.shards[shard] &^= isPartial
 	}
 }
 
@@ -227,8 +230,18 @@ func (c *claims) settle(staleTime time.Time) {
 			c.retractShard(shard)
 		}
 	}
-	listedCounts, listedCount := map[uint32]int{}, 0
+	c.boundList(staleTime, isPartial, maxPartialListedCount)
+	c.advanceEpoch(max(0, maxListedNewCount-c.boundList(staleTime, 0, maxListedCount)))
+}
+
+// boundList retracts, among the shards whose isPartial flag equals partial, those that are stale and then those
+// that list the most missing IDs. It returns the number that the others list, which is at most limit.
+func (c *claims) boundList(staleTime time.Time, partial shardFlags, limit int) (listedCount int) {
+	listedCounts := map[uint32]int{}
 	for shard, objects := range c.missing {
+		if c.shards[shard]&isPartial != partial {
+			continue
+		}
 		for _, object := range objects {
 			if object.addedEpoch <= c.epoch {
 				listedCounts[shard]++
@@ -240,17 +253,17 @@ func (c *claims) settle(staleTime time.Time) {
 		}
 		listedCount += listedCounts[shard]
 	}
-	if listedCount > maxListedCount {
+	if listedCount > limit {
 		mostMissingFirst := func(a, b uint32) int { return cmp.Or(listedCounts[b]-listedCounts[a], cmp.Compare(a, b)) }
 		for _, shard := range slices.SortedFunc(maps.Keys(listedCounts), mostMissingFirst) {
-			if listedCount <= maxListedCount {
+			if listedCount <= limit {
 				break
 			}
 			listedCount -= listedCounts[shard]
 			c.retractShard(shard)
 		}
 	}
-	c.advanceEpoch(max(0, maxListedNewCount-listedCount))
+	return listedCount
 }
 
 // advanceEpoch moves the epoch forward past at most newCount missing objects.

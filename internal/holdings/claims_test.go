@@ -1,11 +1,13 @@
 package holdings
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"pgregory.net/rapid"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/content"
 )
 
@@ -47,7 +49,7 @@ func (m *claimsModel) follow(*rapid.T) {
 	m.claims.followedEpoch = m.epoch
 }
 
-func (m *claimsModel) scanShard(shard uint32) {
+func (m *claimsModel) scanShard(shard uint32) missingSet {
 	missing := missingSet{}
 	for _, object := range m.objects {
 		if object.shard() == shard && !object.isStored && object.addedEpoch <= m.claims.followedEpoch {
@@ -55,6 +57,7 @@ func (m *claimsModel) scanShard(shard uint32) {
 		}
 	}
 	m.claims.applyScan(shard, missing)
+	return missing
 }
 
 // setStored stores or loses every period-th object.
@@ -84,6 +87,10 @@ func TestInventoryNeverCoversAnAbsentObjectAndRecovers(t *testing.T) {
 			"certify": m.certify,
 			"follow":  m.follow,
 			"scan":    func(t *rapid.T) { m.scanShard(shards.Draw(t, "shard")) },
+			"claim part": func(t *rapid.T) {
+				shard := shards.Draw(t, "shard")
+				m.claims.claimPartially(shard, m.scanShard(shard), maxPartialListedCount)
+			},
 			"assign":  func(t *rapid.T) { m.claims.assign(shards.Draw(t, "shard"), rapid.Bool().Draw(t, "isAssigned")) },
 			"store":   func(t *rapid.T) { m.setStored(true, periods.Draw(t, "period")) },
 			"lose":    func(t *rapid.T) { m.setStored(false, periods.Draw(t, "period")) },
@@ -91,7 +98,8 @@ func TestInventoryNeverCoversAnAbsentObjectAndRecovers(t *testing.T) {
 			"": func(t *rapid.T) {
 				m.claims.settle(time.Time{})
 				inventory := m.claims.getInventory()
-				if inventory.Epoch < previousEpoch || inventory.Epoch > m.epoch || len(inventory.Missing) > maxListedCount {
+				otherMissing := slices.DeleteFunc(slices.Clone(inventory.Missing), func(id content.ID) bool { return m.claims.has(content.Shard(id, modelShardBits), isPartial) })
+				if inventory.Epoch < previousEpoch || inventory.Epoch > m.epoch || len(otherMissing) > maxListedCount || len(inventory.Missing) > attestation.MaxMissingCount {
 					t.Fatalf("epoch=%d after %d, missingCount=%d", inventory.Epoch, previousEpoch, len(inventory.Missing))
 				}
 				previousEpoch = inventory.Epoch

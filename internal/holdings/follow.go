@@ -130,6 +130,11 @@ func (s *Service) scanShards(ctx context.Context, flags shardFlags) error {
 // scanShard compares the live objects of shard with the store, by name and size, and updates the
 // claims. It returns up to limit missing objects, and whether the inventory covered a missing one.
 func (s *Service) scanShard(shard uint32, limit int) (objects []content.Object, wasCovered bool, err error) {
+	return s.scanShardAndApply(shard, limit, func(*claims, missingSet) {})
+}
+
+// scanShardAndApply is scanShard, and also passes the missing objects to apply in the same update of the claims.
+func (s *Service) scanShardAndApply(shard uint32, limit int, apply func(*claims, missingSet)) (objects []content.Object, wasCovered bool, err error) {
 	s.scanMutex.Lock()
 	defer s.scanMutex.Unlock()
 	var throughEpoch uint64
@@ -164,6 +169,7 @@ func (s *Service) scanShard(shard uint32, limit int) (objects []content.Object, 
 		}
 		wasIncomplete := c.has(shard, isIncomplete)
 		wasCovered = c.applyScan(shard, missing)
+		apply(c, missing)
 		c.isChanged = c.isChanged || wasIncomplete != c.has(shard, isIncomplete)
 	})
 	return objects, wasCovered, nil

@@ -24,6 +24,8 @@ type Emergency struct {
 	AwaitsFirstCopy bool
 	// IsUrgent means that no other server can be relied on for that first copy.
 	IsUrgent bool
+	// IsPartial means that some file of the shard has no holder. HolderCount is then that of the other files.
+	IsPartial bool
 }
 
 // Compare orders the copies that one server must make, the most needed first. Every shard below the
@@ -46,6 +48,8 @@ type emergencyState struct {
 	// repairers holds the servers that are expected to repair the shard, by index.
 	repairers   map[int]chosenRepairer
 	holderCount int
+	// isPartial is [Emergency.IsPartial].
+	isPartial bool
 	// lostAt is when holderCount last fell. hasNewCopy means that a repairer has finished since.
 	lostAt     time.Time
 	hasNewCopy bool
@@ -80,8 +84,20 @@ func (p *Planner) checkEmergency(v *view, window shardWindow) (_ Emergency, must
 		state = &emergencyState{repairers: map[int]chosenRepairer{}, holderCount: v.target}
 		p.emergencies[shard] = state
 	}
+	// A file without a holder must not keep the shard's other files from their repair.
+	state.isPartial = false
+	if len(holders) == 0 {
+		if claimants, _ := v.appendHolders(holders, window, 0, selectClaimed); len(claimants) > 0 && len(claimants) < v.threshold {
+			holders, state.isPartial = claimants, true
+		}
+	}
 	state.recordHolders(v, shard, len(holders))
 	return state.chooseRepairers(v, window, holders, summary)
+}
+
+// hasClaim reports whether server claims all of shard that a repair can copy.
+func (e *emergencyState) hasClaim(v *view, server *audit.ServerStatus, shard uint32) bool {
+	return v.holdsAll(&server.Claimed, shard) || e.isPartial && server.Claimed.Shards.Contains(shard)
 }
 
 // recordHolders notes a further loss, and the repairers that have finished.
@@ -91,7 +107,7 @@ func (e *emergencyState) recordHolders(v *view, shard uint32, holderCount int) {
 	}
 	e.holderCount = holderCount
 	for index, repairer := range e.repairers {
-		if !repairer.hasClaim && v.holdsAll(&v.servers[index].Claimed, shard) {
+		if !repairer.hasClaim && e.hasClaim(v, v.servers[index], shard) {
 			e.repairers[index], e.hasNewCopy = chosenRepairer{repairer.chosenAt, true}, true
 		}
 	}
@@ -137,12 +153,15 @@ func (e *emergencyState) chooseRepairers(v *view, window shardWindow, holders []
 		}
 		repairer, found := e.repairers[server.Index]
 		if !found {
-			repairer = chosenRepairer{v.Now, v.holdsAll(&server.Claimed, window.shard)}
+			repairer = chosenRepairer{v.Now, e.hasClaim(v, server, window.shard)}
 			e.repairers[server.Index] = repairer
 		}
 		if server == v.self {
 			awaitsFirstCopy := len(holders) < v.threshold && !e.hasNewCopy
-			own, includesSelf = Emergency{len(holders), effectiveCount - len(holders), awaitsFirstCopy, awaitsFirstCopy && !isCovered && len(holders) > 0}, true
+			own, includesSelf = Emergency{
+				HolderCount: len(holders), Position: effectiveCount - len(holders), IsPartial: e.isPartial,
+				AwaitsFirstCopy: awaitsFirstCopy, IsUrgent: awaitsFirstCopy && !isCovered && len(holders) > 0,
+			}, true
 		}
 		if !v.isStalled(server, window.shard, summary, v.Now.Sub(repairer.chosenAt)) {
 			effectiveCount++

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/content"
 )
 
 func (s *scenario) requireUrgent(t *testing.T, expected ...int) {
@@ -54,4 +56,22 @@ func TestEveryShardGainsACopyBeforeAnyGainsASecond(t *testing.T) {
 	if slices.SortFunc(actual, Emergency.Compare); !slices.Equal(actual, expected) {
 		t.Errorf("order = %+v, expected %+v", actual, expected)
 	}
+}
+
+func TestFileWithoutAHolderDoesNotHideTheOthers(t *testing.T) {
+	s := newScenario(20, 20)
+	s.publish()
+	s.hold(0, 1, 2, 3, 4, 5)
+	s.advance(2 * time.Minute)
+	s.fail(0, 1, 2, 3, 4, 5) // Rank 6 lacks the new files.
+	s.advance(0)
+	s.requireUrgent(t, 7)
+	if actual := s.plans[s.ranked[7].Index].Emergencies[testShard]; !actual.IsPartial || actual.HolderCount != 1 {
+		t.Errorf("emergency = %+v, expected a partial one with 1 holder", actual)
+	}
+	s.claim(7)
+	s.ranked[7].Claimed.Missing = []content.ID{testFile}
+	s.ranked[6].Claimed = s.ranked[7].Claimed
+	s.advance(0)
+	s.requireUrgent(t)
 }

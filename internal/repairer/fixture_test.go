@@ -2,6 +2,7 @@ package repairer
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -46,6 +47,8 @@ type fixture struct {
 	mutex    sync.Mutex
 	contents map[content.ID][]byte
 	failed   map[int]bool
+	// epochs holds the inventory epochs of the peers that lag.
+	epochs map[int]uint64
 	// beforeRead may fail or delay a read.
 	beforeRead func(context.Context, download.Request) error
 }
@@ -56,7 +59,7 @@ func newFixture(t *testing.T, operatorCount int) *fixture {
 	archive := membershiptest.NewWithPolicy(operatorCount, operatorCount, policy)
 	f := &fixture{
 		t: t, archive: archive, table: placement.New(archive.Genesis.Members, testShardBits), ledger: ledgertest.Open(t, archive),
-		contents: map[content.ID][]byte{}, failed: map[int]bool{},
+		contents: map[content.ID][]byte{}, failed: map[int]bool{}, epochs: map[int]uint64{},
 	}
 	storage, err := holdings.New(holdings.Config{DataDirectory: t.TempDir(), ArchiveID: archive.ID, Key: archive.ServerKeys[0], Policy: policy, Ledger: f.ledger})
 	if err != nil {
@@ -94,7 +97,7 @@ func (f *fixture) takeSnapshot() *audit.Snapshot {
 	members := f.archive.Genesis.Members
 	var servers []*audit.ServerStatus
 	for index, server := range members.Servers {
-		inventory := attestation.Inventory{Epoch: f.ledger.Current().Header.Epoch}
+		inventory := attestation.Inventory{Epoch: cmp.Or(f.epochs[index], f.ledger.Current().Header.Epoch)}
 		for shard := range uint32(1 << testShardBits) {
 			if f.getRank(shard, index) < 7 {
 				inventory.Shards = inventory.Shards.With(shard)

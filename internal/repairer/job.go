@@ -51,8 +51,9 @@ func (s *Service) runJob(ctx context.Context, j *job) (failed map[uint32]bool, i
 	for remaining := objects; len(remaining) > 0 && ctx.Err() == nil && !isInterrupted; {
 		progress := s.measureProgress(remaining)
 		progress.StartUnixMilli = startUnixMilli
-		isRetry := slices.ContainsFunc(j.tasks, func(t task) bool { return t.shard == progress.Shard && t.failureCount > 0 })
-		if !isRetry && !failed[progress.Shard] {
+		// Auditors challenge the files below the cursor, which these tasks may have skipped.
+		hasGaps := slices.ContainsFunc(j.tasks, func(t task) bool { return t.shard == progress.Shard && (t.failureCount > 0 || t.IsPartial) })
+		if !hasGaps && !failed[progress.Shard] {
 			progress.Cursor, progress.Epoch = binary.BigEndian.Uint64(remaining[0].ID[:]), epoch
 		}
 		s.queue.setProgress(j, progress)
@@ -65,6 +66,7 @@ func (s *Service) runJob(ctx context.Context, j *job) (failed map[uint32]bool, i
 		isInterrupted, err = s.pullObjects(ctx, j, step, failed)
 		firstErr = cmp.Or(firstErr, err)
 	}
+	s.finishPartialTasks(j, failed)
 	switch {
 	case ctx.Err() != nil || len(objects) == 0:
 	case firstErr != nil:
@@ -81,7 +83,7 @@ func (s *Service) listMissing(j *job) (objects []content.Object, failed map[uint
 	failed = map[uint32]bool{}
 	var started []task
 	for _, t := range j.tasks {
-		missing, err := s.config.Holdings.MissingObjects(t.shard, maxShardObjectCount)
+		missing, err := s.listNeeded(t)
 		if err != nil {
 			s.config.Logger.Warn("cannot list the missing objects", "shard", t.shard, "error", err)
 			failed[t.shard] = true

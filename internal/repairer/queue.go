@@ -29,6 +29,8 @@ type task struct {
 	// Emergency is zero unless isEmergency.
 	repair.Emergency
 	isEmergency bool
+	// hasPartialCopy means that only the files without a holder are left of a partial emergency.
+	hasPartialCopy bool
 	// order is random, so that the repairers of a shard do not all read it at the same time.
 	order               uint32
 	queuedAt, notBefore time.Time
@@ -98,7 +100,11 @@ func (q *queue) update(incomplete []uint32, emergencies map[uint32]repair.Emerge
 			if !isEmergency {
 				t.notBefore = now.Add(q.pollInterval / 2)
 			}
-		} else if t.isEmergency && emergency.HolderCount > t.HolderCount {
+		}
+		if t.hasPartialCopy = t.hasPartialCopy && emergency.IsPartial; t.hasPartialCopy {
+			emergency = repair.Emergency{}
+		}
+		if t.isEmergency && emergency.HolderCount > t.HolderCount {
 			t.failureCount, t.notBefore = 0, now // The new holder has not failed.
 		}
 		t.Emergency, t.isEmergency, tasks[shard] = emergency, isEmergency, t
