@@ -104,8 +104,8 @@ func (q *queue) update(incomplete []uint32, emergencies map[uint32]repair.Emerge
 		if t.hasPartialCopy = t.hasPartialCopy && emergency.IsPartial; t.hasPartialCopy {
 			emergency = repair.Emergency{}
 		}
-		if t.isEmergency && emergency.HolderCount > t.HolderCount {
-			t.failureCount, t.notBefore = 0, now // The new holder has not failed.
+		if emergency.HolderCount > t.HolderCount {
+			t.failureCount, t.notBefore = 0, now // A new emergency or holder ends the backoff.
 		}
 		t.Emergency, t.isEmergency, tasks[shard] = emergency, isEmergency, t
 	}
