@@ -13,8 +13,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/download"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
@@ -67,8 +65,8 @@ type Client struct {
 	holders    atomic.Pointer[holderMap]
 	members    atomic.Pointer[membership.Membership]
 	refresher  refresher
-	lookups    *semaphore.Weighted
-	polls      *semaphore.Weighted
+	lookups    *download.Queue
+	polls      *download.Queue
 	locator    locator
 	// falseClaims holds the time of each mirror's last false claim that a path had changed.
 	falseClaims sync.Map
@@ -105,12 +103,12 @@ func New(archive *Archive, options Options) (*Client, error) {
 		archiveID: archive.file.ArchiveID, genesis: archive.file.Genesis,
 		httpClient: newHTTPClient(options.TLS), servers: servers,
 		epochs: newEpochTracker(archive.file.ArchiveID, archive.file.Checkpoint, options.StateDirectory),
-		pages:  newPageCache(options.CacheBytes), lookups: semaphore.NewWeighted(maxConcurrentLookupCount),
-		polls: semaphore.NewWeighted(maxConcurrentPollCount),
+		pages:  newPageCache(options.CacheBytes),
 	}
 	c.members.Store(c.genesis.Members)
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	c.downloader = download.New(download.Options{TLS: options.TLS, AllMirrors: c.listVerifiedMirrors, OnWrongBytes: c.handleWrongBytes})
+	c.lookups, c.polls = c.downloader.NewQueue(maxConcurrentLookupCount), c.downloader.NewQueue(maxConcurrentPollCount)
 	c.locator.client, servers.isSilent = c, c.downloader.IsSilent
 	return c, nil
 }

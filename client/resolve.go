@@ -9,7 +9,6 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/download"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/manifest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/protocol"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/wakeup"
 )
 
 // File is one version of a path, as the certified manifest describes it.
@@ -96,7 +95,7 @@ func (c *Client) resolveForRead(ctx context.Context, target target, options Read
 		return resolved, nil
 	}
 	if !c.lookups.TryAcquire(1) {
-		if err := wakeup.AcquireInTime(ctx, c.lookups, 1); err != nil {
+		if err := c.lookups.Acquire(ctx, 1); err != nil {
 			return resolution{}, fmt.Errorf("resolve %s: %w", target, err)
 		}
 		if resolved, ok := resolveCached(); ok {

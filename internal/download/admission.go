@@ -4,10 +4,6 @@ import (
 	"context"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/semaphore"
-
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/wakeup"
 )
 
 // Reads of one segment wait in a queue when too many are in flight. Without it, a reader that
@@ -23,14 +19,14 @@ const (
 
 // admission is one read's share of maxAdmittedBytes. The zero value holds none.
 type admission struct {
-	queue     *semaphore.Weighted
+	queue     *Queue
 	byteCount atomic.Int64
 }
 
-func (a *admission) acquire(ctx context.Context, queue *semaphore.Weighted, length int64) error {
+func (a *admission) acquire(ctx context.Context, queue *Queue, length int64) error {
 	byteCount := max(length, minAdmittedBytes)
 	if !queue.TryAcquire(byteCount) {
-		if err := wakeup.AcquireInTime(ctx, queue, byteCount); err != nil {
+		if err := queue.Acquire(ctx, byteCount); err != nil {
 			return err
 		}
 	}

@@ -97,15 +97,15 @@ func (r *race) buildError(unfinished []*attempt) *Error {
 
 // deferSaturated moves the saturated mirrors from untried to deferred, and the others back.
 func (r *race) deferSaturated() {
-	waiting := slices.Concat(r.deferred, r.untried)
-	r.untried, r.deferred = r.untried[:0], r.deferred[:0]
-	for _, mirror := range waiting {
-		if health := r.health.lookup(mirror.URL); r.isSaturated(health, health.inFlight.Load(), len(r.running) > 0) {
+	r.untried, r.deferred = slices.Insert(r.untried, 0, r.deferred...), r.deferred[:0]
+	r.untried = slices.DeleteFunc(r.untried, func(mirror Mirror) bool {
+		health := r.health.lookup(mirror.URL)
+		isSaturated := r.isSaturated(health, health.inFlight.Load(), len(r.running) > 0)
+		if isSaturated {
 			r.deferred = append(r.deferred, mirror)
-		} else {
-			r.untried = append(r.untried, mirror)
 		}
-	}
+		return isSaturated
+	})
 }
 
 // listUndecided returns the mirrors that have neither delivered nor denied the object, the busy ones first.
@@ -165,7 +165,9 @@ func (r *race) startDueRequests() (timeout <-chan time.Time, isOver bool) {
 				r.recordTimeout(current, now)
 			}
 		}
-		r.deferSaturated()
+		if isLate {
+			r.deferSaturated()
+		}
 		r.shareFailedSearch()
 		if len(r.untried) > 0 {
 			due, start = hedgeTime, r.startWave

@@ -112,7 +112,7 @@ type Downloader struct {
 	// readAheadSlots bounds the segments beyond the first of each read.
 	readAheadSlots *semaphore.Weighted
 	// admissions bounds the reads of one segment that are in flight.
-	admissions *semaphore.Weighted
+	admissions *Queue
 	// candidateSlots and searchSlots bound the running steps of fallbacks.
 	candidateSlots, searchSlots *semaphore.Weighted
 	hedges                      hedgeBudget
@@ -128,11 +128,13 @@ func New(options Options) *Downloader {
 	if options.StallTimeout <= 0 {
 		options.StallTimeout = 10 * time.Second
 	}
-	return &Downloader{
+	d := &Downloader{
 		options: options, pool: newConnectionPool(options), searches: newSearchTable(),
-		readAheadSlots: semaphore.NewWeighted(maxReadAheadSegments), admissions: semaphore.NewWeighted(maxAdmittedBytes),
+		readAheadSlots: semaphore.NewWeighted(maxReadAheadSegments),
 		candidateSlots: semaphore.NewWeighted(maxFallbackStepCount), searchSlots: semaphore.NewWeighted(maxFallbackStepCount),
 	}
+	d.admissions = d.NewQueue(maxAdmittedBytes)
+	return d
 }
 
 // Close closes the idle connections.

@@ -93,7 +93,11 @@ func (d *Downloader) waitForDeferred(ctx context.Context, failed *Error) bool {
 	}
 	hasResponded := func(health *mirrorHealth) bool { return !health.silence.isSuspected() }
 	for start := time.Now(); time.Since(start) < d.options.StallTimeout/4; {
-		if wakeup.Sleep(ctx, silencePollInterval/2+rand.N(silencePollInterval)) != nil || slices.ContainsFunc(deferred, hasResponded) {
+		interval := silencePollInterval
+		if d.starvation.isActive(time.Now()) {
+			interval = maxStarvationTime
+		}
+		if wakeup.Sleep(ctx, interval/2+rand.N(interval)) != nil || slices.ContainsFunc(deferred, hasResponded) {
 			break
 		}
 	}
