@@ -53,8 +53,8 @@ when it is complete. Requiring a *proof* does not, since a server proves any fil
 The first version trusted the receipts in a certified change set. Reading `countReceipts` showed that voters verify only
 those that the quorum needs, so a proposer could have added a forged one for any server. Auditors now verify the signature.
 
-In a large mesh under steady publishing, non-voters import epochs and never see the change sets, so most auditors miss the
-receipt. Passing receipts between auditors would close that, but needs a new peer method and a defence against replays. It is not built.
+In a large mesh under steady publishing, non-voters import epochs and never see the change sets, so most auditors missed the
+receipt. Their operator's voter now draws for them: see [conduct under churn](conduct-under-churn.md).
 
 ## What the tests found
 
