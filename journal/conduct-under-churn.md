@@ -50,6 +50,7 @@ version disabled. The figures are minutes verified after detection.
 | The same | A withholder that was detected inside a partition was passed after it | Any accusation brings the first relay check forward. A wrong answer starts no pass |
 | Inherited files were the union of all verdicts | I had accepted that as bounded. A review showed that 2 of 7 auditors could prolong an honest failure from 15 s to 18 minutes | A majority of the lists must have an unproven file |
 | A retired file was no longer asked for | False receipts were verified 24% and 26% of the time. For one cheat, the workload had retired each denied file within a minute. For the other, one observer had shown a failure for one poll, two minutes before a majority had one | A denied file must be proven, retired or not |
+| Any denial outlasts a retirement | A review showed that an honest repairer, which skips a file that its auditors do not yet know to be retired, was failed for 10 minutes | A denial counts once the auditor's manifest shows that the file was live in the response's epoch |
 
 A wrong guess: I tried to avoid the first pass after a power loss by counting verdicts on servers that are not verified yet. It failed in half of
 the runs, because the cheat's first attestation may have no false verdict. A suspected server now waits one round for its first pass.

@@ -40,6 +40,8 @@ type Assessment struct {
 	// ProvenIDs and DeniedIDs are set for a signed response that proves only some samples, or none.
 	// DeniedIDs holds the files that the challenged incarnation answered with "not claimed".
 	ProvenIDs, DeniedIDs []content.ID
+	// DenialEpoch is the responder's epoch. A retirement up to it explains a denial.
+	DenialEpoch uint64
 }
 
 // Assess classifies reply, the bytes that came back for question. sizes holds each sample's size
@@ -93,7 +95,7 @@ func Assess(archiveID signing.Hash, question challenge.Challenge, sizes []int64,
 		if answer.Status == challenge.StatusProven && answer.Size == sizes[index] {
 			result.ProvenIDs = append(result.ProvenIDs, answer.ID)
 		} else if answer.Status == challenge.StatusNotClaimed && response.Incarnation == question.Incarnation {
-			result.DeniedIDs = append(result.DeniedIDs, answer.ID)
+			result.DeniedIDs, result.DenialEpoch = append(result.DeniedIDs, answer.ID), response.Epoch
 		}
 	}
 	return result

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/attestation"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/challenge"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/gossip"
@@ -79,8 +80,8 @@ type conductChecks struct {
 	hasRelayCheck     bool
 	relayErr          error
 	receipts, repairs fileCheck
-	// deniedRepairs holds the files of the current repair progress that the server denied.
-	deniedRepairs []content.ID
+	// repairProgress is the assessment of a failed challenge of the current repair progress.
+	repairProgress audit.Assessment
 }
 
 // planChecks returns the checks of an audit that starts now.
@@ -151,9 +152,10 @@ func (s *Service) judgeConduct(e *examination, now time.Time) (attestation.Outco
 
 // requireDeniedRepairs keeps asking for the denied files, so that withdrawing the report does not end the failure.
 func (s *Service) requireDeniedRepairs(e *examination, now time.Time) {
-	for _, id := range e.deniedRepairs {
+	for _, id := range e.repairProgress.DeniedIDs {
 		s.requireFile(&e.duty.conduct.repairs, requiredFile{
-			id: id, expiresAt: now.Add(s.computeFailureLifetime(attestation.OutcomeFalseProgress)), incarnation: e.target.Statement.Incarnation, isDenied: true,
+			id: id, expiresAt: now.Add(s.computeFailureLifetime(attestation.OutcomeFalseProgress)), incarnation: e.target.Statement.Incarnation,
+			denialEpoch: e.repairProgress.DenialEpoch,
 		})
 	}
 }

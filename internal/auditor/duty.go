@@ -174,6 +174,7 @@ func (s *Service) updateDuty(self, server int, d *duty, now time.Time) {
 		}
 	}
 	maps.DeleteFunc(d.adoptions, func(_ int, a adoption) bool { return now.Sub(a.at) > policy.AuditorRotationInterval })
+	s.confirmDenials(&d.conduct)
 	s.inheritFailures(target.Status.Key, &d.conduct, now)
 	switch hold := s.findHold(d, &target, now); {
 	case hold != 0:

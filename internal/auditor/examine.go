@@ -174,7 +174,7 @@ func (e *examination) askRepairProgress(ctx context.Context) bool {
 		return true
 	}
 	if assessment := e.sendChallenge(ctx, probes); assessment.Finding != audit.FindingProven {
-		e.outcome, e.deniedRepairs = attestation.OutcomeFalseProgress, assessment.DeniedIDs
+		e.outcome, e.repairProgress = attestation.OutcomeFalseProgress, assessment
 		return false
 	}
 	return true

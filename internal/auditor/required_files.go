@@ -29,8 +29,10 @@ type requiredFile struct {
 	// epoch is one in which the file was live, and incarnation the server's when the file was added to the list.
 	epoch       uint64
 	incarnation signing.Incarnation
-	// isDenied is set once the server has signed "not claimed" for the file, which a timeout cannot cause.
-	isDenied bool
+	// denialEpoch is the server's epoch when it first signed "not claimed" for the file, which a timeout
+	// cannot cause. isDenied is set once the local manifest shows that the file was live in that epoch.
+	denialEpoch uint64
+	isDenied    bool
 	// isInherited marks a file that only another auditor has listed. That auditor may be lying, so the
 	// file counts only together with those of a majority, and is never listed again.
 	isInherited bool
@@ -102,7 +104,9 @@ func (r *requiredFiles) recordCheck(check *fileCheck, e *examination) {
 		return file.isWaived(e, true) || isAsked && !slices.Contains(check.unproven, file.id)
 	})
 	for index := range r.files {
-		r.files[index].isDenied = r.files[index].isDenied || slices.Contains(check.denied, r.files[index].id)
+		if file := &r.files[index]; file.denialEpoch == 0 && slices.Contains(check.denied, file.id) {
+			file.denialEpoch = check.denialEpoch
+		}
 	}
 	unprovenListCount := 0
 	for _, files := range r.inherited.FileLists {
@@ -134,6 +138,7 @@ func (r *requiredFiles) listDenied() (samples []challenge.Sample, expiresAt time
 type fileCheck struct {
 	due              []requiredFile
 	unproven, denied []content.ID
+	denialEpoch      uint64
 	err              error
 }
 
@@ -159,7 +164,25 @@ func (e *examination) askRequiredFiles(ctx context.Context, check *fileCheck) {
 			check.unproven = append(check.unproven, p.sample.ID)
 		}
 	}
-	check.denied, check.err = assessment.DeniedIDs, fmt.Errorf("it does not prove fileCount=%d files that it reported as stored: %w", len(check.unproven), e.err)
+	check.denied, check.denialEpoch = assessment.DeniedIDs, assessment.DenialEpoch
+	check.err = fmt.Errorf("it does not prove fileCount=%d files that it reported as stored: %w", len(check.unproven), e.err)
+}
+
+// confirmDenials settles each denial whose epoch the ledger has reached. A server that is ahead of this
+// one rightly denies a file that it knows to be retired.
+func (s *Service) confirmDenials(c *conductRecord) {
+	for _, list := range []*requiredFiles{&c.receipts, &c.repairs} {
+		for index := range list.files {
+			file := &list.files[index]
+			if file.isDenied || file.denialEpoch == 0 || file.denialEpoch > s.config.Ledger.Current().Header.Epoch {
+				continue
+			}
+			record, found, err := s.config.Ledger.LookupID(file.id)
+			if file.isDenied = err == nil && found && (record.IsLive() || record.RetiredEpoch > file.denialEpoch); !file.isDenied {
+				file.denialEpoch = 0
+			}
+		}
+	}
 }
 
 // requireFile adds file, which is due at once, to list if the manifest has it.

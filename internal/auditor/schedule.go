@@ -176,5 +176,6 @@ func (s *Service) finishAudit(e *examination, now time.Time) {
 	}
 	s.metrics.audits.WithLabelValues(e.outcome.String()).Inc()
 	s.setOutcome(d, &target, e.outcome, now)
+	s.confirmDenials(&d.conduct)
 	s.recordOwnFailure(server.Index, d)
 }
