@@ -28,6 +28,8 @@ overload that had other causes too. Prompt hedges are now limited to one in ten 
 for large segments ([read-cost.md](read-cost.md)); past that
 the delay is 8 times longer, and at least 100 ms. Its own share in that collapse was not measured.
 
+Mirrors that never answer, and a client without CPU time, have further rules: [silent-servers.md](silent-servers.md).
+
 **A bug.** The stall timeout failed two honest mirrors in a test on a starved machine: the deadline passed while the
 reader was not running. A read now gets one further quarter of the timeout.
 

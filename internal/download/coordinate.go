@@ -108,7 +108,7 @@ func (r *race) deferSaturated() {
 	})
 }
 
-// listUndecided returns the mirrors that have neither delivered nor denied the object, the busy ones first.
+// listUndecided returns the mirrors that have neither delivered nor denied the object.
 func (r *race) listUndecided() (undecided []Mirror) {
 	for index, failure := range r.failures {
 		if findRetryDelay(r.failures[index:index+1], 0) > 0 {
@@ -118,8 +118,7 @@ func (r *race) listUndecided() (undecided []Mirror) {
 	for _, current := range r.running {
 		undecided = append(undecided, current.mirror)
 	}
-	undecided = slices.DeleteFunc(append(undecided, r.deferred...), func(mirror Mirror) bool { return slices.Contains(r.sources.mirrors, mirror) })
-	return slices.Clone(undecided[:min(len(undecided), maxPolledMirrorCount)])
+	return slices.DeleteFunc(append(undecided, r.deferred...), func(mirror Mirror) bool { return slices.Contains(r.sources.mirrors, mirror) })
 }
 
 // handleFailure returns an error if the failure of done ends the race.

@@ -140,6 +140,10 @@ func (t *searchTable) finishSearch(id content.ID, done chan struct{}, hasAskedAl
 	if t.records[id].done != done {
 		return
 	}
+	if len(undecided) > 0 { // Such records are large, and searchRequestRate bounds only the unexpired ones.
+		now := time.Now()
+		maps.DeleteFunc(t.records, func(_ content.ID, record searchRecord) bool { return record.done == nil && now.After(record.expiresAt) })
+	}
 	if t.replaceRecord(id, searchRecord{undecided: undecided, expiresAt: time.Now().Add(failedSearchLifetime)}); !hasAskedAll {
 		delete(t.records, id)
 	}

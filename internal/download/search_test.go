@@ -177,3 +177,25 @@ func TestSearchReplacesALocationThatHasBeenBlocked(t *testing.T) {
 		t.Errorf("searchCount=%d requestCount=%d on the blocked mirror, expected at most 2 and 0", actual, blocked.requestCount.Load())
 	}
 }
+
+func TestFailedSearchRemembersEverySilentServer(t *testing.T) {
+	t.Parallel()
+	object, resumed := newTestObject(5000), make(chan struct{})
+	silent, _ := object.startMirrors(t, 80, neverRespond)
+	downloader := newTestDownloader(t, Options{StallTimeout: time.Hour})
+	request := Request{Object: object.Object, Locator: &fakeLocator{servers: append(silent, object.startMirror(t, waitForResume(resumed)).Mirror)}}
+	var leader sync.WaitGroup
+	leader.Go(func() { expectRead(t, downloader, object, request) })
+	var record searchRecord
+	waitUntil(t, func() bool {
+		downloader.searches.mutex.RLock()
+		defer downloader.searches.mutex.RUnlock()
+		record = downloader.searches.records[object.ID]
+		return !record.expiresAt.IsZero()
+	})
+	if actual, expected := len(record.undecided), len(silent)+1; actual != expected {
+		t.Errorf("undecidedCount=%d, expected %d", actual, expected)
+	}
+	close(resumed)
+	leader.Wait()
+}
