@@ -174,6 +174,7 @@ three voters fail. At the end two servers go back to 0422538.
 |---|---|---|
 | b5c6887 | 1 | No violation in 308 epochs and 6,071 reads; every honest server stayed verified in all four steady phases |
 | 9723634 | 5 | The same, in 307 epochs and 6,114 reads |
+| 785aab4 | 9 | The same, in 339 epochs and 6,214 reads |
 
 ### Review of the later fixes
 
@@ -181,5 +182,6 @@ three voters fail. At the end two servers go back to 0422538.
 |---|---|---|
 | An auditor inherited the denied files of all verdicts, so a minority could add files that the server never held | An honest server that got a lost file back stayed unverified for 18 minutes, against 9 to 15 s | Fixed: 16 to 20 s |
 | Honest auditors inherit the lie of a brief Byzantine majority | Unverified for 11 or 21 minutes after that majority ends, against 16 to 28 s for other false verdicts | Kept, and stated in [audits.md](../docs/audits.md) |
+| A denied file stayed required after its retirement, also if the server had denied it because it knew of that retirement first | An honest repairer one epoch ahead of its auditors stayed unverified for 10 minutes, against 3 s | Fixed: a denial counts only if the file was live in its epoch |
 | A client without a holder map looked up the mirrors for each segment | 24 queries for 24 MiB | Fixed: 1 |
 | Each listing polled a third of the voters, and one voter that always reported a proposal delayed each miss | By reading only | Both changed |

@@ -31,6 +31,7 @@ quorum check alone costs that much.
 | Epoch seeds 1,000,000 to 1,399,999, after the first fix for slow links | 1 liveness violation, in that fix ([bulk-epochs.md](bulk-epochs.md)) |
 | Epoch seeds 1,000,000 to 1,999,999 at 728294e | None. 994 million events. 61 CPU-minutes; 7 min 56 s on 12 threads |
 | Epoch seeds 2,000,000 to 2,199,999 at 890dc6f; since 728294e, `internal/epoch` differs only by a file split | None. 198 million events. 10 minutes on 4 shared cores, 18 CPU-minutes |
+| Epoch seeds 3,000,000 to 3,999,999 at ee16b29 | None. 992 million events. 24 minutes on 3 shared cores |
 | Storage seeds 0 to 4,999 at 9e572a1 | None. 13 CPU-minutes |
 | 12 mutations | All found: 8 by random schedules, within the first 140 seeds, and 4 by scripts |
 
