@@ -127,11 +127,10 @@ func TestReadsInALargeMesh(t *testing.T) {
 			t.Errorf("an unlisted server received requestCount=%d, expected from 1 to %d", actual, limit)
 		}
 	})
-	t.Run("find the only server that accepts connections", func(t *testing.T) {
+	t.Run("find the only server that does not drop connections", func(t *testing.T) {
 		holder.SetFault(nil)
-		for _, server := range mesh.Servers[:39] {
-			server.Kill()
-		}
+		// The listeners stay open, because another test process could take the port of a closed one.
+		setOtherFaults(func(http.ResponseWriter, *http.Request, http.Handler) { panic(http.ErrAbortHandler) })
 		for range 10 {
 			checkReadBeforeStallTimeout(t, openReader(t, mesh, client.Options{}), "file", []byte("data"))
 		}
