@@ -11,16 +11,19 @@ import (
 const maxPartialListedCount = attestation.MaxMissingCount - maxListedCount - maxListedNewCount
 
 // ClaimPartially claims an assigned shard whose remaining objects no server can supply, and lists those as
-// missing, so that the stored ones are audited and counted. It does nothing if the list has no room. Half of
-// the room is kept for claims with isFirstCopy.
-func (s *Service) ClaimPartially(shard uint32, isFirstCopy bool) error {
+// missing, so that the stored ones are audited and counted. It does nothing if the list has no room, or the
+// inventory's epoch is behind those objects. Half of the room is kept for claims with isFirstCopy.
+func (s *Service) ClaimPartially(shard uint32, isFirstCopy bool) (hasClaim bool, err error) {
 	limit := maxPartialListedCount
 	if !isFirstCopy {
 		limit /= 2
 	}
 	defer s.announce()
-	_, _, err := s.scanShardAndApply(shard, 0, func(c *claims, missing missingSet) { c.claimPartially(shard, missing, limit) })
-	return err
+	_, _, err = s.scanShardAndApply(shard, 0, func(c *claims, missing missingSet) {
+		c.claimPartially(shard, missing, limit)
+		hasClaim = c.has(shard, isClaimed)
+	})
+	return hasClaim, err
 }
 
 // claimPartially follows applyScan with the same missing. It claims an incomplete shard if the partly claimed

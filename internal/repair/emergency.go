@@ -127,6 +127,10 @@ func (p *Planner) appendCountedHolders(buffer []*audit.ServerStatus, v *view, wi
 	case len(audited) > v.threshold:
 		delete(p.auditLags, window.shard)
 	case v.Now.Sub(lag.at) >= p.policy.ReceiptGracePeriod:
+		// The lag's epoch is fixed, so files that became due later are judged by the claims.
+		if claimed := v.appendFewestHolders(audited[len(audited):], window, epoch, selectClaimed); len(claimed) < len(audited) {
+			return claimed
+		}
 		return audited
 	default:
 		p.auditLags[window.shard] = lag

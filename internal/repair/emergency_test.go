@@ -75,3 +75,13 @@ func TestFileWithoutAHolderDoesNotHideTheOthers(t *testing.T) {
 	s.advance(0)
 	s.requireUrgent(t)
 }
+
+func TestFilesThatBecomeDueDuringAnEmergencyAreCounted(t *testing.T) {
+	s := newScenario(20, 20)
+	s.publish()
+	s.fail(0, 1, 2, 3, 4, 5) // Rank 6 lacks the new files, which are not due yet.
+	s.advance(2 * time.Minute)
+	if actual := s.plans[s.ranked[7].Index].Emergencies[testShard]; !actual.IsPartial {
+		t.Errorf("emergency = %+v, expected a partial one", actual)
+	}
+}

@@ -94,7 +94,7 @@ func TestSlowLinkIsNoStallWithTheRealDownloader(t *testing.T) {
 	}))
 	defer mirror.Close()
 	f.config.Downloader = fixedMirrorDownloader{download.New(download.Options{}), mirror.URL}
-	failed, err := f.pullDirectly(task{}, objects)
+	failed, err := f.pullInRealTime(t.Context(), task{}, objects)
 	if actual := f.countStored(objects); actual != len(objects) {
 		t.Errorf("storedCount=%d failedShardCount=%d err=%v, expected %d stored", actual, len(failed), err, len(objects))
 	}

@@ -7,6 +7,9 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/content"
 )
 
+// maxPartialClaimRetryCount spans two minutes of backoff, in which a server that is still fetching new files catches up.
+const maxPartialClaimRetryCount = 6
+
 // listNeeded returns the objects that t fetches. Those of a partial task are the ones that a verified server
 // claims: each of the others would wait for a timeout, and a later, doubtful task asks for them.
 func (s *Service) listNeeded(t task) ([]content.Object, error) {
@@ -32,8 +35,12 @@ func (s *Service) finishPartialTasks(j *job, failed map[uint32]bool) {
 		if needed, err := s.listNeeded(t); err != nil || len(needed) > 0 {
 			continue
 		}
-		if err := s.config.Holdings.ClaimPartially(t.shard, t.IsUrgent); err != nil {
+		hasClaim, err := s.config.Holdings.ClaimPartially(t.shard, t.IsUrgent)
+		if err != nil {
 			s.config.Logger.Warn("cannot claim a part of a shard", "shard", t.shard, "error", err)
+		}
+		if !hasClaim && t.failureCount < maxPartialClaimRetryCount {
+			failed[t.shard] = true
 			continue
 		}
 		delete(failed, t.shard)

@@ -127,11 +127,17 @@ func TestShutdownInterruptsAStalledSource(t *testing.T) {
 	}
 }
 
-// pullDirectly runs one job for objects, which no manifest names, so that the service does not pull them too.
-func (f *fixture) pullDirectly(first task, objects []content.Object) (failed map[uint32]bool, err error) {
+// pullInRealTime runs one job for objects, which no manifest names, so that the service does not pull them too.
+func (f *fixture) pullInRealTime(ctx context.Context, first task, objects []content.Object) (failed map[uint32]bool, err error) {
 	failed = map[uint32]bool{}
 	slices.SortFunc(objects, func(a, b content.Object) int { return bytes.Compare(a.ID[:], b.ID[:]) })
-	_, err = f.pullObjects(f.t.Context(), &job{tasks: []task{first}}, objects, failed)
+	_, err = f.pullObjects(ctx, &job{tasks: []task{first}}, objects, failed)
+	return failed, err
+}
+
+// pullDirectly is pullInRealTime in virtual time, so that only the sources that wait cause a stall.
+func (f *fixture) pullDirectly(first task, objects []content.Object) (failed map[uint32]bool, err error) {
+	synctest.Test(f.t, func(t *testing.T) { failed, err = f.pullInRealTime(t.Context(), first, objects) })
 	return failed, err
 }
 

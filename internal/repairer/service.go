@@ -53,7 +53,7 @@ type Holdings interface {
 	IncompleteShards() []uint32
 	MissingObjects(shard uint32, limit int) ([]content.Object, error)
 	Store(ctx context.Context, objects iter.Seq[content.Object], open func(content.Object) (io.ReadCloser, error)) error
-	ClaimPartially(shard uint32, isFirstCopy bool) error
+	ClaimPartially(shard uint32, isFirstCopy bool) (hasClaim bool, err error)
 	SurplusShards() []uint32
 	RetractShard(shard uint32)
 	ReleaseShard(shard uint32, isStillSafe func(content.ID) bool)
