@@ -29,23 +29,30 @@ func (s *Service) listNeeded(t task) ([]content.Object, error) {
 // finishPartialTasks claims the shards of j's partial tasks that have every object of listNeeded, and removes them from failed.
 func (s *Service) finishPartialTasks(j *job, failed map[uint32]bool) {
 	for _, t := range j.tasks {
+		if t.hasPartialCopy {
+			s.claimPartially(t) // The earlier claims may have been refused.
+		}
 		if !t.IsPartial {
 			continue
 		}
 		if needed, err := s.listNeeded(t); err != nil || len(needed) > 0 {
 			continue
 		}
-		hasClaim, err := s.config.Holdings.ClaimPartially(t.shard, t.IsUrgent)
-		if err != nil {
-			s.config.Logger.Warn("cannot claim a part of a shard", "shard", t.shard, "error", err)
-		}
-		if !hasClaim && t.failureCount < maxPartialClaimRetryCount {
+		if !s.claimPartially(t) && t.failureCount < maxPartialClaimRetryCount {
 			failed[t.shard] = true
 			continue
 		}
 		delete(failed, t.shard)
 		s.queue.recordPartialCopy(t.shard)
 	}
+}
+
+func (s *Service) claimPartially(t task) bool {
+	hasClaim, err := s.config.Holdings.ClaimPartially(t.shard, t.IsUrgent)
+	if err != nil {
+		s.config.Logger.Warn("cannot claim a part of a shard", "shard", t.shard, "error", err)
+	}
+	return hasClaim
 }
 
 func (q *queue) recordPartialCopy(shard uint32) {
