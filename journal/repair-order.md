@@ -30,6 +30,37 @@ A stopped process accepts connections and never answers, like a partition that d
 | Cancel a running job for an urgent one | It would discard a partly fetched large file. An urgent job instead starts beside the 4, which stop after their current files |
 | A timeout for each fetch | On a slow link all fetches share the bandwidth and would all expire. The timer is per job, and any progress restarts it |
 
+## What each change gains
+
+The reproduction above, one run each, on 8 cores of a shared machine whose CPU pressure was 37% to 67%. The holder counts fall between 30 and 60 s after the pause.
+A third of the files have no holder on the side. The table counts the others, from one observer.
+
+| Code | Files that a server fetched by 110 s | Files with 1 holder at 140 s | Files with 1 to 3 holders at 170 s |
+|---|---|---|---|
+| 0422538 | 903 | 70,140 | 128,711 |
+| 566d5f3, everything | 14,206 | 446 | 133 |
+| Without the new order and urgent jobs | about 11,600, interpolated | 356 | 723 |
+| Without the pacer's floor of 32 | about 5,700, interpolated | 17,249 | 56,413 |
+
+Nearly all of the gain is from not waiting for silent sources, and about 40 s from the pacer's floor. **The order shows no gain here**: with files of 1.5 KiB
+the whole backlog takes a minute, and a claim needs 30 s to be seen. It matters when a shard takes minutes, which only the queue's unit tests cover.
+On the cluster, the checker's 80 violations on 0422538 became 0 with the first version.
+
+## Shards with a file that has no holder
+
+The next cluster runs found 3 more violations. A holder had been offline during a bulk publish, and was the only one on its side of the partition. The shard's
+rarest file had no holder, so the shard had the lowest priority. No repairer could complete it, so none ever claimed the older files. One lost file would do the same for good.
+
+| Option | Outcome |
+|---|---|
+| Report the shard as a running repair | The copies would stay unaudited and uncounted |
+| A second epoch and shard set in the inventory | Exact and unbounded, but a new attestation format that the released version refuses |
+| **Claim the shard and list the absent files as missing** | Chosen. The format allows 256 IDs, and 176 are for this. Past that, the copies are made but not counted |
+
+`TestOlderFilesOfALaggingSoleHolderAreRepaired` takes 10 to 18 s, and fails after 2 minutes on the commit before. The unit test then failed in 10 of 31 runs on
+overloaded cores, for two more real defects. An emergency counted holders as of the epoch at its start for as long as it lasted, so a holder that lacked later files
+counted as a full one. And a claim that was refused while the repairer's own inventory lagged was never tried again. After both fixes it passed 180 of 180 runs.
+
 ## What review found in the first version
 
 - The stall timer watched the writes to a fetch's buffer. The downloader writes a file of up to 256 KiB only when it is complete, so below about 27 Mbit/s
