@@ -72,6 +72,9 @@ was verified after detection, and the seconds to detection.
 | False repairs | Neither of two detected | 0% (94); 0% (661) |
 
 The last two can cheat only when a change set names them or they are chosen to repair. No honest server failed for conduct in either run.
+A run of 11 minutes on the last version, 785aab4, detected 16 of the same 17 cheats. Evidence, floods, withholding and verdicts were verified in
+at most 0.3% of the polls, false repairs in 0% and 1.5%, and false receipts in 0.2% to 2.5%. One signer of false receipts was not detected, and I did not
+establish whether a change set had named it.
 On a cluster, a colluder that was first detected inside a partition was verified again after it, in about half of the polls. That is still open.
 
 In a mesh of 36 servers under `--accelerate 5`, with 14 on 0422538, 18 upgraded one by one and 4 cheats, no honest server failed for conduct.
