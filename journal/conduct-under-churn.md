@@ -75,7 +75,9 @@ The last two can cheat only when a change set names them or they are chosen to r
 A run of 11 minutes on the last version, 785aab4, detected 16 of the same 17 cheats. Evidence, floods, withholding and verdicts were verified in
 at most 0.3% of the polls, false repairs in 0% and 1.5%, and false receipts in 0.2% to 2.5%. One signer of false receipts was not detected, and I did not
 establish whether a change set had named it.
-On a cluster, a colluder that was first detected inside a partition was verified again after it, in about half of the polls. That is still open.
+On a cluster, a colluder that was first detected inside a partition was verified again after it, in about half of the polls. Its new auditors passed it for the 2.5 minutes
+that they need to observe it, and so did a replacement auditor inside the partition. The rejected option above, applied only to a server that someone accuses of false verdicts, closes that
+(`TestFalseVerdictsThatAreDetectedInPartitionStayUnverifiedAfterIt`: verified 2 s after the partition before, never in 30 runs after).
 
 In a mesh of 36 servers under `--accelerate 5`, with 14 on 0422538, 18 upgraded one by one and 4 cheats, no honest server failed for conduct.
 

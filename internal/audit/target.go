@@ -15,8 +15,8 @@ type Target struct {
 	IsOnline, IsDuplicated bool
 	// HasCurrentMajority is true if the server is verified without the passes of former auditors.
 	HasCurrentMajority bool
-	// IsAccusedOfWithholding is true after a recent such verdict from any server, auditor or not.
-	IsAccusedOfWithholding bool
+	// These are true after a recent such verdict from any server, auditor or not.
+	IsAccusedOfWithholding, IsAccusedOfFalseVerdicts bool
 	// Loss counts the losses that the server itself admitted.
 	Loss LossRecord
 }
@@ -27,7 +27,8 @@ func (t *Tracker) Target(server int) Target {
 	return Target{
 		Status: r.status, Statement: r.latest, IsOnline: t.isOnline(r, t.updatedAt), IsDuplicated: t.isDuplicated(r, t.updatedAt),
 		HasCurrentMajority: r.hasCurrentMajority, Loss: r.loss,
-		IsAccusedOfWithholding: isWithin(t.updatedAt, r.withholdingReportedAt, t.policy.PassLifetime, &t.policy),
+		IsAccusedOfWithholding:   isWithin(t.updatedAt, r.withholdingReportedAt, t.policy.PassLifetime, &t.policy),
+		IsAccusedOfFalseVerdicts: isWithin(t.updatedAt, r.falseVerdictsReportedAt, t.policy.PassLifetime, &t.policy),
 	}
 }
 

@@ -23,8 +23,8 @@ type record struct {
 	lossUnixMilli int64
 	conflictEpoch uint64
 	conflictAt    time.Time
-	// withholdingReportedAt is the time of the latest verdict of withholding, from any server.
-	withholdingReportedAt time.Time
+	// These are the times of the latest such verdicts, from any server.
+	withholdingReportedAt, falseVerdictsReportedAt time.Time
 
 	status *ServerStatus
 	// hasCurrentMajority is true if the server is verified without the passes of former auditors.
@@ -118,6 +118,9 @@ func (t *Tracker) ObserveAttestation(verified attestation.Verified, now time.Tim
 		target := &t.records[verdict.Server]
 		if verdict.Outcome == attestation.OutcomeWithholding {
 			target.withholdingReportedAt = now
+		}
+		if verdict.Outcome == attestation.OutcomeFalseVerdicts {
+			target.falseVerdictsReportedAt = now
 		}
 		if position := target.findSeat(auditor); position >= 0 {
 			s := &target.seats[position]

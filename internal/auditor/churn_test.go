@@ -55,12 +55,7 @@ var conductCheats = []conductCheat{
 		server.gossip.relayErr.Store(&gossip.ErrWithheld)
 	}},
 	{"false verdicts", func(m *testMesh, server *testServer, _ time.Duration) {
-		server.rewriteAttestation.Store(new(func(statement *attestation.Statement) {
-			statement.Verdicts = nil
-			for index := range m.archive.ServerKeys {
-				statement.Verdicts = append(statement.Verdicts, attestation.Verdict{Server: uint32(index), Outcome: attestation.OutcomePublicRead})
-			}
-		}))
+		m.accuseAll(server, attestation.OutcomePublicRead)
 	}},
 	{"false receipts", func(m *testMesh, server *testServer, elapsed time.Duration) {
 		if elapsed%time.Minute == 0 {
@@ -208,5 +203,43 @@ func TestWithholderThatIsDetectedInPartitionStaysUnverifiedAfterIt(t *testing.T)
 		m.setPartition()
 		m.checkThroughout(3*time.Minute, isUnverified)
 		m.requireCause(m.listRunning(), audit.CauseWithholding, cheat)
+	})
+}
+
+// accuseAll makes server's attestations fail every server.
+func (m *testMesh) accuseAll(server *testServer, outcome attestation.Outcome) {
+	server.rewriteAttestation.Store(new(func(statement *attestation.Statement) {
+		statement.Verdicts = nil
+		for index := range m.archive.ServerKeys {
+			statement.Verdicts = append(statement.Verdicts, attestation.Verdict{Server: uint32(index), Outcome: outcome})
+		}
+	}))
+}
+
+func TestFalseVerdictsThatAreDetectedInPartitionStayUnverifiedAfterIt(t *testing.T) {
+	runMeshOf(t, 24, 24, 45*time.Second, func(m *testMesh) {
+		const cheat = 0
+		side := append(m.listRunning(append(m.listAuditors(cheat), cheat)...)[:5], cheat)
+		m.setPartition(side...)
+		time.Sleep(time.Minute)
+		m.accuseAll(m.servers[cheat], attestation.OutcomePublicRead)
+		time.Sleep(5 * time.Minute)
+		m.requireCause(side, audit.CauseFalseVerdicts, cheat)
+		m.setPartition()
+		m.checkThroughout(5*time.Minute, func() error { return m.checkState(m.listRunning(), audit.Unverified, []int{cheat}) })
+		m.requireCause(m.listRunning(), audit.CauseFalseVerdicts, cheat)
+	})
+}
+
+// After a partition, an honest server's attestation fails most of its targets for a moment.
+func TestAccusationOfFalseVerdictsDelaysAnHonestServerAtMostThreeRounds(t *testing.T) {
+	runMeshOf(t, 24, 24, 45*time.Second, func(m *testMesh) {
+		const accuser, honest = 0, 1
+		m.accuseAll(m.servers[accuser], attestation.OutcomeFalseVerdicts)
+		m.setPartition(honest)
+		time.Sleep(3 * time.Minute)
+		m.setPartition()
+		time.Sleep(2 * time.Minute)
+		m.keepState(3*time.Minute, audit.Verified, m.listRunning(accuser)...)
 	})
 }

@@ -21,6 +21,8 @@ const (
 	relayCheckRounds = 4
 	// withholdingRounds is how long every check must fail before the verdict does.
 	withholdingRounds = 2
+	// unsettledRounds is how long an auditor's snapshot may lack the servers that return from a partition.
+	unsettledRounds = 3
 )
 
 // maxUnansweredCheckCount is the number of relay checks in a row that may fail without an answer
@@ -71,6 +73,8 @@ type conductRecord struct {
 	// isSuspected is set while this auditor, or most auditors, have recently failed the server's conduct. One failed check then suffices.
 	isSuspected   bool
 	firstJudgedAt time.Time
+	// accusedAt is the first audit since the last pass at which any server accused it of false verdicts.
+	accusedAt time.Time
 	// receipts holds files from the server's receipts, and repairs those that it reported as repaired and then denied.
 	receipts, repairs requiredFiles
 }
@@ -143,11 +147,30 @@ func (s *Service) judgeConduct(e *examination, now time.Time) (attestation.Outco
 		return attestation.OutcomeFalseProgress, e.repairs.err
 	case errors.Is(e.relayErr, gossip.ErrWithheld) && e.duty.outcome != attestation.OutcomePass:
 		return 0, e.relayErr // A wrong answer is too little to end a pass, and enough not to start one.
+	case e.duty.outcome != attestation.OutcomePass && s.isAccusationPlausible(e, verdicts, now):
+		return 0, errors.New("it is accused of false verdicts, and fails more operators than it passes")
 	case c.isSuspected && now.Sub(c.firstJudgedAt) < policy.AuditInterval:
 		// Just after a start, this server has no attestation to relay and the other has no verdicts.
 		return 0, errors.New("a server that recently failed for its conduct is observed for one round before its first pass")
 	}
+	c.accusedAt = time.Time{}
 	return attestation.OutcomePass, nil
+}
+
+// isAccusationPlausible reports whether a server that was accused of false verdicts fails too many others
+// to get a first pass. An accusation thus fails nobody, and delays only a server whose own attestation
+// supports it, which the released server's does not for long. verdicts counts those on verified servers.
+func (s *Service) isAccusationPlausible(e *examination, verdicts dissentTally, now time.Time) bool {
+	c := &e.duty.conduct
+	if c.accusedAt.IsZero() {
+		if !s.tracker.Target(e.target.Status.Index).IsAccusedOfFalseVerdicts {
+			return false
+		}
+		c.accusedAt = now
+	}
+	isUnsettled := now.Sub(c.accusedAt) < unsettledRounds*s.config.Policy.AuditInterval
+	return verdicts.isExcessive() ||
+		isUnsettled && countDissent(s.Snapshot(), e.target.Statement.Verdicts, func(*attestation.Verdict) bool { return true }).isExcessive()
 }
 
 // requireDeniedRepairs keeps asking for the denied files, so that withdrawing the report does not end the failure.
