@@ -135,6 +135,9 @@ func sendInvalidChallenges(c *cheat) {
 		}
 	})
 	c.editStatement = func(statement *attestation.Statement) {
+		for index := range statement.Verdicts {
+			statement.Verdicts[index].Samples = nil // With the invalid ones they could exceed the attestation's limit.
+		}
 		for index, verdict := range statement.Verdicts[:min(len(statement.Verdicts), victimCount)] {
 			if victim, found := c.services.Load().Gossip.Latest(c.getLedgerState().Members.Servers[verdict.Server].Key); found {
 				statement.Verdicts[index] = attestation.Verdict{Server: verdict.Server, Outcome: attestation.OutcomeOpen, Samples: c.buildInvalidSamples(victim.Statement().Inventory)}
