@@ -94,6 +94,26 @@ returned wrong bytes, failed a save or excluded an honest server.
   did not alternate, so these runs show neither a gain nor a regression between them.
 - Every warm-up p99 is below every one of `47eff5a`, whose warm-up followed the idle case.
 
+## 600 servers, third comparison
+
+The same command with `2ea5b2e`, four runs each, alternating. No run returned wrong bytes, failed a save or excluded an honest server.
+
+| | `c66dc07` runs | Median | `2ea5b2e` runs | Median |
+|---|---|---|---|---|
+| Read p50, ms | 13,274 / 13,313 / 13,365 / 14,678 | 13,339 | 0.57 / 1.01 / 0.56 / 0.54 | 0.57 |
+| Read p99, ms | 30,449 / 32,473 / 28,954 / 30,563 | **30,506** | 12.22 / 122.96 / 4.93 / 50.75 | **31.49** |
+| Read p99.9, ms | 36,512 / 34,768 / 30,751 / 34,169 | 34,469 | 202 / 356 / 12 / 184 | 193 |
+| Failed reads | 559,033 / 584,683 / 573,489 / 586,110 | 579,086 | 0 / 0 / 0 / 0 | 0 |
+| Cores used by servers | 28.5 / 28.9 / 28.6 / 28.9 | 28.8 | 15.7 / 18.7 / 15.0 / 15.1 | 15.4 |
+| Save p50, ms | 1,268 / 1,463 / 1,240 / 1,724 | 1,366 | 185 / 393 / 172 / 179 | 182 |
+| Slowest save, ms | 1,951 / 3,557 / 5,289 / 4,928 | 4,243 | 696 / 1,611 / 373 / 489 | 593 |
+| Cheats excluded by the end, of 30 | 13 / 13 / 12 / 13 | 13 | 10 / 12 / 12 / 12 | 12 |
+| Steal time, % | 1.00 / 0.04 / 0.35 / 0.04 | 0.20 | 0.05 / 2.18 / 0.03 / 0.01 | 0.04 |
+
+On the development machine, with about 5% steal time, a profiled run of b463a75 had p99 404 ms, and the same mesh 8.8 ms two minutes later. The profile is flat: 8 cores
+of clients, and on the servers 4.5 of votes, 3.5 of serving, 2.2 of Go's scheduler, 2 of gossip, 2 of peer links, and 1 to 5 idle. Peer links rise to 3 cores in the seconds with least idle time.
+I found nothing more to remove. With a recorder added, that machine is overloaded: p99 2.5 s for b463a75 and 5.5 s for 0422538, with the same profile, one run each.
+
 ## 60 servers
 
 ```sh
