@@ -67,3 +67,13 @@ counted as a full one. And a claim that was refused while the repairer's own inv
   every job was cancelled with its link full of useful bytes. It now watches verified groups (`TestSlowLinkIsNoStallWithTheRealDownloader`).
 - Only the 2 fetches that held a search permit searched, and the others failed. A retry stored 6 of 200 stranded files. They now wait for a permit.
 - The repairer had its own search of all servers, beside the downloader's. It uses the downloader's.
+
+## Repairers that cannot write
+
+In the soak, machines ran out of inodes: partitions had left each server five times its share of small files, and surplus copies go only when a server is full.
+Their bytes were free, so a repair that got ENOSPC recorded a shortage that was already satisfied. The servers never said that they were full, stayed the chosen
+repairers, and two shards stayed at 3 holders for over 120 s. That this was the cause is inferred: the logs of that period were lost.
+
+A volume with fewer than 5% of its inodes free now has no available space, which also keeps inodes for the ledger. Any other refused write makes the server
+full for 3 minutes. 30 minutes, as for a real shortage, would keep a server from refilling long after its operator has fixed the disk.
+On a tmpfs with 1,000 inodes, a real server reported that it was full at the next check, and not full after the inodes were freed.

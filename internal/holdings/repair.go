@@ -85,13 +85,17 @@ func (s *Service) Store(ctx context.Context, objects iter.Seq[content.Object], o
 			firstErr = err
 		}
 		if errors.Is(err, objectstore.ErrFull) {
-			s.recordShortage(objectstore.Footprint(object.Size))
+			s.recordShortage(objectstore.Footprint(object.Size), err)
 		}
 		if ctx.Err() != nil || errors.Is(err, objectstore.ErrFull) {
 			break
 		}
 	}
-	return errors.Join(firstErr, writer.commit())
+	commitErr := writer.commit()
+	if errors.Is(commitErr, objectstore.ErrFull) {
+		s.recordShortage(objectstore.Footprint(0), commitErr)
+	}
+	return errors.Join(firstErr, commitErr)
 }
 
 func (s *Service) storeObject(writer *writer, object content.Object, open func(content.Object) (io.ReadCloser, error)) error {

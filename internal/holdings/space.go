@@ -2,7 +2,10 @@ package holdings
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"math"
+	"syscall"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/content"
@@ -30,8 +33,14 @@ func (s *Service) Usage() objectstore.Usage { return s.store.Usage() }
 // serves, answers audits and keeps its claims.
 func (s *Service) IsFull() bool { return s.isFull.Load() }
 
-func (s *Service) recordShortage(requiredBytes int64) {
-	s.withLock(func() { s.shortage = shortage{requiredBytes, time.Now().Add(s.config.Policy.UnavailableDelay)} })
+// recordShortage makes the server full until requiredBytes are available. If they are already, the file system
+// has a limit that its free space does not show, and the server is full until it is time to try again.
+func (s *Service) recordShortage(requiredBytes int64, cause error) {
+	next := shortage{requiredBytes, time.Now().Add(s.config.Policy.UnavailableDelay)}
+	if _, isFromFileSystem := errors.AsType[syscall.Errno](cause); isFromFileSystem && s.store.RefreshSpace() == nil && s.store.Usage().AvailableBytes >= requiredBytes {
+		next = shortage{math.MaxInt64, time.Now().Add(2 * s.config.Policy.PassLifetime)}
+	}
+	s.withLock(func() { s.shortage = next })
 	s.updateFull()
 }
 

@@ -1,11 +1,14 @@
 package holdings_test
 
 import (
+	"io"
 	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
+	"testing/iotest"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/attestation"
@@ -135,6 +138,16 @@ func TestRepairThatExceedsTheQuotaMakesTheServerFull(t *testing.T) {
 	requireError(t, h.start().Store(t.Context(), slices.Values(h.newObjects(4, largeSize)), h.openContents), objectstore.ErrFull)
 	requireEqual(t, "full", h.IsFull(), true)
 	requireEqual(t, "usedBytes", h.Usage().UsedBytes, 2*objectstore.Footprint(largeSize))
+}
+
+func TestWriteThatIsRefusedDespiteFreeSpaceMakesTheServerFullForAWhile(t *testing.T) {
+	h := newHarness(t, func(policy *membership.Policy) { policy.PassLifetime = 2 * time.Second }).start()
+	err := h.Store(t.Context(), slices.Values(h.newObjects(1, 100)), func(content.Object) (io.ReadCloser, error) {
+		return io.NopCloser(iotest.ErrReader(syscall.ENOSPC)), nil
+	})
+	requireError(t, err, objectstore.ErrFull)
+	requireEqual(t, "full", h.IsFull(), true)
+	waitUntil(t, "the server tries again", func() bool { return !h.IsFull() })
 }
 
 // loadSavedUsage opens a second service on a copy of the state file and the pins.

@@ -46,6 +46,7 @@ type FileSystem interface {
 	// Sync makes the contents of these files and the entries of these directories durable.
 	Sync(paths []string) error
 	// DiskSpace returns the available and the total bytes of the volume that holds path.
+	// None are available if it is short of inodes.
 	DiskSpace(path string) (availableBytes, totalBytes int64, err error)
 }
 
@@ -97,5 +98,8 @@ func syncEach(paths []string) error {
 
 func (osFileSystem) DiskSpace(path string) (availableBytes, totalBytes int64, err error) {
 	usage, err := vfs.Default.GetDiskUsage(path)
+	if isInodeReserveReached(countInodes(path)) {
+		usage.AvailBytes = 0
+	}
 	return int64(usage.AvailBytes), int64(usage.TotalBytes), err
 }

@@ -17,7 +17,13 @@ const (
 	// voting state can still be written: a twentieth of it, up to maxReserveBytes.
 	reserveDivisor  = 20
 	maxReserveBytes = 2 << 30
+	// maxReserveInodeCount bounds the same share of the inodes, which small files use up before the bytes.
+	maxReserveInodeCount = 20_000
 )
+
+func isInodeReserveReached(freeCount, totalCount uint64) bool {
+	return freeCount < min(totalCount/reserveDivisor, maxReserveInodeCount)
+}
 
 // space counts bytes without reading the object directories.
 type space struct {

@@ -36,9 +36,9 @@ func requireSuccess(t *testing.T, err error) {
 	}
 }
 
-// reserveAddress returns a free port on a loopback address.
+// reserveAddress returns a free port on a loopback address that no other test binds, so that it stays free.
 func reserveAddress(t *testing.T) string {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := net.Listen("tcp", "127.0.0.2:0")
 	requireSuccess(t, err)
 	requireSuccess(t, listener.Close())
 	return listener.Addr().String()
