@@ -68,6 +68,7 @@ func TestColdReadTakesOneQueryAndWarmReadNone(t *testing.T) {
 	mesh := apitest.Start(t, 1)
 	mesh.Publish(generateFiles("tree", 1000))
 	reader := openReader(t, mesh, client.Options{})
+	reader.DisableReadHedging()
 	const path = "tree/005/file-00500"
 	checkRead(t, reader, path, []byte(path))
 	if actual := mesh.QueryCount.Load(); actual != 1 {

@@ -1,0 +1,13 @@
+package client
+
+import (
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/download"
+)
+
+// DisableReadHedging keeps a read that a busy machine delays from asking for further mirrors. Call it before the first read.
+func (c *Client) DisableReadHedging() {
+	c.downloader.Close()
+	c.downloader = download.New(download.Options{AllMirrors: c.listVerifiedMirrors, OnWrongBytes: c.handleWrongBytes, HedgeDelay: time.Minute})
+}
