@@ -141,6 +141,9 @@ func (m *remoteManifest) Page(hash signing.Hash) (*manifest.Page, error) {
 		return page, err
 	}
 	page, err, _ := m.fetches.Do(string(hash[:]), func() (any, error) {
+		if page, ok := m.pages.Get(hash); ok {
+			return page, nil // Another search has ended since the lookup above.
+		}
 		m.search(context.Background(), maxLookupPeerCount, func(ctx context.Context, peer signing.PublicKey) bool {
 			pages, err := m.service.fetchPages(ctx, peer, []signing.Hash{hash})
 			if err == nil {
