@@ -4,7 +4,129 @@ The problem: the tests of each package are written by its author, and none runs 
 product signs fewer early attestations, waits longer for repairers and runs its control work at idle priority. This check
 judges only what clients sent and received ([method](../docs/checking.md)). Its author wrote no product code.
 
-## The runs
+## The second check, after 0422538
+
+### The runs
+
+Each run is a fresh mesh with the default policy, a new seed and new data: 272 servers of 68 operators and 34 Sybil servers of one more
+operator, on 17 virtual machines of 5 cores in three sites with round trips of 40, 90 and 120 ms. Traffic crosses tunnels, and processor speeds vary.
+Three client machines of 6 cores make 20,000 reads/s of 90,000 files, each compared with its SHA-256, from 24 clients that are replaced by cold ones every 2 minutes.
+Each also runs a recorder with 60 reads and 1 write a second and 12 observers. 10% of the servers are offline and change every 30 s, and up to 6 more are paused for 1 to 4 minutes.
+
+| Fault | Runs |
+|---|---|
+| A silent partition of 242 s with three sides of 18% of the servers, or 16% without the offline ones ("small sides"), after bulk publishes of 45,000 to 105,000 files | All; twice in J |
+| A silent three-way partition of 210 s | E, F, G, J, L |
+| Power loss of all servers for 5 s, during a bulk publish, with new recorders that publish 1 s after the restart | All but I. Twice in E to H, three times in J |
+| Up to 33 cheats of 27 kinds, 15 Sybils that withhold gossip, and up to 9 disk and clock accidents | All. K and L add two colluders and an accuser that start 1 minute before the partition |
+| 17 servers that are not admitted; then one admission, rotations of an operator key and of two server keys, a second process with a voter's key, and a purge | E to H, J |
+| A minority partition, a one-way partition, power loss of 3 and of 2 machines, 2 machines paused for 211 s, a replaced machine | J |
+| No free inode on 3 machines of the large side, through the partition | L. In J it happened by itself, on 6 machines |
+
+| Run | Commit | Seconds; honest server-hours | P4 violations, of 3 recorders | Cheats that violate I2 | Failed generated reads: power losses; elsewhere |
+|---|---|---|---|---|---|
+| E | 0422538 | 983; 65 | 80 | 21 | 1,023,785; 5,334. Also 6 recorded reads |
+| F | d74a88f | 875; 56 | 0 | 17 | 830,681; 239,452 |
+| G | b3feba6 | 888; 57 | 2 | 1 | 640,147; 272,702 |
+| H | 5aa9d8f | 559; 36 | 1 | 1 | 902,069; 0 |
+| I | 3999eb3 | 366; 24 | 0 | 1 | none injected; 0 |
+| J, the soak | 2ea5b2e | 3,732; 232 | 17, of 2 recorders | 0 | 620,870; 0. Also 14 recorded reads |
+| K | e1f71e6 | 596; 39 | 0 | 0 | 331,579; 0 |
+| L, the final commit | da637b1 | 596; 39 | 0 | 0 | 210,534; 13 |
+
+**The soak did not run on the final commit.** Two product changes followed it: b463a75 (colluders) and da637b1 (inodes). Run L repeats the check on da637b1 for 14 minutes.
+No run excluded an honest server or delivered a wrong byte. Records F to I and K end before the final read. Each record was checked with derived and with declared faults, as in the first check.
+
+The I2 rule is new ([definition](../docs/checking.md#cheats)). Its allowances come from the documented probabilities and were fixed before the first result. One change followed:
+`false-repair` was exempt until the product documented a penalty for it. A request to restart its deadline at each partition and power loss was refused.
+
+### Results of the soak, J
+
+The counts are those of one recorder, with declared faults: 3,732 s and 3,891 epochs.
+
+| Promise | Result |
+|---|---|
+| P1, I1: exclusion only on evidence, and within 60 s | Kept: 17 exclusions, all of cheats, 6 of which started in a partition without a quorum. None false in 232 server-hours |
+| P1: offline is unverified | Kept, but for the two faults of the test below |
+| P2 | Kept in 432,215 comparisons and 3 partitions without a quorum |
+| P3 | Kept in 132,072 listed files. The final reads of two recorders (1,975 files) and `get -r` of all 195,000 bulk files succeeded |
+| P4 | **Violated** for 2 shards while a machine had no free inodes. Kept in 203 other cases |
+| P5 | Kept in 180,324 recorded reads and 67 million generated ones |
+| P6 | Kept for 8 droppers |
+| I2: cheats stay excluded or unverified | Kept for all 48 |
+| I2, I3: no honest server fails for conduct; holder credit | Kept in 17,099 and 55,743 cases, with 34 servers of one operator |
+| I4: reads succeed | No generated read failed outside the power losses, and 0.38% missed their deadline of 0.5 s. **Violated** by 14 plain reads of two recorders |
+| Read after publish, no read after retire, no older epoch | Kept in 140,839, 71,596 and 418,008 cases |
+| Epochs advance, writes and repairs finish, honest servers are verified | Kept |
+| Membership | The admitted server and both new server keys became verified. The other 16 are not in the server list |
+| Two processes with one key | Unverified for `duplicate_key`, never excluded. The older one stopped signing, and was verified after its restart |
+| Purge | At the end no data directory held a purged file. Retired files and live content stayed, and a purge of live content was refused |
+
+No honest server crashed. Not checked here: deletion after 30 days, and operators that share a subnet.
+
+| Seconds, upper bounds | Samples | Median | Maximum |
+|---|---|---|---|
+| Evidence to exclusion on every connected server, polled every 1.5 s | 17 | 4.5 | 16.3 |
+| Count below 4 to a visible repair, time without any reachable holder included | 203 | 19 | 217 (p99 125) |
+| Fault to a visible repair, the same | 179 | 69 | 244 |
+| Start of dropping to detection. An open challenge after the dropper's restart counts | 8 | 16 | 31 |
+
+34 servers ran for the 60 minutes after the last power loss without a restart. Medians over 5 minutes with the maximum in parentheses, and means for disk.
+Writes ended at minute 50, and churn at minute 60.
+
+| From minute | Resident MB | Goroutines | Descriptors | Objects MB | Ledger MB |
+|---|---|---|---|---|---|
+| 2 | 151 (310) | 464 (1,721) | 1,353 (3,419) | 41 | 85 |
+| 7 | 163 (246) | 664 (1,338) | 1,740 (2,601) | 82 | 97 |
+| 17 | 141 (207) | 269 (1,097) | 1,064 (2,567) | 107 | 89 |
+| 27 | 142 (201) | 281 (1,098) | 996 (2,395) | 116 | 95 |
+| 37 | 136 (164) | 276 (626) | 986 (1,643) | 130 | 96 |
+| 47 | 134 (159) | 249 (590) | 956 (1,702) | 138.0 | 102.1 |
+| 52 | 135 (156) | 226 (492) | 898 (1,542) | 138.6 | 102.6 |
+| 57 | 135 (159) | 238 (527) | 999 (1,574) | 138.6 | 102.5 |
+
+Memory, goroutines and descriptors level off. Disk is level for the last 10 minutes, without writes. It grows with each partition and does not shrink:
+a server's share of the bulk files is about 25 MB of blocks and the writes add about 35 MB, but it ends with 139 MB. With writes, the ledger grows by 6 KB an epoch.
+
+### Violations and failures
+
+| Found | Promise | What happened | Cause | Fix |
+|---|---|---|---|---|
+| E | P4 | On the small sides, files with 1 to 3 holders waited up to 204 s | The backlog of the first check. Jobs also ended at each silent source | 6db87b5, confirmed by F |
+| G, H | P4 | A file with no holder on its side regained one, and got no copy for 170 to 180 s | The holder had missed newer files of the shard, so the shard counted as having none | 60f57a9 and 72711e1. Not seen in I, J, K or L |
+| J | P4 | In the second partition with small sides, 2 shards stayed at 3 holders on the large side for 122 to 147 s, until it healed. The observers reported this 17 times | Inferred: their repairers were on a machine without free inodes, stayed verified and did not report that they were full. That machine's logs were lost. For one shard the checker reports 195 s, but a log shows a first repair after 8 s | da637b1. L kept P4 with 3 such machines on the large side. No run had that planned fault before the fix |
+| J | Reads succeed | 14 plain reads got 503 or a refused connection. Each one that the checker printed went to a server without free inodes | A 503 comes from a server that cannot store the newest epoch. The refusals probably come from the fault command, which could not record its restarts there | None in L |
+| E, F | I2 | Cheats of conduct were verified again, in up to 92% of the polls | New auditors had no history | b0da377, b5c6887 and f3cf409, confirmed by G |
+| G, H, I | I2 | A colluder that was first detected inside a partition was verified again after it | Auditors took over only what 4 of 7 reported | b463a75, confirmed by K's three colluders |
+| E | Reads succeed | 6 plain reads timed out at the start of a partition, and 5,334 generated ones, most of them during pauses | Clients waited on silent holders | 40618a2. Not seen since |
+| F, G | Reads succeed | A generator with cold clients collapsed for 90 s in a partition. This was a regression | The fix above multiplied requests while the client was short of CPU | 5aa9d8f, confirmed by H to K. In L, 13 reads of one generator timed out in its first 5 s in the partition |
+| All with a power loss | Reads succeed | After 5 s without any server, generated reads fail for a further 15 to 65 s. The checker's rule does not judge these | Each generator holds 50,000 reads and saturates its machine, which is 65 to 80% busy before. A profile shows garbage collection, new connections and lookups | 3962d49, 17114c5 and 7ca41bc ended the descriptor exhaustion and shortened it. **Open** |
+| J | Disk levels off | Partitions left about 29,000 files on each server of a machine, against a share of 4,500 objects. 6 machines ran out of their 524,288 inodes | A server below its quota keeps surplus copies | da637b1 reports such a server as full. Surplus still stays until then |
+| E | Purge | 129 copies were on disk 13 minutes after a certified purge | An upload pins its bytes for 1,000 epochs | Documented |
+
+The 503 during an import and the stranded file of the first check did not recur on machines with free inodes. They did not occur in E either, which had neither fix, so these runs do not confirm the fixes.
+
+Faults of the test itself:
+
+- The checker reports "offline is unverified" for the key with two processes, in derived mode only. It polls the older process, which has stopped, while the newer one is verified.
+  In J it also reports a Sybil that the fault command had failed to kill on a full disk.
+- In J, one client machine was lost between minutes 19 and 27 and replaced at minute 35. Its record ends at minute 18, and the load was 13,333 reads/s meanwhile.
+- At minutes 36 and 38 of J, 16 servers were wiped to free inodes. The `invalid-challenges` cheat crashed in its own wrapper, at least twice (249a15e).
+- The checker sees the repair of a shard only as a reported repairer, so it can miss one that ends between two attestations.
+
+### Fault tests that changed after 0422538
+
+| Change | As strict as before? |
+|---|---|
+| `TestShutdownInterruptsAStalledSource` (6db87b5) | It was weaker, since it waited for one pending read instead of 16. After the review it waits for 16 again, with an exact upper bound |
+| `TestSilentSourceCostsOneFetchAndFailsOnlyItsShard` replaces the test of a job's first timeout (6db87b5) | Stricter: exact counts, and the other shards must be stored |
+| `TestOneRestartExcusesReceiptsAndSecondDoesNot` (fb8635c) | Yes. Both deadlines count from the restart as before, and an old pass no longer counts as the recovery |
+| The model of claims gains partial claims | Yes for whole shards. The missing files of a partial claim have the format's limit instead |
+| The auditor's harness, the Sybil test and the rest, up to 2ea5b2e | Yes: changed signatures and added assertions. The harness no longer delivers to a server that was stopped when a message was sent |
+
+## The first check, up to 0422538
+
+### The runs
 
 All use the default policy, new seeds and new data. A and B have 272 servers of 68 operators on 17 virtual machines of 5 cores,
 in three sites with round trips of 40, 90 and 120 ms. Traffic crosses tunnels, and processor speeds vary between machines.
@@ -21,7 +143,7 @@ reproduce the stranded file.
 Each record of A and B was checked twice: with reachability derived from the answers, and with every fault declared. Only the second
 runs the deadlines of P1 and P4 while there is no quorum, and only it found the P4 violations.
 
-## Results
+### Results
 
 The counts are those of one recorder that ran throughout A, with declared faults.
 
@@ -55,7 +177,7 @@ their deadline of 0.5 s. No server crashed. Not checked here: Sybils, admissions
 
 A dropper restarts when it becomes one, and a challenge left open by that restart also counts as a detection.
 
-## Resources
+### Resources
 
 32 servers ran for 60 minutes without a restart, on 983c9b8. Medians over 5 minutes, with the maximum in parentheses:
 
@@ -71,7 +193,7 @@ A dropper restarts when it becomes one, and a challenge left open by that restar
 Memory, goroutines and descriptors level off. Disk does not: the partition at minute 13 doubled the objects, a server that is not
 full keeps surplus copies, and writes continue. The ledger grew by 9 MB in the last 25 minutes, at about one epoch a second.
 
-## Violations
+### Violations
 
 | Found | Promise | What happened | Cause | Fix |
 |---|---|---|---|---|
@@ -82,14 +204,14 @@ full keeps surplus copies, and writes continue. The ledger grew by 9 MB in the l
 | A | I4 | In a partition, 12% of the reads failed although the clients reached every server | A client admitted 64 small reads at a time, which is 533 a second at 120 ms | 587922b, confirmed by B |
 | A | P4 | In that partition, files with 1 or 2 reachable holders got no new copy for over 120 s | Shards with no reachable holder came first, and filled every worker with dial timeouts | de9afa5, confirmed by B |
 | C | Read after publish | 7 reads got 404 | A non-voter waited for an epoch that is never announced | e0e270e, confirmed by D |
-| A, 587922b | P4 | With sides of 15% of the servers, 55 watched files of one recorder waited over 120 s | Each side must copy the whole archive, fewest holders first | **Open** |
+| A, 587922b | P4 | With sides of 15% of the servers, 55 watched files of one recorder waited over 120 s | Each side must copy the whole archive, fewest holders first | Open at 0422538; see runs E to L |
 | A, e0e270e | P3 | A publish began 1 s after all servers restarted from a power loss, and was acknowledged 10 s later. One read of the file succeeded. All others got 404 from every mirror asked, until the record ended 100 s later. The publisher ran 983c9b8 | Inferred: the upload walks the whole ranking until it has 4 receipts, and neither readers nor repairers ask a signer below the 14 best-ranked that does not claim the shard | 4b8949d makes repair ask every verified server. It has a unit test, and **no recorded run has confirmed it** or the inferred cause |
-| A, 587922b | Reads succeed | On those small sides, 5 plain reads failed despite a reachable holder. 1,690 of 4.9 million generated reads timed out, starting with a pause of several servers | Not established. The client may know only the paused holder | **Open** |
-| A, B | Reads succeed | During a bulk publish, 4 and 10 plain reads got 503 from a server that was still importing the epoch | The fix of the 404 above | **Open** |
+| A, 587922b | Reads succeed | On those small sides, 5 plain reads failed despite a reachable holder. 1,690 of 4.9 million generated reads timed out, starting with a pause of several servers | Not established. The client may know only the paused holder | Open at 0422538; see runs E to L |
+| A, B | Reads succeed | During a bulk publish, 4 and 10 plain reads got 503 from a server that was still importing the epoch | The fix of the 404 above | Open at 0422538; see runs E to L |
 
 A wrong guess: times of up to 298 s from fault to repair came from the checker, which took the last poll of a cheat as its fault time (70b17df).
 
-## Fault tests that changed after 0695e48
+### Fault tests that changed after 0695e48
 
 | Change | As strict as before? |
 |---|---|
