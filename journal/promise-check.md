@@ -32,9 +32,9 @@ Each also runs a recorder with 60 reads and 1 write a second and 12 observers. 1
 | I | 3999eb3 | 366; 24 | 0 | 1 | none injected; 0 |
 | J, the soak | 2ea5b2e | 3,732; 232 | 17, of 2 recorders | 0 | 620,870; 0. Also 14 recorded reads |
 | K | e1f71e6 | 596; 39 | 0 | 0 | 331,579; 0 |
-| L, the final commit | da637b1 | 862; 56 | 0 | 0 | 210,534; 13 |
+| L, the last check | da637b1 | 862; 56 | 0 | 0 | 210,534; 13 |
 
-**The soak did not run on the final commit.** Two product changes followed it: b463a75 (colluders) and da637b1 (inodes). Run L repeats the check on da637b1 for 14 minutes.
+**The soak did not run on the final commit.** Two product changes followed it: b463a75 (colluders) and da637b1 (inodes). Run L repeats the check on da637b1 for 14 minutes. A third, 28b0b50 (one more cache lookup, 3 lines), followed L and was in no run.
 No run excluded an honest server or delivered a wrong byte. Records F to I and K end before the final read. Each record was checked with derived and with declared faults, as in the first check.
 
 The I2 rule is new ([definition](../docs/checking.md#cheats)). Its allowances come from the documented probabilities and were fixed before the first result. One change followed:
@@ -88,7 +88,7 @@ Writes ended at minute 50, and churn at minute 60.
 Memory, goroutines and descriptors level off. Disk is level for the last 10 minutes, without writes. It grows with each partition and does not shrink:
 a server's share of the bulk files is about 25 MB of blocks and the writes add about 35 MB, but it ends with 139 MB. With writes, the ledger grows by 6 KB an epoch.
 
-### Results on the final commit, L
+### Results of the last check, L
 
 All 21 rules were kept in all 6 records, in both modes. The three long records have 387 cases of P4, 51 cheats, 17 exclusions and 1,042 final reads, and
 `get -r` returned all 165,000 bulk files. No server crashed. The machines had no free inode from 1.5 minutes before the partition until it had healed.
