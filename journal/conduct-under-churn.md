@@ -81,6 +81,12 @@ that they need to observe it, and so did a replacement auditor inside the partit
 
 In a mesh of 36 servers under `--accelerate 5`, with 14 on 0422538, 18 upgraded one by one and 4 cheats, no honest server failed for conduct.
 
+## A wrong test
+
+The churn test failed in 3 of 64 runs, for false receipts. In all 5 traces it had started counting at three such verdicts plus another cheat's false one, which is no majority that
+an auditor could inherit. It now counts from a majority of verdicts on conduct, with the same limits, and passed 96 of 96 runs. A reviewer who did not write the change accepted it.
+Three traces also show a restarted auditor losing a verdict that was 25 s old, which fits the 30 s between writes. That is not fixed.
+
 ## Cost
 
 Without a cheat or a publish there is no new message, timer or write. A step compares one pointer per server, as it did for logging.

@@ -41,6 +41,7 @@ The mixed benchmark at 600 servers, alternating, with 11 to 13 exclusions and no
 | e75d95a | 103 / 140 / 9.5 / 5.5 | 56 | 4.3 / 5.3 / 0.1 / 0.7 |
 
 The ranges overlap and p99 follows the host's steal time, so **this shows no gain**. I kept the change for the count of messages in the burst, a quarter.
+It may have a price: the [second soak](promise-check.md) saw exclusion after a median of 4.5 s and the first after 1.6 s. Their faults and polling differ, and I did not separate the causes.
 
 ## What went wrong
 

@@ -35,7 +35,7 @@ Each also runs a recorder with 60 reads and 1 write a second and 12 observers. 1
 | L, the last check | da637b1 | 862; 56 | 0 | 0 | 210,534; 13 |
 
 **The soak did not run on the final commit.** Two product changes followed it: b463a75 (colluders) and da637b1 (inodes). Run L repeats the check on da637b1 for 14 minutes.
-One more followed L, and is in no run here: 28b0b50 repeats a cache lookup. A third, 28b0b50 (one more cache lookup, 3 lines), followed L and was in no run.
+A third, 28b0b50 (one more cache lookup, 3 lines), followed L and was in no run.
 No run excluded an honest server or delivered a wrong byte. Records F to I and K end before the final read. Each record was checked with derived and with declared faults, as in the first check.
 
 The I2 rule is new ([definition](../docs/checking.md#cheats)). Its allowances come from the documented probabilities and were fixed before the first result. One change followed:

@@ -101,6 +101,21 @@ func (m *testMesh) runChurn(duration time.Duration, spared []int, step func(elap
 	startOffline()
 }
 
+// hasConductMajority reports whether observer has verdicts on server's conduct from most of its auditors. The cause
+// alone does not show that: three such verdicts and one false verdict of another cheat give the same state.
+func (m *testMesh) hasConductMajority(observer, server int) bool {
+	auditors, failingCount := m.listAuditors(server), 0
+	for _, auditor := range auditors {
+		if latest, found := m.servers[observer].gossip.Latest(m.archive.ServerKeys[auditor].Public()); found {
+			verdict := latest.Statement().FindVerdict(server)
+			if verdict != nil && (slices.Contains(suspicionOutcomes, verdict.Outcome) || slices.Contains(expiringOutcomes, verdict.Outcome)) {
+				failingCount++
+			}
+		}
+	}
+	return 2*failingCount > len(auditors)
+}
+
 func TestConductCheatsStayUnverifiedUnderChurnAndRecoverAfterTheyStop(t *testing.T) {
 	const operatorCount, serverCount, observer = 16, 32, 0
 	runMeshOf(t, operatorCount, serverCount, 45*time.Second, func(m *testMesh) {
@@ -125,7 +140,7 @@ func TestConductCheatsStayUnverifiedUnderChurnAndRecoverAfterTheyStop(t *testing
 			for position, cheat := range conductCheats {
 				cheat.step(m, m.servers[cheats[position]], elapsed)
 				status := m.getStatus(observer, cheats[position])
-				if pollCounts[position] > 0 || status.Cause.IsConduct() {
+				if pollCounts[position] > 0 || status.Cause.IsConduct() && m.hasConductMajority(observer, cheats[position]) {
 					if pollCounts[position]++; status.State == audit.Verified {
 						verifiedCounts[position]++
 					}
