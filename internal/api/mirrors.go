@@ -51,8 +51,7 @@ func (h *Handler) FindMirrors(id content.ID, addedEpoch uint64) []protocol.Mirro
 		isListed := slices.ContainsFunc(mirrors, func(other protocol.Mirror) bool {
 			return other.ID == mirror.ID || other.Operator == mirror.Operator && !allowsSibling
 		})
-		isActive := status.State == audit.Verified || status.State == audit.Unverified
-		if !isListed && isActive && mirror.URL != "" && len(mirrors) < protocol.MaxMirrorCount {
+		if !isListed && status.IsActive() && mirror.URL != "" && len(mirrors) < protocol.MaxMirrorCount {
 			mirrors = append(mirrors, mirror)
 		}
 	}

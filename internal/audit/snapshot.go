@@ -183,3 +183,11 @@ func (s *Snapshot) MarkVerified() []bool {
 	}
 	return isVerified
 }
+
+// IsActive reports whether the server is verified or unverified, and so neither excluded nor removed.
+func (s *ServerStatus) IsActive() bool { return s.State == Verified || s.State == Unverified }
+
+// IsRepairing reports whether the server's attestation names shard among its repairs.
+func (s *ServerStatus) IsRepairing(shard uint32) bool {
+	return slices.ContainsFunc(s.Repairs, func(repair attestation.Repair) bool { return repair.Shard == shard })
+}

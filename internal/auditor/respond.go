@@ -30,7 +30,7 @@ func (s *Service) handlePeerChallenge(ctx context.Context, from signing.PublicKe
 
 func (s *Service) findActiveMember(key signing.PublicKey) (*audit.ServerStatus, error) {
 	status := s.Snapshot().Find(key)
-	if status == nil || status.State == audit.Excluded || status.State == audit.Removed {
+	if status == nil || !status.IsActive() {
 		return nil, fmt.Errorf("server=%s is not an active member", key)
 	}
 	return status, nil

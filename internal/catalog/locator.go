@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/download"
@@ -40,7 +39,7 @@ func (l *Locator) FindCandidates(_ context.Context, object content.Object) []dow
 		servers = append(servers, snapshot.Servers[index])
 	}
 	for _, server := range snapshot.Servers {
-		if slices.ContainsFunc(server.Repairs, func(repair attestation.Repair) bool { return repair.Shard == shard }) {
+		if server.IsRepairing(shard) {
 			servers = append(servers, server)
 		}
 	}
@@ -68,14 +67,10 @@ func (l *Locator) ListServers(ctx context.Context, object content.Object) []down
 	return l.convertServers(append(ranked, snapshot.Servers...))
 }
 
-func isActive(server *audit.ServerStatus) bool {
-	return server.State == audit.Verified || server.State == audit.Unverified
-}
-
 func lacksMostAddresses(snapshot *audit.Snapshot) bool {
 	activeCount, unknownCount := 0, 0
 	for _, server := range snapshot.Servers {
-		if isActive(server) {
+		if server.IsActive() {
 			if activeCount++; server.PublicURL == "" {
 				unknownCount++
 			}
@@ -88,7 +83,7 @@ func lacksMostAddresses(snapshot *audit.Snapshot) bool {
 func (l *Locator) convertServers(servers []*audit.ServerStatus) (mirrors []download.Mirror) {
 	isListed := map[signing.PublicKey]bool{l.Self: true}
 	for _, server := range servers {
-		if isActive(server) && server.PublicURL != "" && !isListed[server.Key] {
+		if server.IsActive() && server.PublicURL != "" && !isListed[server.Key] {
 			isListed[server.Key] = true
 			mirrors = append(mirrors, download.Mirror{ID: server.Key, Operator: server.OperatorIndex, URL: server.PublicURL})
 		}

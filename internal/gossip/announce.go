@@ -26,9 +26,8 @@ type announcementQueue struct {
 // announceReport tells pushFanout peers at once, which reaches nearly every server. The other peers are
 // told later, unless they have announced it by then, so servers that withhold it only delay it. See journal/gossip.md.
 func (s *Service) announceReport(id ReportID) {
-	informed, body := map[signing.PublicKey]bool{}, signing.Encode([]ReportID{id})
-	for _, peer := range s.peers.sample(pushFanout) {
-		s.config.Network.Send(peer, MethodAnnounce, body)
+	informed := map[signing.PublicKey]bool{}
+	for _, peer := range s.sendToPeers(MethodAnnounce, signing.Encode([]ReportID{id})) {
 		informed[peer] = true
 	}
 	s.announcements.mutex.Lock()

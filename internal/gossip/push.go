@@ -101,10 +101,13 @@ func (s *Service) runPushes(ctx context.Context) {
 
 func (s *Service) sendPush(push Push) { s.sendToPeers(MethodPush, signing.Encode(push)) }
 
-func (s *Service) sendToPeers(method string, body []byte) {
-	for _, peer := range s.peers.sample(pushFanout) {
+// sendToPeers sends body to pushFanout random peers, and returns them.
+func (s *Service) sendToPeers(method string, body []byte) []signing.PublicKey {
+	peers := s.peers.sample(pushFanout)
+	for _, peer := range peers {
 		s.config.Network.Send(peer, method, body)
 	}
+	return peers
 }
 
 // announceEpochs tells some peers of each epoch that the ledger commits. Under a large quorum it

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit"
 )
 
@@ -169,8 +168,7 @@ func (e *emergencyState) chooseRepairers(v *view, window shardWindow, holders []
 		}
 		if !v.isStalled(server, window.shard, summary, v.Now.Sub(repairer.chosenAt)) {
 			effectiveCount++
-			isCovered = isCovered || v.Now.Sub(e.lostAt) < v.getStartTimeout() ||
-				slices.ContainsFunc(server.Repairs, func(reported attestation.Repair) bool { return reported.Shard == window.shard })
+			isCovered = isCovered || v.Now.Sub(e.lostAt) < v.getStartTimeout() || server.IsRepairing(window.shard)
 		}
 	}
 	return own, includesSelf
