@@ -85,13 +85,14 @@ In a mesh of 36 servers under `--accelerate 5`, with 14 on 0422538, 18 upgraded 
 
 The churn test failed in 3 of 64 runs, for false receipts. In all 5 traces it had started counting at three such verdicts plus another cheat's false one, which is no majority that
 an auditor could inherit. It now counts from a majority of verdicts on conduct, with the same limits, and passed 96 of 96 runs. A reviewer who did not write the change accepted it.
-Three traces also show a restarted auditor losing a verdict that was 25 s old, which fits the 30 s between writes. That is not fixed.
+Three traces also show a restarted auditor losing a verdict that was 25 s old, which fits the 30 s between writes. A new failure is now written in the step that records it, and only
+extensions wait for the 30 s. A failed write was never repeated, and now is. Both have unit tests that fail on the old code; the gain on a mesh was not measured apart.
 
 ## Cost
 
 Without a cheat or a publish there is no new message, timer or write. A step compares one pointer per server, as it did for logging.
 With 14 cheats and one write a second, referrals were 0.18% of the honest servers' peer bytes, and receipt samples 0.009%. While a cheat is
-failing, every server rewrites one small file at most every 30 s. Idle CPU was not measured.
+failing, every server rewrites one small file at most every 30 s, and once for each new failure. Idle CPU was not measured.
 
 The price is that a Byzantine majority of one minute keeps an honest server unverified for 10.8 minutes (`misconduct`) or 20.8 (`false_receipt`),
 where it was 12 s. What stays undetected is in [the threat model](../docs/threat-model.md#misconduct-that-stays-undetected).

@@ -48,18 +48,23 @@ type failureKey struct {
 func (f *storedFailure) getKey() failureKey { return failureKey{f.Server, f.Outcome, f.IsOwn} }
 
 // failureStore holds at most six failures of each server. Losing it delays a verdict and no more.
-// The goroutine of Run owns it, except for isWriting.
+// The goroutine of Run owns it, except for isChanged and isWriting.
 type failureStore struct {
-	failures  map[failureKey]storedFailure
-	isChanged bool
-	writtenAt time.Time
-	isWriting atomic.Bool
+	failures             map[failureKey]storedFailure
+	writtenAt            time.Time
+	isChanged, isWriting atomic.Bool
 }
 
-// add keeps the failure with the later expiry.
+// add keeps the failure with the later expiry. A new one makes a write due at once.
 func (f *failureStore) add(failure storedFailure) {
-	if key := failure.getKey(); failure.Expiry > f.failures[key].Expiry {
-		f.failures[key], f.isChanged = failure, true
+	previous, isKnown := f.failures[failure.getKey()]
+	if failure.Expiry <= previous.Expiry {
+		return
+	}
+	f.failures[failure.getKey()] = failure
+	f.isChanged.Store(true)
+	if !isKnown {
+		f.writtenAt = time.Time{}
 	}
 }
 
@@ -87,22 +92,23 @@ func (f *failureStore) load(directory string) error {
 }
 
 // maintainFailures drops the failures that are not in force, and writes the others after a change.
-// It does so at most once in an audit interval.
+// A later expiry, or a write that failed, waits until an audit interval after the last write.
 func (s *Service) maintainFailures(ctx context.Context, now time.Time) {
 	f := &s.failureStore
 	if len(f.failures) == 0 || now.Sub(f.writtenAt) < s.config.Policy.AuditInterval || f.isWriting.Load() {
 		return
 	}
 	maps.DeleteFunc(f.failures, func(_ failureKey, failure storedFailure) bool { return s.computeRemainingTime(&failure) <= 0 })
-	if !f.isChanged || s.config.DataDirectory == "" {
+	if !f.isChanged.Swap(false) || s.config.DataDirectory == "" {
 		return
 	}
 	encoded := signing.Encode(slices.AppendSeq([]storedFailure{}, maps.Values(f.failures)))
-	f.isChanged, f.writtenAt = false, now
+	f.writtenAt = now
 	f.isWriting.Store(true)
 	s.workers.Go(func() {
 		defer f.isWriting.Store(false)
 		if err := durable.WriteFile(filepath.Join(s.config.DataDirectory, failureFileName), encoded, 0o644); err != nil && ctx.Err() == nil {
+			f.isChanged.Store(true)
 			s.logger.Warn("cannot store the conduct failures; they are kept in memory", "error", err)
 		}
 	})

@@ -3,6 +3,7 @@ package auditor
 import (
 	"os"
 	"path/filepath"
+	"reflect"
 	"testing"
 	"time"
 
@@ -43,5 +44,51 @@ func TestStoredFailureAppliesOnlyIfIntactAndWithinItsLifetime(t *testing.T) {
 				m.waitForState(2*time.Minute, audit.Verified, 0)
 			})
 		})
+	}
+}
+
+// storeFailure records a failure of server that expires after remaining, runs maintainFailures at now,
+// and returns the failures on disk.
+func storeFailure(t *testing.T, s *Service, server byte, remaining time.Duration, now time.Time) map[failureKey]storedFailure {
+	t.Helper()
+	s.failureStore.add(storedFailure{
+		Server: signing.PublicKey{server}, Outcome: attestation.OutcomeMisconduct, Expiry: attestation.EncodeExpiry(s.config.Gossip.Now().Add(remaining)),
+	})
+	s.maintainFailures(t.Context(), now)
+	s.workers.Wait()
+	var stored failureStore
+	if err := stored.load(s.config.DataDirectory); err != nil {
+		t.Fatal(err)
+	}
+	return stored.failures
+}
+
+func TestNewFailureIsWrittenAtOnceAndAnExtensionAfterAnAuditInterval(t *testing.T) {
+	s, now := newIdleServer(t).service, time.Now()
+	s.config.DataDirectory = t.TempDir()
+	storeFailure(t, s, 1, time.Minute, now)
+	before := storeFailure(t, s, 2, time.Minute, now)
+	if len(before) != 2 {
+		t.Errorf("failureCount=%d on disk, expected 2", len(before))
+	}
+	if actual := storeFailure(t, s, 2, 5*time.Minute, now); !reflect.DeepEqual(actual, before) {
+		t.Error("an extension was written within the audit interval")
+	}
+	if actual := storeFailure(t, s, 2, time.Minute, now.Add(s.config.Policy.AuditInterval)); reflect.DeepEqual(actual, before) {
+		t.Error("an extension was not written after the audit interval")
+	}
+}
+
+func TestFailedWriteOfFailuresIsRetried(t *testing.T) {
+	s, now := newIdleServer(t).service, time.Now()
+	s.config.DataDirectory = filepath.Join(t.TempDir(), "absent")
+	if stored := storeFailure(t, s, 1, 5*time.Minute, now); len(stored) != 0 {
+		t.Fatalf("failureCount=%d in a directory that does not exist", len(stored))
+	}
+	if err := os.Mkdir(s.config.DataDirectory, 0o700); err != nil {
+		t.Fatal(err)
+	}
+	if stored := storeFailure(t, s, 1, time.Minute, now.Add(s.config.Policy.AuditInterval)); len(stored) != 1 {
+		t.Errorf("failureCount=%d on disk after the retry, expected 1", len(stored))
 	}
 }
