@@ -92,7 +92,7 @@ func (c *Client) Audit(ctx context.Context, server string, options AuditOptions)
 	}
 	result := AuditResult{Server: audit.DescribeServers(mesh.snapshot, status)[0], Outcome: AuditUnanswered}
 	url, err := trustfile.ParseServerURL(status.PublicURL)
-	if err != nil || status.State == audit.Excluded || status.State == audit.Removed {
+	if err != nil || !status.IsActive() {
 		result.Explanation = fmt.Sprintf("the server is %s and cannot be challenged. %s", status.State, status.Reason)
 		return result, nil
 	}

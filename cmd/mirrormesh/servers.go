@@ -27,7 +27,7 @@ that three servers supply. Their age is judged by this machine's clock.`,
   mirrormesh servers --state unverified --json`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			if !slices.Contains([]audit.State{"", audit.Verified, audit.Unverified, audit.Excluded, audit.Removed}, audit.State(state)) {
+			if state != "" && !slices.Contains(audit.ListStates(), audit.State(state)) {
 				return newUsageError("--state=%q must be verified, unverified, excluded or removed", state)
 			}
 			return global.runWithClient(command.ErrOrStderr(), func(archive *client.Client) error {

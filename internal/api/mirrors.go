@@ -23,7 +23,7 @@ func (h *Handler) addMirrors(answer *protocol.Answer, query protocol.Query, trac
 		if query.WithHolderMap && status.State == audit.Verified {
 			answer.HolderMap = append(answer.HolderMap, protocol.MirrorShards{Mirror: mirror, Shards: protocol.EncodeShards(status.Audited.Shards.All())})
 		}
-		if query.WithDirectory && mirror.URL != "" && (status.State == audit.Verified || status.State == audit.Unverified) {
+		if query.WithDirectory && mirror.URL != "" && status.IsActive() {
 			answer.Directory = append(answer.Directory, mirror)
 		}
 	}

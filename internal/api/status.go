@@ -28,7 +28,7 @@ func (h *Handler) BuildStatus() (protocol.StatusReport, error) {
 	report := protocol.StatusReport{
 		Archive: h.config.Ledger.Genesis().Name, ArchiveID: h.config.Ledger.ArchiveID(), EpochReport: epoch,
 		Server: protocol.ServerReport{ID: h.config.ServerKey, PublicURL: h.config.PublicURL}, Consensus: h.describeConsensus(state, snapshot),
-		ServerCounts:  map[string]int{string(audit.Verified): 0, string(audit.Unverified): 0, string(audit.Excluded): 0, string(audit.Removed): 0},
+		ServerCounts:  map[string]int{},
 		OperatorCount: state.Members.StoringOperatorCount(), Repair: h.config.RepairStatus(),
 	}
 	if epoch.Epoch > 0 {
@@ -36,6 +36,9 @@ func (h *Handler) BuildStatus() (protocol.StatusReport, error) {
 	}
 	if own := snapshot.Find(h.config.ServerKey); own != nil {
 		report.Server = audit.DescribeServers(snapshot, own)[0]
+	}
+	for _, state := range audit.ListStates() {
+		report.ServerCounts[string(state)] = 0
 	}
 	for _, status := range snapshot.Servers {
 		report.ServerCounts[string(status.State)]++

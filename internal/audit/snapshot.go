@@ -28,6 +28,9 @@ const (
 	Removed    State = "removed"
 )
 
+// ListStates returns every [State].
+func ListStates() []State { return []State{Verified, Unverified, Excluded, Removed} }
+
 // ServerStatus describes one server. It is immutable once it is in a [Snapshot].
 type ServerStatus struct {
 	// Index is the server's index in the membership.

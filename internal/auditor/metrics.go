@@ -15,7 +15,7 @@ type metrics struct {
 // newMetrics registers nothing if registerer is nil.
 func newMetrics(registerer prometheus.Registerer, s *Service) *metrics {
 	factory := promauto.With(registerer)
-	for _, state := range []audit.State{audit.Verified, audit.Unverified, audit.Excluded, audit.Removed} {
+	for _, state := range audit.ListStates() {
 		labels := prometheus.Labels{"state": string(state)}
 		factory.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "mirrormesh_servers", Help: "Servers in each state, as this server sees them.", ConstLabels: labels,

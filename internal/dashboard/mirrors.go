@@ -47,7 +47,7 @@ func (d *dashboard) buildMirrors(current *page, query url.Values) error {
 	snapshot := d.config.Snapshot()
 	data := mirrors{
 		Now: snapshot.Time, State: query.Get("state"), Operator: query.Get("operator"),
-		States: []audit.State{audit.Verified, audit.Unverified, audit.Excluded, audit.Removed},
+		States: audit.ListStates(),
 	}
 	if _, ok := snapshot.Members.FindOperator(data.Operator); !ok && data.Operator != "" {
 		return pageError{fmt.Errorf("the archive has no operator %.100q", data.Operator), http.StatusNotFound}

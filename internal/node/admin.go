@@ -74,9 +74,11 @@ func (n *node) newProcessMetrics() *prometheus.Registry {
 	promauto.With(registry).NewCounterFunc(prometheus.CounterOpts{
 		Name: "mirrormesh_background_expiries_total", Help: "Periodic computations that found too little idle CPU time, and finished at normal priority.",
 	}, func() float64 { return float64(background.CountExpiries()) })
-	for _, state := range []string{
-		stateStopped, stateCatchingUp, stateNotAdmitted, string(audit.Verified), string(audit.Unverified), string(audit.Excluded), string(audit.Removed),
-	} {
+	states := []string{stateStopped, stateCatchingUp, stateNotAdmitted}
+	for _, state := range audit.ListStates() {
+		states = append(states, string(state))
+	}
+	for _, state := range states {
 		promauto.With(registry).NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "mirrormesh_server_state", Help: "1 for this server's own state, 0 for the others.", ConstLabels: prometheus.Labels{"state": state},
 		}, func() float64 {

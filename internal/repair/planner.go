@@ -102,7 +102,7 @@ func (p *Planner) Plan(input Input) Plan {
 		return p.plan
 	}
 	plan := Plan{Emergencies: map[uint32]Emergency{}, Revision: p.plan.Revision + 1}
-	if v.self == nil || v.self.State == audit.Excluded || v.self.State == audit.Removed {
+	if v.self == nil || !v.self.IsActive() {
 		p.plan = plan
 		return plan
 	}

@@ -85,7 +85,7 @@ func (s *holderSet) count() int { return s.size }
 // isAvailable reports whether server keeps its rank for shard.
 func (v *view) isAvailable(server *audit.ServerStatus, shard uint32) bool {
 	switch {
-	case server.State == audit.Excluded || server.State == audit.Removed || server.Draining:
+	case !server.IsActive() || server.Draining:
 		return false
 	case server.Full:
 		// Otherwise filling up would hand over every shard, and free the space again.
