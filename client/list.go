@@ -117,6 +117,23 @@ func (c *Client) Walk(ctx context.Context, directory string, epoch uint64) iter.
 	})
 }
 
+// HasRetiredFiles reports whether any file under directory had been retired or replaced by epoch.
+// It tells a directory that was retired from one that never existed. Epoch 0 selects the newest.
+func (c *Client) HasRetiredFiles(ctx context.Context, directory string, epoch uint64) (isFound bool, err error) {
+	if directory, err = parseDirectory(directory); err != nil {
+		return false, err
+	}
+	if epoch, err = c.selectEpoch(ctx, epoch); err != nil {
+		return false, err
+	}
+	query := protocol.Query{Scan: &protocol.Scan{Prefix: formatPrefix(directory), ChangedOnly: true}}
+	err = c.scanManifest(ctx, query, func(entry manifest.Entry) bool {
+		isFound = !entry.IsLive() && entry.RetiredEpoch <= epoch
+		return !isFound
+	})
+	return isFound, err
+}
+
 // scanManifest runs query.Scan to its end, or until visit returns false.
 func (c *Client) scanManifest(ctx context.Context, query protocol.Query, visit func(manifest.Entry) bool) error {
 	for part := (*view)(nil); ; {

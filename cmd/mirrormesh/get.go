@@ -204,6 +204,11 @@ func (o *getOptions) downloadTree(command *cobra.Command, archive *client.Client
 	ctx := command.Context()
 	directory = strings.TrimSuffix(directory, "/")
 	epoch, file, err := locatePath(ctx, archive, directory, o.read.Epoch)
+	if o.deletesExtra && file != nil {
+		if err := o.deleteRetiredTree(command, archive, directory, epoch, *file); err != nil {
+			return err
+		}
+	}
 	if err != nil {
 		return err
 	}
@@ -254,4 +259,21 @@ func (o *getOptions) downloadTree(command *cobra.Command, archive *client.Client
 	printLine(o.selectDiagnostics(command), "Saved %d files of epoch %d in %s: %s downloaded and verified, %d files already correct",
 		summary.FileCount, epoch, escapeText(output), formatBytes(summary.DownloadedByteCount), summary.UnchangedCount)
 	return nil
+}
+
+// deleteRetiredTree applies --delete to a directory that has no file in epoch, if it once had one.
+// A misspelled name thus deletes nothing. successor is the file that now has its path, or zero.
+func (o *getOptions) deleteRetiredTree(command *cobra.Command, archive *client.Client, directory string, epoch uint64, successor client.File) error {
+	if wasRetired, err := archive.HasRetiredFiles(command.Context(), directory, epoch); err != nil || !wasRetired {
+		return err
+	}
+	local, err := openOutputDirectory(o.output)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = local.Close() }()
+	tree := localcopy.Tree{Files: func(yield func(client.File, error) bool) { yield(successor, nil) }, Directory: path.Dir(directory), Local: local}
+	deletedCount, err := tree.DeleteExtra(command.Context())
+	printLine(o.selectDiagnostics(command), "Deleted %d files of the retired directory", deletedCount)
+	return err
 }

@@ -21,8 +21,8 @@ func TestGetWithDeleteMirrorsOneDirectory(t *testing.T) {
 
 	f.run(exitUsage, "get", "-r", "a", "--delete")
 	f.run(exitNotFound, "get", "-r", "misspelled", "-o", "copy", "--delete")
-	f.checkContains(f.run(exitSuccess, "get", "-r", "a", "-o", "copy", "--delete", "--json"), `"deleted_count": 3`)
-	expected := []string{".mirrormesh-00.part", "changed/file", "kept"}
+	f.checkContains(f.run(exitSuccess, "get", "-r", "a", "-o", "copy", "--delete", "--json"), `"deleted_count": 4`)
+	expected := []string{"changed/file", "kept"}
 	if actual := slices.Sorted(maps.Keys(f.readTree("copy"))); !slices.Equal(actual, expected) {
 		t.Errorf("files=%q, expected %q", actual, expected)
 	}
@@ -31,4 +31,29 @@ func TestGetWithDeleteMirrorsOneDirectory(t *testing.T) {
 	}
 	_, err := os.Stat(outside)
 	f.checkNoError(err)
+}
+
+func TestGetWithDeleteEmptiesTheCopyOfARetiredDirectory(t *testing.T) {
+	f := newReaderFixture(t, 1)
+	f.Publish(map[string][]byte{"a/deep/first": {1}, "a/second": {2}})
+	f.run(exitSuccess, "get", "-r", "a", "-o", "copy")
+	f.run(exitSuccess, "get", "-r", "a", "-o", "other")
+	f.Source.Retire("takedown", "a/deep/first", "a/second")
+	checkFiles := func(directory string, expected ...string) {
+		t.Helper()
+		if actual := slices.Sorted(maps.Keys(f.readTree(directory))); !slices.Equal(actual, expected) {
+			t.Errorf("files=%q in %s, expected %q", actual, directory, expected)
+		}
+	}
+	f.run(exitNotFound, "get", "-r", "a", "-o", "copy")
+	f.run(exitNotFound, "get", "-r", "misspelled", "-o", "copy", "--delete")
+	checkFiles("copy", "deep/first", "second")
+	f.run(exitNotFound, "get", "-r", "a", "-o", "copy", "--delete")
+	checkFiles("copy")
+
+	f.Publish(map[string][]byte{"a": {3}, "file": {4}})
+	f.run(exitSuccess, "get", "-r", "a", "-o", "other", "--delete")
+	checkFiles("other", "a")
+	f.run(exitSuccess, "get", "-r", "file", "-o", "other", "--delete")
+	checkFiles("other", "a", "file")
 }

@@ -68,8 +68,10 @@ func (t Tree) Compare(ctx context.Context, findExtra bool) (Comparison, error) {
 		return nil
 	})
 	if err == nil && findExtra {
-		err = t.walkExtra(ctx, expectedPaths, func(path string, err error) error {
-			comparison.Record(path, Extra, err)
+		err = t.walkLocal(ctx, func(path string, isDirectory bool, err error) error {
+			if err != nil || !isDirectory && !expectedPaths[path] {
+				comparison.Record(path, Extra, err)
+			}
 			return nil
 		})
 	}

@@ -82,6 +82,11 @@ func SaveFile(ctx context.Context, read ReadFunc, options client.ReadOptions, di
 	return result, partial.commit(result.File.Modified)
 }
 
+func formatPartialName(id client.Hash, selection client.Range, finalName string) string {
+	key := fmt.Appendf(id[:], "%d %d %s", selection.Offset, selection.Length, finalName)
+	return partialPrefix + signing.HashBytes("partial-name/1", key).String()[:32] + partialSuffix
+}
+
 func isPartialName(name string) bool {
 	name = strings.ToLower(name) // The file system may ignore letter case.
 	return strings.HasPrefix(name, partialPrefix) && strings.HasSuffix(name, partialSuffix)
@@ -92,8 +97,7 @@ func (p *partialFile) open(file client.File) (int64, error) {
 	p.abandon()
 	p.observer.AddDone(0, -p.offset)
 	p.offset, p.resumedCount = 0, 0
-	key := fmt.Appendf(file.BLAKE3[:], "%d %d %s", p.selection.Offset, p.selection.Length, p.finalName)
-	p.name = partialPrefix + signing.HashBytes("partial-name/1", key).String()[:32] + partialSuffix
+	p.name = formatPartialName(file.BLAKE3, p.selection, p.finalName)
 	var err error
 	// O_NONBLOCK means nothing for a regular file, and saves package os four calls of fcntl.
 	if p.file, err = p.directory.OpenFile(p.name, os.O_RDWR|os.O_CREATE|os.O_EXCL|syscall.O_NONBLOCK, 0o666); !errors.Is(err, fs.ErrExist) {
