@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -45,11 +46,26 @@ type ReadResult struct {
 //
 // A read whose path is in the cache takes one round trip, to a holder, which confirms that the
 // path still names these bytes.
+//
+// Each byte is verified by BLAKE3 before it is written. A read of a whole file by "sha256:HEX" also
+// computes that hash, and returns [ErrVerification] after the last byte if it differs.
 func (c *Client) Read(ctx context.Context, reference string, options ReadOptions, output io.Writer) (ReadResult, error) {
 	target, err := parseReference(reference)
 	if err != nil {
 		return ReadResult{}, err
 	}
+	if !target.digest.IsSHA256 {
+		return c.readTarget(ctx, target, options, output)
+	}
+	hash := sha256.New()
+	result, err := c.readTarget(ctx, target, options, io.MultiWriter(output, hash))
+	if actual := Hash(hash.Sum(nil)); err == nil && result.ByteCount == result.File.Size && actual != target.digest.Hash {
+		err = fmt.Errorf("%s: %w: the manifest names %q, whose SHA-256 is %s", target, ErrVerification, result.File.Path, actual)
+	}
+	return result, err
+}
+
+func (c *Client) readTarget(ctx context.Context, target target, options ReadOptions, output io.Writer) (ReadResult, error) {
 	c.scheduleRefresh()
 	resolved, err := c.resolveForRead(ctx, target, options)
 	if err != nil {

@@ -159,7 +159,7 @@ func (p *partialFile) abandon() {
 
 func hasContent(data io.Reader, file client.File) (bool, error) {
 	object, err := content.Describe(data)
-	return object.ID == file.BLAKE3, err
+	return object.ID == file.BLAKE3 && object.SHA256 == file.SHA256, err
 }
 
 // CompareFile compares name in directory with file. It reads the bytes only if the sizes are equal.

@@ -18,7 +18,7 @@ const writeSizeBytes = 4
 
 var (
 	savedData      = []byte("the verified bytes of the archive's file")
-	savedFile      = client.File{Path: "file", Size: int64(len(savedData)), BLAKE3: content.DescribeBytes(savedData).ID}
+	savedFile      = client.File{Path: "file", Size: int64(len(savedData)), BLAKE3: content.DescribeBytes(savedData).ID, SHA256: content.DescribeBytes(savedData).SHA256}
 	errInterrupted = errors.New("the read was interrupted")
 )
 

@@ -146,6 +146,14 @@ func (m *Mesh) Publish(files map[string][]byte) uint64 {
 	return m.Source.Publish(files).Header.Epoch
 }
 
+// PublishWithSHA256 adds data at path with a SHA-256 that no holder has checked.
+func (m *Mesh) PublishWithSHA256(path string, data []byte, digest signing.Hash) {
+	operation := changesettest.Add(path, data)
+	operation.Object.SHA256 = digest
+	m.objects.Store(operation.Object.ID, data)
+	m.Source.Apply(operation)
+}
+
 // SetFault changes the behavior of s. nil restores the honest one.
 func (s *Server) SetFault(fault Fault) { s.fault.Store(&fault) }
 
