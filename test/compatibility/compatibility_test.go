@@ -1,5 +1,5 @@
 // Package compatibility opens the stored data of every released version. A directory under
-// testdata is never edited or regenerated; a release with a new format adds another.
+// testdata is never edited or regenerated; a release that stores anything new adds the next.
 // The keys in it protect nothing.
 package compatibility
 
