@@ -14,6 +14,7 @@ import (
 	"log/slog"
 	"net/http"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -38,6 +39,8 @@ const (
 	importTimeout = 1500 * time.Millisecond
 	// maxSmallChainBytes is the size of transitions above which a query is a large request.
 	maxSmallChainBytes = 64 << 10
+	// unknownRoutePattern matches the requests under /v1/ that no route does.
+	unknownRoutePattern = "/v1/"
 )
 
 // Catchup fetches what the ledger lacks from peers.
@@ -109,7 +112,24 @@ func New(config Config) *Handler {
 	h.handleJSON("GET "+protocol.StatusRoute, h.limitConcurrency(h.getStatus))
 	h.handleJSON("GET "+protocol.EvidenceRoute+"/{server}", h.getEvidence)
 	h.handleJSON("POST "+protocol.EvidenceRoute, h.submitEvidence)
+	h.mux.HandleFunc(unknownRoutePattern, h.refuseUnknownRoute)
 	return h
+}
+
+// refuseUnknownRoute answers 405 if another method has a route for the path, and otherwise 404.
+func (h *Handler) refuseUnknownRoute(writer http.ResponseWriter, request *http.Request) {
+	err := newStatusError(http.StatusNotFound, "path=%.200q is not a route", request.URL.Path)
+	var allowed []string
+	for _, method := range []string{http.MethodGet, http.MethodHead, http.MethodPost} {
+		if _, pattern := h.mux.Handler(&http.Request{Method: method, URL: request.URL}); pattern != unknownRoutePattern {
+			allowed = append(allowed, method)
+		}
+	}
+	if len(allowed) > 0 {
+		writer.Header().Set("Allow", strings.Join(allowed, ", "))
+		err = newStatusError(http.StatusMethodNotAllowed, "method=%.20q is not allowed: use %s", request.Method, allowed[0])
+	}
+	h.writeJSON(writer, unknownRoutePattern, nil, err)
 }
 
 // callIfReady refuses a request until the server has caught up, since an old or empty disk would
@@ -166,22 +186,27 @@ func (h *Handler) handleCBOR(pattern string, serve endpoint) {
 
 func (h *Handler) handleJSON(pattern string, serve endpoint) {
 	h.mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
-		status, body := http.StatusOK, []byte(nil)
 		value, err := h.callIfReady(serve, request)
-		if encoded, ok := value.(json.RawMessage); ok {
-			body = encoded
-		} else if err == nil {
-			body, err = json.Marshal(value)
-			body = append(body, '\n')
-		}
-		if err != nil {
-			var report protocol.ErrorReport
-			status, report.Error = h.classifyError(pattern, err)
-			body, _ = json.Marshal(report) // A string always encodes.
-		}
-		writer.Header().Set("Access-Control-Allow-Origin", "*")
-		h.writeResponse(writer, pattern, status, "application/json", body)
+		h.writeJSON(writer, pattern, value, err)
 	})
+}
+
+// writeJSON sends value, or err if that is not nil.
+func (h *Handler) writeJSON(writer http.ResponseWriter, pattern string, value any, err error) {
+	status, body := http.StatusOK, []byte(nil)
+	if encoded, ok := value.(json.RawMessage); ok {
+		body = encoded
+	} else if err == nil {
+		body, err = json.Marshal(value)
+		body = append(body, '\n')
+	}
+	if err != nil {
+		var report protocol.ErrorReport
+		status, report.Error = h.classifyError(pattern, err)
+		body, _ = json.Marshal(report) // A string always encodes.
+	}
+	writer.Header().Set("Access-Control-Allow-Origin", "*")
+	h.writeResponse(writer, pattern, status, "application/json", body)
 }
 
 func (h *Handler) writeResponse(writer http.ResponseWriter, pattern string, status int, contentType string, body []byte) {

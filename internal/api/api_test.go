@@ -176,3 +176,23 @@ func FuzzQueryCausesNoInternalError(f *testing.F) {
 		}
 	})
 }
+
+func TestUnknownRouteAndWrongMethodHaveAJSONError(t *testing.T) {
+	mesh := apitest.Start(t, 1)
+	for _, test := range []struct {
+		method, target, expectedAllow string
+		expectedStatus                int
+	}{
+		{http.MethodGet, "/v1/unknown", "", 404},
+		{http.MethodGet, "/v1/epochs/", "", 404},
+		{http.MethodPost, "/v1/status", "GET, HEAD", 405},
+		{http.MethodGet, "/v1/evidence", "POST", 405},
+	} {
+		var report protocol.ErrorReport
+		actual := sendRequest(mesh, test.method, test.target, nil)
+		if err := json.Unmarshal(actual.Body.Bytes(), &report); err != nil || report.Error == "" ||
+			actual.Code != test.expectedStatus || actual.Header().Get("Allow") != test.expectedAllow {
+			t.Errorf("%+v: status=%d header=%v body=%q", test, actual.Code, actual.Header(), actual.Body)
+		}
+	}
+}

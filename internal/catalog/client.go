@@ -109,9 +109,11 @@ type translatedError struct {
 func (e translatedError) Unwrap() error { return e.sentinel }
 
 func translateError(err error) error {
-	switch {
+	switch retired, isRetired := errors.AsType[*client.RetiredError](err); {
 	case errors.Is(err, client.ErrUnavailable):
 		return err
+	case isRetired:
+		return newRetiredError(retired.File.Path, retired.File.RetiredEpoch, retired.File.Reason, retired.File.BLAKE3)
 	case errors.Is(err, client.ErrRetired):
 		return translatedError{err, gateway.ErrRetired}
 	case errors.Is(err, client.ErrNotFound), errors.Is(err, client.ErrInvalidArgument):

@@ -138,11 +138,16 @@ func resolvePath(tree manifest.Tree, newestEpoch uint64, path string, epoch uint
 	case isDirectory:
 		err = fmt.Errorf("path=%q %w", path, gateway.ErrIsDirectory)
 	case exists:
-		err = fmt.Errorf("path=%q was %w in epoch=%d: reason=%q, blake3:%s", path, gateway.ErrRetired, entry.RetiredEpoch, entry.Reason, entry.Object.ID)
+		err = newRetiredError(path, entry.RetiredEpoch, entry.Reason, entry.Object.ID)
 	default:
 		err = fmt.Errorf("path=%q: %w in epoch=%d", path, gateway.ErrNotFound, epoch)
 	}
 	return gateway.File{}, err
+}
+
+// newRetiredError returns the body of a 410 for a path.
+func newRetiredError(path string, retiredEpoch uint64, reason string, id content.ID) error {
+	return fmt.Errorf("path=%q was %w in epoch=%d: reason=%q, blake3:%s", path, gateway.ErrRetired, retiredEpoch, reason, id)
 }
 
 func (l *Ledger) resolveHash(reference gateway.Reference) (gateway.File, error) {

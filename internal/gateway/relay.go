@@ -2,13 +2,17 @@ package gateway
 
 import (
 	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/protocol"
 )
 
 const (
@@ -43,7 +47,7 @@ func NewRelay(serverURLs []string) http.Handler {
 func (r *relay) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, maxRelayedBytes))
 	if err != nil {
-		http.Error(writer, err.Error(), http.StatusBadRequest)
+		writeRelayError(writer, http.StatusBadRequest, err)
 		return
 	}
 	failures := []error{errors.New("no server answered")}
@@ -56,7 +60,7 @@ func (r *relay) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		}
 		failures = append(failures, err)
 	}
-	http.Error(writer, errors.Join(failures...).Error(), http.StatusServiceUnavailable)
+	writeRelayError(writer, http.StatusServiceUnavailable, errors.Join(failures...))
 }
 
 // forward writes nothing if it returns an error.
@@ -81,10 +85,29 @@ func (r *relay) forward(writer http.ResponseWriter, request *http.Request, body 
 	if strings.HasPrefix(response.Header.Get("Content-Type"), "application/json") {
 		contentType = "application/json"
 	}
-	writer.Header().Set("Content-Type", contentType)
-	writer.Header().Set("X-Content-Type-Options", "nosniff")
+	if allowed := response.Header.Get("Allow"); allowed != "" {
+		writer.Header().Set("Allow", allowed)
+	}
 	writer.Header().Set(RelayHeader, serverURL)
-	writer.WriteHeader(response.StatusCode)
-	_, _ = writer.Write(answer) // The client has gone.
+	writeRelayResponse(writer, response.StatusCode, contentType, answer)
 	return nil
+}
+
+func writeRelayError(writer http.ResponseWriter, status int, err error) {
+	body, _ := json.Marshal(protocol.ErrorReport{Error: err.Error()}) // A string always encodes.
+	writeRelayResponse(writer, status, "application/json", body)
+}
+
+// writeRelayResponse sets the same fields as a server does.
+func writeRelayResponse(writer http.ResponseWriter, status int, contentType string, body []byte) {
+	header := writer.Header()
+	header.Set("Content-Type", contentType)
+	header.Set("X-Content-Type-Options", "nosniff")
+	header.Set("Cache-Control", "no-store")
+	header.Set("Access-Control-Allow-Origin", "*")
+	if len(body) > 0 { // The answer to HEAD has no body to measure.
+		header.Set("Content-Length", strconv.Itoa(len(body)))
+	}
+	writer.WriteHeader(status)
+	_, _ = writer.Write(body) // A failure means that the client has gone.
 }

@@ -4,6 +4,8 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"strconv"
+	"strings"
 	"testing"
 )
 
@@ -22,4 +24,21 @@ func TestRelaySkipsADeadServerAndNeverRelaysScript(t *testing.T) {
 	}
 	server.expectStatus("/assets/app.js", http.StatusNotFound)
 	server.expectStatus("/", http.StatusFound)
+}
+
+func TestRelayAnswersLikeAServer(t *testing.T) {
+	body := strings.Repeat(" ", 1<<16) + "{}"
+	upstream := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(writer, body) }))
+	defer upstream.Close()
+	server := startServer(t, newFakeCatalog(), func(config *Config) { config.Fallback = NewRelay([]string{upstream.URL}) })
+	actual := server.fetch("GET", "/v1/servers")
+	for name, expected := range map[string]string{"Content-Length": strconv.Itoa(len(body)), "Cache-Control": "no-store", "Access-Control-Allow-Origin": "*"} {
+		if actual.header.Get(name) != expected {
+			t.Errorf("%s = %q, expected %q", name, actual.header.Get(name), expected)
+		}
+	}
+	upstream.Close()
+	if actual = server.fetch("GET", "/v1/servers"); actual.status != http.StatusServiceUnavailable || !strings.HasPrefix(string(actual.body), `{"error":"no server answered`) {
+		t.Errorf("GET /v1/servers without a server = %d %q, expected 503 with a JSON error", actual.status, actual.body)
+	}
 }
