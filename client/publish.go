@@ -29,8 +29,9 @@ func LoadKey(keyFile string) (Key, error) { return trustfile.LoadKey(keyFile) }
 // SourceFile is a file to publish.
 type SourceFile struct {
 	// Path is the path in the archive.
-	Path         string
-	Size         int64
+	Path string
+	Size int64
+	// ModifiedTime is recorded if it is in the years 1 to 9999.
 	ModifiedTime time.Time
 	// SHA256, if not zero, is the hash that the contents must have.
 	SHA256 Hash
@@ -65,6 +66,9 @@ func (f PublishedFile) object() content.Object {
 type PublishOptions struct {
 	// Replace allows new content for a path that exists.
 	Replace bool
+	// Restore also uploads unchanged files to the holders that lack them, for files that every holder
+	// has lost. It is off by default, because it contacts the holders of every file.
+	Restore bool
 	// DryRun checks everything and changes nothing.
 	DryRun bool
 	// OnProgress is called, possibly concurrently, with the files and bytes that were just found saved.
@@ -114,23 +118,31 @@ func (p *Publisher) Publish(ctx context.Context, files []SourceFile, options Pub
 			options.OnProgress(len(saved), byteCount)
 		}
 	}
-	var pending []*plannedFile
+	var pending, restored []*plannedFile
 	for index := range plan {
-		if plan[index].Action == ActionUnchanged {
-			reportProgress(&plan[index])
-		} else if !options.DryRun {
-			pending = append(pending, &plan[index])
+		switch file := &plan[index]; {
+		case file.Action == ActionUnchanged && options.Restore && !options.DryRun:
+			restored = append(restored, file)
+		case file.Action == ActionUnchanged:
+			reportProgress(file)
+		case !options.DryRun:
+			pending = append(pending, file)
 		}
 	}
-	batches := slices.Collect(splitBatches(pending, func(file *plannedFile) (int, int64) { return len(file.Path), file.Size }))
-	err = runBatches(ctx, len(batches), p.Timeout/4, func(ctx context.Context, index int) error {
-		err := p.saveBatch(ctx, batches[index])
-		if err == nil {
-			reportProgress(batches[index]...)
-		}
-		return err
-	})
-	if err != nil {
+	processFiles := func(files []*plannedFile, processBatch func(context.Context, []*plannedFile) error) error {
+		batches := slices.Collect(splitBatches(files, func(file *plannedFile) (int, int64) { return len(file.Path), file.Size }))
+		return runBatches(ctx, len(batches), p.Timeout/4, func(ctx context.Context, index int) error {
+			err := processBatch(ctx, batches[index])
+			if err == nil {
+				reportProgress(batches[index]...)
+			}
+			return err
+		})
+	}
+	if err := processFiles(restored, p.restoreBatch); err != nil {
+		return PublishResult{}, err
+	}
+	if err := processFiles(pending, p.saveBatch); err != nil {
 		return PublishResult{}, err
 	}
 	result := PublishResult{Epoch: p.client.Epoch(), Files: make([]PublishedFile, len(plan))}

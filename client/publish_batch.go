@@ -22,6 +22,8 @@ const (
 	// maxBatchContentBytes bounds the work that an interruption loses. The file that reaches it ends its batch.
 	maxBatchContentBytes = 512 << 20
 	replacementReason    = "replaced by a newer version"
+	// maxModifiedYear is the last year that RFC 3339, and so JSON output, can represent.
+	maxModifiedYear = 9999
 	// maxSubstitutionDelay covers the start of a server, and the spread of its address.
 	maxSubstitutionDelay = 5 * time.Second
 )
@@ -52,28 +54,41 @@ func (p *Publisher) saveBatch(ctx context.Context, files []*plannedFile) error {
 	operations, items := make([]changeset.Operation, len(files)), make([]upload.Item, len(files))
 	for index, file := range files {
 		operations[index] = changeset.Operation{Kind: changeset.Add, Path: file.Path, Prior: file.prior, Object: file.object()}
-		if !file.source.ModifiedTime.IsZero() {
-			operations[index].ModifiedUnix = file.source.ModifiedTime.Unix()
+		if modified := file.source.ModifiedTime.UTC(); modified.After(time.Time{}) && modified.Year() <= maxModifiedYear {
+			operations[index].ModifiedUnix = modified.Unix()
 		}
 		if file.Action == ActionReplace {
 			operations[index].Kind, operations[index].Reason = changeset.Replace, replacementReason
 		}
-		items[index] = upload.Item{Name: file.Path, Object: file.object(), Open: file.source.Open}
+		items[index] = file.newItem()
 	}
 	substitution := &upload.Substitution{Delay: min(maxSubstitutionDelay, p.Timeout/4)}
 	if err := p.saveItems(ctx, operations, items, substitution); err != nil {
 		return err
 	}
 	if substituted := substitution.ListItems(); len(substituted) > 0 {
-		p.replicateItems(ctx, substituted, substitution.Delay)
+		// The ranked holders may have been down only while the mesh had no quorum, and readers and
+		// repairers ask them first. A failure leaves the items saved on the substitutes.
+		_ = p.replicateItems(ctx, substituted, substitution.Delay)
 	}
 	return nil
 }
 
-// replicateItems offers saved items to their ranked holders again, and retries for timeout. Those
-// may have been down only while the mesh had no quorum, and readers and repairers ask them first.
-// A failure leaves the items saved on the substitutes.
-func (p *Publisher) replicateItems(ctx context.Context, items []upload.Item, timeout time.Duration) {
+// restoreBatch uploads files that are in the manifest to the ranked holders that lack them.
+func (p *Publisher) restoreBatch(ctx context.Context, files []*plannedFile) error {
+	items := make([]upload.Item, len(files))
+	for index, file := range files {
+		items[index] = file.newItem()
+	}
+	err := p.replicateItems(ctx, items, p.Timeout)
+	if errors.Is(err, upload.ErrTooFewReceipts) {
+		return fmt.Errorf("%w: %w", ErrUnavailable, err)
+	}
+	return err
+}
+
+// replicateItems offers saved items to their ranked holders again, and retries for timeout.
+func (p *Publisher) replicateItems(ctx context.Context, items []upload.Item, timeout time.Duration) error {
 	deadline := time.Now().Add(timeout)
 	for delay := firstRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
 		p.expireDirectory()
@@ -82,7 +97,7 @@ func (p *Publisher) replicateItems(ctx context.Context, items []upload.Item, tim
 			err = batch.Replicate(ctx)
 		}
 		if !errors.Is(err, upload.ErrTooFewReceipts) || time.Until(deadline) < delay || wakeup.Sleep(ctx, delay) != nil {
-			return
+			return err
 		}
 	}
 }
@@ -97,6 +112,11 @@ func (p *Publisher) saveItems(ctx context.Context, operations []changeset.Operat
 		if !errors.Is(err, upload.ErrTooFewReceipts) && !errors.Is(err, errPartlyApplied) &&
 			(!isRejected || rejection.Code != changeset.CodeExpired && rejection.Code != changeset.CodeReceipts) {
 			return err
+		}
+		if errors.Is(err, upload.ErrRejected) {
+			if err := checkSourcesUnchanged(ctx, items); err != nil {
+				return err
+			}
 		}
 		if deadline.IsZero() {
 			deadline = time.Now().Add(p.Timeout)

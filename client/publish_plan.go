@@ -15,6 +15,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/manifest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/upload"
 )
 
 // plannedFile is a source file with the state of its path. Its hashes are zero until it is described.
@@ -24,6 +25,10 @@ type plannedFile struct {
 	prior  changeset.Version
 	// currentID is the content of the live version, if there is one.
 	currentID Hash
+}
+
+func (f *plannedFile) newItem() upload.Item {
+	return upload.Item{Name: f.Path, Object: f.object(), Open: f.source.Open}
 }
 
 // checkAuthority refreshes the epoch and checks that the key may publish in it.
@@ -143,6 +148,18 @@ func describeFiles(ctx context.Context, files []*plannedFile) error {
 		}
 	}
 	return group.Wait()
+}
+
+// checkSourcesUnchanged hashes the sources of items again. No retry can upload one that has changed.
+func checkSourcesUnchanged(ctx context.Context, items []upload.Item) error {
+	files := make([]*plannedFile, len(items))
+	for index, item := range items {
+		files[index] = &plannedFile{
+			PublishedFile: PublishedFile{Path: item.Name, Size: item.Object.Size},
+			source:        &SourceFile{SHA256: item.Object.SHA256, Open: item.Open},
+		}
+	}
+	return describeFiles(ctx, files)
 }
 
 func (f *plannedFile) describe(ctx context.Context) error {

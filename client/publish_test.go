@@ -3,10 +3,12 @@ package client_test
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -168,5 +170,49 @@ func TestPublishRetriesWhileEveryServerIsUnavailable(t *testing.T) {
 	mutex.Unlock()
 	if _, err := publisher.Publish(t.Context(), files, client.PublishOptions{}); err != nil {
 		t.Errorf("Publish with every server down for 1 s = %v, expected success", err)
+	}
+}
+
+func TestPublishReportsASourceThatChangesDuringTheUpload(t *testing.T) {
+	mesh, _, publisher := startWritableMesh(t, certifyChange)
+	for _, server := range mesh.Servers {
+		server.SetFault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+			if request.URL.Path == protocol.UploadRoute {
+				http.Error(writer, "content does not match its hash", http.StatusBadRequest)
+				return
+			}
+			honest.ServeHTTP(writer, request)
+		})
+	}
+	var isHashed atomic.Bool
+	file := newSourceFile("changing", "old")
+	file.Open = func() (io.ReadCloser, error) {
+		if isHashed.Swap(true) {
+			return newSourceFile("", "new").Open()
+		}
+		return newSourceFile("", "old").Open()
+	}
+	publisher.Timeout = time.Second
+	_, err := publisher.Publish(t.Context(), []client.SourceFile{file}, client.PublishOptions{})
+	if err == nil || errors.Is(err, client.ErrUnavailable) || !strings.Contains(err.Error(), `"changing" changed`) {
+		t.Errorf("Publish = %v, expected an error that names the changed source", err)
+	}
+	_, err = publisher.Publish(t.Context(), []client.SourceFile{newSourceFile("constant", "old")}, client.PublishOptions{})
+	if !errors.Is(err, client.ErrUnavailable) {
+		t.Errorf("Publish of a constant source that every holder rejects = %v, expected ErrUnavailable", err)
+	}
+}
+
+func TestModifiedTimeOutsideRFC3339IsNotRecorded(t *testing.T) {
+	_, reader, publisher := startWritableMesh(t, certifyChange)
+	for modifiedUnix, expected := range map[int64]int64{1 << 40: 0, -1 << 40: 0, -1e9: -1e9, 1e9: 1e9} {
+		file := newSourceFile(fmt.Sprint(modifiedUnix), storedText)
+		file.ModifiedTime = time.Unix(modifiedUnix, 0)
+		if _, err := publisher.Publish(t.Context(), []client.SourceFile{file}, client.PublishOptions{}); err != nil {
+			t.Fatal(err)
+		}
+		if actual, err := reader.Resolve(t.Context(), file.Path, 0); err != nil || actual.Modified.Unix() != expected {
+			t.Errorf("modifiedUnix=%d: Resolve = %v, %v; expected modifiedUnix=%d", modifiedUnix, actual.Modified, err, expected)
+		}
 	}
 }

@@ -52,6 +52,9 @@ var checksumEscaper = strings.NewReplacer(`\`, `\\`, "\n", `\n`, "\r", `\r`)
 // WriteChecksums writes the format that `sha256sum -c` reads.
 func (l Listing) WriteChecksums(output io.Writer) error {
 	return l.writeLines(output, func(file client.File) (string, error) {
+		if file.Path == "-" {
+			file.Path = "./-" // sha256sum reads standard input for "-".
+		}
 		if escaped := checksumEscaper.Replace(file.Path); escaped != file.Path {
 			return fmt.Sprintf(`\%s  %s`, file.SHA256, escaped), nil
 		}

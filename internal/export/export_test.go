@@ -73,3 +73,11 @@ func TestTablesKeepEachPathInOneField(t *testing.T) {
 		t.Error("a pooch registry accepted a line break")
 	}
 }
+
+func TestChecksumListNeverNamesStandardInput(t *testing.T) {
+	var list bytes.Buffer
+	requireSuccess(t, newListing([]string{"-"}).WriteChecksums(&list))
+	if expected := "  ./-\n"; !strings.HasSuffix(list.String(), expected) {
+		t.Errorf("list = %q, expected the suffix %q", list.String(), expected)
+	}
+}

@@ -158,3 +158,12 @@ func FuzzLists(f *testing.F) {
 		}
 	})
 }
+
+func TestDirectoryNameInAnotherEncodingIsNamed(t *testing.T) {
+	directory := t.TempDir()
+	if err := os.Mkdir(filepath.Join(directory, "caf\xe9"), 0o755); err != nil {
+		t.Skipf("the file system refuses the name: %v", err)
+	}
+	tree, err := OpenPath(directory, false)
+	checkResult(t, tree, err, `"caf\xe9" is not valid UTF-8`)
+}

@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"time"
+	"unicode/utf8"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
 )
@@ -80,6 +81,9 @@ func openTree(directory string, populate func(*Tree) error) (*Tree, error) {
 
 func (t *Tree) walk(skipSpecial bool) error {
 	return fs.WalkDir(t.root.FS(), ".", func(name string, entry fs.DirEntry, err error) error {
+		if err != nil && !utf8.ValidString(name) {
+			return fmt.Errorf("directory name %q is not valid UTF-8", name)
+		}
 		if err != nil || entry.IsDir() {
 			return err
 		}

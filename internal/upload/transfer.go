@@ -139,7 +139,11 @@ func (t *transfer) post(ctx context.Context, header protocol.UploadHeader) (prot
 		return protocol.UploadResult{}, err
 	}
 	if response.StatusCode != http.StatusOK {
-		return protocol.UploadResult{}, fmt.Errorf("status=%d: %s", response.StatusCode, bytes.TrimSpace(data[:min(len(data), maxErrorBytes)]))
+		err = fmt.Errorf("status=%d: %s", response.StatusCode, bytes.TrimSpace(data[:min(len(data), maxErrorBytes)]))
+		if response.StatusCode == http.StatusBadRequest {
+			err = fmt.Errorf("%w: %w", ErrRejected, err)
+		}
+		return protocol.UploadResult{}, err
 	}
 	return signing.Decode[protocol.UploadResult](data)
 }

@@ -40,6 +40,9 @@ const (
 // ErrTooFewReceipts is wrapped by the error for an object that too few operators stored.
 var ErrTooFewReceipts = errors.New("too few storage receipts")
 
+// ErrRejected is wrapped too if a holder found the upload invalid, as it does for bytes that differ from their hash.
+var ErrRejected = errors.New("upload rejected")
+
 // Item is one object of a batch. Open is called once for each holder, concurrently.
 type Item struct {
 	Name   string
