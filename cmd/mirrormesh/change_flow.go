@@ -86,6 +86,9 @@ func attachChangeFlow(global *globalOptions, command *cobra.Command, build func(
 	command.Flags().BoolVar(&flags.dryRun, "dry-run", false, "show the change and its effect only")
 	command.Flags().BoolVarP(&flags.isConfirmed, "yes", "y", false, "do not ask for confirmation")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if err := checkOutputFile(flags.outputFile); err != nil {
+			return err
+		}
 		return global.runWithMembership(command, func(state changeContext) error {
 			file, err := build(state, arguments)
 			if err != nil {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"strconv"
 	"strings"
@@ -31,7 +32,11 @@ Each line starts with "added", "retired" or "replaced". Epoch 0 is the empty arc
 				}
 			}
 			return global.runWithClient(command.ErrOrStderr(), func(archive *client.Client) error {
-				differences := archive.Diff(command.Context(), strings.Join(arguments[2:], ""), epochs[0], epochs[1])
+				directory := strings.Join(arguments[2:], "")
+				if directory != "" && isOnlyFile(command.Context(), archive, directory, epochs) {
+					return newUsageError("%q is a file, but diff compares a directory; name its parent", directory)
+				}
+				differences := archive.Diff(command.Context(), directory, epochs[0], epochs[1])
 				fields := fmt.Sprintf(`"from_epoch": %d, "to_epoch": %d`, epochs[0], epochs[1])
 				return printListing(global, command.OutOrStdout(), fields, "changes", differences, func(difference client.Difference) string {
 					return fmt.Sprintf("%-8s  %s", difference.Kind, difference.Path)
@@ -39,4 +44,20 @@ Each line starts with "added", "retired" or "replaced". Epoch 0 is the empty arc
 			})
 		},
 	}
+}
+
+// isOnlyFile reports whether path is a file in one of epochs and a directory in none. The diff of
+// such a path is empty even if the file changed. A failed lookup is left for the diff to report.
+func isOnlyFile(ctx context.Context, archive *client.Client, path string, epochs [2]uint64) (isFile bool) {
+	for _, epoch := range epochs {
+		if epoch == 0 {
+			continue
+		}
+		if isDirectory(ctx, archive, path, epoch) {
+			return false
+		}
+		_, err := archive.Resolve(ctx, path, epoch)
+		isFile = isFile || err == nil
+	}
+	return isFile
 }

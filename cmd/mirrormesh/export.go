@@ -44,6 +44,9 @@ name the content, so they never return other bytes. A bag lists its payload in f
 			if listWriters[format] == nil && (format != "bag" || flags.output == "") {
 				return newUsageError("format %q must be sha256sum, pooch or datalad, or bag with --output", format)
 			}
+			if err := checkOutputFile(flags.output); err != nil {
+				return err
+			}
 			return global.runWithClient(command.ErrOrStderr(), func(archive *client.Client) error {
 				return flags.run(command, global, archive, format, directory)
 			})
@@ -51,7 +54,7 @@ name the content, so they never return other bytes. A bag lists its payload in f
 	}
 	command.Flags().StringVarP(&flags.output, "output", "o", "", "the `FILE` to write, or the new directory of a bag (default: standard output)")
 	command.Flags().StringVar(&flags.baseURL, "url", "", "the server or gateway `URL` to point to (default: --server, else the archive file's first)")
-	command.Flags().Uint64Var(&flags.epoch, "epoch", 0, "list epoch `N` instead of the newest")
+	addEpochFlag(command, &flags.epoch)
 	return command
 }
 

@@ -102,6 +102,9 @@ Send it to a new operator, who runs 'mirrormesh join' and returns a request, or 
 		Example: "  mirrormesh operator invite invitation.json",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
+			if err := checkOutputFile(arguments[0]); err != nil {
+				return err
+			}
 			return global.runWithClient(command.ErrOrStderr(), func(archive *client.Client) error {
 				data, err := archive.FetchArchiveFile(command.Context())
 				if err == nil {

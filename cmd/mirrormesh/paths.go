@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -17,6 +18,12 @@ const (
 	completionTimeout  = 3 * time.Second
 	maxCompletionCount = 1000
 )
+
+// escapedPathPattern matches a top-level name whose leading slash tells it from a hash reference.
+var escapedPathPattern = regexp.MustCompile(`^/((?:blake3|sha256):[^/]*)$`)
+
+// unescapePath returns the archive path of an argument that cannot be a hash reference.
+func unescapePath(argument string) string { return escapedPathPattern.ReplaceAllString(argument, "$1") }
 
 // addEpochFlag adds --epoch. It rejects 0, which in the library selects the newest epoch.
 func addEpochFlag(command *cobra.Command, epoch *uint64) {
@@ -39,7 +46,8 @@ func locatePath(ctx context.Context, archive *client.Client, path string, epoch 
 		epoch = newest.Number
 	}
 	for _, err := range archive.Walk(ctx, path, epoch) {
-		if !errors.Is(err, client.ErrNotFound) || path == "" {
+		// Resolve also accepts /blake3:name, which is not a valid directory.
+		if !errors.Is(err, client.ErrNotFound) && !errors.Is(err, client.ErrInvalidArgument) || path == "" {
 			return epoch, nil, err
 		}
 		file, err := archive.Resolve(ctx, path, epoch)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"path/filepath"
 	"strings"
 	"time"
 
@@ -32,6 +33,9 @@ func (f *publisherFlags) register(command *cobra.Command) {
 }
 
 func (f *publisherFlags) runWithPublisher(command *cobra.Command, global *globalOptions, run func(*client.Client, *client.Publisher) error) error {
+	if f.timeout <= 0 {
+		return newUsageError("--timeout=%v must be positive", f.timeout)
+	}
 	key, err := client.LoadKey(f.keyFile)
 	if err != nil {
 		return err
@@ -46,7 +50,7 @@ func (f *publisherFlags) runWithPublisher(command *cobra.Command, global *global
 type publishFlags struct {
 	publisherFlags
 	archivePath, certificateFile, checksumList string
-	replace, isBag, skipSpecial                bool
+	replace, restore, isBag, skipSpecial       bool
 }
 
 func newPublishCommand(global *globalOptions) *cobra.Command {
@@ -69,6 +73,7 @@ certified. Repeating the command is harmless, and resumes.`,
 	flags.register(command)
 	command.Flags().StringVar(&flags.archivePath, "as", "", "the `PATH` of the file or directory in the archive; / is the root")
 	command.Flags().BoolVar(&flags.replace, "replace", false, "replace paths that exist with other content")
+	command.Flags().BoolVar(&flags.restore, "restore", false, "also upload unchanged files to the holders that lack them")
 	command.Flags().StringVar(&flags.certificateFile, "certificate", "", "write the save certificate to `FILE`")
 	command.Flags().StringVar(&flags.checksumList, "checksums", "", "publish the files that this sha256sum `LIST` names, after checking them")
 	command.Flags().BoolVar(&flags.isBag, "bag", false, "SOURCE is a BagIt bag: validate it first")
@@ -93,7 +98,7 @@ func (f publishFlags) openSource(ctx context.Context, path string) (tree *source
 	return tree, err
 }
 
-func listSourceFiles(tree *source.Tree, archivePath string) []client.SourceFile {
+func listSourceFiles(tree *source.Tree, sourcePath, archivePath string) []client.SourceFile {
 	prefix := strings.TrimSuffix(archivePath, "/") + "/"
 	if archivePath == "/" {
 		prefix = ""
@@ -104,8 +109,11 @@ func listSourceFiles(tree *source.Tree, archivePath string) []client.SourceFile 
 			Path: prefix + file.Name, Size: file.Size, ModifiedTime: file.ModifiedTime, SHA256: file.SHA256,
 			Open: func() (io.ReadCloser, error) { return tree.Open(file.Name) },
 		}
-		if tree.IsSingleFile && !strings.HasSuffix(archivePath, "/") {
-			files[index].Path = archivePath
+	}
+	if tree.IsSingleFile {
+		// For a symbolic link, the tree has the name of the target.
+		if files[0].Path = archivePath; strings.HasSuffix(archivePath, "/") {
+			files[0].Path = prefix + filepath.Base(sourcePath)
 		}
 	}
 	return files
@@ -113,6 +121,9 @@ func listSourceFiles(tree *source.Tree, archivePath string) []client.SourceFile 
 
 func runPublish(command *cobra.Command, global *globalOptions, flags publishFlags, sourcePath string, archive *client.Client, publisher *client.Publisher) error {
 	ctx := command.Context()
+	if err := checkOutputFile(flags.certificateFile); err != nil {
+		return err
+	}
 	tree, err := flags.openSource(ctx, sourcePath)
 	if err != nil {
 		return err
@@ -124,13 +135,16 @@ func runPublish(command *cobra.Command, global *globalOptions, flags publishFlag
 	if len(tree.Files) == 0 {
 		return fmt.Errorf("%s has no file to publish; the archive does not record empty directories", sourcePath)
 	}
+	if err := checkSourceKeys(ctx, archive, tree, flags.keyFile); err != nil {
+		return err
+	}
 	meter := startProgress(command.ErrOrStderr(), "saved")
 	for _, file := range tree.Files {
 		meter.totalFileCount.Add(1)
 		meter.totalByteCount.Add(file.Size)
 	}
-	result, err := publisher.Publish(ctx, listSourceFiles(tree, flags.archivePath), client.PublishOptions{
-		Replace: flags.replace, DryRun: flags.dryRun,
+	result, err := publisher.Publish(ctx, listSourceFiles(tree, sourcePath, unescapePath(flags.archivePath)), client.PublishOptions{
+		Replace: flags.replace, Restore: flags.restore, DryRun: flags.dryRun,
 		OnProgress: func(fileCount int, byteCount int64) {
 			meter.doneFileCount.Add(int64(fileCount))
 			meter.doneByteCount.Add(byteCount)

@@ -18,14 +18,14 @@ func newRetireCommand(global *globalOptions) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "retire PATH --key FILE --reason TEXT",
 		Short: "Retire a file or a tree",
-		Long: `Retire a file or a tree. Reads stop at once, and the manifest keeps the entry with the reason.
-Mirrors keep the bytes for the archive's retention period. On a terminal, the command shows
-what it affects and asks before it signs.`,
+		Long: `Retire a file or a tree. Each server stops serving it as soon as it has the new epoch.
+The manifest keeps the entry with the reason, and mirrors keep the bytes for the archive's
+retention period. On a terminal, the command shows what it affects and asks before it signs.`,
 		Example: `  mirrormesh retire surveys/2026/raw -r --key publisher.key --reason "Contains personal data" --dry-run`,
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return flags.runWithPublisher(command, global, func(archive *client.Client, publisher *client.Publisher) error {
-				files, err := publisher.PlanRetirement(command.Context(), arguments[0], options)
+				files, err := publisher.PlanRetirement(command.Context(), unescapePath(arguments[0]), options)
 				if err != nil {
 					return err
 				}

@@ -1,0 +1,78 @@
+package main
+
+import (
+	"os"
+	"slices"
+	"testing"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/trustfile"
+)
+
+// newOwnerFixture also writes publisher.key, and the file source/data.
+func newOwnerFixture(t *testing.T) readerFixture {
+	f := newReaderFixture(t, 1)
+	f.Publish(map[string][]byte{"blake3:x": {1}, "directory/file": {2}})
+	f.checkNoError(trustfile.SaveKey("publisher.key", f.Source.Archive.PublisherKey))
+	f.checkNoError(os.Mkdir("source", 0o755))
+	f.checkNoError(os.WriteFile("source/data", []byte("data"), 0o644))
+	return f
+}
+
+func (f readerFixture) planPublication(expectedExitCode int, arguments ...string) string {
+	f.t.Helper()
+	return f.run(expectedExitCode, slices.Concat([]string{"publish", "--key", "publisher.key", "--dry-run"}, arguments)...)
+}
+
+func TestEveryCommandAcceptsAnEscapedTopLevelFile(t *testing.T) {
+	f := newOwnerFixture(t)
+	f.checkOutput("blake3:x\n", "ls", "/blake3:x")
+	f.run(exitSuccess, "get", "-r", "/blake3:x", "-o", "copy")
+	f.run(exitSuccess, "verify", "copy/blake3:x", "--as", "/blake3:x")
+	f.checkContains(f.run(exitSuccess, "retire", "/blake3:x", "--key", "publisher.key", "--reason", "test", "--dry-run"), "  blake3:x\n")
+	f.checkContains(f.planPublication(exitSuccess, "source/data", "--as", "/sha256:y"), " sha256:y\n")
+	f.run(exitUsage, "ls", "/directory")
+	f.planPublication(exitUsage, "source/data", "--as", "/sha256:y/z")
+}
+
+func TestPublishedLinkKeepsItsOwnName(t *testing.T) {
+	f := newOwnerFixture(t)
+	f.checkNoError(os.Symlink("source/data", "results.csv"))
+	f.checkContains(f.planPublication(exitSuccess, "results.csv", "--as", "directory/"), " directory/results.csv\n")
+}
+
+func TestPublishRefusesOnlyThePrivateKeysOfTheArchive(t *testing.T) {
+	f := newOwnerFixture(t)
+	f.checkNoError(trustfile.SaveKey("source/unrelated.key", signing.GenerateKey()))
+	f.checkNoError(os.WriteFile("source/slides.key", []byte("\xff\xfeodd"), 0o644))
+	f.planPublication(exitSuccess, "source", "--as", "new")
+	f.checkContains(f.planPublication(exitFailure, ".", "--as", "new"), `"publisher.key" is a private key of this archive`)
+	f.checkNoError(trustfile.SaveKey("source/server.key", f.Source.Archive.ServerKeys[0]))
+	f.checkContains(f.planPublication(exitFailure, "source", "--as", "new"), `"server.key" is a private key of this archive`)
+}
+
+func TestOutputFileNeverReplacesAPrivateKey(t *testing.T) {
+	f := newOwnerFixture(t)
+	for _, arguments := range [][]string{
+		{"operator", "invite", "publisher.key"},
+		{"export", "sha256sum", "-o", "publisher.key"},
+		{"publisher", "add", signing.GenerateKey().Public().String(), "-o", "publisher.key"},
+		{"publish", "source", "--as", "new", "--key", "publisher.key", "--certificate", "publisher.key", "--dry-run"},
+	} {
+		f.checkContains(f.run(exitUsage, arguments...), "holds a private key")
+		_, err := trustfile.LoadKey("publisher.key")
+		f.checkNoError(err)
+	}
+	for range 2 {
+		f.run(exitSuccess, "export", "sha256sum", "-o", "SHA256SUMS")
+	}
+}
+
+func TestArgumentThatWouldGiveAMisleadingResultIsRefused(t *testing.T) {
+	f := newOwnerFixture(t)
+	f.checkContains(f.run(exitUsage, "diff", "0", "1", "directory/file"), "is a file")
+	f.checkOutput("added     directory/file\n", "diff", "0", "1", "directory")
+	f.checkOutput("", "diff", "0", "1", "absent")
+	f.checkContains(f.run(exitUsage, "export", "sha256sum", "--epoch", "0"), "from 1")
+	f.checkContains(f.planPublication(exitUsage, "source", "--as", "new", "--timeout", "0"), "must be positive")
+}
