@@ -17,6 +17,12 @@ const (
 	falseRepairPenalty = 10 * minute
 	// rejectedReceiptKind has no receipt in a certified change, so the mesh has nothing to judge.
 	rejectedReceiptKind = "receipt-failing-spot-check"
+	// unclaimedReceiptKind retracts what it lacks, so it passes again after an audit loss, until its
+	// auditors have asked for a receipted file. unclaimedReceiptDelay allows one such return: the loss
+	// delay and the grace period of a receipt, of 1 minute each, and one pass lifetime after each.
+	unclaimedReceiptKind  = "receipt-without-claiming"
+	unclaimedReceiptDelay = 2 * (minute + passLifetime)
+	passLifetime          = 90 * second
 )
 
 var (
@@ -25,7 +31,7 @@ var (
 		"false-accusation", "collude", "forged-evidence", "replayed-evidence", "cross-archive-evidence", "invalid-challenges", "flood", "withhold-gossip",
 	}
 	// opportunisticKinds can cheat only in a vote, a proposal, a receipt or a repair, which the record does not show.
-	opportunisticKinds = []string{"equivocate-vote", "split-proposal", "receipt-without-storing", "receipt-without-claiming", falseRepairKind}
+	opportunisticKinds = []string{"equivocate-vote", "split-proposal", "receipt-without-storing", unclaimedReceiptKind, falseRepairKind}
 )
 
 // checkCheat checks I2 for one cheat: it is detected in time, and is not verified afterwards.
@@ -38,6 +44,9 @@ func (c *checker) checkCheat(server int, fault *Event) {
 	countingTime, endTime := detectionTime+exclusionDeadline, fault.End
 	if kind == falseRepairKind {
 		endTime = min(endTime, detectionTime+c.scaleInterval(falseRepairPenalty)-exclusionDeadline)
+	}
+	if kind == unclaimedReceiptKind {
+		countingTime += c.scaleInterval(unclaimedReceiptDelay)
 	}
 	// P6 sets the deadline for a cheat that drops files.
 	if !strings.HasPrefix(kind, "drop-") && !slices.Contains(opportunisticKinds, kind) {
@@ -67,16 +76,30 @@ func (c *checker) checkCheat(server int, fault *Event) {
 }
 
 // findDetectionTime returns when an observer first showed the cheat as excluded or as failing, or
-// endOfTime. It ignores failed audits for one pass lifetime: a cheat starts with a restart, which
-// can leave a challenge open.
+// endOfTime. It ignores a failed audit that an honest server could have had too.
 func (c *checker) findDetectionTime(server int, fault *Event) Millis {
 	isConductKind := slices.Contains(conductKinds, fault.Fault.Detail)
 	for _, event := range c.views {
 		state := event.View.States[server]
-		isFailing := state == StateFailedAudit && !isConductKind && event.Start >= fault.Start+c.scaleInterval(90*second)
+		isFailing := state == StateFailedAudit && !isConductKind && !c.mayHaveTimedOut(server, fault, event)
 		if overlapsInterval(fault, event.End, event.End) && (state == StateExcluded || state == StateMisconduct || isFailing) {
 			return event.End
 		}
 	}
 	return endOfTime
+}
+
+// mayHaveTimedOut reports whether a failed audit of server in view can be a timeout from the last pass
+// lifetime: the server was down or restarted, as it does when it becomes a cheat, or was cut off from
+// its auditors. Inside a declared partition, its own side has only the verdicts of auditors that reach it.
+func (c *checker) mayHaveTimedOut(server int, fault, view *Event) bool {
+	from, observer := view.Start-c.scaleInterval(passLifetime), view.View.Observer
+	switch {
+	case from < fault.Start || c.hasFault(server, from, view.End, FaultDown):
+		return true
+	case slices.ContainsFunc(c.partitions, func(partition *Event) bool { return overlapsInterval(partition, view.End, view.End) }):
+		return c.findSide(server, view.End) != c.findSide(observer, view.End)
+	default:
+		return c.mayBePartitioned(observer, from, view.End)
+	}
 }
