@@ -2,8 +2,10 @@ package config
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -88,5 +90,19 @@ func TestAddAdoptDirectoryKeepsComments(t *testing.T) {
 	text, _ := os.ReadFile(path)
 	if err != nil || strings.Join(actual.Storage.AdoptDirectories, ",") != "/srv/a,/srv/it's" || !bytes.HasPrefix(text, []byte("# A comment.")) {
 		t.Errorf("Load = %v, %v from:\n%s", actual.Storage.AdoptDirectories, err, text)
+	}
+}
+
+func TestAddAdoptDirectoryEditsFilesAsPeopleWriteThem(t *testing.T) {
+	for name, text := range map[string]string{
+		"section without the key":  minimalFile + "[storage] # Disk.\nquota = '4 TB'\n[cache]\nsize = '1 MB'\n",
+		"byte order mark, CRLF":    "\ufeff" + strings.ReplaceAll(minimalFile+"[storage]\nadopt_directories = []\n", "\n", "\r\n"),
+		"section on the last line": minimalFile + "[storage]",
+	} {
+		path := filepath.Join(t.TempDir(), "config.toml")
+		err := errors.Join(os.WriteFile(path, []byte(text), 0o644), AddAdoptDirectory(path, "/srv/$1"))
+		if actual, _ := Load(path); err != nil || !slices.Equal(actual.Storage.AdoptDirectories, []string{"/srv/$1"}) {
+			t.Errorf("%s: adopt_directories=%q, err=%v", name, actual.Storage.AdoptDirectories, err)
+		}
 	}
 }

@@ -11,12 +11,16 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/durable"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/textfile"
 )
 
-var adoptLinePattern = regexp.MustCompile(`(?m)^[ \t]*adopt_directories[ \t]*=[ \t]*\[[^\r\n]*\]`)
+var (
+	adoptLinePattern     = regexp.MustCompile(`(?m)^[ \t]*adopt_directories[ \t]*=[ \t]*\[[^\r\n]*\]`)
+	storageHeaderPattern = regexp.MustCompile(`(?m)^[ \t]*\[storage\][^\r\n]*`)
+)
 
 // AddAdoptDirectory adds directory, an absolute path, to the file at path and keeps the rest of
-// its text. It refuses an edit that would change any other value.
+// its text, its mode and its owner. It follows a symbolic link. It refuses an edit that would change any other value.
 func AddAdoptDirectory(path, directory string) error {
 	expected, err := Load(path)
 	if err != nil || slices.Contains(expected.Storage.AdoptDirectories, directory) {
@@ -30,12 +34,14 @@ func AddAdoptDirectory(path, directory string) error {
 	if err != nil {
 		return err
 	}
-	text, err := os.ReadFile(path)
+	text, err := textfile.Read(path, maxFileBytes)
 	if err != nil {
 		return err
 	}
 	if adoptLinePattern.Match(text) {
 		text = adoptLinePattern.ReplaceAllLiteral(text, bytes.TrimSpace(line))
+	} else if header := storageHeaderPattern.FindIndex(text); header != nil {
+		text = slices.Concat(text[:header[1]], []byte("\n"), bytes.TrimSpace(line), text[header[1]:])
 	} else {
 		text = fmt.Appendf(text, "\n[storage]\n%s", line)
 	}
@@ -46,9 +52,21 @@ func AddAdoptDirectory(path, directory string) error {
 	if actual, err := parseConfig(text, filepath.Dir(absolutePath)); err != nil || !bytes.Equal(actual.Encode(), expected.Encode()) {
 		return fmt.Errorf("%s has a layout that this command cannot edit; set this in [storage] and repeat: %s", path, bytes.TrimSpace(line))
 	}
+	return replaceFile(path, text)
+}
+
+// replaceFile keeps the mode and the owner, which the service account may need in order to read the file.
+func replaceFile(path string, text []byte) error {
+	path, err := filepath.EvalSymlinks(path)
+	if err != nil {
+		return err
+	}
 	info, err := os.Stat(path)
 	if err != nil {
 		return err
 	}
-	return durable.WriteFile(path, text, info.Mode().Perm())
+	if err := durable.WriteFile(path, text, info.Mode().Perm()); err != nil {
+		return err
+	}
+	return restoreOwner(path, info)
 }
