@@ -176,3 +176,22 @@ func TestBackgroundScrubFindsBitRot(t *testing.T) {
 	data, err := os.ReadFile(h.formatPath("objects", object))
 	requireEqual(t, "intact", err == nil && bytes.Equal(data, h.contents[object.ID]), true)
 }
+
+func TestScrubRestoresAQuarantinedObjectThatIsIntactAgain(t *testing.T) {
+	h := newHarness(t)
+	objects := h.start().publish(2, largeSize)
+	for _, object := range objects {
+		requireError(t, flipByte(h.formatPath("objects", object), 0), nil)
+	}
+	expectedBytes := h.Usage().UsedBytes
+	requireError(t, h.Scrub(t.Context()), nil)
+	requireEqual(t, "covered", h.countCovered(objects...), 0)
+
+	requireError(t, flipByte(h.formatPath("quarantine", objects[0]), 0), nil) // The read error was transient.
+	requireError(t, h.Scrub(t.Context()), nil)
+	h.waitForCoverage(true, objects[0])
+	_, err := h.ProveChunk(objects[0], 0)
+	requireError(t, err, nil)
+	requireEqual(t, "damaged object is stored", h.isStored(objects[1]), false)
+	requireEqual(t, "usedBytes", h.Usage().UsedBytes, expectedBytes)
+}

@@ -89,7 +89,8 @@ func (s *Service) Scrub(ctx context.Context) error {
 	return nil
 }
 
-// scrubPrefix deletes the expired objects of one directory, hashes the others and recounts it.
+// scrubPrefix deletes the expired objects of one directory, hashes the others, restores the
+// quarantined ones that are intact, and recounts the directory.
 // An object that cannot be checked now does not stop the others.
 func (s *Service) scrubPrefix(prefix byte, onRead writerFunc, onObject func(isDamaged bool) error) error {
 	ids, err := s.store.List(prefix)
@@ -116,6 +117,15 @@ func (s *Service) scrubPrefix(prefix byte, onRead writerFunc, onObject func(isDa
 		}
 		if err := onObject(errors.Is(err, objectstore.ErrDamaged)); err != nil {
 			return err
+		}
+	}
+	for _, id := range quarantined {
+		if isRestored, err := s.store.Restore(id, onRead); err != nil {
+			return err
+		} else if isRestored {
+			s.logger.Info("quarantined object is intact and was restored", "id", id)
+			s.updateClaims(func(*claims) { s.recordStored(id) })
+			s.scanTrigger.fire()
 		}
 	}
 	return cmp.Or(firstErr, s.store.Recount(prefix))

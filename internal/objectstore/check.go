@@ -112,7 +112,7 @@ func (s *Store) quarantine(id content.ID, checked fs.FileInfo) {
 	defer s.prefixLocks[id[0]].Unlock()
 	path, quarantinePath := s.formatPath(objectsName, id), s.formatPath(quarantineName, id)
 	current, err := s.fileSystem.Stat(path)
-	if err == nil && checked != nil && (current.Size() != checked.Size() || !current.ModTime().Equal(checked.ModTime())) {
+	if err == nil && checked != nil && !isUnchanged(current, checked) {
 		return
 	}
 	replacedBytes, _ := s.measureFile(quarantinePath) // Usually absent.
@@ -121,6 +121,36 @@ func (s *Store) quarantine(id content.ID, checked fs.FileInfo) {
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		s.unmovable.Store(id, true)
 	}
+}
+
+// Restore hashes the quarantined file of id and gives it its name back if it is intact, as after a
+// transient read error. Only an error from observer, which is as in [Store.Check], is returned.
+func (s *Store) Restore(id content.ID, observer io.Writer) (isRestored bool, err error) {
+	path, quarantinePath := s.formatPath(objectsName, id), s.formatPath(quarantineName, id)
+	checked, err := s.fileSystem.Stat(quarantinePath)
+	if err != nil || !checked.Mode().IsRegular() {
+		return false, nil
+	}
+	file, err := s.fileSystem.Open(quarantinePath)
+	if err != nil {
+		return false, nil
+	}
+	defer func() { _ = file.Close() }() // Read-only.
+	observed := &observedReader{source: io.NewSectionReader(file, 0, checked.Size()), observer: observer}
+	if actualID, err := content.BuildTree(&treeComparer{}, observed, checked.Size()); err != nil || actualID != id {
+		return false, observed.observerErr
+	}
+	s.prefixLocks[id[0]].Lock()
+	defer s.prefixLocks[id[0]].Unlock()
+	current, err := s.fileSystem.Stat(quarantinePath)
+	if _, nameErr := s.fileSystem.Lstat(path); !errors.Is(nameErr, fs.ErrNotExist) || err != nil || !isUnchanged(current, checked) {
+		return false, nil
+	}
+	return s.rename(quarantinePath, path) == nil, nil // If a crash undoes the rename, the next scrub repeats it.
+}
+
+func isUnchanged(current, checked fs.FileInfo) bool {
+	return current.Size() == checked.Size() && current.ModTime().Equal(checked.ModTime())
 }
 
 // ListQuarantined returns the IDs of the damaged files that start with prefix.
