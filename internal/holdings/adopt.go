@@ -2,6 +2,7 @@ package holdings
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/content"
@@ -48,6 +49,21 @@ func (s *Service) Adopt(ctx context.Context) error {
 		},
 		OnProgress: func(counts objectstore.AdoptCounts) { s.withLock(func() { s.adoptStatus.AdoptCounts = counts }) },
 	})
+}
+
+// checkAdopted refuses an adopted file that the archive does not have, or that has become a link
+// out of its tree: readers get its bytes unverified, and they may be private.
+func (s *Service) checkAdopted(id content.ID, reader *objectstore.Reader) error {
+	if _, isKnown, err := s.config.Ledger.LookupID(id); err != nil {
+		return err
+	} else if !isKnown {
+		return fmt.Errorf("open object %s: the adopted file is not in the archive: %w", id, objectstore.ErrNotFound)
+	}
+	if !reader.IsInside(s.config.AdoptDirectories) {
+		s.adoptTrigger.fire()
+		return fmt.Errorf("open object %s: its link leads out of the adopted directories: %w", id, objectstore.ErrNotFound)
+	}
+	return nil
 }
 
 func (s *Service) runAdopter(ctx context.Context) {

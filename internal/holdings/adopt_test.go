@@ -1,6 +1,7 @@
 package holdings_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -103,4 +104,77 @@ func TestMissingAdoptedDirectoryIsAnErrorAndKeepsTheIndex(t *testing.T) {
 	requireError(t, h.Adopt(t.Context()), fs.ErrNotExist)
 	requireError(t, errors.Join(os.Rename(root+"-unmounted", root), h.Adopt(t.Context())), nil)
 	requireEqual(t, "counts", h.AdoptStatus().AdoptCounts, objectstore.AdoptCounts{FileCount: 4, ByteCount: 15000 + largeSize})
+}
+
+func TestMissingAdoptedDirectoryDoesNotStopTheOthers(t *testing.T) {
+	h, objects, paths := newAdoptingHarness(t)
+	root, otherRoot, added := h.config.AdoptDirectories[1], t.TempDir(), h.newObjects(1, 5000)[0]
+	h.stop()
+	requireError(t, errors.Join(os.Rename(root, root+"-unmounted"), os.WriteFile(filepath.Join(otherRoot, "added"), h.contents[added.ID], 0o644)), nil)
+	h.certify(added)
+	h.config.AdoptDirectories = []string{root, otherRoot}
+	h.open()
+	requireError(t, h.Adopt(t.Context()), fs.ErrNotExist)
+	requireEqual(t, "file of the other directory is stored", h.isStored(added), true)
+
+	requireError(t, errors.Join(os.Rename(root+"-unmounted", root), h.Adopt(t.Context())), nil)
+	requireEqual(t, "hashedCount", h.AdoptStatus().HashedCount, 0)
+	requireEqual(t, paths[0]+" is stored", h.isStored(objects[0]), true)
+}
+
+// cancellingFileSystem cancels a context when the first link is created.
+type cancellingFileSystem struct {
+	objectstore.FileSystem
+	cancel context.CancelFunc
+}
+
+func (f cancellingFileSystem) Symlink(target, path string) error {
+	f.cancel()
+	return f.FileSystem.Symlink(target, path)
+}
+
+func TestRemovedDirectoryLosesItsLinksAfterAnInterruptedWalk(t *testing.T) {
+	h, root := newHarness(t), t.TempDir()
+	objects := h.newObjects(2, 5000)
+	for index, object := range objects {
+		requireError(t, os.WriteFile(filepath.Join(root, fmt.Sprint(index)), h.contents[object.ID], 0o644), nil)
+	}
+	h.certify(objects...)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	h.config.AdoptDirectories, h.config.FileSystem = []string{root}, cancellingFileSystem{objectstore.OS, cancel}
+	h.open()
+	requireError(t, h.Adopt(ctx), context.Canceled)
+	requireEqual(t, "linked", h.isStored(objects[0]), true)
+	requireError(t, os.Remove(filepath.Join(h.config.DataDirectory, "adopted.index1")), nil) // A killed process writes no index.
+
+	h.config.AdoptDirectories = nil
+	h.start()
+	waitUntil(t, "the link is removed", func() bool {
+		_, err := os.Lstat(h.formatPath("objects", objects[0]))
+		return errors.Is(err, fs.ErrNotExist)
+	})
+}
+
+func TestAdoptedFileOutsideTheArchiveIsNotServed(t *testing.T) {
+	h, _, paths := newAdoptingHarness(t)
+	private := h.newObjects(1, 5000)[0]
+	requireError(t, errors.Join(os.WriteFile(paths[0]+".private", h.contents[private.ID], 0o644), h.Adopt(t.Context())), nil)
+	requireEqual(t, "served before it is certified", h.isStored(private), false)
+	h.certify(private)
+	requireEqual(t, "served after it is certified", h.isStored(private), true)
+}
+
+func TestAdoptedFileThatBecameALinkOutOfTheTreeIsNotServed(t *testing.T) {
+	h, objects, paths := newAdoptingHarness(t)
+	h.open() // No walk runs.
+	root, outside := h.config.AdoptDirectories[1], t.TempDir()
+	requireError(t, errors.Join(os.WriteFile(filepath.Join(outside, "b"), make([]byte, 5000), 0o600),
+		os.RemoveAll(filepath.Dir(paths[0])), os.Symlink(outside, filepath.Dir(paths[0])),
+		os.Remove(paths[1]), os.Symlink(filepath.Join(outside, "b"), paths[1])), nil)
+	requireEqual(t, "served through a linked directory", h.isStored(objects[0]), false)
+	requireEqual(t, "served through a linked file", h.isStored(objects[1]), false)
+
+	requireError(t, errors.Join(os.Rename(root, root+"-moved"), os.Symlink(root+"-moved", root)), nil)
+	requireEqual(t, "served from a moved tree", h.isStored(objects[2]), true)
 }

@@ -15,11 +15,17 @@ import (
 var ErrNotHeld = errors.New("object is not held")
 
 // Open opens a stored object, whether or not it is claimed. The reader verifies nothing. The
-// error wraps [objectstore.ErrNotFound] if the object is absent.
+// error wraps [objectstore.ErrNotFound] if the object is absent, or is an adopted file that must not be served.
 func (s *Service) Open(object content.Object) (*objectstore.Reader, error) {
 	reader, err := s.store.Open(object)
 	if objectstore.IsLost(err) && s.hasFlags(s.getShard(object.ID), isClaimed) {
 		s.ReportDamage(object.ID)
+	}
+	if err == nil && (len(s.config.AdoptDirectories) > 0 || s.isAdopting.Load()) && !reader.IsOwnCopy() {
+		if err := s.checkAdopted(object.ID, reader); err != nil {
+			_ = reader.Close() // Read-only.
+			return nil, err
+		}
 	}
 	return reader, err
 }

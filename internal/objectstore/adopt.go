@@ -1,7 +1,6 @@
 package objectstore
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -9,14 +8,9 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
-	"strings"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/content"
 )
-
-// adoptedRootsName is the record of the directories that were last walked to their end.
-const adoptedRootsName = "adopted.roots"
 
 // AdoptCounts is the progress of one walk.
 type AdoptCounts struct {
@@ -40,14 +34,6 @@ type AdoptHooks struct {
 	OnProgress func(AdoptCounts)
 }
 
-func encodeRoots(directories []string) []byte { return []byte(strings.Join(directories, "\x00")) }
-
-// HasAdopted reports whether exactly these directories were last walked to their end.
-func (s *Store) HasAdopted(directories []string) bool {
-	saved, _ := s.LoadRecord(adoptedRootsName) // No record is the empty list.
-	return bytes.Equal(saved, encodeRoots(directories))
-}
-
 // IsAdopted reports whether the object's name is a link into an adopted tree.
 func (s *Store) IsAdopted(id content.ID) bool {
 	_, err := s.fileSystem.Readlink(s.formatPath(objectsName, id))
@@ -57,17 +43,21 @@ func (s *Store) IsAdopted(id content.ID) bool {
 // Adopt makes each regular file under directories an object, by a symbolic link from the object's
 // name, unless the store has that object already. It hashes only files whose size or modification
 // time changed since the last call, and removes the links of changed and vanished files. It opens
-// the directories only for reading. If one of them is missing it changes nothing. One call runs at a time.
+// the directories only for reading. If one of them is missing it walks the others, keeps the
+// hashes of the missing one, and returns an error. One call runs at a time.
 func (s *Store) Adopt(ctx context.Context, directories []string, hooks AdoptHooks) error {
-	roots, err := resolveRoots(directories)
-	if err != nil {
-		return fmt.Errorf("adopt: %w", err)
+	isNewList := !s.HasAdopted(directories)
+	if isNewList {
+		if err := s.SaveRecord(adoptedRootsName, []byte(unfinishedRoots)); err != nil {
+			return fmt.Errorf("adopt: %w", err)
+		}
 	}
 	index, err := s.openAdoptIndex()
 	if err != nil {
 		return fmt.Errorf("adopt: %w", err)
 	}
-	walk := &adoptWalk{ctx: ctx, store: s, hooks: hooks, index: index}
+	roots, rootsErr := resolveRoots(directories)
+	walk := &adoptWalk{ctx: ctx, store: s, hooks: hooks, index: index, roots: roots, isRootMissing: rootsErr != nil}
 	walk.storeInfo, err = os.Stat(s.directory)
 	for _, root := range roots {
 		if err == nil {
@@ -75,37 +65,19 @@ func (s *Store) Adopt(ctx context.Context, directories []string, hooks AdoptHook
 		}
 	}
 	for err == nil && index.head != nil {
-		err = walk.withdraw(index.advance())
+		err = walk.discardEntry(index.advance())
+	}
+	if err = errors.Join(err, rootsErr); err == nil && isNewList {
+		err = walk.withdrawOutsideRoots()
 	}
 	hooks.OnProgress(walk.counts)
-	if err = errors.Join(err, index.finish(walk.isChanged)); err == nil && !s.HasAdopted(directories) {
+	if err = errors.Join(err, index.finish(walk.isChanged)); err == nil && isNewList {
 		err = s.SaveRecord(adoptedRootsName, encodeRoots(directories))
 	}
 	if err != nil {
 		return fmt.Errorf("adopt: %w", err)
 	}
 	return nil
-}
-
-// resolveRoots returns absolute paths in walk order, without those that lie inside another.
-func resolveRoots(directories []string) (roots []string, err error) {
-	for _, directory := range directories {
-		if directory, err = filepath.Abs(directory); err == nil {
-			directory, err = filepath.EvalSymlinks(directory)
-		}
-		if err != nil {
-			return nil, err
-		}
-		roots = append(roots, directory)
-	}
-	slices.SortFunc(roots, comparePaths)
-	var outermost []string
-	for _, root := range roots {
-		if last := len(outermost) - 1; last < 0 || !strings.HasPrefix(root+separator, strings.TrimSuffix(outermost[last], separator)+separator) {
-			outermost = append(outermost, root)
-		}
-	}
-	return outermost, nil
 }
 
 type adoptWalk struct {
@@ -116,6 +88,9 @@ type adoptWalk struct {
 	index     *adoptIndex
 	counts    AdoptCounts
 	isChanged bool
+	// roots are the resolved directories, without the missing ones.
+	roots         []string
+	isRootMissing bool
 }
 
 func (w *adoptWalk) visit(path string, entry fs.DirEntry, err error) error {
@@ -143,7 +118,7 @@ func (w *adoptWalk) visit(path string, entry fs.DirEntry, err error) error {
 			w.index.add(known)
 			return w.link(known, "")
 		}
-		if err := w.withdraw(known); err != nil {
+		if err := w.discardEntry(known); err != nil {
 			return err
 		}
 	}
@@ -225,6 +200,15 @@ func (s *Store) installLink(file *adoptedFile, treePath string) error {
 		return err
 	}
 	return nil // A copy arrived meanwhile.
+}
+
+// discardEntry withdraws an indexed file that the walk did not find unchanged, unless it may be in a missing directory.
+func (w *adoptWalk) discardEntry(file *adoptedFile) error {
+	if w.isRootMissing && !isInsideRoots(string(file.Path), w.roots) {
+		w.index.add(file)
+		return nil
+	}
+	return w.withdraw(file)
 }
 
 // withdraw removes the links to a file that changed or disappeared.

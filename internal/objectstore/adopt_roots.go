@@ -1,0 +1,92 @@
+package objectstore
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+)
+
+const (
+	// adoptedRootsName is the record of the directories that were last walked to their end.
+	adoptedRootsName = "adopted.roots"
+	// unfinishedRoots is that record during the first walk of another list. It encodes no list of directories.
+	unfinishedRoots = "\x00"
+)
+
+func encodeRoots(directories []string) []byte { return []byte(strings.Join(directories, "\x00")) }
+
+// HasAdopted reports whether exactly these directories were last walked, and to their end.
+func (s *Store) HasAdopted(directories []string) bool {
+	saved, _ := s.LoadRecord(adoptedRootsName) // No record is the empty list.
+	return bytes.Equal(saved, encodeRoots(directories))
+}
+
+// resolveRoots returns absolute paths in walk order, without those that lie inside another.
+// It omits each directory that it cannot resolve, and the error names those.
+func resolveRoots(directories []string) (outermost []string, unresolvedErr error) {
+	var roots []string
+	for _, directory := range directories {
+		root, err := filepath.Abs(directory)
+		if err == nil {
+			root, err = filepath.EvalSymlinks(root)
+		}
+		if err == nil {
+			roots = append(roots, root)
+		}
+		unresolvedErr = errors.Join(unresolvedErr, err)
+	}
+	slices.SortFunc(roots, comparePaths)
+	for _, root := range roots {
+		if !isInsideRoots(root, outermost) {
+			outermost = append(outermost, root)
+		}
+	}
+	return outermost, unresolvedErr
+}
+
+func isInsideRoots(path string, roots []string) bool {
+	return slices.ContainsFunc(roots, func(root string) bool {
+		return strings.HasPrefix(path+separator, strings.TrimSuffix(root, separator)+separator)
+	})
+}
+
+// withdrawOutsideRoots removes every link to a file outside the walk's roots. The index does not
+// name the links of a walk that was killed.
+func (w *adoptWalk) withdrawOutsideRoots() error {
+	for prefix := range PrefixCount {
+		ids, err := w.store.List(byte(prefix))
+		if err = errors.Join(err, w.ctx.Err()); err != nil {
+			return err
+		}
+		for _, id := range ids {
+			target, err := w.store.fileSystem.Readlink(w.store.formatPath(objectsName, id))
+			if err != nil || isInsideRoots(target, w.roots) {
+				continue
+			}
+			if err := w.withdraw(&adoptedFile{Path: []byte(target), ID: id}); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// IsOwnCopy reports whether the open file has the object's name itself, and was not reached by a link.
+func (r *Reader) IsOwnCopy() bool { return r.hasName(r.store.formatPath(objectsName, r.object.ID)) }
+
+// IsInside reports whether the open file lies in one of directories. The owner of an adopted
+// tree can replace a file in it with a link to any other.
+func (r *Reader) IsInside(directories []string) bool {
+	path, err := filepath.EvalSymlinks(r.store.formatPath(objectsName, r.object.ID))
+	roots, _ := resolveRoots(directories) // A missing directory contains nothing.
+	return err == nil && isInsideRoots(path, roots) && r.hasName(path)
+}
+
+func (r *Reader) hasName(path string) bool {
+	opened, openedErr := r.file.Stat()
+	named, namedErr := r.store.fileSystem.Lstat(path)
+	return openedErr == nil && namedErr == nil && os.SameFile(opened, named)
+}
