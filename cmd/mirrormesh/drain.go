@@ -45,7 +45,7 @@ and neither does a restart; --cancel does.`,
 }
 
 func waitForDrain(command *cobra.Command, server *localServer) (status holdings.DrainStatus, err error) {
-	reportedCount := int64(-1)
+	reportedLine := ""
 	err = pollUntil(command.Context(), func() (bool, error) {
 		if err := server.call(command.Context(), http.MethodGet, node.ControlDrainRoute, &status); err != nil {
 			return false, err
@@ -53,9 +53,13 @@ func waitForDrain(command *cobra.Command, server *localServer) (status holdings.
 		if !status.IsDraining {
 			return false, fmt.Errorf("the drain was cancelled with neededCount=%d", status.NeededCount)
 		}
-		if status.NeededCount != reportedCount && !status.IsSafeToStop() {
-			reportedCount = status.NeededCount
-			printLine(command.ErrOrStderr(), "%d of %d objects (%s) still need other holders", status.NeededCount, status.ObjectCount, formatBytes(status.NeededBytes))
+		line := fmt.Sprintf("%d of %d objects (%s) still need other holders", status.NeededCount, status.ObjectCount, formatBytes(status.NeededBytes))
+		if status.IsCatchingUp {
+			line = "The server is fetching the newest epoch from its peers"
+		}
+		if line != reportedLine && !status.IsSafeToStop() {
+			reportedLine = line
+			printLine(command.ErrOrStderr(), "%s", line)
 		}
 		return status.IsSafeToStop(), nil
 	})

@@ -9,6 +9,7 @@ import (
 	"math"
 	"net"
 	"os"
+	"os/exec"
 	"strings"
 	"time"
 
@@ -72,6 +73,9 @@ func checkFiles(settings config.Config) Result {
 			return newResult("files", Failed, "%v. Mount the disk, or create the directory if the disk is new.", err)
 		}
 	}
+	if _, err := exec.LookPath(settings.StateHook); settings.StateHook != "" && err != nil {
+		return newResult("files", Warning, "state_hook cannot run: %v. It is the path of one program, without arguments.", err)
+	}
 	if info, err := os.Stat(settings.KeyFile); err == nil && info.Mode().Perm()&0o007 != 0 {
 		return newResult("files", Warning, "Every user can read %s. Run chmod o= on it.", settings.KeyFile)
 	}
@@ -93,6 +97,9 @@ func checkStanding(status node.ControlStatus) Result {
 
 func checkDisk(status node.ControlStatus) Result {
 	usage := fmt.Sprintf("%s used, %s available.", humanize.IBytes(uint64(status.Disk.UsedBytes)), humanize.IBytes(uint64(max(0, status.Disk.AvailableBytes))))
+	if status.IsDraining {
+		return newResult("disk", Warning, "%s The server is draining and takes no new files. 'mirrormesh drain --cancel' ends that.", usage)
+	}
 	if status.IsFull {
 		return newResult("disk", Warning, "%s The server is full and takes no new files. Raise storage.quota or free space.", usage)
 	}

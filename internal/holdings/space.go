@@ -88,15 +88,23 @@ type DrainStatus struct {
 	// NeededCount and NeededBytes total those that do not yet have enough other holders.
 	NeededCount int64 `json:"needed_count"`
 	NeededBytes int64 `json:"needed_bytes"`
+	// IsCatchingUp means that nothing was counted, because the ledger may not know the stored objects yet.
+	IsCatchingUp bool `json:"catching_up,omitempty"`
 }
 
 // IsSafeToStop reports whether a drain has finished.
-func (d DrainStatus) IsSafeToStop() bool { return d.IsDraining && d.NeededCount == 0 }
+func (d DrainStatus) IsSafeToStop() bool {
+	return d.IsDraining && !d.IsCatchingUp && d.NeededCount == 0
+}
 
 // MeasureDrain asks isHeldElsewhere about every live object that is stored here, claimed or not.
 func (s *Service) MeasureDrain(ctx context.Context, isHeldElsewhere func(id content.ID, addedEpoch uint64) bool) (DrainStatus, error) {
 	status := DrainStatus{IsDraining: s.IsDraining()}
-	for _, shard := range s.listShards(isOccupied) {
+	shards, err := s.listStoredShards()
+	if err != nil {
+		return DrainStatus{}, fmt.Errorf("measure drain: %w", err)
+	}
+	for _, shard := range shards {
 		err := s.visitLive(shard, func(record ledger.ObjectRecord, isPresent bool) {
 			if !isPresent {
 				return
@@ -115,4 +123,20 @@ func (s *Service) MeasureDrain(ctx context.Context, isHeldElsewhere func(id cont
 		}
 	}
 	return status, nil
+}
+
+// listStoredShards reads the object directories, since the isOccupied flags are lost with the state file.
+func (s *Service) listStoredShards() (shards []uint32, err error) {
+	for prefix := range objectstore.PrefixCount {
+		ids, err := s.store.List(byte(prefix))
+		if err != nil {
+			return nil, err
+		}
+		for _, id := range ids {
+			if shard := s.getShard(id); len(shards) == 0 || shard != shards[len(shards)-1] {
+				shards = append(shards, shard)
+			}
+		}
+	}
+	return shards, nil
 }

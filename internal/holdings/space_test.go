@@ -195,3 +195,15 @@ func TestDrainSurvivesAPowerLossAndIsCancellable(t *testing.T) {
 	requireError(t, h.SetDraining(false), nil)
 	h.start().publish(1, 100)
 }
+
+func TestDrainCountsObjectsThatALostStateFileNamed(t *testing.T) {
+	h := newHarness(t)
+	h.start().publish(3, 100)
+	h.stop()
+	requireError(t, os.Remove(filepath.Join(h.config.DataDirectory, "holdings.state")), nil)
+	h.open() // A draining server is assigned no shard, so no scan finds its objects.
+	requireError(t, h.SetDraining(true), nil)
+	actual, err := h.MeasureDrain(t.Context(), func(content.ID, uint64) bool { return false })
+	requireError(t, err, nil)
+	requireEqual(t, "status", actual, holdings.DrainStatus{IsDraining: true, ObjectCount: 3, NeededCount: 3, NeededBytes: 300})
+}

@@ -40,6 +40,7 @@ type ControlStatus struct {
 	ClockOffsetSeconds float64           `json:"clock_offset_seconds"`
 	Disk               objectstore.Usage `json:"disk"`
 	IsFull             bool              `json:"full"`
+	IsDraining         bool              `json:"draining"`
 	AdoptDirectories   []string          `json:"adopt_directories"`
 }
 
@@ -49,7 +50,7 @@ func (n *node) registerControlRoutes(routes *http.ServeMux) {
 		routes.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
 			s := n.services.Load()
 			if subtle.ConstantTimeCompare([]byte(request.Header.Get("Authorization")), expectedHeader) != 1 {
-				http.Error(writer, "the token is not derived from this server's key_file", http.StatusForbidden)
+				http.Error(writer, "the token is not derived from this server's key_file; if that file was replaced, restart the server", http.StatusForbidden)
 			} else if s == nil {
 				http.Error(writer, n.describeStanding().Reason, http.StatusServiceUnavailable)
 			} else if value, err := answer(request.Context(), s); err != nil {
@@ -62,7 +63,12 @@ func (n *node) registerControlRoutes(routes *http.ServeMux) {
 	handle("GET "+ControlStatusRoute, n.buildControlStatus)
 	handle("POST "+ControlReloadRoute, func(context.Context, *Services) (any, error) { return struct{}{}, n.reload() })
 	handle("GET "+ControlDrainRoute, func(ctx context.Context, s *Services) (any, error) {
-		return s.Holdings.MeasureDrain(ctx, s.Repairer.IsHeldElsewhere)
+		select {
+		case <-s.Catchup.Ready():
+			return s.Holdings.MeasureDrain(ctx, s.Repairer.IsHeldElsewhere)
+		default:
+			return holdings.DrainStatus{IsDraining: s.Holdings.IsDraining(), IsCatchingUp: true}, nil
+		}
 	})
 	for method, isDraining := range map[string]bool{http.MethodPost: true, http.MethodDelete: false} {
 		handle(method+" "+ControlDrainRoute, func(_ context.Context, s *Services) (any, error) {
@@ -102,7 +108,7 @@ func (s *Services) runTask(ctx context.Context, task func(context.Context) error
 func (n *node) buildControlStatus(_ context.Context, s *Services) (any, error) {
 	result := ControlStatus{
 		Standing: n.describeStanding(), Epoch: s.Ledger.Current().Header.Epoch, ClockOffsetSeconds: s.Gossip.ClockOffset().Seconds(),
-		Disk: s.Holdings.Usage(), IsFull: s.Holdings.IsFull(), AdoptDirectories: s.storage.AdoptDirectories,
+		Disk: s.Holdings.Usage(), IsFull: s.Holdings.IsFull(), IsDraining: s.Holdings.IsDraining(), AdoptDirectories: s.storage.AdoptDirectories,
 	}
 	if status := s.Auditor.Snapshot().Find(n.key.Public()); status != nil {
 		result.Cause, result.PassCount, result.AuditorCount = string(status.Cause), status.PassCount, status.AuditorCount

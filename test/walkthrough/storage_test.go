@@ -3,6 +3,7 @@ package walkthrough
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -109,4 +110,26 @@ func TestPublishResumesAfterSIGKILL(t *testing.T) {
 	if after, err := os.Stat(paths[0]); err != nil || !after.ModTime().Equal(before.ModTime()) {
 		t.Errorf("%s was uploaded again: %v", paths[0], err)
 	}
+}
+
+func TestDrainIsNotSafeBeforeTheServerHasTheManifest(t *testing.T) {
+	t.Parallel()
+	m := startMesh(t, 4)
+	m.runScript(`echo data > file && mirrormesh publish file --as file --key "$KEY"`)
+	m.waitForHolders("file", 4)
+	requireSuccess(t, m.network.Stop(m.own.Name))
+	m.editConfig(func(settings *config.Config) {
+		for _, server := range m.network.State().Servers[:3] {
+			settings.Peer.BlockedServers = append(settings.Peer.BlockedServers, server.ID)
+		}
+		requireSuccess(t, os.RemoveAll(filepath.Join(settings.DataDirectory, "ledger")))
+	})
+	requireSuccess(t, m.network.Start(m.own.Name))
+	m.waitUntil(`curl -s "$ADMIN_URL/readyz" | grep catching_up`)
+	m.startProgram("exec mirrormesh drain > drain.log 2>&1")
+	m.waitUntil("grep 'newest epoch' drain.log")
+	m.runScript("! grep 'safe to switch off' drain.log")
+
+	m.editConfig(func(settings *config.Config) { settings.Peer.BlockedServers = nil })
+	m.runScript("mkdir tree && mirrormesh adopt tree && mirrormesh drain", "all 1 objects")
 }
