@@ -23,6 +23,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/config"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/durable"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/ledger"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/publictls"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/trustfile"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/volume"
@@ -56,6 +57,8 @@ type node struct {
 	key         signing.PrivateKey
 	logger      *slog.Logger
 	hook        *stateHook
+	// publicTLS is that of the last start of the services. Only supervise uses it.
+	publicTLS publictls.Source
 
 	// services is nil while they are stopped, and stopCause then says why.
 	services  atomic.Pointer[Services]

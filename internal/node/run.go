@@ -40,7 +40,7 @@ func (n *node) runServices(ctx context.Context, dataVolume *volume.Volume, store
 		return err
 	}
 	defer func() { _ = publicListener.Close() }()
-	publicTLS, err := publictls.New(ctx, n.config.Public, n.config.DataDirectory, n.logger)
+	publicTLS, err := n.openPublicTLS(ctx)
 	if err != nil {
 		return startError{err}
 	}
@@ -91,6 +91,15 @@ func (n *node) runServices(ctx context.Context, dataVolume *volume.Volume, store
 	default:
 	}
 	return errors.Join(context.Cause(ctx), ledgerErr)
+}
+
+// openPublicTLS reuses a source of certificate files, so that the previous certificate outlasts a
+// restart of the services while the files are unreadable. ACME renewal ends with ctx.
+func (n *node) openPublicTLS(ctx context.Context) (source publictls.Source, err error) {
+	if n.config.Public.CertificateFile == "" || n.publicTLS.TLS == nil {
+		n.publicTLS, err = publictls.New(ctx, n.config.Public, n.config.DataDirectory, n.logger)
+	}
+	return n.publicTLS, err
 }
 
 func (s *Services) applyConfig(settings *config.Config) {

@@ -103,3 +103,14 @@ func TestACMEObtainsACertificateAndKeepsItAcrossARestart(t *testing.T) {
 		stopAuthority()
 	}
 }
+
+func TestUnreadableCertificateStaysInUseWhenTheServicesRestart(t *testing.T) {
+	t.Parallel()
+	m := startMesh(t, 4)
+	m.issueCertificate(2)
+	m.restartWith(m.configureTLSFiles)
+	m.waitUntil(`curl -fsS "$PUBLIC_URL/v1/epoch"`)
+	m.writeFile("tls.pem", "a renewal that is half written")
+	m.runScript("mkdir tree && mirrormesh adopt tree") // A change of [storage] restarts the services.
+	m.waitUntil(`curl -fsS "$PUBLIC_URL/v1/epoch"`)
+}
