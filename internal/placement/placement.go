@@ -12,11 +12,8 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/membership"
 )
 
-// CachedRankCount is the length of the rankings that a [Table] caches.
+// CachedRankCount is the length of the rankings that [Table.Rank] returns.
 const CachedRankCount = 14
-
-// blockShardCount is the number of consecutive shards that a table computes together.
-const blockShardCount = 16
 
 // ServerIndex is an index into [membership.Membership.Servers].
 type ServerIndex = uint16
@@ -29,9 +26,8 @@ type Table struct {
 	groups    []prefixGroup
 	// prefixIndexes maps a storing operator's index to that of its group.
 	prefixIndexes []int
-	rankCount     int
-	// blocks holds the cached rankings of each blockShardCount shards, or nil.
-	blocks []atomic.Pointer[[]ServerIndex]
+	// short caches the rankings of ordinary windows, and long those of extended ones, which a partition needs for every shard.
+	short, long rankingCache
 }
 
 var latestTable atomic.Pointer[Table]
@@ -44,8 +40,8 @@ func New(members *membership.Membership, shardBits int) *Table {
 	}
 	table := &Table{
 		members: members, shardBits: shardBits, groups: groupOperators(members),
-		rankCount: min(CachedRankCount, members.StoringOperatorCount()),
-		blocks:    make([]atomic.Pointer[[]ServerIndex], 1<<shardBits/blockShardCount+1),
+		short: newRankingCache(shardBits, min(CachedRankCount, members.StoringOperatorCount())),
+		long:  newRankingCache(shardBits, min(maxWindowFactor*CachedRankCount, members.StoringOperatorCount())),
 	}
 	table.prefixIndexes = make([]int, len(members.Operators))
 	for groupIndex, group := range table.groups {
@@ -60,35 +56,6 @@ func New(members *membership.Membership, shardBits int) *Table {
 	return table
 }
 
-// inheritRankings copies the rankings of a table with the same weights. Adding or excluding a
-// server leaves the order of operators as it is, and computing that is most of the work.
-func (t *Table) inheritRankings(previous *Table) {
-	isStale := make([]bool, len(previous.members.Servers))
-	for _, group := range t.groups {
-		for _, operator := range group {
-			if servers := previous.members.ActiveServers(operator.index); !slices.Equal(servers, t.members.ActiveServers(operator.index)) {
-				for _, index := range servers {
-					isStale[index] = true
-				}
-			}
-		}
-	}
-	for blockIndex := range t.blocks {
-		inherited := previous.blocks[blockIndex].Load()
-		if inherited == nil {
-			continue
-		}
-		servers := slices.Clone(*inherited)
-		for position, index := range servers {
-			if isStale[index] {
-				shard := uint32(blockIndex*blockShardCount + position/t.rankCount)
-				servers[position], _ = t.ChooseServer(shard, previous.members.Servers[index].OperatorIndex, nil) // The operator still stores.
-			}
-		}
-		t.blocks[blockIndex].Store(&servers)
-	}
-}
-
 // PrefixCount returns the number of distinct network prefixes among the storing operators.
 // The first PrefixCount entries of every ranking have distinct prefixes.
 func (t *Table) PrefixCount() int { return len(t.groups) }
@@ -98,36 +65,23 @@ func (t *Table) FindPrefixIndex(operatorIndex int) int { return t.prefixIndexes[
 
 // Rank returns the best [CachedRankCount] servers for shard, one per operator, best first.
 // The caller must not modify them.
-func (t *Table) Rank(shard uint32) []ServerIndex {
-	block := t.blocks[shard/blockShardCount].Load()
-	if block == nil {
-		block = t.computeBlock(shard / blockShardCount)
-	}
-	start := int(shard%blockShardCount) * t.rankCount
-	return slices.Clip((*block)[start : start+t.rankCount])
-}
-
-// computeBlock may run concurrently for one block, with equal results.
-func (t *Table) computeBlock(blockIndex uint32) *[]ServerIndex {
-	servers := make([]ServerIndex, 0, blockShardCount*t.rankCount)
-	for offset := range uint32(blockShardCount) {
-		servers = t.appendRanking(servers, blockIndex*blockShardCount+offset, t.rankCount)
-	}
-	t.blocks[blockIndex].Store(&servers)
-	return &servers
-}
+func (t *Table) Rank(shard uint32) []ServerIndex { return t.rankCached(&t.short, shard) }
 
 // RankFirst returns the best count entries of [Table.RankAll], or all if there are fewer.
 // The caller must not modify them.
 func (t *Table) RankFirst(shard uint32, count int) []ServerIndex {
 	count = min(count, t.members.StoringOperatorCount())
-	if count <= t.rankCount {
+	switch {
+	case count <= t.short.rankCount:
 		return t.Rank(shard)[:count:count]
+	case count <= t.long.rankCount:
+		return t.rankCached(&t.long, shard)[:count:count]
+	default:
+		return t.appendRanking(make([]ServerIndex, 0, count), shard, count)
 	}
-	return t.appendRanking(make([]ServerIndex, 0, count), shard, count)
 }
 
-// RankAll returns one server of every storing operator, best first. It is not cached.
+// RankAll returns one server of every storing operator, best first. The caller must not modify them.
 func (t *Table) RankAll(shard uint32) []ServerIndex {
 	return t.RankFirst(shard, t.members.StoringOperatorCount())
 }
@@ -140,7 +94,7 @@ type candidate struct {
 
 // appendRanking ranks the best operator of each prefix before any second operator of a prefix.
 func (t *Table) appendRanking(servers []ServerIndex, shard uint32, count int) []ServerIndex {
-	var buffer [CachedRankCount + 1]candidate
+	var buffer [maxWindowFactor*CachedRankCount + 1]candidate
 	var duplicates []candidate
 	best, duplicateCount := buffer[:0], count-len(t.groups)
 	for _, group := range t.groups {

@@ -127,20 +127,25 @@ func BenchmarkRankEveryShard(b *testing.B) {
 }
 
 func TestInheritedRankingsEqualComputedOnes(t *testing.T) {
-	previous := New(buildMembers(20), shardBits)
+	const longRankCount = maxWindowFactor * CachedRankCount
+	previous := New(buildMembers(60), shardBits)
 	for shard := range uint32(shardCount) {
 		previous.Rank(shard)
+		previous.RankFirst(shard, longRankCount)
 	}
-	members := buildMembers(20)
+	members := buildMembers(60)
 	members.Servers[5].State = membership.ServerExcluded
 	members.Servers = append(members.Servers, membership.Server{OperatorIndex: 9})
 	table := New(members, shardBits)
-	if table.blocks[0].Load() == nil {
+	if table.short.blocks[0].Load() == nil || table.long.blocks[0].Load() == nil {
 		t.Fatal("the table inherited no ranking, although the weights are equal")
 	}
 	for shard := range uint32(shardCount) {
-		if actual, expected := table.Rank(shard), table.RankAll(shard)[:CachedRankCount]; !slices.Equal(actual, expected) {
-			t.Fatalf("shard=%d has ranking %v, expected %v", shard, actual, expected)
+		computed := table.RankAll(shard)
+		for _, count := range []int{CachedRankCount, longRankCount} {
+			if actual := table.RankFirst(shard, count); !slices.Equal(actual, computed[:count]) {
+				t.Fatalf("shard=%d has ranking %v, expected %v", shard, actual, computed[:count])
+			}
 		}
 	}
 }

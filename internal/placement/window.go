@@ -1,6 +1,10 @@
 package placement
 
-import "github.com/auditable-mirror-mesh/mirrormesh/internal/membership"
+import (
+	"slices"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/membership"
+)
 
 // maxWindowFactor bounds an extended window, in multiples of Policy.RankedHolderCount. It
 // bounds what the servers on the small side of a partition take on.
@@ -23,10 +27,11 @@ func (t *Table) FindWindow(shard uint32, policy *membership.Policy, usable []boo
 			}
 		}
 	}
-	for _, index := range t.RankFirst(shard, maxWindowFactor*policy.RankedHolderCount)[len(window):] {
-		if window = append(window, index); usable[index] {
+	rank := len(window)
+	for window = t.RankFirst(shard, maxWindowFactor*policy.RankedHolderCount); rank < len(window); rank++ {
+		if usable[window[rank]] {
 			if shortfall--; shortfall == 0 {
-				return window
+				return slices.Clip(window[:rank+1])
 			}
 		}
 	}

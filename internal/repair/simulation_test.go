@@ -175,3 +175,25 @@ func BenchmarkPlan(b *testing.B) {
 		}
 	}
 }
+
+// BenchmarkPartition measures a server that reaches only some of the 600.
+func BenchmarkPartition(b *testing.B) {
+	for _, reachablePercent := range []int{90, 50, 15} {
+		s := newSimulation(150, 600, 14)
+		for index := range 600 {
+			if index*37%100 >= reachablePercent {
+				s.offlineSince[index] = s.now.Add(-5 * time.Minute)
+			}
+		}
+		snapshots := []*audit.Snapshot{s.takeSnapshot(), s.takeSnapshot()}
+		planner := s.planners[0]
+		for name, run := range map[string]func(Input){"plan": func(input Input) { planner.Plan(input) }, "health": func(input Input) { planner.MeasureHealth(input) }} {
+			b.Run(fmt.Sprintf("reachable=%d%%/%s", reachablePercent, name), func(b *testing.B) {
+				b.ReportAllocs()
+				for iteration := 0; b.Loop(); iteration++ {
+					run(Input{Now: s.now, Snapshot: snapshots[iteration%2], Epoch: 1, Summarize: summarizeEqualShard})
+				}
+			})
+		}
+	}
+}
