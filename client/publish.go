@@ -56,6 +56,8 @@ type PublishedFile struct {
 	Size   int64  `json:"size"`
 	BLAKE3 Hash   `json:"blake3,omitzero"`
 	SHA256 Hash   `json:"sha256,omitzero"`
+	// Restored is set for an unchanged file that is uploaded again to the holders that lack it.
+	Restored bool `json:"restored,omitzero"`
 }
 
 func (f PublishedFile) object() content.Object {
@@ -66,8 +68,8 @@ func (f PublishedFile) object() content.Object {
 type PublishOptions struct {
 	// Replace allows new content for a path that exists.
 	Replace bool
-	// Restore also uploads unchanged files to the holders that lack them, for files that every holder
-	// has lost. It is off by default, because it contacts the holders of every file.
+	// Restore uploads every unchanged file to the holders that lack it, not only those that no online server
+	// claims. It repairs a loss that the holders have not noticed, and is off by default because they check every file.
 	Restore bool
 	// DryRun checks everything and changes nothing.
 	DryRun bool
@@ -118,10 +120,11 @@ func (p *Publisher) Publish(ctx context.Context, files []SourceFile, options Pub
 			options.OnProgress(len(saved), byteCount)
 		}
 	}
+	p.markRestoredFiles(ctx, plan, options.Restore)
 	var pending, restored []*plannedFile
 	for index := range plan {
 		switch file := &plan[index]; {
-		case file.Action == ActionUnchanged && options.Restore && !options.DryRun:
+		case file.Restored && !options.DryRun:
 			restored = append(restored, file)
 		case file.Action == ActionUnchanged:
 			reportProgress(file)

@@ -74,19 +74,6 @@ func (p *Publisher) saveBatch(ctx context.Context, files []*plannedFile) error {
 	return nil
 }
 
-// restoreBatch uploads files that are in the manifest to the ranked holders that lack them.
-func (p *Publisher) restoreBatch(ctx context.Context, files []*plannedFile) error {
-	items := make([]upload.Item, len(files))
-	for index, file := range files {
-		items[index] = file.newItem()
-	}
-	err := p.replicateItems(ctx, items, p.Timeout)
-	if errors.Is(err, upload.ErrTooFewReceipts) {
-		return fmt.Errorf("%w: %w", ErrUnavailable, err)
-	}
-	return err
-}
-
 // replicateItems offers saved items to their ranked holders again, and retries for timeout.
 func (p *Publisher) replicateItems(ctx context.Context, items []upload.Item, timeout time.Duration) error {
 	deadline := time.Now().Add(timeout)

@@ -2,9 +2,11 @@ package main
 
 import (
 	"os"
+	"regexp"
 	"slices"
 	"testing"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/trustfile"
 )
@@ -75,4 +77,22 @@ func TestArgumentThatWouldGiveAMisleadingResultIsRefused(t *testing.T) {
 	f.checkOutput("", "diff", "0", "1", "absent")
 	f.checkContains(f.run(exitUsage, "export", "sha256sum", "--epoch", "0"), "from 1")
 	f.checkContains(f.planPublication(exitUsage, "source", "--as", "new", "--timeout", "0"), "must be positive")
+}
+
+func TestPurgeOfAPathCoversEveryVersionWhoseContentIsNotLive(t *testing.T) {
+	f := newOwnerFixture(t)
+	formatID := func(value byte) string { return "blake3:" + content.DescribeBytes([]byte{value}).ID.String() }
+	for _, value := range []byte{10, 2, 11, 10} { // directory/file has the content 2.
+		f.Publish(map[string][]byte{"names": {value}})
+	}
+	f.checkContains(f.run(exitFailure, "admin", "purge", "names", "--dry-run"), "retire that first")
+	f.Source.Retire("personal data", "names")
+	f.Publish(map[string][]byte{"names": {12}})
+	f.Source.Retire("personal data", "names")
+	for reference, expected := range map[string][]string{"names": {formatID(12), formatID(10), formatID(11)}, formatID(11): {formatID(11)}} {
+		output := f.run(exitSuccess, "admin", "purge", reference, "--dry-run")
+		if actual := regexp.MustCompile(`blake3:\w+`).FindAllString(output, -1); !slices.Equal(actual, expected) {
+			t.Errorf("purge %s lists %q, expected %q", reference, actual, expected)
+		}
+	}
 }

@@ -73,7 +73,7 @@ certified. Repeating the command is harmless, and resumes.`,
 	flags.register(command)
 	command.Flags().StringVar(&flags.archivePath, "as", "", "the `PATH` of the file or directory in the archive; / is the root")
 	command.Flags().BoolVar(&flags.replace, "replace", false, "replace paths that exist with other content")
-	command.Flags().BoolVar(&flags.restore, "restore", false, "also upload unchanged files to the holders that lack them")
+	command.Flags().BoolVar(&flags.restore, "restore", false, "have the holders check every unchanged file, and upload what they lack")
 	command.Flags().StringVar(&flags.certificateFile, "certificate", "", "write the save certificate to `FILE`")
 	command.Flags().StringVar(&flags.checksumList, "checksums", "", "publish the files that this sha256sum `LIST` names, after checking them")
 	command.Flags().BoolVar(&flags.isBag, "bag", false, "SOURCE is a BagIt bag: validate it first")
@@ -169,19 +169,26 @@ func runPublish(command *cobra.Command, global *globalOptions, flags publishFlag
 func printPublication(command *cobra.Command, global *globalOptions, result client.PublishResult, isDryRun bool, byteCount int64) error {
 	counts := map[client.Action]int{}
 	var changed []client.PublishedFile
+	restoredCount := 0
 	for _, file := range result.Files {
+		if file.Restored {
+			restoredCount++
+		}
 		if counts[file.Action]++; file.Action != client.ActionUnchanged {
 			changed = append(changed, file)
 		}
 	}
 	summary := map[string]any{
 		"epoch": result.Epoch.Number, "manifest_root": result.Epoch.ManifestRoot, "dry_run": isDryRun,
-		"file_count": len(result.Files), "byte_count": byteCount, "files": result.Files,
+		"file_count": len(result.Files), "byte_count": byteCount, "files": result.Files, "restored_count": restoredCount,
 		"added_count": counts[client.ActionAdd], "replaced_count": counts[client.ActionReplace], "unchanged_count": counts[client.ActionUnchanged],
 	}
 	return global.printResult(command, summary, func(output io.Writer) {
 		totals := fmt.Sprintf("%d added, %d replaced, %d unchanged (%s)",
 			counts[client.ActionAdd], counts[client.ActionReplace], counts[client.ActionUnchanged], formatBytes(byteCount))
+		if restoredCount > 0 {
+			totals += fmt.Sprintf("; %d unchanged offered to the holders again", restoredCount)
+		}
 		if !isDryRun {
 			printLine(output, "Saved: %s\nEpoch %d, manifest root %s", totals, result.Epoch.Number, result.Epoch.ManifestRoot)
 			return
