@@ -5,7 +5,9 @@ import (
 	"crypto/subtle"
 	"errors"
 	"net/http"
+	"slices"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/holdings"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/objectstore"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
@@ -63,12 +65,7 @@ func (n *node) registerControlRoutes(routes *http.ServeMux) {
 	handle("GET "+ControlStatusRoute, n.buildControlStatus)
 	handle("POST "+ControlReloadRoute, func(context.Context, *Services) (any, error) { return struct{}{}, n.reload() })
 	handle("GET "+ControlDrainRoute, func(ctx context.Context, s *Services) (any, error) {
-		select {
-		case <-s.Catchup.Ready():
-			return s.Holdings.MeasureDrain(ctx, s.Repairer.IsHeldElsewhere)
-		default:
-			return holdings.DrainStatus{IsDraining: s.Holdings.IsDraining(), IsCatchingUp: true}, nil
-		}
+		return s.measureDrain(ctx, n.key.Public())
 	})
 	for method, isDraining := range map[string]bool{http.MethodPost: true, http.MethodDelete: false} {
 		handle(method+" "+ControlDrainRoute, func(_ context.Context, s *Services) (any, error) {
@@ -85,6 +82,25 @@ func (n *node) registerControlRoutes(routes *http.ServeMux) {
 		err := s.runTask(ctx, s.Holdings.Adopt)
 		return s.Holdings.AdoptStatus(), err
 	})
+}
+
+// measureDrain reports no drain as finished while the ledger may lack files that are stored here:
+// before the server has caught up, and while it knows of no other verified server to learn from.
+func (s *Services) measureDrain(ctx context.Context, self signing.PublicKey) (holdings.DrainStatus, error) {
+	catchingUp := holdings.DrainStatus{IsDraining: s.Holdings.IsDraining(), IsCatchingUp: true}
+	select {
+	case <-s.Catchup.Ready():
+	default:
+		return catchingUp, nil
+	}
+	snapshot := s.Auditor.Snapshot()
+	own := snapshot.Find(self)
+	hasVerifiedPeer := slices.ContainsFunc(snapshot.Servers, func(server *audit.ServerStatus) bool { return server != own && server.State == audit.Verified })
+	status, err := s.Holdings.MeasureDrain(ctx, s.Repairer.IsHeldElsewhere)
+	if status.IsSafeToStop() && !hasVerifiedPeer {
+		return catchingUp, nil
+	}
+	return status, err
 }
 
 // runTask waits for task, which goes on if ctx ends and is cancelled only with the services.

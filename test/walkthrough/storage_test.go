@@ -133,3 +133,21 @@ func TestDrainIsNotSafeBeforeTheServerHasTheManifest(t *testing.T) {
 	m.editConfig(func(settings *config.Config) { settings.Peer.BlockedServers = nil })
 	m.runScript("mkdir tree && mirrormesh adopt tree && mirrormesh drain", "all 1 objects")
 }
+
+func TestDrainIsNotSafeWithAnOldLedgerAndNoPeer(t *testing.T) {
+	t.Parallel()
+	m := startMesh(t, 4)
+	m.waitUntil(`curl -fsS "$ADMIN_URL/metrics" | grep '^mirrormesh_epoch [1-9]'`)
+	requireSuccess(t, m.network.Stop(m.own.Name))
+	m.runScript(`cp -R "$DATA/ledger" old-ledger`)
+	requireSuccess(t, m.network.Start(m.own.Name))
+	m.runScript(`echo data > file && mirrormesh publish file --as file --key "$KEY"`)
+	m.waitForHolders("file", 4)
+	requireSuccess(t, m.network.Stop(testnet.Names(m.network.State().Servers)...))
+	m.runScript(`rm -r "$DATA/ledger" && mv old-ledger "$DATA/ledger"`)
+	requireSuccess(t, m.network.Start(m.own.Name))
+	m.waitUntil(`curl -fsS "$ADMIN_URL/readyz"`)
+	m.startProgram("exec mirrormesh drain > drain.log 2>&1")
+	m.waitUntil("grep . drain.log")
+	m.runScript("cat drain.log", "newest epoch")
+}
