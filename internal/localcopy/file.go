@@ -6,6 +6,7 @@ package localcopy
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -26,6 +27,9 @@ const (
 	partialSuffix = ".part"
 )
 
+// errPartialLost means that another process has renamed or removed the partial file.
+var errPartialLost = errors.New("the partial download has disappeared")
+
 // ReadFunc is [client.Client.Read] or [client.Client.ReadFile], bound to one file.
 type ReadFunc func(ctx context.Context, options client.ReadOptions, output io.Writer) (client.ReadResult, error)
 
@@ -43,6 +47,8 @@ type partialFile struct {
 	finalName string
 	selection client.Range
 	canResume bool
+	// isPrivate selects a name that no other process uses, and that no later run continues.
+	isPrivate bool
 	observer  Observer
 
 	name string
@@ -68,18 +74,40 @@ func SaveFile(ctx context.Context, read ReadFunc, options client.ReadOptions, di
 		}
 		return partial.open(file)
 	}
-	result, err := read(ctx, options, partial)
-	if err == nil && partial.resumedCount > 0 {
+	result, err := partial.download(ctx, read, options)
+	if errors.Is(err, errPartialLost) {
+		if state, _ := CompareFile(directory, name, result.File); state == Equal && options.Range == (client.Range{}) {
+			return result, nil
+		}
+		partial.isPrivate = true
+		return partial.download(ctx, read, options)
+	}
+	return result, err
+}
+
+func (p *partialFile) download(ctx context.Context, read ReadFunc, options client.ReadOptions) (client.ReadResult, error) {
+	result, err := read(ctx, options, p)
+	if err == nil && p.resumedCount > 0 {
 		var isIntact bool
-		if isIntact, err = hasContent(io.NewSectionReader(partial.file, 0, partial.offset), result.File); err == nil && !isIntact {
-			partial.canResume = false
-			result, err = read(ctx, options, partial)
+		if isIntact, err = hasContent(io.NewSectionReader(p.file, 0, p.offset), result.File); err == nil && !isIntact {
+			p.canResume = false
+			result, err = read(ctx, options, p)
 		}
 	}
 	if err != nil {
 		return result, err
 	}
-	return result, partial.commit(result.File.Modified)
+	return result, p.commit(result.File.Modified)
+}
+
+func generatePrivateName() string { return partialPrefix + rand.Text() + partialSuffix }
+
+// convertNotExist turns the error for a partial name that no longer exists into errPartialLost.
+func convertNotExist(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return errPartialLost
+	}
+	return err
 }
 
 func formatPartialName(id client.Hash, selection client.Range, finalName string) string {
@@ -97,7 +125,9 @@ func (p *partialFile) open(file client.File) (int64, error) {
 	p.abandon()
 	p.observer.AddDone(0, -p.offset)
 	p.offset, p.resumedCount = 0, 0
-	p.name = formatPartialName(file.BLAKE3, p.selection, p.finalName)
+	if p.name = formatPartialName(file.BLAKE3, p.selection, p.finalName); p.isPrivate {
+		p.name = generatePrivateName()
+	}
 	var err error
 	// O_NONBLOCK means nothing for a regular file, and saves package os four calls of fcntl.
 	if p.file, err = p.directory.OpenFile(p.name, os.O_RDWR|os.O_CREATE|os.O_EXCL|syscall.O_NONBLOCK, 0o666); !errors.Is(err, fs.ErrExist) {
@@ -105,7 +135,7 @@ func (p *partialFile) open(file client.File) (int64, error) {
 	}
 	info, err := p.directory.Lstat(p.name)
 	if err != nil {
-		return 0, err
+		return 0, convertNotExist(err)
 	}
 	if !info.Mode().IsRegular() {
 		return 0, fmt.Errorf("partial download %q is not a regular file; remove it", p.name)
@@ -116,7 +146,7 @@ func (p *partialFile) open(file client.File) (int64, error) {
 		p.offset = p.resumedCount
 		p.observer.AddDone(0, p.offset)
 	}
-	return p.offset, err
+	return p.offset, convertNotExist(err)
 }
 
 func (p *partialFile) Write(data []byte) (int, error) {
@@ -126,23 +156,42 @@ func (p *partialFile) Write(data []byte) (int, error) {
 	return count, err
 }
 
+// commit gives the file its final name. A process that shares the file may have done so already, and
+// the partial name may then belong to a third one's incomplete download. So commit first moves that
+// name to one that no other process uses, and checks which file it has moved.
 func (p *partialFile) commit(modified time.Time) error {
-	info, err := p.file.Stat()
-	if err == nil && info.Size() != p.offset {
+	written, err := p.file.Stat()
+	if err == nil && written.Size() != p.offset {
 		err = p.file.Truncate(p.offset)
 	}
 	err = errors.Join(err, p.file.Close())
 	p.file = nil
+	if err == nil {
+		privateName := generatePrivateName()
+		if err := p.directory.Rename(p.name, privateName); err != nil {
+			return convertNotExist(err)
+		}
+		p.name = privateName
+		err = p.renameIfSame(written, modified)
+	}
+	if err != nil {
+		_ = p.directory.Remove(p.name) // err already reports the failure.
+	}
+	return err
+}
+
+func (p *partialFile) renameIfSame(written fs.FileInfo, modified time.Time) error {
+	named, err := p.directory.Lstat(p.name)
+	if err == nil && !os.SameFile(named, written) {
+		return errPartialLost
+	}
 	if err == nil {
 		err = p.directory.Chtimes(p.name, time.Time{}, modified)
 	}
 	if err == nil {
 		err = p.directory.Rename(p.name, p.finalName)
 	}
-	if err != nil {
-		_ = p.directory.Remove(p.name) // err already reports the failure.
-	}
-	return err
+	return convertNotExist(err)
 }
 
 // abandon closes the partial file, and removes it unless a later run can continue it.
@@ -151,7 +200,7 @@ func (p *partialFile) abandon() {
 		return
 	}
 	_ = p.file.Close() // A later run verifies whatever was written.
-	if p.offset == 0 || p.selection != (client.Range{}) {
+	if p.offset == 0 || p.isPrivate || p.selection != (client.Range{}) {
 		_ = p.directory.Remove(p.name)
 	}
 	p.file = nil

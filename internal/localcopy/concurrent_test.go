@@ -1,0 +1,49 @@
+package localcopy
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"os"
+	"testing"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/client"
+)
+
+// TestDownloadNeverCommitsThePartialFileOfAnother runs other downloads of the same file before the first one commits.
+func TestDownloadNeverCommitsThePartialFileOfAnother(t *testing.T) {
+	for name, test := range map[string]struct{ isCompleted, isInterrupted bool }{
+		"another completes it":                     {true, false},
+		"another completes it, and a third starts": {true, true},
+		"it is deleted, and another starts":        {false, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			directory, err := os.OpenRoot(t.TempDir())
+			requireSuccess(t, err)
+			defer func() { requireSuccess(t, directory.Close()) }()
+			hasRunOthers := false
+			_, err = SaveFile(t.Context(), func(_ context.Context, options client.ReadOptions, output io.Writer) (client.ReadResult, error) {
+				_, err := options.Prepare(savedFile)
+				requireSuccess(t, err)
+				_, err = output.Write(savedData)
+				if hasRunOthers {
+					return client.ReadResult{File: savedFile}, err
+				}
+				if hasRunOthers = true; test.isCompleted {
+					requireSuccess(t, saveUntil(t, directory, len(savedData)))
+				} else {
+					requireSuccess(t, directory.Remove(formatPartialName(savedFile.BLAKE3, client.Range{}, savedFile.Path)))
+				}
+				if test.isInterrupted && !errors.Is(saveUntil(t, directory, 1), errInterrupted) {
+					t.Error("the later download was not interrupted")
+				}
+				return client.ReadResult{File: savedFile}, err
+			}, client.ReadOptions{}, directory, savedFile.Path, silentObserver{})
+			actual, readErr := directory.ReadFile(savedFile.Path)
+			if err != nil || readErr != nil || !bytes.Equal(actual, savedData) {
+				t.Errorf("SaveFile = %v, and the final name holds %q, %v", err, actual, readErr)
+			}
+		})
+	}
+}
