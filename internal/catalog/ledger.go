@@ -27,6 +27,7 @@ type Catchup interface {
 	Ready() <-chan struct{}
 	// FindNewestEpoch returns within a bounded time. The epoch is the ledger's, or else NewerEpoch's.
 	FindNewestEpoch(ctx context.Context, scope catchup.Scope) (uint64, error)
+	ConfirmEpoch(ctx context.Context) (epoch uint64, isConfirmed bool, err error)
 	NewerEpoch() *catchup.NewerEpoch
 }
 
@@ -66,19 +67,29 @@ func (l *Ledger) checkCurrent() error {
 func (l *Ledger) Resolve(ctx context.Context, reference gateway.Reference) (gateway.File, error) {
 	var result resolution
 	result.file, result.epoch, result.err = l.ResolveLocally(reference)
-	for _, scope := range [...]catchup.Scope{catchup.ScopeSample, catchup.ScopeQuorum} {
-		if !result.isMiss() {
-			break
-		}
-		epoch, err := l.Catchup.FindNewestEpoch(ctx, scope)
-		if err != nil {
-			return gateway.File{}, err
-		}
-		if epoch > result.epoch {
+	var err error
+	var knownEpoch uint64
+	isConfirmed := true
+	if result.isMiss() {
+		if knownEpoch, err = l.Catchup.FindNewestEpoch(ctx, catchup.ScopeSample); knownEpoch > result.epoch {
 			result = l.resolveNewest(ctx, reference)
 		}
 	}
-	return result.file, result.err
+	if err == nil && result.isMiss() {
+		if knownEpoch, isConfirmed, err = l.Catchup.ConfirmEpoch(ctx); knownEpoch > result.epoch {
+			result = l.resolveNewest(ctx, reference)
+		}
+	}
+	switch {
+	case err != nil:
+		return gateway.File{}, err
+	case isConfirmed:
+		return result.file, result.err
+	case reference.Kind != gateway.ByPath:
+		return result.file, gateway.DoubtAbsence(result.err, gateway.LatestEpoch, result.epoch)
+	default:
+		return result.file, gateway.DoubtAbsence(result.err, reference.Epoch, result.epoch)
+	}
 }
 
 // ResolveLocally implements gateway.Replica. While the ledger is known to be behind, it checks a
@@ -172,8 +183,8 @@ func (l *Ledger) RefreshEpoch(ctx context.Context) (uint64, error) {
 }
 
 // ConfirmEpoch implements gateway.Replica.
-func (l *Ledger) ConfirmEpoch(ctx context.Context) (uint64, error) {
-	return l.Catchup.FindNewestEpoch(ctx, catchup.ScopeQuorum)
+func (l *Ledger) ConfirmEpoch(ctx context.Context) (epoch uint64, isConfirmed bool, err error) {
+	return l.Catchup.ConfirmEpoch(ctx)
 }
 
 // List implements gateway.Catalog. Each batch uses the newest tree, which answers

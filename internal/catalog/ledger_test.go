@@ -18,6 +18,8 @@ type fakeCatchup struct {
 	onRefresh func()
 	err       error
 	store     *ledgertest.Ledger
+	// isIsolated makes ConfirmEpoch report that too few voters answered.
+	isIsolated bool
 }
 
 func (c *fakeCatchup) Ready() <-chan struct{} { return c.ready }
@@ -29,6 +31,11 @@ func (c *fakeCatchup) FindNewestEpoch(context.Context, catchup.Scope) (uint64, e
 		c.onRefresh()
 	}
 	return c.store.Current().Header.Epoch, c.err
+}
+
+func (c *fakeCatchup) ConfirmEpoch(ctx context.Context) (uint64, bool, error) {
+	epoch, err := c.FindNewestEpoch(ctx, catchup.ScopeQuorum)
+	return epoch, !c.isIsolated, err
 }
 
 func newTestCatalog(t *testing.T) (*Ledger, *ledgertest.Ledger, *fakeCatchup) {
@@ -130,5 +137,24 @@ func TestServerThatKnowsThatItIsBehindIsUnavailable(t *testing.T) {
 	expect("new", catchup.ErrBehind, catchup.ErrBehind)
 	if _, err := catalog.RefreshEpoch(t.Context()); !errors.Is(err, catchup.ErrBehind) {
 		t.Errorf("RefreshEpoch: error = %v, expected ErrBehind", err)
+	}
+}
+
+func TestIsolatedServerReportsOnlyTheAbsenceThatItKnows(t *testing.T) {
+	catalog, store, catchup := newTestCatalog(t)
+	store.Publish(map[string][]byte{"live": {1}, "retired": {2}})
+	store.Retire("obsolete", "retired")
+	catchup.isIsolated = true
+	for reference, expected := range map[gateway.Reference]error{
+		byPath("live", gateway.LatestEpoch): nil, byPath("retired", gateway.LatestEpoch): gateway.ErrRetired, byPath("absent", 2): gateway.ErrNotFound,
+	} {
+		if _, err := catalog.Resolve(t.Context(), reference); !errors.Is(err, expected) {
+			t.Errorf("Resolve(%+v) = %v, expected %v", reference, err, expected)
+		}
+	}
+	for _, reference := range []gateway.Reference{byPath("absent", gateway.LatestEpoch), byPath("live", 3), byContent("absent")} {
+		if _, err := catalog.Resolve(t.Context(), reference); err == nil || errors.Is(err, gateway.ErrNotFound) {
+			t.Errorf("Resolve(%+v) = %v, expected an error other than ErrNotFound", reference, err)
+		}
 	}
 }

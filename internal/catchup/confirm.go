@@ -50,9 +50,9 @@ func (t *isolationTimer) recordInconclusivePoll(now time.Time) bool {
 
 // refreshUntilConfirmed polls until a poll is conclusive or the server is isolated. One failed poll
 // does not show isolation: after a pause, every call fails on a link that the peer has closed.
-func (s *Service) refreshUntilConfirmed(ctx context.Context, r *refresher) error {
+func (s *Service) refreshUntilConfirmed(ctx context.Context, r *refresher) (hasVoters bool, err error) {
 	if voters := s.ledger.Current().Voters; len(voters) == 1 && voters[0] == s.self {
-		return nil
+		return true, nil
 	}
 	for {
 		local := peerStatus{s.getStatus(), s.self}
@@ -69,14 +69,14 @@ func (s *Service) refreshUntilConfirmed(ctx context.Context, r *refresher) error
 			s.demoteClaimants(r, answers)
 			switch {
 			case ctx.Err() != nil:
-				return errStopped
+				return false, errStopped
 			case err == nil && len(answers) == 0:
-				return ErrNoPeer
+				return hasVoters, ErrNoPeer
 			}
-			return err
+			return hasVoters, err
 		}
 		if wakeup.Sleep(ctx, max(pollRetryInterval, r.minInterval)) != nil {
-			return errStopped
+			return false, errStopped
 		}
 	}
 }

@@ -2,6 +2,7 @@ package catchup
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -133,5 +134,26 @@ func TestFalseClaimDoesNotEndTheWaitForAProposedEpoch(t *testing.T) {
 	s := joinServer(t, mesh, 1, ledgertest.Open(t, archive), nil)
 	if err := s.waitForProposedEpoch(t.Context(), []peerStatus{{proposal, liar.self}, {proposal, signer.self}}); err != nil || s.getKnownEpoch() != 1 {
 		t.Errorf("waitForProposedEpoch = %v with knownEpoch=%d, expected 1", err, s.getKnownEpoch())
+	}
+}
+
+func TestEpochIsConfirmedOnlyByAMemberOfEveryQuorum(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct {
+		voterCount, runningCount int
+		isConfirmed              bool
+	}{{7, 1, false}, {7, 2, false}, {7, 3, true}, {7, 7, true}, {2, 1, true}, {1, 1, true}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			t.Parallel()
+			mesh := newMesh(t)
+			store := ledgertest.Open(t, membershiptest.New(test.voterCount, test.voterCount))
+			for operator := 1; operator < test.runningCount; operator++ {
+				close(joinServer(t, mesh, operator, store, nil).ready)
+			}
+			s := joinServer(t, mesh, 0, store, nil).startWithoutInitialPoll(t)
+			if _, isConfirmed, err := s.ConfirmEpoch(t.Context()); err != nil || isConfirmed != test.isConfirmed {
+				t.Errorf("ConfirmEpoch reports isConfirmed=%v, %v", isConfirmed, err)
+			}
+		})
 	}
 }

@@ -55,7 +55,9 @@ const (
 // refresh is one poll, shared by every caller that arrived before it started.
 type refresh struct {
 	done chan struct{}
-	err  error
+	// hasVoters means that as many voters answered as the scope requires.
+	hasVoters bool
+	err       error
 }
 
 // refresher runs the refreshes of one scope, one at a time.
@@ -78,23 +80,34 @@ type refresher struct {
 // if nothing is newer. If too few peers answer, it polls again for isolationTimeout and then returns
 // what it knows, since reads need no quorum. After an error the caller must not answer.
 func (s *Service) FindNewestEpoch(ctx context.Context, scope Scope) (uint64, error) {
-	if err := s.joinRefresh(ctx, scope); err != nil && !errors.Is(err, ErrNoPeer) {
-		return 0, err
+	epoch, _, err := s.findEpoch(ctx, scope)
+	return epoch, err
+}
+
+// ConfirmEpoch is [Service.FindNewestEpoch] with [ScopeQuorum]. isConfirmed is false if too few voters
+// answered, so that the others may have certified a later epoch.
+func (s *Service) ConfirmEpoch(ctx context.Context) (epoch uint64, isConfirmed bool, err error) {
+	return s.findEpoch(ctx, ScopeQuorum)
+}
+
+func (s *Service) findEpoch(ctx context.Context, scope Scope) (epoch uint64, hasVoters bool, err error) {
+	if hasVoters, err = s.joinRefresh(ctx, scope); err != nil && !errors.Is(err, ErrNoPeer) {
+		return 0, false, err
 	}
-	return s.getKnownEpoch(), nil
+	return s.getKnownEpoch(), hasVoters, nil
 }
 
 // Refresh returns nil only if a peer has answered and the ledger has the newest epoch that a few
 // voters know. It is for a voter, which must not mistake isolation for being current.
 func (s *Service) Refresh(ctx context.Context) error {
-	err := s.joinRefresh(ctx, ScopeSample)
+	_, err := s.joinRefresh(ctx, ScopeSample)
 	if err == nil && !s.waitForEpoch(ctx, s.getKnownEpoch(), claimTimeout) {
 		return ErrBehind
 	}
 	return err
 }
 
-func (s *Service) joinRefresh(ctx context.Context, scope Scope) error {
+func (s *Service) joinRefresh(ctx context.Context, scope Scope) (hasVoters bool, err error) {
 	r := s.refreshers[scope]
 	r.mutex.Lock()
 	if r.next == nil {
@@ -105,11 +118,11 @@ func (s *Service) joinRefresh(ctx context.Context, scope Scope) error {
 	r.mutex.Unlock()
 	select {
 	case <-pending.done:
-		return pending.err
+		return pending.hasVoters, pending.err
 	case <-s.stopped:
-		return errStopped
+		return false, errStopped
 	case <-ctx.Done():
-		return ctx.Err()
+		return false, ctx.Err()
 	}
 }
 
@@ -139,7 +152,7 @@ func (s *Service) runRefresher(ctx context.Context, r *refresher) {
 		r.next = nil
 		r.mutex.Unlock()
 		startedAt := time.Now()
-		pending.err = s.refreshUntilConfirmed(ctx, r)
+		pending.hasVoters, pending.err = s.refreshUntilConfirmed(ctx, r)
 		close(pending.done)
 		_ = wakeup.Sleep(ctx, r.minInterval-time.Since(startedAt))
 	}

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"math"
 
@@ -19,6 +20,15 @@ var (
 	// ErrIsDirectory is wrapped by a Catalog's error for a path that has files below it.
 	ErrIsDirectory = errors.New("is a directory")
 )
+
+// DoubtAbsence turns an [ErrNotFound] into an error that means "unavailable for now", unless epoch
+// was requested and is at most knownEpoch. It is for a server that cannot rule out a later epoch.
+func DoubtAbsence(err error, epoch, knownEpoch uint64) error {
+	if !errors.Is(err, ErrNotFound) || epoch <= knownEpoch {
+		return err
+	}
+	return fmt.Errorf("this server reaches too few voters to know of epochs after %d: %s", knownEpoch, err.Error())
+}
 
 // LatestEpoch selects the newest manifest.
 const LatestEpoch = math.MaxUint64
@@ -79,7 +89,8 @@ type Replica interface {
 	// returns the epoch of its answer.
 	ResolveLocally(reference Reference) (File, uint64, error)
 	// ConfirmEpoch follows RefreshEpoch before an answer of "not found". It asks more servers.
-	ConfirmEpoch(ctx context.Context) (uint64, error)
+	// isConfirmed is false if too few answered to rule out a later epoch.
+	ConfirmEpoch(ctx context.Context) (epoch uint64, isConfirmed bool, err error)
 }
 
 // HolderReader is a Catalog that reads from the holders itself. A Gateway with

@@ -15,6 +15,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/content"
@@ -27,9 +28,10 @@ const testModifiedUnix = 1_700_000_000
 
 // fakeCatalog keeps a copy of the file list for each epoch.
 type fakeCatalog struct {
-	mutex   sync.Mutex
-	epochs  []map[string]File
-	mirrors []download.Mirror
+	mutex      sync.Mutex
+	epochs     []map[string]File
+	mirrors    []download.Mirror
+	isIsolated atomic.Bool
 	// onConfirm, if not nil, runs in ConfirmEpoch.
 	onConfirm func()
 }
@@ -96,11 +98,12 @@ func (c *fakeCatalog) RefreshEpoch(context.Context) (uint64, error) {
 	return uint64(len(c.epochs) - 1), nil
 }
 
-func (c *fakeCatalog) ConfirmEpoch(ctx context.Context) (uint64, error) {
+func (c *fakeCatalog) ConfirmEpoch(ctx context.Context) (uint64, bool, error) {
 	if c.onConfirm != nil {
 		c.onConfirm()
 	}
-	return c.RefreshEpoch(ctx)
+	epoch, err := c.RefreshEpoch(ctx)
+	return epoch, !c.isIsolated.Load(), err
 }
 
 func (c *fakeCatalog) List(_ context.Context, directory string, epoch uint64, visit func(ListEntry) error) error {

@@ -3,7 +3,6 @@ package gateway
 import (
 	"bufio"
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,11 +26,17 @@ func (g *Gateway) serveListing(r *request, directory string, epoch uint64) error
 	if g.replica == nil || !errors.Is(listError, ErrNotFound) {
 		return listError
 	}
-	confirmedEpoch, err := g.replica.ConfirmEpoch(r.ctx)
-	if err != nil || confirmedEpoch == latestEpoch {
-		return cmp.Or(err, listError)
+	knownEpoch, isConfirmed, err := g.replica.ConfirmEpoch(r.ctx)
+	if err != nil {
+		return err
 	}
-	return g.sendListing(r, directory, epoch, confirmedEpoch)
+	if knownEpoch != latestEpoch {
+		listError = g.sendListing(r, directory, epoch, knownEpoch)
+	}
+	if !isConfirmed {
+		return DoubtAbsence(listError, epoch, knownEpoch)
+	}
+	return listError
 }
 
 // sendListing sends a directory as one page, which rclone, wget and fsspec need.

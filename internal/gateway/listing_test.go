@@ -134,3 +134,14 @@ func TestOnlyAMissingDirectoryConfirmsTheEpoch(t *testing.T) {
 		t.Errorf("confirmationCount=%d, expected 2", actual)
 	}
 }
+
+func TestIsolatedServerDoesNotReportADirectoryAsAbsent(t *testing.T) {
+	catalog := newFakeCatalog()
+	catalog.commit("present/file", []byte("x"))
+	catalog.isIsolated.Store(true)
+	server := startServer(t, catalog)
+	server.expectStatus("/files/present/", http.StatusOK)
+	server.expectStatus("/files/absent/", http.StatusServiceUnavailable)
+	server.expectStatus("/epochs/1/files/absent/", http.StatusNotFound)
+	server.expectStatus("/epochs/2/files/present/", http.StatusServiceUnavailable)
+}
