@@ -40,8 +40,23 @@ A cold `get` of one file takes 11 ms with 7 voters, and one of 1 GiB takes 0.57 
 - Every file is written under a partial name and renamed. The name is a hash of the content and the final name, so a repeated
   command finds it. An archive could contain a file with another file's partial name, so such names are refused.
 - Two processes may share a partial file. Each writes verified bytes at their own offsets and never truncates below the size,
-  so neither can leave a hole in what the other renames.
+  so neither can leave a hole in that file. I took that to be enough, and it was not: see below.
 - All access goes through `os.Root`.
 
 Files are not synced: at the baseline figure of 5,000 durable files a second that alone would take 2 s. Repeating
 the command, or `verify`, finds what a power loss damaged.
+
+## Several runs for one output
+
+Four runs of `get -r` into one directory, as from overlapping timers, all failed: the first to finish a file renamed the partial name away. Worse, a third run could create
+that name again, and the second then renamed the third's incomplete file and reported success. A test reproduces that without timing.
+
+| Option | Five runs at once, 2,000 files |
+|---|---|
+| Compare the name with the open file, then rename | Still 1 to 3 failures in most runs. The name can change between the two calls |
+| Rename to a private name, compare, rename again | The final name only ever gets a checked file. More failures, since the loser looks while the winner is between its renames |
+| The same, and a run that loses its file downloads it again under a private name unless the result is there (chosen) | No failure or difference in 75 runs |
+| `flock` on the partial file | Not built. It needs a second descriptor to check `close` before the rename, and other code on Windows |
+
+The second rename has a price. 10,000 files of 4 KiB on 4 loaded cores, alternating, four runs each: 0.85 to 0.89 s before and after on tmpfs, with 9% more CPU; 0.97 to 1.05 s
+before and 0.95 to 1.17 s after on ext4, with 14% more.

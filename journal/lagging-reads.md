@@ -39,3 +39,16 @@ through all 18 servers that do not vote, half by path and half by hash. Old and 
 | A 404 on the idle mesh, p50 in ms | 2.7, 3.0, 2.6 | 4.5, 3.4, 4.3 |
 
 The slower 404 is the [second poll](refresh-after-pause.md#a-third-of-the-voters).
+
+## An isolated server and 404
+
+A server whose polls were inconclusive for 3 s answered from its own epoch, 404 included, and the manual called that a limit. A [soak](soak.md) then recorded three
+such 404s from a server behind a link with 2 s of latency, for files saved 20 epochs later. Cutting a server off may cost time, and this cost a right answer.
+
+| Option | Result |
+|---|---|
+| Exempt slow servers in the checker, as partitioned ones are | Rejected: the answer is wrong either way, and `rclone` acts on it |
+| 503 for everything on an isolated server | Rejected: reads need no quorum |
+| 503 in place of 404 unless a member of every quorum has answered (chosen) | Files that the server knows are served as before. In an archive of up to 3 voters, a voter confirms by itself |
+| The same for 410 | Rejected: the gateway resolves again to check a holder's claim of retirement, and would serve the file after an error |
+| The same under `/v1/` | Not built. Those answers prove absence in a named epoch, and the client asks several operators. One that reaches only a small side still exits 3 |
