@@ -3,6 +3,7 @@ package client
 import (
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/download"
 )
@@ -25,8 +26,9 @@ var (
 // RetiredError describes a file that has been retired or replaced.
 type RetiredError struct{ File File }
 
+// Error returns one line, whatever the reason contains.
 func (e *RetiredError) Error() string {
-	return fmt.Sprintf("%q was retired in epoch %d: %s", e.File.Path, e.File.RetiredEpoch, e.File.Reason)
+	return fmt.Sprintf("%q was retired in epoch %d: %s", e.File.Path, e.File.RetiredEpoch, strings.ReplaceAll(e.File.Reason, "\n", `\n`))
 }
 
 // Unwrap returns [ErrRetired].

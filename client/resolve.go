@@ -29,8 +29,14 @@ type File struct {
 func newFile(entry manifest.Entry) File {
 	return File{
 		Path: entry.Path, Size: entry.Object.Size, BLAKE3: entry.Object.ID, SHA256: entry.Object.SHA256,
-		Modified: time.Unix(entry.ModifiedUnix, 0).UTC(), AddedEpoch: entry.AddedEpoch, RetiredEpoch: entry.RetiredEpoch, Reason: entry.Reason,
+		Modified: convertModifiedTime(entry.ModifiedUnix), AddedEpoch: entry.AddedEpoch, RetiredEpoch: entry.RetiredEpoch, Reason: entry.Reason,
 	}
+}
+
+// convertModifiedTime clamps to the years that JSON can represent, since a manifest may hold any value.
+func convertModifiedTime(unixSeconds int64) time.Time {
+	first := time.Date(0, time.January, 1, 0, 0, 0, 0, time.UTC)
+	return time.Unix(min(max(unixSeconds, first.Unix()), first.AddDate(maxModifiedYear+1, 0, 0).Unix()-1), 0).UTC()
 }
 
 func (f File) object() content.Object {
