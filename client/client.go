@@ -68,6 +68,8 @@ type Client struct {
 	lookups    *download.Queue
 	polls      *download.Queue
 	locator    locator
+	breaker    circuitBreaker
+	pacer      pacer
 	// falseClaims holds the time of each mirror's last false claim that a path had changed.
 	falseClaims sync.Map
 
@@ -109,6 +111,7 @@ func New(archive *Archive, options Options) (*Client, error) {
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	c.downloader = download.New(download.Options{TLS: options.TLS, AllMirrors: c.listVerifiedMirrors, OnWrongBytes: c.handleWrongBytes})
 	c.lookups, c.polls = c.downloader.NewQueue(maxConcurrentLookupCount), c.downloader.NewQueue(maxConcurrentPollCount)
+	c.pacer.yielding = c.downloader.NewQueue(maxYieldingReadCount)
 	c.locator.client, servers.isSilent = c, c.downloader.IsSilent
 	return c, nil
 }

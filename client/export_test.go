@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/download"
@@ -11,3 +12,6 @@ func (c *Client) DisableReadHedging() {
 	c.downloader.Close()
 	c.downloader = download.New(download.Options{AllMirrors: c.listVerifiedMirrors, OnWrongBytes: c.handleWrongBytes, HedgeDelay: time.Minute})
 }
+
+// RefreshHolderMap runs the refresh that reads otherwise start in the background.
+func (c *Client) RefreshHolderMap(ctx context.Context) { c.refreshHolderMap(ctx) }

@@ -19,6 +19,8 @@ const (
 	holderMapReadCount = 4
 	// refreshesPerEpochInterval sets how often a client that is reading renews its checkpoint and map.
 	refreshesPerEpochInterval = 3
+	// fallbackMapEpochCount is the age, in epoch intervals, up to which a map can be the fallback of a new one.
+	fallbackMapEpochCount = 3
 )
 
 // Mirror is a server that may hold a file, with the fields ID, Operator, URL and Verified.
@@ -28,6 +30,38 @@ type Mirror = download.Mirror
 type holderMap struct {
 	mirrors []Mirror
 	index   *protocol.HolderIndex
+	// coveredShardCount is the number of shards that have a holder.
+	coveredShardCount int
+	fetchedAt         time.Time
+	// fallback, if not nil, is an earlier map that covers more shards. After all servers restart, they
+	// report few verified ones at first, and without it each read would need a lookup.
+	fallback *holderMap
+}
+
+// listHolders returns one holder of shard for each operator.
+func (m *holderMap) listHolders(shard uint32) []Mirror {
+	positions := m.index.Holders(shard)
+	mirrors := make([]Mirror, 0, len(positions))
+	for _, position := range positions {
+		mirror := m.mirrors[position]
+		if !slices.ContainsFunc(mirrors, func(other Mirror) bool { return other.Operator == mirror.Operator }) {
+			mirrors = append(mirrors, mirror)
+		}
+	}
+	return mirrors
+}
+
+// selectFallback returns previous or its fallback, whichever is at most maxAge older than m and
+// covers the most shards, if those are more than m covers. The result has no fallback.
+func (m *holderMap) selectFallback(previous *holderMap, maxAge time.Duration) (best *holderMap) {
+	for bestCount := m.coveredShardCount; previous != nil; previous = previous.fallback {
+		if previous.coveredShardCount > bestCount && m.fetchedAt.Sub(previous.fetchedAt) <= maxAge {
+			detached := *previous
+			detached.fallback = nil
+			best, bestCount = &detached, previous.coveredShardCount
+		}
+	}
+	return best
 }
 
 // refresher paces the background refresh. Reads drive it, so an idle client does nothing.
@@ -60,18 +94,19 @@ func (c *Client) listVerifiedMirrors() []Mirror {
 	return nil
 }
 
-// findCachedMirrors returns one verified holder of the shard of id for each operator.
+// findCachedMirrors returns one verified holder of the shard of id for each operator. If there
+// is none, it returns those of the fallback map, as unverified.
 func (c *Client) findCachedMirrors(id Hash) []Mirror {
 	holders := c.holders.Load()
 	if holders == nil {
 		return nil
 	}
-	positions := holders.index.Holders(content.Shard(id, c.genesis.Policy.ShardBits))
-	mirrors := make([]Mirror, 0, len(positions))
-	for _, position := range positions {
-		mirror := holders.mirrors[position]
-		if !slices.ContainsFunc(mirrors, func(other Mirror) bool { return other.Operator == mirror.Operator }) {
-			mirrors = append(mirrors, mirror)
+	shard := content.Shard(id, c.genesis.Policy.ShardBits)
+	mirrors := holders.listHolders(shard)
+	if len(mirrors) == 0 && holders.fallback != nil {
+		mirrors = holders.fallback.listHolders(shard)
+		for index := range mirrors {
+			mirrors[index].Verified = false
 		}
 	}
 	return mirrors
@@ -101,16 +136,21 @@ func (c *Client) refreshHolderMap(ctx context.Context) {
 		_, _ = c.Refresh(ctx) // If it fails, the checkpoint expires and a read reports the cause.
 	}
 	reported := result.answer.HolderMap
-	holders := &holderMap{mirrors: make([]Mirror, len(reported))}
+	holders := &holderMap{mirrors: make([]Mirror, len(reported)), fetchedAt: time.Now()}
 	for position, item := range reported {
 		if holders.mirrors[position], err = convertMirror(item.Mirror); err != nil {
 			return
 		}
 	}
-	if holders.index, err = protocol.NewHolderIndex(reported, c.genesis.Policy.ShardCount()); err == nil {
-		c.holders.Store(holders)
-		c.servers.setLearned(holders.mirrors)
+	if holders.index, err = protocol.NewHolderIndex(reported, c.genesis.Policy.ShardCount()); err != nil {
+		return
 	}
+	for shard := range uint32(c.genesis.Policy.ShardCount()) {
+		holders.coveredShardCount += min(1, len(holders.index.Holders(shard)))
+	}
+	holders.fallback = holders.selectFallback(c.holders.Load(), fallbackMapEpochCount*c.genesis.Policy.EpochInterval)
+	c.holders.Store(holders)
+	c.servers.setLearned(holders.mirrors)
 }
 
 // FindMirrors returns servers that probably hold file. The list is a routing hint without proof.

@@ -59,12 +59,9 @@ func (l *locator) ListServers(ctx context.Context, _ content.Object) []Mirror {
 		case <-l.client.lifetime.Done():
 		}
 	}
-	l.mutex.Lock()
-	directory := l.directory
-	l.mutex.Unlock()
 	members, isURLListed := l.client.members.Load(), map[string]bool{}
 	var servers []Mirror
-	for _, reported := range [][]Mirror{directory, l.client.listVerifiedMirrors()} {
+	for _, reported := range [][]Mirror{l.loadDirectory(), l.client.listVerifiedMirrors()} {
 		isIDListed := make([]bool, len(members.Servers))
 		for _, server := range reported {
 			index, isMember := members.FindServer(server.ID)
@@ -77,6 +74,13 @@ func (l *locator) ListServers(ctx context.Context, _ content.Object) []Mirror {
 		}
 	}
 	return servers
+}
+
+// loadDirectory returns the last directory, which the caller must not modify.
+func (l *locator) loadDirectory() []Mirror {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.directory
 }
 
 // renewDirectory starts a fetch unless the directory is recent, in which case renewed is nil.

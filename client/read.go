@@ -66,6 +66,10 @@ func (c *Client) Read(ctx context.Context, reference string, options ReadOptions
 }
 
 func (c *Client) readTarget(ctx context.Context, target target, options ReadOptions, output io.Writer) (ReadResult, error) {
+	if err := c.admitRead(ctx); err != nil {
+		return ReadResult{}, fmt.Errorf("read %s: %w", target, err)
+	}
+	defer c.pacer.finishRead()
 	c.scheduleRefresh()
 	resolved, err := c.resolveForRead(ctx, target, options)
 	if err != nil {
@@ -96,7 +100,21 @@ func (c *Client) readTarget(ctx context.Context, target target, options ReadOpti
 // ReadFile is [Client.Read] for a file that c has returned. It reads that version, and does not
 // ask whether the path still names it. options.Epoch is ignored.
 func (c *Client) ReadFile(ctx context.Context, file File, options ReadOptions, output io.Writer) (ReadResult, error) {
+	if file.Size > 0 && file.RetiredEpoch == 0 { // Other files need no server.
+		if err := c.admitRead(ctx); err != nil {
+			return ReadResult{File: file}, fmt.Errorf("read %q: %w", file.Path, err)
+		}
+		defer c.pacer.finishRead()
+	}
 	return c.readResolved(ctx, resolution{file: file}, options, false, output)
+}
+
+// admitRead waits only during and after an outage. After nil, the caller must call c.pacer.finishRead.
+func (c *Client) admitRead(ctx context.Context) error {
+	if err := c.waitForReachableServer(ctx); err != nil {
+		return err
+	}
+	return c.pacer.startRead(ctx)
 }
 
 // checkStaleClaim resolves target again after a mirror said that it has changed. If the claim is

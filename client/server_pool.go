@@ -120,6 +120,16 @@ func (p *serverPool) setLearned(mirrors []download.Mirror) {
 	p.former = previous[:min(len(previous), maxFormerServerCount)]
 }
 
+// listURLs returns the URLs of all servers. One may occur twice.
+func (p *serverPool) listURLs() (urls []string) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, known := range slices.Concat(p.seeds, p.learned, p.former) {
+		urls = append(urls, known.url)
+	}
+	return urls
+}
+
 func (p *serverPool) isHealthy(candidate *server) bool {
 	return !candidate.hasRecentFailure() && !p.isSilent(candidate.url)
 }

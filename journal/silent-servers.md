@@ -83,6 +83,7 @@ sibling thread was shared.
 
 Oldest first is better for a burst that ends within the deadline. The choice follows the cluster, where 5aa9d8f still needed 47
 and 68 s after a power loss. About 26,000 reads of the last column fall within the outage.
+[outage-recovery.md](outage-recovery.md) has the causes that were found later.
 
 ## Not built
 
@@ -97,6 +98,6 @@ and 68 s after a power loss. About 26,000 reads of the last column fall within t
 - Reads of unreachable files use up the search rate. A file that only a search finds can then fail, with an error that says so.
 - A gateway with 256 reads of 1 MiB that wait for silent holders answers 503 to further reads from holders.
 - A mirror that sends a header and then stalls postpones the search by the stall timeout.
-- With 600 ms to the first byte, a cold 8 MiB read transfers 4.7 times its size, as before.
+- With 600 ms to the first byte, a cold 8 MiB read transferred 4.7 times its size. [cold-hedging.md](cold-hedging.md) has the later fix.
 - The kill case of the benchmark (worst p99 254 ms at 600 servers) is unexplained. At 60 servers, killing 6 leaves the p99 below
   10 ms in both versions, and restarting them on the same cores raises it to 118 and 247 ms.

@@ -73,6 +73,7 @@ func (p *connectionPool) recordDial(target *endpoint, err error) {
 		gate.refusalCount = 0
 	} else {
 		gate.refusal, gate.refusalCount, gate.refusedAt = err, gate.refusalCount+1, time.Now()
+		p.refusals.recordRefusal()
 	}
 }
 

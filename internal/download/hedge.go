@@ -66,6 +66,16 @@ func (d *Downloader) computeHedgeDelay() time.Duration {
 	return d.timing.computeHedgeDelay()
 }
 
+// computeColdHedgeDelay returns the least hedge delay of a large segment while no latency estimate
+// exists, and otherwise 0. It follows the connections that lookups or probes have opened, since
+// initialHedgeDelay would fetch each segment several times on a slow link. See journal/cold-hedging.md.
+func (d *Downloader) computeColdHedgeDelay(current *attempt) time.Duration {
+	if d.options.HedgeDelay != 0 || current.query.Span.Length < minTransferSample || d.timing.latency.load(0) != 0 {
+		return 0
+	}
+	return min(2*time.Duration(d.pool.minConnectLatency.Load()), maxHedgeDelay)
+}
+
 // computeSilenceThreshold returns how long a mirror must leave requests unanswered to count as silent.
 func (d *Downloader) computeSilenceThreshold() time.Duration {
 	return max(minSilenceTime, 4*d.computeHedgeDelay())
@@ -88,6 +98,7 @@ func (d *Downloader) computeHedgeTime(running []*attempt) (latest time.Time) {
 		default:
 			delay = max(delay, minUnbudgetedDelay, min(unbudgetedDelayFactor*delay, maxUnbudgetedDelay))
 		}
+		delay = max(delay, d.computeColdHedgeDelay(current))
 		if !current.isSilent() && d.starvation.isActive(time.Now()) {
 			delay = max(delay, min(d.starvation.computeRemainingTime(current.start), maxUnbudgetedDelay))
 		}

@@ -30,6 +30,9 @@ type connectionPool struct {
 	tlsConfig    *tls.Config
 	stallTimeout time.Duration
 	findProxy    func(*http.Request) (*url.URL, error)
+	refusals     refusalStreak
+	// minConnectLatency is the shortest time from a dial to its first response, in nanoseconds, or 0.
+	minConnectLatency atomic.Int64
 
 	mutex      sync.Mutex
 	endpoints  map[string]*endpoint
@@ -65,6 +68,14 @@ func (p *connectionPool) findEndpoint(baseURL string) (*endpoint, error) {
 	}
 	p.endpoints[baseURL] = created
 	return created, nil
+}
+
+func (p *connectionPool) recordConnectLatency(latency time.Duration) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if shortest := p.minConnectLatency.Load(); shortest == 0 || int64(latency) < shortest {
+		p.minConnectLatency.Store(int64(latency))
+	}
 }
 
 // takeIdle returns the connection that was used last, or nil.

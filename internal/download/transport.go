@@ -79,7 +79,7 @@ func (p *connectionPool) getOnNewConnection(ctx context.Context, baseURL string,
 
 // dialAndExchange releases the caller's pending connection with the response's header or an error.
 func (p *connectionPool) dialAndExchange(ctx context.Context, target *endpoint, query outgoingRequest, consume consumer) (err error) {
-	isPending := true
+	isPending, start := true, time.Now()
 	defer func() {
 		if isPending {
 			p.releasePending(target, ctx.Err() == nil && !isTimeout(err))
@@ -95,6 +95,7 @@ func (p *connectionPool) dialAndExchange(ctx context.Context, target *endpoint, 
 	return p.exchange(fresh, query, func(header responseHeader, body io.Reader) error {
 		isPending = false
 		p.releasePending(target, true)
+		p.recordConnectLatency(time.Since(start))
 		return consume(header, body)
 	}, context.AfterFunc(ctx, fresh.close))
 }
@@ -104,7 +105,7 @@ func (p *connectionPool) dialAndExchange(ctx context.Context, target *endpoint, 
 func (p *connectionPool) exchange(c *connection, query outgoingRequest, consume consumer, stopWatching func() bool) error {
 	reader := readerPool.Get().(*responseReader)
 	reader.Reset(c)
-	isReusable, err := c.exchange(reader, query, consume)
+	isReusable, err := c.exchange(reader, query, consume, &p.refusals)
 	if stopWatching() && isReusable && reader.Buffered() == 0 {
 		p.putIdle(c)
 	} else {
@@ -164,7 +165,7 @@ func (c *connection) Read(data []byte) (int, error) {
 	return count, err
 }
 
-func (c *connection) exchange(reader *responseReader, query outgoingRequest, consume consumer) (isReusable bool, err error) {
+func (c *connection) exchange(reader *responseReader, query outgoingRequest, consume consumer, refusals *refusalStreak) (isReusable bool, err error) {
 	c.readLimit = maxResponseHeaderBytes
 	request := acquireBuffer(0)
 	if err = c.restartStallTimeout(); err == nil {
@@ -181,6 +182,7 @@ func (c *connection) exchange(reader *responseReader, query outgoingRequest, con
 	if err != nil {
 		return false, err
 	}
+	refusals.recordResponse(header.status)
 	// The factor leaves room for a proxy's chunk headers.
 	c.readLimit = 2*query.maxBodyLength() + maxDrainedBytes
 	err = consume(header, body)
