@@ -2,11 +2,16 @@ VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo deve
 PACKAGES ?= ./...
 PREFIX ?= /usr/local
 FUZZ_TIME ?= 10s
+SOAK_DURATION ?= 62m
+SOAK_OPERATORS ?= 68
+SOAK_SERVERS ?= 272
+SOAK_SEED ?= 1
+SOAK_DIRECTORY ?= /var/tmp/mirrormesh-soak
 # Single-goroutine bulk tests are built only without the race detector, which slows them tenfold.
 UNRACED_PACKAGES = $(sort $(dir $(shell grep -rlE --include='*_test.go' '^//go:build .*!race' .)))
 GOLANGCI_LINT := .tools/golangci-lint
 
-.PHONY: benchmark verifier simulate simulate-mutations install release update-golden build format lint test fuzz demo check clean
+.PHONY: benchmark soak verifier simulate simulate-mutations install release update-golden build format lint test fuzz demo check clean
 
 build:
 	CGO_ENABLED=0 go build -trimpath -ldflags '-X main.version=$(VERSION)' -o bin/ ./cmd/...
@@ -29,6 +34,11 @@ test: build
 # Measures the table of docs/performance.md with its peers. benchmarks/run.sh lists the variables.
 benchmark: build
 	benchmarks/run.sh
+
+# Checks the promises and the resources of a large mesh under load and faults. See docs/checking.md.
+soak: build
+	go test ./test/promises -run '^TestSoak$$' -count=1 -v -timeout 0 -accelerate 1 -binaries $(CURDIR)/bin -output $(abspath $(SOAK_DIRECTORY)) \
+		-soak $(SOAK_DURATION) -operators $(SOAK_OPERATORS) -servers $(SOAK_SERVERS) -seed $(SOAK_SEED) $(SOAK_FLAGS)
 
 # SEED=n replays one schedule with its trace; SCHEDULES=n and FIRST_SEED=n select a longer run.
 simulate:

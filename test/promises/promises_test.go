@@ -1,17 +1,17 @@
 // Package promises records a mesh of real processes under a seeded schedule of faults, and checks
-// the record against every promise. Its flags turn the short default run into a full one or a soak.
+// the record against every promise. Its flags turn the short default run into a full one, and -soak
+// selects a run of over an hour that also checks the servers' resources.
 package promises
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"flag"
-	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"sync"
 	"testing"
 	"time"
 
@@ -26,7 +26,6 @@ var (
 	operatorCount   = flag.Int("operators", 10, "number of operators")
 	serverCount     = flag.Int("servers", 18, "number of servers")
 	cycleCount      = flag.Int("cycles", 1, "number of cycles of the fault schedule")
-	sparedCount     = flag.Int("spared", 0, "number of servers that never restart, whose resources are sampled into resources.tsv")
 	readRate        = flag.Float64("read-rate", 30, "reads a second")
 	writeRate       = flag.Float64("write-rate", 2, "writes a second")
 	outputDirectory = flag.String("output", "", "directory for the mesh and its record, which is kept (default: a temporary one)")
@@ -35,51 +34,69 @@ var (
 
 func TestPromisesHoldUnderFaults(t *testing.T) {
 	network := startNetwork(t, testnet.Topology{Seed: *seed, OperatorCount: *operatorCount, ServerCount: *serverCount, Acceleration: *acceleration}, *outputDirectory)
-	recordPath := filepath.Join(network.Directory(), "record.jsonl")
-	file, err := os.Create(recordPath)
-	requireSuccess(t, err)
-	defer func() { requireSuccess(t, file.Close()) }()
+	recording := startRecording(t, network, "record.jsonl", recorder.Options{
+		Seed: *seed, ReadsPerSecond: *readRate, WritesPerSecond: *writeRate, FileCount: 256, ObserverCount: 8,
+	})
+	faults := newSchedule(t, network)
+	for range *cycleCount {
+		faults.runCycle(t.Context())
+	}
+	requireSuccess(t, faults.checkProcesses())
+	recording.stopAndCheck(t)
+}
 
+// recording is a running recorder.
+type recording struct {
+	path string
+	// stop ends the record with its final reads, and returns the recorder's error.
+	stop func() error
+}
+
+// startRecording returns when the recorder's first files are saved.
+func startRecording(t *testing.T, network *testnet.Network, fileName string, options recorder.Options) recording {
+	file, err := os.Create(filepath.Join(network.Directory(), fileName))
+	requireSuccess(t, err)
 	ctx, cancel := context.WithCancel(t.Context())
-	defer cancel()
-	ready, recordErr := make(chan struct{}), make(chan error, 1)
+	ready, done := make(chan struct{}), make(chan struct{})
+	options.OnReady = func() { close(ready) }
+	var recordErr error
 	go func() {
-		recordErr <- recorder.Run(ctx, network, recorder.Options{
-			Seed: *seed, ReadsPerSecond: *readRate, WritesPerSecond: *writeRate, FileCount: 256, ObserverCount: 8, OnReady: func() { close(ready) },
-		}, file)
+		defer close(done)
+		recordErr = errors.Join(recorder.Run(ctx, network, options, file), file.Close())
 	}()
+	stop := func() error {
+		cancel()
+		<-done
+		return recordErr
+	}
+	t.Cleanup(func() { _ = stop() }) // stopAndCheck reports the error.
 	select {
 	case <-ready:
-	case err := <-recordErr:
-		t.Fatalf("the recorder ended before its first files were saved: %v", err)
+	case <-done:
+		t.Fatalf("the recorder ended before its first files were saved: %v", recordErr)
 	case <-time.After(3 * time.Minute):
 		t.Fatal("the first files were not saved within 3 minutes")
 	}
-	faults := &schedule{t: t, network: network, random: rand.New(rand.NewPCG(*seed, 0))}
-	var sampler sync.WaitGroup
-	defer func() { cancel(); sampler.Wait() }()
-	if *sparedCount > 0 {
-		sampler.Go(func() { sampleResources(ctx, t, network) })
-	}
-	for range *cycleCount {
-		faults.runCycle(ctx)
-	}
-	cancel()
-	requireSuccess(t, errors.Join(<-recordErr, faults.checkProcesses()))
+	return recording{path: file.Name(), stop: stop}
+}
 
-	_, err = file.Seek(0, 0)
+// stopAndCheck ends the record, requires that it exercises and keeps every promise, and returns it.
+func (r recording) stopAndCheck(t *testing.T) history.Record {
+	requireSuccess(t, r.stop())
+	data, err := os.ReadFile(r.path)
 	requireSuccess(t, err)
-	record, err := history.Parse(file)
+	record, err := history.Parse(bytes.NewReader(data))
 	requireSuccess(t, err)
 	report, err := history.Check([]history.Record{record}, nil)
 	requireSuccess(t, err)
-	t.Logf("%s\n%s", recordPath, report)
+	t.Logf("%s\n%s", r.path, report)
 	if violated := report.ListViolated(); len(violated) > 0 {
 		t.Errorf("violated promises: %q", violated)
 	}
 	if unexercised := report.ListUnexercised(); len(unexercised) > 0 {
 		t.Errorf("the schedule did not exercise %q", unexercised)
 	}
+	return record
 }
 
 // startNetwork starts a mesh whose directory stays if t fails or if directory names it.

@@ -24,6 +24,10 @@ type schedule struct {
 	cheatCount int
 }
 
+func newSchedule(t *testing.T, network *testnet.Network) *schedule {
+	return &schedule{t: t, network: network, random: rand.New(rand.NewPCG(*seed, 0))}
+}
+
 // runCycle takes about 6 minutes under the default policy, and ends with every server running.
 func (s *schedule) runCycle(ctx context.Context) {
 	network := s.network
@@ -71,7 +75,7 @@ func (s *schedule) runCycle(ctx context.Context) {
 	s.sleepSeconds(ctx, 20)
 	s.applyFault(ctx, "heal", heal, nil, 20)
 
-	all := testnet.Names(network.State().Servers[*sparedCount:])
+	all := testnet.Names(network.State().Servers)
 	s.applyFault(ctx, "kill all", network.Kill, all, 2)
 	s.applyFault(ctx, "start all", network.Start, all, 60)
 }
@@ -81,7 +85,7 @@ func (s *schedule) selectServers(voterCount, otherCount int) []string {
 	var names []string
 	servers, remainingCounts := s.network.State().Servers, map[bool]int{true: voterCount, false: otherCount}
 	for _, index := range s.random.Perm(len(servers)) {
-		if server := servers[index]; index >= *sparedCount && server.Byzantine == "" && remainingCounts[server.Voter] > 0 {
+		if server := servers[index]; server.Byzantine == "" && remainingCounts[server.Voter] > 0 {
 			remainingCounts[server.Voter]--
 			names = append(names, server.Name)
 		}
@@ -116,5 +120,10 @@ func (s *schedule) checkProcesses() (err error) {
 }
 
 func (s *schedule) sleepSeconds(ctx context.Context, seconds int) {
-	_ = testnet.Sleep(ctx, time.Duration(seconds)*time.Second/time.Duration(*acceleration)) // An early end only shortens the schedule.
+	_ = testnet.Sleep(ctx, scaleSeconds(seconds)) // An early end only shortens the schedule.
+}
+
+// scaleSeconds converts a duration under the default policy to one under -accelerate.
+func scaleSeconds(seconds int) time.Duration {
+	return time.Duration(seconds) * time.Second / time.Duration(*acceleration)
 }
