@@ -3,6 +3,9 @@ package promises
 import (
 	"flag"
 	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
 	"sync"
 	"testing"
 	"time"
@@ -17,11 +20,14 @@ import (
 var (
 	soakDuration  = flag.Duration("soak", 0, "duration of the load in TestSoak, which is skipped without it")
 	soakReadRate  = flag.Float64("soak-read-rate", 20_000, "generated reads a second in TestSoak")
+	soakUsesTmpfs = flag.Bool("soak-tmpfs", false, "mount a tmpfs for each server of TestSoak under -output, and leave it mounted; needs Linux and root")
 	soakFileCount = flag.Int("soak-files", 30_000, "number of files that TestSoak's generators read; it saves half as many again")
 )
 
 const (
 	recorderCount = 2
+	// sweepSeconds is above the recorder's default, at which /v1/status takes half of the servers' CPU time in a partition.
+	sweepSeconds = 6
 	// windowCount equal windows follow the scheduled faults. Writes end after writeWindowCount of them.
 	windowCount      = 5
 	writeWindowCount = 2
@@ -37,16 +43,20 @@ func TestSoak(t *testing.T) {
 	if windowDuration < sampleInterval {
 		t.Fatalf("soak=%v must be at least %v", *soakDuration, faultDuration+windowCount*sampleInterval)
 	}
-	network := startNetwork(t, testnet.Topology{
+	topology := testnet.Topology{
 		Seed: *seed, OperatorCount: *operatorCount, ServerCount: *serverCount, SybilServerCount: *serverCount / 8, Acceleration: *acceleration,
-	}, *outputDirectory)
+	}
+	if *soakUsesTmpfs {
+		mountServerDirectories(t, topology)
+	}
+	network := startNetwork(t, topology, *outputDirectory)
 	ctx, archives := t.Context(), planArchives()
 	requireSuccess(t, populateArchive(t, network, archives[0]))
 	var recordings []recording
 	for index := range uint64(recorderCount) {
 		recordings = append(recordings, startRecording(t, network, fmt.Sprintf("record-%d.jsonl", index), recorder.Options{
 			Seed: *seed + index, ReadsPerSecond: 60, WritesPerSecond: 1, FileCount: 256, ObserverCount: 12,
-			WriteDuration: faultDuration + writeWindowCount*windowDuration,
+			SweepInterval: scaleSeconds(sweepSeconds), WriteDuration: faultDuration + writeWindowCount*windowDuration,
 		}))
 	}
 
@@ -94,4 +104,24 @@ func TestSoak(t *testing.T) {
 		t.Error(violation)
 	}
 	requireSuccess(t, faults.checkProcesses())
+}
+
+// mountServerDirectories gives each server a file system of its own. Linux serializes the renames
+// between directories of one file system, so the repairs of hundreds of servers would wait for each other.
+func mountServerDirectories(t *testing.T, topology testnet.Topology) {
+	if *outputDirectory == "" {
+		t.Fatal("-soak-tmpfs needs -output")
+	}
+	for index := range topology.ServerCount + topology.SybilServerCount {
+		name := fmt.Sprintf("server-%03d", index)
+		if index >= topology.ServerCount {
+			name = fmt.Sprintf("sybil-%03d", index)
+		}
+		directory := filepath.Join(*outputDirectory, "servers", name)
+		requireSuccess(t, os.MkdirAll(filepath.Dir(directory), 0o755))
+		requireSuccess(t, os.Mkdir(directory, 0o755))
+		if output, err := exec.Command("mount", "-t", "tmpfs", "soak", directory).CombinedOutput(); err != nil {
+			t.Fatalf("mount %s: %v: %s", directory, err, output)
+		}
+	}
 }
