@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -48,14 +49,20 @@ func sampleResources(t *testing.T, network *testnet.Network, servers []testnet.S
 	var table strings.Builder
 	table.WriteString("seconds\tserver\t" + strings.Join(resourceNames[:], "\t") + "\n")
 	for offset := time.Duration(0); offset < *soakDuration && testnet.Sleep(t.Context(), time.Until(startTime.Add(offset))) == nil; offset += sampleInterval {
-		for _, server := range servers {
-			sample := resourceSample{offset: time.Since(startTime), server: server.Name}
-			if err := measureServer(t.Context(), server, &sample.values); err != nil {
-				t.Logf("no sample of %s: %v", server.Name, err)
+		sweep, errs := make([]resourceSample, len(servers)), make([]error, len(servers))
+		var group sync.WaitGroup
+		for index, server := range servers {
+			sweep[index] = resourceSample{offset: time.Since(startTime), server: server.Name}
+			group.Go(func() { errs[index] = measureServer(t.Context(), server, &sweep[index].values) })
+		}
+		group.Wait()
+		for index, sample := range sweep {
+			if errs[index] != nil {
+				t.Logf("no sample of %s: %v", sample.server, errs[index])
 				continue
 			}
 			samples = append(samples, sample)
-			fmt.Fprintf(&table, "%.0f\t%s", sample.offset.Seconds(), server.Name)
+			fmt.Fprintf(&table, "%.0f\t%s", sample.offset.Seconds(), sample.server)
 			for _, value := range sample.values {
 				fmt.Fprintf(&table, "\t%.0f", value)
 			}

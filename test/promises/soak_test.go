@@ -26,8 +26,6 @@ var (
 
 const (
 	recorderCount = 2
-	// sweepSeconds is above the recorder's default, at which /v1/status takes half of the servers' CPU time in a partition.
-	sweepSeconds = 6
 	// windowCount equal windows follow the scheduled faults. Writes end after writeWindowCount of them.
 	windowCount      = 5
 	writeWindowCount = 2
@@ -56,7 +54,7 @@ func TestSoak(t *testing.T) {
 	for index := range uint64(recorderCount) {
 		recordings = append(recordings, startRecording(t, network, fmt.Sprintf("record-%d.jsonl", index), recorder.Options{
 			Seed: *seed + index, ReadsPerSecond: 60, WritesPerSecond: 1, FileCount: 256, ObserverCount: 12,
-			SweepInterval: scaleSeconds(sweepSeconds), WriteDuration: faultDuration + writeWindowCount*windowDuration,
+			WriteDuration: faultDuration + writeWindowCount*windowDuration,
 		}))
 	}
 

@@ -41,8 +41,6 @@ type Options struct {
 	// FileCount files are published first and never changed. The observers poll their holders.
 	FileCount     int
 	ObserverCount int
-	// SweepInterval, if it is above the default, is the interval at which each server is asked for its status.
-	SweepInterval time.Duration
 	// HasExternalFaults says that testnet.json may lack faults. It is implied by a remote server.
 	HasExternalFaults bool
 	// Faults are copied to the record. A cheat among them is no observer and gets no plain read.
@@ -119,7 +117,7 @@ func Run(ctx context.Context, network *testnet.Network, options Options, output 
 		r.readers = append(r.readers, reader)
 	}
 	// A sweep of a large mesh is limited to 200 requests a second.
-	sweepInterval := max(minSweepInterval, options.SweepInterval, time.Duration(len(state.Servers))*5*time.Millisecond)
+	sweepInterval := max(minSweepInterval, time.Duration(len(state.Servers))*5*time.Millisecond)
 	r.emit(history.Header{
 		Format: history.Format, ArchiveID: r.readers[0].ArchiveID().String(), Servers: ListServers(state),
 		Acceleration: max(1, state.Topology.Acceleration), SweepInterval: history.Millis(sweepInterval.Milliseconds()),
