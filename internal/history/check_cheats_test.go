@@ -46,3 +46,16 @@ func TestOnlyARealDetectionObligesACheatToStayUnverified(t *testing.T) {
 		}
 	}
 }
+
+// The fixture has one other dropper, which is caught.
+func TestATimeoutDoesNotCatchADropper(t *testing.T) {
+	for failureEnd, expected := range map[int]int{555: 1, 565: 2} {
+		f := newFixture()
+		f.addFault(FaultCheat, "drop-files-silent", 400, fixtureSeconds, offlineServer)
+		f.addFault(FaultPartition, "2", 500, 550, offlineServer)
+		f.setState(520, failureEnd, offlineServer, StateFailedAudit)
+		if actual := checkFixture(t, f).Verdicts[PromiseSampling].CaseCount; actual != expected {
+			t.Errorf("failed audits until %d s: P6 has %d cases, expected %d", failureEnd, actual, expected)
+		}
+	}
+}

@@ -186,7 +186,7 @@ func (c *checker) isOffline(server int, from, to Millis) bool {
 	return c.header.HasExternalFaults && c.isHonest(server, to+c.getMaxGap()) && last != nil && last.End < from && to+c.getMaxGap() < c.end
 }
 
-// checkSampling checks P6 for one server. It takes "within hours" as 2 hours.
+// checkSampling checks P6 for one server. It takes "within hours" as 2 hours, and no possible timeout as a detection.
 func (c *checker) checkSampling(server int) {
 	for _, fault := range c.faults[server] {
 		if fault.Fault.Kind != FaultCheat || !strings.HasPrefix(fault.Fault.Detail, "drop-") {
@@ -195,7 +195,7 @@ func (c *checker) checkSampling(server int) {
 		deadline := fault.Start + c.scaleInterval(120*minute)
 		index := slices.IndexFunc(c.views, func(event *Event) bool {
 			state := event.View.States[server]
-			return event.End >= fault.Start && (state == StateExcluded || state == StateFailedAudit)
+			return event.End >= fault.Start && (state == StateExcluded || (state == StateFailedAudit && !c.mayHaveTimedOut(server, fault, event)))
 		})
 		switch {
 		case index >= 0 && c.views[index].Start <= deadline:

@@ -20,7 +20,11 @@ func (n *Network) Start(names ...string) error {
 }
 
 func (n *Network) startProcesses(state *State, servers []*Server) error {
+	requestTime := time.Now().UnixMilli()
 	for _, server := range servers {
+		if !server.IsRunning() {
+			server.StartRequestTime = requestTime
+		}
 		if err := n.startProcess(state, server); err != nil {
 			return err
 		}

@@ -51,11 +51,14 @@ type Server struct {
 	// PID is 0 while the server is stopped, and for a server on another host.
 	PID int `json:"pid"`
 	// StartTime identifies the process that had PID when it was recorded.
-	StartTime  string    `json:"start_time,omitempty"`
-	ConfigFile string    `json:"config_file"`
-	KeyFile    string    `json:"key_file"`
-	LogFile    string    `json:"log_file"`
-	Listeners  Listeners `json:"listeners"`
+	StartTime string `json:"start_time,omitempty"`
+	// StartRequestTime is when the operation that started the process began, in Unix milliseconds.
+	// One operation on hundreds of servers takes seconds, and saves the state only at its end.
+	StartRequestTime int64     `json:"start_request_time,omitempty"`
+	ConfigFile       string    `json:"config_file"`
+	KeyFile          string    `json:"key_file"`
+	LogFile          string    `json:"log_file"`
+	Listeners        Listeners `json:"listeners"`
 	// Remote is true for a server that another host runs.
 	Remote bool `json:"remote,omitempty"`
 	Paused bool `json:"paused,omitempty"`

@@ -43,9 +43,12 @@ func withTimeout(t *testing.T, timeout time.Duration) context.Context {
 }
 
 // runScaleCommand runs `mirrormesh-testnet scale NAME` on archive, and returns its standard output.
+// It raises the priority if it has the right to: real clients do not wait for the servers' CPUs.
 func runScaleCommand(ctx context.Context, network *testnet.Network, archive scale.Archive, name string, flags ...string) (string, error) {
-	command := exec.CommandContext(ctx, filepath.Join(network.State().BinaryDirectory, testnet.TestnetBinaryName),
-		append([]string{"scale", name, "--dir", network.Directory(), "--seed", fmt.Sprint(archive.Seed), "--files", fmt.Sprint(archive.FileCount)}, flags...)...)
+	command := exec.CommandContext(ctx, "nice", append([]string{
+		"-n", "-15", filepath.Join(network.State().BinaryDirectory, testnet.TestnetBinaryName),
+		"scale", name, "--dir", network.Directory(), "--seed", fmt.Sprint(archive.Seed), "--files", fmt.Sprint(archive.FileCount),
+	}, flags...)...)
 	command.Env = append(os.Environ(), "GOMAXPROCS=6")
 	var stderr strings.Builder
 	command.Stderr = &stderr

@@ -57,7 +57,12 @@ func (r *recorder) watchFaults(ctx context.Context, directory string) error {
 		}
 		for key, start := range startTimes {
 			if !isActive[key] {
-				emitFault(key, start, readClock())
+				end := readClock()
+				// A started server can answer and vote before testnet.json shows it.
+				if requestTime := history.Millis(network.State().Servers[key.server].StartRequestTime); key.kind == history.FaultDown && requestTime > start {
+					end = min(end, requestTime)
+				}
+				emitFault(key, start, end)
 				delete(startTimes, key)
 			}
 		}
