@@ -23,3 +23,43 @@ Two more rules separate growth that is accounted for from growth that is not:
 
 Every rule of the history checker must be exercised and kept in both records. No generated read may return wrong bytes. None may fail,
 except from the kill of all servers until 75 s after their restart: the earlier check measured up to 65 s. Those failures are counted and reported.
+
+## The runs
+
+All runs have 306 server processes, the clients and the checker on one virtual machine with 125 GB of memory, on loopback. Other work ran on its remaining cores.
+The cluster of the earlier check had 85 cores for the same number of servers, and 18 for the clients. Runs A to C share seed 7411, and are exploration. Only run D is a complete soak.
+
+| Run | Product | Cores | File systems | Sweep interval | Length | Failed generated reads: around the kill of all servers; elsewhere | Violations |
+|---|---|---|---|---|---|---|---|
+| A | 92a8563 | 24 | One ext4 | 1.5 s | Aborted at 8 minutes | 1,005,781; 2,345,266 | P4, 11 and 6 times, with waits of up to 164 s |
+| B | 92a8563 | 24 | A tmpfs each | 6 s | Aborted at 10 minutes | 881,463; 3,572,043 | Read after publish, 3 times. I2, 1 cheat |
+
+No run delivered a wrong byte or excluded an honest server.
+
+## What failed, and why
+
+| Run | Observation | Cause | Change |
+|---|---|---|---|
+| A, B | The machine is 100% busy in the first partition | `/v1/status` ranked the operators of every short shard on each call: 80 ms, under the planner's lock. It was 38 to 69% of the servers' CPU time in A, and 33% in B | Product: 58c51fb. In C it is 12%, at four times the polls of B |
+| A | 530 threads wait in `start_renaming` | Linux has one lock for the renames between directories of a file system. Separate machines do not share it | Test: `-soak-tmpfs` |
+| A, C | A server does not exit within 60 s of SIGKILL | SIGKILL ends the watchdog, and a thread at idle priority then gets no CPU time. The process keeps its ports and its lock | The product documents it. The test network now resets the priority, since the wait delayed the schedule and the record |
+| B | A server on a link with 2 s of latency answers 404 for acknowledged files, 30 epochs behind | It could not ask the voters in time, and took that for absence | Product: 503 |
+| B, C | A `replayed-evidence` cheat that was caught in a partition is verified again after it, for 18 s in B | The [documented limit](../docs/threat-model.md#misconduct-that-stays-undetected). It exceeds 3% only in a short record | None |
+| C | The generators get 1.3 cores, and almost every read fails | They compete with 400 runnable server threads | Test: generators run at nice -15 |
+| C | P2 reports "the epoch rose from 102 to 104 without a quorum" | A fault of the test. Both epochs are dated 1 s before the kill. Restarted servers showed them while the record still had them down, since 306 starts took 7 s | Test: an outage ends when the start is requested |
+
+The tmpfs makes `fsync` free, so the times of repairs and saves are optimistic, and no real disk fills. The partitions refuse connections at once.
+
+Wrong guesses:
+
+- A trial of 20 s without faults used about 19 of the 24 cores, and I took that as enough headroom. Cheats, churn and a partition need more.
+- I first blamed the idle priority for the server that did not exit, then the rename lock alone. Run C, without that lock, showed that the first guess was right too.
+- I slowed the sweeps to 6 s for run B. That changed a failing test's workload and weakened its rules, and it did not even end the saturation. It is reverted.
+
+Every other change of the test, and two changes of rules, were reviewed by a second party: I2 and P6 no longer count a possible timeout as the detection of a cheat.
+
+## A key in two processes
+
+In derived mode the checker infers "offline" from the silence of a server's planned URL. If a second process with that key takes over at another URL, the key is
+rightly verified, and the checker reports a violation. The soak declares its faults and has no such key, so this stays open. The proposal: the observers already fetch each server's
+`public_url`. Record it when it differs from the plan, poll that URL too, and count a key as offline only if all of its URLs are silent. That keeps the rule as strict, whereas an exemption for the key would not.
