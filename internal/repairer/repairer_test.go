@@ -119,8 +119,20 @@ func TestShutdownInterruptsAStalledSource(t *testing.T) {
 			return ctx.Err()
 		}
 	})
+	// No job ends in this test, so none starts until every shard is due: a later one would find no worker.
+	f.queue.mutex.Lock()
+	f.queue.maxJobCount = 0
+	f.queue.mutex.Unlock()
 	f.publish(400, bytes.Repeat([]byte{1}, maxPrefetchedBytes+1))
 	const shardCount = 1 << testShardBits
+	f.waitUntil("every shard is due", func() bool {
+		f.queue.mutex.Lock()
+		defer f.queue.mutex.Unlock()
+		if len(f.queue.ordinary.waiting) == shardCount {
+			f.queue.maxJobCount = f.config.Policy.ConcurrentRepairCount
+		}
+		return f.queue.maxJobCount > 0
+	})
 	f.waitUntil("a read of each shard is waiting", func() bool { return readCount.Load() >= shardCount })
 	if actual := readCount.Load(); actual > shardCount {
 		t.Errorf("%d concurrent reads, expected one for each of %d shards", actual, shardCount)
