@@ -33,8 +33,10 @@ The cluster of the earlier check had 85 cores for the same number of servers, an
 |---|---|---|---|---|---|---|---|
 | A | 92a8563 | 24 | One ext4 | 1.5 s | Aborted at 8 minutes | 1,005,781; 2,345,266 | P4, 11 and 6 times, with waits of up to 164 s |
 | B | 92a8563 | 24 | A tmpfs each | 6 s | Aborted at 10 minutes | 881,463; 3,572,043 | Read after publish, 3 times. I2, 1 cheat |
+| C | 58c51fb | 24 | A tmpfs each | 1.5 s | Ended at 22 minutes, to free the machine | 676,553; 2,581,723, all but 3 before the generators' priority took effect | None, but for one false report of P2 |
 
-No run delivered a wrong byte or excluded an honest server.
+None of them delivered a wrong byte or excluded an honest server. None reached the final read or the windows.
+In C, P4 was kept in 191 and 168 cases although the machine was saturated, and I2 for all 60 cheats. Its generators got nice -15 at second 378.
 
 ## What failed, and why
 
