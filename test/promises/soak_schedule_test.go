@@ -63,6 +63,7 @@ func planSoakSchedule(t *testing.T, network *testnet.Network) *soakSchedule {
 	s.planAccidents()
 	s.planPartition(200, 442, 18, 18, 18)
 	s.planPartition(500, 650, 10)
+	s.planOperatorPartition(660, 690)
 	s.planPartition(700, 910, 33, 33)
 	for seconds := firstFaultSeconds; scaleSeconds(seconds) < *soakDuration; seconds += churnIntervalSeconds {
 		s.faults = append(s.faults, scheduledFault{seconds, func(ctx context.Context) {
@@ -178,7 +179,22 @@ func (s *soakSchedule) planPartition(startSeconds, endSeconds int, sidePercents 
 		s.addFault(startSeconds, "partition", s.network.Partition, remaining[:count])
 		remaining = remaining[count:]
 	}
-	s.addFault(endSeconds, "heal", func(...string) error { return s.network.Heal() }, nil)
+	s.planHeal(endSeconds)
+}
+
+// planOperatorPartition cuts off every second operator. Only such a partition proves the loss of the
+// quorum to the checker, since any server of an operator may hold its vote.
+func (s *soakSchedule) planOperatorPartition(startSeconds, endSeconds int) {
+	state, isCutOff := s.network.State(), map[string]bool{}
+	for index, voter := range state.Select(func(server testnet.Server) bool { return server.Voter }) {
+		isCutOff[voter.Operator] = index%2 == 0
+	}
+	s.addFault(startSeconds, "partition", s.network.Partition, state.Select(func(server testnet.Server) bool { return isCutOff[server.Operator] }))
+	s.planHeal(endSeconds)
+}
+
+func (s *soakSchedule) planHeal(seconds int) {
+	s.addFault(seconds, "heal", func(...string) error { return s.network.Heal() }, nil)
 }
 
 // rotateServers ends the fault of each of affected with a probability of a fifth, and applies it to
