@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/download"
 )
 
@@ -11,6 +12,11 @@ import (
 func (c *Client) DisableReadHedging() {
 	c.downloader.Close()
 	c.downloader = download.New(download.Options{AllMirrors: c.listVerifiedMirrors, OnWrongBytes: c.handleWrongBytes, HedgeDelay: time.Minute})
+}
+
+// ListSearchedServers returns the servers of a search for id, in their order.
+func (c *Client) ListSearchedServers(ctx context.Context, id Hash) []Mirror {
+	return c.locator.ListServers(ctx, content.Object{ID: id})
 }
 
 // RefreshHolderMap runs the refresh that reads otherwise start in the background.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/placement"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/protocol"
 )
 
@@ -42,8 +43,9 @@ func (l *locator) FindCandidates(ctx context.Context, object content.Object) []M
 }
 
 // ListServers returns the active members at the URLs of the directory and of the holder map. Both
-// are unsigned, so each may name only one URL for a member.
-func (l *locator) ListServers(ctx context.Context, _ content.Object) []Mirror {
+// are unsigned, so each may name only one URL for a member. The servers that placement ranks come first,
+// so that a search finds a holder in its first batch without any other server's view of the audits.
+func (l *locator) ListServers(ctx context.Context, object content.Object) []Mirror {
 	if l.client.servers.isInOutage() {
 		return nil
 	}
@@ -73,7 +75,18 @@ func (l *locator) ListServers(ctx context.Context, _ content.Object) []Mirror {
 			}
 		}
 	}
+	sortByRank(servers, members, l.client.genesis.Policy.ShardBits, object.ID)
 	return servers
+}
+
+// sortByRank moves the best server of each operator to the front, in the order of placement for id.
+func sortByRank(servers []Mirror, members *membership.Membership, shardBits int, id Hash) {
+	priorities := map[ServerID]int{}
+	ranking := placement.New(members, shardBits).RankAll(content.Shard(id, shardBits))
+	for rank, index := range ranking {
+		priorities[members.Servers[index].Key] = len(ranking) - rank
+	}
+	slices.SortStableFunc(servers, func(a, b Mirror) int { return priorities[b.ID] - priorities[a.ID] })
 }
 
 // loadDirectory returns the last directory, which the caller must not modify.

@@ -8,15 +8,17 @@ import (
 )
 
 const (
-	// maxOrderedWait is the wait of a Queue's oldest caller from which it admits the newest first.
-	maxOrderedWait = 4 * time.Second
+	// A Queue admits the newest caller first once the oldest has less than minRemainingTime, and less than
+	// it has waited, until its deadline. For a caller without a deadline, that is after maxOrderedWait.
+	minRemainingTime = 2 * time.Second
+	maxOrderedWait   = 4 * time.Second
 	// starvedCapacityDivisor divides a Queue's capacity while the process is starved.
 	starvedCapacityDivisor = 4
 )
 
-// Queue is a weighted semaphore for work that has deadlines. With a backlog it admits the newest
-// caller first: the oldest would be cancelled in progress, which costs its connection, and the
-// backlog would never end. It is safe for concurrent use.
+// Queue is a weighted semaphore for work that has deadlines. It admits callers in order while the oldest
+// can still finish. After that it admits the newest first: the oldest would be cancelled in progress,
+// which costs its connection, and the backlog would never end. It is safe for concurrent use.
 type Queue struct {
 	capacity   int64
 	starvation *starvation
@@ -28,9 +30,18 @@ type Queue struct {
 }
 
 type queueWaiter struct {
-	weight   int64
-	start    time.Time
-	admitted chan struct{}
+	weight int64
+	// orderedUntil is when this waiter, if it is the oldest, makes the queue admit the newest first.
+	orderedUntil time.Time
+	admitted     chan struct{}
+}
+
+func computeOrderedUntil(ctx context.Context) time.Time {
+	deadline, ok := ctx.Deadline()
+	if !ok {
+		return time.Now().Add(maxOrderedWait)
+	}
+	return deadline.Add(-min(minRemainingTime, time.Until(deadline)/2))
 }
 
 // NewQueue returns a Queue that admits less while d finds that the process lacks CPU time.
@@ -59,7 +70,7 @@ func (q *Queue) Acquire(ctx context.Context, weight int64) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	waiter := &queueWaiter{weight: weight, start: time.Now(), admitted: make(chan struct{})}
+	waiter := &queueWaiter{weight: weight, orderedUntil: computeOrderedUntil(ctx), admitted: make(chan struct{})}
 	q.mutex.Lock()
 	element := q.waiters.PushBack(waiter)
 	q.admitWaiters()
@@ -92,7 +103,7 @@ func (q *Queue) Release(weight int64) {
 func (q *Queue) admitWaiters() {
 	for q.waiters.Len() > 0 {
 		next := q.waiters.Front()
-		if time.Since(next.Value.(*queueWaiter).start) >= maxOrderedWait {
+		if !time.Now().Before(next.Value.(*queueWaiter).orderedUntil) {
 			next = q.waiters.Back()
 		}
 		waiter := next.Value.(*queueWaiter)

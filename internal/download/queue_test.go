@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -75,4 +77,49 @@ func TestLateMirrorsWithoutBudgetAreReplacedAfterTheLongDelay(t *testing.T) {
 			}
 		}
 	})
+}
+
+// countExpiredWaiters queues 1,000 reads a second, each with a 10 s deadline, for 30 s. After stallTime
+// the queue serves ratePerSecond of them. It returns how many expired while waiting, and while being served.
+func countExpiredWaiters(t *testing.T, stallTime time.Duration, ratePerSecond int) (waitingCount, runningCount int64) {
+	const capacity = 100
+	var waiting, running atomic.Int64
+	synctest.Test(t, func(t *testing.T) {
+		queue := New(Options{}).NewQueue(capacity)
+		queue.TryAcquire(capacity)
+		time.AfterFunc(stallTime, func() { queue.Release(capacity) })
+		var reads sync.WaitGroup
+		for range 30_000 / 10 {
+			for range 10 {
+				reads.Go(func() {
+					ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+					defer cancel()
+					if queue.Acquire(ctx, 1) != nil {
+						waiting.Add(1)
+						return
+					}
+					defer queue.Release(1)
+					if time.Sleep(capacity * time.Second / time.Duration(ratePerSecond)); ctx.Err() != nil {
+						running.Add(1)
+					}
+				})
+			}
+			time.Sleep(10 * time.Millisecond)
+		}
+		reads.Wait()
+	})
+	return waiting.Load(), running.Load()
+}
+
+func TestBacklogThatCanMeetItsDeadlinesLosesNoRead(t *testing.T) {
+	if waitingCount, runningCount := countExpiredWaiters(t, 6*time.Second, 1500); waitingCount+runningCount != 0 {
+		t.Errorf("waitingCount=%d and runningCount=%d reads expired, expected none", waitingCount, runningCount)
+	}
+}
+
+func TestOverloadedQueueWastesLittleOnReadsThatExpire(t *testing.T) {
+	// In arrival order, every read from the 20th second on would expire while being served.
+	if waitingCount, runningCount := countExpiredWaiters(t, 0, 500); waitingCount == 0 || runningCount > 200 {
+		t.Errorf("waitingCount=%d and runningCount=%d reads expired, expected at most 200 of the latter", waitingCount, runningCount)
+	}
 }
