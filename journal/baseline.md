@@ -114,6 +114,32 @@ On the development machine, with about 5% steal time, a profiled run of b463a75 
 of clients, and on the servers 4.5 of votes, 3.5 of serving, 2.2 of Go's scheduler, 2 of gossip, 2 of peer links, and 1 to 5 idle. Peer links rise to 3 cores in the seconds with least idle time.
 I found nothing more to remove. With a recorder added, that machine is overloaded: p99 2.5 s for b463a75 and 5.5 s for 0422538, with the same profile, one run each.
 
+## 600 servers, fourth comparison
+
+The command of the first comparison with `4d35f79`, three runs each, alternating. No run returned wrong bytes, failed a save or excluded an honest server.
+One product commit followed, fd5c050, which changes the order of a backlog and of a search in the client. It was not timed against the baseline.
+
+| | `c66dc07` runs | Median | `4d35f79` runs | Median |
+|---|---|---|---|---|
+| Read p50, ms | 12,693 / 13,260 / 12,219 | 12,693 | 0.56 / 163.64 / 0.76 | 0.76 |
+| Read p99, ms | 29,559 / 26,505 / 22,855 | **26,505** | 26.87 / 2,080.01 / 13.83 | **26.87** |
+| Read p99.9, ms | 31,296 / 27,776 / 27,184 | 27,776 | 137 / 2,917 / 105 | 137 |
+| Failed reads | 553,875 / 570,237 / 592,922 | 570,237 | 0 / 0 / 0 | 0 |
+| Cores used by servers | 29.3 / 28.4 / 28.5 | 28.5 | 15.8 / 18.5 / 17.3 | 17.3 |
+| Save p50, ms | 1,098 / 911 / 2,305 | 1,098 | 177 / 1,268 / 272 | 272 |
+| Slowest save, ms | 5,069 / 3,589 / 9,615 | 5,069 | 695 / 3,415 / 1,325 | 1,325 |
+| Idle CPU per server, % of a core | 0.81 / 0.78 / 1.05 | 0.81 | 0.43 / 0.41 / 0.44 | 0.43 |
+| Idle peer traffic, both directions, KB/s | 15.5 / 16.0 / 15.7 | 15.7 | 15.0 / 16.2 / 15.2 | 15.2 |
+| Idle anonymous memory, MB | 92 / 88 / 96 | 92 | 86 / 86 / 86 | 86 |
+| Cheats excluded by the end, of 30 | 12 / 13 / 13 | 13 | 12 / 13 / 12 | 12 |
+| Steal time, % | 0.71 / 0.12 / 9.83 | 0.71 | 0.06 / 6.20 / 1.00 | 1.00 |
+
+The second run lost 376 CPU-seconds to the host, and was overloaded throughout: the mesh and its clients need about 24 of the 32 vCPUs.
+
+On the development machine, one mesh of `4d35f79` gave p99 142 ms in the default window, then 7.7 and 4.0 ms. Its kill case had worst 10 s of 293 and 163 ms, with no failed read.
+A profile of the second, in 100 ms buckets, shows the only saturation: for 300 ms the kernel's teardown of the 60 killed processes takes 31 to 54% of the machine, 4 CPU-seconds in all.
+Separate machines do not share that work, and the pause case, which has none of it, meets the target. I found nothing in the product to remove there.
+
 ## 60 servers
 
 ```sh

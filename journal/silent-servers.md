@@ -101,3 +101,15 @@ and 68 s after a power loss. About 26,000 reads of the last column fall within t
 - With 600 ms to the first byte, a cold 8 MiB read transferred 4.7 times its size. [cold-hedging.md](cold-hedging.md) has the later fix.
 - The kill case of the benchmark (worst p99 254 ms at 600 servers) is unexplained. At 60 servers, killing 6 leaves the p99 below
   10 ms in both versions, and restarting them on the same cores raises it to 118 and 247 ms.
+
+## Two failures of the soak of 4d35f79
+
+Both runs ([promise-check.md](promise-check.md), [soak.md](soak.md)) required that no generated read fails outside the outage of all servers. fd5c050 has both changes.
+
+| Observation | Cause, inferred from the records | Change | Its own gain |
+|---|---|---|---|
+| 3,254 reads of cold clients timed out in the 4 s after a partition healed | The first reads waited about 4 s, probably for the poll that a stale epoch requires. The backlog then drained at a rate that would have met every deadline. But the queue had turned to newest first: the median read of second 2 ended at 10.2 s, and that of second 6 at 8.4 s | Arrival order holds until the oldest caller is within 2 s of its deadline. Newest first follows as before | In virtual time, after a 6 s stall with a capacity of 1.5 times the load: 2,640 expired reads before, 0 after. At half the capacity, at most 200 expire in progress |
+| One read timed out after 404s from at least 12 servers, while 8 others had the file | The client's search asked the servers in the order of a map. Its second batch waits for the rate limit | It asks them in the order of placement, as a server's search does | A unit test of the order. Not timed |
+
+Not chosen: ending the wait for the poll. It is what keeps a reader from three lagging servers' retired bytes.
+5aa9d8f also kept the order near the deadline, and recovered slowly from a power loss. That case now belongs to the [circuit breaker](outage-recovery.md).
