@@ -60,3 +60,4 @@ that name again, and the second then renamed the third's incomplete file and rep
 
 The second rename has a price. 10,000 files of 4 KiB on 4 loaded cores, alternating, four runs each: 0.85 to 0.89 s before and after on tmpfs, with 9% more CPU; 0.97 to 1.05 s
 before and 0.95 to 1.17 s after on ext4, with 14% more.
+On an idle 32-vCPU machine with 14 servers, alternating, the medians of seven were 436, 463 and 455 ms before (92a8563) and 447, 463 and 502 ms after (fd5c050).
