@@ -27,15 +27,16 @@ except from the kill of all servers until 75 s after their restart: the earlier 
 ## The runs
 
 All runs have 306 server processes, the clients and the checker on one virtual machine with 125 GB of memory, on loopback. Other work ran on its remaining cores.
-The cluster of the earlier check had 85 cores for the same number of servers, and 18 for the clients. Runs A to C share seed 7411, and are exploration. Only run D is a complete soak.
+The cluster of the earlier check had 85 cores for the same number of servers, and 18 for the clients. Runs A to C share seed 7411, and are exploration. D and E have seed 92653. Only run E is a complete soak.
 
 | Run | Product | Cores | File systems | Sweep interval | Length | Failed generated reads: around the kill of all servers; elsewhere | Violations |
 |---|---|---|---|---|---|---|---|
 | A | 92a8563 | 24 | One ext4 | 1.5 s | Aborted at 8 minutes | 1,005,781; 2,345,266 | P4, 11 and 6 times, with waits of up to 164 s |
 | B | 92a8563 | 24 | A tmpfs each | 6 s | Aborted at 10 minutes | 881,463; 3,572,043 | Read after publish, 3 times. I2, 1 cheat |
 | C | 58c51fb | 24 | A tmpfs each | 1.5 s | Ended at 22 minutes, to free the machine | 676,553; 2,581,723, all but 3 before the generators' priority took effect | None, but for one false report of P2 |
+| D | 4d35f79 | 30 | A tmpfs each | 1.5 s | Ended at 28 minutes, for a fix | 109,013; **1** | None. I2 for 1 cheat while the record was 18 minutes long |
 
-None of them delivered a wrong byte or excluded an honest server. None reached the final read or the windows.
+None of A to D delivered a wrong byte or excluded an honest server. None reached the final read or the windows.
 In C, P4 was kept in 191 and 168 cases although the machine was saturated, and I2 for all 60 cheats. Its generators got nice -15 at second 378.
 
 ## What failed, and why
@@ -49,8 +50,12 @@ In C, P4 was kept in 191 and 168 cases although the machine was saturated, and I
 | B, C | A `replayed-evidence` cheat that was caught in a partition is verified again after it, for 18 s in B | The [documented limit](../docs/threat-model.md#misconduct-that-stays-undetected). It exceeds 3% only in a short record | None |
 | C | The generators get 1.3 cores, and almost every read fails | They compete with 400 runnable server threads | Test: generators run at nice -15 |
 | C | P2 reports "the epoch rose from 102 to 104 without a quorum" | A fault of the test. Both epochs are dated 1 s before the kill. Restarted servers showed them while the record still had them down, since 306 starts took 7 s | Test: an outage ends when the start is requested |
+| D | One generated read of 2.5 KB timed out in the first partition, after 404s and refusals from at least 12 servers. 8 running honest servers on the large side had the file | Inferred: the client had its holders from a small side, and searched the others too slowly | Product: fd5c050 |
+| D | A `forged-evidence` cheat that was caught in the last partition is verified on its side for 79 s | The same documented limit. It was 5 to 6% of the polls at minute 18, and under 3% at minute 28 | None |
+| D | "No epoch without a quorum" is not exercised | A fault of the schedule: random sides leave most operators on each side. In A and C only the late record of the restart had exercised it | Test: a partition of whole operators. In D it was injected by hand |
 
 The tmpfs makes `fsync` free, so the times of repairs and saves are optimistic, and no real disk fills. The partitions refuse connections at once.
+The generators' priority favors them, so their latencies and their recovery after an outage are optimistic too.
 
 Wrong guesses:
 
@@ -58,7 +63,7 @@ Wrong guesses:
 - I first blamed the idle priority for the server that did not exit, then the rename lock alone. Run C, without that lock, showed that the first guess was right too.
 - I slowed the sweeps to 6 s for run B. That changed a failing test's workload and weakened its rules, and it did not even end the saturation. It is reverted.
 
-Every other change of the test, and two changes of rules, were reviewed by a second party: I2 and P6 no longer count a possible timeout as the detection of a cheat.
+The tmpfs, both priorities, the end of an outage and two changes of rules were reviewed independently: I2 and P6 no longer count a possible timeout as the detection of a cheat.
 
 ## A key in two processes
 
