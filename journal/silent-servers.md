@@ -113,3 +113,16 @@ Both runs ([promise-check.md](promise-check.md), [soak.md](soak.md)) required th
 
 Not chosen: ending the wait for the poll. It is what keeps a reader from three lagging servers' retired bytes.
 5aa9d8f also kept the order near the deadline, and recovered slowly from a power loss. That case now belongs to the [circuit breaker](outage-recovery.md).
+
+### Still open after fd5c050
+
+The repeat on separate machines had no timeout where the first run had 3,254, but 1,066 where it had 3: cold clients, 3 s after a partition with small sides healed. One run each
+does not show how much of either difference is due to the change.
+
+- Every server machine reached 96 to 99% of its 4 cores within 12 s. The client machine with 1,063 of the timeouts was at 59 to 87%.
+- In the recorded errors, 16 of 20 answers of 404 and 11 of 18 unanswered requests went to the 3 machines of one small side, which had 18% of the servers.
+
+So a client probably took its holder map and its lookups from a server of that side. Such a server still lists the other sides as unverified, and marks the extension of its window as
+likely holders although they have not copied the file yet. The client then sends its whole load to a few machines, and keeps that map for 20 s.
+
+Not built, because it could not be tested at that size any more: a client that gets a map with fewer than half of the members asks a server outside that map, keeps the larger one, and moves its lookups there.
