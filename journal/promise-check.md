@@ -4,6 +4,165 @@ The problem: the tests of each package are written by its author, and none runs 
 product signs fewer early attestations, waits longer for repairers and runs its control work at idle priority. This check
 judges only what clients sent and received ([method](../docs/checking.md)). Its author wrote no product code.
 
+## The promises and what checks each
+
+A *rule* is one of the checker's, and runs in every recorded run. Tests in `test/` run real processes; the others are unit tests or simulations.
+The list comes from the design's promises, the README and `docs/`.
+
+| Promise | Rule | Tests with real processes | Other tests |
+|---|---|---|---|
+| P1: exclusion only on evidence, within 60 s; offline is unverified | 3 rules, and the logs | `TestP1…`, `TestEveryCheatLosesItsHolderCredit` | `evidence`, `gossip`, the JavaScript verifier |
+| P2: one root per epoch, and none without a quorum | 2 rules | `TestP2…`, `TestACheatingVoterIsExcludedAndNoSaveIsLost` | The simulator's `agreement` and `operator-quorum`, with mutations |
+| P3: saved until retired | 2 rules, and `get -r` of every file | `TestP3…`, `TestAPublishResumesAfterTheWholeMeshIsKilled` | `durability`; power loss at every write in `ledger`, `objectstore`, `holdings` and `voter` |
+| P4: repair starts within 2 minutes, and finishes | 2 rules | `TestP4…`, `test/mesh/repair_test.go` | `repair`, `repairer` |
+| P5: right bytes or an error, also through a gateway | 1 rule, and the generators' SHA-256 | `TestP5…`, `TestThirdPartyClientsGetTheRightBytesDespiteALiar` | `content`, `download`, `gateway` |
+| P6: a 1% dropper is caught | 1 rule | `TestP6…`, the audit study | `auditor` |
+| I1: no evidence against itself | The first rule of P1, under disk and clock accidents | `TestAServerRecoversFromEveryAccidentByItself`, `TestASecondProcessWithAVotersKeyExcludesNobody` | `no-self-evidence`, `challenge` |
+| I2: a cheat is excluded or unverified, with no credit; accusations are no evidence | 3 rules | `test/mesh/cheats_test.go` | `audit`, `auditor`, `misconduct` |
+| I2: such a cheat gets no reads | None | None | `download` and `api` test the order and the list of mirrors. An unverified server is still asked when the verified ones fail |
+| I3: counts are per operator | Holder credit only | `test/mesh/sybil_test.go`, `sybil_keys_test.go` | `membership`, `placement`, `gossip`, `transport` |
+| I4: reads, audits, exclusion and repair need no quorum | P1, P4 and "reads succeed", with declared partitions | `TestP4RepairStartsInTimeWithoutAQuorum` | `client` |
+| I5: safety needs no clock | All, with one server 5 hours ahead | The clock accidents | The simulator; `TestRetentionIsMeasuredInCertifiedTime` |
+| Read after publish, no read after retire, no older epoch | 3 rules | `TestLaggingServerAnswersFromTheNewestEpoch`, `TestResumedServerServesNoRetiredBytes` | `catalog`, `catchup`, `client` |
+| Epochs advance, writes finish, reads succeed, honest servers are verified | 4 rules | `test/promises` | The simulator's `liveness` |
+| Listings are complete; save certificates verify offline | "Saved until retired" | `test/walkthrough` | `manifest`, `saveproof`, the JavaScript verifier |
+| A URL with an epoch never returns other bytes | None | Only `get --epoch`, in `test/walkthrough` | `gateway`, `catalog` |
+| Ranges, conditional requests, Metalink; curl, wget, rclone and aria2 | Single ranges only | `test/mesh/http_clients_test.go` | `gateway` |
+| `get` resumes, writes nothing outside its output, and `--delete` removes retired files | None | None | `cmd/mirrormesh` |
+| Retention for 30 days, purge, never while a path is live | None | `test/mesh/lifecycle_test.go`, accelerated | `holdings` |
+| Admission, key rotation, vote takeover | None; runs E to H and J performed the first two | `TestOwnerAndOperatorsFollowTheManual`, `TestARotatedKeyLosesItsPowerAndTheNewOneHasIt` | `membership`, `voter`, the simulator |
+| Quota, caps and blocks never fail an audit | None | `test/walkthrough`, `TestCappedAndBlockingServersStayVerified` | `holdings`, `gateway`, `bandwidth` |
+| Drain ends only when others hold the files; adoption changes no file | None | `TestDrainWaitsForTheNewCopies`, `TestAdoptMakesNoSecondCopyAndNeverChangesTheTree` | `repair`, `holdings` |
+| Surplus is deleted only if enough better-ranked operators hold it | None | None | `repair`, `holdings`, the simulator's `operator-count` |
+| Every input has a limit | None | `TestEveryInputIsRefusedPastItsDocumentedLimit` | Fuzz targets |
+| Stored data opens, and a rolling upgrade works | All, in the upgrade test | `test/compatibility`; the upgrade only with `-release` | Golden files |
+| The README's commands, installation, HTTPS, nginx and IPv6 | None | `test/walkthrough` | `publictls`, `doctor` |
+| Memory, disk, goroutines and descriptors level off | None | The [soak](soak.md) | `TestOnlyTheManifestGrowsUnderSteadyPublishing` |
+| The figures of `docs/performance.md` and `docs/scale.md` | None | The benchmarks, which assert no speed | |
+
+Nothing checks a server on macOS or a client on Windows beyond compiling them, the systemd unit under systemd, a public ACME authority,
+or the recovery from a quorum that is lost for good.
+
+## The third check, after 92a8563
+
+**One criterion is violated on the last commit that ran, fd5c050:** generated reads time out when cold clients start just after a partition heals.
+Every rule of the checker was kept. No run on separate machines lasted an hour; see [soak.md](soak.md) for the soak.
+
+### The runs
+
+306 servers with the default policy, 34 of them Sybils, run on 17 virtual machines of 4 cores (5 in the second check), in three sites with round trips of 40, 90 and 120 ms.
+Traffic crosses tunnels, and processor speeds vary. Three client machines of 6 cores make 20,000 reads/s of 90,000 files, each compared with its SHA-256, from 24 clients
+that are replaced by cold ones every 130 s. Each also runs a recorder with 60 reads and 1 write a second and 12 observers. 28 servers are offline, 7 of which change every 30 s.
+
+| From second | Fault |
+|---|---|
+| 30 to 630 | 44 cheats of all 41 kinds start, 7 of them inside a partition, and 15 Sybils withhold gossip. Up to 5 servers are paused, and 9 have a disk or clock accident |
+| 42 | Power loss of all server machines for 5 s, which drops unsynced writes, during a publish of 30,000 files. Three more recorders start 1 s after the restart, for 120 s |
+| 170 | Power loss of 3 machines for 45 s, during a publish of 15,000 files |
+| 275 | A silent partition of 242 s, with sides of 8, 3, 3 and 3 machines |
+| 569 | A silent partition of 210 s between the three sites. Neither partition leaves a quorum |
+| 819 | One machine is cut off silently for 90 s, while the others certify 15,000 files |
+
+| Run | Commit | Seconds; honest server-hours | Checker violations | Generated reads; wrong ones | Failed: around the total power loss; elsewhere | Late elsewhere | Core-hours |
+|---|---|---|---|---|---|---|---|
+| M | 4d35f79 | 2,517; 153 | 0 | 49,409,084; 0 | 92,646; **3,257** | 1.2%, and 2.3% of the first 1,040 s | 64.0 |
+| N | fd5c050 | 1,065; 65 | 0 | 20,800,124; 0 | 144,137; **1,066** | 1.9% | 29.1 |
+
+M had a new seed and new data, and was planned for 61 minutes. It was ended at minute 42 to repeat its faults on two fixes of the client. N is that repeat, on a fresh mesh with the same seed, data and schedule.
+Its second heal came 0.9 s later, and the times of its first five faults are the planned ones, which may be 2 s early. A trial of 3 minutes with 78 servers, on 92a8563, took 0.9 core-hours.
+
+### Results
+
+All 6 records of each run were checked with declared and with derived faults. The long ones exercise all 21 rules. The counts are those of one long record, with declared faults.
+
+| Promise | N | M |
+|---|---|---|
+| P1, I1: exclusion only on evidence, and within 60 s | 15, all of cheats | 15, all of cheats |
+| P1: offline is unverified | 702 | 1,143 |
+| P2: one root; partitions and outages without a quorum | 125,280; 3 | 287,015; 3 |
+| P3: listed files; final reads of the three recorders | 17,868; 1,179 | 69,448; 2,168 |
+| P3: files that `get -r` returned, which is every file | 151,749 | 152,740, with 28 servers offline |
+| P4: repair starts; finishes | 193; 227, and 5 undecided at the end | 199; 235 |
+| P5: recorded reads | 51,625 | 118,643 |
+| P6: droppers caught, of 13 | 13 | 13 |
+| I2: cheats stay excluded or unverified, of the 58 that are judged | 58 | 58 |
+| I2: no honest server fails for conduct; I2, I3: holder credit | 5,609; 16,840 | 13,880; 36,259 |
+| Read after publish; no read after retire; no older epoch | 43,632; 16,515; 120,664 | 95,299; 49,450; 277,715 |
+| Epochs advance; writes finish; recorded reads succeed; honest servers are verified | 521; 631; 60,225; 9,601 | 1,745; 1,463; 144,930; 13,729 |
+
+No server crashed, and each machine kept over 100,000 free inodes. At the end of N, a repeated publish found all 150,300 generated files in the manifest with the right hash.
+
+The first three rows below come from the servers' logs: from the first acceptance of the evidence to the exclusion on each honest server that ran on that side from 10 s before until 10 s after.
+The others are upper bounds from polls, as a range over three recorders. Repairs include time without any reachable holder, for which P4 has no deadline.
+
+| Seconds | N: samples | Median | p99 | Maximum | M: median | p99 | Maximum |
+|---|---|---|---|---|---|---|---|
+| Evidence to exclusion, without a partition | 1,619 | 0.23 | 0.77 | 1.3 | 0.18 | 0.72 | 1.5 |
+| The same inside a partition | 348 | 0.27 | 2.4 | 3.7 | 0.36 | 3.7 | 5.1 |
+| From the heal to exclusion on the other sides, range over the cheats | 1,113 | 1.2 to 4.0 | 3.8 to 10.7 | 11.7 | 0.9 to 2.8 | 2.8 to 6.8 | 9.2 |
+| Evidence to exclusion on every connected server, by polls | 15 | 3.2 to 3.5 | | 12 to 14 | 4.1 to 4.6 | | 17 |
+| Count below 4 to a visible repair | 190 to 229 | 13 to 18 | 75 to 116 | 78 to 197 | 17 | 77 to 149 | 155 to 205 |
+| Fault to a visible repair | 165 to 198 | 64 to 67 | 115 to 172 | 118 to 247 | 62 to 65 | 142 to 192 | 202 to 245 |
+| The same with derived faults, so only while there is a quorum | 2 to 8 | 39 to 44 | | 39 to 52 | 37 to 38 | | 49 to 55 |
+
+The goal of 2 s for exclusion is met outside partitions. The goal of 60 s from a fault to its repair is met only while there is a quorum.
+In N, the four droppers of 1% that sign false proofs were excluded after 6 to 70 s, and the three that admit it had a loss after 32 to 34 s. `drop-parts`, which lacks far less than 1% of these data, took 430 s.
+
+After the power loss of all servers, the last failed read was scheduled 5.5, 6.5 and 7.5 s after the restart in N, one figure for each client machine, and 4.2, 4.2 and 6.2 s in M. The second check measured 15 to 65 s.
+A read fails up to 10 s after its scheduled time. In N, 49,561 of the failed reads were scheduled after the restart, and in M 32,749.
+
+36 servers of M ran for 41 minutes without a restart. The mean of their medians, with the maximum in parentheses:
+
+| Seconds | Resident MB | Goroutines | Descriptors | Objects MB | Ledger MB |
+|---|---|---|---|---|---|
+| 50 to 940, faults | (253) | (1,698) | (3,033) | (78) | (73) |
+| 940 to 1,480, writes | 158 (188) | 330 (704) | 1,269 (1,773) | 58 (86) | 69 (78) |
+| 1,480 to 2,020, writes | 144 (163) | 316 (682) | 1,228 (1,730) | 65 (95) | 79 (93) |
+| From 2,020, no writes | 143 (160) | 299 (583) | 1,204 (1,703) | 68 (95) | 84 (93) |
+
+The first two windows meet the [criteria](soak.md#criteria) for memory, goroutines and descriptors. The run ended before the windows that judge disk, so **it does not show that disk levels off**.
+At the end of N, 6 of these servers had 74,060 objects and no temporary or quarantined file. One object was neither in the listing nor retired. Writes were still running, and it was not identified.
+
+### Violations and failures
+
+| Found | Criterion | What happened | Cause | Fix |
+|---|---|---|---|---|
+| M | No generated read fails | 3,254 reads timed out that were scheduled in the 4 s from second 780, and 3 at second 520. Each time all clients had been replaced by cold ones 1 to 2 s after a heal | Not profiled. The server machines were 76 to 100% busy. The errors name slow mirrors, lookups and the client's queue | fd5c050 changes the queue. N had no failure at second 780 |
+| N | The same | 1,066 reads timed out that were scheduled from second 520 to 526, 1,063 of them on one client machine | Not profiled. Every server machine reached 93 to 99%. The errors name slow mirrors and the client's queue | **Open.** One run of each commit does not show whether fd5c050 helps |
+| N, M | None: the rule excuses these | Of the recorders' plain reads in N, 1,469 timed out after 30 s, 837 got 503 for lack of a reachable holder, and 118 got 503 from a server that reached too few voters. M has 1,425, 944 and 165. Refused connections and 503 from a starting server are not counted here | They fall in the partitions and pauses. The record proves no holder that the asked server could reach | None |
+
+The recorders' library reads failed only in the minute of the total power loss: 435 in N and 392 in M.
+
+Not checked in these runs: admission, key rotation, purge, two processes with one key, a one-way partition, a full disk or no free inodes on a whole machine, operators that share a subnet, and deletion after 30 days.
+`receipt-failing-spot-check` ran and stayed verified, as documented.
+
+### Found by reading the manual against the product
+
+Each was reproduced on a mesh of up to 7 servers, except the one on SHA-256. The fixes were read, and the reproductions were not repeated by this check.
+
+| Statement | What happened | Fix |
+|---|---|---|
+| A drain is safe only when others hold every file | With a lost ledger or `holdings.state` and no peer running, `drain` reported "all 0 objects" and "safe to switch off" for a server with 30 | cf60eed, 05987ca |
+| `get -r --delete` removes retired files | It kept their partial downloads, and all of a directory that was retired whole. An empty directory at a file's name failed every run | 00d6b5c |
+| `publish` succeeds only when the files are saved | For a file that every holder had lost, it reported "unchanged" and uploaded nothing | 405e546, 37e2137 |
+| A purge deletes a retired file | By path it deleted only the last version | 37e2137 |
+| A read by hash holds without a quorum of honest voters | The client never computed the SHA-256 | c27068f |
+| Smaller ones | Plain-text errors under `/v1`; `/blake3:name` in `ls` and `retire`; a link published under its target's name; a sole operator cannot rotate its voter's key; five sentences that promised too much | Code or manual |
+
+### Rules and fault tests that changed
+
+The trial violated the rule for I2 twice, and both were faults of the rule. It was replaced before M (1e823d8), and a second reviewer accepted the replacement.
+On the records of E, F, G, H, I and L, the old and the new rule report the same numbers of violations: 21, 16, 1, 1, 1 and 0.
+
+| Change | As strict as before? |
+|---|---|
+| I2: a failed audit that may be a timeout is no detection. In the trial, a dropper that no sample had hit failed audits across a partition, and was then expected to stay unverified | Weaker for a cheat that fails only across a partition or within 90 s of an outage. Exclusions, verdicts on conduct and the deadline of 10 minutes count as before |
+| I2: `receipt-without-claiming` is counted from 5 minutes after its detection. In the trial it was verified again 75 s after an audit loss | Weaker for this one kind, as the design allows a return after a loss. A second return, or no second detection, is still a violation |
+| P6 ignores the same timeouts (a40611a) | Stricter |
+| A declared outage ends when the start is requested (a40611a) | It relaxes "no epoch without a quorum" only for seconds in which the servers can vote, and shortens the excuse for every other rule |
+| The soak gives each server a tmpfs (b329a57), resets the priority of killed threads and raises that of the generators (a40611a) | Yes in faults, load and rules. It loses the cost of `fsync`, and hides that a killed server can exit late. The longer sweep interval of b329a57 was weaker, and 35183fb reverts it |
+| `TestShutdownInterruptsAStalledSource` starts its jobs only when every shard is due (4d35f79) | Yes: the same 16 stalled reads and upper bound. It no longer has shards that become due behind workers that stall for the test's hour |
+
 ## The second check, after 0422538
 
 ### The runs
@@ -32,7 +191,7 @@ Each also runs a recorder with 60 reads and 1 write a second and 12 observers. 1
 | I | 3999eb3 | 366; 24 | 0 | 1 | none injected; 0 |
 | J, the soak | 2ea5b2e | 3,732; 232 | 17, of 2 recorders | 0 | 620,870; 0. Also 14 recorded reads |
 | K | e1f71e6 | 596; 39 | 0 | 0 | 331,579; 0 |
-| L, the last check | da637b1 | 862; 56 | 0 | 0 | 210,534; 13 |
+| L | da637b1 | 862; 56 | 0 | 0 | 210,534; 13 |
 
 **The soak did not run on the final commit.** Two product changes followed it: b463a75 (colluders) and da637b1 (inodes). Run L repeats the check on da637b1 for 14 minutes.
 A third, 28b0b50 (one more cache lookup, 3 lines), followed L and was in no run.
@@ -89,7 +248,7 @@ Writes ended at minute 50, and churn at minute 60.
 Memory, goroutines and descriptors level off. Disk is level for the last 10 minutes, without writes. It grows with each partition and does not shrink:
 a server's share of the bulk files is about 25 MB of blocks and the writes add about 35 MB, but it ends with 139 MB. With writes, the ledger grows by 6 KB an epoch.
 
-### Results of the last check, L
+### Results of its last run, L
 
 All 21 rules were kept in all 6 records, in both modes. The three long records have 387 cases of P4, 51 cheats, 17 exclusions and 1,042 final reads, and
 `get -r` returned all 165,000 bulk files. No server crashed. The machines had no free inode from 1.5 minutes before the partition until it had healed.
