@@ -138,7 +138,7 @@ Not checked in these runs: admission, key rotation, purge, two processes with on
 
 ### Found by reading the manual against the product
 
-Each was reproduced on a mesh of up to 7 servers, except the one on SHA-256. The fixes were read, and the reproductions were not repeated by this check.
+Each was reproduced on a mesh of up to 7 servers, except the one on SHA-256 and the five sentences. This check did not repeat the reproductions after the fixes.
 
 | Statement | What happened | Fix |
 |---|---|---|
