@@ -35,9 +35,28 @@ The cluster of the earlier check had 85 cores for the same number of servers, an
 | B | 92a8563 | 24 | A tmpfs each | 6 s | Aborted at 10 minutes | 881,463; 3,572,043 | Read after publish, 3 times. I2, 1 cheat |
 | C | 58c51fb | 24 | A tmpfs each | 1.5 s | Ended at 22 minutes, to free the machine | 676,553; 2,581,723, all but 3 before the generators' priority took effect | None, but for one false report of P2 |
 | D | 4d35f79 | 30 | A tmpfs each | 1.5 s | Ended at 28 minutes, for a fix | 109,013; **1** | None. I2 for 1 cheat while the record was 18 minutes long |
+| E | fd5c050 | 30 | A tmpfs each | 1.5 s | 62 minutes | 132,060; 0 | **I2**, for `receipt-without-claiming` |
 
 None of A to D delivered a wrong byte or excluded an honest server. None reached the final read or the windows.
 In C, P4 was kept in 191 and 168 cases although the machine was saturated, and I2 for all 60 cheats. Its generators got nice -15 at second 378.
+
+## Results of run E
+
+`make soak SOAK_SEED=92653 SOAK_FLAGS=-soak-tmpfs` on fd5c050. It repeats the seed of D, whose failure that commit addresses. The machine was shared.
+
+At minute 53, both records keep every rule but I2, and the final read is still to come. From minute 36 the measured servers have a mean of 136 to 138 MB of memory,
+264 to 271 goroutines, 976 to 1,034 descriptors, 52.9 MB of objects and 40 to 41 MB of ledger.
+
+Evidence to exclusion, from the servers' logs: from the first acceptance of the evidence to the exclusion on each honest server that was running on the same side.
+For 14 cheats and 1,967 exclusions, the median is 0.08 s and the p99 1.8 s. The last server took 0.72 s in the median, and 4.66 s at worst, which misses the goal of 2 s.
+
+**The I2 violation is open.** A `receipt-without-claiming` cheat is verified again about 15 minutes after the writes end. It can cheat only in an upload, and
+[its failure lasts 20 minutes](../docs/audits.md#conduct), so the inferred cause is that expiry. The rule has no exception for it, and no earlier run had more than 12 minutes without writes.
+I did not change the rule. The proposal, for an independent review: judge the `receipt-` kinds until 20 minutes after their last receipt, as `false-repair` is judged for its penalty.
+Until then, `make soak` is expected to fail on this rule.
+
+Not checked: silent partitions, the loss of unsynced writes, real disks, membership changes, purges, deletion after 30 days, and the deletion of surplus copies or certificates.
+Under churn, the rule "reads succeed" judges errors only for the recorders' first 256 files.
 
 ## What failed, and why
 
