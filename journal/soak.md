@@ -44,13 +44,38 @@ In C, P4 was kept in 191 and 168 cases although the machine was saturated, and I
 
 `make soak SOAK_SEED=92653 SOAK_FLAGS=-soak-tmpfs` on fd5c050. It repeats the seed of D, whose failure that commit addresses. The machine was shared.
 
-At minute 53, both records keep every rule but I2, and the final read is still to come. From minute 36 the measured servers have a mean of 136 to 138 MB of memory,
-264 to 271 goroutines, 976 to 1,034 descriptors, 52.9 MB of objects and 40 to 41 MB of ledger.
+**It fails on one rule, I2.** The other 20 are kept in both records, of 3,765 s and 223 honest server-hours, and every resource criterion is met.
+
+| Promise | Cases in the two records |
+|---|---|
+| P1: exclusion only on evidence, and within 60 s; offline is unverified | 14 exclusions, none false; 1,902 and 1,906 |
+| P2: one root; no epoch without a quorum | 425,138 and 425,274; 1 partition |
+| P3: saved until retired; final reads | 139,761 and 133,212; 801 and 785, and all 45,000 bulk files |
+| P4 | 166 and 196. The median is 15 and 12 s. The maximum is 54 and 225 s, with the time without any reachable holder |
+| P5 | 176,290 and 180,412, and 74,413,599 generated reads without a wrong answer |
+| P6 | 13 droppers, the last after 325 s |
+| I2: cheats stay excluded or unverified | **Violated** by 2 of 60 cheats, which are verified in 27 to 30% of the polls |
+| Read after publish; no read after retire | 128,640 and 137,657; 84,647 and 75,842 |
+
+132,060 generated reads failed, all in seconds 40 to 49, at the kill of all servers. 99.56% met their deadline of 0.5 s. No server exited by itself.
+
+34 servers ran for 61 minutes without a restart. Means of their medians, with the largest sample in parentheses:
+
+| Window, from minute | Resident MB | Goroutines | Descriptors | Objects MB | Ledger MB | Other MB |
+|---|---|---|---|---|---|---|
+| 0, 17 | 140.6 (163) | 282 (492) | 1,075 (1,477) | 41.32 | 30.7 | 1.55 |
+| 1, 26 | 136.8 (158) | 284 (572) | 1,081 (1,473) | 49.33 | 38.0 | 1.55 |
+| 2, 35 | 136.4 (152) | 267 (489) | 1,056 (1,412) | 52.89 | 40.8 | 1.55 |
+| 3, 44 | 137.3 (150) | 266 (483) | 1,048 (1,442) | 52.90 | 40.1 | 1.55 |
+| 4, 53 | 137.8 (150) | 268 (502) | 1,048 (1,407) | 52.90 (134) | 39.7 (50) | 1.55 |
+
+Written files account for all 229,736 of their objects and trees. Objects grow from 4 to 35 MB in the partitions, and that surplus stays.
+Memory rises by 1% from window 2 to 4. That is within the criterion, and an hour cannot tell it from a slow leak.
 
 Evidence to exclusion, from the servers' logs: from the first acceptance of the evidence to the exclusion on each honest server that was running on the same side.
 For 14 cheats and 1,967 exclusions, the median is 0.08 s and the p99 1.8 s. The last server took 0.72 s in the median, and 4.66 s at worst, which misses the goal of 2 s.
 
-**The I2 violation is open.** A `receipt-without-claiming` cheat is verified again about 15 minutes after the writes end. It can cheat only in an upload, and
+**The I2 violation is open.** A `receipt-without-claiming` cheat is verified again about 15 minutes after the writes end, and a second one after 17. It can cheat only in an upload, and
 [its failure lasts 20 minutes](../docs/audits.md#conduct), so the inferred cause is that expiry. The rule has no exception for it, and no earlier run had more than 12 minutes without writes.
 I did not change the rule. The proposal, for an independent review: judge the `receipt-` kinds until 20 minutes after their last receipt, as `false-repair` is judged for its penalty.
 Until then, `make soak` is expected to fail on this rule.
