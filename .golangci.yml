@@ -18,19 +18,12 @@ linters:
         pure-packages:
           list-mode: lax
           files:
-            - "**/internal/signing/*.go"
-            - "**/internal/content/*.go"
-            - "**/internal/manifest/*.go"
-            - "**/internal/membership/*.go"
-            - "**/internal/certificate/*.go"
-            - "**/internal/attestation/*.go"
-            - "**/internal/challenge/*.go"
-            - "**/internal/evidence/*.go"
-            - "**/internal/changeset/*.go"
-            - "**/internal/epoch/*.go"
-            - "**/internal/placement/*.go"
-            - "**/internal/audit/*.go"
-            - "**/internal/repair/*.go"
+            - "**/internal/format/**"
+            - "**/internal/transfer/schedule/*.go"
+            - "**/internal/consensus/epoch/*.go"
+            - "**/internal/storage/placement/*.go"
+            - "**/internal/audit/audit/*.go"
+            - "**/internal/storage/repair/*.go"
             - "!$test"
           allow: [net/netip, net/url]
           deny:
@@ -39,19 +32,104 @@ linters:
         product:
           list-mode: lax
           files:
-            - "!**/internal/testnet/**"
-            - "!**/internal/byzantine/**"
-            - "!**/internal/simulation/**"
-            - "!**/internal/history/**"
+            - "!**/internal/testing/**"
             - "!**/cmd/mirrormesh-testnet/**"
             - "!**/benchmarks/**"
             - "!**/test/**"
             - "!$test"
           deny:
-            - { pkg: github.com/auditable-mirror-mesh/mirrormesh/internal/testnet, desc: never linked into the product }
-            - { pkg: github.com/auditable-mirror-mesh/mirrormesh/internal/byzantine, desc: never linked into the product }
-            - { pkg: github.com/auditable-mirror-mesh/mirrormesh/internal/simulation, desc: never linked into the product }
-            - { pkg: github.com/auditable-mirror-mesh/mirrormesh/internal/history, desc: never linked into the product }
+            - { pkg: github.com/auditable-mirror-mesh/mirrormesh/internal/testing, desc: never linked into the product }
+        base:
+          list-mode: lax
+          files: ["**/internal/base/**", "!$test", "!**/*test/*.go"]
+          deny: [{ pkg: github.com/auditable-mirror-mesh/mirrormesh/, desc: see internal/base/doc.go }]
+          allow:
+            - github.com/auditable-mirror-mesh/mirrormesh/internal/base
+        format:
+          list-mode: lax
+          files: ["**/internal/format/**", "!$test", "!**/*test/*.go"]
+          deny: [{ pkg: github.com/auditable-mirror-mesh/mirrormesh/, desc: see internal/format/doc.go }]
+          allow:
+            - github.com/auditable-mirror-mesh/mirrormesh/internal/format
+        peer:
+          list-mode: lax
+          files: ["**/internal/peer/**", "!$test", "!**/*test/*.go"]
+          deny: [{ pkg: github.com/auditable-mirror-mesh/mirrormesh/, desc: see internal/peer/doc.go }]
+          allow:
+            - github.com/auditable-mirror-mesh/mirrormesh/internal/peer
+            - github.com/auditable-mirror-mesh/mirrormesh/internal/base
+            - github.com/auditable-mirror-mesh/mirrormesh/internal/format
+            - github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger
+            - github.com/auditable-mirror-mesh/mirrormesh/internal/storage/placement
+        consensus:
+          list-mode: lax
+          files: ["**/internal/consensus/**", "!$test", "!**/*test/*.go"]
+          deny: [{ pkg: github.com/auditable-mirror-mesh/mirrormesh/, desc: see internal/consensus/doc.go }]
+          allow:
+            - github.com/auditable-mirror-mesh/mirrormesh/internal/consensus
+            - github.com/auditable-mirror-mesh/mirrormesh/internal/base
+            - github.com/auditable-mirror-mesh/mirrormesh/internal/format
+            - github.com/auditable-mirror-mesh/mirrormesh/internal/peer
+        transfer:
+          list-mode: lax
+          files: ["**/internal/transfer/**", "!$test", "!**/*test/*.go"]
+          deny: [{ pkg: github.com/auditable-mirror-mesh/mirrormesh/, desc: see internal/transfer/doc.go }]
+          allow:
+            - github.com/auditable-mirror-mesh/mirrormesh/internal/transfer
+            - github.com/auditable-mirror-mesh/mirrormesh/internal/base
+            - github.com/auditable-mirror-mesh/mirrormesh/internal/format
+            - github.com/auditable-mirror-mesh/mirrormesh/internal/storage/placement
+        audit:
+          list-mode: lax
+          files: ["**/internal/audit/**", "!$test", "!**/*test/*.go"]
+          deny: [{ pkg: github.com/auditable-mirror-mesh/mirrormesh/, desc: see internal/audit/doc.go }]
+          allow:
+            - github.com/auditable-mirror-mesh/mirrormesh/internal/audit
+            - github.com/auditable-mirror-mesh/mirrormesh/internal/base
+            - github.com/auditable-mirror-mesh/mirrormesh/internal/format
+            - github.com/auditable-mirror-mesh/mirrormesh/internal/peer
+            - github.com/auditable-mirror-mesh/mirrormesh/internal/consensus
+            - github.com/auditable-mirror-mesh/mirrormesh/internal/transfer
+            - github.com/auditable-mirror-mesh/mirrormesh/internal/storage/placement
+        storage:
+          list-mode: lax
+          files: ["**/internal/storage/**", "!$test", "!**/*test/*.go"]
+          deny: [{ pkg: github.com/auditable-mirror-mesh/mirrormesh/, desc: see internal/storage/doc.go }]
+          allow:
+            - github.com/auditable-mirror-mesh/mirrormesh/internal/storage
+            - github.com/auditable-mirror-mesh/mirrormesh/internal/base
+            - github.com/auditable-mirror-mesh/mirrormesh/internal/format
+            - github.com/auditable-mirror-mesh/mirrormesh/internal/consensus
+            - github.com/auditable-mirror-mesh/mirrormesh/internal/transfer
+            - github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit
+        server:
+          list-mode: lax
+          files: ["**/internal/server/**", "!$test", "!**/*test/*.go"]
+          deny: [{ pkg: github.com/auditable-mirror-mesh/mirrormesh/, desc: see internal/server/doc.go }]
+          allow:
+            - github.com/auditable-mirror-mesh/mirrormesh/internal/server
+            - github.com/auditable-mirror-mesh/mirrormesh/internal/base
+            - github.com/auditable-mirror-mesh/mirrormesh/internal/format
+            - github.com/auditable-mirror-mesh/mirrormesh/internal/peer
+            - github.com/auditable-mirror-mesh/mirrormesh/internal/consensus
+            - github.com/auditable-mirror-mesh/mirrormesh/internal/transfer
+            - github.com/auditable-mirror-mesh/mirrormesh/internal/audit
+            - github.com/auditable-mirror-mesh/mirrormesh/internal/storage
+            - github.com/auditable-mirror-mesh/mirrormesh/client
+        cli:
+          list-mode: lax
+          files: ["**/internal/cli/**", "!$test", "!**/*test/*.go"]
+          deny: [{ pkg: github.com/auditable-mirror-mesh/mirrormesh/, desc: see internal/cli/doc.go }]
+          allow:
+            - github.com/auditable-mirror-mesh/mirrormesh/internal/cli
+            - github.com/auditable-mirror-mesh/mirrormesh/internal/base
+            - github.com/auditable-mirror-mesh/mirrormesh/internal/format
+            - github.com/auditable-mirror-mesh/mirrormesh/internal/consensus
+            - github.com/auditable-mirror-mesh/mirrormesh/internal/transfer
+            - github.com/auditable-mirror-mesh/mirrormesh/internal/audit
+            - github.com/auditable-mirror-mesh/mirrormesh/internal/storage
+            - github.com/auditable-mirror-mesh/mirrormesh/internal/server
+            - github.com/auditable-mirror-mesh/mirrormesh/client
 issues:
   max-issues-per-linter: 0
   max-same-issues: 0

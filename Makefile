@@ -42,11 +42,11 @@ soak: build
 
 # SEED=n replays one schedule with its trace; SCHEDULES=n and FIRST_SEED=n select a longer run.
 simulate:
-	go test ./internal/simulation -run Schedules -count=1 -v -timeout 0
+	go test ./internal/testing/simulation -run Schedules -count=1 -v -timeout 0
 
 # Removes each safety rule in turn, and requires that the simulator finds a violation.
 simulate-mutations:
-	go test -tags mutation ./internal/simulation -run Removed -v -timeout 0
+	go test -tags mutation ./internal/testing/simulation -run Removed -v -timeout 0
 
 verifier/node_modules: verifier/package-lock.json
 	cd verifier && npm ci --no-audit --no-fund --ignore-scripts && touch node_modules

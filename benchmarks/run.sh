@@ -63,7 +63,7 @@ measure_serving() {
 }
 
 measure_verification() {
-	go test ./internal/content -run '^$' -bench 'Verify/span' -cpu 1 -benchtime 300ms -count "$REPEATS"
+	go test ./internal/format/content -run '^$' -bench 'Verify/span' -cpu 1 -benchtime 300ms -count "$REPEATS"
 }
 
 # The commands run against a mesh of their own, of that script's default size.

@@ -6,10 +6,10 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/certificate"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/changeset"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/membership"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/trustfile"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 )
 
 // Membership lists an archive's admins, publishers, operators and servers. It must not be modified.

@@ -12,7 +12,7 @@ import (
 	"net/url"
 	"time"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/protocol"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 )
 
 const (

@@ -6,9 +6,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/certificate"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/membership/membershiptest"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
 func FuzzParseReference(f *testing.F) {

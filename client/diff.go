@@ -4,8 +4,8 @@ import (
 	"context"
 	"iter"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/manifest"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/protocol"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 )
 
 // Difference is a path whose file differs between two epochs. Before is nil if the path was

@@ -10,11 +10,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/certificate"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/membership"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/protocol"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/wakeup"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/download"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
 
 // Errors that callers branch on. Test for them with [errors.Is].

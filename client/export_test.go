@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/content"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/download"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
 
 // DisableReadHedging keeps a read that a busy machine delays from asking for further mirrors. Call it before the first read.

@@ -7,8 +7,8 @@ import (
 	"iter"
 	"strings"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/manifest"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/protocol"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 )
 
 // listBatchCount is the number of children that one query asks for.

@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/api/apitest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/api/apitest"
 )
 
 func TestListingsSpanSeveralAnswersAndEpochs(t *testing.T) {

@@ -11,8 +11,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/protocol"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/wakeup"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/download"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
 
 func TestPacerQueuesOnlyABacklogAfterAnOutage(t *testing.T) {

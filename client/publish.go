@@ -9,12 +9,12 @@ import (
 	"sync"
 	"time"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/certificate"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/content"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/saveproof"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/textfile"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/trustfile"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/textfile"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/saveproof"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
 // ErrConflict means that a path exists with other content, or would be both a file and a directory.

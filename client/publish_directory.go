@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/protocol"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 )
 
 const (

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/upload"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/upload"
 )
 
 // lossCheckTimeout bounds the time that the search for lost files adds to a repeated publication.

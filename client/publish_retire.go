@@ -5,8 +5,8 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/changeset"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/manifest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
 )
 
 // RetireOptions configures [Publisher.PlanRetirement]. The zero value selects one file.

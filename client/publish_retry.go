@@ -5,7 +5,7 @@ import (
 	"errors"
 	"time"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/wakeup"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
 )
 
 // maxQueryRetryDuration covers a restart of the whole mesh, and keeps the error for a mesh that is down prompt.

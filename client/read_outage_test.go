@@ -12,9 +12,9 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/api/apitest"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/protocol"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/api/apitest"
 )
 
 func setFaults(servers []*apitest.Server, fault apitest.Fault) {

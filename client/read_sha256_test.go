@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/api/apitest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/api/apitest"
 )
 
 func TestWholeReadBySHA256FailsIfTheManifestPairsItWithOtherBytes(t *testing.T) {

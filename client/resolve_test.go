@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/manifest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
 )
 
 func TestEveryModifiedTimeHasAJSONForm(t *testing.T) {

@@ -9,8 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/download"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/trustfile"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
 
 const (

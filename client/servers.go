@@ -9,10 +9,10 @@ import (
 	"strings"
 	"time"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/attestation"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/protocol"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
 // attestationSourceCount is the number of servers whose attestations are merged, so that one

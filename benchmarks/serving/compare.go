@@ -7,8 +7,8 @@ import (
 	"os"
 	"slices"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/content"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/download"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
 
 const (

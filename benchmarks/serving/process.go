@@ -11,7 +11,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/testnet"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet"
 )
 
 // process is a running server.

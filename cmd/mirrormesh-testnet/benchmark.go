@@ -8,9 +8,9 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/byzantine"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/testnet"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/testnet/benchmark"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/byzantine"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet/benchmark"
 )
 
 func init() { registerCommand(newBenchmarkCommand) }

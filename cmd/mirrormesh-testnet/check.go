@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/history"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/textfile"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/textfile"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/history"
 )
 
 func init() { registerCommand(newCheckCommand) }

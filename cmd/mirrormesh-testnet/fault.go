@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/byzantine"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/testnet"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/byzantine"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet"
 )
 
 func init() { registerCommand(newFaultCommand) }

@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/testnet"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/testnet/load"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet/load"
 )
 
 const maxClientCount = 4096

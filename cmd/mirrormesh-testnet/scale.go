@@ -16,9 +16,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/testnet"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/testnet/load"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/testnet/scale"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet/load"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet/scale"
 )
 
 const maxScaleFileCount = 100_000_000

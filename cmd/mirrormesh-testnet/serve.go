@@ -3,8 +3,8 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/byzantine"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/testnet"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/byzantine"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet"
 )
 
 func init() { registerCommand(newServeCommand) }

@@ -12,9 +12,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/config"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/holdings"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/node"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/config"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/node"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/holdings"
 )
 
 // reloadTimeout bounds the wait for a server to restart its services.

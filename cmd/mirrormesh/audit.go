@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/durable"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/durable"
 )
 
 func init() { registerCommand(newAuditCommand) }

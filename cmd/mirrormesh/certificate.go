@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/saveproof"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/textfile"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/trustfile"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/textfile"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/saveproof"
 )
 
 // maxPrintedFileCount bounds the files that a text summary names. --json names all.

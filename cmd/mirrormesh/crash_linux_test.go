@@ -15,7 +15,7 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/testprogram"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testprogram"
 )
 
 // childVariable makes the test binary run its arguments as a command line.

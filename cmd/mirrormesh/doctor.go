@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/doctor"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/node"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/cli/doctor"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/node"
 )
 
 func init() { registerCommand(newDoctorCommand) }

@@ -10,9 +10,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/durable"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/export"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/trustfile"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/durable"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/cli/export"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
 )
 
 func init() { registerCommand(newExportCommand) }

@@ -10,11 +10,11 @@ import (
 	"slices"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/membership"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/source"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/textfile"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/trustfile"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/textfile"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/cli/source"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
 // maxScannedKeyBytes bounds the bytes of a source file that are searched for a private key.

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/content"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/trustfile"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
 // newOwnerFixture also writes publisher.key, and the file source/data.

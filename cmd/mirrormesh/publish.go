@@ -12,8 +12,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/durable"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/source"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/durable"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/cli/source"
 )
 
 func init() { registerCommand(newPublishCommand) }

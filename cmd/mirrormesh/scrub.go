@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/holdings"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/node"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/node"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/holdings"
 )
 
 func init() { registerCommand(newScrubCommand) }

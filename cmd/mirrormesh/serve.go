@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/node"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/node"
 )
 
 const defaultConfigFile = "/etc/mirrormesh/" + configFileName

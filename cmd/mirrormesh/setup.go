@@ -14,11 +14,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/config"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/durable"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/membership"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/signing"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/trustfile"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/durable"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/config"
 )
 
 // The files that init and join write into their directory.

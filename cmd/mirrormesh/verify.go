@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/localcopy"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/cli/localcopy"
 )
 
 func init() { registerCommand(newVerifyCommand) }

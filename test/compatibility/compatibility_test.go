@@ -18,13 +18,13 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/config"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/evidence"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/governance"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/node"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/saveproof"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/textfile"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/trustfile"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/textfile"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/cli/governance"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/evidence"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/saveproof"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/config"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/node"
 )
 
 const waitTimeout = 3 * time.Minute

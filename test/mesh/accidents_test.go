@@ -10,8 +10,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/testnet"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/testnet/dataset"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet/dataset"
 )
 
 // faultFunc is a method of [testnet.Network] that takes server names.

@@ -16,11 +16,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/membership"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/testnet"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/testnet/benchmark"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/testnet/dataset"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/testnet/load"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet/benchmark"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet/dataset"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet/load"
 )
 
 // runTestnet runs mirrormesh-testnet with its temporary files in a directory of the test.

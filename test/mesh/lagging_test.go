@@ -6,8 +6,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/testnet"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/testnet/dataset"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet/dataset"
 )
 
 // A full disk keeps the server's ledger behind for as long as the test needs, as a long import would.

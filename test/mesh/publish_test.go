@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/testnet"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/testnet/dataset"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/wakeup"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet/dataset"
 )
 
 func TestSaveUsesAnOperatorsOtherServerWhenNoOperatorIsLeft(t *testing.T) {

@@ -19,8 +19,8 @@ import (
 
 	"lukechampine.com/blake3"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/testnet"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/testnet/dataset"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet/dataset"
 )
 
 // buildAwkwardTree returns empty files, duplicate content, names that need escaping, and sizes on each side

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/testnet"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet"
 )
 
 // cheatKinds are taken in turn. The first two are enough to exercise P1 and P6.

@@ -13,10 +13,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/content"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/testnet"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/testnet/dataset"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/testnet/scale"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet/dataset"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet/scale"
 )
 
 const (

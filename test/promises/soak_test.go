@@ -12,9 +12,9 @@ import (
 
 	"lukechampine.com/blake3"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/history"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/history/recorder"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/testnet"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/history"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/history/recorder"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet"
 )
 
 var (

@@ -6,7 +6,7 @@ import (
 	"runtime"
 	"testing"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/testprogram"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testprogram"
 )
 
 // runReadmeExample publishes and reads the manual with the program in binaryDirectory.

@@ -8,10 +8,10 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/config"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/testnet"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/testprogram"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/trustfile"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/config"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testprogram"
 )
 
 // acceleration divides the policy's intervals, so that an audit takes place every 6 s.

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/testprogram"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testprogram"
 )
 
 // getClientCommand returns the command of one task in the table of clients, with its placeholders filled in.

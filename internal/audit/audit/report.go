@@ -1,0 +1,32 @@
+package audit
+
+import (
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
+)
+
+// DescribeServers returns the public form of statuses, which belong to snapshot. The result is not nil.
+func DescribeServers(snapshot *Snapshot, statuses ...*ServerStatus) []protocol.ServerReport {
+	reports := make([]protocol.ServerReport, len(statuses))
+	for index, status := range statuses {
+		operator := snapshot.Members.Operators[status.OperatorIndex]
+		reports[index] = protocol.ServerReport{
+			ID: status.Key, Name: snapshot.Members.Servers[status.Index].Name, Operator: operator.Name,
+			State: string(status.State), Cause: string(status.Cause), Reason: status.Reason, Remedy: status.Remedy,
+			PublicURL: status.PublicURL, IsVoter: operator.Voter == status.Key, Epoch: status.Epoch,
+			AttestedAt: status.AttestedAt.UTC(), LastPassAt: status.LastPassAt.UTC(), PassCount: status.PassCount, AuditorCount: status.AuditorCount,
+			ClaimedShardCount: status.Claimed.Shards.Len(), AuditedShardCount: status.Audited.Shards.Len(),
+			RepairCount: len(status.Repairs), IsFull: status.Full, IsDraining: status.Draining,
+		}
+	}
+	return reports
+}
+
+// DescribeHolders returns the public form of the holders of a live file that was added in addedEpoch.
+func DescribeHolders(snapshot *Snapshot, object content.Object, addedEpoch uint64) protocol.HoldersReport {
+	holders := snapshot.Holders(object.ID, addedEpoch)
+	return protocol.HoldersReport{
+		BLAKE3: object.ID, Size: object.Size, Holders: DescribeServers(snapshot, holders...),
+		OperatorCount: CountOperators(holders), ClaimedOperatorCount: CountOperators(snapshot.Claimants(object.ID)),
+	}
+}

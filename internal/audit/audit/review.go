@@ -1,0 +1,151 @@
+package audit
+
+import (
+	"slices"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
+)
+
+var causeByOutcome = map[attestation.Outcome]Cause{
+	0:                                CauseAwaitingAudit,
+	attestation.OutcomeOpen:          CauseOpenChallenge,
+	attestation.OutcomePublicRead:    CausePublicRead,
+	attestation.OutcomeLoss:          CauseLoss,
+	attestation.OutcomeDuplicate:     CauseDuplicate,
+	attestation.OutcomeFalseProgress: CauseFalseProgress,
+	attestation.OutcomeMisconduct:    CauseMisconduct,
+	attestation.OutcomeWithholding:   CauseWithholding,
+	attestation.OutcomeFalseVerdicts: CauseFalseVerdicts,
+	attestation.OutcomeFalseReceipt:  CauseFalseReceipt,
+}
+
+// reviewServer replaces the status of one server and schedules its next review.
+func (t *Tracker) reviewServer(index int, buffer []*seat, now time.Time) {
+	r, server := &t.records[index], &t.members.Servers[index]
+	r.claims.pruneBefore(now.Add(-t.policy.PassLifetime))
+	r.seats = slices.DeleteFunc(r.seats, func(s seat) bool {
+		return !s.isCurrent() && now.Sub(s.leftAt).Abs() >= t.policy.PassLifetime
+	})
+	votes := r.countVerdicts(buffer, now, &t.policy)
+	cause := t.findCause(r, server, &votes, now)
+	explanation := explanations[cause]
+	status := &ServerStatus{
+		Index: index, Key: server.Key, OperatorIndex: server.OperatorIndex, PassCount: len(votes.passes), AuditorCount: votes.voteCount,
+		State: explanation.state, Cause: cause, Reason: explanation.reason, Remedy: explanation.remedy,
+	}
+	status.mergedOffset = t.holderOperators[server.OperatorIndex] - server.OperatorIndex
+	if latest := r.latest; latest != nil {
+		status.PublicURL, status.AttestedAt, status.Epoch = latest.PublicURL, latest.Time(), latest.Epoch
+		if status.State == Verified || status.State == Unverified {
+			status.Claimed, status.Repairs, status.Full, status.Draining = latest.Inventory, latest.Repairs, latest.Full, latest.Draining
+		}
+	}
+	if status.State == Verified {
+		status.Audited = r.computeAudited(&votes)
+	}
+	status.inheritTimes(r.status, votes.passes, now)
+	r.status, r.reviewAt = status, t.findNextReview(r, now)
+	r.hasCurrentMajority = status.State == Verified && 2*votes.currentPassCount > r.countCurrentSeats()
+}
+
+func (r *record) countCurrentSeats() int {
+	count := 0
+	for count < len(r.seats) && r.seats[count].isCurrent() {
+		count++
+	}
+	return count
+}
+
+func (t *Tracker) isDuplicated(r *record, now time.Time) bool {
+	return isWithin(now, r.incarnations.overlapsAt, t.policy.PassLifetime, &t.policy)
+}
+
+func (t *Tracker) isOnline(r *record, now time.Time) bool {
+	return r.latest != nil && isWithin(now, r.latest.Time(), computeOfflineAge(&t.policy), &t.policy)
+}
+
+func (t *Tracker) findCause(r *record, server *membership.Server, votes *tally, now time.Time) Cause {
+	switch {
+	case r.hasEvidence || server.State == membership.ServerExcluded:
+		return CauseEvidence
+	case server.State == membership.ServerRemoved:
+		return CauseRemoved
+	case r.latest == nil:
+		return CauseNeverAttested
+	case !t.isOnline(r, now) && r.latest.Time().After(now):
+		return CauseClockAhead
+	case !t.isOnline(r, now):
+		return CauseOffline
+	case t.isDuplicated(r, now):
+		return CauseDuplicate
+	case isWithin(now, r.conflictAt, t.policy.PassLifetime, &t.policy):
+		return CauseVoteConflict
+	case r.loss.IsDelaying(now) || r.latest.Scrubbing:
+		return CauseLoss
+	case r.countCurrentSeats() == 0:
+		return CauseNoAuditors
+	case !votes.isMajority():
+		return causeByOutcome[votes.failure]
+	case t.members.StoringOperatorCount() <= 1:
+		return CauseSelfAudited
+	}
+	return CausePassing
+}
+
+// findNextReview returns the first future time at which something that the status depends on expires.
+func (t *Tracker) findNextReview(r *record, now time.Time) time.Time {
+	next := now.Add(t.policy.AttestationInterval)
+	consider := func(at time.Time, lifetime time.Duration) {
+		if at.IsZero() {
+			return
+		}
+		if expiry := at.Add(lifetime); expiry.After(now) && expiry.Before(next) {
+			next = expiry
+		}
+	}
+	if r.latest != nil {
+		consider(r.latest.Time(), computeReplacementAge(&t.policy))
+		consider(r.latest.Time(), computeOfflineAge(&t.policy))
+	}
+	consider(r.incarnations.overlapsAt, t.policy.PassLifetime)
+	consider(r.conflictAt, t.policy.PassLifetime)
+	consider(r.loss.At, r.loss.Delay)
+	for index := range r.seats {
+		consider(r.seats[index].verdictAt, t.policy.PassLifetime)
+		consider(r.seats[index].joinedAt, computeHandoverPeriod(&t.policy))
+	}
+	return next
+}
+
+func (s *ServerStatus) inheritTimes(previous *ServerStatus, passes []*seat, now time.Time) {
+	since := now
+	if previous != nil {
+		s.LastPassAt = previous.LastPassAt
+		inherited := previous.UnverifiedSince
+		if s.State == Verified {
+			inherited = previous.VerifiedSince
+		}
+		if !inherited.IsZero() && inherited.Before(now) {
+			since = inherited
+		}
+	}
+	if s.State == Verified {
+		s.VerifiedSince = since
+	} else {
+		s.UnverifiedSince = since
+	}
+	for index, pass := range passes {
+		if index == 0 || pass.verdictAt.After(s.LastPassAt) {
+			s.LastPassAt = pass.verdictAt
+		}
+	}
+}
+
+// isEquivalent reports whether two statuses of one server belong to the same [Snapshot.Generation].
+func isEquivalent(a, b *ServerStatus) bool {
+	return a != nil && a.State == b.State && a.PublicURL == b.PublicURL && a.Full == b.Full && a.Draining == b.Draining &&
+		a.Claimed.Epoch == b.Claimed.Epoch && a.Audited.Epoch == b.Audited.Epoch &&
+		a.Claimed.HasSameClaim(&b.Claimed) && a.Audited.HasSameClaim(&b.Audited) && slices.Equal(a.Repairs, b.Repairs)
+}

@@ -1,0 +1,159 @@
+package audit
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
+)
+
+// maxSeatCount bounds the current and former auditors that are remembered for one server.
+const maxSeatCount = 32
+
+// seat is one current or former auditor of a server, with its latest verdict. The verdict stays
+// until it expires, even if the auditor restarts and its next attestation omits it.
+type seat struct {
+	auditor, operator int
+	// joinedAt and leftAt bound the assignment as this node saw it. leftAt is zero while it lasts.
+	joinedAt, leftAt time.Time
+
+	outcome   attestation.Outcome
+	verdictAt time.Time
+	epoch     uint64
+	digest    attestation.ClaimDigest
+	// sampled and sampledEpoch are the inventory of the latest pass whose claim this node has seen.
+	sampled      *claim
+	sampledEpoch uint64
+}
+
+func (s *seat) isCurrent() bool { return s.leftAt.IsZero() }
+
+func (s *seat) recordVerdict(verdict *attestation.Verdict, attestedAt time.Time) {
+	s.outcome, s.epoch, s.digest = verdict.Outcome, verdict.Epoch, verdict.Claim
+	s.verdictAt = attestedAt.Add(-time.Duration(verdict.AgeMillis) * time.Millisecond)
+	if s.outcome != attestation.OutcomePass {
+		s.sampled = nil
+	}
+}
+
+// tally is the count of one server's verdicts.
+type tally struct {
+	passes []*seat
+	// voteCount is the number of auditors that count, and currentPassCount the passes among them
+	// that come from current auditors.
+	voteCount, currentPassCount int
+	failure                     attestation.Outcome
+}
+
+func (t *tally) isMajority() bool { return 2*len(t.passes) > t.voteCount }
+
+// readOutcome returns the seat's outcome, or zero if it has expired or predates a loss.
+func (r *record) readOutcome(s *seat, now time.Time, policy *membership.Policy) attestation.Outcome {
+	if !isWithin(now, s.verdictAt, policy.PassLifetime, policy) {
+		return 0
+	}
+	// Half of the delay absorbs the difference between the times at which nodes learned of the loss.
+	if s.outcome == attestation.OutcomePass && s.verdictAt.Before(r.loss.At.Add(r.loss.Delay/2)) {
+		return attestation.OutcomeLoss
+	}
+	return s.outcome
+}
+
+// countVerdicts counts one vote for each current auditor. A former auditor of a different operator
+// substitutes for one that has not reported, so that a handover leaves no gap.
+func (r *record) countVerdicts(buffer []*seat, now time.Time, policy *membership.Policy) tally {
+	result := tally{passes: buffer[:0]}
+	var failureCounts [attestation.MaxOutcome + 1]int
+	operators := make([]int, 0, maxSeatCount)
+	count := func(s *seat, outcome attestation.Outcome) {
+		operators = append(operators, s.operator)
+		if outcome == attestation.OutcomePass {
+			result.passes = append(result.passes, s)
+		} else if failureCounts[outcome]++; failureCounts[outcome] > failureCounts[result.failure] {
+			result.failure = outcome
+		}
+	}
+	wasVerified := r.status != nil && r.status.State == Verified
+	silentCount, handoverCount := 0, 0
+	for index := range r.seats { // Current seats come first, then the most recently left.
+		s := &r.seats[index]
+		outcome := r.readOutcome(s, now, policy)
+		switch {
+		case !s.isCurrent():
+			switch {
+			case outcome == 0 || slices.Contains(operators, s.operator):
+			case silentCount > 0:
+				count(s, outcome)
+				silentCount--
+			case handoverCount > 0 && outcome == attestation.OutcomePass:
+				count(s, outcome)
+				handoverCount--
+			}
+		case outcome == attestation.OutcomePass:
+			count(s, outcome)
+			result.currentPassCount++
+		case wasVerified && now.Sub(s.joinedAt).Abs() < computeHandoverPeriod(policy):
+			// An auditor that returns from the other side of a partition brings a failure from before it healed.
+			handoverCount++
+		case outcome == 0:
+			silentCount++
+		default:
+			count(s, outcome)
+		}
+	}
+	result.voteCount = len(operators) + silentCount
+	return result
+}
+
+// computeAudited returns the part of the latest inventory that a majority has sampled.
+func (r *record) computeAudited(votes *tally) attestation.Inventory {
+	sampled := make([]*seat, 0, maxSeatCount)
+	for _, s := range votes.passes {
+		if found := r.claims.find(s.digest); found != nil {
+			s.sampled, s.sampledEpoch = found, s.epoch
+		}
+		if s.sampled != nil {
+			sampled = append(sampled, s)
+		}
+	}
+	if len(sampled) <= votes.voteCount/2 {
+		return attestation.Inventory{}
+	}
+	fullMajority := r.countCurrentSeats()/2 + 1
+	majority := min(len(sampled), fullMajority)
+	// Epochs and claims are ranked apart, so that a minority of auditors can hold back neither.
+	slices.SortFunc(sampled, func(a, b *seat) int { return cmp.Compare(b.sampledEpoch, a.sampledEpoch) })
+	epoch := min(sampled[majority-1].sampledEpoch, r.latest.Inventory.Epoch)
+	slices.SortFunc(sampled, func(a, b *seat) int { return cmp.Compare(b.sampled.order, a.sampled.order) })
+	audited := r.intersectClaims(sampled[:majority])
+	audited.Epoch = epoch
+	if majority < fullMajority {
+		// A handover keeps a server verified with fewer votes, but makes no new claim count.
+		return audited.Intersect(&r.status.Audited)
+	}
+	return audited
+}
+
+// intersection is what several claims of one server all cover.
+type intersection struct {
+	claims    []*claim
+	inventory attestation.Inventory
+}
+
+// intersectClaims returns what the latest claim and those that the seats sampled all cover. The
+// seats are in descending order of claim. Most reviews find the claims of the previous one.
+func (r *record) intersectClaims(seats []*seat) attestation.Inventory {
+	claims := append(make([]*claim, 0, maxSeatCount+1), r.claims[len(r.claims)-1])
+	for _, s := range seats {
+		claims = append(claims, s.sampled)
+	}
+	if claims = slices.Compact(claims); !slices.Equal(claims, r.intersection.claims) {
+		r.intersection = intersection{slices.Clone(claims), claims[0].inventory}
+		for _, older := range claims[1:] {
+			r.intersection.inventory = r.intersection.inventory.Intersect(&older.inventory)
+		}
+	}
+	return r.intersection.inventory
+}

@@ -1,0 +1,68 @@
+package audit
+
+import (
+	"iter"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
+)
+
+// Target is what an auditor needs to know about a server, as of the last [Tracker.Update].
+type Target struct {
+	Status *ServerStatus
+	// Statement is the latest attestation, or nil.
+	Statement *attestation.Statement
+	// IsOnline is true while Statement is fresh, and IsDuplicated while two incarnations are live.
+	IsOnline, IsDuplicated bool
+	// HasCurrentMajority is true if the server is verified without the passes of former auditors.
+	HasCurrentMajority bool
+	// These are true after a recent such verdict from any server, auditor or not.
+	IsAccusedOfWithholding, IsAccusedOfFalseVerdicts bool
+	// Loss counts the losses that the server itself admitted.
+	Loss LossRecord
+}
+
+// Target returns the state of the server with the given index. Call it after [Tracker.Update].
+func (t *Tracker) Target(server int) Target {
+	r := &t.records[server]
+	return Target{
+		Status: r.status, Statement: r.latest, IsOnline: t.isOnline(r, t.updatedAt), IsDuplicated: t.isDuplicated(r, t.updatedAt),
+		HasCurrentMajority: r.hasCurrentMajority, Loss: r.loss,
+		IsAccusedOfWithholding:   isWithin(t.updatedAt, r.withholdingReportedAt, t.policy.PassLifetime, &t.policy),
+		IsAccusedOfFalseVerdicts: isWithin(t.updatedAt, r.falseVerdictsReportedAt, t.policy.PassLifetime, &t.policy),
+	}
+}
+
+// AssignmentVersion changes whenever [Tracker.ListTargets] may have a different result.
+func (t *Tracker) AssignmentVersion() uint64 { return t.seatVersion }
+
+// ListTargets returns, in ascending order, the servers that auditor audits.
+func (t *Tracker) ListTargets(auditor int) []int {
+	var targets []int
+	for target := range t.records {
+		r := &t.records[target]
+		if position := r.findSeat(auditor); position >= 0 && r.seats[position].isCurrent() {
+			targets = append(targets, target)
+		}
+	}
+	return targets
+}
+
+// ListVerdicts yields each current or recent auditor of server with the verdict in its latest attestation.
+func (t *Tracker) ListVerdicts(server int) iter.Seq2[int, *attestation.Verdict] {
+	return func(yield func(int, *attestation.Verdict) bool) {
+		for _, s := range t.records[server].seats {
+			if verdict := t.records[s.auditor].latest.FindVerdict(server); verdict != nil && !yield(s.auditor, verdict) {
+				return
+			}
+		}
+	}
+}
+
+// ListRecentClaims returns the inventories that server attested within the last pass lifetime.
+func (t *Tracker) ListRecentClaims(server int) []attestation.Inventory {
+	inventories := make([]attestation.Inventory, 0, len(t.records[server].claims))
+	for _, c := range t.records[server].claims {
+		inventories = append(inventories, c.inventory)
+	}
+	return inventories
+}

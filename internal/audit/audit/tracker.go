@@ -1,0 +1,312 @@
+package audit
+
+import (
+	"slices"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+)
+
+// record is what a node knows about one server.
+type record struct {
+	latest       *attestation.Statement
+	claims       claimHistory
+	incarnations incarnationHistory
+	seats        []seat
+	intersection intersection
+	isAvailable  bool
+	hasEvidence  bool
+	loss         LossRecord
+	// lossUnixMilli and conflictEpoch identify the latest loss and conflict, so that a replay has no effect.
+	lossUnixMilli int64
+	conflictEpoch uint64
+	conflictAt    time.Time
+	// These are the times of the latest such verdicts, from any server.
+	withholdingReportedAt, falseVerdictsReportedAt time.Time
+
+	status *ServerStatus
+	// hasCurrentMajority is true if the server is verified without the passes of former auditors.
+	hasCurrentMajority bool
+	// reviewAt is the earliest time at which status can change by itself. Zero forces a review.
+	reviewAt time.Time
+}
+
+// Tracker derives snapshots from attestations, evidence and time. Observations take effect at the
+// next [Tracker.Update]. Every time is mesh time. A Tracker is not safe for concurrent use.
+type Tracker struct {
+	policy  membership.Policy
+	members *membership.Membership
+	// holderOperators maps each operator to the one that it counts as among holders.
+	holderOperators []int
+	records         []record
+	snapshot        *Snapshot
+	// window is the rotation window of the seats.
+	window int64
+	// roster is that of the seats. It is nil if more than the available servers has changed since.
+	roster      *Roster
+	seatVersion uint64
+	updatedAt   time.Time
+}
+
+// NewTracker returns a tracker that has seen no attestation.
+func NewTracker(members *membership.Membership, policy membership.Policy) *Tracker {
+	tracker := &Tracker{policy: policy, snapshot: &Snapshot{shardBits: policy.ShardBits}}
+	tracker.SetMembers(members)
+	return tracker
+}
+
+// Evaluate returns the snapshot that attestations and the keys with verified evidence give at now.
+// It has no history, so a claim that changed since its last audits counts as claimed only.
+func Evaluate(members *membership.Membership, policy membership.Policy, attestations []attestation.Verified, excluded []signing.PublicKey, now time.Time) *Snapshot {
+	tracker := NewTracker(members, policy)
+	for _, verified := range attestations {
+		tracker.ObserveAttestation(verified, now)
+	}
+	for _, key := range excluded {
+		tracker.Exclude(key)
+	}
+	return tracker.Update(now)
+}
+
+// SetMembers adopts a membership that is not older than the previous one.
+func (t *Tracker) SetMembers(members *membership.Membership) {
+	if members == t.members {
+		return
+	}
+	t.members, t.roster = members, nil
+	t.holderOperators = mergeOperators(members, t.policy.HolderTarget(members.StoringOperatorCount()))
+	t.records = append(t.records, make([]record, len(members.Servers)-len(t.records))...)
+	t.reviewAll()
+}
+
+func (t *Tracker) reviewAll() {
+	for index := range t.records {
+		t.records[index].reviewAt = time.Time{}
+	}
+}
+
+// touchRecord returns the record of key, marked for review, or nil if key is not a member.
+func (t *Tracker) touchRecord(key signing.PublicKey) (*record, int) {
+	index, found := t.members.FindServer(key)
+	if !found {
+		return nil, 0
+	}
+	t.records[index].reviewAt = time.Time{}
+	return &t.records[index], index
+}
+
+// ObserveAttestation records an attestation. They may arrive in any order, and more than once.
+func (t *Tracker) ObserveAttestation(verified attestation.Verified, now time.Time) {
+	r, auditor := t.touchRecord(verified.Signer())
+	if r == nil {
+		return
+	}
+	statement := verified.Statement()
+	r.incarnations.add(statement, r.latest, now, &t.policy)
+	if r.latest != nil && statement.Sequence <= r.latest.Sequence {
+		return
+	}
+	r.latest = statement
+	r.claims.add(&statement.Inventory, now)
+	for index := range statement.Verdicts {
+		verdict := &statement.Verdicts[index]
+		if uint64(verdict.Server) >= uint64(len(t.records)) {
+			break
+		}
+		target := &t.records[verdict.Server]
+		if verdict.Outcome == attestation.OutcomeWithholding {
+			target.withholdingReportedAt = now
+		}
+		if verdict.Outcome == attestation.OutcomeFalseVerdicts {
+			target.falseVerdictsReportedAt = now
+		}
+		if position := target.findSeat(auditor); position >= 0 {
+			s := &target.seats[position]
+			// Most verdicts only renew a pass that counts, which the target's next review picks up.
+			before := *s
+			s.recordVerdict(verdict, statement.Time())
+			if !target.hasCurrentMajority || s.outcome != attestation.OutcomePass || before.outcome != s.outcome ||
+				s.digest != before.digest || s.verdictAt.Before(before.verdictAt) {
+				target.reviewAt = time.Time{}
+			} else if s.epoch != before.epoch {
+				t.scheduleEpochReview(target, now)
+			}
+		}
+	}
+}
+
+// scheduleEpochReview follows a pass that only covers newer files. Under steady publishing every
+// pass does, so a large mesh reviews a server once for several of them.
+func (t *Tracker) scheduleEpochReview(r *record, now time.Time) {
+	if !t.snapshot.IsLargeMesh() {
+		r.reviewAt = time.Time{}
+	} else if deadline := now.Add(t.policy.AttestationMinInterval); deadline.Before(r.reviewAt) {
+		r.reviewAt = deadline
+	}
+}
+
+func (r *record) findSeat(auditor int) int {
+	for position := range r.seats {
+		if r.seats[position].auditor == auditor {
+			return position
+		}
+	}
+	return -1
+}
+
+// Exclude records that the caller has verified evidence against key.
+func (t *Tracker) Exclude(key signing.PublicKey) {
+	if r, _ := t.touchRecord(key); r != nil {
+		r.hasEvidence, t.roster = true, nil
+	}
+}
+
+// ObserveLoss records a verified loss that key signed at signedAt. An old or repeated one has no effect.
+func (t *Tracker) ObserveLoss(key signing.PublicKey, signedAt, now time.Time) {
+	r, _ := t.touchRecord(key)
+	if r == nil || signedAt.UnixMilli() <= r.lossUnixMilli || !isWithin(now, signedAt, t.policy.PassLifetime, &t.policy) {
+		return
+	}
+	r.lossUnixMilli = signedAt.UnixMilli()
+	if r.loss.Count == 0 || signedAt.After(r.loss.At.Add(r.loss.Delay/2)) { // Otherwise it is a late part of the previous loss.
+		r.loss.Add(now, &t.policy)
+	}
+}
+
+// ObserveConflict records a verified vote conflict of key in epoch. It makes the server
+// unverified for one pass lifetime, once for each epoch.
+func (t *Tracker) ObserveConflict(key signing.PublicKey, epoch uint64, now time.Time) {
+	if r, _ := t.touchRecord(key); r != nil && (r.conflictAt.IsZero() || epoch > r.conflictEpoch) {
+		r.conflictEpoch, r.conflictAt = epoch, now
+	}
+}
+
+// Update applies the observations and the passage of time, and returns the current snapshot.
+// It reviews only the servers that something happened to.
+func (t *Tracker) Update(now time.Time) *Snapshot {
+	if now.Before(t.updatedAt) {
+		t.rewindClock(now)
+	}
+	t.updatedAt = now
+	t.updateSeats(now)
+	servers, generation := make([]*ServerStatus, len(t.records)), t.snapshot.Generation
+	isChanged := t.members != t.snapshot.Members
+	buffer := make([]*seat, 0, maxSeatCount)
+	for index := range t.records {
+		r := &t.records[index]
+		if !now.Before(r.reviewAt) {
+			previous := r.status
+			t.reviewServer(index, buffer, now)
+			isChanged = isChanged || !isEquivalent(previous, r.status)
+		}
+		servers[index] = r.status
+	}
+	if isChanged {
+		generation++
+	}
+	t.snapshot = t.snapshot.derive(now, t.members, servers, generation)
+	return t.snapshot
+}
+
+// rewindClock keeps a correction of the local clock from extending a delay by the correction.
+func (t *Tracker) rewindClock(now time.Time) {
+	t.reviewAll()
+	for index := range t.records {
+		if loss := &t.records[index].loss; loss.At.After(now) {
+			loss.At = now
+		}
+	}
+}
+
+// updateSeats recomputes every server's auditors if the window, the membership or the set of
+// available servers has changed.
+func (t *Tracker) updateSeats(now time.Time) {
+	hasStaleSeats := t.roster == nil
+	for index := range t.records {
+		r := &t.records[index]
+		if now.Before(r.reviewAt) {
+			continue
+		}
+		isAvailable := r.latest != nil && !r.hasEvidence && isWithin(now, r.latest.Time(), computeReplacementAge(&t.policy), &t.policy)
+		hasStaleSeats = hasStaleSeats || isAvailable != r.isAvailable
+		r.isAvailable = isAvailable
+	}
+	window := ComputeWindow(t.policy, now)
+	if !hasStaleSeats && window == t.window {
+		return
+	}
+	roster := NewRoster(t.members, t.policy, func(server int) bool { return t.records[server].isAvailable })
+	// A node that starts just after a rotation needs the outgoing auditors too.
+	if previous := ComputeWindow(t.policy, now.Add(-t.policy.PassLifetime)); t.seatVersion == 0 && previous != window {
+		t.assignSeats(roster, previous, nil, now)
+	}
+	var changedOperators []bool
+	if t.roster != nil && window == t.window {
+		changedOperators = roster.listChangedOperators(t.roster)
+	}
+	t.assignSeats(roster, window, changedOperators, now)
+	t.window, t.roster = window, roster
+	t.seatVersion++
+}
+
+// assignSeats recomputes the auditors of each server that has a seat of one of changedOperators,
+// or of every server if that is nil.
+func (t *Tracker) assignSeats(roster *Roster, window int64, changedOperators []bool, now time.Time) {
+	var auditors []int
+	for target := range t.records {
+		r := &t.records[target]
+		if changedOperators != nil && !r.hasSeatOf(changedOperators) {
+			continue
+		}
+		auditors = auditors[:0]
+		if t.members.Servers[target].State == membership.ServerActive && !r.hasEvidence {
+			auditors = roster.AppendAuditors(auditors, target, window)
+		}
+		currentCount, keptCount := 0, 0
+		for ; currentCount < len(r.seats) && r.seats[currentCount].isCurrent(); currentCount++ {
+			if slices.Contains(auditors, r.seats[currentCount].auditor) {
+				keptCount++
+			}
+		}
+		if keptCount != currentCount || keptCount != len(auditors) {
+			t.replaceSeats(roster, target, auditors, now)
+		}
+	}
+}
+
+func (r *record) hasSeatOf(operators []bool) bool {
+	for index := range r.seats {
+		if operators[r.seats[index].operator] {
+			return true
+		}
+	}
+	return false
+}
+
+func (t *Tracker) replaceSeats(roster *Roster, target int, auditors []int, now time.Time) {
+	r := &t.records[target]
+	seats := make([]seat, 0, len(auditors)+2)
+	for _, auditor := range auditors {
+		s := seat{auditor: auditor, operator: roster.findOperator(auditor), joinedAt: now}
+		if position := r.findSeat(auditor); position >= 0 {
+			if s = r.seats[position]; !s.isCurrent() {
+				s.joinedAt, s.leftAt = now, time.Time{}
+			}
+		} else if verdict := t.records[auditor].latest.FindVerdict(target); verdict != nil {
+			s.recordVerdict(verdict, t.records[auditor].latest.Time())
+		}
+		seats = append(seats, s)
+	}
+	for _, s := range r.seats {
+		isExcluded := t.records[s.auditor].hasEvidence || t.members.Servers[s.auditor].State == membership.ServerExcluded
+		if !slices.Contains(auditors, s.auditor) && !isExcluded && len(seats) < maxSeatCount {
+			if s.isCurrent() {
+				s.leftAt = now
+			}
+			seats = append(seats, s)
+		}
+	}
+	r.seats, r.reviewAt = seats, time.Time{}
+}

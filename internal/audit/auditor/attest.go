@@ -1,0 +1,209 @@
+package auditor
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
+)
+
+// changeBurst is the number of attestations that may follow changes in quick succession.
+// On average they are at least the policy's AttestationMinInterval apart.
+const changeBurst = 3
+
+// urgency says how soon an attestation is signed and how fast it spreads.
+type urgency uint8
+
+const (
+	// urgencyNone waits for the end of the next audit round.
+	urgencyNone urgency = iota
+	// urgencyEarly is signed under the rate limit, and spreads by routine exchanges. In a large
+	// mesh it is urgencyNone.
+	urgencyEarly
+	// urgencyFlood is signed under the rate limit, and in a small mesh every server forwards it at once.
+	urgencyFlood
+	// urgencyRetraction is flooded, and signed within one tick.
+	urgencyRetraction
+)
+
+// attester is the state behind the server's own attestations.
+type attester struct {
+	last               *attestation.Statement
+	signedAt, failedAt time.Time
+	// firstSequence is that of this incarnation's first attestation.
+	firstSequence uint64
+	limiter       *rate.Limiter
+	pending       urgency
+	pendingSince  time.Time
+	// checkedEpoch is the inventory epoch through which new files were looked for.
+	checkedEpoch uint64
+	hasScrubbed  bool
+	// dissent lasts while the verdicts would be excessive dissent if all were published.
+	dissent streak
+
+	// duplicate is the latest attestation of another incarnation of this key, seen at duplicateSeenAt.
+	// An acknowledgment of nonceSequence or above proves that it was live after it was first seen.
+	duplicate       *attestation.Statement
+	duplicateSeenAt time.Time
+	nonceSequence   uint64
+}
+
+func newAttester(policy membership.Policy) attester {
+	return attester{limiter: rate.NewLimiter(rate.Every(policy.AttestationMinInterval), changeBurst)}
+}
+
+func (s *Service) requestAttestation(level urgency, now time.Time) {
+	if level == urgencyEarly && s.Snapshot().IsLargeMesh() {
+		return
+	}
+	a := &s.attester
+	if a.pending == urgencyNone {
+		a.pendingSince = now
+	}
+	a.pending = max(a.pending, level)
+}
+
+// observeOwnKey handles an attestation that carries this server's key.
+func (s *Service) observeOwnKey(statement *attestation.Statement) {
+	a, now := &s.attester, time.Now()
+	if statement.Incarnation == s.incarnation || a.last == nil || statement.Sequence < a.firstSequence {
+		return
+	}
+	if a.duplicate == nil || a.duplicate.Incarnation != statement.Incarnation {
+		a.nonceSequence = a.last.Sequence + 1
+	} else if statement.Sequence <= a.duplicate.Sequence {
+		return
+	}
+	a.duplicate, a.duplicateSeenAt = statement, now
+	s.requestAttestation(urgencyFlood, now)
+	reply := statement.Duplicate
+	if reply == nil || reply.Incarnation != s.incarnation || reply.Sequence < a.nonceSequence || isClosed(s.superseded) {
+		return
+	}
+	if reply.FirstSequence > a.firstSequence || reply.FirstSequence == a.firstSequence && bytes.Compare(statement.Incarnation[:], s.incarnation[:]) > 0 {
+		s.logger.Error("a newer process runs with this server's key; this one stops signing", "peer_address", statement.PeerAddress)
+		close(s.superseded)
+	}
+}
+
+// attestIfDue signs an attestation at the end of an audit round, or earlier after a change.
+func (s *Service) attestIfDue(now time.Time) {
+	a, policy := &s.attester, &s.config.Policy
+	statement := s.describeServer()
+	s.requestAttestation(s.compareStatements(&statement, now), now)
+	isIdle := s.schedule.runningCount == 0
+	switch {
+	case a.last == nil:
+	case !s.schedule.roundDeadline.IsZero() && (isIdle || !now.Before(s.schedule.roundDeadline)):
+		s.schedule.roundDeadline = time.Time{}
+	case now.Sub(a.signedAt) > policy.AttestationInterval+4*s.tick:
+	case a.pending == urgencyRetraction && now.Sub(a.signedAt) >= s.tick/2:
+	case a.pending != urgencyNone && (isIdle || now.Sub(a.pendingSince) >= s.tick/2) && s.admitEarlyAttestation(now):
+	default:
+		return
+	}
+	s.signStatement(statement, now)
+}
+
+// admitEarlyAttestation applies the rate limit. In a large mesh it allows one for each routine
+// attestation, so that no fault can more than double the work of every server.
+func (s *Service) admitEarlyAttestation(now time.Time) bool {
+	cost := 1
+	if s.Snapshot().IsLargeMesh() {
+		cost = changeBurst
+	}
+	return s.attester.limiter.AllowN(now, cost)
+}
+
+// describeServer returns the next statement, without its sequence, verdicts and header hash.
+func (s *Service) describeServer() attestation.Statement {
+	statement := attestation.Statement{
+		Incarnation: s.incarnation, UnixMilli: s.config.Gossip.Now().UnixMilli(),
+		PublicURL: s.config.PublicURL, PeerAddress: s.config.PeerAddress, Inventory: s.config.Holdings.Inventory(),
+		Full: s.config.Holdings.IsFull(), Draining: s.config.Holdings.IsDraining(), Scrubbing: s.isScrubbing.Load(),
+	}
+	if s.config.Repairs != nil {
+		repairs := s.config.Repairs()
+		statement.Repairs = slices.Clone(repairs[:min(len(repairs), attestation.MaxRepairCount)])
+	}
+	return statement
+}
+
+// compareStatements returns how soon peers need to learn of the difference from the last attestation.
+func (s *Service) compareStatements(next *attestation.Statement, now time.Time) urgency {
+	a := &s.attester
+	last := a.last
+	if last == nil {
+		return urgencyFlood
+	}
+	isSameClaim := last.Inventory.HasSameClaim(&next.Inventory)
+	clockStep := next.Time().Sub(last.Time()) - now.Sub(a.signedAt)
+	switch {
+	case next.Inventory.Epoch < last.Inventory.Epoch, !isSameClaim && s.isRetraction(&last.Inventory, &next.Inventory):
+		return urgencyRetraction
+	case next.Scrubbing != last.Scrubbing, next.Full != last.Full, next.Draining != last.Draining,
+		clockStep.Abs() > s.config.Policy.AttestationMinInterval, now.Sub(a.signedAt) > 2*s.config.Policy.AttestationInterval,
+		len(last.Repairs) == 0 && len(next.Repairs) > 0 && !s.Snapshot().IsLargeMesh():
+		return urgencyFlood
+	case !isSameClaim, !slices.EqualFunc(last.Repairs, next.Repairs, func(a, b attestation.Repair) bool { return a.Shard == b.Shard }):
+		return urgencyEarly
+	case next.Inventory.Epoch > max(last.Inventory.Epoch, a.checkedEpoch):
+		a.checkedEpoch = next.Inventory.Epoch
+		if len(s.listShards(next.Inventory.Shards, last.Inventory.Epoch)) > 0 {
+			return urgencyEarly
+		}
+	}
+	return urgencyNone
+}
+
+// isRetraction reports whether next withdraws a file, or a shard with files, that last claimed.
+func (s *Service) isRetraction(last, next *attestation.Inventory) bool {
+	return len(s.listShards(last.Shards.Subtract(next.Shards), 0)) > 0 || slices.ContainsFunc(next.Missing, func(id content.ID) bool {
+		if last.IsMissing(id) {
+			return false
+		}
+		record, found, err := s.config.Ledger.LookupID(id)
+		return err != nil || found && last.Covers(id, record.AddedEpoch, s.config.Policy.ShardBits)
+	})
+}
+
+func (s *Service) signStatement(statement attestation.Statement, now time.Time) {
+	a := &s.attester
+	if latest, found := s.config.Gossip.Latest(s.key); found {
+		statement.Sequence = latest.Statement().Sequence
+	}
+	if a.last != nil {
+		statement.Sequence = max(statement.Sequence, a.last.Sequence)
+	}
+	statement.Sequence++
+	header := s.config.Ledger.Current().Header
+	statement.Epoch, statement.HeaderHash, statement.ManifestRoot = header.Epoch, header.Hash(), header.ManifestRoot
+	statement.Inventory.Epoch = min(statement.Inventory.Epoch, header.Epoch)
+	statement.Inventory.Missing = slices.Clone(statement.Inventory.Missing)
+	statement.Verdicts = s.limitDissent(s.listVerdicts(now), now)
+	if a.duplicate != nil && now.Sub(a.duplicateSeenAt) < s.config.Policy.PassLifetime {
+		statement.Duplicate = &attestation.Duplicate{Incarnation: a.duplicate.Incarnation, Sequence: a.duplicate.Sequence, FirstSequence: a.firstSequence}
+	} else {
+		a.duplicate = nil
+	}
+	verified, err := attestation.Sign(s.config.Key, s.config.ArchiveID, statement)
+	if err != nil {
+		if now.Sub(a.failedAt) >= s.config.Policy.AttestationInterval {
+			a.failedAt = now
+			s.logger.Error("cannot sign an attestation", "error", err)
+		}
+		return
+	}
+	if a.last == nil {
+		a.firstSequence = statement.Sequence
+	}
+	isUrgent := a.pending == urgencyRetraction || a.pending == urgencyFlood && !s.Snapshot().IsLargeMesh()
+	a.last, a.signedAt, a.pending = verified.Statement(), now, urgencyNone
+	s.metrics.attestations.Inc()
+	s.config.Gossip.PublishAttestation(verified, isUrgent)
+}

@@ -1,0 +1,235 @@
+package auditor
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/challenge"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+)
+
+// examination is one audit of one server. It runs on its own goroutine, and touches neither the
+// tracker nor its duty.
+type examination struct {
+	service *Service
+	target  audit.Target
+	// duty is nil for a reader's challenge, which asks only the open samples and gives no verdict.
+	duty *duty
+	progress
+	conductChecks
+	timeout   time.Duration
+	startedAt time.Time
+
+	random *rand.Rand
+	// inventory is the target's, up to epoch, which is this server's own.
+	inventory attestation.Inventory
+	epoch     uint64
+
+	// outcome stays zero if this server could not judge. failed is the challenge behind a failure.
+	outcome      attestation.Outcome
+	err          error
+	failed       []challenge.Sample
+	hasNewFiles  bool
+	isDuplicated bool
+}
+
+// probe is a sample with the size of its file in the local manifest.
+type probe struct {
+	sample challenge.Sample
+	size   int64
+}
+
+func listSamples(probes []probe) []challenge.Sample {
+	samples := make([]challenge.Sample, len(probes))
+	for index, p := range probes {
+		samples[index] = p.sample
+	}
+	return samples
+}
+
+func (e *examination) run(ctx context.Context) {
+	e.random = newPrivateRandom()
+	e.epoch = e.service.config.Ledger.Current().Header.Epoch
+	e.inventory = e.target.Statement.Inventory
+	e.inventory.Epoch = min(e.inventory.Epoch, e.epoch)
+	if e.duty == nil {
+		e.askOpenSamples(ctx)
+		return
+	}
+	shards := e.service.listShards(e.inventory.Shards, 0)
+	reads, err := e.drawPublicReads(shards)
+	if e.err = err; err != nil {
+		return
+	}
+	var publicErr error
+	var reader sync.WaitGroup
+	reader.Go(func() { e.failedRead, publicErr = e.readPublicURL(ctx, reads) })
+	if e.hasRelayCheck {
+		reader.Go(func() { e.checkRelay(ctx) })
+	}
+	isProven := e.askOpenSamples(ctx) && e.askNewSamples(ctx, shards) && e.askRepairProgress(ctx)
+	if isProven {
+		e.askRequiredFiles(ctx, &e.receipts)
+		e.askRequiredFiles(ctx, &e.repairs)
+	}
+	reader.Wait()
+	switch {
+	case ctx.Err() != nil:
+		e.outcome = 0
+	case !isProven:
+	case e.isDuplicated:
+		e.outcome, e.err = attestation.OutcomeDuplicate, errors.New("one incarnation answers challenges while another keeps attesting")
+	case publicErr == nil:
+		e.outcome, e.baseline, e.publicFailureCount = attestation.OutcomePass, e.inventory, 0
+	case errors.Is(publicErr, errChangedLater):
+		e.err = publicErr
+	default:
+		e.outcome, e.err = attestation.OutcomePublicRead, publicErr
+		e.publicFailureCount++
+	}
+}
+
+// askOpenSamples repeats the unanswered samples that the current inventory still covers.
+// Withdrawing one instead of answering it costs the server a recovery audit.
+func (e *examination) askOpenSamples(ctx context.Context) bool {
+	var probes []probe
+	for _, sample := range e.open {
+		record, found, err := e.service.config.Ledger.LookupID(sample.ID)
+		switch {
+		case err != nil:
+			e.err = err
+			return false
+		case !found || !isValidSample(record, sample):
+		case e.inventory.Covers(sample.ID, record.AddedEpoch, e.service.config.Policy.ShardBits):
+			probes = append(probes, probe{sample, record.Object.Size})
+		default:
+			e.requireRecovery(&e.service.config.Policy, e.startedAt)
+		}
+	}
+	e.open = nil
+	return len(probes) == 0 || e.askProbes(ctx, probes)
+}
+
+// askNewSamples asks the routine samples, those of newly claimed files, and those that the server owes.
+func (e *examination) askNewSamples(ctx context.Context, shards []uint32) bool {
+	policy := &e.service.config.Policy
+	probes, err := e.drawProbes(nil, shards, 0, policy.SampleCount)
+	routineCount := len(probes)
+	if err == nil {
+		probes, err = e.drawNewlyClaimed(probes)
+	}
+	e.hasNewFiles = len(probes) > routineCount || !e.inventory.Shards.Equal(e.baseline.Shards)
+	if e.err = err; err != nil || !e.askProbes(ctx, probes) {
+		return false
+	}
+	for e.owedCount > 0 {
+		if probes, e.err = e.drawProbes(nil, shards, 0, min(e.owedCount, challenge.MaxSampleCount)); e.err != nil {
+			return false
+		}
+		if len(probes) == 0 {
+			break // The server claims no file, and owes the samples until it does.
+		}
+		if !e.askProbes(ctx, probes) {
+			return false
+		}
+		e.owedCount -= len(probes)
+	}
+	return true
+}
+
+// askProbes sends probes in as many challenges as they need, and one if there are none. After a
+// failure it sets the outcome and keeps the unanswered samples open.
+func (e *examination) askProbes(ctx context.Context, probes []probe) bool {
+	for {
+		batch := probes[:min(len(probes), challenge.MaxSampleCount)]
+		finding := e.sendChallenge(ctx, batch).Finding
+		if finding != audit.FindingProven {
+			e.outcome, e.failed = attestation.OutcomeOpen, listSamples(batch)
+			if finding == audit.FindingRetracted || finding == audit.FindingDenied {
+				e.outcome = attestation.OutcomeLoss
+			}
+			e.open = listSamples(probes[:min(len(probes), maxOpenCount)])
+			return false
+		}
+		if probes = probes[len(batch):]; len(probes) == 0 {
+			return true
+		}
+	}
+}
+
+// askRepairProgress samples one file from the reported progress of each repair.
+func (e *examination) askRepairProgress(ctx context.Context) bool {
+	probes, err := e.drawRepairProbes()
+	if e.err = err; err != nil {
+		return false
+	}
+	if len(probes) == 0 {
+		return true
+	}
+	if assessment := e.sendChallenge(ctx, probes); assessment.Finding != audit.FindingProven {
+		e.outcome, e.repairProgress = attestation.OutcomeFalseProgress, assessment
+		return false
+	}
+	return true
+}
+
+// sendChallenge asks at most [challenge.MaxSampleCount] probes, and submits any evidence or loss.
+func (e *examination) sendChallenge(ctx context.Context, probes []probe) audit.Assessment {
+	s, key := e.service, e.target.Status.Key
+	question := challenge.New(key, e.target.Statement.Incarnation, e.target.Statement.Sequence, listSamples(probes))
+	ctx, cancel := context.WithTimeout(ctx, e.timeout)
+	defer cancel()
+	reply, err := s.config.Network.Call(ctx, key, MethodChallenge, signing.Encode(question))
+	if err != nil {
+		e.err = err
+		return audit.Assessment{Finding: audit.FindingUnanswered, Err: err}
+	}
+	sizes := make([]int64, len(probes))
+	for index, p := range probes {
+		sizes[index] = p.size
+	}
+	assessment := audit.Assess(s.config.ArchiveID, question, sizes, e.epoch, reply)
+	e.err = assessment.Err
+	if assessment.Finding == audit.FindingProven {
+		e.observeResponder(assessment.Incarnation)
+	}
+	if assessment.Finding == audit.FindingEvidence {
+		s.logger.Warn("an audit produced evidence", "server", key, "error", assessment.Err)
+		if err := s.config.Gossip.SubmitEvidence(assessment.Evidence); err != nil {
+			s.logger.Error("cannot submit evidence", "server", key, "error", err)
+		}
+	}
+	if assessment.Finding == audit.FindingRetracted {
+		s.submitLoss(assessment.Loss)
+	}
+	return assessment
+}
+
+// observeResponder detects two live incarnations of which gossip relays only one. After a restart,
+// the new incarnation answers for the old one's last attestation, but the old one signs no further one.
+func (e *examination) observeResponder(responder signing.Incarnation) {
+	switch statement := e.target.Statement; {
+	case responder == statement.Incarnation:
+	case responder != e.otherResponder || e.otherSequence == 0:
+		e.otherResponder, e.otherSequence = responder, statement.Sequence
+	case statement.Sequence > e.otherSequence:
+		e.isDuplicated = true
+	}
+}
+
+func isValidSample(record ledger.ObjectRecord, sample challenge.Sample) bool {
+	return record.IsLive() && sample.Index >= 0 && sample.Index < content.ChunkCount(record.Object.Size)
+}
+
+// lookUpSample reports whether sample is a chunk of a live file.
+func (s *Service) lookUpSample(sample challenge.Sample) (ledger.ObjectRecord, bool) {
+	record, found, err := s.config.Ledger.LookupID(sample.ID)
+	return record, err == nil && found && isValidSample(record, sample)
+}

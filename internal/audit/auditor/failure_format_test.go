@@ -1,0 +1,25 @@
+package auditor
+
+import (
+	"path/filepath"
+	"reflect"
+	"testing"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/golden"
+)
+
+// Every later version must load this file.
+func TestStoredFailuresOfVersion1AreLoaded(t *testing.T) {
+	expected := storedFailure{
+		Server: signing.PublicKey{1}, Outcome: attestation.OutcomeFalseReceipt, Expiry: 1_800_000_000,
+		FileLists: [][]content.ID{{{2}}, {{3}, {4}}}, Incarnation: signing.Incarnation{5}, MajorityCount: 2, IsOwn: true,
+	}
+	golden.Check(t, filepath.Join("testdata", failureFileName), signing.Encode([]storedFailure{expected}))
+	var store failureStore
+	if err := store.load("testdata"); err != nil || !reflect.DeepEqual(store.failures[expected.getKey()], expected) {
+		t.Errorf("failures=%+v err=%v, expected %+v", store.failures, err, expected)
+	}
+}

@@ -1,0 +1,89 @@
+package auditor
+
+import (
+	"context"
+	"errors"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/challenge"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
+)
+
+const (
+	// maxPublicReadCount bounds the reads that a server must pass in a row after failing one.
+	maxPublicReadCount = 4
+	// One read in longReadOdds asks for longReadGroupCount groups, and one in plainReadOdds is
+	// repeated on the routes that curl uses.
+	longReadOdds, longReadGroupCount = 8, 4
+	plainReadOdds                    = 4
+)
+
+var errChangedLater = errors.New("the file changed after the audit began, or in an epoch that this server lacks")
+
+// publicRead is one read through the public URL. Reads vary as readers' do, and a failed one is
+// repeated until it passes, so a server cannot be honest only to requests that look like audits.
+type publicRead struct {
+	id               content.ID
+	span             content.Span
+	hasPath, isPlain bool
+}
+
+// drawPublicReads returns the last failed read, a new one, and one more for each further failure.
+// The draws are independent of the challenge.
+func (e *examination) drawPublicReads(shards []uint32) ([]publicRead, error) {
+	var reads []publicRead
+	if e.failedRead != nil {
+		reads = append(reads, *e.failedRead)
+	}
+	for range min(max(e.publicFailureCount, 1), maxPublicReadCount-1) {
+		object, found, err := e.drawObject(shards, 0, e.random.IntN(2) == 0)
+		if found && object.Size == 0 {
+			object, found, err = e.drawObject(shards, 0, true)
+		}
+		if err != nil {
+			return nil, err
+		}
+		if !found || object.Size == 0 {
+			continue
+		}
+		span := audit.FindGroupSpan(object.Size, e.drawChunk(object).sample.Index)
+		if e.random.IntN(longReadOdds) == 0 {
+			span.Length = min(longReadGroupCount*content.GroupSize, object.Size-span.Offset)
+		}
+		reads = append(reads, publicRead{id: object.ID, span: span, hasPath: e.random.IntN(2) == 0, isPlain: e.random.IntN(plainReadOdds) == 0})
+	}
+	return reads, nil
+}
+
+// readPublicURL performs reads until one fails, and returns that one if it is to be repeated.
+func (e *examination) readPublicURL(ctx context.Context, reads []publicRead) (*publicRead, error) {
+	s, status := e.service, e.target.Status
+	mirror := download.Mirror{ID: status.Key, Operator: status.OperatorIndex, URL: e.target.Statement.PublicURL}
+	for _, read := range reads {
+		record, isLive := s.lookUpSample(challenge.Sample{ID: read.id})
+		if !isLive || !e.inventory.Covers(read.id, record.AddedEpoch, s.config.Policy.ShardBits) {
+			continue
+		}
+		query := download.ObjectQuery{Object: record.Object, Span: read.span}
+		if read.hasPath {
+			query.Path, query.Epoch = record.Path, e.epoch
+		}
+		readCtx, cancel := context.WithTimeout(ctx, e.timeout)
+		err := s.config.ReadPublic(readCtx, mirror, query, read.isPlain)
+		cancel()
+		if err == nil {
+			continue
+		}
+		// errChangedLater gives no pass, so a server gains nothing by claiming a later epoch.
+		current, isLive := s.lookUpSample(challenge.Sample{ID: read.id})
+		switch {
+		case !isLive || read.hasPath && current.Path != record.Path || errors.Is(err, download.ErrRetired) && e.target.Statement.Epoch > e.epoch:
+			return nil, errChangedLater
+		case errors.Is(err, download.ErrStale):
+			return &read, errChangedLater
+		}
+		return &read, err
+	}
+	return nil, nil
+}

@@ -1,0 +1,140 @@
+package auditor
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+)
+
+// receiptSampleCount is the number of files drawn from one server's receipts in one audit interval.
+const receiptSampleCount = 4
+
+// computeReceiptLifetime returns how long a receipted file is asked for (20 minutes by default).
+// A server that lost it by accident is verified again before its shards are reassigned.
+func computeReceiptLifetime(policy *membership.Policy) time.Duration {
+	return min(policy.UnavailableDelay*2/3, policy.SurplusDelay)
+}
+
+// receiptSample holds files for which the change set of Epoch has a valid receipt of Server.
+type receiptSample struct {
+	Server signing.PublicKey `cbor:"1,keyasint"`
+	Epoch  uint64            `cbor:"2,keyasint"`
+	IDs    []content.ID      `cbor:"3,keyasint"`
+}
+
+// observeReceipts draws files from the receipts in each new change set. A server that does not vote
+// may skip change sets, so a voter also draws for the other servers of its operator.
+func (s *Service) observeReceipts(own *audit.ServerStatus, forwarded []receiptSample, now time.Time) {
+	for _, sample := range forwarded {
+		s.requireReceiptedFiles(sample, now)
+	}
+	state := s.config.Ledger.Current()
+	if s.schedule.nextRoundAt.IsZero() {
+		// A set from before this server's start may precede a restart of the signer that it has not seen.
+		s.schedule.receiptEpoch = state.Header.Epoch
+	}
+	firstEpoch := max(s.schedule.receiptEpoch, state.Header.Epoch-min(state.Header.Epoch, ledger.RecentSetCount)) + 1
+	s.schedule.receiptEpoch = state.Header.Epoch
+	for epoch := firstEpoch; epoch <= state.Header.Epoch; epoch++ {
+		set, _ := s.config.Ledger.ChangeSet(epoch)
+		for _, change := range set {
+			if change.Files != nil {
+				s.drawReceiptedFiles(own, change.Files, epoch, now)
+			}
+		}
+	}
+}
+
+// findReceiptAuditor returns the auditor of server for which this server draws from receipts, or nil.
+func (s *Service) findReceiptAuditor(own, server *audit.ServerStatus) *audit.ServerStatus {
+	snapshot := s.Snapshot()
+	isVoter := snapshot.Members.Operators[own.OperatorIndex].Voter == s.key
+	for index := range s.tracker.ListAuditors(server.Index) {
+		if auditor := snapshot.Servers[index]; index == own.Index || isVoter && auditor.OperatorIndex == own.OperatorIndex {
+			return auditor
+		}
+	}
+	return nil
+}
+
+func (s *Service) drawReceiptedFiles(own *audit.ServerStatus, change *changeset.FileChange, epoch uint64, now time.Time) {
+	var operations []changeset.Operation
+	for _, receipt := range change.Receipts {
+		signer := s.Snapshot().Find(receipt.Server)
+		if signer == nil || len(receipt.OperationIndexes) == 0 || now.Sub(s.schedule.receiptDrawTimes[signer.Index]) < s.config.Policy.AuditInterval {
+			continue
+		}
+		auditor := s.findReceiptAuditor(own, signer)
+		if auditor == nil {
+			continue
+		}
+		if operations == nil {
+			publication, err := change.Publication.DecodeUnverified()
+			if err != nil {
+				return
+			}
+			operations = publication.Operations
+		}
+		s.schedule.receiptDrawTimes[signer.Index] = now
+		// The ledger has checked every index, but only the signatures that the quorum needed.
+		if _, err := receipt.AssembleEnvelope(operations).Verify(s.config.ArchiveID); err != nil || receipt.LastValidEpoch < epoch {
+			continue
+		}
+		sample := receiptSample{Server: receipt.Server, Epoch: epoch}
+		for range min(receiptSampleCount, len(receipt.OperationIndexes)) {
+			sample.IDs = append(sample.IDs, operations[receipt.OperationIndexes[rand.IntN(len(receipt.OperationIndexes))]].Object.ID)
+		}
+		if auditor.Index == own.Index {
+			s.requireReceiptedFiles(sample, now)
+		} else {
+			s.config.Network.Send(auditor.Key, methodReceiptSample, signing.Encode(sample))
+		}
+	}
+}
+
+func (s *Service) requireReceiptedFiles(sample receiptSample, now time.Time) {
+	server, isMember := s.Snapshot().Members.FindServer(sample.Server)
+	d, policy := s.schedule.duties[server], &s.config.Policy
+	if !isMember || d == nil || d.statement == nil {
+		return
+	}
+	for _, id := range sample.IDs {
+		d.conduct.receipts.add(requiredFile{
+			id: id, dueAt: now.Add(policy.ReceiptGracePeriod), expiresAt: now.Add(computeReceiptLifetime(policy)),
+			epoch: sample.Epoch, incarnation: d.statement.Incarnation,
+		})
+	}
+}
+
+// handleReceiptSample trusts only the voter of this server's operator, which can thus affect no
+// other operator's verdict.
+func (s *Service) handleReceiptSample(_ context.Context, from signing.PublicKey, request []byte) ([]byte, error) {
+	snapshot := s.Snapshot()
+	if own := snapshot.Find(s.key); own == nil || snapshot.Members.Operators[own.OperatorIndex].Voter != from {
+		return nil, fmt.Errorf("sender=%s is not the voter of this server's operator", from)
+	}
+	if _, err := s.findActiveMember(from); err != nil {
+		return nil, err
+	}
+	sample, err := signing.Decode[receiptSample](request)
+	if err != nil {
+		return nil, err
+	}
+	if len(sample.IDs) > receiptSampleCount {
+		return nil, fmt.Errorf("fileCount=%d exceeds the limit %d", len(sample.IDs), receiptSampleCount)
+	}
+	s.inbox.mutex.Lock()
+	defer s.inbox.mutex.Unlock()
+	if queued := &s.inbox.queued; len(queued.receiptSamples) < maxQueuedReceiptSampleCount {
+		queued.receiptSamples = append(queued.receiptSamples, sample)
+	}
+	return nil, nil
+}

@@ -1,0 +1,196 @@
+package auditor
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/challenge"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+)
+
+var errNotSigning = errors.New("the server signs nothing now: it is starting, superseded or not an active member")
+
+func (s *Service) handlePeerChallenge(ctx context.Context, from signing.PublicKey, request []byte) ([]byte, error) {
+	onInvalid := func(offense error) { s.config.Misconduct.ReportOffense(from, offense) }
+	return s.answerRequest(ctx, request, onInvalid, func(sampleCount int) (func(), error) {
+		status, err := s.findActiveMember(from)
+		if err != nil {
+			return nil, err
+		}
+		return s.limits.admitOperator(status.OperatorIndex, sampleCount)
+	})
+}
+
+func (s *Service) findActiveMember(key signing.PublicKey) (*audit.ServerStatus, error) {
+	status := s.Snapshot().Find(key)
+	if status == nil || !status.IsActive() {
+		return nil, fmt.Errorf("server=%s is not an active member", key)
+	}
+	return status, nil
+}
+
+// ServeHTTP answers a reader's POST to [challenge.Route].
+func (s *Service) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	if request.Method != http.MethodPost {
+		writer.Header().Set("Allow", http.MethodPost)
+		http.Error(writer, "a challenge must be sent with POST", http.StatusMethodNotAllowed)
+		return
+	}
+	body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, challenge.MaxChallengeBytes))
+	if err != nil {
+		http.Error(writer, fmt.Sprintf("read a challenge of at most %d bytes: %v", challenge.MaxChallengeBytes, err), http.StatusBadRequest)
+		return
+	}
+	reply, err := s.answerRequest(request.Context(), body, nil, func(sampleCount int) (func(), error) {
+		return s.limits.admitReader(request.RemoteAddr, sampleCount)
+	})
+	switch {
+	case errors.Is(err, challenge.ErrInvalid):
+		http.Error(writer, err.Error(), http.StatusBadRequest)
+	case errors.Is(err, errRateLimited):
+		writer.Header().Set("Retry-After", "2")
+		http.Error(writer, err.Error(), http.StatusTooManyRequests)
+	case err != nil:
+		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+	default:
+		writer.Header().Set("Content-Type", "application/cbor")
+		writer.Header().Set("Content-Length", strconv.Itoa(len(reply)))
+		_, _ = writer.Write(reply) // The reader has gone if this fails.
+	}
+}
+
+// answerRequest calls onInvalid, unless it is nil, for samples that no released auditor asks.
+func (s *Service) answerRequest(ctx context.Context, request []byte, onInvalid func(error), admit func(sampleCount int) (release func(), err error)) ([]byte, error) {
+	question, err := challenge.Parse(request)
+	if err != nil {
+		return nil, err
+	}
+	if question.Server != s.key {
+		return nil, fmt.Errorf("%w: the challenge is for server=%s, and this is %s", challenge.ErrInvalid, question.Server, s.key)
+	}
+	release, err := admit(len(question.Samples))
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	signed, err := s.answerChallenge(ctx, question, onInvalid)
+	if err != nil {
+		return nil, err
+	}
+	s.metrics.answeredSamples.Add(float64(len(question.Samples)))
+	return signing.Encode(signed), nil
+}
+
+// answerChallenge signs a response, or returns an error, which leaves the challenge open.
+func (s *Service) answerChallenge(ctx context.Context, question challenge.Challenge, onInvalid func(error)) (challenge.SignedResponse, error) {
+	if !s.canSign.Load() {
+		return challenge.SignedResponse{}, errNotSigning
+	}
+	response := challenge.Response{ChallengeHash: question.Hash(), Incarnation: s.incarnation}
+	claimed := s.config.Holdings.Inventory()
+	for _, sample := range question.Samples {
+		if err := ctx.Err(); err != nil {
+			return challenge.SignedResponse{}, err
+		}
+		if err := s.appendAnswer(&response, sample, &claimed); err != nil {
+			return challenge.SignedResponse{}, err
+		}
+	}
+	if onInvalid != nil {
+		if offense := s.checkSamples(&question, &response); offense != nil {
+			onInvalid(offense)
+		}
+	}
+	response.Epoch = max(response.Epoch, s.config.Ledger.Current().Header.Epoch)
+	response.UnixMilli = s.config.Gossip.Now().UnixMilli()
+	signed, err := challenge.SignResponse(s.config.Key, s.config.ArchiveID, response)
+	if err != nil {
+		s.logger.Error("refused to sign a response", "error", err)
+		return challenge.SignedResponse{}, err
+	}
+	if response.HasRetraction() {
+		s.logger.Warn("audit loss: a claimed file could not be proven")
+		s.inbox.needsScrub.Store(true)
+		s.inbox.wakeLoop()
+		s.submitLoss(challenge.Loss{Response: signed})
+	}
+	return signed, nil
+}
+
+// appendAnswer answers one sample. claimed is the inventory from when the challenge arrived.
+// The size comes from the manifest, never from the challenger. A file that is still on disk is
+// proven even if it is no longer claimed, since the challenger may hold an older attestation.
+func (s *Service) appendAnswer(response *challenge.Response, sample challenge.Sample, claimed *attestation.Inventory) error {
+	record, found, err := s.config.Ledger.LookupID(sample.ID)
+	if err != nil {
+		s.logger.Warn("cannot look up a challenged file", "id", sample.ID, "error", err)
+		return errors.New("the server cannot read its manifest now")
+	}
+	answer := challenge.Answer{ID: sample.ID, Index: sample.Index, Status: challenge.StatusNotClaimed}
+	if found && sample.Index >= 0 && sample.Index < content.ChunkCount(record.Object.Size) {
+		proof, proofErr := s.config.Holdings.ProveChunk(record.Object, sample.Index)
+		if proofErr != nil {
+			// The file may have been retired and purged since the first lookup.
+			if record, _, err = s.config.Ledger.LookupID(sample.ID); err != nil {
+				return errors.New("the server cannot read its manifest now")
+			}
+		}
+		current, shardBits := s.config.Holdings.Inventory(), s.config.Policy.ShardBits
+		switch {
+		case proofErr == nil:
+			answer.Status, answer.Size, answer.Proof = challenge.StatusProven, record.Object.Size, &proof
+		case !record.IsLive() || !claimed.Covers(sample.ID, record.AddedEpoch, shardBits):
+		case current.Covers(sample.ID, record.AddedEpoch, shardBits):
+			// The disk reported no damage, so this is a transient error and not a loss.
+			s.logger.Warn("cannot prove a claimed file now", "id", sample.ID, "error", proofErr)
+			return fmt.Errorf("the server cannot read file %s now", sample.ID)
+		default:
+			answer.Status = challenge.StatusRetracted
+		}
+	}
+	// The index may be one epoch ahead of the ledger's current state.
+	response.Epoch = max(response.Epoch, record.AddedEpoch, record.RetiredEpoch)
+	response.Answers = append(response.Answers, answer)
+	return nil
+}
+
+func (s *Service) submitLoss(loss challenge.Loss) {
+	if err := s.config.Gossip.SubmitLoss(loss); err != nil {
+		s.logger.Warn("cannot submit an audit loss", "server", loss.Server(), "error", err)
+	}
+}
+
+// startScrub checks the whole disk after a loss that this server admitted, or that most of its
+// auditors report. A minority of auditors cannot cause a scrub.
+func (s *Service) startScrub(ctx context.Context, own *audit.ServerStatus) {
+	isNeeded := s.inbox.needsScrub.Swap(false)
+	if own.State == audit.Verified {
+		s.attester.hasScrubbed = false
+	} else if own.Cause == audit.CauseLoss && !s.attester.hasScrubbed {
+		reportCount, verdictCount := 0, 0
+		for _, verdict := range s.tracker.ListVerdicts(own.Index) {
+			if verdictCount++; verdict.Outcome == attestation.OutcomeLoss {
+				reportCount++
+			}
+		}
+		isNeeded = isNeeded || 2*reportCount > max(own.AuditorCount, verdictCount)
+	}
+	if !isNeeded || s.isScrubbing.Swap(true) {
+		return
+	}
+	s.attester.hasScrubbed = true
+	s.workers.Go(func() {
+		if err := s.config.Holdings.Scrub(ctx); err != nil && ctx.Err() == nil {
+			s.logger.Warn("the scrub after an audit loss failed", "error", err)
+		}
+		s.isScrubbing.Store(false)
+		s.inbox.wakeLoop()
+	})
+}

@@ -1,0 +1,127 @@
+package auditor
+
+import (
+	cryptorand "crypto/rand"
+	"encoding/binary"
+	"math/rand/v2"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/challenge"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+)
+
+// maxRedrawFactor bounds the draws for one sample, when draws hit files listed as missing.
+const maxRedrawFactor = 8
+
+// newPrivateRandom returns a generator whose output the audited server cannot predict.
+func newPrivateRandom() *rand.Rand {
+	var seed [32]byte
+	_, _ = cryptorand.Read(seed[:]) // crypto/rand.Read never fails.
+	return rand.New(rand.NewChaCha8(seed))
+}
+
+// listShards returns the shards of set that have live files and gained a file after afterEpoch.
+func (s *Service) listShards(set attestation.ShardSet, afterEpoch uint64) []uint32 {
+	var shards []uint32
+	for shard := range set.All() {
+		if summary := s.config.Ledger.ShardSummary(shard); summary.FileCount > 0 && summary.LastAddedEpoch > afterEpoch {
+			shards = append(shards, shard)
+		}
+	}
+	return shards
+}
+
+func (e *examination) drawChunk(object content.Object) probe {
+	return probe{challenge.Sample{ID: object.ID, Index: e.random.Int64N(content.ChunkCount(object.Size))}, object.Size}
+}
+
+// drawObject draws a file of shards that the inventory covers and that was added after afterEpoch.
+func (e *examination) drawObject(shards []uint32, afterEpoch uint64, byByte bool) (content.Object, bool, error) {
+	for attempt := 0; attempt < maxRedrawFactor && len(shards) > 0; attempt++ {
+		record, found, err := e.service.config.Ledger.SampleObject(e.random, shards, afterEpoch, e.inventory.Epoch, byByte)
+		if err != nil || !found || !e.inventory.IsMissing(record.Object.ID) {
+			return record.Object, found, err
+		}
+	}
+	return content.Object{}, false, nil
+}
+
+// drawProbes appends up to count samples, alternately uniform by file, which finds dropped small
+// files, and uniform by byte, which finds dropped parts of large ones.
+func (e *examination) drawProbes(probes []probe, shards []uint32, afterEpoch uint64, count int) ([]probe, error) {
+	for index, missCount := 0, 0; index < count && missCount < maxRedrawFactor; index++ {
+		object, found, err := e.drawObject(shards, afterEpoch, index%2 == 1)
+		if err != nil {
+			return nil, err
+		}
+		if found {
+			probes = append(probes, e.drawChunk(object))
+		} else {
+			missCount++
+		}
+	}
+	return probes, nil
+}
+
+// drawNewlyClaimed appends samples of what the inventory covers and the baseline does not: new
+// shards, files added to old shards, and every file that is no longer listed as missing.
+func (e *examination) drawNewlyClaimed(probes []probe) ([]probe, error) {
+	s, policy := e.service, &e.service.config.Policy
+	count := policy.SampleCount
+	if e.startedAt.Before(e.suspectUntil) && e.owedCount == 0 {
+		count = policy.RecoverySampleCount
+	}
+	probes, err := e.drawProbes(probes, s.listShards(e.inventory.Shards.Subtract(e.baseline.Shards), 0), 0, count)
+	if err == nil && e.inventory.Epoch > e.baseline.Epoch {
+		grown := s.listShards(e.inventory.Shards.Intersect(e.baseline.Shards), e.baseline.Epoch)
+		probes, err = e.drawProbes(probes, grown, e.baseline.Epoch, policy.SampleCount)
+	}
+	if err != nil {
+		return nil, err
+	}
+	for _, id := range e.baseline.Missing {
+		if e.inventory.IsMissing(id) {
+			continue
+		}
+		record, found, err := s.config.Ledger.LookupID(id)
+		if err != nil {
+			return nil, err
+		}
+		if found && record.IsLive() && e.inventory.Covers(id, record.AddedEpoch, policy.ShardBits) {
+			probes = append(probes, e.drawChunk(record.Object))
+		}
+	}
+	return probes, nil
+}
+
+// drawRepairProbes draws one file from below the cursor of each of the first repairs.
+func (e *examination) drawRepairProbes() ([]probe, error) {
+	var probes []probe
+	repairs := e.target.Statement.Repairs
+	for _, repair := range repairs[:min(len(repairs), e.service.config.Policy.ConcurrentRepairCount, challenge.MaxSampleCount)] {
+		if repair.Cursor == 0 || int(repair.Shard) >= e.service.config.Policy.ShardCount() {
+			continue
+		}
+		var selected content.Object
+		candidateCount := 0
+		err := e.service.config.Ledger.ScanShard(repair.Shard, func(record ledger.ObjectRecord) bool {
+			if binary.BigEndian.Uint64(record.Object.ID[:]) >= repair.Cursor {
+				return false
+			}
+			if record.IsLive() && record.AddedEpoch <= min(repair.Epoch, e.epoch) {
+				if candidateCount++; e.random.IntN(candidateCount) == 0 {
+					selected = record.Object
+				}
+			}
+			return true
+		})
+		if err != nil {
+			return nil, err
+		}
+		if candidateCount > 0 {
+			probes = append(probes, e.drawChunk(selected))
+		}
+	}
+	return probes, nil
+}

@@ -1,0 +1,181 @@
+package auditor
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/challenge"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
+)
+
+// maxRunningCount bounds concurrent audits, and maxOperatorRunningCount those of one operator's
+// servers, so that its timeouts cannot delay the audits of the others.
+const (
+	maxRunningCount         = 128
+	maxOperatorRunningCount = 32
+)
+
+// schedule decides when audits run. A round audits every assigned server and ends in an
+// attestation, so each pass is published when it is newest.
+type schedule struct {
+	duties            map[int]*duty
+	assignmentVersion uint64
+	nextRoundAt       time.Time
+	// receiptEpoch is the last epoch whose receipts were read, and receiptDrawTimes holds the last draw for each signer.
+	receiptEpoch     uint64
+	receiptDrawTimes map[int]time.Time
+	// roundDeadline is when the round's attestation stops waiting for audits. It is zero between rounds.
+	roundDeadline          time.Time
+	runningCount           int
+	runningCountByOperator map[int]int
+	// earlyLimiter paces the audits of newly added files between rounds. One token covers earlyPeriod.
+	earlyLimiter *rate.Limiter
+	earlyUntil   time.Time
+	earlyPeriod  time.Duration
+	// readerLimiter paces the challenges that this server sends as a reader.
+	readerLimiter    *rate.Limiter
+	readerChallenges []*examination
+}
+
+func newSchedule(policy membership.Policy) schedule {
+	return schedule{
+		duties: map[int]*duty{}, runningCountByOperator: map[int]int{}, receiptDrawTimes: map[int]time.Time{},
+		earlyLimiter: rate.NewLimiter(rate.Every(4*policy.AuditInterval), 3), earlyPeriod: policy.AttestationMinInterval,
+		readerLimiter: rate.NewLimiter(rate.Every(policy.AttestationMinInterval), 4),
+	}
+}
+
+// admitEarlyAudit lets a quiet mesh count a new file within seconds, while under steady
+// publishing new files wait for the next round and cost no further attestations.
+func (c *schedule) admitEarlyAudit(now time.Time) bool {
+	if !now.Before(c.earlyUntil) && c.earlyLimiter.AllowN(now, 1) {
+		c.earlyUntil = now.Add(c.earlyPeriod)
+	}
+	return now.Before(c.earlyUntil)
+}
+
+func (s *Service) startAudits(ctx context.Context, now time.Time) {
+	c, interval := &s.schedule, s.config.Policy.AuditInterval
+	if c.nextRoundAt.IsZero() {
+		// A random phase keeps servers that started together from attesting together.
+		c.nextRoundAt = now.Add(interval/8 + rand.N(interval*7/8))
+	}
+	isNewRound := !now.Add(s.tick / 2).Before(c.nextRoundAt)
+	if isNewRound {
+		c.nextRoundAt, c.roundDeadline = now.Add(interval), now.Add(2*s.tick)
+	}
+	for server, d := range c.duties {
+		d.isDue = d.isDue || isNewRound && !d.isRunning
+		isEarly := !d.nextAt.IsZero() && !now.Before(d.nextAt) && now.Sub(d.finishedAt) >= s.tick
+		if !d.isDue && !isEarly || d.isRunning || !d.releasedAt.IsZero() || !d.isOnline {
+			continue
+		}
+		target := s.tracker.Target(server)
+		if s.findHold(d, &target, now) != 0 || !s.hasCapacity(target.Status) {
+			continue
+		}
+		if target.IsAccusedOfWithholding && d.outcome != attestation.OutcomePass {
+			// The accusation only brings the check forward, which needs an attestation of this server.
+			if d.conduct.nextRelayCheckAt = now; s.attester.last == nil {
+				continue
+			}
+		}
+		d.isRunning, d.isDue, d.nextAt = true, false, time.Time{}
+		// A slow server gets up to a whole interval, so that slowness alone delays a pass and no more.
+		timeout := min(s.config.Policy.AuditTimeout<<min(d.failureCount, 8), max(interval, s.config.Policy.AuditTimeout))
+		checks := d.conduct.planChecks(target.Statement, now, &s.config.Policy)
+		s.startExamination(ctx, &examination{target: target, duty: d, progress: d.progress, conductChecks: checks, timeout: timeout})
+	}
+	for _, e := range c.readerChallenges {
+		if s.hasCapacity(e.target.Status) {
+			s.startExamination(ctx, e)
+		}
+	}
+	c.readerChallenges = nil
+}
+
+func (s *Service) hasCapacity(target *audit.ServerStatus) bool {
+	return s.schedule.runningCount < maxRunningCount && s.schedule.runningCountByOperator[target.OperatorIndex] < maxOperatorRunningCount
+}
+
+func (s *Service) startExamination(ctx context.Context, e *examination) {
+	s.schedule.runningCount++
+	s.schedule.runningCountByOperator[e.target.Status.OperatorIndex]++
+	e.service, e.startedAt = s, time.Now()
+	s.workers.Go(func() {
+		e.run(ctx)
+		s.inbox.add(func(queued *events) { queued.results = append(queued.results, e) })
+	})
+}
+
+// queueSuspicions challenges the chunks for which this server received wrong bytes.
+func (s *Service) queueSuspicions(suspicions []suspicion, now time.Time) {
+	for _, suspect := range suspicions {
+		status := s.Snapshot().Find(suspect.server)
+		if status == nil || status.State != audit.Verified || !s.schedule.readerLimiter.AllowN(now, 1) {
+			continue
+		}
+		e := &examination{target: s.tracker.Target(status.Index), timeout: s.config.Policy.AuditTimeout}
+		for _, index := range audit.ListGroupChunks(suspect.object.Size, suspect.offset) {
+			e.open = append(e.open, challenge.Sample{ID: suspect.object.ID, Index: index})
+		}
+		s.schedule.readerChallenges = append(s.schedule.readerChallenges, e)
+		if d := s.schedule.duties[status.Index]; d != nil {
+			d.auditAt(now)
+		}
+	}
+}
+
+// finishAudit turns the result of an examination into a verdict.
+func (s *Service) finishAudit(e *examination, now time.Time) {
+	server, policy := e.target.Status, &s.config.Policy
+	s.schedule.runningCount--
+	s.schedule.runningCountByOperator[server.OperatorIndex]--
+	d := e.duty
+	if d == nil {
+		return
+	}
+	d.isRunning, d.finishedAt, d.progress = false, now, e.progress
+	target := s.tracker.Target(server.Index)
+	if e.outcome == attestation.OutcomePass {
+		e.outcome, e.err = s.judgeConduct(e, now)
+		d.failureCount, d.listed = 0, nil
+	} else {
+		d.auditAt(now.Add(min(s.tick<<min(d.failureCount, 8), policy.AttestationMinInterval)))
+		d.failureCount++
+		s.requireDeniedRepairs(e, now)
+	}
+	if e.outcome == attestation.OutcomePass {
+		// Counting a new claim ends a repair, so a pass that covers more is published early.
+		if d.outcome == attestation.OutcomePass && e.hasNewFiles {
+			s.requestAttestation(urgencyEarly, now)
+		}
+		d.passedAt, d.passed.epoch, d.passed.digest = now, e.inventory.Epoch, e.inventory.Digest()
+	}
+	if e.outcome == 0 {
+		s.logger.Debug("audit postponed", "server", server.Key, "error", e.err)
+		return
+	}
+	if e.outcome == attestation.OutcomeLoss {
+		d.loss.Add(now, policy)
+		d.requireRecovery(policy, now)
+	}
+	if e.outcome != attestation.OutcomePass {
+		if e.outcome != d.outcome {
+			s.logger.Info("audit failed", "server", server.Key, "outcome", e.outcome.String(), "error", e.err)
+		} else if !slices.Equal(d.listed, e.failed) {
+			s.requestAttestation(urgencyEarly, now)
+		}
+		d.listed = e.failed
+	}
+	s.metrics.audits.WithLabelValues(e.outcome.String()).Inc()
+	s.setOutcome(d, &target, e.outcome, now)
+	s.confirmDenials(&d.conduct)
+	s.recordOwnFailure(server.Index, d)
+}

@@ -1,0 +1,158 @@
+// Package doctor diagnoses a server from its operator's side.
+//
+// Invariant: a check changes nothing, and contacts only the addresses in the server's configuration.
+package doctor
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"net"
+	"os"
+	"os/exec"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/config"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/node"
+)
+
+const (
+	checkTimeout = 10 * time.Second
+	// maxClockOffsetSeconds is the skew that earns a warning. Mesh time corrects any skew.
+	maxClockOffsetSeconds = 5
+)
+
+// Outcome grades a check.
+type Outcome string
+
+// The outcomes.
+const (
+	Passed  Outcome = "ok"
+	Warning Outcome = "warning"
+	Failed  Outcome = "failed"
+)
+
+// Result is the outcome of one check, with what was found and what to do.
+type Result struct {
+	Name    string  `json:"name"`
+	Outcome Outcome `json:"outcome"`
+	Detail  string  `json:"detail"`
+}
+
+func newResult(name string, outcome Outcome, format string, arguments ...any) Result {
+	return Result{name, outcome, strings.TrimSpace(fmt.Sprintf(format, arguments...))}
+}
+
+// RunChecks runs every check that can run. fetchStatus asks the running server.
+func RunChecks(ctx context.Context, settings config.Config, serverKey signing.PublicKey, fetchStatus func(context.Context) (node.ControlStatus, error)) []Result {
+	results := []Result{checkFiles(settings)}
+	statusContext, cancel := context.WithTimeout(ctx, checkTimeout)
+	defer cancel()
+	status, err := fetchStatus(statusContext)
+	if err != nil {
+		return append(results, newResult("server", Failed, "%v. Start it, or read its log.", err))
+	}
+	results = append(results, checkStanding(status), checkDisk(status), checkClock(status))
+	results = append(results, checkPeerAddress(ctx, settings.Peer.Address), checkReachability(status))
+	return append(results, checkPublicURL(ctx, settings.Public.URL, serverKey)...)
+}
+
+func checkFiles(settings config.Config) Result {
+	archive, err := trustfile.Load(settings.ArchiveFile)
+	if err != nil {
+		return newResult("files", Failed, "%v", err)
+	}
+	for _, directory := range append([]string{settings.DataDirectory}, settings.Storage.AdoptDirectories...) {
+		if _, err := os.Stat(directory); err != nil {
+			return newResult("files", Failed, "%v. Mount the disk, or create the directory if the disk is new.", err)
+		}
+	}
+	if _, err := exec.LookPath(settings.StateHook); settings.StateHook != "" && err != nil {
+		return newResult("files", Warning, "state_hook cannot run: %v. It is the path of one program, without arguments.", err)
+	}
+	if info, err := os.Stat(settings.KeyFile); err == nil && info.Mode().Perm()&0o007 != 0 {
+		return newResult("files", Warning, "Every user can read %s. Run chmod o= on it.", settings.KeyFile)
+	}
+	if isMountPoint(settings.DataDirectory) {
+		return newResult("files", Warning, "data_directory=%s is a mount point, so an unmounted disk would look like a new one. Move the data into a directory below it.", settings.DataDirectory)
+	}
+	return newResult("files", Passed, "Archive %q, ID %s.", archive.Genesis.Name, archive.ArchiveID)
+}
+
+func checkStanding(status node.ControlStatus) Result {
+	outcome := Failed
+	if status.State == string(audit.Verified) {
+		outcome = Passed
+	} else if status.Cause == string(audit.CauseAwaitingAudit) {
+		outcome = Warning
+	}
+	return newResult("server", outcome, "%s at epoch %d. %s %s", status.State, status.Epoch, status.Reason, status.Remedy)
+}
+
+func checkDisk(status node.ControlStatus) Result {
+	usage := fmt.Sprintf("%s used, %s available.", humanize.IBytes(uint64(status.Disk.UsedBytes)), humanize.IBytes(uint64(max(0, status.Disk.AvailableBytes))))
+	if status.IsDraining {
+		return newResult("disk", Warning, "%s The server is draining and takes no new files. 'mirrormesh drain --cancel' ends that.", usage)
+	}
+	if status.IsFull {
+		return newResult("disk", Warning, "%s The server is full and takes no new files. Raise storage.quota or free space.", usage)
+	}
+	return newResult("disk", Passed, "%s", usage)
+}
+
+func checkClock(status node.ControlStatus) Result {
+	if math.Abs(status.ClockOffsetSeconds) > maxClockOffsetSeconds {
+		return newResult("clock", Warning, "%+.1f s from the other operators' median. The server corrects for it; enable NTP.", -status.ClockOffsetSeconds)
+	}
+	return newResult("clock", Passed, "%+.1f s from the other operators' median.", -status.ClockOffsetSeconds)
+}
+
+// checkPeerAddress dials every address of the name, so that a dead AAAA record shows.
+func checkPeerAddress(ctx context.Context, address string) Result {
+	if err := dialEachAddress(ctx, address); err != nil {
+		return newResult("peer address", Warning, "%v. Check peer.address, DNS and the firewall; some routers refuse this from inside only.", err)
+	}
+	return newResult("peer address", Passed, "%s accepts connections from this machine.", address)
+}
+
+func dialEachAddress(ctx context.Context, address string) error {
+	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
+	defer cancel()
+	host, port, err := net.SplitHostPort(address)
+	if err != nil {
+		return err
+	}
+	addresses, err := net.DefaultResolver.LookupHost(ctx, host)
+	if err != nil {
+		return err
+	}
+	for _, resolved := range addresses {
+		connection, err := new(net.Dialer).DialContext(ctx, "tcp", net.JoinHostPort(resolved, port))
+		if err != nil {
+			return err
+		}
+		_ = connection.Close() // Nothing was sent.
+	}
+	return nil
+}
+
+// checkReachability relies on the auditors: a pass means that one reached this server and read from its public URL.
+func checkReachability(status node.ControlStatus) Result {
+	const name = "reachability"
+	switch {
+	case status.Cause == string(audit.CauseSelfAudited):
+		return newResult(name, Warning, "No other operator audits this server, so nobody has tested it from outside.")
+	case status.AuditorCount == 0 || status.Cause == string(audit.CauseAwaitingAudit):
+		return newResult(name, Warning, "No verdicts yet. Repeat this check in a minute.")
+	case 2*status.PassCount <= status.AuditorCount:
+		return newResult(name, Failed, "Only %d of %d auditors at other operators pass this server. Open the peer and public ports.", status.PassCount, status.AuditorCount)
+	default:
+		return newResult(name, Passed, "%d of %d auditors at other operators reached this server and its public URL.", status.PassCount, status.AuditorCount)
+	}
+}

@@ -1,0 +1,48 @@
+package doctor
+
+import (
+	"os"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"testing"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/config"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/node"
+)
+
+func TestChecksGradeTheirInput(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("uses /dev as a mount point")
+	}
+	directory := t.TempDir()
+	archiveFile := filepath.Join(directory, "archive.json")
+	if err := os.WriteFile(archiveFile, trustfile.File{Genesis: membershiptest.New(1, 1).Genesis}.Encode(), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	checkDirectory := func(path string) Result {
+		return checkFiles(config.Config{ArchiveFile: archiveFile, DataDirectory: path})
+	}
+	for _, test := range []struct {
+		actual          Result
+		expectedOutcome Outcome
+		expectedText    string
+	}{
+		{checkDirectory(directory), Passed, "Test archive"},
+		{checkDirectory("/dev"), Warning, "is a mount point"},
+		{checkDirectory(filepath.Join(directory, "absent")), Failed, "Mount the disk"},
+		{checkFiles(config.Config{ArchiveFile: archiveFile, DataDirectory: directory, StateHook: "/bin/echo changed"}), Warning, "state_hook cannot run"},
+		{checkDisk(node.ControlStatus{IsDraining: true}), Warning, "drain --cancel"},
+		{checkClock(node.ControlStatus{ClockOffsetSeconds: 1}), Passed, "-1.0 s"},
+		{checkClock(node.ControlStatus{ClockOffsetSeconds: -60}), Warning, "+60.0 s"},
+		{checkReachability(node.ControlStatus{PassCount: 4, AuditorCount: 7}), Passed, "4 of 7"},
+		{checkReachability(node.ControlStatus{PassCount: 3, AuditorCount: 6}), Failed, "Only 3 of 6"},
+		{checkReachability(node.ControlStatus{}), Warning, "No verdicts"},
+	} {
+		if test.actual.Outcome != test.expectedOutcome || !strings.Contains(test.actual.Detail, test.expectedText) {
+			t.Errorf("result = %+v, expected %s with %q", test.actual, test.expectedOutcome, test.expectedText)
+		}
+	}
+}

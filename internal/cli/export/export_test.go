@@ -1,0 +1,83 @@
+package export
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/csv"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/client"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/cli/source"
+)
+
+var awkwardNames = []string{"100%25.txt", "a b's #?.txt", `back\slash`, "line\nbreak", `quote",comma`}
+
+// newListing lists files whose contents are their names.
+func newListing(names []string) Listing {
+	return Listing{BaseURL: "https://mirror.example", Files: func(yield func(client.File, error) bool) {
+		for _, name := range names {
+			if !yield(client.File{Path: name, Size: int64(len(name)), SHA256: sha256.Sum256([]byte(name))}, nil) {
+				return
+			}
+		}
+	}}
+}
+
+func requireSuccess(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestBagAndChecksumsValidateAgainstTheFiles(t *testing.T) {
+	bag, listing := filepath.Join(t.TempDir(), "bag"), newListing(awkwardNames)
+	requireSuccess(t, listing.WriteBag(bag, "a\nb"))
+	for _, name := range awkwardNames {
+		requireSuccess(t, os.WriteFile(filepath.Join(bag, "data", name), []byte(name), 0o644))
+	}
+	_, err := source.OpenBag(t.Context(), bag)
+	requireSuccess(t, err)
+	var list bytes.Buffer
+	listPath := filepath.Join(t.TempDir(), "SHA256SUMS")
+	requireSuccess(t, listing.WriteChecksums(&list))
+	requireSuccess(t, os.WriteFile(listPath, list.Bytes(), 0o644))
+	if tree, err := source.OpenChecksumList(t.Context(), filepath.Join(bag, "data"), listPath); err != nil || len(tree.Files) != len(awkwardNames) {
+		t.Errorf("OpenChecksumList = %v, %v", tree, err)
+	}
+}
+
+func TestTablesKeepEachPathInOneField(t *testing.T) {
+	var table, registry bytes.Buffer
+	requireSuccess(t, newListing(awkwardNames).WriteDataLadTable(&table))
+	rows, err := csv.NewReader(&table).ReadAll()
+	requireSuccess(t, err)
+	for index, expected := range awkwardNames {
+		if actual := rows[index+1][0]; actual != expected {
+			t.Errorf("path = %q, expected %q", actual, expected)
+		}
+	}
+	requireSuccess(t, newListing(awkwardNames[1:2]).WritePoochRegistry(&registry))
+	if expected := `'a b'"'"'s #?.txt' sha256:`; !strings.HasPrefix(registry.String(), expected) {
+		t.Errorf("registry = %q, expected the prefix %q", registry.String(), expected)
+	}
+	registry.Reset()
+	requireSuccess(t, newListing([]string{"plain/é.txt"}).WritePoochRegistry(&registry))
+	if expected := "plain/é.txt sha256:"; !strings.HasPrefix(registry.String(), expected) {
+		t.Errorf("registry = %q, expected the prefix %q", registry.String(), expected)
+	}
+	if newListing(awkwardNames).WritePoochRegistry(&registry) == nil {
+		t.Error("a pooch registry accepted a line break")
+	}
+}
+
+func TestChecksumListNeverNamesStandardInput(t *testing.T) {
+	var list bytes.Buffer
+	requireSuccess(t, newListing([]string{"-"}).WriteChecksums(&list))
+	if expected := "  ./-\n"; !strings.HasSuffix(list.String(), expected) {
+		t.Errorf("list = %q, expected the suffix %q", list.String(), expected)
+	}
+}

@@ -1,0 +1,55 @@
+// Package governance holds the administrator's side of a membership change: the file that
+// collects signatures offline, and the description that each signer reads first.
+//
+// Invariant: a description is derived from the signed fields alone, so a signer sees what it signs.
+package governance
+
+import (
+	"fmt"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/durable"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/textfile"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+)
+
+const (
+	format       = "mirrormesh-change/1"
+	maxFileBytes = 8 << 20
+)
+
+// ValidEpochCount is how long a drafted change stays valid: about a year of an idle archive,
+// and several days of one that certifies an epoch every second.
+const ValidEpochCount = 500_000
+
+// ChangeFile is a membership change with the signatures collected so far.
+type ChangeFile struct {
+	Format    string       `json:"format"`
+	ArchiveID signing.Hash `json:"archive_id"`
+	membership.SignedChange
+}
+
+// NewChangeFile returns an unsigned change file.
+func NewChangeFile(archiveID signing.Hash, change membership.Change) ChangeFile {
+	return ChangeFile{Format: format, ArchiveID: archiveID, SignedChange: membership.SignedChange{Change: change}}
+}
+
+// LoadChangeFile reads a change file and verifies the signatures that it has.
+func LoadChangeFile(path string) (ChangeFile, error) {
+	var file ChangeFile
+	if err := textfile.ReadJSON(path, maxFileBytes, format, &file); err != nil {
+		return ChangeFile{}, fmt.Errorf("load change file: %w", err)
+	}
+	if err := file.Validate(file.ArchiveID); err != nil {
+		return ChangeFile{}, fmt.Errorf("load change file %s: %w", path, err)
+	}
+	return file, nil
+}
+
+// Save atomically writes f to path.
+func (f ChangeFile) Save(path string) error {
+	return durable.WriteFile(path, f.Encode(), 0o644)
+}
+
+// Encode returns the contents of the file.
+func (f ChangeFile) Encode() []byte { return textfile.EncodeJSON(f) }

@@ -1,0 +1,89 @@
+package governance
+
+import (
+	"fmt"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
+)
+
+// Describe returns one line for each thing that change does. change has passed validation.
+func Describe(change membership.Change) []string {
+	var lines []string
+	addLine := func(format string, arguments ...any) { lines = append(lines, fmt.Sprintf(format, arguments...)) }
+	keyLabel, servers := "key", change.Servers
+	switch change.Kind {
+	case membership.AdmitOperator:
+		admission := change.Admission
+		addLine("Admit operator %q with key %s", admission.Name, admission.Key)
+		addLine("  network prefix %q, %s", admission.Prefix, describeLimits(admission.CapacityBytes, admission.ServerQuota))
+		servers = admission.Servers
+	case membership.RemoveOperator:
+		addLine("Remove operator %q and all its servers, for good", change.Operator)
+	case membership.SetOperatorLimits:
+		addLine("Set the limits of operator %q: %s", change.Operator, describeLimits(change.CapacityBytes, change.ServerQuota))
+	case membership.RotateOperatorKey:
+		addLine("Replace the key of operator %q", change.Operator)
+		keyLabel = "new key"
+	case membership.ReinstateOperator:
+		addLine("Let operator %q vote and add servers again", change.Operator)
+	case membership.EditServers:
+		addLine("Edit the servers of operator %q", change.Operator)
+		keyLabel = "remove server"
+	case membership.SetVoterCandidates:
+		addLine("Set the servers that may vote for operator %q, in order of takeover", change.Operator)
+		keyLabel = "server"
+	case membership.ClaimVote:
+		addLine("Move the vote of operator %q", change.Operator)
+		keyLabel = "to server"
+	case membership.SetAdmins:
+		addLine("Replace the admins; %d of these %d must then sign", change.Threshold, len(change.Keys))
+	case membership.AddPublisher:
+		addLine("Add a publisher")
+	case membership.RevokePublisher:
+		addLine("Revoke a publisher, for good")
+	case membership.PurgeObjects:
+		addLine("Delete the bytes of retired objects now")
+	}
+	for _, key := range change.Keys {
+		addLine("  %s %s", keyLabel, key)
+	}
+	for _, server := range servers {
+		addLine("  add server %q with ID %s", server.Name, server.Key)
+	}
+	for _, id := range change.IDs {
+		addLine("  blake3:%s", id)
+	}
+	return lines
+}
+
+func describeLimits(capacityBytes int64, serverQuota int) string {
+	return fmt.Sprintf("capacity %s, at most %d servers", humanize.Bytes(uint64(capacityBytes)), serverQuota)
+}
+
+// Quorum describes the voting of a membership once every operator that may vote has caught up.
+type Quorum struct {
+	VoterCount int `json:"voter_count"`
+	QuorumSize int `json:"quorum_size"`
+	// OfflineTolerance is the number of voters that may be offline while epochs advance.
+	OfflineTolerance int `json:"offline_tolerance"`
+	// ByzantineTolerance is the number of voters that may cheat without a fork.
+	ByzantineTolerance int `json:"byzantine_tolerance"`
+}
+
+// ComputeQuorum counts the operators that vote, or that have a candidate which will claim the vote.
+func ComputeQuorum(members *membership.Membership) Quorum {
+	voterCount := 0
+	for index, operator := range members.Operators {
+		if operator.HasVoter() || len(operator.VoterCandidates) > 0 && members.IsVoteEligible(index) {
+			voterCount++
+		}
+	}
+	quorumSize := membership.QuorumSize(voterCount)
+	return Quorum{voterCount, quorumSize, voterCount - quorumSize, (voterCount - 1) / 3}
+}
+
+func (q Quorum) String() string {
+	return fmt.Sprintf("%d of %d voters must sign; %d may be offline, %d may cheat", q.QuorumSize, q.VoterCount, q.OfflineTolerance, q.ByzantineTolerance)
+}

@@ -1,0 +1,89 @@
+package localcopy
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"slices"
+	"testing"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/client"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+)
+
+const writeSizeBytes = 4
+
+var (
+	savedData      = []byte("the verified bytes of the archive's file")
+	savedFile      = client.File{Path: "file", Size: int64(len(savedData)), BLAKE3: content.DescribeBytes(savedData).ID, SHA256: content.DescribeBytes(savedData).SHA256}
+	errInterrupted = errors.New("the read was interrupted")
+)
+
+type silentObserver struct{}
+
+func (silentObserver) AddTotal(int64, int64) {}
+func (silentObserver) AddDone(int64, int64)  {}
+
+func requireSuccess(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// saveUntil downloads savedData, and is interrupted once it has made writeCount writes.
+func saveUntil(t *testing.T, directory *os.Root, writeCount int) error {
+	_, err := SaveFile(t.Context(), func(_ context.Context, options client.ReadOptions, output io.Writer) (client.ReadResult, error) {
+		offset, err := options.Prepare(savedFile)
+		requireSuccess(t, err)
+		for data := range slices.Chunk(savedData[offset:], writeSizeBytes) {
+			if writeCount--; writeCount < 0 {
+				return client.ReadResult{}, errInterrupted
+			}
+			_, err = output.Write(data)
+			requireSuccess(t, err)
+		}
+		return client.ReadResult{File: savedFile}, nil
+	}, client.ReadOptions{}, directory, savedFile.Path, silentObserver{})
+	return err
+}
+
+// FuzzInterruptedDownloadKeepsTheOldFileAndThenResumes stops a download at each write. Nothing is
+// synced, so after a power loss the partial file may hold any bytes.
+func FuzzInterruptedDownloadKeepsTheOldFileAndThenResumes(f *testing.F) {
+	const totalWriteCount = 10
+	for writeCount := range uint8(totalWriteCount) {
+		byteCount := int(writeCount) * writeSizeBytes
+		for _, remaining := range [][]byte{savedData[:byteCount], savedData[:byteCount/2], make([]byte, byteCount), slices.Concat(savedData, savedData)} {
+			f.Add(writeCount, remaining)
+		}
+	}
+	f.Fuzz(func(t *testing.T, writeCount uint8, remaining []byte) {
+		directory, err := os.OpenRoot(t.TempDir())
+		requireSuccess(t, err)
+		defer func() { requireSuccess(t, directory.Close()) }()
+		requireSuccess(t, directory.WriteFile(savedFile.Path, []byte("old"), 0o644))
+		if err := saveUntil(t, directory, int(writeCount%totalWriteCount)); !errors.Is(err, errInterrupted) {
+			t.Fatalf("SaveFile = %v, expected %v", err, errInterrupted)
+		}
+		if actual, err := directory.ReadFile(savedFile.Path); err != nil || string(actual) != "old" {
+			t.Fatalf("after the interruption the file holds %q, %v, expected the old bytes", actual, err)
+		}
+		partialNames, err := fs.Glob(directory.FS(), partialPrefix+"*")
+		if expectedCount := min(1, int(writeCount%totalWriteCount)); err != nil || len(partialNames) != expectedCount {
+			t.Fatalf("partialNames=%q, %v, expected %d", partialNames, err, expectedCount)
+		}
+		for _, name := range partialNames {
+			requireSuccess(t, directory.WriteFile(name, remaining, 0o644))
+		}
+
+		requireSuccess(t, saveUntil(t, directory, 2*totalWriteCount))
+		names, _ := fs.Glob(directory.FS(), "*") // The pattern is valid.
+		if actual, err := directory.ReadFile(savedFile.Path); err != nil || !bytes.Equal(actual, savedData) || len(names) != 1 {
+			t.Errorf("the file holds %q, %v, among names=%q; expected %q and no other file", actual, err, names, savedData)
+		}
+	})
+}

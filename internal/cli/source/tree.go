@@ -1,0 +1,109 @@
+// Package source lists the local files that a publisher saves: a file, a directory tree, the
+// files of a sha256sum list, or a BagIt bag.
+//
+// Invariant: no function reads outside the directory that it is given, whatever the lists,
+// manifests or symbolic links inside it say.
+package source
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+	"unicode/utf8"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+)
+
+// ErrInvalid is wrapped by the error for a source whose contents contradict its own checksums or structure.
+var ErrInvalid = errors.New("invalid source")
+
+// File is one regular file of a [Tree].
+type File struct {
+	// Name is the slash-separated path inside the tree.
+	Name         string
+	Size         int64
+	ModifiedTime time.Time
+	// SHA256 is the hash that the file had when it was checked, or zero if nothing was checked.
+	SHA256 signing.Hash
+}
+
+// Tree is an open directory and the files to publish from it.
+type Tree struct {
+	Files []File
+	// IsSingleFile is set when the source was a file, not a directory.
+	IsSingleFile bool
+	// Skipped names the symbolic links and special files that were left out on request.
+	Skipped []string
+	root    *os.Root
+}
+
+// Open opens the file with the given Name.
+func (t *Tree) Open(name string) (*os.File, error) { return t.root.Open(filepath.FromSlash(name)) }
+
+// Close releases the directory.
+func (t *Tree) Close() error { return t.root.Close() }
+
+// OpenPath lists a file or a directory tree. A relative symbolic link to a regular file
+// inside the tree counts as that file. Any other link or special file is an error, unless
+// skipSpecial is set.
+func OpenPath(path string, skipSpecial bool) (*Tree, error) {
+	path, err := filepath.EvalSymlinks(path)
+	if err != nil {
+		return nil, err
+	}
+	info, err := os.Stat(path)
+	if err != nil {
+		return nil, err
+	}
+	if info.IsDir() {
+		return openTree(path, func(tree *Tree) error { return tree.walk(skipSpecial) })
+	}
+	return openTree(filepath.Dir(path), func(tree *Tree) error {
+		tree.IsSingleFile = true
+		return tree.addFile(filepath.Base(path))
+	})
+}
+
+func openTree(directory string, populate func(*Tree) error) (*Tree, error) {
+	root, err := os.OpenRoot(directory)
+	if err != nil {
+		return nil, err
+	}
+	tree := &Tree{root: root}
+	if err := populate(tree); err != nil {
+		return nil, errors.Join(fmt.Errorf("%s: %w", directory, err), root.Close())
+	}
+	return tree, nil
+}
+
+func (t *Tree) walk(skipSpecial bool) error {
+	return fs.WalkDir(t.root.FS(), ".", func(name string, entry fs.DirEntry, err error) error {
+		if err != nil && !utf8.ValidString(name) {
+			return fmt.Errorf("directory name %q is not valid UTF-8", name)
+		}
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		err = t.addFile(name)
+		if err != nil && skipSpecial && !entry.Type().IsRegular() {
+			t.Skipped = append(t.Skipped, name)
+			return nil
+		}
+		return err
+	})
+}
+
+func (t *Tree) addFile(name string) error {
+	info, err := t.root.Stat(filepath.FromSlash(name))
+	if err != nil {
+		return fmt.Errorf("%q is not a regular file inside the source: %w", name, err)
+	}
+	if !info.Mode().IsRegular() {
+		return fmt.Errorf("%q is not a regular file or a link to one: mode=%s", name, info.Mode())
+	}
+	t.Files = append(t.Files, File{Name: name, Size: info.Size(), ModifiedTime: info.ModTime()})
+	return nil
+}

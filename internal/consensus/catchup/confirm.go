@@ -1,0 +1,142 @@
+package catchup
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+)
+
+const (
+	// isolationTimeout is how long polls must stay inconclusive before a refresh accepts one.
+	isolationTimeout = 3 * time.Second
+	// maxPollGap is the longest time between two polls of one period of isolation. After a
+	// longer gap the process may have been paused, and its peers may have closed its links.
+	maxPollGap = 10 * time.Second
+	// pollRetryInterval is the delay after an inconclusive poll.
+	pollRetryInterval = 100 * time.Millisecond
+)
+
+// isolationTimer measures how long polls have been inconclusive. It reads the wall clock, which
+// also counts a suspended machine.
+type isolationTimer struct {
+	mutex                   sync.Mutex
+	firstPollAt, lastPollAt time.Time
+}
+
+// recordPoll reports whether a refresh may end with this poll.
+func (t *isolationTimer) recordPoll(isConclusive bool) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if isConclusive {
+		t.firstPollAt, t.lastPollAt = time.Time{}, time.Time{}
+	}
+	return isConclusive || t.recordInconclusivePoll(time.Now())
+}
+
+// recordInconclusivePoll reports whether isolationTimeout has expired.
+func (t *isolationTimer) recordInconclusivePoll(now time.Time) bool {
+	if now = now.Round(0); now.Before(t.lastPollAt) || now.Sub(t.lastPollAt) > maxPollGap {
+		t.firstPollAt = now
+	}
+	t.lastPollAt = now
+	return now.Sub(t.firstPollAt) >= isolationTimeout
+}
+
+// refreshUntilConfirmed polls until a poll is conclusive or the server is isolated. One failed poll
+// does not show isolation: after a pause, every call fails on a link that the peer has closed.
+func (s *Service) refreshUntilConfirmed(ctx context.Context, r *refresher) (hasVoters bool, err error) {
+	if voters := s.ledger.Current().Voters; len(voters) == 1 && voters[0] == s.self {
+		return true, nil
+	}
+	for {
+		local := peerStatus{s.getStatus(), s.self}
+		answers, isConnected, hasVoters := s.pollForRefresh(ctx, r)
+		isFinal := s.isolation.recordPoll(isConnected)
+		if isConnected {
+			isFinal = r.voterShortage.recordPoll(hasVoters)
+		}
+		if isFinal {
+			err := s.confirmClaims(ctx, answers)
+			if err == nil {
+				err = s.waitForProposedEpoch(ctx, append(answers, local))
+			}
+			s.demoteClaimants(r, answers)
+			switch {
+			case ctx.Err() != nil:
+				return false, errStopped
+			case err == nil && len(answers) == 0:
+				return hasVoters, ErrNoPeer
+			}
+			return hasVoters, err
+		}
+		if wakeup.Sleep(ctx, max(pollRetryInterval, r.minInterval)) != nil {
+			return false, errStopped
+		}
+	}
+}
+
+// pollForRefresh reports isConnected if two ready operators answer (one in a mesh of three or fewer) while
+// most operators are reachable. Servers that were paused together keep only their links to each
+// other, so their answers alone confirm nothing. hasVoters means that as many voters have answered as
+// the scope requires.
+func (s *Service) pollForRefresh(ctx context.Context, r *refresher) (answers []peerStatus, isConnected, hasVoters bool) {
+	state := s.ledger.Current()
+	requiredCount := max(1, state.Members.StoringOperatorCount()/2)
+	isMajorityReachable := func() bool { return len(s.pickPeers(requiredCount)) == requiredCount }
+	peerCount := refreshPeerCount
+	if state.HasLargeQuorum() {
+		peerCount = largeRefreshPeerCount
+	}
+	hasEnoughVoters, order := func([]peerStatus) bool { return true }, drawOperatorOrder(state.Members)
+	if r.scope == ScopeQuorum {
+		voterCount := s.countIntersectingVoters(state)
+		hasEnoughVoters = func(answers []peerStatus) bool { return countReadyVoters(state, answers) >= voterCount }
+		if spareCount := voterCount / 4; voterCount+spareCount > peerCount {
+			if len(r.order) != len(order) {
+				r.order = order
+			}
+			peerCount, order = voterCount+spareCount, r.order
+			r.minInterval = max(minRefreshInterval, time.Duration(peerCount)*minCallInterval)
+		}
+	}
+	wasMajorityReachable, candidates := isMajorityReachable(), s.pickMatchingPeers(state.Members, order, 2*peerCount, s.network.IsReachable)
+	if !wasMajorityReachable && len(candidates) < refreshPeerCount {
+		// A call dials at once, whereas IsReachable waits for its backoff.
+		isUntried := func(key signing.PublicKey) bool { return !slices.Contains(candidates, key) }
+		candidates = append(candidates, s.pickMatchingPeers(state.Members, order, refreshPeerCount, isUntried)...)
+	}
+	answers = s.pollUntil(ctx, candidates, peerCount, hasEnoughVoters)
+	readyCount := 0
+	for _, answer := range answers {
+		if answer.IsReady {
+			readyCount++
+		}
+	}
+	return answers, readyCount >= min(2, requiredCount) && wasMajorityReachable && isMajorityReachable(), hasEnoughVoters(answers)
+}
+
+// countIntersectingVoters returns the number of other voters that, with this server, have a
+// member in every quorum.
+func (s *Service) countIntersectingVoters(state *ledger.State) int {
+	voterCount := len(state.Voters) - membership.QuorumSize(len(state.Voters)) + 1
+	if slices.Contains(state.Voters, s.self) {
+		voterCount--
+	}
+	return voterCount
+}
+
+// countReadyVoters leaves out a voter that is starting, since it may have forgotten its commit.
+func countReadyVoters(state *ledger.State, answers []peerStatus) (voterCount int) {
+	for _, answer := range answers {
+		if answer.IsReady && slices.Contains(state.Voters, answer.peer) {
+			voterCount++
+		}
+	}
+	return voterCount
+}

@@ -1,0 +1,222 @@
+package catchup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/background"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/peer/transport"
+)
+
+const (
+	// maxReplayedEpochCount is the largest gap that is closed with change sets instead of pages.
+	maxReplayedEpochCount = 8
+	// maxLargeReplayedEpochCount replaces it under a large quorum, since an import checks one certificate.
+	maxLargeReplayedEpochCount = 2
+	// callTimeout bounds a call for an epoch or a snapshot: 4 MiB at about 1 Mbit/s.
+	callTimeout = 40 * time.Second
+	// firstPageTimeout is the first timeout for a batch of pages. It doubles each time it expires.
+	firstPageTimeout = 5 * time.Second
+	maxPageTimeout   = 2 * time.Minute
+	// maxPageSourceCount is the number of peers that an import tries for one batch before it fails.
+	maxPageSourceCount = 8
+	// maxTransitionCount bounds a chain that arrives in parts.
+	maxTransitionCount = 1 << 15
+
+	maxCertificateFetchCount = 4
+	certificatePeerCount     = 6
+	certificateTimeout       = 2 * time.Second
+)
+
+// errNoProof marks a snapshot that arrived and proves nothing. A peer that has a newer epoch never sends one.
+var errNoProof = errors.New("the answer proves no epoch")
+
+// fetchNewerEpoch moves the ledger past state with the help of claim.peer, and names the means.
+func (s *Service) fetchNewerEpoch(ctx context.Context, state *ledger.State, claim hint) (string, error) {
+	if gap := claim.epoch - state.Header.Epoch; gap <= maxLargeReplayedEpochCount || gap <= maxReplayedEpochCount && !state.HasLargeQuorum() {
+		err := s.fetchNextEpoch(ctx, state, claim.peer)
+		// A peer that imported the epoch has no change set for it, but has its pages.
+		if _, isRefused := errors.AsType[*transport.RemoteError](err); !isRefused {
+			return "change_set", err
+		}
+	}
+	return "tree", s.importSnapshot(ctx, state, claim.peer)
+}
+
+func (s *Service) fetchNextEpoch(ctx context.Context, state *ledger.State, peer signing.PublicKey) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	epoch := state.Header.Epoch + 1
+	response, err := callPeer[epochResponse[changeset.Set]](ctx, s, peer, epochMethod, epoch)
+	if err != nil {
+		return err
+	}
+	if actual := response.Certificate.Header.Epoch; actual != epoch {
+		return fmt.Errorf("the answer has epoch=%d, expected %d", actual, epoch)
+	}
+	defer time.AfterFunc(slowFetchDelay, func() {
+		if response.Certificate.Verify(s.ledger.ArchiveID(), state.Voters) == nil {
+			s.recordCertifiedHeader(response.Certificate.Header, peer)
+		}
+	}).Stop()
+	s.verifyAnswer(func() { err = s.ledger.Commit(response.Certificate, response.Set) })
+	return err
+}
+
+// verifyAnswer runs verify in the background. No attempt is hedged meanwhile, since the delay is
+// then the local CPU's, and another attempt would verify the same certificates.
+func (s *Service) verifyAnswer(verify func()) {
+	s.verificationCount.Add(1)
+	defer s.verificationCount.Add(-1)
+	background.Run(background.RoutineTime, verify)
+}
+
+func (s *Service) importSnapshot(ctx context.Context, state *ledger.State, peer signing.PublicKey) error {
+	snapshot, err := s.fetchSnapshot(ctx, state, peer)
+	if err != nil {
+		return err
+	}
+	s.importCount.Add(1)
+	defer s.importCount.Add(-1)
+	defer time.AfterFunc(slowFetchDelay, func() { s.recordCertifiedHeader(snapshot.Chain.Latest.Header, peer) }).Stop()
+	startedAt, source := time.Now(), &pageFetcher{service: s, peer: peer, timeout: firstPageTimeout}
+	if err := s.ledger.Import(ctx, snapshot.Chain, snapshot.Members, source.fetch); err != nil {
+		return err
+	}
+	s.logger.Info("imported the manifest", "from_epoch", state.Header.Epoch, "epoch", snapshot.Chain.Latest.Header.Epoch, "elapsed", time.Since(startedAt))
+	return nil
+}
+
+// fetchSnapshot returns a verified chain from state to a later epoch, with that epoch's membership.
+func (s *Service) fetchSnapshot(ctx context.Context, state *ledger.State, peer signing.PublicKey) (snapshotResponse, error) {
+	var transitions []certificate.Transition
+	for checkpoint := state.Checkpoint(); ; {
+		afterEpoch := checkpoint.Header.Epoch
+		callCtx, cancel := context.WithTimeout(ctx, callTimeout)
+		response, err := callPeer[snapshotResponse](callCtx, s, peer, snapshotMethod, snapshotRequest{afterEpoch, state.Header.MembershipRoot})
+		if cancel(); err != nil {
+			return snapshotResponse{}, err
+		}
+		if s.verifyAnswer(func() { checkpoint, err = s.ledger.AdvanceCheckpoint(checkpoint, response.Chain) }); err != nil {
+			return snapshotResponse{}, fmt.Errorf("%w: %w", errNoProof, err)
+		}
+		if checkpoint.Header.Epoch == state.Header.Epoch || response.IsPartial && checkpoint.Header.Epoch == afterEpoch {
+			return snapshotResponse{}, fmt.Errorf("%w after epoch=%d", errNoProof, afterEpoch)
+		}
+		if transitions = append(transitions, response.Chain.Transitions...); response.IsPartial {
+			if len(transitions) > maxTransitionCount {
+				return snapshotResponse{}, fmt.Errorf("transitionCount=%d exceeds the limit of %d", len(transitions), maxTransitionCount)
+			}
+			continue
+		}
+		if response.Chain.Transitions = transitions; response.Members == nil {
+			response.Members = state.Members
+		}
+		if root := response.Members.Root(); root != checkpoint.Header.MembershipRoot {
+			return snapshotResponse{}, fmt.Errorf("the membership has root=%s, expected %s", root, checkpoint.Header.MembershipRoot)
+		}
+		return response, nil
+	}
+}
+
+// pageFetcher fetches the pages of one import. It stays with a peer until that peer fails.
+type pageFetcher struct {
+	service *Service
+
+	mutex   sync.Mutex
+	peer    signing.PublicKey
+	timeout time.Duration
+	// spares are the peers to try next.
+	spares []signing.PublicKey
+}
+
+func (f *pageFetcher) fetch(ctx context.Context, hashes []signing.Hash) (pages []*manifest.Page, err error) {
+	for range maxPageSourceCount {
+		f.mutex.Lock()
+		peer, timeout := f.peer, f.timeout
+		f.mutex.Unlock()
+		if pages, err = f.fetchFrom(ctx, peer, timeout, hashes); err == nil || ctx.Err() != nil {
+			break
+		}
+		f.replacePeer(peer, timeout, errors.Is(err, context.DeadlineExceeded))
+	}
+	return pages, err
+}
+
+// replacePeer acts once for all the concurrent calls that failed with the same peer and timeout.
+func (f *pageFetcher) replacePeer(failed signing.PublicKey, timeout time.Duration, isTimeout bool) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.peer != failed || f.timeout != timeout {
+		return
+	}
+	if isTimeout {
+		f.timeout = min(2*timeout, maxPageTimeout) // The slow link may be the local one.
+	}
+	if len(f.spares) == 0 {
+		f.spares = slices.DeleteFunc(f.service.pickPeers(maxPageSourceCount), func(peer signing.PublicKey) bool { return peer == failed })
+	}
+	if len(f.spares) > 0 {
+		f.peer, f.spares = f.spares[0], f.spares[1:]
+	}
+}
+
+func (f *pageFetcher) fetchFrom(ctx context.Context, peer signing.PublicKey, timeout time.Duration, hashes []signing.Hash) ([]*manifest.Page, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return f.service.fetchPages(ctx, peer, hashes)
+}
+
+// fetchPages returns the pages with the given hashes, verified.
+func (s *Service) fetchPages(ctx context.Context, peer signing.PublicKey, hashes []signing.Hash) ([]*manifest.Page, error) {
+	encoded, err := callPeer[[][]byte](ctx, s, peer, pagesMethod, hashes)
+	if err != nil {
+		return nil, err
+	}
+	if len(encoded) != len(hashes) {
+		return nil, fmt.Errorf("server %s sent %d pages, expected %d", peer, len(encoded), len(hashes))
+	}
+	pages := make([]*manifest.Page, len(hashes))
+	for index, hash := range hashes {
+		if pages[index], err = manifest.ParsePage(encoded[index]); err != nil {
+			return nil, fmt.Errorf("page %s from server %s: %w", hash, peer, err)
+		}
+		if actual := pages[index].Hash(); actual != hash {
+			return nil, fmt.Errorf("server %s sent page %s, expected %s", peer, actual, hash)
+		}
+	}
+	return pages, nil
+}
+
+// Certificate is [ledger.Ledger.Certificate], but fetches, verifies and stores the certificate of
+// an epoch that an import skipped. The error wraps [ledger.ErrNotStored] for a future epoch, and if
+// none of a few peers supplies it.
+func (s *Service) Certificate(ctx context.Context, epoch uint64) (certificate.Certificate, error) {
+	stored, err := s.ledger.Certificate(epoch)
+	if !errors.Is(err, ledger.ErrNotStored) || epoch > s.getEpoch() {
+		return stored, err
+	}
+	select {
+	case s.certificateFetches <- struct{}{}:
+		defer func() { <-s.certificateFetches }()
+	case <-ctx.Done():
+		return stored, errors.Join(err, ctx.Err())
+	}
+	for _, peer := range s.pickPeers(certificatePeerCount) {
+		callCtx, cancel := context.WithTimeout(ctx, certificateTimeout)
+		fetched, err := callPeer[certificate.Certificate](callCtx, s, peer, certificateMethod, epoch)
+		if cancel(); err == nil && fetched.Header.Epoch == epoch && s.ledger.AddCertificate(fetched) == nil {
+			break
+		}
+	}
+	return s.ledger.Certificate(epoch)
+}

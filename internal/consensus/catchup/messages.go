@@ -1,0 +1,142 @@
+package catchup
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/peer/transport"
+)
+
+// The peer methods. docs/formats/manifest.md describes their use.
+const (
+	statusMethod      = "catchup.status/1"      // empty array -> status
+	epochMethod       = "catchup.epoch/1"       // epoch -> epochResponse
+	snapshotMethod    = "catchup.snapshot/1"    // snapshotRequest -> snapshotResponse
+	pagesMethod       = "catchup.pages/1"       // array of hashes -> array of pages
+	certificateMethod = "catchup.certificate/1" // epoch -> certificate.Certificate
+	locateMethod      = "catchup.locate/1"      // protocol.Digest -> a live path, or the empty string
+)
+
+const (
+	// maxProposalAge is how long a checked proposal suggests that its certificate may exist.
+	maxProposalAge = 10 * time.Second
+)
+
+type status struct {
+	Epoch uint64 `cbor:"1,keyasint"`
+	// IsReady is false while the server is itself catching up after a start.
+	IsReady bool `cbor:"2,keyasint,omitempty"`
+	// HasProposal means that the server recently accepted a proposal that changes files in the next epoch.
+	HasProposal bool `cbor:"3,keyasint,omitempty"`
+}
+
+// epochResponse is sent with a raw Set, which saves the server from decoding it.
+type epochResponse[Set changeset.Set | cbor.RawMessage] struct {
+	Certificate certificate.Certificate `cbor:"1,keyasint"`
+	Set         Set                     `cbor:"2,keyasint"`
+}
+
+type snapshotRequest struct {
+	AfterEpoch     uint64       `cbor:"1,keyasint"`
+	MembershipRoot signing.Hash `cbor:"2,keyasint"`
+}
+
+type snapshotResponse struct {
+	Chain certificate.Chain `cbor:"1,keyasint"`
+	// Members is absent if it has the requested root, or if the chain is partial.
+	Members *membership.Membership `cbor:"2,keyasint,omitempty"`
+	// IsPartial means that Chain ends at a transition before the server's epoch.
+	IsPartial bool `cbor:"3,keyasint,omitempty"`
+}
+
+func (s *Service) registerHandlers() {
+	registerHandler(s.network, statusMethod, transport.PriorityHigh, func([]bool) (status, error) { return s.getStatus(), nil })
+	registerHandler(s.network, epochMethod, transport.PriorityBulk, s.serveEpoch)
+	registerHandler(s.network, snapshotMethod, transport.PriorityBulk, s.serveSnapshot)
+	registerHandler(s.network, pagesMethod, transport.PriorityBulk, s.servePages)
+	registerHandler(s.network, certificateMethod, transport.PriorityBulk, s.ledger.Certificate)
+	registerHandler(s.network, locateMethod, transport.PriorityNormal, s.serveLocation)
+}
+
+func registerHandler[Request, Response any](network transport.Network, method string, priority transport.Priority, serve func(Request) (Response, error)) {
+	options := transport.Options{MaxBytes: 16 << 10, Priority: priority}
+	network.Handle(method, options, func(_ context.Context, _ signing.PublicKey, data []byte) ([]byte, error) {
+		request, err := signing.Decode[Request](data)
+		if err != nil {
+			return nil, err
+		}
+		response, err := serve(request)
+		if err != nil {
+			return nil, err
+		}
+		return signing.Encode(response), nil
+	})
+}
+
+func callPeer[Response any](ctx context.Context, s *Service, peer signing.PublicKey, method string, request any) (response Response, err error) {
+	data, err := s.network.Call(ctx, peer, method, signing.Encode(request))
+	if err == nil {
+		s.receivedBytes.Add(float64(len(data)))
+		response, err = signing.Decode[Response](data)
+	}
+	if err != nil {
+		err = fmt.Errorf("%s on server %s: %w", method, peer, err)
+	}
+	return response, err
+}
+
+func (s *Service) getStatus() status {
+	hasProposal := s.ledger.HasRecentProposal(maxProposalAge)
+	return status{Epoch: s.getEpoch(), IsReady: s.isReady(), HasProposal: hasProposal}
+}
+
+func (s *Service) serveEpoch(epoch uint64) (response epochResponse[cbor.RawMessage], err error) {
+	if response.Certificate, err = s.ledger.Certificate(epoch); err == nil {
+		response.Set, err = s.ledger.EncodedChangeSet(epoch)
+	}
+	return response, err
+}
+
+func (s *Service) serveSnapshot(request snapshotRequest) (snapshotResponse, error) {
+	state := s.ledger.Current()
+	chain, err := s.ledger.ChainTo(state, request.AfterEpoch, certificate.MaxChainPartBytes)
+	if err != nil {
+		return snapshotResponse{}, err
+	}
+	response := snapshotResponse{Chain: chain, IsPartial: chain.Latest.Header.Epoch < state.Header.Epoch}
+	if !response.IsPartial && request.MembershipRoot != state.Header.MembershipRoot {
+		response.Members = state.Members
+	}
+	return response, nil
+}
+
+func (s *Service) servePages(hashes []signing.Hash) ([][]byte, error) {
+	if len(hashes) > ledger.MaxFetchedPageCount {
+		return nil, fmt.Errorf("pageCount=%d exceeds the limit of %d", len(hashes), ledger.MaxFetchedPageCount)
+	}
+	pages := make([][]byte, len(hashes))
+	for index, hash := range hashes {
+		var err error
+		if pages[index], err = s.ledger.EncodedPage(hash); err != nil {
+			return nil, err
+		}
+	}
+	return pages, nil
+}
+
+func (s *Service) serveLocation(digest protocol.Digest) (string, error) {
+	record, exists, err := s.ledger.LookupHash(digest.Hash, digest.IsSHA256)
+	if !exists || !record.IsLive() {
+		return "", err
+	}
+	return record.Path, nil
+}

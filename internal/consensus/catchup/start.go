@@ -1,0 +1,63 @@
+package catchup
+
+import (
+	"context"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
+)
+
+const (
+	startRetryInterval = 100 * time.Millisecond
+	// After partialStartDelay, answers from servers that are themselves starting suffice. After
+	// isolatedStartDelay no answer is needed, unless the ledger is empty.
+	partialStartDelay  = time.Second
+	isolatedStartDelay = 5 * time.Second
+	// maxStartFetchCount bounds the polls that find a newer epoch, since a busy archive always has one.
+	maxStartFetchCount = 3
+)
+
+// waitUntilCurrent implements the condition of [Service.Ready]. It is false if ctx ended first.
+func (s *Service) waitUntilCurrent(ctx context.Context) bool {
+	for startedAt, fetchCount := time.Now(), 0; ctx.Err() == nil; {
+		state, claimedEpoch, readyCount := s.ledger.Current(), uint64(0), 0
+		answers := s.poll(ctx, s.pickPeers(2*startPeerCount), startPeerCount)
+		for _, answer := range answers {
+			if claimedEpoch = max(claimedEpoch, answer.Epoch); answer.IsReady {
+				readyCount++
+			}
+		}
+		s.awaitClaim(ctx, claimedEpoch)
+		if s.ledger.Current() != state && fetchCount < maxStartFetchCount {
+			fetchCount++
+			continue
+		}
+		elapsed, epoch := time.Since(startedAt), s.getEpoch()
+		switch {
+		case epoch == 0 && claimedEpoch > 0 && elapsed < isolatedStartDelay:
+		case readyCount >= min(2, max(1, state.Members.StoringOperatorCount()-1)),
+			len(answers) > 0 && elapsed >= partialStartDelay,
+			epoch > 0 && elapsed >= isolatedStartDelay,
+			len(state.Members.Servers) == 1 && state.Members.Servers[0].Key == s.self:
+			return ctx.Err() == nil
+		}
+		_ = wakeup.Sleep(ctx, min(max(startRetryInterval, elapsed/10), isolatedStartDelay))
+	}
+	return false
+}
+
+// awaitClaim waits for epoch while an import runs or the ledger advances, for no more steps than
+// a true claim needs.
+func (s *Service) awaitClaim(ctx context.Context, epoch uint64) {
+	for epochCount := 0; ctx.Err() == nil && epochCount <= maxReplayedEpochCount; {
+		current := s.getEpoch()
+		switch {
+		case current >= epoch:
+			return
+		case s.waitForEpoch(ctx, current+1, claimTimeout):
+			epochCount++
+		case s.importCount.Load() == 0:
+			return
+		}
+	}
+}

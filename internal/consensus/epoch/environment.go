@@ -1,0 +1,108 @@
+package epoch
+
+import (
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+)
+
+// Config holds the fixed inputs of a [Machine].
+type Config struct {
+	Key signing.PublicKey
+	// Incarnation is never shared with another Machine.
+	Incarnation signing.Incarnation
+	Signatures  Signatures
+	Application Application
+	// RoundTimeout is the timeout of a round that follows no stalled round.
+	RoundTimeout time.Duration
+	// EpochInterval is the longest time between epochs.
+	EpochInterval time.Duration
+}
+
+// Application supplies the contents of epochs. Change sets are opaque, non-empty byte strings.
+type Application interface {
+	// BuildProposal returns a child of the last header passed to [Machine.Advance]. It returns
+	// false on failure, and if no change is pending unless allowEmpty is set. The change set
+	// exceeds targetBytes only if its first change does. The target halves with each stalled round.
+	BuildProposal(allowEmpty bool, targetBytes int) (header certificate.Header, changeSet []byte, ok bool)
+	// CheckProposal returns nil if changeSet leads from the parent to header. It uses no clock.
+	CheckProposal(header certificate.Header, changeSet []byte) error
+	// IsTimely reports whether the time of a header that is proposed for the first time is plausible.
+	IsTimely(header certificate.Header) bool
+	// IsSuspected reports whether voter is believed to be down. It affects latency only.
+	IsSuspected(voter signing.PublicKey) bool
+}
+
+// Signatures is the signature scheme of votes. The server uses [Ed25519Signatures].
+type Signatures interface {
+	// SignVote signs with the key in [Config].
+	SignVote(vote certificate.Vote) signing.Signature
+	// VerifyVotes verifies every signature in quorum, whose voter indexes are in range.
+	VerifyVotes(voters membership.VoterSet, voteType certificate.VoteType, epoch uint64, headerHash signing.Hash, quorum certificate.Quorum) error
+}
+
+// Ed25519Signatures implements [Signatures] with batch verification.
+type Ed25519Signatures struct {
+	ArchiveID signing.Hash
+	Key       signing.PrivateKey
+}
+
+// SignVote implements [Signatures].
+func (s Ed25519Signatures) SignVote(vote certificate.Vote) signing.Signature {
+	return signing.Sign(s.Key, s.ArchiveID, vote).Signature
+}
+
+// VerifyVotes implements [Signatures].
+func (s Ed25519Signatures) VerifyVotes(voters membership.VoterSet, voteType certificate.VoteType, epoch uint64, headerHash signing.Hash, quorum certificate.Quorum) error {
+	return quorum.VerifySignatures(s.ArchiveID, voters, voteType, epoch, headerHash)
+}
+
+// State is what a voter keeps on disk. Prepares are not part of it: Restart abstains from
+// every round in which an earlier process may have prepared.
+type State struct {
+	Epoch uint64 `cbor:"1,keyasint"`
+	// Entry holds the timeouts that opened the current round. It is nil in round 0.
+	Entry *certificate.Quorum `cbor:"2,keyasint,omitempty"`
+	Lock  *Lock               `cbor:"3,keyasint,omitempty"`
+	// ChangeSet belongs to the locked header.
+	ChangeSet []byte `cbor:"4,keyasint,omitempty"`
+}
+
+// Envelope addresses a message. The caller does not modify To.
+type Envelope struct {
+	To      []signing.PublicKey
+	Message *Message
+}
+
+// Decision is an epoch certificate with its change set. Neither has been verified.
+type Decision struct {
+	// From is the sender, which the caller passes to [Machine.Distrust] if the certificate is invalid.
+	From        signing.PublicKey
+	Certificate certificate.Certificate
+	ChangeSet   []byte
+}
+
+// Hint says that Peer claims to hold the certificate of Epoch.
+type Hint struct {
+	Peer  signing.PublicKey
+	Epoch uint64
+}
+
+// DoubleVote holds two verified votes of one key for one (epoch, round, type) and different headers.
+type DoubleVote struct{ First, Second SignedVote }
+
+// Effects is the output of one step. The caller performs them in the order of the fields.
+type Effects struct {
+	// Messages depend on no unsaved state.
+	Messages []Envelope
+	// State, if not nil, is synced to disk next. Until that has succeeded the caller sends
+	// and commits nothing that follows, from this step or from a later one.
+	State             *State
+	MessagesAfterSave []Envelope
+	// Decisions are candidates to verify and commit durably, before a call of [Machine.Advance].
+	Decisions   []Decision
+	EpochHints  []Hint
+	DoubleVotes []DoubleVote
+}

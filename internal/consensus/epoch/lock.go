@@ -1,0 +1,185 @@
+package epoch
+
+import (
+	"slices"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+)
+
+const (
+	// maxBodyCount bounds the change sets in memory, besides the locked one and the proposed one.
+	maxBodyCount = 2
+	// trustedSuspicionCount is the number of stalled rounds after which a proposer waits for
+	// the lock reports of suspected voters too.
+	trustedSuspicionCount = 2
+)
+
+// body is a change set that the application has checked against the header with this hash.
+type body struct {
+	hash      signing.Hash
+	changeSet []byte
+}
+
+// lockOffer is a verified lock above the local one. It is adopted only with its change set:
+// a lock on a header that no honest voter can propose would stall the epoch forever.
+type lockOffer struct {
+	senderIndex int
+	lock        *Lock
+	hash        signing.Hash
+}
+
+func (m *Machine) findBody(hash signing.Hash) *body {
+	if m.lock != nil && m.lockedBody.hash == hash {
+		return m.lockedBody
+	}
+	for _, known := range m.bodies {
+		if known.hash == hash {
+			return known
+		}
+	}
+	return nil
+}
+
+func (m *Machine) addBody(hash signing.Hash, changeSet []byte) *body {
+	if len(m.bodies) > maxBodyCount {
+		oldest := slices.IndexFunc(m.bodies, func(known *body) bool { return !m.isProposed(known.hash) })
+		oldest = max(oldest, 0)
+		m.bodies = slices.Delete(m.bodies, oldest, oldest+1)
+	}
+	added := &body{hash: hash, changeSet: changeSet}
+	m.bodies = append(m.bodies, added)
+	return added
+}
+
+func (m *Machine) isProposed(hash signing.Hash) bool {
+	return m.round.proposal != nil && m.round.proposal.vote.Vote.HeaderHash == hash
+}
+
+// receiveChangeSet checks and keeps the change set of the round's proposal or of an offered lock.
+func (m *Machine) receiveChangeSet(senderIndex int, header certificate.Header, changeSet []byte) {
+	hash := header.Hash()
+	isNeeded := m.isProposed(hash) || slices.ContainsFunc(m.offers, func(offer lockOffer) bool { return offer.hash == hash })
+	if !isNeeded || m.findBody(hash) != nil || slices.Contains(m.round.checkedSenders, senderIndex) {
+		return
+	}
+	// The failure may be local, so it costs the sender this round only.
+	if m.config.Application.CheckProposal(header, changeSet) != nil {
+		m.round.checkedSenders = append(m.round.checkedSenders, senderIndex)
+		return
+	}
+	m.addBody(hash, changeSet)
+}
+
+// offerLock verifies a lock and queues it for adoption, if it is above the local one and not
+// from a later round. Nil is ignored.
+func (m *Machine) offerLock(senderIndex int, lock *Lock) error {
+	if lock.Rank() <= m.lock.Rank() || lock.Prepares.Round > m.round.number {
+		return nil
+	}
+	offer := lockOffer{senderIndex: senderIndex, lock: lock, hash: lock.Header.Hash()}
+	if known := slices.IndexFunc(m.offers, func(other lockOffer) bool { return other.hash == offer.hash && other.lock.Rank() == lock.Rank() }); known >= 0 {
+		offer.lock = m.offers[known].lock
+	} else if err := m.verifyQuorum(lock.Prepares, certificate.Prepare, offer.hash, m.voters.QuorumSize()); err != nil {
+		return err
+	}
+	switch position := m.findOffer(senderIndex); {
+	case position < 0:
+		m.offers = append(m.offers, offer)
+	case m.offers[position].lock.Rank() < lock.Rank():
+		m.offers[position] = offer
+	}
+	return nil
+}
+
+func (m *Machine) findOffer(senderIndex int) int {
+	return slices.IndexFunc(m.offers, func(offer lockOffer) bool { return offer.senderIndex == senderIndex })
+}
+
+// adoptLocks locks the highest offered header whose change set is known. That is safe: once a
+// quorum has committed a header in a round, every later prepare certificate is for that header.
+func (m *Machine) adoptLocks() {
+	for _, offer := range m.offers {
+		if known := m.findBody(offer.hash); known != nil && offer.lock.Rank() > m.lock.Rank() {
+			m.lock, m.lockedBody = offer.lock, known
+			m.saveState()
+		}
+	}
+	m.offers = slices.DeleteFunc(m.offers, func(offer lockOffer) bool { return offer.lock.Rank() <= m.lock.Rank() })
+}
+
+// fetchChangeSets asks for a change set that no relay has delivered, and asks the senders of
+// offered locks for theirs, one at a time and in rotation. Each voter starts at another peer,
+// so that a slow proposer is not asked by all of them. The second fetch, still within the round,
+// goes to the proposer, since only it is certain to have the change set.
+func (m *Machine) fetchChangeSets() {
+	proposal := m.round.proposal
+	if proposal != nil && m.findBody(proposal.vote.Vote.HeaderHash) == nil && m.hasElapsed(proposal.fetchAt) {
+		proposal.fetchCount++
+		proposal.fetchAt = m.now + m.getTransferAllowance()/4 + m.config.RoundTimeout/8
+		m.hasElapsed(proposal.fetchAt)
+		source := (m.selfIndex + proposal.fetchCount*m.getRelayGroupSize()) % len(m.voters)
+		if proposal.fetchCount%2 == 0 {
+			source = m.getProposer(m.round.number)
+		}
+		m.sendToVoter(&Message{Kind: KindFetch, Header: &proposal.header}, source)
+	}
+	if len(m.offers) == 0 || !m.isActive && m.restart.isFinished || !m.hasElapsed(m.fetchAt) {
+		return
+	}
+	offer := m.offers[0]
+	m.offers = append(m.offers[1:], offer)
+	m.fetchAt = m.now + m.getRoundTimeout()/4 + m.getTransferAllowance()/4
+	m.hasElapsed(m.fetchAt)
+	if !m.isProposed(offer.hash) || proposal.fetchCount > 0 {
+		m.sendToVoter(&Message{Kind: KindFetch, Header: &offer.lock.Header}, offer.senderIndex)
+	}
+}
+
+// answerFetch sends a change set, at a rate for each voter that falls with its size.
+func (m *Machine) answerFetch(voterIndex int, header certificate.Header) {
+	known := m.findBody(header.Hash())
+	// Large answers also share one rate, so that fetches never build a queue on a congested uplink.
+	if known == nil || m.now < m.nextFetchAt[voterIndex] || len(known.changeSet) > MaxInlineBytes && m.now < m.nextLargeFetchAt {
+		return
+	}
+	m.nextLargeFetchAt = m.now + getTransferTime(len(known.changeSet))<<m.congestionShift
+	if m.nextFetchAt == nil {
+		m.nextFetchAt = map[int]time.Duration{}
+	}
+	m.nextFetchAt[voterIndex] = m.now + m.config.RoundTimeout/8 + time.Duration(m.getRelayGroupSize())*getTransferTime(len(known.changeSet))
+	m.sendToVoter(&Message{Kind: KindChangeSet, Header: &header, ChangeSet: known.changeSet}, voterIndex)
+}
+
+func (m *Machine) receiveLockReport(voterIndex int, message *Message) error {
+	if message.Round > m.round.number {
+		m.sendPosition(m.voters[voterIndex], message)
+	}
+	if message.Round < m.round.number || m.getProposer(message.Round) != m.selfIndex || m.round.proposal != nil {
+		return nil
+	}
+	if message.Round == m.round.number && !slices.Contains(m.round.reporters, voterIndex) {
+		m.round.reporters = append(m.round.reporters, voterIndex)
+	}
+	return m.offerLock(voterIndex, message.Lock)
+}
+
+// hasCollectedLocks reports whether the proposer has waited long enough for lock reports:
+// until all have arrived, or for a fraction of the timeout that grows with each stalled round.
+func (m *Machine) hasCollectedLocks() bool {
+	if m.stalledCount == 0 && len(m.offers) == 0 {
+		return true
+	}
+	wait := m.getRoundTimeout() * time.Duration(min(max(m.stalledCount, 1), 4)) / 8
+	if m.hasElapsed(m.round.startedAt + wait) {
+		return true
+	}
+	for index, voter := range m.voters {
+		isSkipped := index == m.selfIndex || slices.Contains(m.round.reporters, index)
+		if !isSkipped && (m.stalledCount > trustedSuspicionCount || !m.config.Application.IsSuspected(voter)) {
+			return false
+		}
+	}
+	return len(m.offers) == 0
+}

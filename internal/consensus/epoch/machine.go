@@ -1,0 +1,243 @@
+// Package epoch decides which header a quorum of voters certifies next. It is a deterministic
+// state machine: time is an input, and messages and disk writes are outputs.
+//
+// Invariants, with at most f = floor((n-1)/3) of an epoch's n voters faulty: at most one header
+// is certified per epoch, and no honest key signs two headers for one (epoch, round, type).
+// With any number of faults, one incarnation never does. Neither depends on a clock.
+// docs/epochs.md describes the protocol.
+package epoch
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+)
+
+// Never is the deadline of a machine that waits for nothing.
+const Never = time.Duration(math.MaxInt64)
+
+// Machine is one server's part in the protocol, whether or not it votes. Every method takes
+// now from one monotonic clock. It is not safe for concurrent use.
+type Machine struct {
+	config Config
+	// loaded is the state that was on disk at the start.
+	loaded State
+	now    time.Duration
+
+	epochState
+	round   roundState
+	restart restartState
+	// previousVotes is the log of the last epoch, kept to detect late double votes.
+	previousVotes voteLog
+	deferred      messageBuffer
+	// congestionShift scales the transfer time of large proposals. It outlasts an epoch, as slow links do.
+	congestionShift int
+
+	effects  Effects
+	deadline time.Duration
+}
+
+// epochState is reset by every new epoch.
+type epochState struct {
+	epoch  uint64
+	voters membership.VoterSet
+	// selfIndex is -1 if this server does not vote in this epoch.
+	selfIndex int
+	// dueAt is when the epoch starts without pending changes.
+	dueAt time.Duration
+	// isActive is set once the epoch is known to be needed. Round timers run only then.
+	isActive bool
+	// stalledCount and skippedCount count the rounds that ended without a certificate: those
+	// that were attempted, and those that this voter timed out at once.
+	stalledCount, skippedCount int
+	// parentChangeSetBytes is the size of the last proposal that this voter saw for the parent epoch.
+	parentChangeSetBytes int
+
+	lock       *Lock
+	lockedBody *body
+	bodies     []*body
+	offers     []lockOffer
+	fetchAt    time.Duration
+	// nextFetchAt holds, by voter index, the earliest time at which a fetch is answered again.
+	nextFetchAt      map[int]time.Duration
+	nextLargeFetchAt time.Duration
+	votes            voteLog
+	distrusted       []signing.PublicKey
+}
+
+// New returns a machine that resumes from loaded, which is the zero value for an empty disk.
+// The caller calls [Machine.Advance] first.
+func New(config Config, loaded State) *Machine {
+	return &Machine{config: config, loaded: loaded, epochState: epochState{selfIndex: -1}, deadline: Never}
+}
+
+// Advance starts the epoch after parentEpoch, whose certificate the caller has committed
+// durably. voters are that epoch's, and age is how long ago the parent was certified.
+// An epoch that is not newer than the current one is ignored.
+func (m *Machine) Advance(now time.Duration, parentEpoch uint64, voters membership.VoterSet, age time.Duration) Effects {
+	m.now = now
+	if parentEpoch < m.epoch {
+		return m.finishStep()
+	}
+	m.relaxCongestion()
+	previous := m.epochState
+	m.previousVotes = previous.votes
+	m.epochState = epochState{
+		epoch: parentEpoch + 1, voters: voters, selfIndex: slices.Index(voters, m.config.Key),
+		dueAt: now + m.config.EpochInterval - min(max(age, 0), m.config.EpochInterval),
+		votes: voteLog{epoch: parentEpoch + 1, voters: voters},
+	}
+	if m.round.proposal != nil {
+		m.parentChangeSetBytes = m.round.proposal.changeSetBytes
+	}
+	m.round = roundState{startedAt: now}
+	switch {
+	case m.loaded.Epoch > m.epoch:
+		// The ledger is older than the voting state, which a vote in this epoch would overwrite.
+		m.selfIndex = -1
+	case m.loaded.Epoch == m.epoch:
+		m.restoreState(m.loaded)
+	default:
+		m.loaded = State{}
+	}
+	m.reviseRestart(previous)
+	for _, entry := range m.deferred.take(m.epoch) {
+		_ = m.receive(entry.from, entry.message) // The error describes the sender only.
+	}
+	return m.finishStep()
+}
+
+// Receive processes a message from a member. The error describes an invalid message; the
+// effects are valid in either case.
+func (m *Machine) Receive(now time.Duration, from signing.PublicKey, message *Message) (Effects, error) {
+	m.now = now
+	err := message.Validate()
+	if err == nil {
+		err = m.receive(from, message)
+	}
+	return m.finishStep(), err
+}
+
+// Tick is called at [Machine.Deadline], and when an answer of the [Application] may have changed.
+func (m *Machine) Tick(now time.Duration) Effects {
+	m.now = now
+	return m.finishStep()
+}
+
+// Wake starts the round timers, because some server holds a pending change.
+func (m *Machine) Wake(now time.Duration) Effects {
+	m.now = now
+	m.activate()
+	return m.finishStep()
+}
+
+// Deadline returns the time of the next Tick, or [Never].
+func (m *Machine) Deadline() time.Duration { return m.deadline }
+
+// Distrust ignores peer for the rest of the epoch. It bounds the cost of invalid signatures.
+func (m *Machine) Distrust(peer signing.PublicKey) {
+	if !slices.Contains(m.distrusted, peer) {
+		m.distrusted = append(m.distrusted, peer)
+	}
+}
+
+// finishStep applies every rule whose condition holds, and returns the effects of the step.
+func (m *Machine) finishStep() Effects {
+	for m.deadline = Never; m.selfIndex >= 0; m.deadline = Never {
+		round := m.round.number
+		if !m.isActive && m.hasElapsed(m.dueAt) {
+			m.activate()
+		}
+		m.checkRelayedChangeSet()
+		m.adoptLocks()
+		m.runRestart()
+		m.propose()
+		m.prepare()
+		m.aggregatePrepares()
+		m.commit()
+		m.aggregateCommits()
+		m.fetchChangeSets()
+		m.timeOut()
+		m.aggregateTimeouts()
+		if m.round.number == round {
+			break
+		}
+	}
+	effects := m.effects
+	m.effects = Effects{}
+	return effects
+}
+
+// hasElapsed reports whether deadline has passed. If not, it schedules a Tick no later than it.
+func (m *Machine) hasElapsed(deadline time.Duration) bool {
+	if m.now >= deadline {
+		return true
+	}
+	m.deadline = min(m.deadline, deadline)
+	return false
+}
+
+func (m *Machine) activate() {
+	if !m.isActive {
+		m.isActive, m.round.timerStartedAt = true, m.now
+	}
+}
+
+func (m *Machine) saveState() {
+	m.effects.State = &State{Epoch: m.epoch, Entry: m.round.entry, Lock: m.lock}
+	if m.lock != nil {
+		m.effects.State.ChangeSet = m.lockedBody.changeSet
+	}
+}
+
+func (m *Machine) restoreState(state State) {
+	if state.Entry != nil {
+		m.round.number, m.round.entry = state.Entry.Round+1, state.Entry
+		m.votes.setRound(m.round.number)
+	}
+	if state.Lock != nil {
+		m.lock, m.lockedBody = state.Lock, &body{hash: state.Lock.Header.Hash(), changeSet: state.ChangeSet}
+	}
+}
+
+func (m *Machine) hintEpoch(peer signing.PublicKey, epoch uint64) {
+	m.effects.EpochHints = append(m.effects.EpochHints, Hint{Peer: peer, Epoch: epoch})
+}
+
+// send stamps message with the current position and queues it.
+func (m *Machine) send(message *Message, to ...signing.PublicKey) {
+	message.Epoch, message.Round = m.epoch, m.round.number
+	switch {
+	case len(to) == 0:
+	case m.effects.State == nil:
+		m.effects.Messages = append(m.effects.Messages, Envelope{To: to, Message: message})
+	default:
+		m.effects.MessagesAfterSave = append(m.effects.MessagesAfterSave, Envelope{To: to, Message: message})
+	}
+}
+
+func (m *Machine) sendToVoter(message *Message, voterIndex int) {
+	if voterIndex != m.selfIndex {
+		m.send(message, m.voters[voterIndex:voterIndex+1]...)
+	}
+}
+
+func (m *Machine) broadcast(message *Message) {
+	m.send(message, slices.Concat(m.voters[:m.selfIndex], m.voters[m.selfIndex+1:])...)
+}
+
+// sendPosition answers cause, with the proof of the round if its sender is in a lower one.
+func (m *Machine) sendPosition(to signing.PublicKey, cause *Message) {
+	m.send(&Message{Kind: KindPosition, Entry: m.getEntryFor(cause)}, to)
+}
+
+func (m *Machine) getEntryFor(peer *Message) *certificate.Quorum {
+	if peer.Epoch == m.epoch && peer.Round < m.round.number {
+		return m.round.entry
+	}
+	return nil
+}

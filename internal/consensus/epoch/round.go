@@ -1,0 +1,152 @@
+package epoch
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+)
+
+// roundState is reset by every new round.
+type roundState struct {
+	number uint64
+	// entry holds the timeouts that opened the round. It is nil in round 0.
+	entry *certificate.Quorum
+	// timerStartedAt is the latest of the round's start, the epoch's activation, the proposal's arrival and the commit.
+	startedAt, timerStartedAt time.Duration
+
+	proposal *proposal
+	// reporters and checkedSenders list voter indexes: those that reported their lock, and those
+	// whose change set was invalid.
+	reporters, checkedSenders []int
+
+	hasPrepared, hasCommitted                   bool
+	hasAggregatedPrepares, hasAggregatedCommits bool
+	hasRelayed, hasWitnessed                    bool
+	// relayed is a forwarded proposal whose change set is checked at relayedCheckAt.
+	relayed        *Message
+	relayedCheckAt time.Duration
+	// buildAt is when the proposer may next try to build a proposal after a failure.
+	buildAt time.Duration
+	timeout timeoutState
+}
+
+// signVote signs a vote of the current round and adds it to the local log.
+func (m *Machine) signVote(voteType certificate.VoteType, headerHash signing.Hash) *SignedVote {
+	vote := certificate.Vote{Type: voteType, Incarnation: m.config.Incarnation, Epoch: m.epoch, Round: m.round.number, HeaderHash: headerHash}
+	signed := &SignedVote{Voter: m.config.Key, Vote: vote, Signature: m.config.Signatures.SignVote(vote)}
+	m.recordVote(&m.votes, *signed, true)
+	return signed
+}
+
+// prepare signs the round's proposal, unless this voter is locked on another header. A higher
+// prepare certificate that came with the proposal has already replaced the lock.
+func (m *Machine) prepare() {
+	proposal := m.round.proposal
+	if m.round.hasPrepared || proposal == nil || !m.mayVote() {
+		return
+	}
+	hash := proposal.vote.Vote.HeaderHash
+	if m.lock != nil && m.lockedBody.hash != hash {
+		return
+	}
+	if m.findBody(hash) == nil || m.lock == nil && !m.config.Application.IsTimely(proposal.header) {
+		return
+	}
+	m.round.hasPrepared = true
+	m.sendToVoter(&Message{Kind: KindVote, Vote: m.signVote(certificate.Prepare, hash)}, m.getProposer(m.round.number))
+}
+
+// commit signs the locked header if its prepare certificate is from the current round.
+func (m *Machine) commit() {
+	if m.round.hasCommitted || m.lock.Rank() != m.round.number+1 || !m.mayVote() {
+		return
+	}
+	m.round.hasCommitted, m.round.timerStartedAt = true, m.now
+	m.sendToVoter(&Message{Kind: KindVote, Vote: m.signVote(certificate.Commit, m.lockedBody.hash)}, m.getProposer(m.round.number))
+}
+
+func (m *Machine) receiveVote(from signing.PublicKey, vote SignedVote) error {
+	if vote.Voter != from {
+		return fmt.Errorf("voter=%s is not the sender", vote.Voter)
+	}
+	proposerIndex := m.getProposer(vote.Vote.Round)
+	if proposerIndex == m.selfIndex {
+		m.recordVote(&m.votes, vote, false)
+		return nil
+	}
+	// An honest voter sends to the proposer only, which can compare this vote with its own copy.
+	isFirst := m.votes.isInWindow(vote.Vote.Round) && m.votes.findVote(vote.Vote, slices.Index(m.voters, from)) == nil
+	err := m.recordObservedVote(&m.votes, &vote)
+	if isFirst && err == nil {
+		m.sendToVoter(&Message{Kind: KindWitness, Observed: &vote}, proposerIndex)
+	}
+	return err
+}
+
+func (m *Machine) aggregatePrepares() {
+	if m.round.hasAggregatedPrepares || m.round.proposal == nil || !m.isProposer() {
+		return
+	}
+	hash := m.round.proposal.vote.Vote.HeaderHash
+	if prepares := m.assembleQuorum(certificate.Prepare, m.round.number, hash, m.voters.QuorumSize()); prepares != nil {
+		m.round.hasAggregatedPrepares = true
+		lock := &Lock{Header: m.round.proposal.header, Prepares: *prepares}
+		m.broadcast(&Message{Kind: KindPrepared, Lock: lock})
+		m.offers = append(m.offers, lockOffer{senderIndex: m.selfIndex, lock: lock, hash: hash})
+		m.adoptLocks()
+	}
+}
+
+func (m *Machine) receivePrepared(senderIndex int, message *Message) error {
+	if message.Round != m.round.number || message.Lock.Rank() <= m.lock.Rank() {
+		return nil
+	}
+	if err := m.offerLock(senderIndex, message.Lock); err != nil {
+		return err
+	}
+	m.activate()
+	m.exposeSplitProposal(message.Round, message.Lock.Header)
+	return nil
+}
+
+func (m *Machine) aggregateCommits() {
+	if m.round.hasAggregatedCommits || !m.round.hasAggregatedPrepares {
+		return
+	}
+	header, hash := m.round.proposal.header, m.round.proposal.vote.Vote.HeaderHash
+	if commits := m.assembleQuorum(certificate.Commit, m.round.number, hash, m.voters.QuorumSize()); commits != nil {
+		m.round.hasAggregatedCommits = true
+		message := &Message{Kind: KindDecision, Header: &header, Quorum: commits}
+		m.broadcast(message)
+		m.receiveDecision(m.selfIndex, message)
+	}
+}
+
+func (m *Machine) receiveDecision(senderIndex int, message *Message) {
+	// The certificate is not verified yet, so only the proposer can cause this broadcast.
+	if senderIndex == m.getProposer(m.round.number) {
+		m.exposeSplitProposal(message.Quorum.Round, *message.Header)
+	}
+	from, changeSet := m.voters[senderIndex], message.ChangeSet
+	if known := m.findBody(message.Header.Hash()); known != nil {
+		changeSet = known.changeSet
+	}
+	if len(changeSet) == 0 {
+		m.hintEpoch(from, m.epoch)
+		return
+	}
+	m.effects.Decisions = append(m.effects.Decisions, Decision{
+		From: from, Certificate: certificate.Certificate{Header: *message.Header, Commits: *message.Quorum}, ChangeSet: changeSet,
+	})
+}
+
+// exposeSplitProposal shows the round's proposal to every voter if a quorum voted for another.
+func (m *Machine) exposeSplitProposal(round uint64, header certificate.Header) {
+	if proposal := m.round.proposal; proposal != nil && round == m.round.number && proposal.header != header && !m.round.hasWitnessed {
+		m.round.hasWitnessed = true
+		m.broadcast(&Message{Kind: KindWitness, Observed: &proposal.vote})
+	}
+}

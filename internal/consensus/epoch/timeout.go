@@ -1,0 +1,255 @@
+package epoch
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+)
+
+const (
+	// maxGrowthCount caps the round timeout at 1.5^12, about 130, times its first value.
+	maxGrowthCount = 12
+	// transferBytesPerSecond is the uplink that the timeout of a large proposal assumes.
+	transferBytesPerSecond = 8 << 20
+	// A large proposal that times out multiplies the transfer time by 8, up to 2^maxCongestionShift
+	// and maxTransferAllowance, which bounds what a Byzantine proposer gains by naming a large size.
+	maxCongestionShift   = 8
+	maxTransferAllowance = 40 * time.Second
+	// buildTimeFactor is the time to commit and to build a change set, in multiples of its transfer time.
+	buildTimeFactor = 8
+	// resendAggregatorCount is the number of later proposers that receive the first resend.
+	resendAggregatorCount = 3
+	// maxResendShift caps the interval between resends at 2^5 quarters of the first timeout.
+	maxResendShift = 5
+	// maxSkipCount bounds the rounds of an epoch that end without making the timeout grow.
+	maxSkipCount = 16
+)
+
+// timeoutState is the part of a round that ends it without a certificate.
+type timeoutState struct {
+	// vote is this voter's timeout, once signed. It does not end its voting in the round.
+	vote *SignedVote
+	// isSkipped is set if vote was signed without waiting.
+	isSkipped bool
+	// isDeclined is set if the proposer timed out without proposing.
+	isDeclined bool
+	// isBlocked is set once more voters have timed out than a quorum can do without.
+	isBlocked bool
+	// forwardAt is when an aggregator forwards such timeouts. It is 0 until they are known.
+	forwardAt       time.Duration
+	aggregatorIndex int
+	sentAt          time.Duration
+	resendCount     int
+}
+
+// getRoundTimeout returns the timeout without the transfer of the proposal. After a large epoch
+// it includes time for the proposer to commit that epoch and to build another.
+func (m *Machine) getRoundTimeout() time.Duration {
+	return m.growTimeout(m.config.RoundTimeout + buildTimeFactor*getTransferTime(m.parentChangeSetBytes))
+}
+
+func (m *Machine) growTimeout(timeout time.Duration) time.Duration {
+	for range min(m.stalledCount, maxGrowthCount) {
+		timeout += timeout / 2
+	}
+	return timeout
+}
+
+// getTransferAllowance returns the time that the proposal's change set needs for two relay hops.
+func (m *Machine) getTransferAllowance() time.Duration {
+	if m.round.proposal == nil {
+		return 0
+	}
+	allowance := 2 * time.Duration(m.getRelayGroupSize()) * getTransferTime(m.round.proposal.changeSetBytes)
+	return m.growTimeout(min(allowance<<m.congestionShift, maxTransferAllowance))
+}
+
+func (m *Machine) hasLargeProposal() bool {
+	return m.round.proposal != nil && m.round.proposal.changeSetBytes > MaxInlineBytes
+}
+
+// relaxCongestion is called when an epoch ends. It shortens the allowance if a quarter of it was enough.
+func (m *Machine) relaxCongestion() {
+	if !m.hasLargeProposal() || m.now-m.round.proposal.arrivedAt < m.getTransferAllowance()/4 {
+		m.congestionShift = max(0, m.congestionShift-1)
+	}
+}
+
+func getTransferTime(byteCount int) time.Duration {
+	return time.Duration(byteCount) * (time.Second / transferBytesPerSecond)
+}
+
+// getBlockingCount returns the fewest voters whose absence prevents a quorum. One of them is honest.
+func (m *Machine) getBlockingCount() int { return len(m.voters) - m.voters.QuorumSize() + 1 }
+
+// timeOut signs the round's timeout when the round is futile or has stalled, and sends it.
+func (m *Machine) timeOut() {
+	if !m.restart.isFinished {
+		return
+	}
+	state := &m.round.timeout
+	if state.vote == nil {
+		state.isSkipped = m.isRoundFutile()
+		if !state.isSkipped && !state.isBlocked &&
+			(!m.isActive || !m.hasElapsed(m.round.timerStartedAt+m.getRoundTimeout()+m.getTransferAllowance())) {
+			return
+		}
+		state.vote, state.aggregatorIndex = m.signVote(certificate.Timeout, signing.Hash{}), -1
+		if m.isProposer() && m.round.proposal == nil {
+			m.broadcast(m.newTimeoutMessage(false, true))
+		}
+	}
+	if aggregatorIndex := m.listAggregators(1)[0]; aggregatorIndex != state.aggregatorIndex {
+		state.aggregatorIndex, state.sentAt = aggregatorIndex, m.now
+		m.sendTimeout(aggregatorIndex, false)
+	}
+	for m.isActive && m.hasElapsed(state.sentAt+m.config.RoundTimeout/4<<min(state.resendCount, maxResendShift)) {
+		state.sentAt = m.now
+		if state.resendCount++; state.resendCount > 1 {
+			m.broadcast(m.newTimeoutMessage(true, true))
+			continue
+		}
+		for _, index := range m.listAggregators(resendAggregatorCount) {
+			m.sendTimeout(index, true)
+		}
+	}
+}
+
+// isRoundFutile reports whether waiting for the round's timer would gain nothing.
+func (m *Machine) isRoundFutile() bool {
+	proposerIndex := m.getProposer(m.round.number)
+	if !m.mayVote() || m.round.timeout.isDeclined || slices.Contains(m.round.checkedSenders, proposerIndex) {
+		return true
+	}
+	// Suspicion may be wrong, and usually is while the proposer's links carry a large change set.
+	// Its limits keep it from ending every round.
+	if m.hasLargeProposal() || proposerIndex == m.selfIndex || m.skippedCount >= maxSkipCount || !m.config.Application.IsSuspected(m.voters[proposerIndex]) {
+		return false
+	}
+	suspectedCount := 0
+	for index, voter := range m.voters {
+		if index != m.selfIndex && m.config.Application.IsSuspected(voter) {
+			suspectedCount++
+		}
+	}
+	return suspectedCount < m.getBlockingCount()
+}
+
+// listAggregators returns the next count proposers that are not suspected. The list is not empty.
+func (m *Machine) listAggregators(count int) []int {
+	indexes := make([]int, 0, count)
+	for offset := 1; offset <= len(m.voters) && len(indexes) < count; offset++ {
+		if index := m.getProposer(m.round.number + uint64(offset)); index == m.selfIndex || !m.config.Application.IsSuspected(m.voters[index]) {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
+}
+
+func (m *Machine) newTimeoutMessage(isResent, isBroadcast bool) *Message {
+	message := &Message{Kind: KindTimeout, Vote: m.round.timeout.vote, IsResent: isResent, IsBroadcast: isBroadcast}
+	if m.round.proposal != nil {
+		message.Observed = &m.round.proposal.vote
+	}
+	return message
+}
+
+func (m *Machine) sendTimeout(aggregatorIndex int, isResent bool) {
+	if aggregatorIndex == m.selfIndex {
+		m.votes.findTally(certificate.Timeout, m.round.number).isAggregator = true
+		return
+	}
+	m.sendToVoter(m.newTimeoutMessage(isResent, false), aggregatorIndex)
+}
+
+func (m *Machine) receiveTimeout(senderIndex int, message *Message) error {
+	if message.Vote.Voter != m.voters[senderIndex] {
+		return fmt.Errorf("voter=%s is not the sender", message.Vote.Voter)
+	}
+	if message.Round > m.round.number || message.IsResent && message.Round < m.round.number {
+		m.sendPosition(message.Vote.Voter, message)
+	}
+	m.recordVote(&m.votes, *message.Vote, false)
+	if t := m.votes.findTally(certificate.Timeout, message.Round); t != nil && !message.IsBroadcast {
+		t.isAggregator = true
+	}
+	return nil
+}
+
+// receiveTimeouts joins voters that an aggregator has shown to block the round.
+func (m *Machine) receiveTimeouts(message *Message) error {
+	if state := m.round.timeout; message.Round != m.round.number || state.vote != nil || state.isBlocked {
+		return nil
+	}
+	err := m.verifyQuorum(*message.Quorum, certificate.Timeout, signing.Hash{}, m.getBlockingCount())
+	m.round.timeout.isBlocked = err == nil
+	return err
+}
+
+// aggregateTimeouts enters the next round on a quorum of timeouts, and otherwise acts on fewer.
+func (m *Machine) aggregateTimeouts() {
+	t := m.votes.findTally(certificate.Timeout, m.round.number)
+	if t == nil {
+		return
+	}
+	state := &m.round.timeout
+	if _, hasProposerTimedOut := t.searchVoter(m.getProposer(m.round.number)); hasProposerTimedOut && m.round.proposal == nil && state.vote == nil {
+		state.isDeclined = true
+	}
+	if !state.isBlocked && state.vote == nil {
+		state.isBlocked = m.assembleQuorum(certificate.Timeout, t.round, signing.Hash{}, m.getBlockingCount()) != nil
+	}
+	if state.vote == nil {
+		m.timeOut()
+	}
+	if entry := m.assembleQuorum(certificate.Timeout, t.round, signing.Hash{}, m.voters.QuorumSize()); entry != nil {
+		m.enterRound(entry, t.isAggregator)
+		return
+	}
+	if !t.isAggregator || len(t.votes) < m.getBlockingCount() || state.forwardAt == Never {
+		return
+	}
+	// The rest of a quorum usually follows at once, and saves every voter a verification.
+	if state.forwardAt == 0 {
+		state.forwardAt = m.now + m.config.RoundTimeout/16
+	}
+	if m.hasElapsed(state.forwardAt) {
+		if timeouts := m.assembleQuorum(certificate.Timeout, t.round, signing.Hash{}, m.getBlockingCount()); timeouts != nil {
+			state.forwardAt = Never
+			m.broadcast(&Message{Kind: KindTimeouts, Entry: m.round.entry, Quorum: timeouts})
+		}
+	}
+}
+
+// receiveEntry enters the sender's round if the message proves it.
+func (m *Machine) receiveEntry(message *Message) error {
+	if message.Entry == nil || message.Round <= m.round.number {
+		return nil
+	}
+	if err := m.verifyQuorum(*message.Entry, certificate.Timeout, signing.Hash{}, m.voters.QuorumSize()); err != nil {
+		return err
+	}
+	m.enterRound(message.Entry, false)
+	return nil
+}
+
+func (m *Machine) enterRound(entry *certificate.Quorum, isAggregator bool) {
+	if m.round.timeout.isSkipped && m.round.proposal == nil && m.skippedCount < maxSkipCount {
+		m.skippedCount++
+	} else if m.isActive {
+		m.stalledCount++
+	}
+	if m.hasLargeProposal() {
+		m.congestionShift = min(m.congestionShift+3, maxCongestionShift)
+	}
+	m.round = roundState{number: entry.Round + 1, entry: entry, startedAt: m.now, timerStartedAt: m.now}
+	m.votes.setRound(m.round.number)
+	if isAggregator {
+		m.broadcast(&Message{Kind: KindPosition, Entry: entry})
+	}
+	m.saveState()
+	m.sendToVoter(&Message{Kind: KindLockReport, Lock: m.lock}, m.getProposer(m.round.number))
+}

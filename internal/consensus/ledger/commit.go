@@ -1,0 +1,137 @@
+package ledger
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+)
+
+// RecentSetCount is the number of most recent epochs whose change sets are kept.
+const RecentSetCount = 32
+
+// Commit verifies next, a certificate of the next epoch, applies set and makes the result current.
+// The epoch is synced to disk, with one fsync, before any reader sees it. If the header was built or
+// checked as a proposal, that result is reused and set is ignored. For an epoch that is not after
+// the current one it does nothing; for a later one the error wraps [ErrWrongEpoch]. While the disk
+// is full it blocks, until there is space or the ledger is closed.
+func (l *Ledger) Commit(next certificate.Certificate, set changeset.Set) error {
+	l.writeMutex.Lock()
+	defer l.writeMutex.Unlock()
+	state := l.Current()
+	if next.Header.Epoch <= state.Header.Epoch {
+		return nil
+	}
+	if err := l.commit(state, next, set); err != nil {
+		return fmt.Errorf("commit epoch=%d at epoch=%d: %w", next.Header.Epoch, state.Header.Epoch, l.checkMissingPage(state, err))
+	}
+	if err := l.collectGarbage(); err != nil {
+		l.options.Logger.Warn("cannot delete unreferenced manifest pages", "error", err)
+	}
+	return nil
+}
+
+func (l *Ledger) commit(state *State, next certificate.Certificate, set changeset.Set) error {
+	header := next.Header
+	if header.Epoch != state.Header.Epoch+1 {
+		return ErrWrongEpoch
+	}
+	err := next.Verify(l.archiveID, state.Voters)
+	result := l.proposals.find(header)
+	if err == nil && result == nil {
+		result, err = l.newRules(state).ApplyCertified(header, set)
+	}
+	if err != nil {
+		return err
+	}
+	update := l.newIndexUpdate(state.Header, header)
+	err = l.database.write(pebble.Sync, func(writes batch) error {
+		for _, page := range result.Delta.NewPages {
+			writes.set(makeHashKey(pagePrefix, page.Hash()), page.Bytes())
+		}
+		l.markGarbage(writes, result.Delta.ObsoletePages)
+		writeCertificate(writes, certificate.Transition{Certificate: next, NextVoters: result.Members.VoterSet()})
+		if err := l.pruneCertificates(writes, state.Header.Epoch, header.Epoch); err != nil {
+			return err
+		}
+		if len(result.Set) > 0 {
+			writes.set(makeEpochKey(setPrefix, header.Epoch), signing.Encode(result.Set))
+		}
+		if header.Epoch > RecentSetCount {
+			writes.delete(makeEpochKey(setPrefix, header.Epoch-RecentSetCount))
+		}
+		if err := l.writeIndex(writes, update, result.Entries); err != nil {
+			return err
+		}
+		l.writeHead(writes, update, result.Members, state.Header.MembershipRoot)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	l.pages.add(result.Delta.NewPages...)
+	l.finishUpdate(update, next, result.Members, areAllLive(result.Entries))
+	return nil
+}
+
+// writeHead writes, in key order, what makes update.target current. storedRoot is the root of the
+// membership that is already stored.
+func (l *Ledger) writeHead(writer keyWriter, update *indexUpdate, members *membership.Membership, storedRoot signing.Hash) {
+	writeShards(writer, update.shards)
+	writer.set(headKey, signing.Encode(head{formatVersion, l.archiveID, update.target.Epoch}))
+	if members.Root() != storedRoot {
+		writer.set(membersKey, signing.Encode(members))
+	}
+}
+
+// finishUpdate publishes an epoch that is durable.
+func (l *Ledger) finishUpdate(update *indexUpdate, latest certificate.Certificate, members *membership.Membership, isAddOnly bool) {
+	l.shards.store(update.shards)
+	previous, addOnlyEpochCount := l.Current(), uint64(0)
+	if isAddOnly && members.OnlyExcludes(previous.Members) {
+		addOnlyEpochCount = previous.AddOnlyEpochCount + latest.Header.Epoch - previous.Header.Epoch
+	}
+	l.publishState(latest, members, addOnlyEpochCount)
+	l.proposals.clear() // Last, so that a reader of HasRecentProposal and then Current misses neither.
+}
+
+func areAllLive(entries []manifest.Entry) bool {
+	return !slices.ContainsFunc(entries, func(entry manifest.Entry) bool { return !entry.IsLive() })
+}
+
+// ChangeSet returns the set that led to epoch. The error wraps [ErrNotStored] unless the set is
+// empty and the certificate stored, or this server applied it within the last [RecentSetCount] epochs.
+func (l *Ledger) ChangeSet(epoch uint64) (changeset.Set, error) {
+	encoded, err := l.EncodedChangeSet(epoch)
+	if err != nil {
+		return nil, err
+	}
+	set, err := signing.Decode[changeset.Set](encoded)
+	if err != nil {
+		return nil, l.database.reportCorruption("change set of epoch=%d: %w", epoch, err)
+	}
+	return set, nil
+}
+
+// EncodedChangeSet returns the encoding of the result of [Ledger.ChangeSet].
+func (l *Ledger) EncodedChangeSet(epoch uint64) (encoded []byte, err error) {
+	ok, err := l.database.get(makeEpochKey(setPrefix, epoch), func(value []byte) error { encoded = bytes.Clone(value); return nil })
+	if ok || err != nil {
+		return encoded, err
+	}
+	stored, err := l.Certificate(epoch)
+	if err != nil {
+		return nil, err
+	}
+	if stored.Header.ChangeSetHash == emptySetHash {
+		return signing.Encode(changeset.Set{}), nil
+	}
+	return nil, fmt.Errorf("change set of epoch=%d: %w", epoch, ErrNotStored)
+}

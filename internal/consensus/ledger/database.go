@@ -1,0 +1,232 @@
+package ledger
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+)
+
+// database wraps Pebble so that no use of it, even after a failure or a close, panics or exits.
+type database struct {
+	pebble     *pebble.DB
+	options    *pebble.Options
+	cache      *blockCache
+	directory  string
+	fileSystem *failStopFS
+	failure    *failure
+	sequence   writeSequence
+
+	mutex     sync.Mutex
+	isClosed  bool
+	users     sync.WaitGroup
+	closeOnce sync.Once
+}
+
+// classifyReadError wraps ErrCorrupt unless the operating system names a cause that leaves the
+// stored data intact, such as a permission, a lock or a descriptor limit.
+func classifyReadError(err error) error {
+	errno, isSystemError := errors.AsType[syscall.Errno](err)
+	if !pebble.IsCorruptionError(err) && isSystemError && errno != syscall.EIO && !errors.Is(err, fs.ErrNotExist) ||
+		strings.Contains(err.Error(), "lock held by current process") {
+		return err
+	}
+	return fmt.Errorf("%w: %w", ErrCorrupt, err)
+}
+
+// use runs operation unless the database is closed or has failed. Calls may nest.
+func (d *database) use(operation func() error) error {
+	d.mutex.Lock()
+	if d.isClosed {
+		d.mutex.Unlock()
+		return ErrClosed
+	}
+	d.users.Add(1)
+	d.mutex.Unlock()
+	defer d.users.Done()
+	if err := d.failure.get(); err != nil {
+		return err
+	}
+	err := operation()
+	if failure := d.failure.get(); failure != nil {
+		return failure
+	}
+	return err
+}
+
+func (d *database) close() (err error) {
+	d.closeOnce.Do(func() {
+		d.mutex.Lock()
+		d.isClosed = true
+		d.mutex.Unlock()
+		d.fileSystem.waitsForSpace.Store(false)
+		d.users.Wait()
+		if closeErr := d.pebble.Close(); d.failure.get() == nil {
+			err = closeErr
+		}
+		d.cache.close()
+	})
+	return err
+}
+
+// checkRead fails the database if err, an error of Pebble, shows that it is damaged.
+func (d *database) checkRead(err error) error {
+	if err == nil {
+		return nil
+	}
+	if err = classifyReadError(err); errors.Is(err, ErrCorrupt) {
+		return d.failure.set(err)
+	}
+	return err
+}
+
+func (d *database) reportCorruption(format string, arguments ...any) error {
+	return d.failure.set(fmt.Errorf("%w: %w", ErrCorrupt, fmt.Errorf(format, arguments...)))
+}
+
+// get passes the value of key to parse, which must not keep it, and reports whether there is one.
+// An error of parse is corruption.
+func (d *database) get(key []byte, parse func(value []byte) error) (found bool, err error) {
+	err = d.use(func() error {
+		value, closer, err := d.pebble.Get(key)
+		if errors.Is(err, pebble.ErrNotFound) {
+			return nil
+		}
+		if err != nil {
+			return d.checkRead(err)
+		}
+		if found, err = true, parse(value); err != nil {
+			err = d.reportCorruption("key %x: %w", key, err)
+		}
+		return errors.Join(err, closer.Close())
+	})
+	return found && err == nil, err
+}
+
+// getAll is get for the key prefix+hash of each of hashes; parse receives the index of the hash.
+// It reads in key order with one iterator, so that each filter and index block is loaded once.
+func (d *database) getAll(prefix string, hashes []signing.Hash, parse func(index int, value []byte) error) error {
+	if len(hashes) == 0 {
+		return nil
+	}
+	order := make([]int, len(hashes))
+	for index := range order {
+		order[index] = index
+	}
+	slices.SortFunc(order, func(left, right int) int { return bytes.Compare(hashes[left][:], hashes[right][:]) })
+	return d.use(func() error {
+		// A filter of the last level is larger than a block, so it pays only when many keys share it.
+		iterator, err := d.pebble.NewIter(&pebble.IterOptions{UseL6Filters: len(hashes) >= 256})
+		if err != nil {
+			return d.checkRead(err)
+		}
+		key := []byte(prefix)
+		for _, index := range order {
+			var value []byte
+			if key = append(key[:len(prefix)], hashes[index][:]...); !iterator.SeekPrefixGE(key) {
+				err = iterator.Error()
+			} else if value, err = iterator.ValueAndErr(); err == nil {
+				err = parse(index, value)
+			}
+			if err != nil {
+				break
+			}
+		}
+		return d.checkRead(errors.Join(err, iterator.Close()))
+	})
+}
+
+func getDecoded[T any](d *database, key []byte) (decoded T, found bool, err error) {
+	found, err = d.get(key, func(value []byte) (err error) { decoded, err = signing.Decode[T](value); return err })
+	return decoded, found, err
+}
+
+// visitor receives a key and a value that it must not keep, and reports whether the scan
+// continues. Its error is corruption.
+type visitor func(key, value []byte) (bool, error)
+
+// scan visits the keys from start up to end, which is excluded, in ascending order.
+func (d *database) scan(start, end []byte, visit visitor) error {
+	return d.iterate(start, end, (*pebble.Iterator).First, (*pebble.Iterator).Next, visit)
+}
+
+func (d *database) scanBackward(start, end []byte, visit visitor) error {
+	return d.iterate(start, end, (*pebble.Iterator).Last, (*pebble.Iterator).Prev, visit)
+}
+
+func (d *database) iterate(start, end []byte, begin, advance func(*pebble.Iterator) bool, visit visitor) error {
+	return d.use(func() error {
+		iterator, err := d.pebble.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
+		if err != nil {
+			return d.checkRead(err)
+		}
+		for more := begin(iterator); more; more = more && advance(iterator) {
+			value, err := iterator.ValueAndErr()
+			if err == nil {
+				more, err = visit(iterator.Key(), value)
+			}
+			if err != nil {
+				return errors.Join(d.checkRead(fmt.Errorf("key %x: %w", iterator.Key(), err)), iterator.Close())
+			}
+		}
+		return d.checkRead(iterator.Close())
+	})
+}
+
+// findKeyFromEnd returns the first of the last keyCount keys from start up to end, or nil if there
+// are fewer. It reads no value.
+func (d *database) findKeyFromEnd(start, end []byte, keyCount int) (key []byte, err error) {
+	err = d.use(func() error {
+		iterator, err := d.pebble.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
+		if err != nil {
+			return d.checkRead(err)
+		}
+		more := iterator.Last()
+		for ; more && keyCount > 1; keyCount-- {
+			more = iterator.Prev()
+		}
+		if more {
+			key = bytes.Clone(iterator.Key())
+		}
+		return d.checkRead(iterator.Close())
+	})
+	return key, err
+}
+
+// keyWriter receives keys and values, and copies them.
+type keyWriter interface{ set(key, value []byte) }
+
+// batch is a set of writes that take effect together.
+type batch struct{ pebble *pebble.Batch }
+
+// Pebble's Set and Delete fail only on an indexed batch, which this is not.
+func (b batch) set(key, value []byte)         { _ = b.pebble.Set(key, value, nil) }
+func (b batch) delete(key []byte)             { _ = b.pebble.Delete(key, nil) }
+func (b batch) deleteRange(start, end []byte) { _ = b.pebble.DeleteRange(start, end, nil) }
+
+// write applies atomically what fill adds to a batch. With [pebble.Sync] the batch, and every
+// earlier one, is durable when it returns nil.
+func (d *database) write(durability *pebble.WriteOptions, fill func(batch) error) error {
+	return d.use(func() error {
+		if d.options.ReadOnly {
+			return d.probeFreeSpace()
+		}
+		writes := d.pebble.NewBatch()
+		err := fill(batch{writes})
+		if writes.Len() > memtableBytes/4 {
+			d.cache.expand()
+		}
+		if err == nil {
+			err = d.sequence.commit(batch{writes}, func() error { return writes.Commit(durability) })
+		}
+		return errors.Join(err, writes.Close())
+	})
+}

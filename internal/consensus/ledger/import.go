@@ -1,0 +1,149 @@
+package ledger
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+)
+
+// An import updates the index in one batch if few entries changed, and otherwise rebuilds it in
+// bounded memory. A rebuild takes time in proportion to the whole manifest, so "few" grows with
+// the manifest: otherwise a server that lags during a bulk publish rebuilds again and again.
+const (
+	minIncrementalEntryCount        = 1 << 15
+	defaultMaxIncrementalEntryCount = 1 << 18
+	// rebuildSpeedup is how many entries a rebuild indexes in the time that a batch takes for one.
+	rebuildSpeedup = 4
+)
+
+// PageFetcher returns the pages with the given hashes, in the same order. It is called concurrently.
+type PageFetcher func(ctx context.Context, hashes []signing.Hash) ([]*manifest.Page, error)
+
+// Import moves to the epoch that chain proves, however far ahead it is. members is that epoch's
+// membership. It fetches only the pages that the current manifest lacks, and keeps them if it is
+// interrupted, so that another call resumes. Until it succeeds the current epoch stays readable.
+// It does nothing for an epoch that is not after the current one.
+func (l *Ledger) Import(ctx context.Context, chain certificate.Chain, members *membership.Membership, fetch PageFetcher) error {
+	l.importMutex.Lock()
+	defer l.importMutex.Unlock()
+	base, target := l.Current(), chain.Latest.Header
+	if target.Epoch <= base.Header.Epoch {
+		return nil
+	}
+	verified, err := l.verifyChain(base.Checkpoint(), chain)
+	if err == nil && members.Root() != target.MembershipRoot {
+		err = fmt.Errorf("the membership has root=%s, expected %s", members.Root(), target.MembershipRoot)
+	}
+	download := &pageDownload{ledger: l, base: base.Tree, fetch: fetch}
+	if err == nil {
+		err = l.checkMissingPage(base, download.run(ctx, target.ManifestRoot))
+	}
+	if err == nil {
+		err = l.install(ctx, verified, members, download.garbageKeys)
+	}
+	if err != nil {
+		return fmt.Errorf("import epoch=%d at epoch=%d: %w", target.Epoch, base.Header.Epoch, err)
+	}
+	return nil
+}
+
+// verifiedAdvance is a result of [Ledger.AdvanceCheckpoint], with the hash of its arguments.
+type verifiedAdvance struct {
+	argumentsHash signing.Hash
+	result        certificate.Checkpoint
+}
+
+// AdvanceCheckpoint is [certificate.Checkpoint.Advance], and remembers its last success, so that
+// [Ledger.Import] does not verify again a chain that its caller has just verified.
+func (l *Ledger) AdvanceCheckpoint(checkpoint certificate.Checkpoint, chain certificate.Chain) (certificate.Checkpoint, error) {
+	argumentsHash := signing.HashValue("advance/1", []any{checkpoint, chain})
+	if last := l.lastAdvance.Load(); last != nil && last.argumentsHash == argumentsHash {
+		return last.result, nil
+	}
+	result, err := checkpoint.Advance(l.archiveID, chain)
+	if err == nil {
+		l.lastAdvance.Store(&verifiedAdvance{argumentsHash, result})
+	}
+	return result, err
+}
+
+// verifyChain returns the certificates of chain whose signatures it verified, in ascending order.
+// [certificate.Checkpoint.Advance] skips the others, so they must not be stored.
+func (l *Ledger) verifyChain(checkpoint certificate.Checkpoint, chain certificate.Chain) ([]certificate.Transition, error) {
+	final, err := l.AdvanceCheckpoint(checkpoint, chain)
+	if err != nil {
+		return nil, err
+	}
+	var verified []certificate.Transition
+	epoch := checkpoint.Header.Epoch
+	for _, transition := range chain.Transitions {
+		if next := transition.Certificate.Header.Epoch; epoch < next && next < final.Header.Epoch {
+			verified, epoch = append(verified, transition), next
+		}
+	}
+	return append(verified, certificate.Transition{Certificate: chain.Latest, NextVoters: final.Voters}), nil
+}
+
+// install makes the last of verified current. Every page of its manifest is stored. stagedKeys are
+// garbage lists of pages that belong to that manifest.
+func (l *Ledger) install(ctx context.Context, verified []certificate.Transition, members *membership.Membership, stagedKeys [][]byte) error {
+	l.writeMutex.Lock()
+	defer l.writeMutex.Unlock()
+	state, latest := l.Current(), verified[len(verified)-1].Certificate
+	if latest.Header.Epoch <= state.Header.Epoch {
+		return nil // Commits overtook the download.
+	}
+	target := l.newTree(latest.Header.ManifestRoot)
+	obsoletePages, err := state.Tree.FindPagesNotIn(target)
+	if err != nil {
+		return l.checkMissingPage(state, err)
+	}
+	var changed []manifest.Entry
+	maxChangedCount := min(l.maxIncrementalEntryCount, max(minIncrementalEntryCount, int(state.Header.FileCount/rebuildSpeedup)))
+	err = target.ScanChanged("", manifest.Key{}, state.Header.Epoch, func(entry manifest.Entry) bool {
+		changed = append(changed, entry)
+		return len(changed) <= maxChangedCount
+	})
+	if err != nil {
+		return l.checkMissingPage(state, err)
+	}
+	update, isIncremental := l.newIndexUpdate(state.Header, latest.Header), len(changed) <= maxChangedCount
+	// Everything but the index is harmless without the new head, so a rebuild can follow separately.
+	err = l.database.write(pebble.Sync, func(writes batch) error {
+		for _, transition := range verified {
+			writeCertificate(writes, transition)
+		}
+		if err := l.pruneCertificates(writes, state.Header.Epoch, latest.Header.Epoch); err != nil {
+			return err
+		}
+		l.markGarbage(writes, obsoletePages)
+		if latest.Header.Epoch > RecentSetCount {
+			writes.deleteRange([]byte(setPrefix), makeEpochKey(setPrefix, latest.Header.Epoch-RecentSetCount+1))
+		}
+		if !isIncremental {
+			return nil
+		}
+		err := l.writeIndex(writes, update, changed)
+		l.writeHead(writes, update, members, state.Header.MembershipRoot)
+		return err
+	})
+	if err == nil && !isIncremental {
+		err = l.checkMissingPage(state, l.rebuildIndex(ctx, update, members))
+	}
+	if err != nil {
+		return err
+	}
+	l.finishUpdate(update, latest, members, isIncremental && areAllLive(changed))
+	return l.database.write(pebble.NoSync, func(writes batch) error {
+		for _, key := range stagedKeys {
+			writes.delete(key)
+		}
+		return nil
+	})
+}

@@ -1,0 +1,54 @@
+package ledger
+
+import (
+	"encoding/binary"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+)
+
+// Key prefixes. Integers in keys are big-endian. Everything under indexPrefix describes the
+// current epoch only, and a rebuild replaces that whole range atomically.
+const (
+	certificatePrefix = "c" // epoch -> certificate.Certificate
+	emptyEpochPrefix  = "e" // epoch -> certificate.Certificate, if the epoch is recent and its change set empty
+	garbagePrefix     = "g" // time in nanoseconds, first hash -> hashes of pages that may be unreferenced
+	indexPrefix       = "i"
+	aliasPrefix       = "ia" // ID, path -> nothing: a live path of the ID other than ObjectRecord.Path
+	sha256Prefix      = "ih" // SHA-256 -> ID
+	objectPrefix      = "io" // ID -> ObjectRecord
+	shardPrefix       = "is" // shard -> ShardSummary
+	sequencePrefix    = "iv" // write number -> nothing: see writeSequence
+	pagePrefix        = "p"  // hash -> manifest page
+	setPrefix         = "s"  // epoch -> changeset.Set, if it is recent and not empty
+	transitionPrefix  = "t"  // epoch -> certificate.Transition
+)
+
+var (
+	firstPrunedEpochKey = []byte("f") // -> the epoch before which no key of certificatePrefix is deleted
+
+	headKey    = []byte("it") // -> head
+	membersKey = []byte("iu") // -> membership.Membership, once it differs from that of the genesis
+)
+
+func makeEpochKey(prefix string, epoch uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte(prefix), epoch)
+}
+
+func makeHashKey(prefix string, hash signing.Hash) []byte {
+	return append(append(make([]byte, 0, len(prefix)+len(hash)), prefix...), hash[:]...)
+}
+
+func makeAliasKey(id signing.Hash, path string) []byte {
+	return append(makeHashKey(aliasPrefix, id), path...)
+}
+
+func makeShardKey(shard uint32) []byte {
+	return binary.BigEndian.AppendUint32([]byte(shardPrefix), shard)
+}
+
+// makePrefixEnd returns the first key after every key that starts with prefix, one of the constants above.
+func makePrefixEnd(prefix string) []byte {
+	end := []byte(prefix)
+	end[len(end)-1]++
+	return end
+}

@@ -1,0 +1,103 @@
+// Package ledgertest opens ledgers and certifies epochs with the keys of a test archive.
+package ledgertest
+
+import (
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate/certificatetest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset/changesettest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
+)
+
+// Ledger is a real ledger whose epochs a test certifies directly. Its methods fail the test on an error.
+type Ledger struct {
+	*ledger.Ledger
+	Archive membershiptest.Archive
+	// Followers receive every epoch that this ledger certifies.
+	Followers []*ledger.Ledger
+
+	t testing.TB
+}
+
+// Open returns an empty ledger on an in-memory file system. It is closed when the test ends.
+func Open(t testing.TB, archive membershiptest.Archive) *Ledger {
+	t.Helper()
+	return OpenDirectory(t, archive, "/ledger", ledger.Options{FileSystem: vfs.NewMem()})
+}
+
+// OpenDirectory is [Open] with the arguments of [ledger.Open].
+func OpenDirectory(t testing.TB, archive membershiptest.Archive, directory string, options ledger.Options) *Ledger {
+	t.Helper()
+	opened, err := ledger.Open(directory, archive.Genesis, options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		if err := opened.Close(); err != nil {
+			t.Errorf("close the ledger: %v", err)
+		}
+	})
+	return &Ledger{Ledger: opened, Archive: archive, t: t}
+}
+
+// Certify returns the certificate and the set of a next epoch with all of changes, without committing it.
+func (l *Ledger) Certify(changes ...changeset.Change) (certificate.Certificate, changeset.Set) {
+	l.t.Helper()
+	proposal, err := l.BuildProposal(changes, time.Now())
+	if err != nil {
+		l.t.Fatal(err)
+	}
+	for _, rejection := range proposal.Rejections {
+		l.t.Fatal(rejection)
+	}
+	return certificatetest.Certify(l.Archive, l.Current().Voters, proposal.Header), proposal.Set
+}
+
+// Advance commits a next epoch with all of changes, which may be none, and returns it.
+func (l *Ledger) Advance(changes ...changeset.Change) *ledger.State {
+	l.t.Helper()
+	next, set := l.Certify(changes...)
+	for _, target := range append([]*ledger.Ledger{l.Ledger}, l.Followers...) {
+		if err := target.Commit(next, set); err != nil {
+			l.t.Fatal(err)
+		}
+	}
+	return l.Current()
+}
+
+// Apply commits operations: one epoch for each [changeset.MaxOperationCount] of them.
+func (l *Ledger) Apply(operations ...changeset.Operation) *ledger.State {
+	l.t.Helper()
+	for chunk := range slices.Chunk(operations, changeset.MaxOperationCount) {
+		l.Advance(changesettest.Sign(l.Archive, chunk...))
+	}
+	return l.Current()
+}
+
+// Publish adds or replaces files, given as contents by path.
+func (l *Ledger) Publish(files map[string][]byte) *ledger.State {
+	l.t.Helper()
+	var operations []changeset.Operation
+	for _, path := range slices.Sorted(maps.Keys(files)) {
+		operations = append(operations, changesettest.Put(l.Tree(), path, files[path]))
+	}
+	return l.Apply(operations...)
+}
+
+// Retire retires paths.
+func (l *Ledger) Retire(reason string, paths ...string) *ledger.State {
+	l.t.Helper()
+	var operations []changeset.Operation
+	for _, path := range paths {
+		operations = append(operations, changesettest.Retire(l.Tree(), path, reason))
+	}
+	return l.Apply(operations...)
+}

@@ -1,0 +1,104 @@
+package ledger
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math"
+	"sync"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+)
+
+// pageOverheadBytes estimates the memory of a cached page beyond its encoding.
+const pageOverheadBytes = 384
+
+// storedPages is the [manifest.PageSource] of the database. It verifies the hash of each page.
+type storedPages struct{ database *database }
+
+func (s storedPages) Page(hash signing.Hash) (page *manifest.Page, err error) {
+	found, err := s.database.get(makeHashKey(pagePrefix, hash), func(value []byte) (err error) {
+		if page, err = manifest.ParsePage(bytes.Clone(value)); err == nil && page.Hash() != hash {
+			err = fmt.Errorf("the page has hash=%s", page.Hash())
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	if !found {
+		return nil, &manifest.MissingPageError{Hash: hash}
+	}
+	return page, nil
+}
+
+// pageCache keeps the most recently used pages, up to a number of bytes.
+type pageCache struct {
+	stored storedPages
+
+	mutex     sync.Mutex
+	recent    *simplelru.LRU[signing.Hash, *manifest.Page]
+	freeBytes int64
+}
+
+func newPageCache(db *database, capacityBytes int64) *pageCache {
+	cache := &pageCache{stored: storedPages{db}, freeBytes: capacityBytes}
+	// NewLRU fails only for a size below 1.
+	cache.recent, _ = simplelru.NewLRU(math.MaxInt, func(_ signing.Hash, page *manifest.Page) { cache.freeBytes += measurePage(page) })
+	return cache
+}
+
+func measurePage(page *manifest.Page) int64 { return int64(cap(page.Bytes())) + pageOverheadBytes }
+
+func (c *pageCache) Page(hash signing.Hash) (*manifest.Page, error) {
+	c.mutex.Lock()
+	page, ok := c.recent.Get(hash)
+	c.mutex.Unlock()
+	if ok {
+		return page, nil
+	}
+	page, err := c.stored.Page(hash)
+	if err == nil {
+		c.add(page)
+	}
+	return page, err
+}
+
+func (c *pageCache) add(pages ...*manifest.Page) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, page := range pages {
+		if !c.recent.Contains(page.Hash()) {
+			c.recent.Add(page.Hash(), page)
+			c.freeBytes -= measurePage(page)
+		}
+		for c.freeBytes < 0 && c.recent.Len() > 0 {
+			c.recent.RemoveOldest()
+		}
+	}
+}
+
+func (l *Ledger) newTree(root signing.Hash) manifest.Tree {
+	return manifest.Tree{Root: root, Source: l.pages}
+}
+
+// checkMissingPage fails the ledger if err says that state lacks a page while it is still current.
+func (l *Ledger) checkMissingPage(state *State, err error) error {
+	if errors.Is(err, manifest.ErrMissingPage) && l.Current() == state {
+		return l.database.reportCorruption("epoch=%d: %w", state.Header.Epoch, err)
+	}
+	return err
+}
+
+// EncodedPage returns a page of [Ledger.Pages] for a peer, which verifies it. It bypasses the page
+// cache, so that serving a whole manifest does not evict the pages that readers use.
+func (l *Ledger) EncodedPage(hash signing.Hash) (data []byte, err error) {
+	found, err := l.database.get(makeHashKey(pagePrefix, hash), func(value []byte) error { data = bytes.Clone(value); return nil })
+	if !found && err == nil {
+		err = &manifest.MissingPageError{Hash: hash}
+	}
+	return data, err
+}

@@ -1,0 +1,162 @@
+package ledger
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+)
+
+const (
+	rebuildDirectoryName = "rebuild"
+	rebuiltTableBytes    = 8 << 20
+)
+
+// rebuildIndex replaces the whole index, head included, with that of update.target, in one atomic
+// and durable step. It sorts the entries on disk and writes finished tables, because inserting
+// millions of random keys is an order of magnitude slower. See journal/manifest-sync.md.
+func (l *Ledger) rebuildIndex(ctx context.Context, update *indexUpdate, members *membership.Membership) error {
+	db := l.database
+	return db.use(func() error {
+		tables := &tableSet{database: db, directory: db.fileSystem.PathJoin(db.directory, rebuildDirectoryName)}
+		if err := db.fileSystem.MkdirAll(tables.directory, 0o755); err != nil {
+			return err
+		}
+		defer func() { _ = db.fileSystem.RemoveAll(tables.directory) }() // The next Open removes what remains.
+		update.findShard = func(uint32) ShardSummary { return ShardSummary{} }
+		if err := l.writeObjectTables(ctx, update, tables); err != nil {
+			return err
+		}
+		heads := tables.newWriter()
+		l.writeHead(heads, update, members, signing.Hash{})
+		return db.sequence.replace(heads, func() error {
+			if err := cmp.Or(heads.finishTable(), db.failure.get()); err != nil {
+				return err
+			}
+			return tables.ingest(ctx)
+		})
+	})
+}
+
+func (l *Ledger) writeObjectTables(ctx context.Context, update *indexUpdate, tables *tableSet) error {
+	fileSystem := l.database.fileSystem
+	byID := newSorter(fileSystem, fileSystem.PathJoin(tables.directory, "by-id"))
+	defer byID.close()
+	var buffer []byte
+	tree := manifest.Tree{Root: update.target.ManifestRoot, Source: l.pages.stored}
+	err := tree.Scan("", manifest.Key{}, func(entry manifest.Entry) bool {
+		record := ObjectRecord{Object: entry.Object, Path: entry.Path, AddedEpoch: entry.AddedEpoch, RetiredEpoch: entry.RetiredEpoch}
+		buffer = record.appendValue(append(buffer[:0], entry.Object.ID[:]...))
+		byID.add(buffer)
+		return ctx.Err() == nil
+	})
+	if err = cmp.Or(err, ctx.Err()); err != nil {
+		return err
+	}
+	bySHA256 := newSorter(fileSystem, fileSystem.PathJoin(tables.directory, "by-sha256"))
+	defer bySHA256.close()
+	objects, aliases, hashes := tables.newWriter(), tables.newWriter(), tables.newWriter()
+	var entries []manifest.Entry
+	err = byID.drain(func(records [][]byte) (err error) {
+		if entries, err = appendSortedEntries(entries[:0], records); err != nil {
+			return err
+		}
+		return cmp.Or(ctx.Err(), groupByID(entries, func(versions []manifest.Entry) error {
+			record := update.mergeRecord(ObjectRecord{}, versions, "")
+			writeRecord(objects, aliases, record, versions)
+			buffer = append(append(buffer[:0], record.Object.SHA256[:]...), record.Object.ID[:]...)
+			bySHA256.add(buffer)
+			return nil
+		}))
+	})
+	if byID.close(); err == nil {
+		err = bySHA256.drain(func(records [][]byte) error {
+			for _, record := range records {
+				buffer = append(append(buffer[:0], sha256Prefix...), record[:hashBytes]...)
+				hashes.set(buffer, record[hashBytes:])
+			}
+			return ctx.Err()
+		})
+	}
+	return errors.Join(err, objects.finishTable(), aliases.finishTable(), hashes.finishTable())
+}
+
+func appendSortedEntries(entries []manifest.Entry, records [][]byte) ([]manifest.Entry, error) {
+	for _, data := range records {
+		record, err := parseObjectRecord(data[:hashBytes], data[hashBytes:])
+		if err != nil {
+			return nil, err
+		}
+		entries = append(entries, manifest.Entry{Path: record.Path, AddedEpoch: record.AddedEpoch, RetiredEpoch: record.RetiredEpoch, Object: record.Object})
+	}
+	return entries, nil
+}
+
+// tableSet collects the table files of one rebuild.
+type tableSet struct {
+	database  *database
+	directory string
+	paths     []string
+}
+
+func (s *tableSet) ingest(ctx context.Context) error {
+	index := pebble.KeyRange{Start: []byte(indexPrefix), End: makePrefixEnd(indexPrefix)}
+	if _, err := s.database.pebble.IngestAndExcise(context.WithoutCancel(ctx), s.paths, nil, nil, index); err != nil {
+		// The ingestion may have taken effect, so the state in memory is no longer known to be right.
+		return s.database.failure.set(fmt.Errorf("replace the index: %w", err))
+	}
+	return nil
+}
+
+// tableWriter writes ascending keys to a sequence of tables. An error is reported by finishTable.
+type tableWriter struct {
+	tables    *tableSet
+	table     *sstable.Writer
+	byteCount int
+	err       error
+}
+
+func (s *tableSet) newWriter() *tableWriter { return &tableWriter{tables: s} }
+
+func (w *tableWriter) set(key, value []byte) {
+	if w.table == nil && w.err == nil {
+		w.err = w.startTable()
+	}
+	if w.err != nil {
+		return
+	}
+	w.err = w.table.Set(key, value)
+	if w.byteCount += len(key) + len(value); w.byteCount >= rebuiltTableBytes {
+		w.err = w.finishTable()
+	}
+}
+
+func (w *tableWriter) startTable() error {
+	db := w.tables.database
+	path := db.fileSystem.PathJoin(w.tables.directory, fmt.Sprintf("%06d.sst", len(w.tables.paths)))
+	file, err := db.fileSystem.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	options := db.options.MakeWriterOptions(len(db.options.Levels)-1, db.pebble.TableFormat())
+	w.table, w.byteCount = sstable.NewWriter(objstorageprovider.NewFileWritable(file), options), 0
+	w.tables.paths = append(w.tables.paths, path)
+	return nil
+}
+
+// finishTable syncs and closes the open table, and returns the writer's first error.
+func (w *tableWriter) finishTable() error {
+	if w.table != nil {
+		w.err, w.table = cmp.Or(w.err, w.table.Close()), nil
+	}
+	return w.err
+}

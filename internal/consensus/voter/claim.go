@@ -1,0 +1,85 @@
+package voter
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+)
+
+// claimVotes claims the operator's vote whenever this server should hold it.
+func (s *Service) claimVotes(ctx context.Context) {
+	var vacantSince time.Time
+	for {
+		ledgerChanged, state := s.config.Ledger.Changed(), s.config.Ledger.Current()
+		var retry <-chan time.Time
+		operator, isCandidate := findCandidacy(state.Members, s.key)
+		if isCandidate {
+			retry = time.After(s.config.Policy.TakeoverDelay / 10)
+		}
+		if !isCandidate || slices.Contains(operator.VoterCandidates, operator.Voter) {
+			vacantSince = time.Time{}
+		} else if vacantSince.IsZero() {
+			vacantSince = time.Now()
+		}
+		if isCandidate && s.isClaimDue(state.Members, operator, vacantSince) {
+			s.submitClaim(ctx, operator.Name, state.Header.Epoch)
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-ledgerChanged:
+		case <-retry:
+		}
+	}
+}
+
+// findCandidacy returns the operator whose vote key may claim and does not hold.
+func findCandidacy(members *membership.Membership, key signing.PublicKey) (membership.Operator, bool) {
+	serverIndex, ok := members.FindServer(key)
+	if !ok {
+		return membership.Operator{}, false
+	}
+	operatorIndex := members.Servers[serverIndex].OperatorIndex
+	operator := members.Operators[operatorIndex]
+	return operator, operator.Voter != key && slices.Contains(operator.VoterCandidates, key) && members.IsVoteEligible(operatorIndex)
+}
+
+// isClaimDue staggers the candidates in the order of the standby list. vacantSince is zero
+// while a listed candidate holds the vote.
+func (s *Service) isClaimDue(members *membership.Membership, operator membership.Operator, vacantSince time.Time) bool {
+	getUnverifiedFor := func(key signing.PublicKey) time.Duration {
+		serverIndex, _ := members.FindServer(key)
+		return s.config.UnverifiedFor(serverIndex)
+	}
+	takeoverDelay := s.config.Policy.TakeoverDelay
+	var stagger time.Duration
+	for _, candidate := range operator.VoterCandidates[:slices.Index(operator.VoterCandidates, s.key)] {
+		if candidate != operator.Voter && getUnverifiedFor(candidate) < takeoverDelay {
+			stagger += takeoverDelay / 4
+		}
+	}
+	if !vacantSince.IsZero() {
+		return time.Since(vacantSince) >= stagger
+	}
+	// A standby that is unverified itself may be the one that is cut off.
+	return getUnverifiedFor(s.key) == 0 && getUnverifiedFor(operator.Voter) >= takeoverDelay+stagger
+}
+
+func (s *Service) submitClaim(ctx context.Context, operatorName string, caughtUpEpoch uint64) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	// The claim names the epoch that it was decided on, so it fails if the voter has changed since.
+	if s.config.Refresh(ctx) != nil || s.config.Ledger.Current().Header.Epoch > caughtUpEpoch+membership.VoteClaimEpochCount/2 {
+		return
+	}
+	claim := membership.NewVoteClaim(s.config.ArchiveID, s.config.Key, operatorName, caughtUpEpoch)
+	if claimedEpoch, err := s.Submit(ctx, changeset.Change{Membership: &claim}); err != nil {
+		s.config.Logger.Warn("could not claim the operator's vote", "operator", operatorName, "error", err)
+	} else {
+		s.config.Logger.Info("claimed the operator's vote", "operator", operatorName, "epoch", claimedEpoch)
+	}
+}

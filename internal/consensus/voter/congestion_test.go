@@ -1,0 +1,104 @@
+package voter
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset/changesettest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/peer/transport"
+)
+
+// congestedNetwork gives a server an uplink that its bulk messages share in order. A probe's
+// answer waits behind them for up to a second, as it does in a full socket buffer.
+type congestedNetwork struct {
+	transport.Network
+	bytesPerSecond int
+	sentBytes      *atomic.Int64
+	mutex          sync.Mutex
+	idleAt         time.Time
+}
+
+func (n *congestedNetwork) reserveUplink(byteCount int) time.Duration {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.sentBytes.Add(int64(byteCount))
+	delay := max(0, time.Until(n.idleAt)) + time.Duration(byteCount)*time.Second/time.Duration(n.bytesPerSecond)
+	n.idleAt = time.Now().Add(delay)
+	return delay
+}
+
+func (n *congestedNetwork) Send(to signing.PublicKey, method string, data []byte) {
+	if method != MethodBulkMessage {
+		n.Network.Send(to, method, data)
+		return
+	}
+	time.AfterFunc(n.reserveUplink(len(data)), func() { n.Network.Send(to, method, data) })
+}
+
+func (n *congestedNetwork) Call(ctx context.Context, to signing.PublicKey, method string, data []byte) ([]byte, error) {
+	if method == MethodBulkSubmit {
+		select {
+		case <-time.After(n.reserveUplink(len(data))):
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+	return n.Network.Call(ctx, to, method, data)
+}
+
+func (n *congestedNetwork) Handle(method string, options transport.Options, handler transport.Handler) {
+	n.Network.Handle(method, options, func(ctx context.Context, from signing.PublicKey, request []byte) ([]byte, error) {
+		if method == MethodProbe {
+			select {
+			case <-time.After(min(n.reserveUplink(0), time.Second)):
+			case <-ctx.Done():
+			}
+		}
+		return handler(ctx, from, request)
+	})
+}
+
+// TestBulkChangesAreCertifiedOverCongestedLinks scales down a livelock of 150 voters: a proposal
+// takes several round timeouts to upload, and its proposer answers probes late meanwhile.
+func TestBulkChangesAreCertifiedOverCongestedLinks(t *testing.T) {
+	const voterCount, changeCount, bytesPerSecond = 9, 12, 150_000
+	var sentBytes atomic.Int64
+	configure := func(_ int, config *Config) {
+		config.Network = &congestedNetwork{Network: config.Network, bytesPerSecond: bytesPerSecond, sentBytes: &sentBytes}
+	}
+	runCluster(t, voterCount, voterCount, configure, func(c *cluster) {
+		c.saveFile(0, noTimeout)
+		c.mesh.SetDelay(40 * time.Millisecond)
+		var submitters sync.WaitGroup
+		startedAt, changeBytes := time.Now(), 0
+		for changeIndex := range changeCount {
+			var operations []changeset.Operation
+			for index := range 60 {
+				path := fmt.Sprintf("%s%d-%d", strings.Repeat(strings.Repeat("d", 230)+"/", 3), changeIndex, index)
+				operations = append(operations, changesettest.Add(path, []byte(path)))
+			}
+			change := changesettest.Sign(c.archive, operations...)
+			changeBytes += len(signing.Encode(change))
+			submitters.Go(func() {
+				ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
+				defer cancel()
+				if _, err := c.servers[changeIndex%voterCount].Submit(ctx, change); err != nil {
+					t.Errorf("Submit(change %d): %v", changeIndex, err)
+				}
+			})
+		}
+		submitters.Wait()
+		copyCount := int(sentBytes.Load()) / changeBytes
+		t.Logf("elapsed=%v copyCount=%d status=%+v", time.Since(startedAt), copyCount, c.servers[0].Status())
+		if copyCount > 4*voterCount {
+			t.Errorf("copyCount=%d of each change, expected at most 4 for each voter", copyCount)
+		}
+	})
+}

@@ -1,0 +1,118 @@
+package voter
+
+import (
+	"errors"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/epoch"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/evidence"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+)
+
+// perform carries out the effects of one step, in the order that [epoch.Effects] requires.
+func (s *Service) perform(effects epoch.Effects) {
+	if s.unsaved == nil {
+		s.sendAll(effects.Messages)
+	}
+	if effects.State != nil {
+		s.unsaved = effects.State
+	}
+	if s.saveState() {
+		s.sendAll(effects.MessagesAfterSave)
+		for _, decision := range effects.Decisions {
+			s.commitDecision(decision)
+		}
+	}
+	for _, hint := range effects.EpochHints {
+		s.config.NotifyEpoch(hint.Peer, hint.Epoch)
+	}
+	for _, doubleVote := range effects.DoubleVotes {
+		s.workers.Go(func() { s.reportDoubleVote(doubleVote) })
+	}
+}
+
+// saveState syncs the unsaved state, if any, and reports whether none remains.
+func (s *Service) saveState() bool {
+	if s.unsaved == nil {
+		return true
+	}
+	startedAt := time.Now()
+	err := s.store.save(*s.unsaved)
+	s.metrics.saveSeconds.Observe(time.Since(startedAt).Seconds())
+	if s.status.setSaveError(err) && err != nil {
+		s.config.Logger.Error("not voting until the voting state can be saved", "error", err)
+	}
+	if err == nil {
+		s.unsaved = nil
+	}
+	return err == nil
+}
+
+func (s *Service) sendAll(envelopes []epoch.Envelope) {
+	for _, envelope := range envelopes {
+		method, data := MethodMessage, signing.Encode(envelope.Message)
+		if len(envelope.Message.ChangeSet) > epoch.MaxInlineBytes {
+			method = MethodBulkMessage
+		}
+		for _, peer := range envelope.To {
+			s.config.Network.Send(peer, method, data)
+		}
+	}
+}
+
+func (s *Service) commitDecision(decision epoch.Decision) {
+	header := decision.Certificate.Header
+	if header.Epoch <= s.config.Ledger.Current().Header.Epoch {
+		return
+	}
+	if decision.From == s.key {
+		s.notifySubmitters(decision)
+	}
+	set, err := signing.Decode[changeset.Set](decision.ChangeSet)
+	if err == nil {
+		err = s.config.Ledger.Commit(decision.Certificate, set)
+	}
+	if err != nil {
+		s.config.Logger.Warn("could not commit an epoch", "epoch", header.Epoch, "peer", decision.From, "error", err)
+		_, isRejection := errors.AsType[*changeset.Rejection](err)
+		if isRejection || errors.Is(err, certificate.ErrInvalid) || errors.Is(err, signing.ErrMalformed) || errors.Is(err, changeset.ErrHeaderMismatch) {
+			s.machine.Distrust(decision.From)
+		}
+	}
+}
+
+// notifySubmitters sends a certificate that this proposer assembled to the waiting servers that do not vote.
+func (s *Service) notifySubmitters(decision epoch.Decision) {
+	var submitters []signing.PublicKey
+	for _, submitter := range s.pool.listSubmitters() {
+		if !s.isVoter(submitter) {
+			submitters = append(submitters, submitter)
+		}
+	}
+	if len(submitters) == 0 {
+		return
+	}
+	message := &epoch.Message{
+		Kind: epoch.KindDecision, Epoch: decision.Certificate.Header.Epoch,
+		Header: &decision.Certificate.Header, Quorum: &decision.Certificate.Commits,
+	}
+	if len(decision.ChangeSet) <= epoch.MaxInlineBytes {
+		message.ChangeSet = decision.ChangeSet
+	}
+	s.sendAll([]epoch.Envelope{{To: submitters, Message: message}})
+}
+
+func (s *Service) reportDoubleVote(doubleVote epoch.DoubleVote) {
+	first, second := doubleVote.First, doubleVote.Second
+	var err error
+	if first.Vote.Incarnation == second.Vote.Incarnation {
+		err = s.config.SubmitEvidence(evidence.NewDoubleVote(s.config.ArchiveID, first.Assemble(), second.Assemble()))
+	} else {
+		err = s.config.SubmitConflict(evidence.VoteConflict{First: first.Assemble(), Second: second.Assemble()})
+	}
+	s.metrics.doubleVotes.Inc()
+	s.config.Logger.Warn("a voter signed two headers", "voter", first.Voter, "type", first.Vote.Type.String(),
+		"epoch", first.Vote.Epoch, "round", first.Vote.Round, "error", err)
+}

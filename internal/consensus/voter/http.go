@@ -1,0 +1,91 @@
+package voter
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+)
+
+const (
+	// requestTimeout is how long a request waits for a quorum.
+	requestTimeout = 20 * time.Second
+	// maxRequestBytes bounds the bodies of all open requests together.
+	maxRequestBytes = 8 * changeset.MaxSetBytes
+	// requestBlockBytes is the unit in which a body is read and charged.
+	requestBlockBytes = 16 << 10
+)
+
+// requestLimiter charges each request for the bytes that have arrived, so that a client that
+// declares a large body and sends nothing holds almost none of the budget.
+type requestLimiter struct{ *semaphore.Weighted }
+
+func newRequestLimiter() requestLimiter {
+	return requestLimiter{semaphore.NewWeighted(maxRequestBytes)}
+}
+
+// readBody returns the body, and the number of bytes that the caller releases, even after an error.
+func (l requestLimiter) readBody(body io.Reader) (data []byte, chargedBytes int64, err error) {
+	for {
+		if !l.TryAcquire(requestBlockBytes) {
+			return nil, chargedBytes, fmt.Errorf("%w: open requests hold %d bytes", ErrBusy, maxRequestBytes)
+		}
+		chargedBytes += requestBlockBytes
+		block, err := io.ReadAll(io.LimitReader(body, requestBlockBytes))
+		if data = append(data, block...); err != nil || len(block) < requestBlockBytes {
+			return data, chargedBytes, err
+		}
+	}
+}
+
+// ServeHTTP serves [protocol.ChangesRoute].
+func (s *Service) ServeHTTP(w http.ResponseWriter, request *http.Request) {
+	if request.Method != http.MethodPost {
+		w.Header().Set("Allow", http.MethodPost)
+		http.Error(w, fmt.Sprintf("method=%.20q, expected POST", request.Method), http.StatusMethodNotAllowed)
+		return
+	}
+	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(3 * requestTimeout)) // Not every listener supports it.
+	data, chargedBytes, err := s.requestSlots.readBody(http.MaxBytesReader(w, request.Body, changeset.MaxChangeBytes))
+	defer s.requestSlots.Release(chargedBytes)
+	var change changeset.Change
+	if err == nil {
+		change, err = signing.Decode[changeset.Change](data)
+	}
+	switch _, isTooLarge := errors.AsType[*http.MaxBytesError](err); {
+	case isTooLarge:
+		http.Error(w, fmt.Sprintf("the change exceeds %d bytes", changeset.MaxChangeBytes), http.StatusRequestEntityTooLarge)
+	case errors.Is(err, ErrBusy):
+		writeUnavailable(w, err)
+	case err != nil:
+		http.Error(w, "read change: "+err.Error(), http.StatusBadRequest)
+	default:
+		s.serveChange(request.Context(), w, change)
+	}
+}
+
+func (s *Service) serveChange(ctx context.Context, w http.ResponseWriter, change changeset.Change) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	appliedEpoch, err := s.Submit(ctx, change)
+	rejection, isRejection := errors.AsType[*changeset.Rejection](err)
+	if err != nil && !isRejection {
+		writeUnavailable(w, err)
+		return
+	}
+	w.Header().Set("Content-Type", "application/cbor")
+	_, _ = w.Write(signing.Encode(protocol.ChangeResult{Epoch: appliedEpoch, Rejection: rejection})) // A client that left resubmits.
+}
+
+func writeUnavailable(w http.ResponseWriter, err error) {
+	w.Header().Set("Retry-After", "1")
+	http.Error(w, err.Error(), http.StatusServiceUnavailable)
+}

@@ -1,0 +1,148 @@
+package voter
+
+import (
+	"context"
+	"fmt"
+
+	"golang.org/x/time/rate"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/epoch"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/peer/transport"
+)
+
+// The peer methods.
+const (
+	// MethodMessage is one-way, and carries an [epoch.Message] with at most
+	// [epoch.MaxInlineBytes] of change set.
+	MethodMessage = "epoch.message/1"
+	// MethodBulkMessage is one-way, and carries an [epoch.Message] with a larger change set.
+	MethodBulkMessage = "epoch.bulk-message/1"
+	// MethodSubmit takes a [SubmitRequest] of at most [epoch.MaxInlineBytes], and returns the
+	// receiver's [epoch.Position] once the change is in its pool.
+	MethodSubmit = "voter.submit/1"
+	// MethodBulkSubmit is MethodSubmit for a larger request.
+	MethodBulkSubmit = "voter.bulk-submit/1"
+	// MethodWake is one-way, and carries the [epoch.Position] of a voter whose pending change
+	// the proposer has not certified. The receiver starts its round timer.
+	MethodWake = "voter.wake/1"
+	// MethodProbe has an empty request and an empty response. It opens a link and shows that the peer runs.
+	MethodProbe = "voter.probe/1"
+)
+
+// wakeBurstCount is the number of wake messages that one voter may send at once. It regains
+// one per round timeout, which bounds the empty epochs that a Byzantine voter can cause.
+const wakeBurstCount = 4
+
+// SubmitRequest hands a change to an upcoming proposer.
+type SubmitRequest struct {
+	// Epoch is the certified epoch against which the sender found Change valid.
+	Epoch  uint64           `cbor:"1,keyasint"`
+	Change changeset.Change `cbor:"2,keyasint"`
+}
+
+func (s *Service) registerHandlers() {
+	const envelopeBytes = 1 << 10
+	high := func(maxBytes int) transport.Options {
+		return transport.Options{MaxBytes: maxBytes, Priority: transport.PriorityHigh}
+	}
+	bulk := func(maxBytes int) transport.Options {
+		return transport.Options{MaxBytes: maxBytes, Priority: transport.PriorityBulk}
+	}
+	network := s.config.Network
+	network.Handle(MethodMessage, high(epoch.MaxControlBytes), s.handleMessage)
+	network.Handle(MethodBulkMessage, bulk(epoch.MaxControlBytes+epoch.MaxChangeSetBytes), s.handleMessage)
+	network.Handle(MethodSubmit, high(epoch.MaxInlineBytes), s.handleSubmit)
+	network.Handle(MethodBulkSubmit, bulk(changeset.MaxChangeBytes+envelopeBytes), s.handleSubmit)
+	network.Handle(MethodWake, high(envelopeBytes), s.handleWake)
+	network.Handle(MethodProbe, high(envelopeBytes), func(context.Context, signing.PublicKey, []byte) ([]byte, error) { return nil, nil })
+}
+
+func (s *Service) handleMessage(ctx context.Context, from signing.PublicKey, request []byte) ([]byte, error) {
+	message, err := epoch.ParseMessage(request)
+	if err != nil {
+		s.metrics.invalidMessages.Inc()
+		return nil, err
+	}
+	s.detector.recordContact(from)
+	return nil, s.post(ctx, func() {
+		s.followLedger()
+		effects, err := s.machine.Receive(s.getElapsed(), from, message)
+		if err != nil {
+			s.metrics.invalidMessages.Inc()
+			s.config.Logger.Warn("ignoring a peer for this epoch", "peer", from, "error", err)
+		}
+		s.perform(effects)
+	})
+}
+
+func (s *Service) handleSubmit(ctx context.Context, from signing.PublicKey, data []byte) ([]byte, error) {
+	// Large changes are checked one at a time, which leaves a core to answer probes and votes.
+	if len(data) > epoch.MaxInlineBytes {
+		select {
+		case s.bulkCheckSlot <- struct{}{}:
+			defer func() { <-s.bulkCheckSlot }()
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+	request, err := signing.Decode[SubmitRequest](data)
+	if err != nil {
+		return nil, err
+	}
+	if request.Epoch > s.config.Ledger.Current().Header.Epoch {
+		s.config.NotifyEpoch(from, request.Epoch)
+		waitCtx, cancel := context.WithTimeout(ctx, s.config.Policy.RoundTimeout)
+		defer cancel()
+		_ = s.config.Ledger.WaitForEpoch(waitCtx, request.Epoch) // The check below decides.
+	}
+	lastValidEpoch, err := s.checkSubmittedChange(request.Change, len(data))
+	if err != nil {
+		return nil, err
+	}
+	members := s.config.Ledger.Current().Members
+	serverIndex, ok := members.FindServer(from)
+	if !ok {
+		return nil, fmt.Errorf("submit change: sender=%s: %w", from, transport.ErrNotMember)
+	}
+	position, err := s.admitChange(ctx, newPoolEntry(request.Change, lastValidEpoch, len(data), from, members.Servers[serverIndex].OperatorIndex))
+	if err != nil {
+		return nil, err
+	}
+	return signing.Encode(position), nil
+}
+
+// checkSubmittedChange returns the last valid epoch of a publication, and 0 for any other change.
+// Every proposer receives every waiting change, and checks in full only the large ones that it proposes.
+func (s *Service) checkSubmittedChange(change changeset.Change, byteCount int) (lastValidEpoch uint64, err error) {
+	if byteCount > epoch.MaxInlineBytes {
+		return s.config.Ledger.ScreenChange(change)
+	}
+	if err := s.config.Ledger.CheckChange(change); err != nil || change.Files == nil {
+		return 0, err
+	}
+	return change.Files.GetLastValidEpoch(), nil
+}
+
+func (s *Service) handleWake(ctx context.Context, from signing.PublicKey, request []byte) ([]byte, error) {
+	position, err := signing.Decode[epoch.Position](request)
+	if err != nil {
+		return nil, err
+	}
+	return nil, s.post(ctx, func() {
+		s.followLedger()
+		if position.Epoch > s.machine.Position().Epoch {
+			s.config.NotifyEpoch(from, position.Epoch-1)
+		}
+		if position.Epoch != s.machine.Position().Epoch || !s.isVoter(from) {
+			return
+		}
+		if s.wakeLimiters[from] == nil {
+			s.wakeLimiters[from] = rate.NewLimiter(rate.Every(s.config.Policy.RoundTimeout), wakeBurstCount)
+		}
+		if s.wakeLimiters[from].Allow() {
+			s.wake()
+		}
+	})
+}

@@ -1,0 +1,223 @@
+// Package voter runs the epoch state machine on a server: its disk, its network and its pool
+// of pending changes. It runs on every server, since each forwards changes and may become a voter.
+//
+// Invariant: no message leaves the process before the voting state that it depends on is synced.
+package voter
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/background"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/epoch"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/evidence"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/peer/transport"
+)
+
+// ErrStopped is returned by calls on a service whose Run has returned.
+var ErrStopped = errors.New("the voter service has stopped")
+
+// Config holds the dependencies of a [Service]. Every field from Now on is optional.
+// No callback may block, except Refresh.
+type Config struct {
+	// DataDirectory exists. The voting state is kept in its subdirectory "voter".
+	DataDirectory string
+	ArchiveID     signing.Hash
+	Key           signing.PrivateKey
+	// Incarnation is never shared with another Service, even in the same process.
+	Incarnation signing.Incarnation
+	Policy      membership.Policy
+	Ledger      *ledger.Ledger
+	Network     transport.Network
+
+	// Now returns mesh time.
+	Now func() time.Time
+	// NotifyEpoch reports that peer claims to hold a newer certified epoch.
+	NotifyEpoch func(peer signing.PublicKey, epoch uint64)
+	// Refresh waits until the ledger has the newest epoch that peers can prove. It is called
+	// before a change is rejected.
+	Refresh func(ctx context.Context) error
+	// SubmitEvidence and SubmitConflict receive double votes of one incarnation and of two. They may block.
+	SubmitEvidence func(evidence.Evidence) error
+	SubmitConflict func(evidence.VoteConflict) error
+	// IsAvailable returns false for a server that is excluded locally.
+	IsAvailable func(serverIndex int) bool
+	// UnverifiedFor returns how long a server has been unverified, or 0 if it is verified.
+	UnverifiedFor func(serverIndex int) time.Duration
+	// FileSystem holds the voting state. The default is the operating system's.
+	FileSystem vfs.FS
+	Logger     *slog.Logger
+	Metrics    prometheus.Registerer
+}
+
+func (c Config) withDefaults() Config {
+	if c.Now == nil {
+		c.Now = time.Now
+	}
+	if c.NotifyEpoch == nil {
+		c.NotifyEpoch = func(signing.PublicKey, uint64) {}
+	}
+	if c.Refresh == nil {
+		c.Refresh = func(context.Context) error { return nil }
+	}
+	if c.SubmitEvidence == nil {
+		c.SubmitEvidence = func(evidence.Evidence) error { return nil }
+	}
+	if c.SubmitConflict == nil {
+		c.SubmitConflict = func(evidence.VoteConflict) error { return nil }
+	}
+	if c.IsAvailable == nil {
+		c.IsAvailable = func(int) bool { return true }
+	}
+	if c.UnverifiedFor == nil {
+		c.UnverifiedFor = func(int) time.Duration { return 0 }
+	}
+	if c.FileSystem == nil {
+		c.FileSystem = vfs.Default
+	}
+	if c.Logger == nil {
+		c.Logger = slog.New(slog.DiscardHandler)
+	}
+	return c
+}
+
+// Service is a server's voter. Its methods are safe for concurrent use.
+type Service struct {
+	config    Config
+	key       signing.PublicKey
+	startedAt time.Time
+	detector  *detector
+	metrics   *metrics
+	status    statusBoard
+	// events carries functions to the event loop. It is unbuffered, so that the transport's
+	// budgets also bound the messages that wait.
+	events chan func()
+	// enqueued carries the changes of [Service.Enqueue].
+	enqueued      chan *poolEntry
+	stopped       chan struct{}
+	requestSlots  requestLimiter
+	bulkCheckSlot chan struct{}
+	workers       sync.WaitGroup
+
+	// The remaining fields belong to the event loop.
+	machine *epoch.Machine
+	store   *stateStore
+	// unsaved is voting state that could not be synced. Nothing is sent while it is set.
+	unsaved *epoch.State
+	// parent is the certified epoch that the machine builds on.
+	parent       *ledger.State
+	pool         pool
+	watchdog     watchdog
+	probed       epoch.Position
+	wakeLimiters map[signing.PublicKey]*rate.Limiter
+}
+
+// New loads the voting state and registers the peer handlers.
+func New(config Config) (*Service, error) {
+	if config.Ledger == nil || config.Network == nil || config.Incarnation == (signing.Incarnation{}) {
+		return nil, errors.New("create voter: Ledger, Network and Incarnation are required")
+	}
+	config = config.withDefaults()
+	s := &Service{
+		config: config, key: config.Key.Public(), startedAt: time.Now(),
+		events: make(chan func()), enqueued: make(chan *poolEntry, maxLocalEntryCount), stopped: make(chan struct{}),
+		requestSlots: newRequestLimiter(), bulkCheckSlot: make(chan struct{}, 1), wakeLimiters: map[signing.PublicKey]*rate.Limiter{},
+	}
+	s.detector = newDetector(config.Network, config.Policy.RoundTimeout/5)
+	s.metrics = newMetrics(config.Metrics, s)
+	store, loaded, err := openStateStore(config.FileSystem, filepath.Join(config.DataDirectory, "voter"), config.ArchiveID, s.key, config.Logger)
+	if err != nil {
+		return nil, fmt.Errorf("create voter: %w", err)
+	}
+	s.store = store
+	s.machine = epoch.New(epoch.Config{
+		Key: s.key, Incarnation: config.Incarnation, Application: application{s},
+		Signatures:   epoch.Ed25519Signatures{ArchiveID: config.ArchiveID, Key: config.Key},
+		RoundTimeout: config.Policy.RoundTimeout, EpochInterval: config.Policy.EpochInterval,
+	}, loaded)
+	s.registerHandlers()
+	return s, nil
+}
+
+// Run votes until ctx ends. It is called once.
+func (s *Service) Run(ctx context.Context) error {
+	defer s.workers.Wait()
+	defer s.detector.stop()
+	defer close(s.stopped)
+	s.workers.Go(func() { s.claimVotes(ctx) })
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for {
+		ledgerChanged := s.config.Ledger.Changed()
+		s.followLedger()
+		s.probeProposers()
+		s.watchPool()
+		s.publishStatus()
+		timer.Reset(min(s.machine.Deadline(), s.watchdog.deadline) - s.getElapsed())
+		select {
+		case <-ctx.Done():
+			return nil
+		case event := <-s.events:
+			background.Run(background.UrgentTime, event)
+		case entry := <-s.enqueued:
+			background.Run(background.UrgentTime, func() { s.addLocalEntry(entry) })
+		case <-ledgerChanged:
+		case <-s.detector.suspicions:
+			s.perform(s.machine.Tick(s.getElapsed()))
+		case <-timer.C:
+			s.perform(s.machine.Tick(s.getElapsed()))
+		}
+	}
+}
+
+// post hands event to the event loop. It returns before event has run.
+func (s *Service) post(ctx context.Context, event func()) error {
+	select {
+	case s.events <- event:
+		return nil
+	case <-s.stopped:
+		return ErrStopped
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (s *Service) getElapsed() time.Duration { return time.Since(s.startedAt) }
+
+func (s *Service) isVoter(key signing.PublicKey) bool { return slices.Contains(s.parent.Voters, key) }
+
+// followLedger moves the machine to the ledger's newest epoch, whoever committed it.
+func (s *Service) followLedger() {
+	for {
+		current := s.config.Ledger.Current()
+		if s.parent != nil && current.Header.Epoch <= s.parent.Header.Epoch {
+			return
+		}
+		// Only at the start may the parent be old. Afterwards a proposer's clock has no effect on timers.
+		var age time.Duration
+		if s.parent == nil {
+			age = s.config.Now().Sub(current.Header.Time())
+		}
+		s.removeCertifiedChanges(current.Header.Epoch)
+		s.parent, s.watchdog = current, watchdog{deadline: epoch.Never, followsWake: s.watchdog.wakeCount > 0}
+		s.pool.removeExpired(current.Header.Epoch)
+		s.pool.removeIf(func(entry *poolEntry) bool { return entry.isLocal && s.isRejected(entry) })
+		s.perform(s.machine.Advance(s.getElapsed(), current.Header.Epoch, current.Voters, age))
+		if s.pool.hasLocalEntry() {
+			s.wake()
+		}
+	}
+}

@@ -1,0 +1,85 @@
+package voter
+
+import (
+	"fmt"
+	"sync"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/epoch"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+)
+
+// Status describes this server's part in certifying the next epoch.
+type Status struct {
+	// Epoch is the epoch being decided: the last certified one plus 1.
+	Epoch uint64      `json:"epoch"`
+	Round uint64      `json:"round"`
+	Phase epoch.Phase `json:"phase"`
+	// IsStalled is set if the epoch is overdue or this server cannot vote in it.
+	IsStalled bool `json:"stalled"`
+	// Explanation says what this server waits for, in one sentence.
+	Explanation string `json:"explanation"`
+	// MissingVoters lists, during a stall, the voters that this server has not heard from.
+	// On a server that does not vote, it lists those that are unreachable or unverified.
+	MissingVoters []signing.PublicKey `json:"missing_voters,omitempty"`
+	// PendingCount is the number of changes in this server's pool.
+	PendingCount int `json:"pending_count"`
+}
+
+// statusBoard passes the event loop's view to readers, so that a slow disk does not block them.
+type statusBoard struct {
+	mutex     sync.Mutex
+	status    Status
+	saveError error
+}
+
+// setSaveError reports whether saving has started or stopped failing.
+func (b *statusBoard) setSaveError(err error) (isChanged bool) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	isChanged, b.saveError = (err == nil) != (b.saveError == nil), err
+	return isChanged
+}
+
+func (s *Service) publishStatus() {
+	position := s.machine.Position()
+	status := Status{
+		Epoch: position.Epoch, Round: position.Round, Phase: s.machine.Phase(),
+		MissingVoters: s.machine.ListMissingVoters(), PendingCount: len(s.pool.entries),
+	}
+	s.status.mutex.Lock()
+	defer s.status.mutex.Unlock()
+	s.status.status = status
+}
+
+// Status returns the current status. It never waits for the event loop.
+func (s *Service) Status() Status {
+	s.status.mutex.Lock()
+	status, saveError := s.status.status, s.status.saveError
+	s.status.mutex.Unlock()
+	state := s.config.Ledger.Current()
+	isOverdue := s.config.Now().Sub(state.Header.Time()) > 2*s.config.Policy.EpochInterval
+	describeQuorum := func() string {
+		return fmt.Sprintf("%d of %d voters are present, and %d are needed", len(state.Voters)-len(status.MissingVoters), len(state.Voters), state.Voters.QuorumSize())
+	}
+	switch {
+	case saveError != nil:
+		status.IsStalled, status.Explanation = true, "this server cannot save its voting state: "+saveError.Error()
+	case status.Phase == epoch.PhaseRestarting:
+		status.IsStalled = len(state.Voters)-len(status.MissingVoters) < state.Voters.QuorumSize()
+		status.Explanation = "this server has restarted and votes once a quorum has answered it: " + describeQuorum()
+	case status.Phase == epoch.PhaseStalled:
+		status.IsStalled, status.Explanation = true, fmt.Sprintf("round %d has no quorum: %s", status.Round, describeQuorum())
+	case status.Phase == epoch.PhaseVoting:
+		status.IsStalled, status.Explanation = isOverdue, fmt.Sprintf("round %d is in progress", status.Round)
+	case status.Phase == epoch.PhaseIdle:
+		status.Explanation = "no change is pending at this voter"
+	default:
+		for _, voter := range state.Voters {
+			if serverIndex, _ := state.Members.FindServer(voter); s.isSuspected(state.Members, voter) || s.config.UnverifiedFor(serverIndex) > 0 {
+				status.MissingVoters = append(status.MissingVoters, voter)
+			}
+		}
+		status.IsStalled, status.Explanation = isOverdue, "this server does not vote; as far as it can tell, "+describeQuorum()
+	}
+	return status
+}

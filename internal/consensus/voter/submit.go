@@ -1,0 +1,231 @@
+package voter
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/epoch"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/peer/transport"
+)
+
+const (
+	// largeRecheckInterval is the number of epochs between checks of a large change that waits.
+	// Each costs thousands of index reads, and it rarely becomes invalid meanwhile.
+	largeRecheckInterval = 16
+	// maxRetryShift caps the interval between a submitter's retries at 2^4 quarters of the round timeout.
+	maxRetryShift = 4
+	// submitBytesPerSecond is the transfer rate that retries assume: one cold, distant, shared link.
+	submitBytesPerSecond = 256 << 10
+)
+
+func getSubmitTime(byteCount int) time.Duration {
+	return time.Duration(byteCount) * time.Second / submitBytesPerSecond
+}
+
+// Submit sends change to the upcoming proposers until this server has committed an epoch with
+// its effect, and returns that epoch. A *[changeset.Rejection] is this server's own verdict on
+// the change, never a peer's. After any other error the change may still be certified.
+func (s *Service) Submit(ctx context.Context, change changeset.Change) (uint64, error) {
+	startedAt := time.Now()
+	ctx, cancel := context.WithCancel(ctx)
+	state := s.config.Ledger.Current()
+	submission := &submission{
+		service: s, change: change, hash: change.Hash(), checkedEpoch: state.Header.Epoch,
+		sentEpochs: map[signing.PublicKey]uint64{}, replies: make(chan submitReply),
+	}
+	defer submission.calls.Wait()
+	defer cancel()
+	for {
+		ledgerChanged := s.config.Ledger.Changed()
+		appliedEpoch, err := submission.findOutcome(ctx)
+		if appliedEpoch != 0 {
+			s.metrics.submitSeconds.Observe(time.Since(startedAt).Seconds())
+		}
+		if appliedEpoch != 0 || err != nil {
+			return appliedEpoch, err
+		}
+		if err := submission.forwardUntil(ctx, ledgerChanged); err != nil {
+			return 0, err
+		}
+	}
+}
+
+// submission is the state of one call of Submit.
+type submission struct {
+	service *Service
+	change  changeset.Change
+	hash    signing.Hash
+	// checkedEpoch is the newest epoch that is known not to hold the change.
+	checkedEpoch uint64
+	request      []byte
+	checkCount   int
+	// sentEpochs holds the certified epoch at which each voter was last sent the change.
+	sentEpochs map[signing.PublicKey]uint64
+	// failedVoters lists those that refused the change or could not be reached in this epoch.
+	failedVoters []signing.PublicKey
+	replies      chan submitReply
+	calls        sync.WaitGroup
+}
+
+type submitReply struct {
+	voter    signing.PublicKey
+	position epoch.Position
+	err      error
+}
+
+// findOutcome returns the epoch that has the change, or its rejection, or neither while it is pending.
+func (u *submission) findOutcome(ctx context.Context) (uint64, error) {
+	source := u.service.config.Ledger
+	for isRefreshed := false; ; {
+		if appliedEpoch := u.searchNewEpochs(); appliedEpoch != 0 {
+			return appliedEpoch, nil
+		}
+		if u.checkCount++; len(u.request) > epoch.MaxInlineBytes && u.checkCount%largeRecheckInterval != 0 && !isRefreshed {
+			return 0, nil
+		}
+		err := source.CheckChange(u.change)
+		rejection, isRejection := errors.AsType[*changeset.Rejection](err)
+		switch {
+		case !isRejection:
+			return 0, err
+		case rejection.Code == changeset.CodeDeferred:
+			return 0, nil
+		case source.Current().Header.Epoch != u.checkedEpoch:
+			// The verdict may be about an epoch that holds the change.
+		case rejection.Code == changeset.CodeApplied && rejection.Epoch != 0:
+			return rejection.Epoch, nil
+		case rejection.Code == changeset.CodeApplied:
+			return u.checkedEpoch, nil
+		case isRefreshed:
+			return 0, rejection
+		default:
+			// The change may depend on an epoch that this server has not seen.
+			_ = u.service.config.Refresh(ctx) // On failure, the local epoch is the best known.
+			isRefreshed = true
+		}
+	}
+}
+
+// searchNewEpochs looks for the change in the epochs committed since the last search, because a
+// later change may already have undone its effect. It returns 0 if none holds it.
+func (u *submission) searchNewEpochs() uint64 {
+	newest := u.service.config.Ledger.Current().Header.Epoch
+	for last := min(newest, u.checkedEpoch+ledger.RecentSetCount); u.checkedEpoch < last; {
+		u.checkedEpoch++
+		set, err := u.service.config.Ledger.ChangeSet(u.checkedEpoch)
+		if err == nil && slices.ContainsFunc(set, func(member changeset.Change) bool { return member.Hash() == u.hash }) {
+			return u.checkedEpoch
+		}
+	}
+	u.checkedEpoch = newest
+	return 0
+}
+
+// forwardUntil sends the change to more and more upcoming proposers until the next epoch.
+// The first one proposes it. The others wake the voters if it does not, and replace it.
+func (u *submission) forwardUntil(ctx context.Context, ledgerChanged <-chan struct{}) error {
+	s := u.service
+	state := s.config.Ledger.Current()
+	if u.request == nil {
+		u.request = signing.Encode(SubmitRequest{Epoch: state.Header.Epoch, Change: u.change})
+	}
+	start := epoch.Position{Epoch: state.Header.Epoch + 1}
+	u.failedVoters = nil
+	firstDelay := s.config.Policy.RoundTimeout/4 + getSubmitTime(len(u.request))
+	retry := time.NewTimer(firstDelay)
+	defer retry.Stop()
+	for retryCount := 0; ; {
+		u.sendToProposers(ctx, state, start, u.getTargetCount(retryCount))
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("submit change: %s: %w", s.Status().Explanation, ctx.Err())
+		case <-s.stopped:
+			return ErrStopped
+		case <-ledgerChanged:
+			return nil
+		case <-retry.C:
+			if retryCount++; retryCount%maxRetryShift == 0 {
+				// A voter may have restarted with an empty pool, or have become reachable.
+				u.failedVoters, u.sentEpochs = nil, map[signing.PublicKey]uint64{}
+			}
+			retry.Reset(firstDelay << min(retryCount, maxRetryShift))
+		case reply := <-u.replies:
+			u.followReply(ctx, state, reply)
+		}
+	}
+}
+
+// getTargetCount returns how many proposers get the change. A paused one looks reachable, so
+// a small change goes to several at once, and each retry doubles their number.
+func (u *submission) getTargetCount(retryCount int) int {
+	if len(u.request) > epoch.MaxInlineBytes {
+		return 1 + retryCount
+	}
+	return lookaheadCount << min(retryCount, maxRetryShift-1)
+}
+
+// followReply sends the change to the proposer that a voter's position names. The position is unproven.
+func (u *submission) followReply(ctx context.Context, state *ledger.State, reply submitReply) {
+	position := reply.position
+	if reply.err != nil {
+		// A busy voter keeps its turn until the next retry, or overload would send a large change to every voter.
+		if len(u.request) > epoch.MaxInlineBytes && !errors.Is(reply.err, transport.ErrUnreachable) {
+			return
+		}
+		u.failedVoters = append(u.failedVoters, reply.voter)
+		delete(u.sentEpochs, reply.voter)
+		return
+	}
+	if position.Epoch > state.Header.Epoch+1 {
+		u.service.config.NotifyEpoch(reply.voter, position.Epoch-1)
+	}
+	if position.HasProposal {
+		position = epoch.Position{Epoch: position.Epoch + 1}
+	}
+	if position.Epoch > state.Header.Epoch {
+		u.sendToProposers(ctx, state, position, 1)
+	}
+}
+
+// sendToProposers sends the change to the first count usable proposers from position on, unless they have it.
+func (u *submission) sendToProposers(ctx context.Context, state *ledger.State, position epoch.Position, count int) {
+	for offset := 0; offset < len(state.Voters) && count > 0; offset++ {
+		voter := state.Voters[epoch.ProposerIndex(position.Epoch, position.Round+uint64(offset), len(state.Voters))]
+		if slices.Contains(u.failedVoters, voter) {
+			continue
+		}
+		// A suspected voter is not counted, but gets a small change: the suspicion may be old.
+		if !u.service.isSuspected(state.Members, voter) {
+			count--
+		} else if len(u.request) > epoch.MaxInlineBytes {
+			continue
+		}
+		if sentEpoch, wasSent := u.sentEpochs[voter]; !wasSent || sentEpoch+entryEpochCount/2 < state.Header.Epoch {
+			u.sentEpochs[voter] = state.Header.Epoch
+			u.calls.Go(func() { u.callVoter(ctx, voter) })
+		}
+	}
+}
+
+func (u *submission) callVoter(ctx context.Context, voter signing.PublicKey) {
+	method := MethodSubmit
+	if len(u.request) > epoch.MaxInlineBytes {
+		method = MethodBulkSubmit
+	}
+	reply := submitReply{voter: voter}
+	response, err := u.service.config.Network.Call(ctx, voter, method, u.request)
+	if reply.err = err; err == nil {
+		reply.position, reply.err = signing.Decode[epoch.Position](response)
+	}
+	select {
+	case u.replies <- reply:
+	case <-ctx.Done():
+	}
+}

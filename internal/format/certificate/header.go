@@ -1,0 +1,50 @@
+// Package certificate defines epoch headers, votes, and the certificates that prove a header.
+//
+// Invariant: a [Checkpoint] obtained from [GenesisCheckpoint] and [Checkpoint.Advance] names a
+// header that a quorum of its epoch's voters committed. Verification uses no clock.
+package certificate
+
+import (
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+)
+
+// Header is the snapshot that an epoch certifies.
+type Header struct {
+	Epoch uint64 `cbor:"1,keyasint"`
+	// ParentHash is the hash of the previous header. In epoch 0 it is the archive ID.
+	ParentHash signing.Hash `cbor:"2,keyasint"`
+	// ManifestRoot is zero for the empty manifest.
+	ManifestRoot   signing.Hash `cbor:"3,keyasint"`
+	MembershipRoot signing.Hash `cbor:"4,keyasint"`
+	// VoterSetHash names the voters that certify this header: the parent's NextVoterSetHash.
+	VoterSetHash     signing.Hash `cbor:"5,keyasint"`
+	NextVoterSetHash signing.Hash `cbor:"6,keyasint"`
+	// ChangeSetHash names the change set that leads here from the parent.
+	ChangeSetHash signing.Hash `cbor:"7,keyasint"`
+	// UnixMilli is the proposer's mesh time. It decides freshness only.
+	UnixMilli int64 `cbor:"8,keyasint"`
+	// FileCount and ByteCount total the live paths of the manifest.
+	FileCount uint64 `cbor:"9,keyasint"`
+	ByteCount uint64 `cbor:"10,keyasint"`
+}
+
+// Hash returns the value that votes sign.
+func (h Header) Hash() signing.Hash { return signing.HashValue("header/1", h) }
+
+// Time returns UnixMilli as a time.
+func (h Header) Time() time.Time { return time.UnixMilli(h.UnixMilli) }
+
+// ChangesVoters reports whether the next epoch has other voters than this one.
+func (h Header) ChangesVoters() bool { return h.VoterSetHash != h.NextVoterSetHash }
+
+// GenesisHeader returns the header of epoch 0, which needs no signatures.
+func GenesisHeader(genesis membership.Genesis) Header {
+	voterSetHash := genesis.Members.VoterSet().Hash()
+	return Header{
+		ParentHash: genesis.ArchiveID(), MembershipRoot: genesis.Members.Root(),
+		VoterSetHash: voterSetHash, NextVoterSetHash: voterSetHash,
+	}
+}

@@ -1,0 +1,234 @@
+package changeset
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+)
+
+// ErrHeaderMismatch is wrapped by the error for a header that is not the result of its set.
+var ErrHeaderMismatch = errors.New("the header is not the result of the change set")
+
+// ObjectIndex finds the objects that a manifest has ever held.
+type ObjectIndex interface {
+	// FindObjects returns, by index into objects, each known object that has the ID of that element
+	// or else its SHA-256. It takes a whole publication so that it can read in key order.
+	FindObjects(objects []content.Object) (map[int]content.Object, error)
+}
+
+// State is the parent epoch: everything that a set is judged against.
+type State struct {
+	ArchiveID signing.Hash
+	Policy    membership.Policy
+	Header    certificate.Header
+	Members   *membership.Membership
+	Tree      manifest.Tree
+	Objects   ObjectIndex
+}
+
+// Result is the epoch that a set produces.
+type Result struct {
+	Header  certificate.Header
+	Set     Set
+	Members *membership.Membership
+	// Entries are the added and retired manifest entries, and Delta holds their pages.
+	Entries []manifest.Entry
+	Delta   manifest.Delta
+}
+
+func (s State) nextEpoch() uint64 { return s.Header.Epoch + 1 }
+
+func (s State) rejectAsApplied(message string) *Rejection {
+	return &Rejection{Code: CodeApplied, Message: message, Epoch: s.Header.Epoch}
+}
+
+// Check returns nil if change could be the only member of the next epoch's set.
+func (s State) Check(change Change) error {
+	if err := newCandidate(change).checkShape(); err != nil {
+		return err
+	}
+	if change.Files == nil {
+		return s.newMemberEditor().apply(change)
+	}
+	_, err := s.newSelection().addFiles(change.Files)
+	return err
+}
+
+// Build selects the next epoch's set from pending. Where changes conflict or do not fit, the
+// earlier one wins, except among membership changes, where the canonical order decides. The map
+// has the reason for each change that was left out, by [Change.Hash].
+func (s State) Build(pending []Change, unixMilli int64) (*Result, map[signing.Hash]*Rejection, error) {
+	return s.build(newCandidates(pending), unixMilli)
+}
+
+// Verify checks every signature and rule of set, and that header is exactly its result.
+// It does not judge the header's time.
+func (s State) Verify(header certificate.Header, set Set) (*Result, error) {
+	candidates, err := matchSet(header, set)
+	if err != nil {
+		return nil, err
+	}
+	result, rejections, err := s.build(candidates, header.UnixMilli)
+	if err != nil {
+		return nil, err
+	}
+	for _, member := range candidates {
+		if rejection := rejections[member.hash]; rejection != nil {
+			return nil, fmt.Errorf("change %s: %w", member.hash, rejection)
+		}
+	}
+	return matchResult(header, result)
+}
+
+// ApplyCertified is [State.Verify] for a header that the caller has verified a certificate of.
+// A quorum has judged the file changes, so it only computes their effect and compares the roots.
+func (s State) ApplyCertified(header certificate.Header, set Set) (*Result, error) {
+	candidates, err := matchSet(header, set)
+	if err != nil {
+		return nil, err
+	}
+	var entries []manifest.Entry
+	editor := s.newMemberEditor()
+	for _, member := range candidates {
+		if err := member.checkShape(); err != nil {
+			return nil, err
+		}
+		if member.Files == nil {
+			if err := editor.apply(member.Change); err != nil {
+				return nil, err
+			}
+			continue
+		}
+		publication, err := member.Files.decodePublication()
+		if err != nil {
+			return nil, err
+		}
+		if entries, err = s.appendEntries(entries, publication.Operations); err != nil {
+			return nil, err
+		}
+	}
+	result, err := s.computeResult(candidates, entries, editor.Result(), header.UnixMilli)
+	if err != nil {
+		return nil, err
+	}
+	return matchResult(header, result)
+}
+
+// matchSet checks that set is in canonical order and is the one that header names.
+func matchSet(header certificate.Header, set Set) ([]candidate, error) {
+	if len(set) > MaxChangeCount {
+		return nil, newRejection(CodeInvalid, "", "changeCount=%d exceeds the limit of %d", len(set), MaxChangeCount)
+	}
+	candidates := newCandidates(set)
+	if hash := hashCandidates(candidates); hash != header.ChangeSetHash {
+		return nil, fmt.Errorf("%w: epoch=%d names changeSetHash=%s, and the set has %s", ErrHeaderMismatch, header.Epoch, header.ChangeSetHash, hash)
+	}
+	for index := 1; index < len(candidates); index++ {
+		if compareCandidates(candidates[index-1], candidates[index]) >= 0 {
+			return nil, newRejection(CodeInvalid, "", "change %d of the set is not in ascending order of hash", index)
+		}
+	}
+	return candidates, nil
+}
+
+func matchResult(header certificate.Header, result *Result) (*Result, error) {
+	if header != result.Header {
+		return nil, fmt.Errorf("%w: header=%+v, expected %+v", ErrHeaderMismatch, header, result.Header)
+	}
+	return result, nil
+}
+
+// selection accumulates the changes of a set under construction.
+type selection struct {
+	state     State
+	footprint *footprint
+	accepted  []candidate
+	entries   []manifest.Entry
+	byteCount int
+}
+
+func (s State) newSelection() *selection { return &selection{state: s, footprint: newFootprint(0)} }
+
+func (s *selection) addFiles(change *FileChange) ([]Operation, error) {
+	operations, err := s.state.checkFiles(change)
+	if err != nil {
+		return nil, err
+	}
+	return operations, s.footprint.merge(operations)
+}
+
+// add accepts member if it fits and is valid on its own, and a file change only if it has no conflict.
+func (s *selection) add(member candidate) error {
+	if err := member.checkShape(); err != nil {
+		return err
+	}
+	if len(s.accepted) == MaxChangeCount || s.byteCount+member.byteCount > MaxChangeBytes {
+		return newRejection(CodeDeferred, "", "the set is full: changeCount=%d length=%d bytes", len(s.accepted), s.byteCount)
+	}
+	if member.Files != nil {
+		operations, err := s.addFiles(member.Files)
+		if err != nil {
+			return err
+		}
+		if s.entries, err = s.state.appendEntries(s.entries, operations); err != nil {
+			return err
+		}
+	} else if err := s.state.newMemberEditor().apply(member.Change); err != nil {
+		return err
+	}
+	s.accepted, s.byteCount = append(s.accepted, member), s.byteCount+member.byteCount
+	return nil
+}
+
+func (s State) build(candidates []candidate, unixMilli int64) (*Result, map[signing.Hash]*Rejection, error) {
+	rejections, seen, selected := map[signing.Hash]*Rejection{}, map[signing.Hash]bool{}, s.newSelection()
+	for _, member := range candidates {
+		if seen[member.hash] {
+			continue
+		}
+		seen[member.hash] = true
+		err := selected.add(member)
+		if rejection, ok := errors.AsType[*Rejection](err); ok {
+			rejections[member.hash] = rejection
+		} else if err != nil {
+			return nil, nil, err
+		}
+	}
+	slices.SortFunc(selected.accepted, compareCandidates)
+	editor := s.newMemberEditor()
+	var members []candidate
+	for _, member := range selected.accepted {
+		if member.Files == nil {
+			if rejection, ok := errors.AsType[*Rejection](editor.apply(member.Change)); ok {
+				rejections[member.hash] = rejection
+				continue
+			}
+		}
+		members = append(members, member)
+	}
+	result, err := s.computeResult(members, selected.entries, editor.Result(), unixMilli)
+	return result, rejections, err
+}
+
+func (s State) computeResult(sorted []candidate, entries []manifest.Entry, members *membership.Membership, unixMilli int64) (*Result, error) {
+	delta, err := s.Tree.Update(entries)
+	if err != nil {
+		return nil, err
+	}
+	result := &Result{Set: make(Set, len(sorted)), Members: members, Entries: entries, Delta: delta}
+	for index, member := range sorted {
+		result.Set[index] = member.Change
+	}
+	result.Header = certificate.Header{
+		Epoch: s.nextEpoch(), ParentHash: s.Header.Hash(), ManifestRoot: delta.Root, MembershipRoot: members.Root(),
+		VoterSetHash: s.Header.NextVoterSetHash, NextVoterSetHash: members.VoterSet().Hash(), ChangeSetHash: hashCandidates(sorted),
+		UnixMilli: unixMilli, FileCount: delta.Summary.FileCount, ByteCount: delta.Summary.ByteCount,
+	}
+	return result, nil
+}

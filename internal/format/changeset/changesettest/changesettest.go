@@ -1,0 +1,69 @@
+// Package changesettest signs publications and receipts with the keys of a test archive.
+package changesettest
+
+import (
+	"math"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+)
+
+// NeverExpires is the last valid epoch of everything that this package signs.
+const NeverExpires = math.MaxUint64
+
+// Add returns the operation that adds data at a path that never existed.
+func Add(path string, data []byte) changeset.Operation {
+	return changeset.Operation{Kind: changeset.Add, Path: path, Object: content.DescribeBytes(data), ModifiedUnix: 1_700_000_000}
+}
+
+// Put returns the add or the replace that makes data the content of path in tree. It panics if tree is unreadable.
+func Put(tree manifest.Tree, path string, data []byte) changeset.Operation {
+	operation := Add(path, data)
+	if operation.Prior = findVersion(tree, path); operation.Prior.IsLive() {
+		operation.Kind = changeset.Replace
+	}
+	return operation
+}
+
+// Retire returns the operation that retires path in tree. It panics if tree is unreadable.
+func Retire(tree manifest.Tree, path, reason string) changeset.Operation {
+	return changeset.Operation{Kind: changeset.Retire, Path: path, Prior: findVersion(tree, path), Reason: reason}
+}
+
+func findVersion(tree manifest.Tree, path string) changeset.Version {
+	entry, _, err := tree.Latest(path)
+	if err != nil {
+		panic(err)
+	}
+	return changeset.VersionOf(entry)
+}
+
+// Sign returns operations as one change, with a receipt from the voter of each of the first operators.
+func Sign(archive membershiptest.Archive, operations ...changeset.Operation) changeset.Change {
+	publication := changeset.Publication{LastValidEpoch: NeverExpires, Operations: operations}
+	files := &changeset.FileChange{Publication: signing.Sign(archive.PublisherKey, archive.ID, publication)}
+	voters := archive.Genesis.Members.VoterSet()
+	for _, server := range voters[:min(len(voters), archive.Genesis.Policy.HolderCount)] {
+		if receipt := SignReceipt(archive, archive.FindServerKey(server), NeverExpires, operations); len(receipt.OperationIndexes) > 0 {
+			files.Receipts = append(files.Receipts, receipt)
+		}
+	}
+	return changeset.Change{Files: files}
+}
+
+// SignReceipt returns the receipt of serverKey for every object that operations add.
+func SignReceipt(archive membershiptest.Archive, serverKey signing.PrivateKey, lastValidEpoch uint64, operations []changeset.Operation) changeset.AttachedReceipt {
+	var objects []content.Object
+	attached := changeset.AttachedReceipt{Server: serverKey.Public(), LastValidEpoch: lastValidEpoch}
+	for index, operation := range operations {
+		if operation.Kind != changeset.Retire {
+			objects, attached.OperationIndexes = append(objects, operation.Object), append(attached.OperationIndexes, uint32(index))
+		}
+	}
+	receipt := changeset.Receipt{LastValidEpoch: lastValidEpoch, ObjectsHash: changeset.HashObjects(objects)}
+	attached.Signature = signing.Sign(serverKey, archive.ID, receipt).Signature
+	return attached
+}

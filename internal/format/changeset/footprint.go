@@ -1,0 +1,89 @@
+package changeset
+
+import (
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+)
+
+// footprint records what some operations touch, in order to find conflicts with further ones.
+type footprint struct {
+	// paths holds every path; directories holds the ancestors of the added ones.
+	paths       map[string]Kind
+	directories map[string]bool
+	// byID and bySHA256 hold the added objects.
+	byID, bySHA256 map[signing.Hash]*content.Object
+}
+
+func newFootprint(capacity int) *footprint {
+	return &footprint{
+		make(map[string]Kind, capacity), map[string]bool{},
+		make(map[signing.Hash]*content.Object, capacity), make(map[signing.Hash]*content.Object, capacity),
+	}
+}
+
+// findConflict returns why operation cannot share an epoch with those in f, or nil.
+func (f *footprint) findConflict(operation *Operation) *Rejection {
+	path := operation.Path
+	if _, ok := f.paths[path]; ok {
+		return newRejection(CodeInvalid, path, "another operation has the same path")
+	}
+	if operation.Kind == Retire {
+		return nil
+	}
+	if f.directories[path] {
+		return newRejection(CodePathConflict, path, "another operation adds a file under it")
+	}
+	for directory := range listAncestors(path) {
+		if f.directories[directory] {
+			break
+		}
+		if kind, ok := f.paths[directory]; ok && kind != Retire {
+			return newRejection(CodePathConflict, path, "another operation adds the file %q", directory)
+		}
+	}
+	for _, known := range [...]*content.Object{f.byID[operation.Object.ID], f.bySHA256[operation.Object.SHA256]} {
+		if known != nil && *known != operation.Object {
+			return newRejection(CodeDescription, path, "%s in another operation", describeMismatch(operation.Object, *known))
+		}
+	}
+	return nil
+}
+
+func (f *footprint) add(operation *Operation) {
+	if f.paths[operation.Path] = operation.Kind; operation.Kind == Retire {
+		return
+	}
+	for directory := range listAncestors(operation.Path) {
+		if f.directories[directory] {
+			break
+		}
+		f.directories[directory] = true
+	}
+	f.byID[operation.Object.ID], f.bySHA256[operation.Object.SHA256] = &operation.Object, &operation.Object
+}
+
+// merge adds the operations of one publication, or none of them. A conflict among them rejects the
+// publication; a conflict with an earlier one only defers it.
+func (f *footprint) merge(operations []Operation) error {
+	own := newFootprint(len(operations))
+	for index := range operations {
+		if conflict := own.findConflict(&operations[index]); conflict != nil {
+			return conflict
+		}
+		own.add(&operations[index])
+	}
+	if len(f.paths) == 0 {
+		*f = *own
+		return nil
+	}
+	for index := range operations {
+		if conflict := f.findConflict(&operations[index]); conflict != nil {
+			conflict.Code = CodeDeferred
+			return conflict
+		}
+	}
+	for index := range operations {
+		f.add(&operations[index])
+	}
+	return nil
+}

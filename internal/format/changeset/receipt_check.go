@@ -1,0 +1,125 @@
+package changeset
+
+import (
+	"slices"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+)
+
+// ReceiptRule says whose receipts suffice for an object.
+type ReceiptRule struct {
+	// OperatorCount and PrefixCount are the distinct operators, and network prefixes among them,
+	// that must sign. Operators that share a prefix therefore cannot save a file among themselves.
+	OperatorCount, PrefixCount int
+
+	members *membership.Membership
+}
+
+// NewReceiptRule returns the rule for the epoch after that of members.
+func NewReceiptRule(policy membership.Policy, members *membership.Membership) ReceiptRule {
+	prefixes := map[string]bool{}
+	for index, operator := range members.Operators {
+		if len(members.ActiveServers(index)) > 0 {
+			prefixes[operator.Prefix] = true
+		}
+	}
+	return ReceiptRule{policy.ReceiptQuorum(members.StoringOperatorCount()), policy.ReceiptQuorum(len(prefixes)), members}
+}
+
+// IsMetBy reports whether receipts from the operators with the given distinct indexes suffice.
+func (r ReceiptRule) IsMetBy(operatorIndexes []int) bool {
+	if len(operatorIndexes) < r.OperatorCount {
+		return false
+	}
+	prefixes := make([]string, 0, 8)
+	for _, index := range operatorIndexes {
+		if prefix := r.members.Operators[index].Prefix; !slices.Contains(prefixes, prefix) {
+			prefixes = append(prefixes, prefix)
+		}
+	}
+	return len(prefixes) >= r.PrefixCount
+}
+
+// isAdvancedBy reports whether a receipt from operatorIndex brings signers closer to the rule.
+func (r ReceiptRule) isAdvancedBy(signers []int, operatorIndex int) bool {
+	if len(signers) < r.OperatorCount {
+		return !slices.Contains(signers, operatorIndex)
+	}
+	prefix := r.members.Operators[operatorIndex].Prefix
+	return !r.IsMetBy(signers) && !slices.ContainsFunc(signers, func(index int) bool { return r.members.Operators[index].Prefix == prefix })
+}
+
+// countReceipts checks that each added object has receipts from enough operators, and returns the
+// receipts that it counted; the caller verifies their signatures. A receipt that has expired, or
+// whose server is not active in the parent's membership, is ignored.
+func (s State) countReceipts(receipts []AttachedReceipt, operations []Operation) ([]AttachedReceipt, error) {
+	if err := checkReceiptIndexes(receipts, operations); err != nil {
+		return nil, err
+	}
+	rule := NewReceiptRule(s.Policy, s.Members)
+	operators := make(map[content.Object][]int, len(operations))
+	var counted []AttachedReceipt
+	for _, receipt := range receipts {
+		serverIndex, ok := s.Members.FindServer(receipt.Server)
+		if !ok || s.Members.Servers[serverIndex].State != membership.ServerActive || receipt.LastValidEpoch < s.nextEpoch() {
+			continue
+		}
+		operatorIndex, isCounted := s.Members.Servers[serverIndex].OperatorIndex, false
+		for _, index := range receipt.OperationIndexes {
+			object := operations[index].Object
+			if signers := operators[object]; rule.isAdvancedBy(signers, operatorIndex) {
+				operators[object], isCounted = append(slices.Grow(signers, max(0, rule.OperatorCount-len(signers))), operatorIndex), true
+			}
+		}
+		if isCounted {
+			counted = append(counted, receipt)
+		}
+	}
+	for _, operation := range operations {
+		if signers := operators[operation.Object]; operation.Kind != Retire && !rule.IsMetBy(signers) {
+			return nil, newRejection(CodeReceipts, operation.Path, "%d operators have an active server with a receipt valid in epoch=%d, expected at least %d in %d network prefixes",
+				len(signers), s.nextEpoch(), rule.OperatorCount, rule.PrefixCount)
+		}
+	}
+	return counted, nil
+}
+
+func checkReceiptIndexes(receipts []AttachedReceipt, operations []Operation) error {
+	if len(receipts) > MaxReceiptCount {
+		return newRejection(CodeInvalid, "", "receiptCount=%d exceeds the limit of %d", len(receipts), MaxReceiptCount)
+	}
+	indexCount := 0
+	for _, receipt := range receipts {
+		if indexCount += len(receipt.OperationIndexes); indexCount > maxReceiptIndexCount {
+			return newRejection(CodeInvalid, "", "the receipts list more than %d operations in all", maxReceiptIndexCount)
+		}
+		for _, index := range receipt.OperationIndexes {
+			if uint64(index) >= uint64(len(operations)) || operations[index].Kind == Retire {
+				return newRejection(CodeInvalid, "", "receipt of server %s: operationIndex=%d is not an add or a replace among %d operations",
+					receipt.Server, index, len(operations))
+			}
+		}
+	}
+	return nil
+}
+
+// verifyReceipts checks the signatures of receipts, whose indexes are in range, in one batch.
+func (s State) verifyReceipts(receipts []AttachedReceipt, operations []Operation) error {
+	var batch signing.Batch
+	envelopes := make([]signing.Signed[Receipt], len(receipts))
+	for position, receipt := range receipts {
+		envelopes[position] = receipt.AssembleEnvelope(operations)
+		envelopes[position].AddTo(&batch, s.ArchiveID)
+	}
+	if batch.Verify() == nil {
+		return nil
+	}
+	for _, envelope := range envelopes {
+		if _, err := envelope.Verify(s.ArchiveID); err != nil {
+			return newRejection(CodeInvalid, "", "%v", err)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,3 @@
+// Package format groups the signed, stored and wire formats and their verification, with no network,
+// disk or clock. Its subdirectories hold the packages. They import no other group.
+package format

@@ -1,0 +1,181 @@
+package manifest
+
+import (
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"slices"
+	"sort"
+
+	"lukechampine.com/blake3"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+)
+
+// A page ends after a record if it then has minRecordCount records and that record's key is a
+// boundary, or maxRecordCount records, or a weight of maxPageWeight. The rule reads only the records
+// since the previous page, so the pages of a level are a function of its records. See journal/manifest-tree.md.
+const (
+	minRecordCount   = 8
+	boundaryModulus  = 8
+	maxPageWeight    = 24 << 10
+	recordBaseWeight = 16
+)
+
+func isBoundary(level int, key Key) bool {
+	var buffer [256]byte
+	input := binary.BigEndian.AppendUint64(append(buffer[:0], byte(level)), key.AddedEpoch)
+	return blake3.Sum256(append(input, key.Path...))[0]%boundaryModulus == 0
+}
+
+// Delta is the difference between a tree and its updated form.
+type Delta struct {
+	Root    signing.Hash
+	Summary Summary
+	// NewPages are the pages that only the updated tree has; the caller stores them.
+	NewPages []*Page
+	// ObsoletePages are the pages that only the original tree has.
+	ObsoletePages []signing.Hash
+}
+
+// Update inserts entries, overwriting those with equal keys, and leaves t and its source unchanged.
+// entries are in any order and have distinct keys. It reads and rewrites only the pages around them.
+func (t Tree) Update(entries []Entry) (Delta, error) {
+	if len(entries) == 0 {
+		summary, err := t.Summary()
+		return Delta{Root: t.Root, Summary: summary}, err
+	}
+	edits, err := sortEdits(entries)
+	if err != nil {
+		return Delta{}, err
+	}
+	builder := &treeBuilder{tree: t, obsolete: map[signing.Hash]bool{}}
+	if t.isEmpty() {
+		builder.pushAll(edits)
+		return builder.finish(), nil
+	}
+	root, err := t.loadPage(t.Root)
+	if err == nil {
+		err = builder.rewritePage(root, edits)
+	}
+	if err != nil {
+		return Delta{}, fmt.Errorf("update manifest %s: %w", t.Root, err)
+	}
+	return builder.finish(), nil
+}
+
+func sortEdits(entries []Entry) ([]record, error) {
+	edits := make([]record, len(entries))
+	for index, entry := range entries {
+		if err := entry.Validate(); err != nil {
+			return nil, fmt.Errorf("update manifest: entry %d: %w", index, err)
+		}
+		edits[index] = newEntryRecord(entry)
+	}
+	slices.SortFunc(edits, func(left, right record) int { return left.key.Compare(right.key) })
+	for index := 1; index < len(edits); index++ {
+		if key := edits[index].key; key == edits[index-1].key {
+			return nil, fmt.Errorf("update manifest: path=%.200q addedEpoch=%d occurs twice", key.Path, key.AddedEpoch)
+		}
+	}
+	return edits, nil
+}
+
+// treeBuilder receives the records of the updated tree in key order, and keeps one open page per level.
+type treeBuilder struct {
+	tree     Tree
+	open     [MaxLevel + 2]openPage
+	newPages []*Page
+	obsolete map[signing.Hash]bool
+}
+
+type openPage struct {
+	records []record
+	weight  int
+}
+
+// rewritePage pushes the contents of current, merged with edits, which all belong in its key range.
+func (b *treeBuilder) rewritePage(current node, edits []record) error {
+	b.obsolete[current.hash] = true
+	if current.level == 0 {
+		b.mergeLeaf(current.Page, edits)
+		return nil
+	}
+	for index := range current.count() {
+		editCount := len(edits)
+		if index+1 < current.count() {
+			editCount = sort.Search(len(edits), func(i int) bool { return current.compare(index+1, edits[i].key) <= 0 })
+		}
+		// A subtree without edits is rebuilt identically if it starts at a page start on all its levels.
+		if editCount == 0 && !hasRecords(b.open[:current.level]) {
+			b.push(current.level, current.record(index))
+			continue
+		}
+		child, err := b.tree.loadChild(current, index)
+		if err != nil {
+			return err
+		}
+		if err := b.rewritePage(child, edits[:editCount]); err != nil {
+			return err
+		}
+		edits = edits[editCount:]
+	}
+	return nil
+}
+
+func (b *treeBuilder) mergeLeaf(leaf *Page, edits []record) {
+	for index := range leaf.count() {
+		existing := leaf.record(index)
+		position, isOverwritten := slices.BinarySearchFunc(edits, existing.key, func(edit record, key Key) int { return edit.key.Compare(key) })
+		b.pushAll(edits[:position])
+		if edits = edits[position:]; !isOverwritten {
+			b.push(0, existing)
+		}
+	}
+	b.pushAll(edits)
+}
+
+func hasRecords(pages []openPage) bool {
+	return slices.ContainsFunc(pages, func(page openPage) bool { return len(page.records) > 0 })
+}
+
+func (b *treeBuilder) pushAll(leafRecords []record) {
+	for _, next := range leafRecords {
+		b.push(0, next)
+	}
+}
+
+func (b *treeBuilder) push(level int, next record) {
+	page := &b.open[level]
+	page.records = append(page.records, next)
+	page.weight += recordBaseWeight + len(next.key.Path) + len(next.value)
+	count := len(page.records)
+	if level <= MaxLevel && (count == maxRecordCount || page.weight >= maxPageWeight || count >= minRecordCount && isBoundary(level, next.key)) {
+		b.closePage(level)
+	}
+}
+
+func (b *treeBuilder) closePage(level int) {
+	page := buildPage(level, b.open[level].records)
+	b.open[level] = openPage{records: b.open[level].records[:0]}
+	if b.obsolete[page.hash] {
+		delete(b.obsolete, page.hash)
+	} else {
+		b.newPages = append(b.newPages, page)
+	}
+	b.push(level+1, newReferenceRecord(page))
+}
+
+// finish closes the last page of each level, up to the first level that has only one page.
+func (b *treeBuilder) finish() Delta {
+	level := 0
+	for ; level <= MaxLevel && (level == 0 || len(b.open[level].records) > 1 || hasRecords(b.open[level+1:])); level++ {
+		if len(b.open[level].records) > 0 {
+			b.closePage(level)
+		}
+	}
+	root := decoder{data: b.open[level].records[0].value}
+	delta := Delta{NewPages: b.newPages, ObsoletePages: slices.Collect(maps.Keys(b.obsolete))}
+	delta.Root, delta.Summary = root.readReferenceValue()
+	return delta
+}

@@ -1,0 +1,141 @@
+package membership
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+)
+
+// ErrUnauthorized is wrapped by the error for a change that lacks a required signature.
+var ErrUnauthorized = errors.New("missing signatures")
+
+const (
+	// sponsorCount is the number of other operators that co-sign a governance decision.
+	sponsorCount = 2
+	// maxEndorsedBytes bounds a change's encoded size times its endorsement count. Any key can
+	// endorse, and each check hashes the whole change.
+	maxEndorsedBytes = 8 << 20
+	// An operator certifies serverKeysPerQuota*ServerQuota + spareServerKeyCount keys, removed ones
+	// included, without the admins. Indexes are never reused, so it could otherwise take all of them.
+	serverKeysPerQuota  = 4
+	spareServerKeyCount = 16
+)
+
+// signerSet holds the keys whose signatures of a change are valid.
+type signerSet map[signing.PublicKey]bool
+
+func verifyEndorsements(archiveID signing.Hash, signed SignedChange) (signerSet, error) {
+	if len(signed.Endorsements) > MaxEndorsementCount {
+		return nil, fmt.Errorf("endorsementCount=%d exceeds %d", len(signed.Endorsements), MaxEndorsementCount)
+	}
+	signers, payload := signerSet{}, signing.Encode(signed.Change)
+	if len(payload)*len(signed.Endorsements) > maxEndorsedBytes {
+		return nil, fmt.Errorf("changeBytes=%d times endorsementCount=%d exceeds %d; split the change", len(payload), len(signed.Endorsements), maxEndorsedBytes)
+	}
+	for _, endorsement := range signed.Endorsements {
+		envelope := signing.Signed[Change]{Signer: endorsement.Signer, Payload: payload, Signature: endorsement.Signature}
+		if _, err := envelope.Verify(archiveID); err != nil {
+			return nil, err
+		}
+		signers[endorsement.Signer] = true
+	}
+	return signers, nil
+}
+
+func (s signerSet) requireKey(role string, key signing.PublicKey) error {
+	if !s[key] {
+		return fmt.Errorf("%w: %s key %s has not signed", ErrUnauthorized, role, key)
+	}
+	return nil
+}
+
+func (s signerSet) requireThreshold(role string, keys []signing.PublicKey, threshold int) error {
+	signedCount := 0
+	for _, key := range keys {
+		if s[key] {
+			signedCount++
+		}
+	}
+	if signedCount < threshold {
+		return fmt.Errorf("%w: %d of %d required %s keys have signed", ErrUnauthorized, signedCount, threshold, role)
+	}
+	return nil
+}
+
+func (s signerSet) requireAdmins(m *Membership) error {
+	return s.requireThreshold("admin", m.Admins, m.AdminThreshold)
+}
+
+// requireGovernance requires the admins, and operators other than the one named subject.
+func (s signerSet) requireGovernance(m *Membership, subject string) error {
+	var sponsors []signing.PublicKey
+	for _, operator := range m.Operators {
+		if !operator.Removed && operator.Name != subject {
+			sponsors = append(sponsors, operator.Key)
+		}
+	}
+	return errors.Join(s.requireAdmins(m), s.requireThreshold("other operators'", sponsors, min(sponsorCount, len(sponsors))))
+}
+
+func (s signerSet) requireOperatorOrGovernance(m *Membership, operator Operator) error {
+	if s[operator.Key] {
+		return nil
+	}
+	if err := s.requireGovernance(m, operator.Name); err != nil {
+		return fmt.Errorf("operator key %s has not signed, and without it: %w", operator.Key, err)
+	}
+	return nil
+}
+
+// countServerKeys counts the servers of the named operator, in every state.
+func (m *Membership) countServerKeys(operatorName string) (keyCount int) {
+	for _, server := range m.Servers {
+		if m.Operators[server.OperatorIndex].Name == operatorName {
+			keyCount++
+		}
+	}
+	return keyCount
+}
+
+// authorize checks that s may make change, which has passed validateShape, to m.
+// operator is the one that change names, if it names one.
+func (s signerSet) authorize(m *Membership, change Change, operator Operator) error {
+	switch change.Kind {
+	case AdmitOperator:
+		return errors.Join(s.requireGovernance(m, ""), s.requireKey("the new operator's", change.Admission.Key))
+	case RemoveOperator:
+		return s.requireOperatorOrGovernance(m, operator)
+	case SetOperatorLimits:
+		return errors.Join(s.requireAdmins(m), s.requireKey("operator", operator.Key))
+	case RotateOperatorKey:
+		return errors.Join(s.requireOperatorOrGovernance(m, operator), s.requireKey("the new operator", change.Keys[0]))
+	case EditServers:
+		if len(change.Servers) == 0 {
+			return s.requireOperatorOrGovernance(m, operator)
+		}
+		if operator.NeedsApproval || m.countServerKeys(operator.Name)+len(change.Servers) > serverKeysPerQuota*operator.ServerQuota+spareServerKeyCount {
+			return errors.Join(s.requireKey("operator", operator.Key), s.requireAdmins(m))
+		}
+		return s.requireKey("operator", operator.Key)
+	case SetVoterCandidates:
+		return s.requireKey("operator", operator.Key)
+	case ClaimVote:
+		return s.requireKey("server", change.Keys[0])
+	case SetAdmins:
+		return errors.Join(s.requireAdmins(m), s.requireThreshold("new admin", change.Keys, change.Threshold))
+	case ReinstateOperator, AddPublisher, RevokePublisher, PurgeObjects:
+		return s.requireAdmins(m)
+	default:
+		return fmt.Errorf("kind=%q is unknown", change.Kind)
+	}
+}
+
+// Validate checks the shape of the change and each signature that s has. Whether the signers
+// suffice depends on a membership: see [Editor.Apply].
+func (s SignedChange) Validate(archiveID signing.Hash) error {
+	if _, err := verifyEndorsements(archiveID, s); err != nil {
+		return err
+	}
+	return validateShape(s.Change)
+}

@@ -1,0 +1,66 @@
+package membership
+
+import (
+	"slices"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+)
+
+// HasEffect reports whether m is in the state that change produces. A submitter uses it to
+// confirm a change from a verified membership. change has passed [SignedChange.Validate].
+func (m *Membership) HasEffect(change Change) bool {
+	switch change.Kind {
+	case AdmitOperator:
+		index, ok := m.FindOperator(change.Admission.Name)
+		return ok && m.Operators[index].matchesAdmission(change.Admission) && m.hasServers(index, change.Admission.Servers)
+	case SetAdmins:
+		return m.AdminRevision > change.Revision && slices.Equal(m.Admins, change.Keys) && m.AdminThreshold == change.Threshold
+	case AddPublisher:
+		return m.IsPublisher(change.Keys[0])
+	case RevokePublisher:
+		return slices.Contains(m.Publishers, Publisher{Key: change.Keys[0], Revoked: true})
+	case PurgeObjects:
+		return m.AdminRevision > change.Revision && !slices.ContainsFunc(change.IDs, func(id signing.Hash) bool { return !m.IsPurged(id, 1) })
+	default:
+		index, ok := m.FindOperator(change.Operator)
+		return ok && m.hasOperatorEffect(index, change)
+	}
+}
+
+// matchesAdmission compares the fields that a later change can edit only while there has been none.
+func (o Operator) matchesAdmission(admission *Admission) bool {
+	return !o.Removed && o.Prefix == admission.Prefix &&
+		(o.Revision > 0 || o.Key == admission.Key && o.CapacityBytes == admission.CapacityBytes && o.ServerQuota == admission.ServerQuota)
+}
+
+func (m *Membership) hasOperatorEffect(index int, change Change) bool {
+	operator := m.Operators[index]
+	if change.Kind == ClaimVote {
+		return operator.Voter == change.Keys[0]
+	}
+	if operator.Revision <= change.Revision {
+		return false
+	}
+	switch change.Kind {
+	case RemoveOperator:
+		return operator.Removed
+	case SetOperatorLimits:
+		return operator.CapacityBytes == change.CapacityBytes && operator.ServerQuota == change.ServerQuota
+	case RotateOperatorKey:
+		return operator.Key == change.Keys[0]
+	case ReinstateOperator:
+		return !operator.NeedsApproval && !operator.VoteBarred
+	case EditServers:
+		isNotRemoved := func(key signing.PublicKey) bool {
+			serverIndex, ok := m.FindServer(key)
+			return !ok || m.Servers[serverIndex].OperatorIndex != index || m.Servers[serverIndex].State == ServerActive
+		}
+		return m.hasServers(index, change.Servers) && !slices.ContainsFunc(change.Keys, isNotRemoved)
+	default: // SetVoterCandidates
+		return slices.Equal(operator.VoterCandidates, change.Keys)
+	}
+}
+
+func (m *Membership) hasServers(operatorIndex int, servers []NewServer) bool {
+	return !slices.ContainsFunc(servers, func(server NewServer) bool { return m.findActiveServer(operatorIndex, server.Key) == nil })
+}

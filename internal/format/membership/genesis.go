@@ -1,0 +1,99 @@
+package membership
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+)
+
+// GenesisVersion is the format version of [Genesis].
+const GenesisVersion = 1
+
+// Genesis is the root of trust of an archive.
+type Genesis struct {
+	Version int         `cbor:"1,keyasint"`
+	Name    string      `cbor:"2,keyasint"`
+	Policy  Policy      `cbor:"3,keyasint"`
+	Members *Membership `cbor:"4,keyasint"`
+}
+
+// Founding lists the first members of an archive.
+type Founding struct {
+	Admins         []signing.PublicKey
+	AdminThreshold int
+	Publishers     []signing.PublicKey
+	Operators      []Admission
+}
+
+// NewGenesis builds a genesis. The first server of each vote-eligible operator is its voter.
+func NewGenesis(name string, policy Policy, founding Founding) (Genesis, error) {
+	members := &Membership{}
+	if err := members.setAdmins(founding.Admins, founding.AdminThreshold); err != nil {
+		return Genesis{}, err
+	}
+	for _, key := range founding.Publishers {
+		if err := members.addPublisher(key); err != nil {
+			return Genesis{}, err
+		}
+	}
+	for index, admission := range founding.Operators {
+		if err := members.admitOperator(admission); err != nil {
+			return Genesis{}, err
+		}
+		if members.IsVoteEligible(index) {
+			members.Operators[index].Voter = admission.Servers[0].Key
+		}
+	}
+	if len(founding.Operators) == 0 {
+		return Genesis{}, errors.New("an archive needs at least one operator")
+	}
+	if err := errors.Join(validateName("archive", name), policy.Validate()); err != nil {
+		return Genesis{}, err
+	}
+	return Genesis{Version: GenesisVersion, Name: name, Policy: policy, Members: members}, nil
+}
+
+// ParseGenesis decodes a genesis and checks its structure. Whether to trust it is the caller's decision.
+func ParseGenesis(data []byte) (Genesis, error) {
+	genesis, err := signing.Decode[Genesis](data)
+	if err == nil {
+		err = genesis.Validate()
+	}
+	if err != nil {
+		return Genesis{}, fmt.Errorf("parse genesis: %w", err)
+	}
+	return genesis, nil
+}
+
+// Validate checks the version, the name, the policy, every index and every voter of a decoded genesis.
+func (g Genesis) Validate() error {
+	if g.Version != GenesisVersion {
+		return fmt.Errorf("version=%d is not supported, expected %d; upgrade mirrormesh", g.Version, GenesisVersion)
+	}
+	if g.Members == nil || len(g.Members.VoterSet()) == 0 {
+		return errors.New("the membership has no voter")
+	}
+	for _, server := range g.Members.Servers {
+		if server.OperatorIndex < 0 || server.OperatorIndex >= len(g.Members.Operators) {
+			return fmt.Errorf("server %s: operatorIndex=%d must be less than operatorCount=%d", server.Key, server.OperatorIndex, len(g.Members.Operators))
+		}
+	}
+	for index, operator := range g.Members.Operators {
+		if !operator.HasVoter() {
+			continue
+		}
+		serverIndex, ok := g.Members.FindServer(operator.Voter)
+		if !ok || g.Members.Servers[serverIndex].OperatorIndex != index {
+			return fmt.Errorf("operator %q: voter %s is not one of its servers", operator.Name, operator.Voter)
+		}
+		if err := operator.Voter.Validate(); err != nil {
+			return err
+		}
+	}
+	return errors.Join(validateName("archive", g.Name), g.Policy.Validate())
+}
+
+// ArchiveID returns the hash that every signature of the archive covers. It encodes the
+// whole genesis on each call.
+func (g Genesis) ArchiveID() signing.Hash { return signing.HashValue("genesis/1", g) }

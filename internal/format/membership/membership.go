@@ -1,0 +1,205 @@
+// Package membership defines who belongs to an archive: its genesis, admins, publishers,
+// operators and servers, and the signed changes that edit them.
+//
+// Invariants: an operator has at most one vote and a network prefix carries at most one;
+// operators and servers are never deleted, so their indexes and keys are never reused.
+package membership
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+)
+
+// Limits on a membership. Removed and excluded entries count, since they keep their indexes.
+const (
+	MaxOperatorCount  = 4096
+	MaxServerCount    = 32768
+	MaxPublisherCount = 4096
+	MaxAdminCount     = 64
+	MaxPurgeCount     = 65536
+	MaxNameLength     = 100
+	// MaxEncodedBytes bounds the encoding of a membership or a genesis.
+	MaxEncodedBytes = 16 << 20
+)
+
+// ServerState is the certified state of a server.
+type ServerState uint8
+
+// The certified states. Excluded (by evidence) and removed (by decision) are final.
+const (
+	ServerActive ServerState = iota
+	ServerExcluded
+	ServerRemoved
+)
+
+// Server is one admitted server key.
+type Server struct {
+	Key           signing.PublicKey `cbor:"1,keyasint"`
+	Name          string            `cbor:"2,keyasint"`
+	OperatorIndex int               `cbor:"3,keyasint"`
+	State         ServerState       `cbor:"4,keyasint,omitempty"`
+	// VoteSuspended is set when two incarnations of this key signed conflicting votes.
+	VoteSuspended bool `cbor:"5,keyasint,omitempty"`
+}
+
+// Operator is one admitted institution: the unit of every count.
+type Operator struct {
+	Key  signing.PublicKey `cbor:"1,keyasint"`
+	Name string            `cbor:"2,keyasint"`
+	// Prefix is the /24 or /48 recorded at admission, in canonical CIDR notation.
+	Prefix        string `cbor:"3,keyasint"`
+	CapacityBytes int64  `cbor:"4,keyasint"`
+	// ServerQuota is the largest number of active servers.
+	ServerQuota int `cbor:"5,keyasint"`
+	// Voter is the key of the server that casts the operator's vote, or zero if none does.
+	Voter signing.PublicKey `cbor:"6,keyasint"`
+	// VoterEpoch is the epoch that last changed Voter.
+	VoterEpoch uint64 `cbor:"7,keyasint,omitempty"`
+	// VoterCandidates lists the servers that may claim the vote, in order of takeover.
+	VoterCandidates []signing.PublicKey `cbor:"8,keyasint,omitempty"`
+	// Revision counts the decisions about this operator. A change names it, so it applies once.
+	Revision uint64 `cbor:"9,keyasint,omitempty"`
+	Removed  bool   `cbor:"10,keyasint,omitempty"`
+	// NeedsApproval is set by an exclusion: adding a server then needs the admins' signatures.
+	NeedsApproval bool `cbor:"11,keyasint,omitempty"`
+	// VoteBarred is set by a double vote, until the admins reinstate the operator.
+	VoteBarred bool `cbor:"12,keyasint,omitempty"`
+}
+
+// HasVoter reports whether one of the operator's servers votes.
+func (o Operator) HasVoter() bool { return o.Voter != signing.PublicKey{} }
+
+// Publisher is a key that may add and retire files until it is revoked.
+type Publisher struct {
+	Key     signing.PublicKey `cbor:"1,keyasint"`
+	Revoked bool              `cbor:"2,keyasint,omitempty"`
+}
+
+// Purge orders the deletion of an object that was retired at or before Epoch.
+type Purge struct {
+	ID    signing.Hash `cbor:"1,keyasint"`
+	Epoch uint64       `cbor:"2,keyasint"`
+}
+
+// Membership is the certified membership of one epoch. It is immutable once any method has
+// been called, and then safe for concurrent use. [Editor] derives the next one.
+type Membership struct {
+	Admins         []signing.PublicKey `cbor:"1,keyasint"`
+	AdminThreshold int                 `cbor:"2,keyasint"`
+	// AdminRevision counts admin rotations and purges. Such a change names it, so it applies once.
+	AdminRevision uint64      `cbor:"3,keyasint,omitempty"`
+	Publishers    []Publisher `cbor:"4,keyasint"`
+	Operators     []Operator  `cbor:"5,keyasint"`
+	Servers       []Server    `cbor:"6,keyasint"`
+	Purges        []Purge     `cbor:"7,keyasint,omitempty"`
+
+	deriveOnce sync.Once
+	derived    derivedIndexes
+}
+
+type derivedIndexes struct {
+	root                 signing.Hash
+	voters               VoterSet
+	serverIndexes        map[signing.PublicKey]int32
+	activeServers        [][]int
+	purgeEpochs          map[signing.Hash]uint64
+	storingOperatorCount int
+}
+
+func (m *Membership) getIndexes() *derivedIndexes {
+	m.deriveOnce.Do(func() {
+		d := &m.derived
+		d.root = signing.HashValue("membership/1", m)
+		d.serverIndexes = make(map[signing.PublicKey]int32, len(m.Servers))
+		d.activeServers = make([][]int, len(m.Operators))
+		for index, server := range m.Servers {
+			d.serverIndexes[server.Key] = int32(index)
+			// The range check lets a caller compare the root of unverified bytes without a panic.
+			if server.State == ServerActive && server.OperatorIndex >= 0 && server.OperatorIndex < len(m.Operators) {
+				d.activeServers[server.OperatorIndex] = append(d.activeServers[server.OperatorIndex], index)
+			}
+		}
+		for index, operator := range m.Operators {
+			if operator.HasVoter() {
+				d.voters = append(d.voters, operator.Voter)
+			}
+			if len(d.activeServers[index]) > 0 {
+				d.storingOperatorCount++
+			}
+		}
+		d.purgeEpochs = make(map[signing.Hash]uint64, len(m.Purges))
+		for _, purge := range m.Purges {
+			d.purgeEpochs[purge.ID] = purge.Epoch
+		}
+	})
+	return &m.derived
+}
+
+// Root returns the hash that an epoch header certifies.
+func (m *Membership) Root() signing.Hash { return m.getIndexes().root }
+
+// VoterSet returns the voters of the next epoch. The caller must not modify it.
+func (m *Membership) VoterSet() VoterSet { return m.getIndexes().voters }
+
+// OnlyExcludes reports whether m, a successor of previous, has its keys and purges, and no other
+// change of a server's state than exclusions. The voters may differ, as they do after one is excluded.
+func (m *Membership) OnlyExcludes(previous *Membership) bool {
+	if m.Root() == previous.Root() {
+		return true
+	}
+	isKeptOrExcluded := func(now, before Server) bool { return now.State == before.State || now.State == ServerExcluded }
+	return m.AdminRevision == previous.AdminRevision && slices.Equal(m.Publishers, previous.Publishers) &&
+		slices.EqualFunc(m.Servers, previous.Servers, isKeptOrExcluded)
+}
+
+// FindServer returns the index of the server with key, in any state.
+func (m *Membership) FindServer(key signing.PublicKey) (int, bool) {
+	index, ok := m.getIndexes().serverIndexes[key]
+	return int(index), ok
+}
+
+// FindOperator returns the index of the operator with the given name, in any state.
+func (m *Membership) FindOperator(name string) (int, bool) {
+	index := slices.IndexFunc(m.Operators, func(operator Operator) bool { return operator.Name == name })
+	return index, index >= 0
+}
+
+// ActiveServers returns the indexes of an operator's active servers. The caller must not modify them.
+func (m *Membership) ActiveServers(operatorIndex int) []int {
+	return m.getIndexes().activeServers[operatorIndex]
+}
+
+// StoringOperatorCount returns the number of operators with an active server.
+func (m *Membership) StoringOperatorCount() int { return m.getIndexes().storingOperatorCount }
+
+// IsPublisher reports whether key may sign publications.
+func (m *Membership) IsPublisher(key signing.PublicKey) bool {
+	return slices.Contains(m.Publishers, Publisher{Key: key})
+}
+
+// IsPurged reports whether the admins ordered the deletion of the object that was retired at retiredEpoch.
+func (m *Membership) IsPurged(id signing.Hash, retiredEpoch uint64) bool {
+	epoch, ok := m.getIndexes().purgeEpochs[id]
+	return ok && retiredEpoch != 0 && retiredEpoch <= epoch
+}
+
+// IsVoteEligible reports whether the operator may have a voter: it is not removed or barred,
+// and no earlier operator that is still a member has its prefix.
+func (m *Membership) IsVoteEligible(operatorIndex int) bool {
+	operator := m.Operators[operatorIndex]
+	return !operator.Removed && !operator.VoteBarred &&
+		!slices.ContainsFunc(m.Operators[:operatorIndex], func(earlier Operator) bool {
+			return !earlier.Removed && earlier.Prefix == operator.Prefix
+		})
+}
+
+// VoterSet lists the voting servers' keys, one per operator, in operator order.
+type VoterSet []signing.PublicKey
+
+// Hash returns the hash that an epoch header names.
+func (v VoterSet) Hash() signing.Hash { return signing.HashValue("voter-set/1", v) }
+
+// QuorumSize returns the number of signatures in a certificate of this set.
+func (v VoterSet) QuorumSize() int { return QuorumSize(len(v)) }

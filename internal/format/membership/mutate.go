@@ -1,0 +1,262 @@
+package membership
+
+// The methods in this file modify a membership that is still under construction, so they
+// must not call a method that uses the derived indexes.
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+)
+
+const (
+	maxServerQuota = 2048
+	// maxDefaultCandidateCount bounds the standby list that admissions build without being asked.
+	maxDefaultCandidateCount = 8
+)
+
+func (m *Membership) applyToArchive(change Change, epoch uint64) error {
+	if change.Kind == SetAdmins || change.Kind == PurgeObjects {
+		if err := advanceRevision(&m.AdminRevision, change.Revision); err != nil {
+			return err
+		}
+	}
+	switch change.Kind {
+	case AdmitOperator:
+		return m.admitOperator(*change.Admission)
+	case SetAdmins:
+		return m.setAdmins(change.Keys, change.Threshold)
+	case AddPublisher:
+		return m.addPublisher(change.Keys[0])
+	case RevokePublisher:
+		index := slices.Index(m.Publishers, Publisher{Key: change.Keys[0]})
+		if index < 0 {
+			return fmt.Errorf("key %s is not a publisher", change.Keys[0])
+		}
+		m.Publishers[index].Revoked = true
+	default: // PurgeObjects
+		if len(change.IDs) == 0 || len(m.Purges)+len(change.IDs) > MaxPurgeCount {
+			return fmt.Errorf("idCount=%d must be from 1 to %d", len(change.IDs), MaxPurgeCount-len(m.Purges))
+		}
+		for _, id := range change.IDs {
+			m.Purges = append(m.Purges, Purge{ID: id, Epoch: epoch})
+		}
+	}
+	return nil
+}
+
+func (m *Membership) applyToOperator(index int, change Change, epoch uint64) error {
+	operator := &m.Operators[index]
+	if change.Kind == ClaimVote {
+		return m.claimVote(index, change, epoch)
+	}
+	// A removal is final, so it cannot be replayed. If it needed the current revision, the operator
+	// could invalidate every removal by submitting another change while the signatures are collected.
+	if change.Kind == RemoveOperator {
+		change.Revision = max(change.Revision, operator.Revision)
+	}
+	if err := advanceRevision(&operator.Revision, change.Revision); err != nil {
+		return err
+	}
+	switch change.Kind {
+	case RemoveOperator:
+		operator.Removed = true
+		return m.editServers(index, m.listActiveKeys(index), nil)
+	case SetOperatorLimits:
+		operator.CapacityBytes, operator.ServerQuota = change.CapacityBytes, change.ServerQuota
+		return m.validateLimits(index)
+	case RotateOperatorKey:
+		if err := m.validateOperatorKey(change.Keys[0]); err != nil {
+			return err
+		}
+		operator.Key = change.Keys[0]
+	case ReinstateOperator:
+		operator.NeedsApproval, operator.VoteBarred = false, false
+	case EditServers:
+		return m.editServers(index, change.Keys, change.Servers)
+	default: // SetVoterCandidates
+		for position, key := range change.Keys {
+			server := m.findActiveServer(index, key)
+			if server == nil || server.VoteSuspended || slices.Index(change.Keys, key) != position {
+				return fmt.Errorf("candidate %s must be listed once, and be an active server of the operator whose vote is not suspended", key)
+			}
+		}
+		operator.VoterCandidates = change.Keys
+	}
+	return nil
+}
+
+func advanceRevision(current *uint64, named uint64) error {
+	if named != *current {
+		return fmt.Errorf("revision=%d, expected %d: the change was already applied, or another was applied since it was drafted", named, *current)
+	}
+	*current++
+	return nil
+}
+
+func (m *Membership) claimVote(index int, change Change, epoch uint64) error {
+	operator, key := &m.Operators[index], change.Keys[0]
+	switch {
+	case operator.Voter == key:
+		return fmt.Errorf("server %s is the voter: %w", key, ErrNoEffect)
+	case !m.IsVoteEligible(index):
+		return fmt.Errorf("the operator may not vote: it is barred, or an earlier operator has prefix=%s", operator.Prefix)
+	case !slices.Contains(operator.VoterCandidates, key):
+		return fmt.Errorf("server %s is not a voter candidate", key)
+	case change.CaughtUpEpoch >= epoch || change.CaughtUpEpoch < operator.VoterEpoch || epoch-change.CaughtUpEpoch > VoteClaimEpochCount:
+		return fmt.Errorf("caughtUpEpoch=%d must be within %d epochs before epoch=%d and not before voterEpoch=%d",
+			change.CaughtUpEpoch, VoteClaimEpochCount, epoch, operator.VoterEpoch)
+	}
+	operator.Voter = key
+	return nil
+}
+
+func (m *Membership) setAdmins(keys []signing.PublicKey, threshold int) error {
+	if len(keys) > MaxAdminCount || threshold < 1 || threshold > len(keys) {
+		return fmt.Errorf("threshold=%d must be from 1 to adminCount=%d, which is at most %d", threshold, len(keys), MaxAdminCount)
+	}
+	for index, key := range keys {
+		if err := key.Validate(); err != nil {
+			return err
+		}
+		if slices.Index(keys, key) != index {
+			return fmt.Errorf("admin key %s is listed twice", key)
+		}
+	}
+	m.Admins, m.AdminThreshold = keys, threshold
+	return nil
+}
+
+func (m *Membership) addPublisher(key signing.PublicKey) error {
+	if len(m.Publishers) >= MaxPublisherCount {
+		return fmt.Errorf("publisherCount=%d is at its limit", len(m.Publishers))
+	}
+	if slices.ContainsFunc(m.Publishers, func(publisher Publisher) bool { return publisher.Key == key }) {
+		return fmt.Errorf("key %s is or was a publisher; use a new key", key)
+	}
+	m.Publishers = append(m.Publishers, Publisher{Key: key})
+	return key.Validate()
+}
+
+func (m *Membership) admitOperator(admission Admission) error {
+	if _, exists := m.FindOperator(admission.Name); exists {
+		return fmt.Errorf("operator name %q is taken", admission.Name)
+	}
+	if len(m.Operators) >= MaxOperatorCount {
+		return fmt.Errorf("operatorCount=%d is at its limit", len(m.Operators))
+	}
+	if len(admission.Servers) == 0 || len(admission.Servers) > maxServerQuota {
+		return fmt.Errorf("operator %.100q: serverCount=%d must be from 1 to %d", admission.Name, len(admission.Servers), maxServerQuota)
+	}
+	if err := errors.Join(validateName("operator", admission.Name), validatePrefix(admission.Prefix), m.validateOperatorKey(admission.Key)); err != nil {
+		return err
+	}
+	m.Operators = append(m.Operators, Operator{
+		Key: admission.Key, Name: admission.Name, Prefix: admission.Prefix,
+		CapacityBytes: admission.CapacityBytes, ServerQuota: admission.ServerQuota,
+	})
+	return m.editServers(len(m.Operators)-1, nil, admission.Servers)
+}
+
+func (m *Membership) editServers(index int, removedKeys []signing.PublicKey, added []NewServer) error {
+	operator := &m.Operators[index]
+	for _, key := range removedKeys {
+		server := m.findActiveServer(index, key)
+		if server == nil {
+			return fmt.Errorf("%s is not an active server of the operator", key)
+		}
+		server.State = ServerRemoved
+		operator.removeCandidate(key)
+	}
+	if len(m.Servers)+len(added) > MaxServerCount {
+		return fmt.Errorf("serverCount=%d exceeds %d", len(m.Servers)+len(added), MaxServerCount)
+	}
+	for _, server := range added {
+		if err := errors.Join(server.Key.Validate(), validateName("server", server.Name)); err != nil {
+			return err
+		}
+		if slices.ContainsFunc(m.Servers, func(existing Server) bool { return existing.Key == server.Key }) {
+			return fmt.Errorf("key %s is or was a server; use a new key", server.Key)
+		}
+		m.Servers = append(m.Servers, Server{Key: server.Key, Name: server.Name, OperatorIndex: index})
+		if len(operator.VoterCandidates) < maxDefaultCandidateCount {
+			operator.VoterCandidates = append(slices.Clip(operator.VoterCandidates), server.Key)
+		}
+	}
+	return m.validateLimits(index)
+}
+
+// removeCandidate takes key off the standby list and ends its vote.
+func (o *Operator) removeCandidate(key signing.PublicKey) {
+	o.VoterCandidates = slices.DeleteFunc(slices.Clone(o.VoterCandidates), func(candidate signing.PublicKey) bool { return candidate == key })
+	if o.Voter == key {
+		o.Voter = signing.PublicKey{}
+	}
+}
+
+func (m *Membership) findActiveServer(operatorIndex int, key signing.PublicKey) *Server {
+	for index := range m.Servers {
+		if server := &m.Servers[index]; server.Key == key && server.OperatorIndex == operatorIndex && server.State == ServerActive {
+			return server
+		}
+	}
+	return nil
+}
+
+func (m *Membership) listActiveKeys(operatorIndex int) (keys []signing.PublicKey) {
+	for _, server := range m.Servers {
+		if server.OperatorIndex == operatorIndex && server.State == ServerActive {
+			keys = append(keys, server.Key)
+		}
+	}
+	return keys
+}
+
+func (m *Membership) validateLimits(index int) error {
+	operator := m.Operators[index]
+	if operator.CapacityBytes < 1 {
+		return fmt.Errorf("operator %q: capacityBytes=%d must be positive", operator.Name, operator.CapacityBytes)
+	}
+	if activeCount := len(m.listActiveKeys(index)); operator.ServerQuota < activeCount || operator.ServerQuota > maxServerQuota {
+		return fmt.Errorf("operator %q: serverQuota=%d must be from activeServerCount=%d to %d", operator.Name, operator.ServerQuota, activeCount, maxServerQuota)
+	}
+	return nil
+}
+
+func (m *Membership) validateOperatorKey(key signing.PublicKey) error {
+	if slices.ContainsFunc(m.Operators, func(operator Operator) bool { return operator.Key == key }) {
+		return fmt.Errorf("key %s belongs to an operator; use a new key", key)
+	}
+	return key.Validate()
+}
+
+func validateName(role, name string) error {
+	isHidden := func(r rune) bool { return !unicode.IsGraphic(r) }
+	if name == "" || len(name) > MaxNameLength || !utf8.ValidString(name) || strings.ContainsFunc(name, isHidden) || strings.TrimSpace(name) != name {
+		return fmt.Errorf("%s name %.120q must be 1 to %d bytes of printable UTF-8 with no leading or trailing space", role, name, MaxNameLength)
+	}
+	return nil
+}
+
+func validatePrefix(text string) error {
+	prefix, err := netip.ParsePrefix(text)
+	if err != nil || PrefixOf(prefix.Addr()) != text {
+		return fmt.Errorf("prefix=%.60q must be an IPv4 /24 or an IPv6 /48 in canonical form, such as 192.0.2.0/24", text)
+	}
+	return nil
+}
+
+// PrefixOf returns the /24 or /48 that contains address, in the form that an admission records.
+func PrefixOf(address netip.Addr) string {
+	address, bitCount := address.Unmap().WithZone(""), 48
+	if address.Is4() {
+		bitCount = 24
+	}
+	return netip.PrefixFrom(address, bitCount).Masked().String()
+}

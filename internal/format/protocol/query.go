@@ -1,0 +1,168 @@
+// Package protocol defines the messages between clients and a server's public port.
+//
+// Invariant: nothing that a server sends is trusted. An [Answer] carries certificates and
+// manifest pages, and the client derives the result by running the same walk over them that the
+// server ran. docs/formats/queries.md specifies the encoding.
+package protocol
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+)
+
+const (
+	// QueryRoute takes a POST of an encoded [Query]. Status 200 carries an encoded [Answer]. Any
+	// other status carries a line of text: 400 malformed, 503 busy or behind Query.Epoch.
+	QueryRoute = "/v1/query"
+	// SmallQueryRoute is followed by an encoded [Query] in unpadded base64url, and takes a GET. It
+	// has the same answers, and shares connections with reads of objects.
+	SmallQueryRoute = "/v1/query/"
+	// ChainRoute takes a GET with the parameter after=EPOCH, and returns the encoded
+	// [certificate.Chain] from that epoch to the server's newest, or its first
+	// [certificate.MaxChainPartBytes].
+	ChainRoute = "/v1/chain"
+	// ContentType is the media type of every encoded message.
+	ContentType = "application/cbor"
+)
+
+// Limits on a query and its answer.
+const (
+	MaxQueryBytes = 2 << 20
+	// MaxSmallQueryBytes keeps a URL of [SmallQueryRoute] within the limits of common proxies.
+	MaxSmallQueryBytes = 1 << 10
+	MaxAnswerBytes     = 64 << 20
+	MaxQueryPathCount  = 256
+	MaxListCount       = 4096
+	MaxKnownPageCount  = 4096
+	// AnswerPageBytes is the amount of pages after which a walk stops. The client continues it
+	// with another query.
+	AnswerPageBytes = 1 << 20
+)
+
+// Query asks for the manifest pages that one walk reads. It sets at most one of Paths, Digest,
+// List and Scan; with none it asks only for the optional parts of an [Answer].
+type Query struct {
+	// Epoch and Root are those of the client's newest verified header.
+	Epoch uint64       `cbor:"1,keyasint"`
+	Root  signing.Hash `cbor:"2,keyasint"`
+	// Newest asks for the server's newest epoch. Without it the server answers at Root while it
+	// has those pages and they give the same result, so the client verifies no certificate.
+	Newest bool `cbor:"3,keyasint,omitempty"`
+	// Refresh makes the server first ask its peers whether a newer epoch exists. It implies Newest.
+	Refresh bool `cbor:"4,keyasint,omitempty"`
+	// KnownPages lists pages that the server omits.
+	KnownPages []signing.Hash `cbor:"5,keyasint,omitempty"`
+	// AsOf is the epoch that the walk selects. Zero selects the epoch of the answer.
+	AsOf uint64 `cbor:"6,keyasint,omitempty"`
+
+	Paths  []string `cbor:"7,keyasint,omitempty"`
+	Digest *Digest  `cbor:"8,keyasint,omitempty"`
+	List   *List    `cbor:"9,keyasint,omitempty"`
+	Scan   *Scan    `cbor:"10,keyasint,omitempty"`
+
+	// WithMirrors asks for the mirrors of the file that Digest or the only path names.
+	WithMirrors    bool `cbor:"11,keyasint,omitempty"`
+	WithHolderMap  bool `cbor:"12,keyasint,omitempty"`
+	WithMembership bool `cbor:"13,keyasint,omitempty"`
+	// WithDirectory asks for the URL of every active server.
+	WithDirectory bool `cbor:"14,keyasint,omitempty"`
+	// Pinned asks for an answer at Root or none, whatever has changed since.
+	Pinned bool `cbor:"15,keyasint,omitempty"`
+}
+
+// Digest names a file by its BLAKE3 hash, or by its SHA-256 hash if IsSHA256 is set.
+type Digest struct {
+	Hash     signing.Hash `cbor:"1,keyasint"`
+	IsSHA256 bool         `cbor:"2,keyasint,omitempty"`
+}
+
+// Matches reports whether entry has this digest.
+func (d Digest) Matches(entry manifest.Entry) bool {
+	if d.IsSHA256 {
+		return entry.Object.SHA256 == d.Hash
+	}
+	return entry.Object.ID == d.Hash
+}
+
+// List holds the arguments of [manifest.Tree.List].
+type List struct {
+	Directory string `cbor:"1,keyasint,omitempty"`
+	After     string `cbor:"2,keyasint,omitempty"`
+	Limit     int    `cbor:"3,keyasint"`
+}
+
+// Scan holds the arguments of [manifest.Tree.ScanLive], or of [manifest.Tree.ScanChanged] if
+// ChangedOnly is set. Query.AsOf is the epoch argument of either.
+type Scan struct {
+	Prefix          string `cbor:"1,keyasint,omitempty"`
+	AfterPath       string `cbor:"2,keyasint,omitempty"`
+	AfterAddedEpoch uint64 `cbor:"3,keyasint,omitempty"`
+	ChangedOnly     bool   `cbor:"4,keyasint,omitempty"`
+}
+
+// Answer is the response to a [Query].
+type Answer struct {
+	// Operator is the operator index that the server claims. It is not authenticated.
+	Operator int `cbor:"1,keyasint"`
+	// Chain leads from Query.Epoch to the epoch of the answer. It is absent if they are equal.
+	Chain *certificate.Chain `cbor:"2,keyasint,omitempty"`
+	Pages [][]byte           `cbor:"3,keyasint,omitempty"`
+	// Location says where the manifest holds Query.Digest. Its absence proves nothing.
+	Location *Location `cbor:"4,keyasint,omitempty"`
+	// Mirrors lists the audited holders first, then servers that probably hold the file.
+	Mirrors    []Mirror               `cbor:"5,keyasint,omitempty"`
+	HolderMap  []MirrorShards         `cbor:"6,keyasint,omitempty"`
+	Membership *membership.Membership `cbor:"7,keyasint,omitempty"`
+	Directory  []Mirror               `cbor:"8,keyasint,omitempty"`
+	// IsPartial means that the answer has only Chain, which ends at a transition before the
+	// server's epoch. The client repeats the query from there.
+	IsPartial bool `cbor:"9,keyasint,omitempty"`
+}
+
+// Location names the lookup that proves a digest. AsOf is zero for a live file.
+type Location struct {
+	Path string `cbor:"1,keyasint"`
+	AsOf uint64 `cbor:"2,keyasint,omitempty"`
+}
+
+// ParseQuery decodes a query and checks its limits.
+func ParseQuery(data []byte) (Query, error) {
+	query, err := signing.Decode[Query](data)
+	if err == nil {
+		err = query.validate()
+	}
+	if err != nil {
+		return Query{}, fmt.Errorf("parse query: %w", err)
+	}
+	return query, nil
+}
+
+func (q Query) validate() error {
+	walkCount := 0
+	for _, isSet := range []bool{len(q.Paths) > 0, q.Digest != nil, q.List != nil, q.Scan != nil} {
+		if isSet {
+			walkCount++
+		}
+	}
+	switch {
+	case walkCount > 1:
+		return errors.New("at most one of paths, digest, list and scan may be set")
+	case len(q.Paths) > MaxQueryPathCount:
+		return fmt.Errorf("pathCount=%d exceeds %d", len(q.Paths), MaxQueryPathCount)
+	case len(q.KnownPages) > MaxKnownPageCount:
+		return fmt.Errorf("knownPageCount=%d exceeds %d", len(q.KnownPages), MaxKnownPageCount)
+	case q.List != nil && (q.List.Limit < 1 || q.List.Limit > MaxListCount):
+		return fmt.Errorf("list limit=%d must be from 1 to %d", q.List.Limit, MaxListCount)
+	}
+	for _, path := range q.Paths {
+		if err := manifest.ValidatePath(path); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,106 @@
+package protocol
+
+import (
+	"encoding/binary"
+	"fmt"
+	"io"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+)
+
+const (
+	// UploadRoute takes a POST whose body is [EncodeUploadHeader] followed by the bytes of the
+	// included objects, in order. Status 200 carries an encoded [UploadResult]. Any other status
+	// carries a line of text: 400 malformed or wrong bytes, 403 not signed by a publisher for this
+	// server, 409 LastValidEpoch out of range, 503 busy or not ready, 507 full or draining.
+	UploadRoute = "/v1/uploads"
+	// MaxUploadObjects is the largest number of objects in one offer.
+	MaxUploadObjects = 5000
+	// MaxUploadHeaderSize bounds an encoded [UploadHeader], in bytes.
+	MaxUploadHeaderSize = 512 << 10
+	// MaxUploadResultSize bounds an encoded [UploadResult], in bytes.
+	MaxUploadResultSize = 32 << 10
+)
+
+// UploadOffer is a publisher's request that one server store some objects.
+type UploadOffer struct {
+	// Server is the addressee, so that nobody can replay the offer to fill other servers.
+	Server signing.PublicKey `cbor:"1,keyasint"`
+	// LastValidEpoch is that of the receipt. It is above the server's epoch, by at most twice
+	// the policy's ValidEpochCount.
+	LastValidEpoch uint64 `cbor:"2,keyasint"`
+	// Objects is the list that the receipt covers, in this order. It may repeat an object.
+	Objects []content.Object `cbor:"3,keyasint"`
+}
+
+// MessageType implements [signing.Message].
+func (UploadOffer) MessageType() string { return "upload-offer/1" }
+
+// UploadHeader starts the body of an upload.
+type UploadHeader struct {
+	Offer signing.Signed[UploadOffer] `cbor:"1,keyasint"`
+	// Included lists, in ascending order, the indexes of the objects whose bytes follow. A
+	// publisher includes small objects at once, and large ones only when they are reported missing.
+	Included []uint32 `cbor:"2,keyasint,omitempty"`
+}
+
+// UploadResult has either Missing or Receipt.
+type UploadResult struct {
+	// Missing lists, in ascending order, the indexes of the objects that the server still needs.
+	// It names a repeated object once. The server keeps the others, so the publisher repeats the
+	// offer with these included.
+	Missing []uint32 `cbor:"1,keyasint,omitempty"`
+	// Receipt is the server's signature of changeset.Receipt{offer.LastValidEpoch,
+	// changeset.HashObjects(offer.Objects)}, made after every object was checked, synced and pinned.
+	Receipt *signing.Signature `cbor:"2,keyasint,omitempty"`
+}
+
+// EncodeUploadHeader returns the length of header's encoding, as 4 big-endian bytes, and the encoding.
+func EncodeUploadHeader(header UploadHeader) []byte {
+	encoded := signing.Encode(header)
+	return append(binary.BigEndian.AppendUint32(nil, uint32(len(encoded))), encoded...)
+}
+
+// ReadUploadHeader reads exactly the output of [EncodeUploadHeader] from body.
+func ReadUploadHeader(body io.Reader) (UploadHeader, error) {
+	var length uint32
+	if err := binary.Read(body, binary.BigEndian, &length); err != nil {
+		return UploadHeader{}, fmt.Errorf("read upload header length: %w", err)
+	}
+	if length > MaxUploadHeaderSize {
+		return UploadHeader{}, fmt.Errorf("read upload header: length=%d must be at most %d", length, MaxUploadHeaderSize)
+	}
+	// The buffer grows with the bytes received, so an idle connection does not hold length bytes.
+	encoded, err := io.ReadAll(io.LimitReader(body, int64(length)))
+	if err == nil && len(encoded) < int(length) {
+		err = io.ErrUnexpectedEOF
+	}
+	if err != nil {
+		return UploadHeader{}, fmt.Errorf("read upload header: length=%d: %w", length, err)
+	}
+	return signing.Decode[UploadHeader](encoded)
+}
+
+// Verify checks the offer's signature and limits, and the included indexes. It does not check
+// that the signer is a publisher.
+func (h UploadHeader) Verify(archiveID signing.Hash) (UploadOffer, error) {
+	offer, err := h.Offer.Verify(archiveID)
+	if err != nil {
+		return UploadOffer{}, err
+	}
+	if len(offer.Objects) == 0 || len(offer.Objects) > MaxUploadObjects {
+		return UploadOffer{}, fmt.Errorf("verify upload: objectCount=%d must be from 1 to %d", len(offer.Objects), MaxUploadObjects)
+	}
+	for index, object := range offer.Objects {
+		if err := object.Validate(); err != nil {
+			return UploadOffer{}, fmt.Errorf("verify upload: object %d: %w", index, err)
+		}
+	}
+	for position, index := range h.Included {
+		if index >= uint32(len(offer.Objects)) || (position > 0 && index <= h.Included[position-1]) {
+			return UploadOffer{}, fmt.Errorf("verify upload: included index=%d must be ascending and less than objectCount=%d", index, len(offer.Objects))
+		}
+	}
+	return offer, nil
+}

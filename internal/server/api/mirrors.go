@@ -1,0 +1,78 @@
+package api
+
+import (
+	"slices"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/placement"
+)
+
+func (h *Handler) addMirrors(answer *protocol.Answer, query protocol.Query, trace *protocol.Trace) {
+	snapshot := h.config.Snapshot()
+	if query.WithMirrors && len(trace.Entries) == 1 && trace.Entries[0].Path != "" && trace.Entries[0].IsLive() {
+		entry := trace.Entries[0]
+		answer.Mirrors = h.FindMirrors(entry.Object.ID, entry.AddedEpoch)
+	}
+	if !query.WithHolderMap && !query.WithDirectory {
+		return
+	}
+	for _, status := range snapshot.Servers {
+		mirror := h.describeMirror(status)
+		if query.WithHolderMap && status.State == audit.Verified {
+			answer.HolderMap = append(answer.HolderMap, protocol.MirrorShards{Mirror: mirror, Shards: protocol.EncodeShards(status.Audited.Shards.All())})
+		}
+		if query.WithDirectory && mirror.URL != "" && status.IsActive() {
+			answer.Directory = append(answer.Directory, mirror)
+		}
+	}
+}
+
+func (h *Handler) describeMirror(status *audit.ServerStatus) protocol.Mirror {
+	mirror := protocol.Mirror{ID: status.Key, Server: status.Index, Operator: status.OperatorIndex, URL: status.PublicURL, Verified: status.State == audit.Verified}
+	if status.Key == h.config.ServerKey {
+		mirror.URL = h.config.PublicURL // Known before the first attestation.
+	}
+	return mirror
+}
+
+// FindMirrors lists the servers to read a live object from: its audited holders, then, if those are
+// few, the servers of its placement window, then the servers that claim its shard. It lists one server
+// per operator, or two if the window has two. A file that was just saved has no audited holder yet, so
+// while holders are few, a verified server that claims the shard or is among its targets also has
+// Verified set.
+func (h *Handler) FindMirrors(id content.ID, addedEpoch uint64) []protocol.Mirror {
+	snapshot, policy := h.config.Snapshot(), h.config.Ledger.Genesis().Policy
+	mirrors := make([]protocol.Mirror, 0, policy.HolderCount)
+	add := func(status *audit.ServerStatus, isLikelyHolder, allowsSibling bool) {
+		mirror := h.describeMirror(status)
+		mirror.Verified = mirror.Verified && isLikelyHolder
+		isListed := slices.ContainsFunc(mirrors, func(other protocol.Mirror) bool {
+			return other.ID == mirror.ID || other.Operator == mirror.Operator && !allowsSibling
+		})
+		if !isListed && status.IsActive() && mirror.URL != "" && len(mirrors) < protocol.MaxMirrorCount {
+			mirrors = append(mirrors, mirror)
+		}
+	}
+	for _, holder := range snapshot.Holders(id, addedEpoch) {
+		add(holder, true, false)
+	}
+	hasFewHolders := len(mirrors) < policy.ReceiptCount
+	if hasFewHolders {
+		// Placement goes first here: a server that claims every shard must not displace a receipt's signer.
+		isVerified := snapshot.MarkVerified()
+		table, shard := placement.New(snapshot.Members, policy.ShardBits), content.Shard(id, policy.ShardBits)
+		rankedCount := len(table.FindWindow(shard, &policy, nil))
+		for rank, serverIndex := range table.FindWindow(shard, &policy, isVerified) {
+			// An upload uses only the verified servers of the extension.
+			if isExtension := rank >= rankedCount; !isExtension || isVerified[serverIndex] {
+				add(snapshot.Servers[serverIndex], rank < policy.HolderCount || isExtension, isExtension)
+			}
+		}
+	}
+	for _, claimant := range snapshot.Claimants(id) {
+		add(claimant, hasFewHolders, false)
+	}
+	return mirrors
+}

@@ -1,0 +1,184 @@
+package api
+
+import (
+	"context"
+	"encoding/base64"
+	"errors"
+	"net/http"
+	"slices"
+	"strconv"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/catchup"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
+)
+
+func (h *Handler) answerQuery(request *http.Request) (any, error) {
+	body, err := readBody(request, protocol.MaxQueryBytes)
+	if err != nil {
+		return nil, err
+	}
+	return h.buildAnswer(request.Context(), body)
+}
+
+func (h *Handler) answerSmallQuery(request *http.Request) (any, error) {
+	encoded, err := base64.RawURLEncoding.DecodeString(request.PathValue("query"))
+	if err != nil {
+		return nil, newStatusError(http.StatusBadRequest, "the query is not base64url: %w", err)
+	}
+	return h.buildAnswer(request.Context(), encoded)
+}
+
+func (h *Handler) buildAnswer(ctx context.Context, encodedQuery []byte) (*protocol.Answer, error) {
+	query, err := protocol.ParseQuery(encodedQuery)
+	if err != nil {
+		return nil, &statusError{http.StatusBadRequest, err}
+	}
+	if query.Refresh || h.config.Ledger.Current().Header.Epoch < query.Epoch {
+		if err := h.refreshLedger(ctx, catchup.ScopeSample); err != nil {
+			return nil, err
+		}
+	}
+	if query.Refresh && h.isMiss(query) {
+		if err := h.refreshLedger(ctx, catchup.ScopeQuorum); err != nil {
+			return nil, err
+		}
+	}
+	isLarge := query.List != nil || query.Scan != nil || len(query.Paths) > 1 || query.WithHolderMap || query.WithDirectory || query.WithMembership
+	if isLarge {
+		if err := h.acquireLargeRequest(ctx); err != nil {
+			return nil, err
+		}
+		defer h.largeRequests.Release(1)
+	}
+	answer := &protocol.Answer{Operator: -1}
+	location, state, err := h.locateDigest(ctx, query.Digest)
+	if err != nil {
+		return nil, err
+	}
+	if state.Header.Epoch < query.Epoch {
+		return nil, newStatusError(http.StatusServiceUnavailable, "this server's epoch=%d is behind the client's epoch=%d", state.Header.Epoch, query.Epoch)
+	}
+	if index, ok := state.Members.FindServer(h.config.ServerKey); ok {
+		answer.Operator = state.Members.Servers[index].OperatorIndex
+	}
+	trace, isNewest, err := h.walkManifest(query.Locate(location), state)
+	if err != nil {
+		return nil, err
+	}
+	answer.Location, answer.Pages = location, trace.NewPages
+	if isNewest && (state.Header.Epoch != query.Epoch || state.Header.ManifestRoot != query.Root) {
+		chain, err := h.buildChain(ctx, state, query.Epoch, isLarge)
+		if err != nil {
+			return nil, err
+		}
+		if chain.Latest.Header.Epoch < state.Header.Epoch {
+			return &protocol.Answer{Operator: answer.Operator, Chain: &chain, IsPartial: true}, nil
+		}
+		answer.Chain = &chain
+	}
+	if query.WithMembership {
+		answer.Membership = state.Members
+	}
+	h.addMirrors(answer, query, trace)
+	return answer, nil
+}
+
+// isMiss reports whether query looks for one file and the ledger has no live one. It ignores a read
+// error, which the walk reports.
+func (h *Handler) isMiss(query protocol.Query) bool {
+	state := h.config.Ledger.Current()
+	switch {
+	case query.AsOf != 0:
+		return query.AsOf > state.Header.Epoch
+	case query.Digest != nil:
+		record, exists, _ := h.config.Ledger.LookupHash(query.Digest.Hash, query.Digest.IsSHA256)
+		return !exists || !record.IsLive()
+	case len(query.Paths) == 1:
+		entry, exists, _ := state.Tree.Latest(query.Paths[0])
+		return !exists || !entry.IsLive()
+	}
+	return false
+}
+
+// buildChain returns the chain from afterEpoch towards state. A long one counts as a large request,
+// unless isLarge says that its query already does.
+func (h *Handler) buildChain(ctx context.Context, state *ledger.State, afterEpoch uint64, isLarge bool) (certificate.Chain, error) {
+	if !isLarge {
+		chain, err := h.config.Ledger.ChainTo(state, afterEpoch, min(maxSmallChainBytes, h.config.MaxChainBytes))
+		if err != nil || chain.Latest.Header.Epoch == state.Header.Epoch {
+			return chain, err
+		}
+		if err := h.acquireLargeRequest(ctx); err != nil {
+			return certificate.Chain{}, err
+		}
+		defer h.largeRequests.Release(1)
+	}
+	return h.config.Ledger.ChainTo(state, afterEpoch, h.config.MaxChainBytes)
+}
+
+// locateDigest returns where the manifest has digest, or nil, and a state that has that entry.
+func (h *Handler) locateDigest(ctx context.Context, digest *protocol.Digest) (*protocol.Location, *ledger.State, error) {
+	if digest == nil {
+		return nil, h.config.Ledger.Current(), nil
+	}
+	for isRetry := false; ; isRetry = true {
+		state := h.config.Ledger.Current()
+		record, ok, err := h.config.Ledger.LookupHash(digest.Hash, digest.IsSHA256)
+		if err != nil || !ok {
+			return nil, state, err
+		}
+		location := &protocol.Location{Path: record.Path}
+		epoch := state.Header.Epoch
+		if !record.IsLive() {
+			location.AsOf, epoch = record.RetiredEpoch-1, record.RetiredEpoch-1
+		}
+		entry, _, err := state.Tree.Lookup(record.Path, epoch)
+		if err != nil || digest.Matches(entry) && entry.IsLive() == record.IsLive() {
+			return location, state, err
+		}
+		if isRetry {
+			return nil, nil, newStatusError(http.StatusServiceUnavailable, "the file with hash=%s is changing", digest.Hash)
+		}
+		// During a commit the index is one epoch ahead of the state.
+		waitContext, cancel := context.WithTimeout(ctx, largeRequestTimeout)
+		_ = h.config.Ledger.WaitForEpoch(waitContext, state.Header.Epoch+1) // The retry reports a timeout.
+		cancel()
+	}
+}
+
+// walkManifest runs query at the client's root if that gives the current result, since the client
+// then verifies no certificate and keeps its cached pages. Otherwise it uses the root of state.
+func (h *Handler) walkManifest(query protocol.Query, state *ledger.State) (trace *protocol.Trace, isNewest bool, err error) {
+	needsNewest := !query.Pinned && (query.Newest || query.Refresh || query.WithMembership)
+	if !needsNewest {
+		trace, err = query.Walk(manifest.Tree{Root: query.Root, Source: h.config.Ledger.Pages()})
+		isUnknownRoot := errors.Is(err, manifest.ErrMissingPage)
+		switch {
+		case isUnknownRoot && query.Pinned:
+			return nil, false, newStatusError(http.StatusServiceUnavailable, "this server does not have the pages of root=%s", query.Root)
+		case err != nil && !isUnknownRoot:
+			return nil, false, err
+		case err == nil && (query.Pinned || query.Root == state.Header.ManifestRoot || len(query.Paths) == 0):
+			return trace, false, nil
+		case err != nil:
+			trace = nil
+		}
+	}
+	current, err := query.Walk(state.Tree)
+	if err == nil && trace != nil && slices.Equal(trace.Entries, current.Entries) {
+		return trace, false, nil
+	}
+	return current, true, err
+}
+
+func (h *Handler) getChain(request *http.Request) (any, error) {
+	text := request.URL.Query().Get("after")
+	afterEpoch, err := strconv.ParseUint(text, 10, 64)
+	if err != nil {
+		return nil, newStatusError(http.StatusBadRequest, "parameter after=%.40q must be an epoch number", text)
+	}
+	return h.config.Ledger.ChainTo(h.config.Ledger.Current(), afterEpoch, h.config.MaxChainBytes)
+}

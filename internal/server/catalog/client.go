@@ -1,0 +1,123 @@
+// Package catalog implements gateway.Catalog: over a server's own ledger, and
+// over the client library for a gateway on a reader's machine.
+//
+// Invariant: every answer comes from a certified manifest, and "not found" is
+// reported only after a search for a newer epoch.
+package catalog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/client"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
+)
+
+// Client is a gateway.Catalog and a gateway.HolderReader that trusts no server.
+type Client struct{ client *client.Client }
+
+// NewClient returns the catalog of archive.
+func NewClient(archive *client.Client) *Client { return &Client{client: archive} }
+
+// Resolve implements gateway.Catalog.
+func (c *Client) Resolve(ctx context.Context, reference gateway.Reference) (gateway.File, error) {
+	text, epoch := reference.Path, reference.Epoch
+	if (strings.HasPrefix(text, "blake3:") || strings.HasPrefix(text, "sha256:")) && !strings.Contains(text, "/") {
+		text = "/" + text // The client would read this top-level name as a hash.
+	}
+	switch {
+	case reference.Kind == gateway.ByBLAKE3:
+		text = "blake3:" + reference.Hash.String()
+	case reference.Kind == gateway.BySHA256:
+		text = "sha256:" + reference.Hash.String()
+	case epoch == 0:
+		return gateway.File{}, fmt.Errorf("path=%q: %w in epoch=0", reference.Path, gateway.ErrNotFound)
+	case epoch == gateway.LatestEpoch:
+		epoch = 0
+	}
+	file, err := c.client.Resolve(ctx, text, epoch)
+	if err == nil && file.RetiredEpoch != 0 {
+		err = &client.RetiredError{File: file}
+	}
+	if reference.Kind == gateway.ByPath && (errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrRetired)) {
+		for _, listError := range c.client.List(ctx, reference.Path, client.ListOptions{Epoch: epoch}) {
+			if listError == nil {
+				return gateway.File{}, fmt.Errorf("path=%q %w", reference.Path, gateway.ErrIsDirectory)
+			} else if !errors.Is(listError, client.ErrNotFound) {
+				err = listError
+			}
+		}
+	}
+	object := content.Object{ID: file.BLAKE3, SHA256: file.SHA256, Size: file.Size}
+	return gateway.File{Path: file.Path, Object: object, AddedEpoch: file.AddedEpoch, ModifiedUnix: file.Modified.Unix()}, translateError(err)
+}
+
+// RefreshEpoch implements gateway.Catalog.
+func (c *Client) RefreshEpoch(ctx context.Context) (uint64, error) {
+	epoch, err := c.client.Refresh(ctx)
+	return epoch.Number, err
+}
+
+// List implements gateway.Catalog.
+func (c *Client) List(ctx context.Context, directory string, epoch uint64, visit func(gateway.ListEntry) error) error {
+	if epoch == 0 {
+		return nil // The genesis has no files, and the client reads 0 as the newest epoch.
+	}
+	for child, err := range c.client.List(ctx, directory, client.ListOptions{Epoch: epoch}) {
+		if err != nil {
+			return translateError(err)
+		}
+		name, isDirectory := strings.CutSuffix(child.Name, "/")
+		if err := visit(gateway.ListEntry{Name: name, IsDirectory: isDirectory, Size: child.File.Size, ModifiedUnix: child.File.Modified.Unix()}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Mirrors implements gateway.Catalog.
+func (c *Client) Mirrors(ctx context.Context, file gateway.File) ([]download.Mirror, error) {
+	mirrors, err := c.client.FindMirrors(ctx, convertFile(file))
+	return mirrors, translateError(err)
+}
+
+// ReadRange implements gateway.HolderReader.
+func (c *Client) ReadRange(ctx context.Context, file gateway.File, offset, length int64, output io.Writer) (int64, error) {
+	result, err := c.client.ReadFile(ctx, convertFile(file), client.ReadOptions{Range: client.Range{Offset: offset, Length: length}}, output)
+	return result.ByteCount, translateError(err)
+}
+
+func convertFile(file gateway.File) client.File {
+	return client.File{
+		Path: file.Path, Size: file.Object.Size, BLAKE3: file.Object.ID, SHA256: file.Object.SHA256,
+		Modified: time.Unix(file.ModifiedUnix, 0).UTC(), AddedEpoch: file.AddedEpoch,
+	}
+}
+
+// translatedError keeps the client's message and matches the gateway's sentinel.
+type translatedError struct {
+	error
+	sentinel error
+}
+
+func (e translatedError) Unwrap() error { return e.sentinel }
+
+func translateError(err error) error {
+	switch retired, isRetired := errors.AsType[*client.RetiredError](err); {
+	case errors.Is(err, client.ErrUnavailable):
+		return err
+	case isRetired:
+		return newRetiredError(retired.File.Path, retired.File.RetiredEpoch, retired.File.Reason, retired.File.BLAKE3)
+	case errors.Is(err, client.ErrRetired):
+		return translatedError{err, gateway.ErrRetired}
+	case errors.Is(err, client.ErrNotFound), errors.Is(err, client.ErrInvalidArgument):
+		return translatedError{err, gateway.ErrNotFound}
+	}
+	return err
+}

@@ -1,0 +1,242 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/catchup"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
+)
+
+// listBatchSize is the number of children read from the manifest at one time.
+const listBatchSize = 1024
+
+var errNotReady = errors.New("this server is still fetching the newest epoch")
+
+// Catchup finds newer epochs. catchup.Service implements it.
+type Catchup interface {
+	Ready() <-chan struct{}
+	// FindNewestEpoch returns within a bounded time. The epoch is the ledger's, or else NewerEpoch's.
+	FindNewestEpoch(ctx context.Context, scope catchup.Scope) (uint64, error)
+	ConfirmEpoch(ctx context.Context) (epoch uint64, isConfirmed bool, err error)
+	NewerEpoch() *catchup.NewerEpoch
+}
+
+// Ledger is the gateway.Replica of a server. All exported fields are required.
+type Ledger struct {
+	Ledger  *ledger.Ledger
+	Catchup Catchup
+	// FindMirrors returns the servers that may hold a live object.
+	FindMirrors func(id content.ID, addedEpoch uint64) []protocol.Mirror
+
+	resolutions resolutionCache
+	pauses      pauseDetector
+}
+
+func (l *Ledger) checkReady() error {
+	select {
+	case <-l.Catchup.Ready():
+		return nil
+	default:
+		return errNotReady
+	}
+}
+
+// checkCurrent looks for a newer epoch if the process has been paused.
+func (l *Ledger) checkCurrent() error {
+	if err := l.checkReady(); err != nil {
+		return err
+	}
+	return l.pauses.refreshAfterPause(func() error {
+		_, err := l.Catchup.FindNewestEpoch(context.Background(), catchup.ScopeSample)
+		return err
+	})
+}
+
+// Resolve implements gateway.Catalog. A retired path may have been published again, so that answer
+// waits for a refresh too. A few voters find almost every new file, so only a real miss asks many.
+func (l *Ledger) Resolve(ctx context.Context, reference gateway.Reference) (gateway.File, error) {
+	var result resolution
+	result.file, result.epoch, result.err = l.ResolveLocally(reference)
+	var err error
+	var knownEpoch uint64
+	isConfirmed := true
+	if result.isMiss() {
+		if knownEpoch, err = l.Catchup.FindNewestEpoch(ctx, catchup.ScopeSample); knownEpoch > result.epoch {
+			result = l.resolveNewest(ctx, reference)
+		}
+	}
+	if err == nil && result.isMiss() {
+		if knownEpoch, isConfirmed, err = l.Catchup.ConfirmEpoch(ctx); knownEpoch > result.epoch {
+			result = l.resolveNewest(ctx, reference)
+		}
+	}
+	switch {
+	case err != nil:
+		return gateway.File{}, err
+	case isConfirmed:
+		return result.file, result.err
+	case reference.Kind != gateway.ByPath:
+		return result.file, gateway.DoubtAbsence(result.err, gateway.LatestEpoch, result.epoch)
+	default:
+		return result.file, gateway.DoubtAbsence(result.err, reference.Epoch, result.epoch)
+	}
+}
+
+// ResolveLocally implements gateway.Replica. While the ledger is known to be behind, it checks a
+// live file against the newer epoch, which may have retired it.
+func (l *Ledger) ResolveLocally(reference gateway.Reference) (gateway.File, uint64, error) {
+	if err := l.checkCurrent(); err != nil {
+		return gateway.File{}, 0, err
+	}
+	newer := l.Catchup.NewerEpoch()
+	result := l.resolveStored(reference)
+	if result.err == nil && newer != nil && newer.Epoch > result.epoch {
+		result = l.resolveAhead(context.Background(), newer, reference, result)
+	}
+	return result.file, result.epoch, result.err
+}
+
+// resolveStored resolves reference in the ledger's epoch.
+func (l *Ledger) resolveStored(reference gateway.Reference) resolution {
+	state := l.Ledger.Current()
+	result := resolution{epoch: state.Header.Epoch}
+	var isCached bool
+	if result.file, isCached = l.resolutions.lookup(state, reference); isCached {
+		return result
+	}
+	reference.Path = strings.Clone(reference.Path) // It may be part of a larger request.
+	if reference.Kind == gateway.ByPath {
+		result.file, result.err = resolvePath(state.Tree, result.epoch, reference.Path, reference.Epoch)
+	} else {
+		result.file, result.err = l.resolveHash(reference)
+	}
+	if result.err == nil {
+		l.resolutions.store(result.epoch, reference, result.file)
+	}
+	return result
+}
+
+// resolvePath resolves path as of epoch in tree, the manifest of newestEpoch.
+func resolvePath(tree manifest.Tree, newestEpoch uint64, path string, epoch uint64) (gateway.File, error) {
+	if epoch == gateway.LatestEpoch {
+		epoch = newestEpoch
+	} else if epoch > newestEpoch {
+		return gateway.File{}, fmt.Errorf("epoch=%d: %w: the newest is %d", epoch, gateway.ErrNotFound, newestEpoch)
+	}
+	if err := manifest.ValidatePath(path); err != nil {
+		return gateway.File{}, fmt.Errorf("%w: %w", gateway.ErrNotFound, err)
+	}
+	entry, exists, err := tree.Lookup(path, epoch)
+	if err != nil {
+		return gateway.File{}, err
+	}
+	if exists && entry.IsLive() {
+		return gateway.File{Path: path, Object: entry.Object, AddedEpoch: entry.AddedEpoch, ModifiedUnix: entry.ModifiedUnix}, nil
+	}
+	isDirectory, err := tree.IsDirectory(path, epoch)
+	switch {
+	case err != nil:
+	case isDirectory:
+		err = fmt.Errorf("path=%q %w", path, gateway.ErrIsDirectory)
+	case exists:
+		err = newRetiredError(path, entry.RetiredEpoch, entry.Reason, entry.Object.ID)
+	default:
+		err = fmt.Errorf("path=%q: %w in epoch=%d", path, gateway.ErrNotFound, epoch)
+	}
+	return gateway.File{}, err
+}
+
+// newRetiredError returns the body of a 410 for a path.
+func newRetiredError(path string, retiredEpoch uint64, reason string, id content.ID) error {
+	return fmt.Errorf("path=%q was %w in epoch=%d: reason=%q, blake3:%s", path, gateway.ErrRetired, retiredEpoch, reason, id)
+}
+
+func (l *Ledger) resolveHash(reference gateway.Reference) (gateway.File, error) {
+	record, exists, err := l.Ledger.LookupHash(reference.Hash, reference.Kind == gateway.BySHA256)
+	switch {
+	case err != nil:
+		return gateway.File{}, err
+	case !exists:
+		return gateway.File{}, fmt.Errorf("hash=%s: %w", reference.Hash, gateway.ErrNotFound)
+	case !record.IsLive():
+		return gateway.File{}, fmt.Errorf("hash=%s was %w in epoch=%d", reference.Hash, gateway.ErrRetired, record.RetiredEpoch)
+	}
+	return gateway.File{Path: record.Path, Object: record.Object, AddedEpoch: record.AddedEpoch}, nil
+}
+
+// RefreshEpoch implements gateway.Catalog.
+func (l *Ledger) RefreshEpoch(ctx context.Context) (uint64, error) {
+	if err := l.checkReady(); err != nil {
+		return 0, err
+	}
+	return l.Catchup.FindNewestEpoch(ctx, catchup.ScopeSample)
+}
+
+// ConfirmEpoch implements gateway.Replica.
+func (l *Ledger) ConfirmEpoch(ctx context.Context) (epoch uint64, isConfirmed bool, err error) {
+	return l.Catchup.ConfirmEpoch(ctx)
+}
+
+// List implements gateway.Catalog. Each batch uses the newest tree, which answers
+// for every past epoch, so a slow reader does not outlast the pages of an old root.
+func (l *Ledger) List(ctx context.Context, directory string, epoch uint64, visit func(gateway.ListEntry) error) error {
+	if directory != "" && manifest.ValidatePath(directory) != nil {
+		return nil
+	}
+	for after := ""; ctx.Err() == nil; {
+		children, err := l.listChildren(directory, after, epoch)
+		if err != nil {
+			return err
+		}
+		for _, child := range children {
+			name, isDirectory := strings.CutSuffix(child.Name, "/")
+			entry := gateway.ListEntry{Name: name, IsDirectory: isDirectory, Size: child.Entry.Object.Size, ModifiedUnix: child.Entry.ModifiedUnix}
+			if err := visit(entry); err != nil {
+				return err
+			}
+			after = child.Name
+		}
+		if len(children) < listBatchSize {
+			return nil
+		}
+	}
+	return ctx.Err()
+}
+
+// FindOperator returns the index of the operator of an active server.
+func (l *Ledger) FindOperator(key signing.PublicKey) (int, bool) {
+	members := l.Ledger.Current().Members
+	index, ok := members.FindServer(key)
+	if !ok || members.Servers[index].State != membership.ServerActive {
+		return 0, false
+	}
+	return members.Servers[index].OperatorIndex, true
+}
+
+// Mirrors implements gateway.Catalog.
+func (l *Ledger) Mirrors(_ context.Context, file gateway.File) ([]download.Mirror, error) {
+	// The object may be older than this path, and audited since then.
+	record, exists, err := l.Ledger.LookupID(file.Object.ID)
+	if err != nil {
+		return nil, err
+	}
+	if !exists || !record.IsLive() {
+		record.AddedEpoch = file.AddedEpoch // It is from an epoch that the ledger lacks.
+	}
+	found := l.FindMirrors(file.Object.ID, record.AddedEpoch)
+	mirrors := make([]download.Mirror, len(found))
+	for index, mirror := range found {
+		mirrors[index] = download.Mirror{ID: mirror.ID, Operator: mirror.Operator, URL: mirror.URL, Verified: mirror.Verified}
+	}
+	return mirrors, nil
+}

@@ -1,0 +1,160 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"testing"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/catchup"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger/ledgertest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway"
+)
+
+type fakeCatchup struct {
+	ready     chan struct{}
+	onRefresh func()
+	err       error
+	store     *ledgertest.Ledger
+	// isIsolated makes ConfirmEpoch report that too few voters answered.
+	isIsolated bool
+}
+
+func (c *fakeCatchup) Ready() <-chan struct{} { return c.ready }
+
+func (c *fakeCatchup) NewerEpoch() *catchup.NewerEpoch { return nil }
+
+func (c *fakeCatchup) FindNewestEpoch(context.Context, catchup.Scope) (uint64, error) {
+	if c.onRefresh != nil {
+		c.onRefresh()
+	}
+	return c.store.Current().Header.Epoch, c.err
+}
+
+func (c *fakeCatchup) ConfirmEpoch(ctx context.Context) (uint64, bool, error) {
+	epoch, err := c.FindNewestEpoch(ctx, catchup.ScopeQuorum)
+	return epoch, !c.isIsolated, err
+}
+
+func newTestCatalog(t *testing.T) (*Ledger, *ledgertest.Ledger, *fakeCatchup) {
+	store, catchup := ledgertest.Open(t, membershiptest.New(1, 1)), &fakeCatchup{ready: make(chan struct{})}
+	close(catchup.ready)
+	catchup.store = store
+	return &Ledger{Ledger: store.Ledger, Catchup: catchup}, store, catchup
+}
+
+func byPath(path string, epoch uint64) gateway.Reference {
+	return gateway.Reference{Path: path, Epoch: epoch}
+}
+
+func TestResolutionsFollowEveryEpoch(t *testing.T) {
+	catalog, store, _ := newTestCatalog(t)
+	first, second := content.DescribeBytes([]byte("first")), content.DescribeBytes([]byte("second"))
+	expect := func(reference gateway.Reference, expected content.Object, expectedError error) {
+		t.Helper()
+		for range 2 {
+			if actual, err := catalog.Resolve(t.Context(), reference); actual.Object != expected || !errors.Is(err, expectedError) {
+				t.Errorf("Resolve(%+v) = %+v, %v; expected %+v, %v", reference, actual.Object, err, expected, expectedError)
+			}
+		}
+	}
+	latest, byHash, none := byPath("d/f", gateway.LatestEpoch), gateway.Reference{Kind: gateway.BySHA256, Hash: first.SHA256}, content.Object{}
+	expect(latest, none, gateway.ErrNotFound)
+	store.Publish(map[string][]byte{"d/f": []byte("first")})
+	expect(latest, first, nil)
+	expect(byHash, first, nil)
+	expect(byPath("d/f", 1), first, nil)
+	expect(byPath("d/f", 0), none, gateway.ErrNotFound)
+	expect(byPath("d/f", 2), none, gateway.ErrNotFound)
+	expect(byPath("d", gateway.LatestEpoch), none, gateway.ErrIsDirectory)
+	expect(byPath("\x00", gateway.LatestEpoch), none, gateway.ErrNotFound)
+	store.Publish(map[string][]byte{"d/f": []byte("second")})
+	expect(latest, second, nil)
+	expect(byHash, none, gateway.ErrRetired)
+	expect(byPath("d/f", 1), none, gateway.ErrRetired)
+	store.Publish(map[string][]byte{"a": nil})
+	expect(latest, second, nil)
+	store.Retire("withdrawn", "d/f")
+	store.Publish(map[string][]byte{"b": nil, "z": nil})
+	expect(latest, none, gateway.ErrRetired)
+	store.Publish(map[string][]byte{"d/f/g": []byte("first")})
+	expect(latest, none, gateway.ErrIsDirectory)
+	expect(byHash, first, nil)
+}
+
+func TestServerThatIsBehindCatchesUpBeforeItAnswers(t *testing.T) {
+	catalog, store, catchup := newTestCatalog(t)
+	_, _ = catalog.Resolve(t.Context(), byPath("f", gateway.LatestEpoch)) // It starts the heartbeat.
+	catchup.onRefresh = func() { store.Publish(map[string][]byte{"f": []byte("x")}) }
+	if _, err := catalog.Resolve(t.Context(), byPath("f", gateway.LatestEpoch)); err != nil {
+		t.Errorf("Resolve of a file in a newer epoch: %v", err)
+	}
+	catchup.ready = make(chan struct{})
+	_, resolveError := catalog.Resolve(t.Context(), byPath("f", gateway.LatestEpoch))
+	if _, err := catalog.RefreshEpoch(t.Context()); !errors.Is(err, errNotReady) || !errors.Is(resolveError, errNotReady) {
+		t.Errorf("before Ready: Resolve = %v, RefreshEpoch = %v; expected errNotReady", resolveError, err)
+	}
+}
+
+func TestListingKeepsItsEpochAcrossBatches(t *testing.T) {
+	catalog, store, _ := newTestCatalog(t)
+	files := map[string][]byte{"d/sub/f": nil}
+	for index := range listBatchSize + 5 {
+		files[fmt.Sprintf("d/%04d", index)] = nil
+	}
+	epoch := store.Publish(files).Header.Epoch
+	var actual []gateway.ListEntry
+	err := catalog.List(t.Context(), "d", epoch, func(entry gateway.ListEntry) error {
+		if actual = append(actual, entry); len(actual) == 1 {
+			store.Retire("withdrawn", "d/sub/f")
+			store.Publish(map[string][]byte{"d/z": nil})
+		}
+		return nil
+	})
+	if expected := (gateway.ListEntry{Name: "sub", IsDirectory: true}); err != nil || len(actual) != len(files) || actual[len(actual)-1] != expected {
+		t.Errorf("List = %d entries, %v; expected %d that end with %+v", len(actual), err, len(files), expected)
+	}
+}
+
+func TestServerThatKnowsThatItIsBehindIsUnavailable(t *testing.T) {
+	catalog, store, peers := newTestCatalog(t)
+	store.Publish(map[string][]byte{"f": []byte("x")})
+	expect := func(path string, refreshError, expected error) {
+		t.Helper()
+		peers.err = refreshError
+		if _, err := catalog.Resolve(t.Context(), byPath(path, gateway.LatestEpoch)); !errors.Is(err, expected) {
+			t.Errorf("Resolve(%q) after %v: error = %v, expected %v", path, refreshError, err, expected)
+		}
+	}
+	// A catalog without a heartbeat is in the state that follows a pause.
+	expect("f", catchup.ErrBehind, catchup.ErrBehind)
+	expect("f", catchup.ErrBehind, catchup.ErrBehind)
+	expect("f", nil, nil)
+	expect("new", nil, gateway.ErrNotFound)
+	expect("new", context.DeadlineExceeded, context.DeadlineExceeded)
+	expect("new", catchup.ErrBehind, catchup.ErrBehind)
+	if _, err := catalog.RefreshEpoch(t.Context()); !errors.Is(err, catchup.ErrBehind) {
+		t.Errorf("RefreshEpoch: error = %v, expected ErrBehind", err)
+	}
+}
+
+func TestIsolatedServerReportsOnlyTheAbsenceThatItKnows(t *testing.T) {
+	catalog, store, catchup := newTestCatalog(t)
+	store.Publish(map[string][]byte{"live": {1}, "retired": {2}})
+	store.Retire("obsolete", "retired")
+	catchup.isIsolated = true
+	for reference, expected := range map[gateway.Reference]error{
+		byPath("live", gateway.LatestEpoch): nil, byPath("retired", gateway.LatestEpoch): gateway.ErrRetired, byPath("absent", 2): gateway.ErrNotFound,
+	} {
+		if _, err := catalog.Resolve(t.Context(), reference); !errors.Is(err, expected) {
+			t.Errorf("Resolve(%+v) = %v, expected %v", reference, err, expected)
+		}
+	}
+	for _, reference := range []gateway.Reference{byPath("absent", gateway.LatestEpoch), byPath("live", 3), byContent("absent")} {
+		if _, err := catalog.Resolve(t.Context(), reference); err == nil || errors.Is(err, gateway.ErrNotFound) {
+			t.Errorf("Resolve(%+v) = %v, expected an error other than ErrNotFound", reference, err)
+		}
+	}
+}

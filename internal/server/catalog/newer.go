@@ -1,0 +1,95 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/catchup"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway"
+)
+
+// importTimeout is how long a lookup that no proof answers waits for the ledger.
+const importTimeout = 5 * time.Second
+
+// resolution is the answer to a reference in one epoch.
+type resolution struct {
+	file  gateway.File
+	epoch uint64
+	err   error
+}
+
+func (r resolution) isMiss() bool {
+	return errors.Is(r.err, gateway.ErrNotFound) || errors.Is(r.err, gateway.ErrRetired)
+}
+
+// resolveNewest resolves reference in the newest known epoch, which the ledger may lack.
+func (l *Ledger) resolveNewest(ctx context.Context, reference gateway.Reference) resolution {
+	newer := l.Catchup.NewerEpoch()
+	local := l.resolveStored(reference)
+	if newer == nil || newer.Epoch <= local.epoch {
+		return local
+	}
+	return l.resolveAhead(ctx, newer, reference, local)
+}
+
+// resolveAhead resolves reference in newer. local is the result from the ledger, in an earlier epoch.
+func (l *Ledger) resolveAhead(ctx context.Context, newer *catchup.NewerEpoch, reference gateway.Reference, local resolution) resolution {
+	tree := newer.Tree
+	if local.err == nil {
+		tree = newer.FailFastTree
+	}
+	result := resolution{epoch: newer.Epoch}
+	if reference.Kind == gateway.ByPath {
+		result.file, result.err = resolvePath(tree, newer.Epoch, reference.Path, reference.Epoch)
+	} else {
+		result.file, result.err = locateHash(ctx, newer, tree, reference, local.file.Path)
+	}
+	switch {
+	case !errors.Is(result.err, catchup.ErrNoPage) && !errors.Is(result.err, catchup.ErrBehind):
+		return result
+	case local.err == nil && errors.Is(result.err, catchup.ErrNoPage) && l.Ledger.Current().Header.Epoch < newer.Epoch:
+		return local // The server has been cut off since it saw the certificate, and reads need no quorum.
+	}
+	ctx, cancel := context.WithTimeout(ctx, importTimeout)
+	defer cancel()
+	if l.Ledger.WaitForEpoch(ctx, newer.Epoch) != nil {
+		return result
+	}
+	return l.resolveStored(reference)
+}
+
+// locateHash proves that a hash is live in tree, at knownPath or at a path that a peer names. The
+// manifest is ordered by path, so nothing proves the opposite: the error is then catchup.ErrBehind.
+func locateHash(ctx context.Context, newer *catchup.NewerEpoch, tree manifest.Tree, reference gateway.Reference, knownPath string) (file gateway.File, err error) {
+	digest := protocol.Digest{Hash: reference.Hash, IsSHA256: reference.Kind == gateway.BySHA256}
+	isValid := func(path string) bool {
+		entry, exists, lookupErr := tree.Latest(path)
+		if exists && entry.IsLive() && digest.Matches(entry) {
+			file = gateway.File{Path: path, Object: entry.Object, AddedEpoch: entry.AddedEpoch}
+		}
+		err = lookupErr
+		return file.Path != ""
+	}
+	if knownPath != "" && (isValid(knownPath) || err != nil) {
+		return file, err
+	}
+	if newer.Locate(ctx, digest, isValid); file.Path == "" {
+		return file, fmt.Errorf("hash=%s in epoch=%d: %w", reference.Hash, newer.Epoch, catchup.ErrBehind)
+	}
+	return file, nil
+}
+
+// listChildren lists one batch, from the ledger if that has epoch.
+func (l *Ledger) listChildren(directory, after string, epoch uint64) ([]manifest.Child, error) {
+	if newer := l.Catchup.NewerEpoch(); newer != nil && l.Ledger.Current().Header.Epoch < epoch {
+		children, err := newer.Tree.List(directory, after, epoch, listBatchSize)
+		if err == nil || l.Ledger.Current().Header.Epoch < epoch {
+			return children, err
+		}
+	}
+	return l.Ledger.Tree().List(directory, after, epoch, listBatchSize)
+}

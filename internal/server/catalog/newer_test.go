@@ -1,0 +1,210 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/catchup"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger/ledgertest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/peer/transport"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/peer/transport/transporttest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway"
+)
+
+// stalledNetwork is the network of a server that cannot finish an import: it gets no change set and
+// no batch of pages. It gets single pages unless isCutOff is set.
+type stalledNetwork struct {
+	transport.Network
+	isCutOff, isReleased atomic.Bool
+	pageCallCount        atomic.Int64
+	// falseLocation, if set, replaces every peer's location of a hash.
+	falseLocation atomic.Pointer[string]
+}
+
+func (n *stalledNetwork) Call(ctx context.Context, peer signing.PublicKey, method string, request []byte) ([]byte, error) {
+	hashes, _ := signing.Decode[[]signing.Hash](request)
+	for !n.isReleased.Load() && (strings.Contains(method, "epoch") || strings.Contains(method, "pages") && len(hashes) > 1) && ctx.Err() == nil {
+		time.Sleep(10 * time.Millisecond)
+	}
+	switch path := n.falseLocation.Load(); {
+	case n.isCutOff.Load():
+		return nil, transport.ErrUnreachable
+	case strings.Contains(method, "locate") && path != nil:
+		return signing.Encode(*path), nil
+	case strings.Contains(method, "pages"):
+		n.pageCallCount.Add(1)
+	}
+	return n.Network.Call(ctx, peer, method, request)
+}
+
+type laggingServer struct {
+	*Ledger
+	source  *ledgertest.Ledger
+	network *stalledNetwork
+}
+
+// startLaggingServer returns a server at epoch 1, whose peers have since added "new/", retired
+// "old/0001", replaced "old/0002", and certified emptyEpochCount further epochs.
+func startLaggingServer(t *testing.T, emptyEpochCount int) laggingServer {
+	t.Parallel()
+	archive, mesh := membershiptest.New(4, 4), transporttest.NewMesh()
+	t.Cleanup(mesh.Close)
+	source, local := ledgertest.Open(t, archive), ledgertest.Open(t, archive)
+	publishDirectory := func(directory string) {
+		files := map[string][]byte{}
+		for index := range 600 {
+			path := fmt.Sprintf("%s/%04d", directory, index)
+			files[path] = []byte(path)
+		}
+		source.Publish(files)
+	}
+	source.Followers = []*ledger.Ledger{local.Ledger}
+	publishDirectory("old")
+	source.Followers = nil
+
+	network, services := &stalledNetwork{}, make([]*catchup.Service, 4)
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	for operator := range services {
+		config := catchup.Config{Self: archive.Genesis.Members.Operators[operator].Voter, Ledger: source.Ledger}
+		if config.Network = mesh.Join(config.Self); operator == 0 {
+			network.Network, config.Network, config.Ledger = config.Network, network, local.Ledger
+		}
+		var err error
+		if services[operator], err = catchup.New(config); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for _, service := range services {
+		running.Go(func() { _ = service.Run(t.Context()) })
+	}
+	for _, service := range services {
+		<-service.Ready()
+	}
+	server := laggingServer{&Ledger{Ledger: local.Ledger, Catchup: services[0]}, source, network}
+	server.expect(t, byPath("old/0001", gateway.LatestEpoch), "old/0001", nil)
+
+	publishDirectory("new")
+	source.Retire("withdrawn", "old/0001")
+	source.Publish(map[string][]byte{"old/0002": []byte("replaced")})
+	for range emptyEpochCount {
+		source.Advance()
+	}
+	return server
+}
+
+func (s laggingServer) expect(t *testing.T, reference gateway.Reference, expectedContent string, expectedError error) {
+	t.Helper()
+	actual, err := s.Resolve(t.Context(), reference)
+	if !errors.Is(err, expectedError) || err == nil && actual.Object != content.DescribeBytes([]byte(expectedContent)) {
+		t.Errorf("Resolve(%+v) = %+v, %v; expected the content %q, %v", reference, actual, err, expectedContent, expectedError)
+	}
+}
+
+func byContent(text string) gateway.Reference {
+	return gateway.Reference{Kind: gateway.BySHA256, Hash: content.DescribeBytes([]byte(text)).SHA256}
+}
+
+func TestLaggingServerAnswersFromTheNewestCertifiedEpoch(t *testing.T) {
+	for name, emptyEpochCount := range map[string]int{"change set": 0, "import": 10} {
+		t.Run(name, func(t *testing.T) {
+			server := startLaggingServer(t, emptyEpochCount)
+			server.expect(t, byPath("new/0300", gateway.LatestEpoch), "new/0300", nil)
+			server.expect(t, byPath("new/0300", 2), "new/0300", nil)
+			server.expect(t, byContent("new/0599"), "new/0599", nil)
+			server.expect(t, byContent("old/0003"), "old/0003", nil)
+			server.expect(t, byPath("old/0001", gateway.LatestEpoch), "", gateway.ErrRetired)
+			server.expect(t, byPath("old/0002", gateway.LatestEpoch), "replaced", nil)
+			server.expect(t, byPath("new", gateway.LatestEpoch), "", gateway.ErrIsDirectory)
+			server.expect(t, byPath("new/0300", 1), "", gateway.ErrNotFound)
+
+			expectedEpoch := server.source.Current().Header.Epoch
+			if _, epoch, err := server.ResolveLocally(byPath("old/0001", gateway.LatestEpoch)); !errors.Is(err, gateway.ErrRetired) || epoch != expectedEpoch {
+				t.Errorf("ResolveLocally = epoch %d, %v; expected ErrRetired in epoch %d", epoch, err, expectedEpoch)
+			}
+			var names []string
+			epoch, err := server.RefreshEpoch(t.Context())
+			err = errors.Join(err, server.List(t.Context(), "", epoch, func(entry gateway.ListEntry) error {
+				names = append(names, entry.Name)
+				return nil
+			}))
+			if err != nil || epoch != expectedEpoch || !slices.Equal(names, []string{"new", "old"}) {
+				t.Errorf("the root lists %v in epoch=%d, %v; expected new and old in epoch %d", names, epoch, err, expectedEpoch)
+			}
+			if actual := server.Ledger.Ledger.Current().Header.Epoch; actual != 1 {
+				t.Errorf("the ledger is at epoch=%d, expected it to stay at 1", actual)
+			}
+		})
+	}
+}
+
+func TestAbsentPathsOnALaggingServerFetchEachPageOnce(t *testing.T) {
+	server := startLaggingServer(t, 0)
+	var requests sync.WaitGroup
+	for index := range 300 {
+		requests.Go(func() {
+			server.expect(t, byPath(fmt.Sprintf("new/0300-%d", index), gateway.LatestEpoch), "", gateway.ErrNotFound)
+		})
+	}
+	// One page of each level, with an allowance for hedges.
+	if requests.Wait(); server.network.pageCallCount.Load() > 12 {
+		t.Errorf("pageCallCount=%d for 300 absent paths, expected at most 12", server.network.pageCallCount.Load())
+	}
+}
+
+func TestUnprovenHashIsNeitherServedNorReportedMissing(t *testing.T) {
+	server := startLaggingServer(t, 0)
+	server.network.falseLocation.Store(new("old/0003"))
+	server.expect(t, byPath("new/0000", gateway.LatestEpoch), "new/0000", nil)
+	var requests sync.WaitGroup
+	for _, text := range []string{"new/0001", "old/0001"} {
+		requests.Go(func() { server.expect(t, byContent(text), "", catchup.ErrBehind) })
+	}
+	requests.Wait()
+	server.network.isReleased.Store(true)
+	server.expect(t, byContent("new/0001"), "new/0001", nil)
+	server.expect(t, byContent("old/0001"), "", gateway.ErrRetired)
+	server.expect(t, byContent("absent"), "", gateway.ErrNotFound)
+}
+
+func TestServerThatIsCutOffDuringAnImportDoesNotGoBack(t *testing.T) {
+	server := startLaggingServer(t, 0)
+	server.expect(t, byPath("absent", gateway.LatestEpoch), "", gateway.ErrNotFound)
+	server.expect(t, byPath("old/0001", gateway.LatestEpoch), "", gateway.ErrRetired)
+	server.network.isCutOff.Store(true)
+	server.expect(t, byPath("old/0599", gateway.LatestEpoch), "old/0599", nil)
+	server.expect(t, byPath("old/0001", gateway.LatestEpoch), "", gateway.ErrRetired)
+	server.expect(t, byPath("new/0300", gateway.LatestEpoch), "", catchup.ErrNoPage)
+	entryCount := 0
+	err := server.List(t.Context(), "old", 1, func(gateway.ListEntry) error {
+		entryCount++
+		return nil
+	})
+	if err != nil || entryCount != 600 {
+		t.Errorf("List in the ledger's epoch = %d entries, %v; expected 600", entryCount, err)
+	}
+}
+
+func TestMirrorsOfAFileAheadOfTheLedgerUseItsOwnEpoch(t *testing.T) {
+	catalog, _, _ := newTestCatalog(t)
+	var actual uint64
+	catalog.FindMirrors = func(_ content.ID, addedEpoch uint64) []protocol.Mirror {
+		actual = addedEpoch
+		return nil
+	}
+	if _, err := catalog.Mirrors(t.Context(), gateway.File{Object: content.DescribeBytes(nil), AddedEpoch: 7}); err != nil || actual != 7 {
+		t.Errorf("Mirrors = %v with addedEpoch=%d, expected 7", err, actual)
+	}
+}

@@ -1,0 +1,130 @@
+// Package dashboard renders a server's view of the archive as HTML pages.
+//
+// Invariants: the pages are embedded in the binary, need no JavaScript and load nothing from
+// another origin; paths, names and reasons are always rendered as text.
+package dashboard
+
+import (
+	"bytes"
+	"embed"
+	"errors"
+	"html/template"
+	"net/http"
+	"net/url"
+	"strconv"
+	"sync"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/evidence"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+)
+
+// maxRenderCount bounds concurrent renders, so that page views cannot starve reads and audits.
+const maxRenderCount = 4
+
+const contentSecurityPolicy = "default-src 'none'; style-src 'self'; img-src 'self'; form-action 'self'; frame-ancestors 'none'"
+
+//go:embed templates static
+var assets embed.FS
+
+// Config holds the sources of the pages. Every field is required.
+type Config struct {
+	// PublicURL supplies the path prefix of links, and the host in commands to paste.
+	PublicURL string
+	Ledger    *ledger.Ledger
+	Status    func() (protocol.StatusReport, error)
+	Snapshot  func() *audit.Snapshot
+	Evidence  func(signing.PublicKey) (evidence.Evidence, bool)
+}
+
+// pageError is a failure with its HTTP status.
+type pageError struct {
+	error
+	status int
+}
+
+// page is the input of every template.
+type page struct {
+	Template, Title string
+	// Base is the path prefix of every link.
+	Base, PublicURL string
+	Status          protocol.StatusReport
+	Data            any
+}
+
+type dashboard struct {
+	config Config
+	base   string
+	slots  chan struct{}
+}
+
+// Register adds the dashboard's routes to routes: "/", "/archive.json" and those under "/dashboard/".
+func Register(routes *http.ServeMux, config Config) error {
+	publicURL, err := url.Parse(config.PublicURL)
+	if err != nil {
+		return err
+	}
+	d := &dashboard{config: config, base: publicURL.EscapedPath(), slots: make(chan struct{}, maxRenderCount)}
+	routes.Handle("GET /{$}", d.handlePage(d.buildOverview))
+	routes.Handle("GET /dashboard/mirrors", d.handlePage(d.buildMirrors))
+	routes.Handle("GET /dashboard/exclusions", d.handlePage(d.buildExclusions))
+	routes.Handle("GET /dashboard/files", d.handlePage(d.buildFiles))
+	routes.HandleFunc("GET /dashboard/static/{name}", func(writer http.ResponseWriter, request *http.Request) {
+		writer.Header().Set("Cache-Control", "max-age=3600")
+		http.ServeFileFS(writer, request, assets, "static/"+request.PathValue("name"))
+	})
+	routes.HandleFunc("GET /archive.json", func(writer http.ResponseWriter, request *http.Request) {
+		d.respond(writer, request, "application/json", d.renderArchiveFile)
+	})
+	return nil
+}
+
+func (d *dashboard) handlePage(build func(*page, url.Values) error) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		d.respond(writer, request, "text/html; charset=utf-8", func() (int, []byte, error) {
+			status, err := d.config.Status()
+			current, statusCode := &page{Base: d.base, PublicURL: d.config.PublicURL, Status: status}, http.StatusOK
+			if err == nil {
+				err = build(current, request.URL.Query())
+			}
+			if failure, ok := errors.AsType[pageError](err); ok {
+				current.Template, current.Title, current.Data, statusCode = "error", http.StatusText(failure.status), failure.Error(), failure.status
+			} else if err != nil {
+				return 0, nil, err
+			}
+			var body bytes.Buffer
+			err = getTemplates().ExecuteTemplate(&body, current.Template, current)
+			return statusCode, body.Bytes(), err
+		})
+	})
+}
+
+// respond holds a slot only while it renders, so a slow reader does not keep one.
+func (d *dashboard) respond(writer http.ResponseWriter, request *http.Request, contentType string, render func() (int, []byte, error)) {
+	select {
+	case d.slots <- struct{}{}:
+	case <-request.Context().Done():
+		return
+	}
+	statusCode, body, err := render()
+	<-d.slots
+	if err != nil {
+		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	header := writer.Header()
+	header.Set("Content-Type", contentType)
+	header.Set("Content-Length", strconv.Itoa(len(body)))
+	header.Set("Content-Security-Policy", contentSecurityPolicy)
+	header.Set("X-Content-Type-Options", "nosniff")
+	header.Set("Cache-Control", "no-cache")
+	writer.WriteHeader(statusCode)
+	_, _ = writer.Write(body) // A failed write means that the client has gone.
+}
+
+// getTemplates parses on first use: most servers never show a page.
+var getTemplates = sync.OnceValue(func() *template.Template {
+	return template.Must(template.New("").Funcs(templateFunctions).ParseFS(assets, "templates/*.html"))
+})

@@ -1,0 +1,104 @@
+package dashboard
+
+import (
+	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
+)
+
+// maxGroupRowCount bounds the rows of one operator in the list of all operators. That operator's
+// own page has every row.
+const maxGroupRowCount = 12
+
+var stateOrder = []audit.State{audit.Unverified, audit.Excluded, audit.Verified, audit.Removed}
+
+type serverRow struct {
+	*audit.ServerStatus
+	Name, Operator string
+	IsVoter        bool
+	PassAge        string
+}
+
+func newServerRow(snapshot *audit.Snapshot, status *audit.ServerStatus) serverRow {
+	server := snapshot.Members.Servers[status.Index]
+	operator := snapshot.Members.Operators[server.OperatorIndex]
+	return serverRow{status, server.Name, operator.Name, operator.Voter == server.Key, formatAge(snapshot.Time, status.LastPassAt)}
+}
+
+type operatorGroup struct {
+	membership.Operator
+	ServerCount, VerifiedCount, HiddenCount int
+	Rows                                    []serverRow
+}
+
+type mirrors struct {
+	Now             time.Time
+	State, Operator string
+	States          []audit.State
+	Groups          []operatorGroup
+}
+
+func (d *dashboard) buildMirrors(current *page, query url.Values) error {
+	snapshot := d.config.Snapshot()
+	data := mirrors{
+		Now: snapshot.Time, State: query.Get("state"), Operator: query.Get("operator"),
+		States: audit.ListStates(),
+	}
+	if _, ok := snapshot.Members.FindOperator(data.Operator); !ok && data.Operator != "" {
+		return pageError{fmt.Errorf("the archive has no operator %.100q", data.Operator), http.StatusNotFound}
+	}
+	groups := make([]operatorGroup, len(snapshot.Members.Operators))
+	// Servers that need attention come first, so that the row limit does not hide them.
+	statuses := slices.Clone(snapshot.Servers)
+	slices.SortStableFunc(statuses, func(a, b *audit.ServerStatus) int {
+		return slices.Index(stateOrder, a.State) - slices.Index(stateOrder, b.State)
+	})
+	for _, status := range statuses {
+		group := &groups[status.OperatorIndex]
+		if group.ServerCount++; status.State == audit.Verified {
+			group.VerifiedCount++
+		}
+		switch {
+		case data.State != "" && data.State != string(status.State):
+		case data.Operator == "" && len(group.Rows) == maxGroupRowCount:
+			group.HiddenCount++
+		default:
+			group.Rows = append(group.Rows, newServerRow(snapshot, status))
+		}
+	}
+	for index, group := range groups {
+		if group.Operator = snapshot.Members.Operators[index]; len(group.Rows) > 0 && (data.Operator == "" || data.Operator == group.Name) {
+			data.Groups = append(data.Groups, group)
+		}
+	}
+	current.Template, current.Title, current.Data = "mirrors", "Mirrors", data
+	return nil
+}
+
+type exclusionRow struct {
+	serverRow
+	Explanation string
+	HasEvidence bool
+}
+
+func (d *dashboard) buildExclusions(current *page, _ url.Values) error {
+	snapshot := d.config.Snapshot()
+	var rows []exclusionRow
+	for _, status := range snapshot.Servers {
+		if status.State == audit.Excluded {
+			row := exclusionRow{serverRow: newServerRow(snapshot, status)}
+			if found, ok := d.config.Evidence(status.Key); ok {
+				finding, err := found.Verify(current.Status.ArchiveID)
+				row.Explanation, row.HasEvidence = finding.Explanation, err == nil
+			}
+			rows = append(rows, row)
+		}
+	}
+	current.Template, current.Title, current.Data = "exclusions", "Exclusions", rows
+	return nil
+}

@@ -1,0 +1,216 @@
+package gateway
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"net/netip"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/blocklist"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/bandwidth"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
+)
+
+func newDownloader(t *testing.T, options download.Options) *download.Downloader {
+	downloader := download.New(options)
+	t.Cleanup(downloader.Close)
+	return downloader
+}
+
+func TestRefusingServerShedsReadersAndPassesAudits(t *testing.T) {
+	for name, test := range map[string]struct {
+		status int
+		refuse func(*testServer)
+	}{
+		"monthly cap": {429, func(server *testServer) { server.expectBody("/files/other", generateData(990_000)) }},
+		"legal block": {451, func(server *testServer) {
+			list, _ := blocklist.Parse([]string{"d/"})
+			server.gateway.SetBlocked(list)
+		}},
+		"overload": {503, func(server *testServer) {
+			server.gateway.smallObjectReads.used.Add(maxObjectReads)
+			server.gateway.largeObjectReads.used.Add(maxObjectReads)
+			server.gateway.streamBytes.used.Add(maxStreamBytes)
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			catalog, data, member, stranger := newFakeCatalog(), generateData(70_000), signing.GenerateKey(), signing.GenerateKey()
+			usageFile := filepath.Join(t.TempDir(), "usage")
+			refusing := startServer(t, catalog, func(config *Config) {
+				config.Bandwidth = bandwidth.New(bandwidth.Config{BytesPerMonth: 1_000_000, UsageFile: usageFile})
+				config.Audits = &Audits{Interval: time.Hour, FindOperator: func(key signing.PublicKey) (int, bool) { return 0, key == member.Public() }}
+			})
+			other := startServer(t, catalog)
+			other.Verified = false
+			publish(catalog, "other", generateData(990_000), refusing)
+			object := publish(catalog, "d/f", data, refusing, other)
+			test.refuse(refusing)
+
+			for _, target := range []string{"/files/d/f", "/sha256/" + object.SHA256.String(), download.ObjectsRoute + object.ID.String() + "?size=70000&length=16384"} {
+				if actual := refusing.fetch("GET", target); actual.status != test.status || (actual.header.Get("Retry-After") == "") != (test.status == 451) {
+					t.Errorf("GET %s = %d %v, expected %d", target, actual.status, actual.header, test.status)
+				}
+			}
+			if actual := refusing.fetch("HEAD", "/files/d/f"); actual.status != http.StatusOK {
+				t.Errorf("HEAD = %d, expected 200", actual.status)
+			}
+			var output bytes.Buffer
+			request := download.Request{Object: object, Mirrors: []download.Mirror{refusing.Mirror, other.Mirror}}
+			if _, err := newDownloader(t, download.Options{}).Read(t.Context(), request, &output); err != nil || !bytes.Equal(output.Bytes(), data) {
+				t.Errorf("Read with another holder: %v", err)
+			}
+
+			group, auditor := content.Span{Length: content.GroupSize}, newDownloader(t, download.Options{AuditKey: &member})
+			if newDownloader(t, download.Options{AuditKey: &stranger}).ReadSpan(t.Context(), refusing.Mirror, object, group) == nil {
+				t.Error("a stranger's pass was accepted")
+			}
+			if auditor.ReadSpan(t.Context(), download.Mirror{ID: other.ID, URL: refusing.URL}, object, group) == nil {
+				t.Error("a pass for another server was accepted")
+			}
+			if auditor.ReadSpan(t.Context(), refusing.Mirror, object, content.Span{Length: object.Size}) == nil {
+				t.Error("a pass covered more than MaxAuditSpanSize")
+			}
+			for index := range auditPassesPerInterval + 1 {
+				if err := auditor.Probe(t.Context(), refusing.Mirror, download.ObjectQuery{Object: object, Span: group}, true); (err == nil) != (index < auditPassesPerInterval) {
+					t.Errorf("audit read %d: error = %v", index, err)
+				}
+			}
+		})
+	}
+}
+
+func TestRateCapSlowsAResponseWithoutChangingIt(t *testing.T) {
+	catalog, data := newFakeCatalog(), generateData(600_000)
+	server := startServer(t, catalog, func(config *Config) { config.Bandwidth = bandwidth.New(bandwidth.Config{BytesPerSecond: 4_000_000}) })
+	object, start := publish(catalog, "f", data, server), time.Now()
+	for range 3 {
+		server.expectBody("/files/f", data)
+	}
+	if _, err := newDownloader(t, download.Options{}).Read(t.Context(), download.Request{Object: object, Mirrors: []download.Mirror{server.Mirror}}, io.Discard); err != nil {
+		t.Error(err)
+	}
+	if actual := time.Since(start); actual < 500*time.Millisecond {
+		t.Errorf("2.4 MB at 4 MB/s with a burst of 0.4 MB took only %v", actual)
+	}
+}
+
+func TestPopularObjectSpreadsAndItsRetirementReachesTheCaches(t *testing.T) {
+	catalog := newFakeCatalog()
+	var servers []*testServer
+	var all []download.Mirror
+	for index := range 8 {
+		servers = append(servers, startServer(t, catalog))
+		servers[index].Operator = index
+		all = append(all, servers[index].Mirror)
+	}
+	catalog.setMirrors(servers[0])
+	data := generateData(20_000)
+	object := publish(catalog, "f", data, servers[0])
+	// The holder's count stays above the threshold however slowly this test runs.
+	markPopular := func() {
+		query := download.ObjectQuery{Object: object, Span: content.Span{Length: object.Size}}
+		for range 100 {
+			servers[0].gateway.popularity.suggestWidth(&query, time.Now())
+		}
+	}
+	reader := newDownloader(t, download.Options{HedgeDelay: time.Hour, AllMirrors: func() []download.Mirror { return all }})
+	request, sources := download.Request{Object: object, Mirrors: all[:1]}, map[string]bool{}
+	for readCount := 0; len(sources) < len(all); readCount++ {
+		markPopular()
+		var output bytes.Buffer
+		result, err := reader.Read(t.Context(), request, &output)
+		if err != nil || !bytes.Equal(output.Bytes(), data) || readCount == 5000 {
+			t.Fatalf("read %d reached %d of %d servers: %v", readCount, len(sources), len(all), err)
+		}
+		sources[result.Mirror.URL] = true
+	}
+	catalog.commit("f", nil)
+	for range 50 {
+		if result, err := reader.Read(t.Context(), request, io.Discard); !errors.Is(err, download.ErrRetired) {
+			t.Fatalf("read of a retired object from %s: error = %v", result.Mirror.URL, err)
+		}
+	}
+}
+
+func TestOnlyAFrequentlyReadObjectIsCalledPopular(t *testing.T) {
+	var counts popularity
+	hot, now := download.ObjectQuery{Object: content.Object{Size: 1}, Span: content.Span{Length: 1}}, time.Unix(100, 0)
+	for index := range 600 {
+		counts.suggestWidth(&hot, now)
+		if cold := hot; index%2 == 1 {
+			cold.Object.ID[0] = byte(index)
+			if actual := counts.suggestWidth(&cold, now); actual != 0 {
+				t.Fatalf("an object that shares the slot got width %d", actual)
+			}
+		}
+	}
+	if actual := counts.suggestWidth(&hot, now); actual != 301*assumedHolderCount/targetReadRate {
+		t.Errorf("width = %d after 301 net reads", actual)
+	}
+	if actual := counts.suggestWidth(&hot, now.Add(2*time.Second)); actual != 0 {
+		t.Errorf("width = %d after an idle second, expected 0", actual)
+	}
+}
+
+func TestForwardedAddressIsBelievedOnlyFromTrustedProxies(t *testing.T) {
+	trusted := []netip.Prefix{netip.MustParsePrefix("10.0.0.0/8")}
+	for _, test := range []struct{ remote, forwarded, expected string }{
+		{"192.0.2.1:5", "198.51.100.1", "192.0.2.1:5"},
+		{"10.0.0.1:5", "", "10.0.0.1:5"},
+		{"10.0.0.1:5", "203.0.113.9, 2001:db8::1, 10.0.0.2", "[2001:db8::1]:0"},
+	} {
+		request := &http.Request{RemoteAddr: test.remote, Header: http.Header{"X-Forwarded-For": {test.forwarded}}}
+		if actual := findClientAddress(request, trusted); actual != test.expected {
+			t.Errorf("findClientAddress(%+v) = %s", test, actual)
+		}
+	}
+}
+
+func TestStalledLargeReadsAreBoundedAndLeaveSmallReadsAndAuditsAlone(t *testing.T) {
+	const freeSlotCount = 3
+	catalog, member := newFakeCatalog(), signing.GenerateKey()
+	server := startServer(t, catalog, func(config *Config) {
+		config.Audits = &Audits{Interval: time.Hour, FindOperator: func(signing.PublicKey) (int, bool) { return 0, true }}
+	})
+	object := publish(catalog, "f", generateData(content.MaxSpanSize), server)
+	reads := &server.gateway.largeObjectReads
+	reads.used.Add(maxObjectReads - freeSlotCount)
+	query := download.ObjectQuery{Object: object, Span: content.Span{Length: object.Size}}
+	target := string(query.AppendTarget(nil))
+	var stalled []net.Conn
+	for range freeSlotCount {
+		socket, err := net.Dial("tcp", strings.TrimPrefix(server.URL, "http://"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		stalled = append(stalled, socket)
+		// Pipelining exceeds any socket buffer. The first byte shows that a slot is taken.
+		_, writeError := io.WriteString(socket, strings.Repeat("GET "+target+" HTTP/1.1\r\nHost: h\r\n\r\n", 8))
+		_, readError := socket.Read(make([]byte, 1))
+		if err := errors.Join(writeError, readError); err != nil {
+			t.Fatal(err)
+		}
+	}
+	server.expectStatus(target, http.StatusServiceUnavailable)
+	server.expectStatus(download.ObjectsRoute+object.ID.String()+"?size=8388608&length=16384", http.StatusOK)
+	if err := newDownloader(t, download.Options{AuditKey: &member}).ReadSpan(t.Context(), server.Mirror, object, content.Span{Length: content.GroupSize}); err != nil {
+		t.Errorf("audit read: %v", err)
+	}
+	for _, socket := range stalled {
+		_ = socket.Close()
+	}
+	for deadline := time.Now().Add(20 * time.Second); reads.used.Load() > maxObjectReads-freeSlotCount; time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("used=%d after the readers left, expected %d", reads.used.Load(), maxObjectReads-freeSlotCount)
+		}
+	}
+	server.expectStatus(target, http.StatusOK)
+}

@@ -1,0 +1,101 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
+)
+
+var (
+	// ErrNotFound is wrapped by a Catalog's error for an unknown reference or epoch.
+	ErrNotFound = errors.New("not found")
+	// ErrRetired is wrapped by a Catalog's error for a retired file.
+	ErrRetired = errors.New("retired")
+	// ErrIsDirectory is wrapped by a Catalog's error for a path that has files below it.
+	ErrIsDirectory = errors.New("is a directory")
+)
+
+// DoubtAbsence turns an [ErrNotFound] into an error that means "unavailable for now", unless epoch
+// was requested and is at most knownEpoch. It is for a server that cannot rule out a later epoch.
+func DoubtAbsence(err error, epoch, knownEpoch uint64) error {
+	if !errors.Is(err, ErrNotFound) || epoch <= knownEpoch {
+		return err
+	}
+	return fmt.Errorf("this server reaches too few voters to know of epochs after %d: %s", knownEpoch, err.Error())
+}
+
+// LatestEpoch selects the newest manifest.
+const LatestEpoch = math.MaxUint64
+
+// ReferenceKind says how a Reference names a file.
+type ReferenceKind uint8
+
+// The kinds of Reference.
+const (
+	ByPath ReferenceKind = iota
+	ByBLAKE3
+	BySHA256
+)
+
+// Reference names a file by Path as of Epoch, or by Hash.
+type Reference struct {
+	Kind  ReferenceKind
+	Path  string
+	Epoch uint64
+	Hash  signing.Hash
+}
+
+// File is a live manifest entry. For a hash, Path is one of its paths, or empty.
+type File struct {
+	Path         string
+	Object       content.Object
+	AddedEpoch   uint64
+	ModifiedUnix int64
+}
+
+// ListEntry is a file or a subdirectory.
+type ListEntry struct {
+	Name         string
+	IsDirectory  bool
+	Size         int64
+	ModifiedUnix int64
+}
+
+// Catalog is the verified manifest and the holder map. An error that wraps none
+// of this package's sentinels means that the answer is unavailable for now.
+type Catalog interface {
+	// Resolve reports ErrNotFound only after it has looked for a newer epoch.
+	Resolve(ctx context.Context, reference Reference) (File, error)
+	// RefreshEpoch returns the newest epoch that can be found.
+	RefreshEpoch(ctx context.Context) (uint64, error)
+	// List visits the children of directory ("" is the root, and there is no
+	// trailing slash) as of epoch, in a fixed order, until visit returns an error.
+	List(ctx context.Context, directory string, epoch uint64, visit func(ListEntry) error) error
+	// Mirrors returns the servers that may hold file. The caller owns the result.
+	Mirrors(ctx context.Context, file File) ([]download.Mirror, error)
+}
+
+// Replica is a Catalog with a manifest on its own disk. Only a Gateway with a
+// Replica serves verifying clients.
+type Replica interface {
+	Catalog
+	// ResolveLocally is Resolve without the search for a newer epoch. It also
+	// returns the epoch of its answer.
+	ResolveLocally(reference Reference) (File, uint64, error)
+	// ConfirmEpoch follows RefreshEpoch before an answer of "not found". It asks more servers.
+	// isConfirmed is false if too few answered to rule out a later epoch.
+	ConfirmEpoch(ctx context.Context) (epoch uint64, isConfirmed bool, err error)
+}
+
+// HolderReader is a Catalog that reads from the holders itself. A Gateway with
+// one needs no Downloader.
+type HolderReader interface {
+	// ReadRange writes verified bytes to output and returns their count.
+	ReadRange(ctx context.Context, file File, offset, length int64, output io.Writer) (int64, error)
+}

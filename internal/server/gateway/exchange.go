@@ -1,0 +1,148 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/rawio"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
+)
+
+// exchange is the seam between the handlers and an HTTP server. The server
+// closes the connection if a handler writes less than it announced.
+type exchange interface {
+	// requestHeader joins the values of a request field, given by its canonical name.
+	requestHeader(name string) string
+	// getDate returns a time that is not after the response's Date.
+	getDate() time.Time
+	// addHeader adds a response field. value is free of CR and LF.
+	addHeader(name, value string)
+	// writeHeader ends the response header. A negative contentLength is omitted.
+	writeHeader(status int, contentLength int64)
+	// bufferBody adds a short prefix to the next write.
+	bufferBody(data []byte)
+	io.Writer
+	// writeFile sends part of a file, without a copy where that is possible.
+	// It does not use the file's position, so the file may be shared.
+	writeFile(file *os.File, offset, length int64) error
+}
+
+// copyFile is writeFile for a connection without sendfile.
+func copyFile(output io.Writer, file *os.File, offset, length int64) error {
+	block := blockPool.Get().(*[blockSize]byte)
+	defer blockPool.Put(block)
+	for end := offset + length; offset < end; offset += blockSize {
+		data := block[:min(blockSize, end-offset)]
+		if count, err := rawio.ReadAt(file, data, offset); count < len(data) {
+			return err
+		}
+		if _, err := output.Write(data); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// request is a GET or HEAD of one of the gateway's routes.
+type request struct {
+	exchange
+	ctx      context.Context
+	isHead   bool
+	rawQuery string
+}
+
+// route is a path prefix and the handler of what follows it. A handler returns
+// an error only if it has not begun its response.
+type route struct {
+	prefix string
+	handle func(g *Gateway, r *request, rest string) error
+}
+
+var routes = []route{
+	{download.ObjectsRoute, (*Gateway).serveObject},
+	{protocol.SmallQueryRoute, (*Gateway).serveQuery},
+	{"/files/", (*Gateway).serveLatestPath},
+	{"/blake3/", (*Gateway).serveBLAKE3},
+	{"/sha256/", (*Gateway).serveSHA256},
+	{"/metalink/", (*Gateway).serveMetalink},
+	{"/epochs/", (*Gateway).servePinnedPath},
+}
+
+// findRoute returns the route of a decoded path, or nil.
+func findRoute(path string) *route {
+	for index := range routes {
+		if strings.HasPrefix(path, routes[index].prefix) {
+			return &routes[index]
+		}
+	}
+	return nil
+}
+
+// trimPathPrefix removes the public URL's path prefix if path has it.
+func (g *Gateway) trimPathPrefix(path string) string {
+	if rest, ok := strings.CutPrefix(path, g.pathPrefix); ok && strings.HasPrefix(rest, "/") {
+		return rest
+	}
+	return path
+}
+
+// dispatch answers r, whose decoded path belongs to matched.
+func (g *Gateway) dispatch(matched *route, r *request, path string) {
+	if err := matched.handle(g, r, path[len(matched.prefix):]); err != nil {
+		g.writeError(r, err)
+	}
+}
+
+// statusError is a refusal with its own HTTP status.
+type statusError struct {
+	status     int
+	message    string
+	retryAfter time.Duration
+}
+
+func (e *statusError) Error() string { return e.message }
+
+func newStatusError(status int, format string, arguments ...any) error {
+	return &statusError{status: status, message: fmt.Sprintf(format, arguments...)}
+}
+
+func (g *Gateway) writeError(r *request, err error) {
+	status, retryAfter := http.StatusServiceUnavailable, time.Second
+	if refusal, ok := errors.AsType[*statusError](err); ok {
+		status, retryAfter = refusal.status, refusal.retryAfter
+	} else if errors.Is(err, ErrNotFound) || errors.Is(err, ErrIsDirectory) {
+		status = http.StatusNotFound
+	} else if errors.Is(err, ErrRetired) {
+		status = http.StatusGone
+	}
+	if status == http.StatusServiceUnavailable || status == http.StatusTooManyRequests {
+		r.addHeader("Retry-After", strconv.FormatInt(int64((retryAfter+time.Second-1)/time.Second), 10))
+	}
+	g.metrics.countRefusal(status)
+	r.writeText(status, err.Error())
+}
+
+// writeText sends a message that no cache may keep: a missing file may be saved
+// in the next epoch, and a retired one published again.
+func (r *request) writeText(status int, message string) {
+	r.addContentType("text/plain; charset=utf-8")
+	r.addHeader("Cache-Control", "no-store")
+	r.writeHeader(status, int64(len(message)+1))
+	if !r.isHead {
+		_, _ = io.WriteString(r, message+"\n") // The server closes a broken connection.
+	}
+}
+
+// addContentType also forbids a browser to guess another type.
+func (r *request) addContentType(contentType string) {
+	r.addHeader("Content-Type", contentType)
+	r.addHeader("X-Content-Type-Options", "nosniff")
+}

@@ -1,0 +1,118 @@
+// Package gateway serves an archive's bytes over HTTP.
+//
+// Invariant: a plain HTTP client (/files, /blake3, /sha256) never receives a
+// byte that this process has not verified against the manifest's hash. Every
+// response has a Content-Length, so a failure shows as a short body. A
+// verifying client (/v1/objects) receives a proof and checks the bytes itself.
+package gateway
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/netip"
+	"net/url"
+	"strings"
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/singleflight"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/blocklist"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/bandwidth"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
+)
+
+// Local is the objects on this server's disk. holdings.Service implements it.
+type Local interface {
+	Open(object content.Object) (*objectstore.Reader, error)
+	// ReportDamage must not block.
+	ReportDamage(id content.ID)
+}
+
+// Config configures a Gateway. Catalog is required, and so is Downloader unless
+// Catalog is a HolderReader.
+type Config struct {
+	Catalog    Catalog
+	Downloader *download.Downloader
+	// Locator, if set, names the servers that Downloader asks after those of Catalog.Mirrors.
+	Locator download.Locator
+	// Local is nil on a reader's machine.
+	Local Local
+	// ServerID is this server's key, which is never used as a source.
+	ServerID signing.PublicKey
+	// PublicURL supplies the path prefix that is removed from a request if a
+	// proxy has left it in.
+	PublicURL string
+	// CacheBytes bounds the memory for verified copies of popular files. With 0,
+	// no file stays open between requests either.
+	CacheBytes int64
+	// Bandwidth, if set, caps the file bytes sent to readers.
+	Bandwidth *bandwidth.Limiter
+	// RedirectAtCap sends a plain client that Bandwidth refuses to another holder, instead of a 429.
+	// It is off by default, because that client cannot verify the holder's bytes. See journal/review.md.
+	RedirectAtCap bool
+	// Audits, if set, exempts audit reads from Bandwidth, SetBlocked and load shedding.
+	Audits *Audits
+	// TrustedProxies may name the client in X-Forwarded-For, which Fallback sees as RemoteAddr.
+	TrustedProxies []netip.Prefix
+	// Fallback serves every other route.
+	Fallback http.Handler
+	// TLS, if set, makes Serve speak HTTPS.
+	TLS     *tls.Config
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer
+}
+
+// Gateway serves the byte routes. It is safe for concurrent use.
+type Gateway struct {
+	config      Config
+	pathPrefix  string
+	metrics     *metrics
+	pieces      *pieceHasher
+	openObjects *cache[objectKey, *localObject]
+	copies      *cache[copyKey, *verifiedCopy]
+	fills       singleflight.Group
+	// replica is nil unless Catalog is one.
+	replica    Replica
+	popularity popularity
+	blocked    atomic.Pointer[blocklist.List]
+
+	smallObjectReads, largeObjectReads, streamBytes budget
+}
+
+// New returns a Gateway.
+func New(config Config) (*Gateway, error) {
+	if _, readsItself := config.Catalog.(HolderReader); config.Catalog == nil || config.Downloader == nil && !readsItself {
+		return nil, errors.New("new gateway: Catalog and Downloader are required")
+	}
+	publicURL, err := url.Parse(config.PublicURL)
+	if err != nil {
+		return nil, fmt.Errorf("new gateway: PublicURL: %w", err)
+	}
+	if config.Fallback == nil {
+		config.Fallback = http.NotFoundHandler()
+	}
+	if config.Logger == nil {
+		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	g := &Gateway{config: config, pieces: newPieceHasher()}
+	g.replica, _ = config.Catalog.(Replica)
+	g.smallObjectReads.limit, g.largeObjectReads.limit, g.streamBytes.limit = maxObjectReads, maxObjectReads, maxStreamBytes
+	// A copy costs a hash of the whole file, but keeping an object open costs nothing.
+	g.copies = newCache[copyKey, *verifiedCopy](config.CacheBytes, 2)
+	g.openObjects = newCache[objectKey, *localObject](min(maxOpenObjects, config.CacheBytes/content.GroupSize), 1)
+	// A prefix such as /files is also a route; the proxy has to remove that one.
+	if prefix := strings.TrimRight(publicURL.Path, "/"); findRoute(prefix+"/") == nil {
+		g.pathPrefix = prefix
+	}
+	if g.metrics, err = newMetrics(config, g.copies.readUsedCost); err != nil {
+		return nil, fmt.Errorf("new gateway: %w", err)
+	}
+	return g, nil
+}

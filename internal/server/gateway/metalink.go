@@ -1,0 +1,158 @@
+package gateway
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/xml"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"path"
+	"slices"
+	"strings"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
+)
+
+const (
+	minPieceLength = 1 << 20
+	maxPieceCount  = 2048
+	// maxPieceJobs is the number of files whose pieces are hashed at one time.
+	maxPieceJobs = 4
+	// pieceCacheEntries bounds the cached piece hashes to 8 MiB.
+	pieceCacheEntries = 128
+	pieceFormat       = "      <hash>%s</hash>\n"
+	metalinkTrailer   = "    </pieces>\n  </file>\n</metalink>\n"
+)
+
+// pieceHasher limits and remembers the work of hashing pieces. Metalink needs
+// the plain SHA-256 of each piece, which only a verified read can supply.
+type pieceHasher struct {
+	jobSlots chan struct{}
+	cache    *lru.Cache[content.ID, []signing.Hash]
+}
+
+func newPieceHasher() *pieceHasher {
+	cache, _ := lru.New[content.ID, []signing.Hash](pieceCacheEntries) // It fails only for a size below 1.
+	return &pieceHasher{jobSlots: make(chan struct{}, maxPieceJobs), cache: cache}
+}
+
+func computePieceLength(size int64) int64 {
+	length := int64(minPieceLength)
+	for size > length*maxPieceCount {
+		length *= 2
+	}
+	return length
+}
+
+// serveMetalink sends an RFC 5854 document. Piece hashes let aria2 recover from
+// a lying mirror. They are sent as they are computed, so that a large file does
+// not cause a timeout.
+func (g *Gateway) serveMetalink(r *request, rawPath string) error {
+	epoch, err := parseEpochQuery(r.rawQuery)
+	if err != nil {
+		return err
+	}
+	filePath, err := cleanPath(rawPath)
+	if err != nil {
+		return err
+	}
+	file, err := g.config.Catalog.Resolve(r.ctx, Reference{Path: filePath, Epoch: epoch})
+	if err != nil {
+		return err
+	}
+	if err := g.checkBlocked(file); err != nil {
+		return err
+	}
+	mirrors, err := g.config.Catalog.Mirrors(r.ctx, file)
+	if err != nil {
+		return err
+	}
+	if mirrors = slices.DeleteFunc(mirrors, func(mirror download.Mirror) bool { return !mirror.Verified }); len(mirrors) == 0 {
+		return fmt.Errorf("path=%q has no audited holder for now", filePath)
+	}
+
+	pieceLength := computePieceLength(file.Object.Size)
+	pieceCount := max((file.Object.Size+pieceLength-1)/pieceLength, 1)
+	header := formatMetalinkHeader(file, mirrors, pieceLength)
+	if r.answerPreconditions() {
+		return nil
+	}
+	body := &deferredBody{request: r, writeHeader: func() {
+		r.addContentType("application/metalink4+xml")
+		r.addHeader("Cache-Control", cacheControl)
+		pieceLineLength := int64(len(fmt.Sprintf(pieceFormat, signing.Hash{})))
+		r.writeHeader(http.StatusOK, int64(len(header)+len(metalinkTrailer))+pieceCount*pieceLineLength)
+	}}
+	if r.isHead {
+		body.begin()
+		return nil
+	}
+	body.preamble = header
+	err = g.visitPieces(r.ctx, file, pieceLength, func(piece signing.Hash) error {
+		_, err := fmt.Fprintf(body, pieceFormat, piece)
+		return err
+	})
+	if err == nil {
+		_, err = io.WriteString(body, metalinkTrailer)
+	}
+	return g.finishBody(body, err)
+}
+
+// formatMetalinkHeader lists hash URLs, which never return other bytes than the
+// file's, in random order, which spreads the readers.
+func formatMetalinkHeader(file File, mirrors []download.Mirror, pieceLength int64) string {
+	var header strings.Builder
+	fmt.Fprintf(&header, "%s<metalink xmlns=\"urn:ietf:params:xml:ns:metalink\">\n  <file name=\"%s\">\n", xml.Header, escapeXML(path.Base(file.Path)))
+	fmt.Fprintf(&header, "    <size>%d</size>\n    <hash type=\"sha-256\">%s</hash>\n", file.Object.Size, file.Object.SHA256)
+	for rank, index := range rand.Perm(len(mirrors)) {
+		fmt.Fprintf(&header, "    <url priority=\"%d\">%s</url>\n", rank+1, escapeXML(formatHashURL(mirrors[index], file)))
+	}
+	fmt.Fprintf(&header, "    <pieces length=\"%d\" type=\"sha-256\">\n", pieceLength)
+	return header.String()
+}
+
+func escapeXML(text string) string {
+	var escaped strings.Builder
+	_ = xml.EscapeText(&escaped, []byte(text)) // A strings.Builder never fails.
+	return escaped.String()
+}
+
+// visitPieces passes the SHA-256 of each piece of file to visit, in order.
+func (g *Gateway) visitPieces(ctx context.Context, file File, pieceLength int64, visit func(signing.Hash) error) error {
+	if file.Object.Size <= pieceLength {
+		return visit(file.Object.SHA256)
+	}
+	if pieces, ok := g.pieces.cache.Get(file.Object.ID); ok {
+		for _, piece := range pieces {
+			if err := visit(piece); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	select {
+	case g.pieces.jobSlots <- struct{}{}:
+		defer func() { <-g.pieces.jobSlots }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	var pieces []signing.Hash
+	for offset := int64(0); offset < file.Object.Size; offset += pieceLength {
+		hasher := sha256.New()
+		if err := g.copyVerified(ctx, file, byteRange{offset, min(pieceLength, file.Object.Size-offset)}, hasher); err != nil {
+			return err
+		}
+		pieces = append(pieces, signing.Hash(hasher.Sum(nil)))
+		if err := visit(pieces[len(pieces)-1]); err != nil {
+			return err
+		}
+	}
+	g.pieces.cache.Add(file.Object.ID, pieces)
+	return nil
+}

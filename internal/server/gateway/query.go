@@ -1,0 +1,39 @@
+package gateway
+
+import (
+	"net/http"
+	"net/url"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
+)
+
+// serveQuery passes a lookup to Config.Fallback without leaving the gateway's own connection loop,
+// so that a client sends its lookups and its reads over the same connections.
+func (g *Gateway) serveQuery(r *request, encodedQuery string) error {
+	forwarded := &http.Request{Method: http.MethodGet, URL: &url.URL{Path: protocol.SmallQueryRoute + encodedQuery}, Header: http.Header{}, Body: http.NoBody}
+	response := &bufferedResponse{header: http.Header{}, status: http.StatusOK}
+	g.config.Fallback.ServeHTTP(response, forwarded.WithContext(r.ctx))
+	delete(response.header, "Content-Length")
+	for name, values := range response.header {
+		r.addHeader(name, values[0])
+	}
+	if r.writeHeader(response.status, int64(len(response.body))); !r.isHead {
+		_, _ = r.Write(response.body) // The server closes a broken connection.
+	}
+	return nil
+}
+
+// bufferedResponse is an [http.ResponseWriter] that keeps the response.
+type bufferedResponse struct {
+	header http.Header
+	status int
+	body   []byte
+}
+
+func (b *bufferedResponse) Header() http.Header    { return b.header }
+func (b *bufferedResponse) WriteHeader(status int) { b.status = status }
+
+func (b *bufferedResponse) Write(data []byte) (int, error) {
+	b.body = append(b.body, data...)
+	return len(data), nil
+}

@@ -1,0 +1,163 @@
+package gateway
+
+import (
+	"crypto/tls"
+	"errors"
+	"net"
+	"net/http"
+	"os"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/rawio"
+)
+
+// maxCoalescedBytes is how much of a body is copied behind its header, so that
+// the two take one system call.
+const maxCoalescedBytes = 64 << 10
+
+// statusLineSpace is left free before the fields, because the status comes last.
+const statusLineSpace = 64
+
+// outputBuffer holds a header, a proof and maxCoalescedBytes.
+type outputBuffer [maxCoalescedBytes + 16<<10]byte
+
+var outputPool = sync.Pool{New: func() any { return new(outputBuffer) }}
+
+var errBodyTooLong = errors.New("the body exceeds its Content-Length")
+
+// responseWriter sends HTTP/1.1 responses. The header leaves with the first
+// bytes of the body, in one system call.
+type responseWriter struct {
+	// stream is the socket, or TLS on top of it.
+	stream net.Conn
+	// fileSender is nil if stream cannot send from a file.
+	fileSender rawio.FileSender
+
+	storage *outputBuffer
+	// pending is the unsent output.
+	pending         []byte
+	isBodyOmitted   bool
+	hasWritten      bool
+	remainingBytes  int64
+	err             error
+	startedAt       time.Time
+	writeDeadlineAt time.Time
+}
+
+func newResponseWriter(socket net.Conn, tlsConfig *tls.Config) responseWriter {
+	socket = rawio.Wrap(socket)
+	if tlsConfig != nil {
+		return responseWriter{stream: tls.Server(socket, tlsConfig)}
+	}
+	fileSender, _ := socket.(rawio.FileSender)
+	return responseWriter{stream: socket, fileSender: fileSender}
+}
+
+func (w *responseWriter) beginResponse(now time.Time, isBodyOmitted bool) {
+	w.storage = outputPool.Get().(*outputBuffer)
+	w.pending, w.isBodyOmitted, w.startedAt, w.hasWritten = w.storage[:statusLineSpace], isBodyOmitted, now, false
+	w.remainingBytes = -1
+}
+
+// finishResponse reports whether the response was complete and is sent.
+func (w *responseWriter) finishResponse() bool {
+	if len(w.pending) > 0 && w.remainingBytes >= 0 {
+		_, _ = w.Write(nil) // It sets w.err.
+	}
+	outputPool.Put(w.storage)
+	w.storage, w.pending = nil, nil
+	return w.err == nil && w.remainingBytes == 0
+}
+
+func (w *responseWriter) getDate() time.Time { return w.startedAt }
+
+func (w *responseWriter) addHeader(name, value string) {
+	w.pending = append(append(append(append(w.pending, name...), ": "...), value...), "\r\n"...)
+}
+
+func (w *responseWriter) writeHeader(status int, contentLength int64) {
+	w.addHeader("Date", formatDate(w.startedAt))
+	if contentLength >= 0 {
+		w.pending = append(strconv.AppendInt(append(w.pending, "Content-Length: "...), contentLength, 10), "\r\n"...)
+	}
+	w.pending = append(w.pending, "\r\n"...)
+	var storage [statusLineSpace]byte
+	line := strconv.AppendInt(append(storage[:0], "HTTP/1.1 "...), int64(status), 10)
+	line = append(append(append(line, ' '), http.StatusText(status)...), "\r\n"...)
+	w.pending = w.pending[statusLineSpace-len(line):]
+	copy(w.pending, line)
+	if w.remainingBytes = max(contentLength, 0); w.isBodyOmitted {
+		w.remainingBytes = 0
+	}
+}
+
+func (w *responseWriter) bufferBody(data []byte) {
+	w.pending = append(w.pending, data...)
+	w.remainingBytes -= int64(len(data))
+}
+
+// prepareWrite accounts for length bytes of the body, and reports whether they may be sent.
+func (w *responseWriter) prepareWrite(length int64) bool {
+	if w.remainingBytes -= length; w.remainingBytes < 0 && w.err == nil {
+		w.err = errBodyTooLong
+	}
+	now := w.startedAt
+	if w.hasWritten {
+		now = time.Now()
+	}
+	if w.hasWritten = true; w.err == nil && now.Sub(w.writeDeadlineAt) > writeTimeout/deadlineSlackDivisor {
+		w.writeDeadlineAt, w.err = now, w.stream.SetWriteDeadline(time.Now().Add(writeTimeout))
+	}
+	return w.err == nil
+}
+
+func (w *responseWriter) Write(data []byte) (int, error) {
+	switch {
+	case !w.prepareWrite(int64(len(data))):
+	case len(w.pending) == 0:
+		_, w.err = w.stream.Write(data)
+	default:
+		count := min(len(data), maxCoalescedBytes)
+		if _, w.err = w.stream.Write(append(w.pending, data[:count]...)); w.err == nil && count < len(data) {
+			_, w.err = w.stream.Write(data[count:])
+		}
+	}
+	if w.pending = w.storage[:0]; w.err != nil {
+		return 0, w.err
+	}
+	return len(data), nil
+}
+
+func (w *responseWriter) writeFile(file *os.File, offset, length int64) error {
+	if w.fileSender == nil || length <= maxCopiedFileBytes {
+		return copyFile(w, file, offset, length)
+	}
+	if w.prepareWrite(length) {
+		w.err = w.fileSender.SendFile(w.pending, file, offset, length)
+	}
+	w.pending = w.storage[:0]
+	return w.err
+}
+
+// maxCopiedFileBytes is the size up to which reading a file costs less than sendfile.
+const maxCopiedFileBytes = 8 << 10
+
+type formattedDate struct {
+	unixSeconds int64
+	text        string
+}
+
+var lastDate atomic.Pointer[formattedDate]
+
+// formatDate formats each second once.
+func formatDate(now time.Time) string {
+	last := lastDate.Load()
+	if last == nil || last.unixSeconds != now.Unix() {
+		last = &formattedDate{now.Unix(), now.UTC().Format(http.TimeFormat)}
+		lastDate.Store(last)
+	}
+	return last.text
+}

@@ -1,0 +1,133 @@
+package node
+
+import (
+	"context"
+	"crypto/subtle"
+	"errors"
+	"net/http"
+	"slices"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/holdings"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
+)
+
+// The routes of the admin listener that local commands use. Each needs [DeriveControlToken] as a
+// bearer token. GET reports, POST starts and DELETE cancels.
+const (
+	ControlStatusRoute = "/control/status"
+	ControlDrainRoute  = "/control/drain"
+	ControlScrubRoute  = "/control/scrub"
+	ControlAdoptRoute  = "/control/adopt"
+	ControlReloadRoute = "/control/reload"
+)
+
+var errServicesStopping = errors.New("the server is stopping or restarting its services; repeat the command when it runs")
+
+// DeriveControlToken returns the token that proves read access to the server's key file, so that
+// other users of the machine cannot drain the server.
+func DeriveControlToken(key signing.PrivateKey) string {
+	return signing.HashBytes("control-token/1", key.Ed25519().Seed()).String()
+}
+
+// ControlStatus is the answer of [ControlStatusRoute].
+type ControlStatus struct {
+	Standing
+	// Cause is the audit state's stable identifier.
+	Cause              string            `json:"cause"`
+	Epoch              uint64            `json:"epoch"`
+	PassCount          int               `json:"pass_count"`
+	AuditorCount       int               `json:"auditor_count"`
+	ClockOffsetSeconds float64           `json:"clock_offset_seconds"`
+	Disk               objectstore.Usage `json:"disk"`
+	IsFull             bool              `json:"full"`
+	IsDraining         bool              `json:"draining"`
+	AdoptDirectories   []string          `json:"adopt_directories"`
+}
+
+func (n *node) registerControlRoutes(routes *http.ServeMux) {
+	expectedHeader := []byte("Bearer " + DeriveControlToken(n.key))
+	handle := func(pattern string, answer func(context.Context, *Services) (any, error)) {
+		routes.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
+			s := n.services.Load()
+			if subtle.ConstantTimeCompare([]byte(request.Header.Get("Authorization")), expectedHeader) != 1 {
+				http.Error(writer, "the token is not derived from this server's key_file; if that file was replaced, restart the server", http.StatusForbidden)
+			} else if s == nil {
+				http.Error(writer, n.describeStanding().Reason, http.StatusServiceUnavailable)
+			} else if value, err := answer(request.Context(), s); err != nil {
+				http.Error(writer, err.Error(), http.StatusInternalServerError)
+			} else {
+				writeJSON(writer, http.StatusOK, value)
+			}
+		})
+	}
+	handle("GET "+ControlStatusRoute, n.buildControlStatus)
+	handle("POST "+ControlReloadRoute, func(context.Context, *Services) (any, error) { return struct{}{}, n.reload() })
+	handle("GET "+ControlDrainRoute, func(ctx context.Context, s *Services) (any, error) {
+		return s.measureDrain(ctx, n.key.Public())
+	})
+	for method, isDraining := range map[string]bool{http.MethodPost: true, http.MethodDelete: false} {
+		handle(method+" "+ControlDrainRoute, func(_ context.Context, s *Services) (any, error) {
+			return holdings.DrainStatus{IsDraining: isDraining}, s.Holdings.SetDraining(isDraining)
+		})
+	}
+	handle("GET "+ControlScrubRoute, func(_ context.Context, s *Services) (any, error) { return s.Holdings.ScrubStatus(), nil })
+	handle("POST "+ControlScrubRoute, func(ctx context.Context, s *Services) (any, error) {
+		err := s.runTask(ctx, s.Holdings.Scrub)
+		return s.Holdings.ScrubStatus(), err
+	})
+	handle("GET "+ControlAdoptRoute, func(_ context.Context, s *Services) (any, error) { return s.Holdings.AdoptStatus(), nil })
+	handle("POST "+ControlAdoptRoute, func(ctx context.Context, s *Services) (any, error) {
+		err := s.runTask(ctx, s.Holdings.Adopt)
+		return s.Holdings.AdoptStatus(), err
+	})
+}
+
+// measureDrain reports no drain as finished while the ledger may lack files that are stored here:
+// before the server has caught up, and while it knows of no other verified server to learn from.
+func (s *Services) measureDrain(ctx context.Context, self signing.PublicKey) (holdings.DrainStatus, error) {
+	catchingUp := holdings.DrainStatus{IsDraining: s.Holdings.IsDraining(), IsCatchingUp: true}
+	select {
+	case <-s.Catchup.Ready():
+	default:
+		return catchingUp, nil
+	}
+	snapshot := s.Auditor.Snapshot()
+	own := snapshot.Find(self)
+	hasVerifiedPeer := slices.ContainsFunc(snapshot.Servers, func(server *audit.ServerStatus) bool { return server != own && server.State == audit.Verified })
+	status, err := s.Holdings.MeasureDrain(ctx, s.Repairer.IsHeldElsewhere)
+	if status.IsSafeToStop() && !hasVerifiedPeer {
+		return catchingUp, nil
+	}
+	return status, err
+}
+
+// runTask waits for task, which goes on if ctx ends and is cancelled only with the services.
+func (s *Services) runTask(ctx context.Context, task func(context.Context) error) error {
+	result := make(chan error, 1)
+	select {
+	case s.tasks <- func(servicesContext context.Context) { result <- task(servicesContext) }:
+	case <-s.stopping:
+		return errServicesStopping
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (n *node) buildControlStatus(_ context.Context, s *Services) (any, error) {
+	result := ControlStatus{
+		Standing: n.describeStanding(), Epoch: s.Ledger.Current().Header.Epoch, ClockOffsetSeconds: s.Gossip.ClockOffset().Seconds(),
+		Disk: s.Holdings.Usage(), IsFull: s.Holdings.IsFull(), IsDraining: s.Holdings.IsDraining(), AdoptDirectories: s.storage.AdoptDirectories,
+	}
+	if status := s.Auditor.Snapshot().Find(n.key.Public()); status != nil {
+		result.Cause, result.PassCount, result.AuditorCount = string(status.Cause), status.PassCount, status.AuditorCount
+	}
+	return result, nil
+}

@@ -1,0 +1,42 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"testing/synctest"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
+)
+
+func TestControlRoutesNeedTheTokenOfThisServer(t *testing.T) {
+	n, routes := &node{key: membershiptest.DeriveKey("server")}, http.NewServeMux()
+	n.setStopCause(errors.New("the server is starting"))
+	n.registerControlRoutes(routes)
+	for authorization, expected := range map[string]int{
+		"": http.StatusForbidden,
+		"Bearer " + DeriveControlToken(membershiptest.DeriveKey("other")): http.StatusForbidden,
+		"Bearer " + DeriveControlToken(n.key):                             http.StatusServiceUnavailable,
+	} {
+		for _, route := range []string{ControlDrainRoute, ControlScrubRoute, ControlAdoptRoute, ControlReloadRoute} {
+			request, response := httptest.NewRequest(http.MethodPost, route, nil), httptest.NewRecorder()
+			request.Header.Set("Authorization", authorization)
+			if routes.ServeHTTP(response, request); response.Code != expected {
+				t.Errorf("POST %s with authorization=%q: status=%d, expected %d", route, authorization, response.Code, expected)
+			}
+		}
+	}
+}
+
+func TestTaskFailsWhenTheServicesAreStopping(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		stopping := make(chan struct{})
+		close(stopping)
+		s := &Services{tasks: make(chan func(context.Context)), stopping: stopping}
+		if err := s.runTask(t.Context(), func(context.Context) error { return nil }); !errors.Is(err, errServicesStopping) {
+			t.Errorf("runTask = %v, expected errServicesStopping", err)
+		}
+	})
+}

@@ -1,0 +1,199 @@
+// Package node runs a server: it connects the services, supervises them, and serves the admin listener.
+//
+// Invariant: the services run only while the data directory is present and locked, and each
+// start of them has new incarnations. A failed disk or ledger restarts them; it never ends the process.
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/coreos/go-systemd/v22/daemon"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/durable"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/config"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/publictls"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/volume"
+)
+
+const (
+	firstRestartDelay = 250 * time.Millisecond
+	maxRestartDelay   = 5 * time.Second
+	// stableRunDuration is the run time after which the restart delay starts again from its first value.
+	stableRunDuration = time.Minute
+	ledgerDirectory   = "ledger"
+)
+
+var errSuperseded = errors.New("a newer process runs with this server's key; this one has stopped signing. Stop one of the two, then restart the other")
+
+var errReconfigured = errors.New("the storage configuration changed")
+
+// startError is a failure that the operator must correct, such as a port in use.
+type startError struct{ error }
+
+func (e startError) Unwrap() error { return e.error }
+
+type node struct {
+	configPath string
+	// config is the configuration at start, and reloaded the newest valid one.
+	config      config.Config
+	reloaded    atomic.Pointer[config.Config]
+	reloadMutex sync.Mutex
+	options     Options
+	archive     trustfile.File
+	key         signing.PrivateKey
+	logger      *slog.Logger
+	hook        *stateHook
+	// publicTLS is that of the last start of the services. Only supervise uses it.
+	publicTLS publictls.Source
+
+	// services is nil while they are stopped, and stopCause then says why.
+	services  atomic.Pointer[Services]
+	stopCause atomic.Pointer[error]
+}
+
+// Run serves the configuration file at configPath until ctx ends. SIGHUP reloads it.
+func Run(ctx context.Context, configPath string, options Options) error {
+	hangups := make(chan os.Signal, 1)
+	signal.Notify(hangups, syscall.SIGHUP)
+	defer signal.Stop(hangups)
+	n, err := newNode(configPath, options)
+	if err != nil {
+		return err
+	}
+	serveAdmin, err := n.listenForAdmin()
+	if err != nil {
+		return err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return serveAdmin(ctx) })
+	group.Go(func() error { return n.supervise(ctx) })
+	group.Go(func() error { return n.hook.run(ctx) })
+	_, _ = daemon.SdNotify(false, daemon.SdNotifyReady) // Without systemd there is nobody to notify.
+	for {
+		select {
+		case <-hangups:
+			if err := n.reload(); err != nil {
+				n.logger.Error("the configuration did not reload; keeping the previous one", "error", err)
+			}
+		case <-ctx.Done():
+			return group.Wait()
+		}
+	}
+}
+
+func newNode(configPath string, options Options) (n *node, err error) {
+	n = &node{configPath: configPath, options: options}
+	if n.config, err = config.Load(configPath); err != nil {
+		return nil, err
+	}
+	if n.archive, err = trustfile.Load(n.config.ArchiveFile); err != nil {
+		return nil, err
+	}
+	if n.key, err = trustfile.LoadKey(n.config.KeyFile); err != nil {
+		return nil, err
+	}
+	level, err := n.config.ParseLogLevel()
+	if err != nil {
+		return nil, err
+	}
+	if options.LogOutput == nil {
+		options.LogOutput = os.Stderr
+	}
+	handlerOptions := &slog.HandlerOptions{Level: level}
+	if n.logger = slog.New(slog.NewTextHandler(options.LogOutput, handlerOptions)); n.config.LogFormat == "json" {
+		n.logger = slog.New(slog.NewJSONHandler(options.LogOutput, handlerOptions))
+	}
+	n.hook = newStateHook(n.config.StateHook, n.logger)
+	n.reloaded.Store(&n.config)
+	n.setStopCause(errors.New("the server is starting"))
+	return n, nil
+}
+
+func (n *node) setStopCause(cause error) { n.stopCause.Store(&cause) }
+
+// reload applies the block lists at once, and the storage section by restarting the services.
+func (n *node) reload() error {
+	n.reloadMutex.Lock()
+	defer n.reloadMutex.Unlock()
+	reloaded, err := config.Load(n.configPath)
+	if err != nil {
+		return err
+	}
+	n.reloaded.Store(&reloaded)
+	if services := n.services.Load(); services != nil {
+		services.applyConfig(&reloaded)
+	}
+	n.logger.Info("reloaded the block lists and the storage section; other keys take effect at the next start")
+	return nil
+}
+
+// supervise restarts the services after each failure, until ctx ends.
+func (n *node) supervise(ctx context.Context) error {
+	delay, previousMessage := firstRestartDelay, ""
+	for isFirstStart := true; ; isFirstStart = false {
+		startTime := time.Now()
+		err := n.runOnVolume(ctx)
+		if ctx.Err() != nil {
+			n.logger.Info("stopped")
+			return nil
+		}
+		if errors.Is(err, errReconfigured) {
+			continue
+		}
+		if _, isStartError := errors.AsType[startError](err); isStartError && isFirstStart {
+			return err
+		}
+		if time.Since(startTime) > stableRunDuration {
+			delay, previousMessage = firstRestartDelay, ""
+		}
+		if n.setStopCause(err); err.Error() != previousMessage {
+			previousMessage = err.Error()
+			n.logger.Error("the services stopped; signing nothing until they start again", "error", err)
+			n.hook.report(Standing{State: stateStopped, Reason: previousMessage})
+		}
+		restart := time.After(delay)
+		if errors.Is(err, errSuperseded) {
+			restart = nil // Restarting would supersede the other process in turn.
+		}
+		select {
+		case <-restart:
+			delay = min(2*delay, maxRestartDelay)
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+// runOnVolume runs the services once, and returns why they stopped.
+func (n *node) runOnVolume(ctx context.Context) error {
+	dataVolume, err := volume.Open(n.config.DataDirectory, n.archive.ArchiveID)
+	if errors.Is(err, volume.ErrMissing) || durable.IsDiskFull(err) {
+		return err
+	} else if err != nil {
+		return startError{err}
+	}
+	defer func() { _ = dataVolume.Close() }()
+	directory := filepath.Join(n.config.DataDirectory, ledgerDirectory)
+	store, err := ledger.Open(directory, n.archive.Genesis, ledger.Options{FileSystem: n.options.LedgerFileSystem, Logger: n.logger})
+	if err == nil {
+		err = n.runServices(ctx, dataVolume, store)
+	}
+	if errors.Is(err, ledger.ErrCorrupt) && dataVolume.Check() == nil {
+		err = errors.Join(fmt.Errorf("fetching the ledger again from peers: %w", err), ledger.Discard(directory))
+	}
+	return err
+}

@@ -1,0 +1,157 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"reflect"
+	"sync"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/background"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/config"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/publictls"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/volume"
+)
+
+const (
+	volumeCheckInterval = 2 * time.Second
+	// shutdownTimeout is how long the services get before the ledger is closed under them.
+	// A commit blocks while the disk is full, and only closing the ledger ends it.
+	shutdownTimeout = 10 * time.Second
+)
+
+// runServices runs the services until one fails or ctx ends, and returns the cause. It closes store.
+func (n *node) runServices(ctx context.Context, dataVolume *volume.Volume, store *ledger.Ledger) error {
+	closeLedger := sync.OnceValue(store.Close)
+	defer func() { _ = closeLedger() }() // Every commit was synced.
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	peerListener, err := openListener(ctx, "peer.listen", n.config.Peer.Listen)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = peerListener.Close() }()
+	publicListener, err := openListener(ctx, "public.listen", cmp.Or(n.options.PublicListen, n.config.Public.Listen))
+	if err != nil {
+		return err
+	}
+	defer func() { _ = publicListener.Close() }()
+	publicTLS, err := n.openPublicTLS(ctx)
+	if err != nil {
+		return startError{err}
+	}
+	s, err := n.buildServices(store, peerListener, publicTLS)
+	if err != nil {
+		return err
+	}
+	defer s.downloader.Close()
+	if n.options.OnStart != nil {
+		n.options.OnStart(ctx, s)
+	}
+	s.stop, s.stopping = stop, ctx.Done()
+	n.reloadMutex.Lock()
+	s.applyConfig(n.reloaded.Load())
+	n.services.Store(s)
+	n.reloadMutex.Unlock()
+	defer n.services.Store(nil)
+	n.logger.Info("started", "server", n.key.Public(), "archive", s.ArchiveID, "epoch", store.Current().Header.Epoch,
+		"public_url", n.config.Public.URL, "peer_address", n.config.Peer.Address)
+
+	var running sync.WaitGroup
+	for name, run := range map[string]func(context.Context) error{
+		"transport": s.transport.Run, "gossip": s.Gossip.Run, "catchup": s.Catchup.Run, "voter": s.Voter.Run,
+		"holdings": s.Holdings.Run, "auditor": s.Auditor.Run, "repairer": s.runRepairer,
+		"gateway": func(ctx context.Context) error { return s.gateway.Serve(ctx, publicListener) },
+		"node":    func(ctx context.Context) error { return n.watchServices(ctx, s, dataVolume, &running) },
+	} {
+		running.Go(func() {
+			err := run(ctx)
+			if err == nil {
+				err = errors.New("returned early")
+			}
+			stop(fmt.Errorf("%s: %w", name, err))
+		})
+	}
+	var ledgerErr error
+	select {
+	case <-ctx.Done():
+	case <-s.Auditor.Superseded():
+		stop(errSuperseded)
+	case ledgerErr = <-store.Failed():
+		stop(errors.New("the ledger failed"))
+	}
+	defer time.AfterFunc(shutdownTimeout, func() { _ = closeLedger() }).Stop()
+	running.Wait()
+	select {
+	case ledgerErr = <-store.Failed(): // A service may have stopped on this failure first.
+	default:
+	}
+	return errors.Join(context.Cause(ctx), ledgerErr)
+}
+
+// openPublicTLS reuses a source of certificate files, so that the previous certificate outlasts a
+// restart of the services while the files are unreadable. ACME renewal ends with ctx.
+func (n *node) openPublicTLS(ctx context.Context) (source publictls.Source, err error) {
+	if n.config.Public.CertificateFile == "" || n.publicTLS.TLS == nil {
+		n.publicTLS, err = publictls.New(ctx, n.config.Public, n.config.DataDirectory, n.logger)
+	}
+	return n.publicTLS, err
+}
+
+func (s *Services) applyConfig(settings *config.Config) {
+	s.applyBlockLists(settings)
+	if !reflect.DeepEqual(s.storage, settings.Storage) {
+		s.stop(errReconfigured)
+	}
+}
+
+func openListener(ctx context.Context, key, address string) (net.Listener, error) {
+	var settings net.ListenConfig
+	if key == "public.listen" {
+		settings.KeepAlive = -1 // The gateway's timeouts end dead connections, without probes to each idle reader.
+	}
+	listener, err := settings.Listen(ctx, "tcp", address)
+	if err != nil {
+		return nil, startError{fmt.Errorf("%s: %w", key, err)}
+	}
+	return listener, nil
+}
+
+// runRepairer waits for the newest epoch: repairs of an old one would fetch the wrong files.
+func (s *Services) runRepairer(ctx context.Context) error {
+	select {
+	case <-s.Catchup.Ready():
+		return s.Repairer.Run(ctx)
+	case <-ctx.Done():
+		return nil
+	}
+}
+
+// watchServices passes notifications between the services, and returns when they must stop.
+func (n *node) watchServices(ctx context.Context, s *Services, dataVolume *volume.Volume, running *sync.WaitGroup) error {
+	ticker := time.NewTicker(volumeCheckInterval)
+	defer ticker.Stop()
+	inventoryChanges := s.Holdings.Changes()
+	for {
+		background.SetEnabled(s.Auditor.Snapshot().IsLargeMesh())
+		select {
+		case <-ticker.C:
+			if err := dataVolume.Check(); err != nil {
+				return err
+			}
+			n.hook.report(n.describeStanding())
+		case <-inventoryChanges:
+			s.Auditor.NotifyInventory()
+		case <-s.Repairer.Changes():
+			s.Auditor.NotifyRepairs()
+		case task := <-s.tasks:
+			running.Go(func() { task(ctx) })
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}

@@ -1,0 +1,215 @@
+package node
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"path/filepath"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/auditor"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/misconduct"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/catchup"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/voter"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/blocklist"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/challenge"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/evidence"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/peer/gossip"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/peer/transport"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/api"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/bandwidth"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/catalog"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/config"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/dashboard"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/publictls"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/holdings"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/repairer"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
+)
+
+// Services are the parts of one start of a server.
+type Services struct {
+	ArchiveID signing.Hash
+	Ledger    *ledger.Ledger
+	// Network is the transport as the other services see it.
+	Network  transport.Network
+	Gossip   *gossip.Service
+	Catchup  *catchup.Service
+	Holdings *holdings.Service
+	Auditor  *auditor.Service
+	Repairer *repairer.Service
+	Voter    *voter.Service
+
+	transport  *transport.Transport
+	misconduct *misconduct.Monitor
+	downloader *download.Downloader
+	locator    *catalog.Locator
+	gateway    *gateway.Gateway
+	metrics    *prometheus.Registry
+	publicTLS  publictls.Source
+	storage    config.Storage
+	stop       context.CancelCauseFunc
+	stopping   <-chan struct{}
+	// tasks carries work that the admin listener starts and that must end with the services.
+	tasks chan func(context.Context)
+}
+
+func (n *node) buildServices(store *ledger.Ledger, peerListener net.Listener, publicTLS publictls.Source) (*Services, error) {
+	s := &Services{ArchiveID: n.archive.ArchiveID, Ledger: store, metrics: prometheus.NewRegistry(), publicTLS: publicTLS, tasks: make(chan func(context.Context))}
+	if err := n.buildNetwork(s, peerListener); err != nil {
+		return nil, err
+	}
+	for _, build := range []func(*Services) error{n.buildStorage, n.buildVoter, n.buildGateway} {
+		if err := build(s); err != nil {
+			return nil, err
+		}
+	}
+	n.registerMetrics(s)
+	return s, nil
+}
+
+func (n *node) buildNetwork(s *Services, peerListener net.Listener) (err error) {
+	s.transport, err = transport.New(transport.Config{
+		Key: n.key, Listener: peerListener,
+		Members: func() *membership.Membership { return s.Ledger.Current().Members }, Logger: n.logger, Metrics: s.metrics,
+	})
+	if err != nil {
+		return err
+	}
+	s.misconduct = misconduct.NewMonitor(n.archive.Genesis.Policy)
+	s.Network = applyWrapper(n.options.WrapNetwork, s.misconduct.WatchNetwork(s.transport, gossip.MethodExchange, gossip.MethodPush, auditor.MethodChallenge))
+	s.Catchup, err = catchup.New(catchup.Config{Self: n.key.Public(), Ledger: s.Ledger, Network: s.Network, Logger: n.logger, Metrics: s.metrics})
+	if err != nil {
+		return err
+	}
+	s.Gossip, err = gossip.New(gossip.Config{
+		DataDirectory: n.config.DataDirectory, ArchiveID: s.ArchiveID, Key: n.key, Policy: n.archive.Genesis.Policy,
+		Network: s.Network, SetAddress: s.transport.SetAddress, Ledger: s.Ledger, BootstrapURLs: n.archive.ServerURLs,
+		Clock: n.options.Now, Logger: n.logger, Metrics: s.metrics,
+		OnInvalidReport: func(peer signing.PublicKey, id gossip.ReportID, encoded []byte, offense error) {
+			if s.misconduct.ReportInvalidMessage(peer, encoded, offense) {
+				s.Auditor.ReferReport(peer, id)
+			}
+		},
+	})
+	if err == nil {
+		s.Gossip.OnEpoch(s.Catchup.Notify)
+	}
+	return err
+}
+
+// buildStorage builds the services that hold, audit and repair files.
+func (n *node) buildStorage(s *Services) (err error) {
+	s.storage = n.reloaded.Load().Storage
+	policy, storage := n.archive.Genesis.Policy, s.storage
+	s.Holdings, err = holdings.New(holdings.Config{
+		DataDirectory: n.config.DataDirectory, ArchiveID: s.ArchiveID, Key: n.key, Policy: policy, Ledger: s.Ledger,
+		QuotaBytes: int64(storage.Quota), AdoptDirectories: storage.AdoptDirectories, ScrubBytesPerSecond: int64(storage.ScrubBytesPerSecond),
+		FileSystem: n.options.ObjectFileSystem, Logger: n.logger, Metrics: s.metrics,
+	})
+	if err != nil {
+		return err
+	}
+	s.downloader = download.New(download.Options{
+		IsBlocked: s.transport.IsBlocked, AuditKey: &n.key, ArchiveID: s.ArchiveID,
+		OnWrongBytes: func(mirror download.Mirror, object content.Object, offset int64) {
+			s.Auditor.ReportWrongBytes(mirror.ID, object, offset)
+		},
+	})
+	s.Auditor, err = auditor.New(auditor.Config{
+		ArchiveID: s.ArchiveID, Key: n.key, Policy: policy, PublicURL: n.config.Public.URL, PeerAddress: n.config.Peer.Address,
+		Ledger: s.Ledger, Network: s.Network, Misconduct: s.misconduct, ReadPublic: s.downloader.Probe, Ready: s.Catchup.Ready(),
+		Gossip:        applyWrapper[auditor.Gossip](n.options.WrapAuditorGossip, s.Gossip),
+		Holdings:      applyWrapper[auditor.Holdings](n.options.WrapAuditedHoldings, s.Holdings),
+		Repairs:       func() []attestation.Repair { return s.Repairer.Repairs() },
+		DataDirectory: n.config.DataDirectory, Logger: n.logger, Metrics: s.metrics,
+	})
+	if err != nil {
+		return err
+	}
+	s.locator = &catalog.Locator{Self: n.key.Public(), ShardBits: policy.ShardBits, Snapshot: s.Auditor.Snapshot}
+	s.Repairer, err = repairer.New(repairer.Config{
+		Server: n.key.Public(), Policy: policy, Ledger: s.Ledger, Downloader: s.downloader, Locator: s.locator, Snapshot: s.Auditor.Snapshot,
+		Holdings: applyWrapper[repairer.Holdings](n.options.WrapRepairedHoldings, s.Holdings), Logger: n.logger, Metrics: s.metrics,
+	})
+	return err
+}
+
+func (n *node) buildVoter(s *Services) (err error) {
+	s.Voter, err = voter.New(voter.Config{
+		DataDirectory: n.config.DataDirectory, ArchiveID: s.ArchiveID, Key: n.key, Incarnation: signing.NewIncarnation(),
+		Policy: n.archive.Genesis.Policy, Ledger: s.Ledger, Network: s.Network,
+		Now: s.Gossip.Now, NotifyEpoch: s.Catchup.Notify, Refresh: s.Catchup.Refresh,
+		SubmitEvidence: s.Gossip.SubmitEvidence, SubmitConflict: s.Gossip.SubmitConflict,
+		IsAvailable: func(index int) bool {
+			servers := s.Auditor.Snapshot().Servers
+			return index >= len(servers) || servers[index].State != audit.Excluded
+		},
+		UnverifiedFor: func(index int) time.Duration {
+			servers := s.Auditor.Snapshot().Servers
+			if index >= len(servers) || servers[index].UnverifiedSince.IsZero() {
+				return 0
+			}
+			return s.Gossip.Now().Sub(servers[index].UnverifiedSince)
+		},
+		Logger: n.logger, Metrics: s.metrics,
+	})
+	if err != nil {
+		return err
+	}
+	s.Gossip.OnEvidence(func(found evidence.Evidence, _ evidence.Finding) { s.Voter.Enqueue(changeset.Change{Evidence: &found}) })
+	s.Gossip.OnConflict(func(conflict evidence.VoteConflict) { s.Voter.Enqueue(changeset.Change{Conflict: &conflict}) })
+	return nil
+}
+
+func (n *node) buildGateway(s *Services) (err error) {
+	apiHandler := api.New(api.Config{
+		ServerKey: n.key.Public(), PublicURL: n.config.Public.URL, PeerAddress: n.config.Peer.Address,
+		Ledger: s.Ledger, Catchup: s.Catchup, Gossip: s.Gossip, Snapshot: s.Auditor.Snapshot,
+		VoterStatus: s.Voter.Status, RepairStatus: s.Repairer.Status, Logger: n.logger, Metrics: s.metrics,
+	})
+	routes := http.NewServeMux()
+	routes.Handle("POST "+protocol.UploadRoute, s.Holdings)
+	routes.Handle("POST "+protocol.ChangesRoute, s.Voter)
+	routes.Handle("POST "+challenge.Route, s.Auditor)
+	routes.Handle("/", apiHandler)
+	if err := dashboard.Register(routes, dashboard.Config{
+		PublicURL: n.config.Public.URL, Ledger: s.Ledger, Status: apiHandler.BuildStatus, Snapshot: s.Auditor.Snapshot, Evidence: s.Gossip.Evidence,
+	}); err != nil {
+		return err
+	}
+	trustedProxies, err := n.config.Public.ParseTrustedProxies()
+	if err != nil {
+		return err
+	}
+	ledgerCatalog := &catalog.Ledger{Ledger: s.Ledger, Catchup: s.Catchup, FindMirrors: apiHandler.FindMirrors}
+	s.gateway, err = gateway.New(gateway.Config{
+		Catalog: ledgerCatalog, Locator: s.locator,
+		Downloader: s.downloader, Local: s.Holdings, ServerID: n.key.Public(), PublicURL: n.config.Public.URL,
+		CacheBytes: int64(n.config.Cache.Size), Fallback: routes, TLS: s.publicTLS.TLS, Logger: n.logger, Metrics: s.metrics,
+		TrustedProxies: trustedProxies, RedirectAtCap: n.config.Public.RedirectAtCap,
+		Audits: &gateway.Audits{ArchiveID: s.ArchiveID, Interval: n.archive.Genesis.Policy.AuditInterval, FindOperator: ledgerCatalog.FindOperator},
+		Bandwidth: bandwidth.New(bandwidth.Config{
+			BytesPerSecond: int64(n.config.Public.BytesPerSecond), BytesPerMonth: int64(n.config.Public.BytesPerMonth),
+			UsageFile: filepath.Join(n.config.DataDirectory, "bandwidth.json"), Logger: n.logger, Metrics: s.metrics,
+		}),
+	})
+	return err
+}
+
+func (s *Services) applyBlockLists(settings *config.Config) {
+	s.transport.SetBlocked(settings.Peer.BlockedServers)
+	blocked, _ := blocklist.Parse(settings.Public.Blocked) // config.Load has validated it.
+	s.gateway.SetBlocked(blocked)
+}

@@ -1,0 +1,95 @@
+package holdings
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
+)
+
+// The pause between walks of the adopted trees is a multiple of a walk's own duration, so that
+// a large tree does not keep the disk busy. A lost file shortens it.
+const (
+	adoptPauseFactor     = 100
+	adoptLossPauseFactor = 10
+	maxAdoptPause        = 6 * time.Hour
+)
+
+// AdoptStatus describes the running or the last [Service.Adopt].
+type AdoptStatus struct {
+	IsRunning bool `json:"running"`
+	objectstore.AdoptCounts
+}
+
+// AdoptStatus returns the progress of [Service.Adopt].
+func (s *Service) AdoptStatus() (status AdoptStatus) {
+	s.withLock(func() { status = s.adoptStatus })
+	return status
+}
+
+// Adopt reads the configured directories now: it hashes new and changed files, serves them in
+// place, and retracts those that changed or disappeared. [Service.Run] also does so periodically.
+func (s *Service) Adopt(ctx context.Context) error {
+	if err := acquireSlot(ctx, s.adoptSlot); err != nil {
+		return err
+	}
+	defer func() { <-s.adoptSlot }()
+	s.withLock(func() { s.adoptStatus = AdoptStatus{IsRunning: true} })
+	defer s.withLock(func() { s.adoptStatus.IsRunning = false })
+	defer s.scanTrigger.fire()
+	return s.store.Adopt(ctx, s.config.AdoptDirectories, objectstore.AdoptHooks{
+		IsExpired: s.isExpired,
+		OnLink:    func(id content.ID) { s.withLock(func() { s.recordStored(id) }) },
+		OnUnlink: func(id content.ID) error {
+			_, err := s.retractObject(id)
+			return err
+		},
+		OnProgress: func(counts objectstore.AdoptCounts) { s.withLock(func() { s.adoptStatus.AdoptCounts = counts }) },
+	})
+}
+
+// checkAdopted refuses an adopted file that the archive does not have, or that has become a link
+// out of its tree: readers get its bytes unverified, and they may be private.
+func (s *Service) checkAdopted(id content.ID, reader *objectstore.Reader) error {
+	if _, isKnown, err := s.config.Ledger.LookupID(id); err != nil {
+		return err
+	} else if !isKnown {
+		return fmt.Errorf("open object %s: the adopted file is not in the archive: %w", id, objectstore.ErrNotFound)
+	}
+	if !reader.IsInside(s.config.AdoptDirectories) {
+		s.adoptTrigger.fire()
+		return fmt.Errorf("open object %s: its link leads out of the adopted directories: %w", id, objectstore.ErrNotFound)
+	}
+	return nil
+}
+
+func (s *Service) runAdopter(ctx context.Context) {
+	if len(s.config.AdoptDirectories) == 0 && !s.isAdopting.Load() {
+		return
+	}
+	for {
+		start := time.Now()
+		s.logFailure("adopt directories", s.Adopt(ctx))
+		duration := time.Since(start)
+		if s.isAdopting.Load() {
+			// The repairer must not see shards that were incomplete before the links existed.
+			s.logFailure("scan adopted shards", s.scanShards(ctx, needsScan))
+			s.withLock(s.claims.markChanged)
+			s.isAdopting.Store(false)
+		}
+		s.updateClaims(func(*claims) {})
+		s.announce()
+		if len(s.config.AdoptDirectories) == 0 || wakeup.Sleep(ctx, min(adoptLossPauseFactor*duration, maxAdoptPause)) != nil {
+			return
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-s.adoptTrigger:
+		case <-time.After(max(s.config.Policy.EpochInterval, min(adoptPauseFactor*duration, maxAdoptPause))):
+		}
+	}
+}

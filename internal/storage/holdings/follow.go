@@ -1,0 +1,234 @@
+package holdings
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
+)
+
+const (
+	// announceShardCount is the number of scanned shards between announcements.
+	announceShardCount = 1024
+)
+
+var errLedgerBehind = errors.New("the ledger is behind the saved inventory")
+
+// runFollower keeps the claims in step with the ledger and with the assignment.
+func (s *Service) runFollower(ctx context.Context) {
+	for ctx.Err() == nil {
+		ledgerChanged := s.config.Ledger.Changed()
+		err := s.followLedger(ctx)
+		if err == nil {
+			err = s.scanShards(ctx, needsScan)
+		}
+		s.announce()
+		var retry <-chan time.Time
+		if s.logFailure("follow the ledger", err) {
+			retry = time.After(s.config.Policy.AttestationMinInterval)
+		}
+		select {
+		case <-ctx.Done():
+		case <-ledgerChanged:
+		case <-s.scanTrigger:
+		case <-retry:
+		}
+	}
+}
+
+// followLedger looks in the store for each object that was added to a claimed shard.
+func (s *Service) followLedger(ctx context.Context) error {
+	s.scanMutex.Lock()
+	defer s.scanMutex.Unlock()
+	throughEpoch := s.getLedgerEpoch()
+	var afterEpoch uint64
+	var hasClaims bool
+	s.withLock(func() {
+		afterEpoch = s.claims.followedEpoch
+		hasClaims = slices.ContainsFunc(s.claims.shards, func(flags shardFlags) bool { return flags&isClaimed != 0 })
+	})
+	if throughEpoch <= afterEpoch {
+		return nil
+	}
+	if hasClaims {
+		var visitErr error
+		isInClaimedShard := func(id content.ID) bool { return s.hasFlags(s.getShard(id), isClaimed) }
+		err := s.config.Ledger.ScanAdded(afterEpoch, isInClaimedShard, func(record ledger.ObjectRecord) bool {
+			if visitErr = ctx.Err(); visitErr == nil && record.AddedEpoch <= throughEpoch {
+				visitErr = s.followObject(record)
+			}
+			return visitErr == nil
+		})
+		if err = errors.Join(err, visitErr); err != nil {
+			return fmt.Errorf("scan additions after epoch=%d: %w", afterEpoch, err)
+		}
+	}
+	s.updateClaims(func(c *claims) { c.followedEpoch = throughEpoch })
+	return nil
+}
+
+func (s *Service) followObject(record ledger.ObjectRecord) error {
+	shard := s.getShard(record.Object.ID)
+	if !record.IsLive() || !s.hasFlags(shard, isClaimed) {
+		return nil
+	}
+	isPresent, err := s.store.Has(record.Object)
+	if err != nil {
+		return err
+	}
+	s.withLock(func() {
+		if isPresent {
+			s.claims.markOccupied(shard)
+			s.claims.coveredThroughEpoch = max(s.claims.coveredThroughEpoch, record.AddedEpoch)
+		} else {
+			s.claims.addMissing(record.Object.ID, missingObject{record.AddedEpoch, time.Now()})
+			s.claims.isChanged = true // The repairer has work.
+		}
+	})
+	return nil
+}
+
+// recordStored enters an object that was just renamed to its final name. The caller holds the mutex.
+func (s *Service) recordStored(id content.ID) {
+	s.storeCount++
+	s.claims.addPresent(id)
+	s.claims.isUnsaved = true // The usage counters changed.
+	if s.duringScan != nil {
+		s.duringScan[id] = nil
+	}
+}
+
+func (s *Service) hasFlags(shard uint32, flags shardFlags) (result bool) {
+	s.withLock(func() { result = s.claims.has(shard, flags) })
+	return result
+}
+
+func (s *Service) listShards(flags shardFlags) (shards []uint32) {
+	s.withLock(func() { shards = s.claims.listShards(func(shard uint32) bool { return s.claims.has(shard, flags) }) })
+	return shards
+}
+
+// scanShards scans every shard that has one of flags.
+func (s *Service) scanShards(ctx context.Context, flags shardFlags) error {
+	defer s.announce()
+	for index, shard := range s.listShards(flags) {
+		if _, _, err := s.scanShard(shard, 0); err != nil || ctx.Err() != nil {
+			return errors.Join(err, ctx.Err())
+		}
+		if (index+1)%announceShardCount == 0 {
+			s.announce()
+		}
+	}
+	return nil
+}
+
+// scanShard compares the live objects of shard with the store, by name and size, and updates the
+// claims. It returns up to limit missing objects, and whether the inventory covered a missing one.
+func (s *Service) scanShard(shard uint32, limit int) (objects []content.Object, wasCovered bool, err error) {
+	return s.scanShardAndApply(shard, limit, func(*claims, missingSet) {})
+}
+
+// scanShardAndApply is scanShard, and also passes the missing objects to apply in the same update of the claims.
+func (s *Service) scanShardAndApply(shard uint32, limit int, apply func(*claims, missingSet)) (objects []content.Object, wasCovered bool, err error) {
+	s.scanMutex.Lock()
+	defer s.scanMutex.Unlock()
+	var throughEpoch uint64
+	s.withLock(func() { throughEpoch, s.duringScan = s.claims.followedEpoch, map[content.ID]*missingObject{} })
+	defer s.withLock(func() { s.duringScan = nil })
+	if s.getLedgerEpoch() < throughEpoch {
+		return nil, false, errLedgerBehind
+	}
+	missing, hasObjects, now := missingSet{}, false, time.Now()
+	err = s.visitLive(shard, func(record ledger.ObjectRecord, isPresent bool) {
+		hasObjects = hasObjects || isPresent
+		if !isPresent && record.AddedEpoch <= throughEpoch {
+			missing[record.Object.ID] = missingObject{record.AddedEpoch, now}
+			if len(objects) < limit {
+				objects = append(objects, record.Object)
+			}
+		}
+	})
+	if err != nil {
+		return nil, false, err
+	}
+	s.updateClaims(func(c *claims) {
+		for id, object := range s.duringScan {
+			if object == nil {
+				delete(missing, id)
+			} else if s.getShard(id) == shard {
+				missing[id] = *object
+			}
+		}
+		if hasObjects {
+			c.markOccupied(shard)
+		}
+		wasIncomplete := c.has(shard, isIncomplete)
+		wasCovered = c.applyScan(shard, missing)
+		apply(c, missing)
+		c.isChanged = c.isChanged || wasIncomplete != c.has(shard, isIncomplete)
+	})
+	return objects, wasCovered, nil
+}
+
+// visitLive calls visit for each live object of shard, with whether the store has it.
+func (s *Service) visitLive(shard uint32, visit func(record ledger.ObjectRecord, isPresent bool)) error {
+	if s.config.Ledger.ShardSummary(shard).FileCount == 0 {
+		return nil
+	}
+	var visitErr error
+	err := s.config.Ledger.ScanShard(shard, func(record ledger.ObjectRecord) bool {
+		if record.IsLive() {
+			var isPresent bool
+			if isPresent, visitErr = s.store.Has(record.Object); visitErr == nil {
+				visit(record, isPresent)
+			}
+		}
+		return visitErr == nil
+	})
+	if err = errors.Join(err, visitErr); err != nil {
+		return fmt.Errorf("scan shard=%d: %w", shard, err)
+	}
+	return nil
+}
+
+// survey looks for every claimed object by name and size. It follows any loss, since one
+// accident usually takes many files, and each one that an audit finds first is an audit loss.
+func (s *Service) survey(ctx context.Context) error {
+	s.adoptTrigger.fire()
+	if err := s.scanShards(ctx, isClaimed); err != nil {
+		return err
+	}
+	return s.recount(ctx)
+}
+
+func (s *Service) recount(ctx context.Context) error {
+	for prefix := range objectstore.PrefixCount {
+		if err := errors.Join(s.store.Recount(byte(prefix)), ctx.Err()); err != nil {
+			return err
+		}
+	}
+	s.withLock(func() { s.needsRecount, s.claims.isUnsaved = false, true })
+	s.updateFull()
+	return nil
+}
+
+// checkAtStart surveys the store if its directories changed after the state was saved: files were
+// deleted or restored while the server was down, or it crashed with writes that it had not counted.
+func (s *Service) checkAtStart(ctx context.Context) error {
+	var needsRecount bool
+	s.withLock(func() { needsRecount = s.needsRecount })
+	if needsRecount {
+		if err := s.recount(ctx); err != nil {
+			return err
+		}
+	}
+	if s.isStateStale {
+		s.surveyTrigger.fire()
+	}
+	return nil
+}

@@ -1,0 +1,198 @@
+package holdings_test
+
+import (
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger/ledgertest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/holdings"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore/objectstoretest"
+)
+
+func TestOnlyCompleteAssignedShardsAreClaimed(t *testing.T) {
+	h := newHarness(t)
+	objects := h.newObjects(3, 100)
+	h.certify(objects...)
+	h.start()
+	waitUntil(t, "every shard was scanned", func() bool {
+		return h.Inventory().Epoch == 1 && len(h.IncompleteShards()) > 0 && h.Inventory().Shards.Len()+len(h.IncompleteShards()) == 16
+	})
+	requireEqual(t, "covered", h.countCovered(objects...), 0)
+	requireEqual(t, "fetched", len(h.repair(objects...)), 3)
+
+	// Of the unassigned shards, only those with objects stay claimed.
+	h.SetAssignedShards(attestation.ShardSet{})
+	requireEqual(t, "covered", h.countCovered(objects...), 3)
+	requireEqual(t, "claimed shards", h.Inventory().Shards.Equal(attestation.NewShardSet(h.SurplusShards()...)), true)
+}
+
+func TestUnfetchedAdditionsAreNeverCovered(t *testing.T) {
+	// A few are listed, more hold the epoch back, and many are tracked by shard.
+	for _, count := range []int{3, 100, 1200} {
+		h := newHarness(t)
+		h.useMemoryDisk(objectstoretest.NewDisk())
+		old := h.start().publish(150, 10)
+		changes := h.Changes()
+		absent := h.newObjects(count, 10)
+		h.certify(absent...)
+		waitUntil(t, "the additions were seen", func() bool { return len(h.IncompleteShards()) > 0 })
+		later := h.newObjects(2, 10)
+		h.upload(later...)
+		h.certify(later...)
+		if count == 3 {
+			h.waitForCoverage(true, later...)
+		}
+		// Fetch all but one object of each shard: the claim must stay true at every step.
+		for _, shard := range h.IncompleteShards() {
+			missing, err := h.MissingObjects(shard, count)
+			requireError(t, err, nil)
+			requireError(t, h.Store(t.Context(), slices.Values(missing[min(1, len(missing)):]), h.openContents), nil)
+			unfetched := slices.DeleteFunc(slices.Clone(absent), h.isStored)
+			requireEqual(t, "covered absent objects", h.countCovered(unfetched...), 0)
+			requireEqual(t, "covered old objects", h.countCovered(old...), len(old))
+		}
+		h.repair(slices.Concat(absent, later)...)
+		requireEqual(t, "retraction", (<-changes).Retraction, false)
+	}
+}
+
+func TestObjectStoredDuringAScanIsNotRetracted(t *testing.T) {
+	h := newHarness(t, func(policy *membership.Policy) { policy.ShardBits = 1 })
+	disk := h.useMemoryDisk(objectstoretest.NewDisk())
+	h.start().publish(20, 10)
+	absent := slices.DeleteFunc(h.newObjects(20, 10), func(object content.Object) bool { return h.getShard(object) == 1 })[:2]
+	slices.SortFunc(absent, func(a, b content.Object) int { return slices.Compare(a.ID[:], b.ID[:]) })
+	h.certify(absent...)
+	waitUntil(t, "both are listed", func() bool { return len(h.Inventory().Missing) == 2 })
+	h.stop()
+	// The scan has passed the first object when it reaches the second.
+	disk.SetHook(func(_, path string) error {
+		if path != h.formatPath("objects", absent[1]) {
+			return nil
+		}
+		return h.Store(t.Context(), slices.Values(absent[:1]), h.openContents)
+	})
+	changes := h.Changes()
+	_, err := h.MissingObjects(0, 10)
+	requireError(t, err, nil)
+	requireEqual(t, "covered", [2]int{h.countCovered(absent[0]), h.countCovered(absent[1])}, [2]int{1, 0})
+	requireEqual(t, "retraction", (<-changes).Retraction, false)
+}
+
+func TestShardsThatHoldTheEpochBackAreEventuallyRetracted(t *testing.T) {
+	h := newHarness(t, func(policy *membership.Policy) { policy.ShardBits, policy.UnavailableDelay = 1, 50*time.Millisecond })
+	h.useMemoryDisk(objectstoretest.NewDisk())
+	h.start().publish(20, 10)
+	unobtainable := slices.DeleteFunc(h.newObjects(100, 10), func(object content.Object) bool { return h.getShard(object) == 1 })
+	h.certify(unobtainable...)
+	waitUntil(t, "the epoch advances", func() bool { return h.Inventory().Epoch == 2 })
+	requireEqual(t, "claimed shards", h.Inventory().Shards.Equal(attestation.NewShardSet(1)), true)
+}
+
+func TestRetiredObjectStopsBeingMissing(t *testing.T) {
+	h := newHarness(t)
+	h.useMemoryDisk(objectstoretest.NewDisk())
+	h.start().publish(150, 10)
+	object := h.newObjects(1, 10)[0]
+	h.certify(object)
+	waitUntil(t, "it is listed", func() bool { return len(h.Inventory().Missing) == 1 })
+	h.ledger.Retire("test", object.ID.String())
+	requireEqual(t, "fetched", len(h.repair()), 0)
+	requireEqual(t, "listed", len(h.Inventory().Missing)+len(h.IncompleteShards()), 0)
+}
+
+func TestStoreKeepsWhatSucceeded(t *testing.T) {
+	h := newHarness(t).start()
+	objects, failure := h.newObjects(3, 100), errors.New("no source")
+	err := h.Store(t.Context(), slices.Values(objects), func(object content.Object) (io.ReadCloser, error) {
+		switch object {
+		case objects[0]:
+			return nil, failure
+		case objects[1]:
+			return h.openContents(objects[0])
+		}
+		return h.openContents(object)
+	})
+	requireError(t, err, failure)
+	requireEqual(t, "stored", [3]bool{h.isStored(objects[0]), h.isStored(objects[1]), h.isStored(objects[2])}, [3]bool{false, false, true})
+}
+
+func TestRestartClaimsAtOnceWithoutAWalk(t *testing.T) {
+	h := newHarness(t)
+	disk := h.useMemoryDisk(objectstoretest.NewDisk())
+	objects := h.start().publish(50, 100)
+	waitUntil(t, "the usage is saved", func() bool {
+		config := h.config
+		config.FileSystem = disk.Crash(0, 0)
+		service, err := holdings.New(config)
+		return err == nil && service.Usage().UsedBytes == h.Usage().UsedBytes
+	})
+	h.stop()
+	var accessCount atomic.Int64
+	h.useMemoryDisk(disk.Crash(0, 0)).SetHook(func(operation, path string) error {
+		// Only the 256 directories' own times may be read.
+		if strings.Contains(path, "objects") && (operation != "Stat" || len(filepath.Base(path)) != 2) {
+			accessCount.Add(1)
+		}
+		return nil
+	})
+	h.open()
+	requireEqual(t, "covered", h.countCovered(objects...), len(objects))
+	requireEqual(t, "accesses to objects", accessCount.Load(), 0)
+}
+
+func TestLostOrDamagedStateIsRebuiltWithoutFetching(t *testing.T) {
+	h := newHarness(t).start()
+	objects := h.publish(10, 100)
+	expectedBytes := 11 * objectstore.Footprint(100) // The objects and their pin.
+	statePath := filepath.Join(h.config.DataDirectory, "holdings.state")
+	for _, damage := range []func() error{func() error { return os.Truncate(statePath, 60) }, func() error { return os.Remove(statePath) }} {
+		h.stop()
+		requireError(t, damage(), nil)
+		requireEqual(t, "fetched", len(h.start().repair(objects...)), 0)
+		waitUntil(t, "the usage is recounted", func() bool { return h.Usage().UsedBytes == expectedBytes })
+	}
+}
+
+func TestDirectoryOfAnotherArchiveIsRefused(t *testing.T) {
+	h := newHarness(t).start()
+	h.publish(1, 100)
+	h.stop()
+	h.config.ArchiveID[0]++
+	if _, err := holdings.New(h.config); err == nil || !strings.Contains(err.Error(), "belongs to archive") {
+		t.Errorf("err=%v, expected it to name the archive", err)
+	}
+}
+
+func TestEmptyLedgerDeletesNothingAndCapsTheEpoch(t *testing.T) {
+	h := newHarness(t).start()
+	objects := h.publish(10, 100)
+	for range 3 {
+		h.ledger.Advance() // The pin expires.
+	}
+	waitUntil(t, "the pin is gone", func() bool {
+		names, _ := os.ReadDir(filepath.Join(h.config.DataDirectory, "pins"))
+		return len(names) == 0
+	})
+	h.stop()
+	requireError(t, os.Remove(filepath.Join(h.config.DataDirectory, "holdings.state")), nil)
+	h.config.Ledger = ledgertest.Open(t, h.archive)
+	requireError(t, h.start().Scrub(t.Context()), nil)
+	requireEqual(t, "epoch", h.Inventory().Epoch, 0)
+	h.config.Ledger = h.ledger
+	requireEqual(t, "fetched", len(h.start().repair(objects...)), 0)
+
+	h.config.Ledger = ledgertest.Open(t, h.archive)
+	requireEqual(t, "epoch with a newer saved state", h.start().Inventory().Epoch, 0)
+}

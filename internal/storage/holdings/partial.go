@@ -1,0 +1,49 @@
+package holdings
+
+import (
+	"maps"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
+)
+
+// maxPartialListedCount bounds the missing IDs of the partly claimed shards. The rest of the list is for the
+// other shards, and for newly added files.
+const maxPartialListedCount = attestation.MaxMissingCount - maxListedCount - maxListedNewCount
+
+// ClaimPartially claims an assigned shard whose remaining objects no server can supply, and lists those as
+// missing, so that the stored ones are audited and counted. It does nothing if the list has no room, or the
+// inventory's epoch is behind those objects. Half of the room is kept for claims with isFirstCopy.
+func (s *Service) ClaimPartially(shard uint32, isFirstCopy bool) (hasClaim bool, err error) {
+	limit := maxPartialListedCount
+	if !isFirstCopy {
+		limit /= 2
+	}
+	defer s.announce()
+	_, _, err = s.scanShardAndApply(shard, 0, func(c *claims, missing missingSet) {
+		c.claimPartially(shard, missing, limit)
+		hasClaim = c.has(shard, isClaimed)
+	})
+	return hasClaim, err
+}
+
+// claimPartially follows applyScan with the same missing. It claims an incomplete shard if the partly claimed
+// shards then list at most limit IDs, and if no missing object would hold the inventory's epoch back.
+func (c *claims) claimPartially(shard uint32, missing missingSet, limit int) {
+	listedCount := len(missing)
+	for other, objects := range c.missing {
+		if c.has(other, isPartial) {
+			listedCount += len(objects)
+		}
+	}
+	if !c.has(shard, isIncomplete) || !c.has(shard, isOccupied) || listedCount > limit {
+		return
+	}
+	for _, object := range missing {
+		if object.addedEpoch > c.epoch {
+			return
+		}
+	}
+	c.shards[shard] = c.shards[shard]&^isIncomplete | isClaimed | isPartial
+	c.missing[shard], c.missingCount = maps.Clone(missing), c.missingCount+len(missing)
+	c.markChanged()
+}

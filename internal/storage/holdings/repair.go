@@ -1,0 +1,164 @@
+package holdings
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
+)
+
+const (
+	// A batch is committed at either bound, so that a crash loses little of a long transfer.
+	maxBatchObjectCount = 2048
+	maxBatchBytes       = 256 << 20
+)
+
+// SetAssignedShards names the shards to hold. Each is claimed as soon as it is complete. A shard
+// that is no longer assigned stays claimed, and keeps needing its new objects, until
+// [Service.RetractShard] or [Service.ReleaseShard]: it may be the only complete copy.
+func (s *Service) SetAssignedShards(assigned attestation.ShardSet) {
+	s.updateClaims(func(c *claims) {
+		for shard := range uint32(len(c.shards)) {
+			c.assign(shard, assigned.Contains(shard))
+		}
+		for shard := range s.releases {
+			if c.has(shard, isAssigned) {
+				delete(s.releases, shard)
+			}
+		}
+	})
+	s.scanTrigger.fire()
+}
+
+// IncompleteShards returns, in ascending order, the assigned or claimed shards that are known to
+// lack objects. It does no I/O. It is empty until the adopted trees have been read.
+func (s *Service) IncompleteShards() (shards []uint32) {
+	if s.isAdopting.Load() {
+		return nil
+	}
+	s.withLock(func() { shards = s.claims.listShards(s.claims.lacksObjects) })
+	return shards
+}
+
+// SurplusShards returns, in ascending order, the unassigned shards that may have objects here and
+// are not being released.
+func (s *Service) SurplusShards() (shards []uint32) {
+	s.withLock(func() {
+		shards = s.claims.listShards(func(shard uint32) bool {
+			return s.claims.shards[shard]&(isOccupied|isAssigned) == isOccupied && s.releases[shard].isStillSafe == nil
+		})
+	})
+	return shards
+}
+
+// MissingObjects scans shard and returns up to limit of the live objects that the store lacks.
+// If there are none and the shard is assigned, it is claimed before the call returns.
+func (s *Service) MissingObjects(shard uint32, limit int) ([]content.Object, error) {
+	if int(shard) >= s.config.Policy.ShardCount() {
+		return nil, fmt.Errorf("list missing objects: shard=%d must be less than %d", shard, s.config.Policy.ShardCount())
+	}
+	objects, wasCovered, err := s.scanShard(shard, limit)
+	s.announce()
+	if wasCovered {
+		s.surveyTrigger.fire()
+	}
+	return objects, err
+}
+
+// Store reads each object from what open returns, checks it, and commits in batches. It goes on
+// past an object that fails, keeps those that succeed, and returns the first error. That wraps
+// [objectstore.ErrFull] if there was no space. Calls may run concurrently.
+func (s *Service) Store(ctx context.Context, objects iter.Seq[content.Object], open func(content.Object) (io.ReadCloser, error)) error {
+	writer := s.newWriter(nil)
+	var firstErr error
+	for object := range objects {
+		err := ctx.Err()
+		if err == nil {
+			err = s.storeObject(writer, object, open)
+		}
+		if firstErr == nil {
+			firstErr = err
+		}
+		if errors.Is(err, objectstore.ErrFull) {
+			s.recordShortage(objectstore.Footprint(object.Size), err)
+		}
+		if ctx.Err() != nil || errors.Is(err, objectstore.ErrFull) {
+			break
+		}
+	}
+	commitErr := writer.commit()
+	if errors.Is(commitErr, objectstore.ErrFull) {
+		s.recordShortage(objectstore.Footprint(0), commitErr)
+	}
+	return errors.Join(firstErr, commitErr)
+}
+
+func (s *Service) storeObject(writer *writer, object content.Object, open func(content.Object) (io.ReadCloser, error)) error {
+	source, err := open(object)
+	if err != nil {
+		return fmt.Errorf("fetch object %s: %w", object.ID, err)
+	}
+	defer func() { _ = source.Close() }() // The bytes are checked, so its error adds nothing.
+	return writer.add(object, source)
+}
+
+// writer commits objects in bounded batches and enters them in the claims.
+type writer struct {
+	service   *Service
+	pin       *objectstore.Pin // Nil for a repair, whose objects are live already.
+	batch     *objectstore.Batch
+	ids       []content.ID
+	byteCount int64
+}
+
+func (s *Service) newWriter(pin *objectstore.Pin) *writer {
+	_ = s.store.RefreshSpace() // The write that follows reports a disk error.
+	return &writer{service: s, pin: pin, batch: s.store.NewBatch()}
+}
+
+func (w *writer) add(object content.Object, data io.Reader) error {
+	if err := w.batch.Add(object, data); err != nil {
+		return err
+	}
+	w.ids, w.byteCount = append(w.ids, object.ID), w.byteCount+object.Size
+	if len(w.ids) >= maxBatchObjectCount || w.byteCount >= maxBatchBytes {
+		return w.commit()
+	}
+	return nil
+}
+
+// addStored reports whether the store has an intact copy of object, which the next commit covers.
+func (w *writer) addStored(object content.Object) (isStored bool, err error) {
+	err = w.batch.AddStored(object)
+	if errors.Is(err, objectstore.ErrDamaged) {
+		return false, w.service.recordLoss(object.ID, err)
+	}
+	if errors.Is(err, objectstore.ErrNotFound) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+func (w *writer) commit() error {
+	ids, byteCount, s := w.ids, w.byteCount, w.service
+	w.ids, w.byteCount = nil, 0
+	if err := w.batch.Commit(w.pin); err != nil {
+		return err
+	}
+	s.metrics.storedObjects.Add(float64(len(ids)))
+	s.metrics.storedBytes.Add(float64(byteCount))
+	s.updateClaims(func(*claims) {
+		for _, id := range ids {
+			s.recordStored(id)
+		}
+	})
+	_ = s.store.RefreshSpace() // The last value stays in effect.
+	s.updateFull()
+	s.scanTrigger.fire()
+	return nil
+}

@@ -1,0 +1,217 @@
+// Package holdings keeps a server's inventory true: it receives uploads and repairs, follows the
+// ledger, finds damage, and deletes what is no longer needed. docs/storage.md describes it.
+//
+// Invariants: a chunk proof leaves this package only after it was verified, and a failure to make
+// one is returned only after the inventory has stopped covering the object. A receipt is signed only
+// after its objects are checked, synced and pinned. An object that the ledger does not know is
+// deleted only when its pin expires, so an old or empty ledger deletes nothing.
+package holdings
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/singleflight"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
+)
+
+const (
+	defaultScrubBytesPerSecond = 4 << 20
+	// maxSuspectCount bounds the queue of [Service.ReportDamage].
+	maxSuspectCount = 256
+)
+
+// Ledger is the certified state. [*ledger.Ledger] implements it.
+type Ledger interface {
+	Current() *ledger.State
+	Changed() <-chan struct{}
+	LookupID(id content.ID) (ledger.ObjectRecord, bool, error)
+	ScanShard(shard uint32, visit func(ledger.ObjectRecord) bool) error
+	ScanAdded(afterEpoch uint64, isSelected func(content.ID) bool, visit func(ledger.ObjectRecord) bool) error
+	ShardSummary(shard uint32) ledger.ShardSummary
+}
+
+// Config configures a [Service].
+type Config struct {
+	// DataDirectory must exist.
+	DataDirectory string
+	ArchiveID     signing.Hash
+	// Key signs receipts.
+	Key    signing.PrivateKey
+	Policy membership.Policy
+	Ledger Ledger
+	// QuotaBytes bounds the space of objects and temporary files; 0 is the disk, less a reserve.
+	QuotaBytes int64
+	// AdoptDirectories are existing trees whose files are served in place and never modified.
+	AdoptDirectories []string
+	// ScrubBytesPerSecond is the read rate of the background scrub; 0 is 4 MiB/s.
+	ScrubBytesPerSecond int64
+	// Logger and Metrics may be nil.
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer
+	// FileSystem replaces the real disk in tests.
+	FileSystem objectstore.FileSystem
+}
+
+// Service is a server's storage. Its methods are safe for concurrent use.
+type Service struct {
+	config  Config
+	logger  *slog.Logger
+	metrics metrics
+	store   *objectstore.Store
+	// isStateStale is set by New if the object directories changed after the state was saved.
+	isStateStale bool
+
+	// scanMutex serializes the scans that compare the ledger with the store.
+	scanMutex   sync.Mutex
+	proofChecks singleflight.Group
+	// saveMutex serializes writes of the state file.
+	saveMutex sync.Mutex
+
+	// mutex guards the fields below and is never held during I/O, so a stalled disk does not
+	// block [Service.Inventory].
+	mutex  sync.Mutex
+	claims *claims
+	// duringScan collects the objects that are lost, or stored (nil), while a shard is scanned.
+	// They override what the scan saw. It is nil between scans.
+	duringScan map[content.ID]*missingObject
+	// storeCount counts the calls of recordStored.
+	storeCount    uint64
+	subscribers   []chan Change
+	suspects      map[content.ID]bool
+	releases      map[uint32]release
+	scrubPosition scrubPosition
+	scrubStatus   ScrubStatus
+	adoptStatus   AdoptStatus
+	shortage      shortage
+	isDraining    bool
+	needsRecount  bool
+
+	isFull atomic.Bool
+	// isAdopting holds repairs back until the adopted trees were read, to avoid second copies.
+	isAdopting  atomic.Bool
+	scrubCount  atomic.Int32
+	scrubSlot   chan struct{}
+	adoptSlot   chan struct{}
+	uploadSlots chan struct{}
+
+	scanTrigger, damageTrigger, surveyTrigger, adoptTrigger, saveTrigger trigger
+}
+
+// trigger wakes one goroutine. Wake-ups that arrive while it works are merged into one.
+type trigger chan struct{}
+
+func (t trigger) fire() {
+	wakeup.Signal(t)
+}
+
+// New opens the storage in config.DataDirectory. It reads one state file and lists no
+// object directory, so its time does not depend on the number of objects.
+func New(config Config) (*Service, error) {
+	if config.Ledger == nil || config.QuotaBytes < 0 || config.ScrubBytesPerSecond < 0 {
+		return nil, fmt.Errorf("open holdings: a ledger is required, and quotaBytes=%d and scrubBytesPerSecond=%d must not be negative",
+			config.QuotaBytes, config.ScrubBytesPerSecond)
+	}
+	config.ScrubBytesPerSecond = cmp.Or(config.ScrubBytesPerSecond, defaultScrubBytesPerSecond)
+	store, err := objectstore.Open(config.DataDirectory, objectstore.Options{QuotaBytes: config.QuotaBytes, FileSystem: config.FileSystem})
+	if err != nil {
+		return nil, err
+	}
+	s := &Service{
+		config: config, logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)), store: store,
+		claims: newClaims(config.Policy.ShardBits), suspects: map[content.ID]bool{}, releases: map[uint32]release{},
+		scrubSlot: make(chan struct{}, 1), adoptSlot: make(chan struct{}, 1), uploadSlots: make(chan struct{}, maxUploadCount),
+		scanTrigger: make(trigger, 1), damageTrigger: make(trigger, 1), surveyTrigger: make(trigger, 1),
+		adoptTrigger: make(trigger, 1), saveTrigger: make(trigger, 1),
+	}
+	s.isAdopting.Store(!store.HasAdopted(config.AdoptDirectories))
+	if err := s.loadState(); err != nil {
+		return nil, err
+	}
+	s.metrics = newMetrics(s)
+	s.updateFull()
+	return s, nil
+}
+
+// Run does the background work until ctx ends, and then saves the state. Disk errors are logged
+// and retried: a server with a failing disk keeps serving what it can.
+func (s *Service) Run(ctx context.Context) error {
+	policy := s.config.Policy
+	var group sync.WaitGroup
+	group.Go(func() { s.runFollower(ctx) })
+	group.Go(func() { s.runScrubber(ctx) })
+	group.Go(func() { s.runAdopter(ctx) })
+	group.Go(func() { s.runCollector(ctx) })
+	group.Go(func() { s.runOnTrigger(ctx, s.damageTrigger, 0, "check reported damage", s.checkSuspects) })
+	group.Go(func() {
+		s.runOnTrigger(ctx, s.surveyTrigger, policy.AttestationMinInterval, "look for lost files", s.survey)
+	})
+	group.Go(func() {
+		s.runOnTrigger(ctx, s.saveTrigger, policy.AttestationMinInterval, "save storage state", func(context.Context) error { return s.saveState() })
+	})
+	group.Go(func() { s.logFailure("check storage at start", s.checkAtStart(ctx)) })
+	group.Wait()
+	s.logFailure("save storage state", s.saveState())
+	return nil
+}
+
+// runOnTrigger runs task when t fires, with at least pause between runs, and again if it fails.
+func (s *Service) runOnTrigger(ctx context.Context, t trigger, pause time.Duration, name string, task func(context.Context) error) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-t:
+		}
+		delay := pause
+		if s.logFailure(name, task(ctx)) {
+			delay = s.config.Policy.AttestationMinInterval
+			t.fire()
+		}
+		if wakeup.Sleep(ctx, delay) != nil {
+			return
+		}
+	}
+}
+
+// logFailure reports whether err is not nil.
+func (s *Service) logFailure(task string, err error) bool {
+	if err != nil && !errors.Is(err, context.Canceled) && !errors.Is(err, errLedgerBehind) {
+		s.logger.Warn("storage task failed", "task", task, "error", err)
+	}
+	return err != nil
+}
+
+// acquireSlot takes a slot of a semaphore. The caller releases it by receiving.
+func acquireSlot(ctx context.Context, slots chan struct{}) error {
+	select {
+	case slots <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// withLock runs access with the mutex held.
+func (s *Service) withLock(access func()) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	access()
+}
+
+func (s *Service) getLedgerEpoch() uint64 { return s.config.Ledger.Current().Header.Epoch }
+
+func (s *Service) getShard(id content.ID) uint32 { return content.Shard(id, s.config.Policy.ShardBits) }

@@ -1,0 +1,209 @@
+package holdings_test
+
+import (
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"testing"
+	"testing/iotest"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/holdings"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore/objectstoretest"
+)
+
+// expirePins certifies the epochs that the harness's uploads are valid for, and waits until the
+// collector has run twice, so that a deletion that is due has happened.
+func (h *harness) expirePins() {
+	for range 2 {
+		orphan := h.newObjects(1, 10)[0]
+		h.upload(orphan)
+		for range 3 {
+			h.ledger.Advance()
+		}
+		waitUntil(h.t, "the orphan is deleted", func() bool { return !h.isStored(orphan) })
+	}
+}
+
+func TestUncertifiedUploadIsDeletedByEpochAndNeverByTime(t *testing.T) {
+	h := newHarness(t, func(policy *membership.Policy) { policy.RetentionPeriod = 10 * time.Millisecond }).start()
+	objects := h.newObjects(2, 100)
+	h.upload(objects...)
+	h.certify(objects[0])
+	h.ledger.Advance()
+	time.Sleep(2 * h.config.Policy.RetractionDelay) // Many runs of the collector.
+	requireError(t, h.start().Scrub(t.Context()), nil)
+	requireEqual(t, "stored before the last valid epoch", h.isStored(objects[1]), true)
+	h.expirePins()
+	requireEqual(t, "stored", [2]bool{h.isStored(objects[0]), h.isStored(objects[1])}, [2]bool{true, false})
+}
+
+func TestRetiredBytesStayUntilAPurge(t *testing.T) {
+	h := newHarness(t).start()
+	objects := h.publish(3, 100)
+	h.ledger.Publish(map[string][]byte{"second path": h.contents[objects[2].ID]})
+	h.ledger.Retire("test", objects[0].ID.String(), objects[1].ID.String(), objects[2].ID.String())
+	h.expirePins()
+	requireError(t, h.Scrub(t.Context()), nil)
+	requireEqual(t, "stored count", len(slices.DeleteFunc(slices.Clone(objects), h.isStored)), 0)
+
+	purge := membership.SignedChange{Change: membership.Change{Kind: membership.PurgeObjects, LastValidEpoch: 100, IDs: []signing.Hash{objects[0].ID, objects[2].ID}}}.Endorse(h.archive.ID, h.archive.AdminKey)
+	h.ledger.Advance(changeset.Change{Membership: &purge})
+	waitUntil(t, "the purged object is deleted", func() bool { return !h.isStored(objects[0]) })
+	h.expirePins()
+	requireEqual(t, "stored", [2]bool{h.isStored(objects[1]), h.isStored(objects[2])}, [2]bool{true, true})
+}
+
+func TestRetentionIsMeasuredInCertifiedTime(t *testing.T) {
+	h := newHarness(t, func(policy *membership.Policy) { policy.RetentionPeriod = time.Second }).start()
+	objects := h.publish(2, 100)
+	h.expirePins()
+	h.ledger.Retire("test", objects[0].ID.String())
+	time.Sleep(2100 * time.Millisecond)
+	requireError(t, h.Scrub(t.Context()), nil)
+	requireEqual(t, "stored without a later epoch", h.isStored(objects[0]), true)
+	h.ledger.Advance()
+	requireError(t, h.Scrub(t.Context()), nil)
+	requireEqual(t, "stored", [2]bool{h.isStored(objects[0]), h.isStored(objects[1])}, [2]bool{false, true})
+}
+
+func TestReleaseRetractsFirstAndDeletesOnlyWhatIsSafe(t *testing.T) {
+	h := newHarness(t, func(policy *membership.Policy) { policy.ShardBits = 1 }).start()
+	isInOtherShard := func(object content.Object) bool { return h.getShard(object) == 1 }
+	all := h.publish(20, 100)
+	objects := slices.DeleteFunc(slices.Clone(all), isInOtherShard)
+	needed, pinned, surplus := objects[0], objects[1], objects[2:]
+	h.expirePins()
+	h.upload(pinned)
+	deletionTimes := make(chan time.Time, len(all))
+	isStillSafe := func(id content.ID) bool {
+		deletionTimes <- time.Now()
+		return id != needed.ID
+	}
+	h.SetAssignedShards(attestation.NewShardSet(1))
+	releaseTime := time.Now()
+	h.ReleaseShard(0, isStillSafe)
+	h.ReleaseShard(1, isStillSafe) // Assigned, so nothing happens.
+	requireEqual(t, "covered", h.countCovered(all...), len(all)-len(objects))
+	requireEqual(t, "waited", (<-deletionTimes).Sub(releaseTime) >= h.config.Policy.RetractionDelay, true)
+	waitUntil(t, "the release ends", func() bool { return len(h.SurplusShards()) == 1 })
+	requireEqual(t, "deleted", slices.Equal(slices.DeleteFunc(slices.Clone(all), h.isStored), surplus), true)
+	h.open()
+	requireEqual(t, "covered after a restart", h.countCovered(objects...), 0)
+}
+
+func TestAssignmentCancelsARelease(t *testing.T) {
+	h := newHarness(t).start()
+	object := h.publish(1, 100)[0]
+	h.expirePins()
+	h.SetAssignedShards(attestation.ShardSet{})
+	h.ReleaseShard(h.getShard(object), func(content.ID) bool { return true })
+	h.SetAssignedShards(h.getAllShards())
+	time.Sleep(2 * h.config.Policy.RetractionDelay)
+	requireEqual(t, "fetched", len(h.repair(object)), 0)
+}
+
+func TestFullServerKeepsItsClaimsAndAnswersAudits(t *testing.T) {
+	h := newHarness(t, func(policy *membership.Policy) { policy.UnavailableDelay = 10 * time.Millisecond })
+	disk := h.useMemoryDisk(objectstoretest.NewDisk())
+	old := h.start().publish(100, 100)
+	disk.AvailableBytes.Store(0)
+	waitUntil(t, "the server is full", h.IsFull)
+	absent := h.newObjects(50, 100)
+	response, _ := h.post(h.encodeFullUpload(absent...))
+	requireEqual(t, "status", response.Code, http.StatusInsufficientStorage)
+	h.certify(absent...)
+	requireError(t, h.Store(t.Context(), slices.Values(absent), h.openContents), objectstore.ErrFull)
+	time.Sleep(20 * h.config.Policy.UnavailableDelay)
+	_, err := h.start().ProveChunk(old[0], 0)
+	requireError(t, err, nil)
+	requireEqual(t, "covered", [2]int{h.countCovered(old...), h.countCovered(absent...)}, [2]int{len(old), 0})
+	disk.AvailableBytes.Store(1 << 39)
+	waitUntil(t, "the server has space", func() bool { return !h.IsFull() })
+	h.repair(absent...)
+}
+
+func TestRepairThatExceedsTheQuotaMakesTheServerFull(t *testing.T) {
+	h := newHarness(t)
+	h.config.QuotaBytes = largeSize * 5 / 2
+	requireError(t, h.start().Store(t.Context(), slices.Values(h.newObjects(4, largeSize)), h.openContents), objectstore.ErrFull)
+	requireEqual(t, "full", h.IsFull(), true)
+	requireEqual(t, "usedBytes", h.Usage().UsedBytes, 2*objectstore.Footprint(largeSize))
+}
+
+func TestWriteThatIsRefusedDespiteFreeSpaceMakesTheServerFullForAWhile(t *testing.T) {
+	h := newHarness(t, func(policy *membership.Policy) { policy.PassLifetime = 2 * time.Second }).start()
+	err := h.Store(t.Context(), slices.Values(h.newObjects(1, 100)), func(content.Object) (io.ReadCloser, error) {
+		return io.NopCloser(iotest.ErrReader(syscall.ENOSPC)), nil
+	})
+	requireError(t, err, objectstore.ErrFull)
+	requireEqual(t, "full", h.IsFull(), true)
+	waitUntil(t, "the server tries again", func() bool { return !h.IsFull() })
+}
+
+// loadSavedUsage opens a second service on a copy of the state file and the pins.
+func (h *harness) loadSavedUsage() int64 {
+	config := h.config
+	config.DataDirectory = h.t.TempDir()
+	requireError(h.t, os.CopyFS(filepath.Join(config.DataDirectory, "pins"), os.DirFS(filepath.Join(h.config.DataDirectory, "pins"))), nil)
+	if state, err := os.ReadFile(filepath.Join(h.config.DataDirectory, "holdings.state")); err == nil {
+		requireError(h.t, os.WriteFile(filepath.Join(config.DataDirectory, "holdings.state"), state, 0o644), nil)
+	}
+	service, err := holdings.New(config)
+	requireError(h.t, err, nil)
+	return service.Usage().UsedBytes
+}
+
+func TestWritesThatACrashLeftUncountedAreCountedAgain(t *testing.T) {
+	h := newHarness(t).start()
+	h.publish(1, 100)
+	savedBytes := 2 * objectstore.Footprint(100) // The object and its pin.
+	waitUntil(t, "the counters are saved", func() bool { return h.loadSavedUsage() == savedBytes })
+	h.open() // A service that is not running saves no state, as if it crashed first.
+	requireError(t, h.Store(t.Context(), slices.Values(h.newObjects(3, largeSize)), h.openContents), nil)
+	requireEqual(t, "usedBytes in the saved state", h.loadSavedUsage(), savedBytes)
+	expectedBytes := savedBytes + 3*objectstore.Footprint(largeSize)
+	h.start()
+	waitUntil(t, "the usage is recounted", func() bool { return h.Usage().UsedBytes == expectedBytes })
+}
+
+func TestDrainSurvivesAPowerLossAndIsCancellable(t *testing.T) {
+	h := newHarness(t)
+	disk := h.useMemoryDisk(objectstoretest.NewDisk())
+	objects := h.start().publish(3, 100)
+	requireError(t, h.SetDraining(true), nil)
+	h.useMemoryDisk(disk.Crash(0, 0))
+	response, _ := h.start().post(h.encodeFullUpload(h.newObjects(1, 100)...))
+	requireEqual(t, "status", response.Code, http.StatusInsufficientStorage)
+	requireEqual(t, "covered", h.countCovered(objects...), 3)
+
+	status, err := h.MeasureDrain(t.Context(), func(id content.ID, _ uint64) bool { return id != objects[0].ID })
+	requireError(t, err, nil)
+	requireEqual(t, "status", status, holdings.DrainStatus{IsDraining: true, ObjectCount: 3, NeededCount: 1, NeededBytes: 100})
+	finished, err := h.MeasureDrain(t.Context(), func(content.ID, uint64) bool { return true })
+	requireEqual(t, "safe", [2]bool{status.IsSafeToStop(), err == nil && finished.IsSafeToStop()}, [2]bool{false, true})
+
+	requireError(t, h.SetDraining(false), nil)
+	h.start().publish(1, 100)
+}
+
+func TestDrainCountsObjectsThatALostStateFileNamed(t *testing.T) {
+	h := newHarness(t)
+	h.start().publish(3, 100)
+	h.stop()
+	requireError(t, os.Remove(filepath.Join(h.config.DataDirectory, "holdings.state")), nil)
+	h.open() // A draining server is assigned no shard, so no scan finds its objects.
+	requireError(t, h.SetDraining(true), nil)
+	actual, err := h.MeasureDrain(t.Context(), func(content.ID, uint64) bool { return false })
+	requireError(t, err, nil)
+	requireEqual(t, "status", actual, holdings.DrainStatus{IsDraining: true, ObjectCount: 3, NeededCount: 3, NeededBytes: 300})
+}

@@ -1,0 +1,107 @@
+package holdings
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
+)
+
+const (
+	stateName    = "holdings.state"
+	stateVersion = 1
+)
+
+// savedState is what a start needs in order to attest at once. An old copy is safe: it describes
+// an earlier inventory, and the ledger is followed again from its epoch.
+type savedState struct {
+	Version   int          `cbor:"1,keyasint"`
+	ArchiveID signing.Hash `cbor:"2,keyasint"`
+	Epoch     uint64       `cbor:"3,keyasint"`
+	// Shards has one byte of savedFlags for each shard.
+	Shards  []byte       `cbor:"4,keyasint"`
+	Missing []content.ID `cbor:"5,keyasint"`
+	// Counters is nil if they were never counted.
+	Counters   *objectstore.Counters `cbor:"6,keyasint,omitempty"`
+	Scrub      scrubPosition         `cbor:"7,keyasint"`
+	IsDraining bool                  `cbor:"8,keyasint"`
+	// Fingerprint is that of the object directories, taken before the other fields.
+	Fingerprint signing.Hash `cbor:"9,keyasint"`
+}
+
+// loadState starts without claims if the file is absent or damaged: scans then restore them.
+func (s *Service) loadState() error {
+	s.needsRecount = true
+	// A random first scrub keeps servers that start together from reading their disks together.
+	s.scrubPosition.StartUnix = time.Now().Add(rand.N(s.getScrubInterval())).Unix()
+	data, err := s.store.LoadRecord(stateName)
+	if objectstore.IsLost(err) {
+		if !errors.Is(err, objectstore.ErrNotFound) {
+			s.logger.Warn("storage state is damaged and will be rebuilt", "error", err)
+		}
+		return nil
+	} else if err != nil {
+		return err
+	}
+	state, err := signing.Decode[savedState](data)
+	if err != nil || state.Version != stateVersion {
+		return fmt.Errorf("load %s: format is not version %d; a newer release may have written it", stateName, stateVersion)
+	}
+	if state.ArchiveID != s.config.ArchiveID || len(state.Shards) != len(s.claims.shards) {
+		return fmt.Errorf("data directory %s belongs to archive=%s, not archive=%s", s.config.DataDirectory, state.ArchiveID, s.config.ArchiveID)
+	}
+	for shard, flags := range state.Shards {
+		s.claims.shards[shard] = shardFlags(flags) & savedFlags
+	}
+	s.claims.epoch, s.claims.followedEpoch = state.Epoch, state.Epoch
+	for _, id := range state.Missing {
+		s.claims.addMissing(id, missingObject{since: time.Now()})
+	}
+	s.claims.isChanged, s.claims.isRetracted, s.claims.isUnsaved = false, false, false
+	s.scrubPosition, s.isDraining, s.needsRecount = state.Scrub, state.IsDraining, state.Counters == nil
+	s.isStateStale = state.Fingerprint != s.store.Fingerprint()
+	if state.Counters == nil {
+		return nil
+	}
+	return s.store.RestoreCounters(*state.Counters)
+}
+
+// saveState makes the current state durable, if it changed.
+func (s *Service) saveState() error {
+	s.saveMutex.Lock()
+	defer s.saveMutex.Unlock()
+	var isUnsaved bool
+	s.withLock(func() { isUnsaved = s.claims.isUnsaved })
+	if !isUnsaved {
+		return nil
+	}
+	fingerprint := s.store.Fingerprint()
+	var state *savedState
+	s.withLock(func() { state, s.claims.isUnsaved = s.captureState(), false })
+	state.Fingerprint = fingerprint
+	err := s.store.SaveRecord(stateName, signing.Encode(state))
+	if err != nil {
+		s.withLock(func() { s.claims.isUnsaved = true })
+	}
+	return err
+}
+
+func (s *Service) captureState() *savedState {
+	state := &savedState{
+		Version: stateVersion, ArchiveID: s.config.ArchiveID, Epoch: s.claims.epoch,
+		Shards: make([]byte, len(s.claims.shards)), Missing: s.claims.getInventory().Missing,
+		Scrub: s.scrubPosition, IsDraining: s.isDraining,
+	}
+	for shard, flags := range s.claims.shards {
+		state.Shards[shard] = byte(flags & savedFlags)
+	}
+	if !s.needsRecount {
+		counters := s.store.Counters()
+		state.Counters = &counters
+	}
+	return state
+}

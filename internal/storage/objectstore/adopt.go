@@ -1,0 +1,239 @@
+package objectstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+)
+
+// AdoptCounts is the progress of one walk.
+type AdoptCounts struct {
+	// FileCount and ByteCount total the regular files found.
+	FileCount int64 `json:"file_count"`
+	ByteCount int64 `json:"byte_count"`
+	// HashedCount is the number of those that were new or changed.
+	HashedCount int64 `json:"hashed_count"`
+	// WithdrawnCount is the number of links removed because their file changed or disappeared.
+	WithdrawnCount int64 `json:"withdrawn_count"`
+	// SkippedCount is the number of files and directories that were unreadable or being written.
+	SkippedCount int64 `json:"skipped_count"`
+}
+
+// AdoptHooks connects a walk to the store's owner. All are required.
+type AdoptHooks struct {
+	// IsExpired reports whether the object is to be deleted, and so must not be linked.
+	IsExpired  func(content.ID) (bool, error)
+	OnLink     func(content.ID)
+	OnUnlink   func(content.ID) error
+	OnProgress func(AdoptCounts)
+}
+
+// IsAdopted reports whether the object's name is a link into an adopted tree.
+func (s *Store) IsAdopted(id content.ID) bool {
+	_, err := s.fileSystem.Readlink(s.formatPath(objectsName, id))
+	return err == nil
+}
+
+// Adopt makes each regular file under directories an object, by a symbolic link from the object's
+// name, unless the store has that object already. It hashes only files whose size or modification
+// time changed since the last call, and removes the links of changed and vanished files. It opens
+// the directories only for reading. If one of them is missing it walks the others, keeps the
+// hashes of the missing one, and returns an error. One call runs at a time.
+func (s *Store) Adopt(ctx context.Context, directories []string, hooks AdoptHooks) error {
+	isNewList := !s.HasAdopted(directories)
+	if isNewList {
+		if err := s.SaveRecord(adoptedRootsName, []byte(unfinishedRoots)); err != nil {
+			return fmt.Errorf("adopt: %w", err)
+		}
+	}
+	index, err := s.openAdoptIndex()
+	if err != nil {
+		return fmt.Errorf("adopt: %w", err)
+	}
+	roots, rootsErr := resolveRoots(directories)
+	walk := &adoptWalk{ctx: ctx, store: s, hooks: hooks, index: index, roots: roots, isRootMissing: rootsErr != nil}
+	walk.storeInfo, err = os.Stat(s.directory)
+	for _, root := range roots {
+		if err == nil {
+			err = filepath.WalkDir(root, walk.visit)
+		}
+	}
+	for err == nil && index.head != nil {
+		err = walk.discardEntry(index.advance())
+	}
+	if err = errors.Join(err, rootsErr); err == nil && isNewList {
+		err = walk.withdrawOutsideRoots()
+	}
+	hooks.OnProgress(walk.counts)
+	if err = errors.Join(err, index.finish(walk.isChanged)); err == nil && isNewList {
+		err = s.SaveRecord(adoptedRootsName, encodeRoots(directories))
+	}
+	if err != nil {
+		return fmt.Errorf("adopt: %w", err)
+	}
+	return nil
+}
+
+type adoptWalk struct {
+	ctx       context.Context
+	store     *Store
+	storeInfo fs.FileInfo
+	hooks     AdoptHooks
+	index     *adoptIndex
+	counts    AdoptCounts
+	isChanged bool
+	// roots are the resolved directories, without the missing ones.
+	roots         []string
+	isRootMissing bool
+}
+
+func (w *adoptWalk) visit(path string, entry fs.DirEntry, err error) error {
+	var info fs.FileInfo
+	if err == nil {
+		info, err = entry.Info()
+	}
+	switch {
+	case w.ctx.Err() != nil:
+		return w.ctx.Err()
+	case err != nil:
+		w.counts.SkippedCount++
+		return nil
+	case os.SameFile(info, w.storeInfo):
+		return fs.SkipDir
+	case !info.Mode().IsRegular():
+		return nil
+	}
+	w.counts.FileCount++
+	w.counts.ByteCount += info.Size()
+	defer func() { w.hooks.OnProgress(w.counts) }()
+	for w.index.head != nil && comparePaths(string(w.index.head.Path), path) <= 0 {
+		known := w.index.advance()
+		if string(known.Path) == path && known.matches(info) {
+			w.index.add(known)
+			return w.link(known, "")
+		}
+		if err := w.discardEntry(known); err != nil {
+			return err
+		}
+	}
+	return w.adoptFile(&adoptedFile{Path: []byte(path), Size: info.Size(), ModifiedUnixNano: info.ModTime().UnixNano()})
+}
+
+func (f *adoptedFile) matches(info fs.FileInfo) bool {
+	return f.Size == info.Size() && f.ModifiedUnixNano == info.ModTime().UnixNano()
+}
+
+// adoptFile hashes a new or changed file. One that cannot be read now is tried at the next walk.
+func (w *adoptWalk) adoptFile(file *adoptedFile) error {
+	source, err := w.store.fileSystem.Open(string(file.Path))
+	if err != nil {
+		w.counts.SkippedCount++
+		return nil
+	}
+	defer func() { _ = source.Close() }() // Read-only.
+	data := &observedReader{source: io.NewSectionReader(source, 0, file.Size), observer: contextWriter{w.ctx}}
+	var treePath string
+	if file.Size > maxTreelessSize {
+		treePath = w.store.newTemporaryPath()
+		defer func() { _ = w.store.fileSystem.Remove(treePath) }() // Absent after the rename.
+		file.ID, err = w.store.writeTree(treePath, data, file.Size)
+	} else {
+		file.ID, err = content.BuildTree(&treeComparer{}, data, file.Size)
+	}
+	if info, statErr := source.Stat(); err != nil || statErr != nil || !file.matches(info) {
+		w.counts.SkippedCount++
+		return w.ctx.Err()
+	}
+	w.counts.HashedCount++
+	w.isChanged = true
+	w.index.add(file)
+	return w.link(file, treePath)
+}
+
+// contextWriter fails every write once its context has ended.
+type contextWriter struct{ ctx context.Context }
+
+func (w contextWriter) Write(data []byte) (int, error) { return len(data), w.ctx.Err() }
+
+// link gives file its object name, if that is free. Neither the link nor the tree is synced: the
+// next walk restores a lost link, and [Store.Check] a lost tree.
+func (w *adoptWalk) link(file *adoptedFile, treePath string) error {
+	s, id := w.store, file.ID
+	path := s.formatPath(objectsName, id)
+	if _, err := s.fileSystem.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if target, _ := s.fileSystem.Readlink(s.formatPath(quarantineName, id)); target == string(file.Path) {
+		return nil // Its bytes changed, although its size and time did not.
+	}
+	if isExpired, err := w.hooks.IsExpired(id); isExpired || err != nil {
+		return err
+	}
+	if err := s.installLink(file, treePath); err != nil {
+		return fmt.Errorf("link %s: %w", file.Path, markFull(err))
+	}
+	w.hooks.OnLink(id)
+	return nil
+}
+
+func (s *Store) installLink(file *adoptedFile, treePath string) error {
+	id, path := file.ID, s.formatPath(objectsName, file.ID)
+	s.prefixLocks[id[0]].Lock()
+	defer s.prefixLocks[id[0]].Unlock()
+	if s.IsAdopted(id) { // A dangling link.
+		if err := s.fileSystem.Remove(path); err != nil {
+			return err
+		}
+	}
+	if treePath != "" {
+		if err := s.replace(id, treePath, s.formatPath(treesName, id), content.TreeSize(file.Size)); err != nil {
+			return err
+		}
+	}
+	if err := s.createIn(path, func() error { return s.fileSystem.Symlink(string(file.Path), path) }); !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return nil // A copy arrived meanwhile.
+}
+
+// discardEntry withdraws an indexed file that the walk did not find unchanged, unless it may be in a missing directory.
+func (w *adoptWalk) discardEntry(file *adoptedFile) error {
+	if w.isRootMissing && !isInsideRoots(string(file.Path), w.roots) {
+		w.index.add(file)
+		return nil
+	}
+	return w.withdraw(file)
+}
+
+// withdraw removes the links to a file that changed or disappeared.
+func (w *adoptWalk) withdraw(file *adoptedFile) error {
+	w.isChanged = true
+	wasLinked, err := w.store.removeLinks(file)
+	if !wasLinked {
+		return err
+	}
+	w.counts.WithdrawnCount++
+	return errors.Join(err, w.hooks.OnUnlink(file.ID))
+}
+
+func (s *Store) removeLinks(file *adoptedFile) (wasLinked bool, err error) {
+	id := file.ID
+	s.prefixLocks[id[0]].Lock()
+	defer s.prefixLocks[id[0]].Unlock()
+	for _, kind := range []string{quarantineName, objectsName} {
+		if target, _ := s.fileSystem.Readlink(s.formatPath(kind, id)); target == string(file.Path) {
+			wasLinked = kind == objectsName
+			err = errors.Join(err, s.unlink(kind, id))
+		}
+	}
+	if wasLinked {
+		err = errors.Join(err, s.unlink(treesName, id))
+	}
+	return wasLinked, err
+}

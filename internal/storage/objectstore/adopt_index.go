@@ -1,0 +1,101 @@
+package objectstore
+
+import (
+	"bufio"
+	"errors"
+	"hash/crc32"
+	"io"
+	"math"
+	"strings"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+)
+
+// adoptIndexName is a CBOR sequence of [adoptedFile] in walk order. It is merged with each walk,
+// so memory does not depend on the number of files. The name carries the format's version.
+const adoptIndexName = "adopted.index1"
+
+// adoptedFile records the hash that a file had at one size and modification time.
+type adoptedFile struct {
+	// Path is absolute. It is a byte string, since file names need not be UTF-8.
+	Path             []byte     `cbor:"1,keyasint"`
+	Size             int64      `cbor:"2,keyasint"`
+	ModifiedUnixNano int64      `cbor:"3,keyasint"`
+	ID               content.ID `cbor:"4,keyasint"`
+	// Checksum covers the other fields. It is absent in an index of the first release.
+	Checksum *uint32 `cbor:"5,keyasint,omitempty"`
+}
+
+func (f adoptedFile) computeChecksum() uint32 {
+	f.Checksum = nil
+	return crc32.ChecksumIEEE(signing.Encode(f))
+}
+
+// comparePaths orders paths as [filepath.WalkDir] visits them.
+func comparePaths(a, b string) int {
+	return strings.Compare(strings.ReplaceAll(a, separator, "\x00"), strings.ReplaceAll(b, separator, "\x00"))
+}
+
+// adoptIndex reads the previous index while it writes the next.
+type adoptIndex struct {
+	store    *Store
+	previous File
+	decoder  *cbor.Decoder
+	// head is the next entry of the previous index, or nil at its end.
+	head *adoptedFile
+
+	nextPath string
+	next     File
+	output   *bufio.Writer
+}
+
+func (s *Store) openAdoptIndex() (index *adoptIndex, err error) {
+	index = &adoptIndex{store: s, nextPath: s.newTemporaryPath()}
+	if index.next, err = s.create(index.nextPath); err != nil {
+		return nil, err
+	}
+	index.output = bufio.NewWriter(index.next)
+	// Without a previous index, or past damage in it, files are hashed again.
+	if previous, err := s.fileSystem.Open(s.join(adoptIndexName)); err == nil {
+		index.previous, index.decoder = previous, cbor.NewDecoder(io.NewSectionReader(previous, 0, math.MaxInt64))
+		index.advance()
+	}
+	return index, nil
+}
+
+// advance returns the head and reads the entry after it.
+func (x *adoptIndex) advance() *adoptedFile {
+	head := x.head
+	x.head = nil
+	var encoded cbor.RawMessage
+	if x.decoder.Decode(&encoded) == nil {
+		if next, err := signing.Decode[adoptedFile](encoded); err == nil && (next.Checksum == nil || *next.Checksum == next.computeChecksum()) {
+			x.head = &next
+		}
+	}
+	return head
+}
+
+func (x *adoptIndex) add(file *adoptedFile) {
+	file.Checksum = new(file.computeChecksum())
+	_, _ = x.output.Write(signing.Encode(file)) // Flush reports the error.
+}
+
+// finish copies the unread entries, so that an interrupted walk keeps its work, and replaces the
+// previous index if isChanged.
+func (x *adoptIndex) finish(isChanged bool) error {
+	for isChanged && x.head != nil {
+		x.add(x.advance())
+	}
+	if x.previous != nil {
+		_ = x.previous.Close() // Read-only.
+	}
+	err := errors.Join(x.output.Flush(), x.next.Close())
+	if err != nil || !isChanged {
+		return errors.Join(err, x.store.fileSystem.Remove(x.nextPath))
+	}
+	return x.store.publishFile(x.nextPath, x.store.join(adoptIndexName))
+}

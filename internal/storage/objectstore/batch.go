@@ -1,0 +1,208 @@
+package objectstore
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/durable"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+)
+
+// Batch writes objects that become durable together, in two sync rounds: one for their
+// contents and one for their names. It is not safe for concurrent use.
+type Batch struct {
+	store   *Store
+	entries []stagedObject
+	// existingPaths are the files that [Batch.AddStored] found.
+	existingPaths []string
+}
+
+// stagedObject is a checked object in temporary files, for which space is reserved.
+type stagedObject struct {
+	object             content.Object
+	dataPath, treePath string
+}
+
+// NewBatch returns an empty batch. The caller ends it with [Batch.Commit].
+func (s *Store) NewBatch() *Batch { return &Batch{store: s} }
+
+// Add reads exactly object.Size bytes from data, in constant memory, into a temporary file.
+// The error wraps [content.ErrMismatch] if either hash differs, [io.ErrUnexpectedEOF] if data is
+// short, and [ErrFull] if there is no space. An error leaves the rest of the batch intact.
+func (b *Batch) Add(object content.Object, data io.Reader) error {
+	if err := object.Validate(); err != nil {
+		return fmt.Errorf("store object %s: %w", object.ID, err)
+	}
+	if err := b.store.reserve(Footprint(object.Size)); err != nil {
+		return fmt.Errorf("store object %s: %w", object.ID, err)
+	}
+	staged := stagedObject{object: object, dataPath: b.store.newTemporaryPath()}
+	write := b.store.writeSmall
+	if object.Size > maxTreelessSize {
+		staged.treePath, write = b.store.newTemporaryPath(), b.store.writeLarge
+	}
+	if err := write(staged, data); err != nil {
+		b.store.discard(staged)
+		return fmt.Errorf("store object %s: %w", object.ID, markFull(err))
+	}
+	b.entries = append(b.entries, staged)
+	return nil
+}
+
+// AddStored adds the store's existing copy of object, after checking its size and both hashes.
+// An adopted file does not qualify, since its owner may delete it. If there is no such copy,
+// [IsLost] is true of the error; if object misdescribes an intact copy, it wraps [content.ErrMismatch].
+func (b *Batch) AddStored(object content.Object) error {
+	path := b.store.formatPath(objectsName, object.ID)
+	if info, err := b.store.fileSystem.Lstat(path); err != nil {
+		return b.store.classifyReadError(err)
+	} else if !info.Mode().IsRegular() {
+		return ErrNotFound
+	}
+	sha256Hash := sha256.New()
+	size, err := b.store.Check(object.ID, sha256Hash)
+	if err != nil {
+		return err
+	}
+	actual := content.Object{ID: object.ID, SHA256: [32]byte(sha256Hash.Sum(nil)), Size: size}
+	if err := compareObjects(actual, object); err != nil {
+		return fmt.Errorf("store object %s: %w", object.ID, err)
+	}
+	// A process that crashed, or a commit that failed, may have left these names unsynced.
+	b.existingPaths = append(b.existingPaths, path)
+	if size > maxTreelessSize {
+		b.existingPaths = append(b.existingPaths, b.store.formatPath(treesName, object.ID))
+	}
+	return nil
+}
+
+func compareObjects(actual, expected content.Object) error {
+	if actual != expected {
+		return fmt.Errorf("%w: bytes have blake3=%s sha256=%s size=%d, expected sha256=%s size=%d",
+			content.ErrMismatch, actual.ID, actual.SHA256, actual.Size, expected.SHA256, expected.Size)
+	}
+	return nil
+}
+
+func markFull(err error) error {
+	if durable.IsDiskFull(err) {
+		return fmt.Errorf("%w: %w", ErrFull, err)
+	}
+	return err
+}
+
+func (s *Store) writeSmall(staged stagedObject, source io.Reader) error {
+	buffer := smallBufferPool.Get().(*[maxTreelessSize]byte)
+	defer smallBufferPool.Put(buffer)
+	data := buffer[:staged.object.Size]
+	if _, err := io.ReadFull(source, data); errors.Is(err, io.EOF) {
+		return io.ErrUnexpectedEOF
+	} else if err != nil {
+		return err
+	}
+	if err := compareObjects(content.DescribeBytes(data), staged.object); err != nil {
+		return err
+	}
+	return s.writeFile(staged.dataPath, data)
+}
+
+func (s *Store) writeFile(path string, data []byte) error {
+	file, err := s.create(path)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(data)
+	return errors.Join(err, file.Close())
+}
+
+func (s *Store) writeLarge(staged stagedObject, source io.Reader) error {
+	file, err := s.create(staged.dataPath)
+	if err != nil {
+		return err
+	}
+	sha256Hash := sha256.New()
+	id, err := s.writeTree(staged.treePath, io.TeeReader(source, io.MultiWriter(file, sha256Hash)), staged.object.Size)
+	if err = errors.Join(err, file.Close()); err != nil {
+		return err
+	}
+	return compareObjects(content.Object{ID: id, SHA256: [32]byte(sha256Hash.Sum(nil)), Size: staged.object.Size}, staged.object)
+}
+
+func (s *Store) writeTree(path string, data io.Reader, size int64) (content.ID, error) {
+	file, err := s.create(path)
+	if err != nil {
+		return content.ID{}, err
+	}
+	id, err := content.BuildTree(file, data, size)
+	return id, errors.Join(err, file.Close())
+}
+
+// discard deletes the temporary files of staged and releases its reservation.
+func (s *Store) discard(staged stagedObject) {
+	for _, path := range staged.listPaths() {
+		_ = s.fileSystem.Remove(path) // The next start deletes what remains.
+	}
+	s.space.reservedBytes.Add(-Footprint(staged.object.Size))
+}
+
+func (o stagedObject) listPaths() []string {
+	if o.treePath == "" {
+		return []string{o.dataPath}
+	}
+	return []string{o.dataPath, o.treePath}
+}
+
+// Commit makes every added object durable under its final name, and empties the batch. After an
+// error, each object is either absent or complete, and no temporary file remains.
+// pin may be nil; otherwise it is durable before any name is, so a crash leaves no unpinned orphan.
+func (b *Batch) Commit(pin *Pin) error {
+	entries, finalPaths := b.entries, b.existingPaths
+	b.entries, b.existingPaths = nil, nil
+	var temporaryPaths []string
+	for _, staged := range entries {
+		temporaryPaths = append(temporaryPaths, staged.listPaths()...)
+	}
+	err := b.store.fileSystem.Sync(temporaryPaths)
+	if pin != nil {
+		err = errors.Join(err, pin.wait())
+	}
+	for _, staged := range entries {
+		if err == nil {
+			finalPaths, err = b.store.install(staged, finalPaths)
+		}
+		if err != nil {
+			b.store.discard(staged)
+		}
+	}
+	if err == nil {
+		err = b.store.syncNames(finalPaths)
+	}
+	if err != nil {
+		return fmt.Errorf("commit %d objects: %w", len(entries), markFull(err))
+	}
+	return nil
+}
+
+// install renames the files of staged and appends their new paths. The tree goes first, so that
+// a reader of the object finds it.
+func (s *Store) install(staged stagedObject, finalPaths []string) ([]string, error) {
+	id := staged.object.ID
+	s.prefixLocks[id[0]].Lock()
+	defer s.prefixLocks[id[0]].Unlock()
+	if staged.treePath != "" {
+		finalPaths = append(finalPaths, s.formatPath(treesName, id))
+		if err := s.replace(id, staged.treePath, finalPaths[len(finalPaths)-1], content.TreeSize(staged.object.Size)); err != nil {
+			return nil, err
+		}
+	}
+	path := s.formatPath(objectsName, id)
+	if err := s.replace(id, staged.dataPath, path, staged.object.Size); err != nil {
+		return nil, err
+	}
+	s.unmovable.Delete(id)
+	_ = s.unlink(quarantineName, id) // A damaged copy has no value beside an intact one.
+	s.space.reservedBytes.Add(-Footprint(staged.object.Size))
+	return append(finalPaths, path), nil
+}

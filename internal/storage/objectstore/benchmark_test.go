@@ -1,0 +1,148 @@
+package objectstore
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+)
+
+// syncVariant is the real disk with one way of syncing.
+type syncVariant struct {
+	FileSystem
+	sync func(paths []string) error
+}
+
+func (v syncVariant) Sync(paths []string) error {
+	if len(paths) == 0 {
+		return nil
+	}
+	return v.sync(paths)
+}
+
+func requireNoError(b *testing.B, err error) {
+	b.Helper()
+	if err != nil {
+		b.Fatal(err)
+	}
+}
+
+// startOtherWriter dirties 100 MB/s on the same volume, as other programs of a shared machine do.
+func startOtherWriter(b *testing.B) {
+	file, err := os.Create(filepath.Join(b.TempDir(), "other"))
+	requireNoError(b, err)
+	ctx, cancel := context.WithCancel(b.Context())
+	var group sync.WaitGroup
+	group.Go(func() {
+		for offset, block := int64(0), make([]byte, 1<<20); ctx.Err() == nil; offset = (offset + 1<<20) % (256 << 20) {
+			_, _ = file.WriteAt(block, offset) // Background load only.
+			time.Sleep(10 * time.Millisecond)
+		}
+	})
+	b.Cleanup(func() { cancel(); group.Wait(); _ = file.Close() })
+}
+
+// benchmarkBatches times durable, pinned batches of new objects, one in each store at a time.
+func benchmarkBatches(b *testing.B, fileSystem FileSystem, storeCount, objectCount, size int) {
+	stores, buffers := make([]*Store, storeCount), make([][]byte, storeCount)
+	for index := range stores {
+		var err error
+		stores[index], err = Open(b.TempDir(), Options{FileSystem: fileSystem})
+		requireNoError(b, err)
+		buffers[index] = make([]byte, size)
+		_, _ = rand.NewChaCha8([32]byte{}).Read(buffers[index])
+	}
+	objects, ids := make([]content.Object, objectCount), make([]content.ID, objectCount)
+	b.SetBytes(int64(storeCount * objectCount * size))
+	for first := 0; b.Loop(); first += objectCount {
+		b.StopTimer()
+		for index := range objects {
+			binary.LittleEndian.PutUint64(buffers[0], uint64(first+index))
+			objects[index] = content.DescribeBytes(buffers[0])
+			ids[index] = objects[index].ID
+		}
+		b.StartTimer()
+		var group errgroup.Group
+		for storeIndex, store := range stores {
+			group.Go(func() (err error) {
+				pin, batch, data := store.Pin(1, ids), store.NewBatch(), buffers[storeIndex]
+				defer pin.Close()
+				for index, object := range objects {
+					binary.LittleEndian.PutUint64(data, uint64(first+index))
+					err = errors.Join(err, batch.Add(object, bytes.NewReader(data)))
+				}
+				return errors.Join(err, batch.Commit(pin))
+			})
+		}
+		requireNoError(b, group.Wait())
+	}
+	b.ReportMetric(float64(b.N*storeCount*objectCount)/b.Elapsed().Seconds(), "files/s")
+}
+
+// BenchmarkSync compares the ways to sync batches of 16 KiB files. Set TMPDIR to the disk under test.
+func BenchmarkSync(b *testing.B) {
+	if !canSyncVolume {
+		b.Skip("this system has no syncfs")
+	}
+	variants := []struct {
+		name       string
+		fileSystem FileSystem
+	}{
+		{"fsync", syncVariant{OS, syncEach}},
+		{"syncfs", syncVariant{OS, func(paths []string) error { return syncVolume(paths[0]) }}},
+		{"default", OS},
+	}
+	for _, test := range []struct {
+		hasOtherWriter          bool
+		storeCount, objectCount int
+	}{
+		{false, 1, 1}, {false, 1, 16}, {false, 1, 128}, {false, 1, 1024}, {true, 1, 1}, {true, 1, 16}, {true, 1, 128}, {true, 1, 1024},
+		{false, 7, 1}, {false, 24, 500}, {false, 200, 8}, {false, 200, 24}, {false, 200, 60},
+	} {
+		for _, variant := range variants {
+			b.Run(fmt.Sprintf("shared=%v/stores=%d/files=%d/%s", test.hasOtherWriter, test.storeCount, test.objectCount, variant.name), func(b *testing.B) {
+				if test.hasOtherWriter {
+					startOtherWriter(b)
+				}
+				benchmarkBatches(b, variant.fileSystem, test.storeCount, test.objectCount, 16<<10)
+			})
+		}
+	}
+}
+
+func BenchmarkLargeObject(b *testing.B) { benchmarkBatches(b, OS, 1, 1, 512<<20) }
+
+// BenchmarkRange opens an object and reads a random 4 KiB range with its proof, from the page cache.
+func BenchmarkRange(b *testing.B) {
+	for _, size := range []int64{64 << 10, 1 << 20, 1 << 30} {
+		b.Run(fmt.Sprintf("size=%d", size), func(b *testing.B) {
+			store, err := Open(b.TempDir(), Options{})
+			requireNoError(b, err)
+			data := make([]byte, size)
+			object, batch := content.DescribeBytes(data), store.NewBatch()
+			requireNoError(b, errors.Join(batch.Add(object, bytes.NewReader(data)), batch.Commit(nil)))
+			proof, group := make([]byte, 0, content.MaxProofSize), make([]byte, content.GroupSize)
+			for b.Loop() {
+				span := content.AlignSpan(size, rand.Int64N(size/4096)*4096, 4096)
+				reader, err := store.Open(object)
+				requireNoError(b, err)
+				proof, err = content.AppendProof(proof[:0], reader.Tree(), size, span)
+				_, readErr := reader.ReadAt(group, span.Offset)
+				verifier, proofErr := content.NewSpanVerifier(object.ID, size, span, proof)
+				requireNoError(b, errors.Join(err, readErr, proofErr, reader.Close()))
+				requireNoError(b, verifier.Verify(span.Offset, group))
+			}
+		})
+	}
+}

@@ -1,0 +1,159 @@
+package objectstore
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+)
+
+// Check reads the whole file of id, copies it to observer, and returns its size if it hashes to
+// id. It rebuilds a missing or damaged tree. It moves a damaged file to the quarantine directory,
+// where it stays until an intact copy arrives, and returns an error that wraps [ErrDamaged].
+// An error from observer stops the check and is returned; that is how a caller throttles or cancels.
+func (s *Store) Check(id content.ID, observer io.Writer) (size int64, err error) {
+	file, info, err := s.openObject(id)
+	if err != nil {
+		if errors.Is(err, ErrDamaged) {
+			s.quarantine(id, nil)
+		}
+		return 0, err
+	}
+	defer func() { _ = file.Close() }() // Read-only.
+	size = info.Size()
+	comparer := treeComparer{}
+	if size > maxTreelessSize {
+		if comparer.stored, err = s.fileSystem.Open(s.formatPath(treesName, id)); err == nil {
+			defer func() { _ = comparer.stored.Close() }() // Read-only.
+		} else {
+			comparer.stored, comparer.isDifferent = nil, true
+		}
+	}
+	observed := &observedReader{source: io.NewSectionReader(file, 0, size), observer: observer}
+	actualID, err := content.BuildTree(&comparer, observed, size)
+	if observed.observerErr != nil {
+		return 0, observed.observerErr
+	}
+	if err == nil && actualID != id {
+		err = fmt.Errorf("size=%d blake3=%s", size, actualID)
+	}
+	if err != nil {
+		if err = s.classifyReadError(err); errors.Is(err, ErrDamaged) {
+			s.quarantine(id, info)
+		}
+		return 0, fmt.Errorf("check object %s: %w", id, err)
+	}
+	s.unmovable.Delete(id)
+	if comparer.isDifferent {
+		if _, err, _ := s.rebuilds.Do(id.String(), func() (any, error) { return nil, s.rebuildTree(id, file, size) }); err != nil {
+			return 0, fmt.Errorf("rebuild tree of %s: %w", id, markFull(err))
+		}
+	}
+	return size, nil
+}
+
+// observedReader is [io.TeeReader] that keeps the writer's error apart from the disk's.
+type observedReader struct {
+	source      io.Reader
+	observer    io.Writer
+	observerErr error
+}
+
+func (r *observedReader) Read(buffer []byte) (int, error) {
+	byteCount, err := r.source.Read(buffer)
+	if _, r.observerErr = r.observer.Write(buffer[:byteCount]); r.observerErr != nil {
+		return 0, r.observerErr
+	}
+	return byteCount, err
+}
+
+// treeComparer compares what [content.BuildTree] writes with the stored tree, if there is one.
+type treeComparer struct {
+	stored      File
+	buffer      []byte
+	isDifferent bool
+}
+
+func (c *treeComparer) WriteAt(expected []byte, offset int64) (int, error) {
+	if c.stored != nil && !c.isDifferent {
+		c.buffer = append(c.buffer[:0], expected...)
+		byteCount, _ := c.stored.ReadAt(c.buffer, offset) // An unreadable tree differs.
+		c.isDifferent = !bytes.Equal(c.buffer[:byteCount], expected)
+	}
+	return len(expected), nil
+}
+
+// rebuildTree is exempt from the quota: a full server must still answer audits.
+func (s *Store) rebuildTree(id content.ID, file File, size int64) error {
+	temporaryPath, path := s.newTemporaryPath(), s.formatPath(treesName, id)
+	defer func() { _ = s.fileSystem.Remove(temporaryPath) }() // Absent after the rename.
+	actualID, err := s.writeTree(temporaryPath, io.NewSectionReader(file, 0, size), size)
+	if err != nil {
+		return err
+	}
+	if actualID != id {
+		return fmt.Errorf("file changed while it was read: blake3=%s", actualID)
+	}
+	if err := s.fileSystem.Sync([]string{temporaryPath}); err != nil {
+		return err
+	}
+	s.prefixLocks[id[0]].Lock()
+	defer s.prefixLocks[id[0]].Unlock()
+	return s.replace(id, temporaryPath, path, content.TreeSize(size)) // If a crash loses the name, it is rebuilt again.
+}
+
+// quarantine moves the file of id aside, unless it was replaced since checked was read. The
+// file may be most of the last copy, so it is not deleted.
+func (s *Store) quarantine(id content.ID, checked fs.FileInfo) {
+	s.prefixLocks[id[0]].Lock()
+	defer s.prefixLocks[id[0]].Unlock()
+	path, quarantinePath := s.formatPath(objectsName, id), s.formatPath(quarantineName, id)
+	current, err := s.fileSystem.Stat(path)
+	if err == nil && checked != nil && !isUnchanged(current, checked) {
+		return
+	}
+	replacedBytes, _ := s.measureFile(quarantinePath) // Usually absent.
+	if err := s.rename(path, quarantinePath); err == nil {
+		s.space.add(id[0], -replacedBytes)
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		s.unmovable.Store(id, true)
+	}
+}
+
+// Restore hashes the quarantined file of id and gives it its name back if it is intact, as after a
+// transient read error. Only an error from observer, which is as in [Store.Check], is returned.
+func (s *Store) Restore(id content.ID, observer io.Writer) (isRestored bool, err error) {
+	path, quarantinePath := s.formatPath(objectsName, id), s.formatPath(quarantineName, id)
+	checked, err := s.fileSystem.Stat(quarantinePath)
+	if err != nil || !checked.Mode().IsRegular() {
+		return false, nil
+	}
+	file, err := s.fileSystem.Open(quarantinePath)
+	if err != nil {
+		return false, nil
+	}
+	defer func() { _ = file.Close() }() // Read-only.
+	observed := &observedReader{source: io.NewSectionReader(file, 0, checked.Size()), observer: observer}
+	if actualID, err := content.BuildTree(&treeComparer{}, observed, checked.Size()); err != nil || actualID != id {
+		return false, observed.observerErr
+	}
+	s.prefixLocks[id[0]].Lock()
+	defer s.prefixLocks[id[0]].Unlock()
+	current, err := s.fileSystem.Stat(quarantinePath)
+	if _, nameErr := s.fileSystem.Lstat(path); !errors.Is(nameErr, fs.ErrNotExist) || err != nil || !isUnchanged(current, checked) {
+		return false, nil
+	}
+	return s.rename(quarantinePath, path) == nil, nil // If a crash undoes the rename, the next scrub repeats it.
+}
+
+func isUnchanged(current, checked fs.FileInfo) bool {
+	return current.Size() == checked.Size() && current.ModTime().Equal(checked.ModTime())
+}
+
+// ListQuarantined returns the IDs of the damaged files that start with prefix.
+func (s *Store) ListQuarantined(prefix byte) ([]content.ID, error) {
+	return s.listIDs(quarantineName, prefix)
+}

@@ -1,0 +1,240 @@
+package objectstore
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"strconv"
+	"strings"
+	"sync"
+
+	"golang.org/x/sync/singleflight"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+)
+
+const (
+	idSize = len(content.ID{})
+	// unsyncedSuffix marks a pin that may be torn, and for which no receipt was signed if it is.
+	unsyncedSuffix = ".new"
+)
+
+// pinTable indexes the pin files. Their IDs stay on disk: only deletion, which is rare, reads them.
+type pinTable struct {
+	// deletion is held exclusively from reading the pins to unlinking, and shared while a pin is
+	// written. So an object that is found after [Store.Pin] was called cannot be deleted.
+	deletion sync.RWMutex
+	writes   singleflight.Group
+
+	mutex   sync.Mutex
+	entries map[string]*pinEntry // By file name.
+}
+
+type pinEntry struct {
+	lastValidEpoch uint64
+	byteCount      int64
+	wasWritten     bool // A write succeeded, in this process or perhaps in an earlier one.
+	openCount      int  // Uploads in progress. Their pin outlasts its epoch, to name their orphans.
+}
+
+// Pin protects a list of IDs from [Store.Remove] until [Store.ExpirePins] passes its epoch.
+type Pin struct {
+	store *Store
+	name  string
+	entry *pinEntry
+	done  chan struct{}
+	err   error
+}
+
+func (s *Store) loadPins() error {
+	names, err := s.list(s.join(pinsName))
+	s.pins.entries = make(map[string]*pinEntry, len(names))
+	for _, name := range names {
+		if name = s.recoverPin(name); s.pins.entries[name] != nil {
+			continue
+		}
+		epochText, _, _ := strings.Cut(name, "-")
+		if epoch, err := strconv.ParseUint(epochText, 10, 64); err == nil {
+			byteCount, _ := s.measureFile(s.join(pinsName, name)) // An unreadable file counts nothing.
+			s.pins.entries[name] = &pinEntry{lastValidEpoch: epoch, byteCount: byteCount, wasWritten: true}
+			s.space.storedBytes.Add(byteCount)
+		}
+	}
+	return err
+}
+
+// recoverPin finishes a write that a crash interrupted, and returns the file's name, or "" if it
+// deleted a torn file. On a read-only disk the file keeps its name, and counts as any other pin.
+func (s *Store) recoverPin(name string) string {
+	finalName, isUnsynced := strings.CutSuffix(name, unsyncedSuffix)
+	if !isUnsynced {
+		return name
+	}
+	path := s.join(pinsName, name)
+	_, err := s.readRecord(path)
+	if errors.Is(err, ErrDamaged) && s.fileSystem.Remove(path) == nil {
+		return ""
+	}
+	if err == nil && s.fileSystem.Sync([]string{path}) == nil && s.fileSystem.Rename(path, s.join(pinsName, finalName)) == nil {
+		return finalName
+	}
+	return name
+}
+
+// Pin protects ids from the moment that it returns, and writes the pin in the background. The
+// caller passes it to [Batch.Commit], which waits until it is durable, and then calls [Pin.Close].
+func (s *Store) Pin(lastValidEpoch uint64, ids []content.ID) *Pin {
+	data := make([]byte, 0, len(ids)*idSize)
+	for _, id := range ids {
+		data = append(data, id[:]...)
+	}
+	sealed := sealRecord(data)
+	name := fmt.Sprintf("%d-%s", lastValidEpoch, signing.Hash(sealed))
+
+	s.pins.deletion.RLock()
+	s.pins.mutex.Lock()
+	entry := s.pins.entries[name]
+	if entry == nil {
+		entry = &pinEntry{lastValidEpoch: lastValidEpoch, byteCount: roundToBlocks(int64(len(sealed)))}
+		s.pins.entries[name] = entry
+		s.space.storedBytes.Add(entry.byteCount)
+	}
+	entry.openCount++
+	s.pins.mutex.Unlock()
+
+	pin := &Pin{store: s, name: name, entry: entry, done: make(chan struct{})}
+	go func() {
+		defer close(pin.done)
+		defer s.pins.deletion.RUnlock()
+		_, pin.err, _ = s.pins.writes.Do(name, func() (any, error) { return nil, s.writePin(s.join(pinsName, name), data, sealed) })
+	}()
+	return pin
+}
+
+// writePin needs one sync round: the rename need not be durable, since recoverPin repeats it. A
+// file under a final name is therefore never torn, and a damaged one may have been acknowledged.
+func (s *Store) writePin(path string, data, sealed []byte) error {
+	stored, err := s.readRecord(path)
+	if err != nil && !IsLost(err) {
+		return err
+	}
+	if err == nil && bytes.Equal(stored, data) {
+		return s.syncNames([]string{path}, path)
+	}
+	unsyncedPath := path + unsyncedSuffix
+	if err = s.writeFile(unsyncedPath, sealed); err == nil {
+		err = s.syncNames([]string{unsyncedPath}, unsyncedPath)
+	}
+	if err == nil {
+		err = s.fileSystem.Rename(unsyncedPath, path)
+	}
+	if err != nil {
+		_ = s.fileSystem.Remove(unsyncedPath) // Otherwise the next start recovers it.
+	}
+	return err
+}
+
+// wait returns nil once the pin is durable.
+func (p *Pin) wait() error {
+	<-p.done
+	if p.err != nil {
+		return fmt.Errorf("write pin: %w", p.err)
+	}
+	return nil
+}
+
+// Close ends the upload. The pin lasts until its epoch, unless it could not be written: an
+// entry without a file would block every deletion, on a disk that is probably full.
+func (p *Pin) Close() {
+	<-p.done
+	p.store.pins.mutex.Lock()
+	defer p.store.pins.mutex.Unlock()
+	p.entry.openCount--
+	if p.entry.wasWritten = p.entry.wasWritten || p.err == nil; !p.entry.wasWritten {
+		_ = p.store.removePinLocked(p.name) // Otherwise it expires.
+	}
+}
+
+// listPins returns the names of the pins that have, and have not, expired at epoch.
+func (s *Store) listPins(epoch uint64) (expired, current []string) {
+	s.pins.mutex.Lock()
+	defer s.pins.mutex.Unlock()
+	for name, entry := range s.pins.entries {
+		if entry.lastValidEpoch <= epoch && entry.openCount == 0 {
+			expired = append(expired, name)
+		} else {
+			current = append(current, name)
+		}
+	}
+	return expired, current
+}
+
+// PinCount returns the number of pins.
+func (s *Store) PinCount() int {
+	s.pins.mutex.Lock()
+	defer s.pins.mutex.Unlock()
+	return len(s.pins.entries)
+}
+
+func (s *Store) readPin(name string) ([]content.ID, error) {
+	data, err := s.readRecord(s.join(pinsName, name))
+	if err != nil {
+		return nil, fmt.Errorf("read pin %s: %w", name, err)
+	}
+	ids := make([]content.ID, 0, len(data)/idSize)
+	for ; len(data) >= idSize; data = data[idSize:] {
+		ids = append(ids, content.ID(data))
+	}
+	return ids, nil
+}
+
+// ExpirePins releases the pins whose last valid epoch is at most epoch, the number of a
+// certificate that the caller holds. It deletes their objects for which isOrphan is true and
+// that no other pin names, and returns those.
+func (s *Store) ExpirePins(epoch uint64, isOrphan func(content.ID) (bool, error)) (removed []content.ID, err error) {
+	expired, _ := s.listPins(epoch)
+	for _, name := range expired {
+		ids, err := s.readPin(name)
+		if err != nil && !IsLost(err) {
+			return removed, err
+		}
+		var orphans []content.ID
+		for _, id := range ids {
+			if ok, err := isOrphan(id); err != nil {
+				return removed, err
+			} else if ok {
+				orphans = append(orphans, id)
+			}
+		}
+		deleted, err := s.Remove(orphans, epoch, isOrphan)
+		removed = append(removed, deleted...)
+		if err == nil {
+			err = s.removePin(name)
+		}
+		if err != nil {
+			return removed, err
+		}
+	}
+	return removed, nil
+}
+
+func (s *Store) removePin(name string) error {
+	s.pins.mutex.Lock()
+	defer s.pins.mutex.Unlock()
+	return s.removePinLocked(name)
+}
+
+func (s *Store) removePinLocked(name string) error {
+	entry := s.pins.entries[name]
+	if entry == nil || entry.openCount > 0 {
+		return nil
+	}
+	if err := s.fileSystem.Remove(s.join(pinsName, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("release pin: %w", err)
+	}
+	delete(s.pins.entries, name)
+	s.space.storedBytes.Add(-entry.byteCount)
+	return nil
+}

@@ -1,0 +1,124 @@
+package objectstore
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"sync"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+)
+
+// smallBufferPool holds buffers for a whole object that has no stored tree.
+var smallBufferPool = sync.Pool{New: func() any { return new([maxTreelessSize]byte) }}
+
+// Reader reads one stored object and its tree, without verifying them. It is safe for
+// concurrent use, and stays readable after the object is removed or replaced.
+type Reader struct {
+	store  *Store
+	object content.Object
+	file   File
+
+	treeMutex sync.Mutex
+	tree      io.ReaderAt // Nil until first use.
+	isClosed  bool
+}
+
+// Open opens an object. The error wraps [ErrNotFound] if there is no file of that ID and size.
+func (s *Store) Open(object content.Object) (*Reader, error) {
+	file, info, err := s.openObject(object.ID)
+	if err != nil {
+		return nil, err
+	}
+	if _, isUnmovable := s.unmovable.Load(object.ID); isUnmovable || info.Size() != object.Size {
+		_ = file.Close() // Read-only.
+		return nil, fmt.Errorf("open object %s: no intact file of size=%d: %w", object.ID, object.Size, ErrNotFound)
+	}
+	return &Reader{store: s, object: object, file: file}, nil
+}
+
+func (s *Store) openObject(id content.ID) (File, fs.FileInfo, error) {
+	file, err := s.fileSystem.Open(s.formatPath(objectsName, id))
+	if err == nil {
+		var info fs.FileInfo
+		if info, err = file.Stat(); err == nil && info.Mode().IsRegular() {
+			return file, info, nil
+		} else if err == nil {
+			err = fmt.Errorf("mode=%s is not that of a regular file", info.Mode())
+		}
+		_ = file.Close() // Read-only.
+	}
+	return nil, nil, fmt.Errorf("open object %s: %w", id, s.classifyReadError(err))
+}
+
+// ReadAt implements [io.ReaderAt].
+func (r *Reader) ReadAt(buffer []byte, offset int64) (int, error) {
+	return r.file.ReadAt(buffer, offset)
+}
+
+// File returns the descriptor, for sendfile. It is nil under a test's [FileSystem].
+func (r *Reader) File() *os.File {
+	file, _ := r.file.(*os.File)
+	return file
+}
+
+// Tree returns the object's outboard tree. The first read opens its file or, for a small object,
+// computes it; that read fails with [content.ErrMismatch] if the object's bytes are damaged.
+func (r *Reader) Tree() io.ReaderAt { return (*treeReader)(r) }
+
+// Close releases the object's descriptors.
+func (r *Reader) Close() error {
+	r.treeMutex.Lock()
+	defer r.treeMutex.Unlock()
+	r.isClosed = true
+	if treeFile, ok := r.tree.(io.Closer); ok {
+		return errors.Join(treeFile.Close(), r.file.Close())
+	}
+	return r.file.Close()
+}
+
+type treeReader Reader
+
+func (r *treeReader) ReadAt(buffer []byte, offset int64) (int, error) {
+	tree, err := r.load()
+	if err != nil {
+		return 0, fmt.Errorf("load tree of %s: %w", r.object.ID, err)
+	}
+	return tree.ReadAt(buffer, offset)
+}
+
+func (r *treeReader) load() (tree io.ReaderAt, err error) {
+	r.treeMutex.Lock()
+	defer r.treeMutex.Unlock()
+	switch {
+	case r.isClosed:
+		return nil, fs.ErrClosed
+	case r.tree != nil:
+		return r.tree, nil
+	case r.object.Size > maxTreelessSize:
+		tree, err = r.store.fileSystem.Open(r.store.formatPath(treesName, r.object.ID))
+	default:
+		tree, err = r.compute()
+	}
+	if err == nil {
+		r.tree = tree
+	}
+	return tree, err
+}
+
+func (r *treeReader) compute() (io.ReaderAt, error) {
+	buffer := smallBufferPool.Get().(*[maxTreelessSize]byte)
+	defer smallBufferPool.Put(buffer)
+	data := buffer[:r.object.Size]
+	if byteCount, err := r.file.ReadAt(data, 0); byteCount < len(data) {
+		return nil, err
+	}
+	tree, id := content.ComputeTree(data)
+	if id != r.object.ID {
+		return nil, content.ErrMismatch
+	}
+	return bytes.NewReader(tree), nil
+}

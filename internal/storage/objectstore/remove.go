@@ -1,0 +1,85 @@
+package objectstore
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+)
+
+// Remove deletes each of ids that no pin names at epoch and for which mayRemove, called just
+// before the unlink, is true. It returns the IDs that it deleted. It deletes nothing while a
+// pin is unreadable, since that pin could name anything. Of an adopted file it deletes the link.
+func (s *Store) Remove(ids []content.ID, epoch uint64, mayRemove func(content.ID) (bool, error)) (removed []content.ID, err error) {
+	candidates := make(map[content.ID]bool, len(ids))
+	for _, id := range ids {
+		if s.hasAnyFile(id) {
+			candidates[id] = true
+		}
+	}
+	// The first pass reads the pins without blocking uploads; the second reads only newer ones.
+	readNames := map[string]bool{}
+	_ = s.excludePinned(candidates, epoch, readNames) // A pin that is being written is read again below.
+	if len(candidates) == 0 {
+		return nil, nil
+	}
+	s.pins.deletion.Lock()
+	defer s.pins.deletion.Unlock()
+	if err := s.excludePinned(candidates, epoch, readNames); err != nil {
+		return nil, err
+	}
+	for _, id := range ids {
+		if !candidates[id] {
+			continue
+		}
+		delete(candidates, id)
+		if ok, err := mayRemove(id); err != nil {
+			return removed, err
+		} else if !ok {
+			continue
+		}
+		removed = append(removed, id)
+		if err := s.removeFiles(id); err != nil {
+			return removed, fmt.Errorf("remove object %s: %w", id, err)
+		}
+	}
+	return removed, nil
+}
+
+func (s *Store) excludePinned(candidates map[content.ID]bool, epoch uint64, readNames map[string]bool) (err error) {
+	_, current := s.listPins(epoch)
+	for _, name := range current {
+		if readNames[name] || len(candidates) == 0 {
+			continue
+		}
+		ids, readErr := s.readPin(name)
+		if readErr != nil {
+			err = readErr
+			continue
+		}
+		readNames[name] = true
+		for _, id := range ids {
+			delete(candidates, id)
+		}
+	}
+	return err
+}
+
+var fileKinds = []string{objectsName, treesName, quarantineName}
+
+func (s *Store) hasAnyFile(id content.ID) bool {
+	return slices.ContainsFunc(fileKinds, func(kind string) bool {
+		_, err := s.fileSystem.Lstat(s.formatPath(kind, id))
+		return err == nil
+	})
+}
+
+func (s *Store) removeFiles(id content.ID) (err error) {
+	s.prefixLocks[id[0]].Lock()
+	defer s.prefixLocks[id[0]].Unlock()
+	for _, kind := range fileKinds {
+		err = errors.Join(err, s.unlink(kind, id))
+	}
+	return err
+}

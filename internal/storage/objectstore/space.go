@@ -1,0 +1,175 @@
+package objectstore
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"sync"
+	"sync/atomic"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+)
+
+const (
+	// blockSize is the allocation unit that the quota assumes.
+	blockSize = 4096
+	// The reserve is the part of the volume that objects leave free, so that the ledger and the
+	// voting state can still be written: a twentieth of it, up to maxReserveBytes.
+	reserveDivisor  = 20
+	maxReserveBytes = 2 << 30
+	// maxReserveInodeCount bounds the same share of the inodes, which small files use up before the bytes.
+	maxReserveInodeCount = 20_000
+)
+
+func isInodeReserveReached(freeCount, totalCount uint64) bool {
+	return freeCount < min(totalCount/reserveDivisor, maxReserveInodeCount)
+}
+
+// space counts bytes without reading the object directories.
+type space struct {
+	quotaBytes    int64
+	prefixBytes   [PrefixCount]atomic.Int64
+	storedBytes   atomic.Int64 // The sum of prefixBytes, and the pins.
+	reservedBytes atomic.Int64 // Temporary files, at their final size.
+
+	mutex sync.Mutex
+	// diskLimitBytes is the value of storedBytes at which the volume reaches its reserve.
+	diskLimitBytes int64
+}
+
+// Usage is the store's space, in bytes, with files rounded up to whole blocks.
+type Usage struct {
+	// UsedBytes counts objects, trees, pins, quarantined and temporary files, but no adopted file.
+	UsedBytes int64 `json:"used_bytes"`
+	// QuotaBytes is the configured quota, or 0.
+	QuotaBytes int64 `json:"quota_bytes"`
+	// AvailableBytes is what the quota and the volume, less its reserve, still allow.
+	AvailableBytes int64 `json:"available_bytes"`
+}
+
+func roundToBlocks(size int64) int64 { return max(1, (size+blockSize-1)/blockSize) * blockSize }
+
+// Footprint returns the bytes that an object of this size counts against the quota.
+func Footprint(size int64) int64 {
+	if size > maxTreelessSize {
+		return roundToBlocks(size) + roundToBlocks(content.TreeSize(size))
+	}
+	return roundToBlocks(size)
+}
+
+// RefreshSpace measures the volume's free space, which other programs change too.
+func (s *Store) RefreshSpace() error {
+	storedBytes := s.space.storedBytes.Load()
+	availableBytes, totalBytes, err := s.fileSystem.DiskSpace(s.directory)
+	if err != nil {
+		return fmt.Errorf("measure free space of %s: %w", s.directory, errors.Join(s.checkMounted(), err))
+	}
+	s.space.mutex.Lock()
+	defer s.space.mutex.Unlock()
+	s.space.diskLimitBytes = storedBytes + availableBytes - min(totalBytes/reserveDivisor, maxReserveBytes)
+	return nil
+}
+
+// Usage returns the space as of the last [Store.RefreshSpace]. It does no I/O.
+func (s *Store) Usage() Usage {
+	s.space.mutex.Lock()
+	defer s.space.mutex.Unlock()
+	return s.space.computeUsage()
+}
+
+func (s *space) computeUsage() Usage {
+	limitBytes := s.diskLimitBytes
+	if s.quotaBytes > 0 {
+		limitBytes = min(limitBytes, s.quotaBytes)
+	}
+	usedBytes := s.storedBytes.Load() + s.reservedBytes.Load()
+	return Usage{UsedBytes: usedBytes, QuotaBytes: s.quotaBytes, AvailableBytes: max(0, limitBytes-usedBytes)}
+}
+
+func (s *Store) reserve(byteCount int64) error {
+	s.space.mutex.Lock()
+	defer s.space.mutex.Unlock()
+	if usage := s.space.computeUsage(); byteCount > usage.AvailableBytes {
+		return fmt.Errorf("%w: requiredBytes=%d availableBytes=%d quotaBytes=%d", ErrFull, byteCount, usage.AvailableBytes, usage.QuotaBytes)
+	}
+	s.space.reservedBytes.Add(byteCount)
+	return nil
+}
+
+func (s *space) add(prefix byte, byteCount int64) {
+	s.prefixBytes[prefix].Add(byteCount)
+	s.storedBytes.Add(byteCount)
+}
+
+// measureFile returns what the file at path counts against the quota. A link counts nothing.
+func (s *Store) measureFile(path string) (byteCount int64, err error) {
+	info, err := s.fileSystem.Lstat(path)
+	if err != nil || !info.Mode().IsRegular() {
+		return 0, err
+	}
+	return roundToBlocks(info.Size()), nil
+}
+
+// replace renames a file of this size over newPath. The caller holds the prefix lock of id.
+func (s *Store) replace(id content.ID, oldPath, newPath string, size int64) error {
+	replacedBytes, _ := s.measureFile(newPath) // Usually absent.
+	if err := s.rename(oldPath, newPath); err != nil {
+		return err
+	}
+	s.space.add(id[0], roundToBlocks(size)-replacedBytes)
+	return nil
+}
+
+// unlink removes one file of id, if it exists. The caller holds the prefix lock of id.
+func (s *Store) unlink(kind string, id content.ID) error {
+	path := s.formatPath(kind, id)
+	byteCount, err := s.measureFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err := s.fileSystem.Remove(path); err != nil {
+		return err
+	}
+	s.space.add(id[0], -byteCount)
+	return nil
+}
+
+// Recount corrects the usage of one prefix from its directories. Counters drift when the process
+// crashes before they are saved, and when another program deletes files.
+func (s *Store) Recount(prefix byte) error {
+	s.prefixLocks[prefix].Lock()
+	defer s.prefixLocks[prefix].Unlock()
+	var totalBytes int64
+	for _, kind := range fileKinds {
+		ids, err := s.listIDs(kind, prefix)
+		if err != nil {
+			return fmt.Errorf("count stored bytes: %w", err)
+		}
+		for _, id := range ids {
+			byteCount, _ := s.measureFile(s.formatPath(kind, id)) // An unreadable file counts nothing.
+			totalBytes += byteCount
+		}
+	}
+	s.space.add(prefix, totalBytes-s.space.prefixBytes[prefix].Load())
+	return s.RefreshSpace()
+}
+
+// Counters is the stored bytes of each prefix. The store's owner saves it, so that a start needs
+// no [Store.Recount].
+type Counters [PrefixCount]int64
+
+// Counters returns the current counters.
+func (s *Store) Counters() (counters Counters) {
+	for prefix := range counters {
+		counters[prefix] = s.space.prefixBytes[prefix].Load()
+	}
+	return counters
+}
+
+// RestoreCounters sets the counters of a store that has not been written to yet.
+func (s *Store) RestoreCounters(counters Counters) error {
+	for prefix, byteCount := range counters {
+		s.space.add(byte(prefix), byteCount)
+	}
+	return s.RefreshSpace()
+}

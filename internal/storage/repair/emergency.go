@@ -1,0 +1,199 @@
+package repair
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
+)
+
+// minRepairBytesPerSecond sets the deadline of a repair, whatever progress its server reports.
+const minRepairBytesPerSecond = 256 << 10
+
+// auditLag marks a shard whose claimed holders were not enough audited ones, as of epoch.
+type auditLag = epochObservation
+
+// Emergency describes the copy of a shard that one server must make at once.
+type Emergency struct {
+	HolderCount int
+	// Position is the number of better-ranked servers that are expected to make a copy too.
+	Position int
+	// AwaitsFirstCopy means that the shard is below the threshold, and has gained no copy since its last loss.
+	AwaitsFirstCopy bool
+	// IsUrgent means that no other server can be relied on for that first copy.
+	IsUrgent bool
+	// IsPartial means that some file of the shard has no holder. HolderCount is then that of the other files.
+	IsPartial bool
+}
+
+// Compare orders the copies that one server must make, the most needed first. Every shard below the
+// threshold gets one new copy before any gets a second, which is what starts each repair in time.
+// After that, a copy counts by the holders that its shard has without it. See journal/repair-order.md.
+func (e Emergency) Compare(other Emergency) int {
+	switch {
+	case e.AwaitsFirstCopy && other.AwaitsFirstCopy:
+		return cmp.Or(cmp.Compare(e.Position, other.Position), cmp.Compare(e.HolderCount, other.HolderCount))
+	case e.AwaitsFirstCopy:
+		return -1
+	case other.AwaitsFirstCopy:
+		return 1
+	}
+	return cmp.Compare(e.HolderCount+e.Position, other.HolderCount+other.Position)
+}
+
+// emergencyState lasts from when a shard falls to the threshold until it is back at the target.
+type emergencyState struct {
+	// repairers holds the servers that are expected to repair the shard, by index.
+	repairers   map[int]chosenRepairer
+	holderCount int
+	// isPartial is [Emergency.IsPartial].
+	isPartial bool
+	// lostAt is when holderCount last fell. hasNewCopy means that a repairer has finished since.
+	lostAt     time.Time
+	hasNewCopy bool
+}
+
+type chosenRepairer struct {
+	chosenAt time.Time
+	// hasClaim is true of a repairer that has finished, and of a holder whose audit is overdue.
+	hasClaim bool
+}
+
+// checkEmergency reports whether this server is one of those that must repair the shard now.
+func (p *Planner) checkEmergency(v *view, window shardWindow) (_ Emergency, mustRepair bool) {
+	shard := window.shard
+	if !p.isFilled[shard] || p.isInGracePeriod(shard, v.Now) {
+		return Emergency{}, false
+	}
+	state := p.emergencies[shard]
+	if _, isLagging := p.auditLags[shard]; state == nil && !isLagging && v.isAboveThreshold(window) {
+		return Emergency{}, false
+	}
+	summary := v.Summarize(shard)
+	var buffer [32]*audit.ServerStatus
+	holders := p.appendCountedHolders(buffer[:0], v, window)
+	switch {
+	case summary.FileCount == 0 || len(holders) >= v.target:
+		delete(p.emergencies, shard)
+		return Emergency{}, false
+	case state == nil && len(holders) > v.threshold:
+		return Emergency{}, false
+	case state == nil:
+		state = &emergencyState{repairers: map[int]chosenRepairer{}, holderCount: v.target}
+		p.emergencies[shard] = state
+	}
+	// A file without a holder must not keep the shard's other files from their repair.
+	state.isPartial = false
+	if len(holders) == 0 {
+		if claimants, _ := v.appendHolders(holders, window, 0, selectClaimed); len(claimants) > 0 && len(claimants) < v.threshold {
+			holders, state.isPartial = claimants, true
+		}
+	}
+	state.recordHolders(v, shard, len(holders))
+	return state.chooseRepairers(v, window, holders, summary)
+}
+
+// hasClaim reports whether server claims all of shard that a repair can copy.
+func (e *emergencyState) hasClaim(v *view, server *audit.ServerStatus, shard uint32) bool {
+	return v.holdsAll(&server.Claimed, shard) || e.isPartial && server.Claimed.Shards.Contains(shard)
+}
+
+// recordHolders notes a further loss, and the repairers that have finished.
+func (e *emergencyState) recordHolders(v *view, shard uint32, holderCount int) {
+	if holderCount < e.holderCount {
+		e.lostAt, e.hasNewCopy = v.Now, false
+	}
+	e.holderCount = holderCount
+	for index, repairer := range e.repairers {
+		if !repairer.hasClaim && e.hasClaim(v, v.servers[index], shard) {
+			e.repairers[index], e.hasNewCopy = chosenRepairer{repairer.chosenAt, true}, true
+		}
+	}
+}
+
+// appendCountedHolders counts a verified server's claim while its audit is on the way, since
+// otherwise every new file and every finished repair would look like a loss. If enough
+// audits do not follow within the grace period, only audited copies count.
+func (p *Planner) appendCountedHolders(buffer []*audit.ServerStatus, v *view, window shardWindow) []*audit.ServerStatus {
+	epoch := v.getRequiredEpoch(window.shard)
+	lag, isLagging := p.auditLags[window.shard]
+	if !isLagging {
+		lag = auditLag{v.Now, epoch}
+	}
+	audited := v.appendFewestHolders(buffer, window, lag.epoch, selectAudited)
+	switch {
+	case len(audited) > v.threshold:
+		delete(p.auditLags, window.shard)
+	case v.Now.Sub(lag.at) >= p.policy.ReceiptGracePeriod:
+		// The lag's epoch is fixed, so files that became due later are judged by the claims.
+		if claimed := v.appendFewestHolders(audited[len(audited):], window, epoch, selectClaimed); len(claimed) < len(audited) {
+			return claimed
+		}
+		return audited
+	default:
+		p.auditLags[window.shard] = lag
+	}
+	return v.appendFewestHolders(buffer, window, epoch, selectClaimed)
+}
+
+// chooseRepairers walks down the ranking until holders and repairers reach the target, and
+// reports whether it passed this server. A stalled repairer keeps trying, but it is not
+// counted while the others are too few to lift the shard above the threshold.
+func (e *emergencyState) chooseRepairers(v *view, window shardWindow, holders []*audit.ServerStatus, summary ShardSummary) (own Emergency, includesSelf bool) {
+	chosen := holderSet{view: v}
+	for _, holder := range holders {
+		chosen.add(holder)
+	}
+	// isCovered means that a better-ranked repairer reports this shard, or still has time to.
+	effectiveCount, isCovered := len(holders), false
+	for _, index := range window.servers {
+		server := v.servers[index]
+		isSatisfied := chosen.count() >= v.target && effectiveCount > v.threshold
+		if isSatisfied || !isUsable(server) || slices.Contains(holders, server) || !chosen.add(server) {
+			delete(e.repairers, server.Index)
+			continue
+		}
+		repairer, found := e.repairers[server.Index]
+		if !found {
+			repairer = chosenRepairer{v.Now, e.hasClaim(v, server, window.shard)}
+			e.repairers[server.Index] = repairer
+		}
+		if server == v.self {
+			awaitsFirstCopy := len(holders) < v.threshold && !e.hasNewCopy
+			own, includesSelf = Emergency{
+				HolderCount: len(holders), Position: effectiveCount - len(holders), IsPartial: e.isPartial,
+				AwaitsFirstCopy: awaitsFirstCopy, IsUrgent: awaitsFirstCopy && !isCovered && len(holders) > 0,
+			}, true
+		}
+		if !v.isStalled(server, window.shard, summary, v.Now.Sub(repairer.chosenAt)) {
+			effectiveCount++
+			isCovered = isCovered || v.Now.Sub(e.lostAt) < v.getStartTimeout() || server.IsRepairing(window.shard)
+		}
+	}
+	return own, includesSelf
+}
+
+// getStartTimeout returns the time in which a repairer must report that it has started.
+func (v *view) getStartTimeout() time.Duration {
+	return v.policy.RepairStartTimeout + v.getReportDelay()
+}
+
+// getReportDelay returns how long a repair may stay unreported. In a large mesh it waits for the next routine attestation.
+func (v *view) getReportDelay() time.Duration {
+	if v.Snapshot.IsLargeMesh() {
+		return v.policy.AttestationInterval
+	}
+	return 0
+}
+
+// isStalled reports whether server, chosen elapsed ago, did not start or did not finish in
+// time. Work on other shards counts as a start, since a server repairs only a few at a time.
+func (v *view) isStalled(server *audit.ServerStatus, shard uint32, summary ShardSummary, elapsed time.Duration) bool {
+	if elapsed < v.getStartTimeout() {
+		return false
+	}
+	hasStarted := len(server.Repairs) > 0 || v.holdsAll(&server.Claimed, shard)
+	transferTime := time.Duration(min(summary.ByteCount/minRepairBytesPerSecond, 1<<30)) * time.Second
+	return !hasStarted || elapsed > v.getReportDelay()+v.policy.ReceiptGracePeriod+transferTime
+}

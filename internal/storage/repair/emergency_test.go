@@ -1,0 +1,87 @@
+package repair
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+)
+
+func (s *scenario) requireUrgent(t *testing.T, expected ...int) {
+	t.Helper()
+	s.requireRanks(t, "urgent", func(plan Plan) bool { return plan.Emergencies[testShard].IsUrgent }, expected)
+}
+
+func TestOnlyTheFirstCopyAfterALossIsUrgent(t *testing.T) {
+	s := newScenario(20, 20)
+	s.fail(0, 1, 2)
+	s.advance(0)
+	s.requireUrgent(t) // 4 holders are left.
+	s.fail(3, 4)
+	s.advance(0)
+	s.requireUrgent(t, 7)
+	s.hold(4) // A holder that returns is no new copy.
+	s.advance(0)
+	s.requireUrgent(t, 7)
+	s.fail(4)
+	s.advance(0)
+	s.claim(7)
+	s.advance(0)
+	s.requireUrgent(t)
+	s.requireRepairers(t, 8, 9, 10, 11)
+	s.fail(5)
+	s.advance(0)
+	s.requireUrgent(t, 8)
+}
+
+func TestFirstCopyFallsToTheNextRepairerUnlessTheShardIsReported(t *testing.T) {
+	s := newScenario(20, 20)
+	s.fail(0, 1, 2, 3)
+	s.reportRepair(7, 8)
+	s.ranked[7].Repairs[0].Shard = testShard + 1
+	s.advance(14 * time.Second)
+	s.requireUrgent(t, 7)
+	s.advance(2 * time.Second)
+	s.requireUrgent(t, 7, 8)
+}
+
+func TestEveryShardGainsACopyBeforeAnyGainsASecond(t *testing.T) {
+	expected := []Emergency{
+		{HolderCount: 1, AwaitsFirstCopy: true}, {HolderCount: 3, AwaitsFirstCopy: true}, {HolderCount: 1, Position: 1, AwaitsFirstCopy: true},
+		{HolderCount: 2}, {HolderCount: 4}, {HolderCount: 2, Position: 3},
+	}
+	actual := slices.Clone(expected)
+	slices.Reverse(actual)
+	if slices.SortFunc(actual, Emergency.Compare); !slices.Equal(actual, expected) {
+		t.Errorf("order = %+v, expected %+v", actual, expected)
+	}
+}
+
+func TestFileWithoutAHolderDoesNotHideTheOthers(t *testing.T) {
+	s := newScenario(20, 20)
+	s.publish()
+	s.hold(0, 1, 2, 3, 4, 5)
+	s.advance(2 * time.Minute)
+	s.fail(0, 1, 2, 3, 4, 5) // Rank 6 lacks the new files.
+	s.advance(0)
+	s.requireUrgent(t, 7)
+	if actual := s.plans[s.ranked[7].Index].Emergencies[testShard]; !actual.IsPartial || actual.HolderCount != 1 {
+		t.Errorf("emergency = %+v, expected a partial one with 1 holder", actual)
+	}
+	s.claim(7)
+	s.ranked[7].Claimed.Missing = []content.ID{testFile}
+	s.ranked[6].Claimed = s.ranked[7].Claimed
+	s.advance(0)
+	s.requireUrgent(t)
+}
+
+func TestFilesThatBecomeDueDuringAnEmergencyAreCounted(t *testing.T) {
+	s := newScenario(20, 20)
+	s.publish()
+	s.fail(0, 1, 2, 3, 4, 5) // Rank 6 lacks the new files, which are not due yet.
+	s.advance(2 * time.Minute)
+	if actual := s.plans[s.ranked[7].Index].Emergencies[testShard]; !actual.IsPartial {
+		t.Errorf("emergency = %+v, expected a partial one", actual)
+	}
+}

@@ -1,0 +1,74 @@
+package repair
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
+)
+
+// Health describes the whole archive as one server sees it.
+type Health struct {
+	// IsStarting means that the server still waits for verdicts, so that the counts are too low.
+	IsStarting bool
+	// Target is the number of holders that a file should have. At Threshold or fewer it is at risk.
+	Target, Threshold int
+	// FileCountByHolders counts distinct files by their audited, ranked holders in distinct
+	// operators. A holder that lags behind a shard's files counts for none of them.
+	FileCountByHolders []int64
+	// The files at risk exclude those whose audits are not due yet. The bytes of single missing
+	// files are estimated. AtRiskShards has the fewest holders first.
+	AtRiskFileCount, AtRiskByteCount int64
+	AtRiskShards                     []ShardHealth
+}
+
+// ShardHealth describes a shard with FileCount files at risk, the rarest with HolderCount holders.
+type ShardHealth struct {
+	Shard       uint32
+	HolderCount int
+	FileCount   int64
+}
+
+// MeasureHealth scans every shard. It changes no timer.
+func (p *Planner) MeasureHealth(input Input) Health {
+	v := p.newView(input)
+	health := Health{IsStarting: p.isStarting(input.Now), Target: v.target, Threshold: v.threshold, FileCountByHolders: make([]int64, v.target+1)}
+	var usable []bool
+	if !health.IsStarting {
+		usable = v.listUsable()
+	}
+	var buffer [32]*audit.ServerStatus
+	for shard := range uint32(p.policy.ShardCount()) {
+		summary := input.Summarize(shard)
+		if summary.FileCount == 0 {
+			continue
+		}
+		holders, missingCounts := v.appendHolders(buffer[:0], shardWindow{shard, v.findWindow(shard, usable)}, v.getRequiredEpoch(shard), selectAudited)
+		atRisk := ShardHealth{Shard: shard, HolderCount: len(holders)}
+		record := func(holderCount int, fileCount int64) {
+			for len(health.FileCountByHolders) <= holderCount {
+				health.FileCountByHolders = append(health.FileCountByHolders, 0)
+			}
+			if health.FileCountByHolders[holderCount] += fileCount; holderCount <= v.threshold {
+				atRisk.HolderCount, atRisk.FileCount = min(atRisk.HolderCount, holderCount), atRisk.FileCount+fileCount
+			}
+		}
+		completeCount := summary.FileCount
+		if len(missingCounts) > 0 {
+			// A missing list may name files that do not exist, so the rarest are counted first.
+			counts := slices.Sorted(maps.Values(missingCounts))
+			for _, count := range counts[max(0, int64(len(counts))-summary.FileCount):] {
+				record(len(holders)-count, 1)
+				completeCount--
+			}
+		}
+		if record(len(holders), completeCount); atRisk.FileCount > 0 && !p.isInGracePeriod(shard, input.Now) {
+			health.AtRiskShards = append(health.AtRiskShards, atRisk)
+			health.AtRiskFileCount += atRisk.FileCount
+			health.AtRiskByteCount += int64(float64(summary.ByteCount) * float64(atRisk.FileCount) / float64(summary.FileCount))
+		}
+	}
+	slices.SortStableFunc(health.AtRiskShards, func(a, b ShardHealth) int { return cmp.Compare(a.HolderCount, b.HolderCount) })
+	return health
+}

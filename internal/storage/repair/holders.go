@@ -1,0 +1,82 @@
+package repair
+
+import (
+	"slices"
+	"sort"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+)
+
+// inventorySelector chooses which inventory of a verified server is counted.
+type inventorySelector func(*audit.ServerStatus) *attestation.Inventory
+
+func selectAudited(server *audit.ServerStatus) *attestation.Inventory { return &server.Audited }
+func selectClaimed(server *audit.ServerStatus) *attestation.Inventory { return &server.Claimed }
+
+// listMissing returns the IDs of shard in inventory.Missing.
+func (v *view) listMissing(inventory *attestation.Inventory, shard uint32) []content.ID {
+	missing := inventory.Missing
+	if len(missing) == 0 {
+		return nil
+	}
+	start := sort.Search(len(missing), func(index int) bool { return content.Shard(missing[index], v.policy.ShardBits) >= shard })
+	end := start
+	for end < len(missing) && content.Shard(missing[end], v.policy.ShardBits) == shard {
+		end++
+	}
+	return missing[start:end]
+}
+
+// appendHolders appends the independent verified servers of window that hold its shard
+// through epoch, missing files aside. It also returns, for each file that some of them lack,
+// how many do.
+func (v *view) appendHolders(holders []*audit.ServerStatus, window shardWindow, epoch uint64, selectInventory inventorySelector) (_ []*audit.ServerStatus, missingCounts map[content.ID]int) {
+	set := holderSet{view: v}
+	for _, index := range window.servers {
+		server := v.servers[index]
+		inventory := selectInventory(server)
+		if server.State != audit.Verified || !coversShard(inventory, window.shard, epoch) || !set.add(server) {
+			continue
+		}
+		holders = append(holders, server)
+		for _, id := range v.listMissing(inventory, window.shard) {
+			if missingCounts == nil {
+				missingCounts = map[content.ID]int{}
+			}
+			missingCounts[id]++
+		}
+	}
+	return holders, missingCounts
+}
+
+// isAboveThreshold reports whether more than the threshold of the window's servers are audited
+// holders of the whole shard. It reads only as many as it needs, which settles most shards.
+func (v *view) isAboveThreshold(window shardWindow) bool {
+	holders, epoch := holderSet{view: v}, v.getRequiredEpoch(window.shard)
+	for _, index := range window.servers {
+		server := v.servers[index]
+		isHolder := server.State == audit.Verified && v.holdsThrough(&server.Audited, window.shard, epoch)
+		if isHolder && holders.add(server) && holders.count() > v.threshold {
+			return true
+		}
+	}
+	return false
+}
+
+// appendFewestHolders appends the holders of the shard's file that has the fewest.
+func (v *view) appendFewestHolders(holders []*audit.ServerStatus, window shardWindow, epoch uint64, selectInventory inventorySelector) []*audit.ServerStatus {
+	holders, missingCounts := v.appendHolders(holders, window, epoch, selectInventory)
+	var rarest content.ID
+	highestCount := 0
+	for id, count := range missingCounts {
+		if count > highestCount || count == highestCount && slices.Compare(id[:], rarest[:]) < 0 {
+			rarest, highestCount = id, count
+		}
+	}
+	if highestCount == 0 {
+		return holders
+	}
+	return slices.DeleteFunc(holders, func(server *audit.ServerStatus) bool { return selectInventory(server).IsMissing(rarest) })
+}

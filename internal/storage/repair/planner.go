@@ -1,0 +1,192 @@
+// Package repair decides which shards one server holds, repairs at once, and may release.
+// There is no coordinator: every server runs the same rules on its own audit snapshot.
+// docs/repair.md describes them.
+//
+// Invariants: a shard's best-ranked available operators hold it whatever others claim; an
+// operator, or a network prefix, counts as one holder; and no copy is released on a claim that
+// was not audited. Time is an input, and nothing here performs I/O.
+package repair
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/placement"
+)
+
+// ShardSummary totals the live files of one shard.
+type ShardSummary struct {
+	FileCount, ByteCount int64
+	LastAddedEpoch       uint64
+}
+
+// Input is what one server knows at one moment.
+type Input struct {
+	// Now is on a monotonic clock. Times in Snapshot are compared only with Snapshot.Time.
+	Now      time.Time
+	Snapshot *audit.Snapshot
+	// Epoch is the newest certified epoch, which Summarize describes.
+	Epoch     uint64
+	Summarize func(shard uint32) ShardSummary
+}
+
+// Plan is what one server should hold.
+type Plan struct {
+	// Assigned holds every shard that the server must hold in full, Emergencies included.
+	Assigned attestation.ShardSet
+	// Emergencies holds each shard that the server must pull at once.
+	Emergencies map[uint32]Emergency
+	// Revision stays the same only while no holder count can have changed.
+	Revision uint64
+}
+
+// Planner keeps the timers of one server's decisions. It is not safe for concurrent use.
+type Planner struct {
+	policy    membership.Policy
+	self      signing.PublicKey
+	startedAt time.Time
+
+	epochs []epochObservation // Oldest first.
+	// filledAt holds when each shard received its first file, during the grace period after that.
+	filledAt       map[uint32]time.Time
+	isFilled       []bool
+	lastAddedEpoch uint64
+
+	// windows lists the shards whose window includes this server. It is valid for table and usable.
+	windows []shardWindow
+	table   *placement.Table
+	usable  []bool
+	// scannedAt is when windows was computed.
+	scannedAt time.Time
+
+	auditLags   map[uint32]auditLag
+	emergencies map[uint32]*emergencyState
+	surplus     map[uint32]epochObservation
+
+	// plan stays valid while basis does, unless a timer was running when it was made.
+	plan      Plan
+	basis     planBasis
+	hadTimers bool
+}
+
+type epochObservation struct {
+	at    time.Time
+	epoch uint64
+}
+
+type shardWindow struct {
+	shard   uint32
+	servers []placement.ServerIndex
+}
+
+// NewPlanner returns the planner of the server with key self, which started at startedAt.
+func NewPlanner(policy membership.Policy, self signing.PublicKey, startedAt time.Time) *Planner {
+	return &Planner{
+		policy: policy, self: self, startedAt: startedAt,
+		filledAt: map[uint32]time.Time{}, auditLags: map[uint32]auditLag{}, emergencies: map[uint32]*emergencyState{},
+	}
+}
+
+// Plan advances the timers and returns the current plan. The caller calls it every few
+// seconds, and must not modify the result.
+func (p *Planner) Plan(input Input) Plan {
+	p.observeEpoch(input)
+	v := p.newView(input)
+	if !p.basis.update(v, p.lastAddedEpoch, p.isStarting(v.Now)) && !p.hadTimers {
+		return p.plan
+	}
+	plan := Plan{Emergencies: map[uint32]Emergency{}, Revision: p.plan.Revision + 1}
+	if v.self == nil || !v.self.IsActive() {
+		p.plan = plan
+		return plan
+	}
+	isPostponed := p.updateWindows(v)
+	var assigned []uint32
+	for _, window := range p.windows {
+		isAssigned := v.isAssigned(window)
+		if emergency, mustRepair := p.checkEmergency(v, window); mustRepair {
+			plan.Emergencies[window.shard], isAssigned = emergency, true
+		}
+		if isAssigned {
+			assigned = append(assigned, window.shard)
+		}
+	}
+	plan.Assigned = attestation.NewShardSet(assigned...)
+	p.plan, p.hadTimers = plan, isPostponed || len(p.filledAt)+len(p.auditLags)+len(p.emergencies) > 0
+	return plan
+}
+
+// observeEpoch records when each epoch, and each shard's first file, became known.
+func (p *Planner) observeEpoch(input Input) {
+	if len(p.epochs) == 0 || p.epochs[len(p.epochs)-1].epoch != input.Epoch {
+		p.epochs = append(p.epochs, epochObservation{input.Now, input.Epoch})
+		isFirst := p.isFilled == nil
+		if isFirst {
+			p.isFilled = make([]bool, p.policy.ShardCount())
+		}
+		for shard, wasFilled := range p.isFilled {
+			summary := input.Summarize(uint32(shard))
+			if p.lastAddedEpoch = max(p.lastAddedEpoch, summary.LastAddedEpoch); !wasFilled && summary.FileCount > 0 {
+				if p.isFilled[shard] = true; !isFirst {
+					p.filledAt[uint32(shard)] = input.Now
+				}
+			}
+		}
+	}
+	cutoff := input.Now.Add(-p.policy.ReceiptGracePeriod)
+	for len(p.epochs) > 1 && !p.epochs[1].at.After(cutoff) {
+		p.epochs = p.epochs[1:]
+	}
+	for shard, filledAt := range p.filledAt {
+		if !filledAt.After(cutoff) {
+			delete(p.filledAt, shard)
+		}
+	}
+}
+
+// isInGracePeriod reports whether audits of shard are not due yet.
+func (p *Planner) isInGracePeriod(shard uint32, now time.Time) bool {
+	_, isNew := p.filledAt[shard]
+	return isNew || p.isStarting(now)
+}
+
+func (p *Planner) isStarting(now time.Time) bool {
+	return now.Sub(p.startedAt) < p.policy.StartGracePeriod
+}
+
+// updateWindows scans all shards, but only when the membership or a server's state changed. In a
+// large mesh some state always has, so it postpones a scan until Policy.RepairStartTimeout after the
+// last. That delays only the servers of extended windows.
+func (p *Planner) updateWindows(v *view) (isPostponed bool) {
+	// A server that cannot accept a shard, or has just started, has no use for extended windows.
+	var usable []bool
+	if isUsable(v.self) && !p.isStarting(v.Now) {
+		usable = v.listUsable()
+	}
+	if p.table == v.table && slices.Equal(p.usable, usable) {
+		return false
+	}
+	if p.table == v.table && v.Snapshot.IsLargeMesh() && v.Now.Sub(p.scannedAt) < p.policy.RepairStartTimeout {
+		return true
+	}
+	p.table, p.usable, p.windows, p.scannedAt = v.table, usable, p.windows[:0], v.Now
+	for shard := range uint32(p.policy.ShardCount()) {
+		if servers := v.findWindow(shard, usable); slices.Contains(servers, placement.ServerIndex(v.self.Index)) {
+			p.windows = append(p.windows, shardWindow{shard, servers})
+		}
+	}
+	maps.DeleteFunc(p.emergencies, func(shard uint32, _ *emergencyState) bool { return !p.hasWindow(shard) })
+	maps.DeleteFunc(p.auditLags, func(shard uint32, _ auditLag) bool { return !p.hasWindow(shard) })
+	return false
+}
+
+func (p *Planner) hasWindow(shard uint32) bool {
+	_, found := slices.BinarySearchFunc(p.windows, shard, func(window shardWindow, shard uint32) int { return cmp.Compare(window.shard, shard) })
+	return found
+}

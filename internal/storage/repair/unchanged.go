@@ -1,0 +1,46 @@
+package repair
+
+import (
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/placement"
+)
+
+// planBasis is everything that a plan depends on while no timer runs. An idle mesh keeps
+// producing epochs and attestations, but not another basis.
+type planBasis struct {
+	table *placement.Table
+	// Epochs after lastAddedEpoch add no file, so settledEpoch is capped at it.
+	lastAddedEpoch, settledEpoch uint64
+	isStarting                   bool
+	servers                      []serverBasis
+}
+
+type serverBasis struct {
+	status *audit.ServerStatus
+	isLost bool
+}
+
+// update records the basis of v, and reports whether it differs from the previous one.
+func (b *planBasis) update(v *view, lastAddedEpoch uint64, isStarting bool) (isChanged bool) {
+	settledEpoch := min(v.settledEpoch, lastAddedEpoch)
+	isChanged = b.table != v.table || b.lastAddedEpoch != lastAddedEpoch || b.settledEpoch != settledEpoch || b.isStarting != isStarting
+	if b.table != v.table {
+		b.servers = make([]serverBasis, len(v.servers))
+	}
+	b.table, b.lastAddedEpoch, b.settledEpoch, b.isStarting = v.table, lastAddedEpoch, settledEpoch, isStarting
+	for index, status := range v.servers {
+		previous, current := b.servers[index], serverBasis{status, v.isLost(status)}
+		isChanged = isChanged || previous.isLost != current.isLost || previous.status != status && !isEquivalent(previous.status, status, settledEpoch)
+		b.servers[index] = current
+	}
+	return isChanged
+}
+
+func isEquivalent(a, b *audit.ServerStatus, settledEpoch uint64) bool {
+	isSameInventory := func(a, b *attestation.Inventory) bool {
+		return min(a.Epoch, settledEpoch) == min(b.Epoch, settledEpoch) && a.HasSameClaim(b)
+	}
+	return a.State == b.State && a.Full == b.Full && a.Draining == b.Draining &&
+		isSameInventory(&a.Claimed, &b.Claimed) && isSameInventory(&a.Audited, &b.Audited)
+}

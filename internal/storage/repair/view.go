@@ -1,0 +1,146 @@
+package repair
+
+import (
+	"slices"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/placement"
+)
+
+// view answers questions about one [Input].
+type view struct {
+	Input
+	policy  *membership.Policy
+	servers []*audit.ServerStatus
+	table   *placement.Table
+	self    *audit.ServerStatus // Nil if the membership lacks this server.
+	// target is the number of holders of a shard. At threshold or fewer, repair starts at once.
+	target, threshold int
+	// settledEpoch is the newest epoch whose files are past the receipt grace period.
+	settledEpoch uint64
+}
+
+func (p *Planner) newView(input Input) *view {
+	members := input.Snapshot.Members
+	v := &view{
+		Input: input, policy: &p.policy, servers: input.Snapshot.Servers, self: input.Snapshot.Find(p.self),
+		table: placement.New(members, p.policy.ShardBits), target: p.policy.HolderTarget(members.StoringOperatorCount()),
+	}
+	v.threshold = min(p.policy.RepairThreshold, v.target-1)
+	if len(p.epochs) > 0 && input.Now.Sub(p.epochs[0].at) >= p.policy.ReceiptGracePeriod {
+		v.settledEpoch = p.epochs[0].epoch
+	}
+	return v
+}
+
+// isUsable reports whether server can take on a shard now.
+func isUsable(server *audit.ServerStatus) bool {
+	return server.State == audit.Verified && !server.Full && !server.Draining
+}
+
+func (v *view) listUsable() []bool {
+	usable := make([]bool, len(v.servers))
+	for index, server := range v.servers {
+		usable[index] = isUsable(server)
+	}
+	return usable
+}
+
+// findWindow returns the servers whose copies of shard count, best first.
+func (v *view) findWindow(shard uint32, usable []bool) []placement.ServerIndex {
+	return v.table.FindWindow(shard, v.policy, usable)
+}
+
+// holderSet counts servers that are independent of each other, up to twice the largest
+// Policy.HolderCount. It does not allocate.
+type holderSet struct {
+	view   *view
+	groups [64]uint16
+	size   int
+}
+
+// add reports whether server is the first of its network prefix. In a mesh with fewer
+// prefixes than holders, it reports whether server is the first of its operator.
+func (s *holderSet) add(server *audit.ServerStatus) bool {
+	group := uint16(s.findGroup(server))
+	if s.size == len(s.groups) || slices.Contains(s.groups[:s.size], group) {
+		return false
+	}
+	s.groups[s.size] = group
+	s.size++
+	return true
+}
+
+func (s *holderSet) findGroup(server *audit.ServerStatus) int {
+	if s.view.table.PrefixCount() < s.view.target {
+		return server.OperatorIndex
+	}
+	return s.view.table.FindPrefixIndex(server.OperatorIndex)
+}
+
+func (s *holderSet) count() int { return s.size }
+
+// isAvailable reports whether server keeps its rank for shard.
+func (v *view) isAvailable(server *audit.ServerStatus, shard uint32) bool {
+	switch {
+	case !server.IsActive() || server.Draining:
+		return false
+	case server.Full:
+		// Otherwise filling up would hand over every shard, and free the space again.
+		return server.State == audit.Verified && v.holdsAll(&server.Claimed, shard)
+	default:
+		// An unverified server may be the one that is cut off, so it takes over nothing.
+		return !v.isLost(server) || v.self.State != audit.Verified
+	}
+}
+
+// isLost reports whether server has been unverified for Policy.UnavailableDelay.
+func (v *view) isLost(server *audit.ServerStatus) bool {
+	if server.State != audit.Unverified {
+		return false
+	}
+	since := server.UnverifiedSince
+	if silentSince := server.AttestedAt.Add(v.policy.PassLifetime); !server.AttestedAt.IsZero() && silentSince.Before(since) {
+		since = silentSince // UnverifiedSince is never before this node's start.
+	}
+	return v.Snapshot.Time.Sub(since) >= v.policy.UnavailableDelay
+}
+
+// isAssigned reports whether this server is among the best-ranked available servers. Its own
+// audit state does not matter: holding its shards is how it becomes verified.
+func (v *view) isAssigned(window shardWindow) bool {
+	if v.self.Draining || v.self.Full && !v.self.Claimed.Shards.Contains(window.shard) {
+		return false
+	}
+	available := holderSet{view: v}
+	for _, index := range window.servers {
+		server := v.servers[index]
+		if server == v.self {
+			return available.add(server)
+		}
+		if v.isAvailable(server, window.shard) && available.add(server) && available.count() == v.target {
+			break
+		}
+	}
+	return false
+}
+
+func (v *view) getRequiredEpoch(shard uint32) uint64 {
+	return min(v.Summarize(shard).LastAddedEpoch, v.settledEpoch)
+}
+
+// holdsAll reports whether inventory covers every file of shard that is past the grace period.
+func (v *view) holdsAll(inventory *attestation.Inventory, shard uint32) bool {
+	return v.holdsThrough(inventory, shard, v.getRequiredEpoch(shard))
+}
+
+// holdsThrough reports whether inventory covers every file of shard that was added by epoch.
+func (v *view) holdsThrough(inventory *attestation.Inventory, shard uint32, epoch uint64) bool {
+	return coversShard(inventory, shard, epoch) && len(v.listMissing(inventory, shard)) == 0
+}
+
+func coversShard(inventory *attestation.Inventory, shard uint32, epoch uint64) bool {
+	return inventory.Epoch >= epoch && inventory.Shards.Contains(shard)
+}

@@ -1,0 +1,101 @@
+package repairer
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
+)
+
+func TestLostFilesCostFewSearches(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 20)
+	var searchCount atomic.Int64
+	f.edit(func() {
+		f.beforeRead = func(_ context.Context, request download.Request) error {
+			if request.Locator != nil {
+				searchCount.Add(1)
+			}
+			return download.ErrUnavailable
+		}
+	})
+	_, err := f.pullDirectly(task{failureCount: 1}, f.describe(200))
+	if actual := searchCount.Load(); err == nil || actual == 0 || actual >= 2*maxSearchCount {
+		t.Errorf("err=%v searchCount=%d, expected an error after 1 to %d searches", err, actual, 2*maxSearchCount-1)
+	}
+}
+
+func TestRetryFindsEveryFileThatOnlyASearchFinds(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 20)
+	f.stallTimeout = time.Minute
+	f.edit(func() {
+		f.beforeRead = func(_ context.Context, request download.Request) error {
+			if request.Locator == nil {
+				time.Sleep(2 * time.Millisecond) // One round of 404.
+				return download.ErrUnavailable
+			}
+			time.Sleep(20 * time.Millisecond) // A search takes several.
+			return nil
+		}
+	})
+	objects := f.describe(200)
+	_, _ = f.pullDirectly(task{failureCount: 3}, objects)
+	if actual := f.countStored(objects); actual != len(objects) {
+		t.Errorf("storedCount=%d, expected %d", actual, len(objects))
+	}
+}
+
+type fixedMirrorDownloader struct {
+	*download.Downloader
+	url string
+}
+
+func (d fixedMirrorDownloader) Read(ctx context.Context, request download.Request, output io.Writer) (download.Result, error) {
+	request.Mirrors, request.Locator = []download.Mirror{{URL: d.url, Verified: true}}, nil
+	return d.Downloader.Read(ctx, request, output)
+}
+
+func TestSlowLinkIsNoStallWithTheRealDownloader(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 4)
+	f.stallTimeout = 2 * time.Second // The link needs 4 s for the files that are fetched together.
+	link := rate.NewLimiter(1_000_000, content.GroupSize)
+	var files [][]byte
+	for index := range 16 {
+		files = append(files, bytes.Repeat([]byte{byte(index)}, 250<<10))
+	}
+	objects := f.describe(0, files...)
+	mirror := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		_, idText, _ := strings.Cut(request.URL.Path, download.ObjectsRoute)
+		query, _ := download.ParseObjectQuery(idText, request.URL.RawQuery)
+		var data []byte
+		f.edit(func() { data = f.contents[query.Object.ID] })
+		tree, _ := content.ComputeTree(data)
+		body, _ := content.AppendProof(nil, bytes.NewReader(tree), int64(len(data)), query.Span)
+		body = append(body, data...)
+		writer.Header().Set("Content-Length", strconv.Itoa(len(body)))
+		for len(body) > 0 && link.WaitN(request.Context(), min(len(body), content.GroupSize)) == nil {
+			count, _ := writer.Write(body[:min(len(body), content.GroupSize)])
+			writer.(http.Flusher).Flush()
+			body = body[count:]
+		}
+	}))
+	defer mirror.Close()
+	f.config.Downloader = fixedMirrorDownloader{download.New(download.Options{}), mirror.URL}
+	failed, err := f.pullInRealTime(t.Context(), task{}, objects)
+	if actual := f.countStored(objects); actual != len(objects) {
+		t.Errorf("storedCount=%d failedShardCount=%d err=%v, expected %d stored", actual, len(failed), err, len(objects))
+	}
+}

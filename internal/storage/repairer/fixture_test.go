@@ -1,0 +1,192 @@
+package repairer
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger/ledgertest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/catalog"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/holdings"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/placement"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
+)
+
+const testShardBits = 4
+
+// observedHoldings is real storage whose full state a test controls.
+type observedHoldings struct {
+	*holdings.Service
+	isFull atomic.Bool
+}
+
+func (h *observedHoldings) IsFull() bool { return h.isFull.Load() }
+
+// fixture runs server 0 with a real ledger and real storage. Its peers exist only in the
+// snapshot, where each is an audited holder of its own shards unless it has failed.
+type fixture struct {
+	*Service
+	t        *testing.T
+	archive  membershiptest.Archive
+	table    *placement.Table
+	ledger   *ledgertest.Ledger
+	holdings *observedHoldings
+
+	mutex    sync.Mutex
+	contents map[content.ID][]byte
+	failed   map[int]bool
+	// epochs holds the inventory epochs of the peers that lag.
+	epochs map[int]uint64
+	// beforeRead may fail or delay a read.
+	beforeRead func(context.Context, download.Request) error
+}
+
+func newFixture(t *testing.T, operatorCount int) *fixture {
+	policy := membership.DefaultPolicy().Accelerate(100)
+	policy.ShardBits, policy.SurplusDelay, policy.RetractionDelay, policy.UnavailableDelay = testShardBits, 600*time.Millisecond, 50*time.Millisecond, time.Hour
+	archive := membershiptest.NewWithPolicy(operatorCount, operatorCount, policy)
+	f := &fixture{
+		t: t, archive: archive, table: placement.New(archive.Genesis.Members, testShardBits), ledger: ledgertest.Open(t, archive),
+		contents: map[content.ID][]byte{}, failed: map[int]bool{}, epochs: map[int]uint64{},
+	}
+	storage, err := holdings.New(holdings.Config{DataDirectory: t.TempDir(), ArchiveID: archive.ID, Key: archive.ServerKeys[0], Policy: policy, Ledger: f.ledger})
+	if err != nil {
+		t.Fatal(err)
+	}
+	f.holdings = &observedHoldings{Service: storage}
+	f.Service, err = New(Config{
+		Server: archive.ServerKeys[0].Public(), Policy: policy, Ledger: f.ledger, Holdings: f.holdings, Downloader: f, Snapshot: f.takeSnapshot,
+		Locator: &catalog.Locator{Self: archive.ServerKeys[0].Public(), ShardBits: testShardBits, Snapshot: f.takeSnapshot},
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	running.Go(func() { _ = storage.Run(ctx) })
+	running.Go(func() { _ = f.Run(ctx) })
+	t.Cleanup(func() { cancel(); running.Wait() })
+	return f
+}
+
+func (f *fixture) edit(modify func()) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	modify()
+}
+
+func (f *fixture) getRank(shard uint32, serverIndex int) int {
+	return slices.Index(f.table.RankAll(shard), placement.ServerIndex(serverIndex))
+}
+
+func (f *fixture) takeSnapshot() *audit.Snapshot {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	members := f.archive.Genesis.Members
+	var servers []*audit.ServerStatus
+	for index, server := range members.Servers {
+		inventory := attestation.Inventory{Epoch: cmp.Or(f.epochs[index], f.ledger.Current().Header.Epoch)}
+		for shard := range uint32(1 << testShardBits) {
+			if f.getRank(shard, index) < 7 {
+				inventory.Shards = inventory.Shards.With(shard)
+			}
+		}
+		if index == 0 {
+			inventory = f.holdings.Inventory()
+		}
+		status := &audit.ServerStatus{Index: index, Key: server.Key, OperatorIndex: index, State: audit.Verified, PublicURL: "http://" + server.Name, Claimed: inventory, Audited: inventory}
+		if f.failed[index] {
+			status.State, status.UnverifiedSince, status.Audited = audit.Unverified, time.Now(), attestation.Inventory{}
+		}
+		servers = append(servers, status)
+	}
+	return audit.NewSnapshot(time.Now(), members, testShardBits, servers)
+}
+
+// Read implements [Downloader].
+func (f *fixture) Read(ctx context.Context, request download.Request, output io.Writer) (download.Result, error) {
+	f.mutex.Lock()
+	data, beforeRead := f.contents[request.Object.ID], f.beforeRead
+	f.mutex.Unlock()
+	if request.Locator != nil {
+		request.Mirrors = slices.Concat(request.Mirrors, request.Locator.ListServers(ctx, request.Object))
+	}
+	if len(request.Mirrors) == 0 || slices.ContainsFunc(request.Mirrors, func(mirror download.Mirror) bool { return mirror.ID == f.config.Server }) {
+		f.t.Errorf("mirrors = %v, expected other servers", request.Mirrors)
+	}
+	if beforeRead != nil {
+		if err := beforeRead(ctx, request); err != nil {
+			return download.Result{}, err
+		}
+	}
+	byteCount, err := output.Write(data)
+	return download.Result{ByteCount: int64(byteCount)}, err
+}
+
+// describe gives the sources the extra files and count small ones, and returns them in that order.
+func (f *fixture) describe(count int, extra ...[]byte) (objects []content.Object) {
+	for index := range count {
+		extra = append(extra, fmt.Appendf(nil, "file %d after epoch %d", index, f.ledger.Current().Header.Epoch))
+	}
+	for _, data := range extra {
+		object, err := content.Describe(bytes.NewReader(data))
+		if err != nil {
+			f.t.Fatal(err)
+		}
+		objects = append(objects, object)
+		f.edit(func() { f.contents[object.ID] = data })
+	}
+	return objects
+}
+
+// publish certifies the files of describe, without uploading them.
+func (f *fixture) publish(count int, extra ...[]byte) []content.Object {
+	objects, files := f.describe(count, extra...), map[string][]byte{}
+	for index, object := range objects {
+		f.edit(func() { files[fmt.Sprint(f.ledger.Current().Header.Epoch, "/", index)] = f.contents[object.ID] })
+	}
+	f.ledger.Publish(files)
+	return objects
+}
+
+func (f *fixture) countStored(objects []content.Object) (count int) {
+	for _, object := range objects {
+		if reader, err := f.holdings.Open(object); err == nil {
+			_ = reader.Close()
+			count++
+		}
+	}
+	return count
+}
+
+func (f *fixture) waitUntilStored(objects []content.Object) {
+	f.t.Helper()
+	f.waitUntil("the objects are stored and claimed", func() bool {
+		inventory, epoch := f.holdings.Inventory(), f.ledger.Current().Header.Epoch
+		return !slices.ContainsFunc(objects, func(object content.Object) bool { return !inventory.Covers(object.ID, epoch, testShardBits) })
+	})
+	if actual := f.countStored(objects); actual != len(objects) {
+		f.t.Fatalf("%d of %d claimed objects are stored", actual, len(objects))
+	}
+}
+
+func (f *fixture) waitUntil(description string, condition func() bool) {
+	f.t.Helper()
+	for deadline := time.Now().Add(time.Minute); !condition(); time.Sleep(5 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			f.t.Fatalf("timeout waiting until %s", description)
+		}
+	}
+}

@@ -1,0 +1,192 @@
+// Package repairer carries out a server's repair plan: it tells the storage which shards to
+// hold, pulls what they lack from other servers, and releases surplus copies.
+//
+// Invariants: neither a running job nor an unreachable source keeps an urgent copy from starting,
+// and reported progress never exceeds what is durably stored.
+package repairer
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"iter"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/background"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/repair"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
+)
+
+const (
+	// pollsPerStartTimeout divides Policy.RepairStartTimeout into the polling interval.
+	pollsPerStartTimeout = 8
+	// stallsPerStartTimeout divides it into the time for which a first attempt waits for any byte.
+	stallsPerStartTimeout = 3
+	// surplusChecksPerDelay divides Policy.SurplusDelay into the interval of surplus checks.
+	surplusChecksPerDelay = 120
+)
+
+// Ledger is the part of [ledger.Ledger] that repair uses.
+type Ledger interface {
+	Current() *ledger.State
+	ShardSummary(shard uint32) ledger.ShardSummary
+	LookupID(id content.ID) (ledger.ObjectRecord, bool, error)
+}
+
+// Holdings is the part of holdings.Service that repair uses.
+type Holdings interface {
+	Inventory() attestation.Inventory
+	IsFull() bool
+	IsDraining() bool
+	SetAssignedShards(assigned attestation.ShardSet)
+	IncompleteShards() []uint32
+	MissingObjects(shard uint32, limit int) ([]content.Object, error)
+	Store(ctx context.Context, objects iter.Seq[content.Object], open func(content.Object) (io.ReadCloser, error)) error
+	ClaimPartially(shard uint32, isFirstCopy bool) (hasClaim bool, err error)
+	SurplusShards() []uint32
+	RetractShard(shard uint32)
+	ReleaseShard(shard uint32, isStillSafe func(content.ID) bool)
+}
+
+// Downloader is the part of [download.Downloader] that repair uses.
+type Downloader interface {
+	Read(ctx context.Context, request download.Request, output io.Writer) (download.Result, error)
+}
+
+// Config configures a [Service]. Logger and Metrics may be nil.
+type Config struct {
+	// Server is the local server's key.
+	Server     signing.PublicKey
+	Policy     membership.Policy
+	Ledger     Ledger
+	Holdings   Holdings
+	Downloader Downloader
+	// Locator names the servers to search for a file that its sources do not deliver.
+	Locator download.Locator
+	// Snapshot returns the newest audit snapshot. It is polled, and may return nil at first.
+	Snapshot func() *audit.Snapshot
+	Logger   *slog.Logger
+	Metrics  prometheus.Registerer
+}
+
+// Service is one server's repair. Its methods are safe for concurrent use.
+type Service struct {
+	config       Config
+	pollInterval time.Duration
+	stallTimeout time.Duration
+	metrics      *metrics
+	queue        *queue
+	pacer        *pacer
+	changes      chan struct{}
+
+	plannerMutex sync.Mutex
+	planner      *repair.Planner
+	planRevision uint64
+	health       healthCache
+
+	checkerMutex    sync.Mutex
+	checker         *repair.Checker
+	checkerSnapshot *audit.Snapshot
+}
+
+// New returns a service that does nothing until [Service.Run].
+func New(config Config) (*Service, error) {
+	if config.Ledger == nil || config.Holdings == nil || config.Downloader == nil || config.Locator == nil || config.Snapshot == nil {
+		return nil, errors.New("create repairer: Ledger, Holdings, Downloader, Locator and Snapshot are required")
+	}
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	s := &Service{
+		config: config, pollInterval: config.Policy.RepairStartTimeout / pollsPerStartTimeout,
+		stallTimeout: config.Policy.RepairStartTimeout / stallsPerStartTimeout,
+		changes:      make(chan struct{}, 1), pacer: newPacer(readCPUWaitTime), planner: repair.NewPlanner(config.Policy, config.Server, time.Now()),
+	}
+	s.queue = newQueue(config.Policy.ConcurrentRepairCount, s.pollInterval, s.summarize)
+	s.metrics = newMetrics(config.Metrics, s)
+	return s, nil
+}
+
+// Changes receives a value when an emergency repair starts, which peers must learn soon.
+// It has one reader.
+func (s *Service) Changes() <-chan struct{} { return s.changes }
+
+// Run repairs until ctx ends. Call it once the ledger has caught up.
+func (s *Service) Run(ctx context.Context) error {
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	for range 2 * s.config.Policy.ConcurrentRepairCount { // Urgent jobs start while those that yield to them end.
+		workers.Go(func() { s.runJobs(ctx) })
+	}
+	ticker := time.NewTicker(s.pollInterval)
+	defer ticker.Stop()
+	var state pollState
+	for {
+		background.Run(background.RoutineTime, func() { s.poll(&state) })
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-ticker.C:
+		}
+	}
+}
+
+// pollState is what one poll leaves for the next.
+type pollState struct {
+	assigned         *attestation.ShardSet
+	surplusCheckedAt time.Time
+}
+
+func (s *Service) poll(state *pollState) {
+	input, ok := s.readInput()
+	if !ok {
+		return
+	}
+	s.plannerMutex.Lock()
+	plan := s.planner.Plan(input)
+	s.planRevision = plan.Revision
+	s.plannerMutex.Unlock()
+	if state.assigned == nil || !plan.Assigned.Equal(*state.assigned) {
+		s.config.Holdings.SetAssignedShards(plan.Assigned)
+		s.metrics.assignedShards.Set(float64(plan.Assigned.Len()))
+		state.assigned = &plan.Assigned
+	}
+	incomplete := s.config.Holdings.IncompleteShards()
+	if input.Now.Sub(state.surplusCheckedAt) >= s.config.Policy.SurplusDelay/surplusChecksPerDelay {
+		state.surplusCheckedAt = input.Now
+		s.releaseSurplus(input, incomplete)
+	}
+	if s.config.Holdings.IsFull() || s.config.Holdings.IsDraining() {
+		s.queue.update(nil, nil)
+		return
+	}
+	if len(plan.Emergencies) > 0 {
+		// The storage lists a newly assigned shard only after it has scanned it.
+		claimed := s.config.Holdings.Inventory().Shards
+		for shard := range plan.Emergencies {
+			if !claimed.Contains(shard) {
+				incomplete = append(incomplete, shard)
+			}
+		}
+	}
+	s.queue.update(incomplete, plan.Emergencies)
+}
+
+func (s *Service) readInput() (repair.Input, bool) {
+	snapshot := s.config.Snapshot()
+	return repair.Input{Now: time.Now(), Snapshot: snapshot, Epoch: s.config.Ledger.Current().Header.Epoch, Summarize: s.summarize}, snapshot != nil
+}
+
+func (s *Service) summarize(shard uint32) repair.ShardSummary {
+	summary := s.config.Ledger.ShardSummary(shard)
+	return repair.ShardSummary{FileCount: summary.FileCount, ByteCount: summary.ByteCount, LastAddedEpoch: summary.LastAddedEpoch}
+}

@@ -1,0 +1,72 @@
+package repairer
+
+import (
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/repair"
+)
+
+// maxEstimateSeconds keeps an estimate within the range of a duration.
+const maxEstimateSeconds = 10 * 365 * 24 * 3600
+
+// healthCache saves a scan of every shard, which takes 10 ms, for each request of the metrics.
+type healthCache struct {
+	repair.Health
+	measuredAt   time.Time
+	planRevision uint64
+	manifestRoot signing.Hash
+}
+
+func (s *Service) measureHealth(input repair.Input) repair.Health {
+	root := s.config.Ledger.Current().Header.ManifestRoot
+	s.plannerMutex.Lock()
+	defer s.plannerMutex.Unlock()
+	cache := &s.health
+	isUnchanged := s.planRevision > 0 && cache.planRevision == s.planRevision && cache.manifestRoot == root
+	if !isUnchanged && input.Now.Sub(cache.measuredAt) >= s.pollInterval {
+		*cache = healthCache{s.planner.MeasureHealth(input), input.Now, s.planRevision, root}
+	}
+	return cache.Health
+}
+
+// Status describes the replication of the whole archive, as this server sees it. It is
+// at most one polling interval old, and leaves the paths of shards empty. The
+// estimate assumes that the files at risk need one more copy, at the rate that verified
+// servers report. The caller must not modify the result.
+func (s *Service) Status() protocol.RepairReport {
+	input, ok := s.readInput()
+	if !ok {
+		return protocol.RepairReport{IsStarting: true}
+	}
+	health := s.measureHealth(input)
+	report := protocol.RepairReport{
+		IsStarting: health.IsStarting, HolderTarget: health.Target, SafeHolderCount: health.Threshold + 1,
+		FilesByHolderCount: health.FileCountByHolders, AtRiskFileCount: health.AtRiskFileCount,
+	}
+	repairerCounts, bytesPerSecond := map[uint32]int{}, 0.0
+	for _, server := range input.Snapshot.Servers {
+		if server.State != audit.Verified {
+			continue
+		}
+		for _, reported := range server.Repairs[:min(len(server.Repairs), s.config.Policy.ConcurrentRepairCount)] {
+			shardBytes := s.summarize(reported.Shard).ByteCount
+			remainingBytes := int64(min(reported.RemainingBytes, uint64(shardBytes)))
+			bytesPerSecond += float64(shardBytes-remainingBytes) / max(1, server.AttestedAt.Sub(time.UnixMilli(reported.StartUnixMilli)).Seconds())
+			repairerCounts[reported.Shard]++
+			report.RepairCount, report.RemainingBytes = report.RepairCount+1, report.RemainingBytes+remainingBytes
+		}
+	}
+	for _, shard := range health.AtRiskShards[:min(len(health.AtRiskShards), protocol.MaxReportedShardCount)] {
+		report.Shards = append(report.Shards, protocol.ShardReport{
+			Shard: shard.Shard, HolderCount: shard.HolderCount, FileCount: shard.FileCount, RepairerCount: repairerCounts[shard.Shard],
+		})
+	}
+	if report.RemainingBytes = max(report.RemainingBytes, health.AtRiskByteCount); bytesPerSecond > 0 {
+		seconds := min(float64(report.RemainingBytes)/bytesPerSecond, maxEstimateSeconds)
+		report.EstimatedFinish = input.Snapshot.Time.Add(time.Duration(seconds * float64(time.Second)))
+	}
+	return report
+}

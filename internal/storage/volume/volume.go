@@ -1,0 +1,95 @@
+// Package volume guards a server's data directory.
+//
+// Invariant: while [Volume.Check] succeeds, the directory is the one that was opened, it belongs
+// to this archive, and no other process has it open.
+package volume
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/gofrs/flock"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/durable"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/textfile"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+)
+
+const (
+	format         = "mirrormesh-data/1"
+	markerName     = "volume.json"
+	lockName       = "volume.lock"
+	maxMarkerBytes = 4096
+)
+
+// ErrMissing is wrapped by the error for a directory that is absent or has been replaced,
+// as after an unmount. The server waits for it.
+var ErrMissing = errors.New("the data directory is missing or was replaced")
+
+type marker struct {
+	Format    string       `json:"format"`
+	ArchiveID signing.Hash `json:"archive_id"`
+	// Checksum tells a marker of another archive or version from a damaged one.
+	Checksum signing.Hash `json:"checksum"`
+}
+
+func (m marker) computeChecksum() signing.Hash { return signing.HashBytes(m.Format, m.ArchiveID[:]) }
+
+// Volume is an open, locked data directory.
+type Volume struct {
+	lock     *flock.Flock
+	lockInfo fs.FileInfo
+}
+
+// Open locks directory and marks it as belonging to archiveID. It never creates directory.
+func Open(directory string, archiveID signing.Hash) (*Volume, error) {
+	if _, err := os.Stat(directory); errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("data_directory=%s: %w", directory, ErrMissing)
+	}
+	volume := &Volume{lock: flock.New(filepath.Join(directory, lockName))}
+	isLocked, err := volume.lock.TryLock()
+	if err == nil && !isLocked {
+		err = errors.New("another mirrormesh process is using it")
+	}
+	if err == nil {
+		volume.lockInfo, err = volume.lock.Stat()
+	}
+	if err == nil {
+		err = claimMarker(filepath.Join(directory, markerName), archiveID)
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("data_directory=%s: %w", directory, err), volume.Close())
+	}
+	return volume, nil
+}
+
+// claimMarker refuses an intact marker of another archive or version, and rewrites a damaged one.
+func claimMarker(path string, archiveID signing.Hash) error {
+	expected := marker{Format: format, ArchiveID: archiveID}
+	expected.Checksum = expected.computeChecksum()
+	data, _ := textfile.Read(path, maxMarkerBytes) // An unreadable marker is rewritten.
+	if bytes.Equal(data, textfile.EncodeJSON(expected)) {
+		return nil
+	}
+	var actual marker
+	if json.Unmarshal(data, &actual) == nil && actual.Checksum == actual.computeChecksum() && actual != expected {
+		return fmt.Errorf("it has format=%q and archive=%s, expected format=%q and archive=%s", actual.Format, actual.ArchiveID, format, archiveID)
+	}
+	return durable.WriteFile(path, textfile.EncodeJSON(expected), 0o644)
+}
+
+// Check returns an error that wraps [ErrMissing] if the directory is no longer the one that was opened.
+func (v *Volume) Check() error {
+	if info, err := os.Stat(v.lock.Path()); err != nil || !os.SameFile(info, v.lockInfo) {
+		return fmt.Errorf("data_directory=%s: %w", filepath.Dir(v.lock.Path()), ErrMissing)
+	}
+	return nil
+}
+
+// Close releases the lock.
+func (v *Volume) Close() error { return v.lock.Close() }

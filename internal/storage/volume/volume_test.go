@@ -1,0 +1,49 @@
+package volume
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+)
+
+func requireOpenError(t *testing.T, directory string, archiveID signing.Hash, expected string) {
+	t.Helper()
+	if _, err := Open(directory, archiveID); err == nil || !strings.Contains(err.Error(), expected) {
+		t.Fatalf("Open = %v, expected an error with %q", err, expected)
+	}
+}
+
+func TestVolumeBelongsToOneProcessAndOneArchive(t *testing.T) {
+	directory := t.TempDir()
+	requireOpenError(t, filepath.Join(directory, "unmounted"), signing.Hash{1}, ErrMissing.Error())
+	volume, err := Open(directory, signing.Hash{1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	requireOpenError(t, directory, signing.Hash{1}, "another mirrormesh process")
+	if err := errors.Join(volume.Check(), volume.Close()); err != nil {
+		t.Fatal(err)
+	}
+	requireOpenError(t, directory, signing.Hash{2}, "expected format=")
+}
+
+func TestDamagedMarkerIsRewrittenAndReplacementIsNoticed(t *testing.T) {
+	directory := t.TempDir()
+	if err := os.WriteFile(filepath.Join(directory, markerName), []byte(`{"format":"mirrormesh-dbta/1"}`), 0o644); err != nil {
+		t.Fatal(err)
+	}
+	volume, err := Open(directory, signing.Hash{1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := errors.Join(os.RemoveAll(directory), os.Mkdir(directory, 0o755), os.WriteFile(filepath.Join(directory, lockName), nil, 0o644)); err != nil {
+		t.Fatal(err)
+	}
+	if err := errors.Join(volume.Check(), volume.Close()); !errors.Is(err, ErrMissing) {
+		t.Errorf("Check = %v, expected ErrMissing", err)
+	}
+}

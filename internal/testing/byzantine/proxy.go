@@ -1,0 +1,128 @@
+package byzantine
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/httputil"
+	"net/netip"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
+)
+
+const (
+	proxyIdleConnectionCount = 64
+	// trickleInterval separates the single bytes of a trickled body.
+	trickleInterval = 500 * time.Millisecond
+)
+
+// middleware wraps the handler of the public listener.
+type middleware = func(next http.Handler) http.Handler
+
+// startProxy forwards the requests to publicAddress through wrappers to the node at innerAddress.
+func startProxy(publicAddress, innerAddress string, wrappers []middleware) (stop func() error, err error) {
+	listener, err := net.Listen("tcp", publicAddress)
+	if err != nil {
+		return nil, err
+	}
+	var handler http.Handler = &httputil.ReverseProxy{
+		Rewrite: func(request *httputil.ProxyRequest) {
+			request.Out.URL.Scheme, request.Out.URL.Host = "http", innerAddress
+		},
+		Transport:  &http.Transport{MaxIdleConnsPerHost: proxyIdleConnectionCount, DisableCompression: true},
+		BufferPool: new(bufferPool),
+		ErrorLog:   slog.NewLogLogger(slog.DiscardHandler, slog.LevelError),
+	}
+	for _, wrap := range wrappers {
+		handler = wrap(handler)
+	}
+	server := &http.Server{Handler: handler, ReadHeaderTimeout: time.Minute}
+	served := make(chan error, 1)
+	go func() { served <- server.Serve(listener) }()
+	return func() error {
+		closeErr := server.Close()
+		if err := <-served; !errors.Is(err, http.ErrServerClosed) {
+			return err
+		}
+		return closeErr
+	}, nil
+}
+
+// findInnerAddress returns the port after the admin port, which the test network reserves for this.
+func findInnerAddress(adminAddress string) (string, error) {
+	address, err := netip.ParseAddrPort(adminAddress)
+	if err != nil {
+		return "", fmt.Errorf("admin.listen=%q: %w", adminAddress, err)
+	}
+	return netip.AddrPortFrom(address.Addr(), address.Port()+1).String(), nil
+}
+
+// bufferPool implements [httputil.BufferPool].
+type bufferPool struct{ pool sync.Pool }
+
+const proxyBufferBytes = 64 << 10
+
+func (p *bufferPool) Get() []byte {
+	if buffer, ok := p.pool.Get().(*[proxyBufferBytes]byte); ok {
+		return buffer[:]
+	}
+	return make([]byte, proxyBufferBytes)
+}
+
+func (p *bufferPool) Put(buffer []byte) { p.pool.Put((*[proxyBufferBytes]byte)(buffer)) }
+
+// isContentRequest reports whether the response to request carries the bytes of a file.
+func isContentRequest(request *http.Request) bool {
+	return request.Method == http.MethodGet && !strings.HasSuffix(request.URL.Path, "/") &&
+		slices.ContainsFunc([]string{download.ObjectsRoute, "/files/", "/blake3/", "/sha256/"}, func(prefix string) bool {
+			return strings.HasPrefix(request.URL.Path, prefix)
+		})
+}
+
+// parseObjectRequest returns the query of a request for a proof and bytes.
+func parseObjectRequest(request *http.Request) (query download.ObjectQuery, ok bool) {
+	idText, hasPrefix := strings.CutPrefix(request.URL.Path, download.ObjectsRoute)
+	query, err := download.ParseObjectQuery(idText, request.URL.RawQuery)
+	return query, hasPrefix && err == nil
+}
+
+// bodyEditor writes data, one part of a successful response's body, to output.
+type bodyEditor func(ctx context.Context, output http.ResponseWriter, data []byte) error
+
+// editBodies passes the successful responses to the selected requests through edit.
+func editBodies(isSelected func(*http.Request) bool, edit bodyEditor) middleware {
+	return func(next http.Handler) http.Handler {
+		return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if isSelected(request) {
+				writer = &editingWriter{ResponseWriter: writer, ctx: request.Context(), edit: edit}
+			}
+			next.ServeHTTP(writer, request)
+		})
+	}
+}
+
+type editingWriter struct {
+	http.ResponseWriter
+	ctx     context.Context
+	edit    bodyEditor
+	isError bool
+}
+
+func (w *editingWriter) WriteHeader(status int) {
+	w.isError = status >= http.StatusMultipleChoices
+	w.ResponseWriter.WriteHeader(status)
+}
+
+func (w *editingWriter) Write(data []byte) (int, error) {
+	if w.isError || len(data) == 0 {
+		return w.ResponseWriter.Write(data)
+	}
+	return len(data), w.edit(w.ctx, w.ResponseWriter, data)
+}

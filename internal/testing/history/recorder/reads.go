@@ -1,0 +1,177 @@
+package recorder
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"hash"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/client"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/history"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet"
+)
+
+const (
+	readerCount = 4
+	readTimeout = 30 * time.Second
+	// maxReadCount bounds the reads in progress. Beyond it, the schedule waits.
+	maxReadCount = 4096
+	// finalReadConcurrency bounds the final reads in progress, and finalAttemptCount the attempts of each.
+	finalReadConcurrency = 64
+	finalAttemptCount    = 3
+	// newClientInterval is the mean number of library reads for each one by a new client.
+	newClientInterval = 50
+)
+
+// runReads starts reads as a Poisson process until ctx ends.
+func (r *recorder) runReads(ctx context.Context) {
+	var group sync.WaitGroup
+	defer group.Wait()
+	random, slots := r.newRandom(3), make(chan struct{}, maxReadCount)
+	for scheduled := time.Now(); testnet.Sleep(ctx, time.Until(scheduled)) == nil && ctx.Err() == nil; {
+		scheduled = scheduled.Add(time.Duration(random.ExpFloat64() / r.options.ReadsPerSecond * float64(time.Second)))
+		file, readRandom := r.files.selectVersion(random), rand.New(rand.NewPCG(random.Uint64(), 0))
+		slots <- struct{}{}
+		group.Go(func() {
+			r.readVersion(ctx, readRandom, file)
+			<-slots
+		})
+	}
+}
+
+// readVersion records one read of file, by a random route, reference and range.
+func (r *recorder) readVersion(ctx context.Context, random *rand.Rand, file version) {
+	read := history.Read{Path: file.path}
+	reference, route := file.path, "/files/"+file.path
+	if choice := random.IntN(4); choice < 2 && !file.isRetired() {
+		digest := []string{file.blake3, file.sha256}[choice]
+		read.Hash, read.Version = []string{"blake3", "sha256"}[choice], file.number
+		reference, route = read.Hash+":"+digest, "/"+read.Hash+"/"+digest
+	}
+	if random.IntN(3) == 0 {
+		read.Offset = random.Int64N(file.baseSize)
+		read.Length = random.Int64N(file.baseSize - read.Offset + 1)
+	}
+	readCtx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	var err error
+	start, output := readClock(), &digestWriter{Hash: sha256.New()}
+	if random.IntN(2) == 0 {
+		err = r.readByLibrary(readCtx, random, reference, &read, output)
+	} else {
+		read.Server = r.selectHonestServer(random)
+		err = r.readByHTTP(readCtx, route, read, output)
+	}
+	if classifyError(err) != history.OutcomeError || ctx.Err() == nil { // Otherwise the record has ended.
+		r.emitRead(start, read, output, err)
+	}
+}
+
+// readLiveFiles reads every live file in full, and records the last attempt of each.
+func (r *recorder) readLiveFiles(ctx context.Context) {
+	var group errgroup.Group
+	group.SetLimit(finalReadConcurrency)
+	for _, file := range r.files.listLive() {
+		group.Go(func() error {
+			for attempt := range finalAttemptCount {
+				start, output := readClock(), &digestWriter{Hash: sha256.New()}
+				readCtx, cancel := context.WithTimeout(ctx, pollTimeout)
+				_, err := r.readers[attempt].Read(readCtx, file.path, client.ReadOptions{}, output)
+				cancel()
+				if classifyError(err) != history.OutcomeError || attempt == finalAttemptCount-1 {
+					r.emitRead(start, history.Read{Client: fmt.Sprint(attempt), Path: file.path, IsFinal: true}, output, err)
+					break
+				}
+			}
+			return nil
+		})
+	}
+	_ = group.Wait() // Every error is in the record.
+}
+
+func (r *recorder) emitRead(start history.Millis, read history.Read, output *digestWriter, err error) {
+	if read.Outcome = classifyError(err); read.Outcome == history.OutcomeError {
+		read.Error = describeError(err)
+	}
+	if read.ByteCount = output.byteCount; read.ByteCount > 0 {
+		read.Digest = history.FormatDigest(output.Sum(nil))
+	}
+	r.emit(history.Event{Start: start, End: readClock(), Read: &read})
+}
+
+func (r *recorder) readByLibrary(ctx context.Context, random *rand.Rand, reference string, read *history.Read, output io.Writer) (err error) {
+	index := random.IntN(readerCount)
+	reader := r.readers[index]
+	if read.Client = fmt.Sprint(index); random.IntN(newClientInterval) == 0 {
+		read.Client = "new"
+		if reader, err = r.newClient(random); err != nil {
+			return err
+		}
+		defer closeClient(reader)
+	}
+	read.EpochBefore = reader.Epoch().Number
+	_, err = reader.Read(ctx, reference, client.ReadOptions{Range: client.Range{Offset: read.Offset, Length: read.Length}}, output)
+	read.EpochAfter = reader.Epoch().Number
+	return err
+}
+
+func (r *recorder) readByHTTP(ctx context.Context, route string, read history.Read, output io.Writer) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, r.state.Servers[read.Server].PublicURL+route, nil)
+	if err != nil {
+		return err
+	}
+	if read.Length > 0 {
+		request.Header.Set("Range", fmt.Sprintf("bytes=%d-%d", read.Offset, read.Offset+read.Length-1))
+	} else if read.Offset > 0 {
+		request.Header.Set("Range", fmt.Sprintf("bytes=%d-", read.Offset))
+	}
+	response, err := r.httpClient.Do(request)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = response.Body.Close() }() // It is only read.
+	if response.StatusCode == http.StatusOK || response.StatusCode == http.StatusPartialContent {
+		_, err = io.Copy(output, response.Body)
+		return err
+	}
+	message, _ := io.ReadAll(io.LimitReader(response.Body, 4096)) // The status is the outcome.
+	switch response.StatusCode {
+	case http.StatusNotFound:
+		return client.ErrNotFound
+	case http.StatusGone:
+		return client.ErrRetired
+	default:
+		return fmt.Errorf("status %d: %s", response.StatusCode, message)
+	}
+}
+
+func classifyError(err error) string {
+	switch {
+	case err == nil:
+		return history.OutcomeOK
+	case errors.Is(err, client.ErrNotFound):
+		return history.OutcomeNotFound
+	case errors.Is(err, client.ErrRetired):
+		return history.OutcomeRetired
+	default:
+		return history.OutcomeError
+	}
+}
+
+type digestWriter struct {
+	hash.Hash
+	byteCount int64
+}
+
+func (w *digestWriter) Write(data []byte) (int, error) {
+	w.byteCount += int64(len(data))
+	return w.Hash.Write(data)
+}

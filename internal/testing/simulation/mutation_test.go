@@ -1,0 +1,74 @@
+//go:build mutation
+
+package simulation
+
+import (
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+// mutation removes one rule from the product by replacing text in one file of package internal.
+type mutation struct {
+	name, file, original, replacement string
+	test                              string
+	expected                          Property
+}
+
+const (
+	randomEpochTest   = "TestEpochSchedulesAreSafeAndLive"
+	randomStorageTest = "TestStorageSchedulesAreSafeAndRecover"
+)
+
+var mutations = []mutation{
+	{"no lock", "consensus/epoch/round.go", "if m.lock != nil && m.lockedBody.hash != hash {", "if false {", randomEpochTest, Agreement},
+	{"no restart abstention", "consensus/epoch/restart.go", "m.restart.isFinished && !isAbstaining", "m.restart.isFinished && (true || isAbstaining)", randomEpochTest, NoDoubleSignature},
+	{"abstention one round short", "consensus/epoch/restart.go", "m.round.number <= m.restart.round+1", "m.round.number <= m.restart.round", "TestRestartAbstainsBeyondTheHighestPosition", NoDoubleSignature},
+	{"no abstention in the next epoch", "consensus/epoch/restart.go", "m.epoch == m.restart.epoch+1 && m.round.number == 0", "false", "TestRestartAbstainsBeyondTheHighestPosition", NoDoubleSignature},
+	{"single restart query", "consensus/epoch/restart.go", "case repeatedCount >= m.voters.QuorumSize():", "case max(answerCount, repeatedCount) >= m.voters.QuorumSize():", "TestRestartAsksTwice", NoDoubleSignature},
+	{"no restart after a voter change", "consensus/epoch/restart.go", "isObsolete = previous.epoch == m.restart.epoch &&", "isObsolete = false &&", "TestRestartRepeatsAfterAVoterChange", NoDoubleSignature},
+	{"lock not saved", "consensus/epoch/machine.go", "	if state.Lock != nil {", "	if false {", randomEpochTest, Agreement},
+	{"one vote per server", "format/membership/membership.go", "d.voters = append(d.voters, operator.Voter)", "for _, server := range d.activeServers[index] { d.voters = append(d.voters, m.Servers[server].Key) }", randomEpochTest, OperatorQuorum},
+	{"repeated signers count", "format/certificate/vote.go", "share.VoterIndex <= q.Signatures[position-1].VoterIndex", "share.VoterIndex < q.Signatures[position-1].VoterIndex", randomEpochTest, OperatorQuorum},
+	{"roots not recomputed", "format/changeset/apply.go", "	if header != result.Header {", "	if result.Header = header; false {", randomEpochTest, Durability},
+	{"no verification before signing", "format/challenge/response.go", "private.FindInvalidProof(); err != nil {", "private.FindInvalidProof(); false {", randomStorageTest, NoSelfEvidence},
+	{"no emergency repair", "storage/repair/planner.go", "p.checkEmergency(v, window); mustRepair {", "p.checkEmergency(v, window); mustRepair && false {", randomStorageTest, RepairDeadline},
+}
+
+// TestSimulatorFindsEachRemovedRule compiles the simulator against a mutated copy of one file.
+func TestSimulatorFindsEachRemovedRule(t *testing.T) {
+	for _, m := range mutations {
+		t.Run(m.name, func(t *testing.T) {
+			command := exec.Command("go", "test", "-overlay", writeOverlay(t, m), "-count=1", "-vet=off", "-run", "^"+m.test+"$", ".")
+			command.Env = append(os.Environ(), "SEED=", "SCHEDULES=30000", "STOP_AT="+string(m.expected))
+			output, _ := command.CombinedOutput() // The exit status is 1 when the violation is found.
+			violation := regexp.MustCompile(`SEED=\d+ violates ` + string(m.expected) + ` .*`).Find(output)
+			if violation == nil {
+				t.Fatalf("no violation of %s:\n%s", m.expected, output)
+			}
+			t.Logf("%s", violation)
+		})
+	}
+}
+
+func writeOverlay(t *testing.T, m mutation) (overlayPath string) {
+	sourcePath := must(filepath.Abs(filepath.Join("../..", m.file)))
+	source := string(must(os.ReadFile(sourcePath)))
+	if count := strings.Count(source, m.original); count != 1 {
+		t.Fatalf("%s contains %q %d times, expected once; update the mutation", m.file, m.original, count)
+	}
+	mutatedPath, overlayPath := filepath.Join(t.TempDir(), "mutated.go"), filepath.Join(t.TempDir(), "overlay.json")
+	for path, data := range map[string][]byte{
+		mutatedPath: []byte(strings.Replace(source, m.original, m.replacement, 1)),
+		overlayPath: must(json.Marshal(map[string]any{"Replace": map[string]string{sourcePath: mutatedPath}})),
+	} {
+		if err := os.WriteFile(path, data, 0o644); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return overlayPath
+}

@@ -1,0 +1,143 @@
+package download
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"encoding/base64"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"strings"
+
+	"golang.org/x/net/proxy"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/rawio"
+)
+
+// endpoint is a parsed mirror URL and the way to reach it.
+type endpoint struct {
+	url *url.URL
+	// proxy is nil for a direct connection.
+	proxy *url.URL
+	// requestPrefix and requestSuffix surround a request's route. Further fields may follow.
+	requestPrefix, requestSuffix string
+	gate                         dialGate
+}
+
+func newEndpoint(baseURL string, findProxy func(*http.Request) (*url.URL, error)) (*endpoint, error) {
+	parsed, err := url.Parse(baseURL)
+	if err != nil {
+		return nil, err
+	}
+	if parsed.Scheme != "http" && parsed.Scheme != "https" || parsed.Host == "" {
+		return nil, fmt.Errorf("url=%q must start with http://HOST or https://HOST", baseURL)
+	}
+	e := &endpoint{url: parsed}
+	if e.proxy, err = findProxy(&http.Request{URL: parsed}); err != nil {
+		return nil, err
+	}
+	origin, proxyFields := "", ""
+	if e.proxy != nil && !isSOCKS(e.proxy) && parsed.Scheme == "http" {
+		origin, proxyFields = "http://"+parsed.Host, formatProxyAuthorization(e.proxy)
+	}
+	e.requestPrefix = "GET " + origin + strings.TrimRight(parsed.EscapedPath(), "/")
+	e.requestSuffix = " HTTP/1.1\r\nHost: " + parsed.Host + "\r\n" + proxyFields
+	return e, nil
+}
+
+func isSOCKS(proxyURL *url.URL) bool { return strings.HasPrefix(proxyURL.Scheme, "socks5") }
+
+func formatProxyAuthorization(proxyURL *url.URL) string {
+	if proxyURL.User == nil {
+		return ""
+	}
+	password, _ := proxyURL.User.Password()
+	return "Proxy-Authorization: Basic " + base64.StdEncoding.EncodeToString([]byte(proxyURL.User.Username()+":"+password)) + "\r\n"
+}
+
+// formatAddress returns HOST:PORT, with the scheme's default port.
+func formatAddress(target *url.URL) string {
+	switch {
+	case target.Port() != "":
+		return target.Host
+	case target.Scheme == "https":
+		return net.JoinHostPort(target.Hostname(), "443")
+	default:
+		return net.JoinHostPort(target.Hostname(), "80")
+	}
+}
+
+// dial connects directly, over IPv6 or IPv4, or through the proxy that
+// HTTP_PROXY, HTTPS_PROXY and NO_PROXY select.
+func (p *connectionPool) dial(ctx context.Context, target *endpoint) (*connection, error) {
+	ctx, cancel := context.WithTimeout(ctx, p.stallTimeout)
+	defer cancel()
+	// Idle connections are closed before a TCP keepalive would matter.
+	direct := &net.Dialer{KeepAlive: -1}
+	var dialer proxy.ContextDialer = direct
+	firstHop := target.url
+	if target.proxy != nil && isSOCKS(target.proxy) {
+		socks, err := proxy.FromURL(target.proxy, direct)
+		if err != nil {
+			return nil, err
+		}
+		dialer = socks.(proxy.ContextDialer)
+	} else if target.proxy != nil {
+		firstHop = target.proxy
+	}
+	socket, err := dialer.DialContext(ctx, "tcp", formatAddress(firstHop))
+	if err != nil {
+		return nil, err
+	}
+	c := &connection{socket: socket, stream: rawio.Wrap(socket), endpoint: target, stallTimeout: p.stallTimeout}
+	openConnectionCount.Add(1)
+	defer context.AfterFunc(ctx, c.close)()
+	err = p.secure(c, firstHop)
+	if err == nil && firstHop != target.url && target.url.Scheme == "https" {
+		if err = openTunnel(c.stream, target); err == nil {
+			err = p.secure(c, target.url)
+		}
+	}
+	if err != nil {
+		c.close()
+		if ctx.Err() != nil {
+			err = fmt.Errorf("connect: %w", ctx.Err())
+		}
+		return nil, err
+	}
+	return c, nil
+}
+
+// secure starts TLS on c if peer's scheme is https.
+func (p *connectionPool) secure(c *connection, peer *url.URL) error {
+	if peer.Scheme != "https" {
+		return nil
+	}
+	config := p.tlsConfig.Clone()
+	if config.ServerName == "" {
+		config.ServerName = peer.Hostname()
+	}
+	secured := tls.Client(c.stream, config)
+	c.stream = secured
+	return secured.Handshake()
+}
+
+func openTunnel(stream net.Conn, target *endpoint) error {
+	address := formatAddress(target.url)
+	if _, err := fmt.Fprintf(stream, "CONNECT %s HTTP/1.1\r\nHost: %[1]s\r\n%s\r\n", address, formatProxyAuthorization(target.proxy)); err != nil {
+		return err
+	}
+	// The mirror sends nothing before the TLS handshake, so no byte stays in the buffer.
+	reader := bufio.NewReader(io.LimitReader(stream, maxResponseHeaderBytes))
+	response, err := http.ReadResponse(reader, &http.Request{Method: http.MethodConnect}) //nolint:bodyclose // The body is the tunnel.
+	if err == nil && response.StatusCode != http.StatusOK {
+		err = &statusError{status: response.StatusCode}
+	}
+	if err != nil {
+		return fmt.Errorf("proxy %s: %v", target.proxy.Redacted(), err) //nolint:errorlint // A proxy's status is not the mirror's.
+	}
+	return nil
+}

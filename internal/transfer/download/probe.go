@@ -1,0 +1,99 @@
+package download
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+)
+
+// ReadSpan is Probe of span, without a path and without a plain read.
+func (d *Downloader) ReadSpan(ctx context.Context, mirror Mirror, object content.Object, span content.Span) error {
+	return d.Probe(ctx, mirror, ObjectQuery{Object: object, Span: span}, false)
+}
+
+// Probe reads and verifies one span from one mirror, with no hedging and no
+// failover, and discards the bytes. Auditors use it to check a public URL. The
+// request looks like any reader's; only after a refusal does it carry a pass.
+//
+// With isPlain it then reads the same bytes as curl would, by query.Path or by
+// ID, and compares them. A cap, a block or an overload may refuse that read.
+func (d *Downloader) Probe(ctx context.Context, mirror Mirror, query ObjectQuery, isPlain bool) error {
+	verified, err := d.probeObject(ctx, mirror, query)
+	defer verified.release()
+	if err == nil && isPlain && query.Span.Length > 0 {
+		err = d.probePlain(ctx, mirror, &query, verified.buffer.data)
+		if err != nil && query.Path != "" {
+			// The path may have changed between the two reads.
+			repeated, repeatError := d.probeObject(ctx, mirror, query)
+			if repeated.release(); errors.Is(repeatError, ErrStale) {
+				err = repeatError
+			}
+		}
+	}
+	if err == nil || errors.Is(err, ErrStale) {
+		return err
+	}
+	return &Error{ID: query.Object.ID, Failures: []Failure{{Mirror: mirror, Err: err}}}
+}
+
+// probeObject returns an attempt to release, with an error too.
+func (d *Downloader) probeObject(ctx context.Context, mirror Mirror, query ObjectQuery) (*attempt, error) {
+	single := &attempt{mirror: mirror, query: query, start: time.Now()}
+	if d.isBlocked(mirror) {
+		return single, errBlocked
+	}
+	err := d.runAttempt(ctx, single)
+	if yieldsToAudit(err) && d.options.AuditKey != nil {
+		single.query.AuditPass = query.SignAuditPass(*d.options.AuditKey, d.options.ArchiveID, mirror.ID)
+		err = d.runAttempt(ctx, single)
+	}
+	return single, err
+}
+
+func (d *Downloader) probePlain(ctx context.Context, mirror Mirror, query *ObjectQuery, expected []byte) error {
+	err := d.pool.get(ctx, mirror.URL, plainRequest{query}, func(header responseHeader, body io.Reader) error {
+		if header.status != http.StatusOK && header.status != http.StatusPartialContent {
+			return &statusError{status: header.status}
+		}
+		actual, err := io.ReadAll(io.LimitReader(body, query.Span.Length+1))
+		if err == nil && !bytes.Equal(actual, expected) {
+			err = &wrongBytesError{query.Span.Offset, errors.New("the plain route differs from the verified bytes")}
+		}
+		return err
+	})
+	if yieldsToAudit(err) {
+		return nil
+	}
+	return err
+}
+
+// yieldsToAudit reports whether err is a refusal that an honest server may make
+// and that an audit pass lifts.
+func yieldsToAudit(err error) bool {
+	refusal, ok := errors.AsType[*statusError](err)
+	return ok && (refusal.status == http.StatusTooManyRequests ||
+		refusal.status == http.StatusUnavailableForLegalReasons || refusal.status == http.StatusServiceUnavailable)
+}
+
+// plainRequest asks for a query's span with the header fields of curl, so that a
+// mirror cannot be honest to auditors alone.
+type plainRequest struct{ *ObjectQuery }
+
+func (r plainRequest) appendRequest(request []byte, target *endpoint) []byte {
+	route := "/blake3/" + r.Object.ID.String()
+	if r.Path != "" {
+		route = (&url.URL{Path: "/files/" + r.Path}).EscapedPath()
+	}
+	request = append(request, target.requestPrefix+route+target.requestSuffix...)
+	if r.Span.Length < r.Object.Size {
+		request = fmt.Appendf(request, "Range: bytes=%d-%d\r\n", r.Span.Offset, r.Span.End()-1)
+	}
+	return append(request, "User-Agent: curl/8.5.0\r\nAccept: */*\r\n\r\n"...)
+}

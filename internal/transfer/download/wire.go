@@ -1,0 +1,88 @@
+package download
+
+import (
+	"encoding/hex"
+	"fmt"
+	"net/url"
+	"strconv"
+	"strings"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+)
+
+const (
+	// ObjectsRoute precedes the object's ID in a request for a proof and bytes.
+	ObjectsRoute = "/v1/objects/"
+	// EpochHeader carries the newest epoch of the server that answers.
+	EpochHeader = "Mirrormesh-Epoch"
+	// SpreadHeader carries the number of servers that should share a popular object's readers.
+	SpreadHeader = "Mirrormesh-Spread"
+)
+
+// ObjectQuery is a request to ObjectsRoute. docs/formats/objects.md specifies it.
+type ObjectQuery struct {
+	// Object.SHA256 is not transmitted.
+	Object content.Object
+	Span   content.Span
+	// Path, if set, is to be confirmed by a server whose epoch is above Epoch.
+	Path  string
+	Epoch uint64
+	// SpreadWidth, if not 0, is the number of servers among which the reader chose
+	// this one. It asks a server that is not a holder to cache the span.
+	SpreadWidth int
+	// AuditPass is empty, or the result of SignAuditPass.
+	AuditPass string
+}
+
+// AppendTarget appends the request's path and query string to target.
+func (q *ObjectQuery) AppendTarget(target []byte) []byte {
+	target = hex.AppendEncode(append(target, ObjectsRoute...), q.Object.ID[:])
+	target = strconv.AppendInt(append(target, "?size="...), q.Object.Size, 10)
+	target = strconv.AppendInt(append(target, "&offset="...), q.Span.Offset, 10)
+	target = strconv.AppendInt(append(target, "&length="...), q.Span.Length, 10)
+	if q.Path != "" {
+		target = strconv.AppendUint(append(target, "&epoch="...), q.Epoch, 10)
+		target = append(append(target, "&path="...), url.QueryEscape(q.Path)...)
+	}
+	if q.SpreadWidth != 0 {
+		target = strconv.AppendInt(append(target, "&spread="...), int64(q.SpreadWidth), 10)
+	}
+	if q.AuditPass != "" {
+		target = append(append(target, "&audit="...), q.AuditPass...)
+	}
+	return target
+}
+
+// ParseObjectQuery parses the text after ObjectsRoute and the query string. It
+// ignores unknown parameters, and accepts only a valid span.
+func ParseObjectQuery(idText, rawQuery string) (query ObjectQuery, err error) {
+	if query.Object.ID, err = signing.ParseHash(idText); err != nil {
+		return query, fmt.Errorf("object ID: %w", err)
+	}
+	query.Object.Size = -1
+	for parameter := range strings.SplitSeq(rawQuery, "&") {
+		name, value, _ := strings.Cut(parameter, "=")
+		switch name {
+		case "size":
+			query.Object.Size, err = strconv.ParseInt(value, 10, 64)
+		case "offset":
+			query.Span.Offset, err = strconv.ParseInt(value, 10, 64)
+		case "length":
+			query.Span.Length, err = strconv.ParseInt(value, 10, 64)
+		case "epoch":
+			query.Epoch, err = strconv.ParseUint(value, 10, 64)
+		case "spread":
+			query.SpreadWidth, err = strconv.Atoi(value)
+			query.SpreadWidth = min(max(query.SpreadWidth, 0), MaxSpreadWidth)
+		case "audit":
+			query.AuditPass = value
+		case "path":
+			query.Path, err = url.QueryUnescape(value)
+		}
+		if err != nil {
+			return query, fmt.Errorf("parameter %s: %w", name, err)
+		}
+	}
+	return query, query.Span.Validate(query.Object.Size)
+}

@@ -1,0 +1,266 @@
+// Package upload sends a batch of objects to their holders and collects storage receipts.
+//
+// Invariants: a receipt counts only if its signature verifies and its signer then returns a
+// randomly chosen part of the batch; each object's receipts are from distinct operators; and an
+// object leaves its placement window only under a [Substitution].
+package upload
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/placement"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
+)
+
+const (
+	// maxTransferCount bounds the concurrent transfers of one batch, and so its open files.
+	maxTransferCount = 128
+	// minStragglerTimeout is the least time that the remaining holders get after the quorum.
+	minStragglerTimeout = 100 * time.Millisecond
+	// Failures within a growing delay share one round of backup transfers. Each round may add a
+	// receipt from every server, and a change holds a bounded number.
+	firstReassignmentDelay = 5 * time.Millisecond
+	maxReassignmentDelay   = 2 * time.Second
+	maxReportedFailures    = 4
+)
+
+// ErrTooFewReceipts is wrapped by the error for an object that too few operators stored.
+var ErrTooFewReceipts = errors.New("too few storage receipts")
+
+// ErrRejected is wrapped too if a holder found the upload invalid, as it does for bytes that differ from their hash.
+var ErrRejected = errors.New("upload rejected")
+
+// Item is one object of a batch. Open is called once for each holder, concurrently.
+type Item struct {
+	Name   string
+	Object content.Object
+	Open   func() (io.ReadCloser, error)
+}
+
+// Batch describes one upload.
+type Batch struct {
+	ArchiveID      signing.Hash
+	Key            signing.PrivateKey
+	Policy         membership.Policy
+	Members        *membership.Membership
+	LastValidEpoch uint64
+	// Mirrors holds the address and the audit state of each server that may receive objects.
+	Mirrors map[signing.PublicKey]download.Mirror
+	// Items are in the order of the publication's operations.
+	Items      []Item
+	HTTPClient *http.Client
+	// ReadSpan reads and verifies part of an object from one mirror.
+	ReadSpan func(context.Context, download.Mirror, content.Object, content.Span) error
+	// Substitution is nil if no server outside an object's placement window may receive it.
+	Substitution *Substitution
+}
+
+// itemState tracks an item's holders by operator index. Ranks below nextRank have been tried.
+type itemState struct {
+	nextRank int
+	// signers have sent a receipt; candidates are those and the ones with an active transfer.
+	signers, candidates []int
+}
+
+func removeOperator(operators []int, operator int) []int {
+	return slices.DeleteFunc(slices.Clone(operators), func(other int) bool { return other == operator })
+}
+
+func (c *collector) findOperator(server signing.PublicKey) int {
+	index, _ := c.Members.FindServer(server) // Every transfer goes to a member.
+	return c.Members.Servers[index].OperatorIndex
+}
+
+// event reports that a transfer stalled, or that it ended with a receipt or an error.
+type event struct {
+	transfer  *transfer
+	isStalled bool
+	receipt   changeset.AttachedReceipt
+	duration  time.Duration
+	err       error
+}
+
+type collector struct {
+	Batch
+	table          *placement.Table
+	rule           changeset.ReceiptRule
+	states         []itemState
+	receipts       []changeset.AttachedReceipt
+	failures       map[signing.PublicKey]error
+	stalledServers []int
+	// runningCount counts the transfers that have not ended, and progressingCount those that have not stalled either.
+	runningCount, progressingCount int
+	events                         chan event
+	slots                          chan struct{}
+	transfers                      sync.WaitGroup
+	// slowestReceiptDuration is written by the collector and read by the transfers.
+	slowestReceiptDuration atomic.Int64
+}
+
+func (b Batch) newCollector() *collector {
+	return &collector{
+		Batch: b, table: placement.New(b.Members, b.Policy.ShardBits), rule: changeset.NewReceiptRule(b.Policy, b.Members),
+		states: make([]itemState, len(b.Items)), failures: map[signing.PublicKey]error{},
+		events: make(chan event), slots: make(chan struct{}, maxTransferCount),
+	}
+}
+
+// Replicate uploads certified objects to their placement windows, and ignores Substitution. It
+// returns nil once each has a quorum of receipts there, and does not wait for stalled servers.
+func (b Batch) Replicate(ctx context.Context) error {
+	b.Substitution = nil
+	c := b.newCollector()
+	ctx, cancel := context.WithCancel(ctx)
+	defer c.transfers.Wait()
+	defer cancel()
+	return c.collectQuorum(ctx, &c.progressingCount)
+}
+
+// Run uploads the batch to every ranked holder. As soon as each object has enough receipts it
+// calls certify, while the remaining holders finish; these get as much time again as the quorum
+// took, after which repair completes their copies. Run returns the error of certify.
+func (b Batch) Run(ctx context.Context, certify func([]changeset.AttachedReceipt) error) error {
+	c := b.newCollector()
+	ctx, cancel := context.WithCancel(ctx)
+	defer c.transfers.Wait()
+	defer cancel()
+	startTime := time.Now()
+	if err := c.collectQuorum(ctx, &c.runningCount); err != nil {
+		return err
+	}
+	stragglerTimer := time.NewTimer(max(minStragglerTimeout, time.Since(startTime)))
+	defer stragglerTimer.Stop()
+	certified := make(chan error, 1)
+	go func(receipts []changeset.AttachedReceipt) { certified <- certify(receipts) }(c.selectReceipts())
+	for c.runningCount > 0 {
+		select {
+		case next := <-c.events:
+			c.record(next)
+		case <-stragglerTimer.C:
+			return <-certified
+		case <-ctx.Done():
+			return <-certified
+		}
+	}
+	return <-certified
+}
+
+// collectQuorum fails when awaitedCount, one of the collector's counts of transfers, falls to 0.
+func (c *collector) collectQuorum(ctx context.Context, awaitedCount *int) error {
+	substitutionTimer := c.assignHolders(ctx)
+	var reassignment <-chan time.Time
+	for delay := firstReassignmentDelay; ; {
+		lackingIndex := slices.IndexFunc(c.states, func(state itemState) bool { return !c.rule.IsMetBy(state.signers) })
+		if lackingIndex < 0 {
+			return nil
+		}
+		if *awaitedCount == 0 && reassignment == nil {
+			return c.describeFailure(lackingIndex)
+		}
+		select {
+		case next := <-c.events:
+			if readErr, ok := errors.AsType[*sourceError](next.err); ok {
+				return readErr
+			}
+			if c.record(next); (next.isStalled || next.err != nil) && reassignment == nil {
+				reassignment, delay = time.After(delay), min(2*delay, maxReassignmentDelay)
+			}
+		case <-reassignment:
+			reassignment, substitutionTimer = nil, c.assignHolders(ctx)
+		case <-substitutionTimer:
+			substitutionTimer = c.assignHolders(ctx)
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}
+
+func (c *collector) runTransfer(ctx context.Context, t *transfer) {
+	report := func(next event) {
+		select {
+		case c.events <- next:
+		case <-ctx.Done():
+		}
+	}
+	select {
+	case c.slots <- struct{}{}:
+	case <-ctx.Done():
+		return
+	}
+	// A stalled transfer gives up its slot, so that paused servers cannot block the others.
+	releaseSlot := sync.OnceFunc(func() { <-c.slots })
+	startTime := time.Now()
+	receipt, err := t.run(ctx, func() {
+		releaseSlot()
+		report(event{transfer: t, isStalled: true})
+	})
+	releaseSlot()
+	report(event{transfer: t, receipt: receipt, duration: time.Since(startTime), err: err})
+}
+
+func (c *collector) record(next event) {
+	t, hasReceipt := next.transfer, !next.isStalled && next.err == nil
+	operator := c.findOperator(t.mirror.ID)
+	for _, index := range t.itemIndexes {
+		state := &c.states[index]
+		if slices.Contains(state.signers, operator) {
+			continue
+		}
+		if state.candidates = removeOperator(state.candidates, operator); hasReceipt {
+			state.signers, state.candidates = append(state.signers, operator), append(state.candidates, operator)
+		}
+	}
+	if !t.isStalled {
+		c.progressingCount--
+	}
+	if t.isStalled = next.isStalled; t.isStalled {
+		serverIndex, _ := c.Members.FindServer(t.mirror.ID)
+		c.stalledServers = append(c.stalledServers, serverIndex)
+		return
+	}
+	c.runningCount--
+	if hasReceipt {
+		c.receipts = append(c.receipts, next.receipt)
+		c.slowestReceiptDuration.Store(max(c.slowestReceiptDuration.Load(), int64(next.duration)))
+	} else {
+		c.failures[t.mirror.ID] = fmt.Errorf("mirror %s: %w", t.mirror.URL, next.err)
+	}
+}
+
+// selectReceipts leaves out the receipts that no item needs, smallest first, since every voter
+// verifies each one.
+func (c *collector) selectReceipts() []changeset.AttachedReceipt {
+	states, receipts := slices.Clone(c.states), slices.Clone(c.receipts)
+	slices.SortFunc(receipts, func(a, b changeset.AttachedReceipt) int { return len(a.OperationIndexes) - len(b.OperationIndexes) })
+	return slices.DeleteFunc(receipts, func(receipt changeset.AttachedReceipt) bool {
+		operator := c.findOperator(receipt.Server)
+		isNeededBy := func(index uint32) bool { return !c.rule.IsMetBy(removeOperator(states[index].signers, operator)) }
+		if slices.ContainsFunc(receipt.OperationIndexes, isNeededBy) {
+			return false
+		}
+		for _, index := range receipt.OperationIndexes {
+			states[index].signers = removeOperator(states[index].signers, operator)
+		}
+		return true
+	})
+}
+
+func (c *collector) describeFailure(index int) error {
+	failures := slices.Collect(maps.Values(c.failures))
+	summary := fmt.Errorf("%w: %q has %d of %d (from at least %d network prefixes); %d servers are known and %d failed",
+		ErrTooFewReceipts, c.Items[index].Name, len(c.states[index].signers), c.rule.OperatorCount, c.rule.PrefixCount, len(c.Mirrors), len(failures))
+	return errors.Join(append([]error{summary}, failures[:min(len(failures), maxReportedFailures)]...)...)
+}

@@ -1,0 +1,197 @@
+package upload
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/placement"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
+)
+
+type behavior int
+
+const (
+	honest behavior = iota
+	offline
+	paused
+	slow
+	wrongSignature
+	storesNothing
+)
+
+var archive = membershiptest.New(12, 12)
+
+// fakeMesh plays the holders of one object. A mirror's host name is its rank.
+type fakeMesh struct {
+	data         []byte
+	ranking      []placement.ServerIndex
+	behaviors    []behavior
+	contactCount atomic.Int32
+	// members replaces the membership of the archive if it is not nil.
+	members *membership.Membership
+	// largeArchive replaces archive if it is not nil.
+	largeArchive *membershiptest.Archive
+	substitution *Substitution
+	// isVerified is the directory's audit state of a rank. Nil means that no server is verified.
+	isVerified func(rank int) bool
+}
+
+func (m *fakeMesh) getBehavior(rank int) behavior {
+	if rank < len(m.behaviors) {
+		return m.behaviors[rank]
+	}
+	return honest
+}
+
+func (m *fakeMesh) RoundTrip(request *http.Request) (*http.Response, error) {
+	defer func() { _ = request.Body.Close() }()
+	archive := cmp.Or(m.largeArchive, &archive)
+	rank, _ := strconv.Atoi(request.URL.Host)
+	header, err := protocol.ReadUploadHeader(request.Body)
+	if err != nil {
+		return nil, err
+	}
+	body, err := io.ReadAll(request.Body)
+	if err != nil {
+		return nil, err
+	}
+	if len(header.Included) == 0 {
+		m.contactCount.Add(1)
+	}
+	key := archive.ServerKeys[m.ranking[rank]]
+	switch m.getBehavior(rank) {
+	case offline:
+		return nil, errors.New("connection refused")
+	case paused:
+		<-request.Context().Done()
+		return nil, context.Cause(request.Context())
+	case slow:
+		time.Sleep(time.Second + time.Duration(rank)*100*time.Millisecond)
+	case wrongSignature:
+		key = archive.AdminKey
+	default:
+		time.Sleep(time.Millisecond)
+	}
+	result := protocol.UploadResult{Missing: []uint32{0}}
+	if offer, err := header.Verify(archive.ID); err == nil && bytes.Equal(body, m.data) {
+		signed := signing.Sign(key, archive.ID, changeset.Receipt{LastValidEpoch: offer.LastValidEpoch, ObjectsHash: changeset.HashObjects(offer.Objects)})
+		result = protocol.UploadResult{Receipt: &signed.Signature}
+	}
+	recorder := httptest.NewRecorder()
+	_, err = recorder.Write(signing.Encode(result))
+	return recorder.Result(), err
+}
+
+func (m *fakeMesh) newBatch(source []byte) Batch {
+	archive := cmp.Or(m.largeArchive, &archive)
+	m.data = make([]byte, maxInlineSize+1)
+	object, genesis := content.DescribeBytes(m.data), archive.Genesis
+	genesis.Members = cmp.Or(m.members, genesis.Members)
+	m.ranking = placement.New(genesis.Members, genesis.Policy.ShardBits).RankAll(content.Shard(object.ID, genesis.Policy.ShardBits))
+	batch := Batch{
+		ArchiveID: archive.ID, Key: archive.PublisherKey, Policy: genesis.Policy, Members: genesis.Members, LastValidEpoch: 9,
+		Mirrors: map[signing.PublicKey]download.Mirror{}, HTTPClient: &http.Client{Transport: m}, Substitution: m.substitution,
+		Items: []Item{{"file", object, func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(source)), nil }}},
+		ReadSpan: func(_ context.Context, mirror download.Mirror, _ content.Object, _ content.Span) error {
+			if m.getBehavior(mirror.Operator) == storesNothing {
+				return download.ErrUnavailable
+			}
+			return nil
+		},
+	}
+	for rank, index := range m.ranking {
+		key := archive.ServerKeys[index].Public()
+		batch.Mirrors[key] = download.Mirror{ID: key, Operator: rank, URL: "http://" + strconv.Itoa(rank), Verified: m.isVerified != nil && m.isVerified(rank)}
+	}
+	return batch
+}
+
+// upload returns the ranks of the servers whose receipts were certified.
+func (m *fakeMesh) upload(ctx context.Context, source []byte) (ranks []int, err error) {
+	batch := m.newBatch(source)
+	err = batch.Run(ctx, func(receipts []changeset.AttachedReceipt) error {
+		for _, receipt := range receipts {
+			ranks = append(ranks, batch.Mirrors[receipt.Server].Operator)
+		}
+		return nil
+	})
+	return ranks, err
+}
+
+func TestOnlyCheckedReceiptsCountAndBackupsAreMinimal(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		behaviors            []behavior
+		expectedContactCount int32
+	}{
+		"all honest":   {nil, 7},
+		"all slow":     {slices.Repeat([]behavior{slow}, 12), 7},
+		"three paused": {[]behavior{paused, paused, paused}, 7},
+		"all paused":   {slices.Repeat([]behavior{paused}, 7), 11},
+		"five faulty":  {[]behavior{offline, paused, wrongSignature, storesNothing, storesNothing}, 9},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				mesh := &fakeMesh{behaviors: testCase.behaviors}
+				ranks, err := mesh.upload(t.Context(), make([]byte, maxInlineSize+1))
+				isFaulty := func(rank int) bool { return mesh.getBehavior(rank) != honest && mesh.getBehavior(rank) != slow }
+				if err != nil || len(ranks) < 4 || slices.ContainsFunc(ranks, isFaulty) {
+					t.Errorf("upload = ranks %v, %v, expected 4 that stored the object", ranks, err)
+				}
+				if actual := mesh.contactCount.Load(); actual != testCase.expectedContactCount {
+					t.Errorf("contactCount=%d, expected %d", actual, testCase.expectedContactCount)
+				}
+			})
+		})
+	}
+}
+
+func TestReceiptsComeFromEnoughNetworkPrefixes(t *testing.T) {
+	members, err := signing.Decode[*membership.Membership](signing.Encode(archive.Genesis.Members))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for index := range 10 { // 3 prefixes remain. Ranks 0 to 2 have one each, and all later ranks share one.
+		members.Operators[index].Prefix = members.Operators[0].Prefix
+	}
+	synctest.Test(t, func(t *testing.T) {
+		mesh := &fakeMesh{members: members, behaviors: []behavior{slow, slow, slow}}
+		ranks, err := mesh.upload(t.Context(), make([]byte, maxInlineSize+1))
+		prefixes := map[string]bool{}
+		for _, rank := range ranks {
+			prefixes[members.Operators[members.Servers[mesh.ranking[rank]].OperatorIndex].Prefix] = true
+		}
+		if err != nil || len(ranks) != 4 || len(prefixes) != 3 {
+			t.Errorf("ranks=%v prefixCount=%d err=%v, expected 4 receipts from 3 prefixes", ranks, len(prefixes), err)
+		}
+	})
+}
+
+func TestFailuresNameTheCause(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		mesh := &fakeMesh{behaviors: slices.Repeat([]behavior{paused, storesNothing, offline}, 3)}
+		if _, err := mesh.upload(t.Context(), make([]byte, maxInlineSize+1)); !errors.Is(err, ErrTooFewReceipts) || !strings.Contains(err.Error(), "has 3 of 4") {
+			t.Errorf("upload with 3 honest operators = %v", err)
+		}
+		if _, err := new(fakeMesh).upload(t.Context(), []byte("short")); err == nil || !strings.Contains(err.Error(), "became shorter") {
+			t.Errorf("upload of a truncated file = %v", err)
+		}
+	})
+}
