@@ -31,11 +31,11 @@ test: build
 	go test -race -shuffle=on -timeout 80m $(PACKAGES)
 	$(if $(UNRACED_PACKAGES),go test -shuffle=on -timeout 80m $(UNRACED_PACKAGES))
 
-# Measures the table of docs/performance.md with its peers. benchmarks/run.sh lists the variables.
+# Measures the table of docs/development/performance.md with its peers. benchmarks/run.sh lists the variables.
 benchmark: build
 	benchmarks/run.sh
 
-# Checks the promises and the resources of a large mesh under load and faults. See docs/checking.md.
+# Checks the promises and the resources of a large mesh under load and faults. See docs/development/checking.md.
 soak: build
 	go test ./test/promises -run '^TestSoak$$' -count=1 -v -timeout 0 -accelerate 1 -binaries $(CURDIR)/bin -output $(abspath $(SOAK_DIRECTORY)) \
 		-soak $(SOAK_DURATION) -operators $(SOAK_OPERATORS) -servers $(SOAK_SERVERS) -seed $(SOAK_SEED) $(SOAK_FLAGS)

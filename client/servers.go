@@ -19,10 +19,10 @@ import (
 // server cannot hide evidence or an auditor's failing verdict.
 const attestationSourceCount = 3
 
-// ServerReport describes one server, with the fields of /v1/servers in docs/api.md.
+// ServerReport describes one server, with the fields of /v1/servers in docs/manual/api.md.
 type ServerReport = protocol.ServerReport
 
-// HoldersReport lists a file's audited holders, with the fields of /v1/holders in docs/api.md.
+// HoldersReport lists a file's audited holders, with the fields of /v1/holders in docs/manual/api.md.
 type HoldersReport = protocol.HoldersReport
 
 // meshView is the state of every server, derived locally from signed statements.

@@ -13,7 +13,7 @@ import (
 
 const maxStatusBytes = 8 << 20
 
-// Status is one server's report on the mesh, with the fields of /v1/status in docs/api.md.
+// Status is one server's report on the mesh, with the fields of /v1/status in docs/manual/api.md.
 type Status = protocol.StatusReport
 
 // FetchStatus returns the report of a server that has the newest epoch that [Client.Refresh] finds.

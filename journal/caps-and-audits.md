@@ -13,7 +13,7 @@ cap, or one that blocks a file, would become unverified and cause repairs of fil
 With the chosen rule, any bytes that a server sends to an anonymous reader are still checked, since it cannot tell
 which reader is an auditor. What remains is a server that holds its files, proves it, and serves nobody, repairs
 included. It looks the same as an honest server at its cap. This is a real weakening of "no bytes from the public URL
-fails", and `docs/http.md` states it.
+fails", and `docs/manual/http.md` states it.
 
 A pass names the server, the object and the offset, so it is useless elsewhere. It covers at most 64 KiB, and an
 operator gets 16 in each audit interval, so members cannot drain a capped server with passes.

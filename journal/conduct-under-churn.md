@@ -95,4 +95,4 @@ With 14 cheats and one write a second, referrals were 0.18% of the honest server
 failing, every server rewrites one small file at most every 30 s, and once for each new failure. Idle CPU was not measured.
 
 The price is that a Byzantine majority of one minute keeps an honest server unverified for 10.8 minutes (`misconduct`) or 20.8 (`false_receipt`),
-where it was 12 s. What stays undetected is in [the threat model](../docs/threat-model.md#misconduct-that-stays-undetected).
+where it was 12 s. What stays undetected is in [the threat model](../docs/design/threat-model.md#misconduct-that-stays-undetected).

@@ -3,7 +3,7 @@
 **Problem.** Evidence and save certificates are portable only if the format pages suffice to check them. Tests of the Go
 code cannot show that.
 
-**Method.** `verifier/` was written from `docs/formats` and the test vectors before any Go source was opened. Its field
+**Method.** `verifier/` was written from `docs/design/formats` and the test vectors before any Go source was opened. Its field
 types were then compared with the Go structures. It is JavaScript, because its libraries for Ed25519 (with ZIP 215),
 BLAKE3 and CBOR are unrelated to the Go ones.
 

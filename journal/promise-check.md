@@ -2,7 +2,7 @@
 
 The problem: the tests of each package are written by its author, and none runs more than 256 servers, above which the
 product signs fewer early attestations, waits longer for repairers and runs its control work at idle priority. This check
-judges only what clients sent and received ([method](../docs/checking.md)). Its author wrote no product code.
+judges only what clients sent and received ([method](../docs/development/checking.md)). Its author wrote no product code.
 
 ## The promises and what checks each
 
@@ -38,7 +38,7 @@ The list comes from the design's promises, the README and `docs/`.
 | Stored data opens, and a rolling upgrade works | All, in the upgrade test | `test/compatibility`; the upgrade only with `-release` | Golden files |
 | The README's commands, installation, HTTPS, nginx and IPv6 | None | `test/walkthrough` | `publictls`, `doctor` |
 | Memory, disk, goroutines and descriptors level off | None | The [soak](soak.md) | `TestOnlyTheManifestGrowsUnderSteadyPublishing` |
-| The figures of `docs/performance.md` and `docs/scale.md` | None | The benchmarks, which assert no speed | |
+| The figures of `docs/development/performance.md` and `docs/development/scale.md` | None | The benchmarks, which assert no speed | |
 
 Nothing checks a server on macOS or a client on Windows beyond compiling them, the systemd unit under systemd, a public ACME authority,
 or the recovery from a quorum that is lost for good.
@@ -197,7 +197,7 @@ Each also runs a recorder with 60 reads and 1 write a second and 12 observers. 1
 A third, 28b0b50 (one more cache lookup, 3 lines), followed L and was in no run.
 No run excluded an honest server or delivered a wrong byte. Records F to I and K end before the final read. Each record was checked with derived and with declared faults, as in the first check.
 
-The I2 rule is new ([definition](../docs/checking.md#cheats)). Its allowances come from the documented probabilities and were fixed before the first result. One change followed:
+The I2 rule is new ([definition](../docs/development/checking.md#cheats)). Its allowances come from the documented probabilities and were fixed before the first result. One change followed:
 `false-repair` was exempt until the product documented a penalty for it. A request to restart its deadline at each partition and power loss was refused.
 
 ### Results of the soak, J

@@ -89,7 +89,7 @@ The full RFC texts were not at hand, so the other rows rest on the model's knowl
 `deadcode` found one function that only tests use, a constructor for fixtures. A search for repeated runs of six lines found only
 imports and declarations; a search by name found three copies of a cancellable sleep and six of a non-blocking signal, now `wakeup`.
 The direction of imports was not enforced: `test/repository` now checks it against the table in
-[architecture.md](../docs/architecture.md).
+[architecture.md](../docs/design/architecture.md).
 
 ## Audit of the tests
 
@@ -145,7 +145,7 @@ Three replies have none, since each is one bounded call of `encoding/json`: `/v1
 
 ### Limits, cheats and accidents
 
-Every input had a limit, but few were documented. [limits.md](../docs/limits.md) lists them, and a test sends each input past the
+Every input had a limit, but few were documented. [limits.md](../docs/manual/limits.md) lists them, and a test sends each input past the
 figure on that page. It also fails if the source has a peer method that the page lacks.
 
 Each cheat and accident had a test with real processes. These were added:
@@ -181,7 +181,7 @@ three voters fail. At the end two servers go back to 0422538.
 | Finding | Reproduction | Outcome |
 |---|---|---|
 | An auditor inherited the denied files of all verdicts, so a minority could add files that the server never held | An honest server that got a lost file back stayed unverified for 18 minutes, against 9 to 15 s | Fixed: 16 to 20 s |
-| Honest auditors inherit the lie of a brief Byzantine majority | Unverified for 11 or 21 minutes after that majority ends, against 16 to 28 s for other false verdicts | Kept, and stated in [audits.md](../docs/audits.md) |
+| Honest auditors inherit the lie of a brief Byzantine majority | Unverified for 11 or 21 minutes after that majority ends, against 16 to 28 s for other false verdicts | Kept, and stated in [audits.md](../docs/design/audits.md) |
 | A denied file stayed required after its retirement, also if the server had denied it because it knew of that retirement first | An honest repairer one epoch ahead of its auditors stayed unverified for 10 minutes, against 3 s | Fixed: a denial counts only if the file was live in its epoch |
 | A client without a holder map looked up the mirrors for each segment | 24 queries for 24 MiB | Fixed: 1 |
 | Each listing polled a third of the voters, and one voter that always reported a proposal delayed each miss | By reading only | Both changed |

@@ -50,7 +50,7 @@ servers 301 of 302 took under 500 ms. In a traced run, every save step above 600
 
 A refresh polled three voters and needed two. It now asks spare ones when they are slow. After that change, two runs with
 60 servers and 6 paused, one save every 250 ms, gave p50 161 and 132 ms and p99 565 and 869 ms; two runs before it gave
-p99 1,387 and 871 ms. [docs/scale.md](../docs/scale.md) has a later run with 150 voters on separate machines.
+p99 1,387 and 871 ms. [docs/development/scale.md](../docs/development/scale.md) has a later run with 150 voters on separate machines.
 
 ## CPU
 

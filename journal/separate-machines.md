@@ -1,6 +1,6 @@
 # What broke on separate machines
 
-[docs/scale.md](../docs/scale.md) has the hardware, the commands and the current figures. Every figure here is from one run unless it says
+[docs/development/scale.md](../docs/development/scale.md) has the hardware, the commands and the current figures. Every figure here is from one run unless it says
 otherwise: machine time did not allow three of each. The machines' speeds vary by up to a factor of 2.
 
 ## 600 servers on 150 machines, 2 million files

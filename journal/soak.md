@@ -2,7 +2,7 @@
 
 The problem: the only earlier soak ([promise-check.md](promise-check.md), run J) was not on the final commit, needed a cluster and
 throwaway scripts, and had no criterion for "levels off". Its disk grew throughout, and was level only for 10 minutes.
-The author of this one wrote no product code. `make soak` repeats it ([method](../docs/checking.md#the-soak)).
+The author of this one wrote no product code. `make soak` repeats it ([method](../docs/development/checking.md#the-soak)).
 
 ## Criteria
 
@@ -13,13 +13,13 @@ Windows 0 and 1 have writes, window 2 lets their effects end, and windows 3 and 
 |---|---|---|---|---|
 | Resident memory, goroutines, descriptors | 0 to 1, 3 to 4, and 0 to 4 | +10% | +50% | The first pair finds a leak for each write, and the last a slow one: 10% in 36 minutes |
 | Objects and trees | 3 to 4 | +1% | +25% | Without writes, only surplus copies can add bytes. The design allows them, but they are not level |
-| Ledger | 3 to 4 | +2%, and 14 KB an epoch | +25%, and the same | 14 KB is the largest certificate of docs/storage.md |
+| Ledger | 3 to 4 | +2%, and 14 KB an epoch | +25%, and the same | 14 KB is the largest certificate of docs/manual/storage.md |
 | Other files | 3 to 4 | +5% | +50% | |
 
 Two more rules separate growth that is accounted for from growth that is not:
 
 - At the end, every object and tree is named by the hash of a file that the test wrote, and no temporary or quarantined file remains.
-- In window 4, each ledger is within the sizes of docs/storage.md: (420 bytes a file + 8.9 KB an epoch + 18 MiB) / 0.7.
+- In window 4, each ledger is within the sizes of docs/manual/storage.md: (420 bytes a file + 8.9 KB an epoch + 18 MiB) / 0.7.
 
 Every rule of the history checker must be exercised and kept in both records. No generated read may return wrong bytes. None may fail,
 except from the kill of all servers until 75 s after their restart: the earlier check measured up to 65 s. Those failures are counted and reported.
@@ -76,7 +76,7 @@ Evidence to exclusion, from the servers' logs: from the first acceptance of the 
 For 14 cheats and 1,967 exclusions, the median is 0.08 s and the p99 1.8 s. The last server took 0.72 s in the median, and 4.66 s at worst, which misses the goal of 2 s.
 
 **The I2 violation is open.** A `receipt-without-claiming` cheat is verified again about 15 minutes after the writes end, and a second one after 17. It can cheat only in an upload, and
-[its failure lasts 20 minutes](../docs/audits.md#conduct), so the inferred cause is that expiry. The rule has no exception for it, and no earlier run had more than 12 minutes without writes.
+[its failure lasts 20 minutes](../docs/design/audits.md#conduct), so the inferred cause is that expiry. The rule has no exception for it, and no earlier run had more than 12 minutes without writes.
 I did not change the rule. The proposal, for an independent review: judge the `receipt-` kinds until 20 minutes after their last receipt, as `false-repair` is judged for its penalty.
 Until then, `make soak` is expected to fail on this rule.
 
@@ -91,7 +91,7 @@ Under churn, the rule "reads succeed" judges errors only for the recorders' firs
 | A | 530 threads wait in `start_renaming` | Linux has one lock for the renames between directories of a file system. Separate machines do not share it | Test: `-soak-tmpfs` |
 | A, C | A server does not exit within 60 s of SIGKILL | SIGKILL ends the watchdog, and a thread at idle priority then gets no CPU time. The process keeps its ports and its lock | The product documents it. The test network now resets the priority, since the wait delayed the schedule and the record |
 | B | A server on a link with 2 s of latency answers 404 for acknowledged files, 30 epochs behind | It could not ask the voters in time, and took that for absence | Product: 503 |
-| B, C | A `replayed-evidence` cheat that was caught in a partition is verified again after it, for 18 s in B | The [documented limit](../docs/threat-model.md#misconduct-that-stays-undetected). It exceeds 3% only in a short record | None |
+| B, C | A `replayed-evidence` cheat that was caught in a partition is verified again after it, for 18 s in B | The [documented limit](../docs/design/threat-model.md#misconduct-that-stays-undetected). It exceeds 3% only in a short record | None |
 | C | The generators get 1.3 cores, and almost every read fails | They compete with 400 runnable server threads | Test: generators run at nice -15 |
 | C | P2 reports "the epoch rose from 102 to 104 without a quorum" | A fault of the test. Both epochs are dated 1 s before the kill. Restarted servers showed them while the record still had them down, since 306 starts took 7 s | Test: an outage ends when the start is requested |
 | D | One generated read of 2.5 KB timed out in the first partition, after 404s and refusals from at least 12 servers. 8 running honest servers on the large side had the file | Inferred: the client had its holders from a small side, and searched the others too slowly | Product: fd5c050 |

@@ -1,7 +1,7 @@
 # One run on 1,000 machines
 
 990 machines of 1 vCPU ran 600 honest servers and 700 Sybils that withhold gossip, at 82b6404. Ten machines of 6 vCPUs were clients. The three sites were 200 ms apart, with 1% loss
-each way. The mesh ran for 10 minutes, once. [docs/scale.md](../docs/scale.md) has the commands and the tables.
+each way. The mesh ran for 10 minutes, once. [docs/development/scale.md](../docs/development/scale.md) has the commands and the tables.
 
 ## What happened
 

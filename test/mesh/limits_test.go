@@ -24,13 +24,13 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet/dataset"
 )
 
-// documentedLimit is one row of a table of docs/limits.md. status is 0 unless the input is a request body.
+// documentedLimit is one row of a table of docs/manual/limits.md. status is 0 unless the input is a request body.
 type documentedLimit struct{ maxBytes, status int }
 
 // readLimits returns the rows of one section, under each name in the code spans of their first cell.
 func (m *testMesh) readLimits(heading string) map[string]documentedLimit {
 	m.t.Helper()
-	text, err := os.ReadFile("../../docs/limits.md")
+	text, err := os.ReadFile("../../docs/manual/limits.md")
 	m.require(err)
 	_, section, _ := strings.Cut(string(text), "\n## "+heading+"\n")
 	section, _, _ = strings.Cut(section, "\n## ")
@@ -44,7 +44,7 @@ func (m *testMesh) readLimits(heading string) map[string]documentedLimit {
 		}
 	}
 	if len(limits) == 0 {
-		m.t.Fatalf("docs/limits.md has no table under %q", heading)
+		m.t.Fatalf("docs/manual/limits.md has no table under %q", heading)
 	}
 	return limits
 }
@@ -90,7 +90,7 @@ func usePeerLink(ctx context.Context, key signing.PrivateKey, members *membershi
 func (m *testMesh) requirePeerLimits(sender, target testnet.Server) {
 	limits, ctx := m.readLimits("Peer methods"), m.newContext()
 	if actual, expected := slices.Sorted(maps.Keys(limits)), m.listPeerMethods(); !slices.Equal(actual, expected) {
-		m.t.Errorf("docs/limits.md lists the methods %q, expected %q", actual, expected)
+		m.t.Errorf("docs/manual/limits.md lists the methods %q, expected %q", actual, expected)
 	}
 	m.require(usePeerLink(ctx, m.State().Topology.DeriveKey(sender.Name), m.loadArchive().Genesis.Members, target, func(call func(string, []byte) error) error {
 		for method, limit := range limits {

@@ -31,7 +31,7 @@ const (
 	writeWindowCount = 2
 )
 
-// TestSoak runs the phases of docs/checking.md, and checks the promises, the reads and the resources.
+// TestSoak runs the phases of docs/development/checking.md, and checks the promises, the reads and the resources.
 func TestSoak(t *testing.T) {
 	if *soakDuration == 0 {
 		t.Skip("needs -soak DURATION")

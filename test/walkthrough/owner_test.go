@@ -47,7 +47,7 @@ func waitForVoters(owner *machine, voterCount int) {
 
 func TestOwnerAndOperatorsFollowTheManual(t *testing.T) {
 	t.Parallel()
-	owning, operating := loadWholeManual(t, "docs/owning.md"), loadWholeManual(t, "docs/operating.md")
+	owning, operating := loadWholeManual(t, "docs/manual/owning.md"), loadWholeManual(t, "docs/manual/operating.md")
 	owner := createArchive(t, owning)
 	owner.runSection(owning, "Replace, retire and cite", "1 replaced", "Files to retire: 1", "Retired as of", "Certified as of")
 	owner.runScript(`mirrormesh get surveys/2026/raw/names.csv || echo "code $?"`, "Contains personal data", "code 4")

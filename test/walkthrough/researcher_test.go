@@ -22,7 +22,7 @@ func getClientCommand(t *testing.T, page *manual, task string) string {
 
 func TestResearcherFollowsTheManualDespiteALiar(t *testing.T) {
 	t.Parallel()
-	reading, overHTTP := loadWholeManual(t, "docs/reading.md"), loadWholeManual(t, "docs/http.md")
+	reading, overHTTP := loadWholeManual(t, "docs/manual/reading.md"), loadWholeManual(t, "docs/manual/http.md")
 	m := startMesh(t, 5)
 	m.runScript(`cp "$MIRRORMESH_ARCHIVE" archive.json
 head -c 5000000 /dev/urandom > survey/large.bin

@@ -1,4 +1,4 @@
-// Save certificates: docs/formats/certificate.md, and the proofs of docs/formats/manifest.md.
+// Save certificates: docs/design/formats/certificate.md, and the proofs of docs/design/formats/manifest.md.
 import { bytesToHex, equalBytes } from "@noble/curves/utils.js";
 import { utf8ToBytes } from "@noble/hashes/utils.js";
 import { verifyChain } from "./chain.js";

@@ -1,4 +1,4 @@
-// Epoch certificates and chains: docs/formats/certificate.md.
+// Epoch certificates and chains: docs/design/formats/certificate.md.
 import { equalBytes } from "@noble/curves/utils.js";
 import { encode } from "cborg";
 import { check } from "./check.js";

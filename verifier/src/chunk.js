@@ -1,4 +1,4 @@
-// Chunk proofs in BLAKE3's own Merkle tree: docs/formats/content.md.
+// Chunk proofs in BLAKE3's own Merkle tree: docs/design/formats/content.md.
 import { equalBytes } from "@noble/curves/utils.js";
 import { concatBytes, rotr } from "@noble/hashes/utils.js";
 

@@ -1,4 +1,4 @@
-// The four kinds of evidence: docs/formats/evidence.md.
+// The four kinds of evidence: docs/design/formats/evidence.md.
 import { bytesToHex, equalBytes } from "@noble/curves/utils.js";
 import { check } from "./check.js";
 import { isValidChunkProof } from "./chunk.js";

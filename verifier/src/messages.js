@@ -1,4 +1,4 @@
-// The structures of docs/formats/{signing,membership,certificate,attestation,evidence}.md.
+// The structures of docs/design/formats/{signing,membership,certificate,attestation,evidence}.md.
 import { boolean, bytes, int64, list, optional, structure, text, tuple, uint32, uint64, uint8 } from "./schema.js";
 import { shardSet } from "./shards.js";
 

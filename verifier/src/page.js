@@ -1,4 +1,4 @@
-// The binary encoding of manifest pages: docs/formats/manifest.md, "Pages".
+// The binary encoding of manifest pages: docs/design/formats/manifest.md, "Pages".
 import { Buffer } from "node:buffer";
 import { check } from "./check.js";
 

@@ -1,4 +1,4 @@
-// Deterministic CBOR with typed fields: docs/formats/signing.md, "Encoding".
+// Deterministic CBOR with typed fields: docs/design/formats/signing.md, "Encoding".
 import { equalBytes } from "@noble/curves/utils.js";
 import { decode, encode } from "cborg";
 import { check, InvalidError } from "./check.js";

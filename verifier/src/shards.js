@@ -1,4 +1,4 @@
-// Shard sets: docs/formats/attestation.md, "Inventory".
+// Shard sets: docs/design/formats/attestation.md, "Inventory".
 import { equalBytes } from "@noble/curves/utils.js";
 import { check } from "./check.js";
 import { Reader } from "./page.js";

@@ -1,4 +1,4 @@
-// Hashes, signatures and their text forms: docs/formats/signing.md.
+// Hashes, signatures and their text forms: docs/design/formats/signing.md.
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { blake3 } from "@noble/hashes/blake3.js";
 import { concatBytes, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";

@@ -1,5 +1,5 @@
 // Package audit decides who audits whom, and derives each server's state and each file's holders
-// from attestations. docs/audits.md describes the rules.
+// from attestations. docs/design/audits.md describes the rules.
 //
 // Invariants: only evidence excludes a server; a claim counts only as far as most of the server's
 // auditors have sampled it; every auditor of a server is from a different operator. Time is an

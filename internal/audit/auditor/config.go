@@ -1,5 +1,5 @@
 // Package auditor is a server's part in audits: it signs attestations, answers challenges, and
-// challenges the servers assigned to it. docs/audits.md describes the rules.
+// challenges the servers assigned to it. docs/design/audits.md describes the rules.
 //
 // Invariant: no input, disk state or clock makes a Service sign evidence against itself. It
 // verifies each proof before signing, takes each attestation's header hash and root from one

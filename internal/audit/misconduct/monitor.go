@@ -1,5 +1,5 @@
 // Package misconduct records what peers send on authenticated links that the released server never
-// sends. An auditor fails a server that its monitor has flagged. docs/audits.md describes the rules.
+// sends. An auditor fails a server that its monitor has flagged. docs/design/audits.md describes the rules.
 //
 // Invariants: an offense counts against the key that sent it, never against its operator or a
 // relay; one offense flags nobody; and a flag expires one period after the last offense.

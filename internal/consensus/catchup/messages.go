@@ -16,7 +16,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/peer/transport"
 )
 
-// The peer methods. docs/formats/manifest.md describes their use.
+// The peer methods. docs/design/formats/manifest.md describes their use.
 const (
 	statusMethod      = "catchup.status/1"      // empty array -> status
 	epochMethod       = "catchup.epoch/1"       // epoch -> epochResponse

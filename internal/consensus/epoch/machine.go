@@ -4,7 +4,7 @@
 // Invariants, with at most f = floor((n-1)/3) of an epoch's n voters faulty: at most one header
 // is certified per epoch, and no honest key signs two headers for one (epoch, round, type).
 // With any number of faults, one incarnation never does. Neither depends on a clock.
-// docs/epochs.md describes the protocol.
+// docs/design/epochs.md describes the protocol.
 package epoch
 
 import (

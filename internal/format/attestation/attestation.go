@@ -1,6 +1,6 @@
 // Package attestation defines the statement that each server signs and gossips: its epoch, its
 // inventory, its repairs, and its verdicts on the servers that it audits.
-// docs/formats/attestation.md specifies the bytes.
+// docs/design/formats/attestation.md specifies the bytes.
 //
 // Invariant: every [Statement] read from a [Verified] has a valid signature and is within the
 // limits of this package. Verification uses no clock or network, so all nodes agree on it.

@@ -1,5 +1,5 @@
 // Package challenge defines an audit's question and its signed answer.
-// docs/formats/attestation.md specifies the bytes.
+// docs/design/formats/attestation.md specifies the bytes.
 //
 // Invariant: [SignResponse] signs no proof that fails, so a server that signs responses only
 // through it never signs evidence against itself. Nothing here uses a clock or a network.

@@ -2,7 +2,7 @@
 //
 // An object's ID is the root of BLAKE3's own Merkle tree over 1 KiB chunks. The upper part of
 // that tree, down to 16 KiB groups, is stored as a Bao outboard encoding. Audits use chunk
-// proofs and reads use span proofs; docs/formats/content.md specifies both.
+// proofs and reads use span proofs; docs/design/formats/content.md specifies both.
 //
 // Invariant: bytes that a verifier of this package accepts are the bytes at that offset of the
 // object with that ID. The size is an input that the caller takes from the manifest: only a

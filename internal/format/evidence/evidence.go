@@ -1,5 +1,5 @@
 // Package evidence defines the proofs of misbehavior that exclude a server.
-// docs/formats/evidence.md specifies the bytes and the checks.
+// docs/design/formats/evidence.md specifies the bytes and the checks.
 //
 // Invariant: [Evidence.Verify] needs only the evidence and the archive ID, no clock, manifest or
 // network, and accepts only statements that the released server never signs.

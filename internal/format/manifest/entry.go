@@ -5,7 +5,7 @@
 // entries are never deleted, so the newest tree answers for every past epoch; and a query that
 // returns no error has read every page that could change its answer, so those pages are its
 // proof. No page, however it is built, makes a query panic or visit an entry twice.
-// docs/formats/manifest.md specifies the format.
+// docs/design/formats/manifest.md specifies the format.
 package manifest
 
 import (

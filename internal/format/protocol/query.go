@@ -2,7 +2,7 @@
 //
 // Invariant: nothing that a server sends is trusted. An [Answer] carries certificates and
 // manifest pages, and the client derives the result by running the same walk over them that the
-// server ran. docs/formats/queries.md specifies the encoding.
+// server ran. docs/design/formats/queries.md specifies the encoding.
 package protocol
 
 import (

@@ -8,7 +8,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
-// Routes that report one server's view. Their JSON carries no proof; docs/api.md describes it.
+// Routes that report one server's view. Their JSON carries no proof; docs/manual/api.md describes it.
 const (
 	EpochRoute    = "/v1/epoch"
 	EpochsRoute   = "/v1/epochs/"

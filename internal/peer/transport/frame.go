@@ -9,7 +9,7 @@ import (
 )
 
 // A link interleaves the fragments of at most laneCount messages in each direction, one per
-// lane. The format is in docs/formats/peer-link.md.
+// lane. The format is in docs/design/formats/peer-link.md.
 const (
 	laneHigh      = iota // Small messages of PriorityHigh, and link control.
 	laneNormal           // Small messages of PriorityNormal.

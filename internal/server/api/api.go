@@ -1,5 +1,5 @@
 // Package api serves a server's metadata routes under /v1: the queries of the client library, and
-// the JSON reports for people and scripts. docs/api.md describes them.
+// the JSON reports for people and scripts. docs/manual/api.md describes them.
 //
 // Invariant: a request has bounded size and cost, and only a valid piece of evidence changes state.
 package api

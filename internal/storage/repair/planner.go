@@ -1,6 +1,6 @@
 // Package repair decides which shards one server holds, repairs at once, and may release.
 // There is no coordinator: every server runs the same rules on its own audit snapshot.
-// docs/repair.md describes them.
+// docs/design/repair.md describes them.
 //
 // Invariants: a shard's best-ranked available operators hold it whatever others claim; an
 // operator, or a network prefix, counts as one holder; and no copy is released on a claim that

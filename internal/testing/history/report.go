@@ -7,7 +7,7 @@ import (
 	"strings"
 )
 
-// The promises that [Check] judges. docs/checking.md defines each.
+// The promises that [Check] judges. docs/development/checking.md defines each.
 const (
 	PromiseEvidence      = "P1 exclusion only on evidence"
 	PromiseExclusion     = "P1 exclusion within 60 s"

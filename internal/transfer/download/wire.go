@@ -20,7 +20,7 @@ const (
 	SpreadHeader = "Mirrormesh-Spread"
 )
 
-// ObjectQuery is a request to ObjectsRoute. docs/formats/objects.md specifies it.
+// ObjectQuery is a request to ObjectsRoute. docs/design/formats/objects.md specifies it.
 type ObjectQuery struct {
 	// Object.SHA256 is not transmitted.
 	Object content.Object

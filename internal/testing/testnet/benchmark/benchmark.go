@@ -64,7 +64,7 @@ type Options struct {
 	Progress io.Writer `json:"-"`
 }
 
-// DefaultOptions returns the workload that docs/performance.md reports.
+// DefaultOptions returns the workload that docs/development/performance.md reports.
 func DefaultOptions() Options {
 	return Options{
 		Cases: []string{IdleCase, "mixed"}, Seed: 1, Rate: 20_000,
