@@ -93,7 +93,8 @@ func askFirst[T any](ctx context.Context, c *Client, plan askPlan, call func(con
 	if callContext.Err() == nil {
 		first.markFailed()
 	}
-	if close(firstFailed); !isHedged {
+	close(firstFailed)
+	if !isHedged {
 		askOthers()
 	}
 	<-othersDone

@@ -127,7 +127,8 @@ func (c *Client) examineServer(ctx context.Context, mirror Mirror, statement *at
 		sample := samples[index]
 		query := download.ObjectQuery{Object: sample.object, Span: audit.FindGroupSpan(sample.object.Size, sample.index)}
 		if err := c.downloader.Probe(ctx, mirror, query, true); err != nil {
-			if result.Explanation = "read through the public URL: " + err.Error(); errors.Is(err, ErrVerification) {
+			result.Explanation = "read through the public URL: " + err.Error()
+			if errors.Is(err, ErrVerification) {
 				result.Outcome = AuditWrongBytes
 			}
 			return

@@ -35,7 +35,8 @@ func TestAChainOfSeveralPartsLeadsToTheNewestEpoch(t *testing.T) {
 
 	data, err := reader.FetchArchiveFile(t.Context())
 	path := filepath.Join(t.TempDir(), "archive.json")
-	if err = errors.Join(err, os.WriteFile(path, data, 0o600)); err != nil {
+	err = errors.Join(err, os.WriteFile(path, data, 0o600))
+	if err != nil {
 		t.Fatal(err)
 	}
 	if actual, err := trustfile.Load(path); err != nil || actual.Checkpoint.Header.Epoch != 4 || len(actual.Chain.Transitions) != 3 {

@@ -101,7 +101,8 @@ func collectAnswers[T any](ctx context.Context, pool *serverPool, plan askPlan, 
 				c.hedgeCount = min(c.hedgeCount+len(c.running), maxSweepCallCount)
 			}
 		case <-c.otherSweepEnded:
-			if c.otherSweepEnded = nil; pool.isInOutage() && len(c.running) == 0 {
+			c.otherSweepEnded = nil
+			if pool.isInOutage() && len(c.running) == 0 {
 				return &askError{failures: c.failures}
 			}
 			// That sweep has probably made a responsive server the preferred one.
@@ -117,10 +118,12 @@ func collectAnswers[T any](ctx context.Context, pool *serverPool, plan askPlan, 
 			if ctx.Err() != nil {
 				return ctx.Err()
 			}
-			if c.recordResult(result); result.err != nil {
+			c.recordResult(result)
+			if result.err != nil {
 				continue
 			}
-			if neededCount = accept(result.value); neededCount == 0 {
+			neededCount = accept(result.value)
+			if neededCount == 0 {
 				return nil
 			}
 			if furtherAnswerDeadline == nil {
@@ -162,7 +165,8 @@ func (c *collection[T]) startCalls(ctx context.Context, runningCount int) {
 			return
 		}
 		next := c.pool.selectNext(c.tried, !c.plan.isRandom || len(c.tried) > 0)
-		if c.hasAskedAll = next == nil; c.hasAskedAll {
+		c.hasAskedAll = next == nil
+		if c.hasAskedAll {
 			return
 		}
 		c.tried, c.running[next] = append(c.tried, next), time.Now()

@@ -195,7 +195,8 @@ func (t *epochTracker) save() error {
 		return fmt.Errorf("save the newest epoch: %w", err)
 	}
 	_, err = file.Write(signing.Encode(checkpointFile{checkpointFileVersion, newest.Header, newest.Voters, newest.Header.Hash()}))
-	if err = errors.Join(err, file.Close()); err == nil {
+	err = errors.Join(err, file.Close())
+	if err == nil {
 		err = os.Rename(file.Name(), t.filePath)
 	}
 	if err != nil {

@@ -138,11 +138,13 @@ func (c *Client) refreshHolderMap(ctx context.Context) {
 	reported := result.answer.HolderMap
 	holders := &holderMap{mirrors: make([]Mirror, len(reported)), fetchedAt: time.Now()}
 	for position, item := range reported {
-		if holders.mirrors[position], err = convertMirror(item.Mirror); err != nil {
+		holders.mirrors[position], err = convertMirror(item.Mirror)
+		if err != nil {
 			return
 		}
 	}
-	if holders.index, err = protocol.NewHolderIndex(reported, c.genesis.Policy.ShardCount()); err != nil {
+	holders.index, err = protocol.NewHolderIndex(reported, c.genesis.Policy.ShardCount())
+	if err != nil {
 		return
 	}
 	for shard := range uint32(c.genesis.Policy.ShardCount()) {

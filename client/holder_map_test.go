@@ -23,7 +23,8 @@ func TestFallbackMapIsRecentAndCoversMoreShards(t *testing.T) {
 	} {
 		actual := 0
 		if fallback := newMap(4, 0, nil).selectFallback(test.previous, time.Minute); fallback != nil {
-			if actual = fallback.coveredShardCount; fallback.fallback != nil {
+			actual = fallback.coveredShardCount
+			if fallback.fallback != nil {
 				t.Errorf("%s: the fallback retains an earlier map", name)
 			}
 		}

@@ -57,11 +57,13 @@ func (c *Client) List(ctx context.Context, directory string, options ListOptions
 			return err
 		}
 		query := protocol.Query{List: &protocol.List{Directory: directory, After: options.After, Limit: listBatchCount}}
-		if query.AsOf, err = c.selectEpoch(ctx, options.Epoch); err != nil {
+		query.AsOf, err = c.selectEpoch(ctx, options.Epoch)
+		if err != nil {
 			return err
 		}
 		for part, isComplete := (*view)(nil), query.AsOf == 0; !isComplete; {
-			if part, err = c.continueWalk(ctx, query, part); err != nil {
+			part, err = c.continueWalk(ctx, query, part)
+			if err != nil {
 				return fmt.Errorf("list %q: %w", directory, err)
 			}
 			children, err := query.RunList(part.tree())
@@ -100,7 +102,8 @@ func (c *Client) Walk(ctx context.Context, directory string, epoch uint64) iter.
 			return err
 		}
 		query := protocol.Query{Scan: &protocol.Scan{Prefix: formatPrefix(directory)}}
-		if query.AsOf, err = c.selectEpoch(ctx, epoch); err != nil {
+		query.AsOf, err = c.selectEpoch(ctx, epoch)
+		if err != nil {
 			return err
 		}
 		isEmpty := true
@@ -120,10 +123,12 @@ func (c *Client) Walk(ctx context.Context, directory string, epoch uint64) iter.
 // HasRetiredFiles reports whether any file under directory had been retired or replaced by epoch.
 // It tells a directory that was retired from one that never existed. Epoch 0 selects the newest.
 func (c *Client) HasRetiredFiles(ctx context.Context, directory string, epoch uint64) (isFound bool, err error) {
-	if directory, err = parseDirectory(directory); err != nil {
+	directory, err = parseDirectory(directory)
+	if err != nil {
 		return false, err
 	}
-	if epoch, err = c.selectEpoch(ctx, epoch); err != nil {
+	epoch, err = c.selectEpoch(ctx, epoch)
+	if err != nil {
 		return false, err
 	}
 	query := protocol.Query{Scan: &protocol.Scan{Prefix: formatPrefix(directory), ChangedOnly: true}}
@@ -138,7 +143,8 @@ func (c *Client) HasRetiredFiles(ctx context.Context, directory string, epoch ui
 func (c *Client) scanManifest(ctx context.Context, query protocol.Query, visit func(manifest.Entry) bool) error {
 	for part := (*view)(nil); ; {
 		var err error
-		if part, err = c.continueWalk(ctx, query, part); err != nil {
+		part, err = c.continueWalk(ctx, query, part)
+		if err != nil {
 			return fmt.Errorf("scan %q: %w", query.Scan.Prefix, err)
 		}
 		next := *query.Scan

@@ -27,7 +27,8 @@ func TestListingsSpanSeveralAnswersAndEpochs(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if actual = append(actual, file.Path); len(actual) == 1 {
+		actual = append(actual, file.Path)
+		if len(actual) == 1 {
 			mesh.Publish(map[string][]byte{"wide/later": {4}})
 			mesh.Source.Retire("gone", "wide0")
 			if _, err := reader.Refresh(t.Context()); err != nil {

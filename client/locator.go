@@ -70,7 +70,8 @@ func (l *locator) ListServers(ctx context.Context, object content.Object) []Mirr
 			if !isMember || members.Servers[index].State != membership.ServerActive || isIDListed[index] {
 				continue
 			}
-			if isIDListed[index] = true; !isURLListed[server.URL] {
+			isIDListed[index] = true
+			if !isURLListed[server.URL] {
 				isURLListed[server.URL], servers = true, append(servers, server)
 			}
 		}

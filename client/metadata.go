@@ -95,7 +95,8 @@ func (c *Client) lookupPaths(ctx context.Context, header certificate.Header, pat
 		pending := c.prepareQuery(query, certificate.Checkpoint{Header: header}, nil)
 		result, err := pending.local, error(nil)
 		if result == nil {
-			if result, err = c.askPending(ctx, pending); err != nil {
+			result, err = c.askPending(ctx, pending)
+			if err != nil {
 				return pathProof{}, fmt.Errorf("look up paths in epoch=%d: %w", header.Epoch, err)
 			}
 		}

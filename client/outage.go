@@ -88,7 +88,8 @@ func (c *Client) runProbeRounds(ctx context.Context) {
 			round.err = c.probeServers(ctx)
 			c.pacer.recordOutage()
 		}
-		if close(round.done); round.err != nil {
+		close(round.done)
+		if round.err != nil {
 			_ = wakeup.Sleep(ctx, minProbeInterval-time.Since(startTime)) // After ctx ends, a round returns at once.
 		}
 	}

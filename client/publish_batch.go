@@ -122,7 +122,8 @@ func (p *Publisher) saveItems(ctx context.Context, operations []changeset.Operat
 		if err != nil {
 			return err
 		}
-		if operations, items = selectPending(operations, states), selectPending(items, states); len(items) == 0 {
+		operations, items = selectPending(operations, states), selectPending(items, states)
+		if len(items) == 0 {
 			return nil
 		}
 	}

@@ -35,7 +35,8 @@ func (c *Client) fetchDirectory(ctx context.Context) (map[ServerID]Mirror, error
 				} else {
 					verifiedMargins[mirror.ID]--
 				}
-				if reportCounts[mirror]++; reportCounts[mirror] > reportCounts[directory[mirror.ID]] {
+				reportCounts[mirror]++
+				if reportCounts[mirror] > reportCounts[directory[mirror.ID]] {
 					directory[mirror.ID] = mirror
 				}
 			}

@@ -115,7 +115,8 @@ func (p *Publisher) planPart(ctx context.Context, part []plannedFile, allowRepla
 	tree := manifest.Tree{Root: proof.header.ManifestRoot, Source: proof.pages}
 	for index, entry := range proof.entries {
 		file := &part[index]
-		if file.prior = changeset.VersionOf(entry); file.prior.IsLive() {
+		file.prior = changeset.VersionOf(entry)
+		if file.prior.IsLive() {
 			file.currentID, existing = entry.Object.ID, append(existing, file)
 		} else if isDirectory, _ := tree.IsDirectory(file.Path, manifest.NewestEpoch); isDirectory {
 			// If the proof lacks a page for this check, the voters make it.

@@ -87,7 +87,8 @@ func (s *submission) submitTo(ctx context.Context, target *server) (outcome, err
 	if result.Rejection != nil {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		if s.rejection, s.rejectionCount = result.Rejection, s.rejectionCount+1; s.rejectionCount >= rejectionConfirmationCount {
+		s.rejection, s.rejectionCount = result.Rejection, s.rejectionCount+1
+		if s.rejectionCount >= rejectionConfirmationCount {
 			return result.Rejection, nil
 		}
 		return nil, result.Rejection

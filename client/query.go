@@ -102,12 +102,14 @@ func (c *Client) verifyAnswer(pending *pendingQuery, answer protocol.Answer) (*v
 		return nil, err
 	}
 	if answer.Chain != nil && !query.Pinned {
-		if result.header, err = c.epochs.verify(pending.base, *answer.Chain); err != nil {
+		result.header, err = c.epochs.verify(pending.base, *answer.Chain)
+		if err != nil {
 			return nil, err
 		}
 	}
 	tree := manifest.Tree{Root: result.header.ManifestRoot, Source: layeredSource{pages, pending.knownPages}}
-	if result.trace, err = query.Locate(answer.Location).Walk(tree); err != nil {
+	result.trace, err = query.Locate(answer.Location).Walk(tree)
+	if err != nil {
 		return nil, err
 	}
 	if query.Digest != nil && answer.Location != nil && (len(result.trace.Entries) == 0 || !query.Digest.Matches(result.trace.Entries[0])) {
@@ -203,7 +205,8 @@ func (v *view) hasLiveEntry() bool { return v.firstEntry().Path != "" && v.first
 func (c *Client) continueWalk(ctx context.Context, query protocol.Query, previous *view) (*view, error) {
 	var heldPages manifest.PageSet
 	if previous != nil {
-		if heldPages = previous.trace.Pages; len(heldPages) >= protocol.MaxKnownPageCount {
+		heldPages = previous.trace.Pages
+		if len(heldPages) >= protocol.MaxKnownPageCount {
 			return nil, fmt.Errorf("the walk reads more than pageCount=%d pages between two results; name a subdirectory", protocol.MaxKnownPageCount)
 		}
 	}

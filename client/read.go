@@ -127,7 +127,8 @@ func (c *Client) checkStaleClaim(ctx context.Context, target target, epoch uint6
 		if err != nil {
 			return resolution{}, fmt.Errorf("resolve %s: %w", target, err)
 		}
-		if next, err = c.interpretLookup(target, epoch, result); err != nil || next.file != previous.file {
+		next, err = c.interpretLookup(target, epoch, result)
+		if err != nil || next.file != previous.file {
 			return next, err
 		}
 		c.falseClaims.Store(claim.Mirror.ID, time.Now())
@@ -191,7 +192,8 @@ func newDownloadRequest(file File, options ReadOptions) (download.Request, error
 	offset, length, err := options.Range.Clamp(file.Size)
 	if err == nil && options.Prepare != nil {
 		var skipCount int64
-		if skipCount, err = options.Prepare(file); err == nil && (skipCount < 0 || skipCount > length) {
+		skipCount, err = options.Prepare(file)
+		if err == nil && (skipCount < 0 || skipCount > length) {
 			err = fmt.Errorf("%w: skipCount=%d must be from 0 to length=%d", ErrInvalidArgument, skipCount, length)
 		}
 		offset, length = offset+skipCount, length-skipCount

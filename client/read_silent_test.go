@@ -168,7 +168,8 @@ func TestReadWithoutAHolderMapDoesNotLookUpEachSegment(t *testing.T) {
 	// A late segment also asks for candidates, so only the first lookup names a mirror.
 	var hasListed atomic.Bool
 	mesh.Servers[0].SetFault(rewriteAnswer(func(answer *protocol.Answer) {
-		if answer.Directory = nil; hasListed.Swap(true) {
+		answer.Directory = nil
+		if hasListed.Swap(true) {
 			answer.Mirrors, answer.HolderMap = nil, nil
 		}
 	}))

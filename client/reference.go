@@ -22,7 +22,8 @@ func parseReference(reference string) (target, error) {
 	name, isEscaped := strings.CutPrefix(reference, "/")
 	algorithm, text, hasColon := strings.Cut(name, ":")
 	if hasColon && (algorithm == "blake3" || algorithm == "sha256") && !strings.Contains(text, "/") {
-		if reference = name; !isEscaped {
+		reference = name
+		if !isEscaped {
 			hash, err := signing.ParseHash(text)
 			if err != nil {
 				return target{}, fmt.Errorf("%w: %s reference: %w", ErrInvalidArgument, algorithm, err)
@@ -49,7 +50,8 @@ func (t target) String() string {
 
 // parseDirectory removes one trailing slash. "" and "/" name the root.
 func parseDirectory(directory string) (string, error) {
-	if directory = strings.TrimSuffix(directory, "/"); directory == "" {
+	directory = strings.TrimSuffix(directory, "/")
+	if directory == "" {
 		return "", nil
 	}
 	if err := manifest.ValidatePath(directory); err != nil {
@@ -88,10 +90,12 @@ func (r Range) Clamp(size int64) (offset, length int64, err error) {
 	if r.Length < 0 || r.Offset > 0 && r.Offset >= size {
 		return 0, 0, fmt.Errorf("%w: range offset=%d length=%d is outside the file of size=%d", ErrInvalidArgument, r.Offset, r.Length, size)
 	}
-	if offset = r.Offset; offset < 0 {
+	offset = r.Offset
+	if offset < 0 {
 		offset = max(0, size+offset)
 	}
-	if length = size - offset; r.Length > 0 {
+	length = size - offset
+	if r.Length > 0 {
 		length = min(length, r.Length)
 	}
 	return offset, length, nil

@@ -84,7 +84,8 @@ func newServerPool(firstURL string, seedURLs []string) (*serverPool, error) {
 	pool := &serverPool{isSilent: func(string) bool { return false }}
 	if firstURL != "" {
 		var err error
-		if firstURL, err = trustfile.ParseServerURL(firstURL); err != nil {
+		firstURL, err = trustfile.ParseServerURL(firstURL)
+		if err != nil {
 			return nil, fmt.Errorf("%w: %w", ErrInvalidArgument, err)
 		}
 		pool.seeds = append(pool.seeds, &server{url: firstURL})
@@ -109,7 +110,8 @@ func (p *serverPool) setLearned(mirrors []download.Mirror) {
 	}
 	p.learned = make([]*server, len(mirrors))
 	for index, mirror := range mirrors {
-		if p.learned[index] = existing[mirror.URL]; p.learned[index] == nil {
+		p.learned[index] = existing[mirror.URL]
+		if p.learned[index] == nil {
 			p.learned[index] = &server{url: mirror.URL}
 		}
 	}
@@ -177,10 +179,12 @@ func (p *serverPool) selectNext(tried []*server, usePreferred bool) *server {
 
 // recordWinner notes which server answered a request, and how soon.
 func (p *serverPool) recordWinner(plan askPlan, winner *server, elapsed time.Duration) {
-	if p.preferred.Store(winner); winner.failedAt.Load() != nil {
+	p.preferred.Store(winner)
+	if winner.failedAt.Load() != nil {
 		winner.failedAt.Store(nil)
 	}
-	if p.endOutage(); p.hedgeDebt.Load() > 0 {
+	p.endOutage()
+	if p.hedgeDebt.Load() > 0 {
 		p.hedgeDebt.Add(-1)
 	}
 	if plan.isSmall {

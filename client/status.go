@@ -75,7 +75,8 @@ func parseStatus(data []byte) (status Status, err error) {
 			Shards boundedList `json:"shards_at_risk"`
 		}
 	}
-	if err = json.Unmarshal(data, &lists); err == nil {
+	err = json.Unmarshal(data, &lists)
+	if err == nil {
 		err = json.Unmarshal(data, &status)
 	}
 	return status, err

@@ -95,7 +95,8 @@ func compareServers(ctx context.Context, s *settings, data *dataset) error {
 	}
 	local, remote := map[int64][]testFile{}, map[int64][]testFile{}
 	for _, size := range fileSizes {
-		if local[size], remote[size] = splitByHolder(server, data.candidates[size]); len(local[size]) == 0 || len(remote[size]) == 0 {
+		local[size], remote[size] = splitByHolder(server, data.candidates[size])
+		if len(local[size]) == 0 || len(remote[size]) == 0 {
 			return fmt.Errorf("%s holds all or none of the files of size=%d", server.Name, size)
 		}
 	}

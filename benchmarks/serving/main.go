@@ -76,7 +76,8 @@ func runInNamespace(congestion string) error {
 }
 
 func runBenchmarks(ctx context.Context, s *settings, parentDirectory string) (err error) {
-	if s.workDirectory, err = os.MkdirTemp(parentDirectory, "serving-"); err != nil {
+	s.workDirectory, err = os.MkdirTemp(parentDirectory, "serving-")
+	if err != nil {
 		return err
 	}
 	defer func() { _ = os.RemoveAll(s.workDirectory) }()

@@ -60,7 +60,8 @@ A failed read is recorded there, and does not change the exit code.`,
 			return err
 		}
 		var closeReaders func() error
-		if options.Readers, closeReaders, err = load.OpenReaders(network.State().ArchiveFile, clientCount); err != nil {
+		options.Readers, closeReaders, err = load.OpenReaders(network.State().ArchiveFile, clientCount)
+		if err != nil {
 			return errors.Join(err, history.Close())
 		}
 		records := load.Replay(command.Context(), requests, options)

@@ -110,12 +110,14 @@ func newSustainCommand() *cobra.Command {
 			}()
 		}
 		var closeReaders func() error
-		if workload.Readers, closeReaders, err = load.OpenReaders(state.ArchiveFile, *clientCount); err != nil {
+		workload.Readers, closeReaders, err = load.OpenReaders(state.ArchiveFile, *clientCount)
+		if err != nil {
 			return err
 		}
 		workload.Archive, workload.Publisher = archive, publisher
 		report, err := workload.Run(command.Context())
-		if err = errors.Join(err, closeReaders()); err != nil {
+		err = errors.Join(err, closeReaders())
+		if err != nil {
 			return err
 		}
 		data, err := json.Marshal(report)
@@ -136,7 +138,8 @@ func newScaleReportCommand() *cobra.Command {
 				if err == nil {
 					err = json.Unmarshal(data, &report)
 				}
-				if err = errors.Join(err, sum.Merge(report)); err != nil {
+				err = errors.Join(err, sum.Merge(report))
+				if err != nil {
 					return fmt.Errorf("report %s: %w", path, err)
 				}
 			}
@@ -152,7 +155,8 @@ func printScaleReport(command *cobra.Command, report *scale.Report, phases []str
 	for index, phase := range phases {
 		_, text, _ := strings.Cut(phase, "=")
 		start, err := strconv.ParseUint(text, 10, 31)
-		if starts[index] = int(start); err != nil {
+		starts[index] = int(start)
+		if err != nil {
 			return usageError{fmt.Errorf("phase=%q must have the form NAME=SECOND", phase)}
 		}
 	}
@@ -164,7 +168,8 @@ func printScaleReport(command *cobra.Command, report *scale.Report, phases []str
 	for index, phase := range phases {
 		fmt.Fprintf(output, "%s\n%s", phase, report.Summarize(starts[index], starts[index+1]))
 	}
-	if fmt.Fprintf(output, "all\n%swrong answers: %d\n", report.Summarize(0, math.MaxInt), report.WrongCount); report.WrongCount > 0 {
+	fmt.Fprintf(output, "all\n%swrong answers: %d\n", report.Summarize(0, math.MaxInt), report.WrongCount)
+	if report.WrongCount > 0 {
 		return errors.New("a read returned wrong bytes")
 	}
 	return nil
@@ -181,7 +186,8 @@ func newUsageCommand() *cobra.Command {
 		before := make([]testnet.Usage, len(servers))
 		for index, server := range servers {
 			var err error
-			if before[index], err = testnet.ReadUsage(server.PID); err != nil {
+			before[index], err = testnet.ReadUsage(server.PID)
+			if err != nil {
 				return err
 			}
 		}

@@ -15,7 +15,8 @@ import (
 // runOnTemporaryNetwork starts a network in a new temporary directory, calls run, and stops it. It
 // deletes the directory unless a failure other than an interrupt makes the logs useful.
 func runOnTemporaryNetwork(command *cobra.Command, options testnet.Options, run func(*testnet.Network) error) (err error) {
-	if options.Directory, err = os.MkdirTemp("", "mirrormesh-"+command.Name()+"-"); err != nil {
+	options.Directory, err = os.MkdirTemp("", "mirrormesh-"+command.Name()+"-")
+	if err != nil {
 		return err
 	}
 	options.Attached = true

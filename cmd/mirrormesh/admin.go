@@ -97,7 +97,8 @@ func listRetiredVersions(ctx context.Context, archive *client.Client, reference 
 		if epoch != 0 && file.AddedEpoch > epoch { // A hash ignores the epoch.
 			return versions, nil
 		}
-		if versions, epoch = append(versions, file), file.AddedEpoch-1; epoch == 0 {
+		versions, epoch = append(versions, file), file.AddedEpoch-1
+		if epoch == 0 {
 			return versions, nil
 		}
 	}

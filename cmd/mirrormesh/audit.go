@@ -49,7 +49,8 @@ the mesh excludes the server. Exit code 0 is a pass, 5 no answer, 6 a failure.`,
 					if evidencePath == "" {
 						evidencePath = fmt.Sprintf("evidence-%.16s.json", result.Server.ID)
 					}
-					if saveErr = durable.WriteFile(evidencePath, result.EvidenceFile, 0o644); saveErr == nil {
+					saveErr = durable.WriteFile(evidencePath, result.EvidenceFile, 0o644)
+					if saveErr == nil {
 						report.EvidencePath = evidencePath
 					}
 					submitErr = archive.SubmitEvidence(command.Context(), result.EvidenceFile)

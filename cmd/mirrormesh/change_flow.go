@@ -160,7 +160,8 @@ func (f changeFlags) run(global *globalOptions, state changeContext, file govern
 	case signatureErr != nil:
 		err = errors.Join(signatureErr, errors.New("pass further keys with --key, or write the change with --output and have it signed offline"))
 	default:
-		if err = confirmOnTerminal(command, f.isConfirmed || global.json); err == nil {
+		err = confirmOnTerminal(command, f.isConfirmed || global.json)
+		if err == nil {
 			_, err = state.archive.ChangeMembership(command.Context(), file.SignedChange)
 			report.Certified = true
 		}

@@ -36,10 +36,12 @@ func attachLocalServer(command *cobra.Command, run func(*cobra.Command, *localSe
 	server := new(localServer)
 	registerConfigFlag(command, &server.configFile)
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
-		if server.config, err = config.Load(server.configFile); err != nil {
+		server.config, err = config.Load(server.configFile)
+		if err != nil {
 			return err
 		}
-		if server.key, err = trustfile.LoadKey(server.config.KeyFile); err != nil {
+		server.key, err = trustfile.LoadKey(server.config.KeyFile)
+		if err != nil {
 			return err
 		}
 		return run(command, server, arguments)

@@ -56,7 +56,8 @@ func (f readerFixture) killAtEachPublication(finalName string, arguments ...stri
 			command := exec.CommandContext(f.t.Context(), "strace", append([]string{"-e", "trace=" + systemCall, "-e", injection, executable}, arguments...)...)
 			command.Env = append(os.Environ(), childVariable+"=1")
 			trace, err := command.CombinedOutput()
-			if isKilled = strings.Contains(string(trace), "killed by SIGKILL"); isKilled {
+			isKilled = strings.Contains(string(trace), "killed by SIGKILL")
+			if isKilled {
 				killCount++
 			} else if err != nil {
 				f.t.Fatalf("%s: %v\n%s", injection, err, trace)

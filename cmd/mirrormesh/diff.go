@@ -27,7 +27,8 @@ Each line starts with "added", "retired" or "replaced". Epoch 0 is the empty arc
 			var epochs [2]uint64
 			for index := range epochs {
 				var err error
-				if epochs[index], err = strconv.ParseUint(arguments[index], 10, 64); err != nil {
+				epochs[index], err = strconv.ParseUint(arguments[index], 10, 64)
+				if err != nil {
 					return newUsageError("epoch %q must be a whole number", arguments[index])
 				}
 			}

@@ -83,7 +83,8 @@ func (f exportFlags) run(command *cobra.Command, global *globalOptions, archive 
 	epoch := cmp.Or(f.epoch, newest.Number)
 	listing := export.Listing{BaseURL: baseURL, Files: func(yield func(client.File, error) bool) {
 		for file, err := range archive.Walk(command.Context(), directory, epoch) {
-			if file.Path = strings.TrimPrefix(file.Path, directory+"/"); !yield(file, err) {
+			file.Path = strings.TrimPrefix(file.Path, directory+"/")
+			if !yield(file, err) {
 				return
 			}
 		}

@@ -154,7 +154,8 @@ func selectOutputPath(output, reference string) (string, error) {
 	if name == reference {
 		name = strings.TrimPrefix(strings.TrimPrefix(name, "blake3:"), "sha256:")
 	}
-	if name, err = filepath.Localize(name); err != nil || name == "." {
+	name, err = filepath.Localize(name)
+	if err != nil || name == "." {
 		return "", newUsageError("%q does not end in a valid local file name; name one with -o", reference)
 	}
 	return filepath.Join(output, name), nil
@@ -220,7 +221,8 @@ func (o *getOptions) downloadTree(command *cobra.Command, archive *client.Client
 	}
 	output := o.output
 	if output == "" {
-		if output, err = filepath.Localize(path.Base(directory)); err != nil {
+		output, err = filepath.Localize(path.Base(directory))
+		if err != nil {
 			return newUsageError("%q does not end in a valid local directory name; name one with -o", directory)
 		}
 	}

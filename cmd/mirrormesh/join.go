@@ -56,7 +56,8 @@ func runJoin(global *globalOptions, state changeContext, flags *setupFlags, dire
 		return err
 	}
 	archive, err := state.archive.FetchArchiveFile(ctx)
-	if request.SignedChange = request.Endorse(request.ArchiveID, signers...); err == nil {
+	request.SignedChange = request.Endorse(request.ArchiveID, signers...)
+	if err == nil {
 		err = flags.writeFiles(directory, map[string][]byte{archiveFileName: archive, requestFileName: request.Encode()}, keys)
 	}
 	if err != nil {

@@ -47,7 +47,8 @@ func checkSourceKeys(ctx context.Context, archive *client.Client, tree *source.T
 			continue
 		}
 		if members == nil {
-			if members, err = archive.FetchMembership(ctx); err != nil {
+			members, err = archive.FetchMembership(ctx)
+			if err != nil {
 				return err
 			}
 		}

@@ -21,7 +21,8 @@ func printListing[T any](g *globalOptions, destination io.Writer, jsonFields, js
 	for item, err := range items {
 		if err == nil && g.json {
 			var encoded []byte
-			if encoded, err = json.Marshal(item); err == nil {
+			encoded, err = json.Marshal(item)
+			if err == nil {
 				_, err = fmt.Fprintf(output, "%s\n  %s", separator, encoded)
 			}
 			separator = ","

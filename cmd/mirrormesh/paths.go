@@ -28,7 +28,8 @@ func unescapePath(argument string) string { return escapedPathPattern.ReplaceAll
 // addEpochFlag adds --epoch. It rejects 0, which in the library selects the newest epoch.
 func addEpochFlag(command *cobra.Command, epoch *uint64) {
 	command.Flags().Func("epoch", "use the archive as it was in epoch `N` (default: the newest)", func(text string) (err error) {
-		if *epoch, err = strconv.ParseUint(text, 10, 64); err != nil || *epoch == 0 {
+		*epoch, err = strconv.ParseUint(text, 10, 64)
+		if err != nil || *epoch == 0 {
 			return errors.New("an epoch is a whole number from 1")
 		}
 		return nil
@@ -75,7 +76,8 @@ func (g *globalOptions) completeArchivePath(command *cobra.Command, arguments []
 				return err
 			}
 			if isMatch && escapeText(child.Name) == child.Name {
-				if completions = append(completions, directory+child.Name); child.IsDirectory() {
+				completions = append(completions, directory+child.Name)
+				if child.IsDirectory() {
 					directive |= cobra.ShellCompDirectiveNoSpace
 				}
 			}

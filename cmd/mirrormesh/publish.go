@@ -112,7 +112,8 @@ func listSourceFiles(tree *source.Tree, sourcePath, archivePath string) []client
 	}
 	if tree.IsSingleFile {
 		// For a symbolic link, the tree has the name of the target.
-		if files[0].Path = archivePath; strings.HasSuffix(archivePath, "/") {
+		files[0].Path = archivePath
+		if strings.HasSuffix(archivePath, "/") {
 			files[0].Path = prefix + filepath.Base(sourcePath)
 		}
 	}
@@ -174,7 +175,8 @@ func printPublication(command *cobra.Command, global *globalOptions, result clie
 		if file.Restored {
 			restoredCount++
 		}
-		if counts[file.Action]++; file.Action != client.ActionUnchanged {
+		counts[file.Action]++
+		if file.Action != client.ActionUnchanged {
 			changed = append(changed, file)
 		}
 	}

@@ -103,7 +103,8 @@ func (f *setupFlags) complete(directory string) error {
 		return err
 	}
 	for index, directory := range settings.Storage.AdoptDirectories {
-		if settings.Storage.AdoptDirectories[index], err = filepath.Abs(directory); err != nil {
+		settings.Storage.AdoptDirectories[index], err = filepath.Abs(directory)
+		if err != nil {
 			return err
 		}
 	}

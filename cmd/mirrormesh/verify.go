@@ -62,7 +62,8 @@ func (o *verifyOptions) compare(command *cobra.Command, archive *client.Client, 
 		return comparison, err
 	}
 	var file *client.File
-	if o.epoch, file, err = locatePath(ctx, archive, directory, o.epoch); err != nil {
+	o.epoch, file, err = locatePath(ctx, archive, directory, o.epoch)
+	if err != nil {
 		return comparison, err
 	}
 	name := filepath.Base(localPath)

@@ -119,7 +119,8 @@ func (m *mixedMesh) startRecorder(binaryDirectory string, recorderSeed uint64) (
 	return func() string {
 		requireSuccess(m.t, command.Process.Signal(syscall.SIGTERM))
 		otherLines, err := io.ReadAll(reader)
-		if err = errors.Join(err, command.Wait()); err != nil {
+		err = errors.Join(err, command.Wait())
+		if err != nil {
 			m.t.Fatalf("record: %v\n%s%s", err, firstLine, otherLines)
 		}
 		return path
@@ -161,7 +162,8 @@ func TestRollingUpgradeKeepsEveryPromise(t *testing.T) {
 	m.requireAllStayVerified("two rolled back")
 
 	output, err := exec.CommandContext(t.Context(), filepath.Join(m.currentDirectory, testnet.TestnetBinaryName), "check", stopReleaseRecorder(), stopCurrentRecorder()).CombinedOutput()
-	if t.Logf("%s", output); err != nil {
+	t.Logf("%s", output)
+	if err != nil {
 		t.Errorf("check: %v", err)
 	}
 }

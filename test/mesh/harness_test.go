@@ -41,7 +41,8 @@ var binaryDirectory string
 
 func TestMain(m *testing.M) {
 	var err error
-	if binaryDirectory, err = os.MkdirTemp("", "mirrormesh-binaries-"); err != nil {
+	binaryDirectory, err = os.MkdirTemp("", "mirrormesh-binaries-")
+	if err != nil {
 		fmt.Fprintln(os.Stderr, err)
 		os.Exit(1)
 	}
@@ -96,7 +97,8 @@ func prepareTest(t *testing.T) string {
 	}
 	t.Parallel()
 	directory, err := os.MkdirTemp(selectParentDirectory(), "mirrormesh-"+strings.ReplaceAll(t.Name(), "/", "-")+"-")
-	if err = errors.Join(err, buildBinaries()); err != nil {
+	err = errors.Join(err, buildBinaries())
+	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() {

@@ -117,7 +117,8 @@ func startNetwork(t *testing.T, topology testnet.Topology, directory string) *te
 	if directory == "" {
 		// Servers that sync to one disk stall each other for longer than the accelerated timeouts.
 		var err error
-		if directory, err = os.MkdirTemp(cmp.Or(os.Getenv("TMPDIR"), "/dev/shm"), "mirrormesh-promises-"); err != nil {
+		directory, err = os.MkdirTemp(cmp.Or(os.Getenv("TMPDIR"), "/dev/shm"), "mirrormesh-promises-")
+		if err != nil {
 			directory, err = os.MkdirTemp("", "mirrormesh-promises-")
 		}
 		requireSuccess(t, err)

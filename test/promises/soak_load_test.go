@@ -150,7 +150,8 @@ func checkArchive(t *testing.T, network *testnet.Network, archive scale.Archive,
 		file := archive.DescribeFile(index)
 		object, err := content.Describe(file.NewReader(0, file.Size))
 		requireSuccess(t, err)
-		if savedIDs[object.ID.String()] = true; digests[strings.TrimPrefix(file.Path, prefix+"/")] == file.ComputeSHA256(0, file.Size) {
+		savedIDs[object.ID.String()] = true
+		if digests[strings.TrimPrefix(file.Path, prefix+"/")] == file.ComputeSHA256(0, file.Size) {
 			matchCount++
 		}
 	}

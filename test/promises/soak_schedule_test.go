@@ -164,7 +164,8 @@ func (s *soakSchedule) planAccidents() {
 	} {
 		seconds := firstFaultSeconds + 15 + 50*index
 		servers := s.takeServers(1, func(server testnet.Server) bool { return !server.Sybil && server.Voter == accident.isVoter })
-		if s.addFault(seconds, accident.name, accident.start, servers); accident.end != nil {
+		s.addFault(seconds, accident.name, accident.start, servers)
+		if accident.end != nil {
 			s.addFault(seconds+180, "end "+accident.name, accident.end, servers)
 		}
 	}

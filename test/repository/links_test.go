@@ -59,7 +59,8 @@ func TestEveryLinkHasATarget(t *testing.T) {
 		text, err := fs.ReadFile(repositoryDirectory, name)
 		for _, target := range listLinks(name, string(text)) {
 			targetName, anchor, _ := strings.Cut(target, "#")
-			if linkCount++; !hasTarget(targetName, anchor) {
+			linkCount++
+			if !hasTarget(targetName, anchor) {
 				t.Errorf("%s links to %s, which does not exist", name, target)
 			}
 		}

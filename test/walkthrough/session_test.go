@@ -76,7 +76,8 @@ func (m *manual) getBlocks(t *testing.T, heading, language string) string {
 			blocks += match[2]
 		}
 	}
-	if m.isRun[heading] = true; blocks == "" {
+	m.isRun[heading] = true
+	if blocks == "" {
 		t.Fatalf("section %q has no %s block", heading, language)
 	}
 	return blocks

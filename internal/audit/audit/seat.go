@@ -149,7 +149,8 @@ func (r *record) intersectClaims(seats []*seat) attestation.Inventory {
 	for _, s := range seats {
 		claims = append(claims, s.sampled)
 	}
-	if claims = slices.Compact(claims); !slices.Equal(claims, r.intersection.claims) {
+	claims = slices.Compact(claims)
+	if !slices.Equal(claims, r.intersection.claims) {
 		r.intersection = intersection{slices.Clone(claims), claims[0].inventory}
 		for _, older := range claims[1:] {
 			r.intersection.inventory = r.intersection.inventory.Intersect(&older.inventory)

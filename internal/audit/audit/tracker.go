@@ -291,7 +291,8 @@ func (t *Tracker) replaceSeats(roster *Roster, target int, auditors []int, now t
 	for _, auditor := range auditors {
 		s := seat{auditor: auditor, operator: roster.findOperator(auditor), joinedAt: now}
 		if position := r.findSeat(auditor); position >= 0 {
-			if s = r.seats[position]; !s.isCurrent() {
+			s = r.seats[position]
+			if !s.isCurrent() {
 				s.joinedAt, s.leftAt = now, time.Time{}
 			}
 		} else if verdict := t.records[auditor].latest.FindVerdict(target); verdict != nil {

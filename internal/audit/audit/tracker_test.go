@@ -271,7 +271,8 @@ func TestSeatsFollowEachChangeOfAvailability(t *testing.T) {
 				actual = append(actual, s.auditor)
 			}
 			expected := roster.AppendAuditors(nil, target, ComputeWindow(f.policy, f.now))
-			if slices.Sort(actual); !slices.Equal(actual, slices.Sorted(slices.Values(expected))) {
+			slices.Sort(actual)
+			if !slices.Equal(actual, slices.Sorted(slices.Values(expected))) {
 				t.Fatalf("target=%d has auditors %v, expected %v", target, actual, expected)
 			}
 		}

@@ -149,7 +149,8 @@ func TestBrokenPublicURLAndFalseRepairProgressMakeServerUnverified(t *testing.T)
 		audit.CauseFalseProgress: func(h *fakeHoldings, isOn bool) {
 			h.shards, h.repairs = attestation.NewShardSet(0, 1), []attestation.Repair{{Shard: 3, Cursor: 0xf << 60, Epoch: 1}}
 			for _, file := range testFiles() {
-				if h.files[file.object.ID] = file; isOn && content.Shard(file.object.ID, testShardBits) == 3 {
+				h.files[file.object.ID] = file
+				if isOn && content.Shard(file.object.ID, testShardBits) == 3 {
 					delete(h.files, file.object.ID)
 				}
 			}

@@ -141,7 +141,8 @@ func TestConductCheatsStayUnverifiedUnderChurnAndRecoverAfterTheyStop(t *testing
 				cheat.step(m, m.servers[cheats[position]], elapsed)
 				status := m.getStatus(observer, cheats[position])
 				if pollCounts[position] > 0 || status.Cause.IsConduct() && m.hasConductMajority(observer, cheats[position]) {
-					if pollCounts[position]++; status.State == audit.Verified {
+					pollCounts[position]++
+					if status.State == audit.Verified {
 						verifiedCounts[position]++
 					}
 				}

@@ -107,11 +107,13 @@ func (e *examination) checkRelay(ctx context.Context) {
 
 // recordRelayCheck leaves the next check due at once if this one counts as withholding.
 func (c *conductRecord) recordRelayCheck(err error, now time.Time, policy *membership.Policy) {
-	if c.unansweredCheckCount++; err == nil {
+	c.unansweredCheckCount++
+	if err == nil {
 		c.unansweredCheckCount = 0
 	}
 	isWithheld := errors.Is(err, gossip.ErrWithheld) || c.unansweredCheckCount > maxUnansweredCheckCount
-	if c.withholding.update(isWithheld, now, policy); !isWithheld {
+	c.withholding.update(isWithheld, now, policy)
+	if !isWithheld {
 		c.nextRelayCheckAt = now.Add((relayCheckRounds-1)*policy.AuditInterval + rand.N(policy.AuditInterval))
 	}
 }

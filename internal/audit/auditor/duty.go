@@ -200,7 +200,8 @@ func (s *Service) findHold(d *duty, target *audit.Target, now time.Time) attesta
 // brings the next audit forward if it claims more.
 func (s *Service) observeClaim(d *duty, target *audit.Target, now time.Time) {
 	inventory := &target.Statement.Inventory
-	if d.baseline = d.baseline.Intersect(inventory); len(d.baseline.Missing) > maxOpenCount {
+	d.baseline = d.baseline.Intersect(inventory)
+	if len(d.baseline.Missing) > maxOpenCount {
 		d.baseline = attestation.Inventory{}
 		d.requireRecovery(&s.config.Policy, now)
 	}
@@ -279,7 +280,8 @@ func (s *Service) listVerdicts(now time.Time) []attestation.Verdict {
 			continue
 		}
 		if !d.releasedAt.IsZero() {
-			if formerBudget--; formerBudget < 0 {
+			formerBudget--
+			if formerBudget < 0 {
 				continue
 			}
 		}

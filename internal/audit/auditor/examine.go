@@ -65,7 +65,8 @@ func (e *examination) run(ctx context.Context) {
 	}
 	shards := e.service.listShards(e.inventory.Shards, 0)
 	reads, err := e.drawPublicReads(shards)
-	if e.err = err; err != nil {
+	e.err = err
+	if err != nil {
 		return
 	}
 	var publicErr error
@@ -126,11 +127,13 @@ func (e *examination) askNewSamples(ctx context.Context, shards []uint32) bool {
 		probes, err = e.drawNewlyClaimed(probes)
 	}
 	e.hasNewFiles = len(probes) > routineCount || !e.inventory.Shards.Equal(e.baseline.Shards)
-	if e.err = err; err != nil || !e.askProbes(ctx, probes) {
+	e.err = err
+	if err != nil || !e.askProbes(ctx, probes) {
 		return false
 	}
 	for e.owedCount > 0 {
-		if probes, e.err = e.drawProbes(nil, shards, 0, min(e.owedCount, challenge.MaxSampleCount)); e.err != nil {
+		probes, e.err = e.drawProbes(nil, shards, 0, min(e.owedCount, challenge.MaxSampleCount))
+		if e.err != nil {
 			return false
 		}
 		if len(probes) == 0 {
@@ -158,7 +161,8 @@ func (e *examination) askProbes(ctx context.Context, probes []probe) bool {
 			e.open = listSamples(probes[:min(len(probes), maxOpenCount)])
 			return false
 		}
-		if probes = probes[len(batch):]; len(probes) == 0 {
+		probes = probes[len(batch):]
+		if len(probes) == 0 {
 			return true
 		}
 	}
@@ -167,7 +171,8 @@ func (e *examination) askProbes(ctx context.Context, probes []probe) bool {
 // askRepairProgress samples one file from the reported progress of each repair.
 func (e *examination) askRepairProgress(ctx context.Context) bool {
 	probes, err := e.drawRepairProbes()
-	if e.err = err; err != nil {
+	e.err = err
+	if err != nil {
 		return false
 	}
 	if len(probes) == 0 {

@@ -281,7 +281,8 @@ func (g *fakeGossip) CheckRelay(_ context.Context, peer signing.PublicKey) error
 // CheckReport returns an offense, with new bytes for each id, while peer serves invalid reports.
 func (g *fakeGossip) CheckReport(_ context.Context, peer signing.PublicKey, id gossip.ReportID) ([]byte, error) {
 	accused := g.server.mesh.getServer(g.server.mesh.findIndex(peer)).gossip
-	if accused.reportCheckCount.Add(1); accused.servesInvalidReports.Load() {
+	accused.reportCheckCount.Add(1)
+	if accused.servesInvalidReports.Load() {
 		return signing.Encode(id), evidence.ErrInvalid
 	}
 	return nil, nil

@@ -126,7 +126,8 @@ func (r *requiredFiles) recordCheck(check *fileCheck, e *examination) {
 func (r *requiredFiles) listDenied() (samples []challenge.Sample, expiresAt time.Time) {
 	for _, file := range slices.Backward(r.files) {
 		if file.isDenied && !file.isInherited && len(samples) < maxListedFileCount {
-			if samples = append(samples, challenge.Sample{ID: file.id}); len(samples) == 1 {
+			samples = append(samples, challenge.Sample{ID: file.id})
+			if len(samples) == 1 {
 				expiresAt = file.expiresAt
 			}
 		}
@@ -178,7 +179,8 @@ func (s *Service) confirmDenials(c *conductRecord) {
 				continue
 			}
 			record, found, err := s.config.Ledger.LookupID(file.id)
-			if file.isDenied = err == nil && found && (record.IsLive() || record.RetiredEpoch > file.denialEpoch); !file.isDenied {
+			file.isDenied = err == nil && found && (record.IsLive() || record.RetiredEpoch > file.denialEpoch)
+			if !file.isDenied {
 				file.denialEpoch = 0
 			}
 		}

@@ -138,7 +138,8 @@ func (s *Service) appendAnswer(response *challenge.Response, sample challenge.Sa
 		proof, proofErr := s.config.Holdings.ProveChunk(record.Object, sample.Index)
 		if proofErr != nil {
 			// The file may have been retired and purged since the first lookup.
-			if record, _, err = s.config.Ledger.LookupID(sample.ID); err != nil {
+			record, _, err = s.config.Ledger.LookupID(sample.ID)
+			if err != nil {
 				return errors.New("the server cannot read its manifest now")
 			}
 		}
@@ -176,7 +177,8 @@ func (s *Service) startScrub(ctx context.Context, own *audit.ServerStatus) {
 	} else if own.Cause == audit.CauseLoss && !s.attester.hasScrubbed {
 		reportCount, verdictCount := 0, 0
 		for _, verdict := range s.tracker.ListVerdicts(own.Index) {
-			if verdictCount++; verdict.Outcome == attestation.OutcomeLoss {
+			verdictCount++
+			if verdict.Outcome == attestation.OutcomeLoss {
 				reportCount++
 			}
 		}

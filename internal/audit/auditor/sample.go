@@ -110,7 +110,8 @@ func (e *examination) drawRepairProbes() ([]probe, error) {
 				return false
 			}
 			if record.IsLive() && record.AddedEpoch <= min(repair.Epoch, e.epoch) {
-				if candidateCount++; e.random.IntN(candidateCount) == 0 {
+				candidateCount++
+				if e.random.IntN(candidateCount) == 0 {
 					selected = record.Object
 				}
 			}

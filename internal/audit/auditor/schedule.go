@@ -82,7 +82,8 @@ func (s *Service) startAudits(ctx context.Context, now time.Time) {
 		}
 		if target.IsAccusedOfWithholding && d.outcome != attestation.OutcomePass {
 			// The accusation only brings the check forward, which needs an attestation of this server.
-			if d.conduct.nextRelayCheckAt = now; s.attester.last == nil {
+			d.conduct.nextRelayCheckAt = now
+			if s.attester.last == nil {
 				continue
 			}
 		}

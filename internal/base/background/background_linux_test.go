@@ -23,7 +23,8 @@ func enableDemotion(t *testing.T) {
 		SetEnabled(false)
 		runtime.GOMAXPROCS(previousCount)
 	})
-	if suspendedUntil = (time.Time{}); !SetEnabled(true) {
+	suspendedUntil = (time.Time{})
+	if !SetEnabled(true) {
 		t.Skip("the process may not restore a thread's priority")
 	}
 }

@@ -30,7 +30,8 @@ func publishFile(path string, data []byte, mode fs.FileMode, publish func(tempor
 	}
 	defer func() { _ = os.Remove(file.Name()) }() // Absent after a rename.
 	_, err = file.Write(data)
-	if err = errors.Join(err, file.Chmod(mode), file.Sync(), file.Close()); err == nil {
+	err = errors.Join(err, file.Chmod(mode), file.Sync(), file.Close())
+	if err == nil {
 		err = publish(file.Name(), path)
 	}
 	if err != nil {

@@ -63,7 +63,8 @@ func (s *socket) Read(data []byte) (int, error) {
 	}
 	s.readBuffer, s.readCount, s.readError = data, 0, nil
 	err := s.raw.Read(s.readOnce)
-	if s.readBuffer = nil; err == nil {
+	s.readBuffer = nil
+	if err == nil {
 		err = s.readError
 	}
 	return s.readCount, err
@@ -101,7 +102,8 @@ func (s *socket) SendFile(prefix []byte, file *os.File, offset, length int64) er
 
 func (s *socket) send(data []byte, source uintptr, offset, length int64) (unwrittenCount int, err error) {
 	s.unwritten, s.source, s.fileOffset, s.fileEnd, s.writeError = data, source, offset, offset+length, nil
-	if err = s.raw.Write(s.writeOnce); err == nil && s.writeError != nil {
+	err = s.raw.Write(s.writeOnce)
+	if err == nil && s.writeError != nil {
 		err = &net.OpError{Op: "write", Net: "tcp", Addr: s.RemoteAddr(), Err: s.writeError}
 	}
 	unwrittenCount, s.unwritten = len(s.unwritten), nil

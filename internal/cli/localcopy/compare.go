@@ -60,7 +60,8 @@ func (t Tree) Compare(ctx context.Context, findExtra bool) (Comparison, error) {
 			state, err := CompareFile(t.Local, path, *file)
 			t.Observer.AddDone(1, file.Size)
 			mutex.Lock()
-			if comparison.Record(path, state, err); findExtra {
+			comparison.Record(path, state, err)
+			if findExtra {
 				expectedPaths[path] = true
 			}
 			mutex.Unlock()

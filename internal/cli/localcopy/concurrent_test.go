@@ -30,7 +30,8 @@ func TestDownloadNeverCommitsThePartialFileOfAnother(t *testing.T) {
 				if hasRunOthers {
 					return client.ReadResult{File: savedFile}, err
 				}
-				if hasRunOthers = true; test.isCompleted {
+				hasRunOthers = true
+				if test.isCompleted {
 					requireSuccess(t, saveUntil(t, directory, len(savedData)))
 				} else {
 					requireSuccess(t, directory.Remove(formatPartialName(savedFile.BLAKE3, client.Range{}, savedFile.Path)))

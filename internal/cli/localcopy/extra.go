@@ -49,7 +49,8 @@ func (t Tree) DeleteExtra(ctx context.Context) (deletedCount int64, err error) {
 		if _, isExpected := expectedIDs[name]; err != nil || isDirectory || isExpected || isPartialName(path.Base(name)) && listPartialPaths()[name] {
 			return err
 		}
-		if err = t.Local.Remove(name); err == nil {
+		err = t.Local.Remove(name)
+		if err == nil {
 			deletedCount++
 		}
 		return err

@@ -89,7 +89,8 @@ func (p *partialFile) download(ctx context.Context, read ReadFunc, options clien
 	result, err := read(ctx, options, p)
 	if err == nil && p.resumedCount > 0 {
 		var isIntact bool
-		if isIntact, err = hasContent(io.NewSectionReader(p.file, 0, p.offset), result.File); err == nil && !isIntact {
+		isIntact, err = hasContent(io.NewSectionReader(p.file, 0, p.offset), result.File)
+		if err == nil && !isIntact {
 			p.canResume = false
 			result, err = read(ctx, options, p)
 		}
@@ -125,12 +126,14 @@ func (p *partialFile) open(file client.File) (int64, error) {
 	p.abandon()
 	p.observer.AddDone(0, -p.offset)
 	p.offset, p.resumedCount = 0, 0
-	if p.name = formatPartialName(file.BLAKE3, p.selection, p.finalName); p.isPrivate {
+	p.name = formatPartialName(file.BLAKE3, p.selection, p.finalName)
+	if p.isPrivate {
 		p.name = generatePrivateName()
 	}
 	var err error
 	// O_NONBLOCK means nothing for a regular file, and saves package os four calls of fcntl.
-	if p.file, err = p.directory.OpenFile(p.name, os.O_RDWR|os.O_CREATE|os.O_EXCL|syscall.O_NONBLOCK, 0o666); !errors.Is(err, fs.ErrExist) {
+	p.file, err = p.directory.OpenFile(p.name, os.O_RDWR|os.O_CREATE|os.O_EXCL|syscall.O_NONBLOCK, 0o666)
+	if !errors.Is(err, fs.ErrExist) {
 		return 0, err
 	}
 	info, err := p.directory.Lstat(p.name)
@@ -140,7 +143,8 @@ func (p *partialFile) open(file client.File) (int64, error) {
 	if !info.Mode().IsRegular() {
 		return 0, fmt.Errorf("partial download %q is not a regular file; remove it", p.name)
 	}
-	if p.file, err = p.directory.OpenFile(p.name, os.O_RDWR, 0); err == nil && p.canResume {
+	p.file, err = p.directory.OpenFile(p.name, os.O_RDWR, 0)
+	if err == nil && p.canResume {
 		// One byte is always read, so that a holder confirms that the path is current.
 		p.resumedCount = max(0, min(info.Size(), file.Size-1))
 		p.offset = p.resumedCount

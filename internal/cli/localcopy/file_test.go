@@ -40,7 +40,8 @@ func saveUntil(t *testing.T, directory *os.Root, writeCount int) error {
 		offset, err := options.Prepare(savedFile)
 		requireSuccess(t, err)
 		for data := range slices.Chunk(savedData[offset:], writeSizeBytes) {
-			if writeCount--; writeCount < 0 {
+			writeCount--
+			if writeCount < 0 {
 				return client.ReadResult{}, errInterrupted
 			}
 			_, err = output.Write(data)

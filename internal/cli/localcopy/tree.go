@@ -78,7 +78,8 @@ func (t Tree) visitRuns(ctx context.Context, visit func(context.Context, []*clie
 		// Runs shrink with the queue, so that every worker stays busy until the end.
 		count, byteCount := min(maxRunCount, len(queue)/t.WorkerCount), int64(0)
 		for file := range queue {
-			if run, byteCount = append(run, file), byteCount+file.Size; len(run) >= count || byteCount >= maxRunBytes {
+			run, byteCount = append(run, file), byteCount+file.Size
+			if len(run) >= count || byteCount >= maxRunBytes {
 				break
 			}
 		}
@@ -118,13 +119,15 @@ func (t Tree) Download(ctx context.Context, archive *client.Client) (Summary, er
 		switch {
 		case err == nil:
 			t.Observer.AddDone(1, 0)
-			if summary.FileCount++; isUnchanged {
+			summary.FileCount++
+			if isUnchanged {
 				summary.UnchangedCount++
 			}
 		case ctx.Err() != nil:
 			return ctx.Err()
 		default:
-			if failures = append(failures, fmt.Errorf("save %q: %w", t.trimDirectory(file.Path), err)); len(failures) >= maxFailureCount {
+			failures = append(failures, fmt.Errorf("save %q: %w", t.trimDirectory(file.Path), err))
+			if len(failures) >= maxFailureCount {
 				return fmt.Errorf("stopped after %d failed files", len(failures))
 			}
 		}
@@ -156,10 +159,12 @@ func (p *parentDirectory) open(local *os.Root, path string) (_ *os.Root, err err
 	}
 	p.close()
 	p.path = path
-	if p.root, err = local.OpenRoot(path); errors.Is(err, fs.ErrNotExist) {
+	p.root, err = local.OpenRoot(path)
+	if errors.Is(err, fs.ErrNotExist) {
 		// Another worker may create the same directory, so only the second open decides.
 		mkdirErr := local.MkdirAll(path, 0o777)
-		if p.root, err = local.OpenRoot(path); err != nil && mkdirErr != nil {
+		p.root, err = local.OpenRoot(path)
+		if err != nil && mkdirErr != nil {
 			err = mkdirErr
 		}
 	}

@@ -105,7 +105,8 @@ func (b *bag) readDeclaration() error {
 	if encodingName == "" {
 		return fmt.Errorf("%w: bagit.txt must exist and declare BagIt-Version and Tag-File-Character-Encoding", ErrInvalid)
 	}
-	if b.encoding, err = ianaindex.IANA.Encoding(encodingName); err != nil || b.encoding == nil {
+	b.encoding, err = ianaindex.IANA.Encoding(encodingName)
+	if err != nil || b.encoding == nil {
 		return fmt.Errorf("%w: bagit.txt: encoding %q is not supported", ErrInvalid, encodingName)
 	}
 	return nil

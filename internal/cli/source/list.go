@@ -30,12 +30,14 @@ func OpenChecksumList(ctx context.Context, directory, listPath string) (*Tree, e
 	return openTree(directory, func(tree *Tree) error {
 		checksums := map[string][]checksum{}
 		err := scanLines(listPath, textfile.NewReader(list), func(line string) error {
-			if line = strings.TrimLeft(line, " \t"); strings.HasPrefix(line, "#") {
+			line = strings.TrimLeft(line, " \t")
+			if strings.HasPrefix(line, "#") {
 				return nil
 			}
 			name, expected, err := parseListLine(listPath, line)
 			if err == nil && checksums[name] == nil {
-				if err = tree.addFile(name); err != nil && strings.TrimSpace(name) != name {
+				err = tree.addFile(name)
+				if err != nil && strings.TrimSpace(name) != name {
 					err = fmt.Errorf("%w; white space around a name is part of it", err)
 				}
 			}

@@ -136,7 +136,8 @@ func TestBagConformanceSuite(t *testing.T) {
 		}
 		for _, directory := range directories {
 			_, err := OpenBag(t.Context(), directory)
-			if t.Logf("%s: %v", category, err); (err == nil) != (category == "valid") {
+			t.Logf("%s: %v", category, err)
+			if (err == nil) != (category == "valid") {
 				t.Errorf("OpenBag(%s) = %v", directory, err)
 			}
 		}

@@ -146,7 +146,8 @@ func TestIsolatedServerIsReadyUnlessItIsEmpty(t *testing.T) {
 	old := joinServer(t, newMesh(t), 0, newSource(t), nil).start(t)
 	sole := joinServer(t, newMesh(t), 0, ledgertest.Open(t, membershiptest.New(1, 1)), nil).start(t)
 	sole.waitUntilReady(t)
-	if old.waitUntilReady(t); empty.isReady() {
+	old.waitUntilReady(t)
+	if empty.isReady() {
 		t.Error("an empty server without peers is ready")
 	}
 	if oldErr, soleErr := old.Refresh(t.Context()), sole.Refresh(t.Context()); !errors.Is(oldErr, ErrNoPeer) || soleErr != nil {
@@ -176,7 +177,8 @@ func TestTransferIsProportionalToTheDifference(t *testing.T) {
 		if err := s.Refresh(t.Context()); err != nil && !errors.Is(err, ErrBehind) {
 			t.Fatal(err)
 		}
-		if s.waitUntilEqual(t, source); s.countBytes()-before > int64(test.maxBytes) {
+		s.waitUntilEqual(t, source)
+		if s.countBytes()-before > int64(test.maxBytes) {
 			t.Errorf("changeCount=%d: byteCount=%d, expected at most %d", test.changeCount, s.countBytes()-before, test.maxBytes)
 		}
 	}
@@ -276,7 +278,8 @@ func TestUnprovableClaimsAreRateLimitedAndDoNotBlockReadiness(t *testing.T) {
 	for deadline := time.Now().Add(testTimeout); !s.isReady() && time.Now().Before(deadline); time.Sleep(time.Millisecond) {
 		s.Notify(liar.self, 1<<40)
 	}
-	if s.waitUntilEqual(t, source); !s.isReady() || attemptCount.Load() > 15 {
+	s.waitUntilEqual(t, source)
+	if !s.isReady() || attemptCount.Load() > 15 {
 		t.Errorf("isReady=%t attemptCount=%d, expected true and at most 15", s.isReady(), attemptCount.Load())
 	}
 }

@@ -41,7 +41,8 @@ func (t *isolationTimer) recordPoll(isConclusive bool) bool {
 
 // recordInconclusivePoll reports whether isolationTimeout has expired.
 func (t *isolationTimer) recordInconclusivePoll(now time.Time) bool {
-	if now = now.Round(0); now.Before(t.lastPollAt) || now.Sub(t.lastPollAt) > maxPollGap {
+	now = now.Round(0)
+	if now.Before(t.lastPollAt) || now.Sub(t.lastPollAt) > maxPollGap {
 		t.firstPollAt = now
 	}
 	t.lastPollAt = now

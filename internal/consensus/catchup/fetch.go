@@ -103,22 +103,26 @@ func (s *Service) fetchSnapshot(ctx context.Context, state *ledger.State, peer s
 		afterEpoch := checkpoint.Header.Epoch
 		callCtx, cancel := context.WithTimeout(ctx, callTimeout)
 		response, err := callPeer[snapshotResponse](callCtx, s, peer, snapshotMethod, snapshotRequest{afterEpoch, state.Header.MembershipRoot})
-		if cancel(); err != nil {
+		cancel()
+		if err != nil {
 			return snapshotResponse{}, err
 		}
-		if s.verifyAnswer(func() { checkpoint, err = s.ledger.AdvanceCheckpoint(checkpoint, response.Chain) }); err != nil {
+		s.verifyAnswer(func() { checkpoint, err = s.ledger.AdvanceCheckpoint(checkpoint, response.Chain) })
+		if err != nil {
 			return snapshotResponse{}, fmt.Errorf("%w: %w", errNoProof, err)
 		}
 		if checkpoint.Header.Epoch == state.Header.Epoch || response.IsPartial && checkpoint.Header.Epoch == afterEpoch {
 			return snapshotResponse{}, fmt.Errorf("%w after epoch=%d", errNoProof, afterEpoch)
 		}
-		if transitions = append(transitions, response.Chain.Transitions...); response.IsPartial {
+		transitions = append(transitions, response.Chain.Transitions...)
+		if response.IsPartial {
 			if len(transitions) > maxTransitionCount {
 				return snapshotResponse{}, fmt.Errorf("transitionCount=%d exceeds the limit of %d", len(transitions), maxTransitionCount)
 			}
 			continue
 		}
-		if response.Chain.Transitions = transitions; response.Members == nil {
+		response.Chain.Transitions = transitions
+		if response.Members == nil {
 			response.Members = state.Members
 		}
 		if root := response.Members.Root(); root != checkpoint.Header.MembershipRoot {
@@ -144,7 +148,8 @@ func (f *pageFetcher) fetch(ctx context.Context, hashes []signing.Hash) (pages [
 		f.mutex.Lock()
 		peer, timeout := f.peer, f.timeout
 		f.mutex.Unlock()
-		if pages, err = f.fetchFrom(ctx, peer, timeout, hashes); err == nil || ctx.Err() != nil {
+		pages, err = f.fetchFrom(ctx, peer, timeout, hashes)
+		if err == nil || ctx.Err() != nil {
 			break
 		}
 		f.replacePeer(peer, timeout, errors.Is(err, context.DeadlineExceeded))
@@ -187,7 +192,8 @@ func (s *Service) fetchPages(ctx context.Context, peer signing.PublicKey, hashes
 	}
 	pages := make([]*manifest.Page, len(hashes))
 	for index, hash := range hashes {
-		if pages[index], err = manifest.ParsePage(encoded[index]); err != nil {
+		pages[index], err = manifest.ParsePage(encoded[index])
+		if err != nil {
 			return nil, fmt.Errorf("page %s from server %s: %w", hash, peer, err)
 		}
 		if actual := pages[index].Hash(); actual != hash {
@@ -214,7 +220,8 @@ func (s *Service) Certificate(ctx context.Context, epoch uint64) (certificate.Ce
 	for _, peer := range s.pickPeers(certificatePeerCount) {
 		callCtx, cancel := context.WithTimeout(ctx, certificateTimeout)
 		fetched, err := callPeer[certificate.Certificate](callCtx, s, peer, certificateMethod, epoch)
-		if cancel(); err == nil && fetched.Header.Epoch == epoch && s.ledger.AddCertificate(fetched) == nil {
+		cancel()
+		if err == nil && fetched.Header.Epoch == epoch && s.ledger.AddCertificate(fetched) == nil {
 			break
 		}
 	}

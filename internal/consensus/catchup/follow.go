@@ -58,7 +58,8 @@ func (s *Service) advanceFrom(ctx context.Context, state *ledger.State) {
 		case <-s.hinted:
 		case <-timer:
 		case result := <-results:
-			if delete(running, result.operator); result.err == nil {
+			delete(running, result.operator)
+			if result.err == nil {
 				s.recordOvertaken(running, lastStart)
 				return
 			}

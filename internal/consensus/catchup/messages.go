@@ -100,7 +100,8 @@ func (s *Service) getStatus() status {
 }
 
 func (s *Service) serveEpoch(epoch uint64) (response epochResponse[cbor.RawMessage], err error) {
-	if response.Certificate, err = s.ledger.Certificate(epoch); err == nil {
+	response.Certificate, err = s.ledger.Certificate(epoch)
+	if err == nil {
 		response.Set, err = s.ledger.EncodedChangeSet(epoch)
 	}
 	return response, err
@@ -126,7 +127,8 @@ func (s *Service) servePages(hashes []signing.Hash) ([][]byte, error) {
 	pages := make([][]byte, len(hashes))
 	for index, hash := range hashes {
 		var err error
-		if pages[index], err = s.ledger.EncodedPage(hash); err != nil {
+		pages[index], err = s.ledger.EncodedPage(hash)
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -152,7 +152,8 @@ func (m *remoteManifest) Page(hash signing.Hash) (*manifest.Page, error) {
 			return err == nil
 		})
 		page, err := m.findStoredPage(hash)
-		if m.hasFailed.Store(err != nil); errors.Is(err, manifest.ErrMissingPage) {
+		m.hasFailed.Store(err != nil)
+		if errors.Is(err, manifest.ErrMissingPage) {
 			err = fmt.Errorf("page %s of epoch=%d: %w", hash, m.epoch, ErrNoPage)
 		}
 		return page, err

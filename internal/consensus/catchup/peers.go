@@ -85,7 +85,8 @@ func (t *peerTable) recordFailure(operator int) {
 	record := t.operators[operator]
 	record.backoff = min(max(2*record.backoff, minBackoff), maxBackoff)
 	record.retryAt = time.Now().Add(record.backoff)
-	if record.hintFailureCount++; record.hintFailureCount >= maxHintFailureCount {
+	record.hintFailureCount++
+	if record.hintFailureCount >= maxHintFailureCount {
 		record.hint = hint{}
 	}
 }

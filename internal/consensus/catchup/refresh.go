@@ -91,7 +91,8 @@ func (s *Service) ConfirmEpoch(ctx context.Context) (epoch uint64, isConfirmed b
 }
 
 func (s *Service) findEpoch(ctx context.Context, scope Scope) (epoch uint64, hasVoters bool, err error) {
-	if hasVoters, err = s.joinRefresh(ctx, scope); err != nil && !errors.Is(err, ErrNoPeer) {
+	hasVoters, err = s.joinRefresh(ctx, scope)
+	if err != nil && !errors.Is(err, ErrNoPeer) {
 		return 0, false, err
 	}
 	return s.getKnownEpoch(), hasVoters, nil
@@ -190,7 +191,8 @@ func (s *Service) pollUntil(ctx context.Context, candidates []signing.PublicKey,
 	for spareTimer := time.After(sparePeerDelay); runningCount > 0; {
 		select {
 		case answer := <-results:
-			if runningCount--; answer != nil {
+			runningCount--
+			if answer != nil {
 				answers = append(answers, *answer)
 			}
 		case <-spareTimer:

@@ -111,7 +111,8 @@ func BenchmarkScale(b *testing.B) {
 	synchronize := func(name string) {
 		before := s.countBytes()
 		measure(b, name, 1, func(int) {
-			if s.poll(b.Context(), s.pickPeers(2*1), 1); s.getEpoch() < peer.getEpoch() {
+			s.poll(b.Context(), s.pickPeers(2*1), 1)
+			if s.getEpoch() < peer.getEpoch() {
 				requireNoError(b, s.importSnapshot(b.Context(), follower.Current(), peer.self))
 			}
 		})

@@ -23,7 +23,8 @@ func (s *Service) waitUntilCurrent(ctx context.Context) bool {
 		state, claimedEpoch, readyCount := s.ledger.Current(), uint64(0), 0
 		answers := s.poll(ctx, s.pickPeers(2*startPeerCount), startPeerCount)
 		for _, answer := range answers {
-			if claimedEpoch = max(claimedEpoch, answer.Epoch); answer.IsReady {
+			claimedEpoch = max(claimedEpoch, answer.Epoch)
+			if answer.IsReady {
 				readyCount++
 			}
 		}

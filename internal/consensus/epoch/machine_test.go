@@ -53,7 +53,8 @@ func newReadyMachine(t testing.TB) *Machine {
 		}
 	}
 	m.Advance(0, 1, testVoters, 0)
-	if m.Advance(0, testEpoch-1, testVoters, 0); m.Phase() != PhaseIdle {
+	m.Advance(0, testEpoch-1, testVoters, 0)
+	if m.Phase() != PhaseIdle {
 		t.Fatalf("phase=%q, expected %q", m.Phase(), PhaseIdle)
 	}
 	return m

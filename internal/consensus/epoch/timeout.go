@@ -108,7 +108,8 @@ func (m *Machine) timeOut() {
 	}
 	for m.isActive && m.hasElapsed(state.sentAt+m.config.RoundTimeout/4<<min(state.resendCount, maxResendShift)) {
 		state.sentAt = m.now
-		if state.resendCount++; state.resendCount > 1 {
+		state.resendCount++
+		if state.resendCount > 1 {
 			m.broadcast(m.newTimeoutMessage(true, true))
 			continue
 		}

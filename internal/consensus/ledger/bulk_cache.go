@@ -59,7 +59,8 @@ func (c *blockCache) shrink() {
 func (c *blockCache) close() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.isClosed = true; c.timer != nil {
+	c.isClosed = true
+	if c.timer != nil {
 		c.timer.Stop()
 	}
 	if c.release != nil {

@@ -81,10 +81,12 @@ func (l *Ledger) IsRecent(epoch uint64) bool {
 }
 
 func (l *Ledger) readCertificate(epoch uint64) (stored certificate.Certificate, ok bool, err error) {
-	if stored, ok, err = getDecoded[certificate.Certificate](l.database, makeEpochKey(certificatePrefix, epoch)); ok || err != nil {
+	stored, ok, err = getDecoded[certificate.Certificate](l.database, makeEpochKey(certificatePrefix, epoch))
+	if ok || err != nil {
 		return stored, ok, err
 	}
-	if stored, ok, err = getDecoded[certificate.Certificate](l.database, makeEpochKey(emptyEpochPrefix, epoch)); ok || err != nil {
+	stored, ok, err = getDecoded[certificate.Certificate](l.database, makeEpochKey(emptyEpochPrefix, epoch))
+	if ok || err != nil {
 		return stored, ok, err
 	}
 	transition, ok, err := getDecoded[certificate.Transition](l.database, makeEpochKey(transitionPrefix, epoch))
@@ -127,7 +129,8 @@ func (l *Ledger) ChainTo(state *State, afterEpoch uint64, maxBytes int) (certifi
 	err := l.database.scan(start, end, func(_, value []byte) (bool, error) {
 		transition, err := signing.Decode[certificate.Transition](value)
 		chain.Transitions = append(chain.Transitions, transition)
-		if byteCount += len(value); byteCount > maxBytes {
+		byteCount += len(value)
+		if byteCount > maxBytes {
 			chain.Latest = transition.Certificate
 		}
 		return byteCount <= maxBytes, err

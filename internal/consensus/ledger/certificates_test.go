@@ -52,7 +52,8 @@ func TestPartialChainsLeadToTheCurrentEpoch(t *testing.T) {
 	for _, expectedEpoch := range []uint64{1, 3, 4} {
 		chain, err := l.ChainTo(state, checkpoint.Header.Epoch, 1)
 		requireNoError(t, err)
-		if checkpoint, err = checkpoint.Advance(archive.ID, chain); err != nil || checkpoint.Header.Epoch != expectedEpoch {
+		checkpoint, err = checkpoint.Advance(archive.ID, chain)
+		if err != nil || checkpoint.Header.Epoch != expectedEpoch {
 			t.Fatalf("the part ends at epoch=%d with err=%v, expected epoch=%d", checkpoint.Header.Epoch, err, expectedEpoch)
 		}
 	}

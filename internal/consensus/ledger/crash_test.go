@@ -65,7 +65,8 @@ func TestWriteErrorAtEveryOperationLosesNothing(t *testing.T) {
 			}
 			return nil
 		}), &acknowledged)
-		if isInjected = operationCount.Load() >= failingIndex; err != nil && (!errors.Is(err, syscall.EROFS) || errors.Is(err, ledger.ErrCorrupt)) {
+		isInjected = operationCount.Load() >= failingIndex
+		if err != nil && (!errors.Is(err, syscall.EROFS) || errors.Is(err, ledger.ErrCorrupt)) {
 			t.Fatalf("failingIndex=%d: err=%v, expected the injected error", failingIndex, err)
 		}
 		w.verifyRecovery(t, memory.CrashClone(vfs.CrashCloneCfg{}), acknowledged.Load())
@@ -78,7 +79,8 @@ func rewriteFile(t *testing.T, fileSystem vfs.FS, path string, modify func([]byt
 	requireNoError(t, err)
 	data, err := io.ReadAll(file)
 	requireNoError(t, errors.Join(err, file.Close(), fileSystem.Remove(path)))
-	if data = modify(data); data != nil {
+	data = modify(data)
+	if data != nil {
 		file, err = fileSystem.Create(path, vfs.WriteCategoryUnspecified)
 		requireNoError(t, err)
 		_, err = file.Write(data)
@@ -91,7 +93,8 @@ func TestDamagedFileGivesErrCorruptOrAConsistentEpoch(t *testing.T) {
 	memory, random := vfs.NewCrashableMem(), rand.New(rand.NewPCG(5, 0))
 	l := ledgertest.OpenDirectory(t, archive, directory, ledger.Options{FileSystem: memory})
 	for epoch := range 6 {
-		if applyRandomEpoch(l, random); epoch == 1 || epoch == 3 {
+		applyRandomEpoch(l, random)
+		if epoch == 1 || epoch == 3 {
 			requireNoError(t, l.Flush())
 		}
 	}
@@ -134,7 +137,8 @@ func openAndVerify(t *testing.T, fileSystem vfs.FS) error {
 	if err != nil {
 		return err
 	}
-	if err = verifyIndex(t, l); errors.Is(err, ledger.ErrCorrupt) && len(l.Failed()) == 0 {
+	err = verifyIndex(t, l)
+	if errors.Is(err, ledger.ErrCorrupt) && len(l.Failed()) == 0 {
 		t.Errorf("a read gave %v, and Failed reported nothing", err)
 	}
 	return errors.Join(err, l.Close())

@@ -82,7 +82,8 @@ func (d *database) checkRead(err error) error {
 	if err == nil {
 		return nil
 	}
-	if err = classifyReadError(err); errors.Is(err, ErrCorrupt) {
+	err = classifyReadError(err)
+	if errors.Is(err, ErrCorrupt) {
 		return d.failure.set(err)
 	}
 	return err
@@ -103,7 +104,8 @@ func (d *database) get(key []byte, parse func(value []byte) error) (found bool, 
 		if err != nil {
 			return d.checkRead(err)
 		}
-		if found, err = true, parse(value); err != nil {
+		found, err = true, parse(value)
+		if err != nil {
 			err = d.reportCorruption("key %x: %w", key, err)
 		}
 		return errors.Join(err, closer.Close())
@@ -131,7 +133,8 @@ func (d *database) getAll(prefix string, hashes []signing.Hash, parse func(index
 		key := []byte(prefix)
 		for _, index := range order {
 			var value []byte
-			if key = append(key[:len(prefix)], hashes[index][:]...); !iterator.SeekPrefixGE(key) {
+			key = append(key[:len(prefix)], hashes[index][:]...)
+			if !iterator.SeekPrefixGE(key) {
 				err = iterator.Error()
 			} else if value, err = iterator.ValueAndErr(); err == nil {
 				err = parse(index, value)

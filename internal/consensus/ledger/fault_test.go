@@ -57,7 +57,8 @@ func (w workload) run(t *testing.T, fileSystem vfs.FS, acknowledged *atomic.Uint
 			err = errors.Join(l.Flush(), l.Import(t.Context(), w.chains[epoch], archive.Genesis.Members, fetchFrom(w.source.Ledger)))
 		} else {
 			var set changeset.Set
-			if set, err = w.source.ChangeSet(epoch); err == nil {
+			set, err = w.source.ChangeSet(epoch)
+			if err == nil {
 				err = l.Commit(w.chains[epoch].Latest, set)
 			}
 		}

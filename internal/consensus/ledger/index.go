@@ -30,7 +30,8 @@ func (l *Ledger) newIndexUpdate(base, target certificate.Header) *indexUpdate {
 // It reorders changed, and updates the object's shard.
 func (u *indexUpdate) mergeRecord(prior ObjectRecord, changed []manifest.Entry, unchangedPath string) ObjectRecord {
 	record, wasLive := prior, prior.AddedEpoch != 0 && prior.IsLive()
-	if record.Path = unchangedPath; unchangedPath == "" {
+	record.Path = unchangedPath
+	if unchangedPath == "" {
 		slices.SortFunc(changed, func(left, right manifest.Entry) int {
 			return cmp.Or(cmp.Compare(left.AddedEpoch, right.AddedEpoch), strings.Compare(left.Path, right.Path))
 		})
@@ -47,7 +48,8 @@ func (u *indexUpdate) mergeRecord(prior ObjectRecord, changed []manifest.Entry, 
 				end, record.Path, record.RetiredEpoch = entryEnd, entry.Path, entry.RetiredEpoch
 			}
 		}
-		if record.Object, record.RetiredUnix = changed[0].Object, 0; !record.IsLive() {
+		record.Object, record.RetiredUnix = changed[0].Object, 0
+		if !record.IsLive() {
 			record.RetiredUnix = u.target.Time().Unix()
 		}
 	}
@@ -117,7 +119,8 @@ func (l *Ledger) writeIndex(writes batch, update *indexUpdate, entries []manifes
 		if !exists {
 			writes.set(makeHashKey(sha256Prefix, object.SHA256), object.ID[:])
 		} else if prior.IsLive() {
-			if unchangedPath, err = l.removeRetiredPaths(writes, prior, changed, update.base.Epoch); err != nil {
+			unchangedPath, err = l.removeRetiredPaths(writes, prior, changed, update.base.Epoch)
+			if err != nil {
 				return err
 			}
 		}
@@ -132,7 +135,8 @@ func (l *Ledger) removeRetiredPaths(writes batch, prior ObjectRecord, changed []
 	id, retired := prior.Object.ID, map[string]bool{}
 	for _, entry := range changed {
 		if entry.AddedEpoch <= baseEpoch {
-			if retired[entry.Path] = true; entry.Path != prior.Path {
+			retired[entry.Path] = true
+			if entry.Path != prior.Path {
 				writes.delete(makeAliasKey(id, entry.Path))
 			}
 		}

@@ -61,7 +61,8 @@ func TestSampleObjectFollowsWeightsAndEpochs(t *testing.T) {
 		count := 0.0
 		for range 2000 {
 			record, ok, err := l.SampleObject(random, shards, afterEpoch, throughEpoch, byByte)
-			if requireNoError(t, err); ok && record.Path == path {
+			requireNoError(t, err)
+			if ok && record.Path == path {
 				count++
 			}
 		}

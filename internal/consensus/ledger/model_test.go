@@ -116,14 +116,16 @@ func verifyIndex(t *testing.T, l *ledger.Ledger) error {
 			t.Fatalf("epoch=%d: record=%+v bySHA256=%+v, expected %+v with a path among %+v", state.Header.Epoch, actual, bySHA256, expected, entries)
 		}
 		summary := &expectedShards[content.Shard(id, testShardBits)]
-		if summary.LastAddedEpoch = max(summary.LastAddedEpoch, expected.AddedEpoch); expected.IsLive() {
+		summary.LastAddedEpoch = max(summary.LastAddedEpoch, expected.AddedEpoch)
+		if expected.IsLive() {
 			summary.FileCount, summary.ByteCount = summary.FileCount+1, summary.ByteCount+expected.Object.Size
 		}
 	}
 	recordCount := 0
 	for shard, expected := range expectedShards {
 		actual := l.ShardSummary(uint32(shard))
-		if expected.LastAddedTime = actual.LastAddedTime; actual != expected {
+		expected.LastAddedTime = actual.LastAddedTime
+		if actual != expected {
 			t.Fatalf("epoch=%d: ShardSummary(%d) = %+v, expected %+v", state.Header.Epoch, shard, actual, expected)
 		}
 		err := l.ScanShard(uint32(shard), func(record ledger.ObjectRecord) bool {

@@ -169,7 +169,8 @@ func (l *Ledger) ScanAdded(afterEpoch uint64, isSelected func(content.ID) bool, 
 	for after := (manifest.Key{}); ; {
 		var entries []manifest.Entry
 		err := state.Tree.ScanChanged("", after, afterEpoch, func(entry manifest.Entry) bool {
-			if after = entry.Key(); entry.IsLive() && isSelected(entry.Object.ID) {
+			after = entry.Key()
+			if entry.IsLive() && isSelected(entry.Object.ID) {
 				entries = append(entries, entry)
 			}
 			return len(entries) < scanBatchEntryCount

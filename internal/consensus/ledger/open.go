@@ -93,7 +93,8 @@ func openPebble(directory string, options Options, isReadOnly bool) (*database, 
 	db.options = newPebbleOptions(db.fileSystem, db.cache)
 	db.options.ReadOnly = isReadOnly
 	var err error
-	if db.pebble, err = pebble.Open(directory, db.options); err != nil {
+	db.pebble, err = pebble.Open(directory, db.options)
+	if err != nil {
 		db.cache.close()
 		return nil, cmp.Or(db.failure.get(), classifyReadError(err))
 	}

@@ -21,7 +21,8 @@ type storedPages struct{ database *database }
 
 func (s storedPages) Page(hash signing.Hash) (page *manifest.Page, err error) {
 	found, err := s.database.get(makeHashKey(pagePrefix, hash), func(value []byte) (err error) {
-		if page, err = manifest.ParsePage(bytes.Clone(value)); err == nil && page.Hash() != hash {
+		page, err = manifest.ParsePage(bytes.Clone(value))
+		if err == nil && page.Hash() != hash {
 			err = fmt.Errorf("the page has hash=%s", page.Hash())
 		}
 		return err

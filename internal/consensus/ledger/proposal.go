@@ -28,7 +28,8 @@ func (c *proposalCache) add(result *changeset.Result, now time.Time) {
 	if len(result.Entries) > 0 {
 		c.addedAt = now
 	}
-	if c.results = append(c.results, result); len(c.results) > maxCachedProposalCount {
+	c.results = append(c.results, result)
+	if len(c.results) > maxCachedProposalCount {
 		c.results = slices.Delete(c.results, 0, 1)
 	}
 }

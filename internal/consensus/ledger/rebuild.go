@@ -59,7 +59,8 @@ func (l *Ledger) writeObjectTables(ctx context.Context, update *indexUpdate, tab
 		byID.add(buffer)
 		return ctx.Err() == nil
 	})
-	if err = cmp.Or(err, ctx.Err()); err != nil {
+	err = cmp.Or(err, ctx.Err())
+	if err != nil {
 		return err
 	}
 	bySHA256 := newSorter(fileSystem, fileSystem.PathJoin(tables.directory, "by-sha256"))
@@ -67,7 +68,8 @@ func (l *Ledger) writeObjectTables(ctx context.Context, update *indexUpdate, tab
 	objects, aliases, hashes := tables.newWriter(), tables.newWriter(), tables.newWriter()
 	var entries []manifest.Entry
 	err = byID.drain(func(records [][]byte) (err error) {
-		if entries, err = appendSortedEntries(entries[:0], records); err != nil {
+		entries, err = appendSortedEntries(entries[:0], records)
+		if err != nil {
 			return err
 		}
 		return cmp.Or(ctx.Err(), groupByID(entries, func(versions []manifest.Entry) error {
@@ -78,7 +80,8 @@ func (l *Ledger) writeObjectTables(ctx context.Context, update *indexUpdate, tab
 			return nil
 		}))
 	})
-	if byID.close(); err == nil {
+	byID.close()
+	if err == nil {
 		err = bySHA256.drain(func(records [][]byte) error {
 			for _, record := range records {
 				buffer = append(append(buffer[:0], sha256Prefix...), record[:hashBytes]...)
@@ -135,7 +138,8 @@ func (w *tableWriter) set(key, value []byte) {
 		return
 	}
 	w.err = w.table.Set(key, value)
-	if w.byteCount += len(key) + len(value); w.byteCount >= rebuiltTableBytes {
+	w.byteCount += len(key) + len(value)
+	if w.byteCount >= rebuiltTableBytes {
 		w.err = w.finishTable()
 	}
 }

@@ -101,7 +101,8 @@ func (l *Ledger) SampleObject(random *rand.Rand, shards []uint32, afterEpoch, th
 		err := l.ScanShard(shards[index], func(record ObjectRecord) bool {
 			if record.IsLive() && afterEpoch < record.AddedEpoch && record.AddedEpoch <= throughEpoch {
 				weight := weigh(1, record.Object.Size)
-				if total += weight; random.Float64()*total < weight {
+				total += weight
+				if random.Float64()*total < weight {
 					sample = record
 				}
 			}

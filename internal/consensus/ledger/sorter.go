@@ -60,13 +60,15 @@ func (s *sorter) drain(visit func(records [][]byte) error) (err error) {
 	if s.err != nil {
 		return s.err
 	}
-	if s.file, err = s.fileSystem.Open(s.path); err != nil {
+	s.file, err = s.fileSystem.Open(s.path)
+	if err != nil {
 		return err
 	}
 	var data []byte
 	var records [][]byte
 	for bucket := range s.buffers {
-		if data, err = s.readBucket(data[:0], bucket); err != nil {
+		data, err = s.readBucket(data[:0], bucket)
+		if err != nil {
 			return err
 		}
 		records = records[:0]

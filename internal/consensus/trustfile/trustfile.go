@@ -84,7 +84,8 @@ func (d document) verify() (File, error) {
 		return File{}, fmt.Errorf("archive_id=%s does not match the genesis, whose hash is %s", d.ArchiveID, file.ArchiveID)
 	}
 	if len(d.Checkpoint) > 0 {
-		if file.Chain, err = signing.Decode[certificate.Chain](d.Checkpoint); err == nil {
+		file.Chain, err = signing.Decode[certificate.Chain](d.Checkpoint)
+		if err == nil {
 			file.Checkpoint, err = file.Checkpoint.Advance(file.ArchiveID, file.Chain)
 		}
 		if err != nil {

@@ -86,7 +86,8 @@ func (c *cluster) start(serverIndex int) {
 	if c.configure != nil {
 		c.configure(serverIndex, &config)
 	}
-	if s.Service, err = New(config); err != nil {
+	s.Service, err = New(config)
+	if err != nil {
 		c.t.Fatal(err)
 	}
 	ctx, cancel := context.WithCancel(context.Background())

@@ -93,7 +93,8 @@ func (d *detector) probe(key signing.PublicKey, maxAge time.Duration) {
 		timer.Stop()
 		d.mutex.Lock()
 		defer d.mutex.Unlock()
-		if peer.isProbing = false; err != nil {
+		peer.isProbing = false
+		if err != nil {
 			d.suspect(peer)
 			return
 		}

@@ -87,7 +87,8 @@ func TestDoubleVoteYieldsEvidenceAndExclusion(t *testing.T) {
 	const cheatIndex = 2
 	resign := func(config *Config, message epoch.Message) *epoch.Message {
 		vote := *message.Vote
-		if vote.Vote.HeaderHash[0]++; message.Header != nil {
+		vote.Vote.HeaderHash[0]++
+		if message.Header != nil {
 			message.Header = new(*message.Header)
 			message.Header.UnixMilli++
 			vote.Vote.HeaderHash = message.Header.Hash()

@@ -40,7 +40,8 @@ func (l requestLimiter) readBody(body io.Reader) (data []byte, chargedBytes int6
 		}
 		chargedBytes += requestBlockBytes
 		block, err := io.ReadAll(io.LimitReader(body, requestBlockBytes))
-		if data = append(data, block...); err != nil || len(block) < requestBlockBytes {
+		data = append(data, block...)
+		if err != nil || len(block) < requestBlockBytes {
 			return data, chargedBytes, err
 		}
 	}

@@ -79,7 +79,8 @@ func TestPoolBudgetsEachOperatorAndKeepsRoomForEvidence(t *testing.T) {
 	if remote, local := add(99), add(localOperatorIndex); !errors.Is(remote, ErrBusy) || local != nil {
 		t.Fatalf("full pool: errors %v and %v, expected ErrBusy and nil", remote, local)
 	}
-	if p.removeExpired(1 + entryEpochCount); len(p.entries) != 1 || !p.entries[0].isLocal || add(0) != nil {
+	p.removeExpired(1 + entryEpochCount)
+	if len(p.entries) != 1 || !p.entries[0].isLocal || add(0) != nil {
 		t.Errorf("entryCount=%d after expiry, expected the local entry and room for more", len(p.entries))
 	}
 }

@@ -108,7 +108,8 @@ func (s *Service) probeProposer(roundOffset uint64, maxAge time.Duration) {
 // once per round. The next epoch's proposers are among those of the next rounds.
 func (s *Service) probeProposers() {
 	position := s.machine.Position()
-	if position.HasProposal = false; position == s.probed {
+	position.HasProposal = false
+	if position == s.probed {
 		return
 	}
 	s.probed = position

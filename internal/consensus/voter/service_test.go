@@ -78,7 +78,8 @@ func TestIdleMeshSendsNothingBetweenEpochs(t *testing.T) {
 			return true
 		})
 		idleEpoch := c.servers[0].ledger.Current().Header.Epoch
-		if time.Sleep(50 * time.Second); messageCount.Load() != 0 {
+		time.Sleep(50 * time.Second)
+		if messageCount.Load() != 0 {
 			t.Errorf("messageCount=%d while idle, expected 0", messageCount.Load())
 		}
 		time.Sleep(10 * time.Second)
@@ -189,7 +190,8 @@ func TestStandbyTakesOverFromAnUnverifiedVoter(t *testing.T) {
 		stoppedAt.Store(new(time.Now()))
 		takeoverDelay := c.archive.Genesis.Policy.TakeoverDelay
 		isStandbyVoting := func() bool { return slices.Contains(c.servers[2].ledger.Current().Voters, c.getKey(1)) }
-		if time.Sleep(takeoverDelay - time.Second); isStandbyVoting() {
+		time.Sleep(takeoverDelay - time.Second)
+		if isStandbyVoting() {
 			t.Fatalf("the standby votes before takeoverDelay=%v", takeoverDelay)
 		}
 		c.waitUntil("the standby votes", takeoverDelay/5, isStandbyVoting)

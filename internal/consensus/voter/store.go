@@ -75,7 +75,8 @@ func readStateFile(fileSystem vfs.FS, path string) (stateRecord, error) {
 		return stateRecord{}, err
 	}
 	data, err := io.ReadAll(io.LimitReader(file, maxFrameBytes))
-	if err = errors.Join(err, file.Close()); err != nil {
+	err = errors.Join(err, file.Close())
+	if err != nil {
 		return stateRecord{}, err
 	}
 	return decodeFrame(data)
@@ -136,10 +137,12 @@ func (s *stateStore) writeSlot(slot uint64, frame []byte) error {
 	if err != nil {
 		return err
 	}
-	if _, err = file.WriteAt(frame, 0); err == nil {
+	_, err = file.WriteAt(frame, 0)
+	if err == nil {
 		err = file.SyncData()
 	}
-	if err = errors.Join(err, file.Close()); err != nil || s.hasDurableName[slot] {
+	err = errors.Join(err, file.Close())
+	if err != nil || s.hasDurableName[slot] {
 		return err
 	}
 	return errors.Join(s.syncDirectory(s.directory), s.syncDirectory(parent))

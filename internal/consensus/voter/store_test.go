@@ -53,7 +53,8 @@ func TestPowerLossAtEveryOperationKeepsTheLastSavedState(t *testing.T) {
 		store, _ := openTestStore(t, fileSystem, 1)
 		operationCount = 0
 		store.fileSystem = errorfs.Wrap(fileSystem, errorfs.InjectorFunc(func(errorfs.Op) error {
-			if operationCount++; operationCount-1 == failedIndex {
+			operationCount++
+			if operationCount-1 == failedIndex {
 				return errorfs.ErrInjected
 			}
 			return nil

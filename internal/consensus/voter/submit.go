@@ -87,7 +87,8 @@ func (u *submission) findOutcome(ctx context.Context) (uint64, error) {
 		if appliedEpoch := u.searchNewEpochs(); appliedEpoch != 0 {
 			return appliedEpoch, nil
 		}
-		if u.checkCount++; len(u.request) > epoch.MaxInlineBytes && u.checkCount%largeRecheckInterval != 0 && !isRefreshed {
+		u.checkCount++
+		if len(u.request) > epoch.MaxInlineBytes && u.checkCount%largeRecheckInterval != 0 && !isRefreshed {
 			return 0, nil
 		}
 		err := source.CheckChange(u.change)
@@ -151,7 +152,8 @@ func (u *submission) forwardUntil(ctx context.Context, ledgerChanged <-chan stru
 		case <-ledgerChanged:
 			return nil
 		case <-retry.C:
-			if retryCount++; retryCount%maxRetryShift == 0 {
+			retryCount++
+			if retryCount%maxRetryShift == 0 {
 				// A voter may have restarted with an empty pool, or have become reachable.
 				u.failedVoters, u.sentEpochs = nil, map[signing.PublicKey]uint64{}
 			}
@@ -221,7 +223,8 @@ func (u *submission) callVoter(ctx context.Context, voter signing.PublicKey) {
 	}
 	reply := submitReply{voter: voter}
 	response, err := u.service.config.Network.Call(ctx, voter, method, u.request)
-	if reply.err = err; err == nil {
+	reply.err = err
+	if err == nil {
 		reply.position, reply.err = signing.Decode[epoch.Position](response)
 	}
 	select {

@@ -95,7 +95,8 @@ func (s *ShardSet) UnmarshalBinary(data []byte) error {
 	if len(data) == 0 || len(data) > 1+MaxShardCount/8 {
 		return fmt.Errorf("shard set: length=%d must be from 1 to %d", len(data), 1+MaxShardCount/8)
 	}
-	if s.data = findInternedSet(data); s.data != nil {
+	s.data = findInternedSet(data)
+	if s.data != nil {
 		return nil
 	}
 	words, err := parseWords(data[0], data[1:])

@@ -54,7 +54,8 @@ func (c Checkpoint) Advance(archiveID signing.Hash, chain Chain) (Checkpoint, er
 		case epoch == latest.Epoch:
 			newVoters = transition.NextVoters
 		case epoch > next.Header.Epoch && epoch < latest.Epoch:
-			if next, err = next.step(archiveID, transition.Certificate, transition.NextVoters); err != nil {
+			next, err = next.step(archiveID, transition.Certificate, transition.NextVoters)
+			if err != nil {
 				return c, err
 			}
 		}
@@ -63,7 +64,8 @@ func (c Checkpoint) Advance(archiveID signing.Hash, chain Chain) (Checkpoint, er
 		if !latest.ChangesVoters() {
 			newVoters = next.Voters
 		}
-		if next, err = next.step(archiveID, chain.Latest, newVoters); err != nil {
+		next, err = next.step(archiveID, chain.Latest, newVoters)
+		if err != nil {
 			return c, err
 		}
 	}

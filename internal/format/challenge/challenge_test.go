@@ -34,7 +34,8 @@ func newTestExchange(t testing.TB) (Challenge, Response) {
 func TestEncodingIsStable(t *testing.T) {
 	question, response := newTestExchange(t)
 	signed, err := SignResponse(testKey, testArchive, response)
-	if err = errors.Join(err, response.CheckBinding(question)); err != nil {
+	err = errors.Join(err, response.CheckBinding(question))
+	if err != nil {
 		t.Fatal(err)
 	}
 	golden.Check(t, "testdata/challenge.cbor", signing.Encode(question))

@@ -109,7 +109,8 @@ func (s State) ApplyCertified(header certificate.Header, set Set) (*Result, erro
 		if err != nil {
 			return nil, err
 		}
-		if entries, err = s.appendEntries(entries, publication.Operations); err != nil {
+		entries, err = s.appendEntries(entries, publication.Operations)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -176,7 +177,8 @@ func (s *selection) add(member candidate) error {
 		if err != nil {
 			return err
 		}
-		if s.entries, err = s.state.appendEntries(s.entries, operations); err != nil {
+		s.entries, err = s.state.appendEntries(s.entries, operations)
+		if err != nil {
 			return err
 		}
 	} else if err := s.state.newMemberEditor().apply(member.Change); err != nil {

@@ -41,7 +41,8 @@ func (s State) checkPublisher(change *FileChange) error {
 		return newRejection(CodeUnauthorized, "", "key %s is not a publisher of this archive", publisher)
 	}
 	var batch signing.Batch
-	if change.Publication.AddTo(&batch, s.ArchiveID); batch.Verify() != nil {
+	change.Publication.AddTo(&batch, s.ArchiveID)
+	if batch.Verify() != nil {
 		return newRejection(CodeInvalid, "", "the signature of publisher %s is invalid for archive %s", change.Publication.Signer, s.ArchiveID)
 	}
 	return nil

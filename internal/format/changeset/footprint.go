@@ -50,7 +50,8 @@ func (f *footprint) findConflict(operation *Operation) *Rejection {
 }
 
 func (f *footprint) add(operation *Operation) {
-	if f.paths[operation.Path] = operation.Kind; operation.Kind == Retire {
+	f.paths[operation.Path] = operation.Kind
+	if operation.Kind == Retire {
 		return
 	}
 	for directory := range listAncestors(operation.Path) {

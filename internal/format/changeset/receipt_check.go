@@ -92,7 +92,8 @@ func checkReceiptIndexes(receipts []AttachedReceipt, operations []Operation) err
 	}
 	indexCount := 0
 	for _, receipt := range receipts {
-		if indexCount += len(receipt.OperationIndexes); indexCount > maxReceiptIndexCount {
+		indexCount += len(receipt.OperationIndexes)
+		if indexCount > maxReceiptIndexCount {
 			return newRejection(CodeInvalid, "", "the receipts list more than %d operations in all", maxReceiptIndexCount)
 		}
 		for _, index := range receipt.OperationIndexes {

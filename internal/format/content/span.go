@@ -101,7 +101,8 @@ func AppendProof(destination []byte, tree io.ReaderAt, size int64, span Span) ([
 			runCount++
 		}
 		var err error
-		if proof, err = readRuns(proof, tree, runs[:runCount]); err != nil {
+		proof, err = readRuns(proof, tree, runs[:runCount])
+		if err != nil {
 			return destination, fmt.Errorf("read span proof: %w", err)
 		}
 		runs = runs[runCount:]

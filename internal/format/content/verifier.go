@@ -53,7 +53,8 @@ func (v *SpanVerifier) checkNodes(node subtree, expected digest, proof []byte) (
 		return nil, false
 	}
 	left, right := node.split()
-	if proof, isValid = v.checkNodes(left, leftDigest, proof[nodeSize:]); !isValid {
+	proof, isValid = v.checkNodes(left, leftDigest, proof[nodeSize:])
+	if !isValid {
 		return nil, false
 	}
 	return v.checkNodes(right, rightDigest, proof)

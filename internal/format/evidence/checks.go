@@ -35,7 +35,8 @@ func verifyPair[T signing.Message](archiveID signing.Hash, first, second signing
 	case bytes.Equal(first.Payload, second.Payload):
 		return a, b, errors.New("the two statements are identical")
 	}
-	if a, err = first.Verify(archiveID); err == nil {
+	a, err = first.Verify(archiveID)
+	if err == nil {
 		b, err = second.Verify(archiveID)
 	}
 	return a, b, err

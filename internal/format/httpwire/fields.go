@@ -25,7 +25,8 @@ func FindHeaderEnd(data []byte) int {
 			return 0
 		}
 		isEmpty := lineLength == 1 || lineLength == 2 && data[length] == '\r'
-		if length += lineLength; isEmpty {
+		length += lineLength
+		if isEmpty {
 			return length
 		}
 	}
@@ -47,7 +48,8 @@ func (f *Fields) find(name string) (joined string, count int) {
 		if !isFieldName(candidate.name, name) {
 			continue
 		}
-		if count++; count == 1 {
+		count++
+		if count == 1 {
 			joined = candidate.value
 		} else {
 			joined += ", " + candidate.value

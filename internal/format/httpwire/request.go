@@ -28,7 +28,8 @@ func (r *Request) Parse(header string) bool {
 func (r *Request) parseRequestLine(line string) bool {
 	method, rest, _ := strings.Cut(line, " ")
 	target, hasVersion := strings.CutSuffix(rest, " HTTP/1.1")
-	if r.IsHead = method == "HEAD"; !r.IsHead && method != "GET" || !hasVersion || !strings.HasPrefix(target, "/") {
+	r.IsHead = method == "HEAD"
+	if !r.IsHead && method != "GET" || !hasVersion || !strings.HasPrefix(target, "/") {
 		return false
 	}
 	for index := range len(target) {

@@ -78,7 +78,8 @@ func FuzzParsePage(f *testing.F) {
 		}
 		records := make([]record, page.count())
 		for index := range records {
-			if records[index] = page.record(index); page.level == 0 {
+			records[index] = page.record(index)
+			if page.level == 0 {
 				records[index] = newEntryRecord(page.entry(index))
 			}
 		}

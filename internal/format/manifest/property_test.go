@@ -34,7 +34,8 @@ func generateHistory(t *rapid.T) (epochs [][]Entry, final []Entry) {
 			}
 			touched[path] = true
 			previous, isLive := live[path]
-			if delete(live, path); isLive {
+			delete(live, path)
+			if isLive {
 				written = append(written, newEntry(path, previous.AddedEpoch, epoch))
 			}
 			if !isLive || random.IntN(3) == 0 {
@@ -86,7 +87,8 @@ func proveQuery[T any](t testingT, tree Tree, query func(Tree) (T, error)) T {
 	}
 	proof, parseErr := NewPageSet(recorder.Pages())
 	result, err := query(Tree{tree.Root, proof})
-	if err = errors.Join(parseErr, err); err != nil {
+	err = errors.Join(parseErr, err)
+	if err != nil {
 		t.Fatalf("query on the proof: %v", err)
 	}
 	for hash := range proof {

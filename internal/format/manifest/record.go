@@ -120,7 +120,8 @@ func (d *decoder) readEntryValue(key Key) Entry {
 	entry := Entry{Path: key.Path, AddedEpoch: key.AddedEpoch}
 	entry.Object.ID, entry.Object.SHA256 = d.readHash(), d.readHash()
 	entry.Object.Size, entry.ModifiedUnix = int64(d.readNumber()), int64(d.readNumber())
-	if entry.RetiredEpoch = d.readNumber(); !entry.IsLive() {
+	entry.RetiredEpoch = d.readNumber()
+	if !entry.IsLive() {
 		entry.Reason = string(d.readString())
 	}
 	return entry

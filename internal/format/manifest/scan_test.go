@@ -67,7 +67,8 @@ func TestPaginatedListMatchesModel(t *testing.T) {
 		}
 		for after := ""; ; after = actual[len(actual)-1].Name {
 			children := proveQuery(t, tree, func(tree Tree) ([]Child, error) { return tree.List(directory, after, epoch, limit) })
-			if actual = append(actual, children...); len(children) < limit {
+			actual = append(actual, children...)
+			if len(children) < limit {
 				break
 			}
 		}

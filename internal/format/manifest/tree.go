@@ -139,14 +139,16 @@ func (t Tree) appendPagesNotIn(hashes []signing.Hash, parent node, other Tree) (
 		if shared {
 			continue
 		}
-		if hashes = append(hashes, reference.Hash); reference.Level == 0 {
+		hashes = append(hashes, reference.Hash)
+		if reference.Level == 0 {
 			continue
 		}
 		child, err := t.loadChild(parent, index)
 		if err != nil {
 			return nil, err
 		}
-		if hashes, err = t.appendPagesNotIn(hashes, child, other); err != nil {
+		hashes, err = t.appendPagesNotIn(hashes, child, other)
+		if err != nil {
 			return nil, err
 		}
 	}

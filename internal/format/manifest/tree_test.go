@@ -71,7 +71,8 @@ func TestChosenKeysCannotExceedPageSize(t *testing.T) {
 		var entries []Entry
 		for index := 0; len(entries) < 400; index++ {
 			entry := newEntry(fmt.Sprintf("%06d", index)+strings.Repeat("x", length-6), 1, 2)
-			if entry.Reason = strings.Repeat("r", min(length, MaxReasonBytes)); !isBoundary(0, entry.Key()) && !isBoundary(1, entry.Key()) {
+			entry.Reason = strings.Repeat("r", min(length, MaxReasonBytes))
+			if !isBoundary(0, entry.Key()) && !isBoundary(1, entry.Key()) {
 				entries = append(entries, entry)
 			}
 		}

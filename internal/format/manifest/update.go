@@ -128,7 +128,8 @@ func (b *treeBuilder) mergeLeaf(leaf *Page, edits []record) {
 		existing := leaf.record(index)
 		position, isOverwritten := slices.BinarySearchFunc(edits, existing.key, func(edit record, key Key) int { return edit.key.Compare(key) })
 		b.pushAll(edits[:position])
-		if edits = edits[position:]; !isOverwritten {
+		edits = edits[position:]
+		if !isOverwritten {
 			b.push(0, existing)
 		}
 	}

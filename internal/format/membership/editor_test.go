@@ -218,7 +218,8 @@ func TestOperatorAloneCannotExhaustTheServerIndexes(t *testing.T) {
 			Kind: membership.EditServers, Operator: "operator-0", Revision: f.members.Operators[0].Revision,
 			Keys: []signing.PublicKey{previousKey}, Servers: []membership.NewServer{{Key: key, Name: "replacement"}},
 		}
-		if previousKey = key; keyCount < expectedKeyCount {
+		previousKey = key
+		if keyCount < expectedKeyCount {
 			requireSuccess(t, f.apply(replacement, f.OperatorKeys[0]))
 			continue
 		}

@@ -100,7 +100,8 @@ func buildStructSchema(structType reflect.Type, parents []reflect.Type) *schema 
 			continue
 		}
 		fieldSchema := buildSchema(field.Type, parents)
-		if result.fields[key] = fieldSchema; !fieldSchema.isNullable && !strings.Contains(options, "omit") {
+		result.fields[key] = fieldSchema
+		if !fieldSchema.isNullable && !strings.Contains(options, "omit") {
 			result.minBytes += fieldSchema.minBytes
 		}
 	}
@@ -129,7 +130,8 @@ func (s *schema) checkItem(data []byte, start int) (end int, err error) {
 			if keyType, key, _ := readItemHead(data, end); keyType == majorUnsigned {
 				child = s.findChild(key)
 			}
-			if end, err = anySchema.checkItem(data, end); err == nil {
+			end, err = anySchema.checkItem(data, end)
+			if err == nil {
 				end, err = child.checkItem(data, end)
 			}
 		}

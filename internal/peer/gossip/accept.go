@@ -94,7 +94,8 @@ func (s *Service) acceptBatch(members *membership.Membership, peerOperator int, 
 			continue
 		}
 		verified := valid[0]
-		if valid = valid[1:]; verified.Statement().Sequence != update.Sequence {
+		valid = valid[1:]
+		if verified.Statement().Sequence != update.Sequence {
 			s.budgets.invalidCount.spend(peerOperator, 1)
 		}
 		held, isLatest := s.storeAttestation(members, verified, *update)

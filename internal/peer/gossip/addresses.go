@@ -151,11 +151,13 @@ func (s *Service) queryBootstrapURL(ctx context.Context, url string) error {
 	if !isKnown || !s.config.Network.IsReachable(key) {
 		var address string
 		var err error
-		if key, address, err = fetchIdentity(ctx, s.config.HTTPClient, url); err != nil {
+		key, address, err = fetchIdentity(ctx, s.config.HTTPClient, url)
+		if err != nil {
 			return err
 		}
 		book.mutex.Lock()
-		if book.bootstrapPeers[url] = key; book.signed[key] == "" || !s.config.Network.IsReachable(key) {
+		book.bootstrapPeers[url] = key
+		if book.signed[key] == "" || !s.config.Network.IsReachable(key) {
 			s.config.SetAddress(key, address)
 		}
 		book.mutex.Unlock()

@@ -145,7 +145,8 @@ func (m *testMesh) start(index int, modifiers ...func(*Config)) *testNode {
 		modify(&config)
 	}
 	var err error
-	if node.Service, err = New(config); err != nil {
+	node.Service, err = New(config)
+	if err != nil {
 		m.t.Fatal(err)
 	}
 	ctx, cancel := context.WithCancel(context.Background())

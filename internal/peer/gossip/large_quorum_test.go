@@ -31,7 +31,8 @@ func TestLargeQuorumAnnouncesRetirementsAndExchangesAdditions(t *testing.T) {
 		m.nodes[1].OnEpoch(func(_ signing.PublicKey, epoch uint64) { heardEpoch.Store(epoch) })
 		checkAfter := func(delay time.Duration, expected uint64) {
 			t.Helper()
-			if time.Sleep(delay); heardEpoch.Load() != expected {
+			time.Sleep(delay)
+			if heardEpoch.Load() != expected {
 				t.Errorf("after delay=%v: heardEpoch=%d, expected %d", delay, heardEpoch.Load(), expected)
 			}
 		}

@@ -113,7 +113,8 @@ func measureOperators(members *membership.Membership) (weightCap int, prefixSize
 	var serverCounts []int
 	for index, operator := range members.Operators {
 		if serverCount := len(members.ActiveServers(index)); serverCount > 0 {
-			if prefixSizes[operator.Prefix]++; prefixSizes[operator.Prefix] == 1 {
+			prefixSizes[operator.Prefix]++
+			if prefixSizes[operator.Prefix] == 1 {
 				serverCounts = append(serverCounts, serverCount)
 			}
 		}
@@ -178,7 +179,8 @@ func (p *peerSet) sample(count int) []signing.PublicKey {
 	shuffleKeys(peers)
 	now, reservedCount := time.Now(), min(len(peers), count/2)
 	for operatorIndex, subscribers := range p.subscribers {
-		if subscribers = slices.DeleteFunc(subscribers, func(s subscriber) bool { return now.After(s.expiresAt) }); len(subscribers) == 0 {
+		subscribers = slices.DeleteFunc(subscribers, func(s subscriber) bool { return now.After(s.expiresAt) })
+		if len(subscribers) == 0 {
 			delete(p.subscribers, operatorIndex)
 			continue
 		}

@@ -52,7 +52,8 @@ func TestNeighborsRotateSlowly(t *testing.T) {
 	for round := uint64(0); round < roundCount; round += refreshRounds {
 		current := map[signing.PublicKey]bool{}
 		for _, key := range chooser.choose(members, round, isNeverExcluded) {
-			if current[key] = true; !previous[key] {
+			current[key] = true
+			if !previous[key] {
 				freshCount++
 			}
 		}

@@ -44,20 +44,24 @@ func verifyReport(archiveID signing.Hash, kind ReportKind, encoded []byte) (repo
 	case len(encoded) > maxReportBytes:
 		err = fmt.Errorf("%w: size=%d exceeds %d bytes", evidence.ErrInvalid, len(encoded), maxReportBytes)
 	case kind == ReportEvidence:
-		if r.evidence, err = signing.Decode[evidence.Evidence](encoded); err == nil {
+		r.evidence, err = signing.Decode[evidence.Evidence](encoded)
+		if err == nil {
 			r.finding, err = r.evidence.Verify(archiveID)
 		}
-		if r.server = r.finding.Server; r.finding.Kind == evidence.KindDoubleVote {
+		r.server = r.finding.Server
+		if r.finding.Kind == evidence.KindDoubleVote {
 			r.rank = 1
 		}
 	case kind == ReportConflict:
-		if r.conflict, err = signing.Decode[evidence.VoteConflict](encoded); err == nil {
+		r.conflict, err = signing.Decode[evidence.VoteConflict](encoded)
+		if err == nil {
 			_, err = r.conflict.Verify(archiveID)
 		}
 		r.server = r.conflict.Server()
 	case kind == ReportLoss:
 		var response challenge.Response
-		if r.loss, err = signing.Decode[challenge.Loss](encoded); err == nil {
+		r.loss, err = signing.Decode[challenge.Loss](encoded)
+		if err == nil {
 			response, err = r.loss.Verify(archiveID)
 		}
 		r.server, r.rank = r.loss.Server(), uint64(max(0, response.UnixMilli))

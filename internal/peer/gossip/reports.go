@@ -123,7 +123,8 @@ func (s *Service) fetchReport(ctx context.Context, peer signing.PublicKey, id Re
 		return nil
 	}
 	if err == nil {
-		if err = s.submitReport(id.Kind, encoded); err != nil && s.config.OnInvalidReport != nil {
+		err = s.submitReport(id.Kind, encoded)
+		if err != nil && s.config.OnInvalidReport != nil {
 			if offense := s.findOffense(id.Kind, encoded); offense != nil {
 				s.config.OnInvalidReport(peer, id, encoded, offense)
 			}

@@ -176,7 +176,8 @@ func TestConflictsAndTheLatestLossSpreadWithoutExcluding(t *testing.T) {
 			return m.nodes[0].SubmitLoss(challenge.Loss{Response: signing.Sign(m.archive.ServerKeys[3], m.archive.ID, response)})
 		}
 		err := m.nodes[0].SubmitConflict(evidence.VoteConflict{First: signVote(1), Second: signVote(2)})
-		if err = errors.Join(err, submitLoss(0), submitLoss(-time.Hour), submitLoss(0)); err != nil {
+		err = errors.Join(err, submitLoss(0), submitLoss(-time.Hour), submitLoss(0))
+		if err != nil {
 			t.Fatal(err)
 		}
 		if submitLoss(time.Hour) == nil {

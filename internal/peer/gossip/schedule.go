@@ -59,7 +59,8 @@ func (s *Service) runExchanges(ctx context.Context) {
 		case <-s.pushes.overflow:
 			isBehind = true
 		case peer := <-s.introductions:
-			if d.refreshedAt = (time.Time{}); d.canStart(peer) {
+			d.refreshedAt = (time.Time{})
+			if d.canStart(peer) {
 				startExchange(peer)
 			}
 		case result := <-results:

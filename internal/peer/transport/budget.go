@@ -186,7 +186,8 @@ func (h *handshakeLimiter) removePending(connection net.Conn) {
 		return
 	}
 	h.pendingCount--
-	if h.pending[prefix] = slices.Delete(h.pending[prefix], index, index+1); len(h.pending[prefix]) == 0 {
+	h.pending[prefix] = slices.Delete(h.pending[prefix], index, index+1)
+	if len(h.pending[prefix]) == 0 {
 		delete(h.pending, prefix)
 	}
 }

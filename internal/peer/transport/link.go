@@ -213,7 +213,8 @@ func (l *link) appendFrames(buffer []byte) []byte {
 		}
 		end := min(m.offset+fragmentBytes, len(m.body))
 		buffer = append(header.appendTo(buffer), m.body[m.offset:end]...)
-		if m.offset = end; end == len(m.body) {
+		m.offset = end
+		if end == len(m.body) {
 			l.dequeue(lane)
 		}
 	}
@@ -238,7 +239,8 @@ func (l *link) recordReceive() {
 	if l.probe == probeInactive {
 		return
 	}
-	if l.probe = probeInactive; len(l.calls) == 0 {
+	l.probe = probeInactive
+	if len(l.calls) == 0 {
 		l.probeTimer.Stop()
 		return
 	}

@@ -208,7 +208,8 @@ func (t *Transport) attachLink(l *link) {
 	}
 	p := t.getPeer(l.peer)
 	p.links = appendLink(p.links, l, maxLinksPerPeer)
-	if l.account = t.findAccount(l.peer); l.account != nil && !l.outbound {
+	l.account = t.findAccount(l.peer)
+	if l.account != nil && !l.outbound {
 		l.account.links = appendLink(l.account.links, l, maxLinksPerOperator)
 	}
 	previous := p.current

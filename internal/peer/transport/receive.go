@@ -52,7 +52,8 @@ func (l *link) readFrames(reader io.Reader) error {
 		if err != nil {
 			return err
 		}
-		if m.offset += length; m.offset == m.size {
+		m.offset += length
+		if m.offset == m.size {
 			lanes[header.lane] = nil
 			l.finishMessage(m)
 		}

@@ -141,10 +141,12 @@ func (l *Limiter) Wait(ctx context.Context, byteCount int64) error {
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.startMonthLocked(); byteCount > l.config.BytesPerMonth-l.usage.ByteCount {
+	l.startMonthLocked()
+	if byteCount > l.config.BytesPerMonth-l.usage.ByteCount {
 		return ErrMonthlyCap
 	}
-	if l.usage.ByteCount += byteCount; l.saveTimer == nil {
+	l.usage.ByteCount += byteCount
+	if l.saveTimer == nil {
 		l.saveTimer = time.AfterFunc(saveInterval, l.Save)
 	}
 	return nil

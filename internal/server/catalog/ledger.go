@@ -71,12 +71,14 @@ func (l *Ledger) Resolve(ctx context.Context, reference gateway.Reference) (gate
 	var knownEpoch uint64
 	isConfirmed := true
 	if result.isMiss() {
-		if knownEpoch, err = l.Catchup.FindNewestEpoch(ctx, catchup.ScopeSample); knownEpoch > result.epoch {
+		knownEpoch, err = l.Catchup.FindNewestEpoch(ctx, catchup.ScopeSample)
+		if knownEpoch > result.epoch {
 			result = l.resolveNewest(ctx, reference)
 		}
 	}
 	if err == nil && result.isMiss() {
-		if knownEpoch, isConfirmed, err = l.Catchup.ConfirmEpoch(ctx); knownEpoch > result.epoch {
+		knownEpoch, isConfirmed, err = l.Catchup.ConfirmEpoch(ctx)
+		if knownEpoch > result.epoch {
 			result = l.resolveNewest(ctx, reference)
 		}
 	}
@@ -111,7 +113,8 @@ func (l *Ledger) resolveStored(reference gateway.Reference) resolution {
 	state := l.Ledger.Current()
 	result := resolution{epoch: state.Header.Epoch}
 	var isCached bool
-	if result.file, isCached = l.resolutions.lookup(state, reference); isCached {
+	result.file, isCached = l.resolutions.lookup(state, reference)
+	if isCached {
 		return result
 	}
 	reference.Path = strings.Clone(reference.Path) // It may be part of a larger request.

@@ -107,7 +107,8 @@ func TestListingKeepsItsEpochAcrossBatches(t *testing.T) {
 	epoch := store.Publish(files).Header.Epoch
 	var actual []gateway.ListEntry
 	err := catalog.List(t.Context(), "d", epoch, func(entry gateway.ListEntry) error {
-		if actual = append(actual, entry); len(actual) == 1 {
+		actual = append(actual, entry)
+		if len(actual) == 1 {
 			store.Retire("withdrawn", "d/sub/f")
 			store.Publish(map[string][]byte{"d/z": nil})
 		}

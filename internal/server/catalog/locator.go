@@ -71,7 +71,8 @@ func lacksMostAddresses(snapshot *audit.Snapshot) bool {
 	activeCount, unknownCount := 0, 0
 	for _, server := range snapshot.Servers {
 		if server.IsActive() {
-			if activeCount++; server.PublicURL == "" {
+			activeCount++
+			if server.PublicURL == "" {
 				unknownCount++
 			}
 		}

@@ -22,7 +22,8 @@ func TestLocatorListsEveryServerThatMayHaveTheBytes(t *testing.T) {
 	var statuses, unranked []*audit.ServerStatus
 	for index, server := range genesis.Members.Servers {
 		status := &audit.ServerStatus{Index: index, Key: server.Key, OperatorIndex: server.OperatorIndex, State: audit.Unverified, PublicURL: fmt.Sprint(index)}
-		if statuses = append(statuses, status); !slices.Contains(ranking, placement.ServerIndex(index)) {
+		statuses = append(statuses, status)
+		if !slices.Contains(ranking, placement.ServerIndex(index)) {
 			unranked = append(unranked, status)
 		}
 	}

@@ -77,7 +77,8 @@ func locateHash(ctx context.Context, newer *catchup.NewerEpoch, tree manifest.Tr
 	if knownPath != "" && (isValid(knownPath) || err != nil) {
 		return file, err
 	}
-	if newer.Locate(ctx, digest, isValid); file.Path == "" {
+	newer.Locate(ctx, digest, isValid)
+	if file.Path == "" {
 		return file, fmt.Errorf("hash=%s in epoch=%d: %w", reference.Hash, newer.Epoch, catchup.ErrBehind)
 	}
 	return file, nil

@@ -79,11 +79,13 @@ func startLaggingServer(t *testing.T, emptyEpochCount int) laggingServer {
 	t.Cleanup(running.Wait)
 	for operator := range services {
 		config := catchup.Config{Self: archive.Genesis.Members.Operators[operator].Voter, Ledger: source.Ledger}
-		if config.Network = mesh.Join(config.Self); operator == 0 {
+		config.Network = mesh.Join(config.Self)
+		if operator == 0 {
 			network.Network, config.Network, config.Ledger = config.Network, network, local.Ledger
 		}
 		var err error
-		if services[operator], err = catchup.New(config); err != nil {
+		services[operator], err = catchup.New(config)
+		if err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -159,7 +161,8 @@ func TestAbsentPathsOnALaggingServerFetchEachPageOnce(t *testing.T) {
 		})
 	}
 	// One page of each level, with an allowance for hedges.
-	if requests.Wait(); server.network.pageCallCount.Load() > 12 {
+	requests.Wait()
+	if server.network.pageCallCount.Load() > 12 {
 		t.Errorf("pageCallCount=%d for 300 absent paths, expected at most 12", server.network.pageCallCount.Load())
 	}
 }

@@ -37,7 +37,8 @@ func TestRefreshThatSpansAPauseIsRepeated(t *testing.T) {
 		refreshCount := 0
 		for range 3 {
 			err := detector.refreshAfterPause(func() error {
-				if refreshCount++; refreshCount == 1 {
+				refreshCount++
+				if refreshCount == 1 {
 					detector.lastHeartbeat.Add(-int64(3 * time.Second))
 				}
 				time.Sleep(2 * maxHeartbeatGap) // A slow refresh is not a pause.

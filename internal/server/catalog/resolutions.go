@@ -53,7 +53,8 @@ func (c *resolutionCache) advance(state *ledger.State) {
 		})
 		isValid = isValid && err == nil
 	}
-	if c.epoch = state.Header.Epoch; !isValid {
+	c.epoch = state.Header.Epoch
+	if !isValid {
 		c.files = nil
 	}
 }

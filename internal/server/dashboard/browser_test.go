@@ -58,7 +58,8 @@ func TestPagesWorkInABrowserWithoutScriptsOrOutsideRequests(t *testing.T) {
 	if err := chromedp.Listen(ctx, func(event any) {
 		switch event := event.(type) {
 		case *network.EventRequestWillBeSent:
-			if requestCount.Add(1); !strings.HasPrefix(event.Request.URL, server.URL+pathPrefix+"/") {
+			requestCount.Add(1)
+			if !strings.HasPrefix(event.Request.URL, server.URL+pathPrefix+"/") {
 				t.Errorf("%s requested %s", event.DocumentURL, event.Request.URL)
 			}
 		case *cdplog.EventEntryAdded: // A request that the content security policy blocks appears only here.

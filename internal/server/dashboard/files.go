@@ -64,7 +64,8 @@ func (d *dashboard) buildFiles(current *page, query url.Values) error {
 			return pageError{err, http.StatusBadRequest}
 		}
 		var err error
-		if entry, isFile, err = tree.Latest(archivePath); err != nil {
+		entry, isFile, err = tree.Latest(archivePath)
+		if err != nil {
 			return err
 		}
 	}

@@ -60,7 +60,8 @@ func (d *dashboard) buildMirrors(current *page, query url.Values) error {
 	})
 	for _, status := range statuses {
 		group := &groups[status.OperatorIndex]
-		if group.ServerCount++; status.State == audit.Verified {
+		group.ServerCount++
+		if status.State == audit.Verified {
 			group.VerifiedCount++
 		}
 		switch {
@@ -72,7 +73,8 @@ func (d *dashboard) buildMirrors(current *page, query url.Values) error {
 		}
 	}
 	for index, group := range groups {
-		if group.Operator = snapshot.Members.Operators[index]; len(group.Rows) > 0 && (data.Operator == "" || data.Operator == group.Name) {
+		group.Operator = snapshot.Members.Operators[index]
+		if len(group.Rows) > 0 && (data.Operator == "" || data.Operator == group.Name) {
 			data.Groups = append(data.Groups, group)
 		}
 	}

@@ -64,7 +64,8 @@ func (c *cache[K, V]) acquire(key K) *cacheEntry[V] {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	*frequency = min(*frequency, math.MaxUint8-1) + 1
-	if c.requestCount++; c.requestCount%frequencyCounterCount == 0 {
+	c.requestCount++
+	if c.requestCount%frequencyCounterCount == 0 {
 		for index := range c.frequencies {
 			c.frequencies[index] /= 2
 		}
@@ -138,7 +139,8 @@ func (c *cache[K, V]) release(entry *cacheEntry[V]) {
 }
 
 func (c *cache[K, V]) releaseLocked(entry *cacheEntry[V]) {
-	if entry.referenceCount--; entry.referenceCount == 0 {
+	entry.referenceCount--
+	if entry.referenceCount == 0 {
 		c.usedCost -= entry.cost
 		_ = entry.value.Close() // Nothing was written that could be lost.
 	}
@@ -160,7 +162,8 @@ func (c *cache[K, V]) sweep() {
 			c.entries.Remove(key)
 		}
 	}
-	if c.sweepTimer = nil; c.entries.Len() > 0 {
+	c.sweepTimer = nil
+	if c.entries.Len() > 0 {
 		c.sweepTimer = time.AfterFunc(sweepInterval, c.sweep)
 	}
 }

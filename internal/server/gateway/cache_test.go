@@ -69,7 +69,8 @@ func TestUnusedEntryIsClosedWithinTwoSweeps(t *testing.T) {
 		copies := newCache[int, *verifiedCopy](100, 1)
 		defer copies.clear()
 		for key := range 2 {
-			if copies.acquire(key); !copies.reserve(key, 10) {
+			copies.acquire(key)
+			if !copies.reserve(key, 10) {
 				t.Fatalf("key=%d was not admitted", key)
 			}
 			copies.release(copies.insert(key, newVerifiedCopy(1), 10))

@@ -78,14 +78,16 @@ func parseRanges(field string, size int64) (ranges []byteRange, isSatisfiable bo
 	}
 	specifierCount, totalLength := 0, int64(0)
 	for specifier := range strings.SplitSeq(list, ",") {
-		if specifier = strings.TrimSpace(specifier); specifier == "" {
+		specifier = strings.TrimSpace(specifier)
+		if specifier == "" {
 			continue
 		}
 		selected, ok := parseRange(specifier, size)
 		if selected.length > 0 {
 			ranges, totalLength = append(ranges, selected), totalLength+selected.length
 		}
-		if specifierCount++; !ok || specifierCount > maxRangeCount || totalLength > size {
+		specifierCount++
+		if !ok || specifierCount > maxRangeCount || totalLength > size {
 			return nil, true
 		}
 	}

@@ -82,7 +82,8 @@ func (c *connection) serveRequests() (needsHandover bool) {
 			return false
 		}
 		if time.Since(c.idleDeadlineAt) > idleTimeout/deadlineSlackDivisor {
-			if c.idleDeadlineAt = time.Now(); c.setReadTimeout(idleTimeout) != nil {
+			c.idleDeadlineAt = time.Now()
+			if c.setReadTimeout(idleTimeout) != nil {
 				return false
 			}
 		}
@@ -100,19 +101,22 @@ func (c *connection) readHeader() (length int, err error) {
 	for {
 		if len(c.unread) > 0 {
 			isRead := c.unread[0] == 'G' || c.unread[0] == 'H'
-			if length = httpwire.FindHeaderEnd(c.unread); length > 0 || !isRead || len(c.unread) >= maxSimpleHeaderBytes {
+			length = httpwire.FindHeaderEnd(c.unread)
+			if length > 0 || !isRead || len(c.unread) >= maxSimpleHeaderBytes {
 				return length, nil
 			}
 			// The header's timeout starts once, when its first part turns out to be incomplete.
 			if !c.idleDeadlineAt.IsZero() {
-				if c.idleDeadlineAt, err = (time.Time{}), c.setReadTimeout(readHeaderTimeout); err != nil {
+				c.idleDeadlineAt, err = (time.Time{}), c.setReadTimeout(readHeaderTimeout)
+				if err != nil {
 					return 0, err
 				}
 			}
 			c.unread = slices.Grow(c.unread, readBufferSize)
 		}
 		count, err := c.stream.Read(c.unread[len(c.unread):cap(c.unread)])
-		if c.unread = c.unread[:len(c.unread)+count]; count == 0 && err != nil {
+		c.unread = c.unread[:len(c.unread)+count]
+		if count == 0 && err != nil {
 			return 0, err
 		}
 	}

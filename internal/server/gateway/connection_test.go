@@ -135,10 +135,12 @@ func TestStalledClientsAreDisconnected(t *testing.T) {
 				if test.readsResponses {
 					go func() { _, _ = io.Copy(io.Discard, client) }()
 				}
-				if synctest.Wait(); test.shutsDown {
+				synctest.Wait()
+				if test.shutsDown {
 					cancel()
 				}
-				if <-closed; time.Since(start) != test.expected {
+				<-closed
+				if time.Since(start) != test.expected {
 					t.Errorf("closed after %v, expected %v", time.Since(start), test.expected)
 				}
 			})

@@ -44,7 +44,8 @@ func (g *Gateway) fillCopy(key copyKey, length int64, fill func(*verifiedCopy) e
 		return nil, nil
 	})
 	if err == nil && entry == nil {
-		if entry = g.copies.acquire(key); entry == nil {
+		entry = g.copies.acquire(key)
+		if entry == nil {
 			err = errNotCached
 		}
 	}

@@ -28,7 +28,8 @@ func (g *Gateway) serveFile(r *request, file File, kind ReferenceKind) error {
 	// time, so it is not a strong validator.
 	if ifRange := r.requestHeader("If-Range"); !r.isHead && (ifRange == "" || ifRange == described.entityTag) {
 		var isSatisfiable bool
-		if ranges, isSatisfiable = parseRanges(r.requestHeader("Range"), size); !isSatisfiable {
+		ranges, isSatisfiable = parseRanges(r.requestHeader("Range"), size)
+		if !isSatisfiable {
 			r.addHeader("Content-Range", fmt.Sprintf("bytes */%d", size))
 			return newStatusError(http.StatusRequestedRangeNotSatisfiable, "no range starts below size=%d", size)
 		}

@@ -66,7 +66,8 @@ func (c *fakeCatalog) ResolveLocally(reference Reference) (File, uint64, error) 
 	newest := uint64(len(c.epochs) - 1)
 	epoch := newest
 	if reference.Kind == ByPath && reference.Epoch != LatestEpoch {
-		if epoch = reference.Epoch; epoch > newest {
+		epoch = reference.Epoch
+		if epoch > newest {
 			return File{}, newest, ErrNotFound
 		}
 	}
@@ -162,7 +163,8 @@ func startServerOn(t testing.TB, listener net.Listener, catalog Catalog, configu
 		apply(&config)
 	}
 	var err error
-	if server.gateway, err = New(config); err != nil {
+	server.gateway, err = New(config)
+	if err != nil {
 		t.Fatal(err)
 	}
 	ctx, cancel := context.WithCancel(context.Background())

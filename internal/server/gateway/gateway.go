@@ -111,7 +111,8 @@ func New(config Config) (*Gateway, error) {
 	if prefix := strings.TrimRight(publicURL.Path, "/"); findRoute(prefix+"/") == nil {
 		g.pathPrefix = prefix
 	}
-	if g.metrics, err = newMetrics(config, g.copies.readUsedCost); err != nil {
+	g.metrics, err = newMetrics(config, g.copies.readUsedCost)
+	if err != nil {
 		return nil, fmt.Errorf("new gateway: %w", err)
 	}
 	return g, nil

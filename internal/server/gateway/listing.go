@@ -84,7 +84,8 @@ type measuringBuffer struct {
 }
 
 func (b *measuringBuffer) Write(data []byte) (int, error) {
-	if b.length += int64(len(data)); b.length <= maxBufferedListing {
+	b.length += int64(len(data))
+	if b.length <= maxBufferedListing {
 		b.prefix.Write(data)
 	}
 	return len(data), nil

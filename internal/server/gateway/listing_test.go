@@ -47,7 +47,8 @@ func TestListingsLeadToEveryAwkwardName(t *testing.T) {
 	publish(catalog, "late", []byte("late"), server)
 	for root, expected := range map[string]map[string]string{"/files/": expected, "/mirror/files/": expected, "/epochs/13/files/": pinned, "/files/?epoch=13": pinned} {
 		actual := map[string]string{}
-		if crawl(server, root, "", actual); !maps.Equal(actual, expected) {
+		crawl(server, root, "", actual)
+		if !maps.Equal(actual, expected) {
 			t.Errorf("crawl(%s) = %q, expected %q", root, actual, expected)
 		}
 	}

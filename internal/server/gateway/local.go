@@ -137,7 +137,8 @@ func (g *Gateway) copyLocal(object content.Object, selected byteRange, output io
 		}
 		data := block[offset-span.Offset : span.Length]
 		count, err := output.Write(data[:min(int64(len(data)), selected.length-written)])
-		if written += int64(count); err != nil {
+		written += int64(count)
+		if err != nil {
 			return written, err
 		}
 	}

@@ -73,7 +73,8 @@ func (g *Gateway) serveMetalink(r *request, rawPath string) error {
 	if err != nil {
 		return err
 	}
-	if mirrors = slices.DeleteFunc(mirrors, func(mirror download.Mirror) bool { return !mirror.Verified }); len(mirrors) == 0 {
+	mirrors = slices.DeleteFunc(mirrors, func(mirror download.Mirror) bool { return !mirror.Verified })
+	if len(mirrors) == 0 {
 		return fmt.Errorf("path=%q has no audited holder for now", filePath)
 	}
 

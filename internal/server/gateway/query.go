@@ -17,7 +17,8 @@ func (g *Gateway) serveQuery(r *request, encodedQuery string) error {
 	for name, values := range response.header {
 		r.addHeader(name, values[0])
 	}
-	if r.writeHeader(response.status, int64(len(response.body))); !r.isHead {
+	r.writeHeader(response.status, int64(len(response.body)))
+	if !r.isHead {
 		_, _ = r.Write(response.body) // The server closes a broken connection.
 	}
 	return nil

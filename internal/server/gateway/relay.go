@@ -55,7 +55,8 @@ func (r *relay) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	for try := range min(len(r.serverURLs), maxRelayTries) {
 		index := (first + try) % len(r.serverURLs)
 		r.preferred.Store(int64(index))
-		if err = r.forward(writer, request, body, r.serverURLs[index]); err == nil {
+		err = r.forward(writer, request, body, r.serverURLs[index])
+		if err == nil {
 			return
 		}
 		failures = append(failures, err)

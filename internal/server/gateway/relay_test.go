@@ -38,7 +38,8 @@ func TestRelayAnswersLikeAServer(t *testing.T) {
 		}
 	}
 	upstream.Close()
-	if actual = server.fetch("GET", "/v1/servers"); actual.status != http.StatusServiceUnavailable || !strings.HasPrefix(string(actual.body), `{"error":"no server answered`) {
+	actual = server.fetch("GET", "/v1/servers")
+	if actual.status != http.StatusServiceUnavailable || !strings.HasPrefix(string(actual.body), `{"error":"no server answered`) {
 		t.Errorf("GET /v1/servers without a server = %d %q, expected 503 with a JSON error", actual.status, actual.body)
 	}
 }

@@ -89,7 +89,8 @@ func (w *responseWriter) writeHeader(status int, contentLength int64) {
 	line = append(append(append(line, ' '), http.StatusText(status)...), "\r\n"...)
 	w.pending = w.pending[statusLineSpace-len(line):]
 	copy(w.pending, line)
-	if w.remainingBytes = max(contentLength, 0); w.isBodyOmitted {
+	w.remainingBytes = max(contentLength, 0)
+	if w.isBodyOmitted {
 		w.remainingBytes = 0
 	}
 }
@@ -101,14 +102,16 @@ func (w *responseWriter) bufferBody(data []byte) {
 
 // prepareWrite accounts for length bytes of the body, and reports whether they may be sent.
 func (w *responseWriter) prepareWrite(length int64) bool {
-	if w.remainingBytes -= length; w.remainingBytes < 0 && w.err == nil {
+	w.remainingBytes -= length
+	if w.remainingBytes < 0 && w.err == nil {
 		w.err = errBodyTooLong
 	}
 	now := w.startedAt
 	if w.hasWritten {
 		now = time.Now()
 	}
-	if w.hasWritten = true; w.err == nil && now.Sub(w.writeDeadlineAt) > writeTimeout/deadlineSlackDivisor {
+	w.hasWritten = true
+	if w.err == nil && now.Sub(w.writeDeadlineAt) > writeTimeout/deadlineSlackDivisor {
 		w.writeDeadlineAt, w.err = now, w.stream.SetWriteDeadline(time.Now().Add(writeTimeout))
 	}
 	return w.err == nil
@@ -121,11 +124,13 @@ func (w *responseWriter) Write(data []byte) (int, error) {
 		_, w.err = w.stream.Write(data)
 	default:
 		count := min(len(data), maxCoalescedBytes)
-		if _, w.err = w.stream.Write(append(w.pending, data[:count]...)); w.err == nil && count < len(data) {
+		_, w.err = w.stream.Write(append(w.pending, data[:count]...))
+		if w.err == nil && count < len(data) {
 			_, w.err = w.stream.Write(data[count:])
 		}
 	}
-	if w.pending = w.storage[:0]; w.err != nil {
+	w.pending = w.storage[:0]
+	if w.err != nil {
 		return 0, w.err
 	}
 	return len(data), nil

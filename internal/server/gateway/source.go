@@ -49,7 +49,8 @@ func (g *Gateway) copyFromHolders(ctx context.Context, file File, selected byteR
 		Mirrors: mirrors, Locator: g.config.Locator, StopsAtRetirement: true,
 	}
 	result, err := g.config.Downloader.Read(ctx, request, output)
-	if written = result.ByteCount; errors.Is(err, download.ErrRetired) && !g.isRetired(ctx, file) {
+	written = result.ByteCount
+	if errors.Is(err, download.ErrRetired) && !g.isRetired(ctx, file) {
 		request.Offset, request.Length, request.StopsAtRetirement = request.Offset+written, request.Length-written, false
 		result, err = g.config.Downloader.Read(ctx, request, output)
 		written += result.ByteCount

@@ -25,7 +25,8 @@ func (l fakeLocator) ListServers(context.Context, content.Object) []download.Mir
 // startMockMirror returns a mirror that answers with status, or never if status is 0.
 func startMockMirror(t *testing.T, status int, requestCount *atomic.Int64) download.Mirror {
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if requestCount.Add(1); status == 0 {
+		requestCount.Add(1)
+		if status == 0 {
 			<-request.Context().Done()
 			return
 		}

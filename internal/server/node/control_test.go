@@ -23,7 +23,8 @@ func TestControlRoutesNeedTheTokenOfThisServer(t *testing.T) {
 		for _, route := range []string{ControlDrainRoute, ControlScrubRoute, ControlAdoptRoute, ControlReloadRoute} {
 			request, response := httptest.NewRequest(http.MethodPost, route, nil), httptest.NewRecorder()
 			request.Header.Set("Authorization", authorization)
-			if routes.ServeHTTP(response, request); response.Code != expected {
+			routes.ServeHTTP(response, request)
+			if response.Code != expected {
 				t.Errorf("POST %s with authorization=%q: status=%d, expected %d", route, authorization, response.Code, expected)
 			}
 		}

@@ -97,13 +97,16 @@ func Run(ctx context.Context, configPath string, options Options) error {
 
 func newNode(configPath string, options Options) (n *node, err error) {
 	n = &node{configPath: configPath, options: options}
-	if n.config, err = config.Load(configPath); err != nil {
+	n.config, err = config.Load(configPath)
+	if err != nil {
 		return nil, err
 	}
-	if n.archive, err = trustfile.Load(n.config.ArchiveFile); err != nil {
+	n.archive, err = trustfile.Load(n.config.ArchiveFile)
+	if err != nil {
 		return nil, err
 	}
-	if n.key, err = trustfile.LoadKey(n.config.KeyFile); err != nil {
+	n.key, err = trustfile.LoadKey(n.config.KeyFile)
+	if err != nil {
 		return nil, err
 	}
 	level, err := n.config.ParseLogLevel()
@@ -114,7 +117,8 @@ func newNode(configPath string, options Options) (n *node, err error) {
 		options.LogOutput = os.Stderr
 	}
 	handlerOptions := &slog.HandlerOptions{Level: level}
-	if n.logger = slog.New(slog.NewTextHandler(options.LogOutput, handlerOptions)); n.config.LogFormat == "json" {
+	n.logger = slog.New(slog.NewTextHandler(options.LogOutput, handlerOptions))
+	if n.config.LogFormat == "json" {
 		n.logger = slog.New(slog.NewJSONHandler(options.LogOutput, handlerOptions))
 	}
 	n.hook = newStateHook(n.config.StateHook, n.logger)
@@ -160,7 +164,8 @@ func (n *node) supervise(ctx context.Context) error {
 		if time.Since(startTime) > stableRunDuration {
 			delay, previousMessage = firstRestartDelay, ""
 		}
-		if n.setStopCause(err); err.Error() != previousMessage {
+		n.setStopCause(err)
+		if err.Error() != previousMessage {
 			previousMessage = err.Error()
 			n.logger.Error("the services stopped; signing nothing until they start again", "error", err)
 			n.hook.report(Standing{State: stateStopped, Reason: previousMessage})

@@ -34,7 +34,8 @@ func (m *claimsModel) certify(t *rapid.T) {
 	for index := range rapid.SampledFrom([]int{0, 1, 5, 40, 700}).Draw(t, "count") {
 		number := len(m.objects)
 		object := &modelObject{content.ID{byte(number * 37), byte(number >> 8), byte(number >> 16)}, m.epoch, (index+1)%storedPeriod == 0}
-		if m.objects = append(m.objects, object); object.isStored {
+		m.objects = append(m.objects, object)
+		if object.isStored {
 			m.claims.addPresent(object.id)
 		}
 	}
@@ -66,7 +67,8 @@ func (m *claimsModel) setStored(isStored bool, period int) {
 		if index%period != 0 || object.isStored == isStored {
 			continue
 		}
-		if object.isStored = isStored; isStored {
+		object.isStored = isStored
+		if isStored {
 			m.claims.addPresent(object.id)
 		} else {
 			m.claims.addMissing(object.id, missingObject{object.addedEpoch, time.Unix(1, 0)})
@@ -114,7 +116,8 @@ func TestInventoryNeverCoversAnAbsentObjectAndRecovers(t *testing.T) {
 		m.follow(t)
 		m.setStored(true, 1)
 		for shard := range uint32(1 << modelShardBits) {
-			if m.claims.assign(shard, true); m.claims.has(shard, needsScan) || m.claims.lacksObjects(shard) {
+			m.claims.assign(shard, true)
+			if m.claims.has(shard, needsScan) || m.claims.lacksObjects(shard) {
 				m.scanShard(shard)
 			}
 		}

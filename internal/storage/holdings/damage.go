@@ -132,7 +132,8 @@ func (s *Service) retractObject(id content.ID) (wasCovered bool, err error) {
 			return false, err
 		}
 		s.updateClaims(func(c *claims) {
-			if isRecorded = s.storeCount == storeCount; !isRecorded {
+			isRecorded = s.storeCount == storeCount
+			if !isRecorded {
 				return
 			}
 			wasCovered = c.addMissing(id, object)

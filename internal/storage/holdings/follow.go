@@ -59,12 +59,14 @@ func (s *Service) followLedger(ctx context.Context) error {
 		var visitErr error
 		isInClaimedShard := func(id content.ID) bool { return s.hasFlags(s.getShard(id), isClaimed) }
 		err := s.config.Ledger.ScanAdded(afterEpoch, isInClaimedShard, func(record ledger.ObjectRecord) bool {
-			if visitErr = ctx.Err(); visitErr == nil && record.AddedEpoch <= throughEpoch {
+			visitErr = ctx.Err()
+			if visitErr == nil && record.AddedEpoch <= throughEpoch {
 				visitErr = s.followObject(record)
 			}
 			return visitErr == nil
 		})
-		if err = errors.Join(err, visitErr); err != nil {
+		err = errors.Join(err, visitErr)
+		if err != nil {
 			return fmt.Errorf("scan additions after epoch=%d: %w", afterEpoch, err)
 		}
 	}
@@ -184,13 +186,15 @@ func (s *Service) visitLive(shard uint32, visit func(record ledger.ObjectRecord,
 	err := s.config.Ledger.ScanShard(shard, func(record ledger.ObjectRecord) bool {
 		if record.IsLive() {
 			var isPresent bool
-			if isPresent, visitErr = s.store.Has(record.Object); visitErr == nil {
+			isPresent, visitErr = s.store.Has(record.Object)
+			if visitErr == nil {
 				visit(record, isPresent)
 			}
 		}
 		return visitErr == nil
 	})
-	if err = errors.Join(err, visitErr); err != nil {
+	err = errors.Join(err, visitErr)
+	if err != nil {
 		return fmt.Errorf("scan shard=%d: %w", shard, err)
 	}
 	return nil

@@ -95,7 +95,8 @@ func (s *Service) Scrub(ctx context.Context) error {
 func (s *Service) scrubPrefix(prefix byte, onRead writerFunc, onObject func(isDamaged bool) error) error {
 	ids, err := s.store.List(prefix)
 	quarantined, quarantineErr := s.store.ListQuarantined(prefix)
-	if err = errors.Join(err, quarantineErr); err != nil {
+	err = errors.Join(err, quarantineErr)
+	if err != nil {
 		return err
 	}
 	var expired []content.ID
@@ -162,7 +163,8 @@ func (s *Service) runScrubber(ctx context.Context) {
 		if s.logFailure("scrub", err) && wakeup.Sleep(ctx, s.config.Policy.AttestationInterval) != nil {
 			return
 		}
-		if position.Prefix++; position.Prefix == objectstore.PrefixCount {
+		position.Prefix++
+		if position.Prefix == objectstore.PrefixCount {
 			position = scrubPosition{StartUnix: time.Unix(position.StartUnix+1, 0).Add(s.getScrubInterval()).Unix()}
 		}
 		s.withLock(func() { s.scrubPosition, s.claims.isUnsaved = position, true })

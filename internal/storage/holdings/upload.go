@@ -126,7 +126,8 @@ func (s *Service) receiveUpload(ctx context.Context, body io.Reader) (protocol.U
 	writer := s.newWriter(pin)
 	missing, err := receiveObjects(writer, offer.Objects, header.Included, bufio.NewReaderSize(body, uploadBufferSize))
 	// Complete objects are kept after an error, so that a repeat resumes.
-	if err = errors.Join(err, writer.commit()); err != nil || len(missing) > 0 {
+	err = errors.Join(err, writer.commit())
+	if err != nil || len(missing) > 0 {
 		return protocol.UploadResult{Missing: missing}, err
 	}
 	receipt := changeset.Receipt{LastValidEpoch: offer.LastValidEpoch, ObjectsHash: changeset.HashObjects(offer.Objects)}
@@ -193,14 +194,16 @@ func receiveObjects(writer *writer, objects []content.Object, included []uint32,
 // receiveObject skips the bytes of an object that is stored already: it needs no space or sync.
 func receiveObject(writer *writer, object content.Object, isStored bool, body io.Reader) (err error) {
 	if !isStored {
-		if isStored, err = writer.addStored(object); err != nil {
+		isStored, err = writer.addStored(object)
+		if err != nil {
 			return err
 		}
 	}
 	if !isStored {
 		return writer.add(object, body)
 	}
-	if _, err = io.CopyN(io.Discard, body, object.Size); errors.Is(err, io.EOF) {
+	_, err = io.CopyN(io.Discard, body, object.Size)
+	if errors.Is(err, io.EOF) {
 		return fmt.Errorf("read object %s: %w", object.ID, io.ErrUnexpectedEOF)
 	}
 	return err

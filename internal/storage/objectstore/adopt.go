@@ -67,11 +67,13 @@ func (s *Store) Adopt(ctx context.Context, directories []string, hooks AdoptHook
 	for err == nil && index.head != nil {
 		err = walk.discardEntry(index.advance())
 	}
-	if err = errors.Join(err, rootsErr); err == nil && isNewList {
+	err = errors.Join(err, rootsErr)
+	if err == nil && isNewList {
 		err = walk.withdrawOutsideRoots()
 	}
 	hooks.OnProgress(walk.counts)
-	if err = errors.Join(err, index.finish(walk.isChanged)); err == nil && isNewList {
+	err = errors.Join(err, index.finish(walk.isChanged))
+	if err == nil && isNewList {
 		err = s.SaveRecord(adoptedRootsName, encodeRoots(directories))
 	}
 	if err != nil {

@@ -54,7 +54,8 @@ type adoptIndex struct {
 
 func (s *Store) openAdoptIndex() (index *adoptIndex, err error) {
 	index = &adoptIndex{store: s, nextPath: s.newTemporaryPath()}
-	if index.next, err = s.create(index.nextPath); err != nil {
+	index.next, err = s.create(index.nextPath)
+	if err != nil {
 		return nil, err
 	}
 	index.output = bufio.NewWriter(index.next)

@@ -58,7 +58,8 @@ func isInsideRoots(path string, roots []string) bool {
 func (w *adoptWalk) withdrawOutsideRoots() error {
 	for prefix := range PrefixCount {
 		ids, err := w.store.List(byte(prefix))
-		if err = errors.Join(err, w.ctx.Err()); err != nil {
+		err = errors.Join(err, w.ctx.Err())
+		if err != nil {
 			return err
 		}
 		for _, id := range ids {

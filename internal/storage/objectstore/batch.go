@@ -124,7 +124,8 @@ func (s *Store) writeLarge(staged stagedObject, source io.Reader) error {
 	}
 	sha256Hash := sha256.New()
 	id, err := s.writeTree(staged.treePath, io.TeeReader(source, io.MultiWriter(file, sha256Hash)), staged.object.Size)
-	if err = errors.Join(err, file.Close()); err != nil {
+	err = errors.Join(err, file.Close())
+	if err != nil {
 		return err
 	}
 	return compareObjects(content.Object{ID: id, SHA256: [32]byte(sha256Hash.Sum(nil)), Size: staged.object.Size}, staged.object)

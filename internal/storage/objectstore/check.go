@@ -26,7 +26,8 @@ func (s *Store) Check(id content.ID, observer io.Writer) (size int64, err error)
 	size = info.Size()
 	comparer := treeComparer{}
 	if size > maxTreelessSize {
-		if comparer.stored, err = s.fileSystem.Open(s.formatPath(treesName, id)); err == nil {
+		comparer.stored, err = s.fileSystem.Open(s.formatPath(treesName, id))
+		if err == nil {
 			defer func() { _ = comparer.stored.Close() }() // Read-only.
 		} else {
 			comparer.stored, comparer.isDifferent = nil, true
@@ -41,7 +42,8 @@ func (s *Store) Check(id content.ID, observer io.Writer) (size int64, err error)
 		err = fmt.Errorf("size=%d blake3=%s", size, actualID)
 	}
 	if err != nil {
-		if err = s.classifyReadError(err); errors.Is(err, ErrDamaged) {
+		err = s.classifyReadError(err)
+		if errors.Is(err, ErrDamaged) {
 			s.quarantine(id, info)
 		}
 		return 0, fmt.Errorf("check object %s: %w", id, err)
@@ -64,7 +66,8 @@ type observedReader struct {
 
 func (r *observedReader) Read(buffer []byte) (int, error) {
 	byteCount, err := r.source.Read(buffer)
-	if _, r.observerErr = r.observer.Write(buffer[:byteCount]); r.observerErr != nil {
+	_, r.observerErr = r.observer.Write(buffer[:byteCount])
+	if r.observerErr != nil {
 		return 0, r.observerErr
 	}
 	return byteCount, err

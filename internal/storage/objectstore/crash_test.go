@@ -116,7 +116,8 @@ func TestOneFailedMutationLosesNothingAndLeaksNoQuota(t *testing.T) {
 		}
 		disk.SetHook(func(string, string) error { return nil })
 		_, err := store.ExpirePins(5, allowAll)
-		if err = errors.Join(err, store.RefreshSpace()); err != nil || store.Usage().UsedBytes != 0 {
+		err = errors.Join(err, store.RefreshSpace())
+		if err != nil || store.Usage().UsedBytes != 0 {
 			t.Fatalf("failureIndex=%d: usage=%+v err=%v after everything was deleted", failureIndex, store.Usage(), err)
 		}
 	}

@@ -100,7 +100,8 @@ func TestAdoptionThatStopsAtAnyWriteIsCompletedByTheNextWalk(t *testing.T) {
 		disk.remainingCount.Store(1 << 30)
 		store = openStore(t, directory, objectstore.Options{FileSystem: disk})
 		counts, err := adoptTree(t, store, tree)
-		if checkAdopted(t, store, directory, objects); err != nil || !store.HasAdopted([]string{tree}) {
+		checkAdopted(t, store, directory, objects)
+		if err != nil || !store.HasAdopted([]string{tree}) {
 			t.Fatalf("failureIndex=%d: the second walk returned %v, expected it to be recorded", failureIndex, err)
 		}
 		if !hasFailed {

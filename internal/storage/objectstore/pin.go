@@ -52,7 +52,8 @@ func (s *Store) loadPins() error {
 	names, err := s.list(s.join(pinsName))
 	s.pins.entries = make(map[string]*pinEntry, len(names))
 	for _, name := range names {
-		if name = s.recoverPin(name); s.pins.entries[name] != nil {
+		name = s.recoverPin(name)
+		if s.pins.entries[name] != nil {
 			continue
 		}
 		epochText, _, _ := strings.Cut(name, "-")
@@ -124,7 +125,8 @@ func (s *Store) writePin(path string, data, sealed []byte) error {
 		return s.syncNames([]string{path}, path)
 	}
 	unsyncedPath := path + unsyncedSuffix
-	if err = s.writeFile(unsyncedPath, sealed); err == nil {
+	err = s.writeFile(unsyncedPath, sealed)
+	if err == nil {
 		err = s.syncNames([]string{unsyncedPath}, unsyncedPath)
 	}
 	if err == nil {
@@ -152,7 +154,8 @@ func (p *Pin) Close() {
 	p.store.pins.mutex.Lock()
 	defer p.store.pins.mutex.Unlock()
 	p.entry.openCount--
-	if p.entry.wasWritten = p.entry.wasWritten || p.err == nil; !p.entry.wasWritten {
+	p.entry.wasWritten = p.entry.wasWritten || p.err == nil
+	if !p.entry.wasWritten {
 		_ = p.store.removePinLocked(p.name) // Otherwise it expires.
 	}
 }

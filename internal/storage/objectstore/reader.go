@@ -44,7 +44,8 @@ func (s *Store) openObject(id content.ID) (File, fs.FileInfo, error) {
 	file, err := s.fileSystem.Open(s.formatPath(objectsName, id))
 	if err == nil {
 		var info fs.FileInfo
-		if info, err = file.Stat(); err == nil && info.Mode().IsRegular() {
+		info, err = file.Stat()
+		if err == nil && info.Mode().IsRegular() {
 			return file, info, nil
 		} else if err == nil {
 			err = fmt.Errorf("mode=%s is not that of a regular file", info.Mode())

@@ -208,7 +208,8 @@ func IsLost(err error) bool { return errors.Is(err, ErrNotFound) || errors.Is(er
 func (s *Store) Has(object content.Object) (bool, error) {
 	info, err := s.fileSystem.Stat(s.formatPath(objectsName, object.ID))
 	if err != nil {
-		if err = s.classifyReadError(err); !IsLost(err) {
+		err = s.classifyReadError(err)
+		if !IsLost(err) {
 			return false, err
 		}
 		return false, nil

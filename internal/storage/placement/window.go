@@ -22,7 +22,8 @@ func (t *Table) FindWindow(shard uint32, policy *membership.Policy, usable []boo
 	shortfall := policy.HolderTarget(t.members.StoringOperatorCount())
 	for _, index := range window {
 		if usable[index] {
-			if shortfall--; shortfall == 0 {
+			shortfall--
+			if shortfall == 0 {
 				return window
 			}
 		}
@@ -30,7 +31,8 @@ func (t *Table) FindWindow(shard uint32, policy *membership.Policy, usable []boo
 	rank := len(window)
 	for window = t.RankFirst(shard, maxWindowFactor*policy.RankedHolderCount); rank < len(window); rank++ {
 		if usable[window[rank]] {
-			if shortfall--; shortfall == 0 {
+			shortfall--
+			if shortfall == 0 {
 				return slices.Clip(window[:rank+1])
 			}
 		}

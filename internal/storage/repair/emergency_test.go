@@ -53,7 +53,8 @@ func TestEveryShardGainsACopyBeforeAnyGainsASecond(t *testing.T) {
 	}
 	actual := slices.Clone(expected)
 	slices.Reverse(actual)
-	if slices.SortFunc(actual, Emergency.Compare); !slices.Equal(actual, expected) {
+	slices.SortFunc(actual, Emergency.Compare)
+	if !slices.Equal(actual, expected) {
 		t.Errorf("order = %+v, expected %+v", actual, expected)
 	}
 }

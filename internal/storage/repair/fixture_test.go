@@ -47,7 +47,8 @@ func newStartingScenario(members *membership.Membership) *scenario {
 		s.planners = append(s.planners, NewPlanner(s.policy, server.Key, s.now))
 	}
 	for rank, index := range placement.New(members, s.policy.ShardBits).RankAll(testShard) {
-		if s.ranked = append(s.ranked, s.servers[index]); rank < s.policy.HolderCount {
+		s.ranked = append(s.ranked, s.servers[index])
+		if rank < s.policy.HolderCount {
 			s.hold(rank)
 		}
 	}
@@ -118,7 +119,8 @@ func (s *scenario) requireRanks(t *testing.T, role string, hasRole func(Plan) bo
 			actual = append(actual, slices.Index(s.ranked, s.servers[index]))
 		}
 	}
-	if slices.Sort(actual); !slices.Equal(actual, expected) {
+	slices.Sort(actual)
+	if !slices.Equal(actual, expected) {
 		t.Fatalf("ranks of the %s servers = %v, expected %v", role, actual, expected)
 	}
 }

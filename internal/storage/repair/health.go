@@ -50,7 +50,8 @@ func (p *Planner) MeasureHealth(input Input) Health {
 			for len(health.FileCountByHolders) <= holderCount {
 				health.FileCountByHolders = append(health.FileCountByHolders, 0)
 			}
-			if health.FileCountByHolders[holderCount] += fileCount; holderCount <= v.threshold {
+			health.FileCountByHolders[holderCount] += fileCount
+			if holderCount <= v.threshold {
 				atRisk.HolderCount, atRisk.FileCount = min(atRisk.HolderCount, holderCount), atRisk.FileCount+fileCount
 			}
 		}
@@ -63,7 +64,8 @@ func (p *Planner) MeasureHealth(input Input) Health {
 				completeCount--
 			}
 		}
-		if record(len(holders), completeCount); atRisk.FileCount > 0 && !p.isInGracePeriod(shard, input.Now) {
+		record(len(holders), completeCount)
+		if atRisk.FileCount > 0 && !p.isInGracePeriod(shard, input.Now) {
 			health.AtRiskShards = append(health.AtRiskShards, atRisk)
 			health.AtRiskFileCount += atRisk.FileCount
 			health.AtRiskByteCount += int64(float64(summary.ByteCount) * float64(atRisk.FileCount) / float64(summary.FileCount))

@@ -132,8 +132,10 @@ func (p *Planner) observeEpoch(input Input) {
 		}
 		for shard, wasFilled := range p.isFilled {
 			summary := input.Summarize(uint32(shard))
-			if p.lastAddedEpoch = max(p.lastAddedEpoch, summary.LastAddedEpoch); !wasFilled && summary.FileCount > 0 {
-				if p.isFilled[shard] = true; !isFirst {
+			p.lastAddedEpoch = max(p.lastAddedEpoch, summary.LastAddedEpoch)
+			if !wasFilled && summary.FileCount > 0 {
+				p.isFilled[shard] = true
+				if !isFirst {
 					p.filledAt[uint32(shard)] = input.Now
 				}
 			}

@@ -260,10 +260,12 @@ func TestDrainEndsWhenOthersAreAuditedHolders(t *testing.T) {
 		return NewChecker(s.policy, s.getInput().Snapshot, s.ranked[0].Key).IsHeldElsewhere(testFile, 1)
 	}
 	s := newScenario(20, 20)
-	if s.claim(7); isHeldElsewhere(s) {
+	s.claim(7)
+	if isHeldElsewhere(s) {
 		t.Error("safe to stop on a claim that was not audited")
 	}
-	if s.hold(7); !isHeldElsewhere(s) {
+	s.hold(7)
+	if !isHeldElsewhere(s) {
 		t.Error("not safe to stop with seven other holders")
 	}
 	if !isHeldElsewhere(newScenario(4, 4)) || isHeldElsewhere(newScenario(4, 8)) || isHeldElsewhere(newScenario(1, 1)) {

@@ -33,7 +33,8 @@ func (p *Planner) TrackSurplus(input Input, held attestation.ShardSet) []Surplus
 		if holderCount < v.target {
 			continue
 		}
-		if timers[shard] = timer; input.Now.Sub(timer.at) >= p.policy.SurplusDelay {
+		timers[shard] = timer
+		if input.Now.Sub(timer.at) >= p.policy.SurplusDelay {
 			releasable = append(releasable, Surplus{shard, timer.epoch})
 		}
 	}

@@ -113,7 +113,8 @@ func TestLosingAQuarterOfTheServersMovesOnlyTheNecessaryCopies(t *testing.T) {
 	var readable []uint32
 	for shard := range uint32(s.policy.ShardCount()) {
 		if count := s.countCopies(shard); count > 0 {
-			if readable, totalCount = append(readable, shard), totalCount+7-count; count <= 4 {
+			readable, totalCount = append(readable, shard), totalCount+7-count
+			if count <= 4 {
 				urgentCount += 7 - count
 			}
 		}

@@ -28,7 +28,8 @@ func (p *puller) fetch(ctx context.Context, object content.Object, output io.Wri
 	if err != nil {
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
-		if p.failureCounts[shard]++; ctx.Err() != nil || time.Since(startedAt) > p.timeout {
+		p.failureCounts[shard]++
+		if ctx.Err() != nil || time.Since(startedAt) > p.timeout {
 			p.failureCounts[shard] += maxShardFailureCount
 		}
 		return err

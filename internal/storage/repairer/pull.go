@@ -88,7 +88,8 @@ func (s *Service) pullObjects(ctx context.Context, j *job, objects []content.Obj
 	for _, object := range objects {
 		if shard := s.getShard(object); !checked[shard] && !failed[shard] {
 			missing, scanErr := s.config.Holdings.MissingObjects(shard, 1)
-			if checked[shard] = true; scanErr != nil || len(missing) > 0 {
+			checked[shard] = true
+			if scanErr != nil || len(missing) > 0 {
 				failed[shard] = true
 			}
 		}
@@ -110,7 +111,8 @@ func (p *puller) getFailureCount(object content.Object) int {
 func (p *puller) yieldObjects(objects []content.Object, yield func(content.Object) bool) {
 	for p.current = range p.prefetches {
 		isContinued := yield(p.current.object)
-		if p.window.Release(countWindowBytes(p.current.object)); !isContinued {
+		p.window.Release(countWindowBytes(p.current.object))
+		if !isContinued {
 			return
 		}
 	}

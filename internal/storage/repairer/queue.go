@@ -101,7 +101,8 @@ func (q *queue) update(incomplete []uint32, emergencies map[uint32]repair.Emerge
 				t.notBefore = now.Add(q.pollInterval / 2)
 			}
 		}
-		if t.hasPartialCopy = t.hasPartialCopy && emergency.IsPartial; t.hasPartialCopy {
+		t.hasPartialCopy = t.hasPartialCopy && emergency.IsPartial
+		if t.hasPartialCopy {
 			emergency = repair.Emergency{}
 		}
 		if emergency.HolderCount > t.HolderCount {
@@ -192,7 +193,8 @@ func (q *queue) finish(j *job, failed map[uint32]bool, isInterrupted bool) {
 	q.jobs = slices.DeleteFunc(q.jobs, func(other *job) bool { return other == j })
 	for _, finished := range j.tasks {
 		t := q.tasks[finished.shard]
-		if t.isRunning = false; failed[t.shard] {
+		t.isRunning = false
+		if failed[t.shard] {
 			t.failureCount, t.order = t.failureCount+1, rand.Uint32() // Lost files must not always come first.
 		} else if isInterrupted {
 			continue

@@ -77,7 +77,8 @@ func TestUrgentCopyStartsWhileEveryWorkerIsBusy(t *testing.T) {
 		t.Errorf("reported repairs = %v, expected 4, with the urgent one", actual)
 	}
 	q.finish(q.jobs[0], nil, true)
-	if setEmergencies(q, emergencies); q.mustYield(q.jobs[0]) || q.take() != nil {
+	setEmergencies(q, emergencies)
+	if q.mustYield(q.jobs[0]) || q.take() != nil {
 		t.Error("expected 4 jobs that continue, and no further one")
 	}
 	q.finish(q.jobs[3], nil, false)

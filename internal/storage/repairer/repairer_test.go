@@ -207,11 +207,13 @@ func TestSlowSourceIsNoStall(t *testing.T) {
 			timer.recordActivity(0)
 		}
 		timer.recordActivity(-1)
-		if time.Sleep(time.Minute); isStalled.Load() {
+		time.Sleep(time.Minute)
+		if isStalled.Load() {
 			t.Fatal("a fetch that received bytes, or had ended, counted as stalled")
 		}
 		timer.recordActivity(1)
-		if time.Sleep(6 * time.Second); !isStalled.Load() {
+		time.Sleep(6 * time.Second)
+		if !isStalled.Load() {
 			t.Fatal("a fetch without bytes did not count as stalled")
 		}
 	})
@@ -252,7 +254,8 @@ func TestFileThatOnlyALowRankedServerStoresIsRepaired(t *testing.T) {
 		}
 	})
 	assigned := slices.DeleteFunc(f.publish(40), func(object content.Object) bool { return f.getRank(f.getShard(object), 0) >= 7 })
-	if f.waitUntilStored(assigned); searchCount.Load() == 0 {
+	f.waitUntilStored(assigned)
+	if searchCount.Load() == 0 {
 		t.Errorf("no search for any of %d assigned files", len(assigned))
 	}
 }

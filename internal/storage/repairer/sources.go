@@ -28,7 +28,8 @@ func (s *Service) listSources(shard uint32) []source {
 	}
 	claimCounts := map[int]int{}
 	for _, server := range snapshot.ShardClaimants(shard) {
-		if claimCounts[server.OperatorIndex]++; server.State == audit.Verified || claimCounts[server.OperatorIndex] <= maxSourcesPerOperator {
+		claimCounts[server.OperatorIndex]++
+		if server.State == audit.Verified || claimCounts[server.OperatorIndex] <= maxSourcesPerOperator {
 			add(server, true)
 		}
 	}

@@ -25,7 +25,8 @@ func newStallTimer(timeout time.Duration, onStall func()) *stallTimer {
 func (t *stallTimer) recordActivity(delta int) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.runningCount += delta; t.runningCount == 0 {
+	t.runningCount += delta
+	if t.runningCount == 0 {
 		t.timer.Stop()
 	} else {
 		t.timer.Reset(t.timeout)

@@ -64,7 +64,8 @@ func (s *Service) Status() protocol.RepairReport {
 			Shard: shard.Shard, HolderCount: shard.HolderCount, FileCount: shard.FileCount, RepairerCount: repairerCounts[shard.Shard],
 		})
 	}
-	if report.RemainingBytes = max(report.RemainingBytes, health.AtRiskByteCount); bytesPerSecond > 0 {
+	report.RemainingBytes = max(report.RemainingBytes, health.AtRiskByteCount)
+	if bytesPerSecond > 0 {
 		seconds := min(float64(report.RemainingBytes)/bytesPerSecond, maxEstimateSeconds)
 		report.EstimatedFinish = input.Snapshot.Time.Add(time.Duration(seconds * float64(time.Second)))
 	}

@@ -91,7 +91,8 @@ func equivocateAttestations(alter func(*attestation.Statement), useSecondIncarna
 		}
 		c.onAttestation = func(own attestation.Verified) {
 			altered := c.signEdited(own, func(statement *attestation.Statement) {
-				if alter(statement); useSecondIncarnation {
+				alter(statement)
+				if useSecondIncarnation {
 					statement.Incarnation = c.secondIncarnation
 					statement.Sequence++
 				}

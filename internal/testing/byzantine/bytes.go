@@ -46,7 +46,8 @@ func trickleReads(c *cheat) {
 	c.publicWrappers = append(c.publicWrappers, editBodies(isContentRequest, func(ctx context.Context, output http.ResponseWriter, data []byte) error {
 		for index := range data {
 			_, err := output.Write(data[index : index+1])
-			if err = errors.Join(err, http.NewResponseController(output).Flush(), testnet.Sleep(ctx, trickleInterval)); err != nil {
+			err = errors.Join(err, http.NewResponseController(output).Flush(), testnet.Sleep(ctx, trickleInterval))
+			if err != nil {
 				return err
 			}
 		}

@@ -83,7 +83,8 @@ func Run(ctx context.Context, configFile string, options Options) (err error) {
 	}
 	archive, archiveErr := trustfile.Load(serverConfig.ArchiveFile)
 	key, err := trustfile.LoadKey(serverConfig.KeyFile)
-	if err = errors.Join(archiveErr, err); err != nil {
+	err = errors.Join(archiveErr, err)
+	if err != nil {
 		return err
 	}
 	c := &cheat{
@@ -98,7 +99,8 @@ func Run(ctx context.Context, configFile string, options Options) (err error) {
 		return err
 	}
 	if len(c.publicWrappers) > 0 {
-		if hooks.PublicListen, err = findInnerAddress(serverConfig.Admin.Listen); err != nil {
+		hooks.PublicListen, err = findInnerAddress(serverConfig.Admin.Listen)
+		if err != nil {
 			return err
 		}
 		stopProxy, proxyErr := startProxy(serverConfig.Public.Listen, hooks.PublicListen, c.publicWrappers)

@@ -58,8 +58,10 @@ func (c *checker) checkCheat(server int, fault *Event) {
 		if event.Start < countingTime || event.End > endTime || !c.isUp(event.View.Observer, event.Start-exclusionDeadline, event.End) {
 			continue
 		}
-		if viewCount++; event.View.States[server] == StateVerified {
-			if verifiedCount++; firstVerified == nil {
+		viewCount++
+		if event.View.States[server] == StateVerified {
+			verifiedCount++
+			if firstVerified == nil {
 				firstVerified = event
 			}
 		}

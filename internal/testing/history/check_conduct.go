@@ -57,7 +57,8 @@ func (c *checker) measureCheat(server int, fault *Event) CheatResult {
 		state := event.View.States[server]
 		result.LastState = string(state)
 		if result.DetectionDelay >= 0 {
-			if viewCount++; state == StateVerified {
+			viewCount++
+			if state == StateVerified {
 				verifiedCount++
 			}
 		} else if state == StateExcluded || state == StateFailedAudit || state == StateMisconduct {

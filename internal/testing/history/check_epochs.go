@@ -74,7 +74,8 @@ func (c *checker) checkQuorumLoss() {
 			continue
 		}
 		from, to := lossTime+settleTime+c.header.SweepInterval, time-second-faultSlack
-		if lossTime = endOfTime; from >= to {
+		lossTime = endOfTime
+		if from >= to {
 			continue
 		}
 		c.report.addCase(PromiseNoQuorum)

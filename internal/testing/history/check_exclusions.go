@@ -156,7 +156,8 @@ func (c *checker) checkServerStates() {
 				continue
 			}
 			if !wasUnverified {
-				if unverifiedSince[key] = event.End; state != StateExcluded && c.isOffline(server, event.Start-c.scaleInterval(reconnectTime), event.Start) {
+				unverifiedSince[key] = event.End
+				if state != StateExcluded && c.isOffline(server, event.Start-c.scaleInterval(reconnectTime), event.Start) {
 					c.report.addCase(PromiseOffline)
 				}
 			} else if from := event.Start - recoveryDeadline; since <= from && state != StateRemoved && c.areConnected(observer, server, from, event.End) && !c.mayBePartitioned(server, from, event.End) {

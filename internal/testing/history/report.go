@@ -92,7 +92,8 @@ func (r *Report) addSample(figure string, duration Millis) {
 
 func (r *Report) addViolation(promise, description string) {
 	verdict := r.Verdicts[promise]
-	if verdict.ViolationCount++; len(verdict.Examples) < maxExampleCount {
+	verdict.ViolationCount++
+	if len(verdict.Examples) < maxExampleCount {
 		verdict.Examples = append(verdict.Examples, description)
 	}
 }

@@ -218,7 +218,8 @@ func (t *timeline) mayBePartitioned(server int, from, to Millis) bool {
 	if !t.header.HasExternalFaults {
 		return false
 	}
-	if to = t.addDetectionDelay(to); to > t.end {
+	to = t.addDetectionDelay(to)
+	if to > t.end {
 		return true
 	}
 	for index := range t.answers {

@@ -79,7 +79,8 @@ func (a *adversary) aggregate(own, sender int, signed epoch.SignedVote) {
 		return
 	}
 	shares = append(shares, certificate.VoteSignature{VoterIndex: uint32(sender), Incarnation: signed.Vote.Incarnation, Signature: signed.Signature})
-	if a.votes[vote] = shares; len(shares) != a.getVoters().QuorumSize() {
+	a.votes[vote] = shares
+	if len(shares) != a.getVoters().QuorumSize() {
 		return
 	}
 	quorum := &certificate.Quorum{Round: vote.Round, Signatures: slices.SortedFunc(slices.Values(shares), func(left, right certificate.VoteSignature) int {

@@ -94,7 +94,8 @@ func (w *world) injectFault(kind faultKind, p *process) {
 		w.loseDisk(p)
 	case ledgerFault:
 		// The ledger is discarded after corruption, and the voting state remains.
-		if w.stop(p); w.mayBecomeFaulty(p) {
+		w.stop(p)
+		if w.mayBecomeFaulty(p) {
 			w.record("ledger discarded", p.serverIndex)
 			p.disk.epoch, p.hasLostState = 0, true
 		}
@@ -129,7 +130,8 @@ func (w *world) stop(p *process) {
 
 func (w *world) crash(p *process) {
 	w.record("crash", p.serverIndex)
-	if w.stop(p); slices.Contains(w.scenario.faults, diskFault) && w.drawChance(0.5) {
+	w.stop(p)
+	if slices.Contains(w.scenario.faults, diskFault) && w.drawChance(0.5) {
 		w.loseDisk(p)
 	}
 }
@@ -176,7 +178,8 @@ func (w *world) heal() {
 	w.trace("heal")
 	w.isHealed, w.dropFilter = true, nil
 	for _, p := range w.processes {
-		if p.wallOffset = 0; w.findProcess(p.serverIndex) != p {
+		p.wallOffset = 0
+		if w.findProcess(p.serverIndex) != p {
 			p.machine, p.isRetired = nil, true
 		}
 	}

@@ -217,7 +217,8 @@ func (p *process) commit(decision epoch.Decision) {
 		p.machine.Distrust(decision.From)
 		return
 	}
-	if w.checkCommit(block{header: header, hash: hash, state: state}, decision); !w.isOver {
+	w.checkCommit(block{header: header, hash: hash, state: state}, decision)
+	if !w.isOver {
 		p.disk.epoch++
 		p.backups = append(p.backups, p.disk)
 		p.advance(0)

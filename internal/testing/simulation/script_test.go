@@ -46,7 +46,8 @@ func (s *script) runFor(duration time.Duration) {
 func (s *script) waitUntil(description string, isDone func() bool) {
 	s.t.Helper()
 	s.runUntil(s.now+time.Minute, isDone)
-	if s.failOnViolation(); !isDone() {
+	s.failOnViolation()
+	if !isDone() {
 		s.t.Fatalf("the schedule did not reach this state: %s", description)
 	}
 }
@@ -183,7 +184,8 @@ func TestRestartRepeatsAfterAVoterChange(t *testing.T) {
 
 	s.setDropFilter(func(_, to *process, message *epoch.Message) bool { return to != a || message != catchUpMessage })
 	s.waitUntil("A has caught up", func() bool { return a.disk.epoch == s.getNewestEpoch() })
-	if s.runFor(time.Second); a.machine.Phase() != epoch.PhaseRestarting {
+	s.runFor(time.Second)
+	if a.machine.Phase() != epoch.PhaseRestarting {
 		t.Fatalf("A is in phase %q, expected a second Restart", a.machine.Phase())
 	}
 	s.finish()
@@ -235,7 +237,8 @@ func TestRestartOutlastsLostChangeSets(t *testing.T) {
 	s.submitFile()
 	s.waitUntil("the proposer is locked", func() bool { return s.hasSigned(proposer, certificate.Commit, s.getNewestEpoch()+1, 0) })
 	s.stop(restarted)
-	if s.runFor(10 * time.Second); restarted.machine.Phase() != epoch.PhaseRestarting {
+	s.runFor(10 * time.Second)
+	if restarted.machine.Phase() != epoch.PhaseRestarting {
 		t.Fatalf("phase=%q, expected Restart to wait for the change set", restarted.machine.Phase())
 	}
 	s.finish()
@@ -251,7 +254,8 @@ func TestFetchReachesTheProposer(t *testing.T) {
 	suspected, silent := s.processes[(proposerIndex+1)%4], s.processes[(proposerIndex+3)%4]
 	proposer.wronglySuspected = 1 << suspected.serverIndex
 	s.setDropFilter(func(from, _ *process, _ *epoch.Message) bool { return from == silent })
-	if s.saveFile(); !s.hasSigned(suspected, certificate.Commit, decidedEpoch, 0) {
+	s.saveFile()
+	if !s.hasSigned(suspected, certificate.Commit, decidedEpoch, 0) {
 		t.Error("no commit in round 0, expected the suspected voter to fetch the change set in time")
 	}
 }

@@ -56,7 +56,8 @@ func runSchedules(t *testing.T, defaultCount uint64, run func(*Simulator, uint64
 			for offset := startedCount.Add(1) - 1; offset < scheduleCount; offset = startedCount.Add(1) - 1 {
 				if violation, ok := errors.AsType[*Violation](run(simulator, firstSeed+offset)); ok {
 					mutex.Lock()
-					if violationCounts[violation.Property]++; violationCounts[violation.Property] == 1 {
+					violationCounts[violation.Property]++
+					if violationCounts[violation.Property] == 1 {
 						t.Error(violation)
 					}
 					if string(violation.Property) == os.Getenv("STOP_AT") {

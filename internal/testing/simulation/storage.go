@@ -120,7 +120,8 @@ func (w *storageWorld) gossip(from *storageServer, maxDelay time.Duration, deliv
 
 func (w *storageWorld) injectFaults() {
 	faults := []func(*storageServer){w.damageFile, w.damageFile, w.flipBitInMemory, w.emptyDisk, w.restartServer, w.killHolders}
-	if w.hasNetworkFaults = w.drawChance(0.4); w.hasNetworkFaults {
+	w.hasNetworkFaults = w.drawChance(0.4)
+	if w.hasNetworkFaults {
 		faults = append(faults, w.partition, w.shiftClock)
 	}
 	for range 1 + w.random.IntN(8) {

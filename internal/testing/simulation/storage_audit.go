@@ -34,7 +34,8 @@ func (s *storageServer) auditTargets() {
 		if previous != nil && w.now-previous.at < w.policy.AuditInterval && previous.claim == record.claim {
 			continue
 		}
-		if record.verdict.Outcome = s.challengeServer(w.servers[index], target.Statement); record.verdict.Outcome == attestation.OutcomePass {
+		record.verdict.Outcome = s.challengeServer(w.servers[index], target.Statement)
+		if record.verdict.Outcome == attestation.OutcomePass {
 			record.verdict.Epoch, record.verdict.Claim = claimed.Epoch, record.claim
 		}
 		s.hasNews = s.hasNews || previous == nil || previous.verdict.Outcome != record.verdict.Outcome || previous.claim != record.claim

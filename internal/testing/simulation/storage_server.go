@@ -90,7 +90,8 @@ func (s *storageServer) tick() {
 	if !s.isRunning() {
 		return
 	}
-	if s.snapshot = s.tracker.Update(s.getMeshTime()); s.cheat == honest {
+	s.snapshot = s.tracker.Update(s.getMeshTime())
+	if s.cheat == honest {
 		w.checkSnapshot(s)
 	}
 	switch s.cheat {

@@ -118,7 +118,8 @@ func (w *world) scheduleCatchUp(p, source *process, delay time.Duration) {
 		}
 		skipsEpochs := w.drawChance(0.5)
 		for p.isRunning() && p.disk.epoch < source.disk.epoch {
-			if p.disk.epoch++; skipsEpochs {
+			p.disk.epoch++
+			if skipsEpochs {
 				p.disk.epoch = source.disk.epoch
 			}
 			p.advance(0)
@@ -151,7 +152,8 @@ func (w *world) submit(c change) {
 	w.trace("submit %+v", c)
 	var retry func()
 	retry = func() {
-		if w.removeDecidedChanges(); !slices.Contains(w.pending, entry) {
+		w.removeDecidedChanges()
+		if !slices.Contains(w.pending, entry) {
 			return
 		}
 		for _, p := range w.processes {

@@ -91,7 +91,8 @@ func flipBits(path string) error {
 	}
 	var value [1]byte
 	for offset := min(info.Size()/2, corruptionStrideBytes/2); offset < info.Size() && err == nil; offset += corruptionStrideBytes {
-		if _, err = file.ReadAt(value[:], offset); err == nil {
+		_, err = file.ReadAt(value[:], offset)
+		if err == nil {
 			value[0] ^= 1
 			_, err = file.WriteAt(value[:], offset)
 		}

@@ -121,7 +121,8 @@ func (n *Network) Impair(impairment string, names ...string) error {
 			if server.Impairment == "" && impairment != "" {
 				restarted = append(restarted, server)
 			}
-			if server.Impairment = impairment; server.Remote {
+			server.Impairment = impairment
+			if server.Remote {
 				continue
 			}
 			if err := writePrivateFile(server.impairmentPath(), []byte(impairment)); err != nil {

@@ -55,7 +55,8 @@ func Up(ctx context.Context, options Options) (*Network, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err = network.Start(Names(network.State().Servers)...); err == nil {
+	err = network.Start(Names(network.State().Servers)...)
+	if err == nil {
 		err = network.WaitUntilWritable(ctx)
 	}
 	if err != nil {

@@ -123,7 +123,8 @@ func TestKillSkipsAReusedPID(t *testing.T) {
 		servers[0].PID, servers[0].StartTime = unrelated.PID, "1"
 		return nil
 	})
-	if err = errors.Join(err, network.Kill("server-001")); err != nil || !unrelated.IsRunning() {
+	err = errors.Join(err, network.Kill("server-001"))
+	if err != nil || !unrelated.IsRunning() {
 		t.Fatalf("Kill of a stale PID = %v, running=%v, expected the process to survive", err, unrelated.IsRunning())
 	}
 	if err := network.Kill("server-000", "unknown"); err == nil || !unrelated.IsRunning() {

@@ -93,7 +93,8 @@ func setDiskFull(server Server, isFull bool) error {
 	if err := unix.Prlimit(server.PID, unix.RLIMIT_FSIZE, nil, &limit); err != nil {
 		return err
 	}
-	if limit.Cur = limit.Max; isFull {
+	limit.Cur = limit.Max
+	if isFull {
 		limit.Cur = 0
 	}
 	return unix.Prlimit(server.PID, unix.RLIMIT_FSIZE, &limit, nil)

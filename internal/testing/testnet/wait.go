@@ -157,7 +157,8 @@ func Sleep(ctx context.Context, duration time.Duration) error {
 func WaitForEvidence(ctx context.Context, observers []Server, cheat Server) (evidenceFile []byte, err error) {
 	err = WaitUntil(ctx, func() (err error) {
 		for _, observer := range observers {
-			if evidenceFile, err = observer.FetchEvidence(ctx, cheat.ID); err == nil {
+			evidenceFile, err = observer.FetchEvidence(ctx, cheat.ID)
+			if err == nil {
 				return nil
 			}
 		}

@@ -47,7 +47,8 @@ func TestReadsBeyondTheLimitWaitAndAStalledMirrorDoesNotStopTheQueue(t *testing.
 		}
 	}
 	close(allArrived)
-	if reads.Wait(); !downloader.admissions.TryAcquire(maxAdmittedBytes) {
+	reads.Wait()
+	if !downloader.admissions.TryAcquire(maxAdmittedBytes) {
 		t.Error("a finished read still counts against maxAdmittedBytes")
 	}
 }

@@ -59,7 +59,8 @@ func (d *Downloader) runAttempt(ctx context.Context, current *attempt) error {
 
 func (a *attempt) readResponse(header responseHeader, body io.Reader) error {
 	a.latency, a.epoch, a.spreadWidth = time.Since(a.start), header.epoch, header.spreadWidth
-	if a.hasResponse.Store(true); a.health != nil {
+	a.hasResponse.Store(true)
+	if a.health != nil {
 		a.health.silence.recordResponse(a.start.Add(a.latency))
 	}
 	if header.status == http.StatusConflict && a.query.Path != "" && header.epoch > a.query.Epoch {

@@ -56,7 +56,8 @@ func (r *race) coordinate() (winner *attempt, err error) {
 		case dueAt := <-timeout:
 			r.starvation.recordTimer(dueAt)
 		case dueAt := <-admissionTimeout.C:
-			if r.starvation.recordTimer(dueAt); r.starvation.isActive(time.Now()) && time.Since(r.first.start) < maxUnbudgetedDelay {
+			r.starvation.recordTimer(dueAt)
+			if r.starvation.isActive(time.Now()) && time.Since(r.first.start) < maxUnbudgetedDelay {
 				admissionTimeout.Reset(maxAdmissionTime)
 			} else {
 				r.admission.release()
@@ -218,7 +219,8 @@ func (r *race) chargeHedges() {
 			continue
 		}
 		current.isHedged = true
-		if r.counters.hedgeCount.Add(1); !current.isSilent() {
+		r.counters.hedgeCount.Add(1)
+		if !current.isSilent() {
 			r.hedges.spend(r.query.Span.Length)
 		}
 	}

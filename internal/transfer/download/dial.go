@@ -36,7 +36,8 @@ func newEndpoint(baseURL string, findProxy func(*http.Request) (*url.URL, error)
 		return nil, fmt.Errorf("url=%q must start with http://HOST or https://HOST", baseURL)
 	}
 	e := &endpoint{url: parsed}
-	if e.proxy, err = findProxy(&http.Request{URL: parsed}); err != nil {
+	e.proxy, err = findProxy(&http.Request{URL: parsed})
+	if err != nil {
 		return nil, err
 	}
 	origin, proxyFields := "", ""
@@ -97,7 +98,8 @@ func (p *connectionPool) dial(ctx context.Context, target *endpoint) (*connectio
 	defer context.AfterFunc(ctx, c.close)()
 	err = p.secure(c, firstHop)
 	if err == nil && firstHop != target.url && target.url.Scheme == "https" {
-		if err = openTunnel(c.stream, target); err == nil {
+		err = openTunnel(c.stream, target)
+		if err == nil {
 			err = p.secure(c, target.url)
 		}
 	}

@@ -89,7 +89,8 @@ func (p *connectionPool) releasePending(target *endpoint, isAnswered bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	gate := &target.gate
-	if gate.pendingCount--; gate.pendingCount >= reservedPendingCount {
+	gate.pendingCount--
+	if gate.pendingCount >= reservedPendingCount {
 		sharedPendingCount.Add(-1)
 	}
 	if isAnswered {
@@ -120,7 +121,8 @@ func (p *connectionPool) waitForConnection(ctx context.Context, target *endpoint
 			err = ctx.Err()
 		}
 		p.mutex.Lock()
-		if gate.waiters.Remove(waiter); err != nil {
+		gate.waiters.Remove(waiter)
+		if err != nil {
 			if len(woken) > 0 {
 				gate.wakeWaiter()
 			}

@@ -30,7 +30,8 @@ func TestSilentMirrorHoldsFewSocketsAndServesAllReadsAfterItResumes(t *testing.T
 		t.Errorf("requestCount=%d isSilent=%v after %d reads, expected %d and true", actual, downloader.IsSilent(mirror.URL), readCount, reservedPendingCount)
 	}
 	close(resumed)
-	if reads.Wait(); downloader.IsSilent(mirror.URL) || target.gate.pendingCount != 0 {
+	reads.Wait()
+	if downloader.IsSilent(mirror.URL) || target.gate.pendingCount != 0 {
 		t.Errorf("isSilent=%v pendingCount=%d after the reads, expected false and 0", downloader.IsSilent(mirror.URL), target.gate.pendingCount)
 	}
 }

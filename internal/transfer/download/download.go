@@ -172,7 +172,8 @@ func (d *Downloader) ReadWithProof(ctx context.Context, object content.Object, s
 		return err
 	}
 	defer segment.release()
-	if _, err = output.Write(segment.proof.data); err == nil {
+	_, err = output.Write(segment.proof.data)
+	if err == nil {
 		_, err = output.Write(segment.buffer.data)
 	}
 	return err

@@ -100,7 +100,8 @@ func (r *race) findFallbackTime(hedgeTime time.Time) (due time.Time, ok bool) {
 	case !r.maySearchWhileBusy && len(r.running) == 0 && findRetryDelay(r.failures, 0) > 0:
 		return due, false
 	}
-	if due = hedgeTime; state.runningCount > 0 {
+	due = hedgeTime
+	if state.runningCount > 0 {
 		due = slices.MaxFunc([]time.Time{due, state.candidatesAskedAt.Add(r.computeSilenceThreshold())}, time.Time.Compare)
 	}
 	for _, current := range r.running {
@@ -116,7 +117,8 @@ func (r *race) findFallbackTime(hedgeTime time.Time) (due time.Time, ok bool) {
 
 func (r *race) startFallbackStep() {
 	state := &r.fallback
-	if r.chargeHedges(); state.hasAskedCandidates {
+	r.chargeHedges()
+	if state.hasAskedCandidates {
 		r.admission.release() // The wait for an unreachable object must not delay other reads.
 	}
 	run, slots, isSearch := state.next, r.searchSlots, state.hasAskedCandidates
@@ -160,7 +162,8 @@ func (r *race) shareFailedSearch() {
 
 func (r *race) applyFallbackStep(step fallbackStep) {
 	state := &r.fallback
-	if state.runningCount--; step.isSearch {
+	state.runningCount--
+	if step.isSearch {
 		state.next, state.err = step.next, cmp.Or(state.err, step.err)
 	}
 	if step.done != nil {

@@ -192,7 +192,8 @@ func (d *Downloader) recordTimeout(late *attempt, now time.Time) {
 		return
 	}
 	silence := &late.health.silence
-	if silence.recordTimeout(late.start, now, d.computeSilenceThreshold()); silence.isConfirmed.Load() {
+	silence.recordTimeout(late.start, now, d.computeSilenceThreshold())
+	if silence.isConfirmed.Load() {
 		late.health.backOff()
 	}
 }

@@ -107,7 +107,8 @@ func (p *connectionPool) putIdle(c *connection) {
 	if hasRoom {
 		c.endpoint.gate.wakeWaiter()
 		p.idle[c.endpoint] = append(p.idle[c.endpoint], c)
-		if p.idleCount++; p.sweepTimer == nil {
+		p.idleCount++
+		if p.sweepTimer == nil {
 			p.sweepTimer = time.AfterFunc(idleSweepInterval, func() { p.closeIdle(idleSweepInterval) })
 		}
 	}
@@ -127,11 +128,13 @@ func (p *connectionPool) closeIdle(minIdleTime time.Duration) {
 			count++
 		}
 		expired = append(expired, idle[:count]...)
-		if p.idle[target] = slices.Delete(idle, 0, count); count == len(idle) {
+		p.idle[target] = slices.Delete(idle, 0, count)
+		if count == len(idle) {
 			delete(p.idle, target)
 		}
 	}
-	if p.idleCount -= len(expired); p.idleCount > 0 {
+	p.idleCount -= len(expired)
+	if p.idleCount > 0 {
 		p.sweepTimer.Reset(idleSweepInterval)
 	} else if p.sweepTimer != nil {
 		p.sweepTimer.Stop()

@@ -32,7 +32,8 @@ func (d *Downloader) Probe(ctx context.Context, mirror Mirror, query ObjectQuery
 		if err != nil && query.Path != "" {
 			// The path may have changed between the two reads.
 			repeated, repeatError := d.probeObject(ctx, mirror, query)
-			if repeated.release(); errors.Is(repeatError, ErrStale) {
+			repeated.release()
+			if errors.Is(repeatError, ErrStale) {
 				err = repeatError
 			}
 		}

@@ -28,7 +28,8 @@ func TestQueueAdmitsTheNewestFirstOnlyWithABacklog(t *testing.T) {
 			}
 			time.Sleep(delay)
 			queue.Release(1)
-			if synctest.Wait(); !slices.Equal(actual, expected) {
+			synctest.Wait()
+			if !slices.Equal(actual, expected) {
 				t.Errorf("order after delay=%v is %v, expected %v", delay, actual, expected)
 			}
 		})
@@ -99,7 +100,8 @@ func countExpiredWaiters(t *testing.T, stallTime time.Duration, ratePerSecond in
 						return
 					}
 					defer queue.Release(1)
-					if time.Sleep(capacity * time.Second / time.Duration(ratePerSecond)); ctx.Err() != nil {
+					time.Sleep(capacity * time.Second / time.Duration(ratePerSecond))
+					if ctx.Err() != nil {
 						running.Add(1)
 					}
 				})

@@ -97,7 +97,8 @@ func (d *Downloader) raceMirrors(ctx context.Context, query ObjectQuery, from so
 		return first, nil
 	}
 	r.expand()
-	if r.finished <- first; !isLate {
+	r.finished <- first
+	if !isLate {
 		return r.coordinate()
 	}
 	r.coordinator.Wait()

@@ -124,7 +124,8 @@ func (t *searchTable) deleteLocation(id content.ID, mirror Mirror) {
 func (t *searchTable) joinSearch(id content.ID, tried map[string]bool) (record searchRecord, isLeader bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if record = t.records[id]; record.done != nil || time.Now().Before(record.expiresAt) && !tried[record.mirror.URL] {
+	record = t.records[id]
+	if record.done != nil || time.Now().Before(record.expiresAt) && !tried[record.mirror.URL] {
 		return record, false
 	}
 	record = searchRecord{done: make(chan struct{})}
@@ -144,7 +145,8 @@ func (t *searchTable) finishSearch(id content.ID, done chan struct{}, hasAskedAl
 		now := time.Now()
 		maps.DeleteFunc(t.records, func(_ content.ID, record searchRecord) bool { return record.done == nil && now.After(record.expiresAt) })
 	}
-	if t.replaceRecord(id, searchRecord{undecided: undecided, expiresAt: time.Now().Add(failedSearchLifetime)}); !hasAskedAll {
+	t.replaceRecord(id, searchRecord{undecided: undecided, expiresAt: time.Now().Add(failedSearchLifetime)})
+	if !hasAskedAll {
 		delete(t.records, id)
 	}
 }

@@ -50,7 +50,8 @@ func (w *rangeWriter) write(source *attempt, offset int64, groups []byte) error 
 		w.result.Mirror, w.result.Epoch = source.mirror, source.epoch
 	}
 	count, err := w.output.Write(groups[first:end])
-	if w.result.ByteCount += int64(count); err == nil && int64(count) < end-first {
+	w.result.ByteCount += int64(count)
+	if err == nil && int64(count) < end-first {
 		err = io.ErrShortWrite
 	}
 	if err != nil {

@@ -58,7 +58,8 @@ func (s *silence) recordTimeout(start, now time.Time, threshold time.Duration) {
 }
 
 func (s *silence) recordResponse(now time.Time) {
-	if s.respondedAt.Store(now.UnixNano()); !s.isSuspected() {
+	s.respondedAt.Store(now.UnixNano())
+	if !s.isSuspected() {
 		return
 	}
 	s.mutex.Lock()

@@ -103,7 +103,8 @@ func TestReadsWaitForASilentMirrorWithoutRequests(t *testing.T) {
 		t.Errorf("requestCount=%d after %d further reads, expected %d", actual, readCount, maxSilentInFlight)
 	}
 	close(resumed)
-	if reads.Wait(); downloader.IsSilent(mirror.URL) {
+	reads.Wait()
+	if downloader.IsSilent(mirror.URL) {
 		t.Error("the mirror counts as silent after a response")
 	}
 }
@@ -141,10 +142,12 @@ func TestMirrorThatAnswersOtherRequestsIsNotSilent(t *testing.T) {
 	var state silence
 	start := time.Now().Add(-time.Minute)
 	state.recordResponse(start.Add(time.Second))
-	if state.recordTimeout(start, time.Now(), minSilenceTime); state.isSuspected() {
+	state.recordTimeout(start, time.Now(), minSilenceTime)
+	if state.isSuspected() {
 		t.Error("a late request made a mirror suspected that has responded since its start")
 	}
-	if state.recordTimeout(start.Add(2*time.Second), time.Now(), minSilenceTime); !state.isConfirmed.Load() {
+	state.recordTimeout(start.Add(2*time.Second), time.Now(), minSilenceTime)
+	if !state.isConfirmed.Load() {
 		t.Error("the mirror is not silent after a request was unanswered for 58 s")
 	}
 }

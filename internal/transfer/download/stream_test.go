@@ -77,7 +77,8 @@ func TestHedgesAreLimitedToOneInTenRequestsAfterABurst(t *testing.T) {
 	var budget hedgeBudget
 	hedgeCount := 0
 	for range 1000 {
-		if budget.earn(); budget.isAvailable() {
+		budget.earn()
+		if budget.isAvailable() {
 			budget.spend(1)
 			hedgeCount++
 		}

@@ -30,7 +30,8 @@ type timing struct {
 // and would postpone the next hedges by seconds. If later requests are as late, the link is slow.
 func (t *timing) addLatency(start time.Time, latency time.Duration, spansSilence bool) {
 	if spansSilence {
-		if t.silenceEndedAt.CompareAndSwap(0, start.Add(latency).UnixNano()); start.UnixNano() < t.silenceEndedAt.Load() {
+		t.silenceEndedAt.CompareAndSwap(0, start.Add(latency).UnixNano())
+		if start.UnixNano() < t.silenceEndedAt.Load() {
 			return
 		}
 	} else if t.silenceEndedAt.Load() != 0 {

@@ -168,7 +168,8 @@ func (c *connection) Read(data []byte) (int, error) {
 func (c *connection) exchange(reader *responseReader, query outgoingRequest, consume consumer, refusals *refusalStreak) (isReusable bool, err error) {
 	c.readLimit = maxResponseHeaderBytes
 	request := acquireBuffer(0)
-	if err = c.restartStallTimeout(); err == nil {
+	err = c.restartStallTimeout()
+	if err == nil {
 		_, err = c.stream.Write(query.appendRequest(request.data, c.endpoint))
 	}
 	request.release()

@@ -57,7 +57,8 @@ func (q *ObjectQuery) AppendTarget(target []byte) []byte {
 // ParseObjectQuery parses the text after ObjectsRoute and the query string. It
 // ignores unknown parameters, and accepts only a valid span.
 func ParseObjectQuery(idText, rawQuery string) (query ObjectQuery, err error) {
-	if query.Object.ID, err = signing.ParseHash(idText); err != nil {
+	query.Object.ID, err = signing.ParseHash(idText)
+	if err != nil {
 		return query, fmt.Errorf("object ID: %w", err)
 	}
 	query.Object.Size = -1

@@ -64,7 +64,8 @@ func (c *collector) assignHolders(ctx context.Context) (substitutionTimer <-chan
 		a.isUsable[serverIndex] = false
 	}
 	for index := range c.states {
-		if a.assignExtension(index); c.hasEnoughCandidates(index) || c.Substitution == nil {
+		a.assignExtension(index)
+		if c.hasEnoughCandidates(index) || c.Substitution == nil {
 			continue
 		}
 		if delay := c.Substitution.recordShortfall(); delay <= 0 {

@@ -27,7 +27,8 @@ func newFailedMesh(fault behavior) *fakeMesh {
 func (m *fakeMesh) requireUpload(t *testing.T, expectedRanks []int, expectedSubstitutedCount int) {
 	t.Helper()
 	ranks, err := m.upload(t.Context(), make([]byte, maxInlineSize+1))
-	if slices.Sort(ranks); err != nil || !slices.Equal(ranks, expectedRanks) {
+	slices.Sort(ranks)
+	if err != nil || !slices.Equal(ranks, expectedRanks) {
 		t.Errorf("upload = ranks %v, %v, expected %v", ranks, err, expectedRanks)
 	}
 	if actual := len(m.substitution.ListItems()); actual != expectedSubstitutedCount {

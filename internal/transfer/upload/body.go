@@ -58,7 +58,8 @@ func (r *bodyReader) readItem(buffer []byte) (int, error) {
 	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
 		return 0, fmt.Errorf("the file became shorter than size=%d while it was being published", r.item.Object.Size)
 	}
-	if r.remainingSize -= int64(count); r.remainingSize == 0 && err == nil {
+	r.remainingSize -= int64(count)
+	if r.remainingSize == 0 && err == nil {
 		err, r.file = r.file.Close(), nil
 	}
 	return count, err

@@ -74,7 +74,8 @@ func (t *transfer) run(ctx context.Context, reportStall func()) (changeset.Attac
 	result, err := t.post(ctx, header)
 	if err == nil && result.Receipt == nil {
 		header.Included = result.Missing
-		if _, err = header.Verify(t.batch.ArchiveID); err == nil {
+		_, err = header.Verify(t.batch.ArchiveID)
+		if err == nil {
 			result, err = t.post(ctx, header)
 		}
 	}

@@ -175,7 +175,8 @@ func (c *collector) collectQuorum(ctx context.Context, awaitedCount *int) error 
 			if readErr, ok := errors.AsType[*sourceError](next.err); ok {
 				return readErr
 			}
-			if c.record(next); (next.isStalled || next.err != nil) && reassignment == nil {
+			c.record(next)
+			if (next.isStalled || next.err != nil) && reassignment == nil {
 				reassignment, delay = time.After(delay), min(2*delay, maxReassignmentDelay)
 			}
 		case <-reassignment:
@@ -219,14 +220,16 @@ func (c *collector) record(next event) {
 		if slices.Contains(state.signers, operator) {
 			continue
 		}
-		if state.candidates = removeOperator(state.candidates, operator); hasReceipt {
+		state.candidates = removeOperator(state.candidates, operator)
+		if hasReceipt {
 			state.signers, state.candidates = append(state.signers, operator), append(state.candidates, operator)
 		}
 	}
 	if !t.isStalled {
 		c.progressingCount--
 	}
-	if t.isStalled = next.isStalled; t.isStalled {
+	t.isStalled = next.isStalled
+	if t.isStalled {
 		serverIndex, _ := c.Members.FindServer(t.mirror.ID)
 		c.stalledServers = append(c.stalledServers, serverIndex)
 		return

@@ -22,7 +22,8 @@ func Add(path string, data []byte) changeset.Operation {
 // Put returns the add or the replace that makes data the content of path in tree. It panics if tree is unreadable.
 func Put(tree manifest.Tree, path string, data []byte) changeset.Operation {
 	operation := Add(path, data)
-	if operation.Prior = findVersion(tree, path); operation.Prior.IsLive() {
+	operation.Prior = findVersion(tree, path)
+	if operation.Prior.IsLive() {
 		operation.Kind = changeset.Replace
 	}
 	return operation

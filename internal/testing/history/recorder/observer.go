@@ -181,7 +181,8 @@ func (o *observer) pollHolders(ctx context.Context, file version) {
 }
 
 func (o *observer) emitChange(start history.Millis, holders history.Holders) {
-	if holders.Observer = o.server; !reflect.DeepEqual(holders, o.holders[holders.Subject]) {
+	holders.Observer = o.server
+	if !reflect.DeepEqual(holders, o.holders[holders.Subject]) {
 		o.holders[holders.Subject] = holders
 		o.emit(history.Event{Start: start, End: readClock(), Holders: &holders})
 	}

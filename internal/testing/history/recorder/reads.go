@@ -98,10 +98,12 @@ func (r *recorder) readLiveFiles(ctx context.Context) {
 }
 
 func (r *recorder) emitRead(start history.Millis, read history.Read, output *digestWriter, err error) {
-	if read.Outcome = classifyError(err); read.Outcome == history.OutcomeError {
+	read.Outcome = classifyError(err)
+	if read.Outcome == history.OutcomeError {
 		read.Error = describeError(err)
 	}
-	if read.ByteCount = output.byteCount; read.ByteCount > 0 {
+	read.ByteCount = output.byteCount
+	if read.ByteCount > 0 {
 		read.Digest = history.FormatDigest(output.Sum(nil))
 	}
 	r.emit(history.Event{Start: start, End: readClock(), Read: &read})
@@ -110,9 +112,11 @@ func (r *recorder) emitRead(start history.Millis, read history.Read, output *dig
 func (r *recorder) readByLibrary(ctx context.Context, random *rand.Rand, reference string, read *history.Read, output io.Writer) (err error) {
 	index := random.IntN(readerCount)
 	reader := r.readers[index]
-	if read.Client = fmt.Sprint(index); random.IntN(newClientInterval) == 0 {
+	read.Client = fmt.Sprint(index)
+	if random.IntN(newClientInterval) == 0 {
 		read.Client = "new"
-		if reader, err = r.newClient(random); err != nil {
+		reader, err = r.newClient(random)
+		if err != nil {
 			return err
 		}
 		defer closeClient(reader)

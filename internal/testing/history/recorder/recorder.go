@@ -104,7 +104,8 @@ func Run(ctx context.Context, network *testnet.Network, options Options, output 
 	if err != nil {
 		return err
 	}
-	if r.archive, err = client.LoadArchive(state.ArchiveFile); err != nil {
+	r.archive, err = client.LoadArchive(state.ArchiveFile)
+	if err != nil {
 		return err
 	}
 	random := r.newRandom(0)

@@ -54,7 +54,8 @@ type catalog struct {
 func (c *catalog) addVersions(versions []version) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.versions = append(c.versions, versions...); c.permanentCount == 0 {
+	c.versions = append(c.versions, versions...)
+	if c.permanentCount == 0 {
 		c.permanentCount = len(versions)
 	}
 }
@@ -166,7 +167,8 @@ func (r *recorder) writeVersions(ctx context.Context, key client.Key, versions [
 	var result client.PublishResult
 	for ; ctx.Err() == nil; _ = testnet.Sleep(ctx, time.Second) {
 		var err error
-		if result, err = r.attemptWrite(ctx, key, versions[0].path, sources); err == nil {
+		result, err = r.attemptWrite(ctx, key, versions[0].path, sources)
+		if err == nil {
 			write.Epoch = result.Epoch.Number
 			break
 		} else if ctx.Err() == nil || write.Error == "" {
@@ -197,7 +199,8 @@ func (r *recorder) attemptWrite(ctx context.Context, key client.Key, path string
 		return publisher.Publish(ctx, sources, client.PublishOptions{Replace: true})
 	}
 	files, err := publisher.PlanRetirement(ctx, path, client.RetireOptions{})
-	if result.Epoch = r.readers[readerCount].Epoch(); err == nil && len(files) > 0 {
+	result.Epoch = r.readers[readerCount].Epoch()
+	if err == nil && len(files) > 0 {
 		result.Epoch, err = publisher.Retire(ctx, files, "promise check")
 	}
 	return result, err

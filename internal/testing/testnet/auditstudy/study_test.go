@@ -172,7 +172,8 @@ func (s *study) selectNonVoters(position, count int) []testnet.Server {
 	var selected []testnet.Server
 	seenCounts := map[string]int{}
 	for _, server := range s.servers {
-		if seenCounts[server.Operator]++; seenCounts[server.Operator] == position+1 && len(selected) < count {
+		seenCounts[server.Operator]++
+		if seenCounts[server.Operator] == position+1 && len(selected) < count {
 			selected = append(selected, server)
 		}
 	}

@@ -134,18 +134,21 @@ func Run(ctx context.Context, network *testnet.Network, options Options) (report
 		return report, err
 	}
 	cases := selectReadCases(options.Cases)
-	if report.Datasets, err = r.publishDatasets(ctx, cases); err != nil {
+	report.Datasets, err = r.publishDatasets(ctx, cases)
+	if err != nil {
 		return report, err
 	}
 	if slices.Contains(options.Cases, IdleCase) {
-		if report.Idle, err = r.measureIdle(ctx); err != nil {
+		report.Idle, err = r.measureIdle(ctx)
+		if err != nil {
 			return report, err
 		}
 	}
 	if len(cases) == 0 {
 		return report, nil
 	}
-	if r.faults, err = r.startFaults(ctx); err != nil {
+	r.faults, err = r.startFaults(ctx)
+	if err != nil {
 		return report, err
 	}
 	defer func() { err = errors.Join(err, r.faults.stop()) }()
@@ -174,7 +177,8 @@ func (r *runner) selectResponsiveServers() []testnet.Server {
 func (r *runner) countExclusions(ctx context.Context) (cheatCount, honestCount int, err error) {
 	var reports map[signing.PublicKey]testnet.ServerReport
 	for _, observer := range r.selectResponsiveServers() {
-		if reports, err = observer.FetchServers(ctx); err == nil {
+		reports, err = observer.FetchServers(ctx)
+		if err == nil {
 			break
 		}
 	}

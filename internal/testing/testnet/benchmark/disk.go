@@ -29,7 +29,8 @@ func (r *runner) measureDiskAndEvict(files []dataset.File) (float64, error) {
 		}
 		for _, path := range paths {
 			if name := filepath.Base(path); isIncluded[name] {
-				if allCopies = append(allCopies, path); !hasCopy[name] {
+				allCopies = append(allCopies, path)
+				if !hasCopy[name] {
 					hasCopy[name], firstCopies = true, append(firstCopies, path)
 				}
 			}

@@ -38,7 +38,8 @@ func (r *runner) measureReads(ctx context.Context, readCase readCase) (result Re
 		return result, nil, fmt.Errorf("rate=%d and duration=%v give no measured read", r.Rate, r.Duration)
 	}
 	if readCase.pattern == oncePattern {
-		if result.DiskFilesPerSecond, err = r.measureDiskAndEvict(files); err != nil {
+		result.DiskFilesPerSecond, err = r.measureDiskAndEvict(files)
+		if err != nil {
 			return result, nil, err
 		}
 	}
@@ -73,11 +74,13 @@ func (r *runner) measureReads(ctx context.Context, readCase readCase) (result Re
 		cost, err = r.measureCost(groupCtx, generators, measureStart, measureEnd)
 		return err
 	})
-	if err = group.Wait(); err != nil {
+	err = group.Wait()
+	if err != nil {
 		cancel()
 	}
 	records, collectErr := generators.collectRecords(len(reads))
-	if err = cmp.Or(err, collectErr); err != nil {
+	err = cmp.Or(err, collectErr)
+	if err != nil {
 		return result, nil, err
 	}
 	result.WrongCount = markWrongAnswers(reads, records)

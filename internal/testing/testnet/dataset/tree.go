@@ -36,7 +36,8 @@ func HashTree(directory string) (map[string]string, error) {
 func CompareTrees(expectedDirectory, actualDirectory string) error {
 	expected, expectedErr := HashTree(expectedDirectory)
 	actual, err := HashTree(actualDirectory)
-	if err = errors.Join(expectedErr, err); err != nil {
+	err = errors.Join(expectedErr, err)
+	if err != nil {
 		return err
 	}
 	for path, digest := range expected {

@@ -54,7 +54,8 @@ func Run(ctx context.Context, network *testnet.Network, source string, digests m
 	if err == nil {
 		err = r.downloadTree(ctx, source)
 	}
-	if err = errors.Join(err, stopReading()); err != nil {
+	err = errors.Join(err, stopReading())
+	if err != nil {
 		return err
 	}
 	r.printEvent("done", "every promise held")
@@ -82,7 +83,8 @@ func (r *runner) publish(ctx context.Context, source string, fileCount int) erro
 		return err
 	}
 	r.printEvent("saved", "%s", output)
-	if output, err = r.network.RunProduct(ctx, "certificate", "verify", certificatePath); err != nil {
+	output, err = r.network.RunProduct(ctx, "certificate", "verify", certificatePath)
+	if err != nil {
 		return err
 	}
 	r.printEvent("certificate", "%s", output)

@@ -77,7 +77,8 @@ func (r *runner) waitForAudits(ctx context.Context, digests map[string]string) (
 		return file, err
 	}
 	file.File, err = archiveClient.Resolve(ctx, archivePath+"/"+slices.Max(slices.Collect(maps.Keys(digests))), 0)
-	if err = errors.Join(err, archiveClient.Close()); err != nil {
+	err = errors.Join(err, archiveClient.Close())
+	if err != nil {
 		return file, err
 	}
 	holderCount := state.Topology.Policy().HolderTarget(state.Topology.OperatorCount)

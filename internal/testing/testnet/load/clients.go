@@ -45,7 +45,8 @@ func parseReadOptions(byteRange string) (options client.ReadOptions, err error) 
 	if byteRange == "" {
 		return options, nil
 	}
-	if options.Range, err = client.ParseRange(byteRange); err != nil {
+	options.Range, err = client.ParseRange(byteRange)
+	if err != nil {
 		return options, fmt.Errorf("byte_range: %w", err)
 	}
 	return options, nil

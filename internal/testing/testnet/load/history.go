@@ -78,7 +78,8 @@ func Summarize(records []Record, timeoutMicroseconds int64) Summary {
 		summary.ByteCount += record.ByteCount
 		if record.Error != "" {
 			latencies[index] = max(latencies[index], timeoutMicroseconds)
-			if summary.FailureCount++; summary.FailureCount == 1 {
+			summary.FailureCount++
+			if summary.FailureCount == 1 {
 				summary.FirstError = record.Error
 			}
 		}

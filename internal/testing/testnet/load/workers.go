@@ -40,7 +40,8 @@ func (p *workerPool) start(index int) bool {
 	p.workers.Go(func() {
 		indexes := make(chan int, 1)
 		for isOpen := true; isOpen; index, isOpen = <-indexes {
-			if p.perform(index); !p.addIdle(indexes) {
+			p.perform(index)
+			if !p.addIdle(indexes) {
 				return
 			}
 		}

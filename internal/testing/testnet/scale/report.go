@@ -65,7 +65,8 @@ func mergeTallies(tallies ...Tally) Tally {
 func (t Tally) computePercentile(fraction float64) float64 {
 	remaining := int(math.Ceil(fraction * float64(t.Count)))
 	for _, bucket := range slices.Sorted(maps.Keys(t.Buckets)) {
-		if remaining -= t.Buckets[bucket]; remaining <= 0 {
+		remaining -= t.Buckets[bucket]
+		if remaining <= 0 {
 			return math.Pow(bucketRatio, float64(bucket)) / 1000
 		}
 	}
