@@ -18,7 +18,7 @@ import (
 // These tests drive one machine with real signatures. Package simulation runs whole meshes.
 
 var (
-	testArchive = membershiptest.New(4, 4)
+	testArchive = membershiptest.NewFormat1(4, 4)
 	testVoters  = testArchive.Genesis.Members.VoterSet()
 )
 

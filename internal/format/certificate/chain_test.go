@@ -14,7 +14,7 @@ import (
 )
 
 var (
-	archive = membershiptest.New(4, 8)
+	archive = membershiptest.NewFormat1(4, 8)
 	genesis = certificate.GenesisCheckpoint(archive.Genesis)
 )
 

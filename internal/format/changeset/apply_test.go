@@ -19,7 +19,7 @@ import (
 )
 
 // archive has 7 operators of 2 servers each, so an add needs 4 receipts.
-var archive = membershiptest.New(7, 14)
+var archive = membershiptest.NewFormat1(7, 14)
 
 func getServerKey(operator, index int) signing.PrivateKey {
 	members := archive.Genesis.Members

@@ -50,6 +50,10 @@ const VoteClaimEpochCount = 64
 type NewServer struct {
 	Key  signing.PublicKey `cbor:"1,keyasint" json:"id"`
 	Name string            `cbor:"2,keyasint" json:"name"`
+	// Region, LinkMbit and CapacityBytes are as in [Server]. They require format 2.
+	Region        string `cbor:"3,keyasint,omitempty" json:"region,omitempty"`
+	LinkMbit      int    `cbor:"4,keyasint,omitempty" json:"link_mbit,omitempty"`
+	CapacityBytes int64  `cbor:"5,keyasint,omitempty" json:"capacity_bytes,omitempty"`
 }
 
 // Admission describes a new operator. Its servers become its voter candidates, in order.

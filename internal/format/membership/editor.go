@@ -59,6 +59,9 @@ func (e *Editor) apply(change Change, authorize func(Operator) error) error {
 	if err := validateShape(change); err != nil {
 		return err
 	}
+	if format := change.requiredFormat(); !e.parent.HasFormat(format) {
+		return fmt.Errorf("the change requires archive format %d; the admins must run `mirrormesh admin upgrade` first", format)
+	}
 	if change.Operator == "" {
 		if err := authorize(Operator{}); err != nil {
 			return err
@@ -124,6 +127,7 @@ func (e *Editor) edit(modify func(*Membership) error) error {
 		Admins: m.Admins, AdminThreshold: m.AdminThreshold, AdminRevision: m.AdminRevision,
 		Publishers: slices.Clone(m.Publishers), Operators: slices.Clone(m.Operators),
 		Servers: slices.Clone(m.Servers), Purges: slices.Clip(m.Purges),
+		Format: m.Format, Regions: m.Regions, Address: m.Address,
 	}
 	if err := modify(next); err != nil {
 		return err

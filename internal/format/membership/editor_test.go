@@ -63,7 +63,7 @@ func requireSuccess(t *testing.T, errs ...error) {
 }
 
 func TestGenesisEncodingIsStable(t *testing.T) {
-	archive := membershiptest.New(2, 3)
+	archive := membershiptest.NewFormat1(2, 3)
 	golden.Check(t, "testdata/genesis.hex", fmt.Appendf(nil, "%x\n%s\n", signing.Encode(archive.Genesis), archive.ID))
 }
 

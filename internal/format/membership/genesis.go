@@ -3,6 +3,7 @@ package membership
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
@@ -24,11 +25,18 @@ type Founding struct {
 	AdminThreshold int
 	Publishers     []signing.PublicKey
 	Operators      []Admission
+	// Format is the archive's format. Zero selects [LatestFormat].
+	Format  int
+	Regions []string
+	Address string
 }
 
 // NewGenesis builds a genesis. The first server of each vote-eligible operator is its voter.
 func NewGenesis(name string, policy Policy, founding Founding) (Genesis, error) {
-	members := &Membership{}
+	members, err := newEmptyMembership(founding)
+	if err != nil {
+		return Genesis{}, err
+	}
 	if err := members.setAdmins(founding.Admins, founding.AdminThreshold); err != nil {
 		return Genesis{}, err
 	}
@@ -54,6 +62,22 @@ func NewGenesis(name string, policy Policy, founding Founding) (Genesis, error) 
 	return Genesis{Version: GenesisVersion, Name: name, Policy: policy, Members: members}, nil
 }
 
+// newEmptyMembership returns a membership with only the format, regions and address of founding.
+func newEmptyMembership(founding Founding) (*Membership, error) {
+	switch founding.Format {
+	case 0, LatestFormat:
+		members := &Membership{Format: LatestFormat}
+		return members, errors.Join(members.setRegions(founding.Regions), members.setAddress(founding.Address))
+	case 1:
+		if len(founding.Regions) > 0 || founding.Address != "" || slices.ContainsFunc(founding.Operators, Admission.usesFormat2) {
+			return nil, errors.New("format=1 has no regions, link rates, server capacities or address")
+		}
+		return &Membership{}, nil
+	default:
+		return nil, fmt.Errorf("format=%d must be from 1 to %d", founding.Format, LatestFormat)
+	}
+}
+
 // ParseGenesis decodes a genesis and checks its structure. Whether to trust it is the caller's decision.
 func ParseGenesis(data []byte) (Genesis, error) {
 	genesis, err := signing.Decode[Genesis](data)
@@ -73,6 +97,9 @@ func (g Genesis) Validate() error {
 	}
 	if g.Members == nil || len(g.Members.VoterSet()) == 0 {
 		return errors.New("the membership has no voter")
+	}
+	if g.Members.Format > LatestFormat {
+		return fmt.Errorf("format=%d is not supported, expected at most %d; upgrade mirrormesh", g.Members.Format, LatestFormat)
 	}
 	for _, server := range g.Members.Servers {
 		if server.OperatorIndex < 0 || server.OperatorIndex >= len(g.Members.Operators) {

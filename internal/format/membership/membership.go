@@ -42,6 +42,12 @@ type Server struct {
 	State         ServerState       `cbor:"4,keyasint,omitempty"`
 	// VoteSuspended is set when two incarnations of this key signed conflicting votes.
 	VoteSuspended bool `cbor:"5,keyasint,omitempty"`
+	// Region is one of [Membership.Regions], or empty if it is unknown.
+	Region string `cbor:"6,keyasint,omitempty"`
+	// LinkMbit is the rate at which the server can send, in Mbit/s, or 0 if it is unknown.
+	LinkMbit int `cbor:"7,keyasint,omitempty"`
+	// CapacityBytes sets the server's part of its operator's share. It is 0 if it is unknown.
+	CapacityBytes int64 `cbor:"8,keyasint,omitempty"`
 }
 
 // Operator is one admitted institution: the unit of every count.
@@ -94,6 +100,12 @@ type Membership struct {
 	Operators     []Operator  `cbor:"5,keyasint"`
 	Servers       []Server    `cbor:"6,keyasint"`
 	Purges        []Purge     `cbor:"7,keyasint,omitempty"`
+	// Format is the archive's format, or 0 for format 1. Test it with [Membership.HasFormat].
+	Format int `cbor:"8,keyasint,omitempty"`
+	// Regions lists the regions that a server may name.
+	Regions []string `cbor:"9,keyasint,omitempty"`
+	// Address is the archive's stable base URL, without a trailing slash, or empty if it has none.
+	Address string `cbor:"10,keyasint,omitempty"`
 
 	deriveOnce sync.Once
 	derived    derivedIndexes

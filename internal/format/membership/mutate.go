@@ -178,13 +178,16 @@ func (m *Membership) editServers(index int, removedKeys []signing.PublicKey, add
 		return fmt.Errorf("serverCount=%d exceeds %d", len(m.Servers)+len(added), MaxServerCount)
 	}
 	for _, server := range added {
-		if err := errors.Join(server.Key.Validate(), validateName("server", server.Name)); err != nil {
+		if err := errors.Join(server.Key.Validate(), validateName("server", server.Name), m.validateProfile(server)); err != nil {
 			return err
 		}
 		if slices.ContainsFunc(m.Servers, func(existing Server) bool { return existing.Key == server.Key }) {
 			return fmt.Errorf("key %s is or was a server; use a new key", server.Key)
 		}
-		m.Servers = append(m.Servers, Server{Key: server.Key, Name: server.Name, OperatorIndex: index})
+		m.Servers = append(m.Servers, Server{
+			Key: server.Key, Name: server.Name, OperatorIndex: index,
+			Region: server.Region, LinkMbit: server.LinkMbit, CapacityBytes: server.CapacityBytes,
+		})
 		if len(operator.VoterCandidates) < maxDefaultCandidateCount {
 			operator.VoterCandidates = append(slices.Clip(operator.VoterCandidates), server.Key)
 		}

@@ -23,7 +23,7 @@ var (
 )
 
 func buildFile(t testing.TB) File {
-	archive := membershiptest.New(4, 4)
+	archive := membershiptest.NewFormat1(4, 4)
 	ledger := ledgertest.Open(t, archive)
 	files := map[string][]byte{savedClaim.Path: []byte("saved"), retiredClaim.Path: []byte("retired")}
 	for index := range 100 { // Enough for a tree of several levels.
@@ -46,7 +46,7 @@ func TestVerifyAcceptsOnlyWhatIsCertified(t *testing.T) {
 	for name, alter := range map[string]func(*File){
 		"valid":                   func(*File) {},
 		"invalid-other-archive":   func(f *File) { f.ArchiveID[0]++ },
-		"invalid-other-genesis":   func(f *File) { g := membershiptest.New(4, 5); f.ArchiveID, f.Genesis = g.ID, signing.Encode(g.Genesis) },
+		"invalid-other-genesis":   func(f *File) { g := membershiptest.NewFormat1(4, 5); f.ArchiveID, f.Genesis = g.ID, signing.Encode(g.Genesis) },
 		"invalid-signature":       func(f *File) { f.Chain[len(f.Chain)-20]++ },
 		"invalid-other-path":      func(f *File) { f.Files[0].Path += "x" },
 		"invalid-other-blake3":    func(f *File) { f.Files[0].ID[0]++ },

@@ -31,6 +31,16 @@ func New(operatorCount, serverCount int) Archive {
 
 // NewWithPolicy is [New] under another policy.
 func NewWithPolicy(operatorCount, serverCount int, policy membership.Policy) Archive {
+	return NewCustom(operatorCount, serverCount, policy, func(*membership.Founding) {})
+}
+
+// NewFormat1 is [New] for an archive that has not been upgraded from format 1.
+func NewFormat1(operatorCount, serverCount int) Archive {
+	return NewCustom(operatorCount, serverCount, membership.DefaultPolicy(), func(founding *membership.Founding) { founding.Format = 1 })
+}
+
+// NewCustom is [NewWithPolicy] with the founding members edited by customize, for example to set regions.
+func NewCustom(operatorCount, serverCount int, policy membership.Policy, customize func(*membership.Founding)) Archive {
 	archive := Archive{AdminKey: DeriveKey("admin"), PublisherKey: DeriveKey("publisher")}
 	founding := membership.Founding{
 		Admins: []signing.PublicKey{archive.AdminKey.Public()}, AdminThreshold: 1,
@@ -51,6 +61,7 @@ func NewWithPolicy(operatorCount, serverCount int, policy membership.Policy) Arc
 		}
 		founding.Operators = append(founding.Operators, admission)
 	}
+	customize(&founding)
 	genesis, err := membership.NewGenesis("Test archive", policy, founding)
 	if err != nil {
 		panic(err)
