@@ -3,7 +3,6 @@ package client
 import (
 	"bytes"
 	"context"
-	"crypto/tls"
 	"encoding/base64"
 	"errors"
 	"fmt"
@@ -25,11 +24,11 @@ const (
 
 var errCallTimeout = fmt.Errorf("no complete answer within timeout=%v", callTimeout)
 
-func newHTTPClient(tlsConfig *tls.Config) *http.Client {
+func newHTTPClient(options Options) *http.Client {
 	return &http.Client{
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 		Transport: &http.Transport{
-			Proxy: http.ProxyFromEnvironment, TLSClientConfig: tlsConfig, DisableCompression: true,
+			Proxy: http.ProxyFromEnvironment, DialContext: options.DialContext, TLSClientConfig: options.TLS, DisableCompression: true,
 			MaxIdleConnsPerHost: 16, IdleConnTimeout: time.Minute, MaxResponseHeaderBytes: 16 << 10,
 		},
 	}

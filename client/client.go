@@ -9,6 +9,7 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"net"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -50,6 +51,8 @@ type Options struct {
 	CacheBytes int64
 	// TLS overrides the system's roots for https servers.
 	TLS *tls.Config
+	// DialContext, if set, opens every TCP connection, for example from a chosen local address.
+	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
 }
 
 // Client reads one archive. It is safe for concurrent use. An idle client runs no goroutine
@@ -103,13 +106,13 @@ func New(archive *Archive, options Options) (*Client, error) {
 	}
 	c := &Client{
 		archiveID: archive.file.ArchiveID, genesis: archive.file.Genesis,
-		httpClient: newHTTPClient(options.TLS), servers: servers,
+		httpClient: newHTTPClient(options), servers: servers,
 		epochs: newEpochTracker(archive.file.ArchiveID, archive.file.Checkpoint, options.StateDirectory),
 		pages:  newPageCache(options.CacheBytes),
 	}
 	c.members.Store(c.genesis.Members)
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
-	c.downloader = download.New(download.Options{TLS: options.TLS, AllMirrors: c.listVerifiedMirrors, OnWrongBytes: c.handleWrongBytes})
+	c.downloader = download.New(download.Options{TLS: options.TLS, DialContext: options.DialContext, AllMirrors: c.listVerifiedMirrors, OnWrongBytes: c.handleWrongBytes})
 	c.lookups, c.polls = c.downloader.NewQueue(maxConcurrentLookupCount), c.downloader.NewQueue(maxConcurrentPollCount)
 	c.pacer.yielding = c.downloader.NewQueue(maxYieldingReadCount)
 	c.locator.client, servers.isSilent = c, c.downloader.IsSilent

@@ -71,13 +71,23 @@ func formatAddress(target *url.URL) string {
 	}
 }
 
+// dialFunc implements [proxy.Dialer] and [proxy.ContextDialer].
+type dialFunc func(ctx context.Context, network, address string) (net.Conn, error)
+
+func (f dialFunc) DialContext(ctx context.Context, network, address string) (net.Conn, error) {
+	return f(ctx, network, address)
+}
+
+func (f dialFunc) Dial(network, address string) (net.Conn, error) {
+	return f(context.Background(), network, address)
+}
+
 // dial connects directly, over IPv6 or IPv4, or through the proxy that
 // HTTP_PROXY, HTTPS_PROXY and NO_PROXY select.
 func (p *connectionPool) dial(ctx context.Context, target *endpoint) (*connection, error) {
 	ctx, cancel := context.WithTimeout(ctx, p.stallTimeout)
 	defer cancel()
-	// Idle connections are closed before a TCP keepalive would matter.
-	direct := &net.Dialer{KeepAlive: -1}
+	direct := p.dialer
 	var dialer proxy.ContextDialer = direct
 	firstHop := target.url
 	if target.proxy != nil && isSOCKS(target.proxy) {

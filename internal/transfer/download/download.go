@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"slices"
 	"time"
 
@@ -45,6 +46,8 @@ type Options struct {
 	ArchiveID signing.Hash
 	// TLS overrides the system's roots for https mirrors.
 	TLS *tls.Config
+	// DialContext, if set, opens every TCP connection, for example from a chosen local address.
+	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
 	// Parallelism is the number of segments of one read that are in flight.
 	// The default is 8.
 	Parallelism int

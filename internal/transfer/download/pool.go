@@ -2,6 +2,7 @@ package download
 
 import (
 	"crypto/tls"
+	"net"
 	"net/http"
 	"net/url"
 	"slices"
@@ -28,6 +29,7 @@ var openConnectionCount atomic.Int32
 // goroutine and no buffer.
 type connectionPool struct {
 	tlsConfig    *tls.Config
+	dialer       dialFunc
 	stallTimeout time.Duration
 	findProxy    func(*http.Request) (*url.URL, error)
 	refusals     refusalStreak
@@ -45,6 +47,11 @@ func newConnectionPool(options Options) *connectionPool {
 	pool := &connectionPool{
 		tlsConfig: options.TLS.Clone(), stallTimeout: options.StallTimeout, findProxy: http.ProxyFromEnvironment,
 		endpoints: map[string]*endpoint{}, idle: map[*endpoint][]*connection{},
+	}
+	pool.dialer = options.DialContext
+	if pool.dialer == nil {
+		// Idle connections are closed before a TCP keepalive would matter.
+		pool.dialer = (&net.Dialer{KeepAlive: -1}).DialContext
 	}
 	if pool.tlsConfig == nil {
 		pool.tlsConfig = new(tls.Config)
