@@ -113,7 +113,7 @@ func (s *Service) waitForProposedEpoch(ctx context.Context, answers []peerStatus
 			return nil
 		}
 		isSelf := func(key signing.PublicKey) bool { return key == s.self }
-		answers = s.poll(ctx, slices.DeleteFunc(signers, isSelf), largeRefreshPeerCount)
+		answers = s.poll(ctx, slices.DeleteFunc(signers, isSelf), maxRefreshPeerCount)
 		if slices.ContainsFunc(answers, func(answer peerStatus) bool { return answer.Epoch >= epoch }) {
 			// If the claim is false, the other signers are still awaited.
 			if err := s.confirmClaims(ctx, answers); err != nil || s.getKnownEpoch() >= epoch {

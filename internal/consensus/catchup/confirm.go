@@ -90,10 +90,7 @@ func (s *Service) pollForRefresh(ctx context.Context, r *refresher) (answers []p
 	state := s.ledger.Current()
 	requiredCount := max(1, state.Members.StoringOperatorCount()/2)
 	isMajorityReachable := func() bool { return len(s.pickPeers(requiredCount)) == requiredCount }
-	peerCount := refreshPeerCount
-	if state.HasLargeQuorum() {
-		peerCount = largeRefreshPeerCount
-	}
+	peerCount := min(max(len(state.Voters)/votersPerPolledPeer, refreshPeerCount), maxRefreshPeerCount)
 	hasEnoughVoters, order := func([]peerStatus) bool { return true }, drawOperatorOrder(state.Members)
 	if r.scope == ScopeQuorum {
 		voterCount := s.countIntersectingVoters(state)

@@ -8,7 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/background"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
@@ -20,8 +19,10 @@ import (
 const (
 	// maxReplayedEpochCount is the largest gap that is closed with change sets instead of pages.
 	maxReplayedEpochCount = 8
-	// maxLargeReplayedEpochCount replaces it under a large quorum, since an import checks one certificate.
-	maxLargeReplayedEpochCount = 2
+	// maxReplayedVoteCount bounds the gap times the voters, since an import checks only one certificate.
+	// A gap of minReplayedEpochCount is always closed with change sets.
+	maxReplayedVoteCount  = 64
+	minReplayedEpochCount = 2
 	// callTimeout bounds a call for an epoch or a snapshot: 4 MiB at about 1 Mbit/s.
 	callTimeout = 40 * time.Second
 	// firstPageTimeout is the first timeout for a batch of pages. It doubles each time it expires.
@@ -42,7 +43,8 @@ var errNoProof = errors.New("the answer proves no epoch")
 
 // fetchNewerEpoch moves the ledger past state with the help of claim.peer, and names the means.
 func (s *Service) fetchNewerEpoch(ctx context.Context, state *ledger.State, claim hint) (string, error) {
-	if gap := claim.epoch - state.Header.Epoch; gap <= maxLargeReplayedEpochCount || gap <= maxReplayedEpochCount && !state.HasLargeQuorum() {
+	maxGap := min(max(maxReplayedVoteCount/len(state.Voters), minReplayedEpochCount), maxReplayedEpochCount)
+	if claim.epoch-state.Header.Epoch <= uint64(maxGap) {
 		err := s.fetchNextEpoch(ctx, state, claim.peer)
 		// A peer that imported the epoch has no change set for it, but has its pages.
 		if _, isRefused := errors.AsType[*transport.RemoteError](err); !isRefused {
@@ -72,12 +74,12 @@ func (s *Service) fetchNextEpoch(ctx context.Context, state *ledger.State, peer 
 	return err
 }
 
-// verifyAnswer runs verify in the background. No attempt is hedged meanwhile, since the delay is
+// verifyAnswer runs verify. No attempt is hedged meanwhile, since the delay is
 // then the local CPU's, and another attempt would verify the same certificates.
 func (s *Service) verifyAnswer(verify func()) {
 	s.verificationCount.Add(1)
 	defer s.verificationCount.Add(-1)
-	background.Run(background.RoutineTime, verify)
+	verify()
 }
 
 func (s *Service) importSnapshot(ctx context.Context, state *ledger.State, peer signing.PublicKey) error {

@@ -22,8 +22,10 @@ const (
 	// refreshPeerCount and startPeerCount are the operators that one poll asks.
 	refreshPeerCount = 3
 	startPeerCount   = 8
-	// largeRefreshPeerCount applies under a large quorum, where up to a third of the voters lag behind each epoch.
-	largeRefreshPeerCount = 7
+	// A refresh asks one in votersPerPolledPeer voters if that is more, up to maxRefreshPeerCount,
+	// since up to a third of the voters lag behind each epoch.
+	votersPerPolledPeer = 4
+	maxRefreshPeerCount = 7
 	// pollTimeout bounds a poll. Once most peers have answered, the rest get stragglerDelay more.
 	pollTimeout    = 1500 * time.Millisecond
 	stragglerDelay = 20 * time.Millisecond

@@ -18,7 +18,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/background"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/epoch"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/evidence"
@@ -171,9 +170,9 @@ func (s *Service) Run(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		case event := <-s.events:
-			background.Run(background.UrgentTime, event)
+			event()
 		case entry := <-s.enqueued:
-			background.Run(background.UrgentTime, func() { s.addLocalEntry(entry) })
+			s.addLocalEntry(entry)
 		case <-ledgerChanged:
 		case <-s.detector.suspicions:
 			s.perform(s.machine.Tick(s.getElapsed()))
