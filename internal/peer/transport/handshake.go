@@ -13,7 +13,6 @@ import (
 	"net"
 	"time"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/rawio"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
@@ -161,7 +160,6 @@ func (t *Transport) wrapConnection(plain net.Conn) net.Conn {
 		// Pings detect a vanished peer; keep-alive probes would only add traffic.
 		_ = socket.SetKeepAlive(false)
 		limitUnsentBytes(socket)
-		plain = rawio.Wrap(socket)
 	}
 	return countingConnection{plain, t.metrics}
 }

@@ -120,10 +120,10 @@ type Audits struct {
 
 // admit reports whether query has a valid pass for server, within its operator's budget.
 func (a *Audits) admit(query *download.ObjectQuery, server signing.PublicKey) bool {
-	if a == nil || query.AuditPass == "" {
+	if a == nil || query.Token.Purpose != download.PurposeAudit {
 		return false
 	}
-	signer, err := query.VerifyAuditPass(a.ArchiveID, server)
+	signer, err := query.VerifyToken(a.ArchiveID, server)
 	operator, isMember := a.FindOperator(signer)
 	if err != nil || !isMember {
 		return false

@@ -11,7 +11,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/rawio"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
@@ -41,7 +40,7 @@ func copyFile(output io.Writer, file *os.File, offset, length int64) error {
 	defer blockPool.Put(block)
 	for end := offset + length; offset < end; offset += blockSize {
 		data := block[:min(blockSize, end-offset)]
-		if count, err := rawio.ReadAt(file, data, offset); count < len(data) {
+		if count, err := file.ReadAt(data, offset); count < len(data) {
 			return err
 		}
 		if _, err := output.Write(data); err != nil {

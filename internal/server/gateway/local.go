@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/rawio"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
@@ -59,7 +58,7 @@ func (g *Gateway) openLocal(object content.Object) (*localObject, *cacheEntry[*l
 	key := objectKey{object.ID, object.Size}
 	if entry := g.openObjects.acquire(key); entry != nil {
 		// The file may have been deleted, quarantined or replaced by a repair.
-		if open := entry.value; time.Since(open.openedAt) < maxOpenAge && rawio.ReadChangeTime(open.File()) == open.changeTime {
+		if open := entry.value; time.Since(open.openedAt) < maxOpenAge && readChangeTime(open.File()) == open.changeTime {
 			return open, entry, nil
 		}
 		g.openObjects.release(entry)
@@ -69,7 +68,7 @@ func (g *Gateway) openLocal(object content.Object) (*localObject, *cacheEntry[*l
 	if err != nil {
 		return nil, nil, errNoLocalCopy
 	}
-	local := &localObject{Reader: reader, key: key, openedAt: time.Now(), changeTime: rawio.ReadChangeTime(reader.File())}
+	local := &localObject{Reader: reader, key: key, openedAt: time.Now(), changeTime: readChangeTime(reader.File())}
 	if g.openObjects.reserve(key, 1) {
 		return local, g.openObjects.insert(key, local, 1), nil
 	}
@@ -98,7 +97,7 @@ func (o *localObject) readProof(span content.Span) ([]byte, error) {
 
 // readVerified fills data with the bytes of span.
 func (o *localObject) readVerified(span content.Span, data []byte) error {
-	if count, err := rawio.ReadAt(o.File(), data, span.Offset); count < len(data) {
+	if count, err := o.File().ReadAt(data, span.Offset); count < len(data) {
 		return fmt.Errorf("read offset=%d: %w", span.Offset, err)
 	}
 	if span.Length == o.key.size {

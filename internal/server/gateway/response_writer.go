@@ -11,7 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/rawio"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/tcpsocket"
 )
 
 // maxCoalescedBytes is how much of a body is copied behind its header, so that
@@ -34,7 +34,7 @@ type responseWriter struct {
 	// stream is the socket, or TLS on top of it.
 	stream net.Conn
 	// fileSender is nil if stream cannot send from a file.
-	fileSender rawio.FileSender
+	fileSender *tcpsocket.Socket
 
 	storage *outputBuffer
 	// pending is the unsent output.
@@ -48,12 +48,10 @@ type responseWriter struct {
 }
 
 func newResponseWriter(socket net.Conn, tlsConfig *tls.Config) responseWriter {
-	socket = rawio.Wrap(socket)
 	if tlsConfig != nil {
 		return responseWriter{stream: tls.Server(socket, tlsConfig)}
 	}
-	fileSender, _ := socket.(rawio.FileSender)
-	return responseWriter{stream: socket, fileSender: fileSender}
+	return responseWriter{stream: socket, fileSender: tcpsocket.New(socket)}
 }
 
 func (w *responseWriter) beginResponse(now time.Time, isBodyOmitted bool) {

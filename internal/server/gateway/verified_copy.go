@@ -4,7 +4,6 @@ import (
 	"os"
 	"sync/atomic"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/rawio"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 )
 
@@ -25,7 +24,7 @@ type verifiedCopy struct {
 func newVerifiedCopy(length int64) *verifiedCopy {
 	created := &verifiedCopy{length: length}
 	if length > content.GroupSize && memoryFileCount.Load() < maxMemoryFiles {
-		created.file = rawio.CreateMemoryFile()
+		created.file = createMemoryFile()
 	}
 	if created.file != nil {
 		memoryFileCount.Add(1)

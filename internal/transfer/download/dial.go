@@ -13,8 +13,6 @@ import (
 	"strings"
 
 	"golang.org/x/net/proxy"
-
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/rawio"
 )
 
 // endpoint is a parsed mirror URL and the way to reach it.
@@ -103,7 +101,7 @@ func (p *connectionPool) dial(ctx context.Context, target *endpoint) (*connectio
 	if err != nil {
 		return nil, err
 	}
-	c := &connection{socket: socket, stream: rawio.Wrap(socket), endpoint: target, stallTimeout: p.stallTimeout}
+	c := &connection{socket: socket, stream: socket, endpoint: target, stallTimeout: p.stallTimeout}
 	openConnectionCount.Add(1)
 	defer context.AfterFunc(ctx, c.close)()
 	err = p.secure(c, firstHop)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
 // ReadSpan is Probe of span, without a path and without a plain read.
@@ -20,18 +21,27 @@ func (d *Downloader) ReadSpan(ctx context.Context, mirror Mirror, object content
 
 // Probe reads and verifies one span from one mirror, with no hedging and no
 // failover, and discards the bytes. Auditors use it to check a public URL. The
-// request looks like any reader's; only after a refusal does it carry a pass.
+// request looks like any reader's; only after a refusal does it carry a token.
 //
 // With isPlain it then reads the same bytes as curl would, by query.Path or by
 // ID, and compares them. A cap, a block or an overload may refuse that read.
 func (d *Downloader) Probe(ctx context.Context, mirror Mirror, query ObjectQuery, isPlain bool) error {
-	verified, err := d.probeObject(ctx, mirror, query)
+	return d.probe(ctx, d.options.AuditKey, mirror, query, isPlain)
+}
+
+// SpotCheck is ReadSpan for a publisher, whose key signs the audit token after a refusal.
+func (d *Downloader) SpotCheck(ctx context.Context, key signing.PrivateKey, mirror Mirror, object content.Object, span content.Span) error {
+	return d.probe(ctx, &key, mirror, ObjectQuery{Object: object, Span: span}, false)
+}
+
+func (d *Downloader) probe(ctx context.Context, key *signing.PrivateKey, mirror Mirror, query ObjectQuery, isPlain bool) error {
+	verified, err := d.probeObject(ctx, key, mirror, query)
 	defer verified.release()
 	if err == nil && isPlain && query.Span.Length > 0 {
 		err = d.probePlain(ctx, mirror, &query, verified.buffer.data)
 		if err != nil && query.Path != "" {
 			// The path may have changed between the two reads.
-			repeated, repeatError := d.probeObject(ctx, mirror, query)
+			repeated, repeatError := d.probeObject(ctx, key, mirror, query)
 			repeated.release()
 			if errors.Is(repeatError, ErrStale) {
 				err = repeatError
@@ -45,14 +55,14 @@ func (d *Downloader) Probe(ctx context.Context, mirror Mirror, query ObjectQuery
 }
 
 // probeObject returns an attempt to release, with an error too.
-func (d *Downloader) probeObject(ctx context.Context, mirror Mirror, query ObjectQuery) (*attempt, error) {
+func (d *Downloader) probeObject(ctx context.Context, key *signing.PrivateKey, mirror Mirror, query ObjectQuery) (*attempt, error) {
 	single := &attempt{mirror: mirror, query: query, start: time.Now()}
 	if d.isBlocked(mirror) {
 		return single, errBlocked
 	}
 	err := d.runAttempt(ctx, single)
-	if yieldsToAudit(err) && d.options.AuditKey != nil {
-		single.query.AuditPass = query.SignAuditPass(*d.options.AuditKey, d.options.ArchiveID, mirror.ID)
+	if yieldsToAudit(err) && key != nil {
+		single.query.Token = query.SignToken(PurposeAudit, *key, d.options.ArchiveID, mirror.ID)
 		err = d.runAttempt(ctx, single)
 	}
 	return single, err
@@ -76,7 +86,7 @@ func (d *Downloader) probePlain(ctx context.Context, mirror Mirror, query *Objec
 }
 
 // yieldsToAudit reports whether err is a refusal that an honest server may make
-// and that an audit pass lifts.
+// and that an audit token lifts.
 func yieldsToAudit(err error) bool {
 	refusal, ok := errors.AsType[*statusError](err)
 	return ok && (refusal.status == http.StatusTooManyRequests ||

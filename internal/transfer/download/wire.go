@@ -6,6 +6,7 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
@@ -31,8 +32,10 @@ type ObjectQuery struct {
 	// SpreadWidth, if not 0, is the number of servers among which the reader chose
 	// this one. It asks a server that is not a holder to cache the span.
 	SpreadWidth int
-	// AuditPass is empty, or the result of SignAuditPass.
-	AuditPass string
+	// MaxWait, if not 0, is the longest predicted wait that the reader prefers to a refusal.
+	MaxWait time.Duration
+	// Token is zero, or the result of SignToken.
+	Token Token
 }
 
 // AppendTarget appends the request's path and query string to target.
@@ -48,8 +51,11 @@ func (q *ObjectQuery) AppendTarget(target []byte) []byte {
 	if q.SpreadWidth != 0 {
 		target = strconv.AppendInt(append(target, "&spread="...), int64(q.SpreadWidth), 10)
 	}
-	if q.AuditPass != "" {
-		target = append(append(target, "&audit="...), q.AuditPass...)
+	if q.MaxWait != 0 {
+		target = AppendMaxWait(append(target, '&'), q.MaxWait)
+	}
+	if q.Token.Text != "" {
+		target = fmt.Appendf(target, "&%s=%s", q.Token.Purpose, q.Token.Text)
 	}
 	return target
 }
@@ -62,6 +68,7 @@ func ParseObjectQuery(idText, rawQuery string) (query ObjectQuery, err error) {
 		return query, fmt.Errorf("object ID: %w", err)
 	}
 	query.Object.Size = -1
+	query.MaxWait = ParseMaxWait(rawQuery)
 	for parameter := range strings.SplitSeq(rawQuery, "&") {
 		name, value, _ := strings.Cut(parameter, "=")
 		switch name {
@@ -76,8 +83,8 @@ func ParseObjectQuery(idText, rawQuery string) (query ObjectQuery, err error) {
 		case "spread":
 			query.SpreadWidth, err = strconv.Atoi(value)
 			query.SpreadWidth = min(max(query.SpreadWidth, 0), MaxSpreadWidth)
-		case "audit":
-			query.AuditPass = value
+		case string(PurposeAudit), string(PurposeRepair):
+			query.Token = Token{Purpose: TokenPurpose(name), Text: value}
 		case "path":
 			query.Path, err = url.QueryUnescape(value)
 		}
