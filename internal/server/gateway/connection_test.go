@@ -128,8 +128,11 @@ func TestStalledClientsAreDisconnected(t *testing.T) {
 				}
 				listener, closed, start := newHandoverListener(nil), make(chan struct{}), time.Now()
 				ctx, cancel := context.WithCancel(t.Context())
+				// The bubble's clock stops when this function returns, and a shutdown needs timers.
+				var serving sync.WaitGroup
+				defer serving.Wait()
 				defer cancel()
-				go func() { _ = g.Serve(ctx, listener) }()
+				serving.Go(func() { _ = g.Serve(ctx, listener) })
 				client, socket := net.Pipe()
 				listener.offer(&replayConnection{Conn: socket, unread: []byte(test.input), onClose: sync.OnceFunc(func() { close(closed) })})
 				if test.readsResponses {
