@@ -83,6 +83,8 @@ type Gateway struct {
 	popularity popularity
 	blocked    atomic.Pointer[blocklist.List]
 
+	memory bandwidth.Memory
+
 	smallObjectReads, largeObjectReads, streamBytes budget
 }
 
