@@ -1,0 +1,252 @@
+package schedule
+
+import (
+	"slices"
+	"time"
+)
+
+// Outcome classifies the end of a request.
+type Outcome int
+
+// The outcomes of a request.
+const (
+	// Delivered is a complete and verified response.
+	Delivered Outcome = iota
+	// Absent is a response without a result that says nothing about the server's other responses.
+	Absent
+	// Busy is a refusal because of load, and Capped one because of the operator's limit.
+	Busy
+	Capped
+	// NotReady is the refusal of a server that is starting.
+	NotReady
+	// Invalid is a response that failed verification.
+	Invalid
+	TimedOut
+	// Failed is any other failure of the server or the network.
+	Failed
+)
+
+// Result is the end of a request.
+type Result struct {
+	Outcome    Outcome
+	RetryAfter time.Duration
+	// Err is nil only if Outcome is Delivered.
+	Err error
+}
+
+// Header is what the start of a response says.
+type Header struct {
+	Load Load
+	// IsFetching means that the server has yet to fetch the bytes from a holder.
+	IsFetching bool
+	// CopyCount is the number of caches in the reader's region that should share the piece.
+	CopyCount int
+}
+
+// Attempt is one request of a job to one server. Its exported fields do not change after the poll
+// that returns it. Its methods have no effect on a job once the attempt has ended or been cancelled.
+type Attempt struct {
+	Mirror *Mirror
+	// Offset is the number of leading bytes of the job that the request omits.
+	Offset int64
+	// MaxWait, if not 0, is the wait at the server from which the reader prefers a refusal.
+	MaxWait time.Duration
+	// CopyCount, if not 0, asks the server to fetch the piece, as one of that many caches.
+	CopyCount int
+	// Region is the reader's region, and CanSpread means that the reader knows caches there.
+	Region    string
+	CanSpread bool
+
+	job       *Job
+	candidate *candidate
+	server    *server
+	// sentAt is later than startedAt after a new connection. respondedAt is zero until the header.
+	startedAt, sentAt, respondedAt, progressAt time.Time
+	needsConnection, isRacing, isFetching      bool
+	hasEnded                                   bool
+	load                                       Load
+	// transferTime is the predicted time from the header to the last byte.
+	transferTime time.Duration
+	// usefulBytes is the part of receivedBytes that extended the job's verified prefix.
+	pendingBytes, receivedBytes, usefulBytes, reservedBytes int64
+	// linkCounters and serverBytes are the totals at the header.
+	linkCounters linkCounters
+	serverBytes  int64
+}
+
+func (j *Job) startAttempt(now time.Time, target *candidate, step *Step) *Attempt {
+	s, source := j.scheduler, target.server
+	started := &Attempt{
+		Mirror: target.mirror, Offset: j.verifiedBytes, Region: s.Region(),
+		job: j, candidate: target, server: source, startedAt: now, sentAt: now,
+		needsConnection: source.idleCount == 0, pendingBytes: j.countRemainingBytes(),
+	}
+	started.CanSpread = len(s.spreads.caches[started.Region]) > 0
+	started.transferTime = source.predictTransferTime(now, started.pendingBytes)
+	if target.isCache {
+		started.CopyCount = j.copyCount
+	}
+	source.idleCount = max(source.idleCount-1, 0)
+	source.pendingBytes += started.pendingBytes
+	target.isRunning = true
+	j.setSearchState(target, asking)
+	j.attemptCount++
+	j.running = append(j.running, started)
+	step.Start = append(step.Start, started)
+	step.WakeAt = minTime(step.WakeAt, started.computeResponseDeadline())
+	return started
+}
+
+func (a *Attempt) hasResponse() bool { return !a.respondedAt.IsZero() }
+
+// RecordHeader is called with the header of any response.
+func (a *Attempt) RecordHeader(now time.Time, header Header) {
+	if a.hasEnded || a.hasResponse() {
+		return
+	}
+	j, s, source := a.job, a.job.scheduler, a.server
+	if j.task.ServiceTime == 0 {
+		s.distances.recordLatency(source, now.Sub(a.sentAt))
+	}
+	s.lastAnsweredStart = maxTime(s.lastAnsweredStart, a.startedAt)
+	s.link.addStreams(now, 1)
+	source.respondedAt, source.failure = now, nil
+	source.load, source.loadAt, source.loadBytes = header.Load, now, max(a.pendingBytes, 1)
+	a.respondedAt, a.progressAt, a.load, a.isFetching, a.isRacing = now, now, header.Load, header.IsFetching, false
+	a.linkCounters, a.serverBytes = s.link.counters, source.receivedBytes
+	if !j.isLookup() {
+		s.SetCopyCount(now, j.task.Object, header.CopyCount)
+	}
+}
+
+// RecordBytes is called after the header, when byteCount further bytes of the body have arrived.
+// verifiedBytes is the length of the body's verified prefix, and 0 for a lookup.
+func (a *Attempt) RecordBytes(now time.Time, byteCount, verifiedBytes int64) {
+	if a.hasEnded {
+		return
+	}
+	j, s, source := a.job, a.job.scheduler, a.server
+	s.link.recordBytes(now, source, byteCount)
+	expectedBytes := min(byteCount, a.pendingBytes)
+	a.pendingBytes -= expectedBytes
+	source.pendingBytes -= expectedBytes
+	a.receivedBytes += byteCount
+	source.receivedBytes += byteCount
+	a.progressAt, j.progressAt, source.respondedAt = now, now, now
+	newBytes := a.Offset + verifiedBytes - j.verifiedBytes
+	if newBytes <= 0 {
+		if verifiedBytes-a.usefulBytes > max(a.reservedBytes, maxBytesInTransit) && len(j.running) > 1 {
+			a.cancel(now) // An earlier attempt has stayed ahead.
+		}
+		return
+	}
+	a.usefulBytes += newBytes
+	j.verifiedBytes += newBytes
+	j.task.Read.progressAt = now
+	s.statistics.VerifiedBytes += newBytes
+	s.releaseWindow(now, j, newBytes)
+	j.recordFind(now, a.candidate)
+	if len(j.running) > 1 {
+		a.cancelRivals(now)
+	}
+}
+
+// cancelRivals ends the attempts that a has overtaken, and the later ones that cannot overtake it.
+func (a *Attempt) cancelRivals(now time.Time) {
+	finishAt, isLater := now.Add(a.predictRemainingTime(now)), false
+	for _, rival := range slices.Clone(a.job.running) {
+		if rival == a {
+			isLater = true
+			continue
+		}
+		rivalFinishAt := maxTime(now, rival.sentAt.Add(rival.server.predictRoundTrip())).Add(rival.transferTime)
+		if !isLater || finishAt.Before(rivalFinishAt) {
+			rival.recordOvertaking(now, a)
+			rival.cancel(now)
+		}
+	}
+}
+
+// Finish is called once, when the request has ended for any reason but a cancellation.
+func (a *Attempt) Finish(now time.Time, result Result) {
+	j, source, target := a.job, a.server, a.candidate
+	if result.Outcome == Invalid {
+		source.distrustedUntil = now.Add(distrustDuration)
+	}
+	if a.hasEnded {
+		return
+	}
+	a.end(now, 0)
+	j.task.Wake()
+	target.err, target.isExhausted = result.Err, true
+	if result.Outcome == Delivered {
+		source.failure, source.failureCount = nil, 0
+		source.idleCount++
+		j.neededCount--
+		for _, rival := range j.running {
+			rival.recordOvertaking(now, a)
+		}
+		return
+	}
+	j.scheduler.statistics.FailureCount++
+	switch result.Outcome {
+	case Capped:
+		source.load.Wait, source.loadBytes = min(result.RetryAfter, maxFailureBackoff), 1
+		fallthrough
+	case Busy:
+		source.idleCount++
+		j.scheduleRetry(now, a, result)
+	case NotReady:
+		source.recordFailure(now, a.startedAt, result)
+		j.scheduleRetry(now, a, result)
+	case Absent, Invalid:
+		j.fruitlessCount++
+		target.isBusy = false
+		j.setSearchState(target, absent)
+	default:
+		j.fruitlessCount++
+		target.isBusy = false
+		source.recordFailure(now, a.startedAt, result)
+	}
+	if target.isExhausted && result.Outcome != TimedOut && result.Outcome != Failed {
+		j.deniedCount++
+	}
+}
+
+// cancel ends the attempt, and has the next poll report that.
+func (a *Attempt) cancel(now time.Time) {
+	a.abandon(now)
+	a.candidate.retryAt = now.Add(minLastResortTime)
+	a.job.cancelled = append(a.job.cancelled, a)
+	a.job.task.Wake()
+}
+
+// abandon ends the attempt, and charges the bytes that the server has probably sent already.
+func (a *Attempt) abandon(now time.Time) {
+	if a.hasResponse() {
+		a.end(now, a.predictBytesInTransit(now))
+	} else {
+		a.end(now, max(a.reservedBytes-requestBytes, 0))
+	}
+}
+
+// end removes the attempt from its job, learns its server's rate and settles its reservation.
+func (a *Attempt) end(now time.Time, lostBytes int64) {
+	j, s, source := a.job, a.job.scheduler, a.server
+	a.hasEnded, a.candidate.isRunning = true, false
+	j.running = slices.DeleteFunc(j.running, func(other *Attempt) bool { return other == a })
+	j.setSearchState(a.candidate, unasked)
+	source.pendingBytes -= a.pendingBytes
+	if a.hasResponse() {
+		s.link.addStreams(now, -1)
+		a.measureRate(now)
+	}
+	if !j.isLookup() {
+		s.statistics.WastedBytes += a.receivedBytes - a.usefulBytes
+		lostBytes += a.receivedBytes - a.usefulBytes
+	}
+	if a.reservedBytes > 0 {
+		lostBytes += requestBytes
+	}
+	s.budget.add(a.reservedBytes - lostBytes)
+}

@@ -1,0 +1,187 @@
+package schedule
+
+import "time"
+
+const (
+	// uncachedCostFactor multiplies the transfer time of a holder when caches share the piece. It leaves
+	// the holder's link to the pieces that only it has.
+	uncachedCostFactor = 4
+	// tieBreakShare is the random part of a prediction, so that readers do not all choose one server.
+	tieBreakShare = 0.1
+	// selectiveAttemptCount requests of a job let a server refuse if another would be faster.
+	selectiveAttemptCount = 3
+	// maxNewReadWait is the longest wait at a server that a read accepts before its first byte.
+	maxNewReadWait = time.Second
+	// minDownWait is how long a job waits for a server that was silent before the job began.
+	minDownWait = 2 * time.Second
+	// These bound a job's wait for a server that is starting, for one at its operator's cap, and for
+	// busy ones once its read has begun.
+	maxNotReadyWait    = 10 * time.Second
+	maxCappedWait      = 2 * time.Minute
+	minStartedReadWait = 30 * time.Second
+)
+
+// tier orders candidates before any prediction does.
+type tier int
+
+const (
+	preferredTier tier = iota
+	verifiedTier
+	unverifiedTier
+	searchedTier
+	distrustedTier
+	downTier
+)
+
+// candidate is a server that a job may ask.
+type candidate struct {
+	mirror *Mirror
+	server *server
+	tier   tier
+	// isCache means that the server is asked to fetch the piece if it lacks it.
+	isCache bool
+	// isBusy means that its last response was a refusal because of its load.
+	isRunning, isExhausted, isBusy bool
+	retryAt                        time.Time
+	err                            error
+}
+
+type choice struct {
+	candidate  *candidate
+	tier       tier
+	finishTime time.Duration
+}
+
+func (c choice) precedes(other choice) bool {
+	return other.candidate == nil || c.tier < other.tier || (c.tier == other.tier && c.finishTime < other.finishTime)
+}
+
+func (j *Job) addCandidates(stage Stage, mirrors []Mirror) {
+	listed := make(map[*server]bool, len(j.candidates))
+	for _, existing := range j.candidates {
+		listed[existing.server] = true
+	}
+	added := make([]candidate, len(mirrors))
+	for index := range mirrors {
+		next := &added[index]
+		next.mirror, next.server = &mirrors[index], j.scheduler.findServer(&mirrors[index])
+		switch {
+		case listed[next.server]:
+			continue
+		case stage == Searched:
+			next.tier = searchedTier
+		case next.mirror.URL == j.task.PreferredURL:
+			next.tier = preferredTier
+		case next.mirror.Verified:
+			next.tier = verifiedTier
+		default:
+			next.tier = unverifiedTier
+		}
+		listed[next.server] = true
+		j.candidates = append(j.candidates, next)
+	}
+}
+
+// countRemainingBytes returns the size of the response to a new attempt.
+func (j *Job) countRemainingBytes() int64 {
+	if j.isLookup() {
+		return requestBytes
+	}
+	return j.task.ByteCount - j.verifiedBytes
+}
+
+// chooseCandidates returns the two candidates of the best tiers with the earliest predicted finish.
+// Those of a search keep their order.
+func (j *Job) chooseCandidates(now time.Time) (best, second choice) {
+	if j.isLookup() && j.deniedCount >= maxDeniedCount {
+		return best, second
+	}
+	for _, next := range j.candidates {
+		isBlocked := next.isRunning || next.isExhausted || now.Before(next.retryAt) || (next.server.isDown() && j.task.Waits)
+		if isBlocked || j.findSearchState(next) != unasked {
+			continue
+		}
+		option := choice{candidate: next, tier: next.tier}
+		if next.server.isDown() {
+			option.tier = downTier
+		} else if now.Before(next.server.distrustedUntil) {
+			option.tier = distrustedTier
+		}
+		if option.tier != searchedTier {
+			option.finishTime = j.predictFinishTime(now, next)
+		}
+		if option.precedes(best) {
+			best, second = option, best
+		} else if option.precedes(second) {
+			second = option
+		}
+	}
+	return best, second
+}
+
+// predictFinishTime returns the time that target needs for the remaining bytes: set-up, round trip and transfer.
+func (j *Job) predictFinishTime(now time.Time, target *candidate) time.Duration {
+	source := target.server
+	total := source.predictTransferTime(now, j.countRemainingBytes())
+	if j.copyCount > 0 && !target.isCache {
+		total *= uncachedCostFactor
+	}
+	roundTrip := source.predictRoundTrip()
+	total += roundTrip
+	if source.idleCount == 0 && !target.isCache {
+		total += source.countSetupRoundTrips() * roundTrip
+	}
+	return time.Duration(float64(total) * (1 + tieBreakShare*j.scheduler.config.Random.Float64()))
+}
+
+// computeMaxWait returns the wait at the chosen server from which the job prefers a refusal, or 0
+// for the server's own limit.
+func (j *Job) computeMaxWait(now time.Time, chosen, alternative choice) (limit time.Duration) {
+	if j.task.Read.progressAt.IsZero() {
+		limit = maxNewReadWait + now.Sub(j.admittedAt)/4
+	}
+	isSelective := alternative.candidate != nil && alternative.tier == chosen.tier &&
+		j.attemptCount <= selectiveAttemptCount && !chosen.candidate.isBusy
+	if wait := alternative.finishTime + minPollInterval; isSelective && (limit == 0 || wait < limit) {
+		return wait
+	}
+	return limit
+}
+
+// isPending reports whether a candidate that cannot be asked now is worth waiting for.
+func (j *Job) isPending(now time.Time, next *candidate) bool {
+	source := next.server
+	switch {
+	case next.isExhausted || j.findSearchState(next) == absent || (j.isLookup() && j.deniedCount >= maxDeniedCount):
+		return false
+	case !source.isDown():
+		return true
+	case !source.refusedAt.Before(j.startedAt):
+		return false
+	case !source.notReadyAt.Before(j.startedAt):
+		return now.Sub(j.admittedAt) < maxNotReadyWait
+	}
+	return now.Sub(source.downSince) < j.scheduler.config.StallTimeout || now.Sub(j.admittedAt) < minDownWait
+}
+
+// scheduleRetry decides when a candidate that refused an attempt is asked again, if at all.
+func (j *Job) scheduleRetry(now time.Time, refused *Attempt, result Result) {
+	target, config := refused.candidate, &j.scheduler.config
+	isSelectiveRefusal := result.Outcome == Busy && !target.isBusy && refused.MaxWait > 0 && refused.load.Wait < maxNewReadWait
+	target.isBusy = result.Outcome != NotReady
+	if isSelectiveRefusal && !j.isLookup() {
+		return // It may still be the best one.
+	}
+	deadline := j.admittedAt.Add(config.BusyTimeout)
+	switch progressAt := j.task.Read.progressAt; {
+	case result.Outcome == Capped:
+		deadline = maxTime(j.admittedAt, progressAt).Add(maxCappedWait)
+	case result.Outcome == NotReady:
+		deadline = j.admittedAt.Add(maxNotReadyWait)
+	case !progressAt.IsZero():
+		deadline = maxTime(j.admittedAt, progressAt).Add(max(config.BusyTimeout, minStartedReadWait))
+	}
+	delay := max(result.RetryAfter, minProbeInterval)
+	target.isExhausted = !j.task.Waits || now.Add(delay).After(deadline)
+	target.retryAt = now.Add(delay + time.Duration(config.Random.Int64N(int64(min(delay, time.Minute)/4))))
+}

@@ -1,0 +1,133 @@
+package schedule
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+const (
+	// unknownRoundTrip is assumed of a region that has not been measured. It is low, so that a reader
+	// whose known regions are all distant tries another.
+	unknownRoundTrip = 60 * time.Millisecond
+	// maxPlausibleRoundTrip replaces it in timeouts.
+	maxPlausibleRoundTrip = 300 * time.Millisecond
+	// regionSampleCount servers determine a region's round trip. It is their median, so that a server
+	// with a false region does not move it.
+	regionSampleCount = 5
+	maxRegionCount    = 256
+	// minLatenessMargin is the least time by which a response may exceed its round trip.
+	minLatenessMargin = 4 * time.Millisecond
+)
+
+// region is the prior for the round trip of its servers. The one without a name holds the rest.
+type region struct {
+	name    string
+	samples []*server
+	// roundTrip is 0 if nothing is known. Without samples it is from a handshake or an earlier run.
+	roundTrip time.Duration
+	// lowerBound is set if the region lost the race of the first contact.
+	lowerBound time.Duration
+}
+
+// distanceTable holds the round trips to regions.
+type distanceTable struct {
+	regions []*region
+	// deviation is a moving average of the time by which responses exceed their round trip.
+	deviation time.Duration
+	// hasContact means that some server has completed a handshake or responded.
+	hasContact bool
+}
+
+func (t *distanceTable) findRegion(name string) *region {
+	for _, known := range t.regions {
+		if known.name == name {
+			return known
+		}
+	}
+	if name != "" && len(t.regions) >= maxRegionCount {
+		return t.findRegion("")
+	}
+	created := &region{name: name}
+	t.regions = append(t.regions, created)
+	return created
+}
+
+func (t *distanceTable) moveServer(moved *server, name string) {
+	moved.region.samples = slices.DeleteFunc(moved.region.samples, func(other *server) bool { return other == moved })
+	moved.region = t.findRegion(name)
+	if moved.roundTrip > 0 {
+		moved.region.addSample(moved)
+	}
+}
+
+func (r *region) addSample(measured *server) {
+	if !slices.Contains(r.samples, measured) {
+		r.samples = append(r.samples[max(0, len(r.samples)+1-regionSampleCount):], measured)
+	}
+	roundTrips := make([]time.Duration, 0, regionSampleCount)
+	for _, sample := range r.samples {
+		roundTrips = append(roundTrips, sample.roundTrip)
+	}
+	slices.Sort(roundTrips)
+	r.roundTrip = roundTrips[(len(roundTrips)-1)/2]
+}
+
+// recordLatency takes the time from a request on an open connection to its header.
+func (t *distanceTable) recordLatency(source *server, latency time.Duration) {
+	latency = max(latency, time.Microsecond)
+	if expected := source.roundTrip; expected > 0 {
+		// The limit keeps the late answers of a server that was paused from postponing every hedge.
+		excess := min(max(latency-expected, 0), 4*t.deviation+expected+minLatenessMargin)
+		t.deviation += (excess - t.deviation) / 16
+		latency = min(latency, expected+excess/16)
+	}
+	source.roundTrip, t.hasContact = latency, true
+	source.region.addSample(source)
+}
+
+func (s *server) predictRoundTrip() time.Duration {
+	return cmp.Or(s.roundTrip, s.region.roundTrip, s.region.lowerBound+unknownRoundTrip)
+}
+
+// computeResponseTimeout returns the time after which a request to target without a header is late.
+func (s *Scheduler) computeResponseTimeout(target *server, needsConnection bool) time.Duration {
+	if s.config.HedgeDelay != 0 {
+		return s.config.HedgeDelay
+	}
+	roundTrip := cmp.Or(target.roundTrip, target.region.roundTrip, max(maxPlausibleRoundTrip, target.region.lowerBound))
+	timeout := roundTrip + max(minLatenessMargin, min(roundTrip, 20*time.Millisecond), roundTrip/4) + 4*s.distances.deviation
+	if needsConnection {
+		timeout += target.countSetupRoundTrips() * roundTrip
+	}
+	return timeout + s.link.predictQueueDelay()
+}
+
+// Region returns the nearest known region, or "" if there is none.
+func (s *Scheduler) Region() string {
+	var nearest region
+	for _, known := range s.distances.regions {
+		if known.name != "" && known.roundTrip > 0 && (nearest.name == "" || known.roundTrip < nearest.roundTrip) {
+			nearest = *known
+		}
+	}
+	return nearest.name
+}
+
+// RoundTrips returns the round trip of each known region.
+func (s *Scheduler) RoundTrips() map[string]time.Duration {
+	roundTrips := map[string]time.Duration{}
+	for _, known := range s.distances.regions {
+		if known.name != "" && known.roundTrip > 0 {
+			roundTrips[known.name] = known.roundTrip
+		}
+	}
+	return roundTrips
+}
+
+// AssumeRoundTrip sets the round trip of a region until one of its servers has been measured.
+func (s *Scheduler) AssumeRoundTrip(name string, roundTrip time.Duration) {
+	if known := s.distances.findRegion(name); len(known.samples) == 0 && roundTrip > 0 {
+		known.roundTrip = roundTrip
+	}
+}

@@ -1,0 +1,119 @@
+package schedule
+
+import "time"
+
+// A server is silent when it has sent nothing for silenceFactor response timeouts, and at least
+// for minSilenceTime. A request beside a silent one wastes no bytes.
+const (
+	silenceFactor  = 4
+	minSilenceTime = time.Second
+	// minAnswerTime is the time that the body of a lookup may take.
+	minAnswerTime = 250 * time.Millisecond
+)
+
+func (a *Attempt) computeResponseDeadline() time.Time {
+	return a.sentAt.Add(a.job.task.ServiceTime + a.job.scheduler.computeResponseTimeout(a.server, a.needsConnection))
+}
+
+// assess adds the attempt to outlook, and lowers wakeAt to the time at which that may change.
+func (a *Attempt) assess(now time.Time, outlook *forecast, wakeAt *time.Time) {
+	s := a.job.scheduler
+	deadline := a.computeResponseDeadline()
+	if a.hasResponse() {
+		outlook.respondingCount++
+		deadline = a.computeTransferDeadline(now)
+	}
+	if due := maxTime(deadline, minTime(s.starvedUntil, deadline.Add(silenceFactor*maxTimerLag))); now.Before(due) {
+		outlook.timelyCount++
+		*wakeAt = minTime(*wakeAt, due)
+		return
+	}
+	switch {
+	case a.hasResponse():
+		outlook.remainingTime = min(outlook.remainingTime, a.predictRemainingTime(now))
+		outlook.hedgeBytes = max(outlook.hedgeBytes, requestBytes+3*a.predictBytesInTransit(now))
+	case a.isSilent(now, deadline):
+		outlook.silentCount++
+		if !a.server.respondedAt.After(a.sentAt) {
+			a.server.markDown(now, errNoResponse)
+		}
+	case a.job.isLookup():
+		outlook.hedgeBytes = max(outlook.hedgeBytes, requestBytes)
+	default:
+		outlook.hedgeBytes = max(outlook.hedgeBytes, requestBytes+min(a.pendingBytes, maxBytesInTransit))
+	}
+}
+
+// isSilent reports whether an attempt that missed its deadline will probably send nothing. Other
+// requests can show that early, unless such conclusions have overdrawn the budget.
+func (a *Attempt) isSilent(now, deadline time.Time) bool {
+	if a.server.isDown() && a.job.scheduler.budget.balance >= 0 {
+		return true
+	}
+	timeout := deadline.Sub(a.sentAt) - a.job.task.ServiceTime
+	return now.Sub(deadline) >= max(minSilenceTime, silenceFactor*timeout)-timeout
+}
+
+// recordOvertaking marks the server as down if winner, which started later, has responded while
+// the server has sent nothing.
+func (a *Attempt) recordOvertaking(now time.Time, winner *Attempt) {
+	lastActivity := maxTime(a.sentAt, a.server.respondedAt)
+	timeout := a.computeResponseDeadline().Sub(a.sentAt)
+	if a.hasResponse() {
+		timeout += a.load.Wait + minSilenceTime
+	}
+	if winner.startedAt.After(lastActivity) && now.Sub(lastActivity) >= timeout {
+		a.server.markDown(now, errNoResponse)
+	}
+}
+
+// computeTransferDeadline returns the time from which a response is slow. One that the reader's
+// own link limits never is.
+func (a *Attempt) computeTransferDeadline(now time.Time) time.Time {
+	timeout := a.job.scheduler.computeResponseTimeout(a.server, false)
+	if a.job.isLookup() {
+		timeout = max(timeout, minAnswerTime)
+	}
+	deadline := a.respondedAt.Add(a.transferTime + timeout)
+	if !now.Before(deadline) && a.isLimitedByLink(now) {
+		return maxTime(deadline, a.progressAt.Add(timeout))
+	}
+	return deadline
+}
+
+func (a *Attempt) isLimitedByLink(now time.Time) bool {
+	return a.job.scheduler.link.isBottleneck(a.linkCounters, now.Sub(a.respondedAt), a.receivedBytes)
+}
+
+// measureOwnRate returns the bytes a second since the header.
+func (a *Attempt) measureOwnRate(now time.Time) float64 {
+	return float64(a.receivedBytes) / max(now.Sub(a.respondedAt), time.Microsecond).Seconds()
+}
+
+// predictRemainingTime returns how long a response still needs. A pause is assumed to last as long again.
+func (a *Attempt) predictRemainingTime(now time.Time) time.Duration {
+	elapsed := now.Sub(a.respondedAt)
+	if a.job.isLookup() || a.receivedBytes == 0 {
+		return max(elapsed, a.load.Wait-elapsed)
+	}
+	return max(computeTransferTime(a.pendingBytes, a.measureOwnRate(now)), now.Sub(a.progressAt))
+}
+
+// predictBytesInTransit returns what the server sends in one round trip.
+func (a *Attempt) predictBytesInTransit(now time.Time) int64 {
+	if a.job.isLookup() {
+		return min(a.receivedBytes, maxBytesInTransit) / 3 // A second answer starts at its first byte.
+	}
+	delay := a.server.predictRoundTrip() + a.job.scheduler.link.predictQueueDelay()
+	return int64(min(a.measureOwnRate(now)*delay.Seconds(), float64(min(a.pendingBytes, maxBytesInTransit))))
+}
+
+// measureRate corrects the server's rate by all that it sent during this response, complete or not.
+func (a *Attempt) measureRate(now time.Time) {
+	elapsed, byteCount := now.Sub(a.respondedAt), a.server.receivedBytes-a.serverBytes
+	isStalled := a.pendingBytes > 0 && elapsed > a.transferTime+a.load.Wait+minPollInterval
+	if a.job.isLookup() || a.isFetching || elapsed <= 0 || (a.receivedBytes < minRateSampleBytes && !isStalled) {
+		return
+	}
+	a.server.recordRate(now, float64(max(byteCount, requestBytes))/elapsed.Seconds(), a.isLimitedByLink(now))
+}

@@ -1,0 +1,103 @@
+package schedule
+
+import "time"
+
+const (
+	// assumedLinkCapacity, in bytes a second, holds until the link has been measured.
+	assumedLinkCapacity = 8 << 20
+	// A sample of the link's rate ends after linkSampleBytes, or after linkSampleTime of receiving.
+	linkSampleBytes = 2 << 20
+	linkSampleTime  = 250 * time.Millisecond
+	// The admission window is what the link carries in windowTime, within these bounds.
+	windowTime     = 2 * time.Second
+	minWindowBytes = 4 * PieceSize
+	maxWindowBytes = 128 * PieceSize
+	// queuedBytesPerStream is what one response is assumed to keep in the buffer before the link.
+	queuedBytesPerStream = 32 << 10
+	maxQueueDelay        = 2 * time.Second
+)
+
+// link measures the reader's own link from the bytes of all responses, complete or not.
+type link struct {
+	// capacity is the highest recent rate, in bytes a second.
+	capacity   float64
+	isMeasured bool
+	// streamCount is the number of responses whose body is being received.
+	streamCount int
+	counters    linkCounters
+
+	sample    linkSample
+	updatedAt time.Time
+}
+
+// linkCounters only grow. A response compares them with their values at its header.
+type linkCounters struct {
+	receivedBytes int64
+	// fairBytes is what one stream would have received with an equal share at all times.
+	fairBytes float64
+}
+
+type linkSample struct {
+	byteCount int64
+	busyTime  time.Duration
+	// firstServer and hasSecondServer tell whether several servers sent the bytes.
+	firstServer     *server
+	hasSecondServer bool
+	hasIdleTime     bool
+}
+
+func (l *link) advance(now time.Time) {
+	if l.streamCount > 0 {
+		l.sample.busyTime += now.Sub(l.updatedAt)
+	} else {
+		l.sample.hasIdleTime = l.sample.byteCount > 0
+	}
+	l.updatedAt = now
+}
+
+func (l *link) addStreams(now time.Time, count int) {
+	l.advance(now)
+	l.streamCount += count
+}
+
+// recordBytes raises the capacity with any sample. It lowers it only if several servers were slow
+// together, since one alone may be slow itself.
+func (l *link) recordBytes(now time.Time, source *server, byteCount int64) {
+	l.advance(now)
+	l.counters.receivedBytes += byteCount
+	l.counters.fairBytes += float64(byteCount) / float64(max(l.streamCount, 1))
+	sample := &l.sample
+	sample.byteCount += byteCount
+	if sample.firstServer == nil {
+		sample.firstServer = source
+	}
+	sample.hasSecondServer = sample.hasSecondServer || source != sample.firstServer
+	if sample.busyTime <= 0 || (sample.byteCount < linkSampleBytes && sample.busyTime < linkSampleTime) {
+		return
+	}
+	rate := float64(sample.byteCount) / sample.busyTime.Seconds()
+	isSaturated := sample.busyTime >= linkSampleTime && sample.hasSecondServer && !sample.hasIdleTime
+	if rate > l.capacity || (isSaturated && !l.isMeasured) {
+		l.capacity, l.isMeasured = rate, true
+	} else if isSaturated {
+		l.capacity += (rate - l.capacity) / 4
+	}
+	l.sample = linkSample{}
+}
+
+// isBottleneck reports whether the link, and not the server, limits a response that has received
+// byteCount in the elapsed time since start: the link was busy, and the response had a fair share.
+func (l *link) isBottleneck(start linkCounters, elapsed time.Duration, byteCount int64) bool {
+	isBusy := float64(l.counters.receivedBytes-start.receivedBytes) >= l.capacity/2*elapsed.Seconds()
+	return isBusy && float64(4*byteCount+queuedBytesPerStream) >= l.counters.fairBytes-start.fairBytes
+}
+
+// predictQueueDelay returns how long a new response may wait behind the running ones.
+func (l *link) predictQueueDelay() time.Duration {
+	return min(computeTransferTime(int64(l.streamCount)*queuedBytesPerStream, l.capacity), maxQueueDelay)
+}
+
+// computeWindow returns the bytes that may be requested and not yet received.
+func (l *link) computeWindow() int64 {
+	return int64(min(max(l.capacity*windowTime.Seconds(), minWindowBytes), maxWindowBytes))
+}

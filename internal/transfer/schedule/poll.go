@@ -1,0 +1,141 @@
+package schedule
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	minPollInterval = 10 * time.Millisecond
+	maxPollInterval = 250 * time.Millisecond
+	// After serialAttemptCount fruitless requests, a job asks as many servers at once as have failed
+	// beyond those. The time to find the one that delivers then grows with the logarithm of their number.
+	serialAttemptCount = 2
+	maxBatchSize       = 128
+	// maxDeniedCount bounds the servers that refuse one lookup or answer it wrongly.
+	maxDeniedCount = 32
+	// A slow transfer moves if it needs moveFactor times as long as another server would.
+	moveFactor = 1.5
+	// minLastResortTime is how long a transfer must still need before it moves to an unverified server.
+	minLastResortTime = time.Second
+	never             = time.Duration(math.MaxInt64)
+)
+
+// forecast summarizes the running attempts of a job.
+type forecast struct {
+	timelyCount, silentCount, respondingCount int
+	// remainingTime is the least time that a late attempt still needs.
+	remainingTime time.Duration
+	// hedgeBytes is what a further attempt may waste.
+	hedgeBytes int64
+}
+
+// Poll returns what the job does at now. The caller polls again at Step.WakeAt, and after Task.Wake.
+func (j *Job) Poll(now time.Time) Step {
+	if j.neededCount <= 0 {
+		return Step{State: Complete}
+	}
+	if j.isQueued() {
+		return j.pollQueued(now)
+	}
+	s := j.scheduler
+	if !j.wakeAt.IsZero() {
+		s.recordTimerLag(now, now.Sub(j.wakeAt))
+	}
+	step := Step{Cancel: j.cancelled, WakeAt: now.Add(maxPollInterval)}
+	j.cancelled = nil
+	outlook := forecast{remainingTime: never}
+	for _, running := range j.running {
+		running.assess(now, &outlook, &step.WakeAt)
+	}
+	if outlook.timelyCount < j.neededCount {
+		j.startAttempts(now, &outlook, &step)
+	}
+	if outlook.timelyCount < j.neededCount {
+		step.WakeAt = minTime(step.WakeAt, now.Add(max(now.Sub(j.admittedAt)/8, minPollInterval)))
+	}
+	if now.Sub(j.progressAt) >= maxIdleAdmission+2*s.link.predictQueueDelay() && !now.Before(s.starvedUntil) {
+		s.releaseWindow(now, j, j.windowShare)
+	}
+	j.wakeAt = step.WakeAt
+	return step
+}
+
+// startAttempts asks the best candidates, as far as that gains time and the budget allows it.
+func (j *Job) startAttempts(now time.Time, outlook *forecast, step *Step) {
+	s := j.scheduler
+	j.addCaches(now)
+	targetCount := j.neededCount
+	if outlook.timelyCount == 0 && outlook.respondingCount == 0 {
+		targetCount = min(max(targetCount, j.fruitlessCount+outlook.silentCount-serialAttemptCount), maxBatchSize)
+	}
+	isHedge, hasCandidate := len(j.running) > outlook.timelyCount, true
+	for outlook.timelyCount < targetCount {
+		best, second := j.chooseCandidates(now)
+		hasCandidate = best.candidate != nil
+		if !hasCandidate || !isWorthMoving(outlook.remainingTime, best) {
+			break
+		}
+		if outlook.hedgeBytes > 0 && !s.budget.tryReserve(now, outlook.hedgeBytes) {
+			break
+		}
+		started := j.startAttempt(now, best.candidate, step)
+		started.reservedBytes, started.MaxWait = outlook.hedgeBytes, j.computeMaxWait(now, best, second)
+		outlook.timelyCount++
+		if isHedge {
+			s.statistics.HedgeCount++
+		}
+	}
+	if j.isLookup() && !s.distances.hasContact && j.task.PreferredURL == "" && len(step.Start) == j.attemptCount {
+		j.startRace(now, step)
+	}
+	isStuck := !hasCandidate && outlook.timelyCount < j.neededCount && outlook.remainingTime >= minLastResortTime
+	for _, next := range j.candidates {
+		if next.server.isDown() && !next.isExhausted {
+			step.Probes = s.appendProbe(step.Probes, now, next.server, isStuck && j.task.Waits)
+		}
+	}
+	if isStuck {
+		j.handleNoCandidate(now, outlook, step)
+	}
+}
+
+func isWorthMoving(remainingTime time.Duration, alternative choice) bool {
+	if alternative.tier > verifiedTier && remainingTime < minLastResortTime {
+		return false
+	}
+	return float64(remainingTime) > moveFactor*float64(alternative.finishTime)
+}
+
+// handleNoCandidate asks for the next stage of candidates, waits, or ends the job.
+func (j *Job) handleNoCandidate(now time.Time, outlook *forecast, step *Step) {
+	step.State = Waiting
+	pendingCount, busyCount := 0, 0
+	for _, next := range j.candidates {
+		if j.isPending(now, next) {
+			pendingCount++
+		}
+		if next.isBusy {
+			busyCount++
+		}
+	}
+	// An overload or a slow transfer must not send a request to every server. One busy server may be lying.
+	mayLocate := j.task.CanLocate && (busyCount < 2 || j.isLookup())
+	switch {
+	case mayLocate && j.stage == Listed:
+		j.advanceStage(now, step)
+	case mayLocate && j.stage == Located && !j.isLookup():
+		isSilent := outlook.silentCount == len(j.running) && now.Sub(j.locatingSince) >= minSilenceTime/2
+		if isSilent || len(j.running)+j.locatingCount == 0 {
+			j.joinSearch(now, step)
+		}
+	case pendingCount+len(j.running)+j.locatingCount == 0:
+		step.State = Exhausted
+	}
+}
+
+func (j *Job) advanceStage(now time.Time, step *Step) {
+	j.stage++
+	j.locatingCount++
+	j.locatingSince, step.Locate = now, j.stage
+}

@@ -1,0 +1,96 @@
+package schedule
+
+import (
+	"container/heap"
+	"time"
+)
+
+const (
+	// priorityRate converts the size of a read into a delay of its jobs' turn, so that small reads go
+	// first and no read starves.
+	priorityRate = 64 << 20
+	maxTurnDelay = time.Second
+	// A waiting job is refused once it has less than minRemainingTime, and less than it has waited,
+	// until its deadline. It would be cancelled in progress, and the backlog would never end.
+	minRemainingTime = 2 * time.Second
+	// maxIdleAdmission is how long a job that receives nothing keeps its share of the window.
+	maxIdleAdmission = 500 * time.Millisecond
+)
+
+// queue admits jobs while the bytes that they still expect fit the link's window.
+type queue struct {
+	admittedBytes int64
+	waiting       jobHeap
+}
+
+func (s *Scheduler) enqueueJob(now time.Time, job *Job) {
+	job.turn = now.Add(min(computeTransferTime(job.task.Read.ByteCount, priorityRate), maxTurnDelay))
+	heap.Push(&s.queue.waiting, job)
+	s.admitJobs(now, job)
+}
+
+// admitJobs wakes each job that it admits, except for current, whose caller polls it anyway.
+func (s *Scheduler) admitJobs(now time.Time, current *Job) {
+	for q := &s.queue; len(q.waiting) > 0; {
+		next := q.waiting[0]
+		share := max(next.task.ByteCount, requestBytes)
+		if q.admittedBytes+share > s.link.computeWindow() {
+			return
+		}
+		heap.Pop(&q.waiting)
+		q.admittedBytes += share
+		next.windowShare, next.admittedAt, next.progressAt = share, now, now
+		if next != current {
+			next.task.Wake()
+		}
+	}
+}
+
+// releaseWindow returns up to byteCount of the share of job.
+func (s *Scheduler) releaseWindow(now time.Time, job *Job, byteCount int64) {
+	byteCount = min(byteCount, job.windowShare)
+	job.windowShare -= byteCount
+	s.queue.admittedBytes -= byteCount
+	s.admitJobs(now, nil)
+}
+
+func (j *Job) isQueued() bool { return j.queueIndex >= 0 }
+
+// pollQueued is [Job.Poll] for a job that has not been admitted.
+func (j *Job) pollQueued(now time.Time) Step {
+	deadline := j.task.Deadline
+	if deadline.IsZero() {
+		return Step{WakeAt: now.Add(time.Hour)}
+	}
+	expiry := deadline.Add(-min(minRemainingTime, deadline.Sub(j.startedAt)/2))
+	if now.Before(expiry) {
+		return Step{WakeAt: expiry}
+	}
+	j.limitError = errBacklog
+	return Step{State: Exhausted}
+}
+
+// jobHeap implements [heap.Interface], with the earliest turn first.
+type jobHeap []*Job
+
+func (h jobHeap) Len() int           { return len(h) }
+func (h jobHeap) Less(i, j int) bool { return h[i].turn.Before(h[j].turn) }
+
+func (h jobHeap) Swap(i, j int) {
+	h[i], h[j] = h[j], h[i]
+	h[i].queueIndex, h[j].queueIndex = i, j
+}
+
+func (h *jobHeap) Push(value any) {
+	job := value.(*Job)
+	job.queueIndex = len(*h)
+	*h = append(*h, job)
+}
+
+func (h *jobHeap) Pop() any {
+	last := len(*h) - 1
+	job := (*h)[last]
+	(*h)[last], *h = nil, (*h)[:last]
+	job.queueIndex = -1
+	return job
+}

@@ -1,0 +1,147 @@
+// Package schedule decides which server is asked for each lookup and each piece of a file, and when.
+//
+// It is a pure state machine: time and randomness are inputs, and requests are outputs, so that
+// package download and the simulator run the same code. A [Scheduler] has one table of server
+// health, one order of candidates, one budget for speculative requests and one admission queue.
+//
+// Invariants: a request beside one that may still deliver is paid from the budget, and asks only
+// for bytes that have not been received. A server that is down gets one probe at a time, and no
+// request of a job that can wait. Nothing here is safe for concurrent use.
+package schedule
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+)
+
+// PieceSize is the unit in which a file is scheduled and cached. Pieces start at its multiples.
+const PieceSize = 1 << 20
+
+const (
+	// maxServerCount bounds the health table, which is emptied at that size.
+	maxServerCount = 1 << 14
+	// minTimerLag is the lateness of a poll from which the process counts as short of CPU time.
+	minTimerLag = 20 * time.Millisecond
+	maxTimerLag = time.Second
+)
+
+// Mirror is a server that may be asked. All fields are hints: false ones cost time.
+type Mirror struct {
+	ID       signing.PublicKey
+	Operator int
+	// URL is the public URL, which may end in a path prefix.
+	URL string
+	// Verified mirrors are asked before the others.
+	Verified bool
+	// Region and LinkMbit are empty and 0 if they are unknown.
+	Region   string
+	LinkMbit int
+}
+
+// Config configures a [Scheduler].
+type Config struct {
+	// StallTimeout is how long jobs wait for a server that answers nothing.
+	StallTimeout time.Duration
+	// BusyTimeout is how long a read that has received no byte waits for overloaded servers.
+	BusyTimeout time.Duration
+	// HedgeDelay, if not 0, replaces the measured time after which a request is late.
+	HedgeDelay time.Duration
+	// Random breaks ties between servers.
+	Random *rand.Rand
+}
+
+// Statistics holds a scheduler's totals.
+type Statistics struct {
+	// VerifiedBytes were delivered to jobs.
+	VerifiedBytes int64
+	// WastedBytes were received and not used.
+	WastedBytes int64
+	// HedgeCount is the number of requests started beside a late one.
+	HedgeCount int64
+	// FailureCount is the number of requests that failed or were refused.
+	FailureCount int64
+	// SearchCount is the number of jobs that started or joined a search of all servers.
+	SearchCount int64
+}
+
+// Scheduler holds what one reader knows about servers and about its own link.
+type Scheduler struct {
+	config     Config
+	servers    map[string]*server
+	distances  distanceTable
+	link       link
+	budget     budget
+	queue      queue
+	searches   searchTable
+	spreads    spreadTable
+	statistics Statistics
+	// lastAnsweredStart is the latest start of a request that has had a response.
+	lastAnsweredStart time.Time
+	// starvedUntil is the time before which no request counts as late, because this process is.
+	starvedUntil time.Time
+}
+
+// New returns a scheduler that knows no server.
+func New(config Config) *Scheduler {
+	return &Scheduler{
+		config: config, servers: map[string]*server{},
+		link: link{capacity: assumedLinkCapacity}, budget: budget{balance: initialBudgetBytes},
+	}
+}
+
+// Statistics returns the totals since [New].
+func (s *Scheduler) Statistics() Statistics { return s.statistics }
+
+// IsDown reports whether the server at url has failed, and has not responded since.
+func (s *Scheduler) IsDown(url string) bool {
+	known := s.servers[url]
+	return known != nil && known.isDown()
+}
+
+// findServer returns the table's entry for mirror, with the region and link that mirror states.
+func (s *Scheduler) findServer(mirror *Mirror) *server {
+	known := s.servers[mirror.URL]
+	if known == nil {
+		if len(s.servers) >= maxServerCount {
+			clear(s.servers)
+		}
+		known = &server{url: mirror.URL, region: s.distances.findRegion(mirror.Region)}
+		s.servers[mirror.URL] = known
+	}
+	if mirror.Region != "" && mirror.Region != known.region.name {
+		s.distances.moveServer(known, mirror.Region)
+	}
+	if mirror.LinkMbit > 0 {
+		known.linkRate = float64(mirror.LinkMbit) * bytesPerMegabit
+	}
+	return known
+}
+
+// recordTimerLag takes the lateness of a poll. In a process that is short of CPU time every server
+// seems late, and each further request makes that worse.
+func (s *Scheduler) recordTimerLag(now time.Time, lag time.Duration) {
+	if lag >= minTimerLag {
+		s.starvedUntil = maxTime(s.starvedUntil, now.Add(min(lag, maxTimerLag)))
+	}
+}
+
+func minTime(a, b time.Time) time.Time {
+	if b.Before(a) {
+		return b
+	}
+	return a
+}
+
+func maxTime(a, b time.Time) time.Time {
+	if b.After(a) {
+		return b
+	}
+	return a
+}
+
+// computeTransferTime returns the time that byteCount takes at rate, in bytes a second, up to an hour.
+func computeTransferTime(byteCount int64, rate float64) time.Duration {
+	return time.Duration(min(float64(byteCount)/max(rate, 1), time.Hour.Seconds()) * float64(time.Second))
+}

@@ -1,0 +1,91 @@
+package schedule
+
+import (
+	"fmt"
+	"maps"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+)
+
+const (
+	// searchLifetime is how long a server that lacked an object is not asked for it again.
+	searchLifetime = 10 * time.Second
+	// holderLifetime is how long jobs start at the server that a search has found.
+	holderLifetime = 30 * time.Second
+	// maxSearchRequestCount bounds the requests of the unexpired searches.
+	maxSearchRequestCount = 4096
+)
+
+var errTooManySearches = fmt.Errorf("the other servers were not asked: recent searches have sent requestCount=%d", maxSearchRequestCount)
+
+type searchState int
+
+const (
+	unasked searchState = iota
+	asking
+	absent
+)
+
+// search is shared by the jobs that ask all servers for one object, so that each server is asked once.
+type search struct {
+	states map[*server]searchState
+	// holder is nil until a server has sent verified bytes.
+	holder    *Mirror
+	expiresAt time.Time
+}
+
+type searchTable map[content.ID]*search
+
+// addFoundHolder makes the server that a recent search has found the job's first candidate.
+func (j *Job) addFoundHolder(now time.Time) {
+	if found := j.scheduler.searches[j.task.Object]; found != nil && found.holder != nil && now.Before(found.expiresAt) {
+		j.candidates = append(j.candidates, &candidate{mirror: found.holder, server: j.scheduler.findServer(found.holder), tier: preferredTier})
+	}
+}
+
+// joinSearch advances the job to its last stage, unless searches are at their limit.
+func (j *Job) joinSearch(now time.Time, step *Step) {
+	s := j.scheduler
+	maps.DeleteFunc(s.searches, func(_ content.ID, other *search) bool { return !now.Before(other.expiresAt) })
+	j.search = s.searches[j.task.Object]
+	// A holder that has failed this job proves that the servers' earlier answers are out of date.
+	if j.search == nil || (len(j.candidates) > 0 && j.candidates[0].mirror == j.search.holder) {
+		requestCount := 0
+		for _, other := range s.searches {
+			requestCount += 1 + len(other.states)
+		}
+		if requestCount >= maxSearchRequestCount {
+			j.stage, j.limitError = Searched, errTooManySearches
+			return
+		}
+		if s.searches == nil {
+			s.searches = searchTable{}
+		}
+		j.search = &search{states: map[*server]searchState{}, expiresAt: now.Add(searchLifetime)}
+		s.searches[j.task.Object] = j.search
+	}
+	s.statistics.SearchCount++
+	j.advanceStage(now, step)
+}
+
+func (j *Job) findSearchState(target *candidate) searchState {
+	if target.tier != searchedTier || (j.search.holder != nil && j.search.holder.URL == target.mirror.URL) {
+		return unasked
+	}
+	return j.search.states[target.server]
+}
+
+func (j *Job) setSearchState(target *candidate, state searchState) {
+	if target.tier == searchedTier {
+		j.search.states[target.server] = state
+	}
+}
+
+// recordFind is called when target has sent verified bytes.
+func (j *Job) recordFind(now time.Time, target *candidate) {
+	if target.tier == searchedTier && j.search.holder == nil {
+		holder := *target.mirror // A copy, which does not retain the list of all servers.
+		j.search.holder, j.search.expiresAt = &holder, now.Add(holderLifetime)
+	}
+}

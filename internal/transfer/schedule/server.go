@@ -1,0 +1,200 @@
+package schedule
+
+import (
+	"math"
+	"strings"
+	"time"
+)
+
+const (
+	bytesPerMegabit = 125_000
+	// defaultServerRate is assumed of a server that has stated neither a link nor a load.
+	defaultServerRate = 100 * bytesPerMegabit
+	// minFreeShare is the part of its link that a server gives a request even when it is saturated.
+	minFreeShare = 1.0 / 16
+	// loadLifetime is the time over which a reported load gives way to the prior, half of the link.
+	loadLifetime = 4 * time.Second
+	// correctionLifetime is the time over which a measured rate gives way to the stated one.
+	correctionLifetime = time.Minute
+	correctionWeight   = 0.25
+	// minRateSampleBytes is the smallest response that measures a rate.
+	minRateSampleBytes = 128 << 10
+
+	minProbeInterval = 250 * time.Millisecond
+	maxProbeInterval = 3 * time.Second
+	// probeSpacing bounds the probes of a reader that finds every server down to 500 a second.
+	probeSpacing    = 2 * time.Millisecond
+	minProbeTimeout = 2 * time.Second
+	// maxFailureBackoff bounds the time before the first probe of a server that keeps failing requests.
+	maxFailureBackoff = time.Minute
+	// distrustDuration is how long a server that failed a verification is asked last.
+	distrustDuration = 10 * time.Minute
+)
+
+// server is one entry of the health table.
+type server struct {
+	url    string
+	region *region
+	// linkRate is the stated link in bytes a second, or 0.
+	linkRate float64
+	// roundTrip follows the shortest recent times from a request to its header. It is 0 until measured.
+	roundTrip time.Duration
+	// idleCount estimates the open connections that carry no request.
+	idleCount int
+	// pendingBytes have been requested and not received. receivedBytes only grows.
+	pendingBytes, receivedBytes int64
+	respondedAt                 time.Time
+
+	// load is the last report, made at loadAt about a response of loadBytes.
+	load      Load
+	loadAt    time.Time
+	loadBytes int64
+	// correction is the logarithm of the measured rate over the stated one, as of correctedAt.
+	correction  float64
+	correctedAt time.Time
+
+	// failure is not nil while the server is down.
+	failure error
+	// failureCount counts the times that it went down since its last complete response.
+	failureCount int
+	downSince    time.Time
+	// refusedAt is the start of the last request or probe that failed without a timeout or a 503.
+	refusedAt time.Time
+	// notReadyAt is when it last said that it is starting.
+	notReadyAt            time.Time
+	isProbing             bool
+	probedAt, nextProbeAt time.Time
+	distrustedUntil       time.Time
+}
+
+// Load is a server's report of its own link.
+type Load struct {
+	// Wait is the predicted time that the response spends behind others.
+	Wait time.Duration
+	// FreeRate is the unused part of the link in bytes a second, or 0 if it is unknown.
+	FreeRate int64
+}
+
+func (s *server) isDown() bool { return s.failure != nil }
+
+// computeFreshness falls from 1 to 0 over lifetime.
+func computeFreshness(age, lifetime time.Duration) float64 {
+	return max(0, 1-float64(age)/float64(lifetime))
+}
+
+// computeStatedRate returns the rate that the server's link and load promise to a new request.
+// A report cannot raise it above the link.
+func (s *server) computeStatedRate(now time.Time) float64 {
+	reported, prior := float64(s.load.FreeRate), s.linkRate/2
+	if s.linkRate == 0 {
+		prior = defaultServerRate
+	} else {
+		reported = min(reported, s.linkRate)
+	}
+	if reported == 0 {
+		return prior
+	}
+	reported = max(reported, 2*prior*minFreeShare)
+	return prior + (reported-prior)*computeFreshness(now.Sub(s.loadAt), loadLifetime)
+}
+
+func (s *server) computeCorrection(now time.Time) float64 {
+	return s.correction * computeFreshness(now.Sub(s.correctedAt), correctionLifetime)
+}
+
+func (s *server) predictRate(now time.Time) float64 {
+	if s.correction == 0 {
+		return s.computeStatedRate(now)
+	}
+	return s.computeStatedRate(now) * math.Exp(s.computeCorrection(now))
+}
+
+// recordRate corrects the stated rate. A sample that the reader's own link limited can only raise it.
+func (s *server) recordRate(now time.Time, rate float64, isLowerBound bool) {
+	current := s.computeCorrection(now)
+	sample := math.Log(max(rate, 1) / s.computeStatedRate(now))
+	if isLowerBound && sample < current {
+		return
+	}
+	s.correction, s.correctedAt = current+(sample-current)*correctionWeight, now
+	if s.linkRate > 0 {
+		s.correction = min(s.correction, math.Ln2)
+	}
+}
+
+// countSetupRoundTrips returns the round trips before a new connection can carry a request.
+func (s *server) countSetupRoundTrips() time.Duration {
+	if strings.HasPrefix(s.url, "https:") {
+		return 2
+	}
+	return 1
+}
+
+// predictTransferTime returns the time from the header of a new response to its last byte. Servers
+// send small responses first, so a reported wait applies in proportion to the size.
+func (s *server) predictTransferTime(now time.Time, byteCount int64) time.Duration {
+	rate := s.predictRate(now)
+	wait := computeTransferTime(s.pendingBytes, rate)
+	wait = time.Duration(float64(wait) * min(1, float64(byteCount)/PieceSize))
+	if reported := s.load.Wait - now.Sub(s.loadAt); s.load.Wait > 0 && reported > 0 {
+		wait = max(wait, time.Duration(float64(reported)*min(1, float64(byteCount)/float64(s.loadBytes))))
+	}
+	return wait + computeTransferTime(byteCount, rate)
+}
+
+// markDown stops requests to the server until a response or a probe shows that it is back.
+// Requests that fail together count once.
+func (s *server) markDown(now time.Time, cause error) {
+	if !s.isDown() {
+		s.downSince, s.idleCount = now, 0
+		s.nextProbeAt = now.Add(min(minProbeInterval*(1<<min(s.failureCount, 10)-1), maxFailureBackoff))
+		s.failureCount++
+	}
+	s.failure = cause
+}
+
+// Probe is a cheap request that tests whether a server is back. It outlives the job that caused it.
+type Probe struct {
+	URL     string
+	Timeout time.Duration
+	server  *server
+}
+
+// appendProbe adds a probe of target, which is down, if one is due. isUrgent means that a job has
+// no other server.
+func (s *Scheduler) appendProbe(probes []Probe, now time.Time, target *server, isUrgent bool) []Probe {
+	due := target.nextProbeAt
+	if isUrgent {
+		due = target.probedAt.Add(max(minProbeInterval, time.Duration(len(s.servers))*probeSpacing))
+	}
+	if target.isProbing || now.Before(due) {
+		return probes
+	}
+	target.isProbing, target.probedAt = true, now
+	timeout := max(minProbeTimeout, silenceFactor*s.computeResponseTimeout(target, true))
+	return append(probes, Probe{URL: target.url, Timeout: min(timeout, s.config.StallTimeout), server: target})
+}
+
+// Finish takes the probe's result: [Delivered], [NotReady], [TimedOut] or [Failed].
+func (p Probe) Finish(now time.Time, result Result) {
+	target := p.server
+	target.isProbing = false
+	if result.Outcome == Delivered || !target.isDown() {
+		target.failure = nil
+		return
+	}
+	target.recordFailure(now, target.probedAt, result)
+	target.nextProbeAt = now.Add(min(max(now.Sub(target.downSince)/4, minProbeInterval), maxProbeInterval))
+}
+
+// recordFailure takes the result of a request or probe that began at start and found the server down.
+func (s *server) recordFailure(now, start time.Time, result Result) {
+	s.markDown(now, result.Err)
+	switch result.Outcome {
+	case NotReady:
+		s.notReadyAt, s.refusedAt = now, time.Time{}
+	case Failed:
+		s.refusedAt = maxTime(s.refusedAt, start)
+	default:
+	}
+}

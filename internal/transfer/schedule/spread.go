@@ -1,0 +1,112 @@
+package schedule
+
+import (
+	"cmp"
+	"encoding/binary"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+)
+
+const (
+	// MaxCopyCount bounds the caches of one piece in one region.
+	MaxCopyCount = 64
+	// MaxCacheCount bounds the servers of one region that readers use as caches.
+	MaxCacheCount = 256
+	// maxCachesPerOperator keeps an operator with many servers from attracting a region's readers.
+	maxCachesPerOperator = 4
+	// A cache has at least 1/cacheLinkDivisor of the median link of its region.
+	cacheLinkDivisor = 2
+	// copyCountHoldTime is how long a count stands against lower ones, since a new cache has seen few readers.
+	copyCountHoldTime = 10 * time.Second
+	copyCountLifetime = 10 * time.Minute
+	maxSpreadCount    = 4096
+)
+
+// spreadTable holds the caches of each region, and the objects whose readers should use them.
+type spreadTable struct {
+	caches  map[string][]Mirror
+	objects map[content.ID]spread
+}
+
+type spread struct {
+	copyCount  int
+	reportedAt time.Time
+}
+
+// SelectCaches returns, by region, those of mirrors that serve as caches. Every reader must select
+// the same ones, so mirrors are all verified servers, in the order of the membership.
+func SelectCaches(mirrors []Mirror) map[string][]Mirror {
+	sorted := slices.Clone(mirrors)
+	slices.SortStableFunc(sorted, func(a, b Mirror) int { return cmp.Compare(b.LinkMbit, a.LinkMbit) })
+	caches, countByOperator := map[string][]Mirror{}, map[int]int{}
+	for _, mirror := range sorted {
+		if mirror.Verified && countByOperator[mirror.Operator] < maxCachesPerOperator {
+			countByOperator[mirror.Operator]++
+			caches[mirror.Region] = append(caches[mirror.Region], mirror)
+		}
+	}
+	for name, members := range caches {
+		minLinkMbit := members[(len(members)-1)/2].LinkMbit / cacheLinkDivisor
+		members = slices.DeleteFunc(members, func(mirror Mirror) bool { return mirror.LinkMbit < minLinkMbit })
+		caches[name] = members[:min(len(members), MaxCacheCount)]
+	}
+	return caches
+}
+
+// SetCaches takes a result of [SelectCaches], or one region of it, which it retains.
+func (s *Scheduler) SetCaches(caches map[string][]Mirror) { s.spreads.caches = caches }
+
+// SetCopyCount takes a server's report of how many caches should share each piece of an object.
+func (s *Scheduler) SetCopyCount(now time.Time, id content.ID, copyCount int) {
+	table := &s.spreads
+	if known := table.objects[id]; copyCount < known.copyCount && now.Sub(known.reportedAt) < copyCountHoldTime {
+		return
+	}
+	if copyCount <= 0 {
+		delete(table.objects, id)
+		return
+	}
+	for maxAge := copyCountLifetime; len(table.objects) >= maxSpreadCount; maxAge /= 4 {
+		maps.DeleteFunc(table.objects, func(_ content.ID, other spread) bool { return now.Sub(other.reportedAt) >= maxAge })
+	}
+	if table.objects == nil {
+		table.objects = map[content.ID]spread{}
+	}
+	table.objects[id] = spread{min(copyCount, MaxCopyCount), now}
+}
+
+// addCaches adds the caches of the job's piece to its candidates. They are the best by rendezvous
+// hashing that are not down, so that all readers of a region fill the same ones.
+func (j *Job) addCaches(now time.Time) {
+	s := j.scheduler
+	known := s.spreads.objects[j.task.Object]
+	if known.copyCount <= j.copyCount || now.Sub(known.reportedAt) >= copyCountLifetime {
+		return
+	}
+	caches := s.spreads.caches[s.Region()]
+	scores := make([]uint64, len(caches))
+	pieceKey := binary.BigEndian.Uint64(j.task.Object[24:]) + uint64(j.task.PieceIndex)*0x9e3779b97f4a7c15
+	for index := range caches {
+		// The hash need not resist chosen keys: a server that ranks first gets only one piece's readers.
+		scores[index] = rand.NewPCG(pieceKey, binary.BigEndian.Uint64(caches[index].ID[:])).Uint64() | 1
+	}
+	j.copyCount = min(known.copyCount, len(caches))
+	for rank, usableCount := 0, 0; rank < len(caches) && usableCount < j.copyCount; rank++ {
+		best := slices.Index(scores, slices.Max(scores))
+		scores[best] = 0
+		source := s.findServer(&caches[best])
+		index := slices.IndexFunc(j.candidates, func(other *candidate) bool { return other.server == source })
+		if index < 0 {
+			index = len(j.candidates)
+			j.candidates = append(j.candidates, &candidate{mirror: &caches[best], server: source, tier: verifiedTier})
+		}
+		j.candidates[index].isCache = true
+		if !source.isDown() && !now.Before(source.distrustedUntil) {
+			usableCount++
+		}
+	}
+}
