@@ -1,4 +1,5 @@
 // Package placement ranks the holders of each shard by weighted rendezvous hashing.
+// A ranking starts with one fast server of each region. docs/design/placement.md has the rules.
 //
 // Invariants: a ranking depends only on the certified membership, so every node computes the
 // same one; it lists an operator at most once, however many servers that operator runs; and
@@ -6,7 +7,7 @@
 package placement
 
 import (
-	"slices"
+	"reflect"
 	"sync/atomic"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
@@ -23,11 +24,36 @@ type ServerIndex = uint16
 type Table struct {
 	members   *membership.Membership
 	shardBits int
-	groups    []prefixGroup
-	// prefixIndexes maps a storing operator's index to that of its group.
-	prefixIndexes []int
+	weights
 	// short caches the rankings of ordinary windows, and long those of extended ones, which a partition needs for every shard.
 	short, long rankingCache
+}
+
+// weights is everything of a membership that its rankings depend on.
+type weights struct {
+	groups []prefixGroup
+	// prefixIndexes maps a storing operator's index to that of its group.
+	prefixIndexes []int
+	// servers holds the active servers by operator index.
+	servers []serverGroup
+	regions []region
+}
+
+func computeWeights(members *membership.Membership) weights {
+	w := weights{
+		groups:        groupOperators(members),
+		prefixIndexes: make([]int, len(members.Operators)),
+		servers:       make([]serverGroup, len(members.Operators)),
+	}
+	for groupIndex, group := range w.groups {
+		for _, operator := range group {
+			w.prefixIndexes[operator.index] = groupIndex
+			w.servers[operator.index] = weighServers(members, operator)
+		}
+	}
+	w.regions = w.listRegions(members)
+	w.assignShares()
+	return w
 }
 
 var latestTable atomic.Pointer[Table]
@@ -39,18 +65,12 @@ func New(members *membership.Membership, shardBits int) *Table {
 		return previous
 	}
 	table := &Table{
-		members: members, shardBits: shardBits, groups: groupOperators(members),
+		members: members, shardBits: shardBits, weights: computeWeights(members),
 		short: newRankingCache(shardBits, min(CachedRankCount, members.StoringOperatorCount())),
 		long:  newRankingCache(shardBits, min(maxWindowFactor*CachedRankCount, members.StoringOperatorCount())),
 	}
-	table.prefixIndexes = make([]int, len(members.Operators))
-	for groupIndex, group := range table.groups {
-		for _, operator := range group {
-			table.prefixIndexes[operator.index] = groupIndex
-		}
-	}
-	if previous != nil && previous.shardBits == shardBits && slices.EqualFunc(previous.groups, table.groups, slices.Equal) {
-		table.inheritRankings(previous)
+	if previous != nil && previous.shardBits == shardBits && reflect.DeepEqual(previous.weights, table.weights) {
+		table.short, table.long = previous.short, previous.long
 	}
 	latestTable.Store(table)
 	return table
@@ -90,29 +110,38 @@ func (t *Table) RankAll(shard uint32) []ServerIndex {
 type candidate struct {
 	operatorIndex int
 	cost          float64
+	// site is set if the operator holds a regional copy.
+	site *site
 }
 
-// appendRanking ranks the best operator of each prefix before any second operator of a prefix.
+// appendRanking appends the best count servers of shard: the regional ones, then the best operator
+// of each other prefix, then the remaining operators.
 func (t *Table) appendRanking(servers []ServerIndex, shard uint32, count int) []ServerIndex {
-	var buffer [maxWindowFactor*CachedRankCount + 1]candidate
+	var regionalBuffer [maxRegionalCount + 1]candidate
+	var leaderBuffer [maxWindowFactor*CachedRankCount + 1]candidate
 	var duplicates []candidate
-	best, duplicateCount := buffer[:0], count-len(t.groups)
-	for _, group := range t.groups {
+	regional := t.appendRegional(regionalBuffer[:0], shard)
+	leaders := leaderBuffer[:0]
+	leaderCount, duplicateCount := count-len(regional), count-len(t.groups)
+	for prefixIndex, group := range t.groups {
+		regionalOperator := t.findByPrefix(regional, prefixIndex)
 		leader := group[0].score(shard)
 		for _, operator := range group[1:] {
 			other := operator.score(shard)
-			if other.cost < leader.cost {
+			if other.operatorIndex == regionalOperator || (other.cost < leader.cost && leader.operatorIndex != regionalOperator) {
 				leader, other = other, leader
 			}
-			if duplicateCount > 0 {
-				duplicates = insertCandidate(duplicates, other, duplicateCount)
-			}
+			duplicates = insertCandidate(duplicates, other, duplicateCount)
 		}
-		if len(best) < count || leader.cost < best[count-1].cost {
-			best = insertCandidate(best, leader, count)
+		if regionalOperator < 0 {
+			leaders = insertCandidate(leaders, leader, leaderCount)
 		}
 	}
-	for _, chosen := range append(best, duplicates...) {
+	for _, chosen := range regional[:min(count, len(regional))] {
+		server, _ := chosen.site.servers.chooseServer(shard, nil) // Every site has one.
+		servers = append(servers, server)
+	}
+	for _, chosen := range append(leaders, duplicates...) {
 		server, _ := t.ChooseServer(shard, chosen.operatorIndex, nil) // Every grouped operator has one.
 		servers = append(servers, server)
 	}
@@ -122,6 +151,9 @@ func (t *Table) appendRanking(servers []ServerIndex, shard uint32, count int) []
 // insertCandidate keeps the limit lowest costs in ascending order.
 func insertCandidate(sorted []candidate, added candidate, limit int) []candidate {
 	index := len(sorted)
+	if limit <= 0 || (index == limit && sorted[index-1].cost <= added.cost) {
+		return sorted
+	}
 	sorted = append(sorted, added)
 	for ; index > 0 && sorted[index-1].cost > added.cost; index-- {
 		sorted[index] = sorted[index-1]
@@ -133,11 +165,5 @@ func insertCandidate(sorted []candidate, added candidate, limit int) []candidate
 // ChooseServer returns the operator's best-ranked server for shard among those that eligible
 // marks, by server index. A nil eligible marks every active server.
 func (t *Table) ChooseServer(shard uint32, operatorIndex int, eligible []bool) (best ServerIndex, found bool) {
-	var bestHash uint64
-	for _, index := range t.members.ActiveServers(operatorIndex) {
-		if hash := hashSlot(serverDomain, shard, index); hash >= bestHash && (eligible == nil || eligible[index]) {
-			best, bestHash, found = ServerIndex(index), hash, true
-		}
-	}
-	return best, found
+	return t.servers[operatorIndex].chooseServer(shard, eligible)
 }

@@ -115,9 +115,8 @@ func TestAdmittingAnOperatorMovesShardsOnlyToIt(t *testing.T) {
 }
 
 func BenchmarkRankEveryShard(b *testing.B) {
-	for _, operatorCount := range []int{150, 500} {
-		b.Run(fmt.Sprintf("operators=%d", operatorCount), func(b *testing.B) {
-			members := buildMembers(operatorCount)
+	for _, members := range []*membership.Membership{buildMembers(150), buildMembers(500), buildReferenceMembers(150)} {
+		b.Run(fmt.Sprintf("operators=%d/regions=%d", len(members.Operators), len(members.Regions)), func(b *testing.B) {
 			for b.Loop() {
 				latestTable.Store(nil)
 				countShards(members)
@@ -126,26 +125,50 @@ func BenchmarkRankEveryShard(b *testing.B) {
 	}
 }
 
-func TestInheritedRankingsEqualComputedOnes(t *testing.T) {
-	const longRankCount = maxWindowFactor * CachedRankCount
-	previous := New(buildMembers(60), shardBits)
-	for shard := range uint32(shardCount) {
-		previous.Rank(shard)
-		previous.RankFirst(shard, longRankCount)
-	}
-	members := buildMembers(60)
-	members.Servers[5].State = membership.ServerExcluded
-	members.Servers = append(members.Servers, membership.Server{OperatorIndex: 9})
-	table := New(members, shardBits)
-	if table.short.blocks[0].Load() == nil || table.long.blocks[0].Load() == nil {
-		t.Fatal("the table inherited no ranking, although the weights are equal")
-	}
-	for shard := range uint32(shardCount) {
-		computed := table.RankAll(shard)
-		for _, count := range []int{CachedRankCount, longRankCount} {
-			if actual := table.RankFirst(shard, count); !slices.Equal(actual, computed[:count]) {
-				t.Fatalf("shard=%d has ranking %v, expected %v", shard, actual, computed[:count])
+func TestCachedRankingsFollowEveryChangeOfMembership(t *testing.T) {
+	const smallShardBits = 8
+	for name, test := range map[string]struct {
+		edit          func(*membership.Membership)
+		isCacheShared bool
+	}{
+		"publisher":    {func(m *membership.Membership) { m.Publishers = []membership.Publisher{{}} }, true},
+		"exclusion":    {func(m *membership.Membership) { m.Servers[5].State = membership.ServerExcluded }, false},
+		"added server": {func(m *membership.Membership) { m.Servers = append(m.Servers, membership.Server{OperatorIndex: 9}) }, false},
+		"capacity":     {func(m *membership.Membership) { m.Servers[5].CapacityBytes = 1 }, false},
+		"link":         {func(m *membership.Membership) { m.Servers[0].LinkMbit = 50 }, false},
+		"region":       {func(m *membership.Membership) { m.Servers[0].Region = "oc" }, false},
+	} {
+		previous := New(buildReferenceMembers(60), smallShardBits)
+		for shard := range uint32(1 << smallShardBits) {
+			previous.Rank(shard)
+			previous.RankFirst(shard, 2*CachedRankCount)
+		}
+		members := buildReferenceMembers(60)
+		test.edit(members)
+		table := New(members, smallShardBits)
+		if actual := table.short.blocks[0].Load() != nil; actual != test.isCacheShared {
+			t.Errorf("%s: isCacheShared=%t, expected %t", name, actual, test.isCacheShared)
+		}
+		for shard := range uint32(1 << smallShardBits) {
+			computed := table.RankAll(shard)
+			for _, count := range []int{CachedRankCount, 2 * CachedRankCount} {
+				if actual := table.RankFirst(shard, count); !slices.Equal(actual, computed[:count]) {
+					t.Fatalf("%s: shard=%d has ranking %v, expected %v", name, shard, actual, computed[:count])
+				}
 			}
+		}
+	}
+}
+
+func TestServersOfOneOperatorShareByCapacity(t *testing.T) {
+	members := buildMembers(7)
+	for index, capacityBytes := range []int64{50, 100, 600, 0} { // An unknown capacity counts as 1000/4.
+		members.Servers[index].CapacityBytes = capacityBytes
+	}
+	shares := measureServerShares(members, holderCount)
+	for index, expected := range []float64{0.05, 0.1, 0.6, 0.25} {
+		if math.Abs(shares[index]-expected) > 0.01 {
+			t.Errorf("server=%d: share=%.3f, expected %.3f", index, shares[index], expected)
 		}
 	}
 }
