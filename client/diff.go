@@ -9,10 +9,10 @@ import (
 )
 
 // Difference is a path whose file differs between two epochs. Before is nil if the path was
-// added, and After is nil if it was retired.
+// added, and After is nil if it was deleted or retired.
 type Difference struct {
 	Path string `json:"path"`
-	// Kind is "added", "retired" or "replaced".
+	// Kind is "added", "deleted", "retired" or "replaced".
 	Kind   string `json:"kind"`
 	Before *File  `json:"before,omitempty"`
 	After  *File  `json:"after,omitempty"`
@@ -64,6 +64,8 @@ func classifyDifference(before, after *File) string {
 	switch {
 	case before == nil && after != nil:
 		return "added"
+	case before != nil && after == nil && before.SupersededEpoch != 0 && before.RetiredEpoch == 0:
+		return "deleted"
 	case before != nil && after == nil:
 		return "retired"
 	case before != nil && before.BLAKE3 != after.BLAKE3:

@@ -23,7 +23,7 @@ var (
 	ErrInvalidArgument = errors.New("invalid argument")
 )
 
-// RetiredError describes a file that has been retired or replaced.
+// RetiredError describes a file that has been retired.
 type RetiredError struct{ File File }
 
 // Error returns one line, whatever the reason contains.

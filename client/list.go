@@ -120,7 +120,7 @@ func (c *Client) Walk(ctx context.Context, directory string, epoch uint64) iter.
 	})
 }
 
-// HasRetiredFiles reports whether any file under directory had been retired or replaced by epoch.
+// HasRetiredFiles reports whether any file under directory had been retired by epoch, and not deleted before.
 // It tells a directory that was retired from one that never existed. Epoch 0 selects the newest.
 func (c *Client) HasRetiredFiles(ctx context.Context, directory string, epoch uint64) (isFound bool, err error) {
 	directory, err = parseDirectory(directory)
@@ -133,7 +133,7 @@ func (c *Client) HasRetiredFiles(ctx context.Context, directory string, epoch ui
 	}
 	query := protocol.Query{Scan: &protocol.Scan{Prefix: formatPrefix(directory), ChangedOnly: true}}
 	err = c.scanManifest(ctx, query, func(entry manifest.Entry) bool {
-		isFound = !entry.IsLive() && entry.RetiredEpoch <= epoch
+		isFound = entry.AvailabilityAt(epoch) == manifest.Retired && entry.RetiredEpoch <= epoch
 		return !isFound
 	})
 	return isFound, err

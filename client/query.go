@@ -184,8 +184,8 @@ func (v *view) supersedes(other *view) bool {
 	if (v.answer.Location == nil) != (other.answer.Location == nil) {
 		return v.answer.Location != nil
 	}
-	if v.answer.Location != nil && v.hasLiveEntry() != other.hasLiveEntry() {
-		return v.hasLiveEntry()
+	if v.answer.Location != nil && v.hasReadableEntry() != other.hasReadableEntry() {
+		return v.hasReadableEntry()
 	}
 	return v.header.Epoch > other.header.Epoch
 }
@@ -198,7 +198,9 @@ func (v *view) firstEntry() manifest.Entry {
 	return v.trace.Entries[0]
 }
 
-func (v *view) hasLiveEntry() bool { return v.firstEntry().Path != "" && v.firstEntry().IsLive() }
+func (v *view) hasReadableEntry() bool {
+	return v.firstEntry().Path != "" && !v.firstEntry().IsRetired()
+}
 
 // continueWalk returns the next part of the walk of query, from the cache if possible. previous is
 // the part before it, or nil. The parts may be under different roots, so query.AsOf must be fixed.

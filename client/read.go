@@ -88,6 +88,13 @@ func (c *Client) readTarget(ctx context.Context, target target, options ReadOpti
 			if err == nil && (result.ByteCount > 0 || !confirmPath) {
 				err = fmt.Errorf("%s: %w: the file was replaced during the read", target, ErrUnavailable)
 			}
+		case errors.Is(err, ErrUnavailable) && confirmPath && result.ByteCount == 0 && c.checkpoint().Header.Epoch > resolved.epoch:
+			// No holder of this version may be left to say that the path has changed.
+			current, resolveErr := c.resolveRemotely(ctx, target, options.Epoch, true)
+			if resolveErr == nil && current.file.BLAKE3 == resolved.file.BLAKE3 {
+				return result, err
+			}
+			resolved, err = current, resolveErr
 		default:
 			return result, err
 		}

@@ -75,7 +75,7 @@ func TestRetiredFileIsReportedWhileAHolderIsPaused(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	mesh.Publish(map[string][]byte{"file": []byte("new")})
+	mesh.Source.Retire("withdrawn", "file")
 	mesh.Servers[0].SetFault(pauseRequest)
 	ctx, cancel := context.WithTimeout(t.Context(), stallTimeout)
 	defer cancel()

@@ -101,13 +101,19 @@ func TestWarmReadFollowsPublishReplaceAndRetire(t *testing.T) {
 		checkRead(t, reader, "file", first)
 		checkRead(t, reader, byHash, first)
 		mesh.Publish(map[string][]byte{"file": []byte("second")})
-		_ = checkReadError(t, reader, byHash, client.ErrRetired)
+		checkRead(t, reader, byHash, first)
 		checkRead(t, reader, "file", []byte("second"))
-		if old, err := reader.Resolve(t.Context(), "file", firstEpoch); err != nil || old.Size != int64(len(first)) || old.RetiredEpoch != firstEpoch+1 {
+		if old, err := reader.Resolve(t.Context(), "file", firstEpoch); err != nil || old.Size != int64(len(first)) || old.SupersededEpoch != firstEpoch+1 {
 			t.Errorf("Resolve(epoch=%d) = %+v, %v; expected the first version", firstEpoch, old, err)
 		}
+		var superseded bytes.Buffer
+		if _, err := reader.Read(t.Context(), "file", client.ReadOptions{Epoch: firstEpoch}, &superseded); err != nil || !bytes.Equal(superseded.Bytes(), first) {
+			t.Errorf("read of a replaced version = %q, %v; expected %q", superseded.Bytes(), err, first)
+		}
+		mesh.Source.RetireVersion("wrong", "file", firstEpoch)
+		_ = checkReadError(t, reader, byHash, client.ErrRetired)
 		if _, err := reader.Read(t.Context(), "file", client.ReadOptions{Epoch: firstEpoch}, io.Discard); !errors.Is(err, client.ErrRetired) {
-			t.Errorf("read of a replaced version: err=%v, expected ErrRetired", err)
+			t.Errorf("read of a retired version: err=%v, expected ErrRetired", err)
 		}
 		if _, err := reader.Resolve(t.Context(), "file", 99); !errors.Is(err, client.ErrNotFound) {
 			t.Errorf("Resolve(epoch=99): err=%v, expected ErrNotFound", err)

@@ -20,8 +20,12 @@ type File struct {
 	Modified time.Time `json:"modified"`
 	// AddedEpoch is the first epoch with this version.
 	AddedEpoch uint64 `json:"added_epoch"`
-	// RetiredEpoch is the first epoch without this version, or 0 while it is live.
+	// SupersededEpoch, if not 0, is the epoch that replaced or deleted the path. The version stays readable.
+	SupersededEpoch uint64 `json:"superseded_epoch,omitempty"`
+	// RetiredEpoch, if not 0, is the first epoch in which this version is not readable.
 	RetiredEpoch uint64 `json:"retired_epoch,omitempty"`
+	// PurgedEpoch, if not 0, is the epoch in which the admins ordered the deletion of the retired bytes.
+	PurgedEpoch uint64 `json:"purged_epoch,omitempty"`
 	// Reason explains the retirement.
 	Reason string `json:"reason,omitempty"`
 }
@@ -29,7 +33,8 @@ type File struct {
 func newFile(entry manifest.Entry) File {
 	return File{
 		Path: entry.Path, Size: entry.Object.Size, BLAKE3: entry.Object.ID, SHA256: entry.Object.SHA256,
-		Modified: convertModifiedTime(entry.ModifiedUnix), AddedEpoch: entry.AddedEpoch, RetiredEpoch: entry.RetiredEpoch, Reason: entry.Reason,
+		Modified: convertModifiedTime(entry.ModifiedUnix), AddedEpoch: entry.AddedEpoch, SupersededEpoch: entry.SupersededEpoch,
+		RetiredEpoch: entry.RetiredEpoch, PurgedEpoch: entry.PurgedEpoch, Reason: entry.Reason,
 	}
 }
 
@@ -125,7 +130,7 @@ func (c *Client) resolveRemotely(ctx context.Context, target target, epoch uint6
 		if query.AsOf != 0 {
 			return result.header.Epoch >= query.AsOf
 		}
-		return result.hasLiveEntry()
+		return getAvailability(target, result.firstEntry(), manifest.NewestEpoch) == manifest.Readable
 	}
 	result, err := c.askQuery(ctx, query)
 	if err == nil && (!isFound(result) || !c.isConfirmed()) {
@@ -152,13 +157,23 @@ func (c *Client) interpretLookup(target target, epoch uint64, result *view) (res
 	if epoch == 0 {
 		epoch = result.header.Epoch
 	}
-	if entry.Path == "" {
+	availability := getAvailability(target, entry, epoch)
+	if availability == manifest.Absent {
 		return resolution{}, fmt.Errorf("%s: %w in epoch %d", target, ErrNotFound, epoch)
 	}
-	if !entry.IsLiveAt(epoch) {
+	if availability == manifest.Retired && !entry.IsLiveAt(epoch) {
 		return resolution{}, &RetiredError{newFile(entry)}
 	}
 	return resolution{file: newFile(entry), epoch: result.header.Epoch, mirrors: convertMirrors(result.answer.Mirrors)}, nil
+}
+
+// getAvailability interprets entry, the result of looking up target as of epoch. A hash names its
+// version, whatever the path names now.
+func getAvailability(target target, entry manifest.Entry, epoch uint64) manifest.Availability {
+	if target.path == "" {
+		epoch = entry.AddedEpoch
+	}
+	return entry.AvailabilityAt(epoch)
 }
 
 func newUnknownEpochError(epoch, newestEpoch uint64) error {

@@ -84,7 +84,9 @@ func TestPurgeOfAPathCoversEveryVersionWhoseContentIsNotLive(t *testing.T) {
 	formatID := func(value byte) string { return "blake3:" + content.DescribeBytes([]byte{value}).ID.String() }
 	for _, value := range []byte{10, 2, 11, 10} { // directory/file has the content 2.
 		f.Publish(map[string][]byte{"names": {value}})
+		f.Source.Retire("personal data", "names")
 	}
+	f.Publish(map[string][]byte{"names": {10}})
 	f.checkContains(f.run(exitFailure, "admin", "purge", "names", "--dry-run"), "retire that first")
 	f.Source.Retire("personal data", "names")
 	f.Publish(map[string][]byte{"names": {12}})

@@ -69,7 +69,7 @@ echo corrected >> survey/results.csv
 mirrormesh publish survey --as surveys/2026 --key "$KEY" --replace > /dev/null
 mirrormesh diff "$cited" "$(getEpoch)" | grep '^replaced.*results.csv'
 mirrormesh verify copy --as surveys/2026 --epoch "$cited"
-mirrormesh get surveys/2026/results.csv --epoch "$cited" -o - || echo "code $?"`, "code 4")
+mirrormesh get surveys/2026/results.csv --epoch "$cited" -o - | cmp - copy/results.csv`)
 	m.runScript(`mirrormesh __complete get surveys/2026/res`, "surveys/2026/results.csv")
 }
 

@@ -9,7 +9,6 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
 // indexUpdate computes the index of the epoch target from that of the earlier epoch base.
@@ -25,50 +24,77 @@ func (l *Ledger) newIndexUpdate(base, target certificate.Header) *indexUpdate {
 	return &indexUpdate{base, target, l.genesis.Policy.ShardBits, l.ShardSummary, map[uint32]ShardSummary{}}
 }
 
-// mergeRecord returns the record of one object, given its prior record (zero if it has none), its
-// entries that changed after base, and one of its unchanged live paths ("" if there is none).
-// It reorders changed, and updates the object's shard.
-func (u *indexUpdate) mergeRecord(prior ObjectRecord, changed []manifest.Entry, unchangedPath string) ObjectRecord {
-	record, wasLive := prior, prior.AddedEpoch != 0 && prior.IsLive()
-	record.Path = unchangedPath
-	if unchangedPath == "" {
-		slices.SortFunc(changed, func(left, right manifest.Entry) int {
-			return cmp.Or(cmp.Compare(left.AddedEpoch, right.AddedEpoch), strings.Compare(left.Path, right.Path))
-		})
-		// Sweep the live intervals in order of their start. end is that of the current run.
-		end := prior.RetiredEpoch
-		if wasLive {
-			end = u.base.Epoch
-		}
-		for _, entry := range changed {
-			if entry.AddedEpoch > end {
-				record.AddedEpoch = entry.AddedEpoch
-			}
-			if entryEnd := cmp.Or(entry.RetiredEpoch, manifest.NewestEpoch); entryEnd > end {
-				end, record.Path, record.RetiredEpoch = entryEnd, entry.Path, entry.RetiredEpoch
-			}
-		}
-		record.Object, record.RetiredUnix = changed[0].Object, 0
-		if !record.IsLive() {
-			record.RetiredUnix = u.target.Time().Unix()
-		}
-	}
-	u.updateShard(record, wasLive)
-	return record
+// readableRange is a range of epochs, without its end, in which one version was readable.
+type readableRange struct {
+	location
+	start, end uint64
 }
 
-func (u *indexUpdate) updateShard(record ObjectRecord, wasLive bool) {
+// listReadableRanges returns the ranges of entries in order of their start. An open range ends at
+// [manifest.NewestEpoch]. A restored version has two.
+func listReadableRanges(entries []manifest.Entry) []readableRange {
+	ranges := make([]readableRange, 0, len(entries))
+	for _, entry := range entries {
+		if entry.RestoredEpoch != 0 {
+			ranges = append(ranges, readableRange{location{path: entry.Path}, entry.AddedEpoch, entry.SupersededEpoch})
+		}
+		if end := cmp.Or(entry.RetiredEpoch, manifest.NewestEpoch); entry.StoredEpoch() < end {
+			ranges = append(ranges, readableRange{locateEntry(entry, end), entry.StoredEpoch(), end})
+		}
+	}
+	slices.SortFunc(ranges, func(left, right readableRange) int {
+		return cmp.Or(cmp.Compare(left.start, right.start), strings.Compare(left.path, right.path))
+	})
+	return ranges
+}
+
+// writeObject writes the record and the new aliases of one object, and updates its shard. prior is
+// its record in base (zero if it has none), and changed are its entries that changed after base.
+// readable holds the location of one unchanged readable version, a live one if possible, or is empty.
+func (u *indexUpdate) writeObject(objects, aliases keyWriter, prior ObjectRecord, changed []manifest.Entry, readable []location) {
+	record := prior
+	record.Object = changed[0].Object
+	for _, entry := range changed {
+		record.PurgedEpoch = max(record.PurgedEpoch, entry.PurgedEpoch)
+	}
+	runEnd := prior.RetiredEpoch
+	if len(readable) > 0 {
+		runEnd = manifest.NewestEpoch
+	} else if prior.AddedEpoch != 0 && prior.IsLive() {
+		runEnd = u.base.Epoch
+	}
+	for _, current := range listReadableRanges(changed) {
+		if current.start > runEnd {
+			record.AddedEpoch = current.start
+		}
+		if current.end > runEnd {
+			runEnd = current.end
+			record.Path, record.VersionEpoch = current.path, current.versionEpoch
+			record.RetiredEpoch, record.RetiredUnix = runEnd, u.target.Time().Unix()
+		}
+		if current.end == manifest.NewestEpoch {
+			readable = append(readable, current.location)
+		}
+	}
+	if len(readable) > 0 {
+		preferred := slices.MinFunc(readable, func(left, right location) int { return cmp.Compare(left.versionEpoch, right.versionEpoch) })
+		record.Path, record.VersionEpoch = preferred.path, preferred.versionEpoch
+		record.RetiredEpoch, record.RetiredUnix = 0, 0
+	}
+	u.updateShard(prior, record)
+	var buffer [256]byte
+	objects.set(makeHashKey(objectPrefix, record.Object.ID), record.appendValue(buffer[:0]))
+	writeAliases(aliases, record, readable)
+}
+
+func (u *indexUpdate) updateShard(prior, record ObjectRecord) {
 	shard := content.Shard(record.Object.ID, u.shardBits)
 	summary, ok := u.shards[shard]
 	if !ok {
 		summary = u.findShard(shard)
 	}
-	if wasLive {
-		summary.FileCount, summary.ByteCount = summary.FileCount-1, summary.ByteCount-record.Object.Size
-	}
-	if record.IsLive() {
-		summary.FileCount, summary.ByteCount = summary.FileCount+1, summary.ByteCount+record.Object.Size
-	}
+	summary.addObject(prior, -1)
+	summary.addObject(record, 1)
 	if record.AddedEpoch > summary.LastAddedEpoch {
 		summary.LastAddedEpoch, summary.LastAddedTime = record.AddedEpoch, u.base.Time()
 		if record.AddedEpoch == u.target.Epoch {
@@ -76,18 +102,6 @@ func (u *indexUpdate) updateShard(record ObjectRecord, wasLive bool) {
 		}
 	}
 	u.shards[shard] = summary
-}
-
-// writeRecord writes record, and an alias for each live entry of changed with another path, in key order.
-func writeRecord(objects, aliases keyWriter, record ObjectRecord, changed []manifest.Entry) {
-	var buffer [256]byte
-	objects.set(makeHashKey(objectPrefix, record.Object.ID), record.appendValue(buffer[:0]))
-	slices.SortFunc(changed, func(left, right manifest.Entry) int { return strings.Compare(left.Path, right.Path) })
-	for _, entry := range changed {
-		if entry.IsLive() && entry.Path != record.Path {
-			aliases.set(makeAliasKey(record.Object.ID, entry.Path), nil)
-		}
-	}
 }
 
 // groupByID sorts entries by ID and calls visit with the entries of each.
@@ -115,43 +129,44 @@ func (l *Ledger) writeIndex(writes batch, update *indexUpdate, entries []manifes
 	return groupByID(entries, func(changed []manifest.Entry) (err error) {
 		object := changed[0].Object
 		prior, exists := priors[object.ID]
-		unchangedPath := ""
+		var unchanged []location
 		if !exists {
 			writes.set(makeHashKey(sha256Prefix, object.SHA256), object.ID[:])
 		} else if prior.IsLive() {
-			unchangedPath, err = l.removeRetiredPaths(writes, prior, changed, update.base.Epoch)
+			unchanged, err = l.removeChangedAliases(writes, prior, changed, update.base.Epoch)
 			if err != nil {
 				return err
 			}
 		}
-		writeRecord(writes, writes, update.mergeRecord(prior, changed, unchangedPath), changed)
+		update.writeObject(writes, writes, prior, changed, unchanged)
 		return nil
 	})
 }
 
-// removeRetiredPaths deletes the aliases that changed retires. It returns a path that was live in
-// baseEpoch and still is, which then has no alias, or "".
-func (l *Ledger) removeRetiredPaths(writes batch, prior ObjectRecord, changed []manifest.Entry, baseEpoch uint64) (string, error) {
-	id, retired := prior.Object.ID, map[string]bool{}
+// removeChangedAliases deletes the aliases that the entries of changed had in baseEpoch. It returns
+// the location of at most one unchanged readable version, which then has no alias either.
+func (l *Ledger) removeChangedAliases(writes batch, prior ObjectRecord, changed []manifest.Entry, baseEpoch uint64) ([]location, error) {
+	id, isChanged := prior.Object.ID, map[location]bool{}
 	for _, entry := range changed {
-		if entry.AddedEpoch <= baseEpoch {
-			retired[entry.Path] = true
-			if entry.Path != prior.Path {
-				writes.delete(makeAliasKey(id, entry.Path))
+		wasReadable := entry.IsLiveAt(baseEpoch) || (entry.StoredEpoch() <= baseEpoch && (!entry.IsRetired() || baseEpoch < entry.RetiredEpoch))
+		if alias := locateEntry(entry, baseEpoch); wasReadable {
+			isChanged[alias] = true
+			if alias != prior.location() {
+				writes.delete(makeAliasKey(id, alias))
 			}
 		}
 	}
-	if !retired[prior.Path] {
-		return prior.Path, nil
+	if !isChanged[prior.location()] {
+		return []location{prior.location()}, nil
 	}
 	// Promote the last alias: a tree is retired in ascending order, so that one stays live longest.
-	promoted := ""
-	err := l.database.scanBackward(makeAliasKey(id, ""), makeAliasKey(id, "\xff"), func(key, _ []byte) (bool, error) {
-		if path := string(key[len(aliasPrefix)+len(signing.Hash{}):]); !retired[path] {
-			promoted = path
-			writes.delete(key)
+	var promoted []location
+	err := l.scanAliases(id, func(alias location) bool {
+		if !isChanged[alias] {
+			promoted = append(promoted, alias)
+			writes.delete(makeAliasKey(id, alias))
 		}
-		return promoted == "", nil
+		return len(promoted) == 0
 	})
 	return promoted, err
 }

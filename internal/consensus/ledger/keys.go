@@ -13,7 +13,7 @@ const (
 	emptyEpochPrefix  = "e" // epoch -> certificate.Certificate, if the epoch is recent and its change set empty
 	garbagePrefix     = "g" // time in nanoseconds, first hash -> hashes of pages that may be unreferenced
 	indexPrefix       = "i"
-	aliasPrefix       = "ia" // ID, path -> nothing: a live path of the ID other than ObjectRecord.Path
+	aliasPrefix       = "ia" // ID, location -> nothing: a readable version other than that of the ObjectRecord
 	sha256Prefix      = "ih" // SHA-256 -> ID
 	objectPrefix      = "io" // ID -> ObjectRecord
 	shardPrefix       = "is" // shard -> ShardSummary
@@ -36,10 +36,6 @@ func makeEpochKey(prefix string, epoch uint64) []byte {
 
 func makeHashKey(prefix string, hash signing.Hash) []byte {
 	return append(append(make([]byte, 0, len(prefix)+len(hash)), prefix...), hash[:]...)
-}
-
-func makeAliasKey(id signing.Hash, path string) []byte {
-	return append(makeHashKey(aliasPrefix, id), path...)
 }
 
 func makeShardKey(shard uint32) []byte {

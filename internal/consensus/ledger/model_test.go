@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -77,7 +78,9 @@ func importFrom(ctx context.Context, target, source *ledger.Ledger, fetch ledger
 func computeExpectedRecord(entries []manifest.Entry, currentEpoch uint64) ledger.ObjectRecord {
 	record, wasLive := ledger.ObjectRecord{Object: entries[0].Object}, false
 	for epoch := uint64(1); epoch <= currentEpoch; epoch++ {
-		isLive := slices.ContainsFunc(entries, func(entry manifest.Entry) bool { return entry.IsLiveAt(epoch) })
+		isLive := slices.ContainsFunc(entries, func(entry manifest.Entry) bool {
+			return entry.IsLiveAt(epoch) || (entry.StoredEpoch() <= epoch && (!entry.IsRetired() || epoch < entry.RetiredEpoch))
+		})
 		if isLive && !wasLive {
 			record.AddedEpoch, record.RetiredEpoch = epoch, 0
 		} else if wasLive && !isLive {
@@ -109,9 +112,17 @@ func verifyIndex(t *testing.T, l *ledger.Ledger) error {
 			return err
 		}
 		expected.Path, expected.RetiredUnix = actual.Path, actual.RetiredUnix
-		hasPath := slices.ContainsFunc(entries, func(entry manifest.Entry) bool {
-			return entry.Path == actual.Path && entry.RetiredEpoch == expected.RetiredEpoch
-		})
+		expected.VersionEpoch = actual.VersionEpoch
+		for _, entry := range entries {
+			expected.PurgedEpoch = max(expected.PurgedEpoch, entry.PurgedEpoch)
+		}
+		located, _, err := state.Tree.Lookup(actual.Path, cmp.Or(actual.LookupEpoch(), manifest.NewestEpoch))
+		if err != nil {
+			return err
+		}
+		isCurrent := slices.ContainsFunc(entries, manifest.Entry.IsLive)
+		hasPath := located.Object == expected.Object && located.IsLive() == isCurrent &&
+			computeExpectedRecord([]manifest.Entry{located}, state.Header.Epoch).RetiredEpoch == expected.RetiredEpoch
 		if actual != expected || bySHA256 != expected || !hasPath || (actual.RetiredUnix == 0) != expected.IsLive() {
 			t.Fatalf("epoch=%d: record=%+v bySHA256=%+v, expected %+v with a path among %+v", state.Header.Epoch, actual, bySHA256, expected, entries)
 		}
@@ -119,6 +130,10 @@ func verifyIndex(t *testing.T, l *ledger.Ledger) error {
 		summary.LastAddedEpoch = max(summary.LastAddedEpoch, expected.AddedEpoch)
 		if expected.IsLive() {
 			summary.FileCount, summary.ByteCount = summary.FileCount+1, summary.ByteCount+expected.Object.Size
+		}
+		if expected.IsLive() && !isCurrent {
+			summary.SupersededFileCount++
+			summary.SupersededByteCount += expected.Object.Size
 		}
 	}
 	recordCount := 0

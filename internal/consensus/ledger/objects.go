@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"errors"
@@ -14,18 +15,48 @@ import (
 // ObjectRecord summarizes every manifest entry that has one ID.
 type ObjectRecord struct {
 	Object content.Object
-	// Path is a live path of the object or, if there is none, one of those retired last.
+	// Path is that of a live version of the object, or else of a superseded one, or else of one retired last.
 	Path string
-	// AddedEpoch starts the latest run of consecutive epochs in which some path had the object.
+	// VersionEpoch is the added epoch of that version if it has been superseded, and otherwise 0.
+	VersionEpoch uint64
+	// AddedEpoch starts the latest run of consecutive epochs in which some version of the object was readable.
 	AddedEpoch uint64
 	// RetiredEpoch ends that run, and is 0 while the object is live.
 	RetiredEpoch uint64
 	// RetiredUnix is the time of RetiredEpoch, or a later time if this server skipped that epoch.
 	RetiredUnix int64
+	// PurgedEpoch is the highest of its versions.
+	PurgedEpoch uint64
 }
 
-// IsLive reports whether any path has the object.
+// IsLive reports whether the object must be stored and served: some version of it is not retired.
 func (r ObjectRecord) IsLive() bool { return r.RetiredEpoch == 0 }
+
+// isSuperseded reports whether the object is live, but not the current version of any path.
+func (r ObjectRecord) isSuperseded() bool { return r.IsLive() && r.VersionEpoch != 0 }
+
+// LookupEpoch returns the epoch as of which Path names the object, or 0 if it does so now.
+func (r ObjectRecord) LookupEpoch() uint64 {
+	if r.VersionEpoch == 0 && !r.IsLive() {
+		return r.RetiredEpoch - 1
+	}
+	return r.VersionEpoch
+}
+
+func (r ObjectRecord) location() location { return location{r.Path, r.VersionEpoch} }
+
+// IsRestorable reports whether a format 1 replacement retired the object. Its bytes must be kept.
+func (l *Ledger) IsRestorable(record ObjectRecord) (bool, error) {
+	if record.IsLive() {
+		return false, nil
+	}
+	tree := l.Tree()
+	entry, _, err := tree.Lookup(record.Path, record.LookupEpoch())
+	if err != nil {
+		return false, err
+	}
+	return tree.IsRestorable(entry)
+}
 
 // scanBatchEntryCount is the number of records that ScanAdded reads at a time.
 const scanBatchEntryCount = 4096
@@ -54,18 +85,28 @@ func parseNumbers(data []byte, numbers []uint64) ([]byte, error) {
 // appendValue appends everything but the ID, which is the key.
 func (r ObjectRecord) appendValue(buffer []byte) []byte {
 	buffer = append(buffer, r.Object.SHA256[:]...)
-	return append(appendNumbers(buffer, uint64(r.Object.Size), r.AddedEpoch, r.RetiredEpoch, uint64(r.RetiredUnix)), r.Path...)
+	buffer = appendNumbers(buffer, uint64(r.Object.Size), r.AddedEpoch, r.RetiredEpoch, uint64(r.RetiredUnix))
+	buffer = append(buffer, r.Path...)
+	if r.VersionEpoch != 0 || r.PurgedEpoch != 0 { // No path contains NUL.
+		buffer = appendNumbers(append(buffer, 0), r.VersionEpoch, r.PurgedEpoch)
+	}
+	return buffer
 }
 
 func parseObjectRecord(id, value []byte) (ObjectRecord, error) {
 	if len(id) != hashBytes || len(value) < hashBytes {
 		return ObjectRecord{}, errTruncatedRecord
 	}
-	var numbers [4]uint64
-	path, err := parseNumbers(value[hashBytes:], numbers[:])
+	var numbers [6]uint64
+	remainder, err := parseNumbers(value[hashBytes:], numbers[:4])
+	path, extension, isExtended := bytes.Cut(remainder, []byte{0})
+	if isExtended {
+		_, err = parseNumbers(extension, numbers[4:])
+	}
 	return ObjectRecord{
 		Object: content.Object{ID: content.ID(id), SHA256: signing.Hash(value), Size: int64(numbers[0])},
 		Path:   string(path), AddedEpoch: numbers[1], RetiredEpoch: numbers[2], RetiredUnix: int64(numbers[3]),
+		VersionEpoch: numbers[4], PurgedEpoch: numbers[5],
 	}, err
 }
 
@@ -165,12 +206,12 @@ func (l *Ledger) ScanShard(shard uint32, visit func(ObjectRecord) bool) error {
 // is skipped before its record is read, which is most of that cost.
 func (l *Ledger) ScanAdded(afterEpoch uint64, isSelected func(content.ID) bool, visit func(ObjectRecord) bool) error {
 	state := l.Current()
-	visited := map[content.ID]bool{} // Only objects whose record names another path.
+	visited := map[content.ID]bool{} // Only objects whose record names another version.
 	for after := (manifest.Key{}); ; {
 		var entries []manifest.Entry
 		err := state.Tree.ScanChanged("", after, afterEpoch, func(entry manifest.Entry) bool {
 			after = entry.Key()
-			if entry.IsLive() && isSelected(entry.Object.ID) {
+			if !entry.IsRetired() && isSelected(entry.Object.ID) {
 				entries = append(entries, entry)
 			}
 			return len(entries) < scanBatchEntryCount
@@ -187,7 +228,7 @@ func (l *Ledger) ScanAdded(afterEpoch uint64, isSelected func(content.ID) bool, 
 			if !record.IsLive() || record.AddedEpoch <= afterEpoch || visited[entry.Object.ID] {
 				continue
 			}
-			if record.Path != entry.Path {
+			if record.location() != locateEntry(entry, manifest.NewestEpoch) {
 				visited[entry.Object.ID] = true
 			}
 			if !visit(record) {

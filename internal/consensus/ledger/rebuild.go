@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
@@ -54,8 +55,7 @@ func (l *Ledger) writeObjectTables(ctx context.Context, update *indexUpdate, tab
 	var buffer []byte
 	tree := manifest.Tree{Root: update.target.ManifestRoot, Source: l.pages.stored}
 	err := tree.Scan("", manifest.Key{}, func(entry manifest.Entry) bool {
-		record := ObjectRecord{Object: entry.Object, Path: entry.Path, AddedEpoch: entry.AddedEpoch, RetiredEpoch: entry.RetiredEpoch}
-		buffer = record.appendValue(append(buffer[:0], entry.Object.ID[:]...))
+		buffer = appendSortRecord(buffer[:0], entry)
 		byID.add(buffer)
 		return ctx.Err() == nil
 	})
@@ -73,9 +73,9 @@ func (l *Ledger) writeObjectTables(ctx context.Context, update *indexUpdate, tab
 			return err
 		}
 		return cmp.Or(ctx.Err(), groupByID(entries, func(versions []manifest.Entry) error {
-			record := update.mergeRecord(ObjectRecord{}, versions, "")
-			writeRecord(objects, aliases, record, versions)
-			buffer = append(append(buffer[:0], record.Object.SHA256[:]...), record.Object.ID[:]...)
+			update.writeObject(objects, aliases, ObjectRecord{}, versions, nil)
+			object := versions[0].Object
+			buffer = append(append(buffer[:0], object.SHA256[:]...), object.ID[:]...)
 			bySHA256.add(buffer)
 			return nil
 		}))
@@ -93,13 +93,28 @@ func (l *Ledger) writeObjectTables(ctx context.Context, update *indexUpdate, tab
 	return errors.Join(err, objects.finishTable(), aliases.finishTable(), hashes.finishTable())
 }
 
+// appendSortRecord appends the fields of entry that the index needs, starting with the ID.
+func appendSortRecord(buffer []byte, entry manifest.Entry) []byte {
+	buffer = append(append(buffer, entry.Object.ID[:]...), entry.Object.SHA256[:]...)
+	buffer = appendNumbers(buffer, uint64(entry.Object.Size), entry.AddedEpoch, entry.SupersededEpoch, entry.RestoredEpoch, entry.RetiredEpoch, entry.PurgedEpoch)
+	return append(buffer, entry.Path...)
+}
+
+// appendSortedEntries parses results of appendSortRecord.
 func appendSortedEntries(entries []manifest.Entry, records [][]byte) ([]manifest.Entry, error) {
 	for _, data := range records {
-		record, err := parseObjectRecord(data[:hashBytes], data[hashBytes:])
+		if len(data) < 2*hashBytes {
+			return nil, errTruncatedRecord
+		}
+		var numbers [6]uint64
+		path, err := parseNumbers(data[2*hashBytes:], numbers[:])
 		if err != nil {
 			return nil, err
 		}
-		entries = append(entries, manifest.Entry{Path: record.Path, AddedEpoch: record.AddedEpoch, RetiredEpoch: record.RetiredEpoch, Object: record.Object})
+		entries = append(entries, manifest.Entry{
+			Object: content.Object{ID: content.ID(data), SHA256: signing.Hash(data[hashBytes:]), Size: int64(numbers[0])},
+			Path:   string(path), AddedEpoch: numbers[1], SupersededEpoch: numbers[2], RestoredEpoch: numbers[3], RetiredEpoch: numbers[4], PurgedEpoch: numbers[5],
+		})
 	}
 	return entries, nil
 }

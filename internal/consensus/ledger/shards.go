@@ -16,17 +16,35 @@ const maxSampledShardCount = 64
 // ShardSummary totals the distinct live objects of a shard.
 type ShardSummary struct {
 	FileCount, ByteCount int64
+	// SupersededFileCount and SupersededByteCount total those that are not the current version of any path.
+	SupersededFileCount, SupersededByteCount int64
 	// LastAddedEpoch is the highest AddedEpoch of the shard's objects, or 0 if it never had one.
 	LastAddedEpoch uint64
 	// LastAddedTime is the time of that epoch, or an earlier time if this server skipped it.
 	LastAddedTime time.Time
 }
 
+// addObject adds the object of record to the totals count times, if it exists and is live.
+func (s *ShardSummary) addObject(record ObjectRecord, count int64) {
+	if record.AddedEpoch != 0 && record.IsLive() {
+		s.FileCount += count
+		s.ByteCount += count * record.Object.Size
+	}
+	if record.isSuperseded() {
+		s.SupersededFileCount += count
+		s.SupersededByteCount += count * record.Object.Size
+	}
+}
+
 // packedSummary is a ShardSummary in the order of its stored form, with the time in Unix milliseconds.
-type packedSummary [4]uint64
+// Format 1 stored only the first four numbers.
+type packedSummary [6]uint64
 
 func packSummary(s ShardSummary) packedSummary {
-	return packedSummary{uint64(s.FileCount), uint64(s.ByteCount), s.LastAddedEpoch, uint64(s.LastAddedTime.UnixMilli())}
+	return packedSummary{
+		uint64(s.FileCount), uint64(s.ByteCount), s.LastAddedEpoch, uint64(s.LastAddedTime.UnixMilli()),
+		uint64(s.SupersededFileCount), uint64(s.SupersededByteCount),
+	}
 }
 
 // shardTable is the in-memory copy of every shard's summary.
@@ -42,7 +60,11 @@ func (t *shardTable) load(db *database, shardCount int) error {
 		if len(key) != 4 || uint64(binary.BigEndian.Uint32(key)) >= uint64(shardCount) {
 			return false, fmt.Errorf("the shard is not below shardCount=%d", shardCount)
 		}
-		_, err := parseNumbers(value, t.summaries[binary.BigEndian.Uint32(key)][:])
+		packed := &t.summaries[binary.BigEndian.Uint32(key)]
+		extension, err := parseNumbers(value, packed[:4])
+		if len(extension) > 0 {
+			_, err = parseNumbers(extension, packed[4:])
+		}
 		return true, err
 	})
 }
@@ -71,7 +93,10 @@ func (l *Ledger) ShardSummary(shard uint32) ShardSummary {
 		return ShardSummary{}
 	}
 	packed := l.shards.summaries[shard]
-	return ShardSummary{int64(packed[0]), int64(packed[1]), packed[2], time.UnixMilli(int64(packed[3]))}
+	return ShardSummary{
+		FileCount: int64(packed[0]), ByteCount: int64(packed[1]), LastAddedEpoch: packed[2], LastAddedTime: time.UnixMilli(int64(packed[3])),
+		SupersededFileCount: int64(packed[4]), SupersededByteCount: int64(packed[5]),
+	}
 }
 
 // SampleObject draws a live object of shards with afterEpoch < AddedEpoch <= throughEpoch, and

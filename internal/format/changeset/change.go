@@ -1,7 +1,7 @@
 // Package changeset defines the signed changes of an archive and applies a set of them to an epoch.
 //
 // Invariants: the result of a set depends only on its members and on the parent epoch; no two
-// members touch the same path or membership subject, so every file change is judged against the
+// members touch the same version or membership subject, so every file change is judged against the
 // parent alone; and a change names the state that it expects, so replaying it never undoes a later
 // change. Nothing here uses a clock, a disk or a network. docs/design/formats/changes.md specifies the formats.
 package changeset

@@ -20,6 +20,9 @@ func (s State) checkFiles(change *FileChange) ([]Operation, error) {
 		return nil, err
 	}
 	operations := publication.Operations
+	if err := s.checkFormat(operations); err != nil {
+		return nil, err
+	}
 	if err := s.checkPriors(operations); err != nil {
 		return nil, err
 	}
@@ -54,18 +57,18 @@ func (s State) checkPriors(operations []Operation) error {
 	var stale *Rejection
 	appliedCount := 0
 	for _, operation := range operations {
-		latest, _, err := s.Tree.Latest(operation.Path)
+		entry, isMatch, err := s.matchPrior(operation)
 		if err != nil {
 			return err
 		}
-		actual := VersionOf(latest)
-		if actual == operation.Prior {
+		if isMatch {
 			continue
 		}
 		if stale == nil {
-			stale = newRejection(CodeStale, operation.Path, "the latest version is %+v, and the %s expects %+v", actual, operation.Kind, operation.Prior)
+			stale = newRejection(CodeStale, operation.Path, "the version is %+v with retiredEpoch=%d, and the %s expects %+v",
+				VersionOf(entry), entry.RetiredEpoch, operation.Kind, operation.Prior)
 		}
-		if hasEffect(latest, operation) {
+		if operation.IsAppliedIn(entry) {
 			appliedCount++
 		}
 	}
@@ -78,11 +81,29 @@ func (s State) checkPriors(operations []Operation) error {
 	return nil
 }
 
-func hasEffect(latest manifest.Entry, operation Operation) bool {
-	if operation.Kind == Retire {
-		return latest.AddedEpoch == operation.Prior.AddedEpoch && !latest.IsLive()
+// matchPrior returns the entry that operation is judged against, and whether operation can apply to it.
+func (s State) matchPrior(operation Operation) (manifest.Entry, bool, error) {
+	entry, _, err := s.Tree.Lookup(operation.Path, operation.LookupEpoch())
+	if err != nil || VersionOf(entry) != operation.Prior {
+		return entry, false, err
 	}
-	return latest.AddedEpoch > operation.Prior.AddedEpoch && latest.IsLive() && latest.Object == operation.Object
+	if operation.Kind == Restore && operation.Object != entry.Object {
+		return entry, false, nil
+	}
+	if operation.Kind == Restore || (operation.Kind == Retire && entry.IsRetired()) {
+		isRestorable, err := s.Tree.IsRestorable(entry)
+		return entry, isRestorable, err
+	}
+	return entry, true, nil
+}
+
+func (s State) checkFormat(operations []Operation) error {
+	for _, operation := range operations {
+		if format := operation.RequiredFormat(); !s.Members.HasFormat(format) {
+			return newRejection(CodeInvalid, operation.Path, "this %s needs format=%d; run `mirrormesh admin upgrade` first", operation.Kind, format)
+		}
+	}
+	return nil
 }
 
 // checkAdditions checks each new path against the directory structure, and each object against the index.
@@ -95,7 +116,7 @@ func (s State) checkAdditions(operations []Operation) error {
 				return err
 			}
 		}
-		if operation.Kind != Retire {
+		if operation.Kind.addsEntry() {
 			objects, paths = append(objects, operation.Object), append(paths, operation.Path)
 		}
 	}
@@ -117,7 +138,7 @@ func (s State) checkNewPath(path string, checkedDirectories map[string]bool) err
 		return err
 	}
 	if isDirectory {
-		return newRejection(CodePathConflict, path, "it is a directory; retire its files first")
+		return newRejection(CodePathConflict, path, "it is a directory; delete or retire its files first")
 	}
 	for directory := range listAncestors(path) {
 		if checkedDirectories[directory] {
@@ -128,7 +149,7 @@ func (s State) checkNewPath(path string, checkedDirectories map[string]bool) err
 			return err
 		}
 		if ok && latest.IsLive() {
-			return newRejection(CodePathConflict, path, "%q is a file; retire it first", directory)
+			return newRejection(CodePathConflict, path, "%q is a file; delete or retire it first", directory)
 		}
 		checkedDirectories[directory] = true
 	}
@@ -154,21 +175,34 @@ func describeMismatch(object, known content.Object) string {
 func (s State) appendEntries(entries []manifest.Entry, operations []Operation) ([]manifest.Entry, error) {
 	for _, operation := range operations {
 		if operation.Kind != Add {
-			retired, ok, err := s.Tree.Latest(operation.Path)
+			entry, ok, err := s.Tree.Lookup(operation.Path, operation.LookupEpoch())
 			if err != nil {
 				return nil, err
 			}
 			if !ok {
-				return nil, newRejection(CodeStale, operation.Path, "there is no version to retire")
+				return nil, newRejection(CodeStale, operation.Path, "there is no version to %s", operation.Kind)
 			}
-			retired.RetiredEpoch, retired.Reason = s.nextEpoch(), operation.Reason
-			entries = append(entries, retired)
+			entries = append(entries, s.updateEntry(entry, operation))
 		}
-		if operation.Kind != Retire {
+		if operation.Kind.addsEntry() {
 			entries = append(entries, manifest.Entry{
 				Path: operation.Path, AddedEpoch: s.nextEpoch(), Object: operation.Object, ModifiedUnix: operation.ModifiedUnix,
 			})
 		}
 	}
 	return entries, nil
+}
+
+// updateEntry returns the existing entry as operation leaves it.
+func (s State) updateEntry(entry manifest.Entry, operation Operation) manifest.Entry {
+	if entry.IsRetired() { // It is restorable, and stops being so whether it is restored or retired.
+		entry.SupersededEpoch, entry.RestoredEpoch = entry.RetiredEpoch, s.nextEpoch()
+		entry.RetiredEpoch, entry.Reason = 0, ""
+	}
+	if operation.Kind == Retire || !s.Members.HasFormat(2) {
+		entry.RetiredEpoch, entry.Reason = s.nextEpoch(), operation.Reason
+	} else if entry.IsLive() {
+		entry.SupersededEpoch = s.nextEpoch()
+	}
+	return entry
 }

@@ -2,32 +2,38 @@ package changeset
 
 import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
 // footprint records what some operations touch, in order to find conflicts with further ones.
 type footprint struct {
-	// paths holds every path; directories holds the ancestors of the added ones.
-	paths       map[string]Kind
-	directories map[string]bool
+	// versions holds the key of each prior version, whose epoch is 0 for a new path.
+	versions map[manifest.Key]bool
+	// files holds the added paths, and directories their ancestors.
+	files, directories map[string]bool
 	// byID and bySHA256 hold the added objects.
 	byID, bySHA256 map[signing.Hash]*content.Object
 }
 
 func newFootprint(capacity int) *footprint {
 	return &footprint{
-		make(map[string]Kind, capacity), map[string]bool{},
+		make(map[manifest.Key]bool, capacity), make(map[string]bool, capacity), map[string]bool{},
 		make(map[signing.Hash]*content.Object, capacity), make(map[signing.Hash]*content.Object, capacity),
 	}
+}
+
+func (o Operation) priorKey() manifest.Key {
+	return manifest.Key{Path: o.Path, AddedEpoch: o.Prior.AddedEpoch}
 }
 
 // findConflict returns why operation cannot share an epoch with those in f, or nil.
 func (f *footprint) findConflict(operation *Operation) *Rejection {
 	path := operation.Path
-	if _, ok := f.paths[path]; ok {
+	if f.versions[operation.priorKey()] {
 		return newRejection(CodeInvalid, path, "another operation has the same path")
 	}
-	if operation.Kind == Retire {
+	if !operation.Kind.addsEntry() {
 		return nil
 	}
 	if f.directories[path] {
@@ -37,7 +43,7 @@ func (f *footprint) findConflict(operation *Operation) *Rejection {
 		if f.directories[directory] {
 			break
 		}
-		if kind, ok := f.paths[directory]; ok && kind != Retire {
+		if f.files[directory] {
 			return newRejection(CodePathConflict, path, "another operation adds the file %q", directory)
 		}
 	}
@@ -50,10 +56,11 @@ func (f *footprint) findConflict(operation *Operation) *Rejection {
 }
 
 func (f *footprint) add(operation *Operation) {
-	f.paths[operation.Path] = operation.Kind
-	if operation.Kind == Retire {
+	f.versions[operation.priorKey()] = true
+	if !operation.Kind.addsEntry() {
 		return
 	}
+	f.files[operation.Path] = true
 	for directory := range listAncestors(operation.Path) {
 		if f.directories[directory] {
 			break
@@ -73,7 +80,7 @@ func (f *footprint) merge(operations []Operation) error {
 		}
 		own.add(&operations[index])
 	}
-	if len(f.paths) == 0 {
+	if len(f.versions) == 0 {
 		*f = *own
 		return nil
 	}

@@ -78,7 +78,7 @@ func (s State) countReceipts(receipts []AttachedReceipt, operations []Operation)
 		}
 	}
 	for _, operation := range operations {
-		if signers := operators[operation.Object]; operation.Kind != Retire && !rule.IsMetBy(signers) {
+		if signers := operators[operation.Object]; operation.Kind.HasObject() && !rule.IsMetBy(signers) {
 			return nil, newRejection(CodeReceipts, operation.Path, "%d operators have an active server with a receipt valid in epoch=%d, expected at least %d in %d network prefixes",
 				len(signers), s.nextEpoch(), rule.OperatorCount, rule.PrefixCount)
 		}
@@ -97,8 +97,8 @@ func checkReceiptIndexes(receipts []AttachedReceipt, operations []Operation) err
 			return newRejection(CodeInvalid, "", "the receipts list more than %d operations in all", maxReceiptIndexCount)
 		}
 		for _, index := range receipt.OperationIndexes {
-			if uint64(index) >= uint64(len(operations)) || operations[index].Kind == Retire {
-				return newRejection(CodeInvalid, "", "receipt of server %s: operationIndex=%d is not an add or a replace among %d operations",
+			if uint64(index) >= uint64(len(operations)) || !operations[index].Kind.HasObject() {
+				return newRejection(CodeInvalid, "", "receipt of server %s: operationIndex=%d names no object among %d operations",
 					receipt.Server, index, len(operations))
 			}
 		}

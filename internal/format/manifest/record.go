@@ -11,7 +11,7 @@ import (
 type Summary struct {
 	// FileCount and ByteCount total the live entries. ByteCount wraps at 2^64.
 	FileCount, ByteCount uint64
-	// FirstEpoch is the lowest added epoch; LastEpoch is the highest added or retired epoch.
+	// FirstEpoch is the lowest added epoch; LastEpoch is the highest [Entry.ChangedEpoch].
 	FirstEpoch, LastEpoch uint64
 }
 
@@ -24,7 +24,7 @@ func (s *Summary) merge(other Summary) {
 	s.LastEpoch = max(s.LastEpoch, other.LastEpoch)
 }
 
-// mayBeLiveAt is false only if no entry of the subtree was live in epoch. For one entry it is exact.
+// mayBeLiveAt is false only if no entry of the subtree was live in epoch.
 func (s Summary) mayBeLiveAt(epoch uint64) bool {
 	return s.FirstEpoch <= epoch && (s.FileCount > 0 || epoch < s.LastEpoch)
 }
@@ -33,7 +33,7 @@ func summarizeEntry(entry Entry) Summary {
 	if entry.IsLive() {
 		return Summary{1, uint64(entry.Object.Size), entry.AddedEpoch, entry.AddedEpoch}
 	}
-	return Summary{FirstEpoch: entry.AddedEpoch, LastEpoch: entry.RetiredEpoch}
+	return Summary{FirstEpoch: entry.AddedEpoch, LastEpoch: entry.ChangedEpoch()}
 }
 
 // Reference is a parent's record of a child page.
@@ -53,13 +53,22 @@ type record struct {
 	summary Summary
 }
 
+// extensionMarker, in the position of the retired epoch, precedes the fields that format 2 added.
+// It is not a valid retired epoch, since no entry is added before epoch 1.
+const extensionMarker = 1
+
 func newEntryRecord(entry Entry) record {
 	value := make([]byte, 0, 88+len(entry.Reason))
 	value = append(append(value, entry.Object.ID[:]...), entry.Object.SHA256[:]...)
 	value = binary.AppendUvarint(value, uint64(entry.Object.Size))
 	value = binary.AppendUvarint(value, uint64(entry.ModifiedUnix))
+	if entry.isExtended() {
+		for _, number := range [...]uint64{extensionMarker, entry.SupersededEpoch, entry.RestoredEpoch, entry.PurgedEpoch} {
+			value = binary.AppendUvarint(value, number)
+		}
+	}
 	value = binary.AppendUvarint(value, entry.RetiredEpoch)
-	if !entry.IsLive() {
+	if entry.IsRetired() {
 		value = appendString(value, entry.Reason)
 	}
 	return record{entry.Key(), value, summarizeEntry(entry)}
@@ -121,7 +130,16 @@ func (d *decoder) readEntryValue(key Key) Entry {
 	entry.Object.ID, entry.Object.SHA256 = d.readHash(), d.readHash()
 	entry.Object.Size, entry.ModifiedUnix = int64(d.readNumber()), int64(d.readNumber())
 	entry.RetiredEpoch = d.readNumber()
-	if !entry.IsLive() {
+	if entry.RetiredEpoch == extensionMarker {
+		entry.SupersededEpoch = d.readNumber()
+		entry.RestoredEpoch = d.readNumber()
+		entry.PurgedEpoch = d.readNumber()
+		entry.RetiredEpoch = d.readNumber()
+		if !entry.isExtended() { // Each entry has one encoding.
+			d.data, d.failed = nil, true
+		}
+	}
+	if entry.IsRetired() {
 		entry.Reason = string(d.readString())
 	}
 	return entry

@@ -82,10 +82,15 @@ func (t Tree) Scan(prefix string, after Key, visit func(Entry) bool) error {
 
 // ScanLive is [Tree.Scan] restricted to the entries that were live in epoch.
 func (t Tree) ScanLive(prefix string, after Key, epoch uint64, visit func(Entry) bool) error {
-	return t.newScanner(prefix, after, func(s Summary) bool { return s.mayBeLiveAt(epoch) }).run(visit)
+	return t.newScanner(prefix, after, func(s Summary) bool { return s.mayBeLiveAt(epoch) }).runLive(epoch, visit)
 }
 
-// ScanChanged is [Tree.Scan] restricted to the entries that were added or retired after afterEpoch.
+// runLive skips the entries that were not live in epoch. A summary cannot exclude one that changed after it ended.
+func (s *scanner) runLive(epoch uint64, visit func(Entry) bool) error {
+	return s.run(func(entry Entry) bool { return !entry.IsLiveAt(epoch) || visit(entry) })
+}
+
+// ScanChanged is [Tree.Scan] restricted to the entries that changed after afterEpoch.
 // It reads only the pages that lead to them.
 func (t Tree) ScanChanged(prefix string, after Key, afterEpoch uint64, visit func(Entry) bool) error {
 	return t.newScanner(prefix, after, func(s Summary) bool { return s.LastEpoch > afterEpoch }).run(visit)
@@ -126,7 +131,7 @@ func (t Tree) List(directory, after string, epoch uint64, limit int) ([]Child, e
 	}
 	var children []Child
 	scan := t.newScanner(prefix, findKeyAfterChild(prefix, after), func(s Summary) bool { return s.mayBeLiveAt(epoch) })
-	err := scan.run(func(entry Entry) bool {
+	err := scan.runLive(epoch, func(entry Entry) bool {
 		child := Child{Name: entry.Path[len(prefix):], Entry: entry}
 		if slash := strings.IndexByte(child.Name, '/'); slash >= 0 {
 			child = Child{Name: child.Name[:slash+1]}

@@ -72,11 +72,11 @@ func (t Tree) findFloor(key Key, level int) (*Page, int, error) {
 	return nil, -1, err
 }
 
-// Latest returns the newest version of path, live or retired, and whether there is one.
+// Latest returns the newest version of path, in any state, and whether there is one.
 func (t Tree) Latest(path string) (Entry, bool, error) { return t.Lookup(path, NewestEpoch) }
 
 // Lookup returns the newest version of path that was added at or before epoch, and whether there
-// is one. It may have been retired by then: see [Entry.IsLiveAt]. It reads one page of each level.
+// is one. It may have ended by then: see [Entry.IsLiveAt]. It reads one page of each level.
 func (t Tree) Lookup(path string, epoch uint64) (Entry, bool, error) {
 	leaf, index, err := t.findFloor(Key{path, epoch}, 0)
 	if index < 0 {
@@ -88,6 +88,15 @@ func (t Tree) Lookup(path string, epoch uint64) (Entry, bool, error) {
 		return Entry{}, false, nil
 	}
 	return value.readEntryValue(key), true, nil
+}
+
+// IsRestorable is [Entry.IsRestorable] for an entry of t.
+func (t Tree) IsRestorable(entry Entry) (bool, error) {
+	if !entry.IsRetired() {
+		return false, nil
+	}
+	next, _, err := t.Lookup(entry.Path, entry.RetiredEpoch)
+	return entry.IsRestorable(next), err
 }
 
 // Summary returns the totals of the whole manifest.

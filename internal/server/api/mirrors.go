@@ -11,9 +11,9 @@ import (
 
 func (h *Handler) addMirrors(answer *protocol.Answer, query protocol.Query, trace *protocol.Trace) {
 	snapshot := h.config.Snapshot()
-	if query.WithMirrors && len(trace.Entries) == 1 && trace.Entries[0].Path != "" && trace.Entries[0].IsLive() {
+	if query.WithMirrors && len(trace.Entries) == 1 && trace.Entries[0].Path != "" && !trace.Entries[0].IsRetired() {
 		entry := trace.Entries[0]
-		answer.Mirrors = h.FindMirrors(entry.Object.ID, entry.AddedEpoch)
+		answer.Mirrors = h.FindMirrors(entry.Object.ID, entry.StoredEpoch())
 	}
 	if !query.WithHolderMap && !query.WithDirectory {
 		return

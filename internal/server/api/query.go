@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"encoding/base64"
 	"errors"
@@ -130,13 +131,9 @@ func (h *Handler) locateDigest(ctx context.Context, digest *protocol.Digest) (*p
 		if err != nil || !ok {
 			return nil, state, err
 		}
-		location := &protocol.Location{Path: record.Path}
-		epoch := state.Header.Epoch
-		if !record.IsLive() {
-			location.AsOf, epoch = record.RetiredEpoch-1, record.RetiredEpoch-1
-		}
-		entry, _, err := state.Tree.Lookup(record.Path, epoch)
-		if err != nil || digest.Matches(entry) && entry.IsLive() == record.IsLive() {
+		location := &protocol.Location{Path: record.Path, AsOf: record.LookupEpoch()}
+		entry, _, err := state.Tree.Lookup(record.Path, cmp.Or(location.AsOf, state.Header.Epoch))
+		if err != nil || (digest.Matches(entry) && entry.IsRetired() != record.IsLive()) {
 			return location, state, err
 		}
 		if isRetry {

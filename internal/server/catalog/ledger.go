@@ -139,11 +139,12 @@ func resolvePath(tree manifest.Tree, newestEpoch uint64, path string, epoch uint
 	if err := manifest.ValidatePath(path); err != nil {
 		return gateway.File{}, fmt.Errorf("%w: %w", gateway.ErrNotFound, err)
 	}
-	entry, exists, err := tree.Lookup(path, epoch)
+	entry, _, err := tree.Lookup(path, epoch)
 	if err != nil {
 		return gateway.File{}, err
 	}
-	if exists && entry.IsLive() {
+	availability := entry.AvailabilityAt(epoch)
+	if availability == manifest.Readable {
 		return gateway.File{Path: path, Object: entry.Object, AddedEpoch: entry.AddedEpoch, ModifiedUnix: entry.ModifiedUnix}, nil
 	}
 	isDirectory, err := tree.IsDirectory(path, epoch)
@@ -151,7 +152,7 @@ func resolvePath(tree manifest.Tree, newestEpoch uint64, path string, epoch uint
 	case err != nil:
 	case isDirectory:
 		err = fmt.Errorf("path=%q %w", path, gateway.ErrIsDirectory)
-	case exists:
+	case availability == manifest.Retired:
 		err = newRetiredError(path, entry.RetiredEpoch, entry.Reason, entry.Object.ID)
 	default:
 		err = fmt.Errorf("path=%q: %w in epoch=%d", path, gateway.ErrNotFound, epoch)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/catchup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger/ledgertest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset/changesettest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway"
@@ -72,6 +73,9 @@ func TestResolutionsFollowEveryEpoch(t *testing.T) {
 	expect(byPath("\x00", gateway.LatestEpoch), none, gateway.ErrNotFound)
 	store.Publish(map[string][]byte{"d/f": []byte("second")})
 	expect(latest, second, nil)
+	expect(byHash, first, nil)
+	expect(byPath("d/f", 1), first, nil)
+	store.RetireVersion("withdrawn", "d/f", 1)
 	expect(byHash, none, gateway.ErrRetired)
 	expect(byPath("d/f", 1), none, gateway.ErrRetired)
 	store.Publish(map[string][]byte{"a": nil})
@@ -82,6 +86,14 @@ func TestResolutionsFollowEveryEpoch(t *testing.T) {
 	store.Publish(map[string][]byte{"d/f/g": []byte("first")})
 	expect(latest, none, gateway.ErrIsDirectory)
 	expect(byHash, first, nil)
+	deletedEpoch := store.Apply(changesettest.Delete(store.Tree(), "d/f/g")).Header.Epoch
+	expect(byPath("d/f/g", gateway.LatestEpoch), none, gateway.ErrNotFound)
+	expect(byPath("d/f/g", deletedEpoch-1), first, nil)
+	expect(byHash, first, nil)
+	store.RetireVersion("withdrawn", "d/f/g", deletedEpoch-1)
+	expect(byPath("d/f/g", gateway.LatestEpoch), none, gateway.ErrNotFound)
+	expect(byPath("d/f/g", deletedEpoch-1), none, gateway.ErrRetired)
+	expect(byPath("d", deletedEpoch), none, gateway.ErrNotFound)
 }
 
 func TestServerThatIsBehindCatchesUpBeforeItAnswers(t *testing.T) {

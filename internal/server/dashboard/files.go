@@ -102,7 +102,7 @@ func (d *dashboard) buildListing(tree manifest.Tree, directory, after string) (l
 
 func (d *dashboard) buildFileDetail(entry manifest.Entry) fileDetail {
 	data := fileDetail{location: newLocation(entry.Path), Entry: entry, Modified: time.Unix(entry.ModifiedUnix, 0)}
-	if !entry.IsLive() {
+	if entry.IsRetired() {
 		return data
 	}
 	snapshot := d.config.Snapshot()

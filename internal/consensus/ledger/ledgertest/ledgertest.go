@@ -101,3 +101,13 @@ func (l *Ledger) Retire(reason string, paths ...string) *ledger.State {
 	}
 	return l.Apply(operations...)
 }
+
+// RetireVersion retires the version that path had in epoch.
+func (l *Ledger) RetireVersion(reason, path string, epoch uint64) *ledger.State {
+	l.t.Helper()
+	entry, _, err := l.Tree().Lookup(path, epoch)
+	if err != nil {
+		l.t.Fatal(err)
+	}
+	return l.Apply(changesettest.RetireVersion(entry, reason))
+}

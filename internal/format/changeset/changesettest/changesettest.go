@@ -34,6 +34,21 @@ func Retire(tree manifest.Tree, path, reason string) changeset.Operation {
 	return changeset.Operation{Kind: changeset.Retire, Path: path, Prior: findVersion(tree, path), Reason: reason}
 }
 
+// Delete returns the operation that deletes path in tree. It panics if tree is unreadable.
+func Delete(tree manifest.Tree, path string) changeset.Operation {
+	return changeset.Operation{Kind: changeset.Delete, Path: path, Prior: findVersion(tree, path)}
+}
+
+// RetireVersion returns the operation that retires entry, which need not be live.
+func RetireVersion(entry manifest.Entry, reason string) changeset.Operation {
+	return changeset.Operation{Kind: changeset.Retire, Path: entry.Path, Prior: changeset.VersionOf(entry), Reason: reason}
+}
+
+// Restore returns the operation that restores entry.
+func Restore(entry manifest.Entry) changeset.Operation {
+	return changeset.Operation{Kind: changeset.Restore, Path: entry.Path, Prior: changeset.VersionOf(entry), Object: entry.Object}
+}
+
 func findVersion(tree manifest.Tree, path string) changeset.Version {
 	entry, _, err := tree.Latest(path)
 	if err != nil {
@@ -60,7 +75,7 @@ func SignReceipt(archive membershiptest.Archive, serverKey signing.PrivateKey, l
 	var objects []content.Object
 	attached := changeset.AttachedReceipt{Server: serverKey.Public(), LastValidEpoch: lastValidEpoch}
 	for index, operation := range operations {
-		if operation.Kind != changeset.Retire {
+		if operation.Kind.HasObject() {
 			objects, attached.OperationIndexes = append(objects, operation.Object), append(attached.OperationIndexes, uint32(index))
 		}
 	}
