@@ -1,23 +1,34 @@
 package main
 
 import (
+	"bytes"
+	"encoding/json"
 	"io"
 	"path/filepath"
 
 	"github.com/spf13/cobra"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/textfile"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
 func init() { registerCommand(newInitCommand) }
 
+const (
+	publisherKeyFileName = "publisher.key"
+	maxPolicyFileBytes   = 64 << 10
+)
+
 type initFlags struct {
 	setupFlags
 	name           string
 	admins         []string
 	adminThreshold int
+	keyDirectory   string
+	policyFile     string
 }
 
 func newInitCommand(global *globalOptions) *cobra.Command {
@@ -38,16 +49,59 @@ configuration and key, and the admin, operator and publisher keys. Move those th
 	command.Flags().StringVar(&flags.name, "name", "", "the archive's `NAME`")
 	command.Flags().StringArrayVar(&flags.admins, "admin", nil, "an admin's `PUBLIC_KEY`; may be repeated (default: create admin.key)")
 	command.Flags().IntVar(&flags.adminThreshold, "admin-threshold", 1, "the `COUNT` of admins that must sign a decision")
+	command.Flags().StringVar(&flags.keyDirectory, "keys", "", "copy operator.key, server.key and publisher.key from `DIRECTORY` (default: create them)")
+	command.Flags().StringVar(&flags.policyFile, "policy", "", "a JSON `FILE` with the protocol parameters that differ from the defaults, for test archives")
 	cobra.CheckErr(command.MarkFlagRequired("name"))
 	return command
+}
+
+// obtainKeys returns the founder's keys by file name.
+func (f *initFlags) obtainKeys() (map[string]signing.PrivateKey, error) {
+	keys := map[string]signing.PrivateKey{}
+	for _, name := range []string{operatorKeyFileName, serverKeyFileName, publisherKeyFileName} {
+		if f.keyDirectory == "" {
+			keys[name] = signing.GenerateKey()
+			continue
+		}
+		key, err := trustfile.LoadKey(filepath.Join(f.keyDirectory, name))
+		if err != nil {
+			return nil, err
+		}
+		keys[name] = key
+	}
+	return keys, nil
+}
+
+func (f *initFlags) loadPolicy() (membership.Policy, error) {
+	policy := membership.DefaultPolicy()
+	if f.policyFile == "" {
+		return policy, nil
+	}
+	data, err := textfile.Read(f.policyFile, maxPolicyFileBytes)
+	if err != nil {
+		return policy, err
+	}
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(&policy); err != nil {
+		return policy, newUsageError("--policy %s: %w", f.policyFile, err)
+	}
+	return policy, nil
 }
 
 func runInit(command *cobra.Command, global *globalOptions, flags *initFlags, directory string) error {
 	if err := flags.complete(directory); err != nil {
 		return err
 	}
-	operatorKey, serverKey, publisherKey := signing.GenerateKey(), signing.GenerateKey(), signing.GenerateKey()
-	keys := map[string]signing.PrivateKey{operatorKeyFileName: operatorKey, serverKeyFileName: serverKey, "publisher.key": publisherKey}
+	keys, err := flags.obtainKeys()
+	if err != nil {
+		return err
+	}
+	operatorKey, serverKey, publisherKey := keys[operatorKeyFileName], keys[serverKeyFileName], keys[publisherKeyFileName]
+	policy, err := flags.loadPolicy()
+	if err != nil {
+		return err
+	}
 	admins, err := parsePublicKeys(flags.admins...)
 	if err != nil {
 		return err
@@ -60,7 +114,7 @@ func runInit(command *cobra.Command, global *globalOptions, flags *initFlags, di
 	if err != nil {
 		return err
 	}
-	genesis, err := membership.NewGenesis(flags.name, membership.DefaultPolicy(), membership.Founding{
+	genesis, err := membership.NewGenesis(flags.name, policy, membership.Founding{
 		Admins: admins, AdminThreshold: flags.adminThreshold,
 		Publishers: []signing.PublicKey{publisherKey.Public()}, Operators: []membership.Admission{admission},
 	})
@@ -69,6 +123,11 @@ func runInit(command *cobra.Command, global *globalOptions, flags *initFlags, di
 	}
 	archive := trustfile.File{Genesis: genesis, ServerURLs: []string{flags.config.Public.URL}}
 	if err := flags.writeFiles(directory, map[string][]byte{archiveFileName: archive.Encode()}, keys); err != nil {
+		return err
+	}
+	// Nothing else writes an anchor of epoch 0, so a founder that loses its data never begins the archive again.
+	anchor := trustfile.Anchor{ArchiveID: genesis.ArchiveID(), Checkpoint: certificate.GenesisCheckpoint(genesis)}
+	if err := anchor.Save(trustfile.GetAnchorPath(filepath.Join(directory, serverKeyFileName))); err != nil {
 		return err
 	}
 	configFile := filepath.Join(directory, configFileName)

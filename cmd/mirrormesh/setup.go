@@ -173,7 +173,9 @@ func (f *setupFlags) writeFiles(directory string, publicFiles map[string][]byte,
 		}
 	}
 	if err == nil {
-		err = copyOwner(dataDirectory, filepath.Join(directory, serverKeyFileName))
+		keyFile := filepath.Join(directory, serverKeyFileName)
+		anchorDirectory := filepath.Dir(trustfile.GetAnchorPath(keyFile))
+		err = errors.Join(copyOwner(dataDirectory, keyFile), durable.MakeDirectory(anchorDirectory), copyOwner(dataDirectory, anchorDirectory))
 	}
 	for name, data := range publicFiles {
 		if err == nil {

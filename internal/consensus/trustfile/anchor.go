@@ -1,0 +1,76 @@
+package trustfile
+
+import (
+	"fmt"
+	"path/filepath"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/durable"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/textfile"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+)
+
+const (
+	anchorFormat       = "mirrormesh-anchor/1"
+	maxAnchorFileBytes = 4 << 20
+)
+
+// Anchor is what a server stores beside its key, so that it outlasts the data directory: a recent
+// epoch that the server has verified, and where to fetch it again. An anchor of epoch 0 authorizes
+// the founder to certify the first epoch.
+type Anchor struct {
+	ArchiveID  signing.Hash
+	Checkpoint certificate.Checkpoint
+	// PeerAddresses holds the HOST:PORT of some other servers.
+	PeerAddresses map[signing.PublicKey]string
+}
+
+type anchorDocument struct {
+	Format     string                       `json:"format"`
+	ArchiveID  signing.Hash                 `json:"archive_id"`
+	Epoch      uint64                       `json:"epoch"`
+	HeaderHash signing.Hash                 `json:"header_hash"`
+	Peers      map[signing.PublicKey]string `json:"peers,omitempty"`
+	Checkpoint []byte                       `json:"checkpoint"`
+}
+
+// GetAnchorPath returns the anchor file of the server whose key is in keyFile. Its directory holds
+// no key, so the server may have write access to it alone.
+func GetAnchorPath(keyFile string) string {
+	return filepath.Join(filepath.Dir(keyFile), "anchor", filepath.Base(keyFile)+".json")
+}
+
+// Save atomically writes a to path, and creates the directory of path if it is missing.
+func (a Anchor) Save(path string) error {
+	header := a.Checkpoint.Header
+	checkpoint := certificate.Transition{Certificate: certificate.Certificate{Header: header}, NextVoters: a.Checkpoint.Voters}
+	document := anchorDocument{
+		Format: anchorFormat, ArchiveID: a.ArchiveID, Epoch: header.Epoch, HeaderHash: header.Hash(),
+		Peers: a.PeerAddresses, Checkpoint: signing.Encode(checkpoint),
+	}
+	if err := durable.MakeDirectory(filepath.Dir(path)); err != nil {
+		return err
+	}
+	return durable.WriteFile(path, textfile.EncodeJSON(document), 0o644)
+}
+
+// LoadAnchor reads the anchor of archiveID. It detects damage, but verifies no signature.
+func LoadAnchor(path string, archiveID signing.Hash) (Anchor, error) {
+	var document anchorDocument
+	if err := textfile.ReadJSON(path, maxAnchorFileBytes, anchorFormat, &document); err != nil {
+		return Anchor{}, fmt.Errorf("load anchor: %w", err)
+	}
+	if document.ArchiveID != archiveID {
+		return Anchor{}, fmt.Errorf("load anchor %s: archive_id=%s, expected %s", path, document.ArchiveID, archiveID)
+	}
+	stored, err := signing.Decode[certificate.Transition](document.Checkpoint)
+	if err != nil {
+		return Anchor{}, fmt.Errorf("load anchor %s: %w", path, err)
+	}
+	header := stored.Certificate.Header
+	if header.Epoch != document.Epoch || header.Hash() != document.HeaderHash || header.NextVoterSetHash != stored.NextVoters.Hash() {
+		return Anchor{}, fmt.Errorf("load anchor %s: the checkpoint does not match epoch=%d and header_hash=%s", path, document.Epoch, document.HeaderHash)
+	}
+	checkpoint := certificate.Checkpoint{Header: header, Voters: stored.NextVoters}
+	return Anchor{ArchiveID: archiveID, Checkpoint: checkpoint, PeerAddresses: document.Peers}, nil
+}
