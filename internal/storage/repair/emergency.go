@@ -179,12 +179,12 @@ func (v *view) getStartTimeout() time.Duration {
 	return v.policy.RepairStartTimeout + v.getReportDelay()
 }
 
-// getReportDelay returns how long a repair may stay unreported. In a large mesh it waits for the next routine attestation.
+// getReportDelay returns how long a repair may stay unreported. Every server verifies every
+// attestation, so the delay grows with the square of the server count, up to one routine interval.
 func (v *view) getReportDelay() time.Duration {
-	if v.Snapshot.IsLargeMesh() {
-		return v.policy.AttestationInterval
-	}
-	return 0
+	const maxDelayServerCount = 256
+	share := min(1, float64(len(v.servers))/maxDelayServerCount)
+	return time.Duration(share * share * float64(v.policy.AttestationInterval))
 }
 
 // isStalled reports whether server, chosen elapsed ago, did not start or did not finish in

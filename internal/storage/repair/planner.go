@@ -162,9 +162,9 @@ func (p *Planner) isStarting(now time.Time) bool {
 	return now.Sub(p.startedAt) < p.policy.StartGracePeriod
 }
 
-// updateWindows scans all shards, but only when the membership or a server's state changed. In a
-// large mesh some state always has, so it postpones a scan until Policy.RepairStartTimeout after the
-// last. That delays only the servers of extended windows.
+// updateWindows scans all shards, but only when the membership or a server's state changed. Such
+// changes become more frequent with the size of the mesh, so scans are half the report delay apart.
+// That delays only the servers of extended windows.
 func (p *Planner) updateWindows(v *view) (isPostponed bool) {
 	// A server that cannot accept a shard, or has just started, has no use for extended windows.
 	var usable []bool
@@ -174,7 +174,7 @@ func (p *Planner) updateWindows(v *view) (isPostponed bool) {
 	if p.table == v.table && slices.Equal(p.usable, usable) {
 		return false
 	}
-	if p.table == v.table && v.Snapshot.IsLargeMesh() && v.Now.Sub(p.scannedAt) < p.policy.RepairStartTimeout {
+	if p.table == v.table && v.Now.Sub(p.scannedAt) < v.getReportDelay()/2 {
 		return true
 	}
 	p.table, p.usable, p.windows, p.scannedAt = v.table, usable, p.windows[:0], v.Now

@@ -18,7 +18,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/background"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
@@ -131,7 +130,7 @@ func (s *Service) Run(ctx context.Context) error {
 	defer ticker.Stop()
 	var state pollState
 	for {
-		background.Run(background.RoutineTime, func() { s.poll(&state) })
+		s.poll(&state)
 		select {
 		case <-ctx.Done():
 			return nil
