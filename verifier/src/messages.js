@@ -100,6 +100,7 @@ export const attestation = structure({
   draining: flag,
   scrubbing: flag,
   duplicate: optional(structure({ incarnation, sequence: uint64, firstSequence: uint64 })),
+  shardFlags: optional(structure({ linked: shardSet, oversized: shardSet })),
 });
 
 export const answer = structure({

@@ -40,6 +40,7 @@ func (t *Tracker) reviewServer(index int, buffer []*seat, now time.Time) {
 		status.PublicURL, status.AttestedAt, status.Epoch = latest.PublicURL, latest.Time(), latest.Epoch
 		if status.State == Verified || status.State == Unverified {
 			status.Claimed, status.Repairs, status.Full, status.Draining = latest.Inventory, latest.Repairs, latest.Full, latest.Draining
+			status.ShardFlags = latest.ShardFlags
 		}
 	}
 	if status.State == Verified {
@@ -145,7 +146,7 @@ func (s *ServerStatus) inheritTimes(previous *ServerStatus, passes []*seat, now 
 
 // isEquivalent reports whether two statuses of one server belong to the same [Snapshot.Generation].
 func isEquivalent(a, b *ServerStatus) bool {
-	return a != nil && a.State == b.State && a.PublicURL == b.PublicURL && a.Full == b.Full && a.Draining == b.Draining &&
+	return a != nil && a.State == b.State && a.PublicURL == b.PublicURL && a.Full == b.Full && a.Draining == b.Draining && a.ShardFlags == b.ShardFlags &&
 		a.Claimed.Epoch == b.Claimed.Epoch && a.Audited.Epoch == b.Audited.Epoch &&
 		a.Claimed.HasSameClaim(&b.Claimed) && a.Audited.HasSameClaim(&b.Audited) && slices.Equal(a.Repairs, b.Repairs)
 }

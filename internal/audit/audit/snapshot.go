@@ -56,6 +56,7 @@ type ServerStatus struct {
 	Claimed, Audited attestation.Inventory
 	Repairs          []attestation.Repair
 	Full, Draining   bool
+	ShardFlags       attestation.ShardFlags
 
 	// OperatorIndex plus mergedOffset is the operator that the server counts for as a holder.
 	mergedOffset int

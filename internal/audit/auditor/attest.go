@@ -127,6 +127,9 @@ func (s *Service) describeServer() attestation.Statement {
 		PublicURL: s.config.PublicURL, PeerAddress: s.config.PeerAddress, Inventory: s.config.Holdings.Inventory(),
 		Full: s.config.Holdings.IsFull(), Draining: s.config.Holdings.IsDraining(), Scrubbing: s.isScrubbing.Load(),
 	}
+	if s.config.ShardFlags != nil {
+		statement.ShardFlags = s.config.ShardFlags()
+	}
 	if s.config.Repairs != nil {
 		repairs := s.config.Repairs()
 		statement.Repairs = slices.Clone(repairs[:min(len(repairs), attestation.MaxRepairCount)])

@@ -104,6 +104,8 @@ type Config struct {
 	Ready <-chan struct{}
 	// Repairs returns the repairs in progress, without blocking.
 	Repairs func() []attestation.Repair
+	// ShardFlags does not block, and may be nil. It is called after Holdings.Inventory, so it covers that claim.
+	ShardFlags func() attestation.ShardFlags
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
 }

@@ -57,6 +57,8 @@ type Statement struct {
 	Scrubbing bool `cbor:"14,keyasint,omitempty"`
 	// Duplicate is set after the signer has seen another incarnation of its key attest.
 	Duplicate *Duplicate `cbor:"15,keyasint,omitempty"`
+	// ShardFlags is zero before format 2.
+	ShardFlags ShardFlags `cbor:"16,keyasint,omitzero"`
 }
 
 // Duplicate acknowledges an attestation of another incarnation of the same key. It proves to

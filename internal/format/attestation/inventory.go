@@ -21,6 +21,15 @@ type Inventory struct {
 	Missing []content.ID `cbor:"3,keyasint,omitempty"`
 }
 
+// ShardFlags names the shards for which other servers must rely less on the signer. A false flag
+// only causes further copies.
+type ShardFlags struct {
+	// Linked shards have files that are links into an adopted tree, whose owner may delete them.
+	Linked ShardSet `cbor:"1,keyasint"`
+	// Oversized shards have a file that exceeds the signer's available space.
+	Oversized ShardSet `cbor:"2,keyasint"`
+}
+
 // ClaimDigest identifies the Shards and Missing of an inventory, whatever its epoch.
 type ClaimDigest [16]byte
 
