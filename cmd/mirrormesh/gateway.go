@@ -5,6 +5,9 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"os"
+	"path/filepath"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -13,13 +16,14 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/catalog"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/config"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/cache"
 )
 
 func init() { registerCommand(newGatewayCommand) }
 
 func newGatewayCommand(global *globalOptions) *cobra.Command {
 	var address string
-	cacheSize := config.ByteSize(64 << 20)
+	cacheSize := config.ByteSize(256 << 20)
 	command := &cobra.Command{
 		Use:   "gateway",
 		Short: "Serve the archive over HTTP on this machine, verifying every byte",
@@ -35,10 +39,10 @@ It verifies each path against a certified epoch and each byte against the file's
 					return err
 				}
 				server, err := gateway.New(gateway.Config{
-					Catalog:    catalog.NewClient(archive),
-					CacheBytes: int64(cacheSize),
-					Fallback:   gateway.NewRelay(serverURLs),
-					Logger:     slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil)),
+					Catalog:  catalog.NewClient(archive),
+					Cache:    configureGatewayCache(cacheSize),
+					Fallback: gateway.NewRelay(serverURLs),
+					Logger:   slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil)),
 				})
 				if err != nil {
 					return err
@@ -60,8 +64,18 @@ It verifies each path against a certified epoch and each byte against the file's
 		},
 	}
 	command.Flags().StringVar(&address, "listen", "127.0.0.1:8080", "`ADDRESS` to listen on, as HOST:PORT")
-	command.Flags().Var(&cacheSize, "cache", "memory for verified copies of popular files")
+	command.Flags().Var(&cacheSize, "cache", "disk space for verified pieces of recently read files")
 	return command
+}
+
+// configureGatewayCache expires idle pieces, because this gateway has no manifest in which to see
+// that a file that nobody reads was retired.
+func configureGatewayCache(size config.ByteSize) cache.Config {
+	directory := findCacheDirectory()
+	if os.MkdirAll(directory, 0o700) != nil {
+		return cache.Config{} // Reads need no cache.
+	}
+	return cache.Config{Directory: filepath.Join(directory, "pieces"), CapacityBytes: int64(size), IdleTimeout: 10 * time.Minute}
 }
 
 // listServerURLs returns --server, if it is set, and then the servers of the archive file.

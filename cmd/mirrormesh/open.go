@@ -11,6 +11,18 @@ import (
 
 const cacheDirectoryVariable = "MIRRORMESH_CACHE"
 
+// findCacheDirectory returns "" if the user has no cache directory.
+func findCacheDirectory() string {
+	if directory := os.Getenv(cacheDirectoryVariable); directory != "" {
+		return directory
+	}
+	userDirectory, err := os.UserCacheDir()
+	if err != nil {
+		return ""
+	}
+	return filepath.Join(userDirectory, "mirrormesh")
+}
+
 // openClient opens the archive that the global flags name. The client remembers the newest epoch
 // in the user's cache directory when it is closed.
 func (g *globalOptions) openClient() (*client.Client, error) {
@@ -18,10 +30,7 @@ func (g *globalOptions) openClient() (*client.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	options := client.Options{ServerURL: g.serverURL, StateDirectory: os.Getenv(cacheDirectoryVariable)}
-	if cacheDirectory, err := os.UserCacheDir(); err == nil && options.StateDirectory == "" {
-		options.StateDirectory = filepath.Join(cacheDirectory, "mirrormesh")
-	}
+	options := client.Options{ServerURL: g.serverURL, StateDirectory: findCacheDirectory()}
 	return client.Open(archiveFile, options)
 }
 

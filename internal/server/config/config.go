@@ -80,7 +80,7 @@ func Default() Config {
 		Peer:    Peer{Listen: ":8471"},
 		Admin:   Admin{Listen: "127.0.0.1:8472"},
 		Storage: Storage{ScrubBytesPerSecond: 4 << 20},
-		Cache:   Cache{Size: 128 << 20},
+		Cache:   Cache{Size: 256 << 20},
 	}
 }
 

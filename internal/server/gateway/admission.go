@@ -21,8 +21,6 @@ const (
 	// maxObjectReads bounds the responses to verifying clients that wait for the
 	// disk or the uplink. Small and large ones have this limit each.
 	maxObjectReads = 512
-	// maxStreamBytes bounds the buffers of responses to plain clients.
-	maxStreamBytes = 256 << 20
 	// A capped server turns a verifying client away early, because that client has
 	// other holders to ask. A plain client has none, so it is slowed down first.
 	maxVerifyingClientDelay = 200 * time.Millisecond

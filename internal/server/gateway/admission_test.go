@@ -38,7 +38,6 @@ func TestRefusingServerShedsReadersAndPassesAudits(t *testing.T) {
 		"overload": {503, func(server *testServer) {
 			server.gateway.smallObjectReads.used.Add(maxObjectReads)
 			server.gateway.largeObjectReads.used.Add(maxObjectReads)
-			server.gateway.streamBytes.used.Add(maxStreamBytes)
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -55,6 +54,9 @@ func TestRefusingServerShedsReadersAndPassesAudits(t *testing.T) {
 			test.refuse(refusing)
 
 			for _, target := range []string{"/files/d/f", "/sha256/" + object.SHA256.String(), download.ObjectsRoute + object.ID.String() + "?size=70000&length=16384"} {
+				if name == "overload" && !strings.HasPrefix(target, download.ObjectsRoute) {
+					continue // A plain client gets smaller buffers instead.
+				}
 				if actual := refusing.fetch("GET", target); actual.status != test.status || (actual.header.Get("Retry-After") == "") != (test.status == 451) {
 					t.Errorf("GET %s = %d %v, expected %d", target, actual.status, actual.header, test.status)
 				}

@@ -9,6 +9,7 @@ import (
 	"os"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
@@ -28,11 +29,18 @@ type exchange interface {
 	writeHeader(status int, contentLength int64)
 	// bufferBody adds a short prefix to the next write.
 	bufferBody(data []byte)
+	// flush sends the header and what is buffered. After a failure, the next write fails.
+	flush()
 	io.Writer
 	// writeFile sends part of a file, without a copy where that is possible.
 	// It does not use the file's position, so the file may be shared.
 	writeFile(file *os.File, offset, length int64) error
 }
+
+// blockSize is the unit in which copyFile reads.
+const blockSize = 64 << 10
+
+var blockPool = sync.Pool{New: func() any { return new([blockSize]byte) }}
 
 // copyFile is writeFile for a connection without sendfile.
 func copyFile(output io.Writer, file *os.File, offset, length int64) error {

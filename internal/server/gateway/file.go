@@ -60,7 +60,7 @@ func (g *Gateway) serveFile(r *request, file File, kind ReferenceKind) error {
 		body.begin()
 		return nil
 	}
-	return g.finishBody(body, g.sendRange(body, file, selected))
+	return g.finishBody(body, g.copyVerified(r.ctx, file, selected, body))
 }
 
 // serveMultipart sends several ranges as multipart/byteranges.
@@ -81,7 +81,7 @@ func (g *Gateway) serveMultipart(r *request, file File, described *representatio
 	}}
 	for _, selected := range ranges {
 		body.preamble = formatPartHeader(selected)
-		if err := g.sendRange(body, file, selected); err != nil {
+		if err := g.copyVerified(r.ctx, file, selected, body); err != nil {
 			return g.finishBody(body, err)
 		}
 	}

@@ -20,6 +20,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/cache"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
@@ -158,7 +159,8 @@ func startServerOn(t testing.TB, listener net.Listener, catalog Catalog, configu
 	server := &testServer{t: t, directory: t.TempDir(), transport: new(http.Transport)}
 	server.Mirror = download.Mirror{ID: signing.GenerateKey().Public(), URL: "http://" + listener.Addr().String(), Verified: true}
 	server.Store = openStore(t, server.directory)
-	config := Config{Catalog: catalog, Local: server, ServerID: server.ID, CacheBytes: 32 << 20, Downloader: download.New(download.Options{})}
+	config := Config{Catalog: catalog, Local: server, ServerID: server.ID, Downloader: download.New(download.Options{})}
+	config.Cache = cache.Config{Directory: filepath.Join(server.directory, "cache"), CapacityBytes: 32 << 20}
 	for _, apply := range configure {
 		apply(&config)
 	}

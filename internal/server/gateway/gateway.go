@@ -18,12 +18,12 @@ import (
 	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sync/singleflight"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/blocklist"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/bandwidth"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/cache"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
@@ -49,9 +49,8 @@ type Config struct {
 	// PublicURL supplies the path prefix that is removed from a request if a
 	// proxy has left it in.
 	PublicURL string
-	// CacheBytes bounds the memory for verified copies of popular files. With 0,
-	// no file stays open between requests either.
-	CacheBytes int64
+	// Cache configures the cache of pieces that Local lacks. New sets its HasProofs.
+	Cache cache.Config
 	// Bandwidth, if set, caps the file bytes sent to readers.
 	Bandwidth *bandwidth.Limiter
 	// RedirectAtCap sends a plain client that Bandwidth refuses to another holder, instead of a 429.
@@ -71,13 +70,11 @@ type Config struct {
 
 // Gateway serves the byte routes. It is safe for concurrent use.
 type Gateway struct {
-	config      Config
-	pathPrefix  string
-	metrics     *metrics
-	pieces      *pieceHasher
-	openObjects *cache[objectKey, *localObject]
-	copies      *cache[copyKey, *verifiedCopy]
-	fills       singleflight.Group
+	config     Config
+	pathPrefix string
+	metrics    *metrics
+	pieces     *pieceHasher
+	cache      *cache.Cache
 	// replica is nil unless Catalog is one.
 	replica    Replica
 	popularity popularity
@@ -85,7 +82,7 @@ type Gateway struct {
 
 	memory bandwidth.Memory
 
-	smallObjectReads, largeObjectReads, streamBytes budget
+	smallObjectReads, largeObjectReads budget
 }
 
 // New returns a Gateway.
@@ -105,15 +102,14 @@ func New(config Config) (*Gateway, error) {
 	}
 	g := &Gateway{config: config, pieces: newPieceHasher()}
 	g.replica, _ = config.Catalog.(Replica)
-	g.smallObjectReads.limit, g.largeObjectReads.limit, g.streamBytes.limit = maxObjectReads, maxObjectReads, maxStreamBytes
-	// A copy costs a hash of the whole file, but keeping an object open costs nothing.
-	g.copies = newCache[copyKey, *verifiedCopy](config.CacheBytes, 2)
-	g.openObjects = newCache[objectKey, *localObject](min(maxOpenObjects, config.CacheBytes/content.GroupSize), 1)
+	g.smallObjectReads.limit, g.largeObjectReads.limit = maxObjectReads, maxObjectReads
+	config.Cache.HasProofs = g.replica != nil
+	g.cache = cache.New(config.Cache)
 	// A prefix such as /files is also a route; the proxy has to remove that one.
 	if prefix := strings.TrimRight(publicURL.Path, "/"); findRoute(prefix+"/") == nil {
 		g.pathPrefix = prefix
 	}
-	g.metrics, err = newMetrics(config, g.copies.readUsedCost)
+	g.metrics, err = newMetrics(config, g.cache.UsedBytes)
 	if err != nil {
 		return nil, fmt.Errorf("new gateway: %w", err)
 	}

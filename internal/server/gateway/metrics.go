@@ -8,7 +8,7 @@ import (
 )
 
 type metrics struct {
-	// objectBytes went to verifying clients; the others went to plain ones.
+	// objectBytes went to verifying clients, diskBytes and cacheBytes to plain ones. holderBytes were fetched.
 	objectBytes, diskBytes, holderBytes, cacheBytes prometheus.Counter
 	abortedResponses, damagedReads                  prometheus.Counter
 	refusals                                        *prometheus.CounterVec
@@ -28,7 +28,7 @@ func newMetrics(config Config, readCacheBytes func() int64) (*metrics, error) {
 		damagedReads:     prometheus.NewCounter(describe("damaged_reads_total", "Reads of a local copy that failed verification.")),
 		refusals:         prometheus.NewCounterVec(describe("refusals_total", "Responses with an error status."), []string{"status"}),
 	}
-	cacheUsage := prometheus.NewGaugeFunc(prometheus.GaugeOpts(describe("cache_bytes", "Memory in verified copies.")),
+	cacheUsage := prometheus.NewGaugeFunc(prometheus.GaugeOpts(describe("cache_bytes", "Disk and memory in cached pieces.")),
 		func() float64 { return float64(readCacheBytes()) })
 	collectors := []prometheus.Collector{readBytes, cacheUsage, m.abortedResponses, m.damagedReads, m.refusals}
 	if config.Bandwidth != nil {

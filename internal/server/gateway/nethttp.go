@@ -67,6 +67,10 @@ func (e *netHTTPExchange) bufferBody(data []byte) {
 	_, _ = e.Write(data) // The write that follows fails too.
 }
 
+func (e *netHTTPExchange) flush() {
+	_ = http.NewResponseController(e.writer).Flush() // The write that follows fails too.
+}
+
 func (e *netHTTPExchange) extendWriteDeadline() {
 	// Only a ResponseWriter that is not a connection lacks deadlines.
 	_ = http.NewResponseController(e.writer).SetWriteDeadline(time.Now().Add(writeTimeout))

@@ -26,7 +26,7 @@ func (c laggingCatalog) RefreshEpoch(ctx context.Context) (uint64, error) {
 func TestServerBehindTheHoldersCatchesUpWhenTheyReportRetirement(t *testing.T) {
 	newest, first, second := newFakeCatalog(), generateData(100), generateData(200)
 	lagging := laggingCatalog{newFakeCatalog(), newest}
-	holder, server := startServer(t, newest), startServer(t, lagging, func(config *Config) { config.CacheBytes = 0 })
+	holder, server := startServer(t, newest), startServer(t, lagging, func(config *Config) { config.Cache.CapacityBytes = 0 })
 	lagging.setMirrors(holder)
 	publish(newest, "f", first, holder)
 	lagging.commit("f", first)

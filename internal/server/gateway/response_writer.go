@@ -98,6 +98,10 @@ func (w *responseWriter) bufferBody(data []byte) {
 	w.remainingBytes -= int64(len(data))
 }
 
+func (w *responseWriter) flush() {
+	_, _ = w.Write(nil) // It sets w.err.
+}
+
 // prepareWrite accounts for length bytes of the body, and reports whether they may be sent.
 func (w *responseWriter) prepareWrite(length int64) bool {
 	w.remainingBytes -= length

@@ -44,8 +44,8 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
 	if g.config.Bandwidth != nil {
 		defer g.config.Bandwidth.Save()
 	}
-	defer g.copies.clear()
-	defer g.openObjects.clear()
+	stopCacheMaintenance := g.startCacheMaintenance()
+	defer stopCacheMaintenance()
 	draining, startDraining := context.WithCancel(ctx)
 	running, stopRunning := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopRunning()

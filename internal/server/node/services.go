@@ -33,6 +33,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/dashboard"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/publictls"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/cache"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/holdings"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/repairer"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
@@ -197,7 +198,11 @@ func (n *node) buildGateway(s *Services) (err error) {
 	s.gateway, err = gateway.New(gateway.Config{
 		Catalog: ledgerCatalog, Locator: s.locator,
 		Downloader: s.downloader, Local: s.Holdings, ServerID: n.key.Public(), PublicURL: n.config.Public.URL,
-		CacheBytes: int64(n.config.Cache.Size), Fallback: routes, TLS: s.publicTLS.TLS, Logger: n.logger, Metrics: s.metrics,
+		Cache: cache.Config{
+			Directory: filepath.Join(n.config.DataDirectory, "cache"), CapacityBytes: int64(n.config.Cache.Size),
+			GetSpareBytes: func() int64 { return s.Holdings.Usage().AvailableBytes },
+		},
+		Fallback: routes, TLS: s.publicTLS.TLS, Logger: n.logger, Metrics: s.metrics,
 		TrustedProxies: trustedProxies, RedirectAtCap: n.config.Public.RedirectAtCap,
 		Audits: &gateway.Audits{ArchiveID: s.ArchiveID, Interval: n.archive.Genesis.Policy.AuditInterval, FindOperator: ledgerCatalog.FindOperator},
 		Bandwidth: bandwidth.New(bandwidth.Config{

@@ -169,8 +169,10 @@ func (d *Downloader) Read(ctx context.Context, request Request, output io.Writer
 
 // ReadWithProof writes the proof and then the bytes of one segment, verified, as
 // a mirror sends them. A server fills its cache with it.
-func (d *Downloader) ReadWithProof(ctx context.Context, object content.Object, span content.Span, mirrors []Mirror, output io.Writer) error {
-	segment, err := d.fetchSegment(ctx, ObjectQuery{Object: object, Span: span}, sources{mirrors: d.removeBlocked(mirrors)}, nil)
+func (d *Downloader) ReadWithProof(ctx context.Context, request Request, output io.Writer) error {
+	request.Mirrors = d.removeBlocked(request.Mirrors)
+	query := ObjectQuery{Object: request.Object, Span: content.Span{Offset: request.Offset, Length: request.Length}}
+	segment, err := d.fetchSegment(ctx, query, request.describeSources(), nil)
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,106 @@
+package gateway
+
+import (
+	"errors"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/cache"
+)
+
+const (
+	// readAheadDuration is above the longest round trip to a holder.
+	readAheadDuration = 500 * time.Millisecond
+	// initialWindowBytes covers nine files in ten with one round trip.
+	initialWindowBytes = 2 * cache.PieceSize
+	// slowSourceWindowBytes is the window of a fast client while the sources are the bottleneck.
+	slowSourceWindowBytes = 8 * cache.PieceSize
+	maxWindowBytes        = 32 * cache.PieceSize
+)
+
+// computeWindow returns how many bytes to request ahead of the client: those of readAheadDuration.
+// The windows of all clients together are thus bounded by the link's rate, not by their number.
+func (c *rangeCopier) computeWindow() int64 {
+	if c.output.byteCount == 0 {
+		return initialWindowBytes
+	}
+	clientBytes := c.output.computeClientRate() * readAheadDuration.Seconds()
+	sourceBytes := max(c.output.computeDeliveryRate()*readAheadDuration.Seconds(), slowSourceWindowBytes)
+	return max(int64(min(clientBytes, sourceBytes, maxWindowBytes)), content.GroupSize)
+}
+
+// copyRemotePart copies one piece through the cache, or else one window directly from the holders.
+func (c *rangeCopier) copyRemotePart() error {
+	err := c.copyPiece()
+	if err == nil || c.output.err != nil || c.ctx.Err() != nil {
+		return err
+	}
+	// The same request again would double the wait for silent holders. After any other failure of a
+	// fetch, the holders may still have the part of the piece that this client needs.
+	if isSameRequest := c.offset == c.start && c.offset%cache.PieceSize == 0; isSameRequest && !errors.Is(err, cache.ErrUnavailable) {
+		return err
+	}
+	c.closeReadAhead()
+	return c.copyDirectly()
+}
+
+func (c *rangeCopier) copyPiece() error {
+	piece := cache.FindPiece(c.file.Object.Size, c.offset)
+	if err := c.extendReadAhead(piece.Offset); len(c.readAhead) == 0 {
+		return err
+	}
+	reader := c.readAhead[0]
+	c.readAhead = c.readAhead[1:]
+	defer reader.Close()
+	return c.copyGroups(piece.End(), c.gateway.metrics.cacheBytes, func(offset int64, buffer []byte) ([]byte, error) {
+		return reader.ReadVerified(c.ctx, offset, buffer)
+	})
+}
+
+// extendReadAhead opens the pieces of the window from firstOffset, up to the first failure.
+func (c *rangeCopier) extendReadAhead(firstOffset int64) error {
+	pieces, object, window := c.gateway.cache, c.file.Object, c.computeWindow()
+	end := min(c.end, firstOffset+window)
+	for offset := firstOffset + int64(len(c.readAhead))*cache.PieceSize; offset < end; offset += cache.PieceSize {
+		// A short range would waste most of a fetch, and so would a client that is slower than eviction.
+		var fetch cache.FetchFunc
+		usefulBytes := min(2*window, 4*(c.end-c.start))
+		if usefulBytes >= cache.FindPiece(object.Size, offset).Length || pieces.IsPopular(object, offset) {
+			fetch = c.gateway.newPieceFetch(c.file)
+		}
+		openPiece := pieces.OpenAhead
+		if offset == firstOffset {
+			openPiece = pieces.Open
+		}
+		reader, err := openPiece(object, offset, fetch)
+		if err != nil {
+			return err
+		}
+		c.readAhead = append(c.readAhead, reader)
+	}
+	return nil
+}
+
+func (c *rangeCopier) closeReadAhead() {
+	for _, reader := range c.readAhead {
+		reader.Close()
+	}
+	c.readAhead = nil
+}
+
+// copyDirectly bypasses the cache, so its bytes wait for the client in memory.
+func (c *rangeCopier) copyDirectly() error {
+	g := c.gateway
+	groupOffset := c.offset - c.offset%content.GroupSize
+	length := min(c.computeWindow(), c.end-groupOffset)
+	reservedBytes := g.memory.Reserve(length)
+	defer g.memory.Release(reservedBytes)
+	if reservedBytes < initialWindowBytes {
+		length = reservedBytes // Otherwise memory is ample, and the Downloader bounds its own read-ahead.
+	}
+	end := min(groupOffset+length, c.end)
+	count, err := g.copyFromHolders(c.ctx, c.file, byteRange{c.offset, end - c.offset}, &c.output)
+	g.cache.CountMiss(c.file.Object, c.offset, count)
+	c.offset += count
+	return err
+}
