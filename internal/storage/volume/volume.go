@@ -12,6 +12,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/gofrs/flock"
 
@@ -51,6 +52,9 @@ func Open(directory string, archiveID signing.Hash) (*Volume, error) {
 	if _, err := os.Stat(directory); errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("data_directory=%s: %w", directory, ErrMissing)
 	}
+	if err := CheckOwnership(directory); err != nil {
+		return nil, err
+	}
 	volume := &Volume{lock: flock.New(filepath.Join(directory, lockName))}
 	isLocked, err := volume.lock.TryLock()
 	if err == nil && !isLocked {
@@ -66,6 +70,32 @@ func Open(directory string, archiveID signing.Hash) (*Volume, error) {
 		return nil, errors.Join(fmt.Errorf("data_directory=%s: %w", directory, err), volume.Close())
 	}
 	return volume, nil
+}
+
+// CheckOwnership refuses a directory that has other files and that no server has used, since a server
+// deletes and replaces files there. It allows hidden names, and objects restored from a backup.
+func CheckOwnership(directory string) error {
+	entries, err := os.ReadDir(directory)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("data_directory=%s: %w", directory, err)
+	}
+	var foreignName string
+	for _, entry := range entries {
+		switch name := entry.Name(); name {
+		case markerName, lockName:
+			return nil
+		case "lost+found", "objects", "trees":
+		default:
+			if !strings.HasPrefix(name, ".") {
+				foreignName = name
+			}
+		}
+	}
+	if foreignName != "" {
+		return fmt.Errorf("data_directory=%s contains %q and no %s, so the server could delete files that are not its own; use an empty directory, such as %s",
+			directory, foreignName, markerName, filepath.Join(directory, "mirrormesh"))
+	}
+	return nil
 }
 
 // claimMarker refuses an intact marker of another archive or version, and rewrites a damaged one.

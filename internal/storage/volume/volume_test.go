@@ -47,3 +47,34 @@ func TestDamagedMarkerIsRewrittenAndReplacementIsNoticed(t *testing.T) {
 		t.Errorf("Check = %v, expected ErrMissing", err)
 	}
 }
+
+func TestDirectoryWithOtherFilesIsRefusedAndUnchanged(t *testing.T) {
+	for _, name := range []string{"temporary", "ledger", "Ledger", "ledger.discarded", "pins", "gossip", "cache"} {
+		directory := t.TempDir()
+		if err := os.MkdirAll(filepath.Join(directory, name, "2026"), 0o755); err != nil {
+			t.Fatal(err)
+		}
+		requireOpenError(t, directory, signing.Hash{1}, name)
+		if entries, err := os.ReadDir(directory); err != nil || len(entries) != 1 {
+			t.Errorf("entries=%v err=%v, expected only %s", entries, err, name)
+		}
+	}
+}
+
+func TestRestoredObjectsAndALostMarkerAreAccepted(t *testing.T) {
+	directory := t.TempDir()
+	for _, name := range []string{"lost+found", ".snapshot", "objects"} {
+		if err := os.Mkdir(filepath.Join(directory, name), 0o755); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for range 2 {
+		volume, err := Open(directory, signing.Hash{1})
+		if err == nil {
+			err = errors.Join(volume.Close(), os.Remove(filepath.Join(directory, markerName)), os.MkdirAll(filepath.Join(directory, "ledger"), 0o755))
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+}
