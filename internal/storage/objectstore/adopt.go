@@ -144,7 +144,9 @@ func (w *adoptWalk) adoptFile(file *adoptedFile) error {
 	if file.Size > maxTreelessSize {
 		treePath = w.store.newTemporaryPath()
 		defer func() { _ = w.store.fileSystem.Remove(treePath) }() // Absent after the rename.
-		file.ID, err = w.store.writeTree(treePath, data, file.Size)
+		writes := writeSet{store: w.store}
+		file.ID, err = writes.writeTree(treePath, data, file.Size)
+		writes.close()
 	} else {
 		file.ID, err = content.BuildTree(&treeComparer{}, data, file.Size)
 	}

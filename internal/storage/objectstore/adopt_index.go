@@ -48,17 +48,17 @@ type adoptIndex struct {
 	head *adoptedFile
 
 	nextPath string
-	next     File
+	writes   writeSet
 	output   *bufio.Writer
 }
 
 func (s *Store) openAdoptIndex() (index *adoptIndex, err error) {
-	index = &adoptIndex{store: s, nextPath: s.newTemporaryPath()}
-	index.next, err = s.create(index.nextPath)
+	index = &adoptIndex{store: s, nextPath: s.newTemporaryPath(), writes: writeSet{store: s}}
+	next, err := index.writes.create(index.nextPath)
 	if err != nil {
 		return nil, err
 	}
-	index.output = bufio.NewWriter(index.next)
+	index.output = bufio.NewWriter(next)
 	// Without a previous index, or past damage in it, files are hashed again.
 	if previous, err := s.fileSystem.Open(s.join(adoptIndexName)); err == nil {
 		index.previous, index.decoder = previous, cbor.NewDecoder(io.NewSectionReader(previous, 0, math.MaxInt64))
@@ -94,9 +94,10 @@ func (x *adoptIndex) finish(isChanged bool) error {
 	if x.previous != nil {
 		_ = x.previous.Close() // Read-only.
 	}
-	err := errors.Join(x.output.Flush(), x.next.Close())
+	err := x.output.Flush()
 	if err != nil || !isChanged {
+		x.writes.close()
 		return errors.Join(err, x.store.fileSystem.Remove(x.nextPath))
 	}
-	return x.store.publishFile(x.nextPath, x.store.join(adoptIndexName))
+	return x.writes.publishFile(x.nextPath, x.store.join(adoptIndexName))
 }

@@ -14,6 +14,7 @@ import (
 // contents and one for their names. It is not safe for concurrent use.
 type Batch struct {
 	store   *Store
+	writes  writeSet
 	entries []stagedObject
 	// existingPaths are the files that [Batch.AddStored] found.
 	existingPaths []string
@@ -26,7 +27,7 @@ type stagedObject struct {
 }
 
 // NewBatch returns an empty batch. The caller ends it with [Batch.Commit].
-func (s *Store) NewBatch() *Batch { return &Batch{store: s} }
+func (s *Store) NewBatch() *Batch { return &Batch{store: s, writes: writeSet{store: s}} }
 
 // Add reads exactly object.Size bytes from data, in constant memory, into a temporary file.
 // The error wraps [content.ErrMismatch] if either hash differs, [io.ErrUnexpectedEOF] if data is
@@ -39,11 +40,14 @@ func (b *Batch) Add(object content.Object, data io.Reader) error {
 		return fmt.Errorf("store object %s: %w", object.ID, err)
 	}
 	staged := stagedObject{object: object, dataPath: b.store.newTemporaryPath()}
-	write := b.store.writeSmall
+	write := b.writes.writeSmall
 	if object.Size > maxTreelessSize {
-		staged.treePath, write = b.store.newTemporaryPath(), b.store.writeLarge
+		staged.treePath, write = b.store.newTemporaryPath(), b.writes.writeLarge
 	}
+	b.writes.limitOpenFiles()
+	fileCount := len(b.writes.files)
 	if err := write(staged, data); err != nil {
+		b.writes.dropFiles(fileCount)
 		b.store.discard(staged)
 		return fmt.Errorf("store object %s: %w", object.ID, markFull(err))
 	}
@@ -93,7 +97,7 @@ func markFull(err error) error {
 	return err
 }
 
-func (s *Store) writeSmall(staged stagedObject, source io.Reader) error {
+func (w *writeSet) writeSmall(staged stagedObject, source io.Reader) error {
 	buffer := smallBufferPool.Get().(*[maxTreelessSize]byte)
 	defer smallBufferPool.Put(buffer)
 	data := buffer[:staged.object.Size]
@@ -105,39 +109,20 @@ func (s *Store) writeSmall(staged stagedObject, source io.Reader) error {
 	if err := compareObjects(content.DescribeBytes(data), staged.object); err != nil {
 		return err
 	}
-	return s.writeFile(staged.dataPath, data)
+	return w.writeFile(staged.dataPath, data)
 }
 
-func (s *Store) writeFile(path string, data []byte) error {
-	file, err := s.create(path)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(data)
-	return errors.Join(err, file.Close())
-}
-
-func (s *Store) writeLarge(staged stagedObject, source io.Reader) error {
-	file, err := s.create(staged.dataPath)
+func (w *writeSet) writeLarge(staged stagedObject, source io.Reader) error {
+	file, err := w.create(staged.dataPath)
 	if err != nil {
 		return err
 	}
 	sha256Hash := sha256.New()
-	id, err := s.writeTree(staged.treePath, io.TeeReader(source, io.MultiWriter(file, sha256Hash)), staged.object.Size)
-	err = errors.Join(err, file.Close())
+	id, err := w.writeTree(staged.treePath, io.TeeReader(source, io.MultiWriter(file, sha256Hash)), staged.object.Size)
 	if err != nil {
 		return err
 	}
 	return compareObjects(content.Object{ID: id, SHA256: [32]byte(sha256Hash.Sum(nil)), Size: staged.object.Size}, staged.object)
-}
-
-func (s *Store) writeTree(path string, data io.Reader, size int64) (content.ID, error) {
-	file, err := s.create(path)
-	if err != nil {
-		return content.ID{}, err
-	}
-	id, err := content.BuildTree(file, data, size)
-	return id, errors.Join(err, file.Close())
 }
 
 // discard deletes the temporary files of staged and releases its reservation.
@@ -161,11 +146,8 @@ func (o stagedObject) listPaths() []string {
 func (b *Batch) Commit(pin *Pin) error {
 	entries, finalPaths := b.entries, b.existingPaths
 	b.entries, b.existingPaths = nil, nil
-	var temporaryPaths []string
-	for _, staged := range entries {
-		temporaryPaths = append(temporaryPaths, staged.listPaths()...)
-	}
-	err := b.store.fileSystem.Sync(temporaryPaths)
+	defer b.writes.close()
+	err := b.writes.sync()
 	if pin != nil {
 		err = errors.Join(err, pin.wait())
 	}
@@ -178,7 +160,7 @@ func (b *Batch) Commit(pin *Pin) error {
 		}
 	}
 	if err == nil {
-		err = b.store.syncNames(finalPaths)
+		err = b.writes.syncNames(finalPaths)
 	}
 	if err != nil {
 		return fmt.Errorf("commit %d objects: %w", len(entries), markFull(err))

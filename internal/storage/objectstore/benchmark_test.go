@@ -18,18 +18,10 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 )
 
-// syncVariant is the real disk with one way of syncing.
-type syncVariant struct {
-	FileSystem
-	sync func(paths []string) error
-}
+// fsyncOnly is the real disk without syncfs.
+type fsyncOnly struct{ FileSystem }
 
-func (v syncVariant) Sync(paths []string) error {
-	if len(paths) == 0 {
-		return nil
-	}
-	return v.sync(paths)
-}
+func (fsyncOnly) OpenVolume(string) (File, error) { return nil, errors.ErrUnsupported }
 
 func requireNoError(b *testing.B, err error) {
 	b.Helper()
@@ -92,15 +84,11 @@ func benchmarkBatches(b *testing.B, fileSystem FileSystem, storeCount, objectCou
 
 // BenchmarkSync compares the ways to sync batches of 16 KiB files. Set TMPDIR to the disk under test.
 func BenchmarkSync(b *testing.B) {
-	if !canSyncVolume {
-		b.Skip("this system has no syncfs")
-	}
 	variants := []struct {
 		name       string
 		fileSystem FileSystem
 	}{
-		{"fsync", syncVariant{OS, syncEach}},
-		{"syncfs", syncVariant{OS, func(paths []string) error { return syncVolume(paths[0]) }}},
+		{"fsync", fsyncOnly{OS}},
 		{"default", OS},
 	}
 	for _, test := range []struct {

@@ -93,14 +93,16 @@ func (c *treeComparer) WriteAt(expected []byte, offset int64) (int, error) {
 func (s *Store) rebuildTree(id content.ID, file File, size int64) error {
 	temporaryPath, path := s.newTemporaryPath(), s.formatPath(treesName, id)
 	defer func() { _ = s.fileSystem.Remove(temporaryPath) }() // Absent after the rename.
-	actualID, err := s.writeTree(temporaryPath, io.NewSectionReader(file, 0, size), size)
+	writes := writeSet{store: s}
+	defer writes.close()
+	actualID, err := writes.writeTree(temporaryPath, io.NewSectionReader(file, 0, size), size)
 	if err != nil {
 		return err
 	}
 	if actualID != id {
 		return fmt.Errorf("file changed while it was read: blake3=%s", actualID)
 	}
-	if err := s.fileSystem.Sync([]string{temporaryPath}); err != nil {
+	if err := writes.sync(); err != nil {
 		return err
 	}
 	s.prefixLocks[id[0]].Lock()

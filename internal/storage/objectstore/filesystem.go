@@ -12,13 +12,8 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/durable"
 )
 
-const (
-	// syncConcurrency bounds the fsync calls of one batch. Concurrent calls share a journal commit.
-	syncConcurrency = 16
-	// wholeSyncPathCount is the number of paths from which one syncfs replaces their fsync calls.
-	// journal/ingest-sync.md has the measurements.
-	wholeSyncPathCount = 64
-)
+// syncConcurrency bounds the fsync calls of one batch. Concurrent calls share a journal commit.
+const syncConcurrency = 16
 
 // File is an open file. [*os.File] implements it.
 type File interface {
@@ -27,6 +22,7 @@ type File interface {
 	io.WriterAt
 	io.Closer
 	Stat() (fs.FileInfo, error)
+	Sync() error
 }
 
 // FileSystem is the store's only access to the disk, so that tests can fail any operation and
@@ -43,8 +39,11 @@ type FileSystem interface {
 	Readlink(path string) (string, error)
 	// List returns the names in a directory, in any order.
 	List(path string) ([]string, error)
-	// Sync makes the contents of these files and the entries of these directories durable.
+	// Sync opens and syncs these files and directories. It may miss the failure of an earlier write.
 	Sync(paths []string) error
+	// OpenVolume returns a descriptor whose Sync makes the whole volume of path durable, and reports
+	// every write that has failed since this call. It may return [errors.ErrUnsupported].
+	OpenVolume(path string) (File, error)
 	// DiskSpace returns the available and the total bytes of the volume that holds path.
 	// None are available if it is short of inodes.
 	DiskSpace(path string) (availableBytes, totalBytes int64, err error)
@@ -81,13 +80,6 @@ func (osFileSystem) Readlink(path string) (string, error)   { return os.Readlink
 func (osFileSystem) List(path string) ([]string, error)     { return vfs.Default.List(path) }
 
 func (osFileSystem) Sync(paths []string) error {
-	if canSyncVolume && len(paths) >= wholeSyncPathCount {
-		return syncVolume(paths[0])
-	}
-	return syncEach(paths)
-}
-
-func syncEach(paths []string) error {
 	var group errgroup.Group
 	group.SetLimit(syncConcurrency)
 	for _, path := range paths {

@@ -121,13 +121,15 @@ func (s *Store) writePin(path string, data, sealed []byte) error {
 	if err != nil && !IsLost(err) {
 		return err
 	}
+	writes := writeSet{store: s}
+	defer writes.close()
 	if err == nil && bytes.Equal(stored, data) {
-		return s.syncNames([]string{path}, path)
+		return writes.syncNames([]string{path}, path)
 	}
 	unsyncedPath := path + unsyncedSuffix
-	err = s.writeFile(unsyncedPath, sealed)
+	err = writes.writeFile(unsyncedPath, sealed)
 	if err == nil {
-		err = s.syncNames([]string{unsyncedPath}, unsyncedPath)
+		err = writes.syncNames([]string{unsyncedPath})
 	}
 	if err == nil {
 		err = s.fileSystem.Rename(unsyncedPath, path)

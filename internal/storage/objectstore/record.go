@@ -55,21 +55,25 @@ func (s *Store) LoadRecord(name string) ([]byte, error) {
 // It is exempt from the quota.
 func (s *Store) SaveRecord(name string, data []byte) error {
 	temporaryPath := s.newTemporaryPath()
-	if err := s.writeFile(temporaryPath, sealRecord(data)); err != nil {
+	writes := writeSet{store: s}
+	if err := writes.writeFile(temporaryPath, sealRecord(data)); err != nil {
+		writes.close()
 		_ = s.fileSystem.Remove(temporaryPath) // The next start deletes what remains.
 		return fmt.Errorf("save %s: %w", s.join(name), err)
 	}
-	return s.publishFile(temporaryPath, s.join(name))
+	return writes.publishFile(temporaryPath, s.join(name))
 }
 
-// publishFile durably replaces path with a temporary file, or deletes that file.
-func (s *Store) publishFile(temporaryPath, path string) error {
-	err := s.fileSystem.Sync([]string{temporaryPath})
+// publishFile durably replaces path with the set's temporary file, or deletes that file. It closes the set.
+func (w *writeSet) publishFile(temporaryPath, path string) error {
+	defer w.close()
+	s := w.store
+	err := w.sync()
 	if err == nil {
 		err = s.rename(temporaryPath, path)
 	}
 	if err == nil {
-		err = s.syncNames([]string{path})
+		err = w.syncNames([]string{path})
 	}
 	if err != nil {
 		_ = s.fileSystem.Remove(temporaryPath) // The next start deletes what remains.

@@ -28,6 +28,8 @@ func isInodeReserveReached(freeCount, totalCount uint64) bool {
 // space counts bytes without reading the object directories.
 type space struct {
 	quotaBytes    int64
+	evict         func(requiredBytes int64)
+	cache         atomic.Pointer[Cache]
 	prefixBytes   [PrefixCount]atomic.Int64
 	storedBytes   atomic.Int64 // The sum of prefixBytes, and the pins.
 	reservedBytes atomic.Int64 // Temporary files, at their final size.
@@ -43,7 +45,7 @@ type Usage struct {
 	UsedBytes int64 `json:"used_bytes"`
 	// QuotaBytes is the configured quota, or 0.
 	QuotaBytes int64 `json:"quota_bytes"`
-	// AvailableBytes is what the quota and the volume, less its reserve, still allow.
+	// AvailableBytes is what the quota and the volume, less its reserve, still allow. It includes the space of the [Cache].
 	AvailableBytes int64 `json:"available_bytes"`
 }
 
@@ -60,13 +62,15 @@ func Footprint(size int64) int64 {
 // RefreshSpace measures the volume's free space, which other programs change too.
 func (s *Store) RefreshSpace() error {
 	storedBytes := s.space.storedBytes.Load()
+	cacheBytes := s.space.getCacheBytes()
 	availableBytes, totalBytes, err := s.fileSystem.DiskSpace(s.directory)
 	if err != nil {
 		return fmt.Errorf("measure free space of %s: %w", s.directory, errors.Join(s.checkMounted(), err))
 	}
+	cacheBytes = min(cacheBytes, s.space.getCacheBytes()) // Bytes that it has just freed must not count twice.
 	s.space.mutex.Lock()
 	defer s.space.mutex.Unlock()
-	s.space.diskLimitBytes = storedBytes + availableBytes - min(totalBytes/reserveDivisor, maxReserveBytes)
+	s.space.diskLimitBytes = storedBytes + cacheBytes + availableBytes - min(totalBytes/reserveDivisor, maxReserveBytes)
 	return nil
 }
 
@@ -86,13 +90,49 @@ func (s *space) computeUsage() Usage {
 	return Usage{UsedBytes: usedBytes, QuotaBytes: s.quotaBytes, AvailableBytes: max(0, limitBytes-usedBytes)}
 }
 
+// Cache keeps disposable files on the store's volume, in the space that is available.
+type Cache interface {
+	// DiskBytes returns the space of those files, without I/O.
+	DiskBytes() int64
+	// Shrink deletes files until DiskBytes is at most maxBytes.
+	Shrink(maxBytes int64)
+}
+
+// SetCache makes the space of cache available to objects.
+func (s *Store) SetCache(cache Cache) { s.space.cache.Store(&cache) }
+
+func (s *space) getCacheBytes() int64 {
+	if cache := s.cache.Load(); cache != nil {
+		return (*cache).DiskBytes()
+	}
+	return 0
+}
+
+// ShrinkCache makes the cache fit the available space.
+func (s *Store) ShrinkCache() {
+	if availableBytes := s.Usage().AvailableBytes; s.space.getCacheBytes() > availableBytes {
+		(*s.space.cache.Load()).Shrink(availableBytes)
+	}
+}
+
+// reserve takes byteCount from the available space, and from surplus copies if that is too small.
 func (s *Store) reserve(byteCount int64) error {
-	s.space.mutex.Lock()
-	defer s.space.mutex.Unlock()
-	if usage := s.space.computeUsage(); byteCount > usage.AvailableBytes {
+	err := s.space.tryReserve(byteCount)
+	if err != nil && s.space.evict != nil {
+		s.space.evict(byteCount)
+		err = s.space.tryReserve(byteCount)
+	}
+	s.ShrinkCache()
+	return err
+}
+
+func (s *space) tryReserve(byteCount int64) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if usage := s.computeUsage(); byteCount > usage.AvailableBytes {
 		return fmt.Errorf("%w: requiredBytes=%d availableBytes=%d quotaBytes=%d", ErrFull, byteCount, usage.AvailableBytes, usage.QuotaBytes)
 	}
-	s.space.reservedBytes.Add(byteCount)
+	s.reservedBytes.Add(byteCount)
 	return nil
 }
 

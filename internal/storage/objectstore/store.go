@@ -56,6 +56,8 @@ type Options struct {
 	QuotaBytes int64
 	// FileSystem replaces the real disk in tests.
 	FileSystem FileSystem
+	// Evict, if set, is called before a write fails with [ErrFull], and tries to make requiredBytes available.
+	Evict func(requiredBytes int64)
 }
 
 // Store is an object directory. It is safe for concurrent use by one process.
@@ -82,7 +84,7 @@ func Open(directory string, options Options) (*Store, error) {
 	if store.fileSystem == nil {
 		store.fileSystem = OS
 	}
-	store.space.quotaBytes = options.QuotaBytes
+	store.space.quotaBytes, store.space.evict = options.QuotaBytes, options.Evict
 	if err := store.checkMounted(); err != nil {
 		return nil, err
 	}
@@ -91,7 +93,9 @@ func Open(directory string, options Options) (*Store, error) {
 		return nil, fmt.Errorf("open object store: %w", err)
 	}
 	for _, name := range names {
-		_ = store.fileSystem.Remove(store.join(temporaryName, name)) // A read-only disk still serves.
+		if _, err := strconv.ParseUint(name, 10, 64); err == nil { // Another name is not from newTemporaryPath.
+			_ = store.fileSystem.Remove(store.join(temporaryName, name)) // A read-only disk still serves.
+		}
 	}
 	if err := store.loadPins(); err != nil {
 		return nil, fmt.Errorf("open object store: %w", err)
@@ -150,39 +154,8 @@ func (s *Store) createIn(path string, create func() error) error {
 	return create()
 }
 
-func (s *Store) create(path string) (file File, err error) {
-	err = s.createIn(path, func() (err error) {
-		file, err = s.fileSystem.Create(path)
-		return err
-	})
-	return file, err
-}
-
 func (s *Store) rename(oldPath, newPath string) error {
 	return s.createIn(newPath, func() error { return s.fileSystem.Rename(oldPath, newPath) })
-}
-
-// syncNames makes the names of paths durable, with the contents of files. It includes each
-// ancestor that this process has not synced: an earlier one may have created it and crashed.
-func (s *Store) syncNames(paths []string, files ...string) error {
-	var directories []string
-	seen := map[string]bool{}
-	for _, path := range paths {
-		for directory := filepath.Dir(path); !seen[directory]; directory = filepath.Dir(directory) {
-			seen[directory] = true
-			directories = append(directories, directory)
-			if _, isSynced := s.syncedDirectories.Load(directory); isSynced || directory == s.directory {
-				break
-			}
-		}
-	}
-	if err := s.fileSystem.Sync(append(files, directories...)); err != nil {
-		return err
-	}
-	for _, directory := range directories {
-		s.syncedDirectories.Store(directory, true)
-	}
-	return nil
 }
 
 // classifyReadError tells a fault of the file from a condition that passes by itself. The

@@ -4,6 +4,4 @@ package objectstore
 
 import "errors"
 
-const canSyncVolume = false
-
-func syncVolume(string) error { return errors.ErrUnsupported }
+func (osFileSystem) OpenVolume(string) (File, error) { return nil, errors.ErrUnsupported }

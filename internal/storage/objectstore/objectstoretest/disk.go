@@ -142,6 +142,9 @@ func (d *Disk) Sync(paths []string) error {
 	return nil
 }
 
+// OpenVolume implements [objectstore.FileSystem].
+func (d *Disk) OpenVolume(string) (objectstore.File, error) { return nil, errors.ErrUnsupported }
+
 // DiskSpace implements [objectstore.FileSystem].
 func (d *Disk) DiskSpace(path string) (availableBytes, totalBytes int64, err error) {
 	_, err = runFor(d, "DiskSpace", path, d.Memory.Stat)
@@ -155,6 +158,8 @@ type file struct {
 }
 
 func (f *file) Stat() (fs.FileInfo, error) { return f.File.Stat() }
+
+func (f *file) Sync() error { return f.disk.run("Sync", f.path, f.File.Sync) }
 
 func (f *file) ReadAt(buffer []byte, offset int64) (int, error) {
 	return runFor(f.disk, "ReadAt", f.path, func(string) (int, error) { return f.File.ReadAt(buffer, offset) })
