@@ -29,10 +29,25 @@ const membership = structure({
       removed: flag,
       needsApproval: flag,
       voteBarred: flag,
+      nonVoting: flag,
     }),
   ),
-  servers: list(structure({ key, name: text, operatorIndex: uint32, state: optional(uint8), voteSuspended: flag })),
+  servers: list(
+    structure({
+      key,
+      name: text,
+      operatorIndex: uint32,
+      state: optional(uint8),
+      voteSuspended: flag,
+      region: optional(text),
+      linkMbit: optional(uint32),
+      capacity: optional(uint64),
+    }),
+  ),
   purges: optional(list(structure({ id: hash, epoch: uint64 }))),
+  format: optional(uint8),
+  regions: optional(list(text)),
+  address: optional(text),
 });
 
 // No check here depends on the value of a policy parameter.

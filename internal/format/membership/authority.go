@@ -88,6 +88,18 @@ func (s signerSet) requireOperatorOrGovernance(m *Membership, operator Operator)
 	return nil
 }
 
+func (s signerSet) requireOperatorAndAdmins(m *Membership, operator Operator) error {
+	return errors.Join(s.requireKey("operator", operator.Key), s.requireAdmins(m))
+}
+
+// authorizeProfiles lets an operator alone claim only a region and rate that the admins have certified for it.
+func (s signerSet) authorizeProfiles(m *Membership, operator Operator, servers []NewServer) error {
+	if m.hasCertifiedLinks(operator.Name, servers) {
+		return s.requireKey("operator", operator.Key)
+	}
+	return s.requireOperatorAndAdmins(m, operator)
+}
+
 // countServerKeys counts the servers of the named operator, in every state.
 func (m *Membership) countServerKeys(operatorName string) (keyCount int) {
 	for _, server := range m.Servers {
@@ -107,24 +119,34 @@ func (s signerSet) authorize(m *Membership, change Change, operator Operator) er
 	case RemoveOperator:
 		return s.requireOperatorOrGovernance(m, operator)
 	case SetOperatorLimits:
-		return errors.Join(s.requireAdmins(m), s.requireKey("operator", operator.Key))
+		return s.requireOperatorAndAdmins(m, operator)
 	case RotateOperatorKey:
 		return errors.Join(s.requireOperatorOrGovernance(m, operator), s.requireKey("the new operator", change.Keys[0]))
 	case EditServers:
 		if len(change.Servers) == 0 {
 			return s.requireOperatorOrGovernance(m, operator)
 		}
-		if operator.NeedsApproval || m.countServerKeys(operator.Name)+len(change.Servers) > serverKeysPerQuota*operator.ServerQuota+spareServerKeyCount {
-			return errors.Join(s.requireKey("operator", operator.Key), s.requireAdmins(m))
+		exceedsKeyAllowance := m.countServerKeys(operator.Name)+len(change.Servers) > serverKeysPerQuota*operator.ServerQuota+spareServerKeyCount
+		if operator.NeedsApproval || exceedsKeyAllowance {
+			return s.requireOperatorAndAdmins(m, operator)
 		}
-		return s.requireKey("operator", operator.Key)
+		return s.authorizeProfiles(m, operator, change.Servers)
+	case UpdateServers:
+		return s.authorizeProfiles(m, operator, change.Servers)
+	case SetVoting:
+		if change.NonVoting {
+			return s.requireOperatorOrGovernance(m, operator)
+		}
+		return s.requireOperatorAndAdmins(m, operator)
+	case SetOperatorPrefix:
+		return s.requireGovernance(m, operator.Name)
 	case SetVoterCandidates:
 		return s.requireKey("operator", operator.Key)
 	case ClaimVote:
 		return s.requireKey("server", change.Keys[0])
 	case SetAdmins:
 		return errors.Join(s.requireAdmins(m), s.requireThreshold("new admin", change.Keys, change.Threshold))
-	case ReinstateOperator, AddPublisher, RevokePublisher, PurgeObjects:
+	case ReinstateOperator, AddPublisher, RevokePublisher, PurgeObjects, UpgradeFormat, SetRegions, SetAddress, SetPolicy:
 		return s.requireAdmins(m)
 	default:
 		return fmt.Errorf("kind=%q is unknown", change.Kind)

@@ -22,8 +22,8 @@ const (
 	// ReinstateOperator lifts the restrictions that an exclusion set. Signers: the admins.
 	ReinstateOperator ChangeKind = "reinstate-operator"
 	// EditServers removes the servers in Keys and adds Servers. Signers: the operator, plus the
-	// admins to add one after an exclusion or beyond its allowance of keys. Governance may remove
-	// servers without the operator.
+	// admins to add one after an exclusion, beyond its allowance of keys, or with a region or rate
+	// that none of its servers has. Governance may remove servers without the operator.
 	EditServers ChangeKind = "edit-servers"
 	// SetVoterCandidates uses Keys as the standby list. Signers: the operator.
 	SetVoterCandidates ChangeKind = "set-voter-candidates"
@@ -38,7 +38,33 @@ const (
 	RevokePublisher ChangeKind = "revoke-publisher"
 	// PurgeObjects uses IDs. Signers: the admins.
 	PurgeObjects ChangeKind = "purge-objects"
+	// UpgradeFormat raises the archive's format to Format. Signers: the admins.
+	UpgradeFormat ChangeKind = "upgrade-format"
 )
+
+// The kinds of change that require format 2.
+const (
+	// SetRegions replaces the region list with Regions, and sets the region and link rate of each
+	// of Servers, which may belong to any operators. Signers: the admins.
+	SetRegions ChangeKind = "set-regions"
+	// SetAddress uses Address. Signers: the admins.
+	SetAddress ChangeKind = "set-address"
+	// SetPolicy uses Policy. Signers: the admins.
+	SetPolicy ChangeKind = "set-policy"
+	// UpdateServers sets the region, link rate and capacity of each of Servers. Signers: the operator,
+	// plus the admins for a region or rate that none of its servers has.
+	UpdateServers ChangeKind = "update-servers"
+	// SetVoting uses NonVoting. Signers: the operator or governance to end the voting, the operator
+	// and the admins to start it.
+	SetVoting ChangeKind = "set-voting"
+	// SetOperatorPrefix uses Prefix. Signers: governance.
+	SetOperatorPrefix ChangeKind = "set-operator-prefix"
+)
+
+// usesAdminRevision reports whether a change of this kind names [Membership.AdminRevision].
+func (k ChangeKind) usesAdminRevision() bool {
+	return slices.Contains([]ChangeKind{SetAdmins, PurgeObjects, UpgradeFormat, SetRegions, SetAddress, SetPolicy}, k)
+}
 
 // MaxEndorsementCount bounds the signatures on one change.
 const MaxEndorsementCount = 2*MaxAdminCount + 8
@@ -52,7 +78,7 @@ type NewServer struct {
 	Name string            `cbor:"2,keyasint" json:"name"`
 	// Region, LinkMbit and CapacityBytes are as in [Server]. They require format 2.
 	Region        string `cbor:"3,keyasint,omitempty" json:"region,omitempty"`
-	LinkMbit      int    `cbor:"4,keyasint,omitempty" json:"link_mbit,omitempty"`
+	LinkMbit      int    `cbor:"4,keyasint,omitempty" json:"link_mbit_s,omitempty"`
 	CapacityBytes int64  `cbor:"5,keyasint,omitempty" json:"capacity_bytes,omitempty"`
 }
 
@@ -64,6 +90,8 @@ type Admission struct {
 	CapacityBytes int64             `cbor:"4,keyasint" json:"capacity_bytes"`
 	ServerQuota   int               `cbor:"5,keyasint" json:"server_quota"`
 	Servers       []NewServer       `cbor:"6,keyasint" json:"servers"`
+	// NonVoting requires format 2.
+	NonVoting bool `cbor:"7,keyasint,omitempty" json:"non_voting,omitempty"`
 }
 
 // Change is one edit of the membership.
@@ -72,7 +100,8 @@ type Change struct {
 	LastValidEpoch uint64     `cbor:"2,keyasint" json:"last_valid_epoch"`
 	// Operator names the operator that the change is about, for the kinds that edit one.
 	Operator string `cbor:"3,keyasint,omitempty" json:"operator,omitempty"`
-	// Revision is that operator's Revision or, for SetAdmins and PurgeObjects, the AdminRevision.
+	// Revision is that operator's Revision or, for a change of the admins, the purges or the
+	// archive's settings, the AdminRevision.
 	// RemoveOperator may name an earlier one.
 	Revision      uint64              `cbor:"4,keyasint,omitempty" json:"revision,omitempty"`
 	Admission     *Admission          `cbor:"5,keyasint,omitempty" json:"admission,omitempty"`
@@ -83,6 +112,12 @@ type Change struct {
 	ServerQuota   int                 `cbor:"10,keyasint,omitempty" json:"server_quota,omitempty"`
 	CaughtUpEpoch uint64              `cbor:"11,keyasint,omitempty" json:"caught_up_epoch,omitempty"`
 	IDs           []signing.Hash      `cbor:"12,keyasint,omitempty" json:"ids,omitempty"`
+	Format        int                 `cbor:"13,keyasint,omitempty" json:"format,omitempty"`
+	Regions       []string            `cbor:"14,keyasint,omitempty" json:"regions,omitempty"`
+	Address       string              `cbor:"15,keyasint,omitempty" json:"address,omitempty"`
+	Policy        *PolicySettings     `cbor:"16,keyasint,omitempty" json:"policy,omitempty"`
+	NonVoting     bool                `cbor:"17,keyasint,omitempty" json:"non_voting,omitempty"`
+	Prefix        string              `cbor:"18,keyasint,omitempty" json:"prefix,omitempty"`
 }
 
 // MessageType implements [signing.Message].

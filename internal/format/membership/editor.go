@@ -127,7 +127,7 @@ func (e *Editor) edit(modify func(*Membership) error) error {
 		Admins: m.Admins, AdminThreshold: m.AdminThreshold, AdminRevision: m.AdminRevision,
 		Publishers: slices.Clone(m.Publishers), Operators: slices.Clone(m.Operators),
 		Servers: slices.Clone(m.Servers), Purges: slices.Clip(m.Purges),
-		Format: m.Format, Regions: m.Regions, Address: m.Address,
+		Format: m.Format, Regions: m.Regions, Address: m.Address, PolicySettings: m.PolicySettings,
 	}
 	if err := modify(next); err != nil {
 		return err
@@ -157,12 +157,12 @@ func (e *Editor) edit(modify func(*Membership) error) error {
 func validateShape(change Change) error {
 	needsOperator, needsOneKey := false, false
 	switch change.Kind {
-	case AdmitOperator, SetAdmins, PurgeObjects:
+	case AdmitOperator, SetAdmins, PurgeObjects, UpgradeFormat, SetRegions, SetAddress, SetPolicy:
 	case AddPublisher, RevokePublisher:
 		needsOneKey = true
 	case RotateOperatorKey, ClaimVote:
 		needsOperator, needsOneKey = true, true
-	case RemoveOperator, SetOperatorLimits, ReinstateOperator, EditServers, SetVoterCandidates:
+	case RemoveOperator, SetOperatorLimits, ReinstateOperator, EditServers, SetVoterCandidates, UpdateServers, SetVoting, SetOperatorPrefix:
 		needsOperator = true
 	default:
 		return fmt.Errorf("kind=%.40q is unknown", change.Kind)
@@ -170,6 +170,10 @@ func validateShape(change Change) error {
 	switch {
 	case (change.Admission != nil) != (change.Kind == AdmitOperator):
 		return errors.New("an admission is required for admit-operator, and not allowed otherwise")
+	case (change.Policy != nil) != (change.Kind == SetPolicy):
+		return errors.New("a policy is required for set-policy, and not allowed otherwise")
+	case (change.Format != 0) != (change.Kind == UpgradeFormat):
+		return errors.New("a format is required for upgrade-format, and not allowed otherwise")
 	case (change.Operator != "") != needsOperator:
 		return fmt.Errorf("operator=%.100q does not match the kind of change", change.Operator)
 	case needsOneKey && len(change.Keys) != 1:

@@ -15,6 +15,14 @@ func (m *Membership) HasEffect(change Change) bool {
 		return ok && m.Operators[index].matchesAdmission(change.Admission) && m.hasServers(index, change.Admission.Servers)
 	case SetAdmins:
 		return m.AdminRevision > change.Revision && slices.Equal(m.Admins, change.Keys) && m.AdminThreshold == change.Threshold
+	case UpgradeFormat:
+		return m.HasFormat(change.Format)
+	case SetRegions:
+		return m.AdminRevision > change.Revision && slices.Equal(m.Regions, change.Regions) && m.hasProfiles(change)
+	case SetAddress:
+		return m.AdminRevision > change.Revision && m.Address == change.Address
+	case SetPolicy:
+		return m.AdminRevision > change.Revision && m.PolicySettings != nil && *m.PolicySettings == *change.Policy
 	case AddPublisher:
 		return m.IsPublisher(change.Keys[0])
 	case RevokePublisher:
@@ -50,6 +58,12 @@ func (m *Membership) hasOperatorEffect(index int, change Change) bool {
 		return operator.Key == change.Keys[0]
 	case ReinstateOperator:
 		return !operator.NeedsApproval && !operator.VoteBarred
+	case UpdateServers:
+		return m.hasProfiles(change)
+	case SetVoting:
+		return operator.NonVoting == change.NonVoting
+	case SetOperatorPrefix:
+		return operator.Prefix == change.Prefix
 	case EditServers:
 		isNotRemoved := func(key signing.PublicKey) bool {
 			serverIndex, ok := m.FindServer(key)

@@ -1,6 +1,9 @@
 package membership
 
-import "slices"
+import (
+	"fmt"
+	"slices"
+)
 
 // LatestFormat is the format of a new archive, and the highest that this release reads.
 // A format only adds optional fields and kinds, so the encodings of earlier ones stay valid.
@@ -10,14 +13,32 @@ const LatestFormat = 2
 // certified or signed that a release without that format would reject or compute differently.
 func (m *Membership) HasFormat(format int) bool { return max(1, m.Format) >= format }
 
-// requiredFormat returns the earliest format that has the kind of c and every field that it sets.
-func (c Change) requiredFormat() int {
-	if slices.ContainsFunc(c.Servers, NewServer.usesFormat2) || (c.Admission != nil && c.Admission.usesFormat2()) {
-		return 2
+func (m *Membership) upgradeFormat(format int) error {
+	if m.HasFormat(format) {
+		return fmt.Errorf("format=%d is %w", format, ErrNoEffect)
 	}
-	return 1
+	if format > LatestFormat {
+		return fmt.Errorf("format=%d is not supported, expected at most %d; upgrade mirrormesh", format, LatestFormat)
+	}
+	m.Format = format
+	return nil
 }
 
-func (a Admission) usesFormat2() bool { return slices.ContainsFunc(a.Servers, NewServer.usesFormat2) }
+// requiredFormat returns the earliest format that has the kind of c and every field that it sets.
+func (c Change) requiredFormat() int {
+	switch {
+	case slices.Contains([]ChangeKind{SetRegions, SetAddress, SetPolicy, UpdateServers, SetVoting, SetOperatorPrefix}, c.Kind),
+		len(c.Regions) > 0, c.Address != "", c.NonVoting, c.Prefix != "",
+		slices.ContainsFunc(c.Servers, NewServer.usesFormat2),
+		c.Admission != nil && c.Admission.usesFormat2():
+		return 2
+	default:
+		return 1
+	}
+}
+
+func (a Admission) usesFormat2() bool {
+	return a.NonVoting || slices.ContainsFunc(a.Servers, NewServer.usesFormat2)
+}
 
 func (s NewServer) usesFormat2() bool { return s != NewServer{Key: s.Key, Name: s.Name} }

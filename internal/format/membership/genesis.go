@@ -53,8 +53,8 @@ func NewGenesis(name string, policy Policy, founding Founding) (Genesis, error) 
 			members.Operators[index].Voter = admission.Servers[0].Key
 		}
 	}
-	if len(founding.Operators) == 0 {
-		return Genesis{}, errors.New("an archive needs at least one operator")
+	if !slices.ContainsFunc(members.Operators, Operator.HasVoter) {
+		return Genesis{}, errors.New("an archive needs at least one operator that votes")
 	}
 	if err := errors.Join(validateName("archive", name), policy.Validate()); err != nil {
 		return Genesis{}, err
@@ -70,7 +70,7 @@ func newEmptyMembership(founding Founding) (*Membership, error) {
 		return members, errors.Join(members.setRegions(founding.Regions), members.setAddress(founding.Address))
 	case 1:
 		if len(founding.Regions) > 0 || founding.Address != "" || slices.ContainsFunc(founding.Operators, Admission.usesFormat2) {
-			return nil, errors.New("format=1 has no regions, link rates, server capacities or address")
+			return nil, errors.New("format=1 has no regions, link rates, server capacities, non-voting operators or address")
 		}
 		return &Membership{}, nil
 	default:
@@ -117,6 +117,9 @@ func (g Genesis) Validate() error {
 		if err := operator.Voter.Validate(); err != nil {
 			return err
 		}
+	}
+	if g.Members.PolicySettings != nil {
+		return errors.New("the membership of a genesis must not override its policy")
 	}
 	return errors.Join(validateName("archive", g.Name), g.Policy.Validate())
 }

@@ -54,7 +54,7 @@ type Server struct {
 type Operator struct {
 	Key  signing.PublicKey `cbor:"1,keyasint"`
 	Name string            `cbor:"2,keyasint"`
-	// Prefix is the /24 or /48 recorded at admission, in canonical CIDR notation.
+	// Prefix is the /24 or /48 that the admins certified, in canonical CIDR notation.
 	Prefix        string `cbor:"3,keyasint"`
 	CapacityBytes int64  `cbor:"4,keyasint"`
 	// ServerQuota is the largest number of active servers.
@@ -72,6 +72,8 @@ type Operator struct {
 	NeedsApproval bool `cbor:"11,keyasint,omitempty"`
 	// VoteBarred is set by a double vote, until the admins reinstate the operator.
 	VoteBarred bool `cbor:"12,keyasint,omitempty"`
+	// NonVoting is set for an operator that stores, serves and audits, but does not vote.
+	NonVoting bool `cbor:"13,keyasint,omitempty"`
 }
 
 // HasVoter reports whether one of the operator's servers votes.
@@ -94,7 +96,7 @@ type Purge struct {
 type Membership struct {
 	Admins         []signing.PublicKey `cbor:"1,keyasint"`
 	AdminThreshold int                 `cbor:"2,keyasint"`
-	// AdminRevision counts admin rotations and purges. Such a change names it, so it applies once.
+	// AdminRevision counts the changes that name it (see [Change.Revision]), so each applies once.
 	AdminRevision uint64      `cbor:"3,keyasint,omitempty"`
 	Publishers    []Publisher `cbor:"4,keyasint"`
 	Operators     []Operator  `cbor:"5,keyasint"`
@@ -106,6 +108,8 @@ type Membership struct {
 	Regions []string `cbor:"9,keyasint,omitempty"`
 	// Address is the archive's stable base URL, without a trailing slash, or empty if it has none.
 	Address string `cbor:"10,keyasint,omitempty"`
+	// PolicySettings overrides part of the genesis policy, unless it is nil. See [Membership.ResolvePolicy].
+	PolicySettings *PolicySettings `cbor:"11,keyasint,omitempty"`
 
 	deriveOnce sync.Once
 	derived    derivedIndexes
@@ -197,14 +201,24 @@ func (m *Membership) IsPurged(id signing.Hash, retiredEpoch uint64) bool {
 	return ok && retiredEpoch != 0 && retiredEpoch <= epoch
 }
 
-// IsVoteEligible reports whether the operator may have a voter: it is not removed or barred,
-// and no earlier operator that is still a member has its prefix.
+// IsVoteEligible reports whether the operator may have a voter: it is not removed, barred or
+// non-voting, and the vote of its prefix is its own. That vote stays with the operator that holds
+// it. While nobody does, it belongs to the earliest member in the prefix that is not non-voting.
 func (m *Membership) IsVoteEligible(operatorIndex int) bool {
 	operator := m.Operators[operatorIndex]
-	return !operator.Removed && !operator.VoteBarred &&
-		!slices.ContainsFunc(m.Operators[:operatorIndex], func(earlier Operator) bool {
-			return !earlier.Removed && earlier.Prefix == operator.Prefix
-		})
+	if operator.Removed || operator.VoteBarred || operator.NonVoting {
+		return false
+	}
+	if operator.HasVoter() {
+		return true
+	}
+	for index, other := range m.Operators {
+		hasPriority := index < operatorIndex && !other.Removed && !other.NonVoting
+		if other.Prefix == operator.Prefix && (hasPriority || other.HasVoter()) {
+			return false
+		}
+	}
+	return true
 }
 
 // VoterSet lists the voting servers' keys, one per operator, in operator order.

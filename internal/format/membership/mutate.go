@@ -22,7 +22,7 @@ const (
 )
 
 func (m *Membership) applyToArchive(change Change, epoch uint64) error {
-	if change.Kind == SetAdmins || change.Kind == PurgeObjects {
+	if change.Kind.usesAdminRevision() {
 		if err := advanceRevision(&m.AdminRevision, change.Revision); err != nil {
 			return err
 		}
@@ -32,6 +32,15 @@ func (m *Membership) applyToArchive(change Change, epoch uint64) error {
 		return m.admitOperator(*change.Admission)
 	case SetAdmins:
 		return m.setAdmins(change.Keys, change.Threshold)
+	case UpgradeFormat:
+		return m.upgradeFormat(change.Format)
+	case SetRegions:
+		return errors.Join(m.setRegions(change.Regions), m.updateServers(change))
+	case SetAddress:
+		return m.setAddress(change.Address)
+	case SetPolicy:
+		m.PolicySettings = change.Policy
+		return change.Policy.Validate()
 	case AddPublisher:
 		return m.addPublisher(change.Keys[0])
 	case RevokePublisher:
@@ -80,6 +89,15 @@ func (m *Membership) applyToOperator(index int, change Change, epoch uint64) err
 		operator.NeedsApproval, operator.VoteBarred = false, false
 	case EditServers:
 		return m.editServers(index, change.Keys, change.Servers)
+	case UpdateServers:
+		return m.updateServers(change)
+	case SetVoting:
+		operator.NonVoting = change.NonVoting
+		if change.NonVoting {
+			operator.Voter = signing.PublicKey{}
+		}
+	case SetOperatorPrefix:
+		return m.setPrefix(operator, change.Prefix)
 	default: // SetVoterCandidates
 		for position, key := range change.Keys {
 			server := m.findActiveServer(index, key)
@@ -245,6 +263,16 @@ func validateName(role, name string) error {
 		return fmt.Errorf("%s name %.120q must be 1 to %d bytes of printable UTF-8 with no leading or trailing space", role, name, MaxNameLength)
 	}
 	return nil
+}
+
+// setPrefix ends the vote of operator if another operator holds the vote of the new prefix.
+func (m *Membership) setPrefix(operator *Operator, prefix string) error {
+	holdsVote := func(other Operator) bool { return other.Prefix == prefix && other.HasVoter() }
+	if operator.Prefix != prefix && slices.ContainsFunc(m.Operators, holdsVote) {
+		operator.Voter = signing.PublicKey{}
+	}
+	operator.Prefix = prefix
+	return validatePrefix(prefix)
 }
 
 func validatePrefix(text string) error {

@@ -5,7 +5,8 @@ import (
 	"time"
 )
 
-// Policy holds the archive's protocol parameters. It is part of the genesis and never changes.
+// Policy holds the archive's protocol parameters. It is part of the genesis. The admins may
+// later change those in [PolicySettings].
 type Policy struct {
 	// ShardBits is the length of the ID prefix that selects a file's shard.
 	ShardBits int `cbor:"1,keyasint"`

@@ -55,16 +55,3 @@ func isBaseURL(address string) bool {
 	base := url.URL{Scheme: parsed.Scheme, Host: parsed.Host, Path: parsed.Path}
 	return (base.Scheme == "http" || base.Scheme == "https") && base.Hostname() != "" && base.String() == address
 }
-
-// validateProfile checks the region, link rate and capacity of server.
-func (m *Membership) validateProfile(server NewServer) error {
-	switch {
-	case server.Region != "" && !slices.Contains(m.Regions, server.Region):
-		return fmt.Errorf("server %.100q: region=%.40q is not one of the archive's regions %v", server.Name, server.Region, m.Regions)
-	case server.LinkMbit < 0 || server.LinkMbit > MaxLinkMbit:
-		return fmt.Errorf("server %.100q: linkMbit=%d must be from 0 to %d", server.Name, server.LinkMbit, MaxLinkMbit)
-	case server.CapacityBytes < 0:
-		return fmt.Errorf("server %.100q: capacityBytes=%d must not be negative", server.Name, server.CapacityBytes)
-	}
-	return nil
-}

@@ -11,6 +11,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/textfile"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger/ledgertest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/golden"
@@ -22,8 +23,9 @@ var (
 	retiredClaim = NewClaim("retired", content.DescribeBytes([]byte("retired")))
 )
 
-func buildFile(t testing.TB) File {
-	archive := membershiptest.NewFormat1(4, 4)
+func buildFile(t testing.TB) File { return buildFileIn(t, membershiptest.NewFormat1(4, 4)) }
+
+func buildFileIn(t testing.TB, archive membershiptest.Archive) File {
 	ledger := ledgertest.Open(t, archive)
 	files := map[string][]byte{savedClaim.Path: []byte("saved"), retiredClaim.Path: []byte("retired")}
 	for index := range 100 { // Enough for a tree of several levels.
@@ -65,6 +67,21 @@ func TestVerifyAcceptsOnlyWhatIsCertified(t *testing.T) {
 		if actual, err := file.Verify(); (err == nil) != (name == "valid") || err == nil && (actual.Epoch != 2 || actual.SignerCount != 3) {
 			t.Errorf("Verify(%s) = %+v, %v", name, actual, err)
 		}
+	}
+}
+
+func TestVerifyAcceptsAGenesisWithEveryFieldOfFormat2(t *testing.T) {
+	archive := membershiptest.NewCustom(5, 5, membership.DefaultPolicy(), func(founding *membership.Founding) {
+		founding.Regions, founding.Address = []string{"eu", "us"}, "https://data.example.org"
+		founding.Operators[4].NonVoting = true
+		server := &founding.Operators[0].Servers[0]
+		server.Region, server.LinkMbit, server.CapacityBytes = "eu", 2000, 1<<40
+	})
+	var file File
+	synctest.Test(t, func(t *testing.T) { file = buildFileIn(t, archive) })
+	golden.Check(t, "../../../testdata/vectors/certificate/valid-regions.json", textfile.EncodeJSON(file))
+	if _, err := file.Verify(); err != nil {
+		t.Error(err)
 	}
 }
 
