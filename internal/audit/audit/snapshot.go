@@ -101,13 +101,8 @@ func (s *Snapshot) derive(now time.Time, members *membership.Membership, servers
 	return next
 }
 
-// maxSmallMeshServerCount is the size above which a mesh is large.
-const maxSmallMeshServerCount = 256
-
-// IsLargeMesh reports whether the mesh has so many servers that news which changes no server's
-// state waits for the next audit round. Every server verifies every attestation, so the cost of
-// early ones grows with the square of the size. See journal/control-plane.md.
-func (s *Snapshot) IsLargeMesh() bool { return len(s.Servers) > maxSmallMeshServerCount }
+// IsLargeMesh reports whether the report delay is a whole attestation interval.
+func (s *Snapshot) IsLargeMesh() bool { return len(s.Servers) > 256 }
 
 // Find returns the status of the server with key, or nil if it is not a member.
 func (s *Snapshot) Find(key signing.PublicKey) *ServerStatus {

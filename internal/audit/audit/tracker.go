@@ -40,6 +40,7 @@ type Tracker struct {
 	members *membership.Membership
 	// holderOperators maps each operator to the one that it counts as among holders.
 	holderOperators []int
+	reportDelay     time.Duration
 	records         []record
 	snapshot        *Snapshot
 	// window is the rotation window of the seats.
@@ -76,6 +77,7 @@ func (t *Tracker) SetMembers(members *membership.Membership) {
 		return
 	}
 	t.members, t.roster = members, nil
+	t.reportDelay = attestation.ComputeReportDelay(members, &t.policy)
 	t.holderOperators = mergeOperators(members, t.policy.HolderTarget(members.StoringOperatorCount()))
 	t.records = append(t.records, make([]record, len(members.Servers)-len(t.records))...)
 	t.reviewAll()
@@ -138,11 +140,9 @@ func (t *Tracker) ObserveAttestation(verified attestation.Verified, now time.Tim
 }
 
 // scheduleEpochReview follows a pass that only covers newer files. Under steady publishing every
-// pass does, so a large mesh reviews a server once for several of them.
+// pass does, so one review covers those of a report delay.
 func (t *Tracker) scheduleEpochReview(r *record, now time.Time) {
-	if !t.snapshot.IsLargeMesh() {
-		r.reviewAt = time.Time{}
-	} else if deadline := now.Add(t.policy.AttestationMinInterval); deadline.Before(r.reviewAt) {
+	if deadline := now.Add(min(t.reportDelay, t.policy.AttestationMinInterval)); deadline.Before(r.reviewAt) {
 		r.reviewAt = deadline
 	}
 }

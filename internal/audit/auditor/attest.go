@@ -22,10 +22,11 @@ type urgency uint8
 const (
 	// urgencyNone waits for the end of the next audit round.
 	urgencyNone urgency = iota
-	// urgencyEarly is signed under the rate limit, and spreads by routine exchanges. In a large
-	// mesh it is urgencyNone.
+	// urgencyEarly is signed after the report delay, under the rate limit, and spreads by routine exchanges.
 	urgencyEarly
-	// urgencyFlood is signed under the rate limit, and in a small mesh every server forwards it at once.
+	// urgencyDelayedFlood is urgencyFlood after the report delay.
+	urgencyDelayedFlood
+	// urgencyFlood is signed under the rate limit, and every server forwards it at once.
 	urgencyFlood
 	// urgencyRetraction is flooded, and signed within one tick.
 	urgencyRetraction
@@ -37,9 +38,11 @@ type attester struct {
 	signedAt, failedAt time.Time
 	// firstSequence is that of this incarnation's first attestation.
 	firstSequence uint64
-	limiter       *rate.Limiter
-	pending       urgency
-	pendingSince  time.Time
+	// limiter paces early attestations. A token is one millisecond.
+	limiter *rate.Limiter
+	// An early attestation is due from dueAt, and is flooded from floodAt. Both are zero if none is requested.
+	dueAt, floodAt time.Time
+	hasRetraction  bool
 	// checkedEpoch is the inventory epoch through which new files were looked for.
 	checkedEpoch uint64
 	hasScrubbed  bool
@@ -54,18 +57,35 @@ type attester struct {
 }
 
 func newAttester(policy membership.Policy) attester {
-	return attester{limiter: rate.NewLimiter(rate.Every(policy.AttestationMinInterval), changeBurst)}
+	return attester{limiter: rate.NewLimiter(rate.Every(time.Millisecond), changeBurst*int(policy.AttestationMinInterval.Milliseconds()))}
 }
 
+func (s *Service) computeReportDelay() time.Duration {
+	return attestation.ComputeReportDelay(s.Snapshot().Members, &s.config.Policy)
+}
+
+// advanceDeadline moves deadline, which is zero if it is not set, to at if that is earlier.
+func advanceDeadline(deadline *time.Time, at time.Time) {
+	if deadline.IsZero() || at.Before(*deadline) {
+		*deadline = at
+	}
+}
+
+func isReached(deadline, now time.Time) bool { return !deadline.IsZero() && !now.Before(deadline) }
+
 func (s *Service) requestAttestation(level urgency, now time.Time) {
-	if level == urgencyEarly && s.Snapshot().IsLargeMesh() {
+	if level == urgencyNone {
 		return
 	}
-	a := &s.attester
-	if a.pending == urgencyNone {
-		a.pendingSince = now
+	a, dueAt := &s.attester, now
+	if level < urgencyFlood {
+		dueAt = now.Add(s.computeReportDelay())
 	}
-	a.pending = max(a.pending, level)
+	advanceDeadline(&a.dueAt, dueAt)
+	if level > urgencyEarly {
+		advanceDeadline(&a.floodAt, dueAt)
+	}
+	a.hasRetraction = a.hasRetraction || level == urgencyRetraction
 }
 
 // observeOwnKey handles an attestation that carries this server's key.
@@ -85,7 +105,7 @@ func (s *Service) observeOwnKey(statement *attestation.Statement) {
 	if reply == nil || reply.Incarnation != s.incarnation || reply.Sequence < a.nonceSequence || isClosed(s.superseded) {
 		return
 	}
-	if reply.FirstSequence > a.firstSequence || reply.FirstSequence == a.firstSequence && bytes.Compare(statement.Incarnation[:], s.incarnation[:]) > 0 {
+	if reply.FirstSequence > a.firstSequence || (reply.FirstSequence == a.firstSequence && bytes.Compare(statement.Incarnation[:], s.incarnation[:]) > 0) {
 		s.logger.Error("a newer process runs with this server's key; this one stops signing", "peer_address", statement.PeerAddress)
 		close(s.superseded)
 	}
@@ -102,22 +122,19 @@ func (s *Service) attestIfDue(now time.Time) {
 	case !s.schedule.roundDeadline.IsZero() && (isIdle || !now.Before(s.schedule.roundDeadline)):
 		s.schedule.roundDeadline = time.Time{}
 	case now.Sub(a.signedAt) > policy.AttestationInterval+4*s.tick:
-	case a.pending == urgencyRetraction && now.Sub(a.signedAt) >= s.tick/2:
-	case a.pending != urgencyNone && (isIdle || now.Sub(a.pendingSince) >= s.tick/2) && s.admitEarlyAttestation(now):
+	case a.hasRetraction && now.Sub(a.signedAt) >= s.tick/2:
+	case isReached(a.dueAt, now) && (isIdle || now.Sub(a.dueAt) >= s.tick/2) && s.admitEarlyAttestation(now):
 	default:
 		return
 	}
 	s.signStatement(statement, now)
 }
 
-// admitEarlyAttestation applies the rate limit. In a large mesh it allows one for each routine
-// attestation, so that no fault can more than double the work of every server.
+// admitEarlyAttestation allows one early attestation for each report delay, so that no fault can
+// more than double the work of a server among hundreds.
 func (s *Service) admitEarlyAttestation(now time.Time) bool {
-	cost := 1
-	if s.Snapshot().IsLargeMesh() {
-		cost = changeBurst
-	}
-	return s.attester.limiter.AllowN(now, cost)
+	limiter, interval := s.attester.limiter, max(s.config.Policy.AttestationMinInterval, s.computeReportDelay())
+	return limiter.AllowN(now, min(int(interval.Milliseconds()), limiter.Burst()))
 }
 
 // describeServer returns the next statement, without its sequence, verdicts and header hash.
@@ -150,9 +167,10 @@ func (s *Service) compareStatements(next *attestation.Statement, now time.Time) 
 	case next.Inventory.Epoch < last.Inventory.Epoch, !isSameClaim && s.isRetraction(&last.Inventory, &next.Inventory):
 		return urgencyRetraction
 	case next.Scrubbing != last.Scrubbing, next.Full != last.Full, next.Draining != last.Draining,
-		clockStep.Abs() > s.config.Policy.AttestationMinInterval, now.Sub(a.signedAt) > 2*s.config.Policy.AttestationInterval,
-		len(last.Repairs) == 0 && len(next.Repairs) > 0 && !s.Snapshot().IsLargeMesh():
+		clockStep.Abs() > s.config.Policy.AttestationMinInterval, now.Sub(a.signedAt) > 2*s.config.Policy.AttestationInterval:
 		return urgencyFlood
+	case len(last.Repairs) == 0 && len(next.Repairs) > 0:
+		return urgencyDelayedFlood
 	case !isSameClaim, !slices.EqualFunc(last.Repairs, next.Repairs, func(a, b attestation.Repair) bool { return a.Shard == b.Shard }):
 		return urgencyEarly
 	case next.Inventory.Epoch > max(last.Inventory.Epoch, a.checkedEpoch):
@@ -171,7 +189,7 @@ func (s *Service) isRetraction(last, next *attestation.Inventory) bool {
 			return false
 		}
 		record, found, err := s.config.Ledger.LookupID(id)
-		return err != nil || found && last.Covers(id, record.AddedEpoch, s.config.Policy.ShardBits)
+		return err != nil || (found && last.Covers(id, record.AddedEpoch, s.config.Policy.ShardBits))
 	})
 }
 
@@ -205,8 +223,9 @@ func (s *Service) signStatement(statement attestation.Statement, now time.Time) 
 	if a.last == nil {
 		a.firstSequence = statement.Sequence
 	}
-	isUrgent := a.pending == urgencyRetraction || a.pending == urgencyFlood && !s.Snapshot().IsLargeMesh()
-	a.last, a.signedAt, a.pending = verified.Statement(), now, urgencyNone
+	isUrgent := a.hasRetraction || isReached(a.floodAt, now)
+	a.last, a.signedAt = verified.Statement(), now
+	a.dueAt, a.floodAt, a.hasRetraction = time.Time{}, time.Time{}, false
 	s.metrics.attestations.Inc()
 	s.config.Gossip.PublishAttestation(verified, isUrgent)
 }

@@ -86,12 +86,6 @@ type State struct {
 	superseded chan struct{}
 }
 
-// largeVoterCount is the number of voters from which checking a certificate takes over a millisecond.
-const largeVoterCount = 32
-
-// HasLargeQuorum reports whether certificates cost enough to make skipping some worthwhile.
-func (s *State) HasLargeQuorum() bool { return len(s.Voters) >= largeVoterCount }
-
 // Checkpoint returns the checkpoint from which later certificates are verified.
 func (s *State) Checkpoint() certificate.Checkpoint {
 	return certificate.Checkpoint{Header: s.Header, Voters: s.Voters}

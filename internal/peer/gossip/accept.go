@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/background"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/evidence"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
@@ -69,7 +68,7 @@ func (s *Service) acceptUpdates(peer signing.PublicKey, updates []Update) accept
 		if s.budgets.invalidCount.isExhausted(peerOperator, time.Now()) {
 			break
 		}
-		background.Run(background.RoutineTime, func() { s.acceptBatch(members, peerOperator, batch, &result) })
+		s.acceptBatch(members, peerOperator, batch, &result)
 	}
 	return result
 }

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
@@ -19,8 +20,8 @@ const (
 	// pushesPerExchange bounds the rate of forwarding, which makes it batch under load.
 	pushesPerExchange = 4
 	pushBurst         = 4
-	// exchangesPerAdvance sets the delay for an epoch that is not announced: 6 to 12 s under the default policy.
-	exchangesPerAdvance = 3
+	// advancesPerReportDelay sets the delay for an epoch that is not announced: at most 6 to 12 s under the default policy.
+	advancesPerReportDelay = 5
 	// forwardsPerInterval bounds the urgent attestations that a node forwards. Each costs it
 	// pushFanout copies, so when many servers change at once, faster exchanges take over.
 	forwardsPerInterval = 45
@@ -110,10 +111,11 @@ func (s *Service) sendToPeers(method string, body []byte) []signing.PublicKey {
 	return peers
 }
 
-// announceEpochs tells some peers of each epoch that the ledger commits. Under a large quorum it
-// omits epochs that only add files: a server refreshes before it says "not found", and otherwise
-// learns of them from exchanges. See journal/read-latency.md.
+// announceEpochs tells some peers of the epochs that the ledger commits. Of those that only add
+// files it announces one for each report delay: a server refreshes before it says "not found", and
+// otherwise learns of them from exchanges. See journal/read-latency.md.
 func (s *Service) announceEpochs(ctx context.Context) {
+	var announcedAt time.Time
 	changed := s.config.Ledger.Changed()
 	for previous := s.config.Ledger.Current(); ; {
 		select {
@@ -124,14 +126,16 @@ func (s *Service) announceEpochs(ctx context.Context) {
 		changed = s.config.Ledger.Changed()
 		state := s.config.Ledger.Current()
 		s.advanceAt.Store(nil)
-		if !state.HasLargeQuorum() || state.Header.Epoch-previous.Header.Epoch > state.AddOnlyEpochCount {
+		isAddOnly := state.Header.Epoch-previous.Header.Epoch <= state.AddOnlyEpochCount
+		if !isAddOnly || time.Since(announcedAt) >= attestation.ComputeReportDelay(state.Members, &s.config.Policy) {
+			announcedAt = time.Now()
 			s.sendToPeers(MethodEpoch, signing.Encode(EpochAnnouncement{state.Header.Epoch}))
 		}
 		previous = state
 	}
 }
 
-// observeExchangedEpoch is observeEpoch for the epoch in an exchange. Under a large quorum, a server
+// observeExchangedEpoch is observeEpoch for the epoch in an exchange. A server
 // that does not vote ignores it for a random time after it first hears of a newer one. It so covers
 // several epochs with one certificate, and not at the same moment as the other servers.
 func (s *Service) observeExchangedEpoch(peer signing.PublicKey, epoch uint64) {
@@ -139,8 +143,8 @@ func (s *Service) observeExchangedEpoch(peer signing.PublicKey, epoch uint64) {
 	if epoch <= state.Header.Epoch {
 		return
 	}
-	if state.HasLargeQuorum() && !slices.Contains(state.Voters, s.self) {
-		minDelay := exchangesPerAdvance * s.exchangeInterval
+	minDelay := attestation.ComputeReportDelay(state.Members, &s.config.Policy) / advancesPerReportDelay
+	if minDelay > 0 && !slices.Contains(state.Voters, s.self) {
 		s.advanceAt.CompareAndSwap(nil, new(time.Now().Add(minDelay+rand.N(minDelay))))
 		if advanceAt := s.advanceAt.Load(); advanceAt == nil || time.Now().Before(*advanceAt) {
 			return

@@ -14,7 +14,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/background"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/textfile"
 )
 
@@ -71,9 +70,6 @@ func writeJSON(writer http.ResponseWriter, status int, value any) {
 func (n *node) newProcessMetrics() *prometheus.Registry {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	promauto.With(registry).NewCounterFunc(prometheus.CounterOpts{
-		Name: "mirrormesh_background_expiries_total", Help: "Periodic computations that found too little idle CPU time, and finished at normal priority.",
-	}, func() float64 { return float64(background.CountExpiries()) })
 	states := []string{stateStopped, stateCatchingUp, stateNotAdmitted}
 	for _, state := range audit.ListStates() {
 		states = append(states, string(state))

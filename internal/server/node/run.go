@@ -10,7 +10,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/background"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/config"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/publictls"
@@ -137,7 +136,6 @@ func (n *node) watchServices(ctx context.Context, s *Services, dataVolume *volum
 	defer ticker.Stop()
 	inventoryChanges := s.Holdings.Changes()
 	for {
-		background.SetEnabled(s.Auditor.Snapshot().IsLargeMesh())
 		select {
 		case <-ticker.C:
 			if err := dataVolume.Check(); err != nil {

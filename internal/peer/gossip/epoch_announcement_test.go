@@ -12,9 +12,11 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
-func TestLargeQuorumAnnouncesRetirementsAndExchangesAdditions(t *testing.T) {
+func TestMeshOfHundredsAnnouncesRetirementsAndExchangesAdditions(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		m := startMesh(t, newArchive(3, 3, 0))
+		archive := newArchive(3, 3, 253)
+		archive.ServerKeys = archive.ServerKeys[:3] // The other members are offline.
+		m := startMesh(t, archive)
 		time.Sleep(time.Minute)
 		commitEpoch := func(node *testNode, epoch, addOnlyEpochCount uint64) {
 			l := node.ledger
@@ -37,6 +39,8 @@ func TestLargeQuorumAnnouncesRetirementsAndExchangesAdditions(t *testing.T) {
 			}
 		}
 		commitEpoch(m.nodes[1], 1, 1)
+		commitEpoch(m.nodes[0], 1, 1) // The first addition in a report delay is announced.
+		synctest.Wait()
 		commitEpoch(m.nodes[0], 2, 2)
 		checkAfter(5*time.Second, 0)
 		checkAfter(15*time.Second, 2)
