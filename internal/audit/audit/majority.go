@@ -20,6 +20,15 @@ func (t *Tracker) ListAuditors(server int) iter.Seq[int] {
 	}
 }
 
+// ListRecentAuditors returns the current auditors of server, and those of the last pass lifetime.
+func (t *Tracker) ListRecentAuditors(server int) []int {
+	auditors := make([]int, len(t.records[server].seats))
+	for index, s := range t.records[server].seats {
+		auditors[index] = s.auditor
+	}
+	return auditors
+}
+
 // MajorityFailure describes the verdicts with which most of a server's current auditors fail it.
 type MajorityFailure struct {
 	// Expiry is the latest time that MajorityCount of the verdicts reach. A minority therefore cannot

@@ -19,7 +19,8 @@ const maxOpenCount = 16 * challenge.MaxSampleCount
 // progress is what one auditor knows about one server from earlier audits.
 type progress struct {
 	// open holds the samples that the server must answer before it gets a new draw.
-	open []challenge.Sample
+	open     []challenge.Sample
+	deferred []deferredSample
 	// owedCount is the number of further samples that the server must pass.
 	owedCount int
 	// suspectUntil is the time until which newly claimed shards get the recovery sample count, so
@@ -92,11 +93,7 @@ type duty struct {
 	conduct        conductRecord
 }
 
-func (d *duty) auditAt(at time.Time) {
-	if d.nextAt.IsZero() || at.Before(d.nextAt) {
-		d.nextAt = at
-	}
-}
+func (d *duty) auditAt(at time.Time) { advanceDeadline(&d.nextAt, at) }
 
 // updateDuties follows the assignment, and applies what changed about each assigned server.
 func (s *Service) updateDuties(self int, suspicions []suspicion, now time.Time) {
@@ -196,7 +193,7 @@ func (s *Service) findHold(d *duty, target *audit.Target, now time.Time) attesta
 	return 0
 }
 
-// observeClaim narrows the baseline to what a new attestation still claims, and in a small mesh
+// observeClaim narrows the baseline to what a new attestation still claims, and
 // brings the next audit forward if it claims more.
 func (s *Service) observeClaim(d *duty, target *audit.Target, now time.Time) {
 	inventory := &target.Statement.Inventory
@@ -205,14 +202,14 @@ func (s *Service) observeClaim(d *duty, target *audit.Target, now time.Time) {
 		d.baseline = attestation.Inventory{}
 		d.requireRecovery(&s.config.Policy, now)
 	}
-	if d.outcome != attestation.OutcomePass || s.Snapshot().IsLargeMesh() {
+	if d.outcome != attestation.OutcomePass {
 		return
 	}
 	hasNewShards := !inventory.Shards.Equal(d.baseline.Shards)
 	hasNewFiles := len(d.baseline.Missing) > len(inventory.Missing) ||
 		inventory.Epoch > d.baseline.Epoch && len(s.listShards(inventory.Shards, d.baseline.Epoch)) > 0
-	if hasNewShards || hasNewFiles && s.schedule.admitEarlyAudit(now) {
-		d.auditAt(now)
+	if hasNewShards || (hasNewFiles && s.schedule.admitEarlyAudit(now)) {
+		d.auditAt(now.Add(s.computeReportDelay()))
 	}
 }
 
@@ -256,9 +253,8 @@ func (s *Service) setOutcome(d *duty, target *audit.Target, outcome attestation.
 	case outcome >= attestation.OutcomeMisconduct: // A verdict on conduct waits for the attestation of the round.
 	case outcome == attestation.OutcomePass && !target.HasCurrentMajority:
 		s.requestAttestation(urgencyFlood, now)
-	case outcome != attestation.OutcomePass && target.Status.State == audit.Verified && !s.Snapshot().IsLargeMesh():
-		// In a large mesh the rounds of most auditors end within seconds anyway.
-		s.requestAttestation(urgencyFlood, now)
+	case outcome != attestation.OutcomePass && target.Status.State == audit.Verified:
+		s.requestAttestation(urgencyDelayedFlood, now)
 	case previous != 0 || outcome != attestation.OutcomePass:
 		s.requestAttestation(urgencyEarly, now)
 	}

@@ -24,8 +24,10 @@ type examination struct {
 	duty *duty
 	progress
 	conductChecks
-	timeout   time.Duration
-	startedAt time.Time
+	// wasPassing is set if this auditor's previous verdict is a pass.
+	wasPassing bool
+	timeout    time.Duration
+	startedAt  time.Time
 
 	random *rand.Rand
 	// inventory is the target's, up to epoch, which is this server's own.
@@ -61,6 +63,9 @@ func (e *examination) run(ctx context.Context) {
 	e.inventory.Epoch = min(e.inventory.Epoch, e.epoch)
 	if e.duty == nil {
 		e.askOpenSamples(ctx)
+		return
+	}
+	if !e.checkDeferredSamples() {
 		return
 	}
 	shards := e.service.listShards(e.inventory.Shards, 0)
@@ -152,8 +157,9 @@ func (e *examination) askNewSamples(ctx context.Context, shards []uint32) bool {
 func (e *examination) askProbes(ctx context.Context, probes []probe) bool {
 	for {
 		batch := probes[:min(len(probes), challenge.MaxSampleCount)]
-		finding := e.sendChallenge(ctx, batch).Finding
-		if finding != audit.FindingProven {
+		assessment := e.sendChallenge(ctx, batch)
+		finding := assessment.Finding
+		if finding != audit.FindingProven && !e.deferDenials(batch, &assessment) {
 			e.outcome, e.failed = attestation.OutcomeOpen, listSamples(batch)
 			if finding == audit.FindingRetracted || finding == audit.FindingDenied {
 				e.outcome = attestation.OutcomeLoss

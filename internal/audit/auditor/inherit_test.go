@@ -136,8 +136,7 @@ func TestRetirementCancelsReceiptOnlyBeforeItsFileIsDenied(t *testing.T) {
 		time.Sleep(110 * time.Second)
 		retire(late)
 		m.restartServer(1)
-		m.keepState(2*time.Minute, audit.Unverified, 0)
-		holdings.edit(func(h *fakeHoldings) { h.files[late[0].object.ID] = late[0] })
-		m.waitForState(45*time.Second, audit.Verified, 0)
+		m.keepState(15*time.Minute, audit.Unverified, 0) // No server proves a retired file.
+		m.waitForState(7*time.Minute, audit.Verified, 0)
 	})
 }

@@ -15,16 +15,32 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
-var errNotSigning = errors.New("the server signs nothing now: it is starting, superseded or not an active member")
+var (
+	errNotSigning = errors.New("the server signs nothing now: it is starting, superseded or not an active member")
+	errBlocked    = errors.New("this server's operator blocks the file for legal reasons, so only its assigned auditors may challenge it")
+)
+
+// challenger describes the sender of a challenge.
+type challenger struct {
+	// admit charges the challenge to the sender's budget.
+	admit func(sampleCount int) (release func(), err error)
+	// onInvalid, unless it is nil, is called for samples that no released auditor asks.
+	onInvalid func(error)
+	// isAuditor allows samples of blocked files. Refusing those to auditors would let a cheat block what it has deleted.
+	isAuditor bool
+}
 
 func (s *Service) handlePeerChallenge(ctx context.Context, from signing.PublicKey, request []byte) ([]byte, error) {
-	onInvalid := func(offense error) { s.config.Misconduct.ReportOffense(from, offense) }
-	return s.answerRequest(ctx, request, onInvalid, func(sampleCount int) (func(), error) {
-		status, err := s.findActiveMember(from)
-		if err != nil {
-			return nil, err
-		}
-		return s.limits.admitOperator(status.OperatorIndex, sampleCount)
+	status, err := s.findActiveMember(from)
+	if err != nil {
+		return nil, err
+	}
+	return s.answerRequest(ctx, request, challenger{
+		admit: func(sampleCount int) (func(), error) {
+			return s.limits.admitOperator(status.OperatorIndex, sampleCount)
+		},
+		onInvalid: func(offense error) { s.config.Misconduct.ReportOffense(from, offense) },
+		isAuditor: s.IsAuditor(from),
 	})
 }
 
@@ -48,12 +64,14 @@ func (s *Service) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		http.Error(writer, fmt.Sprintf("read a challenge of at most %d bytes: %v", challenge.MaxChallengeBytes, err), http.StatusBadRequest)
 		return
 	}
-	reply, err := s.answerRequest(request.Context(), body, nil, func(sampleCount int) (func(), error) {
-		return s.limits.admitReader(request.RemoteAddr, sampleCount)
+	reply, err := s.answerRequest(request.Context(), body, challenger{
+		admit: func(sampleCount int) (func(), error) { return s.limits.admitReader(request.RemoteAddr, sampleCount) },
 	})
 	switch {
 	case errors.Is(err, challenge.ErrInvalid):
 		http.Error(writer, err.Error(), http.StatusBadRequest)
+	case errors.Is(err, errBlocked):
+		http.Error(writer, err.Error(), http.StatusUnavailableForLegalReasons)
 	case errors.Is(err, errRateLimited):
 		writer.Header().Set("Retry-After", "2")
 		http.Error(writer, err.Error(), http.StatusTooManyRequests)
@@ -66,8 +84,7 @@ func (s *Service) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	}
 }
 
-// answerRequest calls onInvalid, unless it is nil, for samples that no released auditor asks.
-func (s *Service) answerRequest(ctx context.Context, request []byte, onInvalid func(error), admit func(sampleCount int) (release func(), err error)) ([]byte, error) {
+func (s *Service) answerRequest(ctx context.Context, request []byte, sender challenger) ([]byte, error) {
 	question, err := challenge.Parse(request)
 	if err != nil {
 		return nil, err
@@ -75,12 +92,12 @@ func (s *Service) answerRequest(ctx context.Context, request []byte, onInvalid f
 	if question.Server != s.key {
 		return nil, fmt.Errorf("%w: the challenge is for server=%s, and this is %s", challenge.ErrInvalid, question.Server, s.key)
 	}
-	release, err := admit(len(question.Samples))
+	release, err := sender.admit(len(question.Samples))
 	if err != nil {
 		return nil, err
 	}
 	defer release()
-	signed, err := s.answerChallenge(ctx, question, onInvalid)
+	signed, err := s.answerChallenge(ctx, question, sender)
 	if err != nil {
 		return nil, err
 	}
@@ -89,7 +106,7 @@ func (s *Service) answerRequest(ctx context.Context, request []byte, onInvalid f
 }
 
 // answerChallenge signs a response, or returns an error, which leaves the challenge open.
-func (s *Service) answerChallenge(ctx context.Context, question challenge.Challenge, onInvalid func(error)) (challenge.SignedResponse, error) {
+func (s *Service) answerChallenge(ctx context.Context, question challenge.Challenge, sender challenger) (challenge.SignedResponse, error) {
 	if !s.canSign.Load() {
 		return challenge.SignedResponse{}, errNotSigning
 	}
@@ -99,13 +116,13 @@ func (s *Service) answerChallenge(ctx context.Context, question challenge.Challe
 		if err := ctx.Err(); err != nil {
 			return challenge.SignedResponse{}, err
 		}
-		if err := s.appendAnswer(&response, sample, &claimed); err != nil {
+		if err := s.appendAnswer(&response, sample, &claimed, sender.isAuditor); err != nil {
 			return challenge.SignedResponse{}, err
 		}
 	}
-	if onInvalid != nil {
+	if sender.onInvalid != nil {
 		if offense := s.checkSamples(&question, &response); offense != nil {
-			onInvalid(offense)
+			sender.onInvalid(offense)
 		}
 	}
 	response.Epoch = max(response.Epoch, s.config.Ledger.Current().Header.Epoch)
@@ -125,16 +142,20 @@ func (s *Service) answerChallenge(ctx context.Context, question challenge.Challe
 }
 
 // appendAnswer answers one sample. claimed is the inventory from when the challenge arrived.
-// The size comes from the manifest, never from the challenger. A file that is still on disk is
+// The size comes from the manifest, never from the challenger. A live file that is still on disk is
 // proven even if it is no longer claimed, since the challenger may hold an older attestation.
-func (s *Service) appendAnswer(response *challenge.Response, sample challenge.Sample, claimed *attestation.Inventory) error {
+func (s *Service) appendAnswer(response *challenge.Response, sample challenge.Sample, claimed *attestation.Inventory, isAuditor bool) error {
 	record, found, err := s.config.Ledger.LookupID(sample.ID)
 	if err != nil {
 		s.logger.Warn("cannot look up a challenged file", "id", sample.ID, "error", err)
 		return errors.New("the server cannot read its manifest now")
 	}
+	isLive := found && record.IsLive()
+	if isLive && !isAuditor && s.blocked.Load().Contains(sample.ID, record.Path) {
+		return fmt.Errorf("file %s: %w", sample.ID, errBlocked)
+	}
 	answer := challenge.Answer{ID: sample.ID, Index: sample.Index, Status: challenge.StatusNotClaimed}
-	if found && sample.Index >= 0 && sample.Index < content.ChunkCount(record.Object.Size) {
+	if isLive && isValidSample(record, sample) {
 		proof, proofErr := s.config.Holdings.ProveChunk(record.Object, sample.Index)
 		if proofErr != nil {
 			// The file may have been retired and purged since the first lookup.
@@ -147,6 +168,7 @@ func (s *Service) appendAnswer(response *challenge.Response, sample challenge.Sa
 		switch {
 		case proofErr == nil:
 			answer.Status, answer.Size, answer.Proof = challenge.StatusProven, record.Object.Size, &proof
+			s.deliveries.RecordSpan(sample.ID, content.Span{Offset: sample.Index * content.ChunkSize, Length: int64(len(proof.Chunk))})
 		case !record.IsLive() || !claimed.Covers(sample.ID, record.AddedEpoch, shardBits):
 		case current.Covers(sample.ID, record.AddedEpoch, shardBits):
 			// The disk reported no damage, so this is a transient error and not a loss.

@@ -151,7 +151,7 @@ func FuzzHealthyServerSignsNothingHarmful(f *testing.F) {
 	server := newIdleServer(f)
 	f.Add(encodeChallenge(server, challenge.Sample{ID: testFiles()[1].object.ID, Index: 17}, challenge.Sample{ID: testFiles()[0].object.ID}))
 	f.Fuzz(func(t *testing.T, request []byte) {
-		reply, err := server.service.answerRequest(t.Context(), request, func(error) {}, func(int) (func(), error) { return func() {}, nil })
+		reply, err := server.service.answerRequest(t.Context(), request, challenger{onInvalid: func(error) {}, admit: func(int) (func(), error) { return func() {}, nil }})
 		if err == nil {
 			checkHarmless(t, server.service.config.ArchiveID, reply)
 		}

@@ -91,7 +91,7 @@ func (s *Service) startAudits(ctx context.Context, now time.Time) {
 		// A slow server gets up to a whole interval, so that slowness alone delays a pass and no more.
 		timeout := min(s.config.Policy.AuditTimeout<<min(d.failureCount, 8), max(interval, s.config.Policy.AuditTimeout))
 		checks := d.conduct.planChecks(target.Statement, now, &s.config.Policy)
-		s.startExamination(ctx, &examination{target: target, duty: d, progress: d.progress, conductChecks: checks, timeout: timeout})
+		s.startExamination(ctx, &examination{target: target, duty: d, progress: d.progress, conductChecks: checks, timeout: timeout, wasPassing: d.outcome == attestation.OutcomePass})
 	}
 	for _, e := range c.readerChallenges {
 		if s.hasCapacity(e.target.Status) {

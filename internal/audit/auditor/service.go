@@ -5,12 +5,14 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/background"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/delivery"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/blocklist"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/challenge"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
@@ -28,6 +30,8 @@ type Service struct {
 	tick time.Duration
 
 	view       atomic.Pointer[view]
+	blocked    atomic.Pointer[blocklist.List]
+	deliveries *delivery.Log
 	inbox      inbox
 	limits     *limits
 	superseded chan struct{}
@@ -46,6 +50,8 @@ type Service struct {
 type view struct {
 	snapshot *audit.Snapshot
 	changed  chan struct{}
+	// ownAuditors holds the indexes of this server's current and recent auditors.
+	ownAuditors []int
 }
 
 // New returns a service with a new incarnation, and registers its peer method and gossip callbacks.
@@ -56,7 +62,8 @@ func New(config Config) (*Service, error) {
 	s := &Service{
 		config: config, key: config.Key.Public(), incarnation: signing.NewIncarnation(),
 		logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)), tick: config.Policy.AttestationMinInterval / 10,
-		limits: newLimits(config.Policy), superseded: make(chan struct{}),
+		deliveries: delivery.NewLog(2 * config.Policy.AuditInterval),
+		limits:     newLimits(config.Policy), superseded: make(chan struct{}),
 		tracker:  audit.NewTracker(config.Ledger.Current().Members, config.Policy),
 		schedule: newSchedule(config.Policy), attester: newAttester(config.Policy),
 	}
@@ -85,6 +92,19 @@ func (s *Service) Changed() <-chan struct{} { return s.view.Load().changed }
 // The service signs nothing from then on.
 func (s *Service) Superseded() <-chan struct{} { return s.superseded }
 
+// SetBlocked replaces the list of files whose chunks are proven only to this server's auditors.
+func (s *Service) SetBlocked(list *blocklist.List) { s.blocked.Store(list) }
+
+// IsAuditor reports whether key audits this server, or did within the last pass lifetime.
+func (s *Service) IsAuditor(key signing.PublicKey) bool {
+	current := s.view.Load()
+	status := current.snapshot.Find(key)
+	return status != nil && slices.Contains(current.ownAuditors, status.Index)
+}
+
+// Deliveries returns the log in which every route records the file bytes that it sends.
+func (s *Service) Deliveries() *delivery.Log { return s.deliveries }
+
 // NotifyRepairs makes the service look at Config.Repairs now, instead of at the next tick.
 func (s *Service) NotifyRepairs() { s.inbox.wakeLoop() }
 
@@ -98,7 +118,7 @@ func (s *Service) Run(ctx context.Context) error {
 	ticker := time.NewTicker(s.tick)
 	defer ticker.Stop()
 	for {
-		background.Run(background.RoutineTime, func() { s.step(ctx) })
+		s.step(ctx)
 		select {
 		case <-ctx.Done():
 			return nil
@@ -153,6 +173,9 @@ func (s *Service) updateSnapshot() events {
 	}
 	previous := s.view.Load()
 	next := &view{snapshot: s.tracker.Update(now), changed: previous.changed}
+	if own := next.snapshot.Find(s.key); own != nil {
+		next.ownAuditors = s.tracker.ListRecentAuditors(own.Index)
+	}
 	if next.snapshot.Generation == previous.snapshot.Generation {
 		s.view.Store(next)
 	} else {

@@ -19,6 +19,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/delivery"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/blocklist"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
@@ -58,6 +59,8 @@ type Config struct {
 	RedirectAtCap bool
 	// Audits, if set, exempts audit reads from Bandwidth, SetBlocked and load shedding.
 	Audits *Audits
+	// Deliveries, if set, records every span of a file that is sent, for the auditors of its other holders.
+	Deliveries *delivery.Log
 	// TrustedProxies may name the client in X-Forwarded-For, which Fallback sees as RemoteAddr.
 	TrustedProxies []netip.Prefix
 	// Fallback serves every other route.

@@ -23,6 +23,7 @@ func (g *Gateway) serveObject(r *request, idText string) error {
 	if err != nil {
 		return err
 	}
+	g.config.Deliveries.RecordSpan(query.Object.ID, query.Span)
 	if g.config.Audits.admit(&query, g.config.ServerID) {
 		return g.sendLocalSpan(r, spanResponse{file: file, span: query.Span})
 	}

@@ -203,7 +203,7 @@ func (n *node) buildGateway(s *Services) (err error) {
 			GetSpareBytes: func() int64 { return s.Holdings.Usage().AvailableBytes },
 		},
 		Fallback: routes, TLS: s.publicTLS.TLS, Logger: n.logger, Metrics: s.metrics,
-		TrustedProxies: trustedProxies, RedirectAtCap: n.config.Public.RedirectAtCap,
+		Deliveries: s.Auditor.Deliveries(), TrustedProxies: trustedProxies, RedirectAtCap: n.config.Public.RedirectAtCap,
 		Audits: &gateway.Audits{ArchiveID: s.ArchiveID, Interval: n.archive.Genesis.Policy.AuditInterval, FindOperator: ledgerCatalog.FindOperator},
 		Bandwidth: bandwidth.New(bandwidth.Config{
 			BytesPerSecond: int64(n.config.Public.BytesPerSecond), BytesPerMonth: int64(n.config.Public.BytesPerMonth),
@@ -217,4 +217,5 @@ func (s *Services) applyBlockLists(settings *config.Config) {
 	s.transport.SetBlocked(settings.Peer.BlockedServers)
 	blocked, _ := blocklist.Parse(settings.Public.Blocked) // config.Load has validated it.
 	s.gateway.SetBlocked(blocked)
+	s.Auditor.SetBlocked(blocked)
 }

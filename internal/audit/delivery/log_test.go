@@ -1,0 +1,50 @@
+package delivery
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/challenge"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+)
+
+func TestOnlyChunksDeliveredWithinTheWindowAreFound(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		log, recent, old := NewLog(time.Minute), content.ID{31: 1}, content.ID{31: 2}
+		time.Sleep(55 * time.Second)
+		log.RecordSpan(old, content.Span{Length: 1})
+		time.Sleep(10 * time.Second) // The generations rotate in between.
+		log.RecordSpan(recent, content.Span{Offset: content.ChunkSize, Length: 2 * content.ChunkSize})
+		positions := []Position{NewPosition(challenge.Sample{ID: old})}
+		for index := range int64(4) {
+			positions = append(positions, NewPosition(challenge.Sample{ID: recent, Index: index}))
+		}
+		for window, expected := range map[time.Duration]uint64{time.Second: 0b01100, time.Hour: 0b01101} {
+			if actual := log.FindDelivered(positions, window); actual != expected {
+				t.Errorf("FindDelivered(window=%v) = %05b, expected %05b", window, actual, expected)
+			}
+		}
+		time.Sleep(61 * time.Second)
+		if actual := log.FindDelivered(positions, time.Hour); actual != 0 {
+			t.Errorf("FindDelivered = %05b after the retention period, expected 0", actual)
+		}
+	})
+}
+
+func TestLogSizeIsBounded(t *testing.T) {
+	log := NewLog(time.Hour)
+	for index := range int64(5 * maxGenerationSize) {
+		log.RecordSpan(content.ID{}, content.Span{Offset: index * content.ChunkSize, Length: 1})
+	}
+	if actual := len(log.current) + len(log.previous); actual > 2*maxGenerationSize {
+		t.Errorf("entryCount=%d, expected at most %d", actual, 2*maxGenerationSize)
+	}
+}
+
+func BenchmarkRecordSpan(b *testing.B) {
+	log := NewLog(time.Minute)
+	for index := 0; b.Loop(); index++ {
+		log.RecordSpan(content.ID{30: byte(index >> 8), 31: byte(index)}, content.Span{Length: 1 << 20})
+	}
+}
