@@ -51,6 +51,9 @@ func printEpochStatus(output io.Writer, status client.Status) {
 		printLine(output, "Epoch\t%d, certified %v ago by %d of %d voters", status.Epoch, time.Duration(status.AgeSeconds)*time.Second, status.SignerCount, status.VoterCount)
 	}
 	printLine(output, "Files\t%d (%s)", status.FileCount, formatBytes(int64(status.ByteCount)))
+	if status.SupersededFileCount > 0 {
+		printLine(output, "Old versions\t%d (%s), stored until they are retired", status.SupersededFileCount, formatBytes(status.SupersededByteCount))
+	}
 	consensus := status.Consensus
 	availableCount := consensus.QuorumSize + consensus.QuorumMargin
 	if consensus.QuorumMargin >= 0 {

@@ -44,13 +44,16 @@ func Describe(change membership.Change) []string {
 	case membership.RevokePublisher:
 		addLine("Revoke a publisher, for good")
 	case membership.PurgeObjects:
-		addLine("Delete the bytes of retired objects now")
+		addLine("Delete the bytes of retired files")
 	}
 	for _, key := range change.Keys {
 		addLine("  %s %s", keyLabel, key)
 	}
 	for _, server := range servers {
 		addLine("  add server %q with ID %s", server.Name, server.Key)
+	}
+	for _, version := range change.Versions {
+		addLine("  blake3:%s %q of epoch %d", version.ID, version.Path, version.AddedEpoch)
 	}
 	for _, id := range change.IDs {
 		addLine("  blake3:%s", id)

@@ -66,3 +66,13 @@ func (l *Ledger) scanAliases(id content.ID, visit func(location) bool) error {
 		return visit(location{string(suffix[supersededAliasHeaderBytes:]), binary.BigEndian.Uint64(suffix[1:])}), nil
 	})
 }
+
+// ScanReadableVersions calls visit, until it returns false, for each version of id that is not
+// retired, the live ones first. epoch is the added epoch of a superseded version, and otherwise 0.
+func (l *Ledger) ScanReadableVersions(id content.ID, visit func(path string, epoch uint64) bool) error {
+	record, ok, err := l.LookupID(id)
+	if !ok || !record.IsLive() || !visit(record.Path, record.VersionEpoch) {
+		return err
+	}
+	return l.scanAliases(id, func(alias location) bool { return visit(alias.path, alias.versionEpoch) })
+}

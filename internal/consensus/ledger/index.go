@@ -51,7 +51,7 @@ func listReadableRanges(entries []manifest.Entry) []readableRange {
 // writeObject writes the record and the new aliases of one object, and updates its shard. prior is
 // its record in base (zero if it has none), and changed are its entries that changed after base.
 // readable holds the location of one unchanged readable version, a live one if possible, or is empty.
-func (u *indexUpdate) writeObject(objects, aliases keyWriter, prior ObjectRecord, changed []manifest.Entry, readable []location) {
+func (u *indexUpdate) writeObject(objects, aliases, purges keyWriter, prior ObjectRecord, changed []manifest.Entry, readable []location) {
 	record := prior
 	record.Object = changed[0].Object
 	for _, entry := range changed {
@@ -85,6 +85,9 @@ func (u *indexUpdate) writeObject(objects, aliases keyWriter, prior ObjectRecord
 	var buffer [256]byte
 	objects.set(makeHashKey(objectPrefix, record.Object.ID), record.appendValue(buffer[:0]))
 	writeAliases(aliases, record, readable)
+	if record.PurgedEpoch != prior.PurgedEpoch {
+		purges.set(makeHashKey(purgePrefix, record.Object.ID), nil)
+	}
 }
 
 func (u *indexUpdate) updateShard(prior, record ObjectRecord) {
@@ -138,7 +141,7 @@ func (l *Ledger) writeIndex(writes batch, update *indexUpdate, entries []manifes
 				return err
 			}
 		}
-		update.writeObject(writes, writes, prior, changed, unchanged)
+		update.writeObject(writes, writes, writes, prior, changed, unchanged)
 		return nil
 	})
 }

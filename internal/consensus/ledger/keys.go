@@ -16,6 +16,7 @@ const (
 	aliasPrefix       = "ia" // ID, location -> nothing: a readable version other than that of the ObjectRecord
 	sha256Prefix      = "ih" // SHA-256 -> ID
 	objectPrefix      = "io" // ID -> ObjectRecord
+	purgePrefix       = "ip" // ID -> nothing: an object with a purged version
 	shardPrefix       = "is" // shard -> ShardSummary
 	sequencePrefix    = "iv" // write number -> nothing: see writeSequence
 	pagePrefix        = "p"  // hash -> manifest page

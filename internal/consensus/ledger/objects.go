@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
@@ -139,18 +140,22 @@ func (l *Ledger) LookupSHA256(sha256 signing.Hash) (ObjectRecord, bool, error) {
 	return record, ok, err
 }
 
+func (r ObjectRecord) toKnownObject() changeset.KnownObject {
+	return changeset.KnownObject{Object: r.Object, RetiredEpoch: r.RetiredEpoch, PurgedEpoch: r.PurgedEpoch}
+}
+
 // objectIndex implements [changeset.ObjectIndex].
 type objectIndex struct{ ledger *Ledger }
 
-func (o objectIndex) FindObjects(objects []content.Object) (map[int]content.Object, error) {
+func (o objectIndex) FindObjects(objects []content.Object) (map[int]changeset.KnownObject, error) {
 	ids, hashes := make([]signing.Hash, len(objects)), make([]signing.Hash, len(objects))
 	for index, object := range objects {
 		ids[index], hashes[index] = object.ID, object.SHA256
 	}
-	found := map[int]content.Object{}
+	found := map[int]changeset.KnownObject{}
 	err := o.ledger.database.getAll(objectPrefix, ids, func(index int, value []byte) error {
 		record, err := parseObjectRecord(ids[index][:], value)
-		found[index] = record.Object
+		found[index] = record.toKnownObject()
 		return err
 	})
 	if err != nil {
@@ -165,7 +170,7 @@ func (o objectIndex) FindObjects(objects []content.Object) (map[int]content.Obje
 	})
 	for _, index := range foundBySHA256 {
 		record, _, lookupErr := o.ledger.LookupSHA256(hashes[index])
-		found[index], err = record.Object, cmp.Or(err, lookupErr)
+		found[index], err = record.toKnownObject(), cmp.Or(err, lookupErr)
 	}
 	return found, err
 }

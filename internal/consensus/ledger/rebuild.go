@@ -65,7 +65,7 @@ func (l *Ledger) writeObjectTables(ctx context.Context, update *indexUpdate, tab
 	}
 	bySHA256 := newSorter(fileSystem, fileSystem.PathJoin(tables.directory, "by-sha256"))
 	defer bySHA256.close()
-	objects, aliases, hashes := tables.newWriter(), tables.newWriter(), tables.newWriter()
+	objects, aliases, purges, hashes := tables.newWriter(), tables.newWriter(), tables.newWriter(), tables.newWriter()
 	var entries []manifest.Entry
 	err = byID.drain(func(records [][]byte) (err error) {
 		entries, err = appendSortedEntries(entries[:0], records)
@@ -73,7 +73,7 @@ func (l *Ledger) writeObjectTables(ctx context.Context, update *indexUpdate, tab
 			return err
 		}
 		return cmp.Or(ctx.Err(), groupByID(entries, func(versions []manifest.Entry) error {
-			update.writeObject(objects, aliases, ObjectRecord{}, versions, nil)
+			update.writeObject(objects, aliases, purges, ObjectRecord{}, versions, nil)
 			object := versions[0].Object
 			buffer = append(append(buffer[:0], object.SHA256[:]...), object.ID[:]...)
 			bySHA256.add(buffer)
@@ -90,7 +90,7 @@ func (l *Ledger) writeObjectTables(ctx context.Context, update *indexUpdate, tab
 			return ctx.Err()
 		})
 	}
-	return errors.Join(err, objects.finishTable(), aliases.finishTable(), hashes.finishTable())
+	return errors.Join(err, objects.finishTable(), aliases.finishTable(), purges.finishTable(), hashes.finishTable())
 }
 
 // appendSortRecord appends the fields of entry that the index needs, starting with the ID.

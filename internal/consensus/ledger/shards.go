@@ -155,3 +155,13 @@ func drawIndex(random *rand.Rand, weights []float64) (int, bool) {
 	}
 	return drawn, drawn >= 0
 }
+
+// MeasureSuperseded totals the distinct objects that are stored only as superseded versions.
+func (l *Ledger) MeasureSuperseded() (fileCount, byteCount int64) {
+	for shard := range l.genesis.Policy.ShardCount() {
+		summary := l.ShardSummary(uint32(shard))
+		fileCount += summary.SupersededFileCount
+		byteCount += summary.SupersededByteCount
+	}
+	return fileCount, byteCount
+}

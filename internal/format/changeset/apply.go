@@ -19,7 +19,14 @@ var ErrHeaderMismatch = errors.New("the header is not the result of the change s
 type ObjectIndex interface {
 	// FindObjects returns, by index into objects, each known object that has the ID of that element
 	// or else its SHA-256. It takes a whole publication so that it can read in key order.
-	FindObjects(objects []content.Object) (map[int]content.Object, error)
+	FindObjects(objects []content.Object) (map[int]KnownObject, error)
+}
+
+// KnownObject is an object that the manifest holds or has held.
+type KnownObject struct {
+	Object content.Object
+	// RetiredEpoch is 0 while any version of the object is readable. PurgedEpoch is the highest of its versions.
+	RetiredEpoch, PurgedEpoch uint64
 }
 
 // State is the parent epoch: everything that a set is judged against.
@@ -37,7 +44,7 @@ type Result struct {
 	Header  certificate.Header
 	Set     Set
 	Members *membership.Membership
-	// Entries are the added and retired manifest entries, and Delta holds their pages.
+	// Entries are the added and changed manifest entries, and Delta holds their pages.
 	Entries []manifest.Entry
 	Delta   manifest.Delta
 }
@@ -54,7 +61,7 @@ func (s State) Check(change Change) error {
 		return err
 	}
 	if change.Files == nil {
-		return s.newMemberEditor().apply(change)
+		return s.newSelection().addMembership(change)
 	}
 	_, err := s.newSelection().addFiles(change.Files)
 	return err
@@ -181,7 +188,7 @@ func (s *selection) add(member candidate) error {
 		if err != nil {
 			return err
 		}
-	} else if err := s.state.newMemberEditor().apply(member.Change); err != nil {
+	} else if err := s.addMembership(member.Change); err != nil {
 		return err
 	}
 	s.accepted, s.byteCount = append(s.accepted, member), s.byteCount+member.byteCount
@@ -219,6 +226,13 @@ func (s State) build(candidates []candidate, unixMilli int64) (*Result, map[sign
 }
 
 func (s State) computeResult(sorted []candidate, entries []manifest.Entry, members *membership.Membership, unixMilli int64) (*Result, error) {
+	for _, member := range sorted {
+		purged, err := s.listPurgedEntries(member.Change)
+		if err != nil {
+			return nil, err
+		}
+		entries = append(entries, purged...)
+	}
 	delta, err := s.Tree.Update(entries)
 	if err != nil {
 		return nil, err

@@ -29,14 +29,18 @@ func (s State) checkFiles(change *FileChange) ([]Operation, error) {
 	if publication.LastValidEpoch < s.nextEpoch() {
 		return nil, newRejection(CodeExpired, "", "lastValidEpoch=%d is before epoch=%d", publication.LastValidEpoch, s.nextEpoch())
 	}
-	receipts, err := s.countReceipts(change.Receipts, operations)
+	known, err := s.findKnownObjects(operations)
+	if err != nil {
+		return nil, err
+	}
+	receipts, err := s.countReceipts(change.Receipts, operations, known)
 	if err != nil {
 		return nil, err
 	}
 	if err := s.verifyReceipts(receipts, operations); err != nil {
 		return nil, err
 	}
-	return operations, s.checkAdditions(operations)
+	return operations, s.checkAdditions(operations, known)
 }
 
 func (s State) checkPublisher(change *FileChange) error {
@@ -98,6 +102,9 @@ func (s State) matchPrior(operation Operation) (manifest.Entry, bool, error) {
 }
 
 func (s State) checkFormat(operations []Operation) error {
+	if limit := GetMaxOperationCount(s.Members); len(operations) > limit {
+		return newRejection(CodeInvalid, "", "operationCount=%d must be between 1 and %d", len(operations), limit)
+	}
 	for _, operation := range operations {
 		if format := operation.RequiredFormat(); !s.Members.HasFormat(format) {
 			return newRejection(CodeInvalid, operation.Path, "this %s needs format=%d; run `mirrormesh admin upgrade` first", operation.Kind, format)
@@ -106,27 +113,33 @@ func (s State) checkFormat(operations []Operation) error {
 	return nil
 }
 
-// checkAdditions checks each new path against the directory structure, and each object against the index.
-func (s State) checkAdditions(operations []Operation) error {
+// findKnownObjects returns what the index has for the objects of operations.
+func (s State) findKnownObjects(operations []Operation) (map[content.Object]KnownObject, error) {
+	objects := make([]content.Object, 0, len(operations))
+	for _, operation := range operations {
+		if operation.Kind.HasObject() {
+			objects = append(objects, operation.Object)
+		}
+	}
+	found, err := s.Objects.FindObjects(objects)
+	known := make(map[content.Object]KnownObject, len(found))
+	for index, object := range found {
+		known[objects[index]] = object
+	}
+	return known, err
+}
+
+// checkAdditions checks each new path against the directory structure, and each object against the known one.
+func (s State) checkAdditions(operations []Operation, known map[content.Object]KnownObject) error {
 	checkedDirectories := map[string]bool{}
-	objects, paths := make([]content.Object, 0, len(operations)), make([]string, 0, len(operations))
 	for _, operation := range operations {
 		if operation.Kind == Add {
 			if err := s.checkNewPath(operation.Path, checkedDirectories); err != nil {
 				return err
 			}
 		}
-		if operation.Kind.addsEntry() {
-			objects, paths = append(objects, operation.Object), append(paths, operation.Path)
-		}
-	}
-	found, err := s.Objects.FindObjects(objects)
-	if err != nil {
-		return err
-	}
-	for index, object := range objects {
-		if known, ok := found[index]; ok && known != object {
-			return newRejection(CodeDescription, paths[index], "%s", describeMismatch(object, known))
+		if other, ok := known[operation.Object]; ok && other.Object != operation.Object {
+			return newRejection(CodeDescription, operation.Path, "%s", describeMismatch(operation.Object, other.Object))
 		}
 	}
 	return nil

@@ -6,11 +6,24 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
-// MaxOperationCount bounds the operations of one publication.
-const MaxOperationCount = 5000
+const (
+	// MaxOperationCount is the number of operations that a publication may have in every format.
+	MaxOperationCount = 5000
+	// maxFormat2OperationCount is above the number of replacements that fit a set.
+	maxFormat2OperationCount = 40_000
+)
+
+// GetMaxOperationCount returns the limit on the operations of one publication in the epoch after that of members.
+func GetMaxOperationCount(members *membership.Membership) int {
+	if members.HasFormat(2) {
+		return maxFormat2OperationCount
+	}
+	return MaxOperationCount
+}
 
 // Kind selects what an [Operation] does.
 type Kind uint8
@@ -149,8 +162,8 @@ func (c *FileChange) decodePublication() (Publication, error) {
 	if err != nil {
 		return Publication{}, newRejection(CodeInvalid, "", "%v", err)
 	}
-	if count := len(publication.Operations); count == 0 || count > MaxOperationCount {
-		return Publication{}, newRejection(CodeInvalid, "", "operationCount=%d must be between 1 and %d", count, MaxOperationCount)
+	if count := len(publication.Operations); count == 0 || count > maxFormat2OperationCount {
+		return Publication{}, newRejection(CodeInvalid, "", "operationCount=%d must be between 1 and %d", count, maxFormat2OperationCount)
 	}
 	for index, operation := range publication.Operations {
 		if err := operation.Validate(); err != nil {

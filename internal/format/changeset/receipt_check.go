@@ -53,8 +53,9 @@ func (r ReceiptRule) isAdvancedBy(signers []int, operatorIndex int) bool {
 
 // countReceipts checks that each added object has receipts from enough operators, and returns the
 // receipts that it counted; the caller verifies their signatures. A receipt that has expired, or
-// whose server is not active in the parent's membership, is ignored.
-func (s State) countReceipts(receipts []AttachedReceipt, operations []Operation) ([]AttachedReceipt, error) {
+// whose server is not active in the parent's membership, is ignored. So is, for a purged object,
+// one that may predate the purge, since its signer has deleted the bytes.
+func (s State) countReceipts(receipts []AttachedReceipt, operations []Operation, known map[content.Object]KnownObject) ([]AttachedReceipt, error) {
 	if err := checkReceiptIndexes(receipts, operations); err != nil {
 		return nil, err
 	}
@@ -69,6 +70,9 @@ func (s State) countReceipts(receipts []AttachedReceipt, operations []Operation)
 		operatorIndex, isCounted := s.Members.Servers[serverIndex].OperatorIndex, false
 		for _, index := range receipt.OperationIndexes {
 			object := operations[index].Object
+			if receipt.LastValidEpoch < s.findMinReceiptEpoch(known[object]) {
+				continue
+			}
 			if signers := operators[object]; rule.isAdvancedBy(signers, operatorIndex) {
 				operators[object], isCounted = append(slices.Grow(signers, max(0, rule.OperatorCount-len(signers))), operatorIndex), true
 			}
@@ -84,6 +88,15 @@ func (s State) countReceipts(receipts []AttachedReceipt, operations []Operation)
 		}
 	}
 	return counted, nil
+}
+
+// findMinReceiptEpoch returns the lowest last valid epoch of a receipt that counts for known, or 0 if it is not purged.
+func (s State) findMinReceiptEpoch(known KnownObject) uint64 {
+	purgeEpoch := s.Members.FindPurgeEpoch(known.Object.ID, known.RetiredEpoch, known.PurgedEpoch)
+	if purgeEpoch == 0 || !s.Members.HasFormat(2) {
+		return 0
+	}
+	return s.Policy.MaxReceiptEpoch(purgeEpoch)
 }
 
 func checkReceiptIndexes(receipts []AttachedReceipt, operations []Operation) error {

@@ -36,7 +36,7 @@ const (
 	AddPublisher ChangeKind = "add-publisher"
 	// RevokePublisher uses Keys[0]. Signers: the admins.
 	RevokePublisher ChangeKind = "revoke-publisher"
-	// PurgeObjects uses IDs. Signers: the admins.
+	// PurgeObjects uses Versions or, in format 1, IDs. Signers: the admins.
 	PurgeObjects ChangeKind = "purge-objects"
 	// UpgradeFormat raises the archive's format to Format. Signers: the admins.
 	UpgradeFormat ChangeKind = "upgrade-format"
@@ -118,6 +118,7 @@ type Change struct {
 	Policy        *PolicySettings     `cbor:"16,keyasint,omitempty" json:"policy,omitempty"`
 	NonVoting     bool                `cbor:"17,keyasint,omitempty" json:"non_voting,omitempty"`
 	Prefix        string              `cbor:"18,keyasint,omitempty" json:"prefix,omitempty"`
+	Versions      []PurgedVersion     `cbor:"24,keyasint,omitempty" json:"versions,omitempty"`
 }
 
 // MessageType implements [signing.Message].

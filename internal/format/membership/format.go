@@ -26,6 +26,9 @@ func (m *Membership) upgradeFormat(format int) error {
 
 // requiredFormat returns the earliest format that has the kind of c and every field that it sets.
 func (c Change) requiredFormat() int {
+	if len(c.Versions) > 0 {
+		return 2
+	}
 	switch {
 	case slices.Contains([]ChangeKind{SetRegions, SetAddress, SetPolicy, UpdateServers, SetVoting, SetOperatorPrefix}, c.Kind),
 		len(c.Regions) > 0, c.Address != "", c.NonVoting, c.Prefix != "",

@@ -197,8 +197,7 @@ func (m *Membership) IsPublisher(key signing.PublicKey) bool {
 
 // IsPurged reports whether the admins ordered the deletion of the object that was retired at retiredEpoch.
 func (m *Membership) IsPurged(id signing.Hash, retiredEpoch uint64) bool {
-	epoch, ok := m.getIndexes().purgeEpochs[id]
-	return ok && retiredEpoch != 0 && retiredEpoch <= epoch
+	return m.FindPurgeEpoch(id, retiredEpoch, 0) != 0
 }
 
 // IsVoteEligible reports whether the operator may have a voter: it is not removed, barred or

@@ -50,12 +50,7 @@ func (m *Membership) applyToArchive(change Change, epoch uint64) error {
 		}
 		m.Publishers[index].Revoked = true
 	default: // PurgeObjects
-		if len(change.IDs) == 0 || len(m.Purges)+len(change.IDs) > MaxPurgeCount {
-			return fmt.Errorf("idCount=%d must be from 1 to %d", len(change.IDs), MaxPurgeCount-len(m.Purges))
-		}
-		for _, id := range change.IDs {
-			m.Purges = append(m.Purges, Purge{ID: id, Epoch: epoch})
-		}
+		return m.applyPurge(change, epoch)
 	}
 	return nil
 }

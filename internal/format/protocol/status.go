@@ -22,6 +22,9 @@ type StatusReport struct {
 	// OperatorCount is the number of operators with an active server. A sole operator audits itself.
 	OperatorCount int          `json:"operator_count"`
 	Repair        RepairReport `json:"repair"`
+	// SupersededFileCount and SupersededByteCount total the distinct contents that only superseded versions have.
+	SupersededFileCount int64 `json:"superseded_file_count"`
+	SupersededByteCount int64 `json:"superseded_byte_count"`
 }
 
 // ConsensusReport describes the work on the next epoch.

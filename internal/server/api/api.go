@@ -102,6 +102,7 @@ func New(config Config) *Handler {
 	}, []string{"route", "status"})
 	h.handleCBOR("POST "+protocol.QueryRoute, h.answerQuery)
 	h.handleCBOR("GET "+protocol.SmallQueryRoute+"{query}", h.answerSmallQuery)
+	h.handleCBOR("POST "+protocol.VersionsRoute, h.findVersions)
 	h.handleCBOR("GET "+protocol.ChainRoute, h.limitConcurrency(h.getChain))
 	h.handleCBOR("GET "+protocol.AttestationsRoute, h.limitConcurrency(h.getAttestations))
 	h.handleJSON("GET "+protocol.IdentityRoute, h.getIdentity)

@@ -31,6 +31,7 @@ func (h *Handler) BuildStatus() (protocol.StatusReport, error) {
 		ServerCounts:  map[string]int{},
 		OperatorCount: state.Members.StoringOperatorCount(), Repair: h.config.RepairStatus(),
 	}
+	report.SupersededFileCount, report.SupersededByteCount = h.config.Ledger.MeasureSuperseded()
 	if epoch.Epoch > 0 {
 		report.AgeSeconds = max(0, h.config.Gossip.Now().Sub(epoch.Time).Seconds())
 	}

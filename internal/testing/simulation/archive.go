@@ -58,7 +58,7 @@ type transition struct {
 // emptyIndex is correct here because the files of a schedule have distinct contents.
 type emptyIndex struct{}
 
-func (emptyIndex) FindObjects([]content.Object) (map[int]content.Object, error) {
+func (emptyIndex) FindObjects([]content.Object) (map[int]changeset.KnownObject, error) {
 	return nil, nil
 }
 

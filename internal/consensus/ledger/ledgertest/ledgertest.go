@@ -14,6 +14,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate/certificatetest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset/changesettest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
 )
 
@@ -110,4 +111,24 @@ func (l *Ledger) RetireVersion(reason, path string, epoch uint64) *ledger.State 
 		l.t.Fatal(err)
 	}
 	return l.Apply(changesettest.RetireVersion(entry, reason))
+}
+
+// Purge purges the retired version that path had in epoch.
+func (l *Ledger) Purge(path string, epoch uint64) *ledger.State {
+	l.t.Helper()
+	return l.Advance(l.NewPurge(path, epoch))
+}
+
+// NewPurge returns the signed change that purges the version that path had in epoch.
+func (l *Ledger) NewPurge(path string, epoch uint64) changeset.Change {
+	l.t.Helper()
+	entry, _, err := l.Tree().Lookup(path, epoch)
+	if err != nil {
+		l.t.Fatal(err)
+	}
+	change := membership.SignedChange{Change: membership.Change{
+		Kind: membership.PurgeObjects, LastValidEpoch: changesettest.NeverExpires, Revision: l.Current().Members.AdminRevision,
+		Versions: []membership.PurgedVersion{{Path: path, AddedEpoch: entry.AddedEpoch, ID: entry.Object.ID}},
+	}}.Endorse(l.Archive.ID, l.Archive.AdminKey)
+	return changeset.Change{Membership: &change}
 }

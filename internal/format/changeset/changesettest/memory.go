@@ -10,7 +10,7 @@ import (
 )
 
 // MemoryState is a [changeset.State] that keeps its pages and index in memory and never frees them.
-// It is not safe for concurrent use.
+// Its index ignores purges. It is not safe for concurrent use.
 type MemoryState struct {
 	changeset.State
 	pages   manifest.PageSet
@@ -40,13 +40,13 @@ type memoryIndex struct {
 	byID, bySHA256 map[signing.Hash]content.Object
 }
 
-func (m memoryIndex) FindObjects(objects []content.Object) (map[int]content.Object, error) {
-	found := map[int]content.Object{}
+func (m memoryIndex) FindObjects(objects []content.Object) (map[int]changeset.KnownObject, error) {
+	found := map[int]changeset.KnownObject{}
 	for index, object := range objects {
 		if known, ok := m.byID[object.ID]; ok {
-			found[index] = known
+			found[index] = changeset.KnownObject{Object: known}
 		} else if known, ok := m.bySHA256[object.SHA256]; ok {
-			found[index] = known
+			found[index] = changeset.KnownObject{Object: known}
 		}
 	}
 	return found, nil

@@ -1,0 +1,26 @@
+package protocol
+
+import "github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+
+const (
+	// VersionsRoute takes a POST of an encoded [VersionsQuery], and answers with an encoded list of
+	// [Location]: readable versions that have one of its IDs. The answer carries no proof.
+	VersionsRoute = "/v1/versions"
+	// MaxVersionsQueryIDCount bounds VersionsQuery.IDs.
+	MaxVersionsQueryIDCount = 256
+	// MaxVersionsQueryBytes bounds an encoded [VersionsQuery].
+	MaxVersionsQueryBytes = 16 << 10
+	// MaxLocationsPerID bounds the locations that an answer has for one ID.
+	MaxLocationsPerID = 8
+	// MaxVersionsAnswerBytes bounds an encoded answer.
+	MaxVersionsAnswerBytes = 9 << 20
+)
+
+// VersionsQuery asks which versions have the given contents.
+type VersionsQuery struct {
+	IDs []content.ID `cbor:"1,keyasint"`
+	// MinEpoch is the lowest epoch in which the server may answer.
+	MinEpoch uint64 `cbor:"2,keyasint,omitempty"`
+	// ExcludedPrefix, if not empty, omits the live versions whose path starts with it.
+	ExcludedPrefix string `cbor:"3,keyasint,omitempty"`
+}

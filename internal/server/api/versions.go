@@ -1,0 +1,48 @@
+package api
+
+import (
+	"net/http"
+	"strings"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+)
+
+// maxScannedVersionCount bounds the versions of one ID that a request reads, excluded ones included.
+const maxScannedVersionCount = 1024
+
+func (h *Handler) findVersions(request *http.Request) (any, error) {
+	body, err := readBody(request, protocol.MaxVersionsQueryBytes)
+	if err != nil {
+		return nil, err
+	}
+	query, err := signing.Decode[protocol.VersionsQuery](body)
+	if err != nil {
+		return nil, &statusError{http.StatusBadRequest, err}
+	}
+	if len(query.IDs) > protocol.MaxVersionsQueryIDCount {
+		return nil, newStatusError(http.StatusBadRequest, "idCount=%d exceeds the limit of %d", len(query.IDs), protocol.MaxVersionsQueryIDCount)
+	}
+	if epoch := h.config.Ledger.Current().Header.Epoch; epoch < query.MinEpoch {
+		return nil, newStatusError(http.StatusServiceUnavailable, "this server's epoch=%d is behind the client's epoch=%d", epoch, query.MinEpoch)
+	}
+	if err := h.acquireLargeRequest(request.Context()); err != nil {
+		return nil, err
+	}
+	defer h.largeRequests.Release(1)
+	locations := []protocol.Location{}
+	for _, id := range query.IDs {
+		scannedCount, maxLocationCount := 0, len(locations)+protocol.MaxLocationsPerID
+		err := h.config.Ledger.ScanReadableVersions(id, func(path string, epoch uint64) bool {
+			scannedCount++
+			if epoch != 0 || query.ExcludedPrefix == "" || !strings.HasPrefix(path, query.ExcludedPrefix) {
+				locations = append(locations, protocol.Location{Path: path, AsOf: epoch})
+			}
+			return len(locations) < maxLocationCount && scannedCount < maxScannedVersionCount
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return locations, nil
+}
