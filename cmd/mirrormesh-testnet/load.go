@@ -20,7 +20,7 @@ func init() { registerCommand(newLoadCommand) }
 func newLoadCommand() *cobra.Command {
 	var options load.Options
 	var tracePath, historyPath string
-	var clientCount int
+	var clientCount, readsPerClient int
 	var digestAll, printJSON bool
 	command := &cobra.Command{
 		Use:   "load",
@@ -36,7 +36,8 @@ A failed read is recorded there, and does not change the exit code.`,
 	flags := command.Flags()
 	flags.StringVar(&tracePath, "trace", "", "trace `FILE` to read")
 	flags.StringVar(&historyPath, "history", "", "history `FILE` to write")
-	flags.IntVar(&clientCount, "clients", 8, "number of independent clients, which take the rows in turn")
+	flags.IntVar(&clientCount, "clients", 8, "number of independent clients, which take the rows in turn; a wide-area mesh spreads them over its regions")
+	flags.IntVar(&readsPerClient, "reads-per-client", 0, "replace each client by a new one, with no state, after `N` reads; 0 never does")
 	flags.DurationVar(&options.Timeout, "timeout", time.Minute, "time after its scheduled start at which a read fails")
 	flags.BoolVar(&digestAll, "digest", false, "record the SHA-256 of the delivered bytes")
 	flags.IntVar(&options.DigestInterval, "digest-interval", 0, "record it only for every `N`th row")
@@ -47,6 +48,9 @@ A failed read is recorded there, and does not change the exit code.`,
 	return setNetworkRunner(command, func(network *testnet.Network, _ []string) error {
 		if clientCount < 1 || clientCount > maxClientCount || options.Timeout <= 0 {
 			return usageError{fmt.Errorf("clients=%d must be from 1 to %d, and timeout=%v above 0", clientCount, maxClientCount, options.Timeout)}
+		}
+		if readsPerClient < 0 {
+			return usageError{fmt.Errorf("reads-per-client=%d must not be negative", readsPerClient)}
 		}
 		if digestAll {
 			options.DigestInterval = 1
@@ -60,7 +64,7 @@ A failed read is recorded there, and does not change the exit code.`,
 			return err
 		}
 		var closeReaders func() error
-		options.Readers, closeReaders, err = load.OpenReaders(network.State().ArchiveFile, clientCount)
+		options.Readers, closeReaders, err = load.OpenReaders(network.State(), clientCount, readsPerClient)
 		if err != nil {
 			return errors.Join(err, history.Close())
 		}

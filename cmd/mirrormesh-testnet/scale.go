@@ -110,7 +110,7 @@ func newSustainCommand() *cobra.Command {
 			}()
 		}
 		var closeReaders func() error
-		workload.Readers, closeReaders, err = load.OpenReaders(state.ArchiveFile, *clientCount)
+		workload.Readers, closeReaders, err = load.OpenReaders(state, *clientCount, 0)
 		if err != nil {
 			return err
 		}

@@ -68,6 +68,7 @@ func newUpCommand() *cobra.Command {
 	flags.StringVar(&options.ArchiveName, "name", "", "archive name, equal on all hosts and new for each run with one seed (default: random, or testnet with --hosts)")
 	flags.StringSliceVar(&options.Hosts, "hosts", nil, "comma-separated host `NAMES` of a mesh that spans machines")
 	flags.StringVar(&options.Host, "host", "", "`NAME` of this machine; one that is not in --hosts starts no server")
+	flags.BoolVar(&options.WideArea, "wide-area", false, "give the servers the regions and links of the reference network; one machine also emulates them")
 	flags.DurationVar(&timeout, "timeout", defaultUpTimeout, "longest wait until the mesh accepts a publish")
 	flags.BoolVar(&planOnly, "plan-only", false, "write keys and configurations, and start nothing")
 	flags.BoolVar(&printJSON, "json", false, "print testnet.json")
@@ -87,7 +88,9 @@ func addNetworkFlags(flags *pflag.FlagSet, options *testnet.Options) {
 	flags.BoolVar(&options.Uneven, "uneven", false, "give operators log-normal server counts and capacities")
 	flags.IntVar(&options.Acceleration, "accelerate", max(1, options.Acceleration), "divide every interval of the default policy by this factor")
 	flags.IntVar(&options.ShardBits, "shard-bits", 0, "shard prefix length; 0 keeps the default policy's")
-	flags.Int64Var(&options.CacheBytes, "cache-bytes", 0, "cache size of each server; 0 keeps the default")
+	flags.Int64Var(&options.CacheBytes, "cache-bytes", options.CacheBytes, "cache size of each server; 0 keeps the product's default")
+	flags.IntVar(&options.Format, "format", 0, "format of the genesis; 0 is the latest, and programs that predate format 2 need 1")
+	flags.BoolVar(&options.HTTPS, "https", false, "serve readers over HTTPS; they need SSL_CERT_FILE=DIRECTORY/authority.pem")
 	flags.StringArrayVar(&options.Environment, "env", nil, "`NAME=VALUE` to add to each server's environment")
 	flags.StringVar(&options.BinaryDirectory, "bin", "", "`DIRECTORY` with both programs (default: that of this program)")
 }

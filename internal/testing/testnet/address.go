@@ -32,6 +32,8 @@ type Listeners struct {
 	Public string `json:"public"`
 	Peer   string `json:"peer"`
 	Admin  string `json:"admin"`
+	// PortOffset is added to each advertised port.
+	PortOffset int `json:"port_offset,omitempty"`
 }
 
 func newListeners(advertisedHost, listenHost, adminHost string, firstPort int) Listeners {
@@ -45,8 +47,9 @@ func newListeners(advertisedHost, listenHost, adminHost string, firstPort int) L
 
 // advertise returns the address under which other processes reach listenAddress.
 func (l Listeners) advertise(listenAddress string) string {
-	_, port, _ := net.SplitHostPort(listenAddress) // newListeners built the address.
-	return net.JoinHostPort(l.Host, port)
+	_, portText, _ := net.SplitHostPort(listenAddress) // newListeners built the address.
+	port, _ := strconv.Atoi(portText)
+	return net.JoinHostPort(l.Host, strconv.Itoa(port+l.PortOffset))
 }
 
 // assignHostListeners spreads serverCount servers round-robin over hosts.

@@ -19,6 +19,9 @@ func (s State) BuildConfig(server Server) config.Config {
 	result.Public.Listen, result.Public.URL = server.Listeners.Public, server.PublicURL
 	result.Peer.Listen, result.Peer.Address = server.Listeners.Peer, server.Listeners.advertise(server.Listeners.Peer)
 	result.Admin.Listen = server.Listeners.Admin
+	if s.AuthorityFile != "" {
+		result.Public.CertificateFile, result.Public.KeyFile = server.certificatePath(), server.certificatePath()
+	}
 	if s.CacheBytes != 0 {
 		result.Cache.Size = config.ByteSize(s.CacheBytes)
 	}

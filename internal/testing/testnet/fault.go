@@ -20,6 +20,9 @@ func (n *Network) Start(names ...string) error {
 }
 
 func (n *Network) startProcesses(state *State, servers []*Server) error {
+	if state.Emulator != nil && len(servers) > 0 {
+		servers = append([]*Server{state.Emulator}, servers...)
+	}
 	requestTime := time.Now().UnixMilli()
 	for _, server := range servers {
 		if !server.IsRunning() {

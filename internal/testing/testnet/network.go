@@ -34,6 +34,8 @@ type Options struct {
 	Environment []string
 	// CacheBytes replaces the default size of each server's cache if it is not 0.
 	CacheBytes int64
+	// HTTPS gives every public listener a certificate from an authority of the mesh's own.
+	HTTPS bool
 	// Attached makes Linux kill the servers when this process exits.
 	Attached bool
 }
@@ -107,6 +109,13 @@ func Create(options Options) (*Network, error) {
 		return nil, err
 	}
 	state.Environment = append(limitThreads(len(state.Select(isLocal))), options.Environment...)
+	if options.HTTPS {
+		state.AuthorityFile = filepath.Join(directory, "authority.pem")
+		state.Environment = append(state.Environment, authorityVariable+"="+state.AuthorityFile)
+		if err := errors.Join(state.writeAuthority(), state.trustAuthority()); err != nil {
+			return nil, err
+		}
+	}
 	if err := writeNetworkFiles(&state, genesis); err != nil {
 		return nil, err
 	}
@@ -123,7 +132,7 @@ func Open(directory string) (*Network, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Network{directory: directory, state: state}, nil
+	return &Network{directory: directory, state: state}, state.trustAuthority()
 }
 
 // Directory returns the absolute path of the network's directory.
@@ -136,9 +145,34 @@ func (n *Network) State() State {
 	return n.state
 }
 
+// ReloadState returns the current state, once no process is changing it.
+func (n *Network) ReloadState() (State, error) {
+	unlock, err := lockFile(filepath.Join(n.directory, lockFileName))
+	if err != nil {
+		return State{}, err
+	}
+	defer unlock()
+	return loadState(n.directory)
+}
+
+// SetBinaryDirectory selects the programs of the servers that start from now on. Empty selects this program's directory.
+func (n *Network) SetBinaryDirectory(directory string) error {
+	directory, err := findBinaryDirectory(directory)
+	if err != nil {
+		return err
+	}
+	return n.update(nil, func(state *State, _ []*Server) error {
+		state.BinaryDirectory = directory
+		return nil
+	})
+}
+
 // Down kills every server and releases the network's addresses. It keeps all files.
 func (n *Network) Down() error {
 	return n.update(Names(n.State().Servers), func(state *State, servers []*Server) error {
+		if state.Emulator != nil {
+			servers = append(servers, state.Emulator)
+		}
 		if err := killProcesses(servers); err != nil {
 			return err
 		}
@@ -197,6 +231,16 @@ func limitThreads(localServerCount int) []string {
 
 // assignLocations sets each server's addresses and paths.
 func assignLocations(state *State, directory string, options Options) (err error) {
+	if options.WideArea && len(options.Hosts) == 0 {
+		if runtime.GOOS != "linux" {
+			return fmt.Errorf("emulate a wide-area mesh on %s, without Linux: %w", runtime.GOOS, errors.ErrUnsupported)
+		}
+		state.Emulator = &Server{Name: "emulator", LogFile: filepath.Join(directory, "emulator.log")}
+	}
+	scheme := "http://"
+	if options.HTTPS {
+		scheme = "https://"
+	}
 	var listeners []Listeners
 	if len(options.Hosts) > 0 {
 		listeners, err = assignHostListeners(options.Hosts, len(state.Servers))
@@ -210,8 +254,11 @@ func assignLocations(state *State, directory string, options Options) (err error
 		server := &state.Servers[index]
 		serverDirectory := filepath.Join(directory, "servers", server.Name)
 		server.Listeners = listeners[index]
+		if state.Emulator != nil {
+			server.Listeners.PortOffset = EmulatorPortOffset
+		}
 		server.Remote = len(options.Hosts) > 0 && server.Listeners.Host != options.Host
-		server.PublicURL = "http://" + server.Listeners.advertise(server.Listeners.Public)
+		server.PublicURL = scheme + server.Listeners.advertise(server.Listeners.Public)
 		server.AdminURL = "http://" + server.Listeners.Admin
 		server.DataDirectory = filepath.Join(serverDirectory, "data")
 		server.ConfigFile = filepath.Join(serverDirectory, "config.toml")
@@ -240,11 +287,15 @@ func writeNetworkFiles(state *State, genesis membership.Genesis) error {
 		return err
 	}
 	return runForLocalServers(state, func(server Server) error {
-		return errors.Join(
+		err := errors.Join(
 			durable.MakeDirectory(filepath.Dir(server.DataDirectory)),
 			durable.MakeDirectory(server.DataDirectory),
 			writePrivateFile(server.KeyFile, state.Topology.DeriveKey(server.Name).EncodePEM()),
 			writeConfig(state, server))
+		if err != nil || state.AuthorityFile == "" {
+			return err
+		}
+		return state.WriteCertificate(server.certificatePath(), server.Listeners.Host)
 	})
 }
 

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
@@ -49,6 +50,10 @@ type Topology struct {
 	Acceleration int `json:"acceleration,omitempty"`
 	// ShardBits replaces the default policy's value if it is not 0.
 	ShardBits int `json:"shard_bits,omitempty"`
+	// WideArea gives the servers the regions and links of the reference network.
+	WideArea bool `json:"wide_area,omitempty"`
+	// Format is that of the genesis; 0 is the latest. Format 1 certifies no region or link.
+	Format int `json:"format,omitempty"`
 }
 
 // Validate checks that every count is in its range.
@@ -57,6 +62,8 @@ func (t Topology) Validate() error {
 	switch {
 	case t.OperatorCount < 1:
 		return fmt.Errorf("operators=%d must be at least 1", t.OperatorCount)
+	case t.WideArea && t.OperatorCount < RegionCount:
+		return fmt.Errorf("operators=%d must be at least %d in a wide-area mesh, one for each region", t.OperatorCount, RegionCount)
 	case t.ServerCount < t.OperatorCount:
 		return fmt.Errorf("servers=%d must be at least operators=%d", t.ServerCount, t.OperatorCount)
 	case t.SybilServerCount < 0 || t.SubnetOperatorCount < 0:
@@ -86,6 +93,20 @@ func (t Topology) DeriveKey(name string) signing.PrivateKey {
 	return signing.NewKeyFromSeed(signing.HashBytes("testnet-key/1", fmt.Appendf(nil, "%d/%s", t.Seed, name)))
 }
 
+// listCertifiedRegions returns the regions of the membership, or nil if it has none.
+func (t Topology) listCertifiedRegions() []string {
+	if !t.WideArea || t.Format == 1 {
+		return nil
+	}
+	return slices.Clone(RegionNames[:])
+}
+
+// PlanServers returns the servers of topology in membership order, without addresses or paths.
+func PlanServers(topology Topology) ([]Server, error) {
+	_, servers, err := planArchive(topology)
+	return servers, err
+}
+
 // planArchive returns the genesis, and its servers without addresses or paths.
 func planArchive(topology Topology) (membership.Genesis, []Server, error) {
 	if err := topology.Validate(); err != nil {
@@ -93,22 +114,24 @@ func planArchive(topology Topology) (membership.Genesis, []Server, error) {
 	}
 	planner := planner{topology: topology}
 	random := rand.New(rand.NewPCG(topology.Seed, 0))
-	for index, serverCount := range distributeServers(topology, random) {
-		capacityBytes := int64(serverCount) * serverCapacityBytes
+	for index, operator := range planOperators(topology, random) {
+		capacityBytes := int64(len(operator.linksMbit)) * serverCapacityBytes
 		if topology.Uneven {
 			capacityBytes = int64(float64(capacityBytes) * drawWeight(random, 0.5))
 		}
-		planner.admit(fmt.Sprintf("operator-%03d", index), formatPrefix(index), "server", serverCount, capacityBytes)
+		planner.admit(fmt.Sprintf("operator-%03d", index), formatPrefix(index), "server", operator, capacityBytes)
 	}
 	if count := topology.SybilServerCount; count > 0 {
-		planner.admit(sybilOperatorName, formatPrefix(topology.OperatorCount), "sybil", count, int64(count)*serverCapacityBytes)
+		planner.admit(sybilOperatorName, formatPrefix(topology.OperatorCount), "sybil", planSybilOperator(topology, count), int64(count)*serverCapacityBytes)
 	}
 	for index := range topology.SubnetOperatorCount {
-		planner.admit(fmt.Sprintf("subnet-%03d", index), formatPrefix(topology.OperatorCount+1), "sybil", 1, serverCapacityBytes)
+		planner.admit(fmt.Sprintf("subnet-%03d", index), formatPrefix(topology.OperatorCount+1), "sybil", planSybilOperator(topology, 1), serverCapacityBytes)
 	}
 	genesis, err := membership.NewGenesis(cmp.Or(topology.ArchiveName, "testnet"), topology.Policy(), membership.Founding{
 		Admins:         []signing.PublicKey{topology.DeriveKey("admin").Public()},
 		AdminThreshold: 1,
+		Format:         topology.Format,
+		Regions:        topology.listCertifiedRegions(),
 		Publishers:     []signing.PublicKey{topology.DeriveKey("publisher").Public()},
 		Operators:      planner.admissions,
 	})
@@ -128,19 +151,25 @@ type planner struct {
 	servers    []Server
 }
 
-func (p *planner) admit(operatorName, prefix, namePrefix string, serverCount int, capacityBytes int64) {
+func (p *planner) admit(operatorName, prefix, namePrefix string, operator operatorPlan, capacityBytes int64) {
 	admission := membership.Admission{
 		Key:           p.topology.DeriveKey("operator/" + operatorName).Public(),
 		Name:          operatorName,
 		Prefix:        prefix,
 		CapacityBytes: capacityBytes,
-		ServerQuota:   serverCount + spareServerQuota,
+		ServerQuota:   len(operator.linksMbit) + spareServerQuota,
 	}
-	for range serverCount {
+	for _, linkMbit := range operator.linksMbit {
 		name := fmt.Sprintf("%s-%03d", namePrefix, len(p.servers))
 		id := p.topology.DeriveKey(name).Public()
-		admission.Servers = append(admission.Servers, membership.NewServer{Key: id, Name: name})
-		p.servers = append(p.servers, Server{Name: name, ID: id, Operator: operatorName, Sybil: namePrefix == "sybil"})
+		server := membership.NewServer{Key: id, Name: name}
+		if p.topology.listCertifiedRegions() != nil {
+			server.Region, server.LinkMbit = operator.region, linkMbit
+		}
+		admission.Servers = append(admission.Servers, server)
+		p.servers = append(p.servers, Server{
+			Name: name, ID: id, Operator: operatorName, Sybil: namePrefix == "sybil", Region: operator.region, LinkMbit: linkMbit,
+		})
 	}
 	p.admissions = append(p.admissions, admission)
 }

@@ -37,6 +37,9 @@ type Usage struct {
 // buildCommand returns `mirrormesh serve` for an unimpaired honest server. Any other runs the same
 // node inside this program, which wraps its interfaces.
 func (n *Network) buildCommand(state *State, server *Server) *exec.Cmd {
+	if server == state.Emulator {
+		return exec.Command(filepath.Join(state.BinaryDirectory, TestnetBinaryName), "emulate", "--dir", n.directory)
+	}
 	if server.Byzantine == "" && server.Impairment == "" {
 		return exec.Command(filepath.Join(state.BinaryDirectory, ProductBinaryName), "serve", "--config", server.ConfigFile)
 	}
@@ -54,7 +57,9 @@ func (n *Network) startProcess(state *State, server *Server) error {
 		return err
 	}
 	command := n.buildCommand(state, server)
-	command.Env = append(os.Environ(), state.Environment...)
+	if server != state.Emulator {
+		command.Env = append(os.Environ(), state.Environment...)
+	}
 	command.Stdout, command.Stderr = logFile, logFile
 	command.SysProcAttr = newProcessAttributes(n.attached)
 	if err := errors.Join(command.Start(), logFile.Close()); err != nil {

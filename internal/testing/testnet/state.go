@@ -35,6 +35,11 @@ type State struct {
 	CacheBytes int64    `json:"cache_bytes,omitempty"`
 	LeaseFile  string   `json:"lease_file,omitempty"`
 	Servers    []Server `json:"servers"`
+	// AuthorityFile holds the root certificate of the public listeners, or is empty if they use HTTP.
+	AuthorityFile string `json:"authority_file,omitempty"`
+	// Emulator is the process that emulates a wide-area mesh on one machine, or nil. Only its name,
+	// process and log file are set.
+	Emulator *Server `json:"emulator,omitempty"`
 }
 
 // Server describes one server and the faults that are in effect on it.
@@ -48,6 +53,9 @@ type Server struct {
 	PublicURL     string `json:"public_url"`
 	AdminURL      string `json:"admin_url"`
 	DataDirectory string `json:"data_directory"`
+	// Region and LinkMbit are set in a wide-area mesh.
+	Region   string `json:"region"`
+	LinkMbit int    `json:"link_mbit_s"`
 	// PID is 0 while the server is stopped, and for a server on another host.
 	PID int `json:"pid"`
 	// StartTime identifies the process that had PID when it was recorded.

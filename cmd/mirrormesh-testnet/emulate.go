@@ -1,0 +1,24 @@
+package main
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet/emulator"
+)
+
+func init() { registerCommand(newEmulateCommand) }
+
+// newEmulateCommand is the process that starts with the first server of an emulated mesh.
+func newEmulateCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "emulate",
+		Short:   "Relay the connections of a wide-area mesh with its round trips and links",
+		Example: "  mirrormesh-testnet emulate --dir /tmp/mesh",
+		Args:    cobra.NoArgs,
+		Hidden:  true,
+	}
+	return setNetworkRunner(command, func(network *testnet.Network, _ []string) error {
+		return emulator.Run(command.Context(), network)
+	})
+}

@@ -1,0 +1,17 @@
+//go:build !linux
+
+package emulator
+
+import (
+	"errors"
+	"net"
+	"net/netip"
+)
+
+// An emulated mesh cannot be created without Linux.
+
+func findSocketInode(_, _ netip.AddrPort) (uint32, error) { return 0, errors.ErrUnsupported }
+
+func listSocketInodes(int) []uint32 { return nil }
+
+func tuneSocket(*net.TCPConn) {}

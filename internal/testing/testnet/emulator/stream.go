@@ -1,0 +1,108 @@
+package emulator
+
+import (
+	"errors"
+	"io"
+	"sync"
+	"time"
+)
+
+const (
+	// segmentBytes is the most that one connection sends before the next one has its turn on a link.
+	segmentBytes = 64 << 10
+	// maxSegmentCount bounds the segments in flight in one direction: 4 MiB, Linux's largest default send buffer.
+	maxSegmentCount = 64
+	// timerSlack is how far a connection may reserve a link ahead, so that a late timer does not leave the link idle.
+	timerSlack = 2 * time.Millisecond
+)
+
+// link is one direction of a host's connection to the network.
+type link struct {
+	// rateMbit is 0 for a link without a limit.
+	rateMbit int
+
+	mutex    sync.Mutex
+	freeTime time.Time
+}
+
+// reserve queues byteCount bytes at now, and returns the time until the last one has passed.
+func (l *link) reserve(now time.Time, byteCount int) time.Duration {
+	if l.rateMbit == 0 || byteCount == 0 {
+		return 0
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.freeTime.Before(now) {
+		l.freeTime = now
+	}
+	l.freeTime = l.freeTime.Add(time.Duration(8*byteCount) * time.Microsecond / time.Duration(l.rateMbit))
+	return l.freeTime.Sub(now)
+}
+
+// socket is the part of [net.TCPConn] that a relay uses.
+type socket interface {
+	io.ReadWriteCloser
+	CloseWrite() error
+}
+
+// segment is the result of one read, in flight.
+type segment struct {
+	buffer      *[segmentBytes]byte
+	length      int
+	err         error
+	arrivalTime time.Time
+}
+
+var bufferPool = sync.Pool{New: func() any { return new([segmentBytes]byte) }}
+
+// relayStream copies input to output over the links of sender and receiver, with a one-way delay. The
+// end of input is delayed like its bytes. After any other error it closes both sockets.
+func relayStream(output, input socket, sender, receiver *host, delay time.Duration) error {
+	segments := make(chan segment, maxSegmentCount)
+	go func() {
+		defer close(segments)
+		sendSegments(segments, input, sender, receiver, delay)
+	}()
+	err := deliverSegments(output, segments)
+	if errors.Is(err, io.EOF) {
+		return output.CloseWrite()
+	}
+	err = errors.Join(err, output.Close(), input.Close())
+	for discarded := range segments {
+		bufferPool.Put(discarded.buffer)
+	}
+	return err
+}
+
+// sendSegments returns after it has sent a segment with an error.
+func sendSegments(segments chan<- segment, input io.Reader, sender, receiver *host, delay time.Duration) {
+	for {
+		buffer := bufferPool.Get().(*[segmentBytes]byte)
+		length, err := input.Read(buffer[:])
+		now := time.Now()
+		transmission := max(sender.uplink.reserve(now, length), receiver.downlink.reserve(now, length))
+		sender.sentBytes.Add(int64(length))
+		receiver.receivedBytes.Add(int64(length))
+		segments <- segment{buffer, length, err, now.Add(transmission + delay)}
+		if err != nil {
+			return
+		}
+		time.Sleep(time.Until(now.Add(transmission - timerSlack)))
+	}
+}
+
+// deliverSegments returns the first error of a read or a write.
+func deliverSegments(output io.Writer, segments <-chan segment) error {
+	for {
+		next := <-segments
+		time.Sleep(time.Until(next.arrivalTime))
+		_, err := output.Write(next.buffer[:next.length])
+		bufferPool.Put(next.buffer)
+		if err != nil {
+			return err
+		}
+		if next.err != nil {
+			return next.err
+		}
+	}
+}
