@@ -12,11 +12,9 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 )
 
-// Membership lists an archive's admins, publishers, operators and servers. It must not be modified.
+// Membership lists an archive's admins, publishers, operators and servers, and its format, regions and
+// address, with the fields of docs/design/formats/membership.md. It must not be modified.
 type Membership = membership.Membership
-
-// MembershipChange is a change of the membership with its signatures.
-type MembershipChange = membership.SignedChange
 
 // FetchMembership returns the verified membership of the newest epoch.
 func (c *Client) FetchMembership(ctx context.Context) (*Membership, error) {
@@ -27,6 +25,7 @@ func (c *Client) FetchMembership(ctx context.Context) (*Membership, error) {
 }
 
 // ChangeMembership submits change, and returns once a certified membership has its effect.
+// [Client.DraftMembershipChange] and [Client.SignMembershipChange] build one.
 func (c *Client) ChangeMembership(ctx context.Context, change MembershipChange) (Epoch, error) {
 	if err := change.Validate(c.archiveID); err != nil {
 		return Epoch{}, fmt.Errorf("%w: %w", ErrInvalidArgument, err)

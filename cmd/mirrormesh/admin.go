@@ -23,7 +23,7 @@ func newAdminCommand(global *globalOptions) *cobra.Command {
 	rotate.Flags().IntVar(&threshold, "threshold", 0, "the `COUNT` of these keys that must sign a decision")
 	cobra.CheckErr(rotate.MarkFlagRequired("threshold"))
 
-	group := &cobra.Command{Use: "admin", Short: "List and rotate the admin keys, and purge retired bytes", Example: "  mirrormesh admin list"}
+	group := &cobra.Command{Use: "admin", Short: "Change the archive's settings and admin keys, and purge retired bytes", Example: "  mirrormesh admin list"}
 	group.AddCommand(rotate, newPurgeCommand(global), &cobra.Command{
 		Use: "list", Short: "List the admin keys", Example: "  mirrormesh admin list", Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -38,5 +38,6 @@ func newAdminCommand(global *globalOptions) *cobra.Command {
 			})
 		},
 	})
+	group.AddCommand(newSettingsCommands(global)...)
 	return group
 }

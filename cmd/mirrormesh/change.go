@@ -34,12 +34,16 @@ func newChangeCommand(global *globalOptions) *cobra.Command {
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return signChangeFile(command, global, arguments[0], nil, true)
 		},
-	}, attachChangeFlow(global, &cobra.Command{
+	}, addForceFlag(attachChangeFlow(global, &cobra.Command{
 		Use: "submit FILE", Short: "Submit a change file", Args: cobra.ExactArgs(1),
 		Example: "  mirrormesh change submit request.json",
-	}, func(_ changeContext, arguments []string) (governance.ChangeFile, error) {
-		return governance.LoadChangeFile(arguments[0])
-	}))
+	}, func(state changeContext, arguments []string) (governance.ChangeFile, error) {
+		file, err := governance.LoadChangeFile(arguments[0])
+		if err != nil {
+			return file, err
+		}
+		return file, state.checkUpgrade(file.Change)
+	})))
 	return group
 }
 

@@ -35,17 +35,11 @@ type changeContext struct {
 
 // draftFile returns change as an unsigned file that names the current revision of its subject.
 func (c changeContext) draftFile(change membership.Change) (governance.ChangeFile, error) {
-	change.LastValidEpoch = c.archive.Epoch().Number + governance.ValidEpochCount
-	if change.Kind == membership.SetAdmins || change.Kind == membership.PurgeObjects {
-		change.Revision = c.members.AdminRevision
-	} else if change.Operator != "" {
-		index, ok := c.members.FindOperator(change.Operator)
-		if !ok {
-			return governance.ChangeFile{}, fmt.Errorf("operator %q: %w; `mirrormesh operator list` names them", change.Operator, client.ErrNotFound)
-		}
-		change.Revision = c.members.Operators[index].Revision
+	drafted, found := c.members.DraftChange(change, c.archive.Epoch().Number)
+	if !found {
+		return governance.ChangeFile{}, fmt.Errorf("operator %q: %w; `mirrormesh operator list` names them", change.Operator, client.ErrNotFound)
 	}
-	return governance.NewChangeFile(c.archive.ArchiveID(), change), nil
+	return governance.NewChangeFile(c.archive.ArchiveID(), drafted), nil
 }
 
 // findServer returns the server with the given ID, or the only active one with the given name.
@@ -53,7 +47,7 @@ func (c changeContext) findServer(reference string) (membership.Server, error) {
 	key, _ := signing.ParsePublicKey(reference) // A name parses as the zero key, which no server has.
 	var matches []membership.Server
 	for _, server := range c.members.Servers {
-		if server.Key == key || server.Name == reference && server.State == membership.ServerActive {
+		if server.Key == key || (server.Name == reference && server.State == membership.ServerActive) {
 			matches = append(matches, server)
 		}
 	}
@@ -65,6 +59,27 @@ func (c changeContext) findServer(reference string) (membership.Server, error) {
 	default:
 		return membership.Server{}, newUsageError("%d servers are named %q; use the ID", len(matches), reference)
 	}
+}
+
+// checkUpgrade refuses a change of format that a running server cannot follow, unless --force is given.
+func (c changeContext) checkUpgrade(change membership.Change) error {
+	if change.Kind != membership.UpgradeFormat || c.members.HasFormat(change.Format) {
+		return nil
+	}
+	isForced, err := c.command.Flags().GetBool("force")
+	if err != nil || isForced {
+		return err
+	}
+	if err := c.archive.CheckFormatSupport(c.command.Context(), change.Format); err != nil {
+		return errors.Join(err, errors.New("upgrade these servers first, or pass --force; they then stop at this epoch until they are upgraded"))
+	}
+	return nil
+}
+
+// addForceFlag adds the flag that checkUpgrade reads.
+func addForceFlag(command *cobra.Command) *cobra.Command {
+	command.Flags().Bool("force", false, "upgrade the archive's format although a running server has an older release")
+	return command
 }
 
 func (g *globalOptions) runWithMembership(command *cobra.Command, run func(changeContext) error) error {

@@ -2,9 +2,11 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"io"
 	"path/filepath"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -29,6 +31,8 @@ type initFlags struct {
 	adminThreshold int
 	keyDirectory   string
 	policyFile     string
+	regions        string
+	address        string
 }
 
 func newInitCommand(global *globalOptions) *cobra.Command {
@@ -39,7 +43,7 @@ func newInitCommand(global *globalOptions) *cobra.Command {
 		Long: `Create a new archive and its first server. DIRECTORY receives the archive file, the server's
 configuration and key, and the admin, operator and publisher keys. Move those three off the server.`,
 		Example: `  mirrormesh init ./archive --name "Open Climate Data" --operator "Example University" \
-      --url http://mirror.example.edu:8470 --capacity 4TB`,
+      --url http://mirror.example.edu:8470 --capacity 4TB --regions eu,us,asia,oc --region eu --link-mbit 1000`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return runInit(command, global, &flags, arguments[0])
@@ -51,6 +55,8 @@ configuration and key, and the admin, operator and publisher keys. Move those th
 	command.Flags().IntVar(&flags.adminThreshold, "admin-threshold", 1, "the `COUNT` of admins that must sign a decision")
 	command.Flags().StringVar(&flags.keyDirectory, "keys", "", "copy operator.key, server.key and publisher.key from `DIRECTORY` (default: create them)")
 	command.Flags().StringVar(&flags.policyFile, "policy", "", "a JSON `FILE` with the protocol parameters that differ from the defaults, for test archives")
+	command.Flags().StringVar(&flags.regions, "regions", "", "the archive's `REGIONS`, such as eu,us,asia,oc; each gets a copy of every file (default: --region)")
+	command.Flags().StringVar(&flags.address, "address", "", "the archive's stable `URL`, which outlives any mirror")
 	cobra.CheckErr(command.MarkFlagRequired("name"))
 	return command
 }
@@ -110,12 +116,17 @@ func runInit(command *cobra.Command, global *globalOptions, flags *initFlags, di
 		keys["admin.key"] = signing.GenerateKey()
 		admins = append(admins, keys["admin.key"].Public())
 	}
-	admission, err := flags.buildAdmission(command.Context(), operatorKey.Public(), serverKey.Public())
+	regions := parseRegions(cmp.Or(flags.regions, flags.region))
+	if err := flags.requireLocation(regions); err != nil {
+		return err
+	}
+	server := flags.applyTo(membership.NewServer{Key: serverKey.Public(), Name: flags.serverName})
+	admission, err := flags.buildAdmission(command.Context(), operatorKey.Public(), server)
 	if err != nil {
 		return err
 	}
 	genesis, err := membership.NewGenesis(flags.name, policy, membership.Founding{
-		Admins: admins, AdminThreshold: flags.adminThreshold,
+		Admins: admins, AdminThreshold: flags.adminThreshold, Regions: regions, Address: strings.TrimRight(flags.address, "/"),
 		Publishers: []signing.PublicKey{publisherKey.Public()}, Operators: []membership.Admission{admission},
 	})
 	if err != nil {
@@ -138,6 +149,9 @@ func runInit(command *cobra.Command, global *globalOptions, flags *initFlags, di
 	return global.printResult(command, result, func(output io.Writer) {
 		printLine(output, "Created archive %q with ID %s", flags.name, genesis.ArchiveID())
 		printLine(output, "Every key in %s except %s belongs offline, with a backup.", directory, serverKeyFileName)
+		if len(regions) == 0 {
+			printLine(output, "The archive has no regions. To keep a copy near every reader, add them with `mirrormesh admin regions`.")
+		}
 		printLine(output, "Start the first server:\n  %s", formatStartCommand(configFile))
 	})
 }

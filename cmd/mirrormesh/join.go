@@ -12,8 +12,13 @@ import (
 
 func init() { registerCommand(newJoinCommand) }
 
+type joinFlags struct {
+	setupFlags
+	isNonVoting bool
+}
+
 func newJoinCommand(global *globalOptions) *cobra.Command {
-	var flags setupFlags
+	var flags joinFlags
 	command := &cobra.Command{
 		Use:   "join DIRECTORY --archive FILE --operator NAME --url URL --capacity SIZE",
 		Short: "Set up a new mirror of an existing archive",
@@ -22,7 +27,8 @@ A new operator also gets operator.key, and sends the request to the archive's ow
 An existing operator signs and submits the request itself. The server may start at once:
 it waits until the request is certified, then fills its disk.`,
 		Example: `  mirrormesh join /etc/mirrormesh --archive invitation.json --operator "Example Institute" \
-      --url https://mirror.example.org --capacity 4TB --data-directory /mnt/disk/mirrormesh`,
+      --url https://mirror.example.org --capacity 4TB --region eu --link-mbit 1000 \
+      --data-directory /mnt/disk/mirrormesh`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			if err := flags.complete(arguments[0]); err != nil {
@@ -32,21 +38,41 @@ it waits until the request is certified, then fills its disk.`,
 		},
 	}
 	flags.register(command)
+	command.Flags().BoolVar(&flags.isNonVoting, "no-vote", false, "store and serve files without voting, so that publishing never waits for this operator")
 	return command
 }
 
-func runJoin(global *globalOptions, state changeContext, flags *setupFlags, directory string) error {
-	ctx, serverKey := state.command.Context(), signing.GenerateKey()
-	keys := map[string]signing.PrivateKey{serverKeyFileName: serverKey}
-	change := membership.Change{Kind: membership.EditServers, Operator: flags.operator, Servers: []membership.NewServer{{Key: serverKey.Public(), Name: flags.serverName}}}
-	var signers []signing.PrivateKey
-	if _, isMember := state.members.FindOperator(flags.operator); !isMember {
-		operatorKey := signing.GenerateKey()
-		admission, err := flags.buildAdmission(ctx, operatorKey.Public(), serverKey.Public())
-		if err != nil {
-			return err
+// buildRequest returns the change that adds the server with serverKey. For a new operator it also
+// returns that operator's key, which must sign the change.
+func (f *joinFlags) buildRequest(state changeContext, serverKey signing.PublicKey) (change membership.Change, signers []signing.PrivateKey, err error) {
+	if err := f.requireLocation(state.members.Regions); err != nil {
+		return change, nil, err
+	}
+	server := f.applyTo(membership.NewServer{Key: serverKey, Name: f.serverName})
+	if !state.members.HasFormat(2) {
+		server.CapacityBytes = 0
+	}
+	if _, isMember := state.members.FindOperator(f.operator); isMember {
+		if f.isNonVoting {
+			return change, nil, newUsageError("--no-vote is for a new operator; use `mirrormesh operator voting` for %q", f.operator)
 		}
-		change, keys[operatorKeyFileName], signers = membership.Change{Kind: membership.AdmitOperator, Admission: &admission}, operatorKey, append(signers, operatorKey)
+		return membership.Change{Kind: membership.EditServers, Operator: f.operator, Servers: []membership.NewServer{server}}, nil, nil
+	}
+	operatorKey := signing.GenerateKey()
+	admission, err := f.buildAdmission(state.command.Context(), operatorKey.Public(), server)
+	admission.NonVoting = f.isNonVoting
+	return membership.Change{Kind: membership.AdmitOperator, Admission: &admission}, []signing.PrivateKey{operatorKey}, err
+}
+
+func runJoin(global *globalOptions, state changeContext, flags *joinFlags, directory string) error {
+	ctx, serverKey := state.command.Context(), signing.GenerateKey()
+	change, signers, err := flags.buildRequest(state, serverKey.Public())
+	if err != nil {
+		return err
+	}
+	keys := map[string]signing.PrivateKey{serverKeyFileName: serverKey}
+	if len(signers) > 0 {
+		keys[operatorKeyFileName] = signers[0]
 	}
 	request, err := state.draftFile(change)
 	if err == nil {

@@ -53,6 +53,23 @@ func newOperatorCommand(global *globalOptions) *cobra.Command {
 			return membership.Change{Kind: membership.RotateOperatorKey, Operator: arguments[0], Keys: keys}, err
 		}),
 		attachDraftFlow(global, &cobra.Command{
+			Use: "voting NAME on|off", Short: "Let an operator vote, or only store and serve files", Args: cobra.ExactArgs(2),
+			Long:    " 'off' needs the operator, or the admins\nand two other operators. 'on' needs the operator and the admins.",
+			Example: `  mirrormesh operator voting "Example Institute" off --key operator.key`,
+		}, func(_ changeContext, arguments []string) (membership.Change, error) {
+			if arguments[1] != "on" && arguments[1] != "off" {
+				return membership.Change{}, newUsageError("%q must be on or off", arguments[1])
+			}
+			return membership.Change{Kind: membership.SetVoting, Operator: arguments[0], NonVoting: arguments[1] == "off"}, nil
+		}),
+		attachDraftFlow(global, &cobra.Command{
+			Use: "prefix NAME PREFIX", Short: "Correct an operator's network prefix", Args: cobra.ExactArgs(2),
+			Long:    " It needs the admins and two other operators. One prefix carries one vote.",
+			Example: `  mirrormesh operator prefix "Example Institute" 192.0.2.0/24 --key admin.key --output prefix.json`,
+		}, func(_ changeContext, arguments []string) (membership.Change, error) {
+			return membership.Change{Kind: membership.SetOperatorPrefix, Operator: arguments[0], Prefix: arguments[1]}, nil
+		}),
+		attachDraftFlow(global, &cobra.Command{
 			Use: "standby NAME SERVER...", Short: "Set the servers that may hold an operator's vote, in order", Args: cobra.MinimumNArgs(2),
 			Long: " It needs the operator.", Example: `  mirrormesh operator standby "Example University" mirror-a mirror-b --key operator.key`,
 		}, func(state changeContext, arguments []string) (membership.Change, error) {
@@ -165,6 +182,8 @@ func describeVote(members *membership.Membership, operatorIndex int) string {
 		return "votes"
 	case operator.VoteBarred:
 		return "barred"
+	case operator.NonVoting:
+		return "stores only"
 	case !members.IsVoteEligible(operatorIndex):
 		return "shares a prefix"
 	case len(operator.VoterCandidates) == 0:

@@ -10,15 +10,9 @@ import (
 func init() { registerCommand(newServerCommand) }
 
 func newServerCommand(global *globalOptions) *cobra.Command {
-	group := &cobra.Command{Use: "server", Short: "Add, remove and re-key an operator's servers", Example: "  mirrormesh server remove mirror-b --key operator.key"}
+	group := &cobra.Command{Use: "server", Short: "Add, update, remove and re-key an operator's servers", Example: "  mirrormesh server remove mirror-b --key operator.key"}
 	group.AddCommand(
-		attachDraftFlow(global, &cobra.Command{
-			Use: "add OPERATOR NAME PUBLIC_KEY", Short: "Add a server to an operator", Args: cobra.ExactArgs(3),
-			Long:    " It needs the operator, and after an exclusion the admins too. 'mirrormesh join' drafts the same change.",
-			Example: `  mirrormesh server add "Example University" mirror-b $(mirrormesh keygen server.key) --key operator.key`,
-		}, func(_ changeContext, arguments []string) (membership.Change, error) {
-			return draftNewServer(arguments[0], arguments[1], arguments[2])
-		}),
+		newServerAddCommand(global), newServerUpdateCommand(global),
 		attachDraftFlow(global, &cobra.Command{
 			Use: "remove SERVER", Short: "Remove a server, by name or ID, for good", Args: cobra.ExactArgs(1),
 			Long:    " It needs its operator, or the admins and two other operators. Let the server drain first.",
@@ -37,7 +31,7 @@ func newServerCommand(global *globalOptions) *cobra.Command {
 			if err != nil {
 				return membership.Change{}, err
 			}
-			change, err := draftNewServer(state.members.Operators[server.OperatorIndex].Name, server.Name, arguments[1])
+			change, err := draftNewServer(state.members.Operators[server.OperatorIndex].Name, server.Profile(), arguments[1])
 			if server.State == membership.ServerActive {
 				change.Keys = []signing.PublicKey{server.Key}
 			}
@@ -47,10 +41,45 @@ func newServerCommand(global *globalOptions) *cobra.Command {
 	return group
 }
 
-func draftNewServer(operator, name, publicKey string) (membership.Change, error) {
+func newServerAddCommand(global *globalOptions) *cobra.Command {
+	var flags profileFlags
+	command := attachDraftFlow(global, &cobra.Command{
+		Use: "add OPERATOR NAME PUBLIC_KEY", Short: "Add a server to an operator", Args: cobra.ExactArgs(3),
+		Long: ` It needs the operator. It needs the admins too after an exclusion,
+or for a region or rate that none of the operator's servers has. 'mirrormesh join' drafts the same change.`,
+		Example: `  mirrormesh server add "Example University" mirror-b $(mirrormesh keygen server.key) --region eu --link-mbit 500 --key operator.key`,
+	}, func(state changeContext, arguments []string) (membership.Change, error) {
+		if err := flags.requireLocation(state.members.Regions); err != nil {
+			return membership.Change{}, err
+		}
+		return draftNewServer(arguments[0], flags.applyTo(membership.NewServer{Name: arguments[1]}), arguments[2])
+	})
+	flags.register(command)
+	return command
+}
+
+func newServerUpdateCommand(global *globalOptions) *cobra.Command {
+	var flags profileFlags
+	command := attachDraftFlow(global, &cobra.Command{
+		Use: "update SERVER", Short: "Change a server's region, link rate or capacity", Args: cobra.ExactArgs(1),
+		Long:    " It needs its operator.\nIt needs the admins too for a region or rate that none of the operator's servers has.",
+		Example: "  mirrormesh server update mirror-b --link-mbit 200 --key operator.key",
+	}, func(state changeContext, arguments []string) (membership.Change, error) {
+		server, err := state.findServer(arguments[0])
+		operator := state.members.Operators[server.OperatorIndex].Name
+		return membership.Change{Kind: membership.UpdateServers, Operator: operator, Servers: []membership.NewServer{flags.applyTo(server.Profile())}}, err
+	})
+	flags.register(command)
+	command.MarkFlagsOneRequired("region", "link-mbit", "capacity")
+	return command
+}
+
+// draftNewServer adds a server with publicKey, and the other fields of profile.
+func draftNewServer(operator string, profile membership.NewServer, publicKey string) (membership.Change, error) {
 	keys, err := parsePublicKeys(publicKey)
 	if err != nil {
 		return membership.Change{}, err
 	}
-	return membership.Change{Kind: membership.EditServers, Operator: operator, Servers: []membership.NewServer{{Key: keys[0], Name: name}}}, nil
+	profile.Key = keys[0]
+	return membership.Change{Kind: membership.EditServers, Operator: operator, Servers: []membership.NewServer{profile}}, nil
 }

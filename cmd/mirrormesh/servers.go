@@ -1,8 +1,10 @@
 package main
 
 import (
+	"cmp"
 	"io"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -64,14 +66,19 @@ func warnOfClockSkew(diagnostics io.Writer, servers []client.ServerReport) {
 }
 
 func printServerTable(output io.Writer, servers []client.ServerReport) {
-	printLine(output, "ID\tNAME\tOPERATOR\tSTATE\tCAUSE\tPASSES\tLAST PASS\tURL")
+	printLine(output, "ID\tNAME\tOPERATOR\tSTATE\tCAUSE\tPASSES\tLAST PASS\tURL\tREGION\tMBIT/S")
 	for _, server := range servers {
 		lastPass := "-"
 		if !server.LastPassAt.IsZero() {
 			lastPass = max(time.Since(server.LastPassAt), 0).Round(time.Second).String() + " ago"
 		}
-		printLine(output, "%.16s\t%s\t%s\t%s\t%s\t%d/%d\t%s\t%s", server.ID, escapeText(server.Name), escapeText(server.Operator),
-			server.State, server.Cause, server.PassCount, server.AuditorCount, lastPass, escapeText(server.PublicURL))
+		linkMbit := "-"
+		if server.LinkMbit > 0 {
+			linkMbit = strconv.Itoa(server.LinkMbit)
+		}
+		printLine(output, "%.16s\t%s\t%s\t%s\t%s\t%d/%d\t%s\t%s\t%s\t%s", server.ID, escapeText(server.Name), escapeText(server.Operator),
+			server.State, server.Cause, server.PassCount, server.AuditorCount, lastPass, escapeText(server.PublicURL),
+			escapeText(cmp.Or(server.Region, "-")), linkMbit)
 	}
 }
 

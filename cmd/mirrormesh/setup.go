@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/durable"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/cli/governance"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
@@ -35,10 +36,10 @@ const systemDataDirectory = "/var/lib/mirrormesh/data"
 
 // setupFlags describe a new server and its operator, for init and join.
 type setupFlags struct {
+	profileFlags
 	config               config.Config
 	operator, serverName string
 	prefix               string
-	capacity             config.ByteSize
 	serverQuota          int
 }
 
@@ -48,7 +49,8 @@ func (f *setupFlags) register(command *cobra.Command) {
 	flags := command.Flags()
 	flags.StringVar(&f.operator, "operator", "", "the `NAME` of the institution that runs this server")
 	flags.StringVar(&f.config.Public.URL, "url", "", "the public `URL` of this server")
-	flags.Var(&f.capacity, "capacity", "the storage that this server offers, such as 4TB; also its disk quota")
+	f.profileFlags.register(command)
+	flags.Lookup("capacity").Usage += "; also its disk quota"
 	flags.StringVar(&f.serverName, "server-name", "", "this server's `NAME` (default: the host of --url)")
 	flags.StringVar(&f.config.DataDirectory, "data-directory", "", "the `DIRECTORY` for objects and state, below a mount point and not at one (default: DIRECTORY/data; for /etc/mirrormesh, "+systemDataDirectory+")")
 	flags.StringVar(&f.config.Public.Listen, "listen", "", "the public listener's `ADDRESS` (default: the port of --url, else :8470)")
@@ -136,18 +138,18 @@ func bindToHost(host string, listenAddresses ...*string) {
 }
 
 // buildAdmission returns the admission of a new operator with this one server.
-func (f *setupFlags) buildAdmission(ctx context.Context, operatorKey, serverKey signing.PublicKey) (membership.Admission, error) {
+func (f *setupFlags) buildAdmission(ctx context.Context, operatorKey signing.PublicKey, server membership.NewServer) (membership.Admission, error) {
 	if f.prefix == "" {
 		host, _, _ := net.SplitHostPort(f.config.Peer.Address) // Validated by complete.
-		addresses, err := net.DefaultResolver.LookupNetIP(ctx, "ip", host)
+		prefix, err := governance.FindPrefix(ctx, net.DefaultResolver, host)
 		if err != nil {
-			return membership.Admission{}, fmt.Errorf("find the network prefix of %s: %w; pass --prefix", host, err)
+			return membership.Admission{}, fmt.Errorf("find the network prefix of %s: %w; pass --prefix with the /24 or /48 of the address that other servers dial", host, err)
 		}
-		f.prefix = membership.PrefixOf(addresses[0])
+		f.prefix = prefix
 	}
 	return membership.Admission{
 		Key: operatorKey, Name: f.operator, Prefix: f.prefix, CapacityBytes: int64(f.capacity), ServerQuota: f.serverQuota,
-		Servers: []membership.NewServer{{Key: serverKey, Name: f.serverName}},
+		Servers: []membership.NewServer{server},
 	}, nil
 }
 

@@ -10,8 +10,9 @@ func DescribeServers(snapshot *Snapshot, statuses ...*ServerStatus) []protocol.S
 	reports := make([]protocol.ServerReport, len(statuses))
 	for index, status := range statuses {
 		operator := snapshot.Members.Operators[status.OperatorIndex]
+		member := snapshot.Members.Servers[status.Index]
 		reports[index] = protocol.ServerReport{
-			ID: status.Key, Name: snapshot.Members.Servers[status.Index].Name, Operator: operator.Name,
+			ID: status.Key, Name: member.Name, Operator: operator.Name, Region: member.Region, LinkMbit: member.LinkMbit,
 			State: string(status.State), Cause: string(status.Cause), Reason: status.Reason, Remedy: status.Remedy,
 			PublicURL: status.PublicURL, IsVoter: operator.Voter == status.Key, Epoch: status.Epoch,
 			AttestedAt: status.AttestedAt.UTC(), LastPassAt: status.LastPassAt.UTC(), PassCount: status.PassCount, AuditorCount: status.AuditorCount,

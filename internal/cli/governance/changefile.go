@@ -18,10 +18,6 @@ const (
 	maxFileBytes = 8 << 20
 )
 
-// ValidEpochCount is how long a drafted change stays valid: about a year of an idle archive,
-// and several days of one that certifies an epoch every second.
-const ValidEpochCount = 500_000
-
 // ChangeFile is a membership change with the signatures collected so far.
 type ChangeFile struct {
 	Format    string       `json:"format"`

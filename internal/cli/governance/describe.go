@@ -2,6 +2,7 @@ package governance
 
 import (
 	"fmt"
+	"reflect"
 
 	"github.com/dustin/go-humanize"
 
@@ -12,12 +13,15 @@ import (
 func Describe(change membership.Change) []string {
 	var lines []string
 	addLine := func(format string, arguments ...any) { lines = append(lines, fmt.Sprintf(format, arguments...)) }
-	keyLabel, servers := "key", change.Servers
+	keyLabel, serverLabel, servers := "key", "add", change.Servers
 	switch change.Kind {
 	case membership.AdmitOperator:
 		admission := change.Admission
 		addLine("Admit operator %q with key %s", admission.Name, admission.Key)
-		addLine("  network prefix %q, %s", admission.Prefix, describeLimits(admission.CapacityBytes, admission.ServerQuota))
+		addLine("  %s, %s", describePrefix(admission.Prefix), describeLimits(admission.CapacityBytes, admission.ServerQuota))
+		if admission.NonVoting {
+			addLine("  it stores and serves files, and does not vote")
+		}
 		servers = admission.Servers
 	case membership.RemoveOperator:
 		addLine("Remove operator %q and all its servers, for good", change.Operator)
@@ -39,6 +43,29 @@ func Describe(change membership.Change) []string {
 		keyLabel = "to server"
 	case membership.SetAdmins:
 		addLine("Replace the admins; %d of these %d must then sign", change.Threshold, len(change.Keys))
+	case membership.UpdateServers:
+		addLine("Update the servers of operator %q", change.Operator)
+		serverLabel = "update"
+	case membership.SetVoting:
+		if change.NonVoting {
+			addLine("Let operator %q store and serve files without voting", change.Operator)
+		} else {
+			addLine("Let operator %q vote", change.Operator)
+		}
+	case membership.SetOperatorPrefix:
+		addLine("Give operator %q the %s", change.Operator, describePrefix(change.Prefix))
+	case membership.UpgradeFormat:
+		addLine("Move the archive to format %d, for good; servers and commands of a release without it stop working", change.Format)
+	case membership.SetRegions:
+		addLine("Set the regions to %q; a server in any other region loses it", change.Regions)
+		serverLabel = "update"
+	case membership.SetAddress:
+		addLine("Set the archive's address to %q", change.Address)
+	case membership.SetPolicy:
+		addLine("Set the policy")
+		for field, value := range reflect.ValueOf(*change.Policy).Fields() {
+			addLine("  %s %v", field.Name, value)
+		}
 	case membership.AddPublisher:
 		addLine("Add a publisher")
 	case membership.RevokePublisher:
@@ -50,7 +77,7 @@ func Describe(change membership.Change) []string {
 		addLine("  %s %s", keyLabel, key)
 	}
 	for _, server := range servers {
-		addLine("  add server %q with ID %s", server.Name, server.Key)
+		addLine("  %s server %q with ID %s%s", serverLabel, server.Name, server.Key, describeProfile(server))
 	}
 	for _, version := range change.Versions {
 		addLine("  blake3:%s %q of epoch %d", version.ID, version.Path, version.AddedEpoch)
@@ -59,6 +86,17 @@ func Describe(change membership.Change) []string {
 		addLine("  blake3:%s", id)
 	}
 	return lines
+}
+
+func describeProfile(server membership.NewServer) string {
+	text := fmt.Sprintf(", region %q, link %d Mbit/s", server.Region, server.LinkMbit)
+	if server.Region == "" && server.LinkMbit == 0 {
+		text = ", no region or link rate"
+	}
+	if server.CapacityBytes > 0 {
+		text += ", capacity " + humanize.Bytes(uint64(server.CapacityBytes))
+	}
+	return text
 }
 
 func describeLimits(capacityBytes int64, serverQuota int) string {
@@ -79,7 +117,7 @@ type Quorum struct {
 func ComputeQuorum(members *membership.Membership) Quorum {
 	voterCount := 0
 	for index, operator := range members.Operators {
-		if operator.HasVoter() || len(operator.VoterCandidates) > 0 && members.IsVoteEligible(index) {
+		if operator.HasVoter() || (len(operator.VoterCandidates) > 0 && members.IsVoteEligible(index)) {
 			voterCount++
 		}
 	}

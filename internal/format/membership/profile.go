@@ -23,6 +23,11 @@ func (m *Membership) validateProfile(server NewServer) error {
 	return nil
 }
 
+// Profile returns s in the form that a change names.
+func (s Server) Profile() NewServer {
+	return NewServer{Key: s.Key, Name: s.Name, Region: s.Region, LinkMbit: s.LinkMbit, CapacityBytes: s.CapacityBytes}
+}
+
 // applyProfile returns s with the profile of update. A capacity of 0 keeps the current one.
 func (s Server) applyProfile(update NewServer) Server {
 	s.Region, s.LinkMbit = update.Region, update.LinkMbit

@@ -38,6 +38,8 @@ type IdentityReport struct {
 	PeerAddress string            `json:"peer_address"`
 	PublicURL   string            `json:"public_url"`
 	ArchiveID   signing.Hash      `json:"archive_id"`
+	// LatestFormat is the highest archive format that the server's release reads. It is absent for format 1.
+	LatestFormat int `json:"latest_format"`
 	// Time is the server's uncorrected clock.
 	Time time.Time `json:"time"`
 }
@@ -64,6 +66,9 @@ type ServerReport struct {
 	ID       signing.PublicKey `json:"id"`
 	Name     string            `json:"name"`
 	Operator string            `json:"operator"`
+	// Region and LinkMbit are the certified ones, or empty and 0 if they are unknown.
+	Region   string `json:"region"`
+	LinkMbit int    `json:"link_mbit_s"`
 	// State is "verified", "unverified", "excluded" or "removed".
 	State string `json:"state"`
 	// Cause is a stable identifier. Reason and Remedy are sentences.

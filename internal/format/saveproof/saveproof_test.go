@@ -46,9 +46,12 @@ func buildFileIn(t testing.TB, archive membershiptest.Archive) File {
 
 func TestVerifyAcceptsOnlyWhatIsCertified(t *testing.T) {
 	for name, alter := range map[string]func(*File){
-		"valid":                   func(*File) {},
-		"invalid-other-archive":   func(f *File) { f.ArchiveID[0]++ },
-		"invalid-other-genesis":   func(f *File) { g := membershiptest.NewFormat1(4, 5); f.ArchiveID, f.Genesis = g.ID, signing.Encode(g.Genesis) },
+		"valid":                 func(*File) {},
+		"invalid-other-archive": func(f *File) { f.ArchiveID[0]++ },
+		"invalid-other-genesis": func(f *File) {
+			g := membershiptest.NewFormat1(4, 5)
+			f.ArchiveID, f.Genesis = g.ID, signing.Encode(g.Genesis)
+		},
 		"invalid-signature":       func(f *File) { f.Chain[len(f.Chain)-20]++ },
 		"invalid-other-path":      func(f *File) { f.Files[0].Path += "x" },
 		"invalid-other-blake3":    func(f *File) { f.Files[0].ID[0]++ },

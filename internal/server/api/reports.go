@@ -23,7 +23,7 @@ const maxEvidenceListBytes = 8 << 20
 func (h *Handler) getIdentity(*http.Request) (any, error) {
 	return protocol.IdentityReport{
 		ID: h.config.ServerKey, PeerAddress: h.config.PeerAddress, PublicURL: h.config.PublicURL,
-		ArchiveID: h.config.Ledger.ArchiveID(), Time: time.Now().UTC(),
+		ArchiveID: h.config.Ledger.ArchiveID(), LatestFormat: membership.LatestFormat, Time: time.Now().UTC(),
 	}, nil
 }
 
