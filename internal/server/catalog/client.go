@@ -54,8 +54,12 @@ func (c *Client) Resolve(ctx context.Context, reference gateway.Reference) (gate
 			}
 		}
 	}
+	return convertClientFile(file), translateError(err)
+}
+
+func convertClientFile(file client.File) gateway.File {
 	object := content.Object{ID: file.BLAKE3, SHA256: file.SHA256, Size: file.Size}
-	return gateway.File{Path: file.Path, Object: object, AddedEpoch: file.AddedEpoch, ModifiedUnix: file.Modified.Unix()}, translateError(err)
+	return gateway.File{Path: file.Path, Object: object, AddedEpoch: file.AddedEpoch, ModifiedUnix: file.Modified.Unix()}
 }
 
 // RefreshEpoch implements gateway.Catalog.

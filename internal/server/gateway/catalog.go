@@ -77,6 +77,9 @@ type Catalog interface {
 	// List visits the children of directory ("" is the root, and there is no
 	// trailing slash) as of epoch, in a fixed order, until visit returns an error.
 	List(ctx context.Context, directory string, epoch uint64, visit func(ListEntry) error) error
+	// ScanVersions visits the versions of file.Path that were added after afterEpoch, oldest first
+	// and retired ones included, up to file itself.
+	ScanVersions(ctx context.Context, file File, afterEpoch uint64, visit func(File)) error
 	// Mirrors returns the servers that may hold file. The caller owns the result.
 	Mirrors(ctx context.Context, file File) ([]download.Mirror, error)
 }

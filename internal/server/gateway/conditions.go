@@ -12,29 +12,36 @@ import (
 const maxRangeCount = 256
 
 // evaluatePreconditions follows RFC 9110, section 13.2.2. It returns 412, 304,
-// or 200 if the request proceeds. modifiedUnix is 0 if the time is unknown.
-func evaluatePreconditions(r *request, entityTag string, modifiedUnix int64) int {
+// or 200 if the request proceeds.
+func evaluatePreconditions(r *request, entityTag string, date versionDate) int {
 	if tags := r.requestHeader("If-Match"); tags != "" {
 		if !containsEntityTag(tags, entityTag, false) {
 			return http.StatusPreconditionFailed
 		}
-	} else if limit, ok := parseDate(r.requestHeader("If-Unmodified-Since")); ok && modifiedUnix != 0 && modifiedUnix > limit {
+	} else if limit, ok := parseDate(r.requestHeader("If-Unmodified-Since")); ok && date.unixSeconds != 0 && date.unixSeconds > limit {
 		return http.StatusPreconditionFailed
 	}
 	if tags := r.requestHeader("If-None-Match"); tags != "" {
 		if containsEntityTag(tags, entityTag, true) {
 			return http.StatusNotModified
 		}
-	} else if limit, ok := parseDate(r.requestHeader("If-Modified-Since")); ok && modifiedUnix != 0 && modifiedUnix <= limit {
+	} else if limit, ok := parseDate(r.requestHeader("If-Modified-Since")); ok && date.isCurrentCopy(limit) {
 		return http.StatusNotModified
 	}
 	return http.StatusOK
 }
 
+// evaluateIfRange reports whether the client's partial copy is of this version: RFC 9110, section 13.1.5.
+func evaluateIfRange(r *request, entityTag string, date versionDate) bool {
+	field := r.requestHeader("If-Range")
+	copyUnix, isDate := parseDate(field)
+	return field == "" || field == entityTag || (isDate && copyUnix != 0 && copyUnix == date.unixSeconds)
+}
+
 // answerPreconditions answers 304 or 412 for a generated document, which has no validator, and
 // reports whether it did.
 func (r *request) answerPreconditions() bool {
-	status := evaluatePreconditions(r, "", 0)
+	status := evaluatePreconditions(r, "", versionDate{})
 	switch status {
 	case http.StatusNotModified:
 		r.addHeader("Cache-Control", cacheControl)
@@ -51,7 +58,7 @@ func containsEntityTag(list, entityTag string, acceptWeak bool) bool {
 		if acceptWeak {
 			candidate = strings.TrimPrefix(candidate, "W/")
 		}
-		if candidate == entityTag && candidate != "" || list == "*" {
+		if (candidate == entityTag && candidate != "") || list == "*" {
 			return true
 		}
 	}
@@ -84,7 +91,8 @@ func parseRanges(field string, size int64) (ranges []byteRange, isSatisfiable bo
 		}
 		selected, ok := parseRange(specifier, size)
 		if selected.length > 0 {
-			ranges, totalLength = append(ranges, selected), totalLength+selected.length
+			ranges = append(ranges, selected)
+			totalLength += selected.length
 		}
 		specifierCount++
 		if !ok || specifierCount > maxRangeCount || totalLength > size {
@@ -102,7 +110,7 @@ func parseRange(specifier string, size int64) (selected byteRange, isValid bool)
 	switch {
 	case firstText == "" && isLastValid:
 		return byteRange{size - min(last, size), min(last, size)}, true
-	case !hasDash || !isFirstValid || lastText != "" && (!isLastValid || last < first):
+	case !hasDash || !isFirstValid || (lastText != "" && (!isLastValid || last < first)):
 		return byteRange{}, false
 	case first >= size:
 		return byteRange{}, true

@@ -13,8 +13,12 @@ func (g *Gateway) serveFile(r *request, file File, kind ReferenceKind) error {
 	if err := g.checkBlocked(file); err != nil && !r.isHead {
 		return err
 	}
-	described, size := describeFile(file, kind, r.getDate()), file.Object.Size
-	switch status := evaluatePreconditions(r, described.entityTag, described.modifiedUnix); status {
+	date, err := g.findDate(r.ctx, file, kind)
+	if err != nil {
+		return err
+	}
+	described, size := describeFile(file, kind, date), file.Object.Size
+	switch status := evaluatePreconditions(r, described.entityTag, date); status {
 	case http.StatusNotModified:
 		described.addValidators(r)
 		r.writeHeader(status, -1)
@@ -24,9 +28,7 @@ func (g *Gateway) serveFile(r *request, file File, kind ReferenceKind) error {
 	}
 
 	var ranges []byteRange
-	// A date in If-Range never matches: a replacement may keep the modification
-	// time, so it is not a strong validator.
-	if ifRange := r.requestHeader("If-Range"); !r.isHead && (ifRange == "" || ifRange == described.entityTag) {
+	if !r.isHead && evaluateIfRange(r, described.entityTag, date) {
 		var isSatisfiable bool
 		ranges, isSatisfiable = parseRanges(r.requestHeader("Range"), size)
 		if !isSatisfiable {
@@ -56,6 +58,9 @@ func (g *Gateway) serveFile(r *request, file File, kind ReferenceKind) error {
 		}
 		r.writeHeader(status, selected.length)
 	}}
+	if kind == BySHA256 && selected.length == size && !r.isHead {
+		return g.finishBody(body, g.copyCheckingSHA256(r.ctx, file, body))
+	}
 	if r.isHead || size == 0 {
 		body.begin()
 		return nil

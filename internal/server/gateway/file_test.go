@@ -67,7 +67,8 @@ func TestRangesAndPreconditionsFollowRFC9110(t *testing.T) {
 		{[]string{"Range", "bytes=0-,0-"}, 200, "", whole},
 		{[]string{"Range", "bytes=2-4", "If-Range", tag}, 206, "bytes 2-4/10", "234"},
 		{[]string{"Range", "bytes=2-4", "If-Range", "W/" + tag}, 200, "", whole},
-		{[]string{"Range", "bytes=2-4", "If-Range", formatDate(0)}, 200, "", whole},
+		{[]string{"Range", "bytes=2-4", "If-Range", formatDate(0)}, 206, "bytes 2-4/10", "234"},
+		{[]string{"Range", "bytes=2-4", "If-Range", formatDate(1)}, 200, "", whole},
 		{[]string{"If-None-Match", `"other", W/` + tag}, 304, "", ""},
 		{[]string{"If-None-Match", tag, "If-None-Match", `"other"`}, 304, "", ""},
 		{[]string{"If-None-Match", "*"}, 304, "", ""},
@@ -120,7 +121,7 @@ func TestHeadSucceedsWithEveryHolderDown(t *testing.T) {
 	actual, digest := server.fetch("HEAD", "/files/page.html"), base64.StdEncoding.EncodeToString(object.SHA256[:])
 	for name, expected := range map[string]string{
 		"Content-Length": "5000", "Accept-Ranges": "bytes", "Last-Modified": "Tue, 14 Nov 2023 22:13:20 GMT",
-		"Repr-Digest": "sha-256=:" + digest + ":", "Digest": "SHA-256=" + digest, "Cache-Control": "no-cache, no-transform",
+		"Repr-Digest": "sha-256=:" + digest + ":", "Digest": "SHA-256=" + digest, "Cache-Control": "no-cache, max-age=0, no-transform",
 		"Content-Type": "application/octet-stream", "X-Content-Type-Options": "nosniff", "Content-Encoding": "",
 	} {
 		if actual.status != http.StatusOK || actual.header.Get(name) != expected {

@@ -17,6 +17,7 @@ import (
 	"strings"
 	"sync/atomic"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/delivery"
@@ -78,6 +79,7 @@ type Gateway struct {
 	metrics    *metrics
 	pieces     *pieceHasher
 	cache      *cache.Cache
+	dates      *lru.Cache[string, versionDate]
 	// replica is nil unless Catalog is one.
 	replica    Replica
 	popularity popularity
@@ -108,6 +110,7 @@ func New(config Config) (*Gateway, error) {
 	g.smallObjectReads.limit, g.largeObjectReads.limit = maxObjectReads, maxObjectReads
 	config.Cache.HasProofs = g.replica != nil
 	g.cache = cache.New(config.Cache)
+	g.dates, _ = lru.New[string, versionDate](maxRememberedDates) // It fails only for a size below 1.
 	// A prefix such as /files is also a route; the proxy has to remove that one.
 	if prefix := strings.TrimRight(publicURL.Path, "/"); findRoute(prefix+"/") == nil {
 		g.pathPrefix = prefix

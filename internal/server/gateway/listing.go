@@ -9,6 +9,7 @@ import (
 	"html"
 	"io"
 	"net/http"
+	"strings"
 	"time"
 )
 
@@ -17,12 +18,12 @@ import (
 const maxBufferedListing = 512 << 10
 
 // serveListing reports a missing directory or epoch only after a wider search for a newer epoch.
-func (g *Gateway) serveListing(r *request, directory string, epoch uint64) error {
+func (g *Gateway) serveListing(r *request, page listingPage) error {
 	latestEpoch, err := g.config.Catalog.RefreshEpoch(r.ctx)
 	if err != nil {
 		return err
 	}
-	listError := g.sendListing(r, directory, epoch, latestEpoch)
+	listError := g.sendListing(r, page, latestEpoch)
 	if g.replica == nil || !errors.Is(listError, ErrNotFound) {
 		return listError
 	}
@@ -31,10 +32,10 @@ func (g *Gateway) serveListing(r *request, directory string, epoch uint64) error
 		return err
 	}
 	if knownEpoch != latestEpoch {
-		listError = g.sendListing(r, directory, epoch, knownEpoch)
+		listError = g.sendListing(r, page, knownEpoch)
 	}
 	if !isConfirmed {
-		return DoubtAbsence(listError, epoch, knownEpoch)
+		return DoubtAbsence(listError, page.epoch, knownEpoch)
 	}
 	return listError
 }
@@ -42,20 +43,21 @@ func (g *Gateway) serveListing(r *request, directory string, epoch uint64) error
 // sendListing sends a directory as one page, which rclone, wget and fsspec need.
 // The page is measured first: rclone sync deletes the files that a truncated
 // listing lacks, and only Content-Length reveals truncation through every proxy.
-func (g *Gateway) sendListing(r *request, directory string, epoch, latestEpoch uint64) error {
-	if epoch == LatestEpoch {
-		epoch = latestEpoch
-	} else if epoch > latestEpoch {
-		return fmt.Errorf("epoch=%d: %w: the newest is %d", epoch, ErrNotFound, latestEpoch)
+func (g *Gateway) sendListing(r *request, page listingPage, latestEpoch uint64) error {
+	if page.epoch == LatestEpoch {
+		page.epoch = latestEpoch
+	} else if page.epoch > latestEpoch {
+		return fmt.Errorf("epoch=%d: %w: the newest is %d", page.epoch, ErrNotFound, latestEpoch)
 	}
-	page := listingPage{catalog: g.config.Catalog, directory: directory, epoch: epoch, linkSuffix: r.formatEpochQuery()}
+	page.catalog = g.config.Catalog
+	page.linkSuffix = r.formatEpochQuery()
 	var measured measuringBuffer
 	entryCount, err := page.render(r.ctx, &measured)
 	if err != nil {
 		return err
 	}
-	if entryCount == 0 && directory != "" {
-		return fmt.Errorf("directory=%q: %w in epoch=%d", directory, ErrNotFound, epoch)
+	if entryCount == 0 && page.directory != "" {
+		return fmt.Errorf("directory=%q: %w in epoch=%d", page.directory, ErrNotFound, page.epoch)
 	}
 	if r.answerPreconditions() {
 		return nil
@@ -96,7 +98,20 @@ type listingPage struct {
 	catalog    Catalog
 	directory  string
 	epoch      uint64
+	linkPrefix string
 	linkSuffix string
+}
+
+// formatLinkPrefix returns "" unless rawPath, which ends in a slash, has a "." segment. rclone requests
+// the directory "a:b" as "./a:b/", and ignores every link that does not resolve to a path with that
+// prefix. An escaped dot survives its resolution.
+func formatLinkPrefix(rawPath string) string {
+	_, below, _ := strings.Cut("/"+rawPath, "/./")
+	if below == "" {
+		return ""
+	}
+	prefix := strings.Repeat("../", strings.Count(below, "/")) + "%2E/"
+	return prefix + strings.ReplaceAll(escapeSegment(below), "%2F", "/")
 }
 
 const listingHeader = `<!DOCTYPE html>
@@ -118,7 +133,7 @@ func (p *listingPage) render(ctx context.Context, output io.Writer) (entryCount 
 	}
 	err = p.catalog.List(ctx, p.directory, p.epoch, func(entry ListEntry) (err error) {
 		entryCount++
-		link, name := escapeSegment(entry.Name), html.EscapeString(entry.Name)
+		link, name := p.linkPrefix+escapeSegment(entry.Name), html.EscapeString(entry.Name)
 		if entry.IsDirectory {
 			_, err = fmt.Fprintf(writer, "<tr><td><a href=\"%s/%s\">%s/</a></td></tr>\n", link, p.linkSuffix, name)
 			return err

@@ -83,7 +83,7 @@ func (g *Gateway) servePath(r *request, rawPath string, epoch uint64) error {
 		return err
 	}
 	if path == "" || strings.HasSuffix(rawPath, "/") {
-		return g.serveListing(r, path, epoch)
+		return g.serveListing(r, listingPage{directory: path, epoch: epoch, linkPrefix: formatLinkPrefix(rawPath)})
 	}
 	err = g.serveReference(r, Reference{Path: path, Epoch: epoch})
 	if errors.Is(err, ErrIsDirectory) {

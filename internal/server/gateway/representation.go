@@ -2,15 +2,14 @@ package gateway
 
 import (
 	"encoding/base64"
-	"net/http"
 	"path"
 	"strings"
-	"time"
 )
 
 const (
-	binaryType   = "application/octet-stream"
-	cacheControl = "no-cache, no-transform"
+	binaryType = "application/octet-stream"
+	// cacheControl has max-age=0 because micromamba ignores no-cache.
+	cacheControl = "no-cache, max-age=0, no-transform"
 )
 
 // passiveTypes holds the types that a browser displays without running script.
@@ -33,32 +32,24 @@ var passiveTypes = map[string]string{
 
 // representation holds the response fields that depend only on the manifest.
 type representation struct {
-	entityTag   string
-	contentType string
-	// lastModified is empty, and modifiedUnix 0, if the time is unknown.
-	lastModified string
-	modifiedUnix int64
+	entityTag    string
+	contentType  string
+	date         versionDate
 	reprDigest   string
 	legacyDigest string
 }
 
-// describeFile replaces a modification time after now with now, as RFC 9110, section 8.8.2.1, requires.
-func describeFile(file File, kind ReferenceKind, now time.Time) representation {
+func describeFile(file File, kind ReferenceKind, date versionDate) representation {
 	digest := base64.StdEncoding.EncodeToString(file.Object.SHA256[:])
 	described := representation{
 		entityTag:    `"` + file.Object.ID.String() + `"`,
 		contentType:  binaryType,
+		date:         date,
 		reprDigest:   "sha-256=:" + digest + ":",
 		legacyDigest: "SHA-256=" + digest,
 	}
-	if kind != ByPath {
-		return described
-	}
-	if passiveType, ok := passiveTypes[strings.ToLower(path.Ext(file.Path))]; ok {
+	if passiveType, ok := passiveTypes[strings.ToLower(path.Ext(file.Path))]; ok && kind == ByPath {
 		described.contentType = passiveType
-	}
-	if modified := time.Unix(min(file.ModifiedUnix, now.Unix()), 0).UTC(); file.ModifiedUnix != 0 && modified.Year() >= 1 {
-		described.lastModified, described.modifiedUnix = modified.Format(http.TimeFormat), modified.Unix()
 	}
 	return described
 }
@@ -77,7 +68,7 @@ func (d *representation) addHeaders(r *request, contentType string) {
 	r.addHeader("Repr-Digest", d.reprDigest)
 	r.addHeader("Digest", d.legacyDigest)
 	r.addHeader("Access-Control-Allow-Origin", "*")
-	if d.lastModified != "" {
-		r.addHeader("Last-Modified", d.lastModified)
+	if lastModified := d.date.formatLastModified(r); lastModified != "" {
+		r.addHeader("Last-Modified", lastModified)
 	}
 }

@@ -1,0 +1,86 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"strings"
+	"time"
+)
+
+const (
+	// replacementStepSeconds is the resolution of FAT, the coarsest that a reader's copy may have.
+	replacementStepSeconds = 2
+	// minDateUnix and maxDateUnix bound the published times to the years 1 to 9999 of an HTTP date.
+	minDateUnix = -62_135_596_800
+	maxDateUnix = 253_402_300_799
+	// maxRememberedDates bounds the replaced paths whose versions need not be scanned again.
+	maxRememberedDates = 1024
+)
+
+// versionDate is the Last-Modified of one version of a path: its published modification time, or just
+// after the date of the version before it if that is not earlier. Dates therefore increase with each
+// version and are equal on all servers, which makes them strong validators. See journal/http-dates.md.
+type versionDate struct {
+	addedEpoch uint64
+	// unixSeconds is 0 if the time is unknown.
+	unixSeconds   int64
+	isReplacement bool
+}
+
+// computeNext returns the date of the version that follows d, which is zero before the first.
+func (d versionDate) computeNext(version File) versionDate {
+	next := versionDate{
+		addedEpoch:    version.AddedEpoch,
+		unixSeconds:   min(max(version.ModifiedUnix, minDateUnix), maxDateUnix),
+		isReplacement: d.addedEpoch != 0,
+	}
+	if next.isReplacement && next.unixSeconds <= d.unixSeconds {
+		next.unixSeconds = d.unixSeconds + replacementStepSeconds
+	}
+	return next
+}
+
+// findDate returns the zero value for a hash, which names no version.
+func (g *Gateway) findDate(ctx context.Context, file File, kind ReferenceKind) (versionDate, error) {
+	if kind != ByPath {
+		return versionDate{}, nil
+	}
+	remembered, _ := g.dates.Get(file.Path)
+	date := remembered
+	switch {
+	case remembered.addedEpoch == file.AddedEpoch:
+		return remembered, nil
+	case remembered.addedEpoch > file.AddedEpoch:
+		date = versionDate{}
+	}
+	err := g.config.Catalog.ScanVersions(ctx, file, date.addedEpoch, func(version File) { date = date.computeNext(version) })
+	if err != nil {
+		return date, err
+	}
+	if date.addedEpoch != file.AddedEpoch {
+		return date, fmt.Errorf("the versions of path=%q up to epoch=%d are not known yet", file.Path, file.AddedEpoch)
+	}
+	if date.isReplacement && date.addedEpoch > remembered.addedEpoch {
+		g.dates.Add(strings.Clone(file.Path), date) // The path may be part of a larger request.
+	}
+	return date, nil
+}
+
+// isCurrentCopy reports whether a client's copy with this time can only be of d's version. A later
+// time is that of a download, which may have been of any earlier version.
+func (d versionDate) isCurrentCopy(copyUnix int64) bool {
+	return d.unixSeconds != 0 && (copyUnix == d.unixSeconds || (copyUnix > d.unixSeconds && !d.isReplacement))
+}
+
+// formatLastModified returns the field for a response with a body, or "" to omit it.
+func (d versionDate) formatLastModified(r *request) string {
+	// RFC 9110, section 8.8.2.1, forbids a date in the future.
+	unixSeconds := min(d.unixSeconds, r.getDate().Unix())
+	// curl -z and wget -N discard a response whose date is not after that of their copy.
+	copyUnix, hasCopy := parseDate(r.requestHeader("If-Modified-Since"))
+	if d.unixSeconds == 0 || (hasCopy && unixSeconds <= copyUnix) {
+		return ""
+	}
+	return time.Unix(unixSeconds, 0).UTC().Format(http.TimeFormat)
+}
