@@ -9,7 +9,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
-	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -60,7 +59,6 @@ func requireFile(t *testing.T, path string, expected []byte) {
 func TestThirdPartyClientsGetTheRightBytesDespiteALiar(t *testing.T) {
 	mesh := startMesh(t, testnet.Topology{OperatorCount: 10})
 	tree := buildAwkwardTree(t)
-	delete(tree, "index.html") // wget stores listings under this name.
 	source := mesh.writeTree(tree)
 	mesh.run("publish", source, "--as", "tree", "--key", mesh.State().PublisherKey)
 	const largeName = "sizes/8388609"
@@ -94,7 +92,7 @@ func TestThirdPartyClientsGetTheRightBytesDespiteALiar(t *testing.T) {
 			mesh.requireStatus(http.StatusOK, baseURL+"/v1/epoch")
 		})
 		t.Run("wget from the "+name, func(t *testing.T) {
-			directory := runClient(t, t.TempDir(), append(strings.Fields("wget -r -np -nH --cut-dirs=1 -R index.html*"), treeURL+"/")...)
+			directory := runClient(t, t.TempDir(), findManualCommand(t, "Copy or update a tree with wget", baseURL)...)
 			// wget 1.21 requests this name correctly and then decodes it twice, with any server.
 			_ = os.Rename(filepath.Join(directory, "tree/A.txt"), filepath.Join(directory, "tree/%41.txt"))
 			if err := dataset.CompareTrees(source, filepath.Join(directory, "tree")); err != nil {
@@ -102,9 +100,9 @@ func TestThirdPartyClientsGetTheRightBytesDespiteALiar(t *testing.T) {
 			}
 		})
 		t.Run("rclone from the "+name, func(t *testing.T) {
-			directory := runClient(t, t.TempDir(), "rclone", "sync", "--no-unicode-normalization", "--http-url", treeURL, ":http:", "output")
-			runClient(t, directory, "rclone", "check", "--download", "--no-unicode-normalization", "--http-url", treeURL, ":http:", "output")
-			if err := dataset.CompareTrees(source, filepath.Join(directory, "output")); err != nil {
+			directory := runClient(t, t.TempDir(), findManualCommand(t, "Copy or update a tree with rclone", baseURL)...)
+			runClient(t, directory, findManualCommand(t, "Compare a copy", baseURL)...)
+			if err := dataset.CompareTrees(source, filepath.Join(directory, "tree")); err != nil {
 				t.Error(err)
 			}
 		})

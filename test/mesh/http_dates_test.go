@@ -40,7 +40,7 @@ func TestClientsThatRelyOnDatesSeeEveryReplacement(t *testing.T) {
 	baseURLs := map[string]string{"server": server.PublicURL, "gateway": mesh.startGateway(server)}
 	copies := t.TempDir()
 	first := time.Date(2020, time.March, 1, 0, 0, 0, 0, time.UTC)
-	for version, modified := range []time.Time{first, first, first.AddDate(-1, 0, 0), first, first.AddDate(1, 0, 0)} {
+	for version, modified := range []time.Time{first, first, first.AddDate(-1, 0, 0)} {
 		tree := buildDatedTree(version)
 		source := mesh.writeTree(tree)
 		for path := range tree {

@@ -29,6 +29,7 @@ type rangeCopier struct {
 // copyVerified writes a non-empty range of file to output: from this server's copy while that
 // verifies, and the rest from the cache and other holders.
 func (g *Gateway) copyVerified(ctx context.Context, file File, selected byteRange, output io.Writer) error {
+	g.config.Deliveries.RecordSpan(file.Object.ID, content.Span{Offset: selected.offset, Length: selected.length})
 	c := &rangeCopier{
 		gateway: g, ctx: ctx, file: file, output: rateMeter{writer: output},
 		start: selected.offset, offset: selected.offset, end: selected.offset + selected.length,
