@@ -20,6 +20,7 @@ linters:
           files:
             - "**/internal/format/**"
             - "**/internal/transfer/schedule/*.go"
+            - "**/internal/server/pacing/*.go"
             - "**/internal/consensus/epoch/*.go"
             - "**/internal/storage/placement/*.go"
             - "**/internal/audit/audit/*.go"

@@ -7,10 +7,20 @@ package tcpsocket
 import (
 	"net"
 	"syscall"
+	"time"
 )
 
 // Socket is a TCP connection on Linux. It observes the connection's deadlines and Close.
 type Socket struct{ raw syscall.RawConn }
+
+// Progress is the kernel's account of what a socket has sent.
+type Progress struct {
+	AcknowledgedBytes int64
+	// QueuedBytes is written and not acknowledged.
+	QueuedBytes int64
+	// ReceiverLimited is the total time for which the receive window has stopped the sender.
+	ReceiverLimited time.Duration
+}
 
 // New returns nil if connection is not a TCP socket, or the system is not Linux.
 func New(connection net.Conn) *Socket {

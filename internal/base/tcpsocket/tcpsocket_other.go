@@ -11,3 +11,12 @@ const isSupported = false
 
 // SendFile is unreachable, because New returns nil.
 func (*Socket) SendFile([]byte, *os.File, int64, int64) error { return errors.ErrUnsupported }
+
+// LimitUnsentBytes is unreachable too.
+func (*Socket) LimitUnsentBytes(int) error { return errors.ErrUnsupported }
+
+// SetCongestionControl is unreachable too.
+func (*Socket) SetCongestionControl(string) error { return errors.ErrUnsupported }
+
+// ReadProgress is unreachable too.
+func (*Socket) ReadProgress() (Progress, error) { return Progress{}, errors.ErrUnsupported }

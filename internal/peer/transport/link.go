@@ -47,6 +47,7 @@ type link struct {
 	idleTimer    *time.Timer
 	probeTimer   *time.Timer
 	probe        probeState
+	roundTrips   roundTrips
 }
 
 // probeState tracks whether the peer has sent anything since a message that expects traffic.
@@ -77,6 +78,7 @@ func newLink(t *Transport, peer signing.PublicKey, connection *tls.Conn, outboun
 func (l *link) run() {
 	// Closing the TLS layer would write an alert, which blocks if the peer is paused.
 	context.AfterFunc(l.ctx, func() { _ = l.connection.NetConn().Close() })
+	l.measureRoundTrip() // It gives the baseline, before any load.
 	l.cancel(l.readFrames(l.connection))
 	err := l.describeFailure()
 	l.mutex.Lock()
@@ -255,7 +257,7 @@ func (l *link) checkProbe() {
 	case probeWaiting:
 		l.probe = probePinged
 		l.probeTimer.Reset(l.transport.config.SilenceTimeout)
-		_ = l.enqueueLocked(&message{kind: kindPing}) // Without a pong, the timer closes the link.
+		l.sendPingLocked() // Without a pong, the timer closes the link.
 	case probePinged:
 		l.cancel(errSilent)
 	case probeInactive:

@@ -132,7 +132,9 @@ func (l *link) finishMessage(m *inboundMessage) {
 		_ = l.enqueue(&message{kind: kindPong}) // A full queue is itself traffic for the peer.
 	case kindGoodbye:
 		l.transport.retireLink(l)
-	case kindPong, kindContinuation, kindCount:
+	case kindPong:
+		l.recordPong()
+	case kindContinuation, kindCount:
 	}
 }
 

@@ -1,61 +1,121 @@
 package bandwidth
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/pacing"
 )
+
+func describeFile(class pacing.Class, sizeBytes int64) Response {
+	return Response{Class: class, SizeBytes: sizeBytes, IsFile: true}
+}
+
+func sendResponse(ctx context.Context, limiter *Limiter, response Response) error {
+	flow := limiter.NewFlow(response)
+	for remaining := response.SizeBytes; remaining > 0; {
+		byteCount, err := flow.Acquire(ctx, remaining, func() {})
+		if err != nil {
+			return err
+		}
+		remaining -= byteCount
+	}
+	return nil
+}
 
 func TestRateIsSharedAndABacklogIsRefused(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		limiter, start := New(Config{BytesPerSecond: 1_000_000}), time.Now()
+		limiter, start, response := New(Config{BytesPerSecond: 1_000_000}), time.Now(), describeFile(pacing.Verifying, 20_000)
 		var readers sync.WaitGroup
-		for range 255 {
+		for range 250 {
 			readers.Go(func() {
-				if err := limiter.Wait(t.Context(), limiter.ChunkSize()); err != nil {
+				if err := sendResponse(t.Context(), limiter, response); err != nil {
 					t.Error(err)
 				}
 			})
 		}
 		synctest.Wait()
-		if retryAfter, err := limiter.Admit(1, time.Second); !errors.Is(err, ErrRateCap) || retryAfter.Round(time.Second) != 5*time.Second {
-			t.Errorf("Admit = %v, %v; expected 5s and ErrRateCap", retryAfter, err)
+		if wait, err := limiter.Admit(response); !errors.Is(err, ErrBusy) || wait.Round(100*time.Millisecond) != 5*time.Second {
+			t.Errorf("Admit = %v, %v; expected 5s and ErrBusy", wait, err)
 		}
 		readers.Wait()
-		if actual := time.Since(start).Round(time.Millisecond); actual != 5*time.Second {
-			t.Errorf("5.1 MB with a burst of 0.1 MB took %v, expected 5s", actual)
+		if actual := time.Since(start).Round(100 * time.Millisecond); actual != 5*time.Second {
+			t.Errorf("5 MB took %v, expected 5s", actual)
 		}
-		if _, err := limiter.Admit(1, time.Second); err != nil {
+		if _, err := limiter.Admit(response); err != nil {
 			t.Errorf("Admit after the backlog: %v", err)
 		}
 	})
 }
 
-func TestMonthlyCapSurvivesACrashAndEndsWithTheMonth(t *testing.T) {
+func TestCanceledResponseLeavesTheQueue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limiter, response := New(Config{BytesPerSecond: 100_000}), describeFile(pacing.Verifying, 1<<20)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		if err := sendResponse(ctx, limiter, response); !errors.Is(err, context.DeadlineExceeded) {
+			t.Fatalf("error = %v, expected the context's", err)
+		}
+		time.Sleep(100 * time.Millisecond)
+		if wait, err := limiter.Admit(response); wait != 0 || err != nil {
+			t.Errorf("Admit = %v, %v after the cancellation", wait, err)
+		}
+	})
+}
+
+func TestRateIsTheLowerOfTheCapAndTheCurrentCertifiedRate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var linkMbit atomic.Int64
+		limiter := New(Config{BytesPerSecond: 10_000_000, LinkMbit: func() int { return int(linkMbit.Load()) }})
+		go limiter.Run(t.Context())
+		for certified, expected := range map[int64]int64{0: 10_000_000, 50: 5_750_000, 2000: 10_000_000} {
+			linkMbit.Store(certified)
+			limiter.NewSocket(nil).PrepareWrite()
+			time.Sleep(time.Minute)
+			if actual := limiter.Rate(); actual != expected {
+				t.Errorf("linkMbit=%d: Rate = %d, expected %d", certified, actual, expected)
+			}
+		}
+	})
+}
+
+func TestMonthlyCapSurvivesACrashKeepsAReserveAndEndsWithTheMonth(t *testing.T) {
 	config := Config{BytesPerMonth: 1000, UsageFile: filepath.Join(t.TempDir(), "usage")}
 	if err := os.WriteFile(config.UsageFile, []byte("damaged"), 0o600); err != nil {
 		t.Fatal(err)
 	}
 	synctest.Test(t, func(t *testing.T) {
-		if err := New(config).Wait(t.Context(), 900); err != nil {
+		if err := sendResponse(t.Context(), New(config), describeFile(pacing.Plain, 900)); err != nil {
 			t.Fatal(err)
 		}
 		time.Sleep(saveInterval)
 		synctest.Wait()
 		restarted := New(config)
-		retryAfter, err := restarted.Admit(101, 0)
-		if expected := 31*24*time.Hour - saveInterval; !errors.Is(err, ErrMonthlyCap) || retryAfter != expected {
-			t.Errorf("Admit = %v, %v; expected %v and ErrMonthlyCap", retryAfter, err, expected)
+		for _, response := range []Response{describeFile(pacing.Plain, 1), describeFile(pacing.Verifying, 1), describeFile(pacing.Reserved, 101)} {
+			_, err := restarted.Admit(response)
+			expected := RefusalError{Cause: ErrMonthlyCap, RetryAfter: 31*24*time.Hour - saveInterval}
+			if refusal, ok := errors.AsType[*RefusalError](err); !ok || *refusal != expected {
+				t.Errorf("Admit(%+v) = %#v, expected %#v", response, err, expected)
+			}
+			if err := sendResponse(t.Context(), restarted, response); !errors.Is(err, ErrMonthlyCap) {
+				t.Errorf("sending %+v: %v, expected ErrMonthlyCap", response, err)
+			}
 		}
-		if err := restarted.Wait(t.Context(), 101); !errors.Is(err, ErrMonthlyCap) {
-			t.Errorf("Wait = %v, expected ErrMonthlyCap", err)
+		for _, response := range []Response{describeFile(pacing.Reserved, 100), describeFile(pacing.Audit, 5000), {SizeBytes: 5000}} {
+			_, err := restarted.Admit(response)
+			if err := errors.Join(err, sendResponse(t.Context(), restarted, response)); err != nil {
+				t.Errorf("sending %+v: %v", response, err)
+			}
 		}
-		time.Sleep(retryAfter)
-		if _, err := restarted.Admit(1000, 0); err != nil {
+		time.Sleep(31 * 24 * time.Hour)
+		if _, err := restarted.Admit(describeFile(pacing.Plain, 900)); err != nil {
 			t.Errorf("Admit in the next month: %v", err)
 		}
 	})

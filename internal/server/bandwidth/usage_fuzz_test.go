@@ -5,6 +5,8 @@ import (
 	"path/filepath"
 	"testing"
 	"testing/synctest"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/pacing"
 )
 
 func FuzzUsageFile(f *testing.F) {
@@ -18,7 +20,7 @@ func FuzzUsageFile(f *testing.F) {
 			if err := os.WriteFile(config.UsageFile, data, 0o600); err != nil {
 				t.Fatal(err)
 			}
-			if _, err := New(config).Admit(config.BytesPerMonth+1, 0); err == nil {
+			if _, err := New(config).Admit(Response{Class: pacing.Reserved, SizeBytes: config.BytesPerMonth + 1, IsFile: true}); err == nil {
 				t.Errorf("usage file %q raised the cap above bytesPerMonth=%d", data, config.BytesPerMonth)
 			}
 		})

@@ -4,11 +4,9 @@ import (
 	"bytes"
 	"errors"
 	"io"
-	"net"
 	"net/http"
 	"net/netip"
 	"path/filepath"
-	"strings"
 	"testing"
 	"time"
 
@@ -30,33 +28,26 @@ func TestRefusingServerShedsReadersAndPassesAudits(t *testing.T) {
 		status int
 		refuse func(*testServer)
 	}{
-		"monthly cap": {429, func(server *testServer) { server.expectBody("/files/other", generateData(990_000)) }},
+		"monthly cap": {429, func(server *testServer) { server.expectBody("/files/other", generateData(90_000)) }},
 		"legal block": {451, func(server *testServer) {
 			list, _ := blocklist.Parse([]string{"d/"})
 			server.gateway.SetBlocked(list)
-		}},
-		"overload": {503, func(server *testServer) {
-			server.gateway.smallObjectReads.used.Add(maxObjectReads)
-			server.gateway.largeObjectReads.used.Add(maxObjectReads)
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			catalog, data, member, stranger := newFakeCatalog(), generateData(70_000), signing.GenerateKey(), signing.GenerateKey()
 			usageFile := filepath.Join(t.TempDir(), "usage")
 			refusing := startServer(t, catalog, func(config *Config) {
-				config.Bandwidth = bandwidth.New(bandwidth.Config{BytesPerMonth: 1_000_000, UsageFile: usageFile})
-				config.Audits = &Audits{Interval: time.Hour, FindOperator: func(key signing.PublicKey) (int, bool) { return 0, key == member.Public() }}
+				config.Bandwidth = bandwidth.New(bandwidth.Config{BytesPerMonth: 100_000, UsageFile: usageFile})
+				config.Tokens = &Tokens{IsPublisher: func(signing.PublicKey) bool { return false }, AuditInterval: time.Hour, FindOperator: func(key signing.PublicKey) (int, bool) { return 0, key == member.Public() }}
 			})
 			other := startServer(t, catalog)
 			other.Verified = false
-			publish(catalog, "other", generateData(990_000), refusing)
+			publish(catalog, "other", generateData(90_000), refusing)
 			object := publish(catalog, "d/f", data, refusing, other)
 			test.refuse(refusing)
 
 			for _, target := range []string{"/files/d/f", "/sha256/" + object.SHA256.String(), download.ObjectsRoute + object.ID.String() + "?size=70000&length=16384"} {
-				if name == "overload" && !strings.HasPrefix(target, download.ObjectsRoute) {
-					continue // A plain client gets smaller buffers instead.
-				}
 				if actual := refusing.fetch("GET", target); actual.status != test.status || (actual.header.Get("Retry-After") == "") != (test.status == 451) {
 					t.Errorf("GET %s = %d %v, expected %d", target, actual.status, actual.header, test.status)
 				}
@@ -72,16 +63,16 @@ func TestRefusingServerShedsReadersAndPassesAudits(t *testing.T) {
 
 			group, auditor := content.Span{Length: content.GroupSize}, newDownloader(t, download.Options{AuditKey: &member})
 			if newDownloader(t, download.Options{AuditKey: &stranger}).ReadSpan(t.Context(), refusing.Mirror, object, group) == nil {
-				t.Error("a stranger's pass was accepted")
+				t.Error("a stranger's token was accepted")
 			}
 			if auditor.ReadSpan(t.Context(), download.Mirror{ID: other.ID, URL: refusing.URL}, object, group) == nil {
-				t.Error("a pass for another server was accepted")
+				t.Error("a token for another server was accepted")
 			}
 			if auditor.ReadSpan(t.Context(), refusing.Mirror, object, content.Span{Length: object.Size}) == nil {
-				t.Error("a pass covered more than MaxAuditSpanSize")
+				t.Error("a token covered more than MaxAuditSpanSize")
 			}
-			for index := range auditPassesPerInterval + 1 {
-				if err := auditor.Probe(t.Context(), refusing.Mirror, download.ObjectQuery{Object: object, Span: group}, true); (err == nil) != (index < auditPassesPerInterval) {
+			for index := range auditTokensPerInterval + 1 {
+				if err := auditor.Probe(t.Context(), refusing.Mirror, download.ObjectQuery{Object: object, Span: group}, true); (err == nil) != (index < auditTokensPerInterval) {
 					t.Errorf("audit read %d: error = %v", index, err)
 				}
 			}
@@ -100,7 +91,7 @@ func TestRateCapSlowsAResponseWithoutChangingIt(t *testing.T) {
 		t.Error(err)
 	}
 	if actual := time.Since(start); actual < 500*time.Millisecond {
-		t.Errorf("2.4 MB at 4 MB/s with a burst of 0.4 MB took only %v", actual)
+		t.Errorf("2.4 MB at 4 MB/s took only %v", actual)
 	}
 }
 
@@ -174,45 +165,4 @@ func TestForwardedAddressIsBelievedOnlyFromTrustedProxies(t *testing.T) {
 			t.Errorf("findClientAddress(%+v) = %s", test, actual)
 		}
 	}
-}
-
-func TestStalledLargeReadsAreBoundedAndLeaveSmallReadsAndAuditsAlone(t *testing.T) {
-	const freeSlotCount = 3
-	catalog, member := newFakeCatalog(), signing.GenerateKey()
-	server := startServer(t, catalog, func(config *Config) {
-		config.Audits = &Audits{Interval: time.Hour, FindOperator: func(signing.PublicKey) (int, bool) { return 0, true }}
-	})
-	object := publish(catalog, "f", generateData(content.MaxSpanSize), server)
-	reads := &server.gateway.largeObjectReads
-	reads.used.Add(maxObjectReads - freeSlotCount)
-	query := download.ObjectQuery{Object: object, Span: content.Span{Length: object.Size}}
-	target := string(query.AppendTarget(nil))
-	var stalled []net.Conn
-	for range freeSlotCount {
-		socket, err := net.Dial("tcp", strings.TrimPrefix(server.URL, "http://"))
-		if err != nil {
-			t.Fatal(err)
-		}
-		stalled = append(stalled, socket)
-		// Pipelining exceeds any socket buffer. The first byte shows that a slot is taken.
-		_, writeError := io.WriteString(socket, strings.Repeat("GET "+target+" HTTP/1.1\r\nHost: h\r\n\r\n", 8))
-		_, readError := socket.Read(make([]byte, 1))
-		if err := errors.Join(writeError, readError); err != nil {
-			t.Fatal(err)
-		}
-	}
-	server.expectStatus(target, http.StatusServiceUnavailable)
-	server.expectStatus(download.ObjectsRoute+object.ID.String()+"?size=8388608&length=16384", http.StatusOK)
-	if err := newDownloader(t, download.Options{AuditKey: &member}).ReadSpan(t.Context(), server.Mirror, object, content.Span{Length: content.GroupSize}); err != nil {
-		t.Errorf("audit read: %v", err)
-	}
-	for _, socket := range stalled {
-		_ = socket.Close()
-	}
-	for deadline := time.Now().Add(20 * time.Second); reads.used.Load() > maxObjectReads-freeSlotCount; time.Sleep(time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("used=%d after the readers left, expected %d", reads.used.Load(), maxObjectReads-freeSlotCount)
-		}
-	}
-	server.expectStatus(target, http.StatusOK)
 }

@@ -4,10 +4,8 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"net"
 	"runtime/debug"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/httpwire"
@@ -27,6 +25,7 @@ const (
 type connection struct {
 	responseWriter
 	server *server
+	socket *clientSocket
 	// unread holds the received bytes that no answered request has consumed.
 	unread         []byte
 	idleDeadlineAt time.Time
@@ -34,14 +33,14 @@ type connection struct {
 	request        request
 }
 
-func (s *server) serveConnection(socket net.Conn) {
-	c := &connection{server: s, responseWriter: newResponseWriter(socket, s.gateway.config.TLS), unread: make([]byte, 0, readBufferSize)}
+func (s *server) serveConnection(socket *clientSocket) {
+	c := &connection{server: s, socket: socket, responseWriter: newResponseWriter(socket, s.gateway.config.TLS, &s.gateway.memory), unread: make([]byte, 0, readBufferSize)}
 	stopInterrupting := context.AfterFunc(s.draining, func() { _ = socket.SetReadDeadline(time.Unix(1, 0)) })
 	stopClosing := context.AfterFunc(s.running, func() { _ = socket.Close() })
 	needsHandover := c.serveRequests()
 	stopInterrupting()
 	stopClosing()
-	remaining := &replayConnection{Conn: c.stream, unread: c.unread, onClose: sync.OnceFunc(func() { s.connectionCount.Add(-1) })}
+	remaining := &replayConnection{Conn: c.stream, unread: c.unread, socket: socket}
 	if needsHandover && socket.SetDeadline(time.Time{}) == nil {
 		s.handover.offer(remaining)
 	} else {
@@ -76,11 +75,13 @@ func (c *connection) serveRequests() (needsHandover bool) {
 		}
 		c.unread = slices.Delete(c.unread, 0, headerLength)
 		c.request = request{exchange: c, ctx: c.server.running, isHead: c.parsed.IsHead, rawQuery: c.parsed.RawQuery}
+		c.socket.markBusy()
 		c.beginResponse(time.Now(), c.request.isHead)
 		g.dispatch(matched, &c.request, path)
 		if !c.finishResponse() || c.server.draining.Err() != nil {
 			return false
 		}
+		c.socket.markIdle()
 		if time.Since(c.idleDeadlineAt) > idleTimeout/deadlineSlackDivisor {
 			c.idleDeadlineAt = time.Now()
 			if c.setReadTimeout(idleTimeout) != nil {

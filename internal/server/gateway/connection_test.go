@@ -103,6 +103,16 @@ func TestHTTPSOverIPv6ServesPlainAndVerifyingClients(t *testing.T) {
 	}
 }
 
+type observedConnection struct {
+	net.Conn
+	onClose func()
+}
+
+func (c *observedConnection) Close() error {
+	c.onClose()
+	return c.Conn.Close()
+}
+
 func TestStalledClientsAreDisconnected(t *testing.T) {
 	const head = "HEAD /files/ HTTP/1.1\r\nHost: h\r\n\r\n"
 	for name, test := range map[string]struct {
@@ -134,7 +144,7 @@ func TestStalledClientsAreDisconnected(t *testing.T) {
 				defer cancel()
 				serving.Go(func() { _ = g.Serve(ctx, listener) })
 				client, socket := net.Pipe()
-				listener.offer(&replayConnection{Conn: socket, unread: []byte(test.input), onClose: sync.OnceFunc(func() { close(closed) })})
+				listener.offer(&observedConnection{Conn: &replayConnection{Conn: socket, unread: []byte(test.input)}, onClose: sync.OnceFunc(func() { close(closed) })})
 				if test.readsResponses {
 					go func() { _, _ = io.Copy(io.Discard, client) }()
 				}

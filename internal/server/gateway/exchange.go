@@ -9,10 +9,10 @@ import (
 	"os"
 	"strconv"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/bandwidth"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
 
@@ -37,17 +37,16 @@ type exchange interface {
 	writeFile(file *os.File, offset, length int64) error
 }
 
-// blockSize is the unit in which copyFile reads.
-const blockSize = 64 << 10
-
-var blockPool = sync.Pool{New: func() any { return new([blockSize]byte) }}
+// maxCopyBlockBytes is the largest unit in which copyFile reads.
+const maxCopyBlockBytes = 64 << 10
 
 // copyFile is writeFile for a connection without sendfile.
-func copyFile(output io.Writer, file *os.File, offset, length int64) error {
-	block := blockPool.Get().(*[blockSize]byte)
-	defer blockPool.Put(block)
+func copyFile(output io.Writer, memory *bandwidth.Memory, file *os.File, offset, length int64) error {
+	block := memory.GetBuffer(min(length, maxCopyBlockBytes))
+	defer memory.PutBuffer(block)
+	blockSize := int64(len(*block))
 	for end := offset + length; offset < end; offset += blockSize {
-		data := block[:min(blockSize, end-offset)]
+		data := (*block)[:min(blockSize, end-offset)]
 		if count, err := file.ReadAt(data, offset); count < len(data) {
 			return err
 		}
@@ -64,6 +63,8 @@ type request struct {
 	ctx      context.Context
 	isHead   bool
 	rawQuery string
+	// paced is the storage of exchange, after startPacing.
+	paced pacedExchange
 }
 
 // route is a path prefix and the handler of what follows it. A handler returns
@@ -103,7 +104,17 @@ func (g *Gateway) trimPathPrefix(path string) string {
 
 // dispatch answers r, whose decoded path belongs to matched.
 func (g *Gateway) dispatch(matched *route, r *request, path string) {
-	if err := matched.handle(g, r, path[len(matched.prefix):]); err != nil {
+	g.startPacing(r, path)
+	var err error
+	// Metadata is refused only when even the smallest response would wait too long. An object
+	// read may have a token, which has to be verified first.
+	if matched.prefix != download.ObjectsRoute {
+		err = g.admitResponse(r, bandwidth.Response{})
+	}
+	if err == nil {
+		err = matched.handle(g, r, path[len(matched.prefix):])
+	}
+	if err != nil {
 		g.writeError(r, err)
 	}
 }

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/pacing"
 )
 
 // serveFile answers a plain HTTP client. HEAD and 304 need only the manifest.
@@ -40,7 +42,7 @@ func (g *Gateway) serveFile(r *request, file File, kind ReferenceKind) error {
 	if len(ranges) > 0 {
 		length = ranges[0].length
 	}
-	if err := g.applyCaps(r, length, maxPlainClientDelay); err != nil {
+	if err := g.admit(r, pacing.Plain, length); err != nil {
 		return g.offerOtherHolder(r, file, err)
 	}
 	if len(ranges) > 1 {

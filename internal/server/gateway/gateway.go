@@ -53,13 +53,13 @@ type Config struct {
 	PublicURL string
 	// Cache configures the cache of pieces that Local lacks. New sets its HasProofs.
 	Cache cache.Config
-	// Bandwidth, if set, caps the file bytes sent to readers.
+	// Bandwidth paces the responses, and Serve runs it. The default has no rate.
 	Bandwidth *bandwidth.Limiter
-	// RedirectAtCap sends a plain client that Bandwidth refuses to another holder, instead of a 429.
+	// RedirectAtCap sends a plain client that Bandwidth refuses to another holder, instead of an error.
 	// It is off by default, because that client cannot verify the holder's bytes. See journal/review.md.
 	RedirectAtCap bool
-	// Audits, if set, exempts audit reads from Bandwidth, SetBlocked and load shedding.
-	Audits *Audits
+	// Tokens, if set, gives audits, repairs and saves their reserved bandwidth.
+	Tokens *Tokens
 	// Deliveries, if set, records every span of a file that is sent, for the auditors of its other holders.
 	Deliveries *delivery.Log
 	// TrustedProxies may name the client in X-Forwarded-For, which Fallback sees as RemoteAddr.
@@ -85,9 +85,8 @@ type Gateway struct {
 	popularity popularity
 	blocked    atomic.Pointer[blocklist.List]
 
-	memory bandwidth.Memory
-
-	smallObjectReads, largeObjectReads budget
+	memory      bandwidth.Memory
+	connections *connectionTable
 }
 
 // New returns a Gateway.
@@ -102,12 +101,14 @@ func New(config Config) (*Gateway, error) {
 	if config.Fallback == nil {
 		config.Fallback = http.NotFoundHandler()
 	}
+	if config.Bandwidth == nil {
+		config.Bandwidth = bandwidth.New(bandwidth.Config{})
+	}
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
-	g := &Gateway{config: config, pieces: newPieceHasher()}
+	g := &Gateway{config: config, pieces: newPieceHasher(), connections: newConnectionTable()}
 	g.replica, _ = config.Catalog.(Replica)
-	g.smallObjectReads.limit, g.largeObjectReads.limit = maxObjectReads, maxObjectReads
 	config.Cache.HasProofs = g.replica != nil
 	g.cache = cache.New(config.Cache)
 	g.dates, _ = lru.New[string, versionDate](maxRememberedDates) // It fails only for a size below 1.

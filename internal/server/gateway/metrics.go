@@ -30,12 +30,9 @@ func newMetrics(config Config, readCacheBytes func() int64) (*metrics, error) {
 	}
 	cacheUsage := prometheus.NewGaugeFunc(prometheus.GaugeOpts(describe("cache_bytes", "Disk and memory in cached pieces.")),
 		func() float64 { return float64(readCacheBytes()) })
-	collectors := []prometheus.Collector{readBytes, cacheUsage, m.abortedResponses, m.damagedReads, m.refusals}
-	if config.Bandwidth != nil {
-		collectors = append(collectors, prometheus.NewGaugeFunc(
-			prometheus.GaugeOpts(describe("month_bytes", "Bytes counted against the monthly cap.")),
-			func() float64 { return float64(config.Bandwidth.MonthlyBytes()) }))
-	}
+	monthBytes := prometheus.NewGaugeFunc(prometheus.GaugeOpts(describe("month_bytes", "Bytes counted against the monthly cap.")),
+		func() float64 { return float64(config.Bandwidth.MonthlyBytes()) })
+	collectors := []prometheus.Collector{readBytes, monthBytes, cacheUsage, m.abortedResponses, m.damagedReads, m.refusals}
 	var err error
 	if config.Metrics != nil {
 		for _, collector := range collectors {

@@ -1,11 +1,16 @@
 package gateway
 
 import (
+	"context"
+	"net"
 	"net/http"
 	"os"
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/bandwidth"
 )
 
 // ServeHTTP serves the gateway's routes and passes the others to Config.Fallback.
@@ -13,18 +18,16 @@ func (g *Gateway) ServeHTTP(writer http.ResponseWriter, httpRequest *http.Reques
 	httpRequest.RemoteAddr = findClientAddress(httpRequest, g.config.TrustedProxies)
 	path := g.trimPathPrefix(httpRequest.URL.Path)
 	r := &request{
-		exchange: &netHTTPExchange{writer: writer, request: httpRequest},
+		exchange: &netHTTPExchange{writer: writer, request: httpRequest, memory: &g.memory},
 		ctx:      httpRequest.Context(),
 		isHead:   httpRequest.Method == http.MethodHead,
 		rawQuery: httpRequest.URL.RawQuery,
 	}
 	switch matched := findRoute(path); {
-	case path == "/files" || path != "" && path == g.pathPrefix:
+	case path == "/files" || (path != "" && path == g.pathPrefix):
 		r.redirectToDirectory(path)
-	case matched == nil && path != httpRequest.URL.Path:
-		http.StripPrefix(g.pathPrefix, g.config.Fallback).ServeHTTP(writer, httpRequest)
 	case matched == nil:
-		g.config.Fallback.ServeHTTP(writer, httpRequest)
+		g.serveFallback(r, path, writer, httpRequest)
 	case httpRequest.Method != http.MethodGet && !r.isHead:
 		r.addHeader("Allow", "GET, HEAD")
 		g.writeError(r, newStatusError(http.StatusMethodNotAllowed, "method %q is not allowed: use GET or HEAD", httpRequest.Method))
@@ -33,10 +36,48 @@ func (g *Gateway) ServeHTTP(writer http.ResponseWriter, httpRequest *http.Reques
 	}
 }
 
+// serveFallback paces the responses of Config.Fallback, apart from those to saves and challenges.
+func (g *Gateway) serveFallback(r *request, path string, writer http.ResponseWriter, httpRequest *http.Request) {
+	if httpRequest.Method != http.MethodPost || path == protocol.QueryRoute {
+		g.startPacing(r, path)
+		if err := g.admitResponse(r, bandwidth.Response{}); err != nil {
+			g.writeError(r, err)
+			return
+		}
+		writer = &pacedResponseWriter{ResponseWriter: writer, paced: &r.paced}
+	}
+	if socket, ok := r.ctx.Value(socketKey{}).(*clientSocket); ok && path == protocol.UploadRoute {
+		socket.isStreaming.Store(true)
+	}
+	if path != httpRequest.URL.Path {
+		http.StripPrefix(g.pathPrefix, g.config.Fallback).ServeHTTP(writer, httpRequest)
+		return
+	}
+	g.config.Fallback.ServeHTTP(writer, httpRequest)
+}
+
+// socketKey is the context key of a request's *clientSocket.
+type socketKey struct{}
+
+func attachSocket(ctx context.Context, connection net.Conn) context.Context {
+	return context.WithValue(ctx, socketKey{}, connection.(*replayConnection).socket)
+}
+
+func trackConnectionState(connection net.Conn, state http.ConnState) {
+	switch socket := connection.(*replayConnection).socket; state {
+	case http.StateActive:
+		socket.markBusy()
+	case http.StateIdle:
+		socket.markIdle()
+	default:
+	}
+}
+
 // netHTTPExchange is the exchange of a net/http server.
 type netHTTPExchange struct {
 	writer  http.ResponseWriter
 	request *http.Request
+	memory  *bandwidth.Memory
 }
 
 func (e *netHTTPExchange) requestHeader(name string) string {
@@ -60,7 +101,7 @@ func (e *netHTTPExchange) Write(data []byte) (int, error) {
 }
 
 func (e *netHTTPExchange) writeFile(file *os.File, offset, length int64) error {
-	return copyFile(e, file, offset, length)
+	return copyFile(e, e.memory, file, offset, length)
 }
 
 func (e *netHTTPExchange) bufferBody(data []byte) {

@@ -9,10 +9,6 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
 
-// maxSmallReadBytes is the size up to which a response fits the socket's buffer,
-// so that slow readers of large ones cannot use up its budget.
-const maxSmallReadBytes = 64 << 10
-
 // serveObject sends a span's proof and then its bytes to a verifying client.
 func (g *Gateway) serveObject(r *request, idText string) error {
 	query, err := download.ParseObjectQuery(idText, r.rawQuery)
@@ -24,23 +20,9 @@ func (g *Gateway) serveObject(r *request, idText string) error {
 		return err
 	}
 	g.config.Deliveries.RecordSpan(query.Object.ID, query.Span)
-	if g.config.Audits.admit(&query, g.config.ServerID) {
-		return g.sendLocalSpan(r, spanResponse{file: file, span: query.Span})
-	}
-	if err := g.checkBlocked(file); err != nil {
+	if err := g.admitObjectRead(r, &query, file); err != nil {
 		return err
 	}
-	if err := g.applyCaps(r, query.Span.Length, maxVerifyingClientDelay); err != nil {
-		return err
-	}
-	reads := &g.smallObjectReads
-	if query.Span.Length > maxSmallReadBytes {
-		reads = &g.largeObjectReads
-	}
-	if err := reads.acquire(1); err != nil {
-		return err
-	}
-	defer reads.release(1)
 	if width := g.popularity.suggestWidth(&query, time.Now()); width > 0 {
 		r.addHeader(download.SpreadHeader, strconv.Itoa(width))
 	}

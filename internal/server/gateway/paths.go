@@ -34,7 +34,6 @@ func (g *Gateway) serveReference(r *request, reference Reference) error {
 	if err != nil {
 		return err
 	}
-	unpaced := r.exchange
 	readError := g.serveFile(r, file, reference.Kind)
 	if !errors.Is(readError, download.ErrRetired) {
 		return readError
@@ -46,7 +45,6 @@ func (g *Gateway) serveReference(r *request, reference Reference) error {
 	if err != nil || current == file {
 		return cmp.Or(err, readError)
 	}
-	r.exchange = unpaced
 	return g.serveFile(r, current, reference.Kind)
 }
 

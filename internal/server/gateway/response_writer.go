@@ -11,18 +11,18 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/tcpsocket"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/bandwidth"
 )
 
-// maxCoalescedBytes is how much of a body is copied behind its header, so that
-// the two take one system call.
+// maxCoalescedBytes bounds the buffer in which a header and the start of its body are
+// joined, so that the two take one system call.
 const maxCoalescedBytes = 64 << 10
 
 // statusLineSpace is left free before the fields, because the status comes last.
 const statusLineSpace = 64
 
-// outputBuffer holds a header, a proof and maxCoalescedBytes.
-type outputBuffer [maxCoalescedBytes + 16<<10]byte
+// outputBuffer holds a header and the proof of 1 MiB.
+type outputBuffer [5 << 10]byte
 
 var outputPool = sync.Pool{New: func() any { return new(outputBuffer) }}
 
@@ -34,7 +34,8 @@ type responseWriter struct {
 	// stream is the socket, or TLS on top of it.
 	stream net.Conn
 	// fileSender is nil if stream cannot send from a file.
-	fileSender *tcpsocket.Socket
+	fileSender *clientSocket
+	memory     *bandwidth.Memory
 
 	storage *outputBuffer
 	// pending is the unsent output.
@@ -47,11 +48,14 @@ type responseWriter struct {
 	writeDeadlineAt time.Time
 }
 
-func newResponseWriter(socket net.Conn, tlsConfig *tls.Config) responseWriter {
+func newResponseWriter(socket *clientSocket, tlsConfig *tls.Config, memory *bandwidth.Memory) responseWriter {
+	w := responseWriter{stream: socket, memory: memory}
 	if tlsConfig != nil {
-		return responseWriter{stream: tls.Server(socket, tlsConfig)}
+		w.stream = tls.Server(socket, tlsConfig)
+	} else if socket.tcp != nil {
+		w.fileSender = socket
 	}
-	return responseWriter{stream: socket, fileSender: tcpsocket.New(socket)}
+	return w
 }
 
 func (w *responseWriter) beginResponse(now time.Time, isBodyOmitted bool) {
@@ -62,8 +66,8 @@ func (w *responseWriter) beginResponse(now time.Time, isBodyOmitted bool) {
 
 // finishResponse reports whether the response was complete and is sent.
 func (w *responseWriter) finishResponse() bool {
-	if len(w.pending) > 0 && w.remainingBytes >= 0 {
-		_, _ = w.Write(nil) // It sets w.err.
+	if w.remainingBytes >= 0 {
+		w.flush()
 	}
 	outputPool.Put(w.storage)
 	w.storage, w.pending = nil, nil
@@ -99,7 +103,9 @@ func (w *responseWriter) bufferBody(data []byte) {
 }
 
 func (w *responseWriter) flush() {
-	_, _ = w.Write(nil) // It sets w.err.
+	if len(w.pending) > 0 {
+		_, _ = w.Write(nil) // It sets w.err.
+	}
 }
 
 // prepareWrite accounts for length bytes of the body, and reports whether they may be sent.
@@ -125,11 +131,7 @@ func (w *responseWriter) Write(data []byte) (int, error) {
 	case len(w.pending) == 0:
 		_, w.err = w.stream.Write(data)
 	default:
-		count := min(len(data), maxCoalescedBytes)
-		_, w.err = w.stream.Write(append(w.pending, data[:count]...))
-		if w.err == nil && count < len(data) {
-			_, w.err = w.stream.Write(data[count:])
-		}
+		w.err = w.writeWithPending(data)
 	}
 	w.pending = w.storage[:0]
 	if w.err != nil {
@@ -138,12 +140,24 @@ func (w *responseWriter) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
+func (w *responseWriter) writeWithPending(data []byte) error {
+	block := w.memory.GetBuffer(int64(min(len(w.pending)+len(data), maxCoalescedBytes)))
+	count := min(len(data), max(len(*block)-len(w.pending), 0))
+	joined := append((*block)[:0], w.pending...)
+	_, err := w.stream.Write(append(joined, data[:count]...))
+	w.memory.PutBuffer(block)
+	if err == nil && count < len(data) {
+		_, err = w.stream.Write(data[count:])
+	}
+	return err
+}
+
 func (w *responseWriter) writeFile(file *os.File, offset, length int64) error {
 	if w.fileSender == nil || length <= maxCopiedFileBytes {
-		return copyFile(w, file, offset, length)
+		return copyFile(w, w.memory, file, offset, length)
 	}
 	if w.prepareWrite(length) {
-		w.err = w.fileSender.SendFile(w.pending, file, offset, length)
+		w.err = w.fileSender.sendFile(w.pending, file, offset, length)
 	}
 	w.pending = w.storage[:0]
 	return w.err

@@ -7,7 +7,6 @@ import (
 	"net"
 	"net/http"
 	"sync"
-	"sync/atomic"
 	"time"
 )
 
@@ -17,13 +16,11 @@ const (
 	readHeaderTimeout = 10 * time.Second
 	// readTimeout bounds a request with its body. An upload extends it while it makes progress.
 	readTimeout = time.Minute
-	idleTimeout = 3 * time.Minute
+	idleTimeout = 5 * time.Minute
 	// writeTimeout bounds each write, which is at most one span.
 	writeTimeout     = 10 * time.Minute
 	shutdownTimeout  = 3 * time.Second
 	acceptRetryDelay = 50 * time.Millisecond
-	// maxConnections leaves descriptors for the disk and for peers.
-	maxConnections = 16_000
 )
 
 // server owns the connections of one listener. It answers simple reads itself,
@@ -34,21 +31,20 @@ type server struct {
 	// draining ends when no new request may start; running, when none may continue.
 	draining, running context.Context
 	handover          *handoverListener
-	connectionCount   atomic.Int64
 	goroutines        sync.WaitGroup
 }
 
 // Serve answers requests on listener until ctx ends, then gives requests in
 // progress 3 s to finish. It closes listener.
 func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
-	if g.config.Bandwidth != nil {
-		defer g.config.Bandwidth.Save()
-	}
 	stopCacheMaintenance := g.startCacheMaintenance()
 	defer stopCacheMaintenance()
 	draining, startDraining := context.WithCancel(ctx)
 	running, stopRunning := context.WithCancel(context.WithoutCancel(ctx))
+	var pacer sync.WaitGroup
+	defer pacer.Wait()
 	defer stopRunning()
+	pacer.Go(func() { g.config.Bandwidth.Run(running) })
 	s := &server{gateway: g, draining: draining, running: running, handover: newHandoverListener(listener.Addr())}
 	general := &http.Server{
 		Handler:           g,
@@ -57,6 +53,8 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
 		ReadTimeout:       readTimeout,
 		WriteTimeout:      writeTimeout,
 		IdleTimeout:       idleTimeout,
+		ConnContext:       attachSocket,
+		ConnState:         trackConnectionState,
 		ErrorLog:          slog.NewLogLogger(g.config.Logger.Handler(), slog.LevelDebug),
 	}
 	// Serve returns only http.ErrServerClosed: the handover listener never fails.
@@ -78,12 +76,8 @@ func (s *server) acceptConnections(listener net.Listener) error {
 	for {
 		socket, err := listener.Accept()
 		switch {
-		case err == nil && s.connectionCount.Load() >= maxConnections:
-			s.gateway.metrics.countRefusal(http.StatusServiceUnavailable)
-			_ = socket.Close()
 		case err == nil:
-			s.connectionCount.Add(1)
-			s.goroutines.Go(func() { s.serveConnection(socket) })
+			s.startConnection(socket)
 		case s.draining.Err() != nil:
 			return nil
 		case errors.Is(err, net.ErrClosed):
@@ -93,6 +87,16 @@ func (s *server) acceptConnections(listener net.Listener) error {
 			time.Sleep(acceptRetryDelay)
 		}
 	}
+}
+
+func (s *server) startConnection(connection net.Conn) {
+	socket := s.gateway.newClientSocket(connection)
+	if !s.gateway.connections.add(socket) {
+		s.gateway.metrics.countRefusal(http.StatusServiceUnavailable)
+		_ = connection.Close()
+		return
+	}
+	s.goroutines.Go(func() { s.serveConnection(socket) })
 }
 
 // handoverListener is the source of net/http's connections.
@@ -135,8 +139,8 @@ func (l *handoverListener) Addr() net.Addr { return l.address }
 // replayConnection returns bytes that were already read before it reads more.
 type replayConnection struct {
 	net.Conn
-	unread  []byte
-	onClose func()
+	unread []byte
+	socket *clientSocket
 }
 
 func (c *replayConnection) Read(data []byte) (int, error) {
@@ -149,14 +153,11 @@ func (c *replayConnection) Read(data []byte) (int, error) {
 }
 
 // CloseWrite lets net/http deliver a refusal while the client is still sending.
-func (c *replayConnection) CloseWrite() error {
-	if closer, ok := c.Conn.(interface{ CloseWrite() error }); ok {
+func (c *replayConnection) CloseWrite() error { return closeWrite(c.Conn) }
+
+func closeWrite(connection net.Conn) error {
+	if closer, ok := connection.(interface{ CloseWrite() error }); ok {
 		return closer.CloseWrite()
 	}
 	return nil
-}
-
-func (c *replayConnection) Close() error {
-	c.onClose()
-	return c.Conn.Close()
 }

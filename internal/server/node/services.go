@@ -204,13 +204,25 @@ func (n *node) buildGateway(s *Services) (err error) {
 		},
 		Fallback: routes, TLS: s.publicTLS.TLS, Logger: n.logger, Metrics: s.metrics,
 		Deliveries: s.Auditor.Deliveries(), TrustedProxies: trustedProxies, RedirectAtCap: n.config.Public.RedirectAtCap,
-		Audits: &gateway.Audits{ArchiveID: s.ArchiveID, Interval: n.archive.Genesis.Policy.AuditInterval, FindOperator: ledgerCatalog.FindOperator},
+		Tokens: &gateway.Tokens{
+			ArchiveID: s.ArchiveID, AuditInterval: n.archive.Genesis.Policy.AuditInterval, FindOperator: ledgerCatalog.FindOperator,
+			IsPublisher: func(key signing.PublicKey) bool { return s.Ledger.Current().Members.IsPublisher(key) },
+		},
 		Bandwidth: bandwidth.New(bandwidth.Config{
 			BytesPerSecond: int64(n.config.Public.BytesPerSecond), BytesPerMonth: int64(n.config.Public.BytesPerMonth),
+			LinkMbit: func() int { return findLinkMbit(s.Ledger.Current().Members, n.key.Public()) }, ProbeDelay: s.transport.ProbeDelay,
 			UsageFile: filepath.Join(n.config.DataDirectory, "bandwidth.json"), Logger: n.logger, Metrics: s.metrics,
 		}),
 	})
 	return err
+}
+
+// findLinkMbit returns the certified link rate of server, or 0.
+func findLinkMbit(members *membership.Membership, server signing.PublicKey) int {
+	if index, ok := members.FindServer(server); ok {
+		return members.Servers[index].LinkMbit
+	}
+	return 0
 }
 
 func (s *Services) applyBlockLists(settings *config.Config) {

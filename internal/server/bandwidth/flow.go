@@ -1,0 +1,104 @@
+package bandwidth
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/pacing"
+)
+
+var errFlowExhausted = errors.New("the response exceeds its admitted size")
+
+// Response describes a body that is about to be sent.
+type Response struct {
+	Class     pacing.Class
+	SizeBytes int64
+	// IsFile is false for metadata, which the monthly cap does not count.
+	IsFile bool
+	// MaxWait, if not 0, lowers pacing.MaxWait.
+	MaxWait time.Duration
+}
+
+// Flow is one response's use of the link, by one goroutine. It needs no release.
+type Flow struct {
+	limiter *Limiter
+	paced   *pacing.Flow[*Flow]
+	class   pacing.Class
+	// isCounted is set if the bytes count against the monthly cap.
+	isCounted bool
+	// grants has room for the answer to the one outstanding request.
+	grants      chan int64
+	unusedBytes int64
+}
+
+// Admit returns the predicted time that response waits behind others, and a *RefusalError if it
+// must not start.
+func (l *Limiter) Admit(response Response) (wait time.Duration, err error) {
+	if l.isCounted(response) {
+		if err := l.month.check(response.Class, response.SizeBytes); err != nil {
+			return 0, err
+		}
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	wait, isAdmitted := l.queue.Admit(time.Now(), response.Class, response.SizeBytes, response.MaxWait)
+	if !isAdmitted {
+		// A reader that returns only when the queue is empty would leave the link idle.
+		return wait, &RefusalError{Cause: ErrBusy, RetryAfter: max(wait-pacing.MaxWait, time.Second)}
+	}
+	return wait, nil
+}
+
+// NewFlow returns the flow of a response whose body is about to start.
+func (l *Limiter) NewFlow(response Response) *Flow {
+	flow := &Flow{limiter: l, class: response.Class, isCounted: l.isCounted(response), grants: make(chan int64, 1)}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	flow.paced = l.queue.NewFlow(time.Now(), response.Class, response.SizeBytes, flow)
+	return flow
+}
+
+func (l *Limiter) isCounted(response Response) bool {
+	return l.config.BytesPerMonth > 0 && response.IsFile && response.Class != pacing.Audit
+}
+
+// Acquire returns how many of the next desiredBytes may be sent now: at least 1. It calls
+// beforeWait if it has to wait for the link. After an error, the flow must not be used.
+func (f *Flow) Acquire(ctx context.Context, desiredBytes int64, beforeWait func()) (int64, error) {
+	if f.unusedBytes == 0 {
+		if err := f.awaitGrant(ctx, beforeWait); err != nil {
+			f.limiter.mutex.Lock()
+			defer f.limiter.mutex.Unlock()
+			f.limiter.queue.Cancel(f.paced)
+			return 0, err
+		}
+	}
+	byteCount := min(desiredBytes, f.unusedBytes)
+	f.unusedBytes -= byteCount
+	if f.isCounted {
+		return byteCount, f.limiter.month.charge(f.class, byteCount)
+	}
+	return byteCount, nil
+}
+
+func (f *Flow) awaitGrant(ctx context.Context, beforeWait func()) error {
+	if f.paced.RemainingBytes() == 0 {
+		return errFlowExhausted
+	}
+	l := f.limiter
+	l.mutex.Lock()
+	now := time.Now()
+	l.queue.Request(now, f.paced)
+	l.grantLocked(now)
+	l.mutex.Unlock()
+	if len(f.grants) == 0 {
+		beforeWait()
+	}
+	select {
+	case f.unusedBytes = <-f.grants:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

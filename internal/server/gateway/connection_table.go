@@ -1,0 +1,152 @@
+package gateway
+
+import (
+	"cmp"
+	"math"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+)
+
+const (
+	// maxConnections leaves descriptors for the disk and for peers.
+	maxConnections = 16_000
+	// evictionSampleCount is the number of connections that are compared to choose one to close.
+	evictionSampleCount = 128
+	// A client with at most this fraction of the connections never loses a request in progress.
+	protectedShareDivisor = 64
+	// maxLargeRequestBytes bounds the sum of the requests above smallRequestBytes, uploads excepted.
+	maxLargeRequestBytes, smallRequestBytes = 32 << 20, 8 << 10
+)
+
+// connectionTable bounds the connections, and the memory in their requests. Below a bound, it
+// limits no client. At the bound, it closes a connection of the client that uses the most.
+type connectionTable struct {
+	idleCounter atomic.Int64
+
+	mutex            sync.Mutex
+	connectionLimit  int
+	sockets          map[*clientSocket]struct{}
+	connectionCounts map[netip.Prefix]int
+	largeRequests    map[*clientSocket]largeRequest
+	// largeRequestBytes is the sum over largeRequests.
+	largeRequestBytes int64
+	readCounter       int64
+}
+
+type largeRequest struct {
+	byteCount int64
+	// readOrder is lower for a request that has been stalled for longer.
+	readOrder int64
+}
+
+func newConnectionTable() *connectionTable {
+	return &connectionTable{
+		connectionLimit: maxConnections, sockets: map[*clientSocket]struct{}{},
+		connectionCounts: map[netip.Prefix]int{}, largeRequests: map[*clientSocket]largeRequest{},
+	}
+}
+
+// add reports false if the table is full and no connection has to yield to socket. One goroutine calls it.
+func (t *connectionTable) add(socket *clientSocket) bool {
+	var evicted *clientSocket
+	t.mutex.Lock()
+	hasRoom := len(t.sockets) < t.connectionLimit
+	if !hasRoom {
+		evicted = t.selectConnectionToClose(socket.client)
+		hasRoom = evicted != nil
+	}
+	if hasRoom {
+		t.sockets[socket] = struct{}{}
+		t.connectionCounts[socket.client]++
+	}
+	t.mutex.Unlock()
+	if evicted != nil {
+		_ = evicted.Close()
+	}
+	return hasRoom
+}
+
+// selectConnectionToClose prefers the client with the most connections, and then the longest idle
+// one. Map iteration starts at a random position, which gives the sample.
+func (t *connectionTable) selectConnectionToClose(newClient netip.Prefix) (selected *clientSocket) {
+	protectedCount := max(t.connectionLimit/protectedShareDivisor, t.connectionCounts[newClient]+1)
+	var sampleCount, selectedCount int
+	var selectedOrder int64
+	for socket := range t.sockets {
+		sampleCount++
+		if sampleCount > evictionSampleCount {
+			break
+		}
+		count, order := t.connectionCounts[socket.client], socket.idleOrder.Load()
+		if order == 0 && count <= protectedCount {
+			continue
+		}
+		order = cmp.Or(order, math.MaxInt64)
+		if count > selectedCount || (count == selectedCount && order < selectedOrder) {
+			selected, selectedCount, selectedOrder = socket, count, order
+		}
+	}
+	return selected
+}
+
+func (t *connectionTable) remove(socket *clientSocket) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.removeLocked(socket)
+}
+
+func (t *connectionTable) removeLocked(socket *clientSocket) {
+	if _, ok := t.sockets[socket]; !ok {
+		return
+	}
+	delete(t.sockets, socket)
+	t.forgetRequestLocked(socket)
+	t.connectionCounts[socket.client]--
+	if t.connectionCounts[socket.client] == 0 {
+		delete(t.connectionCounts, socket.client)
+	}
+}
+
+func (t *connectionTable) forgetRequestLocked(socket *clientSocket) {
+	t.largeRequestBytes -= t.largeRequests[socket].byteCount
+	delete(t.largeRequests, socket)
+}
+
+// recordRequestBytes applies a change of socket.requestBytes. It may close any connection with a large request.
+func (t *connectionTable) recordRequestBytes(socket *clientSocket) {
+	var evicted []*clientSocket
+	t.mutex.Lock()
+	t.forgetRequestLocked(socket)
+	_, isOpen := t.sockets[socket]
+	if byteCount := socket.requestBytes.Load(); isOpen && byteCount > smallRequestBytes {
+		t.readCounter++
+		t.largeRequests[socket] = largeRequest{byteCount: byteCount, readOrder: t.readCounter}
+		t.largeRequestBytes += byteCount
+	}
+	for t.largeRequestBytes > maxLargeRequestBytes {
+		selected := t.selectRequestToClose()
+		t.removeLocked(selected)
+		evicted = append(evicted, selected)
+	}
+	t.mutex.Unlock()
+	for _, selected := range evicted {
+		_ = selected.Close()
+	}
+}
+
+// selectRequestToClose returns the longest stalled request of the client with the most bytes.
+func (t *connectionTable) selectRequestToClose() (selected *clientSocket) {
+	clientBytes := map[netip.Prefix]int64{}
+	for socket, request := range t.largeRequests {
+		clientBytes[socket.client] += request.byteCount
+	}
+	var selectedBytes, selectedOrder int64
+	for socket, request := range t.largeRequests {
+		byteCount := clientBytes[socket.client]
+		if byteCount > selectedBytes || (byteCount == selectedBytes && request.readOrder < selectedOrder) {
+			selected, selectedBytes, selectedOrder = socket, byteCount, request.readOrder
+		}
+	}
+	return selected
+}

@@ -1,0 +1,109 @@
+package gateway
+
+import (
+	"context"
+	"net/http"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/bandwidth"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
+)
+
+// pacedExchange sends each part of a body when the limiter grants it.
+type pacedExchange struct {
+	exchange
+	ctx         context.Context
+	limiter     *bandwidth.Limiter
+	reportsLoad bool
+
+	// These are the input and the results of the last admission.
+	response      bandwidth.Response
+	predictedWait time.Duration
+	isRefused     bool
+
+	// isUnpaced is set for the short text of a refusal or a redirect, which leaves at once.
+	isUnpaced bool
+	// flow is nil for a body of unknown length, in which each write is a flow.
+	flow *bandwidth.Flow
+	err  error
+}
+
+// startPacing makes r send through its pacedExchange.
+func (g *Gateway) startPacing(r *request, path string) {
+	r.paced = pacedExchange{exchange: r.exchange, ctx: r.ctx, limiter: g.config.Bandwidth, reportsLoad: strings.HasPrefix(path, "/v1/")}
+	r.exchange = &r.paced
+}
+
+// addLoadHeader omits the header from a 503 with another cause than load, which readers treat differently.
+func (e *pacedExchange) addLoadHeader(status int) {
+	if e.reportsLoad && (status != http.StatusServiceUnavailable || e.isRefused) {
+		e.addHeader(download.LoadHeader, download.Load{Wait: e.predictedWait, FreeBytesPerSecond: e.limiter.FreeRate()}.String())
+	}
+	e.reportsLoad = false
+}
+
+func (e *pacedExchange) writeHeader(status int, contentLength int64) {
+	e.addLoadHeader(status)
+	e.isUnpaced = status >= http.StatusMultipleChoices
+	if contentLength > 0 && !e.isUnpaced {
+		e.response.SizeBytes = contentLength
+		e.flow = e.limiter.NewFlow(e.response)
+	}
+	e.exchange.writeHeader(status, contentLength)
+}
+
+func (e *pacedExchange) sendParts(length int64, send func(offset, length int64) error) (sentBytes int64, err error) {
+	if e.isUnpaced || length == 0 {
+		return length, send(0, length)
+	}
+	flow := e.flow
+	if flow == nil {
+		flow = e.limiter.NewFlow(bandwidth.Response{SizeBytes: length})
+	}
+	for sentBytes < length && e.err == nil {
+		var partLength int64
+		// The header does not wait, so that a reader can tell a busy server from a silent one.
+		partLength, e.err = flow.Acquire(e.ctx, length-sentBytes, e.flush)
+		if e.err == nil {
+			e.err = send(sentBytes, partLength)
+		}
+		if e.err == nil {
+			sentBytes += partLength
+		}
+	}
+	return sentBytes, e.err
+}
+
+func (e *pacedExchange) Write(data []byte) (int, error) {
+	sentBytes, err := e.sendParts(int64(len(data)), func(offset, length int64) error {
+		_, err := e.exchange.Write(data[offset:][:length])
+		return err
+	})
+	return int(sentBytes), err
+}
+
+func (e *pacedExchange) writeFile(file *os.File, start, length int64) error {
+	_, err := e.sendParts(length, func(offset, length int64) error { return e.exchange.writeFile(file, start+offset, length) })
+	return err
+}
+
+// pacedResponseWriter lets an [http.Handler] send through a pacedExchange on the same connection.
+type pacedResponseWriter struct {
+	http.ResponseWriter
+	paced *pacedExchange
+}
+
+func (w *pacedResponseWriter) WriteHeader(status int) {
+	w.paced.addLoadHeader(status)
+	w.ResponseWriter.WriteHeader(status)
+}
+
+func (w *pacedResponseWriter) Write(data []byte) (int, error) {
+	w.paced.addLoadHeader(http.StatusOK)
+	return w.paced.Write(data)
+}
+
+// Unwrap is for [http.ResponseController].
+func (w *pacedResponseWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }

@@ -1,0 +1,74 @@
+package pacing
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// A backlog below either bound is the normal content of a network path.
+	minBacklogBytes    = 64 << 10
+	minBacklogDuration = 200 * time.Millisecond
+	// A delivery rate within this fraction of the paced rate was limited by the pacing, not by the link.
+	pacingTolerance = 0.15
+	// These multiply the capacity: while the link's queue drains, afterwards, and for each further second.
+	drainGain, steadyGain, growthPerSecond = 0.5, 0.9, 1.1
+	// estimateLifetime ends an estimate that the link has not confirmed again.
+	estimateLifetime = 30 * time.Second
+	// minCapacity, in bytes per second, keeps an outage from stopping all responses afterwards.
+	minCapacity = 128 << 10
+)
+
+// Sample describes the public sockets during a short interval.
+type Sample struct {
+	// DeliveredBytesPerSecond counts the bytes that readers acknowledged.
+	DeliveredBytesPerSecond float64
+	// BacklogBytes is written and unacknowledged, apart from what waits for a reader's receive window.
+	BacklogBytes int64
+}
+
+// Estimator finds the capacity of a link whose rate is unknown or overstated. The link is
+// saturated when public sockets have a backlog and round trips to peers are delayed as well:
+// readers on slow links cause only the first, and other traffic only the second. The delivery
+// rate of a saturated link is its capacity. The zero value has no estimate.
+type Estimator struct {
+	capacity    float64
+	saturatedAt time.Time
+	isDraining  bool
+}
+
+// IsBacklogged reports whether sample suggests saturation, so that the peers have to be probed.
+func (e *Estimator) IsBacklogged(now time.Time, sample Sample) bool {
+	rate := float64(e.Rate(now))
+	if math.Abs(sample.DeliveredBytesPerSecond-rate) < pacingTolerance*rate {
+		return false
+	}
+	return float64(sample.BacklogBytes) >= max(sample.DeliveredBytesPerSecond*minBacklogDuration.Seconds(), minBacklogBytes)
+}
+
+// Observe applies sample. isSaturated means that IsBacklogged held and most peers were delayed.
+func (e *Estimator) Observe(now time.Time, sample Sample, isSaturated bool) {
+	if isSaturated {
+		capacity := max(sample.DeliveredBytesPerSecond, minCapacity)
+		if e.isDraining {
+			// Acknowledgements arrive in bursts while lost packets are recovered.
+			capacity = (capacity + e.capacity) / 2
+		}
+		e.capacity = capacity
+		e.saturatedAt = now
+	}
+	e.isDraining = isSaturated
+}
+
+// Rate returns the bytes per second at which to pace, or 0 without an estimate.
+func (e *Estimator) Rate(now time.Time) int64 {
+	age := now.Sub(e.saturatedAt)
+	switch {
+	case age > estimateLifetime:
+		return 0
+	case e.isDraining:
+		return int64(e.capacity * drainGain)
+	default:
+		return int64(e.capacity * steadyGain * math.Pow(growthPerSecond, age.Seconds()))
+	}
+}

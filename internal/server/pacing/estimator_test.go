@@ -1,0 +1,63 @@
+package pacing
+
+import (
+	"testing"
+	"time"
+)
+
+const samplesPerSecond = 4
+
+// runEstimator offers demand bytes a second for a minute to a link of the given capacity. It returns the
+// delivered bytes per second and the largest backlog of the second half. Peers are delayed by the link's
+// queue, or always with hasExternalDelay. readerBacklog is queued at readers' own links.
+func runEstimator(capacity, demand float64, readerBacklog int64, hasExternalDelay bool) (meanRate, maxBacklog float64) {
+	var estimator Estimator
+	now, backlog := time.Unix(1000, 0), 0.0
+	for index := range 60 * samplesPerSecond {
+		offered := demand
+		if rate := estimator.Rate(now); rate > 0 {
+			offered = min(demand, float64(rate))
+		}
+		delivered := min(capacity, backlog*samplesPerSecond+offered)
+		backlog += (offered - delivered) / samplesPerSecond
+		now = now.Add(time.Second / samplesPerSecond)
+		sample := Sample{DeliveredBytesPerSecond: delivered, BacklogBytes: int64(backlog) + readerBacklog}
+		estimator.Observe(now, sample, estimator.IsBacklogged(now, sample) && (hasExternalDelay || backlog > capacity/20))
+		if index >= 30*samplesPerSecond {
+			meanRate += delivered / (30 * samplesPerSecond)
+			maxBacklog = max(maxBacklog, backlog)
+		}
+	}
+	return meanRate, maxBacklog
+}
+
+func TestEstimateFillsAnUnknownLinkWithAShortQueue(t *testing.T) {
+	for _, capacity := range []float64{500e3, 2.5e6, 250e6} {
+		rate, backlog := runEstimator(capacity, 10*capacity, 0, false)
+		if rate < 0.9*capacity || backlog > capacity/2 {
+			t.Errorf("capacity=%.0f: rate=%.0f backlog=%.0f, expected 90%% and at most 0.5 s", capacity, rate, backlog)
+		}
+	}
+}
+
+func TestSlowReadersOrDelayedPeersAloneDoNotLowerTheRate(t *testing.T) {
+	const capacity, demand = 100e6, 50e6
+	if rate, _ := runEstimator(capacity, demand, 1<<30, false); rate < 0.999*demand {
+		t.Errorf("rate=%.0f with slow readers, expected %.0f", rate, demand)
+	}
+	if rate, _ := runEstimator(capacity, demand, 0, true); rate < 0.999*demand {
+		t.Errorf("rate=%.0f with delayed peers, expected %.0f", rate, demand)
+	}
+	if rate, _ := runEstimator(capacity, demand, 1<<30, true); rate < 0.85*demand {
+		t.Errorf("rate=%.0f with both, expected at least 85%% of %.0f", rate, demand)
+	}
+}
+
+func TestEstimateExpires(t *testing.T) {
+	var estimator Estimator
+	now := time.Unix(1000, 0)
+	estimator.Observe(now, Sample{BacklogBytes: 1 << 20}, true)
+	if before, after := estimator.Rate(now), estimator.Rate(now.Add(estimateLifetime+1)); before == 0 || after != 0 {
+		t.Errorf("Rate = %d and then %d, expected an estimate and then 0", before, after)
+	}
+}

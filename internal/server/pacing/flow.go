@@ -1,0 +1,75 @@
+package pacing
+
+import (
+	"math"
+	"time"
+)
+
+// Class says who receives a response.
+type Class int
+
+const (
+	// Verifying is a reader that verifies the bytes, or a request for metadata.
+	Verifying Class = iota
+	// Plain is a plain HTTP client's read of a file.
+	Plain
+	// Reserved is a repair or a save, proven by a signed token.
+	Reserved
+	// Audit is a small read with a signed token. It never waits, so the caller limits its rate.
+	Audit
+)
+
+const (
+	// agingHalfLife is the age at which a response ranks like a new one of half its remaining size.
+	agingHalfLife = time.Second
+
+	// A grant is what the flow's reader is expected to accept within grantHorizon, so a slow
+	// reader cannot reserve link time that it does not use.
+	grantHorizon    = 20 * time.Millisecond
+	firstGrantBytes = 64 << 10
+	minGrantBytes   = 16 << 10
+	maxGrantGrowth  = 4
+)
+
+// Flow is one admitted response. The queue refers to it only between Request and its grant, so
+// a flow that is busy with its reader or its source delays no other, and needs no release.
+type Flow[T any] struct {
+	// Owner is for the caller's use.
+	Owner T
+
+	laneIndex      int
+	remainingBytes int64
+	admittedAt     time.Time
+	// rank orders the waiting flows of a lane. The earliest is served first.
+	rank time.Time
+	// grantBytes is the size of the requested grant, and afterwards that of the last one.
+	grantBytes int64
+	grantedAt  time.Time
+}
+
+// RemainingBytes returns the part of the response that has not been granted.
+func (f *Flow[T]) RemainingBytes() int64 { return f.remainingBytes }
+
+// computeRank gives least remaining bytes first, with aging. Streams take turns instead.
+func (f *Flow[T]) computeRank(now time.Time) time.Time {
+	if f.laneIndex == streamLane {
+		return now
+	}
+	return f.admittedAt.Add(time.Duration(math.Log2(float64(f.remainingBytes)+1) * float64(agingHalfLife)))
+}
+
+func (f *Flow[T]) computeGrantBytes(now time.Time) int64 {
+	if f.grantBytes == 0 {
+		return firstGrantBytes
+	}
+	elapsed := max(now.Sub(f.grantedAt), grantHorizon/maxGrantGrowth)
+	return max(f.grantBytes*int64(grantHorizon)/int64(elapsed), minGrantBytes)
+}
+
+// countBacklogBytes returns the bytes that f sends before a flow of a later rank starts.
+func (f *Flow[T]) countBacklogBytes() int64 {
+	if f.laneIndex == streamLane {
+		return min(f.grantBytes, f.remainingBytes)
+	}
+	return f.remainingBytes
+}

@@ -1,0 +1,204 @@
+package pacing
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+)
+
+const (
+	testRate   = 5_000_000
+	pieceBytes = 1 << 20
+)
+
+// response is a flow's reader. It accepts each grant at readerRate, or at once if that is 0.
+type response struct {
+	flow                *Flow[*response]
+	readerRate          int64
+	predictedWait       time.Duration
+	admittedAt, readyAt time.Time
+	sentBytes           int64
+	isComplete          bool
+	duration            time.Duration
+}
+
+// testLink runs a Queue in steps of a millisecond.
+type testLink struct {
+	queue   Queue[*response]
+	now     time.Time
+	sending []*response
+}
+
+func newTestLink(bytesPerSecond int64) *testLink {
+	link := &testLink{now: time.Unix(1000, 0)}
+	link.queue.SetRate(bytesPerSecond)
+	return link
+}
+
+// admit returns a response without a flow after a refusal.
+func (l *testLink) admit(class Class, sizeBytes int64) *response {
+	r := &response{admittedAt: l.now}
+	var isAdmitted bool
+	r.predictedWait, isAdmitted = l.queue.Admit(l.now, class, sizeBytes, 0)
+	if isAdmitted {
+		r.flow = l.queue.NewFlow(l.now, class, sizeBytes, r)
+		l.queue.Request(l.now, r.flow)
+	}
+	return r
+}
+
+func (l *testLink) advance(duration time.Duration) {
+	for end := l.now.Add(duration); l.now.Before(end); l.now = l.now.Add(time.Millisecond) {
+		var sending []*response
+		for _, r := range l.sending {
+			if r.readyAt.After(l.now) {
+				sending = append(sending, r)
+			} else {
+				l.queue.Request(l.now, r.flow)
+			}
+		}
+		l.sending = sending
+		for flow, byteCount := l.queue.Grant(l.now); flow != nil; flow, byteCount = l.queue.Grant(l.now) {
+			l.applyGrant(flow.Owner, byteCount)
+		}
+	}
+}
+
+func (l *testLink) applyGrant(r *response, byteCount int64) {
+	r.sentBytes += byteCount
+	switch {
+	case r.flow.RemainingBytes() == 0:
+		r.isComplete, r.duration = true, l.now.Sub(r.admittedAt)
+	case r.readerRate == 0:
+		l.queue.Request(l.now, r.flow)
+	default:
+		r.readyAt = l.now.Add(time.Duration(byteCount * int64(time.Second) / r.readerRate))
+		l.sending = append(l.sending, r)
+	}
+}
+
+func sumSentBytes(responses []*response) (sum int64) {
+	for _, r := range responses {
+		sum += r.sentBytes
+	}
+	return sum
+}
+
+func TestSmallResponseOnAnIdleLinkDoesNotWait(t *testing.T) {
+	for _, rate := range []int64{0, testRate} {
+		link := newTestLink(rate)
+		r := link.admit(Verifying, 64<<10)
+		link.advance(time.Millisecond)
+		if !r.isComplete || r.duration != 0 || r.predictedWait != 0 {
+			t.Errorf("rate=%d: %+v, expected completion without a wait", rate, r)
+		}
+	}
+}
+
+func TestPredictedWaitMatchesTheActualWaitAndDecidesAdmission(t *testing.T) {
+	link := newTestLink(testRate)
+	var admitted []*response
+	for r := link.admit(Verifying, pieceBytes); r.flow != nil; r = link.admit(Verifying, pieceBytes) {
+		admitted = append(admitted, r)
+	}
+	if expected := int(MaxWait.Seconds()*testRate/pieceBytes) + 1; len(admitted) != expected {
+		t.Errorf("admitted %d responses, expected %d", len(admitted), expected)
+	}
+	if link.admit(Plain, pieceBytes).flow != nil {
+		t.Error("a plain reader was admitted after a verifying one was refused")
+	}
+	link.advance(time.Second)
+	if wait, isAdmitted := link.queue.Admit(link.now, Verifying, pieceBytes, time.Second); isAdmitted || wait > MaxWait {
+		t.Errorf("Admit(maxWait=1s) = %v, %v, expected a refusal below MaxWait", wait, isAdmitted)
+	}
+	link.advance(MaxWait)
+	for index, r := range admitted {
+		actual := r.duration - pieceBytes*time.Second/testRate
+		if !r.isComplete || (actual-r.predictedWait).Abs() > 2*burstDuration {
+			t.Errorf("response %d waited %v, predicted %v", index, actual, r.predictedWait)
+		}
+	}
+}
+
+func TestOverloadKeepsTheLinkFullAndEveryClassServed(t *testing.T) {
+	const seconds = 60
+	link, random := newTestLink(testRate), rand.New(rand.NewPCG(1, 1))
+	var streams, reads, smallReads, audits, repairs []*response
+	for range 14 {
+		streams = append(streams, link.admit(Plain, 1<<30))
+	}
+	for range seconds * 30 { // The reads alone demand three times the rate.
+		reads = append(reads, link.admit(Verifying, 1+random.Int64N(pieceBytes)))
+		smallReads = append(smallReads, link.admit(Verifying, 1000))
+		audits = append(audits, link.admit(Audit, 1000))
+		repairs = append(repairs, link.admit(Reserved, pieceBytes))
+		link.advance(time.Second / 30)
+	}
+	capacity := int64(link.now.Sub(streams[0].admittedAt).Seconds() * testRate)
+	total := sumSentBytes(streams) + sumSentBytes(reads) + sumSentBytes(smallReads) + sumSentBytes(audits) + sumSentBytes(repairs)
+	if total < capacity || total > capacity+testRate/20 {
+		t.Errorf("sent %d bytes, expected capacity=%d and at most a burst more", total, capacity)
+	}
+	if actual := link.queue.FreeRate(link.now); actual < 1 || actual > testRate/100 {
+		t.Errorf("FreeRate = %d on a full link", actual)
+	}
+	for name, responses := range map[string][]*response{"streams": streams, "repairs": repairs} {
+		if share := float64(sumSentBytes(responses)) / float64(total); share < 0.16 || share > 0.2 {
+			t.Errorf("%s had share=%.3f, expected a sixth", name, share)
+		}
+	}
+	link.advance(2 * MaxWait)
+	for limit, responses := range map[time.Duration][]*response{0: audits, 50 * time.Millisecond: smallReads} {
+		for _, r := range responses {
+			if !r.isComplete || r.duration > limit {
+				t.Fatalf("%+v, expected completion within %v", r, limit)
+			}
+		}
+	}
+	for _, r := range append(reads, repairs...) {
+		if r.flow != nil && (!r.isComplete || r.duration > 2*MaxWait) {
+			t.Fatalf("an admitted response starved: %+v", r)
+		}
+	}
+}
+
+func TestLongPlainResponsesShareTheLinkEqually(t *testing.T) {
+	link := newTestLink(testRate)
+	var streams []*response
+	for index := range int64(100) {
+		streams = append(streams, link.admit(Plain, (index+1)<<30))
+	}
+	link.advance(20 * time.Second)
+	for index, r := range streams {
+		if expected := int64(20 * testRate / len(streams)); r.sentBytes < expected*9/10 {
+			t.Fatalf("stream %d sent %d bytes, expected %d", index, r.sentBytes, expected)
+		}
+	}
+}
+
+func TestSlowReadersNeitherDelayOthersNorCauseRefusals(t *testing.T) {
+	link := newTestLink(testRate)
+	for index := range 256 {
+		r := link.admit(Verifying, pieceBytes)
+		if r.flow == nil {
+			t.Fatalf("slow reader %d was refused", index)
+		}
+		r.readerRate = 1000
+		link.advance(10 * time.Millisecond)
+	}
+	fast := link.admit(Verifying, testRate)
+	link.advance(1100 * time.Millisecond)
+	if !fast.isComplete || fast.predictedWait > quantumDuration {
+		t.Errorf("%+v, expected completion at nearly the whole rate", fast)
+	}
+}
+
+func TestCanceledFlowGetsNoGrant(t *testing.T) {
+	link := newTestLink(testRate)
+	r := link.admit(Verifying, pieceBytes)
+	link.queue.Cancel(r.flow)
+	link.advance(time.Second)
+	if _, isQueued := link.queue.NextGrantTime(); isQueued || r.sentBytes != 0 {
+		t.Errorf("isQueued=%t sentBytes=%d after Cancel", isQueued, r.sentBytes)
+	}
+}
