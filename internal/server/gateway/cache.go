@@ -26,10 +26,7 @@ func (g *Gateway) startCacheMaintenance() (stop func()) {
 		interval := minCacheCheckInterval
 		for wakeup.Sleep(ctx, interval) == nil {
 			startedAt := time.Now()
-			g.cache.Trim()
-			g.cache.RemoveObjects(func(id content.ID) bool {
-				return ctx.Err() == nil && g.checkWithdrawn(File{Object: content.Object{ID: id}}) != nil
-			})
+			g.maintainCache(ctx)
 			interval = min(max(minCacheCheckInterval, cacheCheckIdleRatio*time.Since(startedAt)), maxCacheCheckInterval)
 		}
 	})
@@ -38,6 +35,14 @@ func (g *Gateway) startCacheMaintenance() (stop func()) {
 		running.Wait()
 		g.cache.Close()
 	}
+}
+
+// maintainCache yields space to assigned copies, and deletes the pieces of retired and blocked files.
+func (g *Gateway) maintainCache(ctx context.Context) {
+	g.cache.Trim()
+	g.cache.RemoveObjects(func(id content.ID) bool {
+		return ctx.Err() == nil && g.checkWithdrawn(File{Object: content.Object{ID: id}}) != nil
+	})
 }
 
 // checkWithdrawn returns an error if file, which was live, has been blocked or its bytes retired.

@@ -16,6 +16,8 @@ const (
 	// slowSourceWindowBytes is the window of a fast client while the sources are the bottleneck.
 	slowSourceWindowBytes = 8 * cache.PieceSize
 	maxWindowBytes        = 32 * cache.PieceSize
+	// windowsPerDirectRead amortizes the round trip of a read that bypasses the cache, and has no read-ahead.
+	windowsPerDirectRead = 4
 )
 
 // computeWindow returns how many bytes to request ahead of the client: those of readAheadDuration.
@@ -29,7 +31,7 @@ func (c *rangeCopier) computeWindow() int64 {
 	return max(int64(min(clientBytes, sourceBytes, maxWindowBytes)), content.GroupSize)
 }
 
-// copyRemotePart copies one piece through the cache, or else one window directly from the holders.
+// copyRemotePart copies one piece through the cache, or else a few windows directly from the holders.
 func (c *rangeCopier) copyRemotePart() error {
 	err := c.copyPiece()
 	if err == nil || c.output.err != nil || c.ctx.Err() != nil {
@@ -92,7 +94,7 @@ func (c *rangeCopier) closeReadAhead() {
 func (c *rangeCopier) copyDirectly() error {
 	g := c.gateway
 	groupOffset := c.offset - c.offset%content.GroupSize
-	length := min(c.computeWindow(), c.end-groupOffset)
+	length := min(windowsPerDirectRead*c.computeWindow(), c.end-groupOffset)
 	reservedBytes := g.memory.Reserve(length)
 	defer g.memory.Release(reservedBytes)
 	if reservedBytes < initialWindowBytes {

@@ -112,6 +112,9 @@ func (r *Reader) openFile() (err error) {
 
 // discardPiece removes a piece whose file is damaged or gone.
 func (r *Reader) discardPiece(cause error) error {
+	if err := r.entry.progress.Load().err; err != nil {
+		return err // The failed fetch has deleted the file.
+	}
 	r.cache.removeEntry(r.entry)
 	return fmt.Errorf("%w: %w", ErrUnavailable, cause)
 }
