@@ -3,8 +3,6 @@ package client
 import (
 	"context"
 	"fmt"
-	"maps"
-	"slices"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
@@ -52,12 +50,7 @@ func (c *Client) FetchArchiveFile(ctx context.Context) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	urlByOperator := map[int]string{}
-	for _, server := range members.Servers {
-		mirror, isKnown := directory[server.Key]
-		if isKnown && server.State == membership.ServerActive && urlByOperator[server.OperatorIndex] == "" && len(urlByOperator) < trustfile.SuggestedURLCount {
-			urlByOperator[server.OperatorIndex] = mirror.URL
-		}
-	}
-	return trustfile.File{Genesis: c.genesis, Chain: chain, ServerURLs: slices.Sorted(maps.Values(urlByOperator))}.Encode(), nil
+	file := trustfile.File{Genesis: c.genesis, Chain: chain}
+	file.AddServers(members, func(index int) string { return directory[members.Servers[index].Key].URL })
+	return file.Encode(), nil
 }

@@ -2,171 +2,83 @@ package client
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"slices"
-	"strings"
 	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
 
 const (
-	initialHedgeDelay = 100 * time.Millisecond
-	minHedgeDelay     = 10 * time.Millisecond
-	maxHedgeDelay     = time.Second
-	// largeHedgeDelay is the shortest hedge delay of a request with a large or a slow answer.
-	largeHedgeDelay = 250 * time.Millisecond
-	// A client hedges early at most one request in requestsPerHedge, after a burst of hedgeBurstCount.
-	requestsPerHedge = 10
-	hedgeBurstCount  = 16
-	// maxReportedFailureCount bounds the servers that an error names.
-	maxReportedFailureCount = 8
+	// largeAnswerTime is how long a server may take to begin an answer that is not small.
+	largeAnswerTime = 250 * time.Millisecond
+	// furtherAnswerTimeout bounds the wait for further answers after the first valid one.
+	furtherAnswerTimeout = 3 * time.Second
 )
 
-// askPlan says how a request is spread over servers.
+var errNoServer = fmt.Errorf("%w: the archive file lists no server; name one with --server", ErrUnavailable)
+
+// askPlan describes a request to the scheduler.
 type askPlan struct {
 	// answerCount is the number of servers that are asked at once.
 	answerCount int
-	// isSmall marks a request whose time is about one round trip. It is hedged early.
+	// isSmall marks a request whose time is about one round trip.
 	isSmall bool
 	// expectedDuration postpones the hedge of a request that makes the server wait for something.
 	expectedDuration time.Duration
-	// sweepInterval, if not 0, marks a cheap request that is sent to every server if none responds.
-	// isSmall implies lookupSweepInterval.
-	sweepInterval time.Duration
-	// isRandom skips the preferred server at first.
+	// isRandom starts at any server instead of the nearest.
 	isRandom bool
-	// first, if set, was asked at startTime.
-	first     *server
-	startTime time.Time
+	// waits makes the request wait for servers that are starting or down, as the bytes of a read do.
+	waits bool
 }
 
-type askResult[T any] struct {
-	server *server
-	value  T
-	err    error
+// server is the destination of one request.
+type server struct {
+	url  string
+	call *download.Call
 }
 
 // askServers returns the first result of call without an error. It asks another server whenever
-// a call fails or is slow, so calls overlap. An invalid answer is an error that wraps [ErrVerification].
+// a call fails or is late, so calls overlap. An invalid answer is an error that wraps [ErrVerification].
 func askServers[T any](ctx context.Context, c *Client, call func(context.Context, *server) (T, error)) (T, error) {
 	return askFirst(ctx, c, askPlan{}, call)
 }
 
-// askFirst calls the first server on the calling goroutine, because most requests end with it.
-// Other servers are asked if that call fails or is late.
-func askFirst[T any](ctx context.Context, c *Client, plan askPlan, call func(context.Context, *server) (T, error)) (T, error) {
-	pool, startTime := c.servers, time.Now()
-	var winner askResult[T]
-	first := pool.selectNext(nil, !plan.isRandom)
-	if first == nil {
-		return winner.value, &askError{}
-	}
-	callContext, cancel := context.WithCancel(ctx)
-	defer cancel()
-	firstFailed, othersDone := make(chan struct{}), make(chan struct{})
-	plan.answerCount, plan.first, plan.startTime = 1, first, startTime
-	askOthers := func() {
-		defer close(othersDone)
-		callOther := func(ctx context.Context, other *server) (askResult[T], error) {
-			value, err := call(ctx, other)
-			return askResult[T]{server: other, value: value}, err
-		}
-		winner.err = collectAnswers(callContext, pool, plan, callOther, func(result askResult[T]) int {
-			winner = result
-			pool.preferred.Store(result.server) // Before the end of a sweep wakes the other requests.
-			cancel()
-			return 0
-		})
-	}
-	timer := time.AfterFunc(pool.computeHedgeDelay(plan), func() {
-		if !pool.takeHedgeToken() {
-			waitWithoutHedge(callContext, first, startTime, firstFailed)
-		}
-		askOthers()
+// askFirst is askServers with a plan.
+func askFirst[T any](ctx context.Context, c *Client, plan askPlan, call func(context.Context, *server) (T, error)) (result T, err error) {
+	plan.answerCount = 1
+	err = collectAnswers(ctx, c.servers, plan, call, func(value T) int {
+		result = value
+		return 0
 	})
-	value, err := call(callContext, first)
-	isHedged := !timer.Stop()
-	if err == nil {
-		pool.recordWinner(plan, first, time.Since(startTime))
-		return value, nil
-	}
-	if callContext.Err() == nil {
-		first.markFailed()
-	}
-	close(firstFailed)
-	if !isHedged {
-		askOthers()
-	}
-	<-othersDone
-	if ctx.Err() != nil {
-		return value, ctx.Err()
-	}
-	first.markFailed()
-	if others, ok := errors.AsType[*askError](winner.err); ok {
-		others.failures = append([]serverFailure{{first.url, err}}, others.failures...)
-		pool.recordFailure(others)
-		return value, others
-	}
-	if winner.err == nil {
-		pool.recordWinner(plan, winner.server, time.Since(startTime))
-	}
-	return winner.value, winner.err
+	return result, err
 }
 
-// waitWithoutHedge delays a hedge that is over the budget. The delay ends early if another request
-// has overtaken first and first has sent nothing since startTime: it is then silent, not overloaded.
-func waitWithoutHedge(ctx context.Context, first *server, startTime time.Time, firstFailed <-chan struct{}) {
-	timeout := time.After(maxHedgeDelay)
-	for {
-		overtaken := first.watchFailure()
-		if failedAt := first.failedAt.Load(); failedAt != nil && failedAt.After(startTime) && !first.hasRespondedSince(startTime) {
-			return
+// collectAnswers runs call on servers and passes each valid answer to accept, which returns how
+// many more it needs. It succeeds with fewer if it has one and no other server answers in time.
+func collectAnswers[T any](ctx context.Context, servers *serverList, plan askPlan, call func(context.Context, *server) (T, error), accept func(T) int) error {
+	if len(servers.seeds) == 0 {
+		return errNoServer
+	}
+	askContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	send := func(ctx context.Context, request *download.Call) (T, error) {
+		return call(ctx, &server{url: request.Mirror.URL, call: request})
+	}
+	var furtherAnswerTimer *time.Timer
+	isComplete := false
+	err := download.Ask(askContext, servers.downloader, servers.planLookup(plan), send, func(value T) int {
+		neededCount := accept(value)
+		isComplete = neededCount <= 0
+		if !isComplete && furtherAnswerTimer == nil {
+			furtherAnswerTimer = time.AfterFunc(furtherAnswerTimeout, cancel)
 		}
-		select {
-		case <-overtaken:
-			continue
-		case <-firstFailed:
-		case <-ctx.Done():
-		case <-timeout:
-		}
-		return
+		return neededCount
+	})
+	if furtherAnswerTimer != nil {
+		furtherAnswerTimer.Stop()
 	}
-}
-
-type serverFailure struct {
-	url string
-	err error
-}
-
-// askError reports that every server failed. It matches [ErrVerification] or [ErrUnavailable].
-type askError struct {
-	failures    []serverFailure
-	hasAskedAll bool
-}
-
-// isRefusal reports whether err came from a server that was reached.
-func isRefusal(err error) bool {
-	_, isStatus := errors.AsType[*statusError](err)
-	return isStatus || errors.Is(err, ErrVerification)
-}
-
-func (e *askError) Error() string {
-	if len(e.failures) == 0 {
-		return "unavailable: the archive file lists no server; name one with --server"
+	if isComplete || (furtherAnswerTimer != nil && ctx.Err() == nil) {
+		return nil
 	}
-	var causes []string
-	for _, failure := range e.failures[:min(len(e.failures), maxReportedFailureCount)] {
-		causes = append(causes, fmt.Sprintf("server %s: %v", failure.url, failure.err))
-	}
-	if omittedCount := len(e.failures) - len(causes); omittedCount > 0 {
-		causes = append(causes, fmt.Sprintf("and %d more", omittedCount))
-	}
-	return fmt.Sprintf("%v: %s", e.Unwrap(), strings.Join(causes, "; "))
-}
-
-func (e *askError) Unwrap() error {
-	if slices.ContainsFunc(e.failures, func(failure serverFailure) bool { return errors.Is(failure.err, ErrVerification) }) {
-		return ErrVerification
-	}
-	return ErrUnavailable
+	return err
 }

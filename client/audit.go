@@ -149,7 +149,7 @@ func (c *Client) sendChallenge(ctx context.Context, mirror Mirror, statement *at
 		if err == nil {
 			return audit.Assess(c.archiveID, question, sizes, c.checkpoint().Header.Epoch, reply)
 		}
-		if refusal, ok := errors.AsType[*statusError](err); !ok || refusal.status != http.StatusTooManyRequests || retryCount == maxRateLimitRetryCount {
+		if refusal, ok := errors.AsType[*download.StatusError](err); !ok || refusal.Status != http.StatusTooManyRequests || retryCount == maxRateLimitRetryCount {
 			return audit.Assessment{Err: fmt.Errorf("challenge %s: %w", mirror.URL, err)}
 		}
 		select {
@@ -172,7 +172,7 @@ func (c *Client) SubmitEvidence(ctx context.Context, evidenceFile []byte) error 
 	}
 	neededCount := evidenceRecipientCount
 	err = collectAnswers(ctx, c.servers, askPlan{answerCount: neededCount}, func(ctx context.Context, target *server) ([]byte, error) {
-		return c.callServer(ctx, target.url, http.MethodPost, protocol.EvidenceRoute, evidenceFile, maxEvidenceReplyBytes)
+		return c.callTarget(ctx, target, http.MethodPost, protocol.EvidenceRoute, evidenceFile, maxEvidenceReplyBytes)
 	}, func([]byte) int {
 		neededCount--
 		return neededCount

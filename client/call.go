@@ -6,21 +6,16 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"net/url"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
 
-const (
-	// callTimeout bounds one metadata request, its body included.
-	callTimeout       = 30 * time.Second
-	maxErrorTextBytes = 1 << 10
-	// maxPreallocatedBytes bounds the memory that a Content-Length alone can reserve.
-	maxPreallocatedBytes = 2 << 20
-)
+// callTimeout bounds one metadata request, its body included.
+const callTimeout = 30 * time.Second
 
 var errCallTimeout = fmt.Errorf("no complete answer within timeout=%v", callTimeout)
 
@@ -34,16 +29,8 @@ func newHTTPClient(options Options) *http.Client {
 	}
 }
 
-// statusError is a response other than 200.
-type statusError struct {
-	status int
-	text   string
-}
-
-func (e *statusError) Error() string { return fmt.Sprintf("HTTP %d: %q", e.status, e.text) }
-
 // callServer sends one request that is safe to repeat, and returns a body of at most maxBytes.
-// A status other than 200 is a *statusError. The error does not name the server.
+// A status other than 200 is a *download.StatusError. The error does not name the server.
 func (c *Client) callServer(ctx context.Context, baseURL, method, route string, body []byte, maxBytes int64) ([]byte, error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, callTimeout, errCallTimeout)
 	defer cancel()
@@ -62,35 +49,20 @@ func (c *Client) callServer(ctx context.Context, baseURL, method, route string, 
 		return nil, err
 	}
 	defer func() { _ = response.Body.Close() }()
-	return readResponse(response.StatusCode, response.ContentLength, response.Body, maxBytes)
-}
-
-func readResponse(status int, contentLength int64, body io.Reader, maxBytes int64) ([]byte, error) {
-	if status != http.StatusOK {
-		text, _ := io.ReadAll(io.LimitReader(body, maxErrorTextBytes)) // The status is the error.
-		return nil, &statusError{status, string(bytes.TrimSpace(text))}
-	}
-	buffer := bytes.NewBuffer(make([]byte, 0, min(contentLength, maxPreallocatedBytes)+bytes.MinRead+1))
-	if _, err := buffer.ReadFrom(io.LimitReader(body, maxBytes+1)); err != nil {
-		return nil, err
-	}
-	if int64(buffer.Len()) > maxBytes {
-		return nil, fmt.Errorf("the answer exceeds maxBytes=%d", maxBytes)
-	}
-	return buffer.Bytes(), nil
+	return download.ReadResponse(response, maxBytes)
 }
 
 // callQuery sends an encoded query and returns the encoded answer. A small one travels over the
 // downloader's connections, on the calling goroutine: net/http would wake three more.
 func (c *Client) callQuery(ctx context.Context, target *server, query []byte) (answer []byte, err error) {
 	if len(query) > protocol.MaxSmallQueryBytes {
-		return c.callServer(ctx, target.url, http.MethodPost, protocol.QueryRoute, query, protocol.MaxAnswerBytes)
+		return c.callTarget(ctx, target, http.MethodPost, protocol.QueryRoute+"?"+protocol.RoutingParameter, query, protocol.MaxAnswerBytes)
 	}
-	route := protocol.SmallQueryRoute + base64.RawURLEncoding.EncodeToString(query)
-	err = c.downloader.Get(ctx, target.url, route, protocol.MaxAnswerBytes, func(status int, contentLength int64, body io.Reader) (err error) {
-		target.respondedAt.Store(time.Now().UnixNano())
-		answer, err = readResponse(status, contentLength, body, protocol.MaxAnswerBytes)
-		return err
-	})
-	return answer, err
+	route := protocol.SmallQueryRoute + base64.RawURLEncoding.EncodeToString(query) + "?" + protocol.RoutingParameter
+	return target.call.Get(ctx, route, protocol.MaxAnswerBytes)
+}
+
+// callTarget is callServer for a request that the scheduler has chosen.
+func (c *Client) callTarget(ctx context.Context, target *server, method, route string, body []byte, maxBytes int64) ([]byte, error) {
+	return c.callServer(target.call.TraceHTTP(ctx), target.url, method, route, body, maxBytes)
 }

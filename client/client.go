@@ -13,11 +13,13 @@ import (
 	"net/http"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/schedule"
 )
 
 const defaultCacheBytes = 32 << 20
@@ -45,10 +47,13 @@ type Options struct {
 	// ServerURL is the first server to contact, before those of the archive file.
 	ServerURL string
 	// StateDirectory, if set, is where the newest verified epoch is kept between runs, so that no
-	// server can return the user to an older one.
+	// server can return the user to an older one. The round trips to regions are kept there too.
 	StateDirectory string
 	// CacheBytes bounds the cache of manifest pages. The default is 32 MiB.
 	CacheBytes int64
+	// BusyTimeout is how long a read that has received nothing waits while every mirror is overloaded,
+	// before it fails with an error for which [RetryAfter] is positive. The default is 3 s.
+	BusyTimeout time.Duration
 	// TLS overrides the system's roots for https servers.
 	TLS *tls.Config
 	// DialContext, if set, opens every TCP connection, for example from a chosen local address.
@@ -62,17 +67,13 @@ type Client struct {
 	genesis    membership.Genesis
 	httpClient *http.Client
 	downloader *download.Downloader
-	servers    *serverPool
+	servers    *serverList
 	epochs     *epochTracker
 	pages      *pageCache
 	holders    atomic.Pointer[holderMap]
 	members    atomic.Pointer[membership.Membership]
 	refresher  refresher
-	lookups    *download.Queue
-	polls      *download.Queue
 	locator    locator
-	breaker    circuitBreaker
-	pacer      pacer
 	// falseClaims holds the time of each mirror's last false claim that a path had changed.
 	falseClaims sync.Map
 
@@ -94,10 +95,6 @@ func Open(archiveFile string, options Options) (*Client, error) {
 
 // New returns a client of archive. It contacts no server.
 func New(archive *Archive, options Options) (*Client, error) {
-	servers, err := newServerPool(options.ServerURL, archive.file.ServerURLs)
-	if err != nil {
-		return nil, err
-	}
 	if options.CacheBytes < 0 {
 		return nil, fmt.Errorf("%w: cacheBytes=%d must not be negative", ErrInvalidArgument, options.CacheBytes)
 	}
@@ -106,16 +103,25 @@ func New(archive *Archive, options Options) (*Client, error) {
 	}
 	c := &Client{
 		archiveID: archive.file.ArchiveID, genesis: archive.file.Genesis,
-		httpClient: newHTTPClient(options), servers: servers,
-		epochs: newEpochTracker(archive.file.ArchiveID, archive.file.Checkpoint, options.StateDirectory),
-		pages:  newPageCache(options.CacheBytes),
+		httpClient: newHTTPClient(options),
+		epochs:     newEpochTracker(archive.file.ArchiveID, archive.file.Checkpoint, options.StateDirectory),
+		pages:      newPageCache(options.CacheBytes),
 	}
 	c.members.Store(c.genesis.Members)
+	c.downloader = download.New(download.Options{
+		TLS: options.TLS, DialContext: options.DialContext, BusyTimeout: options.BusyTimeout, OnWrongBytes: c.handleWrongBytes,
+	})
+	servers, err := newServerList(c.downloader, options.ServerURL, &archive.file)
+	if err != nil {
+		return nil, err
+	}
+	c.downloader.UseScheduler(func(scheduler *schedule.Scheduler) {
+		for _, saved := range c.epochs.savedDistances {
+			scheduler.AssumeRoundTrip(saved.Region, saved.RoundTrip)
+		}
+	})
+	c.servers, c.locator.client = servers, c
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
-	c.downloader = download.New(download.Options{TLS: options.TLS, DialContext: options.DialContext, AllMirrors: c.listVerifiedMirrors, OnWrongBytes: c.handleWrongBytes})
-	c.lookups, c.polls = c.downloader.NewQueue(maxConcurrentLookupCount), c.downloader.NewQueue(maxConcurrentPollCount)
-	c.pacer.yielding = c.downloader.NewQueue(maxYieldingReadCount)
-	c.locator.client, servers.isSilent = c, c.downloader.IsSilent
 	return c, nil
 }
 
@@ -134,7 +140,13 @@ func (c *Client) Close() error {
 	c.background.Wait()
 	c.downloader.Close()
 	c.httpClient.CloseIdleConnections()
-	return c.epochs.save()
+	var distances []distance
+	c.downloader.UseScheduler(func(scheduler *schedule.Scheduler) {
+		for region, roundTrip := range scheduler.RoundTrips() {
+			distances = append(distances, distance{region, roundTrip})
+		}
+	})
+	return c.epochs.save(distances)
 }
 
 // startBackground runs task in a goroutine that Close cancels and waits for.

@@ -96,6 +96,14 @@ type epochTracker struct {
 	// coldQuery is closed when the query that confirms the checkpoint ends. It is nil if none runs.
 	coldQuery atomic.Pointer[chan struct{}]
 	filePath  string
+	// savedDistances are those of the file when the client started.
+	savedDistances []distance
+}
+
+// distance is the round trip to a region.
+type distance struct {
+	Region    string        `cbor:"1,keyasint"`
+	RoundTrip time.Duration `cbor:"2,keyasint"`
 }
 
 type checkpointFile struct {
@@ -104,14 +112,17 @@ type checkpointFile struct {
 	Voters  membership.VoterSet `cbor:"3,keyasint"`
 	// HeaderHash detects a damaged file.
 	HeaderHash signing.Hash `cbor:"4,keyasint"`
+	Distances  []distance   `cbor:"5,keyasint,omitempty"`
 }
 
 func newEpochTracker(archiveID signing.Hash, checkpoint certificate.Checkpoint, stateDirectory string) *epochTracker {
 	tracker := &epochTracker{archiveID: archiveID}
 	if stateDirectory != "" {
 		tracker.filePath = filepath.Join(stateDirectory, archiveID.String()+".checkpoint")
-		if saved := tracker.load(); saved.Header.Epoch > checkpoint.Header.Epoch {
-			checkpoint = saved
+		saved := tracker.load()
+		tracker.savedDistances = saved.Distances
+		if saved.Header.Epoch > checkpoint.Header.Epoch {
+			checkpoint = certificate.Checkpoint{Header: saved.Header, Voters: saved.Voters}
 		}
 	}
 	tracker.newest.Store(&checkpoint)
@@ -167,23 +178,26 @@ func (t *epochTracker) markConfirmed() {
 
 // load returns the saved checkpoint. The file is a cache: if it is absent or damaged, the result
 // is the zero checkpoint, and the client starts from the archive file.
-func (t *epochTracker) load() certificate.Checkpoint {
+func (t *epochTracker) load() checkpointFile {
 	data, err := os.ReadFile(t.filePath)
 	if err != nil {
-		return certificate.Checkpoint{}
+		return checkpointFile{}
 	}
 	saved, err := signing.Decode[checkpointFile](data)
 	if err != nil || saved.Version != checkpointFileVersion || saved.HeaderHash != saved.Header.Hash() || saved.Header.NextVoterSetHash != saved.Voters.Hash() {
-		return certificate.Checkpoint{}
+		return checkpointFile{}
 	}
-	return certificate.Checkpoint{Header: saved.Header, Voters: saved.Voters}
+	return saved
 }
 
 // save writes the checkpoint unless the file has a newer one. It does not sync, since a sync
 // costs more than a whole small read and load tolerates a damaged file.
-func (t *epochTracker) save() error {
-	newest := t.newest.Load()
-	if t.filePath == "" || t.load().Header.Epoch >= newest.Header.Epoch {
+func (t *epochTracker) save(distances []distance) error {
+	if t.filePath == "" {
+		return nil
+	}
+	newest, saved := t.newest.Load(), t.load()
+	if saved.Header.Epoch > newest.Header.Epoch || (saved.Header.Epoch == newest.Header.Epoch && len(saved.Distances) >= len(distances)) {
 		return nil
 	}
 	directory := filepath.Dir(t.filePath)
@@ -194,7 +208,7 @@ func (t *epochTracker) save() error {
 	if err != nil {
 		return fmt.Errorf("save the newest epoch: %w", err)
 	}
-	_, err = file.Write(signing.Encode(checkpointFile{checkpointFileVersion, newest.Header, newest.Voters, newest.Header.Hash()}))
+	_, err = file.Write(signing.Encode(checkpointFile{checkpointFileVersion, newest.Header, newest.Voters, newest.Header.Hash(), distances}))
 	err = errors.Join(err, file.Close())
 	if err == nil {
 		err = os.Rename(file.Name(), t.filePath)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
@@ -33,3 +34,12 @@ func (e *RetiredError) Error() string {
 
 // Unwrap returns [ErrRetired].
 func (e *RetiredError) Unwrap() error { return ErrRetired }
+
+// RetryAfter returns the time after which the busy mirrors that caused err expect to have room,
+// or 0 if err has another cause.
+func RetryAfter(err error) time.Duration {
+	if failed, ok := errors.AsType[*download.Error](err); ok {
+		return failed.RetryAfter()
+	}
+	return 0
+}

@@ -11,7 +11,8 @@ import (
 // DisableReadHedging keeps a read that a busy machine delays from asking for further mirrors. Call it before the first read.
 func (c *Client) DisableReadHedging() {
 	c.downloader.Close()
-	c.downloader = download.New(download.Options{AllMirrors: c.listVerifiedMirrors, OnWrongBytes: c.handleWrongBytes, HedgeDelay: time.Minute})
+	c.downloader = download.New(download.Options{OnWrongBytes: c.handleWrongBytes, HedgeDelay: time.Minute})
+	c.servers.downloader = c.downloader
 }
 
 // ListSearchedServers returns the servers of a search for id, in their order.

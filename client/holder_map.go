@@ -11,6 +11,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/schedule"
 )
 
 const (
@@ -19,49 +20,49 @@ const (
 	holderMapReadCount = 4
 	// refreshesPerEpochInterval sets how often a client that is reading renews its checkpoint and map.
 	refreshesPerEpochInterval = 3
-	// fallbackMapEpochCount is the age, in epoch intervals, up to which a map can be the fallback of a new one.
-	fallbackMapEpochCount = 3
+	// formerHolderEpochCount is the time, in epoch intervals, for which a server stays in the map after the last one that listed it.
+	formerHolderEpochCount = 10
+	maxFormerHolderCount   = 1024
 )
 
-// Mirror is a server that may hold a file, with the fields ID, Operator, URL and Verified.
+// Mirror is a server that may hold a file, with the fields ID, Operator, URL, Verified, Region and LinkMbit.
 type Mirror = download.Mirror
 
-// holderMap lists the verified servers of each shard. It is an immutable routing hint.
+// holderMap lists the servers of each shard. It is an immutable routing hint. Servers that only
+// earlier maps listed follow the others, as unverified: the small side of a partition, and a mesh
+// that has just restarted, report few verified servers.
 type holderMap struct {
-	mirrors []Mirror
-	index   *protocol.HolderIndex
-	// coveredShardCount is the number of shards that have a holder.
-	coveredShardCount int
-	fetchedAt         time.Time
-	// fallback, if not nil, is an earlier map that covers more shards. After all servers restart, they
-	// report few verified ones at first, and without it each read would need a lookup.
-	fallback *holderMap
+	// reports, listedAt and mirrors have one element for each server.
+	reports  []protocol.MirrorShards
+	listedAt []time.Time
+	mirrors  []Mirror
+	index    *protocol.HolderIndex
 }
 
-// listHolders returns one holder of shard for each operator.
-func (m *holderMap) listHolders(shard uint32) []Mirror {
-	positions := m.index.Holders(shard)
-	mirrors := make([]Mirror, 0, len(positions))
-	for _, position := range positions {
-		mirror := m.mirrors[position]
-		if !slices.ContainsFunc(mirrors, func(other Mirror) bool { return other.Operator == mirror.Operator }) {
-			mirrors = append(mirrors, mirror)
+// newHolderMap returns the map of reported, with the servers that previous has listed within maxAge.
+func newHolderMap(reported []protocol.MirrorShards, shardCount int, previous *holderMap, maxAge time.Duration) (_ *holderMap, err error) {
+	holders, isListed := new(holderMap), map[string]bool{}
+	addServer := func(report protocol.MirrorShards, listedAt time.Time) {
+		if mirror, err := convertMirror(report.Mirror); err == nil && !isListed[mirror.URL] {
+			isListed[mirror.URL] = true
+			holders.reports = append(holders.reports, report)
+			holders.listedAt = append(holders.listedAt, listedAt)
+			holders.mirrors = append(holders.mirrors, mirror)
 		}
 	}
-	return mirrors
-}
-
-// selectFallback returns previous or its fallback, whichever is at most maxAge older than m and
-// covers the most shards, if those are more than m covers. The result has no fallback.
-func (m *holderMap) selectFallback(previous *holderMap, maxAge time.Duration) (best *holderMap) {
-	for bestCount := m.coveredShardCount; previous != nil; previous = previous.fallback {
-		if previous.coveredShardCount > bestCount && m.fetchedAt.Sub(previous.fetchedAt) <= maxAge {
-			detached := *previous
-			detached.fallback = nil
-			best, bestCount = &detached, previous.coveredShardCount
+	for _, report := range reported {
+		addServer(report, time.Now())
+	}
+	if previous != nil {
+		for position, report := range previous.reports {
+			if time.Since(previous.listedAt[position]) <= maxAge && len(holders.reports) < len(reported)+maxFormerHolderCount {
+				report.Mirror.Verified = false
+				addServer(report, previous.listedAt[position])
+			}
 		}
 	}
-	return best
+	holders.index, err = protocol.NewHolderIndex(holders.reports, shardCount)
+	return holders, err
 }
 
 // refresher paces the background refresh. Reads drive it, so an idle client does nothing.
@@ -70,14 +71,14 @@ type refresher struct {
 	dueAt     atomic.Pointer[time.Time]
 }
 
-func convertMirror(mirror protocol.Mirror) (Mirror, error) {
-	url, err := trustfile.ParseServerURL(mirror.URL)
-	return Mirror{ID: mirror.ID, Operator: mirror.Operator, URL: url, Verified: mirror.Verified}, err
+func convertMirror(mirror protocol.Mirror) (_ Mirror, err error) {
+	mirror.URL, err = trustfile.ParseServerURL(mirror.URL)
+	return schedule.ConvertMirror(mirror), err
 }
 
-// convertMirrors drops the mirrors with a malformed URL. The result is not nil.
-func convertMirrors(reported []protocol.Mirror) []Mirror {
-	reported = reported[:min(len(reported), protocol.MaxMirrorCount)]
+// convertMirrors returns the first maxCount mirrors, without those that have a malformed URL.
+func convertMirrors(reported []protocol.Mirror, maxCount int) []Mirror {
+	reported = reported[:min(len(reported), maxCount)]
 	mirrors := make([]Mirror, 0, len(reported))
 	for _, item := range reported {
 		if mirror, err := convertMirror(item); err == nil {
@@ -87,26 +88,43 @@ func convertMirrors(reported []protocol.Mirror) []Mirror {
 	return mirrors
 }
 
-func (c *Client) listVerifiedMirrors() []Mirror {
+// applyRouting passes the hints of the server at url about entry to the scheduler.
+func (c *Client) applyRouting(url string, routing *protocol.Routing, id Hash) {
+	var caches []Mirror
+	if c.holders.Load() == nil {
+		caches = convertMirrors(routing.Caches, schedule.MaxCacheCount)
+	}
+	c.downloader.UseScheduler(func(scheduler *schedule.Scheduler) {
+		scheduler.UpdateMirror(Mirror{URL: url, Region: routing.Region})
+		if len(caches) > 0 && scheduler.Region() == routing.Region {
+			scheduler.SetCaches(map[string][]Mirror{routing.Region: caches})
+			scheduler.SetCopyCount(time.Now(), id, routing.CopyCount)
+		}
+	})
+}
+
+func (c *Client) listMappedMirrors() []Mirror {
 	if holders := c.holders.Load(); holders != nil {
 		return holders.mirrors
 	}
 	return nil
 }
 
-// findCachedMirrors returns one verified holder of the shard of id for each operator. If there
-// is none, it returns those of the fallback map, as unverified.
+// findCachedMirrors returns one holder of the shard of id for each operator.
 func (c *Client) findCachedMirrors(id Hash) []Mirror {
 	holders := c.holders.Load()
 	if holders == nil {
 		return nil
 	}
-	shard := content.Shard(id, c.genesis.Policy.ShardBits)
-	mirrors := holders.listHolders(shard)
-	if len(mirrors) == 0 && holders.fallback != nil {
-		mirrors = holders.fallback.listHolders(shard)
-		for index := range mirrors {
-			mirrors[index].Verified = false
+	positions := holders.index.Holders(content.Shard(id, c.genesis.Policy.ShardBits))
+	mirrors := make([]Mirror, 0, len(positions))
+	for _, position := range positions {
+		mirror := holders.mirrors[position]
+		index := slices.IndexFunc(mirrors, func(other Mirror) bool { return other.Operator == mirror.Operator })
+		if index < 0 {
+			mirrors = append(mirrors, mirror)
+		} else if other := mirrors[index]; !other.Verified || (mirror.Verified && mirror.LinkMbit > other.LinkMbit) {
+			mirrors[index] = mirror
 		}
 	}
 	return mirrors
@@ -115,7 +133,7 @@ func (c *Client) findCachedMirrors(id Hash) []Mirror {
 // scheduleRefresh counts a read, and starts a background refresh if one is due.
 func (c *Client) scheduleRefresh() {
 	dueAt := c.refresher.dueAt.Load()
-	if dueAt == nil && c.refresher.readCount.Add(1) < holderMapReadCount || dueAt != nil && time.Until(*dueAt) > 0 {
+	if (dueAt == nil && c.refresher.readCount.Add(1) < holderMapReadCount) || (dueAt != nil && time.Until(*dueAt) > 0) {
 		return
 	}
 	interval := c.genesis.Policy.EpochInterval / refreshesPerEpochInterval
@@ -125,8 +143,8 @@ func (c *Client) scheduleRefresh() {
 	}
 }
 
-// refreshHolderMap renews the checkpoint and the holder map from a random server. After a failure
-// the old ones remain; reads that they mislead ask a server.
+// refreshHolderMap renews the checkpoint and the holder map. After a failure the old ones remain;
+// reads that they mislead ask a server.
 func (c *Client) refreshHolderMap(ctx context.Context) {
 	result, err := c.askQuery(ctx, protocol.Query{Newest: true, WithHolderMap: true})
 	if err != nil {
@@ -135,24 +153,18 @@ func (c *Client) refreshHolderMap(ctx context.Context) {
 	if c.isStale(result.header) {
 		_, _ = c.Refresh(ctx) // If it fails, the checkpoint expires and a read reports the cause.
 	}
-	reported := result.answer.HolderMap
-	holders := &holderMap{mirrors: make([]Mirror, len(reported)), fetchedAt: time.Now()}
-	for position, item := range reported {
-		holders.mirrors[position], err = convertMirror(item.Mirror)
-		if err != nil {
-			return
-		}
-	}
-	holders.index, err = protocol.NewHolderIndex(reported, c.genesis.Policy.ShardCount())
+	policy := &c.genesis.Policy
+	holders, err := newHolderMap(result.answer.HolderMap, policy.ShardCount(), c.holders.Load(), formerHolderEpochCount*policy.EpochInterval)
 	if err != nil {
 		return
 	}
-	for shard := range uint32(c.genesis.Policy.ShardCount()) {
-		holders.coveredShardCount += min(1, len(holders.index.Holders(shard)))
-	}
-	holders.fallback = holders.selectFallback(c.holders.Load(), fallbackMapEpochCount*c.genesis.Policy.EpochInterval)
 	c.holders.Store(holders)
-	c.servers.setLearned(holders.mirrors)
+	caches, region := schedule.SelectCaches(holders.mirrors), ""
+	c.downloader.UseScheduler(func(scheduler *schedule.Scheduler) {
+		scheduler.SetCaches(caches)
+		region = scheduler.Region()
+	})
+	c.servers.setLearned(holders.mirrors, caches[region], region)
 }
 
 // FindMirrors returns servers that probably hold file. The list is a routing hint without proof.

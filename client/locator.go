@@ -31,24 +31,20 @@ type locator struct {
 // FindCandidates returns the mirrors that one server names now. Unlike the holder map, they
 // include unverified servers and those that placement ranks.
 func (l *locator) FindCandidates(ctx context.Context, object content.Object) []Mirror {
-	if l.client.servers.isInOutage() || l.client.lookups.Acquire(ctx, 1) != nil {
-		return nil
-	}
-	defer l.client.lookups.Release(1)
-	result, err := l.client.askQuery(ctx, newLookupQuery(target{digest: protocol.Digest{Hash: object.ID}}, 0))
+	query := newLookupQuery(target{digest: protocol.Digest{Hash: object.ID}}, 0)
+	pending := l.client.prepareQuery(query, l.client.checkpoint(), nil)
+	pending.waits = true
+	result, err := l.client.askPending(ctx, pending)
 	if err != nil {
 		return nil // The search follows.
 	}
-	return convertMirrors(result.answer.Mirrors)
+	return convertMirrors(result.answer.Mirrors, protocol.MaxMirrorCount)
 }
 
 // ListServers returns the active members at the URLs of the directory and of the holder map. Both
 // are unsigned, so each may name only one URL for a member. The servers that placement ranks come first,
 // so that a search finds a holder in its first batch without any other server's view of the audits.
 func (l *locator) ListServers(ctx context.Context, object content.Object) []Mirror {
-	if l.client.servers.isInOutage() {
-		return nil
-	}
 	if renewed, hasDirectory := l.renewDirectory(); renewed != nil {
 		var timeout <-chan time.Time
 		if hasDirectory {
@@ -63,7 +59,7 @@ func (l *locator) ListServers(ctx context.Context, object content.Object) []Mirr
 	}
 	members, isURLListed := l.client.members.Load(), map[string]bool{}
 	var servers []Mirror
-	for _, reported := range [][]Mirror{l.loadDirectory(), l.client.listVerifiedMirrors()} {
+	for _, reported := range [][]Mirror{l.loadDirectory(), l.client.listMappedMirrors()} {
 		isIDListed := make([]bool, len(members.Servers))
 		for _, server := range reported {
 			index, isMember := members.FindServer(server.ID)

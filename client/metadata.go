@@ -60,7 +60,7 @@ func (c *Client) fetchChain(ctx context.Context, base certificate.Checkpoint) (c
 func (c *Client) fetchChainParts(ctx context.Context, target *server, afterEpoch uint64) (chain certificate.Chain, err error) {
 	for range maxChainPartCount {
 		route := protocol.ChainRoute + "?after=" + strconv.FormatUint(afterEpoch, 10)
-		data, err := c.callServer(ctx, target.url, http.MethodGet, route, nil, 2*certificate.MaxChainPartBytes)
+		data, err := c.callTarget(ctx, target, http.MethodGet, route, nil, 2*certificate.MaxChainPartBytes)
 		if err != nil {
 			return chain, err
 		}

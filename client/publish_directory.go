@@ -20,7 +20,7 @@ func (c *Client) fetchDirectory(ctx context.Context) (map[ServerID]Mirror, error
 	pending := c.prepareQuery(protocol.Query{WithDirectory: true}, c.checkpoint(), nil)
 	directory, reportCounts, neededCount := map[ServerID]Mirror{}, map[Mirror]int{}, directoryAnswerCount
 	verifiedMargins := map[ServerID]int{}
-	err := collectAnswers(ctx, c.servers, askPlan{answerCount: neededCount, isSmall: true},
+	err := collectAnswers(ctx, c.servers, askPlan{answerCount: neededCount, isSmall: true, waits: true},
 		func(ctx context.Context, target *server) (*view, error) { return c.sendQuery(ctx, target, pending) },
 		func(result *view) int {
 			isReported := map[ServerID]bool{}

@@ -12,6 +12,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
 
 const (
@@ -71,9 +72,9 @@ func (c *Client) certifyChange(ctx context.Context, change changeset.Change, tim
 
 // submitTo returns a final outcome (nil for success), or an error if another server should be asked.
 func (s *submission) submitTo(ctx context.Context, target *server) (outcome, err error) {
-	data, err := s.client.callServer(ctx, target.url, http.MethodPost, protocol.ChangesRoute, s.body, protocol.MaxChangeResultSize)
+	data, err := s.client.callTarget(ctx, target, http.MethodPost, protocol.ChangesRoute, s.body, protocol.MaxChangeResultSize)
 	if err != nil {
-		if status, ok := errors.AsType[*statusError](err); ok && status.status == http.StatusServiceUnavailable {
+		if status, ok := errors.AsType[*download.StatusError](err); ok && status.Status == http.StatusServiceUnavailable {
 			s.mutex.Lock()
 			s.timeoutCount++
 			s.mutex.Unlock()

@@ -23,10 +23,6 @@ type view struct {
 	trace  *protocol.Trace
 	// answer has the unverified parts. It is zero if the cache answered.
 	answer protocol.Answer
-	// source is the server that sent answer.
-	source *server
-	// others holds the remaining answers of a poll.
-	others []*view
 }
 
 // pendingQuery is a query bound to the checkpoint and the pages that the client had when it began.
@@ -36,6 +32,8 @@ type pendingQuery struct {
 	knownPages manifest.PageSet
 	// local is the result from the cache, or nil if a page is missing.
 	local *view
+	// waits is askPlan.waits.
+	waits bool
 }
 
 // prepareQuery walks as far as the cache and heldPages allow, and lists those pages as known.
@@ -65,7 +63,7 @@ func (c *Client) sendQuery(ctx context.Context, target *server, pending *pending
 		if err != nil {
 			return nil, err
 		}
-		answer, err := signing.Decode[protocol.Answer](data)
+		answer, err := protocol.ParseAnswer(data)
 		if err != nil {
 			return nil, err
 		}
@@ -73,7 +71,9 @@ func (c *Client) sendQuery(ctx context.Context, target *server, pending *pending
 		if answer.IsPartial {
 			pending, err = c.advanceQuery(pending, answer.Chain)
 		} else if result, err = c.verifyAnswer(pending, answer); err == nil {
-			result.source = target
+			if answer.Routing != nil {
+				c.applyRouting(target.url, answer.Routing, result.firstEntry().Object.ID)
+			}
 			return result, nil
 		}
 		if errors.Is(err, certificate.ErrOlderEpoch) {
@@ -130,10 +130,8 @@ func (c *Client) askQuery(ctx context.Context, query protocol.Query) (*view, err
 func (c *Client) askPending(ctx context.Context, pending *pendingQuery) (*view, error) {
 	query := pending.query
 	isLookup := len(query.Paths) == 1 || query.Digest != nil
-	plan := askPlan{isSmall: isLookup && !query.Newest, isRandom: query.WithHolderMap}
-	if isLookup {
-		plan.sweepInterval = lookupSweepInterval
-	}
+	// A renewed map comes from a random server, so that no server can keep a client on a false one.
+	plan := askPlan{isSmall: isLookup, isRandom: query.WithHolderMap && c.holders.Load() != nil, waits: pending.waits}
 	result, err := askFirst(ctx, c, plan, func(ctx context.Context, target *server) (*view, error) {
 		return c.sendQuery(ctx, target, pending)
 	})
@@ -148,16 +146,14 @@ func (c *Client) askPending(ctx context.Context, pending *pendingQuery) (*view, 
 func (c *Client) pollOperators(ctx context.Context, query protocol.Query, isFinal func(*view) bool) (*view, error) {
 	query.Refresh = true
 	pending := c.prepareQuery(query, c.checkpoint(), nil)
-	plan := askPlan{answerCount: min(polledOperatorCount, len(pending.base.Voters)), sweepInterval: pollSweepInterval}
+	plan := askPlan{answerCount: min(polledOperatorCount, len(pending.base.Voters))}
 	var best *view
-	var all []*view
 	var operators []int
 	call := func(ctx context.Context, target *server) (*view, error) { return c.sendQuery(ctx, target, pending) }
 	err := collectAnswers(ctx, c.servers, plan, call, func(next *view) int {
 		if best == nil || next.supersedes(best) {
 			best = next
 		}
-		all = append(all, next)
 		if !slices.Contains(operators, next.answer.Operator) {
 			operators = append(operators, next.answer.Operator)
 		}
@@ -170,10 +166,6 @@ func (c *Client) pollOperators(ctx context.Context, query protocol.Query, isFina
 		return nil, err
 	}
 	c.epochs.markConfirmed()
-	if best.header.Epoch > pending.base.Header.Epoch || c.servers.findPreferred() == nil {
-		c.servers.preferred.Store(best.source)
-	}
-	best.others = slices.DeleteFunc(all, func(other *view) bool { return other == best })
 	return best, nil
 }
 

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -13,12 +14,11 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
 
-const (
-	// maxResolutionCount bounds how often one read follows a path that keeps changing.
-	maxResolutionCount = 4
-	// maxConcurrentPollCount bounds the polls that follow failed downloads, since in an outage all fail.
-	maxConcurrentPollCount = 128
-)
+// maxResolutionCount bounds how often one read follows a path that keeps changing.
+const maxResolutionCount = 4
+
+// falseClaimLifetime is how long a mirror's claims that a path has changed are ignored after a false one.
+const falseClaimLifetime = 30 * time.Second
 
 // ReadOptions selects what a read returns. The zero value selects the whole live file.
 type ReadOptions struct {
@@ -66,10 +66,6 @@ func (c *Client) Read(ctx context.Context, reference string, options ReadOptions
 }
 
 func (c *Client) readTarget(ctx context.Context, target target, options ReadOptions, output io.Writer) (ReadResult, error) {
-	if err := c.admitRead(ctx); err != nil {
-		return ReadResult{}, fmt.Errorf("read %s: %w", target, err)
-	}
-	defer c.pacer.finishRead()
 	c.scheduleRefresh()
 	resolved, err := c.resolveForRead(ctx, target, options)
 	if err != nil {
@@ -107,28 +103,14 @@ func (c *Client) readTarget(ctx context.Context, target target, options ReadOpti
 // ReadFile is [Client.Read] for a file that c has returned. It reads that version, and does not
 // ask whether the path still names it. options.Epoch is ignored.
 func (c *Client) ReadFile(ctx context.Context, file File, options ReadOptions, output io.Writer) (ReadResult, error) {
-	if file.Size > 0 && file.RetiredEpoch == 0 { // Other files need no server.
-		if err := c.admitRead(ctx); err != nil {
-			return ReadResult{File: file}, fmt.Errorf("read %q: %w", file.Path, err)
-		}
-		defer c.pacer.finishRead()
-	}
 	return c.readResolved(ctx, resolution{file: file}, options, false, output)
-}
-
-// admitRead waits only during and after an outage. After nil, the caller must call c.pacer.finishRead.
-func (c *Client) admitRead(ctx context.Context) error {
-	if err := c.waitForReachableServer(ctx); err != nil {
-		return err
-	}
-	return c.pacer.startRead(ctx)
 }
 
 // checkStaleClaim resolves target again after a mirror said that it has changed. If the claim is
 // false, the result omits that mirror, and its next claims are ignored for a while.
 func (c *Client) checkStaleClaim(ctx context.Context, target target, epoch uint64, previous resolution, claim *download.StaleError) (resolution, error) {
 	next := previous
-	if claimedAt, ok := c.falseClaims.Load(claim.Mirror.ID); !ok || time.Since(claimedAt.(time.Time)) > failureBackoff {
+	if claimedAt, ok := c.falseClaims.Load(claim.Mirror.ID); !ok || time.Since(claimedAt.(time.Time)) > falseClaimLifetime {
 		hasEpoch := func(result *view) bool { return result.header.Epoch >= claim.Epoch }
 		result, err := c.pollOperators(ctx, newLookupQuery(target, epoch), hasEpoch)
 		if err != nil {
@@ -148,7 +130,7 @@ func (c *Client) checkStaleClaim(ctx context.Context, target target, epoch uint6
 }
 
 // readResolved downloads a resolved file. If that fails, it asks servers of several operators
-// whether the file is retired, and otherwise continues with the mirrors that they name too.
+// whether the file is retired. It continues if a mirror has claimed that falsely.
 func (c *Client) readResolved(ctx context.Context, resolved resolution, options ReadOptions, confirmPath bool, output io.Writer) (ReadResult, error) {
 	result := ReadResult{File: resolved.file}
 	request, err := newDownloadRequest(resolved.file, options)
@@ -166,30 +148,30 @@ func (c *Client) readResolved(ctx context.Context, resolved resolution, options 
 	if len(request.Mirrors) == 0 {
 		request.Mirrors = c.locator.FindCandidates(ctx, request.Object) // Once, not for each segment.
 	}
-	for isRetry := false; ; isRetry = true {
-		part, err := c.downloader.Read(ctx, request, output)
-		if result.ByteCount == 0 {
-			result.MirrorURL = part.Mirror.URL
-		}
-		result.ByteCount += part.ByteCount
-		if _, allFailed := errors.AsType[*download.Error](err); !allFailed {
-			return result, err
-		}
-		if isRetry && part.ByteCount == 0 {
-			return result, wrapDownloadError(resolved.file, err)
-		}
-		mirrors, pollErr := c.pollMirrors(ctx, resolved.file)
-		if errors.Is(pollErr, ErrRetired) {
-			return result, pollErr
-		} else if pollErr != nil && !errors.Is(err, download.ErrRetired) {
-			return result, wrapDownloadError(resolved.file, err)
-		}
-		request.Mirrors, request.StopsAtRetirement = mergeMirrors(mirrors, request.Mirrors), false
-		request.Offset, request.Length = request.Offset+part.ByteCount, request.Length-part.ByteCount
-		if result.ByteCount > 0 {
-			request.Path = ""
+	part, err := c.downloader.Read(ctx, request, output)
+	result.ByteCount, result.MirrorURL = part.ByteCount, part.Mirror.URL
+	if _, allFailed := errors.AsType[*download.Error](err); !allFailed {
+		return result, err
+	}
+	isCalledRetired := errors.Is(err, download.ErrRetired)
+	if isCalledRetired || RetryAfter(err) == 0 {
+		if pollError := c.checkRetirement(ctx, resolved.file); errors.Is(pollError, ErrRetired) {
+			return result, pollError
 		}
 	}
+	if isCalledRetired {
+		request.Offset, request.Length = request.Offset+part.ByteCount, request.Length-part.ByteCount
+		request.StopsAtRetirement = false
+		if part.ByteCount > 0 {
+			request.Path = ""
+		}
+		part, err = c.downloader.Read(ctx, request, output)
+		result.ByteCount, result.MirrorURL = result.ByteCount+part.ByteCount, cmp.Or(result.MirrorURL, part.Mirror.URL)
+	}
+	if _, allFailed := errors.AsType[*download.Error](err); allFailed {
+		err = wrapDownloadError(resolved.file, err)
+	}
+	return result, err
 }
 
 func newDownloadRequest(file File, options ReadOptions) (download.Request, error) {
@@ -216,31 +198,12 @@ func wrapDownloadError(file File, err error) error {
 	return fmt.Errorf("%q: %w", file.Path, err)
 }
 
-// pollMirrors returns the mirrors of file that servers of several operators name.
-func (c *Client) pollMirrors(ctx context.Context, file File) ([]Mirror, error) {
-	if err := c.polls.Acquire(ctx, 1); err != nil {
-		return nil, err
-	}
-	defer c.polls.Release(1)
+// checkRetirement asks servers of several operators for the bytes of file, and returns the error of that lookup.
+func (c *Client) checkRetirement(ctx context.Context, file File) error {
 	target := target{digest: protocol.Digest{Hash: file.BLAKE3}}
 	result, err := c.pollOperators(ctx, newLookupQuery(target, 0), func(*view) bool { return false })
-	if err != nil {
-		return nil, err
+	if err == nil {
+		_, err = c.interpretLookup(target, 0, result)
 	}
-	resolved, err := c.interpretLookup(target, 0, result)
-	for _, other := range result.others {
-		resolved.mirrors = mergeMirrors(resolved.mirrors, convertMirrors(other.answer.Mirrors))
-	}
-	return resolved.mirrors, err
-}
-
-// mergeMirrors appends the mirrors of additional that are not in mirrors. It compares URLs too,
-// since a false list may pair an honest server's ID with another URL.
-func mergeMirrors(mirrors, additional []Mirror) []Mirror {
-	for _, mirror := range additional {
-		if !slices.ContainsFunc(mirrors, func(other Mirror) bool { return other.ID == mirror.ID && other.URL == mirror.URL }) {
-			mirrors = append(mirrors, mirror)
-		}
-	}
-	return mirrors
+	return err
 }

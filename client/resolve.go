@@ -91,40 +91,23 @@ func (c *Client) resolveLocally(target target) (resolution, bool) {
 	return resolution{file: newFile(entry), epoch: header.Epoch}, true
 }
 
-// maxConcurrentLookupCount bounds the lookups of a client's reads. Past it a read waits, and often
-// finds its page cached by then. Without it, a backlog opens a connection for each waiting read.
-const maxConcurrentLookupCount = 1024
-
 // resolveForRead returns the file of target from the cache if it can, and otherwise from a server.
 func (c *Client) resolveForRead(ctx context.Context, target target, options ReadOptions) (resolution, error) {
-	resolveCached := func() (resolution, bool) {
-		resolved, ok := c.resolveLocally(target)
-		// No holder confirms a read of no bytes, or a refusal of its range.
-		return resolved, ok && options.Epoch == 0 && options.Range.Offset < resolved.file.Size
-	}
-	if resolved, ok := resolveCached(); ok {
+	// No holder confirms a read of no bytes, or a refusal of its range.
+	if resolved, ok := c.resolveLocally(target); ok && options.Epoch == 0 && options.Range.Offset < resolved.file.Size {
 		return resolved, nil
 	}
-	if !c.lookups.TryAcquire(1) {
-		if err := c.lookups.Acquire(ctx, 1); err != nil {
-			return resolution{}, fmt.Errorf("resolve %s: %w", target, err)
-		}
-		if resolved, ok := resolveCached(); ok {
-			c.lookups.Release(1)
-			return resolved, nil
-		}
-	}
-	defer c.lookups.Release(1)
-	return c.resolveRemotely(ctx, target, options.Epoch, c.holders.Load() == nil)
+	return c.resolveRemotely(ctx, target, options.Epoch, true)
 }
 
 // resolveRemotely asks one server, and several operators unless its answer is a live, fresh file.
-func (c *Client) resolveRemotely(ctx context.Context, target target, epoch uint64, withMirrors bool) (resolution, error) {
+// A read waits for servers that are starting, and gets mirrors unless the holder map has them.
+func (c *Client) resolveRemotely(ctx context.Context, target target, epoch uint64, isRead bool) (resolution, error) {
 	if !c.isConfirmed() {
 		defer c.epochs.waitForColdQuery(ctx)()
 	}
 	query := newLookupQuery(target, epoch)
-	query.WithMirrors = withMirrors
+	query.WithMirrors = isRead && (c.holders.Load() == nil || target.path == "")
 	query.Newest = !c.isConfirmed() || query.AsOf > c.checkpoint().Header.Epoch
 	isFound := func(result *view) bool {
 		if query.AsOf != 0 {
@@ -132,7 +115,9 @@ func (c *Client) resolveRemotely(ctx context.Context, target target, epoch uint6
 		}
 		return getAvailability(target, result.firstEntry(), manifest.NewestEpoch) == manifest.Readable
 	}
-	result, err := c.askQuery(ctx, query)
+	pending := c.prepareQuery(query, c.checkpoint(), nil)
+	pending.waits = isRead
+	result, err := c.askPending(ctx, pending)
 	if err == nil && (!isFound(result) || !c.isConfirmed()) {
 		result, err = c.pollOperators(ctx, query, isFound)
 	}
@@ -164,7 +149,7 @@ func (c *Client) interpretLookup(target target, epoch uint64, result *view) (res
 	if availability == manifest.Retired && !entry.IsLiveAt(epoch) {
 		return resolution{}, &RetiredError{newFile(entry)}
 	}
-	return resolution{file: newFile(entry), epoch: result.header.Epoch, mirrors: convertMirrors(result.answer.Mirrors)}, nil
+	return resolution{file: newFile(entry), epoch: result.header.Epoch, mirrors: convertMirrors(result.answer.Mirrors, protocol.MaxMirrorCount)}, nil
 }
 
 // getAvailability interprets entry, the result of looking up target as of epoch. A hash names its

@@ -97,7 +97,7 @@ func (c *Client) fetchMeshView(ctx context.Context) (meshView, error) {
 }
 
 func (c *Client) fetchAttestations(ctx context.Context, target *server) (protocol.Attestations, error) {
-	data, err := c.callServer(ctx, target.url, http.MethodGet, protocol.AttestationsRoute, nil, protocol.MaxAnswerBytes)
+	data, err := c.callTarget(ctx, target, http.MethodGet, protocol.AttestationsRoute, nil, protocol.MaxAnswerBytes)
 	if err != nil {
 		return protocol.Attestations{}, err
 	}

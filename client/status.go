@@ -25,7 +25,7 @@ func (c *Client) FetchStatus(ctx context.Context) (Status, error) {
 		return Status{}, err
 	}
 	status, err := askServers(ctx, c, func(ctx context.Context, target *server) (status Status, err error) {
-		data, err := c.callServer(ctx, target.url, http.MethodGet, protocol.StatusRoute, nil, maxStatusBytes)
+		data, err := c.callTarget(ctx, target, http.MethodGet, protocol.StatusRoute, nil, maxStatusBytes)
 		if err == nil {
 			status, err = parseStatus(data)
 		}

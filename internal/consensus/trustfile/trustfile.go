@@ -33,6 +33,8 @@ type File struct {
 	Chain certificate.Chain
 	// ServerURLs are public URLs to contact first. None of them is trusted.
 	ServerURLs []string
+	// ServerRegions has the region of each of them that has one.
+	ServerRegions map[string]string
 
 	// ArchiveID and Checkpoint are derived by [Load] and ignored by [File.Encode].
 	ArchiveID  signing.Hash
@@ -40,17 +42,18 @@ type File struct {
 }
 
 type document struct {
-	Format     string       `json:"format"`
-	Name       string       `json:"name"`
-	ArchiveID  signing.Hash `json:"archive_id"`
-	Servers    []string     `json:"servers"`
-	Genesis    []byte       `json:"genesis"`
-	Checkpoint []byte       `json:"checkpoint,omitempty"`
+	Format     string            `json:"format"`
+	Name       string            `json:"name"`
+	ArchiveID  signing.Hash      `json:"archive_id"`
+	Servers    []string          `json:"servers"`
+	Regions    map[string]string `json:"regions,omitempty"`
+	Genesis    []byte            `json:"genesis"`
+	Checkpoint []byte            `json:"checkpoint,omitempty"`
 }
 
 // Encode returns the JSON form of f.
 func (f File) Encode() []byte {
-	encoded := document{Format: format, Name: f.Genesis.Name, ArchiveID: f.Genesis.ArchiveID(), Servers: f.ServerURLs, Genesis: signing.Encode(f.Genesis)}
+	encoded := document{Format: format, Name: f.Genesis.Name, ArchiveID: f.Genesis.ArchiveID(), Servers: f.ServerURLs, Regions: f.ServerRegions, Genesis: signing.Encode(f.Genesis)}
 	if f.Chain.Latest.Header.Epoch > 0 {
 		encoded.Checkpoint = signing.Encode(f.Chain)
 	}
@@ -78,7 +81,7 @@ func (d document) verify() (File, error) {
 	if err != nil {
 		return File{}, err
 	}
-	file := File{Genesis: genesis, Checkpoint: certificate.GenesisCheckpoint(genesis)}
+	file := File{Genesis: genesis, ServerRegions: d.Regions, Checkpoint: certificate.GenesisCheckpoint(genesis)}
 	file.ArchiveID, file.Chain.Latest.Header = file.Checkpoint.Header.ParentHash, file.Checkpoint.Header
 	if file.ArchiveID != d.ArchiveID {
 		return File{}, fmt.Errorf("archive_id=%s does not match the genesis, whose hash is %s", d.ArchiveID, file.ArchiveID)

@@ -21,6 +21,8 @@ type Mirror struct {
 	URL              string
 	// Verified is set if the server passes its audits.
 	Verified bool
+	// Link travels in [Routing].
+	Link Link `cbor:"-"`
 }
 
 // MirrorShards is the audited inventory of one verified server.

@@ -122,6 +122,8 @@ type Answer struct {
 	// IsPartial means that the answer has only Chain, which ends at a transition before the
 	// server's epoch. The client repeats the query from there.
 	IsPartial bool `cbor:"9,keyasint,omitempty"`
+	// Routing is present only if the request has [RoutingParameter].
+	Routing *Routing `cbor:"10,keyasint,omitempty"`
 }
 
 // Location names the lookup that proves a digest. AsOf is zero for a live file.

@@ -15,6 +15,7 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -29,6 +30,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/evidence"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/schedule"
 )
 
 const (
@@ -84,6 +86,8 @@ type Config struct {
 
 // Handler serves the routes. It is safe for concurrent use.
 type Handler struct {
+	demand        schedule.Demand
+	caches        atomic.Pointer[regionCaches]
 	config        Config
 	mux           *http.ServeMux
 	largeRequests *semaphore.Weighted

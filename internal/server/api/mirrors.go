@@ -19,7 +19,7 @@ func (h *Handler) addMirrors(answer *protocol.Answer, query protocol.Query, trac
 		return
 	}
 	for _, status := range snapshot.Servers {
-		mirror := h.describeMirror(status)
+		mirror := h.describeMirror(snapshot, status)
 		if query.WithHolderMap && status.State == audit.Verified {
 			answer.HolderMap = append(answer.HolderMap, protocol.MirrorShards{Mirror: mirror, Shards: protocol.EncodeShards(status.Audited.Shards.All())})
 		}
@@ -29,8 +29,17 @@ func (h *Handler) addMirrors(answer *protocol.Answer, query protocol.Query, trac
 	}
 }
 
-func (h *Handler) describeMirror(status *audit.ServerStatus) protocol.Mirror {
-	mirror := protocol.Mirror{ID: status.Key, Server: status.Index, Operator: status.OperatorIndex, URL: status.PublicURL, Verified: status.State == audit.Verified}
+// DescribeMirror returns what readers are told about a server of snapshot.
+func DescribeMirror(snapshot *audit.Snapshot, status *audit.ServerStatus) protocol.Mirror {
+	member := &snapshot.Members.Servers[status.Index]
+	return protocol.Mirror{
+		ID: status.Key, Server: status.Index, Operator: status.OperatorIndex, URL: status.PublicURL,
+		Verified: status.State == audit.Verified, Link: protocol.Link{Region: member.Region, LinkMbit: member.LinkMbit},
+	}
+}
+
+func (h *Handler) describeMirror(snapshot *audit.Snapshot, status *audit.ServerStatus) protocol.Mirror {
+	mirror := DescribeMirror(snapshot, status)
 	if status.Key == h.config.ServerKey {
 		mirror.URL = h.config.PublicURL // Known before the first attestation.
 	}
@@ -46,7 +55,7 @@ func (h *Handler) FindMirrors(id content.ID, addedEpoch uint64) []protocol.Mirro
 	snapshot, policy := h.config.Snapshot(), h.config.Ledger.Genesis().Policy
 	mirrors := make([]protocol.Mirror, 0, policy.HolderCount)
 	add := func(status *audit.ServerStatus, isLikelyHolder, allowsSibling bool) {
-		mirror := h.describeMirror(status)
+		mirror := h.describeMirror(snapshot, status)
 		mirror.Verified = mirror.Verified && isLikelyHolder
 		isListed := slices.ContainsFunc(mirrors, func(other protocol.Mirror) bool {
 			return other.ID == mirror.ID || other.Operator == mirror.Operator && !allowsSibling

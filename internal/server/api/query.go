@@ -21,7 +21,7 @@ func (h *Handler) answerQuery(request *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return h.buildAnswer(request.Context(), body)
+	return h.buildAnswer(request, body)
 }
 
 func (h *Handler) answerSmallQuery(request *http.Request) (any, error) {
@@ -29,10 +29,11 @@ func (h *Handler) answerSmallQuery(request *http.Request) (any, error) {
 	if err != nil {
 		return nil, newStatusError(http.StatusBadRequest, "the query is not base64url: %w", err)
 	}
-	return h.buildAnswer(request.Context(), encoded)
+	return h.buildAnswer(request, encoded)
 }
 
-func (h *Handler) buildAnswer(ctx context.Context, encodedQuery []byte) (*protocol.Answer, error) {
+func (h *Handler) buildAnswer(request *http.Request, encodedQuery []byte) (*protocol.Answer, error) {
+	ctx := request.Context()
 	query, err := protocol.ParseQuery(encodedQuery)
 	if err != nil {
 		return nil, &statusError{http.StatusBadRequest, err}
@@ -84,6 +85,9 @@ func (h *Handler) buildAnswer(ctx context.Context, encodedQuery []byte) (*protoc
 		answer.Membership = state.Members
 	}
 	h.addMirrors(answer, query, trace)
+	if request.URL.RawQuery == protocol.RoutingParameter {
+		h.addRouting(answer, trace)
+	}
 	return answer, nil
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/schedule"
 )
 
 // listBatchSize is the number of children read from the manifest at one time.
@@ -31,12 +32,18 @@ type Catchup interface {
 	NewerEpoch() *catchup.NewerEpoch
 }
 
+// Directory describes servers. api.Handler implements it.
+type Directory interface {
+	// FindMirrors returns the servers that may hold a live object.
+	FindMirrors(id content.ID, addedEpoch uint64) []protocol.Mirror
+	DescribeLink() protocol.Link
+}
+
 // Ledger is the gateway.Replica of a server. All exported fields are required.
 type Ledger struct {
 	Ledger  *ledger.Ledger
 	Catchup Catchup
-	// FindMirrors returns the servers that may hold a live object.
-	FindMirrors func(id content.ID, addedEpoch uint64) []protocol.Mirror
+	Directory
 
 	resolutions resolutionCache
 	pauses      pauseDetector
@@ -240,7 +247,7 @@ func (l *Ledger) Mirrors(_ context.Context, file gateway.File) ([]download.Mirro
 	found := l.FindMirrors(file.Object.ID, record.AddedEpoch)
 	mirrors := make([]download.Mirror, len(found))
 	for index, mirror := range found {
-		mirrors[index] = download.Mirror{ID: mirror.ID, Operator: mirror.Operator, URL: mirror.URL, Verified: mirror.Verified}
+		mirrors[index] = schedule.ConvertMirror(mirror)
 	}
 	return mirrors, nil
 }

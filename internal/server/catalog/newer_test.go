@@ -203,11 +203,19 @@ func TestServerThatIsCutOffDuringAnImportDoesNotGoBack(t *testing.T) {
 func TestMirrorsOfAFileAheadOfTheLedgerUseItsOwnEpoch(t *testing.T) {
 	catalog, _, _ := newTestCatalog(t)
 	var actual uint64
-	catalog.FindMirrors = func(_ content.ID, addedEpoch uint64) []protocol.Mirror {
+	catalog.Directory = directoryFunc(func(_ content.ID, addedEpoch uint64) []protocol.Mirror {
 		actual = addedEpoch
 		return nil
-	}
+	})
 	if _, err := catalog.Mirrors(t.Context(), gateway.File{Object: content.DescribeBytes(nil), AddedEpoch: 7}); err != nil || actual != 7 {
 		t.Errorf("Mirrors = %v with addedEpoch=%d, expected 7", err, actual)
 	}
 }
+
+type directoryFunc func(id content.ID, addedEpoch uint64) []protocol.Mirror
+
+func (f directoryFunc) FindMirrors(id content.ID, addedEpoch uint64) []protocol.Mirror {
+	return f(id, addedEpoch)
+}
+
+func (directoryFunc) DescribeLink() protocol.Link { return protocol.Link{} }

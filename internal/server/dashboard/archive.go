@@ -11,15 +11,12 @@ import (
 func (d *dashboard) renderArchiveFile() (int, []byte, error) {
 	chain, err := d.config.Ledger.Chain(0)
 	file := trustfile.File{Genesis: d.config.Ledger.Genesis(), Chain: chain, ServerURLs: []string{d.config.PublicURL}}
-	isListed := map[int]bool{}
-	for _, status := range d.config.Snapshot().Servers {
-		if status.State != audit.Verified || isListed[status.OperatorIndex] || len(file.ServerURLs) == trustfile.SuggestedURLCount {
-			continue
+	snapshot := d.config.Snapshot()
+	file.AddServers(snapshot.Members, func(index int) string {
+		if status := snapshot.Servers[index]; status.State == audit.Verified {
+			return status.PublicURL
 		}
-		// One malformed URL would make the whole file invalid.
-		if serverURL, err := trustfile.ParseServerURL(status.PublicURL); err == nil && serverURL != d.config.PublicURL {
-			isListed[status.OperatorIndex], file.ServerURLs = true, append(file.ServerURLs, serverURL)
-		}
-	}
+		return ""
+	})
 	return http.StatusOK, file.Encode(), err
 }

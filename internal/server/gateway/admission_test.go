@@ -15,6 +15,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/bandwidth"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/schedule"
 )
 
 func newDownloader(t *testing.T, options download.Options) *download.Downloader {
@@ -109,12 +110,13 @@ func TestPopularObjectSpreadsAndItsRetirementReachesTheCaches(t *testing.T) {
 	object := publish(catalog, "f", data, servers[0])
 	// The holder's count stays above the threshold however slowly this test runs.
 	markPopular := func() {
-		query := download.ObjectQuery{Object: object, Span: content.Span{Length: object.Size}}
+		read := schedule.PieceRead{Object: object.ID, ByteCount: object.Size, CopyCount: schedule.MaxCopyCount}
 		for range 100 {
-			servers[0].gateway.popularity.suggestWidth(&query, time.Now())
+			servers[0].gateway.demand.RecordRead(time.Now(), read, 0)
 		}
 	}
-	reader := newDownloader(t, download.Options{HedgeDelay: time.Hour, AllMirrors: func() []download.Mirror { return all }})
+	reader := newDownloader(t, download.Options{HedgeDelay: time.Hour})
+	reader.UseScheduler(func(scheduler *schedule.Scheduler) { scheduler.SetCaches(schedule.SelectCaches(all)) })
 	request, sources := download.Request{Object: object, Mirrors: all[:1]}, map[string]bool{}
 	for readCount := 0; len(sources) < len(all); readCount++ {
 		markPopular()
@@ -130,26 +132,6 @@ func TestPopularObjectSpreadsAndItsRetirementReachesTheCaches(t *testing.T) {
 		if result, err := reader.Read(t.Context(), request, io.Discard); !errors.Is(err, download.ErrRetired) {
 			t.Fatalf("read of a retired object from %s: error = %v", result.Mirror.URL, err)
 		}
-	}
-}
-
-func TestOnlyAFrequentlyReadObjectIsCalledPopular(t *testing.T) {
-	var counts popularity
-	hot, now := download.ObjectQuery{Object: content.Object{Size: 1}, Span: content.Span{Length: 1}}, time.Unix(100, 0)
-	for index := range 600 {
-		counts.suggestWidth(&hot, now)
-		if cold := hot; index%2 == 1 {
-			cold.Object.ID[0] = byte(index)
-			if actual := counts.suggestWidth(&cold, now); actual != 0 {
-				t.Fatalf("an object that shares the slot got width %d", actual)
-			}
-		}
-	}
-	if actual := counts.suggestWidth(&hot, now); actual != 301*assumedHolderCount/targetReadRate {
-		t.Errorf("width = %d after 301 net reads", actual)
-	}
-	if actual := counts.suggestWidth(&hot, now.Add(2*time.Second)); actual != 0 {
-		t.Errorf("width = %d after an idle second, expected 0", actual)
 	}
 }
 

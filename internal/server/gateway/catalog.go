@@ -8,6 +8,7 @@ import (
 	"math"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
@@ -88,6 +89,8 @@ type Catalog interface {
 // Replica serves verifying clients.
 type Replica interface {
 	Catalog
+	// DescribeLink returns the region and link rate of this server.
+	DescribeLink() protocol.Link
 	// ResolveLocally is Resolve without the search for a newer epoch. It also
 	// returns the epoch of its answer.
 	ResolveLocally(reference Reference) (File, uint64, error)

@@ -19,6 +19,7 @@ import (
 	"testing"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/cache"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
@@ -274,3 +275,5 @@ func storeData(t testing.TB, store *objectstore.Store, data []byte) {
 		t.Fatal(err)
 	}
 }
+
+func (*fakeCatalog) DescribeLink() protocol.Link { return protocol.Link{} }

@@ -28,6 +28,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/cache"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/schedule"
 )
 
 // Local is the objects on this server's disk. holdings.Service implements it.
@@ -81,9 +82,9 @@ type Gateway struct {
 	cache      *cache.Cache
 	dates      *lru.Cache[string, versionDate]
 	// replica is nil unless Catalog is one.
-	replica    Replica
-	popularity popularity
-	blocked    atomic.Pointer[blocklist.List]
+	replica Replica
+	demand  schedule.Demand
+	blocked atomic.Pointer[blocklist.List]
 
 	memory      bandwidth.Memory
 	connections *connectionTable

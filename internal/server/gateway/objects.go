@@ -4,7 +4,6 @@ import (
 	"errors"
 	"net/http"
 	"strconv"
-	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
@@ -19,12 +18,10 @@ func (g *Gateway) serveObject(r *request, idText string) error {
 	if err != nil {
 		return err
 	}
+	g.recordDemand(r, &query)
 	g.config.Deliveries.RecordSpan(query.Object.ID, query.Span)
 	if err := g.admitObjectRead(r, &query, file); err != nil {
 		return err
-	}
-	if width := g.popularity.suggestWidth(&query, time.Now()); width > 0 {
-		r.addHeader(download.SpreadHeader, strconv.Itoa(width))
 	}
 	return g.sendSpan(r, spanResponse{file: file, span: query.Span, mayFetch: query.SpreadWidth > 0 && file.Path != ""})
 }

@@ -10,7 +10,7 @@ import (
 // serveQuery passes a lookup to Config.Fallback without leaving the gateway's own connection loop,
 // so that a client sends its lookups and its reads over the same connections.
 func (g *Gateway) serveQuery(r *request, encodedQuery string) error {
-	forwarded := &http.Request{Method: http.MethodGet, URL: &url.URL{Path: protocol.SmallQueryRoute + encodedQuery}, Header: http.Header{}, Body: http.NoBody}
+	forwarded := &http.Request{Method: http.MethodGet, URL: &url.URL{Path: protocol.SmallQueryRoute + encodedQuery, RawQuery: r.rawQuery}, Header: http.Header{}, Body: http.NoBody}
 	response := &bufferedResponse{header: http.Header{}, status: http.StatusOK}
 	g.config.Fallback.ServeHTTP(response, forwarded.WithContext(r.ctx))
 	delete(response.header, "Content-Length")

@@ -7,10 +7,8 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/cache"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
-
-// FetchingHeader marks a response whose bytes this server is still fetching from a holder.
-const FetchingHeader = "Mirrormesh-Fetching"
 
 var errNotHeld = fmt.Errorf("the object is %w on this server", ErrNotFound)
 
@@ -54,7 +52,7 @@ func (g *Gateway) sendSpan(r *request, response spanResponse) error {
 	}
 	defer piece.Close()
 	if !piece.WasComplete() {
-		r.addHeader(FetchingHeader, "1")
+		r.addHeader(download.FetchingHeader, "1")
 	}
 	if !g.beginSpan(r, response) {
 		return nil

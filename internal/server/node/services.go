@@ -123,7 +123,7 @@ func (n *node) buildStorage(s *Services) (err error) {
 		return err
 	}
 	s.downloader = download.New(download.Options{
-		IsBlocked: s.transport.IsBlocked, AuditKey: &n.key, ArchiveID: s.ArchiveID,
+		IsBlocked: s.transport.IsBlocked, AuditKey: &n.key, ArchiveID: s.ArchiveID, Parallelism: 8,
 		OnWrongBytes: func(mirror download.Mirror, object content.Object, offset int64) {
 			s.Auditor.ReportWrongBytes(mirror.ID, object, offset)
 		},
@@ -194,7 +194,7 @@ func (n *node) buildGateway(s *Services) (err error) {
 	if err != nil {
 		return err
 	}
-	ledgerCatalog := &catalog.Ledger{Ledger: s.Ledger, Catchup: s.Catchup, FindMirrors: apiHandler.FindMirrors}
+	ledgerCatalog := &catalog.Ledger{Ledger: s.Ledger, Catchup: s.Catchup, Directory: apiHandler}
 	s.gateway, err = gateway.New(gateway.Config{
 		Catalog: ledgerCatalog, Locator: s.locator,
 		Downloader: s.downloader, Local: s.Holdings, ServerID: n.key.Public(), PublicURL: n.config.Public.URL,

@@ -3,26 +3,91 @@ package download
 import (
 	"context"
 	"io"
+	"net/http"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/schedule"
 )
+
+// Call is one request to one mirror. It reports its progress to the scheduler.
+type Call struct {
+	Mirror *Mirror
+
+	downloader *Downloader
+	// attempt is nil for a request that the scheduler has not chosen.
+	attempt *schedule.Attempt
+	cancel  context.CancelFunc
+	wake    func()
+}
+
+// updateAttempt calls update with the scheduler's mutex held, if the call has an attempt.
+func (c *Call) updateAttempt(update func(now time.Time)) {
+	if c.attempt != nil {
+		c.downloader.mutex.Lock()
+		defer c.downloader.mutex.Unlock()
+		update(time.Now())
+	}
+}
+
+// recordConnection reports whether the request is still needed.
+func (c *Call) recordConnection() bool {
+	isNeeded := true
+	c.updateAttempt(func(now time.Time) { isNeeded = c.attempt.RecordConnection(now) })
+	return isNeeded
+}
+
+func (c *Call) recordHeader(header schedule.Header) {
+	c.updateAttempt(func(now time.Time) { c.attempt.RecordHeader(now, header) })
+}
+
+// get sends request, and passes the response to consume on the calling goroutine.
+func (c *Call) get(ctx context.Context, request outgoingRequest, consume consumer) error {
+	return c.downloader.pool.get(ctx, c.Mirror.URL, request, c.recordConnection, func(header responseHeader, body io.Reader) error {
+		c.recordHeader(header.Header)
+		return consume(header, body)
+	})
+}
+
+// Get sends a GET of route, which needs no escaping, over the connections that reads use, and
+// returns a body of at most maxBytes. It verifies nothing. A status other than 200 is a [*StatusError].
+func (c *Call) Get(ctx context.Context, route string, maxBytes int64) (data []byte, err error) {
+	err = c.get(ctx, routeRequest{route: route, maxBytes: maxBytes}, func(header responseHeader, body io.Reader) (err error) {
+		if header.status != http.StatusOK {
+			refusal := header.describeRefusal()
+			refusal.Text = readErrorText(body)
+			return refusal
+		}
+		data, err = readBody(&countedBody{body, c}, header.contentLength, maxBytes)
+		return err
+	})
+	return data, err
+}
+
+// countedBody reports the bytes of an answer to the scheduler.
+type countedBody struct {
+	body io.Reader
+	call *Call
+}
+
+func (b *countedBody) Read(data []byte) (int, error) {
+	count, err := b.body.Read(data)
+	b.call.updateAttempt(func(now time.Time) { b.call.attempt.RecordBytes(now, int64(count), 0) })
+	return count, err
+}
 
 // routeRequest is a GET of a fixed route.
 type routeRequest struct {
-	route    string
-	maxBytes int64
+	route            string
+	maxBytes         int64
+	closesConnection bool
 }
 
 func (r routeRequest) appendRequest(request []byte, target *endpoint) []byte {
 	request = append(append(append(request, target.requestPrefix...), r.route...), target.requestSuffix...)
+	if r.closesConnection {
+		request = append(request, "Connection: close\r\n"...)
+	}
 	return append(request, "User-Agent: mirrormesh\r\nAccept-Encoding: identity\r\n\r\n"...)
 }
 
 func (r routeRequest) maxBodyLength() int64 { return r.maxBytes }
-
-// Get sends a GET of route, which needs no escaping, over the connections that reads use, and
-// passes the response to consume on the calling goroutine. It makes one attempt and verifies
-// nothing. contentLength is negative if it is unknown, and body is valid only during the call.
-func (d *Downloader) Get(ctx context.Context, baseURL, route string, maxBytes int64, consume func(status int, contentLength int64, body io.Reader) error) error {
-	return d.pool.get(ctx, baseURL, routeRequest{route, maxBytes}, func(header responseHeader, body io.Reader) error {
-		return consume(header.status, header.contentLength, body)
-	})
-}

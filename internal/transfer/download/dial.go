@@ -22,7 +22,6 @@ type endpoint struct {
 	proxy *url.URL
 	// requestPrefix and requestSuffix surround a request's route. Further fields may follow.
 	requestPrefix, requestSuffix string
-	gate                         dialGate
 }
 
 func newEndpoint(baseURL string, findProxy func(*http.Request) (*url.URL, error)) (*endpoint, error) {
@@ -144,7 +143,7 @@ func openTunnel(stream net.Conn, target *endpoint) error {
 	reader := bufio.NewReader(io.LimitReader(stream, maxResponseHeaderBytes))
 	response, err := http.ReadResponse(reader, &http.Request{Method: http.MethodConnect}) //nolint:bodyclose // The body is the tunnel.
 	if err == nil && response.StatusCode != http.StatusOK {
-		err = &statusError{status: response.StatusCode}
+		err = &StatusError{Status: response.StatusCode}
 	}
 	if err != nil {
 		return fmt.Errorf("proxy %s: %v", target.proxy.Redacted(), err) //nolint:errorlint // A proxy's status is not the mirror's.

@@ -31,12 +31,12 @@ func expectWholeRead(t *testing.T, downloader *Downloader, object *testObject, m
 
 func TestReadReturnsExactlyTheRequestedRange(t *testing.T) {
 	const group = content.GroupSize
-	for _, size := range []int64{0, 1, group, group + 1, SegmentSize, 3*SegmentSize + 77} {
+	for _, size := range []int64{0, 1, group, group + 1, PieceSize, 3*PieceSize + 77} {
 		object := newTestObject(int(size))
 		mirrors := []Mirror{object.startMirror(t, sendBody).Mirror, object.startMirror(t, sendChunked).Mirror}
 		downloader := newTestDownloader(t, Options{Parallelism: 2})
-		for _, offset := range []int64{0, 1, group - 1, group, SegmentSize - 1, SegmentSize, size - 1, size} {
-			for _, length := range []int64{0, 1, 2, group, SegmentSize + 2} {
+		for _, offset := range []int64{0, 1, group - 1, group, PieceSize - 1, PieceSize, size - 1, size} {
+			for _, length := range []int64{0, 1, 2, group, PieceSize + 2} {
 				var output bytes.Buffer
 				result, err := downloader.Read(t.Context(), Request{Object: object.Object, Offset: offset, Length: length, Mirrors: mirrors}, &output)
 				if isValid := offset >= 0 && offset+length <= size; isValid != (err == nil) {
@@ -77,7 +77,7 @@ var faults = map[string]struct {
 func TestFaultyMirrorCostsOnlyTime(t *testing.T) {
 	for name, fault := range faults {
 		t.Run(name, func(t *testing.T) {
-			for _, size := range []int{5000, 2*SegmentSize + 5000} {
+			for _, size := range []int{5000, 2*PieceSize + 5000} {
 				object := newTestObject(size)
 				faulty, honest := object.startMirror(t, fault.respond), object.startMirror(t, sendBody)
 				// Only hedging ends the wait for a paused or trickling mirror.
@@ -134,7 +134,7 @@ func TestLiarIsAvoidedAfterOneResponse(t *testing.T) {
 }
 
 func TestLargeReadUsesSeveralHoldersAndNoUnverifiedOrBlockedOne(t *testing.T) {
-	object := newTestObject(16 * SegmentSize)
+	object := newTestObject(16 * PieceSize)
 	first, second := object.startMirror(t, sendBody), object.startMirror(t, sendBody)
 	unverified, blocked := object.startMirror(t, sendBody), object.startMirror(t, sendBody)
 	downloader := newTestDownloader(t, Options{HedgeDelay: time.Hour, IsBlocked: func(id signing.PublicKey) bool { return id == blocked.ID }})
@@ -146,7 +146,7 @@ func TestLargeReadUsesSeveralHoldersAndNoUnverifiedOrBlockedOne(t *testing.T) {
 }
 
 func TestFailedReadReportsItsVerifiedPrefix(t *testing.T) {
-	object := newTestObject(3 * SegmentSize)
+	object := newTestObject(3 * PieceSize)
 	mirror := object.startMirror(t, func(writer http.ResponseWriter, request *http.Request, body []byte) {
 		if request.URL.Query().Get("offset") == "1048576" {
 			body[len(body)-1] ^= 1
@@ -155,7 +155,7 @@ func TestFailedReadReportsItsVerifiedPrefix(t *testing.T) {
 	})
 	var output bytes.Buffer
 	result, err := newTestDownloader(t, Options{}).Read(t.Context(), Request{Object: object.Object, Mirrors: []Mirror{mirror.Mirror}}, &output)
-	if !errors.Is(err, ErrVerification) || result.ByteCount != SegmentSize || !bytes.Equal(output.Bytes(), object.data[:SegmentSize]) {
+	if !errors.Is(err, ErrVerification) || result.ByteCount != PieceSize || !bytes.Equal(output.Bytes(), object.data[:PieceSize]) {
 		t.Errorf("Read = %d bytes, %v; expected the first segment and ErrVerification", result.ByteCount, err)
 	}
 }
@@ -197,7 +197,7 @@ func TestClosedIdleConnectionIsNotAFailure(t *testing.T) {
 }
 
 func TestCancellationEndsARead(t *testing.T) {
-	object := newTestObject(3 * SegmentSize)
+	object := newTestObject(3 * PieceSize)
 	ctx, cancel := context.WithCancel(t.Context())
 	mirror := object.startMirror(t, func(_ http.ResponseWriter, request *http.Request, _ []byte) {
 		cancel()

@@ -8,9 +8,12 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/schedule"
 )
 
 var (
@@ -25,10 +28,9 @@ var (
 	// ErrStale is matched by every *StaleError.
 	ErrStale = errors.New("stale resolution")
 
-	errBlocked    = errors.New("blocked by the local configuration")
-	errDeferred   = errors.New("timeout: the mirror has not answered earlier requests")
-	errUnfinished = errors.New("no complete response yet")
-	errStalled    = errors.New("timeout: less than one group arrived within the stall timeout")
+	errBlocked   = errors.New("blocked by the local configuration")
+	errNotNeeded = errors.New("another server has connected first")
+	errStalled   = errors.New("timeout: less than one group arrived within the stall timeout")
 )
 
 // isTimeout reports whether err ended a request that the mirror neither answered nor refused.
@@ -37,41 +39,57 @@ func isTimeout(err error) bool {
 	return errors.Is(err, errStalled) || ok && networkError.Timeout()
 }
 
-// Failure is one mirror's reason for not delivering a segment.
-type Failure struct {
-	Mirror Mirror
-	Err    error
-}
+// Failure is one mirror's reason for not delivering.
+type Failure = schedule.Failure
 
 // Error reports that every mirror failed. It matches exactly one of
 // ErrRetired, ErrVerification and ErrUnavailable.
 type Error struct {
+	// ID is zero for a lookup.
 	ID       content.ID
 	Failures []Failure
-	// SearchError, if set, says why the read did not ask every server of its Locator.
-	SearchError error
+	// LimitError, if set, says which of the reader's own limits kept it from asking further servers.
+	LimitError error
 }
 
 // maxNamedMirrorCount bounds the mirrors that an Error's text names, apart from those that sent wrong bytes.
 const maxNamedMirrorCount = 24
 
 func (e *Error) Error() string {
-	return fmt.Sprintf("read %s: %v: %s", e.ID, e.Unwrap(), formatFailures(e.Failures, e.SearchError))
+	return fmt.Sprintf("%s%v: %s", e.formatSubject(), e.Unwrap(), formatFailures(e.Failures, e.LimitError))
+}
+
+func (e *Error) formatSubject() string {
+	if e.ID == (content.ID{}) {
+		return ""
+	}
+	return fmt.Sprintf("read %s: ", e.ID)
+}
+
+// RetryAfter returns the shortest time after which a busy mirror expects to have room, or 0 if none was busy.
+func (e *Error) RetryAfter() (delay time.Duration) {
+	for _, failure := range e.Failures {
+		refusal, ok := errors.AsType[*StatusError](failure.Err)
+		if ok && refusal.retryAfter > 0 && (delay == 0 || refusal.retryAfter < delay) {
+			delay = refusal.retryAfter
+		}
+	}
+	return delay
 }
 
 // describeInterruption returns the error of ctx, which has ended. After a deadline it names the mirrors.
-func describeInterruption(ctx context.Context, state Error) error {
+func describeInterruption(ctx context.Context, state *Error) error {
 	if !errors.Is(ctx.Err(), context.DeadlineExceeded) {
 		return ctx.Err()
 	}
-	return fmt.Errorf("read %s: %w: %s", state.ID, ctx.Err(), formatFailures(state.Failures, state.SearchError))
+	return fmt.Errorf("%s%w: %s", state.formatSubject(), ctx.Err(), formatFailures(state.Failures, state.LimitError))
 }
 
-func formatFailures(failures []Failure, searchError error) string {
+func formatFailures(failures []Failure, limitError error) string {
 	var causes []string
 	for index, failure := range failures {
 		if index < maxNamedMirrorCount || errors.Is(failure.Err, ErrVerification) {
-			causes = append(causes, fmt.Sprintf("mirror %s (%.16s): %v", failure.Mirror.URL, failure.Mirror.ID, failure.Err))
+			causes = append(causes, fmt.Sprintf("mirror %s: %v", formatMirror(failure.Mirror), failure.Err))
 		}
 	}
 	if omittedCount := len(failures) - len(causes); omittedCount > 0 {
@@ -79,8 +97,8 @@ func formatFailures(failures []Failure, searchError error) string {
 	} else if len(causes) == 0 {
 		causes = append(causes, "no mirror is known")
 	}
-	if searchError != nil {
-		causes = append(causes, searchError.Error())
+	if limitError != nil {
+		causes = append(causes, limitError.Error())
 	}
 	return strings.Join(causes, "; ")
 }
@@ -110,24 +128,71 @@ func (e *StaleError) Error() string {
 // Unwrap returns ErrStale.
 func (e *StaleError) Unwrap() error { return ErrStale }
 
-// statusError is a response other than 200.
-type statusError struct {
-	status     int
+// StatusError is a response other than 200.
+type StatusError struct {
+	Status int
+	// Text is the start of the body, if it was read.
+	Text       string
 	retryAfter time.Duration
+	// hasLoad means that the response reported the server's load, which a starting server omits.
+	hasLoad bool
 }
 
-func (e *statusError) Error() string {
-	return fmt.Sprintf("HTTP %d %s", e.status, http.StatusText(e.status))
+func (e *StatusError) Error() string {
+	text := fmt.Sprintf("HTTP %d %s", e.Status, http.StatusText(e.Status))
+	if e.Text != "" {
+		text += fmt.Sprintf(": %q", e.Text)
+	}
+	if e.retryAfter > 0 {
+		text += fmt.Sprintf(", retry after %v", e.retryAfter)
+	}
+	return text
 }
 
-func (e *statusError) Is(target error) bool {
-	return target == ErrRetired && e.status == http.StatusGone
+// Is reports whether target is ErrRetired and the status is 410.
+func (e *StatusError) Is(target error) bool {
+	return target == ErrRetired && e.Status == http.StatusGone
 }
 
-// concernsObject reports whether the status says nothing about the mirror's
-// ability to serve other objects.
-func (e *statusError) concernsObject() bool {
-	return e.status == http.StatusNotFound || e.status == http.StatusGone || e.status == http.StatusUnavailableForLegalReasons
+func (e *StatusError) classify() schedule.Outcome {
+	switch {
+	case e.Status == http.StatusNotFound, e.Status == http.StatusGone, e.Status == http.StatusUnavailableForLegalReasons:
+		return schedule.Absent
+	case e.Status == http.StatusTooManyRequests && e.retryAfter > 0:
+		return schedule.Capped
+	case e.Status != http.StatusServiceUnavailable:
+		return schedule.Failed
+	case e.hasLoad && e.retryAfter > 0:
+		return schedule.Busy
+	}
+	return schedule.NotReady
+}
+
+// classifyError tells the scheduler what the end of a request says about its server.
+func classifyError(err error) schedule.Result {
+	result := schedule.Result{Outcome: schedule.Failed, Err: err}
+	refusal, isRefusal := errors.AsType[*StatusError](err)
+	switch {
+	case err == nil:
+		result.Outcome = schedule.Delivered
+	case errors.Is(err, ErrVerification):
+		result.Outcome = schedule.Invalid
+	case isRefusal:
+		result.Outcome, result.RetryAfter = refusal.classify(), refusal.retryAfter
+	case errors.Is(err, ErrStale), errors.Is(err, syscall.EMFILE):
+		result.Outcome = schedule.Absent
+	case isTimeout(err):
+		result.Outcome = schedule.TimedOut
+	}
+	return result
+}
+
+// formatMirror omits the ID of a server that is known only by its URL.
+func formatMirror(mirror Mirror) string {
+	if mirror.ID == (signing.PublicKey{}) {
+		return mirror.URL
+	}
+	return fmt.Sprintf("%s (%.16s)", mirror.URL, mirror.ID)
 }
 
 // wrongBytesError is a response that failed verification at or after offset.

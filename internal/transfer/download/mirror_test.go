@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
@@ -38,6 +39,10 @@ type mockMirror struct {
 
 func (o *testObject) newHandler(t testing.TB, mirror *mockMirror, respond behavior) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == protocol.EpochRoute {
+			respond(writer, request, []byte("{}")) // A probe fares as a read would.
+			return
+		}
 		mirror.requestCount.Add(1)
 		_, idText, _ := strings.Cut(request.URL.Path, ObjectsRoute)
 		query, err := ParseObjectQuery(idText, request.URL.RawQuery)

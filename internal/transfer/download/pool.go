@@ -12,11 +12,12 @@ import (
 )
 
 const (
+	maxEndpointCount            = 1 << 14
 	maxIdleConnectionsPerMirror = 64
 	maxIdleConnections          = 2048
-	// A process with maxAmpleConnections, however many Downloaders it has, keeps only one idle
-	// connection to a mirror and opens only the reserved pending ones.
-	maxAmpleConnections = 10_000
+	// A process with connectionSoftLimit, however many Downloaders it has, keeps only one idle
+	// connection to a mirror.
+	connectionSoftLimit = 10_000
 	// An idle connection is closed after between one and two of these intervals,
 	// which is before the mirror closes it.
 	idleSweepInterval = 45 * time.Second
@@ -32,9 +33,6 @@ type connectionPool struct {
 	dialer       dialFunc
 	stallTimeout time.Duration
 	findProxy    func(*http.Request) (*url.URL, error)
-	refusals     refusalStreak
-	// minConnectLatency is the shortest time from a dial to its first response, in nanoseconds, or 0.
-	minConnectLatency atomic.Int64
 
 	mutex      sync.Mutex
 	endpoints  map[string]*endpoint
@@ -70,30 +68,18 @@ func (p *connectionPool) findEndpoint(baseURL string) (*endpoint, error) {
 	if err != nil {
 		return nil, err
 	}
-	if len(p.endpoints) >= maxTrackedMirrors {
+	if len(p.endpoints) >= maxEndpointCount {
 		clear(p.endpoints)
 	}
 	p.endpoints[baseURL] = created
 	return created, nil
 }
 
-func (p *connectionPool) recordConnectLatency(latency time.Duration) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if shortest := p.minConnectLatency.Load(); shortest == 0 || int64(latency) < shortest {
-		p.minConnectLatency.Store(int64(latency))
-	}
-}
-
 // takeIdle returns the connection that was used last, or nil.
 func (p *connectionPool) takeIdle(baseURL string) *connection {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.removeIdle(p.endpoints[baseURL])
-}
-
-// removeIdle is takeIdle for a caller that holds the mutex.
-func (p *connectionPool) removeIdle(target *endpoint) *connection {
+	target := p.endpoints[baseURL]
 	idle := p.idle[target]
 	if len(idle) == 0 {
 		return nil
@@ -104,15 +90,21 @@ func (p *connectionPool) removeIdle(target *endpoint) *connection {
 	return last
 }
 
+// discardIdle closes the idle connections to one mirror.
+func (p *connectionPool) discardIdle(baseURL string) {
+	for idle := p.takeIdle(baseURL); idle != nil; idle = p.takeIdle(baseURL) {
+		idle.close()
+	}
+}
+
 func (p *connectionPool) putIdle(c *connection) {
 	c.idleSince = time.Now()
 	p.mutex.Lock()
-	// Past maxAmpleConnections or half the total limit, only a mirror without an idle connection gets one.
+	// Past connectionSoftLimit or half the total limit, only a mirror without an idle connection gets one.
 	count := len(p.idle[c.endpoint])
-	hasSpareRoom := p.idleCount < maxIdleConnections/2 && openConnectionCount.Load() < maxAmpleConnections
+	hasSpareRoom := p.idleCount < maxIdleConnections/2 && openConnectionCount.Load() < connectionSoftLimit
 	hasRoom := count < maxIdleConnectionsPerMirror && hasSpareRoom || count == 0 && p.idleCount < maxIdleConnections
 	if hasRoom {
-		c.endpoint.gate.wakeWaiter()
 		p.idle[c.endpoint] = append(p.idle[c.endpoint], c)
 		p.idleCount++
 		if p.sweepTimer == nil {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/schedule"
 )
 
 // ReadSpan is Probe of span, without a path and without a plain read.
@@ -54,24 +55,28 @@ func (d *Downloader) probe(ctx context.Context, key *signing.PrivateKey, mirror 
 	return &Error{ID: query.Object.ID, Failures: []Failure{{Mirror: mirror, Err: err}}}
 }
 
-// probeObject returns an attempt to release, with an error too.
-func (d *Downloader) probeObject(ctx context.Context, key *signing.PrivateKey, mirror Mirror, query ObjectQuery) (*attempt, error) {
-	single := &attempt{mirror: mirror, query: query, start: time.Now()}
+// probeObject returns a response to release, with an error too.
+func (d *Downloader) probeObject(ctx context.Context, key *signing.PrivateKey, mirror Mirror, query ObjectQuery) (*spanResponse, error) {
+	// With these parameters, the request cannot be told from a reader's.
+	query.MaxWait = time.Second
+	d.UseScheduler(func(scheduler *schedule.Scheduler) { query.Region = scheduler.Region() })
+	single := &spanResponse{call: &Call{Mirror: &mirror, downloader: d}, query: query}
 	if d.isBlocked(mirror) {
 		return single, errBlocked
 	}
-	err := d.runAttempt(ctx, single)
+	err := single.call.get(ctx, &single.query, single.readResponse)
 	if yieldsToAudit(err) && key != nil {
 		single.query.Token = query.SignToken(PurposeAudit, *key, d.options.ArchiveID, mirror.ID)
-		err = d.runAttempt(ctx, single)
+		single.query.MaxWait = 0
+		err = single.call.get(ctx, &single.query, single.readResponse)
 	}
 	return single, err
 }
 
 func (d *Downloader) probePlain(ctx context.Context, mirror Mirror, query *ObjectQuery, expected []byte) error {
-	err := d.pool.get(ctx, mirror.URL, plainRequest{query}, func(header responseHeader, body io.Reader) error {
+	err := d.pool.get(ctx, mirror.URL, plainRequest{query}, nil, func(header responseHeader, body io.Reader) error {
 		if header.status != http.StatusOK && header.status != http.StatusPartialContent {
-			return &statusError{status: header.status}
+			return &StatusError{Status: header.status}
 		}
 		actual, err := io.ReadAll(io.LimitReader(body, query.Span.Length+1))
 		if err == nil && !bytes.Equal(actual, expected) {
@@ -88,9 +93,9 @@ func (d *Downloader) probePlain(ctx context.Context, mirror Mirror, query *Objec
 // yieldsToAudit reports whether err is a refusal that an honest server may make
 // and that an audit token lifts.
 func yieldsToAudit(err error) bool {
-	refusal, ok := errors.AsType[*statusError](err)
-	return ok && (refusal.status == http.StatusTooManyRequests ||
-		refusal.status == http.StatusUnavailableForLegalReasons || refusal.status == http.StatusServiceUnavailable)
+	refusal, ok := errors.AsType[*StatusError](err)
+	return ok && (refusal.Status == http.StatusTooManyRequests ||
+		refusal.Status == http.StatusUnavailableForLegalReasons || refusal.Status == http.StatusServiceUnavailable)
 }
 
 // plainRequest asks for a query's span with the header fields of curl, so that a

@@ -9,18 +9,20 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/httpwire"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/schedule"
 )
 
 // responseHeader is the part of a mirror's response header that matters here.
 type responseHeader struct {
+	schedule.Header
 	status int
 	// contentLength is negative if it is unknown.
 	contentLength int64
 	// isLast is set if the mirror closes the connection after this response.
-	isLast      bool
-	epoch       uint64
-	retryAfter  time.Duration
-	spreadWidth int
+	isLast     bool
+	epoch      uint64
+	retryAfter time.Duration
+	hasLoad    bool
 }
 
 // parseFields sets the values that come from fields. One that is absent or malformed counts as zero.
@@ -31,8 +33,16 @@ func (h *responseHeader) parseFields(getField func(name string) string) {
 		}
 		return number
 	}
-	h.epoch, h.spreadWidth = parseNumber(EpochHeader, 64), int(parseNumber(SpreadHeader, 16))
+	h.epoch, h.CopyCount = parseNumber(EpochHeader, 64), int(parseNumber(SpreadHeader, 16))
 	h.retryAfter = time.Duration(parseNumber("Retry-After", 31)) * time.Second
+	loadText := getField(LoadHeader)
+	load := ParseLoad(loadText)
+	h.Load, h.hasLoad = schedule.Load{Wait: load.Wait, FreeRate: load.FreeBytesPerSecond}, loadText != ""
+	h.IsFetching = getField(FetchingHeader) != ""
+}
+
+func (h *responseHeader) describeRefusal() *StatusError {
+	return &StatusError{Status: h.status, retryAfter: h.retryAfter, hasLoad: h.hasLoad}
 }
 
 // responseReader is the memory for reading one response at a time.

@@ -12,8 +12,6 @@ import (
 	"testing"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
@@ -40,7 +38,7 @@ func (l *fakeLocator) ListServers(context.Context, content.Object) []Mirror {
 var sendNotFound = sendStatus(http.StatusNotFound)
 
 func TestReadReachesTheOnlyHolderWhereverItIsListed(t *testing.T) {
-	object := newTestObject(2*SegmentSize + 5000)
+	object := newTestObject(2*PieceSize + 5000)
 	silent, _ := object.startMirrors(t, 40, neverRespond)
 	empty, _ := object.startMirrors(t, 40, sendNotFound)
 	holder := object.startMirror(t, sendBody).Mirror
@@ -104,24 +102,10 @@ func TestPopularLostObjectIsSearchedOnce(t *testing.T) {
 		})
 	}
 	reads.Wait()
-	searchCount := 1 + int64(time.Since(startTime)/failedSearchLifetime)
+	searchCount := 1 + int64(time.Since(startTime)/(10*time.Second))
 	if actual := countRequests(); actual < int64(len(others)) || actual > searchCount*int64(len(others)) {
 		t.Errorf("requestCount=%d on %d servers, expected one each for at most %d searches", actual, len(others), searchCount)
 	}
-}
-
-func TestSearchPastTheRateIsRefusedAndNotRemembered(t *testing.T) {
-	object := newTestObject(5000)
-	holder, downloader := object.startMirror(t, sendBody), newTestDownloader(t, Options{})
-	request := Request{Object: object.Object, Locator: &fakeLocator{servers: []Mirror{holder.Mirror}}}
-	downloader.searches.limiter.SetLimit(rate.Every(time.Hour))
-	downloader.searches.limiter.ReserveN(time.Now(), MaxSearchedServerCount)
-	_, err := downloader.Read(t.Context(), request, io.Discard)
-	if !errors.Is(err, ErrUnavailable) || !strings.Contains(err.Error(), errSearchRateExceeded.Error()) || holder.requestCount.Load() != 0 {
-		t.Errorf("err=%v after requestCount=%d, expected a refusal of the search and no request", err, holder.requestCount.Load())
-	}
-	downloader.searches.limiter.SetLimit(rate.Inf)
-	expectRead(t, downloader, object, request)
 }
 
 func TestWaitingReadLeadsTheSearchOfACancelledOne(t *testing.T) {
@@ -170,32 +154,13 @@ func TestHolderThatWasBusyDuringTheSearchIsAskedAgain(t *testing.T) {
 func TestSearchReplacesALocationThatHasBeenBlocked(t *testing.T) {
 	object := newTestObject(5000)
 	blocked, holder := object.startMirror(t, sendBody), object.startMirror(t, sendBody)
-	downloader := newTestDownloader(t, Options{IsBlocked: func(id signing.PublicKey) bool { return id == blocked.ID }})
-	downloader.searches.storeLocation(object.ID, blocked.Mirror)
+	var isBlocked atomic.Bool
+	downloader := newTestDownloader(t, Options{IsBlocked: func(id signing.PublicKey) bool { return isBlocked.Load() && id == blocked.ID }})
+	expectRead(t, downloader, object, Request{Locator: &fakeLocator{servers: []Mirror{blocked.Mirror}}})
+	isBlocked.Store(true)
+	blocked.requestCount.Store(0)
 	expectRead(t, downloader, object, Request{Locator: &fakeLocator{servers: []Mirror{holder.Mirror}}})
 	if actual := downloader.Statistics().SearchCount; actual > 2 || blocked.requestCount.Load() > 0 {
 		t.Errorf("searchCount=%d requestCount=%d on the blocked mirror, expected at most 2 and 0", actual, blocked.requestCount.Load())
 	}
-}
-
-func TestFailedSearchRemembersEverySilentServer(t *testing.T) {
-	t.Parallel()
-	object, resumed := newTestObject(5000), make(chan struct{})
-	silent, _ := object.startMirrors(t, 80, neverRespond)
-	downloader := newTestDownloader(t, Options{StallTimeout: time.Hour})
-	request := Request{Object: object.Object, Locator: &fakeLocator{servers: append(silent, object.startMirror(t, waitForResume(resumed)).Mirror)}}
-	var leader sync.WaitGroup
-	leader.Go(func() { expectRead(t, downloader, object, request) })
-	var record searchRecord
-	waitUntil(t, func() bool {
-		downloader.searches.mutex.RLock()
-		defer downloader.searches.mutex.RUnlock()
-		record = downloader.searches.records[object.ID]
-		return !record.expiresAt.IsZero()
-	})
-	if actual, expected := len(record.undecided), len(silent)+1; actual != expected {
-		t.Errorf("undecidedCount=%d, expected %d", actual, expected)
-	}
-	close(resumed)
-	leader.Wait()
 }

@@ -5,8 +5,8 @@ import (
 	"context"
 	"errors"
 	"io"
+	"net"
 	"net/http"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -41,16 +41,6 @@ func expectRead(t *testing.T, downloader *Downloader, object *testObject, reques
 	}
 }
 
-// With one mirror for each delay of 8 × 250 ms, the read would take 46 s.
-func TestExhaustedHedgeBudgetDoesNotAddUpOverSilentMirrors(t *testing.T) {
-	t.Parallel()
-	object := newTestObject(5000)
-	silent, _ := object.startMirrors(t, 23, neverRespond)
-	downloader := newTestDownloader(t, Options{HedgeDelay: 250 * time.Millisecond, StallTimeout: time.Hour})
-	downloader.hedges.debt.Store(1 << 30)
-	expectRead(t, downloader, object, Request{Mirrors: append(silent, object.startMirror(t, sendBody).asUnverified())})
-}
-
 // refuseFirstRequest answers once with 503 and Retry-After.
 func refuseFirstRequest() behavior {
 	var hasRefused atomic.Bool
@@ -63,7 +53,7 @@ func refuseFirstRequest() behavior {
 	}
 }
 
-func TestBusyMirrorIsAskedAgainWhileAnotherIsSilent(t *testing.T) {
+func TestBusyMirrorIsAskedAgainWhileAnotherIsDown(t *testing.T) {
 	t.Parallel()
 	object := newTestObject(5000)
 	mirrors := []Mirror{object.startMirror(t, refuseFirstRequest()).Mirror, object.startMirror(t, neverRespond).Mirror}
@@ -83,28 +73,26 @@ func TestRetirementClaimEndsTheWaitForASilentMirror(t *testing.T) {
 
 func TestReadsWaitForASilentMirrorWithoutRequests(t *testing.T) {
 	t.Parallel()
-	const readCount = 200
+	const firstReadCount, readCount = 2, 200
 	object, resumed := newTestObject(100), make(chan struct{})
 	mirror := object.startMirror(t, waitForResume(resumed))
 	downloader := newTestDownloader(t, Options{StallTimeout: time.Hour})
-	health := downloader.health.lookup(mirror.URL)
-	health.silence.recordTimeout(time.Now().Add(-time.Hour), time.Now(), minSilenceTime)
 	var reads sync.WaitGroup
 	startReads := func(count int) {
 		for range count {
 			reads.Go(func() { expectRead(t, downloader, object, Request{Mirrors: []Mirror{mirror.Mirror}}) })
 		}
 	}
-	startReads(maxSilentInFlight)
-	waitUntil(t, func() bool { return mirror.requestCount.Load() == maxSilentInFlight })
+	startReads(firstReadCount)
+	waitUntil(t, func() bool { return mirror.requestCount.Load() == firstReadCount && downloader.IsDown(mirror.URL) })
 	startReads(readCount)
 	time.Sleep(time.Second)
-	if actual := mirror.requestCount.Load(); actual != maxSilentInFlight {
-		t.Errorf("requestCount=%d after %d further reads, expected %d", actual, readCount, maxSilentInFlight)
+	if actual := mirror.requestCount.Load(); actual != firstReadCount {
+		t.Errorf("requestCount=%d after %d further reads, expected %d", actual, readCount, firstReadCount)
 	}
 	close(resumed)
 	reads.Wait()
-	if downloader.IsSilent(mirror.URL) {
+	if downloader.IsDown(mirror.URL) {
 		t.Error("the mirror counts as silent after a response")
 	}
 }
@@ -118,51 +106,6 @@ func TestDeadlineErrorNamesTheSilentMirror(t *testing.T) {
 	_, err := newTestDownloader(t, Options{}).Read(ctx, Request{Object: object.Object, Mirrors: []Mirror{mirror.Mirror}}, io.Discard)
 	if !errors.Is(err, context.DeadlineExceeded) || !strings.Contains(err.Error(), mirror.URL) {
 		t.Errorf("err=%v, expected context.DeadlineExceeded and %s", err, mirror.URL)
-	}
-}
-
-func TestHedgeDelayFollowsASlowLinkButNotAPause(t *testing.T) {
-	const latency = 5 * time.Second
-	for interval, expected := range map[time.Duration]time.Duration{time.Millisecond: initialHedgeDelay, latency: maxHedgeDelay} {
-		downloader, start := newTestDownloader(t, Options{}), time.Now()
-		for range 32 {
-			done := &attempt{start: start, latency: latency, health: new(mirrorHealth)}
-			done.health.silence.recordTimeout(start, start.Add(latency), minSilenceTime)
-			done.health.silence.recordResponse(start.Add(latency))
-			downloader.recordSuccess(done)
-			start = start.Add(interval)
-		}
-		if actual := downloader.computeHedgeDelay(); actual != expected {
-			t.Errorf("hedge delay after requests at interval=%v with latency=%v is %v, expected %v", interval, latency, actual, expected)
-		}
-	}
-}
-
-func TestMirrorThatAnswersOtherRequestsIsNotSilent(t *testing.T) {
-	var state silence
-	start := time.Now().Add(-time.Minute)
-	state.recordResponse(start.Add(time.Second))
-	state.recordTimeout(start, time.Now(), minSilenceTime)
-	if state.isSuspected() {
-		t.Error("a late request made a mirror suspected that has responded since its start")
-	}
-	state.recordTimeout(start.Add(2*time.Second), time.Now(), minSilenceTime)
-	if !state.isConfirmed.Load() {
-		t.Error("the mirror is not silent after a request was unanswered for 58 s")
-	}
-}
-
-func TestHedgeSkipsSilentMirrorsWhoseBackoffHasEnded(t *testing.T) {
-	var table healthTable
-	mirrors := []Mirror{{URL: "silent", Verified: true}, {URL: "unverified"}}
-	table.lookup("silent").silence.recordTimeout(time.Now().Add(-time.Minute), time.Now(), minSilenceTime)
-	var actual []string
-	for _, isFirst := range []bool{false, true} {
-		selected, _ := table.selectBest(mirrors, time.Now(), false, isFirst)
-		actual = append(actual, selected.URL)
-	}
-	if expected := []string{"unverified", "silent"}; !slices.Equal(actual, expected) {
-		t.Errorf("selectBest for a hedge and for a first attempt = %v, expected %v", actual, expected)
 	}
 }
 
@@ -184,4 +127,22 @@ func waitUntil(t *testing.T, isMet func() bool) {
 			return
 		}
 	}
+}
+
+func TestOldRefusalDoesNotFailAReadFromARestartedMirror(t *testing.T) {
+	object, downloader := newTestObject(8*PieceSize), newTestDownloader(t, Options{})
+	holder := object.startMirror(t, sendBody)
+	address, request := holder.server.Listener.Addr().String(), Request{Object: object.Object, Mirrors: []Mirror{holder.Mirror}}
+	holder.server.Close()
+	for range 3 {
+		_, _ = downloader.Read(t.Context(), request, io.Discard)
+	}
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		t.Fatal(err)
+	}
+	restarted := &http.Server{Handler: object.newHandler(t, holder, sendBody)}
+	go func() { _ = restarted.Serve(listener) }()
+	defer func() { _ = restarted.Close() }()
+	expectRead(t, downloader, object, request)
 }

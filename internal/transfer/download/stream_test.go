@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -17,7 +18,7 @@ type writerFunc func([]byte) (int, error)
 func (f writerFunc) Write(data []byte) (int, error) { return f(data) }
 
 func TestReadContinuesAfterAMirrorFailsMidSegment(t *testing.T) {
-	object := newTestObject(SegmentSize - 7)
+	object := newTestObject(PieceSize - 7)
 	sendHalf := func(writer http.ResponseWriter, request *http.Request, body []byte) {
 		writer.Header().Set("Content-Length", strconv.Itoa(len(body)))
 		_, _ = writer.Write(body[:len(body)/2])
@@ -47,7 +48,7 @@ func TestReadContinuesAfterAMirrorFailsMidSegment(t *testing.T) {
 
 func TestOutputErrorEndsTheReadAndBlamesNoMirror(t *testing.T) {
 	expected := errors.New("disk full")
-	for _, size := range []int{100, SegmentSize, 3 * SegmentSize} {
+	for _, size := range []int{100, PieceSize, 3 * PieceSize} {
 		object, writeCount := newTestObject(size), 0
 		downloader := newTestDownloader(t, Options{})
 		request := Request{Object: object.Object, Mirrors: []Mirror{object.startMirror(t, sendBody).Mirror, object.startMirror(t, sendBody).Mirror}}
@@ -58,54 +59,6 @@ func TestOutputErrorEndsTheReadAndBlamesNoMirror(t *testing.T) {
 		if !errors.Is(err, expected) || writeCount != 1 || downloader.Statistics().FailureCount != 0 {
 			t.Errorf("size=%d: error = %v after %d writes, %+v", size, err, writeCount, downloader.Statistics())
 		}
-	}
-}
-
-func TestSlowOutputIsNotAReasonToHedge(t *testing.T) {
-	downloader, start := New(Options{HedgeDelay: time.Second}), time.Now().Add(-time.Minute)
-	writing, resumed := &attempt{start: start}, &attempt{start: start}
-	writing.isWriting.Store(true)
-	resumed.outputTime.Store(int64(2 * time.Minute))
-	for current, expected := range map[*attempt]bool{writing: false, resumed: false, {start: start}: true} {
-		if actual := downloader.computeHedgeTime([]*attempt{current}).Before(time.Now()); actual != expected {
-			t.Errorf("isWriting=%v outputTime=%d: hedge is due = %v", current.isWriting.Load(), current.outputTime.Load(), actual)
-		}
-	}
-}
-
-func TestHedgesAreLimitedToOneInTenRequestsAfterABurst(t *testing.T) {
-	var budget hedgeBudget
-	hedgeCount := 0
-	for range 1000 {
-		budget.earn()
-		if budget.isAvailable() {
-			budget.spend(1)
-			hedgeCount++
-		}
-	}
-	if expected := maxHedgeBurst + 1000/requestsPerHedge; hedgeCount != expected {
-		t.Errorf("%d hedges in 1000 late requests, expected %d", hedgeCount, expected)
-	}
-}
-
-func TestSmallReadsKeepToConnectedMirrorsAndStillExplore(t *testing.T) {
-	var table healthTable
-	now := time.Now()
-	mirrors := []Mirror{{URL: "new", Verified: true}, {URL: "connected", Verified: true}, {URL: "unverified"}}
-	for _, url := range []string{"connected", "unverified"} {
-		table.lookup(url).addLatency(time.Millisecond)
-		table.lookup(url).succeededAt.Store(now.UnixNano())
-	}
-	for inFlight := range maxPreferredInFlight {
-		if actual, _ := table.selectBest(mirrors, now, true, true); actual.URL != "connected" {
-			t.Errorf("selectBest with inFlight=%d = %s, expected the connected mirror", inFlight, actual.URL)
-		}
-	}
-	if actual, _ := table.selectBest(mirrors, now, true, true); actual.URL != "new" {
-		t.Errorf("selectBest beside a busy mirror = %s, expected the new verified mirror", actual.URL)
-	}
-	if !table.startExploration(now) || table.startExploration(now.Add(explorationInterval/2)) || !table.startExploration(now.Add(explorationInterval)) {
-		t.Error("startExploration must return true once in each explorationInterval")
 	}
 }
 
@@ -129,13 +82,35 @@ func TestCancellationEndsAReadOnAReusedConnection(t *testing.T) {
 	}
 }
 
-func TestHedgeOfAWholeSegmentCostsTenSmallOnes(t *testing.T) {
-	var budget hedgeBudget
-	hedgeCount := 0
-	for ; budget.isAvailable(); hedgeCount++ {
-		budget.spend(SegmentSize)
+func TestSlowOutputIsNotAReasonToHedge(t *testing.T) {
+	t.Parallel()
+	object, downloader := newTestObject(PieceSize), newTestDownloader(t, Options{HedgeDelay: 2 * time.Second})
+	mirrors, countRequests := object.startMirrors(t, 2, sendBody)
+	delayOnce := sync.OnceFunc(func() { time.Sleep(5 * time.Second) })
+	_, err := downloader.Read(t.Context(), Request{Object: object.Object, Mirrors: mirrors}, writerFunc(func(data []byte) (int, error) {
+		delayOnce()
+		return len(data), nil
+	}))
+	if actual := countRequests(); err != nil || actual != 1 {
+		t.Errorf("err=%v requestCount=%d, expected 1 request", err, actual)
 	}
-	if expected := maxHedgeBurst / 10; hedgeCount != expected {
-		t.Errorf("the burst has %d hedges of whole segments, expected %d", hedgeCount, expected)
+}
+
+func TestOnlyTheRemainderOfAStalledResponseIsRequestedAgain(t *testing.T) {
+	object := newTestObject(PieceSize)
+	stalled := object.startMirror(t, func(writer http.ResponseWriter, request *http.Request, body []byte) {
+		writer.Header().Set("Content-Length", strconv.Itoa(len(body)))
+		_, _ = writer.Write(body[:len(body)-PieceSize/4])
+		writer.(http.Flusher).Flush()
+		<-request.Context().Done()
+	})
+	var requestedLength atomic.Value
+	second := object.startMirror(t, func(writer http.ResponseWriter, request *http.Request, body []byte) {
+		requestedLength.Store(request.URL.Query().Get("length"))
+		sendBody(writer, request, body)
+	})
+	expectWholeRead(t, newTestDownloader(t, Options{HedgeDelay: 2 * time.Second, StallTimeout: time.Hour}), object, stalled.Mirror, second.asUnverified())
+	if actual, expected := requestedLength.Load(), strconv.Itoa(PieceSize/4); actual != expected {
+		t.Errorf("the second mirror was asked for length=%v, expected %s", actual, expected)
 	}
 }

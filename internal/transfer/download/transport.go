@@ -43,15 +43,28 @@ func (q *ObjectQuery) appendRequest(request []byte, target *endpoint) []byte {
 
 func (q *ObjectQuery) maxBodyLength() int64 { return q.Span.Length + content.MaxProofSize }
 
-// get sends query to the mirror at baseURL and passes the response to consume,
-// all on the calling goroutine. It never follows a redirect.
-func (p *connectionPool) get(ctx context.Context, baseURL string, query outgoingRequest, consume consumer) error {
+// get sends query to the mirror at baseURL and passes the response to consume, all on the calling
+// goroutine. It never follows a redirect. onConnection, if set, is called when a new connection is
+// ready, and reports whether the request is still needed.
+func (p *connectionPool) get(ctx context.Context, baseURL string, query outgoingRequest, onConnection func() bool, consume consumer) error {
 	if idle := p.takeIdle(baseURL); idle != nil {
-		if err := p.exchange(idle, query, consume, context.AfterFunc(ctx, idle.close)); !isClosedByMirror(err) {
+		if err := p.exchange(ctx, idle, query, consume); !isClosedByMirror(err) {
 			return err
 		}
 	}
-	return p.getOnNewConnection(ctx, baseURL, query, consume)
+	target, err := p.findEndpoint(baseURL)
+	if err != nil {
+		return err
+	}
+	fresh, err := p.dial(ctx, target)
+	if err != nil {
+		return err
+	}
+	if onConnection != nil && !onConnection() {
+		p.putIdle(fresh)
+		return errNotNeeded
+	}
+	return p.exchange(ctx, fresh, query, consume)
 }
 
 // isClosedByMirror reports whether err may mean that a connection was closed while it was idle.
@@ -59,53 +72,12 @@ func isClosedByMirror(err error) bool {
 	return errors.Is(err, errNoResponse) && !errors.Is(err, errStalled) && !errors.Is(err, net.ErrClosed)
 }
 
-func (p *connectionPool) getOnNewConnection(ctx context.Context, baseURL string, query outgoingRequest, consume consumer) error {
-	target, err := p.findEndpoint(baseURL)
-	if err != nil {
-		return err
-	}
-	for {
-		idle, err := p.waitForConnection(ctx, target)
-		if err != nil {
-			return err
-		} else if idle == nil {
-			return p.dialAndExchange(ctx, target, query, consume)
-		}
-		if err := p.exchange(idle, query, consume, context.AfterFunc(ctx, idle.close)); !isClosedByMirror(err) {
-			return err
-		}
-	}
-}
-
-// dialAndExchange releases the caller's pending connection with the response's header or an error.
-func (p *connectionPool) dialAndExchange(ctx context.Context, target *endpoint, query outgoingRequest, consume consumer) (err error) {
-	isPending, start := true, time.Now()
-	defer func() {
-		if isPending {
-			p.releasePending(target, ctx.Err() == nil && !isTimeout(err))
-		}
-	}()
-	fresh, err := p.dial(ctx, target)
-	if ctx.Err() == nil {
-		p.recordDial(target, err)
-	}
-	if err != nil {
-		return err
-	}
-	return p.exchange(fresh, query, func(header responseHeader, body io.Reader) error {
-		isPending = false
-		p.releasePending(target, true)
-		p.recordConnectLatency(time.Since(start))
-		return consume(header, body)
-	}, context.AfterFunc(ctx, fresh.close))
-}
-
-// exchange makes one request, and then returns c to the pool or closes it. Until exchange calls
-// stopWatching, another goroutine may close c; stopWatching reports whether none will.
-func (p *connectionPool) exchange(c *connection, query outgoingRequest, consume consumer, stopWatching func() bool) error {
+// exchange makes one request, and then returns c to the pool or closes it.
+func (p *connectionPool) exchange(ctx context.Context, c *connection, query outgoingRequest, consume consumer) error {
+	stopWatching := context.AfterFunc(ctx, c.close)
 	reader := readerPool.Get().(*responseReader)
 	reader.Reset(c)
-	isReusable, err := c.exchange(reader, query, consume, &p.refusals)
+	isReusable, err := c.exchange(reader, query, consume)
 	if stopWatching() && isReusable && reader.Buffered() == 0 {
 		p.putIdle(c)
 	} else {
@@ -165,7 +137,7 @@ func (c *connection) Read(data []byte) (int, error) {
 	return count, err
 }
 
-func (c *connection) exchange(reader *responseReader, query outgoingRequest, consume consumer, refusals *refusalStreak) (isReusable bool, err error) {
+func (c *connection) exchange(reader *responseReader, query outgoingRequest, consume consumer) (isReusable bool, err error) {
 	c.readLimit = maxResponseHeaderBytes
 	request := acquireBuffer(0)
 	err = c.restartStallTimeout()
@@ -183,7 +155,6 @@ func (c *connection) exchange(reader *responseReader, query outgoingRequest, con
 	if err != nil {
 		return false, err
 	}
-	refusals.recordResponse(header.status)
 	// The factor leaves room for a proxy's chunk headers.
 	c.readLimit = 2*query.maxBodyLength() + maxDrainedBytes
 	err = consume(header, body)

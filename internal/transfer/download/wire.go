@@ -10,6 +10,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/schedule"
 )
 
 const (
@@ -17,8 +18,10 @@ const (
 	ObjectsRoute = "/v1/objects/"
 	// EpochHeader carries the newest epoch of the server that answers.
 	EpochHeader = "Mirrormesh-Epoch"
-	// SpreadHeader carries the number of servers that should share a popular object's readers.
+	// SpreadHeader carries the number of caches in the reader's region that should share the piece.
 	SpreadHeader = "Mirrormesh-Spread"
+	// FetchingHeader is present if the server has yet to fetch the bytes from a holder.
+	FetchingHeader = "Mirrormesh-Fetching"
 )
 
 // ObjectQuery is a request to ObjectsRoute. docs/design/formats/objects.md specifies it.
@@ -32,6 +35,8 @@ type ObjectQuery struct {
 	// SpreadWidth, if not 0, is the number of servers among which the reader chose
 	// this one. It asks a server that is not a holder to cache the span.
 	SpreadWidth int
+	// Region is the reader's region, if it knows that.
+	Region string
 	// MaxWait, if not 0, is the longest predicted wait that the reader prefers to a refusal.
 	MaxWait time.Duration
 	// Token is zero, or the result of SignToken.
@@ -47,6 +52,9 @@ func (q *ObjectQuery) AppendTarget(target []byte) []byte {
 	if q.Path != "" {
 		target = strconv.AppendUint(append(target, "&epoch="...), q.Epoch, 10)
 		target = append(append(target, "&path="...), url.QueryEscape(q.Path)...)
+	}
+	if q.Region != "" {
+		target = append(append(target, "&region="...), url.QueryEscape(q.Region)...)
 	}
 	if q.SpreadWidth != 0 {
 		target = strconv.AppendInt(append(target, "&spread="...), int64(q.SpreadWidth), 10)
@@ -82,7 +90,9 @@ func ParseObjectQuery(idText, rawQuery string) (query ObjectQuery, err error) {
 			query.Epoch, err = strconv.ParseUint(value, 10, 64)
 		case "spread":
 			query.SpreadWidth, err = strconv.Atoi(value)
-			query.SpreadWidth = min(max(query.SpreadWidth, 0), MaxSpreadWidth)
+			query.SpreadWidth = min(max(query.SpreadWidth, 0), schedule.MaxCopyCount)
+		case "region":
+			query.Region, err = url.QueryUnescape(value)
 		case string(PurposeAudit), string(PurposeRepair):
 			query.Token = Token{Purpose: TokenPurpose(name), Text: value}
 		case "path":

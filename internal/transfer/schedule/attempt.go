@@ -53,9 +53,8 @@ type Attempt struct {
 	MaxWait time.Duration
 	// CopyCount, if not 0, asks the server to fetch the piece, as one of that many caches.
 	CopyCount int
-	// Region is the reader's region, and CanSpread means that the reader knows caches there.
-	Region    string
-	CanSpread bool
+	// Region is the reader's region.
+	Region string
 
 	job       *Job
 	candidate *candidate
@@ -81,7 +80,6 @@ func (j *Job) startAttempt(now time.Time, target *candidate, step *Step) *Attemp
 		job: j, candidate: target, server: source, startedAt: now, sentAt: now,
 		needsConnection: source.idleCount == 0, pendingBytes: j.countRemainingBytes(),
 	}
-	started.CanSpread = len(s.spreads.caches[started.Region]) > 0
 	started.transferTime = source.predictTransferTime(now, started.pendingBytes)
 	if target.isCache {
 		started.CopyCount = j.copyCount

@@ -1,9 +1,11 @@
 package schedule
 
 import (
+	"cmp"
 	"encoding/binary"
 	"hash/crc32"
 	"math"
+	"sync"
 	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
@@ -19,8 +21,13 @@ const (
 	readCountLifetime  = time.Minute
 	minLocalReadCount  = 8
 	minRemoteReadCount = 2.5
+	// minCacheReadCount keeps readers at a cache, whose fill has been paid for.
+	minCacheReadCount = 1.1
+	assumedLinkMbit   = 1000
 	// readRateLifetime is the time over which the rate that sets the number of caches is averaged.
 	readRateLifetime = 2 * time.Second
+	// seedCount is the assumed number of servers that share the lookups of a region's new readers.
+	seedCount = 8
 	// copyLinkShare is the part of a server's link that one piece should take.
 	copyLinkShare = 1.0 / 16
 )
@@ -38,7 +45,9 @@ type PieceRead struct {
 }
 
 // Demand is a server's estimate of how often each region reads each piece, in constant memory.
+// The zero value is usable, and safe for concurrent use.
 type Demand struct {
+	mutex  sync.Mutex
 	pieces *simplelru.LRU[uint64, *pieceDemand]
 }
 
@@ -48,15 +57,41 @@ type pieceDemand struct {
 	updatedAt              time.Time
 }
 
-// NewDemand returns an estimate without any read.
-func NewDemand() *Demand {
-	pieces, _ := simplelru.NewLRU[uint64, *pieceDemand](maxDemandCount, nil) // The size is positive.
-	return &Demand{pieces}
-}
-
 // RecordRead counts read, and returns [Header.CopyCount]. linkMbit is the server's link, or 0.
 func (d *Demand) RecordRead(now time.Time, read PieceRead, linkMbit int) int {
+	switch {
+	case read.CopyCount > 0:
+		return d.computeCopyCount(now, read, linkMbit, minCacheReadCount)
+	case read.IsRemote:
+		return d.computeCopyCount(now, read, linkMbit, minRemoteReadCount)
+	}
+	return d.computeCopyCount(now, read, linkMbit, minLocalReadCount)
+}
+
+// RecordLookup is [Demand.RecordRead] for a new reader's lookup of object at a server of region.
+func (d *Demand) RecordLookup(now time.Time, object content.Object, region string, linkMbit int) int {
+	read := PieceRead{Object: object.ID, PieceIndex: -1, ByteCount: min(object.Size, PieceSize), Region: region, CopyCount: seedCount}
+	return d.computeCopyCount(now, read, linkMbit, minRemoteReadCount)
+}
+
+func (d *Demand) computeCopyCount(now time.Time, read PieceRead, linkMbit int, minReadCount float64) int {
+	piece := d.countRead(now, read)
+	linkRate := float64(cmp.Or(linkMbit, assumedLinkMbit)) * bytesPerMegabit
+	share := piece.recentCount / readRateLifetime.Seconds() * float64(read.ByteCount+requestBytes) / (linkRate * copyLinkShare)
+	// Without regions a cache is no nearer than the holders, so only their load is a reason for one.
+	if piece.readCount < minReadCount || (read.Region == "" && share < 1) {
+		return 0
+	}
+	return int(min(math.Ceil(share), MaxCopyCount))
+}
+
+func (d *Demand) countRead(now time.Time, read PieceRead) pieceDemand {
 	key := binary.BigEndian.Uint64(read.Object[16:]) + uint64(read.PieceIndex) + uint64(crc32.ChecksumIEEE([]byte(read.Region)))<<32
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.pieces == nil {
+		d.pieces, _ = simplelru.NewLRU[uint64, *pieceDemand](maxDemandCount, nil) // The size is positive.
+	}
 	piece, ok := d.pieces.Get(key)
 	if !ok {
 		piece = &pieceDemand{updatedAt: now}
@@ -66,20 +101,5 @@ func (d *Demand) RecordRead(now time.Time, read PieceRead, linkMbit int) int {
 	piece.readCount = piece.readCount*math.Exp(-age/readCountLifetime.Seconds()) + 1
 	piece.recentCount = piece.recentCount*math.Exp(-age/readRateLifetime.Seconds()) + float64(max(read.CopyCount, 1))
 	piece.updatedAt = now
-	minReadCount := float64(minLocalReadCount)
-	if read.CopyCount > 0 {
-		minReadCount = 1.1 // The fill has been paid for.
-	} else if read.IsRemote {
-		minReadCount = minRemoteReadCount
-	}
-	linkRate := float64(linkMbit) * bytesPerMegabit
-	if linkMbit == 0 {
-		linkRate = 10 * defaultServerRate
-	}
-	share := piece.recentCount / readRateLifetime.Seconds() * float64(read.ByteCount+requestBytes) / (linkRate * copyLinkShare)
-	// Without regions a cache is no nearer than the holders, so only their load is a reason for one.
-	if piece.readCount < minReadCount || (read.Region == "" && share < 1) {
-		return 0
-	}
-	return int(min(math.Ceil(share), MaxCopyCount))
+	return *piece
 }

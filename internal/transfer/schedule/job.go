@@ -113,9 +113,9 @@ type Job struct {
 	// limitError says which of the reader's own limits stopped the job.
 	limitError error
 
-	queueIndex                                      int
-	windowShare                                     int64
-	turn, startedAt, admittedAt, progressAt, wakeAt time.Time
+	queueIndex                              int
+	windowShare                             int64
+	turn, startedAt, admittedAt, progressAt time.Time
 }
 
 // StartJob returns a job that asks mirrors, which it retains. The caller polls it at once.

@@ -39,16 +39,14 @@ func (j *Job) Poll(now time.Time) Step {
 		return j.pollQueued(now)
 	}
 	s := j.scheduler
-	if !j.wakeAt.IsZero() {
-		s.recordTimerLag(now, now.Sub(j.wakeAt))
-	}
 	step := Step{Cancel: j.cancelled, WakeAt: now.Add(maxPollInterval)}
 	j.cancelled = nil
 	outlook := forecast{remainingTime: never}
 	for _, running := range j.running {
 		running.assess(now, &outlook, &step.WakeAt)
 	}
-	if outlook.timelyCount < j.neededCount {
+	isFinishing := j.verifiedBytes > 0 && j.verifiedBytes == j.task.ByteCount
+	if outlook.timelyCount < j.neededCount && !isFinishing {
 		j.startAttempts(now, &outlook, &step)
 	}
 	if outlook.timelyCount < j.neededCount {
@@ -57,7 +55,6 @@ func (j *Job) Poll(now time.Time) Step {
 	if now.Sub(j.progressAt) >= maxIdleAdmission+2*s.link.predictQueueDelay() && !now.Before(s.starvedUntil) {
 		s.releaseWindow(now, j, j.windowShare)
 	}
-	j.wakeAt = step.WakeAt
 	return step
 }
 

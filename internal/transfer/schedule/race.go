@@ -37,8 +37,8 @@ func (j *Job) startRace(now time.Time, step *Step) {
 // RecordConnection is called when a new connection is ready for the request. It reports whether
 // the request is still needed.
 func (a *Attempt) RecordConnection(now time.Time) bool {
-	if a.hasEnded {
-		return false
+	if a.hasEnded || a.hasResponse() {
+		return !a.hasEnded
 	}
 	j, source := a.job, a.server
 	roundTrip := max(now.Sub(a.startedAt)/source.countSetupRoundTrips(), time.Microsecond)

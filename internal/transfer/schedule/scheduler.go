@@ -6,13 +6,14 @@
 //
 // Invariants: a request beside one that may still deliver is paid from the budget, and asks only
 // for bytes that have not been received. A server that is down gets one probe at a time, and no
-// request of a job that can wait. Nothing here is safe for concurrent use.
+// request of a job that can wait. A Scheduler is not safe for concurrent use.
 package schedule
 
 import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
@@ -22,7 +23,7 @@ const PieceSize = 1 << 20
 const (
 	// maxServerCount bounds the health table, which is emptied at that size.
 	maxServerCount = 1 << 14
-	// minTimerLag is the lateness of a poll from which the process counts as short of CPU time.
+	// minTimerLag is the lateness of a timer from which the process counts as short of CPU time.
 	minTimerLag = 20 * time.Millisecond
 	maxTimerLag = time.Second
 )
@@ -40,6 +41,11 @@ type Mirror struct {
 	LinkMbit int
 }
 
+// ConvertMirror returns the Mirror that a server has reported.
+func ConvertMirror(mirror protocol.Mirror) Mirror {
+	return Mirror{ID: mirror.ID, Operator: mirror.Operator, URL: mirror.URL, Verified: mirror.Verified, Region: mirror.Link.Region, LinkMbit: mirror.Link.LinkMbit}
+}
+
 // Config configures a [Scheduler].
 type Config struct {
 	// StallTimeout is how long jobs wait for a server that answers nothing.
@@ -48,6 +54,8 @@ type Config struct {
 	BusyTimeout time.Duration
 	// HedgeDelay, if not 0, replaces the measured time after which a request is late.
 	HedgeDelay time.Duration
+	// IsBlocked, if set, names the servers that are never asked.
+	IsBlocked func(signing.PublicKey) bool
 	// Random breaks ties between servers.
 	Random *rand.Rand
 }
@@ -100,6 +108,13 @@ func (s *Scheduler) IsDown(url string) bool {
 	return known != nil && known.isDown()
 }
 
+func (s *Scheduler) isBlocked(mirror *Mirror) bool {
+	return s.config.IsBlocked != nil && s.config.IsBlocked(mirror.ID)
+}
+
+// UpdateMirror takes the region and link of a server, as far as mirror states them.
+func (s *Scheduler) UpdateMirror(mirror Mirror) { s.findServer(&mirror) }
+
 // findServer returns the table's entry for mirror, with the region and link that mirror states.
 func (s *Scheduler) findServer(mirror *Mirror) *server {
 	known := s.servers[mirror.URL]
@@ -119,10 +134,10 @@ func (s *Scheduler) findServer(mirror *Mirror) *server {
 	return known
 }
 
-// recordTimerLag takes the lateness of a poll. In a process that is short of CPU time every server
-// seems late, and each further request makes that worse.
-func (s *Scheduler) recordTimerLag(now time.Time, lag time.Duration) {
-	if lag >= minTimerLag {
+// RecordTimer takes the time at which a timer that has just woken its caller was due. In a process
+// that is short of CPU time every server seems late, and each further request makes that worse.
+func (s *Scheduler) RecordTimer(now, dueAt time.Time) {
+	if lag := now.Sub(dueAt); lag >= minTimerLag {
 		s.starvedUntil = maxTime(s.starvedUntil, now.Add(min(lag, maxTimerLag)))
 	}
 }

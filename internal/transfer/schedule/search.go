@@ -39,7 +39,8 @@ type searchTable map[content.ID]*search
 
 // addFoundHolder makes the server that a recent search has found the job's first candidate.
 func (j *Job) addFoundHolder(now time.Time) {
-	if found := j.scheduler.searches[j.task.Object]; found != nil && found.holder != nil && now.Before(found.expiresAt) {
+	found := j.scheduler.searches[j.task.Object]
+	if found != nil && found.holder != nil && now.Before(found.expiresAt) && !j.scheduler.isBlocked(found.holder) {
 		j.candidates = append(j.candidates, &candidate{mirror: found.holder, server: j.scheduler.findServer(found.holder), tier: preferredTier})
 	}
 }
@@ -50,7 +51,7 @@ func (j *Job) joinSearch(now time.Time, step *Step) {
 	maps.DeleteFunc(s.searches, func(_ content.ID, other *search) bool { return !now.Before(other.expiresAt) })
 	j.search = s.searches[j.task.Object]
 	// A holder that has failed this job proves that the servers' earlier answers are out of date.
-	if j.search == nil || (len(j.candidates) > 0 && j.candidates[0].mirror == j.search.holder) {
+	if j.search == nil || j.hasRejected(j.search.holder) {
 		requestCount := 0
 		for _, other := range s.searches {
 			requestCount += 1 + len(other.states)
@@ -67,6 +68,11 @@ func (j *Job) joinSearch(now time.Time, step *Step) {
 	}
 	s.statistics.SearchCount++
 	j.advanceStage(now, step)
+}
+
+// hasRejected reports whether holder, which may be nil, was the job's first candidate or is blocked.
+func (j *Job) hasRejected(holder *Mirror) bool {
+	return holder != nil && (j.scheduler.isBlocked(holder) || (len(j.candidates) > 0 && j.candidates[0].mirror == holder))
 }
 
 func (j *Job) findSearchState(target *candidate) searchState {

@@ -3,6 +3,7 @@ package schedule
 import (
 	"cmp"
 	"encoding/binary"
+	"iter"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -57,6 +58,26 @@ func SelectCaches(mirrors []Mirror) map[string][]Mirror {
 	return caches
 }
 
+// RankCaches yields caches in the order of rendezvous hashing for one piece, so that all readers of a
+// region fill the same ones. The hash need not resist chosen keys: a server that ranks first gets
+// only that piece's readers.
+func RankCaches(caches []Mirror, id content.ID, pieceIndex int64) iter.Seq[*Mirror] {
+	return func(yield func(*Mirror) bool) {
+		pieceKey := binary.BigEndian.Uint64(id[24:]) + uint64(pieceIndex)*0x9e3779b97f4a7c15
+		scores := make([]uint64, len(caches))
+		for index := range caches {
+			scores[index] = rand.NewPCG(pieceKey, binary.BigEndian.Uint64(caches[index].ID[:])).Uint64() | 1
+		}
+		for range caches {
+			best := slices.Index(scores, slices.Max(scores))
+			scores[best] = 0
+			if !yield(&caches[best]) {
+				return
+			}
+		}
+	}
+}
+
 // SetCaches takes a result of [SelectCaches], or one region of it, which it retains.
 func (s *Scheduler) SetCaches(caches map[string][]Mirror) { s.spreads.caches = caches }
 
@@ -79,8 +100,7 @@ func (s *Scheduler) SetCopyCount(now time.Time, id content.ID, copyCount int) {
 	table.objects[id] = spread{min(copyCount, MaxCopyCount), now}
 }
 
-// addCaches adds the caches of the job's piece to its candidates. They are the best by rendezvous
-// hashing that are not down, so that all readers of a region fill the same ones.
+// addCaches adds the caches of the job's piece to its candidates. They are the best-ranked that are not down.
 func (j *Job) addCaches(now time.Time) {
 	s := j.scheduler
 	known := s.spreads.objects[j.task.Object]
@@ -88,21 +108,20 @@ func (j *Job) addCaches(now time.Time) {
 		return
 	}
 	caches := s.spreads.caches[s.Region()]
-	scores := make([]uint64, len(caches))
-	pieceKey := binary.BigEndian.Uint64(j.task.Object[24:]) + uint64(j.task.PieceIndex)*0x9e3779b97f4a7c15
-	for index := range caches {
-		// The hash need not resist chosen keys: a server that ranks first gets only one piece's readers.
-		scores[index] = rand.NewPCG(pieceKey, binary.BigEndian.Uint64(caches[index].ID[:])).Uint64() | 1
-	}
 	j.copyCount = min(known.copyCount, len(caches))
-	for rank, usableCount := 0, 0; rank < len(caches) && usableCount < j.copyCount; rank++ {
-		best := slices.Index(scores, slices.Max(scores))
-		scores[best] = 0
-		source := s.findServer(&caches[best])
+	usableCount := 0
+	for cache := range RankCaches(caches, j.task.Object, j.task.PieceIndex) {
+		if usableCount == j.copyCount {
+			return
+		}
+		if s.isBlocked(cache) {
+			continue
+		}
+		source := s.findServer(cache)
 		index := slices.IndexFunc(j.candidates, func(other *candidate) bool { return other.server == source })
 		if index < 0 {
 			index = len(j.candidates)
-			j.candidates = append(j.candidates, &candidate{mirror: &caches[best], server: source, tier: verifiedTier})
+			j.candidates = append(j.candidates, &candidate{mirror: cache, server: source, tier: verifiedTier})
 		}
 		j.candidates[index].isCache = true
 		if !source.isDown() && !now.Before(source.distrustedUntil) {

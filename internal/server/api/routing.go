@@ -1,0 +1,63 @@
+package api
+
+import (
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/schedule"
+)
+
+// spareCacheCount further caches of a small file are named, in case some are down.
+const spareCacheCount = 2
+
+// regionCaches holds the caches of this server's region, as of snapshot.
+type regionCaches struct {
+	snapshot *audit.Snapshot
+	mirrors  []schedule.Mirror
+}
+
+// DescribeLink returns the region and link rate of this server.
+func (h *Handler) DescribeLink() protocol.Link {
+	snapshot := h.config.Snapshot()
+	if status := snapshot.Find(h.config.ServerKey); status != nil {
+		return DescribeMirror(snapshot, status).Link
+	}
+	return protocol.Link{}
+}
+
+// addRouting completes answer. A reader without a holder map learns from it which caches to ask.
+func (h *Handler) addRouting(answer *protocol.Answer, trace *protocol.Trace) {
+	link := h.DescribeLink()
+	routing := protocol.Routing{Region: link.Region}
+	if len(answer.Mirrors) > 0 {
+		object, snapshot := trace.Entries[0].Object, h.config.Snapshot()
+		routing.CopyCount = h.demand.RecordLookup(time.Now(), object, link.Region, link.LinkMbit)
+		cacheCount := 0
+		if object.Size > schedule.PieceSize {
+			cacheCount = schedule.MaxCacheCount
+		} else if routing.CopyCount > 0 {
+			cacheCount = routing.CopyCount + spareCacheCount
+		}
+		for cache := range schedule.RankCaches(h.listCaches(snapshot, link.Region), object.ID, 0) {
+			if len(routing.Caches) == cacheCount {
+				break
+			}
+			routing.Caches = append(routing.Caches, h.describeMirror(snapshot, snapshot.Find(cache.ID)))
+		}
+	}
+	answer.SetRouting(routing)
+}
+
+func (h *Handler) listCaches(snapshot *audit.Snapshot, region string) []schedule.Mirror {
+	if known := h.caches.Load(); known != nil && known.snapshot == snapshot {
+		return known.mirrors
+	}
+	mirrors := make([]schedule.Mirror, len(snapshot.Servers))
+	for index, status := range snapshot.Servers {
+		mirrors[index] = schedule.ConvertMirror(h.describeMirror(snapshot, status))
+	}
+	selected := &regionCaches{snapshot, schedule.SelectCaches(mirrors)[region]}
+	h.caches.Store(selected)
+	return selected.mirrors
+}

@@ -1,0 +1,146 @@
+package download
+
+import (
+	"context"
+	"errors"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/schedule"
+)
+
+// piece is the part of a read that lies in one piece of the object. Its bytes may come from several
+// responses, each of which starts where the verified bytes of the earlier ones ended.
+type piece struct {
+	read *read
+	span content.Span
+	// output, if set, receives the bytes, on the goroutine of fetch, in parts of at least outputBytes.
+	output      func(source *spanResponse, offset int64, groups []byte) error
+	outputBytes int64
+	// writtenEnd is the offset in the object up to which the bytes have been passed on.
+	writtenEnd int64
+	// reportedEnd is the offset up to which Request.OnProgress has been called.
+	reportedEnd int64
+
+	// The Downloader's mutex guards these while fetch runs.
+	responses       []*spanResponse
+	staleClaim      error
+	isCalledRetired bool
+}
+
+func (r *read) newPiece(offset int64) *piece {
+	end := min(r.Offset+r.Length, (offset/PieceSize+1)*PieceSize)
+	span := content.AlignSpan(r.Object.Size, offset, end-offset)
+	return &piece{read: r, span: span, writtenEnd: span.Offset}
+}
+
+// fetch returns nil once all bytes are verified. The caller releases p, after an error too.
+func (p *piece) fetch(ctx context.Context) error {
+	r := p.read
+	plan := jobPlan{
+		task:    schedule.Task{Object: r.Object.ID, PieceIndex: p.span.Offset / PieceSize, ByteCount: p.span.Length, Read: &r.shared, Waits: true},
+		mirrors: r.Mirrors, send: p.sendRequest, onStep: p.handleStep,
+	}
+	if r.Locator != nil {
+		plan.locate = r.locate
+	}
+	return r.downloader.runJob(ctx, plan)
+}
+
+func (p *piece) release() {
+	for _, response := range p.responses {
+		response.release()
+	}
+}
+
+// buildQuery confirms the path only before the read's first byte: a read in progress completes.
+func (p *piece) buildQuery(attempt *schedule.Attempt) ObjectQuery {
+	r := p.read
+	query := ObjectQuery{
+		Object: r.Object, Span: content.Span{Offset: p.span.Offset + attempt.Offset, Length: p.span.Length - attempt.Offset},
+		MaxWait: attempt.MaxWait, SpreadWidth: attempt.CopyCount, Region: attempt.Region,
+	}
+	if query.Span.Offset <= r.Offset {
+		query.Path, query.Epoch = r.Path, r.Epoch
+	}
+	if options := &r.downloader.options; r.IsRepair && options.AuditKey != nil {
+		query.MaxWait = 0
+		query.Token = query.SignToken(PurposeRepair, *options.AuditKey, options.ArchiveID, attempt.Mirror.ID)
+	}
+	return query
+}
+
+func (p *piece) sendRequest(ctx context.Context, call *Call) schedule.Result {
+	d := p.read.downloader
+	response := &spanResponse{call: call, query: p.buildQuery(call.attempt), wakeBytes: p.outputBytes}
+	if p.read.OnProgress != nil {
+		response.wakeBytes = content.GroupSize
+	}
+	d.mutex.Lock()
+	p.responses = append(p.responses, response)
+	d.mutex.Unlock()
+	err := call.get(ctx, &response.query, response.readResponse)
+	if err == nil {
+		return schedule.Result{}
+	}
+	if wrongBytes, ok := errors.AsType[*wrongBytesError](err); ok && d.options.OnWrongBytes != nil {
+		d.options.OnWrongBytes(*call.Mirror, p.read.Object, wrongBytes.offset)
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if errors.Is(err, ErrStale) {
+		p.staleClaim = err
+	}
+	p.isCalledRetired = p.isCalledRetired || errors.Is(err, ErrRetired)
+	return classifyError(err)
+}
+
+// handleStep passes new bytes on, and ends the job at a claim that the caller has to check.
+func (p *piece) handleStep(state schedule.State) error {
+	d := p.read.downloader
+	d.mutex.Lock()
+	staleClaim, isCalledRetired, verifiedEnd := p.staleClaim, p.isCalledRetired, p.span.Offset
+	for _, response := range p.responses {
+		verifiedEnd = max(verifiedEnd, response.query.Span.Offset+response.verifiedBytes)
+	}
+	d.mutex.Unlock()
+	if p.read.OnProgress != nil && verifiedEnd > max(p.reportedEnd, p.span.Offset) {
+		p.reportedEnd = verifiedEnd
+		p.read.OnProgress()
+	}
+	switch {
+	case staleClaim != nil && p.writtenEnd == p.span.Offset:
+		return staleClaim
+	case isCalledRetired && p.read.StopsAtRetirement && state == schedule.Waiting:
+		return errStopped
+	case p.output != nil && verifiedEnd-p.writtenEnd >= p.outputBytes:
+		return p.writeVerified(p.output)
+	}
+	return nil
+}
+
+// writeVerified passes the verified bytes that it has not passed before to output, in order.
+func (p *piece) writeVerified(output func(source *spanResponse, offset int64, groups []byte) error) error {
+	for {
+		source, groups := p.findUnwritten()
+		if source == nil {
+			return nil
+		}
+		if err := output(source, p.writtenEnd, groups); err != nil {
+			return err
+		}
+		p.writtenEnd += int64(len(groups))
+	}
+}
+
+// findUnwritten returns verified bytes that start at writtenEnd, or nil.
+func (p *piece) findUnwritten() (source *spanResponse, groups []byte) {
+	d := p.read.downloader
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for _, response := range p.responses {
+		if start := p.writtenEnd - response.query.Span.Offset; start >= 0 && start < response.verifiedBytes {
+			return response, response.buffer.data[start:response.verifiedBytes]
+		}
+	}
+	return nil, nil
+}

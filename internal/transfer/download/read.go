@@ -1,0 +1,249 @@
+package download
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/schedule"
+)
+
+// PieceSize is the unit of scheduling and caching. No request crosses a multiple of it.
+const PieceSize = schedule.PieceSize
+
+// locationLifetime is how long the pieces of one read share an answer of its Locator.
+const locationLifetime = 5 * time.Second
+
+// Locator names the servers that a read asks after those of Request.Mirrors have failed or are
+// late. Its methods must return when ctx ends, and the caller owns their results.
+type Locator interface {
+	// FindCandidates returns a short, current list of the servers that probably hold object.
+	FindCandidates(ctx context.Context, object content.Object) []Mirror
+	// ListServers returns every server that may hold object, the most probable first.
+	ListServers(ctx context.Context, object content.Object) []Mirror
+}
+
+// Request names a byte range of an object and the mirrors to read it from.
+type Request struct {
+	Object content.Object
+	Offset int64
+	// Length is the number of bytes. Zero or less means up to the end.
+	Length int64
+	// Path, if set, asks the mirror to confirm that the path still names Object.
+	// A mirror with an epoch above Epoch that disagrees causes a *StaleError.
+	Path string
+	// Epoch is the epoch at which Path was resolved.
+	Epoch   uint64
+	Mirrors []Mirror
+	// Locator, if set, names further servers when Mirrors have all failed or are all late.
+	Locator Locator
+	// StopsAtRetirement ends the read, without a search or a wait for late mirrors, if one mirror
+	// calls the object retired and no listed one delivers. The caller then checks the manifest.
+	StopsAtRetirement bool
+	// IsRepair signs each request with Options.AuditKey, for the share of a link that mirrors reserve for repair.
+	IsRepair bool
+	// OnProgress, if set, is called from any goroutine when a request has verified further bytes,
+	// which may reach the output much later. It must not block.
+	OnProgress func()
+}
+
+// Result describes a read. After an error, ByteCount is the length of the
+// verified prefix that was written, so that the caller can resume.
+type Result struct {
+	ByteCount int64
+	// Mirror delivered the first bytes.
+	Mirror Mirror
+	// Epoch is the epoch that Mirror reported. It is not authenticated.
+	Epoch uint64
+}
+
+// read is the state of one call of Read.
+type read struct {
+	Request
+	downloader *Downloader
+	shared     schedule.Read
+	// Only the calling goroutine uses output and result.
+	output io.Writer
+	result Result
+
+	// ctx ends with the read, which then waits for tasks.
+	ctx           context.Context
+	tasks         sync.WaitGroup
+	locationMutex sync.Mutex
+	locations     [schedule.Searched + 1]*location
+}
+
+// location is one call of the Locator. mirrors is set before done is closed.
+type location struct {
+	startedAt time.Time
+	done      chan struct{}
+	mirrors   []Mirror
+}
+
+// startRead returns a read, and a function that ends its goroutines.
+func (d *Downloader) startRead(ctx context.Context, request Request, output io.Writer) (r *read, finish func(), err error) {
+	size := request.Object.Size
+	if request.Offset < 0 || request.Offset > size || request.Length > size-request.Offset {
+		return nil, nil, fmt.Errorf("read %s: offset=%d length=%d must lie within size=%d", request.Object.ID, request.Offset, request.Length, size)
+	}
+	if request.Length <= 0 {
+		request.Length = size - request.Offset
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	r = &read{Request: request, downloader: d, shared: schedule.Read{ByteCount: request.Length}, output: output, ctx: ctx}
+	return r, func() {
+		cancel()
+		r.tasks.Wait()
+	}, nil
+}
+
+// Read writes the requested bytes to output, in order. It holds at most Options.Parallelism
+// pieces, and one more for each hedged request. An error from output is returned unchanged.
+func (d *Downloader) Read(ctx context.Context, request Request, output io.Writer) (Result, error) {
+	r, finish, err := d.startRead(ctx, request, output)
+	if err != nil {
+		return Result{}, err
+	}
+	defer finish()
+	if r.Object.Size == 0 {
+		err = r.confirmEmptyFile()
+	} else if r.Length > 0 {
+		err = r.readPieces()
+	}
+	return r.result, err
+}
+
+// ReadWithProof writes the proof and then the verified bytes of a request within one piece, as
+// they arrive. A server fills its cache with it.
+func (d *Downloader) ReadWithProof(ctx context.Context, request Request, output io.Writer) error {
+	r, finish, err := d.startRead(ctx, request, output)
+	if err != nil {
+		return err
+	}
+	defer finish()
+	only := r.newPiece(r.Offset)
+	defer only.release()
+	only.outputBytes = 4 * content.GroupSize
+	only.output = func(source *spanResponse, offset int64, groups []byte) (err error) {
+		if offset == only.span.Offset {
+			_, err = output.Write(source.proof.data)
+		}
+		if err == nil {
+			_, err = output.Write(groups)
+		}
+		return err
+	}
+	if err := only.fetch(r.ctx); err != nil {
+		return err
+	}
+	return only.writeVerified(only.output)
+}
+
+// writeGroups writes the requested part of groups, which start at offset.
+func (r *read) writeGroups(source *spanResponse, offset int64, groups []byte) error {
+	groups = groups[max(r.Offset-offset, 0):min(int64(len(groups)), r.Offset+r.Length-offset)]
+	if r.result.ByteCount == 0 {
+		r.result.Mirror, r.result.Epoch = *source.call.Mirror, source.epoch
+	}
+	count, err := r.output.Write(groups)
+	r.result.ByteCount += int64(count)
+	if err == nil && count < len(groups) {
+		return io.ErrShortWrite
+	}
+	return err
+}
+
+// readAhead is a piece that another goroutine fetches.
+type readAhead struct {
+	*piece
+	done chan error
+}
+
+// readPieces fetches a window of pieces concurrently and writes them in order. A piece that no
+// other precedes in the window is fetched by the calling goroutine, and written as it arrives.
+func (r *read) readPieces() error {
+	d, nextOffset, end := r.downloader, r.Offset, r.Offset+r.Length
+	ctx, cancel := context.WithCancel(r.ctx)
+	var window []readAhead
+	defer func() {
+		cancel()
+		for _, abandoned := range window {
+			<-abandoned.done
+			abandoned.release()
+			d.readAheadSlots.Release(1)
+		}
+	}()
+	for nextOffset < end || len(window) > 0 {
+		var current readAhead
+		if len(window) > 0 {
+			current, window = window[0], window[1:]
+			d.readAheadSlots.Release(1)
+		} else {
+			current.piece = r.newPiece(nextOffset)
+			nextOffset = current.span.End()
+		}
+		for nextOffset < end && len(window)+1 < d.options.Parallelism && d.readAheadSlots.TryAcquire(1) {
+			ahead := readAhead{r.newPiece(nextOffset), make(chan error, 1)}
+			go func() { ahead.done <- ahead.fetch(ctx) }()
+			window, nextOffset = append(window, ahead), ahead.span.End()
+		}
+		if err := r.writePiece(ctx, current); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *read) writePiece(ctx context.Context, current readAhead) (err error) {
+	defer current.release()
+	if current.done != nil {
+		err = <-current.done
+	} else {
+		current.output, current.outputBytes = r.writeGroups, maxReadSize
+		err = current.fetch(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	return current.writeVerified(r.writeGroups)
+}
+
+// confirmEmptyFile asks a mirror only whether an empty file is still current. The manifest alone
+// determines its bytes, so an unreachable mirror is not an error.
+func (r *read) confirmEmptyFile() error {
+	r.Locator = nil
+	err := r.newPiece(0).fetch(r.ctx)
+	if errors.Is(err, ErrUnavailable) || errors.Is(err, ErrVerification) {
+		return nil
+	}
+	return err
+}
+
+// locate returns the Locator's answer for stage, which the read's pieces share.
+func (r *read) locate(ctx context.Context, stage schedule.Stage) []Mirror {
+	r.locationMutex.Lock()
+	shared := r.locations[stage]
+	if shared == nil || time.Since(shared.startedAt) > locationLifetime {
+		shared = &location{startedAt: time.Now(), done: make(chan struct{})}
+		r.locations[stage] = shared
+		list := r.Locator.FindCandidates
+		if stage == schedule.Searched {
+			list = r.Locator.ListServers
+		}
+		r.tasks.Go(func() {
+			defer close(shared.done)
+			shared.mirrors = list(r.ctx, r.Object)
+		})
+	}
+	r.locationMutex.Unlock()
+	select {
+	case <-shared.done:
+		return shared.mirrors
+	case <-ctx.Done():
+		return nil
+	}
+}

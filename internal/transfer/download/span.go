@@ -1,0 +1,93 @@
+package download
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+)
+
+// maxReadSize keeps the bytes of one read within the L2 cache.
+const maxReadSize = 256 << 10
+
+// spanResponse receives and verifies one mirror's response to an ObjectQuery.
+type spanResponse struct {
+	call  *Call
+	query ObjectQuery
+	// wakeBytes, if not 0, wakes the job after each such number of verified bytes.
+	wakeBytes int64
+
+	proof, buffer *buffer
+	epoch         uint64
+	// verifiedBytes is the length of the verified prefix of buffer. The Downloader's mutex guards it,
+	// and once it is positive, the other fields no longer change.
+	verifiedBytes int64
+}
+
+// release may be called once the request has ended, after an error too.
+func (s *spanResponse) release() {
+	s.proof.release()
+	s.buffer.release()
+}
+
+// readResponse implements consumer.
+func (s *spanResponse) readResponse(header responseHeader, body io.Reader) error {
+	s.epoch = header.epoch
+	if header.status == http.StatusConflict && s.query.Path != "" && header.epoch > s.query.Epoch {
+		return &StaleError{Mirror: *s.call.Mirror, Epoch: header.epoch}
+	}
+	if header.status != http.StatusOK {
+		return header.describeRefusal()
+	}
+	object, span := s.query.Object, s.query.Span
+	if span.Length == 0 {
+		return nil
+	}
+	proofSize := content.ProofSize(object.Size, span)
+	if expected := int64(proofSize) + span.Length; header.contentLength >= 0 && header.contentLength != expected {
+		return &wrongBytesError{span.Offset, fmt.Errorf("Content-Length=%d, expected %d", header.contentLength, expected)}
+	}
+	s.proof = acquireBuffer(proofSize)
+	if _, err := io.ReadFull(body, s.proof.data); err != nil {
+		return fmt.Errorf("read proof: %w", err)
+	}
+	verifier, err := content.NewSpanVerifier(object.ID, object.Size, span, s.proof.data)
+	if err != nil {
+		return &wrongBytesError{span.Offset, err}
+	}
+	return s.readGroups(body, verifier)
+}
+
+// readGroups verifies groups as they arrive, while they are in the CPU's cache.
+func (s *spanResponse) readGroups(body io.Reader, verifier *content.SpanVerifier) error {
+	span := s.query.Span
+	s.buffer = acquireBuffer(int(span.Length))
+	var receivedBytes, verifiedBytes int64
+	for verifiedBytes < span.Length {
+		count, readError := body.Read(s.buffer.data[receivedBytes:min(receivedBytes+maxReadSize, span.Length)])
+		receivedBytes += int64(count)
+		end := receivedBytes
+		if end < span.Length {
+			end -= end % content.GroupSize
+		}
+		if end > verifiedBytes {
+			if err := verifier.Verify(span.Offset+verifiedBytes, s.buffer.data[verifiedBytes:end]); err != nil {
+				return &wrongBytesError{span.Offset + verifiedBytes, err}
+			}
+			verifiedBytes = end
+		}
+		s.call.updateAttempt(func(now time.Time) {
+			s.verifiedBytes = verifiedBytes
+			s.call.attempt.RecordBytes(now, int64(count), verifiedBytes)
+		})
+		if readError != nil && receivedBytes < span.Length {
+			return fmt.Errorf("body ends after %d of %d bytes: %w", receivedBytes, span.Length, readError)
+		}
+		if s.wakeBytes > 0 && receivedBytes < span.Length && receivedBytes%s.wakeBytes < int64(count) {
+			s.call.wake()
+		}
+	}
+	return nil
+}
