@@ -115,10 +115,13 @@ func TestPopularObjectSpreadsAndItsRetirementReachesTheCaches(t *testing.T) {
 			servers[0].gateway.demand.RecordRead(time.Now(), read, 0)
 		}
 	}
-	reader := newDownloader(t, download.Options{HedgeDelay: time.Hour})
-	reader.UseScheduler(func(scheduler *schedule.Scheduler) { scheduler.SetCaches(schedule.SelectCaches(all)) })
+	var reader *download.Downloader
 	request, sources := download.Request{Object: object, Mirrors: all[:1]}, map[string]bool{}
 	for readCount := 0; len(sources) < len(all); readCount++ {
+		if readCount%2 == 0 { // One reader keeps to the fastest server that it knows.
+			reader = newDownloader(t, download.Options{HedgeDelay: time.Hour})
+			reader.UseScheduler(func(scheduler *schedule.Scheduler) { scheduler.SetCaches(schedule.SelectCaches(all)) })
+		}
 		markPopular()
 		var output bytes.Buffer
 		result, err := reader.Read(t.Context(), request, &output)

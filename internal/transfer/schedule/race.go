@@ -47,6 +47,7 @@ func (a *Attempt) RecordConnection(now time.Time) bool {
 	j.scheduler.distances.hasContact = true
 	if len(source.region.samples) == 0 {
 		source.region.roundTrip = roundTrip
+		j.task.Wake() // The response is now due earlier.
 	}
 	losers := slices.DeleteFunc(slices.Clone(j.running), func(other *Attempt) bool { return !other.isRacing })
 	if len(j.running)-len(losers) >= j.neededCount {
