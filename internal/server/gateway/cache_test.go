@@ -67,7 +67,7 @@ func TestServerWithoutTheObjectFetchesOnlyForASpreadRead(t *testing.T) {
 	}
 	defer func() { _ = response.Body.Close() }()
 	actual, err := io.ReadAll(response.Body)
-	if err != nil || !bytes.Equal(actual, encodeSpan(data, span)) || response.Header.Get(FetchingHeader) != "1" {
+	if err != nil || !bytes.Equal(actual, encodeSpan(data, span)) || response.Header.Get(download.FetchingHeader) != "1" {
 		t.Fatalf("header=%v with %d bytes, %v; expected a fetched span", response.Header, len(actual), err)
 	}
 	for offset := int64(0); offset < object.Size; offset += cache.PieceSize {
@@ -77,7 +77,7 @@ func TestServerWithoutTheObjectFetchesOnlyForASpreadRead(t *testing.T) {
 
 	catalog.setMirrors()
 	cached := server.fetch("GET", formatSpanTarget(object, span, 0))
-	if !bytes.Equal(cached.body, encodeSpan(data, span)) || cached.header.Get(FetchingHeader) != "" || !server.gateway.hasSpan(object, span) {
+	if !bytes.Equal(cached.body, encodeSpan(data, span)) || cached.header.Get(download.FetchingHeader) != "" || !server.gateway.hasSpan(object, span) {
 		t.Errorf("status=%d header=%v, expected the span from the cache", cached.status, cached.header)
 	}
 	server.expectBody("/files/f", data)
