@@ -8,6 +8,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/cache"
 )
 
 const (
@@ -17,6 +18,9 @@ const (
 	// cacheCheckIdleRatio stretches that interval for a large cache, to 1% of one core.
 	cacheCheckIdleRatio = 100
 )
+
+// Cache returns the cache, so that the object store can take its space.
+func (g *Gateway) Cache() *cache.Cache { return g.cache }
 
 // startCacheMaintenance returns a function that ends the maintenance and closes the cache.
 func (g *Gateway) startCacheMaintenance() (stop func()) {

@@ -117,7 +117,7 @@ func New(config Config) (*Gateway, error) {
 	if prefix := strings.TrimRight(publicURL.Path, "/"); findRoute(prefix+"/") == nil {
 		g.pathPrefix = prefix
 	}
-	g.metrics, err = newMetrics(config, g.cache.UsedBytes)
+	g.metrics, err = newMetrics(config, g.cache.DiskBytes)
 	if err != nil {
 		return nil, fmt.Errorf("new gateway: %w", err)
 	}

@@ -100,8 +100,8 @@ func (c *Cache) Close() {
 	c.fetches.Wait()
 }
 
-// UsedBytes returns the space that the pieces take, those being fetched included.
-func (c *Cache) UsedBytes() int64 {
+// DiskBytes returns the space that the pieces take, with their index and those being fetched.
+func (c *Cache) DiskBytes() int64 {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.usedBytes

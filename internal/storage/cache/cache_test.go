@@ -62,8 +62,8 @@ func TestFailedFetchFailsItsReadersAndLeavesNothing(t *testing.T) {
 		}
 		reader.Close()
 		c.fetches.Wait()
-		if c.UsedBytes() != 0 || len(listFiles(c)) != 0 {
-			t.Errorf("usedBytes=%d files=%q, expected none", c.UsedBytes(), listFiles(c))
+		if c.DiskBytes() != 0 || len(listFiles(c)) != 0 {
+			t.Errorf("usedBytes=%d files=%q, expected none", c.DiskBytes(), listFiles(c))
 		}
 		readObject(t, c, object)
 	}
@@ -161,8 +161,8 @@ func TestConcurrentUseKeepsTheAccountsRight(t *testing.T) {
 					err = readPiece(t, reader, object)
 					reader.Close()
 				}
-				if (err != nil && !errors.Is(err, ErrUnavailable)) || c.UsedBytes() > c.config.CapacityBytes {
-					t.Errorf("read = %v with usedBytes=%d", err, c.UsedBytes())
+				if (err != nil && !errors.Is(err, ErrUnavailable)) || c.DiskBytes() > c.config.CapacityBytes {
+					t.Errorf("read = %v with usedBytes=%d", err, c.DiskBytes())
 				}
 			}
 		})

@@ -115,9 +115,13 @@ func (c *Cache) Trim() {
 	if timeout := c.config.IdleTimeout; timeout > 0 {
 		c.removeEntries(func(current *entry) bool { return time.Since(current.openedAt) > timeout })
 	}
-	limitBytes := c.computeLimit()
+	c.Shrink(c.computeLimit())
+}
+
+// Shrink evicts pieces until at most maxBytes remain, apart from those that are pinned.
+func (c *Cache) Shrink(maxBytes int64) {
 	c.mutex.Lock()
-	evicted := c.evictLocked(limitBytes)
+	evicted := c.evictLocked(maxBytes)
 	c.mutex.Unlock()
 	deleteFiles(evicted)
 }
