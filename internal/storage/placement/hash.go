@@ -18,15 +18,20 @@ func hashSlot(domain uint64, shard uint32, index int) uint64 {
 	return state ^ state>>31
 }
 
-// sampleExponential returns -ln(hash/2^64) within 0.0002. If each candidate divides its sample by
+// sampleUniform maps [hashSlot] to the open interval from 0 to 1.
+func sampleUniform(domain uint64, shard uint32, index int) float64 {
+	return float64(int64(hashSlot(domain, shard, index)>>11|1)) / (1 << 53)
+}
+
+// sampleExponential returns -ln(uniform) within 0.0002. If each candidate divides its sample by
 // its weight, the probability of having the lowest result is proportional to the weight.
 //
 // [math.Log] differs between platforms, so this sums a series. Here and in the rest of the package,
 // a float64 conversion around a product forbids a fused multiply-add, which rounds differently.
-func sampleExponential(hash uint64) float64 {
-	mantissa, exponent := math.Frexp(float64(int64(hash>>11 | 1)))
+func sampleExponential(uniform float64) float64 {
+	mantissa, exponent := math.Frexp(uniform)
 	z := (1 - mantissa) / (1 + mantissa)
 	square := z * z
 	series := 2 + float64(square*(2.0/3+float64(square*(2.0/5))))
-	return float64(z*series) + float64(float64(53-exponent)*math.Ln2)
+	return float64(z*series) + float64(float64(-exponent)*math.Ln2)
 }

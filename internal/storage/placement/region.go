@@ -23,8 +23,10 @@ type site struct {
 	operator  weightedOperator
 	servers   serverGroup
 	linkClass int
-	// operatorFraction is the part of the operator's capacity that is in the region, in any class.
-	operatorFraction float64
+	// regionFraction is the part of the operator's capacity that is in the region, in any class.
+	regionFraction float64
+	// serverFraction is the part of the operator's capacity that servers have.
+	serverFraction float64
 	// share is the fraction of all shards whose regional copy the site holds.
 	share float64
 }
@@ -82,7 +84,9 @@ func (w *weights) buildSite(members *membership.Membership, operator weightedOpe
 			result.servers = append(result.servers, server)
 		}
 	}
-	result.operatorFraction = regionWeight / w.servers[operator.index].sumWeights()
+	totalWeight := w.servers[operator.index].sumWeights()
+	result.regionFraction = regionWeight / totalWeight
+	result.serverFraction = result.servers.sumWeights() / totalWeight
 	return result
 }
 
@@ -91,12 +95,10 @@ func (w *weights) buildSite(members *membership.Membership, operator weightedOpe
 func (w *weights) appendRegional(chosen []candidate, shard uint32) []candidate {
 	for _, region := range w.regions {
 		var best *site
-		bestCost := sampleExponential(hashSlot(uncoveredDomain, shard, 0)) / region.uncoveredShare
+		bestCost := sampleExponential(sampleUniform(uncoveredDomain, shard, 0)) / region.uncoveredShare
 		for index := range region.sites {
 			site := &region.sites[index]
-			// The complement favors a low hash, as score does. The winner is then often a holder
-			// without regions too, and its copy does not move.
-			cost := sampleExponential(^hashSlot(operatorDomain, shard, site.operator.index)) / site.share
+			cost := w.scoreSite(site, shard, bestCost)
 			if cost < bestCost && w.findByPrefix(chosen, w.prefixIndexes[site.operator.index]) < 0 {
 				best, bestCost = site, cost
 			}
@@ -108,6 +110,24 @@ func (w *weights) appendRegional(chosen []candidate, shard uint32) []candidate {
 		}
 	}
 	return chosen
+}
+
+// scoreSite returns an exponential sample divided by the site's share. The sample is lowest where the
+// operator ranks well without regions and its server is then in the site, so an existing copy on a
+// fast server becomes the regional one and does not move. For a result that cannot be
+// below maxCost, it returns maxCost.
+func (w *weights) scoreSite(s *site, shard uint32, maxCost float64) float64 {
+	operatorSample := sampleUniform(operatorDomain, shard, s.operator.index)
+	if lowerBound := s.serverFraction * operatorSample / s.share; lowerBound >= maxCost {
+		return maxCost
+	}
+	chosen, _ := w.servers[s.operator.index].chooseServer(shard, nil)
+	// The two cases cover intervals whose lengths are their probabilities, so the result is uniform.
+	uniform := (1 - s.serverFraction) * (1 - operatorSample)
+	if slices.ContainsFunc(s.servers, func(server weightedServer) bool { return server.index == int(chosen) }) {
+		uniform = 1 - float64(s.serverFraction*operatorSample)
+	}
+	return sampleExponential(uniform) / s.share
 }
 
 // findByPrefix returns the operator index of the first candidate with prefixIndex, or -1.

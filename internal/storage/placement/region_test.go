@@ -206,8 +206,8 @@ func TestAdoptingRegionsMovesLittleAndKeepsOldOperatorsInTheWindow(t *testing.T)
 			}
 		}
 		t.Logf("operatorCount=%d: movedCount=%.2f requiredCount=%.2f per shard", operatorCount, movedCount, requiredCount)
-		if movedCount > 1.2*requiredCount {
-			t.Errorf("operatorCount=%d: movedCount=%.2f exceeds requiredCount=%.2f by more than 20%%", operatorCount, movedCount, requiredCount)
+		if movedCount > 1.01*requiredCount {
+			t.Errorf("operatorCount=%d: movedCount=%.2f exceeds requiredCount=%.2f by more than 1%%", operatorCount, movedCount, requiredCount)
 		}
 	}
 }

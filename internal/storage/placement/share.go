@@ -55,7 +55,7 @@ func (w *weights) computeLimits(regionalCount float64) func(*site) float64 {
 	return func(s *site) float64 {
 		prefixWeight := prefixWeights[w.prefixIndexes[s.operator.index]]
 		regionalFactor := max(0, weightCapFactor/max(1, prefixWeight/medianWeight)-nonRegionalFactor)
-		operatorLimit := regionalFactor * s.operator.getWeight() * s.operatorFraction
+		operatorLimit := regionalFactor * s.operator.getWeight() * s.regionFraction
 		serverLimit := maxFillFactor * s.servers.sumWeights()
 		return min(operatorLimit, serverLimit) * nominalHolderCount / totalWeight
 	}

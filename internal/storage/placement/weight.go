@@ -105,7 +105,7 @@ func (g serverGroup) chooseServer(shard uint32, eligible []bool) (best ServerInd
 		if eligible != nil && !eligible[server.index] {
 			continue
 		}
-		if cost := sampleExponential(hashSlot(serverDomain, shard, server.index)) / server.weight; cost <= bestCost {
+		if cost := sampleExponential(sampleUniform(serverDomain, shard, server.index)) / server.weight; cost <= bestCost {
 			best, bestCost, found = ServerIndex(server.index), cost, true
 		}
 	}
