@@ -1,13 +1,11 @@
 package main
 
 import (
-	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"math"
 	"os"
-	"runtime/pprof"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -99,16 +97,11 @@ func newSustainCommand() *cobra.Command {
 		if *clientCount < 1 || *clientCount > maxClientCount || requestCount > load.MaxRequestCount {
 			return usageError{fmt.Errorf("clients=%d must be from 1 to %d, and requestCount=%.0f at most %d", *clientCount, maxClientCount, requestCount, load.MaxRequestCount)}
 		}
-		if *profilePath != "" {
-			var profile bytes.Buffer
-			if err := pprof.StartCPUProfile(&profile); err != nil {
-				return err
-			}
-			defer func() {
-				pprof.StopCPUProfile()
-				err = errors.Join(err, os.WriteFile(*profilePath, profile.Bytes(), 0o644))
-			}()
+		stopProfile, err := startCPUProfile(*profilePath)
+		if err != nil {
+			return err
 		}
+		defer func() { err = errors.Join(err, stopProfile()) }()
 		var closeReaders func() error
 		workload.Readers, closeReaders, err = load.OpenReaders(state, *clientCount, 0)
 		if err != nil {

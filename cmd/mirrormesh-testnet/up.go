@@ -90,7 +90,7 @@ func addNetworkFlags(flags *pflag.FlagSet, options *testnet.Options) {
 	flags.IntVar(&options.ShardBits, "shard-bits", 0, "shard prefix length; 0 keeps the default policy's")
 	flags.Int64Var(&options.CacheBytes, "cache-bytes", options.CacheBytes, "cache size of each server; 0 keeps the product's default")
 	flags.IntVar(&options.Format, "format", 0, "format of the genesis; 0 is the latest, and programs that predate format 2 need 1")
-	flags.BoolVar(&options.HTTPS, "https", false, "serve readers over HTTPS; they need SSL_CERT_FILE=DIRECTORY/authority.pem")
+	flags.BoolVar(&options.HTTPS, "https", false, "serve readers over HTTPS, with authority.pem in the directory as the root certificate")
 	flags.StringArrayVar(&options.Environment, "env", nil, "`NAME=VALUE` to add to each server's environment")
 	flags.StringVar(&options.BinaryDirectory, "bin", "", "`DIRECTORY` with both programs (default: that of this program)")
 }

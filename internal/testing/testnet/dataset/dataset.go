@@ -77,6 +77,9 @@ func (f File) NewReader(offset, length int64) io.Reader {
 	return io.LimitReader(keystreamReader{stream}, length)
 }
 
+// Open returns the whole file, as a publisher's source.
+func (f File) Open() (io.ReadCloser, error) { return io.NopCloser(f.NewReader(0, f.Size)), nil }
+
 type keystreamReader struct{ stream cipher.Stream }
 
 func (r keystreamReader) Read(buffer []byte) (int, error) {

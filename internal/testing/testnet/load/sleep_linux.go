@@ -4,7 +4,6 @@ import (
 	"os"
 	"syscall"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -35,8 +34,7 @@ func (t *preciseTimer) sleep(duration time.Duration) {
 			return true
 		}
 		setting := unix.ItimerSpec{Value: unix.NsecToTimespec(duration.Nanoseconds())}
-		_, _, errno := unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, descriptor, 0, uintptr(unsafe.Pointer(&setting)), 0, 0, 0)
-		isArmed = errno == 0
+		isArmed = unix.TimerfdSettime(int(descriptor), 0, &setting, nil) == nil
 		return !isArmed
 	}
 	if t.raw == nil || t.raw.Read(armOnce) != nil || !isArmed {

@@ -1,0 +1,95 @@
+package widearea
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/url"
+	"strconv"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/client"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet/dataset"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet/load"
+)
+
+func (r *run) replayAll(ctx context.Context) (all []sample, err error) {
+	var mutex sync.Mutex
+	addSamples := func(samples []sample) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		all = append(all, samples...)
+	}
+	var replays errgroup.Group
+	for group, trace := range r.traces {
+		replays.Go(func() error {
+			readers := r.openReaders(group)
+			addSamples(r.replayRequests(ctx, group.region, trace, readers.performRead))
+			return readers.close()
+		})
+	}
+	if r.IsCoordinator() && !r.IsPeer {
+		replays.Go(func() error {
+			samples, err := r.replaySaves(ctx)
+			addSamples(samples)
+			return err
+		})
+	}
+	err = replays.Wait()
+	return all, err
+}
+
+func (r *run) replaySaves(ctx context.Context) ([]sample, error) {
+	archiveClient, err := client.New(r.archive, client.Options{DialContext: r.state.NewReaderDialer(0, 0)})
+	if err != nil {
+		return nil, err
+	}
+	var saves []request
+	for index := range int(r.SavesPerSecond * r.Duration.Seconds()) {
+		saves = append(saves, request{
+			offset: time.Duration(float64(index) / r.SavesPerSecond * float64(time.Second)), kind: kindSave, length: savedFileBytes,
+			file: dataset.File{Path: fmt.Sprintf("saves/%d/%d.dat", r.startTime.Unix(), index), Size: savedFileBytes},
+		})
+	}
+	publisher := r.newPublisher(archiveClient)
+	samples := r.replayRequests(ctx, 0, saves, func(ctx context.Context, _ int, save request) (string, error) {
+		return "", saveFile(ctx, publisher, save.file)
+	})
+	return samples, archiveClient.Close()
+}
+
+// replayRequests calls perform for each request in open loop.
+func (r *run) replayRequests(ctx context.Context, region int, requests []request, perform func(context.Context, int, request) (string, error)) []sample {
+	rows := make([]load.Request, len(requests))
+	for index, request := range requests {
+		rows[index] = load.Request{Offset: request.offset, Reference: strconv.Itoa(index)}
+	}
+	reader := func(ctx context.Context, row load.Request, _ io.Writer) (string, error) {
+		index, _ := strconv.Atoi(row.Reference) // It was formatted above.
+		ctx, cancel := context.WithDeadline(ctx, r.startTime.Add(row.Offset+computeTimeout(requests[index].length)))
+		defer cancel()
+		return perform(ctx, index, requests[index])
+	}
+	records := load.Replay(ctx, rows, load.Options{Readers: []load.Reader{reader}, StartTime: r.startTime, Timeout: computeTimeout(maxCrowdFileBytes)})
+	serverNumbers := map[string]int{}
+	for index, server := range r.state.Servers {
+		serverNumbers[server.Listeners.Host] = index + 1
+	}
+	samples := make([]sample, len(records))
+	for index, record := range records {
+		request := requests[index]
+		samples[index] = sample{
+			Offset: request.offset, Kind: request.kind, Region: region, Path: request.file.Path, ByteCount: request.length,
+			Latency:    time.Duration(record.LatencyMicroseconds) * time.Microsecond,
+			StartDelay: time.Duration(record.StartDelayMicroseconds) * time.Microsecond,
+			Error:      record.Error[:min(len(record.Error), maxErrorBytes)],
+		}
+		if mirror, err := url.Parse(record.Mirror); err == nil {
+			samples[index].ServerNumber = serverNumbers[mirror.Hostname()]
+		}
+	}
+	return samples
+}

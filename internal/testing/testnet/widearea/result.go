@@ -1,0 +1,149 @@
+package widearea
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet"
+)
+
+const (
+	// A read is on time within baseDeadline plus its size at 5 MB/s.
+	baseDeadline    = 500 * time.Millisecond
+	deadlinePerByte = 200 * time.Nanosecond
+	// limitPerByte is 1 Gbit/s.
+	limitPerByte = 8 * time.Nanosecond
+	// infiniteLatency is that of a failure.
+	infiniteLatency = time.Duration(math.MaxInt64)
+)
+
+// sample is the outcome of one request.
+type sample struct {
+	// Latency counts from the scheduled Offset, and includes StartDelay, the generator's own part.
+	Offset, Latency, StartDelay time.Duration
+	Kind                        readerKind
+	Region                      int
+	Path                        string
+	// ByteCount is the length of the right answer.
+	ByteCount int64
+	// ServerNumber is 1 plus the index of the server that sent the first bytes, or 0.
+	ServerNumber int
+	Error        string
+}
+
+// Result is what one machine measured in one run.
+type Result struct {
+	Scenario     Scenario
+	StartTime    time.Time
+	Machine      Machine
+	MachineCount int
+	Samples      []sample
+	Servers      []serverUsage
+	// BusyFraction is the use of all the machine's cores. OwnCPUTime is that of the load generator.
+	BusyFraction float64
+	OwnCPUTime   time.Duration
+	// ReaderBytes counts what the machine's readers received.
+	ReaderBytes int64
+	Warnings    []string
+
+	// The coordinator alone sets the fields below. Verdict is the checker's report, or empty.
+	Members    []testnet.Server
+	Faults     faultPlan
+	Verdict    string
+	IsViolated bool
+}
+
+func (r *Result) addWarning(err error) {
+	if err != nil {
+		r.Warnings = append(r.Warnings, fmt.Sprintf("%s: %.*s", r.Machine.Host, maxErrorBytes, err))
+	}
+}
+
+// ReadResults reads the files that [Mesh.Run] wrote.
+func ReadResults(paths []string) (all []Result, err error) {
+	for _, path := range paths {
+		var results []Result
+		if err := readGobFile(path, &results); err != nil {
+			return nil, err
+		}
+		all = append(all, results...)
+	}
+	return all, nil
+}
+
+func computeDeadline(byteCount int64) time.Duration {
+	return baseDeadline + time.Duration(byteCount)*deadlinePerByte
+}
+
+// computeTimeout exceeds readTimeout only for a file so large that it would fail while on time.
+func computeTimeout(byteCount int64) time.Duration {
+	return max(readTimeout, computeDeadline(byteCount))
+}
+
+// computeLimit returns the latency that physics allows.
+func (s *sample) computeLimit() time.Duration {
+	roundTripCount := [kindCount]time.Duration{kindWarm: 1, kindCrowd: 1, kindPlain: 2, kindOneShot: 3}[s.Kind]
+	return roundTripCount*testnet.GetRoundTrip(s.Region, s.Region) + time.Duration(s.ByteCount)*limitPerByte
+}
+
+func (s *sample) countLatency() time.Duration {
+	if s.Error != "" {
+		return infiniteLatency
+	}
+	return s.Latency
+}
+
+// sampleSet is ordered by offset.
+type sampleSet []*sample
+
+func (s sampleSet) selectSamples(isSelected func(*sample) bool) sampleSet {
+	return slices.DeleteFunc(slices.Clone(s), func(next *sample) bool { return !isSelected(next) })
+}
+
+// selectInterval returns the samples that were scheduled from start to before end.
+func (s sampleSet) selectInterval(start, end time.Duration) sampleSet {
+	findIndex := func(offset time.Duration) int {
+		return sort.Search(len(s), func(index int) bool { return s[index].Offset >= offset })
+	}
+	return s[findIndex(min(start, end)):findIndex(end)]
+}
+
+// computePercentiles returns the nearest-rank median and 99th percentile of measure, or zeros for an empty set.
+func (s sampleSet) computePercentiles(measure func(*sample) time.Duration) (p50, p99 time.Duration) {
+	if len(s) == 0 {
+		return 0, 0
+	}
+	values := make([]time.Duration, len(s))
+	for index, next := range s {
+		values[index] = measure(next)
+	}
+	slices.Sort(values)
+	return values[(len(s)-1)/2], values[(99*len(s)-1)/100]
+}
+
+func (s sampleSet) countBytes() (total float64) {
+	for _, next := range s {
+		total += float64(next.ByteCount)
+	}
+	return total
+}
+
+func isFailed(s *sample) bool    { return s.Error != "" }
+func isCompleted(s *sample) bool { return s.Error == "" }
+func isOnTime(s *sample) bool    { return s.countLatency() <= computeDeadline(s.ByteCount) }
+
+// WriteSamples writes one tab-separated row for each request.
+func (r *Report) WriteSamples(output io.Writer) error {
+	writer := bufio.NewWriter(output)
+	fmt.Fprintln(writer, "offset_us\tpath\tkind\tregion\tbyte_count\tlatency_us\tstart_delay_us\tmirror\terror")
+	for _, s := range slices.Concat(r.reads, r.saves) {
+		fmt.Fprintf(writer, "%d\t%s\t%s\t%s\t%d\t%d\t%d\t%s\t%q\n", s.Offset.Microseconds(), s.Path, s.Kind, testnet.RegionNames[s.Region],
+			s.ByteCount, s.Latency.Microseconds(), s.StartDelay.Microseconds(), r.describeMirror(s), s.Error)
+	}
+	return writer.Flush()
+}
