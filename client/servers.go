@@ -87,7 +87,7 @@ func (c *Client) fetchMeshView(ctx context.Context) (meshView, error) {
 		return cmp.Compare(a.Statement().Sequence, b.Statement().Sequence)
 	})
 	mesh := meshView{
-		snapshot: audit.Evaluate(members, c.genesis.Policy, verified, excluded, time.Now()),
+		snapshot: audit.Evaluate(members, members.ResolvePolicy(c.genesis.Policy), verified, excluded, time.Now()),
 		latest:   map[ServerID]attestation.Verified{},
 	}
 	for _, item := range verified {

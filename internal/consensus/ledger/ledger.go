@@ -241,6 +241,6 @@ func (l *Ledger) Pages() manifest.PageSource { return l.pages }
 
 func (l *Ledger) newRules(state *State) changeset.State {
 	return changeset.State{
-		ArchiveID: l.archiveID, Policy: l.genesis.Policy, Header: state.Header, Members: state.Members, Tree: state.Tree, Objects: objectIndex{l},
+		ArchiveID: l.archiveID, Policy: state.Members.ResolvePolicy(l.genesis.Policy), Header: state.Header, Members: state.Members, Tree: state.Tree, Objects: objectIndex{l},
 	}
 }

@@ -52,7 +52,8 @@ func (h *Handler) describeMirror(snapshot *audit.Snapshot, status *audit.ServerS
 // while holders are few, a verified server that claims the shard or is among its targets also has
 // Verified set.
 func (h *Handler) FindMirrors(id content.ID, addedEpoch uint64) []protocol.Mirror {
-	snapshot, policy := h.config.Snapshot(), h.config.Ledger.Genesis().Policy
+	snapshot := h.config.Snapshot()
+	policy := snapshot.Members.ResolvePolicy(h.config.Ledger.Genesis().Policy)
 	mirrors := make([]protocol.Mirror, 0, policy.HolderCount)
 	add := func(status *audit.ServerStatus, isLikelyHolder, allowsSibling bool) {
 		mirror := h.describeMirror(snapshot, status)
