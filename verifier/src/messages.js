@@ -116,6 +116,8 @@ export const attestation = structure({
   scrubbing: flag,
   duplicate: optional(structure({ incarnation, sequence: uint64, firstSequence: uint64 })),
   shardFlags: optional(structure({ linked: shardSet, oversized: shardSet })),
+  flagExpiries: optional(list(tuple({ server: uint32, time: uint64 }))),
+  measurements: optional(list(tuple({ server: uint32, roundTrip: uint32, maxRate: uint32 }))),
 });
 
 export const answer = structure({

@@ -1,5 +1,7 @@
 package audit
 
+import "slices"
+
 // Cause is a stable identifier for why a server is in its state.
 type Cause string
 
@@ -20,15 +22,16 @@ const (
 	CauseWithholding   Cause = "withholding"
 	CauseFalseVerdicts Cause = "false_verdicts"
 	CauseFalseReceipt  Cause = "false_receipt"
+	CauseOutsourcing   Cause = "outsourcing"
 	CauseDuplicate     Cause = "duplicate_key"
 	CauseVoteConflict  Cause = "vote_conflict"
 	CauseEvidence      Cause = "evidence"
 	CauseRemoved       Cause = "removed"
 )
 
-// IsConduct reports whether c is a failure of a server that proves its claims.
-func (c Cause) IsConduct() bool {
-	return c == CauseMisconduct || c == CauseWithholding || c == CauseFalseVerdicts || c == CauseFalseReceipt || c == CauseFalseProgress
+// IsViolation reports whether c is a failure of a server that proves its claims.
+func (c Cause) IsViolation() bool {
+	return slices.Contains([]Cause{CauseMisconduct, CauseWithholding, CauseFalseVerdicts, CauseFalseReceipt, CauseFalseProgress, CauseOutsourcing}, c)
 }
 
 const noRemedy = "No action is needed."
@@ -77,7 +80,7 @@ var explanations = map[Cause]struct {
 	},
 	CauseFalseProgress: {
 		Unverified, "It could not prove a file that it reported as repaired.",
-		"Check the disk. The server is verified again when its repair reports pass an audit.",
+		"Check the disk and its free space. The server fetches the file by itself, and is then verified again.",
 	},
 	CauseMisconduct: {
 		Unverified, "It sent its auditors invalid evidence, invalid challenges or a flood of requests.",
@@ -93,7 +96,11 @@ var explanations = map[Cause]struct {
 	},
 	CauseFalseReceipt: {
 		Unverified, "It could not prove a new file for which it signed a storage receipt.",
-		"Check the disk. The server is verified again when it has fetched the file, or when its auditors stop asking for it.",
+		"Check the disk and its free space. The server fetches the file by itself, and is then verified again.",
+	},
+	CauseOutsourcing: {
+		Unverified, "It fetches the chunks that it is challenged for from other mirrors.",
+		"Store the files on the server's own disk, not on a mount of the archive. It is then verified again by itself.",
 	},
 	CauseDuplicate: {
 		Unverified, "Two running processes sign with its key.",

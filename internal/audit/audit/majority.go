@@ -12,7 +12,7 @@ import (
 // ListAuditors yields the current auditors of server.
 func (t *Tracker) ListAuditors(server int) iter.Seq[int] {
 	return func(yield func(int) bool) {
-		for _, s := range t.records[server].seats {
+		for _, s := range t.records[server].slots {
 			if !s.isCurrent() || !yield(s.auditor) {
 				return
 			}
@@ -22,46 +22,53 @@ func (t *Tracker) ListAuditors(server int) iter.Seq[int] {
 
 // ListRecentAuditors returns the current auditors of server, and those of the last pass lifetime.
 func (t *Tracker) ListRecentAuditors(server int) []int {
-	auditors := make([]int, len(t.records[server].seats))
-	for index, s := range t.records[server].seats {
+	auditors := make([]int, len(t.records[server].slots))
+	for index, s := range t.records[server].slots {
 		auditors[index] = s.auditor
 	}
 	return auditors
 }
 
-// MajorityFailure describes the verdicts with which most of a server's current auditors fail it.
-type MajorityFailure struct {
-	// Expiry is the latest time that MajorityCount of the verdicts reach. A minority therefore cannot
-	// raise it, and neither can an auditor that repeats it in its own verdict.
-	Expiry        time.Time
-	MajorityCount int
+// IsCorroborated reports whether reportCount of a server's auditorCount auditors are more than lying
+// ones can be expected to be: more than a third, and more than one of several.
+func IsCorroborated(reportCount, auditorCount int) bool {
+	return 3*reportCount > auditorCount && reportCount >= min(2, auditorCount)
+}
+
+// Majority describes the verdicts on which most of a server's current auditors agree.
+type Majority struct {
+	// Count is the smallest number of verdicts that is a majority.
+	Count int
+	// FlagExpiry is the latest time that Count of the flags reach. A minority therefore cannot
+	// raise it, and neither can an auditor that repeats it in its own attestation.
+	FlagExpiry time.Time
 	// SampleLists holds the samples of each verdict that has any.
 	SampleLists [][]challenge.Sample
 }
 
-// FindMajorityFailure reports whether most of server's current auditors have a fresh verdict with one
+// FindMajority reports whether most of server's current auditors have a fresh verdict with one
 // of outcomes. The majority is of a full group, and more than two thirds of the operators must be
 // available: a few Byzantine ones that start first after a power loss are every server's auditors.
-func (t *Tracker) FindMajorityFailure(server int, outcomes ...attestation.Outcome) (MajorityFailure, bool) {
+func (t *Tracker) FindMajority(server int, outcomes ...attestation.Outcome) (Majority, bool) {
 	if t.roster == nil || 3*len(t.roster.operators) <= 2*t.roster.operatorCount {
-		return MajorityFailure{}, false
+		return Majority{}, false
 	}
-	r, failure := &t.records[server], MajorityFailure{MajorityCount: min(t.policy.AuditorCount, max(t.roster.operatorCount-1, 1))/2 + 1}
+	r, majority := &t.records[server], Majority{Count: min(t.policy.AuditorCount, max(t.roster.operatorCount-1, 1))/2 + 1}
 	var expiries []time.Time
-	for index := range r.countCurrentSeats() {
-		s := &r.seats[index]
+	for index := range r.countCurrentSlots() {
+		s := &r.slots[index]
 		if !slices.Contains(outcomes, r.readOutcome(s, t.updatedAt, &t.policy)) {
 			continue
 		}
-		expiries = append(expiries, attestation.DecodeExpiry(s.epoch))
+		expiries = append(expiries, t.records[s.auditor].latest.FindFlagExpiry(server))
 		if verdict := t.records[s.auditor].latest.FindVerdict(server); verdict != nil && len(verdict.Samples) > 0 {
-			failure.SampleLists = append(failure.SampleLists, verdict.Samples)
+			majority.SampleLists = append(majority.SampleLists, verdict.Samples)
 		}
 	}
-	if len(expiries) < failure.MajorityCount {
-		return MajorityFailure{}, false
+	if len(expiries) < majority.Count {
+		return Majority{}, false
 	}
 	slices.SortFunc(expiries, time.Time.Compare)
-	failure.Expiry = expiries[len(expiries)-failure.MajorityCount]
-	return failure, true
+	majority.FlagExpiry = expiries[len(expiries)-majority.Count]
+	return majority, true
 }

@@ -12,7 +12,8 @@ import (
 func (f *fixture) reportMisconduct(lifetime time.Duration, servers ...int) {
 	for _, server := range servers {
 		f.attest(server, func(s *attestation.Statement) {
-			s.Verdicts = []attestation.Verdict{{Outcome: attestation.OutcomeMisconduct, Epoch: attestation.EncodeExpiry(f.now.Add(lifetime))}}
+			s.Verdicts = []attestation.Verdict{{Outcome: attestation.OutcomeMisconduct}}
+			s.FlagExpiries = []attestation.FlagExpiry{{UnixSeconds: attestation.EncodeExpiry(f.now.Add(lifetime))}}
 		})
 	}
 }
@@ -21,9 +22,9 @@ func (f *fixture) reportMisconduct(lifetime time.Duration, servers ...int) {
 func (f *fixture) checkMajorityFailure(expectedLifetime time.Duration) {
 	f.t.Helper()
 	f.Update(f.now)
-	failure, isFound := f.FindMajorityFailure(0, attestation.OutcomeMisconduct)
-	if isFound != (expectedLifetime != 0) || isFound && failure.Expiry.Sub(f.now) != expectedLifetime {
-		f.t.Fatalf("isFound=%v lifetime=%v, expected lifetime=%v", isFound, failure.Expiry.Sub(f.now), expectedLifetime)
+	failure, isFound := f.FindMajority(0, attestation.OutcomeMisconduct)
+	if isFound != (expectedLifetime != 0) || (isFound && failure.FlagExpiry.Sub(f.now) != expectedLifetime) {
+		f.t.Fatalf("isFound=%v lifetime=%v, expected lifetime=%v", isFound, failure.FlagExpiry.Sub(f.now), expectedLifetime)
 	}
 }
 
@@ -71,4 +72,14 @@ func TestAuditorsOfMostlyOfflineMeshGiveNoMajorityFailure(t *testing.T) {
 	}
 	f.reportMisconduct(time.Hour, 16)
 	f.checkMajorityFailure(time.Hour)
+}
+
+func TestFewAuditorsDoNotChooseTheCause(t *testing.T) {
+	f := newFixture(t, 12, 12)
+	auditors := f.listAuditors()
+	f.report(attestation.OutcomePass, auditors[:3]...)
+	f.report(attestation.OutcomeFalseReceipt, auditors[3:5]...)
+	f.checkCause(CauseAwaitingAudit)
+	f.report(attestation.OutcomeFalseReceipt, auditors[5])
+	f.checkCause(CauseFalseReceipt)
 }

@@ -19,13 +19,14 @@ var causeByOutcome = map[attestation.Outcome]Cause{
 	attestation.OutcomeWithholding:   CauseWithholding,
 	attestation.OutcomeFalseVerdicts: CauseFalseVerdicts,
 	attestation.OutcomeFalseReceipt:  CauseFalseReceipt,
+	attestation.OutcomeOutsourcing:   CauseOutsourcing,
 }
 
 // reviewServer replaces the status of one server and schedules its next review.
-func (t *Tracker) reviewServer(index int, buffer []*seat, now time.Time) {
+func (t *Tracker) reviewServer(index int, buffer []*auditorSlot, now time.Time) {
 	r, server := &t.records[index], &t.members.Servers[index]
 	r.claims.pruneBefore(now.Add(-t.policy.PassLifetime))
-	r.seats = slices.DeleteFunc(r.seats, func(s seat) bool {
+	r.slots = slices.DeleteFunc(r.slots, func(s auditorSlot) bool {
 		return !s.isCurrent() && now.Sub(s.leftAt).Abs() >= t.policy.PassLifetime
 	})
 	votes := r.countVerdicts(buffer, now, &t.policy)
@@ -36,6 +37,7 @@ func (t *Tracker) reviewServer(index int, buffer []*seat, now time.Time) {
 		State: explanation.state, Cause: cause, Reason: explanation.reason, Remedy: explanation.remedy,
 	}
 	status.mergedOffset = t.holderOperators[server.OperatorIndex] - server.OperatorIndex
+	status.auditingOffset = t.roster.findOperator(index) - server.OperatorIndex
 	if latest := r.latest; latest != nil {
 		status.PublicURL, status.AttestedAt, status.Epoch = latest.PublicURL, latest.Time(), latest.Epoch
 		if status.State == Verified || status.State == Unverified {
@@ -48,12 +50,12 @@ func (t *Tracker) reviewServer(index int, buffer []*seat, now time.Time) {
 	}
 	status.inheritTimes(r.status, votes.passes, now)
 	r.status, r.reviewAt = status, t.findNextReview(r, now)
-	r.hasCurrentMajority = status.State == Verified && 2*votes.currentPassCount > r.countCurrentSeats()
+	r.hasCurrentMajority = status.State == Verified && 2*votes.currentPassCount > r.countCurrentSlots()
 }
 
-func (r *record) countCurrentSeats() int {
+func (r *record) countCurrentSlots() int {
 	count := 0
-	for count < len(r.seats) && r.seats[count].isCurrent() {
+	for count < len(r.slots) && r.slots[count].isCurrent() {
 		count++
 	}
 	return count
@@ -85,7 +87,7 @@ func (t *Tracker) findCause(r *record, server *membership.Server, votes *tally, 
 		return CauseVoteConflict
 	case r.loss.IsDelaying(now) || r.latest.Scrubbing:
 		return CauseLoss
-	case r.countCurrentSeats() == 0:
+	case r.countCurrentSlots() == 0:
 		return CauseNoAuditors
 	case !votes.isMajority():
 		return causeByOutcome[votes.failure]
@@ -113,14 +115,14 @@ func (t *Tracker) findNextReview(r *record, now time.Time) time.Time {
 	consider(r.incarnations.overlapsAt, t.policy.PassLifetime)
 	consider(r.conflictAt, t.policy.PassLifetime)
 	consider(r.loss.At, r.loss.Delay)
-	for index := range r.seats {
-		consider(r.seats[index].verdictAt, t.policy.PassLifetime)
-		consider(r.seats[index].joinedAt, computeHandoverPeriod(&t.policy))
+	for index := range r.slots {
+		consider(r.slots[index].verdictAt, t.policy.PassLifetime)
+		consider(r.slots[index].joinedAt, computeHandoverPeriod(&t.policy))
 	}
 	return next
 }
 
-func (s *ServerStatus) inheritTimes(previous *ServerStatus, passes []*seat, now time.Time) {
+func (s *ServerStatus) inheritTimes(previous *ServerStatus, passes []*auditorSlot, now time.Time) {
 	since := now
 	if previous != nil {
 		s.LastPassAt = previous.LastPassAt

@@ -17,7 +17,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
-// State is a server's standing, as one node sees it.
+// State is a server's state, as one node sees it.
 type State string
 
 // The states. Only a verified server gets reads and holder credit.
@@ -58,9 +58,14 @@ type ServerStatus struct {
 	Full, Draining   bool
 	ShardFlags       attestation.ShardFlags
 
-	// OperatorIndex plus mergedOffset is the operator that the server counts for as a holder.
-	mergedOffset int
+	// OperatorIndex plus mergedOffset is the operator that the server counts for as a holder,
+	// and OperatorIndex plus auditingOffset the one that it counts for in audits.
+	mergedOffset, auditingOffset int
 }
+
+// AuditingOperator returns the operator that the server counts for in audits. Operators of one
+// network prefix are one, unless the archive has very few prefixes.
+func (s *ServerStatus) AuditingOperator() int { return s.OperatorIndex + s.auditingOffset }
 
 // Snapshot is an immutable view of every server, safe for concurrent use.
 type Snapshot struct {

@@ -33,14 +33,14 @@ func (t *Tracker) Target(server int) Target {
 }
 
 // AssignmentVersion changes whenever [Tracker.ListTargets] may have a different result.
-func (t *Tracker) AssignmentVersion() uint64 { return t.seatVersion }
+func (t *Tracker) AssignmentVersion() uint64 { return t.slotVersion }
 
 // ListTargets returns, in ascending order, the servers that auditor audits.
 func (t *Tracker) ListTargets(auditor int) []int {
 	var targets []int
 	for target := range t.records {
 		r := &t.records[target]
-		if position := r.findSeat(auditor); position >= 0 && r.seats[position].isCurrent() {
+		if position := r.findSlot(auditor); position >= 0 && r.slots[position].isCurrent() {
 			targets = append(targets, target)
 		}
 	}
@@ -50,7 +50,7 @@ func (t *Tracker) ListTargets(auditor int) []int {
 // ListVerdicts yields each current or recent auditor of server with the verdict in its latest attestation.
 func (t *Tracker) ListVerdicts(server int) iter.Seq2[int, *attestation.Verdict] {
 	return func(yield func(int, *attestation.Verdict) bool) {
-		for _, s := range t.records[server].seats {
+		for _, s := range t.records[server].slots {
 			if verdict := t.records[s.auditor].latest.FindVerdict(server); verdict != nil && !yield(s.auditor, verdict) {
 				return
 			}

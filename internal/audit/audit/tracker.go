@@ -14,7 +14,7 @@ type record struct {
 	latest       *attestation.Statement
 	claims       claimHistory
 	incarnations incarnationHistory
-	seats        []seat
+	slots        []auditorSlot
 	intersection intersection
 	isAvailable  bool
 	hasEvidence  bool
@@ -43,11 +43,11 @@ type Tracker struct {
 	reportDelay     time.Duration
 	records         []record
 	snapshot        *Snapshot
-	// window is the rotation window of the seats.
+	// window is the rotation window of the slots.
 	window int64
-	// roster is that of the seats. It is nil if more than the available servers has changed since.
+	// roster is that of the slots. It is nil if more than the available servers has changed since.
 	roster      *Roster
-	seatVersion uint64
+	slotVersion uint64
 	updatedAt   time.Time
 }
 
@@ -124,8 +124,8 @@ func (t *Tracker) ObserveAttestation(verified attestation.Verified, now time.Tim
 		if verdict.Outcome == attestation.OutcomeFalseVerdicts {
 			target.falseVerdictsReportedAt = now
 		}
-		if position := target.findSeat(auditor); position >= 0 {
-			s := &target.seats[position]
+		if position := target.findSlot(auditor); position >= 0 {
+			s := &target.slots[position]
 			// Most verdicts only renew a pass that counts, which the target's next review picks up.
 			before := *s
 			s.recordVerdict(verdict, statement.Time())
@@ -147,9 +147,9 @@ func (t *Tracker) scheduleEpochReview(r *record, now time.Time) {
 	}
 }
 
-func (r *record) findSeat(auditor int) int {
-	for position := range r.seats {
-		if r.seats[position].auditor == auditor {
+func (r *record) findSlot(auditor int) int {
+	for position := range r.slots {
+		if r.slots[position].auditor == auditor {
 			return position
 		}
 	}
@@ -190,10 +190,10 @@ func (t *Tracker) Update(now time.Time) *Snapshot {
 		t.rewindClock(now)
 	}
 	t.updatedAt = now
-	t.updateSeats(now)
+	t.updateSlots(now)
 	servers, generation := make([]*ServerStatus, len(t.records)), t.snapshot.Generation
 	isChanged := t.members != t.snapshot.Members
-	buffer := make([]*seat, 0, maxSeatCount)
+	buffer := make([]*auditorSlot, 0, maxSlotCount)
 	for index := range t.records {
 		r := &t.records[index]
 		if !now.Before(r.reviewAt) {
@@ -220,44 +220,44 @@ func (t *Tracker) rewindClock(now time.Time) {
 	}
 }
 
-// updateSeats recomputes every server's auditors if the window, the membership or the set of
+// updateSlots recomputes every server's auditors if the window, the membership or the set of
 // available servers has changed.
-func (t *Tracker) updateSeats(now time.Time) {
-	hasStaleSeats := t.roster == nil
+func (t *Tracker) updateSlots(now time.Time) {
+	hasStaleSlots := t.roster == nil
 	for index := range t.records {
 		r := &t.records[index]
 		if now.Before(r.reviewAt) {
 			continue
 		}
 		isAvailable := r.latest != nil && !r.hasEvidence && isWithin(now, r.latest.Time(), computeReplacementAge(&t.policy), &t.policy)
-		hasStaleSeats = hasStaleSeats || isAvailable != r.isAvailable
+		hasStaleSlots = hasStaleSlots || isAvailable != r.isAvailable
 		r.isAvailable = isAvailable
 	}
 	window := ComputeWindow(t.policy, now)
-	if !hasStaleSeats && window == t.window {
+	if !hasStaleSlots && window == t.window {
 		return
 	}
 	roster := NewRoster(t.members, t.policy, func(server int) bool { return t.records[server].isAvailable })
 	// A node that starts just after a rotation needs the outgoing auditors too.
-	if previous := ComputeWindow(t.policy, now.Add(-t.policy.PassLifetime)); t.seatVersion == 0 && previous != window {
-		t.assignSeats(roster, previous, nil, now)
+	if previous := ComputeWindow(t.policy, now.Add(-t.policy.PassLifetime)); t.slotVersion == 0 && previous != window {
+		t.assignSlots(roster, previous, nil, now)
 	}
 	var changedOperators []bool
 	if t.roster != nil && window == t.window {
 		changedOperators = roster.listChangedOperators(t.roster)
 	}
-	t.assignSeats(roster, window, changedOperators, now)
+	t.assignSlots(roster, window, changedOperators, now)
 	t.window, t.roster = window, roster
-	t.seatVersion++
+	t.slotVersion++
 }
 
-// assignSeats recomputes the auditors of each server that has a seat of one of changedOperators,
+// assignSlots recomputes the auditors of each server that has a slot of one of changedOperators,
 // or of every server if that is nil.
-func (t *Tracker) assignSeats(roster *Roster, window int64, changedOperators []bool, now time.Time) {
+func (t *Tracker) assignSlots(roster *Roster, window int64, changedOperators []bool, now time.Time) {
 	var auditors []int
 	for target := range t.records {
 		r := &t.records[target]
-		if changedOperators != nil && !r.hasSeatOf(changedOperators) {
+		if changedOperators != nil && !r.hasSlotOf(changedOperators) {
 			continue
 		}
 		auditors = auditors[:0]
@@ -265,49 +265,49 @@ func (t *Tracker) assignSeats(roster *Roster, window int64, changedOperators []b
 			auditors = roster.AppendAuditors(auditors, target, window)
 		}
 		currentCount, keptCount := 0, 0
-		for ; currentCount < len(r.seats) && r.seats[currentCount].isCurrent(); currentCount++ {
-			if slices.Contains(auditors, r.seats[currentCount].auditor) {
+		for ; currentCount < len(r.slots) && r.slots[currentCount].isCurrent(); currentCount++ {
+			if slices.Contains(auditors, r.slots[currentCount].auditor) {
 				keptCount++
 			}
 		}
 		if keptCount != currentCount || keptCount != len(auditors) {
-			t.replaceSeats(roster, target, auditors, now)
+			t.replaceSlots(roster, target, auditors, now)
 		}
 	}
 }
 
-func (r *record) hasSeatOf(operators []bool) bool {
-	for index := range r.seats {
-		if operators[r.seats[index].operator] {
+func (r *record) hasSlotOf(operators []bool) bool {
+	for index := range r.slots {
+		if operators[r.slots[index].operator] {
 			return true
 		}
 	}
 	return false
 }
 
-func (t *Tracker) replaceSeats(roster *Roster, target int, auditors []int, now time.Time) {
+func (t *Tracker) replaceSlots(roster *Roster, target int, auditors []int, now time.Time) {
 	r := &t.records[target]
-	seats := make([]seat, 0, len(auditors)+2)
+	slots := make([]auditorSlot, 0, len(auditors)+2)
 	for _, auditor := range auditors {
-		s := seat{auditor: auditor, operator: roster.findOperator(auditor), joinedAt: now}
-		if position := r.findSeat(auditor); position >= 0 {
-			s = r.seats[position]
+		s := auditorSlot{auditor: auditor, operator: roster.findOperator(auditor), joinedAt: now}
+		if position := r.findSlot(auditor); position >= 0 {
+			s = r.slots[position]
 			if !s.isCurrent() {
 				s.joinedAt, s.leftAt = now, time.Time{}
 			}
 		} else if verdict := t.records[auditor].latest.FindVerdict(target); verdict != nil {
 			s.recordVerdict(verdict, t.records[auditor].latest.Time())
 		}
-		seats = append(seats, s)
+		slots = append(slots, s)
 	}
-	for _, s := range r.seats {
+	for _, s := range r.slots {
 		isExcluded := t.records[s.auditor].hasEvidence || t.members.Servers[s.auditor].State == membership.ServerExcluded
-		if !slices.Contains(auditors, s.auditor) && !isExcluded && len(seats) < maxSeatCount {
+		if !slices.Contains(auditors, s.auditor) && !isExcluded && len(slots) < maxSlotCount {
 			if s.isCurrent() {
 				s.leftAt = now
 			}
-			seats = append(seats, s)
+			slots = append(slots, s)
 		}
 	}
-	r.seats, r.reviewAt = seats, time.Time{}
+	r.slots, r.reviewAt = slots, time.Time{}
 }

@@ -106,6 +106,8 @@ func TestOnlyFreshPassesOfMostAssignedAuditorsVerify(t *testing.T) {
 	f.report(attestation.OutcomePass, auditors[:4]...)
 	f.checkCause(CausePassing)
 	f.report(attestation.OutcomePublicRead, auditors[0])
+	f.checkCause(CauseAwaitingAudit)
+	f.report(attestation.OutcomePublicRead, auditors[:3]...)
 	f.checkCause(CausePublicRead)
 }
 
@@ -256,7 +258,7 @@ func TestSnapshotMatchesScanOfEveryServerAndIsImmutable(t *testing.T) {
 	}
 }
 
-func TestSeatsFollowEachChangeOfAvailability(t *testing.T) {
+func TestSlotsFollowEachChangeOfAvailability(t *testing.T) {
 	f, random := newFixture(t, 20, 60), rand.New(rand.NewPCG(3, 4))
 	for range 200 {
 		f.now = f.now.Add(5 * time.Second)
@@ -267,7 +269,7 @@ func TestSeatsFollowEachChangeOfAvailability(t *testing.T) {
 		roster := NewRoster(f.members, f.policy, func(server int) bool { return f.records[server].isAvailable })
 		for target := range f.records {
 			var actual []int
-			for _, s := range f.records[target].seats[:f.records[target].countCurrentSeats()] {
+			for _, s := range f.records[target].slots[:f.records[target].countCurrentSlots()] {
 				actual = append(actual, s.auditor)
 			}
 			expected := roster.AppendAuditors(nil, target, ComputeWindow(f.policy, f.now))
@@ -329,7 +331,7 @@ func BenchmarkHolders(b *testing.B) {
 
 // BenchmarkOneSecond is the tracker's work in one second of an idle mesh: 43 attestations and one update.
 func BenchmarkOneSecond(b *testing.B) {
-	for name, changesSeats := range map[string]bool{"steady": false, "auditor-change": true} {
+	for name, changesSlots := range map[string]bool{"steady": false, "auditor-change": true} {
 		b.Run(name, func(b *testing.B) {
 			f, next := newLargeFixture(b), 0
 			batch := make([]attestation.Verified, 43)
@@ -350,7 +352,7 @@ func BenchmarkOneSecond(b *testing.B) {
 				for _, verified := range batch {
 					f.ObserveAttestation(verified, f.now)
 				}
-				if changesSeats {
+				if changesSlots {
 					f.roster = nil
 				}
 				f.Update(f.now)

@@ -46,8 +46,6 @@ type attester struct {
 	// checkedEpoch is the inventory epoch through which new files were looked for.
 	checkedEpoch uint64
 	hasScrubbed  bool
-	// dissent lasts while the verdicts would be excessive dissent if all were published.
-	dissent streak
 
 	// duplicate is the latest attestation of another incarnation of this key, seen at duplicateSeenAt.
 	// An acknowledgment of nonceSequence or above proves that it was live after it was first seen.
@@ -206,7 +204,10 @@ func (s *Service) signStatement(statement attestation.Statement, now time.Time) 
 	statement.Epoch, statement.HeaderHash, statement.ManifestRoot = header.Epoch, header.Hash(), header.ManifestRoot
 	statement.Inventory.Epoch = min(statement.Inventory.Epoch, header.Epoch)
 	statement.Inventory.Missing = slices.Clone(statement.Inventory.Missing)
-	statement.Verdicts = s.limitDissent(s.listVerdicts(now), now)
+	statement.Verdicts = s.violations.LimitMinorityVerdicts(s.Snapshot(), s.listVerdicts(now), s.tracker.countPasses, now)
+	if s.Snapshot().Members.HasFormat(2) {
+		statement.FlagExpiries = s.listFlagExpiries(statement.Verdicts)
+	}
 	if a.duplicate != nil && now.Sub(a.duplicateSeenAt) < s.config.Policy.PassLifetime {
 		statement.Duplicate = &attestation.Duplicate{Incarnation: a.duplicate.Incarnation, Sequence: a.duplicate.Sequence, FirstSequence: a.firstSequence}
 	} else {

@@ -200,8 +200,9 @@ func (s *testServer) accuseFirstServer(outcome attestation.Outcome, absentFile t
 	s.rewriteAttestation.Store(new(func(statement *attestation.Statement) {
 		statement.Verdicts = slices.DeleteFunc(statement.Verdicts, func(verdict attestation.Verdict) bool { return verdict.Server == 0 })
 		statement.Verdicts = slices.Insert(statement.Verdicts, 0, attestation.Verdict{
-			Outcome: outcome, Epoch: attestation.EncodeExpiry(time.Now().Add(time.Hour)), Samples: []challenge.Sample{{ID: absentFile.object.ID}},
+			Outcome: outcome, Samples: []challenge.Sample{{ID: absentFile.object.ID}},
 		})
+		statement.FlagExpiries = []attestation.FlagExpiry{{UnixSeconds: attestation.EncodeExpiry(time.Now().Add(time.Hour))}}
 	}))
 }
 
@@ -223,6 +224,7 @@ func TestOnlyMajorityIsInheritedAndMinorityCannotExtendIt(t *testing.T) {
 				time.Sleep(90 * time.Second) // One round for the accusation, one for the inherited verdict, and their delivery.
 				m.servers[2].rewriteAttestation.Store(nil)
 				m.checkThroughout(8*time.Minute, func() error { return m.checkState(honest, audit.Unverified, []int{0}) })
+				m.servers[0].holdings.edit(func(h *fakeHoldings) { h.fetches = true })
 				m.waitUntil(4*time.Minute, isVerified)
 				m.checkThroughout(time.Minute, isVerified)
 			})

@@ -17,8 +17,8 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/peer/gossip"
 )
 
-// conductCheat misbehaves as server. Its step is called each second, with the time since it started.
-type conductCheat struct {
+// violationCheat misbehaves as server. Its step is called each second, with the time since it started.
+type violationCheat struct {
 	name string
 	step func(m *testMesh, server *testServer, elapsed time.Duration)
 }
@@ -34,7 +34,7 @@ func (m *testMesh) drawVictims(cheat *testServer, probability float64) (victims 
 }
 
 // The rates are those that one server sees from the cheats of package byzantine in a mesh of 272.
-var conductCheats = []conductCheat{
+var violationCheats = []violationCheat{
 	{"invalid reports", func(m *testMesh, server *testServer, elapsed time.Duration) {
 		server.gossip.servesInvalidReports.Store(true)
 		if elapsed%(10*time.Second) != 0 {
@@ -42,13 +42,13 @@ var conductCheats = []conductCheat{
 		}
 		id := gossip.ReportID{Rank: uint64(elapsed)}
 		for _, victim := range m.drawVictims(server, 16.0/272) {
-			victim.config.Misconduct.ReportInvalidMessage(server.service.key, signing.Encode(id), errors.New("invalid report"))
+			victim.config.Monitor.ReportInvalidMessage(server.service.key, signing.Encode(id), errors.New("invalid report"))
 			victim.ReferReport(server.service.key, id)
 		}
 	}},
 	{"flood", func(m *testMesh, server *testServer, _ time.Duration) {
 		for _, victim := range m.drawVictims(server, 0.1) {
-			victim.config.Misconduct.ReportOffense(server.service.key, errors.New("flood"))
+			victim.config.Monitor.ReportViolation(server.service.key, errors.New("flood"))
 		}
 	}},
 	{"withholding", func(_ *testMesh, server *testServer, _ time.Duration) {
@@ -101,14 +101,14 @@ func (m *testMesh) runChurn(duration time.Duration, spared []int, step func(elap
 	startOffline()
 }
 
-// hasConductMajority reports whether observer has verdicts on server's conduct from most of its auditors. The cause
+// hasViolationMajority reports whether observer has verdicts on server's violations from most of its auditors. The cause
 // alone does not show that: three such verdicts and one false verdict of another cheat give the same state.
-func (m *testMesh) hasConductMajority(observer, server int) bool {
+func (m *testMesh) hasViolationMajority(observer, server int) bool {
 	auditors, failingCount := m.listAuditors(server), 0
 	for _, auditor := range auditors {
 		if latest, found := m.servers[observer].gossip.Latest(m.archive.ServerKeys[auditor].Public()); found {
 			verdict := latest.Statement().FindVerdict(server)
-			if verdict != nil && (slices.Contains(suspicionOutcomes, verdict.Outcome) || slices.Contains(expiringOutcomes, verdict.Outcome)) {
+			if verdict != nil && verdict.Outcome >= attestation.OutcomeFalseProgress {
 				failingCount++
 			}
 		}
@@ -116,19 +116,19 @@ func (m *testMesh) hasConductMajority(observer, server int) bool {
 	return 2*failingCount > len(auditors)
 }
 
-func TestConductCheatsStayUnverifiedUnderChurnAndRecoverAfterTheyStop(t *testing.T) {
+func TestViolatingCheatsStayUnverifiedUnderChurnAndRecoverAfterTheyStop(t *testing.T) {
 	const operatorCount, serverCount, observer = 16, 32, 0
 	runMeshOf(t, operatorCount, serverCount, 45*time.Second, func(m *testMesh) {
 		members, spared := m.archive.Genesis.Members, []int{observer}
 		m.skipChangeSetsOnNonVoters()
 		var cheats []int
-		for position := range conductCheats {
+		for position := range violationCheats {
 			cheats = append(cheats, members.ActiveServers(position + 1)[1])
 		}
 		spared = append(spared, cheats...)
-		requireHonestConduct := func() {
+		requireNoHonestViolation := func() {
 			for _, status := range m.servers[observer].service.Snapshot().Servers {
-				if status.Cause.IsConduct() && !slices.Contains(cheats, status.Index) {
+				if status.Cause.IsViolation() && !slices.Contains(cheats, status.Index) {
 					m.t.Fatalf("the honest server=%d has cause=%s", status.Index, status.Cause)
 				}
 			}
@@ -136,11 +136,11 @@ func TestConductCheatsStayUnverifiedUnderChurnAndRecoverAfterTheyStop(t *testing
 		pollCounts, verifiedCounts := make([]int, len(cheats)), make([]int, len(cheats))
 		const duration = 30 * time.Minute
 		m.runChurn(duration, spared, func(elapsed time.Duration) {
-			requireHonestConduct()
-			for position, cheat := range conductCheats {
+			requireNoHonestViolation()
+			for position, cheat := range violationCheats {
 				cheat.step(m, m.servers[cheats[position]], elapsed)
 				status := m.getStatus(observer, cheats[position])
-				if pollCounts[position] > 0 || status.Cause.IsConduct() && m.hasConductMajority(observer, cheats[position]) {
+				if pollCounts[position] > 0 || status.Cause.IsViolation() && m.hasViolationMajority(observer, cheats[position]) {
 					pollCounts[position]++
 					if status.State == audit.Verified {
 						verifiedCounts[position]++
@@ -148,7 +148,7 @@ func TestConductCheatsStayUnverifiedUnderChurnAndRecoverAfterTheyStop(t *testing
 				}
 			}
 		})
-		for position, cheat := range conductCheats {
+		for position, cheat := range violationCheats {
 			undetected, verified := duration-time.Duration(pollCounts[position])*time.Second, time.Duration(verifiedCounts[position])*time.Second
 			m.t.Logf("%s: detected after %v, then verified for %v", cheat.name, undetected, verified)
 			if undetected > duration/2 || verified > (duration-undetected)/100 {
@@ -157,21 +157,20 @@ func TestConductCheatsStayUnverifiedUnderChurnAndRecoverAfterTheyStop(t *testing
 			server := m.servers[cheats[position]]
 			server.gossip.relayErr.Store(nil)
 			server.rewriteAttestation.Store(nil)
-			server.holdings.edit(func(h *fakeHoldings) { h.repairs = nil })
+			server.holdings.edit(func(h *fakeHoldings) { h.repairs, h.fetches = nil, true })
 		}
-		// The files that were never stored stay absent, so only the expiries end those failures.
-		m.runChurn(21*time.Minute, spared, func(time.Duration) { requireHonestConduct() })
+		m.runChurn(21*time.Minute, spared, func(time.Duration) { requireNoHonestViolation() })
 		m.waitForState(time.Minute, audit.Verified, cheats...)
 	})
 }
 
 // A partition, its end and a power loss each replace or restart nearly every auditor.
-func TestConductCheatsStayUnverifiedWhenAllAuditorsChangeAtOnce(t *testing.T) {
+func TestViolatingCheatsStayUnverifiedWhenAllAuditorsChangeAtOnce(t *testing.T) {
 	runMeshOf(t, 24, 24, 45*time.Second, func(m *testMesh) {
 		cheats, side := []int{1, 2, 3}, []int{0, 1, 2, 3, 4, 5}
 		startCheat := func(server *testServer) {
 			if server.index == 2 || server.index == 3 {
-				conductCheats[server.index].step(m, server, 0)
+				violationCheats[server.index].step(m, server, 0)
 			}
 		}
 		startCheat(m.servers[2])
@@ -179,7 +178,7 @@ func TestConductCheatsStayUnverifiedWhenAllAuditorsChangeAtOnce(t *testing.T) {
 		m.waitForState(6*time.Minute, audit.Unverified, 2, 3)
 		for _, victim := range m.listAuditors(1) {
 			for range 3 {
-				m.servers[victim].service.config.Misconduct.ReportOffense(m.servers[1].service.key, errors.New("offense"))
+				m.servers[victim].service.config.Monitor.ReportViolation(m.servers[1].service.key, errors.New("violation"))
 			}
 		}
 		m.waitForState(45*time.Second, audit.Unverified, 1)

@@ -15,7 +15,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/misconduct"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/violation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/challenge"
@@ -60,8 +60,8 @@ type Gossip interface {
 	// CheckRelay returns an error if peer does not serve gossip that this server sends it.
 	// It wraps gossip.ErrWithheld if peer answered.
 	CheckRelay(ctx context.Context, peer signing.PublicKey) error
-	// CheckReport fetches a report from peer, and returns an offense only if peer serves an invalid one.
-	CheckReport(ctx context.Context, peer signing.PublicKey, id gossip.ReportID) (encoded []byte, offense error)
+	// CheckReport fetches a report from peer, and returns a violation only if peer serves an invalid one.
+	CheckReport(ctx context.Context, peer signing.PublicKey, id gossip.ReportID) (encoded []byte, violation error)
 	SubmitEvidence(e evidence.Evidence) error
 	SubmitLoss(loss challenge.Loss) error
 	OnAttestation(callback func(attestation.Verified))
@@ -93,12 +93,14 @@ type Config struct {
 	Network                transport.Network
 	Gossip                 Gossip
 	Holdings               Holdings
-	// Misconduct receives invalid challenges, and says which servers fail for what they sent.
-	Misconduct *misconduct.Monitor
+	// Monitor receives invalid challenges, and says which servers fail for what they sent.
+	Monitor *violation.Monitor
 	// ReadPublic reads and verifies one span from a mirror, as download.Downloader.Probe does.
 	ReadPublic func(ctx context.Context, mirror download.Mirror, query download.ObjectQuery, isPlain bool) error
 
-	// DataDirectory keeps the failures of conduct across restarts. If it is empty, they stay in memory.
+	// FetchObject stores a live object from its holders.
+	FetchObject func(ctx context.Context, object content.Object) error
+	// DataDirectory keeps the protocol violations across restarts. If it is empty, they stay in memory.
 	DataDirectory string
 	// Ready is closed once the ledger has caught up. Until then the service signs nothing. Nil means ready.
 	Ready <-chan struct{}
@@ -106,13 +108,13 @@ type Config struct {
 	Repairs func() []attestation.Repair
 	// ShardFlags does not block, and may be nil. It is called after Holdings.Inventory, so it covers that claim.
 	ShardFlags func() attestation.ShardFlags
-	Logger  *slog.Logger
-	Metrics prometheus.Registerer
+	Logger     *slog.Logger
+	Metrics    prometheus.Registerer
 }
 
 func (c *Config) validate() error {
-	if c.Ledger == nil || c.Network == nil || c.Gossip == nil || c.Holdings == nil || c.Misconduct == nil || c.ReadPublic == nil {
-		return errors.New("Ledger, Network, Gossip, Holdings, Misconduct and ReadPublic are required")
+	if c.Ledger == nil || c.Network == nil || c.Gossip == nil || c.Holdings == nil || c.Monitor == nil || c.ReadPublic == nil {
+		return errors.New("Ledger, Network, Gossip, Holdings, Monitor and ReadPublic are required")
 	}
 	addresses := attestation.Statement{PublicURL: c.PublicURL, PeerAddress: c.PeerAddress}
 	return errors.Join(c.Policy.Validate(), addresses.Validate())

@@ -21,7 +21,7 @@ type deferredSample struct {
 
 // deferDenials reports whether a reply to batch lacks only proofs that a later retirement may explain,
 // and if so keeps those samples. That prolongs a pass by at most one pass lifetime, and starts none.
-func (e *examination) deferDenials(batch []probe, assessment *audit.Assessment) bool {
+func (e *auditRun) deferDenials(batch []probe, assessment *audit.Assessment) bool {
 	isComplete := len(assessment.ProvenIDs)+len(assessment.DeniedIDs) == len(batch)
 	isOverdue := len(e.deferred) > 0 && e.startedAt.Sub(e.deferred[0].deferredAt) >= e.service.config.Policy.PassLifetime
 	if !e.wasPassing || !isComplete || isOverdue || assessment.DenialEpoch <= e.epoch || len(e.deferred) >= maxOpenCount {
@@ -37,7 +37,7 @@ func (e *examination) deferDenials(batch []probe, assessment *audit.Assessment) 
 
 // checkDeferredSamples ends the deferrals whose epoch has arrived. It reports false, with an audit
 // loss, if such a file was still live.
-func (e *examination) checkDeferredSamples() bool {
+func (e *auditRun) checkDeferredSamples() bool {
 	var remaining []deferredSample
 	for _, deferred := range e.deferred {
 		if deferred.denialEpoch > e.epoch {

@@ -53,6 +53,8 @@ type fakeLedger struct {
 	atomic.Pointer[fakeEpoch]
 	// skipsChangeSets is set for a server that imports each epoch.
 	skipsChangeSets atomic.Bool
+	// stalledUntil, if set, blocks each read of a change set until it is closed.
+	stalledUntil atomic.Pointer[chan struct{}]
 }
 
 type fakeEpoch struct {
@@ -81,7 +83,7 @@ func (e *fakeEpoch) advance(added, retired []testFile) *fakeEpoch {
 		records[file.object.ID] = ledger.ObjectRecord{Object: file.object, AddedEpoch: number}
 	}
 	for _, file := range retired {
-		records[file.object.ID] = ledger.ObjectRecord{Object: file.object, AddedEpoch: records[file.object.ID].AddedEpoch, RetiredEpoch: number}
+		records[file.object.ID] = ledger.ObjectRecord{Object: file.object, AddedEpoch: records[file.object.ID].AddedEpoch, RetiredEpoch: number, RetiredUnix: time.Now().Unix()}
 	}
 	return newEpoch(e.state.Members, number, records)
 }
@@ -94,6 +96,9 @@ func (l *fakeLedger) LookupID(id content.ID) (ledger.ObjectRecord, bool, error) 
 }
 
 func (l *fakeLedger) ChangeSet(epoch uint64) (changeset.Set, error) {
+	if release := l.stalledUntil.Load(); release != nil {
+		<-*release
+	}
 	if current := l.Load(); current.state.Header.Epoch == epoch && !l.skipsChangeSets.Load() {
 		return current.set, nil
 	}
@@ -134,7 +139,7 @@ type fakeHoldings struct {
 	// missing is the retracted files. A scrub retracts every absent one, unless skipsScrub.
 	missing                                   []content.ID
 	isSilent, skipsScrub, corrupts, isPrivate bool
-	liesOnPlainRoutes                         bool
+	liesOnPlainRoutes, fetches                bool
 	proofCount, scrubCount                    int
 	proofCounts                               map[content.ID]int
 	repairs                                   []attestation.Repair
@@ -200,6 +205,20 @@ func (h *fakeHoldings) Scrub(context.Context) error {
 		}
 	}
 	return nil
+}
+
+func (h *fakeHoldings) fetchObject(_ context.Context, object content.Object) error {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if !h.fetches {
+		return errors.New("the server fetches nothing")
+	}
+	h.files[object.ID] = findTestFile(object.ID)
+	return nil
+}
+
+func findTestFile(id content.ID) testFile {
+	return testFiles()[slices.IndexFunc(testFiles(), func(file testFile) bool { return file.object.ID == id })]
 }
 
 func (h *fakeHoldings) listRepairs() []attestation.Repair {
@@ -278,7 +297,7 @@ func (g *fakeGossip) CheckRelay(_ context.Context, peer signing.PublicKey) error
 	return nil
 }
 
-// CheckReport returns an offense, with new bytes for each id, while peer serves invalid reports.
+// CheckReport returns a violation, with new bytes for each id, while peer serves invalid reports.
 func (g *fakeGossip) CheckReport(_ context.Context, peer signing.PublicKey, id gossip.ReportID) ([]byte, error) {
 	accused := g.server.mesh.getServer(g.server.mesh.findIndex(peer)).gossip
 	accused.reportCheckCount.Add(1)

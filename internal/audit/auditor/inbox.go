@@ -2,7 +2,6 @@ package auditor
 
 import (
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
@@ -29,51 +28,58 @@ type suspicion struct {
 	offset int64
 }
 
-// events is what other goroutines have queued for the loop.
-type events struct {
+// gossipEvents is what gossip has queued for the tracker.
+type gossipEvents struct {
 	attestations []attestation.Verified
-	// needsReload is set when attestations were missed, so that the loop reads the latest of each server.
+	// needsReload is set when attestations were missed, so that the tracker reads the latest of each server.
 	needsReload  bool
 	observations []func(tracker *audit.Tracker, now time.Time)
-	results      []*examination
-	suspicions   []suspicion
+}
+
+// events is what other goroutines have queued for the audit loop.
+type events struct {
+	// duplicate is the latest attestation of another incarnation of this server's key.
+	duplicate  *attestation.Statement
+	results    []*auditRun
+	suspicions []suspicion
 	// referrals are to be sent, and receiptSamples have been received.
 	referrals      []reportReferral
 	receiptSamples []receiptSample
 }
 
-// inbox queues events without blocking. Attestations wait for the next tick; the rest wake the loop.
-type inbox struct {
-	mutex      sync.Mutex
-	queued     events
-	wake       chan struct{}
-	needsScrub atomic.Bool
+// inbox queues events for one loop without blocking.
+type inbox[T any] struct {
+	mutex  sync.Mutex
+	queued T
+	wake   chan struct{}
 }
 
-func (i *inbox) subscribe(config Config) {
-	i.wake, i.queued.needsReload = make(chan struct{}, 1), true
+// subscribeToGossip queues attestations for the next tick. Reports wake the tracker.
+func (s *Service) subscribeToGossip() {
+	config := &s.config
+	s.gossipInbox.wake, s.gossipInbox.queued.needsReload = make(chan struct{}, 1), true
 	config.Gossip.OnAttestation(func(verified attestation.Verified) {
-		i.mutex.Lock()
-		defer i.mutex.Unlock()
-		if len(i.queued.attestations) < maxQueuedAttestationCount {
-			i.queued.attestations = append(i.queued.attestations, verified)
-		} else {
-			i.queued.needsReload = true
-		}
+		s.gossipInbox.addForNextTick(func(queued *gossipEvents) {
+			if len(queued.attestations) < maxQueuedAttestationCount {
+				queued.attestations = append(queued.attestations, verified)
+			} else {
+				queued.needsReload = true
+			}
+		})
 	})
 	config.Gossip.OnEvidence(func(_ evidence.Evidence, finding evidence.Finding) {
-		i.addObservation(func(tracker *audit.Tracker, _ time.Time) { tracker.Exclude(finding.Server) })
+		s.addObservation(func(tracker *audit.Tracker, _ time.Time) { tracker.Exclude(finding.Server) })
 	})
 	config.Gossip.OnLoss(func(loss challenge.Loss) {
 		if response, err := loss.Verify(config.ArchiveID); err == nil {
 			server, signedAt := loss.Server(), time.UnixMilli(response.UnixMilli)
-			i.addObservation(func(tracker *audit.Tracker, now time.Time) { tracker.ObserveLoss(server, signedAt, now) })
+			s.addObservation(func(tracker *audit.Tracker, now time.Time) { tracker.ObserveLoss(server, signedAt, now) })
 		}
 	})
 	config.Gossip.OnConflict(func(conflict evidence.VoteConflict) {
 		epoch, err := conflict.Verify(config.ArchiveID)
 		if err == nil && epoch+maxConflictEpochLag >= config.Ledger.Current().Header.Epoch {
-			i.addObservation(func(tracker *audit.Tracker, now time.Time) { tracker.ObserveConflict(conflict.Server(), epoch, now) })
+			s.addObservation(func(tracker *audit.Tracker, now time.Time) { tracker.ObserveConflict(conflict.Server(), epoch, now) })
 		}
 	})
 }
@@ -82,35 +88,36 @@ func (i *inbox) subscribe(config Config) {
 // unverified. Gossip repeats stored conflicts at every start.
 const maxConflictEpochLag = 8
 
-func (i *inbox) addObservation(observe func(*audit.Tracker, time.Time)) {
-	i.add(func(queued *events) { queued.observations = append(queued.observations, observe) })
+func (s *Service) addObservation(observe func(*audit.Tracker, time.Time)) {
+	s.gossipInbox.add(func(queued *gossipEvents) { queued.observations = append(queued.observations, observe) })
 }
 
-func (i *inbox) add(edit func(queued *events)) {
+func (i *inbox[T]) addForNextTick(edit func(queued *T)) {
 	i.mutex.Lock()
+	defer i.mutex.Unlock()
 	edit(&i.queued)
-	i.mutex.Unlock()
+}
+
+func (i *inbox[T]) add(edit func(queued *T)) {
+	i.addForNextTick(edit)
 	i.wakeLoop()
 }
 
-func (i *inbox) wakeLoop() {
-	wakeup.Signal(i.wake)
-}
+func (i *inbox[T]) wakeLoop() { wakeup.Signal(i.wake) }
 
-func (i *inbox) take() events {
+func (i *inbox[T]) take() (taken T) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	taken := i.queued
-	i.queued = events{}
+	taken, i.queued = i.queued, taken
 	return taken
 }
 
 // ReportWrongBytes tells the service that server sent it bytes of object, at or after offset, that
 // failed verification. It challenges that group at the next tick. It does not block.
 func (s *Service) ReportWrongBytes(server signing.PublicKey, object content.Object, offset int64) {
-	s.inbox.mutex.Lock()
-	defer s.inbox.mutex.Unlock()
-	if queued := &s.inbox.queued; len(queued.suspicions) < maxQueuedSuspicionCount {
-		queued.suspicions = append(queued.suspicions, suspicion{server, object, offset})
-	}
+	s.inbox.addForNextTick(func(queued *events) {
+		if len(queued.suspicions) < maxQueuedSuspicionCount {
+			queued.suspicions = append(queued.suspicions, suspicion{server, object, offset})
+		}
+	})
 }

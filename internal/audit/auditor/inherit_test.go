@@ -140,3 +140,22 @@ func TestRetirementCancelsReceiptOnlyBeforeItsFileIsDenied(t *testing.T) {
 		m.waitForState(7*time.Minute, audit.Verified, 0)
 	})
 }
+
+func TestFalseReceiptOutlastsRotationsAndRestartsUntilTheFileIsFetched(t *testing.T) {
+	runMesh(t, 9, func(m *testMesh) {
+		holdings, files := m.servers[0].holdings, testFiles()[150:154]
+		holdings.edit(func(h *fakeHoldings) { h.deleteFiles(files) })
+		m.commitReceipts(files, nil, 0)
+		m.waitForState(2*time.Minute, audit.Unverified, 0)
+		m.keepState(25*time.Minute, audit.Unverified, 0)
+		all := m.listRunning()
+		m.killServers(all...)
+		time.Sleep(3 * time.Hour)
+		for _, index := range all {
+			m.startServer(index)
+		}
+		m.keepState(5*time.Minute, audit.Unverified, 0)
+		holdings.edit(func(h *fakeHoldings) { h.fetches = true })
+		m.waitForState(2*time.Minute, audit.Verified, 0)
+	})
+}

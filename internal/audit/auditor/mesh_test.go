@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/misconduct"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/violation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
@@ -52,7 +52,9 @@ type testServer struct {
 	dataDirectory      string
 	rewriteAttestation atomic.Pointer[func(*attestation.Statement)]
 	isRunning          atomic.Bool
-	stop               func()
+	// isOverloaded makes public reads without a token wait forever.
+	isOverloaded atomic.Bool
+	stop         func()
 }
 
 // runMesh runs scenario on a mesh of one server for each operator, once all are verified.
@@ -63,8 +65,12 @@ func runMesh(t *testing.T, operatorCount int, scenario func(*testMesh)) {
 
 // runMeshOf is runMesh for a mesh of serverCount servers that has startTimeout to become verified.
 func runMeshOf(t *testing.T, operatorCount, serverCount int, startTimeout time.Duration, scenario func(*testMesh)) {
+	runArchive(t, newTestArchive(operatorCount, serverCount), startTimeout, scenario)
+}
+
+func runArchive(t *testing.T, archive membershiptest.Archive, startTimeout time.Duration, scenario func(*testMesh)) {
 	t.Parallel()
-	archive := newTestArchive(operatorCount, serverCount)
+	serverCount := len(archive.ServerKeys)
 	synctest.Test(t, func(t *testing.T) {
 		m := &testMesh{
 			t: t, archive: archive, network: transporttest.NewMesh(), closedChannel: make(chan struct{}),
@@ -118,8 +124,8 @@ func (m *testMesh) startServer(index int, configure ...func(*testServer)) *testS
 	server.service, err = New(Config{
 		ArchiveID: m.archive.ID, Key: key, Policy: m.archive.Genesis.Policy, PublicURL: fmt.Sprintf("http://server-%d.invalid", index),
 		Ledger: server.holdings.ledger, Network: server.node, Gossip: server.gossip, Holdings: server.holdings,
-		Misconduct: misconduct.NewMonitor(m.archive.Genesis.Policy), ReadPublic: server.readPublic, Repairs: server.holdings.listRepairs,
-		DataDirectory: server.dataDirectory,
+		Monitor: violation.NewMonitor(m.archive.Genesis.Policy), ReadPublic: server.readPublic, Repairs: server.holdings.listRepairs,
+		DataDirectory: server.dataDirectory, FetchObject: server.holdings.fetchObject,
 	})
 	if err != nil {
 		m.t.Fatal(err)
@@ -226,13 +232,19 @@ func (s *testServer) replaceHandler(handler transport.Handler) {
 	s.node.Handle(MethodChallenge, transport.Options{}, handler)
 }
 
-func (s *testServer) readPublic(_ context.Context, mirror download.Mirror, query download.ObjectQuery, isPlain bool) (err error) {
+func (s *testServer) readPublic(ctx context.Context, mirror download.Mirror, query download.ObjectQuery, isPlain bool) (err error) {
 	target := s.mesh.getServer(s.mesh.findIndex(mirror.ID))
 	if !target.isRunning.Load() || !s.mesh.isConnected(s.index, target.index) {
 		return download.ErrUnavailable
 	}
 	if record, _, _ := target.holdings.ledger.LookupID(query.Object.ID); !record.IsLive() {
 		return download.ErrRetired
+	}
+	if target.isOverloaded.Load() {
+		if _, err := query.VerifyToken(s.mesh.archive.ID, mirror.ID); err != nil {
+			<-ctx.Done()
+			return ctx.Err()
+		}
 	}
 	// An absent file is served too, as a gateway does from another holder.
 	target.holdings.edit(func(h *fakeHoldings) {
@@ -339,7 +351,7 @@ func newIdleServer(t testing.TB) *testServer {
 	server.service, err = New(Config{
 		ArchiveID: archive.ID, Key: archive.ServerKeys[0], Policy: archive.Genesis.Policy, Ledger: holdings.ledger,
 		Network: network.Join(archive.ServerKeys[0].Public()), Gossip: new(fakeGossip), Holdings: holdings, ReadPublic: server.readPublic,
-		Misconduct: misconduct.NewMonitor(archive.Genesis.Policy),
+		Monitor: violation.NewMonitor(archive.Genesis.Policy),
 	})
 	if err != nil {
 		t.Fatal(err)
@@ -349,9 +361,13 @@ func newIdleServer(t testing.TB) *testServer {
 }
 
 func newTestArchive(operatorCount, serverCount int) membershiptest.Archive {
+	return newCustomArchive(operatorCount, serverCount, func(*membership.Founding) {})
+}
+
+func newCustomArchive(operatorCount, serverCount int, customize func(*membership.Founding)) membershiptest.Archive {
 	policy := membership.DefaultPolicy()
 	policy.ShardBits = testShardBits
-	return membershiptest.NewWithPolicy(operatorCount, serverCount, policy)
+	return membershiptest.NewCustom(operatorCount, serverCount, policy, customize)
 }
 
 func newFirstEpoch(archive membershiptest.Archive) *fakeEpoch {

@@ -3,6 +3,7 @@ package auditor
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/challenge"
@@ -31,7 +32,7 @@ type publicRead struct {
 
 // drawPublicReads returns the last failed read, a new one, and one more for each further failure.
 // The draws are independent of the challenge.
-func (e *examination) drawPublicReads(shards []uint32) ([]publicRead, error) {
+func (e *auditRun) drawPublicReads(shards []uint32) ([]publicRead, error) {
 	var reads []publicRead
 	if e.failedRead != nil {
 		reads = append(reads, *e.failedRead)
@@ -57,7 +58,7 @@ func (e *examination) drawPublicReads(shards []uint32) ([]publicRead, error) {
 }
 
 // readPublicURL performs reads until one fails, and returns that one if it is to be repeated.
-func (e *examination) readPublicURL(ctx context.Context, reads []publicRead) (*publicRead, error) {
+func (e *auditRun) readPublicURL(ctx context.Context, reads []publicRead) (*publicRead, error) {
 	s, status := e.service, e.target.Status
 	mirror := download.Mirror{ID: status.Key, Operator: status.OperatorIndex, URL: e.target.Statement.PublicURL}
 	for _, read := range reads {
@@ -69,9 +70,7 @@ func (e *examination) readPublicURL(ctx context.Context, reads []publicRead) (*p
 		if read.hasPath {
 			query.Path, query.Epoch = record.Path, e.epoch
 		}
-		readCtx, cancel := context.WithTimeout(ctx, e.timeout)
-		err := s.config.ReadPublic(readCtx, mirror, query, read.isPlain)
-		cancel()
+		err := e.readSpan(ctx, mirror, query, read.isPlain)
 		if err == nil {
 			continue
 		}
@@ -86,4 +85,21 @@ func (e *examination) readPublicURL(ctx context.Context, reads []publicRead) (*p
 		return &read, err
 	}
 	return nil, nil
+}
+
+// readSpan reads as any reader would. A busy server is still a holder, so after a timeout it reads
+// again with an audit token, which the server puts before its readers.
+func (e *auditRun) readSpan(ctx context.Context, mirror download.Mirror, query download.ObjectQuery, isPlain bool) error {
+	config := &e.service.config
+	deadline := time.Now().Add(e.timeout)
+	anonymousCtx, cancelAnonymous := context.WithDeadline(ctx, deadline)
+	defer cancelAnonymous()
+	err := config.ReadPublic(anonymousCtx, mirror, query, isPlain)
+	if err == nil || time.Now().Before(deadline) || errors.Is(err, download.ErrVerification) {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, e.timeout)
+	defer cancel()
+	query.Token = query.SignToken(download.PurposeAudit, config.Key, config.ArchiveID, mirror.ID)
+	return config.ReadPublic(ctx, mirror, query, false)
 }

@@ -10,18 +10,11 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
 // receiptSampleCount is the number of files drawn from one server's receipts in one audit interval.
 const receiptSampleCount = 4
-
-// computeReceiptLifetime returns how long a receipted file is asked for (20 minutes by default).
-// A server that lost it by accident is verified again before its shards are reassigned.
-func computeReceiptLifetime(policy *membership.Policy) time.Duration {
-	return min(policy.UnavailableDelay*2/3, policy.SurplusDelay)
-}
 
 // receiptSample holds files for which the change set of Epoch has a valid receipt of Server.
 type receiptSample struct {
@@ -55,9 +48,10 @@ func (s *Service) observeReceipts(own *audit.ServerStatus, forwarded []receiptSa
 
 // findReceiptAuditor returns the auditor of server for which this server draws from receipts, or nil.
 func (s *Service) findReceiptAuditor(own, server *audit.ServerStatus) *audit.ServerStatus {
+	auditors := s.tracker.listAuditors(server.Index)
 	snapshot := s.Snapshot()
 	isVoter := snapshot.Members.Operators[own.OperatorIndex].Voter == s.key
-	for index := range s.tracker.ListAuditors(server.Index) {
+	for _, index := range auditors {
 		if auditor := snapshot.Servers[index]; index == own.Index || isVoter && auditor.OperatorIndex == own.OperatorIndex {
 			return auditor
 		}
@@ -102,15 +96,12 @@ func (s *Service) drawReceiptedFiles(own *audit.ServerStatus, change *changeset.
 
 func (s *Service) requireReceiptedFiles(sample receiptSample, now time.Time) {
 	server, isMember := s.Snapshot().Members.FindServer(sample.Server)
-	d, policy := s.schedule.duties[server], &s.config.Policy
+	d := s.schedule.assignments[server]
 	if !isMember || d == nil || d.statement == nil {
 		return
 	}
 	for _, id := range sample.IDs {
-		d.conduct.receipts.add(requiredFile{
-			id: id, dueAt: now.Add(policy.ReceiptGracePeriod), expiresAt: now.Add(computeReceiptLifetime(policy)),
-			epoch: sample.Epoch, incarnation: d.statement.Incarnation,
-		})
+		s.violations.RequireReceiptedFile(&d.violations, id, sample.Epoch, d.statement.Incarnation, now)
 	}
 }
 
@@ -131,10 +122,10 @@ func (s *Service) handleReceiptSample(_ context.Context, from signing.PublicKey,
 	if len(sample.IDs) > receiptSampleCount {
 		return nil, fmt.Errorf("fileCount=%d exceeds the limit %d", len(sample.IDs), receiptSampleCount)
 	}
-	s.inbox.mutex.Lock()
-	defer s.inbox.mutex.Unlock()
-	if queued := &s.inbox.queued; len(queued.receiptSamples) < maxQueuedReceiptSampleCount {
-		queued.receiptSamples = append(queued.receiptSamples, sample)
-	}
+	s.inbox.addForNextTick(func(queued *events) {
+		if len(queued.receiptSamples) < maxQueuedReceiptSampleCount {
+			queued.receiptSamples = append(queued.receiptSamples, sample)
+		}
+	})
 	return nil, nil
 }

@@ -18,11 +18,11 @@ type reportReferral struct {
 
 // ReferReport asks the auditors of server to fetch the invalid report id from it. It does not block.
 func (s *Service) ReferReport(server signing.PublicKey, id gossip.ReportID) {
-	s.inbox.mutex.Lock()
-	defer s.inbox.mutex.Unlock()
-	if queued := &s.inbox.queued; len(queued.referrals) < maxReferralCount {
-		queued.referrals = append(queued.referrals, reportReferral{server, id})
-	}
+	s.inbox.addForNextTick(func(queued *events) {
+		if len(queued.referrals) < maxReferralCount {
+			queued.referrals = append(queued.referrals, reportReferral{server, id})
+		}
+	})
 }
 
 func (s *Service) sendReferrals(self int, referrals []reportReferral) {
@@ -32,9 +32,9 @@ func (s *Service) sendReferrals(self int, referrals []reportReferral) {
 		if accused == nil || !s.limits.admitReferral(snapshot.Servers[self].OperatorIndex) {
 			continue
 		}
-		for auditor := range s.tracker.ListAuditors(accused.Index) {
+		for _, auditor := range s.tracker.listAuditors(accused.Index) {
 			if auditor != self {
-				s.config.Network.Send(snapshot.Servers[auditor].Key, methodReferReport, signing.Encode(referral))
+				s.config.Network.Send(s.Snapshot().Servers[auditor].Key, methodReferReport, signing.Encode(referral))
 			}
 		}
 	}
@@ -52,8 +52,8 @@ func (s *Service) handleReportReferral(ctx context.Context, from signing.PublicK
 	if _, err := s.findActiveMember(referral.Server); err != nil {
 		return nil, err
 	}
-	// Every receiver of one announcement refers it, and a server that was just flagged needs no further offense.
-	if time.Until(s.config.Misconduct.GetFlagExpiry(referral.Server)) > s.config.Policy.AuditorRotationInterval-s.config.Policy.AuditInterval {
+	// Every receiver of one announcement refers it, and a server that was just flagged needs no further violation.
+	if time.Until(s.config.Monitor.GetFlagExpiry(referral.Server)) > s.config.Policy.AuditorRotationInterval-s.config.Policy.AuditInterval {
 		return nil, nil
 	}
 	if !s.limits.admitReferral(sender.OperatorIndex) {
@@ -61,8 +61,8 @@ func (s *Service) handleReportReferral(ctx context.Context, from signing.PublicK
 	}
 	ctx, cancel := context.WithTimeout(ctx, s.config.Policy.AuditTimeout)
 	defer cancel()
-	if encoded, offense := s.config.Gossip.CheckReport(ctx, referral.Server, referral.Report); offense != nil {
-		s.config.Misconduct.ReportInvalidMessage(referral.Server, encoded, offense)
+	if encoded, violation := s.config.Gossip.CheckReport(ctx, referral.Server, referral.Report); violation != nil {
+		s.config.Monitor.ReportInvalidMessage(referral.Server, encoded, violation)
 	}
 	return nil, nil
 }

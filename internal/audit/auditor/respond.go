@@ -39,7 +39,7 @@ func (s *Service) handlePeerChallenge(ctx context.Context, from signing.PublicKe
 		admit: func(sampleCount int) (func(), error) {
 			return s.limits.admitOperator(status.OperatorIndex, sampleCount)
 		},
-		onInvalid: func(offense error) { s.config.Misconduct.ReportOffense(from, offense) },
+		onInvalid: func(violation error) { s.config.Monitor.ReportViolation(from, violation) },
 		isAuditor: s.IsAuditor(from),
 	})
 }
@@ -121,8 +121,8 @@ func (s *Service) answerChallenge(ctx context.Context, question challenge.Challe
 		}
 	}
 	if sender.onInvalid != nil {
-		if offense := s.checkSamples(&question, &response); offense != nil {
-			sender.onInvalid(offense)
+		if violation := s.checkSamples(&question, &response); violation != nil {
+			sender.onInvalid(violation)
 		}
 	}
 	response.Epoch = max(response.Epoch, s.config.Ledger.Current().Header.Epoch)
@@ -134,7 +134,7 @@ func (s *Service) answerChallenge(ctx context.Context, question challenge.Challe
 	}
 	if response.HasRetraction() {
 		s.logger.Warn("audit loss: a claimed file could not be proven")
-		s.inbox.needsScrub.Store(true)
+		s.needsScrub.Store(true)
 		s.inbox.wakeLoop()
 		s.submitLoss(challenge.Loss{Response: signed})
 	}
@@ -193,12 +193,12 @@ func (s *Service) submitLoss(loss challenge.Loss) {
 // startScrub checks the whole disk after a loss that this server admitted, or that most of its
 // auditors report. A minority of auditors cannot cause a scrub.
 func (s *Service) startScrub(ctx context.Context, own *audit.ServerStatus) {
-	isNeeded := s.inbox.needsScrub.Swap(false)
+	isNeeded := s.needsScrub.Swap(false)
 	if own.State == audit.Verified {
 		s.attester.hasScrubbed = false
 	} else if own.Cause == audit.CauseLoss && !s.attester.hasScrubbed {
 		reportCount, verdictCount := 0, 0
-		for _, verdict := range s.tracker.ListVerdicts(own.Index) {
+		for _, verdict := range s.tracker.listVerdicts(own.Index) {
 			verdictCount++
 			if verdict.Outcome == attestation.OutcomeLoss {
 				reportCount++

@@ -139,6 +139,8 @@ func TestLargestStatementFitsThePayloadLimit(t *testing.T) {
 	repair := attestation.Repair{Shard: 65535, StartUnixMilli: 1 << 42, StoredCount: 1 << 31, TotalCount: 1 << 31, RemainingBytes: 1 << 60, Cursor: 1 << 60, Epoch: 1 << 60}
 	statement.Repairs = slices.Repeat([]attestation.Repair{repair}, attestation.MaxRepairCount)
 	statement.Verdicts = slices.Repeat([]attestation.Verdict{{Server: 32767, AgeMillis: 1 << 31, Epoch: 1 << 60}}, attestation.MaxVerdictCount)
+	statement.FlagExpiries = slices.Repeat([]attestation.FlagExpiry{{Server: 32767, UnixSeconds: 1 << 33}}, attestation.MaxObservationCount)
+	statement.Measurements = slices.Repeat([]attestation.Measurement{{Server: 32767, RoundTripMillis: 1 << 15, MaxRateMbit: 1 << 20}}, attestation.MaxObservationCount)
 	for index := range attestation.MaxOpenSampleCount {
 		statement.Verdicts[index].Samples = []challenge.Sample{{Index: 1 << 40}}
 	}

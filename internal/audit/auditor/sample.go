@@ -32,12 +32,12 @@ func (s *Service) listShards(set attestation.ShardSet, afterEpoch uint64) []uint
 	return shards
 }
 
-func (e *examination) drawChunk(object content.Object) probe {
+func (e *auditRun) drawChunk(object content.Object) probe {
 	return probe{challenge.Sample{ID: object.ID, Index: e.random.Int64N(content.ChunkCount(object.Size))}, object.Size}
 }
 
 // drawObject draws a file of shards that the inventory covers and that was added after afterEpoch.
-func (e *examination) drawObject(shards []uint32, afterEpoch uint64, byByte bool) (content.Object, bool, error) {
+func (e *auditRun) drawObject(shards []uint32, afterEpoch uint64, byByte bool) (content.Object, bool, error) {
 	for attempt := 0; attempt < maxRedrawFactor && len(shards) > 0; attempt++ {
 		record, found, err := e.service.config.Ledger.SampleObject(e.random, shards, afterEpoch, e.inventory.Epoch, byByte)
 		if err != nil || !found || !e.inventory.IsMissing(record.Object.ID) {
@@ -49,7 +49,7 @@ func (e *examination) drawObject(shards []uint32, afterEpoch uint64, byByte bool
 
 // drawProbes appends up to count samples, alternately uniform by file, which finds dropped small
 // files, and uniform by byte, which finds dropped parts of large ones.
-func (e *examination) drawProbes(probes []probe, shards []uint32, afterEpoch uint64, count int) ([]probe, error) {
+func (e *auditRun) drawProbes(probes []probe, shards []uint32, afterEpoch uint64, count int) ([]probe, error) {
 	for index, missCount := 0, 0; index < count && missCount < maxRedrawFactor; index++ {
 		object, found, err := e.drawObject(shards, afterEpoch, index%2 == 1)
 		if err != nil {
@@ -66,10 +66,10 @@ func (e *examination) drawProbes(probes []probe, shards []uint32, afterEpoch uin
 
 // drawNewlyClaimed appends samples of what the inventory covers and the baseline does not: new
 // shards, files added to old shards, and every file that is no longer listed as missing.
-func (e *examination) drawNewlyClaimed(probes []probe) ([]probe, error) {
+func (e *auditRun) drawNewlyClaimed(probes []probe) ([]probe, error) {
 	s, policy := e.service, &e.service.config.Policy
 	count := policy.SampleCount
-	if e.startedAt.Before(e.suspectUntil) && e.owedCount == 0 {
+	if e.startedAt.Before(e.suspectUntil) && e.remainingSampleCount == 0 {
 		count = policy.RecoverySampleCount
 	}
 	probes, err := e.drawProbes(probes, s.listShards(e.inventory.Shards.Subtract(e.baseline.Shards), 0), 0, count)
@@ -96,7 +96,7 @@ func (e *examination) drawNewlyClaimed(probes []probe) ([]probe, error) {
 }
 
 // drawRepairProbes draws one file from below the cursor of each of the first repairs.
-func (e *examination) drawRepairProbes() ([]probe, error) {
+func (e *auditRun) drawRepairProbes() ([]probe, error) {
 	var probes []probe
 	repairs := e.target.Statement.Repairs
 	for _, repair := range repairs[:min(len(repairs), e.service.config.Policy.ConcurrentRepairCount, challenge.MaxSampleCount)] {

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/violation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/challenge"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
@@ -24,7 +25,7 @@ const (
 // schedule decides when audits run. A round audits every assigned server and ends in an
 // attestation, so each pass is published when it is newest.
 type schedule struct {
-	duties            map[int]*duty
+	assignments       map[int]*auditAssignment
 	assignmentVersion uint64
 	nextRoundAt       time.Time
 	// receiptEpoch is the last epoch whose receipts were read, and receiptDrawTimes holds the last draw for each signer.
@@ -40,12 +41,12 @@ type schedule struct {
 	earlyPeriod  time.Duration
 	// readerLimiter paces the challenges that this server sends as a reader.
 	readerLimiter    *rate.Limiter
-	readerChallenges []*examination
+	readerChallenges []*auditRun
 }
 
 func newSchedule(policy membership.Policy) schedule {
 	return schedule{
-		duties: map[int]*duty{}, runningCountByOperator: map[int]int{}, receiptDrawTimes: map[int]time.Time{},
+		assignments: map[int]*auditAssignment{}, runningCountByOperator: map[int]int{}, receiptDrawTimes: map[int]time.Time{},
 		earlyLimiter: rate.NewLimiter(rate.Every(4*policy.AuditInterval), 3), earlyPeriod: policy.AttestationMinInterval,
 		readerLimiter: rate.NewLimiter(rate.Every(policy.AttestationMinInterval), 4),
 	}
@@ -70,19 +71,19 @@ func (s *Service) startAudits(ctx context.Context, now time.Time) {
 	if isNewRound {
 		c.nextRoundAt, c.roundDeadline = now.Add(interval), now.Add(2*s.tick)
 	}
-	for server, d := range c.duties {
-		d.isDue = d.isDue || isNewRound && !d.isRunning
+	for server, d := range c.assignments {
+		d.isDue = d.isDue || (isNewRound && !d.isRunning)
 		isEarly := !d.nextAt.IsZero() && !now.Before(d.nextAt) && now.Sub(d.finishedAt) >= s.tick
 		if !d.isDue && !isEarly || d.isRunning || !d.releasedAt.IsZero() || !d.isOnline {
 			continue
 		}
-		target := s.tracker.Target(server)
+		target := s.tracker.getTarget(server)
 		if s.findHold(d, &target, now) != 0 || !s.hasCapacity(target.Status) {
 			continue
 		}
 		if target.IsAccusedOfWithholding && d.outcome != attestation.OutcomePass {
 			// The accusation only brings the check forward, which needs an attestation of this server.
-			d.conduct.nextRelayCheckAt = now
+			d.violations.RequestRelayCheck(now)
 			if s.attester.last == nil {
 				continue
 			}
@@ -90,12 +91,12 @@ func (s *Service) startAudits(ctx context.Context, now time.Time) {
 		d.isRunning, d.isDue, d.nextAt = true, false, time.Time{}
 		// A slow server gets up to a whole interval, so that slowness alone delays a pass and no more.
 		timeout := min(s.config.Policy.AuditTimeout<<min(d.failureCount, 8), max(interval, s.config.Policy.AuditTimeout))
-		checks := d.conduct.planChecks(target.Statement, now, &s.config.Policy)
-		s.startExamination(ctx, &examination{target: target, duty: d, progress: d.progress, conductChecks: checks, timeout: timeout, wasPassing: d.outcome == attestation.OutcomePass})
+		checks := s.violations.PlanChecks(&d.violations, target.Statement, now)
+		s.startAuditRun(ctx, &auditRun{target: target, assignment: d, progress: d.progress, checks: checks, timeout: timeout, wasPassing: d.outcome == attestation.OutcomePass})
 	}
 	for _, e := range c.readerChallenges {
 		if s.hasCapacity(e.target.Status) {
-			s.startExamination(ctx, e)
+			s.startAuditRun(ctx, e)
 		}
 	}
 	c.readerChallenges = nil
@@ -105,7 +106,7 @@ func (s *Service) hasCapacity(target *audit.ServerStatus) bool {
 	return s.schedule.runningCount < maxRunningCount && s.schedule.runningCountByOperator[target.OperatorIndex] < maxOperatorRunningCount
 }
 
-func (s *Service) startExamination(ctx context.Context, e *examination) {
+func (s *Service) startAuditRun(ctx context.Context, e *auditRun) {
 	s.schedule.runningCount++
 	s.schedule.runningCountByOperator[e.target.Status.OperatorIndex]++
 	e.service, e.startedAt = s, time.Now()
@@ -122,35 +123,36 @@ func (s *Service) queueSuspicions(suspicions []suspicion, now time.Time) {
 		if status == nil || status.State != audit.Verified || !s.schedule.readerLimiter.AllowN(now, 1) {
 			continue
 		}
-		e := &examination{target: s.tracker.Target(status.Index), timeout: s.config.Policy.AuditTimeout}
+		e := &auditRun{target: s.tracker.getTarget(status.Index), timeout: s.config.Policy.AuditTimeout}
 		for _, index := range audit.ListGroupChunks(suspect.object.Size, suspect.offset) {
 			e.open = append(e.open, challenge.Sample{ID: suspect.object.ID, Index: index})
 		}
 		s.schedule.readerChallenges = append(s.schedule.readerChallenges, e)
-		if d := s.schedule.duties[status.Index]; d != nil {
+		if d := s.schedule.assignments[status.Index]; d != nil {
 			d.auditAt(now)
 		}
 	}
 }
 
-// finishAudit turns the result of an examination into a verdict.
-func (s *Service) finishAudit(e *examination, now time.Time) {
+// finishAudit turns the result of an audit run into a verdict.
+func (s *Service) finishAudit(e *auditRun, now time.Time) {
 	server, policy := e.target.Status, &s.config.Policy
 	s.schedule.runningCount--
 	s.schedule.runningCountByOperator[server.OperatorIndex]--
-	d := e.duty
+	d := e.assignment
 	if d == nil {
 		return
 	}
 	d.isRunning, d.finishedAt, d.progress = false, now, e.progress
-	target := s.tracker.Target(server.Index)
+	target := s.tracker.getTarget(server.Index)
 	if e.outcome == attestation.OutcomePass {
-		e.outcome, e.err = s.judgeConduct(e, now)
+		proven := violation.ProvenAudit{Snapshot: s.Snapshot(), Target: target, Checks: &e.checks, WasPassing: e.wasPassing}
+		e.outcome, e.err = s.violations.EvaluateAudit(&d.violations, proven, now)
 		d.failureCount, d.listed = 0, nil
 	} else {
 		d.auditAt(now.Add(min(s.tick<<min(d.failureCount, 8), policy.AttestationMinInterval)))
 		d.failureCount++
-		s.requireDeniedRepairs(e, now)
+		d.violations.RequireDeniedRepairs(&e.repairProgress)
 	}
 	if e.outcome == attestation.OutcomePass {
 		// Counting a new claim ends a repair, so a pass that covers more is published early.
@@ -177,6 +179,5 @@ func (s *Service) finishAudit(e *examination, now time.Time) {
 	}
 	s.metrics.audits.WithLabelValues(e.outcome.String()).Inc()
 	s.setOutcome(d, &target, e.outcome, now)
-	s.confirmDenials(&d.conduct)
-	s.recordOwnFailure(server.Index, d)
+	s.violations.RecordOwnVerdict(&d.violations, server.Key, d.outcome)
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/delivery"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/violation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/blocklist"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/challenge"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
@@ -29,29 +30,27 @@ type Service struct {
 	// tick is the resolution of every schedule: 1 s by default.
 	tick time.Duration
 
-	view       atomic.Pointer[view]
-	blocked    atomic.Pointer[blocklist.List]
-	deliveries *delivery.Log
-	inbox      inbox
-	limits     *limits
-	superseded chan struct{}
+	view        atomic.Pointer[view]
+	blocked     atomic.Pointer[blocklist.List]
+	deliveries  *delivery.Log
+	inbox       inbox[events]
+	gossipInbox inbox[gossipEvents]
+	limits      *limits
+	superseded  chan struct{}
 	// canSign is true from the end of the start-up until Run returns or the service is superseded.
-	canSign, isScrubbing atomic.Bool
+	canSign                             atomic.Bool
+	needsScrub, isScrubbing, isFetching atomic.Bool
 
+	tracker sharedTracker
 	// The goroutine of Run owns the rest.
-	tracker      *audit.Tracker
-	schedule     schedule
-	attester     attester
-	failureStore failureStore
-	workers      sync.WaitGroup
-}
-
-// view is a snapshot with the channel that announces the next generation.
-type view struct {
-	snapshot *audit.Snapshot
-	changed  chan struct{}
-	// ownAuditors holds the indexes of this server's current and recent auditors.
-	ownAuditors []int
+	schedule      schedule
+	attester      attester
+	violations    violation.Evaluator
+	failureWriter failureWriter
+	// recordedStatuses are those that violations has seen.
+	recordedStatuses []*audit.ServerStatus
+	fetchedAt        time.Time
+	workers          sync.WaitGroup
 }
 
 // New returns a service with a new incarnation, and registers its peer method and gossip callbacks.
@@ -64,13 +63,18 @@ func New(config Config) (*Service, error) {
 		logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)), tick: config.Policy.AttestationMinInterval / 10,
 		deliveries: delivery.NewLog(2 * config.Policy.AuditInterval),
 		limits:     newLimits(config.Policy), superseded: make(chan struct{}),
-		tracker:  audit.NewTracker(config.Ledger.Current().Members, config.Policy),
+		tracker:  sharedTracker{tracker: audit.NewTracker(config.Ledger.Current().Members, config.Policy)},
 		schedule: newSchedule(config.Policy), attester: newAttester(config.Policy),
 	}
-	if err := s.failureStore.load(config.DataDirectory); err != nil {
-		s.logger.Warn("ignoring the stored conduct failures", "error", err)
+	failures, err := loadFailures(config.DataDirectory)
+	if err != nil {
+		s.logger.Warn("ignoring the stored protocol violations", "file", failureFileName, "error", err)
 	}
-	s.inbox.subscribe(config)
+	s.violations = violation.Evaluator{
+		Policy: &s.config.Policy, Monitor: config.Monitor, LookupID: config.Ledger.LookupID, MeshTime: config.Gossip.Now, Store: failures,
+	}
+	s.inbox.wake = make(chan struct{}, 1)
+	s.subscribeToGossip()
 	s.view.Store(&view{snapshot: new(audit.Snapshot), changed: make(chan struct{})})
 	s.updateSnapshot()
 	s.metrics = newMetrics(config.Metrics, s)
@@ -115,94 +119,44 @@ func (s *Service) NotifyInventory() { s.inbox.wakeLoop() }
 func (s *Service) Run(ctx context.Context) error {
 	defer s.workers.Wait()
 	defer s.canSign.Store(false)
-	ticker := time.NewTicker(s.tick)
-	defer ticker.Stop()
+	s.workers.Go(func() { s.runTracker(ctx) })
 	for {
-		s.step(ctx)
 		select {
 		case <-ctx.Done():
 			return nil
-		case <-ticker.C:
 		case <-s.inbox.wake:
+			s.step(ctx)
 		}
 	}
 }
 
 func (s *Service) step(ctx context.Context) {
-	events := s.updateSnapshot()
+	events := s.inbox.take()
 	snapshot, now := s.Snapshot(), time.Now()
 	own := snapshot.Find(s.key)
 	isStarted := isClosed(s.config.Gossip.Synced()) && (s.config.Ready == nil || isClosed(s.config.Ready))
 	isActive := own != nil && snapshot.Members.Servers[own.Index].State == membership.ServerActive && own.State != audit.Excluded
-	for _, verified := range events.attestations {
-		if verified.Signer() == s.key {
-			s.observeOwnKey(verified.Statement())
-		}
+	if events.duplicate != nil {
+		s.observeOwnKey(events.duplicate)
 	}
+	s.recordMajorityVerdicts(snapshot)
 	for _, result := range events.results {
 		s.finishAudit(result, now)
 	}
 	canSign := isStarted && isActive && !isClosed(s.superseded)
 	s.canSign.Store(canSign)
 	if !canSign {
-		s.inbox.needsScrub.Store(false)
+		s.needsScrub.Store(false)
 		return
 	}
 	s.startScrub(ctx, own)
-	s.updateDuties(own.Index, events.suspicions, now)
+	s.fetchRequiredFiles(ctx, own, now)
+	s.updateAssignments(own.Index, events.suspicions, now)
 	s.observeReceipts(own, events.receiptSamples, now)
 	s.sendReferrals(own.Index, events.referrals)
 	s.startAudits(ctx, now)
 	s.attestIfDue(now)
-	s.maintainFailures(ctx, now)
-}
-
-// updateSnapshot feeds the inbox to the tracker, publishes the result, and returns what it took.
-func (s *Service) updateSnapshot() events {
-	taken := s.inbox.take()
-	now := s.config.Gossip.Now()
-	s.tracker.SetMembers(s.config.Ledger.Current().Members)
-	if taken.needsReload {
-		taken.attestations = append(taken.attestations, s.config.Gossip.Attestations()...)
-	}
-	for _, verified := range taken.attestations {
-		s.tracker.ObserveAttestation(verified, now)
-	}
-	for _, observe := range taken.observations {
-		observe(s.tracker, now)
-	}
-	previous := s.view.Load()
-	next := &view{snapshot: s.tracker.Update(now), changed: previous.changed}
-	if own := next.snapshot.Find(s.key); own != nil {
-		next.ownAuditors = s.tracker.ListRecentAuditors(own.Index)
-	}
-	if next.snapshot.Generation == previous.snapshot.Generation {
-		s.view.Store(next)
-	} else {
-		next.changed = make(chan struct{})
-		s.view.Store(next)
-		close(previous.changed)
-	}
-	for index, status := range next.snapshot.Servers {
-		if index >= len(previous.snapshot.Servers) {
-			s.recordMajorityFailures(status)
-		} else if before := previous.snapshot.Servers[index]; status != before {
-			s.recordMajorityFailures(status)
-			s.logChange(before, status)
-		}
-	}
-	return taken
-}
-
-// logChange logs a new exclusion, and each further cause while this server is unverified.
-func (s *Service) logChange(before, after *audit.ServerStatus) {
-	switch {
-	case after.Cause == before.Cause:
-	case after.Key == s.key && after.State == audit.Unverified && before.State == audit.Unverified:
-		s.logger.Info("this server is unverified for another reason", "cause", after.Cause, "reason", after.Reason, "remedy", after.Remedy)
-	case after.State == audit.Excluded:
-		s.logger.Warn("server is excluded", "server", after.Key)
-	}
+	s.writeFailures(ctx, now)
 }
 
 func isClosed(channel <-chan struct{}) bool {

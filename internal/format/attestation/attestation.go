@@ -59,6 +59,9 @@ type Statement struct {
 	Duplicate *Duplicate `cbor:"15,keyasint,omitempty"`
 	// ShardFlags is zero before format 2.
 	ShardFlags ShardFlags `cbor:"16,keyasint,omitzero"`
+	// FlagExpiries and Measurements require format 2.
+	FlagExpiries []FlagExpiry  `cbor:"17,keyasint,omitempty"`
+	Measurements []Measurement `cbor:"18,keyasint,omitempty"`
 }
 
 // Duplicate acknowledges an attestation of another incarnation of the same key. It proves to
@@ -114,6 +117,8 @@ func (s *Statement) Validate() error {
 		err = fmt.Errorf("inventory epoch=%d exceeds the certified epoch=%d", s.Inventory.Epoch, s.Epoch)
 	case len(s.Repairs) > MaxRepairCount:
 		err = fmt.Errorf("repairCount=%d exceeds the limit %d", len(s.Repairs), MaxRepairCount)
+	case max(len(s.FlagExpiries), len(s.Measurements)) > MaxObservationCount:
+		err = fmt.Errorf("flagExpiryCount=%d and measurementCount=%d must be at most %d", len(s.FlagExpiries), len(s.Measurements), MaxObservationCount)
 	case slices.ContainsFunc(s.Repairs, func(repair Repair) bool { return repair.Shard >= MaxShardCount }):
 		err = fmt.Errorf("a repair's shard must be less than %d", MaxShardCount)
 	case s.PublicURL != "" && !strings.HasPrefix(s.PublicURL, "http://") && !strings.HasPrefix(s.PublicURL, "https://"),

@@ -72,7 +72,7 @@ func TestVerifyRejectsEachBrokenRule(t *testing.T) {
 		"missing ID at index": func(s *Statement) { slices.Reverse(s.Inventory.Missing) },
 		"verdictCount=1025":   func(s *Statement) { s.Verdicts = make([]Verdict, 1025) },
 		"server=0 is not in":  func(s *Statement) { s.Verdicts[1].Server = 0 },
-		"unknown outcome 11":  func(s *Statement) { s.Verdicts[0].Outcome = 11 },
+		"unknown outcome 12":  func(s *Statement) { s.Verdicts[0].Outcome = 12 },
 		"32 samples":          func(s *Statement) { s.Verdicts[0].Samples = make([]challenge.Sample, 33) },
 		"payloadBytes=":       func(s *Statement) { s.PublicURL = strings.Repeat("a", MaxPayloadBytes) },
 	} {

@@ -2,7 +2,6 @@ package attestation
 
 import (
 	"fmt"
-	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/challenge"
 )
@@ -38,9 +37,11 @@ const (
 	OutcomeFalseVerdicts
 	// OutcomeFalseReceipt means that the server cannot prove a file for which it signed a receipt.
 	OutcomeFalseReceipt
+	// OutcomeOutsourcing means that other holders deliver the chunks that the server is challenged for. It requires format 2.
+	OutcomeOutsourcing
 
 	// MaxOutcome is the highest valid outcome.
-	MaxOutcome = OutcomeFalseReceipt
+	MaxOutcome = OutcomeOutsourcing
 )
 
 func (o Outcome) String() string {
@@ -49,6 +50,7 @@ func (o Outcome) String() string {
 	}
 	return [...]string{
 		"pass", "open", "public_read", "loss", "duplicate", "false_progress", "misconduct", "withholding", "false_verdicts", "false_receipt",
+		"outsourcing",
 	}[o-1]
 }
 
@@ -61,22 +63,14 @@ type Verdict struct {
 	Outcome Outcome
 	// AgeMillis is the time from the audit to the attestation's own time.
 	AgeMillis uint32
-	// Epoch and Claim name the inventory that a pass sampled. They are zero for other outcomes, except that
-	// the Epoch of OutcomeFalseProgress, OutcomeMisconduct and OutcomeFalseReceipt may be from [EncodeExpiry].
+	// Epoch and Claim name the inventory that a pass sampled. They are zero for other outcomes.
 	Epoch uint64
 	Claim ClaimDigest
 	// Samples is the open challenge, which the server's other auditors ask too. When an open
 	// verdict has none, they require the recovery sample count instead.
-	// For OutcomeFalseProgress and OutcomeFalseReceipt it names files that the server has denied.
+	// For OutcomeFalseProgress and OutcomeFalseReceipt it names files that the server has not proven.
 	Samples []challenge.Sample
 }
-
-// EncodeExpiry returns the Epoch of a failing verdict that lasts until the mesh time expiry. It rounds
-// to seconds, so that an auditor that inherits an expiry publishes the same value.
-func EncodeExpiry(expiry time.Time) uint64 { return uint64(max(expiry.Round(time.Second).Unix(), 0)) }
-
-// DecodeExpiry reverses [EncodeExpiry]. A verdict without an expiry gives a time in the past.
-func DecodeExpiry(epoch uint64) time.Time { return time.Unix(int64(min(epoch, maxUnixMilli/1000)), 0) }
 
 func validateVerdicts(verdicts []Verdict) error {
 	if len(verdicts) > MaxVerdictCount {

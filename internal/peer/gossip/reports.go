@@ -125,8 +125,8 @@ func (s *Service) fetchReport(ctx context.Context, peer signing.PublicKey, id Re
 	if err == nil {
 		err = s.submitReport(id.Kind, encoded)
 		if err != nil && s.config.OnInvalidReport != nil {
-			if offense := s.findOffense(id.Kind, encoded); offense != nil {
-				s.config.OnInvalidReport(peer, id, encoded, offense)
+			if violation := s.findViolation(id.Kind, encoded); violation != nil {
+				s.config.OnInvalidReport(peer, id, encoded, violation)
 			}
 		}
 	}

@@ -11,7 +11,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/auditor"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/misconduct"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/violation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/catchup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/voter"
@@ -53,7 +53,7 @@ type Services struct {
 	Voter    *voter.Service
 
 	transport  *transport.Transport
-	misconduct *misconduct.Monitor
+	violations *violation.Monitor
 	downloader *download.Downloader
 	locator    *catalog.Locator
 	gateway    *gateway.Gateway
@@ -88,8 +88,8 @@ func (n *node) buildNetwork(s *Services, peerListener net.Listener) (err error) 
 	if err != nil {
 		return err
 	}
-	s.misconduct = misconduct.NewMonitor(n.archive.Genesis.Policy)
-	s.Network = applyWrapper(n.options.WrapNetwork, s.misconduct.WatchNetwork(s.transport, gossip.MethodExchange, gossip.MethodPush, auditor.MethodChallenge))
+	s.violations = violation.NewMonitor(n.archive.Genesis.Policy)
+	s.Network = applyWrapper(n.options.WrapNetwork, s.violations.WatchNetwork(s.transport, gossip.MethodExchange, gossip.MethodPush, auditor.MethodChallenge))
 	s.Catchup, err = catchup.New(catchup.Config{Self: n.key.Public(), Ledger: s.Ledger, Network: s.Network, Logger: n.logger, Metrics: s.metrics})
 	if err != nil {
 		return err
@@ -98,8 +98,8 @@ func (n *node) buildNetwork(s *Services, peerListener net.Listener) (err error) 
 		DataDirectory: n.config.DataDirectory, ArchiveID: s.ArchiveID, Key: n.key, Policy: n.archive.Genesis.Policy,
 		Network: s.Network, SetAddress: s.transport.SetAddress, Ledger: s.Ledger, BootstrapURLs: n.archive.ServerURLs,
 		Clock: n.options.Now, Logger: n.logger, Metrics: s.metrics,
-		OnInvalidReport: func(peer signing.PublicKey, id gossip.ReportID, encoded []byte, offense error) {
-			if s.misconduct.ReportInvalidMessage(peer, encoded, offense) {
+		OnInvalidReport: func(peer signing.PublicKey, id gossip.ReportID, encoded []byte, cause error) {
+			if s.violations.ReportInvalidMessage(peer, encoded, cause) {
 				s.Auditor.ReferReport(peer, id)
 			}
 		},
@@ -130,10 +130,11 @@ func (n *node) buildStorage(s *Services) (err error) {
 	})
 	s.Auditor, err = auditor.New(auditor.Config{
 		ArchiveID: s.ArchiveID, Key: n.key, Policy: policy, PublicURL: n.config.Public.URL, PeerAddress: n.config.Peer.Address,
-		Ledger: s.Ledger, Network: s.Network, Misconduct: s.misconduct, ReadPublic: s.downloader.Probe, Ready: s.Catchup.Ready(),
+		Ledger: s.Ledger, Network: s.Network, Monitor: s.violations, ReadPublic: s.downloader.Probe, Ready: s.Catchup.Ready(),
 		Gossip:        applyWrapper[auditor.Gossip](n.options.WrapAuditorGossip, s.Gossip),
 		Holdings:      applyWrapper[auditor.Holdings](n.options.WrapAuditedHoldings, s.Holdings),
 		Repairs:       func() []attestation.Repair { return s.Repairer.Repairs() },
+		FetchObject:   func(ctx context.Context, object content.Object) error { return s.Repairer.FetchObject(ctx, object) },
 		DataDirectory: n.config.DataDirectory, Logger: n.logger, Metrics: s.metrics,
 	})
 	if err != nil {

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io"
+	"iter"
 	"log/slog"
 	"maps"
 	"math/rand/v2"
@@ -227,4 +229,13 @@ type unrepairedHoldings struct {
 func (h unrepairedHoldings) MissingObjects(shard uint32, limit int) ([]content.Object, error) {
 	objects, err := h.Holdings.MissingObjects(shard, limit)
 	return slices.DeleteFunc(objects, func(object content.Object) bool { return h.isSkipped(object.ID) }), err
+}
+
+func (h unrepairedHoldings) Store(ctx context.Context, objects iter.Seq[content.Object], open func(content.Object) (io.ReadCloser, error)) error {
+	return h.Holdings.Store(ctx, objects, func(object content.Object) (io.ReadCloser, error) {
+		if h.isSkipped(object.ID) {
+			return nil, errDropped
+		}
+		return open(object)
+	})
 }

@@ -62,7 +62,9 @@ func Check(records []Record, faults []Event) (*Report, error) {
 			c.holders[key] = append(c.holders[key], event)
 		}
 	}
-	c.checkExclusions()
+	exclusionChecker := *c
+	exclusionChecker.timeline = newTimeline(header, slices.DeleteFunc(slices.Clone(events), isLocalImpairment), clockSkew)
+	exclusionChecker.checkExclusions()
 	c.checkEpochs()
 	c.checkFiles()
 	c.checkRepairs()

@@ -5,6 +5,13 @@ import (
 	"strings"
 )
 
+// isLocalImpairment reports whether event is an impairment that leaves a server's link intact. P1 holds
+// for such a server: it needs a minimum bandwidth, and neither a fast disk nor a right clock.
+func isLocalImpairment(event *Event) bool {
+	fault := event.Fault
+	return fault != nil && fault.Kind == FaultImpaired && slices.Contains([]string{"slow-disk", "clock-ahead", "clock-behind"}, fault.Detail)
+}
+
 // checkExclusions checks P1: by identity on the observers, and by count on every server.
 func (c *checker) checkExclusions() {
 	// sightings holds, for each accused server, when each observer first knew of the evidence.

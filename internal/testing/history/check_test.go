@@ -80,6 +80,10 @@ var doctoredHistories = []struct {
 	{"invalid evidence", PromiseEvidence, editPayload(20, getEvidence, func(found *Evidence) { found.Error = "invalid" })},
 	{"more exclusions than cheats", PromiseEvidence, func(f *fixture) { f.editStatus(990, 991, 4, func(status *Status) { status.ExcludedCount = 2 }) }},
 	{"late exclusion on an unobserved server", PromiseExclusion, delayExclusion(82)},
+	{"late exclusion on a server with a slow disk", PromiseExclusion, func(f *fixture) {
+		f.addFault(FaultImpaired, "slow-disk", 5, 90, 3)
+		delayExclusion(82)(f)
+	}},
 	{"evidence held and not applied", PromiseExclusion, func(f *fixture) { f.setState(20, 82, cheatServer, StateFailedAudit) }},
 	{"offline server verified", PromiseOffline, func(f *fixture) { f.setState(100, 150, offlineServer, StateVerified) }},
 	{"two roots", PromiseOneRoot, editPayload(500, getStatus, func(status *Status) { status.Root = "fork" })},

@@ -27,7 +27,7 @@ const (
 
 var (
 	failedAuditCauses = []string{"open_challenge", "public_read", "audit_loss", "false_progress", "false_receipt"}
-	conductCauses     = []string{"misconduct", "withholding", "false_verdicts"}
+	conductCauses     = []string{"misconduct", "withholding", "false_verdicts", "outsourcing"}
 )
 
 type serverAnswer struct {

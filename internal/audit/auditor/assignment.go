@@ -6,13 +6,14 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/violation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/challenge"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
-// maxOpenCount bounds the unanswered samples kept for one server. Past it, the server owes the
+// maxOpenCount bounds the unanswered samples kept for one server. Past it, the server must pass the
 // recovery sample count instead.
 const maxOpenCount = 16 * challenge.MaxSampleCount
 
@@ -21,10 +22,10 @@ type progress struct {
 	// open holds the samples that the server must answer before it gets a new draw.
 	open     []challenge.Sample
 	deferred []deferredSample
-	// owedCount is the number of further samples that the server must pass.
-	owedCount int
+	// remainingSampleCount is the number of further samples that the server must pass.
+	remainingSampleCount int
 	// suspectUntil is the time until which newly claimed shards get the recovery sample count, so
-	// that a server cannot pay its samples on a small claim and then claim the rest again.
+	// that a server cannot pass its recovery samples on a small claim and then claim the rest again.
 	suspectUntil time.Time
 	// baseline is the part of the last passed inventory that the server has claimed ever since.
 	baseline attestation.Inventory
@@ -38,7 +39,7 @@ type progress struct {
 }
 
 func (p *progress) requireRecovery(policy *membership.Policy, now time.Time) {
-	p.owedCount = policy.RecoverySampleCount
+	p.remainingSampleCount = policy.RecoverySampleCount
 	p.suspectUntil = now.Add(time.Duration(policy.AuditorCount) * policy.AuditorRotationInterval)
 }
 
@@ -54,17 +55,17 @@ func (p *progress) addOpen(samples []challenge.Sample, policy *membership.Policy
 	}
 }
 
-// adoption identifies the open challenge last taken over from one other auditor.
-type adoption struct {
+// forwardedChallenge identifies the open challenge last taken over from one other auditor.
+type forwardedChallenge struct {
 	samples []challenge.Sample
 	at      time.Time
 }
 
-// duty is the assignment to audit one server. Its times are local and monotonic.
-type duty struct {
+// auditAssignment is the assignment to audit one server. Its times are local and monotonic.
+type auditAssignment struct {
 	// releasedAt is zero while the assignment lasts. The verdict is listed for a while afterwards.
 	releasedAt time.Time
-	// progress belongs to the examination while isRunning.
+	// progress belongs to the audit run while isRunning.
 	progress
 	isRunning bool
 	// isDue is set by a round, and nextAt by anything else that calls for an audit.
@@ -85,43 +86,43 @@ type duty struct {
 
 	statement *attestation.Statement
 	isOnline  bool
-	adoptions map[int]adoption
+	forwarded map[int]forwardedChallenge
 	// loss counts the losses that this auditor saw itself, and admittedLossAt is the time of the
 	// last gossiped one that it has acted on.
 	loss           audit.LossRecord
 	admittedLossAt time.Time
-	conduct        conductRecord
+	violations     violation.Record
 }
 
-func (d *duty) auditAt(at time.Time) { advanceDeadline(&d.nextAt, at) }
+func (d *auditAssignment) auditAt(at time.Time) { advanceDeadline(&d.nextAt, at) }
 
-// updateDuties follows the assignment, and applies what changed about each assigned server.
-func (s *Service) updateDuties(self int, suspicions []suspicion, now time.Time) {
-	duties := s.schedule.duties
-	if version := s.tracker.AssignmentVersion(); version != s.schedule.assignmentVersion {
+// updateAssignments follows the assignment, and applies what changed about each assigned server.
+func (s *Service) updateAssignments(self int, suspicions []suspicion, now time.Time) {
+	assignments := s.schedule.assignments
+	if version := s.tracker.getAssignmentVersion(); version != s.schedule.assignmentVersion {
 		s.schedule.assignmentVersion = version
-		targets := s.limitTargets(s.tracker.ListTargets(self))
+		targets := s.limitTargets(s.tracker.listTargets(self))
 		for _, server := range targets {
-			if duties[server] == nil {
-				duties[server] = &duty{adoptions: map[int]adoption{}, releasedAt: now}
+			if assignments[server] == nil {
+				assignments[server] = &auditAssignment{forwarded: map[int]forwardedChallenge{}, releasedAt: now}
 			}
-			if d := duties[server]; !d.releasedAt.IsZero() {
+			if d := assignments[server]; !d.releasedAt.IsZero() {
 				d.releasedAt, d.nextAt = time.Time{}, now
 			}
 		}
-		for server, d := range duties {
+		for server, d := range assignments {
 			if _, isAssigned := slices.BinarySearch(targets, server); !isAssigned && d.releasedAt.IsZero() {
 				d.releasedAt = now
 			}
 		}
 	}
-	for server, d := range duties {
+	for server, d := range assignments {
 		switch {
 		case d.isRunning:
 		case d.releasedAt.IsZero():
-			s.updateDuty(self, server, d, now)
+			s.updateAssignment(self, server, d, now)
 		case now.Sub(d.releasedAt) >= s.config.Policy.PassLifetime:
-			delete(duties, server)
+			delete(assignments, server)
 		}
 	}
 	s.queueSuspicions(suspicions, now)
@@ -141,12 +142,12 @@ func (s *Service) limitTargets(targets []int) []int {
 	return targets
 }
 
-func (s *Service) updateDuty(self, server int, d *duty, now time.Time) {
-	target, policy := s.tracker.Target(server), &s.config.Policy
+func (s *Service) updateAssignment(self, server int, d *auditAssignment, now time.Time) {
+	target, policy := s.tracker.getTarget(server), &s.config.Policy
 	if target.Statement == nil {
 		return
 	}
-	if target.IsOnline && (!d.isOnline || d.statement.Incarnation != target.Statement.Incarnation && d.outcome != attestation.OutcomePass) {
+	if target.IsOnline && (!d.isOnline || (d.statement.Incarnation != target.Statement.Incarnation && d.outcome != attestation.OutcomePass)) {
 		d.auditAt(now)
 	}
 	if d.statement != target.Statement {
@@ -165,27 +166,26 @@ func (s *Service) updateDuty(self, server int, d *duty, now time.Time) {
 		}
 	}
 	// Before its first attestation, this server reads its own verdicts from before a restart.
-	for auditor, verdict := range s.tracker.ListVerdicts(server) {
-		if (auditor != self || s.attester.last == nil) && (verdict.Outcome == attestation.OutcomeOpen || verdict.Outcome == attestation.OutcomeLoss) {
-			s.adoptChallenge(server, d, auditor, verdict.Samples, now)
+	for _, verdict := range s.tracker.listVerdicts(server) {
+		if (verdict.auditor != self || s.attester.last == nil) && (verdict.Outcome == attestation.OutcomeOpen || verdict.Outcome == attestation.OutcomeLoss) {
+			s.forwardChallenge(server, d, verdict.auditor, verdict.Samples, now)
 		}
 	}
-	maps.DeleteFunc(d.adoptions, func(_ int, a adoption) bool { return now.Sub(a.at) > policy.AuditorRotationInterval })
-	s.confirmDenials(&d.conduct)
-	s.inheritFailures(target.Status.Key, &d.conduct, now)
+	maps.DeleteFunc(d.forwarded, func(_ int, a forwardedChallenge) bool { return now.Sub(a.at) > policy.AuditorRotationInterval })
+	s.violations.InheritFailures(&d.violations, target.Status.Key)
 	switch hold := s.findHold(d, &target, now); {
 	case hold != 0:
 		s.setOutcome(d, &target, hold, now)
 		d.auditAt(now)
-	case !target.IsOnline && d.outcome != attestation.OutcomeLoss && (len(d.open) > 0 || d.owedCount > 0):
-		d.outcome = attestation.OutcomeOpen // Later auditors inherit the debt from this verdict.
+	case !target.IsOnline && d.outcome != attestation.OutcomeLoss && (len(d.open) > 0 || d.remainingSampleCount > 0):
+		d.outcome = attestation.OutcomeOpen // Later auditors inherit the open samples from this verdict.
 	}
 }
 
 // findHold returns the outcome that stands without an audit, or zero if the server may be audited.
-func (s *Service) findHold(d *duty, target *audit.Target, now time.Time) attestation.Outcome {
+func (s *Service) findHold(d *auditAssignment, target *audit.Target, now time.Time) attestation.Outcome {
 	switch {
-	case d.loss.IsDelaying(now) || target.Loss.IsDelaying(s.Snapshot().Time) || target.IsOnline && target.Statement.Scrubbing:
+	case d.loss.IsDelaying(now) || target.Loss.IsDelaying(s.Snapshot().Time) || (target.IsOnline && target.Statement.Scrubbing):
 		return attestation.OutcomeLoss
 	case target.IsDuplicated:
 		return attestation.OutcomeDuplicate
@@ -195,7 +195,7 @@ func (s *Service) findHold(d *duty, target *audit.Target, now time.Time) attesta
 
 // observeClaim narrows the baseline to what a new attestation still claims, and
 // brings the next audit forward if it claims more.
-func (s *Service) observeClaim(d *duty, target *audit.Target, now time.Time) {
+func (s *Service) observeClaim(d *auditAssignment, target *audit.Target, now time.Time) {
 	inventory := &target.Statement.Inventory
 	d.baseline = d.baseline.Intersect(inventory)
 	if len(d.baseline.Missing) > maxOpenCount {
@@ -213,15 +213,15 @@ func (s *Service) observeClaim(d *duty, target *audit.Target, now time.Time) {
 	}
 }
 
-// adoptChallenge takes over the open challenge in another auditor's verdict. That auditor may be
-// lying, so an adoption never fails the server by itself, and its cost is bounded.
-func (s *Service) adoptChallenge(server int, d *duty, auditor int, samples []challenge.Sample, now time.Time) {
+// forwardChallenge takes over the open challenge in another auditor's verdict. That auditor may be
+// lying, so forwarding it never fails the server by itself, and its cost is bounded.
+func (s *Service) forwardChallenge(server int, d *auditAssignment, auditor int, samples []challenge.Sample, now time.Time) {
 	policy := &s.config.Policy
-	previous, isKnown := d.adoptions[auditor]
+	previous, isKnown := d.forwarded[auditor]
 	if isKnown && (slices.Equal(previous.samples, samples) || now.Sub(previous.at) < policy.AttestationMinInterval && len(previous.samples) > 0) {
 		return
 	}
-	d.adoptions[auditor] = adoption{samples: samples, at: now}
+	d.forwarded[auditor] = forwardedChallenge{samples: samples, at: now}
 	if len(samples) == 0 {
 		if d.passedAt.IsZero() && len(d.open) == 0 {
 			d.requireRecovery(policy, now)
@@ -229,7 +229,7 @@ func (s *Service) adoptChallenge(server int, d *duty, auditor int, samples []cha
 		return
 	}
 	// A sample that the server has withdrawn since stays in the list, and then costs it a recovery audit.
-	claims := s.tracker.ListRecentClaims(server)
+	claims := s.tracker.listRecentClaims(server)
 	valid := slices.DeleteFunc(slices.Clone(samples), func(sample challenge.Sample) bool {
 		record, isValid := s.lookUpSample(sample)
 		return !isValid || !slices.ContainsFunc(claims, func(claim attestation.Inventory) bool {
@@ -245,12 +245,12 @@ func (s *Service) adoptChallenge(server int, d *duty, auditor int, samples []cha
 }
 
 // setOutcome records a verdict, and requests an attestation if the verdict can change the server's state.
-func (s *Service) setOutcome(d *duty, target *audit.Target, outcome attestation.Outcome, now time.Time) {
+func (s *Service) setOutcome(d *auditAssignment, target *audit.Target, outcome attestation.Outcome, now time.Time) {
 	previous := d.outcome
 	d.outcome = outcome
 	switch {
 	case outcome == previous:
-	case outcome >= attestation.OutcomeMisconduct: // A verdict on conduct waits for the attestation of the round.
+	case outcome >= attestation.OutcomeMisconduct: // A verdict on a protocol violation waits for the attestation of the round.
 	case outcome == attestation.OutcomePass && !target.HasCurrentMajority:
 		s.requestAttestation(urgencyFlood, now)
 	case outcome != attestation.OutcomePass && target.Status.State == audit.Verified:
@@ -264,15 +264,15 @@ func (s *Service) setOutcome(d *duty, target *audit.Target, outcome attestation.
 func (s *Service) listVerdicts(now time.Time) []attestation.Verdict {
 	var verdicts []attestation.Verdict
 	sampleBudget, formerBudget := attestation.MaxOpenSampleCount, attestation.MaxVerdictCount
-	for _, d := range s.schedule.duties {
+	for _, d := range s.schedule.assignments {
 		if d.releasedAt.IsZero() {
 			formerBudget--
 		}
 	}
-	for _, server := range slices.Sorted(maps.Keys(s.schedule.duties)) {
-		d := s.schedule.duties[server]
+	for _, server := range slices.Sorted(maps.Keys(s.schedule.assignments)) {
+		d := s.schedule.assignments[server]
 		verdict, age := attestation.Verdict{Server: uint32(server), Outcome: d.outcome}, now.Sub(d.passedAt)
-		if d.outcome == 0 || d.outcome == attestation.OutcomePass && age >= s.config.Policy.PassLifetime {
+		if d.outcome == 0 || (d.outcome == attestation.OutcomePass && age >= s.config.Policy.PassLifetime) {
 			continue
 		}
 		if !d.releasedAt.IsZero() {
@@ -283,7 +283,7 @@ func (s *Service) listVerdicts(now time.Time) []attestation.Verdict {
 		}
 		if d.outcome == attestation.OutcomePass {
 			verdict.AgeMillis, verdict.Epoch, verdict.Claim = uint32(age.Milliseconds()), d.passed.epoch, d.passed.digest
-		} else if s.describeFailure(&verdict, d); !d.isOnline || len(verdict.Samples) > sampleBudget {
+		} else if verdict.Samples = slices.Concat(d.listed, d.violations.ListUnprovenFiles(d.outcome)); !d.isOnline || len(verdict.Samples) > sampleBudget {
 			// An offline server's samples are left out: they would double the gossip of an idle mesh.
 			verdict.Samples = nil
 		}

@@ -16,9 +16,9 @@ import (
 // ErrWithheld is wrapped by the error of [Service.CheckRelay] for a peer that answers, but without the attestation.
 var ErrWithheld = errors.New("it does not serve an attestation that it was sent")
 
-// findOffense returns an error if a served report is in a format that this release knows, and does
+// findViolation returns an error if a served report is in a format that this release knows, and does
 // not verify. A server verifies a report each time it serves it, so a damaged disk cannot cause that.
-func (s *Service) findOffense(kind ReportKind, encoded []byte) error {
+func (s *Service) findViolation(kind ReportKind, encoded []byte) error {
 	_, err := verifyReport(s.config.ArchiveID, kind, encoded)
 	if err == nil || kind >= reportKindCount || errors.Is(err, signing.ErrMalformed) {
 		return nil
@@ -32,14 +32,14 @@ func (s *Service) findOffense(kind ReportKind, encoded []byte) error {
 	return err
 }
 
-// CheckReport fetches the report id from peer. offense is nil unless peer serves one that no
-// released server would. A refusal or a timeout is no offense.
-func (s *Service) CheckReport(ctx context.Context, peer signing.PublicKey, id ReportID) (encoded []byte, offense error) {
+// CheckReport fetches the report id from peer. violation is nil unless peer serves one that no
+// released server would. A refusal or a timeout is no violation.
+func (s *Service) CheckReport(ctx context.Context, peer signing.PublicKey, id ReportID) (encoded []byte, violation error) {
 	if !s.reports.lacks(id) {
 		return nil, nil
 	}
 	if encoded, err := s.config.Network.Call(ctx, peer, MethodFetch, signing.Encode(id)); err == nil {
-		return encoded, s.findOffense(id.Kind, encoded)
+		return encoded, s.findViolation(id.Kind, encoded)
 	}
 	return nil, nil
 }

@@ -1,14 +1,16 @@
-// Package misconduct records what peers send on authenticated links that the released server never
-// sends. An auditor fails a server that its monitor has flagged. docs/design/audits.md describes the rules.
+// Package violation holds the rules by which an auditor fails a server that proves its claims: for
+// invalid messages, withheld gossip, false verdicts, and files that it reported as stored and lacks.
+// docs/design/audits.md describes them. Nothing here uses the network or writes to disk.
 //
-// Invariants: an offense counts against the key that sent it, never against its operator or a
-// relay; one offense flags nobody; and a flag expires one period after the last offense.
-package misconduct
+// Invariants: a violation counts against the key that sent it, never against its operator or a
+// relay; one invalid message flags nobody; and a minority of auditors neither starts nor prolongs a failure.
+package violation
 
 import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -19,8 +21,8 @@ import (
 )
 
 const (
-	// flaggedOffenseCount offenses within one period flag a peer. One offense expires in each period.
-	flaggedOffenseCount = 3
+	// flaggedViolationCount violations within one period flag a peer. One violation expires in each period.
+	flaggedViolationCount = 3
 	// maxRequestCount is one key's limit on the watched methods, per attestation interval.
 	// The released server sends a peer about 5, and its own pacing allows fewer than 600.
 	maxRequestCount = 2000
@@ -29,15 +31,15 @@ const (
 )
 
 var (
-	errFlood     = errors.New("it sent gossip and challenges far above the rate of any released server")
+	errFlood     = errors.New("too many gossip messages and challenges")
 	errInherited = errors.New("most of its auditors fail it for what it sent them")
 )
 
 // peerRecord holds two leaky buckets, each as the time at which it is empty.
 type peerRecord struct {
-	offensesExpireAt, requestsExpireAt time.Time
-	lastOffense                        error
-	digests                            []signing.Hash
+	violationsExpireAt, requestsExpireAt time.Time
+	lastViolation                        error
+	digests                              []signing.Hash
 }
 
 // Monitor is safe for concurrent use. The transport admits only members, which bounds its size.
@@ -71,22 +73,22 @@ func addToBucket(emptyAt *time.Time, cost, capacity time.Duration) (isExceeded b
 	return level > capacity
 }
 
-// addOffense requires the mutex.
-func (m *Monitor) addOffense(record *peerRecord, offense error) {
-	record.lastOffense = offense
-	addToBucket(&record.offensesExpireAt, m.period, flaggedOffenseCount*m.period)
+// addViolation requires the mutex.
+func (m *Monitor) addViolation(record *peerRecord, violation error) {
+	record.lastViolation = violation
+	addToBucket(&record.violationsExpireAt, m.period, flaggedViolationCount*m.period)
 }
 
-// ReportOffense counts one offense of peer.
-func (m *Monitor) ReportOffense(peer signing.PublicKey, offense error) {
+// ReportViolation counts one violation of peer.
+func (m *Monitor) ReportViolation(peer signing.PublicKey, violation error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.addOffense(m.getRecord(peer), offense)
+	m.addViolation(m.getRecord(peer), violation)
 }
 
-// ReportInvalidMessage counts one offense for each distinct message. Repeats do not count, since a
+// ReportInvalidMessage counts one violation for each distinct message. Repeats do not count, since a
 // newer release offers a report that this one cannot verify again at every exchange.
-func (m *Monitor) ReportInvalidMessage(peer signing.PublicKey, message []byte, offense error) (isCounted bool) {
+func (m *Monitor) ReportInvalidMessage(peer signing.PublicKey, message []byte, violation error) (isCounted bool) {
 	digest := signing.HashBytes("misconduct/1", message)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -95,12 +97,12 @@ func (m *Monitor) ReportInvalidMessage(peer signing.PublicKey, message []byte, o
 		return false
 	}
 	record.digests = append(slices.Delete(record.digests, 0, max(len(record.digests)+1-maxDigestCount, 0)), digest)
-	m.addOffense(record, offense)
+	m.addViolation(record, violation)
 	return true
 }
 
 // FlagPeer flags peer for at least duration, which is capped at one period. It is for a flag that
-// most of peer's auditors hold. As with any flag, one further offense renews it.
+// most of peer's auditors hold. As with any flag, one further violation renews it.
 func (m *Monitor) FlagPeer(peer signing.PublicKey, duration time.Duration) {
 	if duration <= 0 {
 		return
@@ -108,8 +110,8 @@ func (m *Monitor) FlagPeer(peer signing.PublicKey, duration time.Duration) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	record := m.getRecord(peer)
-	if expireAt := time.Now().Add(min(duration, m.period) + (flaggedOffenseCount-1)*m.period); expireAt.After(record.offensesExpireAt) {
-		record.offensesExpireAt, record.lastOffense = expireAt, cmp.Or(record.lastOffense, errInherited)
+	if expireAt := time.Now().Add(min(duration, m.period) + (flaggedViolationCount-1)*m.period); expireAt.After(record.violationsExpireAt) {
+		record.violationsExpireAt, record.lastViolation = expireAt, cmp.Or(record.lastViolation, errInherited)
 	}
 }
 
@@ -119,11 +121,11 @@ func (m *Monitor) GetFlagExpiry(peer signing.PublicKey) time.Time {
 	return expiry
 }
 
-func (m *Monitor) readFlag(peer signing.PublicKey) (expiry time.Time, lastOffense error) {
+func (m *Monitor) readFlag(peer signing.PublicKey) (expiry time.Time, lastViolation error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if record := m.peers[peer]; record != nil {
-		return record.offensesExpireAt.Add(-(flaggedOffenseCount - 1) * m.period), record.lastOffense
+		return record.violationsExpireAt.Add(-(flaggedViolationCount - 1) * m.period), record.lastViolation
 	}
 	return time.Time{}, nil
 }
@@ -133,14 +135,14 @@ func (m *Monitor) countRequest(peer signing.PublicKey) {
 	defer m.mutex.Unlock()
 	record := m.getRecord(peer)
 	if addToBucket(&record.requestsExpireAt, m.requestInterval/maxRequestCount, m.requestInterval) {
-		m.addOffense(record, errFlood)
+		m.addViolation(record, fmt.Errorf("%w: peer=%s requestCount exceeds limit=%d in interval=%v", errFlood, peer, maxRequestCount, m.requestInterval))
 	}
 }
 
-// CheckPeer returns the last offense of peer while it is flagged, and nil otherwise.
+// CheckPeer returns the last violation of peer while it is flagged, and nil otherwise.
 func (m *Monitor) CheckPeer(peer signing.PublicKey) error {
-	if expiry, lastOffense := m.readFlag(peer); time.Until(expiry) > 0 {
-		return lastOffense
+	if expiry, lastViolation := m.readFlag(peer); time.Until(expiry) > 0 {
+		return lastViolation
 	}
 	return nil
 }

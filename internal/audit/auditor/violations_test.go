@@ -34,17 +34,17 @@ func (m *testMesh) restartServer(index int) {
 	m.startServer(index)
 }
 
-func TestOnlySamplesThatNoAuditorDrawsAreOffenses(t *testing.T) {
+func TestOnlySamplesThatNoAuditorDrawsAreViolations(t *testing.T) {
 	published, unpublished := testFiles()[1].object, testFiles()[199].object
 	for name, test := range map[string]struct {
-		sample                          challenge.Sample
-		isForEarlierRun, expectsOffense bool
+		sample                            challenge.Sample
+		isForEarlierRun, expectsViolation bool
 	}{
 		"valid sample":                    {sample: challenge.Sample{ID: published.ID}},
 		"file that an old disk lacks":     {sample: challenge.Sample{ID: unpublished.ID}, isForEarlierRun: true},
-		"file outside the attested epoch": {sample: challenge.Sample{ID: unpublished.ID}, expectsOffense: true},
-		"index past the end":              {sample: challenge.Sample{ID: published.ID, Index: content.ChunkCount(published.Size)}, expectsOffense: true},
-		"negative index":                  {sample: challenge.Sample{ID: published.ID, Index: -1}, expectsOffense: true},
+		"file outside the attested epoch": {sample: challenge.Sample{ID: unpublished.ID}, expectsViolation: true},
+		"index past the end":              {sample: challenge.Sample{ID: published.ID, Index: content.ChunkCount(published.Size)}, expectsViolation: true},
+		"negative index":                  {sample: challenge.Sample{ID: published.ID, Index: -1}, expectsViolation: true},
 		"file that the server lost":       {sample: challenge.Sample{ID: testFiles()[2].object.ID}},
 	} {
 		server := newIdleServer(t)
@@ -60,23 +60,23 @@ func TestOnlySamplesThatNoAuditorDrawsAreOffenses(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
-		if actual := s.config.Misconduct.CheckPeer(challenger); (actual != nil) != test.expectsOffense {
-			t.Errorf("%s: CheckPeer = %v, expected an offense: %v", name, actual, test.expectsOffense)
+		if actual := s.config.Monitor.CheckPeer(challenger); (actual != nil) != test.expectsViolation {
+			t.Errorf("%s: CheckPeer = %v, expected a violation: %v", name, actual, test.expectsViolation)
 		}
 	}
 }
 
 func TestMisconductTowardMostAuditorsMakesServerUnverifiedForOnePeriod(t *testing.T) {
 	runMesh(t, 4, func(m *testMesh) {
-		offend := func(victim int) {
+		reportViolations := func(victim int) {
 			for range 3 {
-				m.servers[victim].service.config.Misconduct.ReportOffense(m.archive.ServerKeys[0].Public(), errors.New("offense"))
+				m.servers[victim].service.config.Monitor.ReportViolation(m.archive.ServerKeys[0].Public(), errors.New("violation"))
 			}
 		}
-		offend(1)
+		reportViolations(1)
 		m.keepState(time.Minute, audit.Verified, m.listRunning()...)
-		offend(2)
-		offend(3)
+		reportViolations(2)
+		reportViolations(3)
 		m.waitForState(45*time.Second, audit.Unverified, 0)
 		m.requireCause(m.listRunning(), audit.CauseMisconduct, 0)
 		m.keepState(9*time.Minute, audit.Unverified, 0)
@@ -186,6 +186,7 @@ func TestSignerOfReceiptMustProveFilesThatItDoesNotClaim(t *testing.T) {
 		m.checkThroughout(16*time.Minute, func() error {
 			return errors.Join(m.checkState([]int{3}, audit.Unverified, []int{0}), m.checkState([]int{3}, audit.Verified, []int{1, 2, 3}))
 		})
+		m.servers[0].holdings.edit(func(h *fakeHoldings) { h.fetches = true })
 		m.waitForState(4*time.Minute, audit.Verified, 0)
 	})
 }
@@ -208,7 +209,7 @@ func TestForgedOrExpiredReceiptFramesNobody(t *testing.T) {
 	})
 }
 
-func TestOneRestartExcusesReceiptsAndSecondDoesNot(t *testing.T) {
+func TestOneRestartResetsReceiptsAndSecondDoesNot(t *testing.T) {
 	runMesh(t, 4, func(m *testMesh) {
 		loseAfterReceipt := func(files []testFile) {
 			m.servers[0].holdings.edit(func(h *fakeHoldings) { h.deleteFiles(files) })

@@ -41,11 +41,11 @@ func TestRelayCheckFailsOnlyForPeerThatWithholds(t *testing.T) {
 	})
 }
 
-func TestOnlyInvalidReportsOfKnownFormatAreOffenses(t *testing.T) {
+func TestOnlyInvalidReportsOfKnownFormatAreViolations(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		m, offenseCount := newTestMesh(t, newArchive(4, 4, 0)), 0
+		m, violationCount := newTestMesh(t, newArchive(4, 4, 0)), 0
 		receiver := m.start(0, func(config *Config) {
-			config.OnInvalidReport = func(signing.PublicKey, ReportID, []byte, error) { offenseCount++ }
+			config.OnInvalidReport = func(signing.PublicKey, ReportID, []byte, error) { violationCount++ }
 		})
 		sender := m.Join(m.archive.ServerKeys[2].Public())
 		editEvidence := func(edit func(*evidence.Evidence)) []byte {
@@ -68,16 +68,16 @@ func TestOnlyInvalidReportsOfKnownFormatAreOffenses(t *testing.T) {
 		} {
 			sender.Handle(MethodFetch, transport.Options{}, func(context.Context, signing.PublicKey, []byte) ([]byte, error) { return test.encoded, nil })
 			id := ReportID{Kind: ReportEvidence, ServerIndex: 3}
-			if _, offense := receiver.CheckReport(t.Context(), m.archive.ServerKeys[2].Public(), id); (offense != nil) != (test.expectedCount > 0) {
-				t.Errorf("%s: CheckReport = %v, expected offenseCount=%d", test.name, offense, test.expectedCount)
+			if _, violation := receiver.CheckReport(t.Context(), m.archive.ServerKeys[2].Public(), id); (violation != nil) != (test.expectedCount > 0) {
+				t.Errorf("%s: CheckReport = %v, expected violationCount=%d", test.name, violation, test.expectedCount)
 			}
-			if _, offense := receiver.CheckReport(t.Context(), m.archive.ServerKeys[2].Public(), ReportID{Kind: reportKindCount}); offense != nil {
-				t.Errorf("%s: CheckReport of an unknown kind = %v, expected nil", test.name, offense)
+			if _, violation := receiver.CheckReport(t.Context(), m.archive.ServerKeys[2].Public(), ReportID{Kind: reportKindCount}); violation != nil {
+				t.Errorf("%s: CheckReport of an unknown kind = %v, expected nil", test.name, violation)
 			}
-			offenseCount = 0
+			violationCount = 0
 			receiver.fetchReports(t.Context(), m.archive.ServerKeys[2].Public(), []ReportID{id})
-			if offenseCount != test.expectedCount {
-				t.Errorf("%s: offenseCount=%d, expected %d", test.name, offenseCount, test.expectedCount)
+			if violationCount != test.expectedCount {
+				t.Errorf("%s: violationCount=%d, expected %d", test.name, violationCount, test.expectedCount)
 			}
 		}
 		if !hasExcluded(3)(receiver) {

@@ -1,13 +1,16 @@
 package auditor
 
 import (
+	"bytes"
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/violation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
@@ -29,7 +32,7 @@ func TestStoredFailureAppliesOnlyIfIntactAndWithinItsLifetime(t *testing.T) {
 				if _, err := os.Stat(path); err == nil {
 					m.t.Errorf("%s exists in a mesh without a failure", failureFileName)
 				}
-				encoded := signing.Encode([]storedFailure{{
+				encoded := signing.Encode([]violation.Failure{{
 					Server: m.servers[0].service.key, Outcome: attestation.OutcomeMisconduct, Expiry: attestation.EncodeExpiry(time.Now().Add(test.remaining)),
 				}})
 				if test.isDamaged {
@@ -47,20 +50,22 @@ func TestStoredFailureAppliesOnlyIfIntactAndWithinItsLifetime(t *testing.T) {
 	}
 }
 
-// storeFailure records a failure of server that expires after remaining, runs maintainFailures at now,
+// storeFailure records a failure of server that expires after remaining, runs writeFailures at now,
 // and returns the failures on disk.
-func storeFailure(t *testing.T, s *Service, server byte, remaining time.Duration, now time.Time) map[failureKey]storedFailure {
+func storeFailure(t *testing.T, s *Service, server byte, remaining time.Duration, now time.Time) []violation.Failure {
 	t.Helper()
-	s.failureStore.add(storedFailure{
+	s.violations.Store.Add(violation.Failure{
 		Server: signing.PublicKey{server}, Outcome: attestation.OutcomeMisconduct, Expiry: attestation.EncodeExpiry(s.config.Gossip.Now().Add(remaining)),
 	})
-	s.maintainFailures(t.Context(), now)
+	s.writeFailures(t.Context(), now)
 	s.workers.Wait()
-	var stored failureStore
-	if err := stored.load(s.config.DataDirectory); err != nil {
-		t.Fatal(err)
+	store, loadErr := loadFailures(s.config.DataDirectory)
+	failures, err := signing.Decode[[]violation.Failure](store.Encode())
+	if err != nil || loadErr != nil {
+		t.Fatal(loadErr, err)
 	}
-	return stored.failures
+	slices.SortFunc(failures, func(a, b violation.Failure) int { return bytes.Compare(a.Server[:], b.Server[:]) })
+	return failures
 }
 
 func TestNewFailureIsWrittenAtOnceAndAnExtensionAfterAnAuditInterval(t *testing.T) {

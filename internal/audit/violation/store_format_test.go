@@ -1,6 +1,7 @@
-package auditor
+package violation
 
 import (
+	"os"
 	"path/filepath"
 	"reflect"
 	"testing"
@@ -13,13 +14,17 @@ import (
 
 // Every later version must load this file.
 func TestStoredFailuresOfVersion1AreLoaded(t *testing.T) {
-	expected := storedFailure{
+	expected := Failure{
 		Server: signing.PublicKey{1}, Outcome: attestation.OutcomeFalseReceipt, Expiry: 1_800_000_000,
 		FileLists: [][]content.ID{{{2}}, {{3}, {4}}}, Incarnation: signing.Incarnation{5}, MajorityCount: 2, IsOwn: true,
 	}
-	golden.Check(t, filepath.Join("testdata", failureFileName), signing.Encode([]storedFailure{expected}))
-	var store failureStore
-	if err := store.load("testdata"); err != nil || !reflect.DeepEqual(store.failures[expected.getKey()], expected) {
+	path := filepath.Join("testdata", "conduct-v1.cbor")
+	golden.Check(t, path, signing.Encode([]Failure{expected}))
+	encoded, err := os.ReadFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if store, err := DecodeStore(encoded); err != nil || !reflect.DeepEqual(store.failures[expected.getKey()], expected) {
 		t.Errorf("failures=%+v err=%v, expected %+v", store.failures, err, expected)
 	}
 }

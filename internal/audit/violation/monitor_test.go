@@ -1,4 +1,4 @@
-package misconduct
+package violation
 
 import (
 	"context"
@@ -14,58 +14,58 @@ import (
 )
 
 var (
-	offender, receiver = signing.PublicKey{1}, signing.PublicKey{2}
-	errOffense         = errors.New("offense")
+	violator, receiver = signing.PublicKey{1}, signing.PublicKey{2}
+	errViolation       = errors.New("violation")
 )
 
 func requireFlag(t *testing.T, m *Monitor, expected error) {
 	t.Helper()
-	if actual := m.CheckPeer(offender); !errors.Is(actual, expected) {
-		t.Fatalf("CheckPeer(offender) = %v, expected %v", actual, expected)
+	if actual := m.CheckPeer(violator); !errors.Is(actual, expected) {
+		t.Fatalf("CheckPeer(violator) = %v, expected %v", actual, expected)
 	}
 	if actual := m.CheckPeer(receiver); actual != nil {
 		t.Fatalf("CheckPeer(receiver) = %v, expected nil", actual)
 	}
 }
 
-func TestThirdOffenseFlagsPeerUntilOnePeriodAfterTheLast(t *testing.T) {
+func TestThirdViolationFlagsPeerUntilOnePeriodAfterTheLast(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m := NewMonitor(membership.DefaultPolicy())
-		for range 20 { // Offenses that are a period apart never add up.
-			m.ReportOffense(offender, errOffense)
+		for range 20 { // Violations that are a period apart never add up.
+			m.ReportViolation(violator, errViolation)
 			requireFlag(t, m, nil)
 			time.Sleep(10 * time.Minute)
 		}
 		for range 2 {
-			m.ReportOffense(offender, errOffense)
+			m.ReportViolation(violator, errViolation)
 			requireFlag(t, m, nil)
 		}
 		for range 1000 {
-			m.ReportOffense(offender, errOffense)
-			requireFlag(t, m, errOffense)
+			m.ReportViolation(violator, errViolation)
+			requireFlag(t, m, errViolation)
 		}
 		time.Sleep(10*time.Minute - time.Second)
-		requireFlag(t, m, errOffense)
+		requireFlag(t, m, errViolation)
 		time.Sleep(time.Second)
 		requireFlag(t, m, nil)
 	})
 }
 
-func TestRepeatsOfAnInvalidMessageAreOneOffense(t *testing.T) {
+func TestRepeatsOfAnInvalidMessageAreOneViolation(t *testing.T) {
 	m := NewMonitor(membership.DefaultPolicy())
 	for index := range 100 {
-		m.ReportInvalidMessage(offender, []byte{byte(index % 2)}, errOffense)
+		m.ReportInvalidMessage(violator, []byte{byte(index % 2)}, errViolation)
 	}
 	requireFlag(t, m, nil)
-	m.ReportInvalidMessage(offender, []byte{2}, errOffense)
-	requireFlag(t, m, errOffense)
+	m.ReportInvalidMessage(violator, []byte{2}, errViolation)
+	requireFlag(t, m, errViolation)
 }
 
 func TestOnlyFloodOfWatchedMethodsFlagsPeer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m, mesh := NewMonitor(membership.DefaultPolicy()), transporttest.NewMesh()
 		defer mesh.Close()
-		sender, network := mesh.Join(offender), m.WatchNetwork(mesh.Join(receiver), "watched/1")
+		sender, network := mesh.Join(violator), m.WatchNetwork(mesh.Join(receiver), "watched/1")
 		for _, method := range []string{"watched/1", "other/1"} {
 			network.Handle(method, transport.Options{}, func(context.Context, signing.PublicKey, []byte) ([]byte, error) { return nil, nil })
 		}
@@ -86,23 +86,23 @@ func TestOnlyFloodOfWatchedMethodsFlagsPeer(t *testing.T) {
 	})
 }
 
-func TestInheritedFlagLastsOnePeriodAtMostAndOneOffenseRenewsIt(t *testing.T) {
+func TestInheritedFlagLastsOnePeriodAtMostAndOneViolationRenewsIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m := NewMonitor(membership.DefaultPolicy())
-		m.FlagPeer(offender, -time.Second)
-		m.ReportOffense(offender, errOffense)
+		m.FlagPeer(violator, -time.Second)
+		m.ReportViolation(violator, errViolation)
 		requireFlag(t, m, nil)
 		m = NewMonitor(membership.DefaultPolicy())
-		m.FlagPeer(offender, time.Hour)
-		m.FlagPeer(offender, time.Second)
-		if actual := time.Until(m.GetFlagExpiry(offender)); actual != m.period {
+		m.FlagPeer(violator, time.Hour)
+		m.FlagPeer(violator, time.Second)
+		if actual := time.Until(m.GetFlagExpiry(violator)); actual != m.period {
 			t.Errorf("the flag lasts %v, expected %v", actual, m.period)
 		}
 		time.Sleep(m.period - time.Second)
 		requireFlag(t, m, errInherited)
-		m.ReportOffense(offender, errOffense)
+		m.ReportViolation(violator, errViolation)
 		time.Sleep(m.period - time.Second)
-		requireFlag(t, m, errOffense)
+		requireFlag(t, m, errViolation)
 		time.Sleep(time.Second)
 		requireFlag(t, m, nil)
 	})

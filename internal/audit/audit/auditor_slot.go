@@ -10,11 +10,11 @@ import (
 )
 
 // maxSeatCount bounds the current and former auditors that are remembered for one server.
-const maxSeatCount = 32
+const maxSlotCount = 32
 
-// seat is one current or former auditor of a server, with its latest verdict. The verdict stays
+// auditorSlot is one current or former auditor of a server, with its latest verdict. The verdict stays
 // until it expires, even if the auditor restarts and its next attestation omits it.
-type seat struct {
+type auditorSlot struct {
 	auditor, operator int
 	// joinedAt and leftAt bound the assignment as this node saw it. leftAt is zero while it lasts.
 	joinedAt, leftAt time.Time
@@ -28,9 +28,9 @@ type seat struct {
 	sampledEpoch uint64
 }
 
-func (s *seat) isCurrent() bool { return s.leftAt.IsZero() }
+func (s *auditorSlot) isCurrent() bool { return s.leftAt.IsZero() }
 
-func (s *seat) recordVerdict(verdict *attestation.Verdict, attestedAt time.Time) {
+func (s *auditorSlot) recordVerdict(verdict *attestation.Verdict, attestedAt time.Time) {
 	s.outcome, s.epoch, s.digest = verdict.Outcome, verdict.Epoch, verdict.Claim
 	s.verdictAt = attestedAt.Add(-time.Duration(verdict.AgeMillis) * time.Millisecond)
 	if s.outcome != attestation.OutcomePass {
@@ -40,17 +40,18 @@ func (s *seat) recordVerdict(verdict *attestation.Verdict, attestedAt time.Time)
 
 // tally is the count of one server's verdicts.
 type tally struct {
-	passes []*seat
+	passes []*auditorSlot
 	// voteCount is the number of auditors that count, and currentPassCount the passes among them
 	// that come from current auditors.
 	voteCount, currentPassCount int
-	failure                     attestation.Outcome
+	// failure is the most reported failing outcome, or zero if too few report it.
+	failure attestation.Outcome
 }
 
 func (t *tally) isMajority() bool { return 2*len(t.passes) > t.voteCount }
 
-// readOutcome returns the seat's outcome, or zero if it has expired or predates a loss.
-func (r *record) readOutcome(s *seat, now time.Time, policy *membership.Policy) attestation.Outcome {
+// readOutcome returns the slot's outcome, or zero if it has expired or predates a loss.
+func (r *record) readOutcome(s *auditorSlot, now time.Time, policy *membership.Policy) attestation.Outcome {
 	if !isWithin(now, s.verdictAt, policy.PassLifetime, policy) {
 		return 0
 	}
@@ -63,11 +64,11 @@ func (r *record) readOutcome(s *seat, now time.Time, policy *membership.Policy) 
 
 // countVerdicts counts one vote for each current auditor. A former auditor of a different operator
 // substitutes for one that has not reported, so that a handover leaves no gap.
-func (r *record) countVerdicts(buffer []*seat, now time.Time, policy *membership.Policy) tally {
+func (r *record) countVerdicts(buffer []*auditorSlot, now time.Time, policy *membership.Policy) tally {
 	result := tally{passes: buffer[:0]}
 	var failureCounts [attestation.MaxOutcome + 1]int
-	operators := make([]int, 0, maxSeatCount)
-	count := func(s *seat, outcome attestation.Outcome) {
+	operators := make([]int, 0, maxSlotCount)
+	count := func(s *auditorSlot, outcome attestation.Outcome) {
 		operators = append(operators, s.operator)
 		if outcome == attestation.OutcomePass {
 			result.passes = append(result.passes, s)
@@ -77,8 +78,8 @@ func (r *record) countVerdicts(buffer []*seat, now time.Time, policy *membership
 	}
 	wasVerified := r.status != nil && r.status.State == Verified
 	silentCount, handoverCount := 0, 0
-	for index := range r.seats { // Current seats come first, then the most recently left.
-		s := &r.seats[index]
+	for index := range r.slots { // Current slots come first, then the most recently left.
+		s := &r.slots[index]
 		outcome := r.readOutcome(s, now, policy)
 		switch {
 		case !s.isCurrent():
@@ -103,13 +104,16 @@ func (r *record) countVerdicts(buffer []*seat, now time.Time, policy *membership
 			count(s, outcome)
 		}
 	}
+	if !IsCorroborated(failureCounts[result.failure], r.countCurrentSlots()) {
+		result.failure = 0
+	}
 	result.voteCount = len(operators) + silentCount
 	return result
 }
 
 // computeAudited returns the part of the latest inventory that a majority has sampled.
 func (r *record) computeAudited(votes *tally) attestation.Inventory {
-	sampled := make([]*seat, 0, maxSeatCount)
+	sampled := make([]*auditorSlot, 0, maxSlotCount)
 	for _, s := range votes.passes {
 		if found := r.claims.find(s.digest); found != nil {
 			s.sampled, s.sampledEpoch = found, s.epoch
@@ -121,12 +125,12 @@ func (r *record) computeAudited(votes *tally) attestation.Inventory {
 	if len(sampled) <= votes.voteCount/2 {
 		return attestation.Inventory{}
 	}
-	fullMajority := r.countCurrentSeats()/2 + 1
+	fullMajority := r.countCurrentSlots()/2 + 1
 	majority := min(len(sampled), fullMajority)
 	// Epochs and claims are ranked apart, so that a minority of auditors can hold back neither.
-	slices.SortFunc(sampled, func(a, b *seat) int { return cmp.Compare(b.sampledEpoch, a.sampledEpoch) })
+	slices.SortFunc(sampled, func(a, b *auditorSlot) int { return cmp.Compare(b.sampledEpoch, a.sampledEpoch) })
 	epoch := min(sampled[majority-1].sampledEpoch, r.latest.Inventory.Epoch)
-	slices.SortFunc(sampled, func(a, b *seat) int { return cmp.Compare(b.sampled.order, a.sampled.order) })
+	slices.SortFunc(sampled, func(a, b *auditorSlot) int { return cmp.Compare(b.sampled.order, a.sampled.order) })
 	audited := r.intersectClaims(sampled[:majority])
 	audited.Epoch = epoch
 	if majority < fullMajority {
@@ -142,11 +146,11 @@ type intersection struct {
 	inventory attestation.Inventory
 }
 
-// intersectClaims returns what the latest claim and those that the seats sampled all cover. The
-// seats are in descending order of claim. Most reviews find the claims of the previous one.
-func (r *record) intersectClaims(seats []*seat) attestation.Inventory {
-	claims := append(make([]*claim, 0, maxSeatCount+1), r.claims[len(r.claims)-1])
-	for _, s := range seats {
+// intersectClaims returns what the latest claim and those that the slots sampled all cover. The
+// slots are in descending order of claim. Most reviews find the claims of the previous one.
+func (r *record) intersectClaims(slots []*auditorSlot) attestation.Inventory {
+	claims := append(make([]*claim, 0, maxSlotCount+1), r.claims[len(r.claims)-1])
+	for _, s := range slots {
 		claims = append(claims, s.sampled)
 	}
 	claims = slices.Compact(claims)

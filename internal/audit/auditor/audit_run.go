@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/violation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/challenge"
@@ -15,15 +16,17 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
-// examination is one audit of one server. It runs on its own goroutine, and touches neither the
-// tracker nor its duty.
-type examination struct {
+// auditRun is one audit of one server. It runs on its own goroutine, and touches neither the
+// tracker nor its assignment.
+type auditRun struct {
 	service *Service
 	target  audit.Target
-	// duty is nil for a reader's challenge, which asks only the open samples and gives no verdict.
-	duty *duty
+	// auditAssignment is nil for a reader's challenge, which asks only the open samples and gives no verdict.
+	assignment *auditAssignment
 	progress
-	conductChecks
+	checks violation.Checks
+	// repairProgress is the assessment of a failed challenge of the current repair progress.
+	repairProgress audit.Assessment
 	// wasPassing is set if this auditor's previous verdict is a pass.
 	wasPassing bool
 	timeout    time.Duration
@@ -56,12 +59,12 @@ func listSamples(probes []probe) []challenge.Sample {
 	return samples
 }
 
-func (e *examination) run(ctx context.Context) {
+func (e *auditRun) run(ctx context.Context) {
 	e.random = newPrivateRandom()
 	e.epoch = e.service.config.Ledger.Current().Header.Epoch
 	e.inventory = e.target.Statement.Inventory
 	e.inventory.Epoch = min(e.inventory.Epoch, e.epoch)
-	if e.duty == nil {
+	if e.assignment == nil {
 		e.askOpenSamples(ctx)
 		return
 	}
@@ -77,13 +80,13 @@ func (e *examination) run(ctx context.Context) {
 	var publicErr error
 	var reader sync.WaitGroup
 	reader.Go(func() { e.failedRead, publicErr = e.readPublicURL(ctx, reads) })
-	if e.hasRelayCheck {
+	if e.checks.HasRelayCheck {
 		reader.Go(func() { e.checkRelay(ctx) })
 	}
 	isProven := e.askOpenSamples(ctx) && e.askNewSamples(ctx, shards) && e.askRepairProgress(ctx)
 	if isProven {
-		e.askRequiredFiles(ctx, &e.receipts)
-		e.askRequiredFiles(ctx, &e.repairs)
+		e.askRequiredFiles(ctx, &e.checks.Receipts)
+		e.askRequiredFiles(ctx, &e.checks.Repairs)
 	}
 	reader.Wait()
 	switch {
@@ -104,7 +107,7 @@ func (e *examination) run(ctx context.Context) {
 
 // askOpenSamples repeats the unanswered samples that the current inventory still covers.
 // Withdrawing one instead of answering it costs the server a recovery audit.
-func (e *examination) askOpenSamples(ctx context.Context) bool {
+func (e *auditRun) askOpenSamples(ctx context.Context) bool {
 	var probes []probe
 	for _, sample := range e.open {
 		record, found, err := e.service.config.Ledger.LookupID(sample.ID)
@@ -123,8 +126,8 @@ func (e *examination) askOpenSamples(ctx context.Context) bool {
 	return len(probes) == 0 || e.askProbes(ctx, probes)
 }
 
-// askNewSamples asks the routine samples, those of newly claimed files, and those that the server owes.
-func (e *examination) askNewSamples(ctx context.Context, shards []uint32) bool {
+// askNewSamples asks the routine samples, those of newly claimed files, and the remaining recovery samples.
+func (e *auditRun) askNewSamples(ctx context.Context, shards []uint32) bool {
 	policy := &e.service.config.Policy
 	probes, err := e.drawProbes(nil, shards, 0, policy.SampleCount)
 	routineCount := len(probes)
@@ -136,25 +139,25 @@ func (e *examination) askNewSamples(ctx context.Context, shards []uint32) bool {
 	if err != nil || !e.askProbes(ctx, probes) {
 		return false
 	}
-	for e.owedCount > 0 {
-		probes, e.err = e.drawProbes(nil, shards, 0, min(e.owedCount, challenge.MaxSampleCount))
+	for e.remainingSampleCount > 0 {
+		probes, e.err = e.drawProbes(nil, shards, 0, min(e.remainingSampleCount, challenge.MaxSampleCount))
 		if e.err != nil {
 			return false
 		}
 		if len(probes) == 0 {
-			break // The server claims no file, and owes the samples until it does.
+			break // The server claims no file, and the samples remain until it does.
 		}
 		if !e.askProbes(ctx, probes) {
 			return false
 		}
-		e.owedCount -= len(probes)
+		e.remainingSampleCount -= len(probes)
 	}
 	return true
 }
 
 // askProbes sends probes in as many challenges as they need, and one if there are none. After a
 // failure it sets the outcome and keeps the unanswered samples open.
-func (e *examination) askProbes(ctx context.Context, probes []probe) bool {
+func (e *auditRun) askProbes(ctx context.Context, probes []probe) bool {
 	for {
 		batch := probes[:min(len(probes), challenge.MaxSampleCount)]
 		assessment := e.sendChallenge(ctx, batch)
@@ -175,7 +178,7 @@ func (e *examination) askProbes(ctx context.Context, probes []probe) bool {
 }
 
 // askRepairProgress samples one file from the reported progress of each repair.
-func (e *examination) askRepairProgress(ctx context.Context) bool {
+func (e *auditRun) askRepairProgress(ctx context.Context) bool {
 	probes, err := e.drawRepairProbes()
 	e.err = err
 	if err != nil {
@@ -192,7 +195,7 @@ func (e *examination) askRepairProgress(ctx context.Context) bool {
 }
 
 // sendChallenge asks at most [challenge.MaxSampleCount] probes, and submits any evidence or loss.
-func (e *examination) sendChallenge(ctx context.Context, probes []probe) audit.Assessment {
+func (e *auditRun) sendChallenge(ctx context.Context, probes []probe) audit.Assessment {
 	s, key := e.service, e.target.Status.Key
 	question := challenge.New(key, e.target.Statement.Incarnation, e.target.Statement.Sequence, listSamples(probes))
 	ctx, cancel := context.WithTimeout(ctx, e.timeout)
@@ -225,7 +228,7 @@ func (e *examination) sendChallenge(ctx context.Context, probes []probe) audit.A
 
 // observeResponder detects two live incarnations of which gossip relays only one. After a restart,
 // the new incarnation answers for the old one's last attestation, but the old one signs no further one.
-func (e *examination) observeResponder(responder signing.Incarnation) {
+func (e *auditRun) observeResponder(responder signing.Incarnation) {
 	switch statement := e.target.Statement; {
 	case responder == statement.Incarnation:
 	case responder != e.otherResponder || e.otherSequence == 0:

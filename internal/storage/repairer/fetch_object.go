@@ -1,0 +1,28 @@
+package repairer
+
+import (
+	"context"
+	"io"
+	"slices"
+	"sync"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
+)
+
+// FetchObject stores one live object from its holders, whether or not its shard is assigned to this server.
+func (s *Service) FetchObject(ctx context.Context, object content.Object) error {
+	var fetches sync.WaitGroup
+	defer fetches.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	return s.config.Holdings.Store(ctx, slices.Values([]content.Object{object}), func(content.Object) (io.ReadCloser, error) {
+		reader, writer := io.Pipe()
+		fetches.Go(func() {
+			request := download.Request{Object: object, Mirrors: s.config.Locator.FindCandidates(ctx, object), Locator: s.config.Locator}
+			_, err := s.config.Downloader.Read(ctx, request, writer)
+			writer.CloseWithError(err)
+		})
+		return reader, nil
+	})
+}
