@@ -20,8 +20,9 @@ var (
 	// LinkClassesMbit lists the link rates of servers, in ascending order.
 	LinkClassesMbit = []int{50, 500, 2000}
 
-	serverPercents        = []int{40, 33, 20, 7}
-	linkPercents          = []int{30, 50, 20}
+	// ServerPercents holds each region's share of the servers, and LinkPercents each link class's.
+	ServerPercents        = []int{40, 33, 20, 7}
+	LinkPercents          = []int{30, 50, 20}
 	roundTripMilliseconds = [RegionCount][RegionCount]int{
 		{20, 90, 200, 280},
 		{90, 20, 160, 180},
@@ -86,10 +87,10 @@ func planOperators(topology Topology, random *rand.Rand) (operators []operatorPl
 		}
 		return operators
 	}
-	operatorCounts := Apportion(topology.OperatorCount, serverPercents, slices.Repeat([]int{1}, RegionCount))
-	for region, serverCount := range Apportion(topology.ServerCount, serverPercents, operatorCounts) {
+	operatorCounts := Apportion(topology.OperatorCount, ServerPercents, slices.Repeat([]int{1}, RegionCount))
+	for region, serverCount := range Apportion(topology.ServerCount, ServerPercents, operatorCounts) {
 		var links []int
-		for class, count := range Apportion(serverCount, linkPercents, nil) {
+		for class, count := range Apportion(serverCount, LinkPercents, nil) {
 			links = append(links, slices.Repeat(LinkClassesMbit[class:class+1], count)...)
 		}
 		random.Shuffle(len(links), func(a, b int) { links[a], links[b] = links[b], links[a] })

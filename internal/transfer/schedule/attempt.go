@@ -104,9 +104,8 @@ func (a *Attempt) RecordHeader(now time.Time, header Header) {
 	}
 	j, s, source := a.job, a.job.scheduler, a.server
 	if j.task.ServiceTime == 0 {
-		s.distances.recordLatency(source, now.Sub(a.sentAt))
+		s.distances.recordLatency(source, a.sentAt, now)
 	}
-	s.lastAnsweredStart = maxTime(s.lastAnsweredStart, a.startedAt)
 	s.link.addStreams(now, 1)
 	source.respondedAt, source.failure = now, nil
 	source.load, source.loadAt, source.loadBytes = header.Load, now, max(a.pendingBytes, 1)
@@ -158,6 +157,9 @@ func (a *Attempt) cancelRivals(now time.Time) {
 			continue
 		}
 		rivalFinishAt := maxTime(now, rival.sentAt.Add(rival.server.predictRoundTrip())).Add(rival.transferTime)
+		if rival.receivedBytes > 0 {
+			rivalFinishAt = now.Add(time.Duration(moveFactor * float64(rival.predictRemainingTime(now))))
+		}
 		if !isLater || finishAt.Before(rivalFinishAt) {
 			rival.recordOvertaking(now, a)
 			rival.cancel(now)

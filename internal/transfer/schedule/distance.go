@@ -73,12 +73,18 @@ func (r *region) addSample(measured *server) {
 	r.roundTrip = roundTrips[(len(roundTrips)-1)/2]
 }
 
-// recordLatency takes the time from a request on an open connection to its header.
-func (t *distanceTable) recordLatency(source *server, latency time.Duration) {
-	latency = max(latency, time.Microsecond)
+// recordLatency takes the time from a request on an open connection to its header. Requests that
+// were late together count once, so that the answers of a server that was paused do not postpone every hedge.
+func (t *distanceTable) recordLatency(source *server, sentAt, now time.Time) {
+	latency := max(now.Sub(sentAt), time.Microsecond)
 	if expected := source.roundTrip; expected > 0 {
-		// The limit keeps the late answers of a server that was paused from postponing every hedge.
-		excess := min(max(latency-expected, 0), 4*t.deviation+expected+minLatenessMargin)
+		excess := max(latency-expected, 0)
+		if limit := 4*t.deviation + expected + minLatenessMargin; excess > limit {
+			if sentAt.Before(source.lateAt) {
+				return
+			}
+			excess, source.lateAt = limit, now
+		}
 		t.deviation += (excess - t.deviation) / 16
 		latency = min(latency, expected+excess/16)
 	}

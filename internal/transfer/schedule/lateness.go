@@ -7,6 +7,8 @@ import "time"
 const (
 	silenceFactor  = 4
 	minSilenceTime = time.Second
+	// transitFactor is the number of round trips for which a slow response continues beside its replacement.
+	transitFactor = 3
 	// minAnswerTime is the time that the body of a lookup may take.
 	minAnswerTime = 250 * time.Millisecond
 )
@@ -31,7 +33,7 @@ func (a *Attempt) assess(now time.Time, outlook *forecast, wakeAt *time.Time) {
 	switch {
 	case a.hasResponse():
 		outlook.remainingTime = min(outlook.remainingTime, a.predictRemainingTime(now))
-		outlook.hedgeBytes = max(outlook.hedgeBytes, requestBytes+3*a.predictBytesInTransit(now))
+		outlook.hedgeBytes = max(outlook.hedgeBytes, requestBytes+transitFactor*a.predictBytesInTransit(now))
 	case a.isSilent(now, deadline):
 		outlook.silentCount++
 		if !a.server.respondedAt.After(a.sentAt) {
@@ -99,13 +101,18 @@ func (a *Attempt) predictRemainingTime(now time.Time) time.Duration {
 	return max(computeTransferTime(a.pendingBytes, a.measureOwnRate(now)), now.Sub(a.progressAt))
 }
 
-// predictBytesInTransit returns what the server sends in one round trip.
+// predictBytesInTransit returns what the server sends in one round trip, or has sent into the queue
+// before the reader's link.
 func (a *Attempt) predictBytesInTransit(now time.Time) int64 {
 	if a.job.isLookup() {
-		return min(a.receivedBytes, maxBytesInTransit) / 3 // A second answer starts at its first byte.
+		return min(a.receivedBytes, maxBytesInTransit) / transitFactor // A second answer starts at its first byte.
 	}
-	delay := a.server.predictRoundTrip() + a.job.scheduler.link.predictQueueDelay()
-	return int64(min(a.measureOwnRate(now)*delay.Seconds(), float64(min(a.pendingBytes, maxBytesInTransit))))
+	queueDelay := a.job.scheduler.link.predictQueueDelay()
+	byteCount := a.measureOwnRate(now) * (a.server.predictRoundTrip() + queueDelay).Seconds()
+	if queueDelay > a.server.predictRoundTrip() {
+		byteCount = max(byteCount, 2*queuedBytesPerStream)
+	}
+	return int64(min(byteCount, float64(min(a.pendingBytes, maxBytesInTransit))))
 }
 
 // measureRate corrects the server's rate by all that it sent during this response, complete or not.

@@ -22,6 +22,8 @@ type link struct {
 	// capacity is the highest recent rate, in bytes a second.
 	capacity   float64
 	isMeasured bool
+	// busyTime is the total time with a stream.
+	busyTime time.Duration
 	// streamCount is the number of responses whose body is being received.
 	streamCount int
 	counters    linkCounters
@@ -48,6 +50,7 @@ type linkSample struct {
 
 func (l *link) advance(now time.Time) {
 	if l.streamCount > 0 {
+		l.busyTime += now.Sub(l.updatedAt)
 		l.sample.busyTime += now.Sub(l.updatedAt)
 	} else {
 		l.sample.hasIdleTime = l.sample.byteCount > 0
@@ -92,9 +95,14 @@ func (l *link) isBottleneck(start linkCounters, elapsed time.Duration, byteCount
 	return isBusy && float64(4*byteCount+queuedBytesPerStream) >= l.counters.fairBytes-start.fairBytes
 }
 
-// predictQueueDelay returns how long a new response may wait behind the running ones.
+// predictQueueDelay returns how long a new response may wait behind the running ones. Until the
+// link is measured, it may be as slow as the bytes so far suggest.
 func (l *link) predictQueueDelay() time.Duration {
-	return min(computeTransferTime(int64(l.streamCount)*queuedBytesPerStream, l.capacity), maxQueueDelay)
+	rate := l.capacity
+	if !l.isMeasured && l.counters.receivedBytes >= queuedBytesPerStream && l.busyTime > 0 {
+		rate = min(rate, float64(l.counters.receivedBytes)/l.busyTime.Seconds())
+	}
+	return min(computeTransferTime(int64(l.streamCount)*queuedBytesPerStream, rate), maxQueueDelay)
 }
 
 // computeWindow returns the bytes that may be requested and not yet received.

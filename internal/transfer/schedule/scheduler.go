@@ -85,8 +85,6 @@ type Scheduler struct {
 	searches   searchTable
 	spreads    spreadTable
 	statistics Statistics
-	// lastAnsweredStart is the latest start of a request that has had a response.
-	lastAnsweredStart time.Time
 	// starvedUntil is the time before which no request counts as late, because this process is.
 	starvedUntil time.Time
 }

@@ -39,6 +39,8 @@ type server struct {
 	linkRate float64
 	// roundTrip follows the shortest recent times from a request to its header. It is 0 until measured.
 	roundTrip time.Duration
+	// lateAt is the time of the last header that took much longer.
+	lateAt time.Time
 	// idleCount estimates the open connections that carry no request.
 	idleCount int
 	// pendingBytes have been requested and not received. receivedBytes only grows.

@@ -1,0 +1,262 @@
+package simulation
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/pacing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet"
+	scheduling "github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/schedule"
+)
+
+// These have the values of package download, which reader stands in for.
+const (
+	readParallelism  = 32
+	readStallTimeout = 10 * time.Second
+	readBusyTimeout  = 3 * time.Second
+	lookupBytes      = 4 << 10
+)
+
+// reader runs one scheduler behind one link.
+type reader struct {
+	world         *readWorld
+	scheduler     *scheduling.Scheduler
+	region        int
+	linkRate      float64
+	linkBusyUntil time.Duration
+	idleCounts    map[*readMirror]int
+}
+
+func (w *readWorld) newReader(region, linkMbit int) *reader {
+	return w.newReaderWithBusyTimeout(region, linkMbit, readBusyTimeout)
+}
+
+func (w *readWorld) newReaderWithBusyTimeout(region, linkMbit int, busyTimeout time.Duration) *reader {
+	return &reader{
+		world: w, region: region, linkRate: float64(linkMbit) * bytesPerMegabit, idleCounts: map[*readMirror]int{},
+		scheduler: scheduling.New(scheduling.Config{StallTimeout: readStallTimeout, BusyTimeout: busyTimeout, Random: w.random}),
+	}
+}
+
+// readFile looks object up at one of lookupMirrors, unless that is empty, reads it, and adds a record.
+func (r *reader) readFile(object content.Object, lookupMirrors []scheduling.Mirror, isOneShot bool) {
+	w := r.world
+	record := readRecord{startedAt: w.now, size: object.Size, region: r.region, isOneShot: isOneShot}
+	finish := func(isComplete bool) {
+		record.latency, record.isFailed = w.now-record.startedAt, !isComplete
+		w.records = append(w.records, record)
+	}
+	if len(lookupMirrors) == 0 {
+		r.readPieces(object, finish)
+		return
+	}
+	var lookup *readJob
+	lookup = r.startJob(scheduling.Task{Waits: true}, lookupMirrors, func(isComplete bool) {
+		if !isComplete {
+			finish(false)
+			return
+		}
+		if source := lookup.source; isOneShot {
+			r.scheduler.SetCaches(w.caches)
+			r.scheduler.SetCopyCount(w.getTime(), object.ID, source.demand.RecordLookup(w.getTime(), object, source.Region, source.LinkMbit))
+		}
+		r.readPieces(object, finish)
+	})
+}
+
+// readPieces keeps a window of readParallelism pieces.
+func (r *reader) readPieces(object content.Object, finish func(isComplete bool)) {
+	shared := &scheduling.Read{ByteCount: object.Size}
+	holders := r.world.listHolders(object)
+	pieceCount := int((object.Size-1)/scheduling.PieceSize + 1)
+	var jobs []*readJob
+	writtenCount := 0
+	var advance func(isComplete bool)
+	advance = func(isComplete bool) {
+		for writtenCount < len(jobs) && jobs[writtenCount].isClosed {
+			writtenCount++
+		}
+		if !isComplete || writtenCount == pieceCount {
+			for _, job := range jobs {
+				job.close()
+			}
+			finish(isComplete)
+			return
+		}
+		for len(jobs) < min(pieceCount, writtenCount+readParallelism) {
+			index := int64(len(jobs))
+			byteCount := min(scheduling.PieceSize, object.Size-index*scheduling.PieceSize)
+			jobs = append(jobs, r.startJob(scheduling.Task{Object: object.ID, PieceIndex: index, ByteCount: byteCount, Read: shared, Waits: true}, holders, advance))
+		}
+	}
+	advance(true)
+}
+
+// readJob drives one job of the scheduler.
+type readJob struct {
+	reader   *reader
+	task     scheduling.Task
+	job      *scheduling.Job
+	requests []*readRequest
+	// source has sent the last complete response.
+	source            *readMirror
+	onDone            func(isComplete bool)
+	isWoken, isClosed bool
+	timerAt           time.Duration
+}
+
+func (r *reader) startJob(task scheduling.Task, mirrors []scheduling.Mirror, onDone func(isComplete bool)) *readJob {
+	j := &readJob{reader: r, task: task, onDone: onDone}
+	task.Wake = func() {
+		if !j.isWoken {
+			j.isWoken = true
+			r.world.runAfter(0, j.poll)
+		}
+	}
+	j.job = r.scheduler.StartJob(r.world.getTime(), task, mirrors)
+	task.Wake()
+	return j
+}
+
+func (j *readJob) poll() {
+	j.isWoken = false
+	if j.isClosed {
+		return
+	}
+	w := j.reader.world
+	step := j.job.Poll(w.getTime())
+	for _, probe := range step.Probes {
+		j.reader.sendProbe(probe)
+	}
+	if step.State == scheduling.Complete || step.State == scheduling.Exhausted {
+		j.close()
+		j.onDone(step.State == scheduling.Complete)
+		return
+	}
+	for _, request := range j.requests {
+		if slices.Contains(step.Cancel, request.attempt) {
+			request.close()
+		}
+	}
+	for _, attempt := range step.Start {
+		j.sendRequest(attempt)
+	}
+	if dueAt := w.now + max(step.WakeAt.Sub(w.getTime()), time.Microsecond); j.timerAt <= w.now || dueAt < j.timerAt {
+		j.timerAt = dueAt
+		w.runAfter(dueAt-w.now, j.poll)
+	}
+}
+
+func (j *readJob) close() {
+	if !j.isClosed {
+		j.isClosed = true
+		j.job.Close(j.reader.world.getTime())
+		for _, request := range j.requests {
+			request.close()
+		}
+	}
+}
+
+func (r *reader) sendProbe(probe scheduling.Probe) {
+	target := r.world.byURL[probe.URL]
+	delay, result := 2*testnet.GetRoundTrip(r.region, target.filler.region), scheduling.Result{}
+	switch target.fault {
+	case pausedMirror:
+		delay, result = probe.Timeout, scheduling.Result{Outcome: scheduling.TimedOut, Err: errSimulated}
+	case killedMirror:
+		result = scheduling.Result{Outcome: scheduling.Failed, Err: errSimulated}
+	default:
+	}
+	r.world.runAfter(delay, func() { probe.Finish(r.world.getTime(), result) })
+}
+
+// readRequest is one attempt on its connection.
+type readRequest struct {
+	job                        *readJob
+	attempt                    *scheduling.Attempt
+	mirror                     *readMirror
+	flow                       *pacing.Flow[*readRequest]
+	roundTrip, retryAfter      time.Duration
+	size, receivedBytes        int64
+	isClosed, isClosedAtMirror bool
+}
+
+func (j *readJob) sendRequest(attempt *scheduling.Attempt) {
+	r, w := j.reader, j.reader.world
+	request := &readRequest{job: j, attempt: attempt, mirror: w.byURL[attempt.Mirror.URL], size: cmp.Or(j.task.ByteCount-attempt.Offset, lookupBytes)}
+	request.roundTrip = testnet.GetRoundTrip(r.region, request.mirror.filler.region)
+	j.requests = append(j.requests, request)
+	send := func() { w.runAfter(request.roundTrip/2, func() { request.mirror.receiveRequest(request) }) }
+	if r.idleCounts[request.mirror] > 0 || request.mirror.fault == killedMirror {
+		r.idleCounts[request.mirror] = max(r.idleCounts[request.mirror]-1, 0)
+		send()
+	} else {
+		w.runAfter(request.roundTrip, func() {
+			if attempt.RecordConnection(w.getTime()) {
+				send()
+			}
+		})
+	}
+	request.watchStall()
+}
+
+func (q *readRequest) watchStall() {
+	receivedBytes := q.receivedBytes
+	q.job.reader.world.runAfter(readStallTimeout, func() {
+		if q.receivedBytes == receivedBytes || q.isClosed {
+			q.finish(scheduling.TimedOut)
+		} else {
+			q.watchStall()
+		}
+	})
+}
+
+func (q *readRequest) close() {
+	if !q.isClosed {
+		q.isClosed = true
+		q.job.reader.world.runAfter(q.roundTrip/2, func() { q.isClosedAtMirror = true })
+	}
+}
+
+// sendToReader runs action when a small message from the mirror has passed the reader's link.
+func (q *readRequest) sendToReader(action func()) {
+	r := q.job.reader
+	r.world.runAfter(q.roundTrip/2, func() { r.world.runAfter(max(r.linkBusyUntil-r.world.now, 0), action) })
+}
+
+func (q *readRequest) sendHeader(header scheduling.Header) {
+	q.sendToReader(func() { q.attempt.RecordHeader(q.job.reader.world.getTime(), header) })
+}
+
+func (q *readRequest) sendResult(outcome scheduling.Outcome) {
+	q.sendToReader(func() { q.finish(outcome) })
+}
+
+func (q *readRequest) enterReaderLink(byteCount int64) {
+	r, w := q.job.reader, q.job.reader.world
+	r.linkBusyUntil = max(r.linkBusyUntil, w.now) + computeLinkTime(byteCount, r.linkRate)
+	w.runAfter(r.linkBusyUntil-w.now, func() {
+		q.receivedBytes += byteCount
+		q.attempt.RecordBytes(w.getTime(), byteCount, min(q.receivedBytes, q.job.task.ByteCount))
+		if q.receivedBytes == q.size {
+			q.finish(scheduling.Delivered)
+		}
+	})
+}
+
+func (q *readRequest) finish(outcome scheduling.Outcome) {
+	if q.isClosed {
+		return
+	}
+	q.isClosed, q.isClosedAtMirror = true, true
+	result := scheduling.Result{Outcome: outcome, RetryAfter: q.retryAfter, Err: errSimulated}
+	if outcome == scheduling.Delivered {
+		result.Err, q.job.source = nil, q.mirror
+	}
+	if outcome == scheduling.Delivered || outcome == scheduling.Busy {
+		q.job.reader.idleCounts[q.mirror]++
+	}
+	q.attempt.Finish(q.job.reader.world.getTime(), result)
+}

@@ -1,0 +1,153 @@
+package schedule
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+func TestHedgesStayWithinTheBudget(t *testing.T) {
+	for _, byteCount := range []int64{100, PieceSize} {
+		const jobCount = 2000
+		f, mirrors := newFixture(), newMirrors("eu", 2)
+		f.config.HedgeDelay = time.Millisecond
+		for range jobCount {
+			job, step := f.startJob(newPieceTask(byteCount), mirrors)
+			f.advance(time.Millisecond)
+			job.Poll(f.now)
+			f.deliver(step.Start[0])
+		}
+		hedgeCount := f.Statistics().HedgeCount
+		wastedBytes := hedgeCount * min(byteCount, maxBytesInTransit)
+		if hedgeCount == 0 || wastedBytes > initialBudgetBytes+jobCount*byteCount/25 || hedgeCount > jobCount/7 {
+			t.Errorf("byteCount=%d: hedgeCount=%d for %d late jobs, expected some, and at most 4%% of the bytes", byteCount, hedgeCount, jobCount)
+		}
+	}
+}
+
+func TestNewReaderHedgesFewOfItsPieces(t *testing.T) {
+	f, mirrors := newFixture(), newMirrors("eu", 7)
+	var jobs []*Job
+	for range 10 {
+		job, _ := f.startJob(newPieceTask(PieceSize), mirrors)
+		jobs = append(jobs, job)
+	}
+	for range 100 {
+		f.advance(20 * time.Millisecond)
+		for _, job := range jobs {
+			job.Poll(f.now)
+		}
+	}
+	if actual := f.Statistics().HedgeCount; actual != 2 {
+		t.Errorf("hedgeCount=%d after 2 s without a response, expected the 2 that the budget covers", actual)
+	}
+}
+
+func TestExhaustedHedgeBudgetDoesNotAddUpOverSilentMirrors(t *testing.T) {
+	f, mirrors := newFixture(), newMirrors("eu", 24)
+	f.config.HedgeDelay, f.budget.balance, mirrors[23].Verified = 250*time.Millisecond, -1<<40, false
+	job, _ := f.startJob(newPieceTask(5000), mirrors)
+	elapsed := f.pollUntil(job, func(step Step) bool {
+		return slices.ContainsFunc(step.Start, func(started *Attempt) bool { return !started.Mirror.Verified })
+	})
+	if elapsed > 10*time.Second {
+		t.Errorf("the last of 24 mirrors was asked after %v, expected at most 10 s", elapsed)
+	}
+}
+
+func TestHedgeDelayFollowsASlowLinkButNotAPause(t *testing.T) {
+	const latency = 5 * time.Second
+	measureHedgeDelay := func(f *fixture, mirrors []Mirror) time.Duration {
+		job, _ := f.startJob(newPieceTask(1), mirrors)
+		return f.pollUntil(job, hasStart)
+	}
+	f, mirrors := newFixture(), newMirrors("eu", 2)
+	f.measure(testRoundTrip, mirrors...)
+	var paused []*Attempt
+	for range 32 {
+		_, step := f.startJob(newPieceTask(1), mirrors[:1])
+		paused = append(paused, step.Start...)
+		f.advance(time.Millisecond)
+	}
+	f.advance(latency)
+	for _, attempt := range paused {
+		f.deliver(attempt)
+	}
+	if actual := measureHedgeDelay(f, mirrors); actual > 100*time.Millisecond {
+		t.Errorf("the hedge delay after a pause is %v, expected at most 100 ms", actual)
+	}
+	f.measure(latency, slices.Repeat(mirrors, 16)...)
+	if actual := measureHedgeDelay(f, mirrors); actual < 2*time.Second {
+		t.Errorf("the hedge delay after 32 requests of latency=%v is %v, expected at least 2 s", latency, actual)
+	}
+}
+
+func TestMirrorThatAnswersOtherRequestsIsNotDown(t *testing.T) {
+	f, mirrors := newFixture(), newMirrors("eu", 1)
+	for _, expected := range []bool{false, true} {
+		job, _ := f.startJob(newPieceTask(1), mirrors)
+		if !expected {
+			f.measure(time.Second, mirrors...)
+		}
+		f.advance(time.Minute)
+		job.Poll(f.now)
+		if actual := f.IsDown(mirrors[0].URL); actual != expected {
+			t.Errorf("isDown=%v, expected %v", actual, expected)
+		}
+	}
+}
+
+func TestMirrorThatIsDownGetsOneProbeAndNoRead(t *testing.T) {
+	f, mirrors := newFixture(), newMirrors("eu", 2)
+	mirrors[1].Verified = false
+	_, step := f.startJob(newPieceTask(1), mirrors)
+	step.Start[0].Finish(f.now, Result{Outcome: Failed, Err: errTest})
+	var probes []Probe
+	for range 100 {
+		f.advance(time.Second)
+		_, step = f.startJob(newPieceTask(1), mirrors)
+		probes = append(probes, step.Probes...)
+		if step.Start[0].Mirror.Verified {
+			t.Fatal("a read went to the mirror that is down")
+		}
+		f.deliver(step.Start[0])
+	}
+	if len(probes) != 1 {
+		t.Fatalf("probeCount=%d, expected 1", len(probes))
+	}
+	probes[0].Finish(f.now, Result{})
+	if _, step = f.startJob(newPieceTask(1), mirrors); !step.Start[0].Mirror.Verified {
+		t.Error("the verified mirror got no read after a successful probe")
+	}
+}
+
+func TestStarvedProcessPostponesHedges(t *testing.T) {
+	f, mirrors := newFixture(), newMirrors("eu", 2)
+	job, step := f.startJob(newPieceTask(1), mirrors)
+	f.now = step.WakeAt.Add(time.Second)
+	f.RecordTimer(f.now, step.WakeAt)
+	if actual := f.pollUntil(job, hasStart); actual != time.Second {
+		t.Errorf("the hedge followed a timer lag of 1 s after %v, expected 1 s", actual)
+	}
+}
+
+func TestOverloadFailsANewReadSoonAndCausesNoSearch(t *testing.T) {
+	for hasBegun, expected := range map[bool]time.Duration{false: 3 * time.Second, true: minStartedReadWait} {
+		f, task := newFixture(), newPieceTask(PieceSize)
+		task.CanLocate, task.Read = true, new(Read)
+		if hasBegun {
+			task.Read.progressAt = f.now
+		}
+		refuseAll := func(step Step) bool {
+			for _, started := range step.Start {
+				f.refuse(started, Header{Load: Load{Wait: 5 * time.Second}}, Busy)
+			}
+			return step.State == Exhausted || step.Locate != Listed
+		}
+		job, step := f.startJob(task, newMirrors("eu", 3))
+		refuseAll(step)
+		if actual := f.pollUntil(job, refuseAll); (actual - expected).Abs() > 1500*time.Millisecond {
+			t.Errorf("hasBegun=%v: the job ended after %v, expected about %v", hasBegun, actual, expected)
+		}
+	}
+}

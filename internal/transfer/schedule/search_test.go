@@ -1,0 +1,67 @@
+package schedule
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+)
+
+// startSearch returns a job that has reached its last stage, whose candidates are servers.
+func (f *fixture) startSearch(id content.ID, servers []Mirror) *Job {
+	job, _ := f.startJob(Task{Object: id, ByteCount: 1, Waits: true, CanLocate: true}, nil)
+	job.AddMirrors(Located, nil)
+	if job.Poll(f.now).Locate == Searched {
+		job.AddMirrors(Searched, servers)
+	}
+	return job
+}
+
+func TestSearchPastTheLimitIsRefusedAndNotRemembered(t *testing.T) {
+	f, servers := newFixture(), newMirrors("eu", 256)
+	countRequests := func(id byte) (requestCount int, limitError error) {
+		job := f.startSearch(content.ID{1, id}, servers)
+		defer job.Close(f.now)
+		for step := job.Poll(f.now); step.State != Exhausted; step = job.Poll(f.now) {
+			for _, started := range step.Start {
+				requestCount++
+				f.refuse(started, Header{}, Absent)
+			}
+		}
+		_, limitError = job.ListFailures()
+		return requestCount, limitError
+	}
+	for id := range maxSearchRequestCount / len(servers) {
+		_, _ = countRequests(byte(id))
+	}
+	if requestCount, err := countRequests(100); requestCount != 0 || !errors.Is(err, errTooManySearches) {
+		t.Errorf("requestCount=%d err=%v past the limit, expected a refusal and no request", requestCount, err)
+	}
+	f.advance(searchLifetime)
+	if requestCount, err := countRequests(100); requestCount != len(servers) || err != nil {
+		t.Errorf("requestCount=%d err=%v after searchLifetime, expected one request to each server", requestCount, err)
+	}
+}
+
+func TestSearchAsksAServerThatWasSilentOnceItIsBack(t *testing.T) {
+	f, servers := newFixture(), newMirrors("eu", 81)
+	first := f.startSearch(content.ID{1}, servers)
+	var lastProbe Probe
+	f.pollUntil(first, func(step Step) bool {
+		for _, probe := range step.Probes {
+			if probe.URL == servers[80].URL {
+				lastProbe = probe
+			}
+		}
+		return lastProbe.URL != ""
+	})
+	second := f.startSearch(content.ID{1}, servers)
+	first.Close(f.now)
+	if step := second.Poll(f.now); step.State != Waiting || hasStart(step) {
+		t.Fatalf("step=%+v, expected a wait for the silent servers", step)
+	}
+	lastProbe.Finish(f.now, Result{})
+	if step := second.Poll(f.now); len(step.Start) != 1 || step.Start[0].Mirror.URL != servers[80].URL {
+		t.Errorf("step=%+v, expected a request to the server that is back", step)
+	}
+}
