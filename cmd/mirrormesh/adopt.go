@@ -27,8 +27,9 @@ func newAdoptCommand(global *globalOptions) *cobra.Command {
 		Use:   "adopt DIRECTORY",
 		Short: "Serve an existing copy of the files in place",
 		Long: `Serve an existing copy of the files, such as an rsync tree, in place. The command adds DIRECTORY to
-the configuration and has the running server hash it. The tree is never modified or copied, and a
-file in it is served only if the archive has the same content. Repeat the command after an rsync
+the configuration and has the running server hash it. The tree is never modified, and a
+file in it is served only if the archive has the same content. It is copied only when the servers
+that keep copies of their own are draining or lost. Repeat the command after an rsync
 run; the server also notices changes by itself. For a new server, use 'mirrormesh join --adopt'.`,
 		Example: "  mirrormesh adopt /srv/mirror/climate --config /etc/mirrormesh/config.toml",
 		Args:    cobra.ExactArgs(1),

@@ -33,9 +33,13 @@ and neither does a restart; --cancel does.`,
 			return err
 		}
 		return global.printResult(command, status, func(output io.Writer) {
-			if cancel {
+			switch {
+			case cancel:
 				printLine(output, "The drain is cancelled.")
-			} else {
+			case status.AreLinksUnknown:
+				printLine(output, "Other operators hold all %d objects. This server is safe to switch off only if they serve no adopted trees.", status.ObjectCount)
+				printLine(output, "To have that checked, ask the admins to run 'mirrormesh admin upgrade', and repeat this command.")
+			default:
 				printLine(output, "Other operators hold all %d objects. This server is safe to switch off.", status.ObjectCount)
 			}
 		})

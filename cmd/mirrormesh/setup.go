@@ -20,6 +20,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/config"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/volume"
 )
 
 // The files that init and join write into their directory.
@@ -158,6 +159,9 @@ func (f *setupFlags) writeFiles(directory string, publicFiles map[string][]byte,
 	dataDirectory := f.config.DataDirectory
 	if !filepath.IsAbs(dataDirectory) {
 		dataDirectory = filepath.Join(directory, dataDirectory)
+	}
+	if err := volume.CheckOwnership(dataDirectory); err != nil {
+		return err
 	}
 	for name := range keys {
 		if _, err := os.Lstat(filepath.Join(directory, name)); !errors.Is(err, fs.ErrNotExist) {

@@ -62,9 +62,10 @@ type Admin struct {
 
 // Storage configures the object store.
 type Storage struct {
-	Quota               ByteSize `toml:"quota" comment:"The most that objects and temporary files may occupy, such as '4 TB'; '0' is the whole disk less a reserve."`
-	ScrubBytesPerSecond ByteSize `toml:"scrub_bytes_per_second" comment:"The read rate of the background check of every object."`
-	AdoptDirectories    []string `toml:"adopt_directories" comment:"Existing trees to serve from without copying. They are never modified."`
+	Quota                 ByteSize `toml:"quota" comment:"The most that objects and temporary files may occupy, such as '4 TB'; '0' is the whole disk less a reserve."`
+	ReceiveBytesPerSecond ByteSize `toml:"receive_bytes_per_second" comment:"A cap on the files received by repair, upload and cache together, such as '10 MB'; '0' is no cap."`
+	ScrubBytesPerSecond   ByteSize `toml:"scrub_bytes_per_second" comment:"The read rate of the background check of every object."`
+	AdoptDirectories      []string `toml:"adopt_directories" comment:"Existing trees to serve from without copying. They are never modified."`
 }
 
 // Cache configures the gateway's cache.

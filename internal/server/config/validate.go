@@ -12,6 +12,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/blocklist"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/inbound"
 )
 
 // Validate reports every invalid key, and removes a trailing slash from the public URL.
@@ -60,6 +61,9 @@ func (c *Config) Validate() error {
 	reportSize("public.bytes_per_second", c.Public.BytesPerSecond, 0)
 	reportSize("public.bytes_per_month", c.Public.BytesPerMonth, 0)
 	reportSize("storage.quota", c.Storage.Quota, 0)
+	if c.Storage.ReceiveBytesPerSecond != 0 {
+		reportSize("storage.receive_bytes_per_second", c.Storage.ReceiveBytesPerSecond, inbound.MinBytesPerSecond)
+	}
 	reportSize("storage.scrub_bytes_per_second", c.Storage.ScrubBytesPerSecond, 1)
 	reportSize("cache.size", c.Cache.Size, 0)
 	return errors.Join(problems...)

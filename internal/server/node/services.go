@@ -35,6 +35,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/publictls"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/cache"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/holdings"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/inbound"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/repairer"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
@@ -55,6 +56,7 @@ type Services struct {
 	transport  *transport.Transport
 	violations *violation.Monitor
 	downloader *download.Downloader
+	inbound    *inbound.Limiter
 	locator    *catalog.Locator
 	gateway    *gateway.Gateway
 	metrics    *prometheus.Registry
@@ -114,10 +116,11 @@ func (n *node) buildNetwork(s *Services, peerListener net.Listener) (err error) 
 func (n *node) buildStorage(s *Services) (err error) {
 	s.storage = n.reloaded.Load().Storage
 	policy, storage := n.archive.Genesis.Policy, s.storage
+	s.inbound = inbound.NewLimiter(int64(storage.ReceiveBytesPerSecond))
 	s.Holdings, err = holdings.New(holdings.Config{
 		DataDirectory: n.config.DataDirectory, ArchiveID: s.ArchiveID, Key: n.key, Policy: policy, Ledger: s.Ledger,
 		QuotaBytes: int64(storage.Quota), AdoptDirectories: storage.AdoptDirectories, ScrubBytesPerSecond: int64(storage.ScrubBytesPerSecond),
-		FileSystem: n.options.ObjectFileSystem, Logger: n.logger, Metrics: s.metrics,
+		Inbound: s.inbound, FileSystem: n.options.ObjectFileSystem, Logger: n.logger, Metrics: s.metrics,
 	})
 	if err != nil {
 		return err
@@ -133,6 +136,7 @@ func (n *node) buildStorage(s *Services) (err error) {
 		Ledger: s.Ledger, Network: s.Network, Monitor: s.violations, ReadPublic: s.downloader.Probe, Ready: s.Catchup.Ready(),
 		Gossip:        applyWrapper[auditor.Gossip](n.options.WrapAuditorGossip, s.Gossip),
 		Holdings:      applyWrapper[auditor.Holdings](n.options.WrapAuditedHoldings, s.Holdings),
+		ShardFlags:    s.Holdings.ShardFlags,
 		Repairs:       func() []attestation.Repair { return s.Repairer.Repairs() },
 		FetchObject:   func(ctx context.Context, object content.Object) error { return s.Repairer.FetchObject(ctx, object) },
 		DataDirectory: n.config.DataDirectory, Logger: n.logger, Metrics: s.metrics,
@@ -143,6 +147,7 @@ func (n *node) buildStorage(s *Services) (err error) {
 	s.locator = &catalog.Locator{Self: n.key.Public(), ShardBits: policy.ShardBits, Snapshot: s.Auditor.Snapshot}
 	s.Repairer, err = repairer.New(repairer.Config{
 		Server: n.key.Public(), Policy: policy, Ledger: s.Ledger, Downloader: s.downloader, Locator: s.locator, Snapshot: s.Auditor.Snapshot,
+		Inbound: s.inbound, Network: s.Network,
 		Holdings: applyWrapper[repairer.Holdings](n.options.WrapRepairedHoldings, s.Holdings), Logger: n.logger, Metrics: s.metrics,
 	})
 	return err
@@ -231,4 +236,5 @@ func (s *Services) applyBlockLists(settings *config.Config) {
 	blocked, _ := blocklist.Parse(settings.Public.Blocked) // config.Load has validated it.
 	s.gateway.SetBlocked(blocked)
 	s.Auditor.SetBlocked(blocked)
+	s.Repairer.SetBlocked(blocked)
 }

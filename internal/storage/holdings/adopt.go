@@ -42,7 +42,7 @@ func (s *Service) Adopt(ctx context.Context) error {
 	defer s.scanTrigger.fire()
 	return s.store.Adopt(ctx, s.config.AdoptDirectories, objectstore.AdoptHooks{
 		IsExpired: s.isExpired,
-		OnLink:    func(id content.ID) { s.withLock(func() { s.recordStored(id) }) },
+		OnLink:    s.recordLink,
 		OnUnlink: func(id content.ID) error {
 			_, err := s.retractObject(id)
 			return err

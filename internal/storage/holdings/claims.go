@@ -1,9 +1,6 @@
 package holdings
 
 import (
-	"cmp"
-	"maps"
-	"slices"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
@@ -37,14 +34,20 @@ const (
 	needsScan
 	// isPartial: the shard was claimed with missing objects, which count against maxPartialListedCount.
 	isPartial
+	// hasLinks: a live object of the shard may be a link into an adopted tree.
+	hasLinks
+	// hasOversized: the shard is assigned or claimed, and its last scan found an oversized missing object.
+	hasOversized
 
-	savedFlags = isClaimed | isOccupied
+	savedFlags = isClaimed | isOccupied | isPartial
 )
 
 // missingObject is a live object that the store lacks.
 type missingObject struct {
 	addedEpoch uint64
 	since      time.Time
+	// isOversized means that the object exceeds the available space, so nothing waits for it.
+	isOversized bool
 }
 
 type missingSet = map[content.ID]missingObject
@@ -64,8 +67,9 @@ type claims struct {
 	// backlog has the oldest missing object of each claimed shard that lacks more than missing
 	// names. Only a scan clears an entry, and the inventory's epoch stays before it.
 	backlog map[uint32]missingObject
-	// inventory caches the result of getInventory, and is nil after a change.
-	inventory *attestation.Inventory
+	// inventory and shardFlags cache the results of their getters, and are nil after a change.
+	inventory  *attestation.Inventory
+	shardFlags *attestation.ShardFlags
 
 	// isChanged, isRetracted and isUnsaved accumulate until the service resets them.
 	isChanged, isRetracted, isUnsaved bool
@@ -79,7 +83,23 @@ func newClaims(shardBits int) *claims {
 
 func (c *claims) has(shard uint32, flags shardFlags) bool { return c.shards[shard]&flags != 0 }
 
-func (c *claims) markChanged() { c.isChanged, c.isUnsaved, c.inventory = true, true, nil }
+func (c *claims) markChanged() {
+	c.isChanged, c.isUnsaved = true, true
+	c.inventory, c.shardFlags = nil, nil
+}
+
+// setAttestedFlag sets or clears hasLinks or hasOversized.
+func (c *claims) setAttestedFlag(shard uint32, flag shardFlags, isSet bool) {
+	if c.has(shard, flag) != isSet {
+		c.shards[shard] ^= flag
+		c.shardFlags = nil
+	}
+}
+
+// isListed reports whether the inventory names object as missing. Otherwise it may hold the epoch back.
+func (c *claims) isListed(object missingObject) bool {
+	return object.addedEpoch <= c.epoch || object.isOversized
+}
 
 func (c *claims) markOccupied(shard uint32) {
 	c.isUnsaved = c.isUnsaved || !c.has(shard, isOccupied)
@@ -113,6 +133,9 @@ func (c *claims) assign(shard uint32, isNowAssigned bool) {
 		if !c.has(shard, isOccupied) {
 			c.retractShard(shard)
 		}
+		if !c.has(shard, isClaimed) {
+			c.setAttestedFlag(shard, hasOversized, false)
+		}
 	case !c.has(shard, isAssigned|isClaimed):
 		c.shards[shard] |= isAssigned | needsScan
 	default:
@@ -128,6 +151,8 @@ func (c *claims) retractShard(shard uint32) {
 	c.shards[shard] &^= isClaimed | isPartial
 	if c.has(shard, isAssigned) {
 		c.shards[shard] |= isIncomplete
+	} else {
+		c.setAttestedFlag(shard, hasOversized, false)
 	}
 	c.missingCount -= len(c.missing[shard])
 	delete(c.missing, shard)
@@ -148,11 +173,15 @@ func (c *claims) addMissing(id content.ID, object missingObject) (wasCovered boo
 		return false
 	}
 	if known, ok := c.missing[shard][id]; ok {
+		if known.isOversized != object.isOversized {
+			known.isOversized = object.isOversized
+			c.markChanged()
+		}
 		known.addedEpoch = min(known.addedEpoch, object.addedEpoch)
 		c.missing[shard][id] = known
 		return false
 	}
-	if object.addedEpoch > c.epoch && c.missingCount >= maxTrackedCount {
+	if !c.isListed(object) && c.missingCount >= maxTrackedCount {
 		if oldest, ok := c.backlog[shard]; !ok || object.addedEpoch < oldest.addedEpoch {
 			c.backlog[shard] = object
 		}
@@ -163,12 +192,12 @@ func (c *claims) addMissing(id content.ID, object missingObject) (wasCovered boo
 	}
 	c.missing[shard][id] = object
 	c.missingCount++
-	if object.addedEpoch > c.epoch {
-		return false
+	if c.isListed(object) {
+		c.markChanged()
 	}
-	c.markChanged()
-	c.isRetracted = true
-	return true
+	wasCovered = object.addedEpoch <= c.epoch
+	c.isRetracted = c.isRetracted || wasCovered
+	return wasCovered
 }
 
 // addPresent records that the object is stored.
@@ -176,7 +205,7 @@ func (c *claims) addPresent(id content.ID) {
 	shard := content.Shard(id, c.shardBits)
 	c.markOccupied(shard)
 	c.forgetMissing(shard, id)
-	if _, hasBacklog := c.backlog[shard]; hasBacklog || c.has(shard, isIncomplete) {
+	if _, hasBacklog := c.backlog[shard]; hasBacklog || c.has(shard, isIncomplete|hasOversized) {
 		c.shards[shard] |= needsScan
 	}
 }
@@ -219,76 +248,8 @@ func (c *claims) applyScan(shard uint32, missing missingSet) (wasCovered bool) {
 		c.shards[shard] |= isClaimed
 		c.markChanged()
 	}
+	c.skipOversized(shard, missing)
 	return wasCovered
-}
-
-// settle restores the bound on the list of missing IDs, and advances the inventory's epoch as far
-// as that bound allows. It retracts shards that have held the epoch back since before staleTime.
-func (c *claims) settle(staleTime time.Time) {
-	for shard, oldest := range c.backlog {
-		if oldest.since.Before(staleTime) {
-			c.retractShard(shard)
-		}
-	}
-	c.boundList(staleTime, isPartial, maxPartialListedCount)
-	c.advanceEpoch(max(0, maxListedNewCount-c.boundList(staleTime, 0, maxListedCount)))
-}
-
-// boundList retracts, among the shards whose isPartial flag equals partial, those that are stale and then those
-// that list the most missing IDs. It returns the number that the others list, which is at most limit.
-func (c *claims) boundList(staleTime time.Time, partial shardFlags, limit int) (listedCount int) {
-	listedCounts := map[uint32]int{}
-	for shard, objects := range c.missing {
-		if c.shards[shard]&isPartial != partial {
-			continue
-		}
-		for _, object := range objects {
-			if object.addedEpoch <= c.epoch {
-				listedCounts[shard]++
-			} else if object.since.Before(staleTime) {
-				c.retractShard(shard)
-				delete(listedCounts, shard)
-				break
-			}
-		}
-		listedCount += listedCounts[shard]
-	}
-	if listedCount > limit {
-		mostMissingFirst := func(a, b uint32) int { return cmp.Or(listedCounts[b]-listedCounts[a], cmp.Compare(a, b)) }
-		for _, shard := range slices.SortedFunc(maps.Keys(listedCounts), mostMissingFirst) {
-			if listedCount <= limit {
-				break
-			}
-			listedCount -= listedCounts[shard]
-			c.retractShard(shard)
-		}
-	}
-	return listedCount
-}
-
-// advanceEpoch moves the epoch forward past at most newCount missing objects.
-func (c *claims) advanceEpoch(newCount int) {
-	var addedEpochs []uint64
-	for _, objects := range c.missing {
-		for _, object := range objects {
-			if object.addedEpoch > c.epoch {
-				addedEpochs = append(addedEpochs, object.addedEpoch)
-			}
-		}
-	}
-	epoch := c.followedEpoch
-	for _, oldest := range c.backlog {
-		epoch = min(epoch, oldest.addedEpoch-1)
-	}
-	if len(addedEpochs) > newCount {
-		slices.Sort(addedEpochs)
-		epoch = min(epoch, addedEpochs[newCount]-1)
-	}
-	// An epoch that adds nothing to the claimed shards is not worth an attestation or a write.
-	if epoch > c.epoch && (c.coveredThroughEpoch > c.epoch || len(addedEpochs) > 0) {
-		c.markChanged()
-	}
-	c.epoch = max(c.epoch, epoch)
 }
 
 // getInventory returns the inventory. Callers share its Missing and do not modify it.
@@ -297,7 +258,7 @@ func (c *claims) getInventory() attestation.Inventory {
 		var ids []content.ID
 		for _, objects := range c.missing {
 			for id, object := range objects {
-				if object.addedEpoch <= c.epoch {
+				if c.isListed(object) {
 					ids = append(ids, id)
 				}
 			}
@@ -307,4 +268,13 @@ func (c *claims) getInventory() attestation.Inventory {
 	}
 	c.inventory.Epoch = c.epoch
 	return *c.inventory
+}
+
+func (c *claims) getShardFlags() attestation.ShardFlags {
+	if c.shardFlags == nil {
+		linked := c.listShards(func(shard uint32) bool { return c.has(shard, hasLinks) && c.has(shard, isClaimed) })
+		oversized := c.listShards(func(shard uint32) bool { return c.has(shard, hasOversized) })
+		c.shardFlags = &attestation.ShardFlags{Linked: attestation.NewShardSet(linked...), Oversized: attestation.NewShardSet(oversized...)}
+	}
+	return *c.shardFlags
 }

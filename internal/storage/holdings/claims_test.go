@@ -44,7 +44,7 @@ func (m *claimsModel) certify(t *rapid.T) {
 func (m *claimsModel) follow(*rapid.T) {
 	for _, object := range m.objects {
 		if object.addedEpoch > m.claims.followedEpoch && !object.isStored {
-			m.claims.addMissing(object.id, missingObject{object.addedEpoch, time.Unix(1, 0)})
+			m.claims.addMissing(object.id, missingObject{addedEpoch: object.addedEpoch, since: time.Unix(1, 0)})
 		}
 	}
 	m.claims.followedEpoch = m.epoch
@@ -54,7 +54,7 @@ func (m *claimsModel) scanShard(shard uint32) missingSet {
 	missing := missingSet{}
 	for _, object := range m.objects {
 		if object.shard() == shard && !object.isStored && object.addedEpoch <= m.claims.followedEpoch {
-			missing[object.id] = missingObject{object.addedEpoch, time.Unix(1, 0)}
+			missing[object.id] = missingObject{addedEpoch: object.addedEpoch, since: time.Unix(1, 0)}
 		}
 	}
 	m.claims.applyScan(shard, missing)
@@ -71,7 +71,7 @@ func (m *claimsModel) setStored(isStored bool, period int) {
 		if isStored {
 			m.claims.addPresent(object.id)
 		} else {
-			m.claims.addMissing(object.id, missingObject{object.addedEpoch, time.Unix(1, 0)})
+			m.claims.addMissing(object.id, missingObject{addedEpoch: object.addedEpoch, since: time.Unix(1, 0)})
 		}
 	}
 }
@@ -96,9 +96,9 @@ func TestInventoryNeverCoversAnAbsentObjectAndRecovers(t *testing.T) {
 			"assign":  func(t *rapid.T) { m.claims.assign(shards.Draw(t, "shard"), rapid.Bool().Draw(t, "isAssigned")) },
 			"store":   func(t *rapid.T) { m.setStored(true, periods.Draw(t, "period")) },
 			"lose":    func(t *rapid.T) { m.setStored(false, periods.Draw(t, "period")) },
-			"timeout": func(*rapid.T) { m.claims.settle(time.Unix(2, 0)) },
+			"timeout": func(*rapid.T) { m.claims.advanceInventoryEpoch(time.Unix(2, 0)) },
 			"": func(t *rapid.T) {
-				m.claims.settle(time.Time{})
+				m.claims.advanceInventoryEpoch(time.Time{})
 				inventory := m.claims.getInventory()
 				otherMissing := slices.DeleteFunc(slices.Clone(inventory.Missing), func(id content.ID) bool { return m.claims.has(content.Shard(id, modelShardBits), isPartial) })
 				if inventory.Epoch < previousEpoch || inventory.Epoch > m.epoch || len(otherMissing) > maxListedCount || len(inventory.Missing) > attestation.MaxMissingCount {
@@ -121,7 +121,7 @@ func TestInventoryNeverCoversAnAbsentObjectAndRecovers(t *testing.T) {
 				m.scanShard(shard)
 			}
 		}
-		m.claims.settle(time.Time{})
+		m.claims.advanceInventoryEpoch(time.Time{})
 		if inventory := m.claims.getInventory(); inventory.Epoch != m.epoch || inventory.Shards.Len() != 1<<modelShardBits || len(inventory.Missing)+m.claims.missingCount != 0 {
 			t.Fatalf("inventory=%+v with every object stored, expected everything through epoch=%d", inventory, m.epoch)
 		}

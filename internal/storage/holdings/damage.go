@@ -21,13 +21,18 @@ func (s *Service) Open(object content.Object) (*objectstore.Reader, error) {
 	if objectstore.IsLost(err) && s.hasFlags(s.getShard(object.ID), isClaimed) {
 		s.ReportDamage(object.ID)
 	}
-	if err == nil && (len(s.config.AdoptDirectories) > 0 || s.isAdopting.Load()) && !reader.IsOwnCopy() {
+	if err == nil && s.mayHaveLinks() && !reader.IsOwnCopy() {
 		if err := s.checkAdopted(object.ID, reader); err != nil {
 			_ = reader.Close() // Read-only.
 			return nil, err
 		}
 	}
 	return reader, err
+}
+
+// OpenDamaged opens the quarantined copy of object, whose intact groups may exist nowhere else.
+func (s *Service) OpenDamaged(object content.Object) (*objectstore.DamagedCopy, error) {
+	return s.store.OpenDamaged(object)
 }
 
 // ProveChunk returns a verified proof of one chunk, read from disk. It rebuilds a damaged tree
@@ -109,7 +114,7 @@ func (s *Service) recordLoss(id content.ID, cause error) error {
 	wasCovered, err := s.retractObject(id)
 	if wasCovered {
 		s.logger.Warn("claimed object is lost and will be fetched again", "id", id, "error", cause)
-		s.surveyTrigger.fire()
+		s.claimScanTrigger.fire()
 	}
 	return err
 }
@@ -123,7 +128,7 @@ func (s *Service) retractObject(id content.ID) (wasCovered bool, err error) {
 	if !isKnown || !record.IsLive() {
 		return false, nil
 	}
-	object := missingObject{record.AddedEpoch, time.Now()}
+	object := missingObject{addedEpoch: record.AddedEpoch, since: time.Now()}
 	// A repair may have stored the object since the caller looked, or may do so meanwhile.
 	for isRecorded := false; !isRecorded; {
 		var storeCount uint64

@@ -83,12 +83,16 @@ func (s *Service) followObject(record ledger.ObjectRecord) error {
 	if err != nil {
 		return err
 	}
+	isLink := isPresent && s.isLink(record.Object.ID)
 	s.withLock(func() {
+		if isLink {
+			s.claims.setAttestedFlag(shard, hasLinks, true)
+		}
 		if isPresent {
 			s.claims.markOccupied(shard)
 			s.claims.coveredThroughEpoch = max(s.claims.coveredThroughEpoch, record.AddedEpoch)
 		} else {
-			s.claims.addMissing(record.Object.ID, missingObject{record.AddedEpoch, time.Now()})
+			s.claims.addMissing(record.Object.ID, missingObject{addedEpoch: record.AddedEpoch, since: time.Now()})
 			s.claims.isChanged = true // The repairer has work.
 		}
 	})
@@ -145,12 +149,15 @@ func (s *Service) scanShardAndApply(shard uint32, limit int, apply func(*claims,
 	if s.getLedgerEpoch() < throughEpoch {
 		return nil, false, errLedgerBehind
 	}
-	missing, hasObjects, now := missingSet{}, false, time.Now()
+	missing, now := missingSet{}, time.Now()
+	var hasObjects, isLinked bool
 	err = s.visitLive(shard, func(record ledger.ObjectRecord, isPresent bool) {
 		hasObjects = hasObjects || isPresent
+		isLinked = isLinked || (isPresent && s.isLink(record.Object.ID))
 		if !isPresent && record.AddedEpoch <= throughEpoch {
-			missing[record.Object.ID] = missingObject{record.AddedEpoch, now}
-			if len(objects) < limit {
+			isOversized := s.isOversized(record.Object)
+			missing[record.Object.ID] = missingObject{record.AddedEpoch, now, isOversized}
+			if len(objects) < limit && !isOversized {
 				objects = append(objects, record.Object)
 			}
 		}
@@ -162,6 +169,7 @@ func (s *Service) scanShardAndApply(shard uint32, limit int, apply func(*claims,
 		for id, object := range s.duringScan {
 			if object == nil {
 				delete(missing, id)
+				isLinked = isLinked || (s.getShard(id) == shard && c.has(shard, hasLinks))
 			} else if s.getShard(id) == shard {
 				missing[id] = *object
 			}
@@ -169,6 +177,7 @@ func (s *Service) scanShardAndApply(shard uint32, limit int, apply func(*claims,
 		if hasObjects {
 			c.markOccupied(shard)
 		}
+		c.setAttestedFlag(shard, hasLinks, isLinked)
 		wasIncomplete := c.has(shard, isIncomplete)
 		wasCovered = c.applyScan(shard, missing)
 		apply(c, missing)
@@ -200,9 +209,9 @@ func (s *Service) visitLive(shard uint32, visit func(record ledger.ObjectRecord,
 	return nil
 }
 
-// survey looks for every claimed object by name and size. It follows any loss, since one
+// scanClaimedObjects looks for every claimed object by name and size. It follows any loss, since one
 // accident usually takes many files, and each one that an audit finds first is an audit loss.
-func (s *Service) survey(ctx context.Context) error {
+func (s *Service) scanClaimedObjects(ctx context.Context) error {
 	s.adoptTrigger.fire()
 	if err := s.scanShards(ctx, isClaimed); err != nil {
 		return err
@@ -221,7 +230,7 @@ func (s *Service) recount(ctx context.Context) error {
 	return nil
 }
 
-// checkAtStart surveys the store if its directories changed after the state was saved: files were
+// checkAtStart scans the store if its directories changed after the state was saved: files were
 // deleted or restored while the server was down, or it crashed with writes that it had not counted.
 func (s *Service) checkAtStart(ctx context.Context) error {
 	var needsRecount bool
@@ -232,7 +241,7 @@ func (s *Service) checkAtStart(ctx context.Context) error {
 		}
 	}
 	if s.isStateStale {
-		s.surveyTrigger.fire()
+		s.claimScanTrigger.fire()
 	}
 	return nil
 }

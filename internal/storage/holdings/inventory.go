@@ -22,6 +22,16 @@ func (s *Service) Inventory() attestation.Inventory {
 	return inventory
 }
 
+// ShardFlags returns the flags of an attestation, which format 1 lacks. It does no I/O.
+func (s *Service) ShardFlags() attestation.ShardFlags {
+	if !s.config.Ledger.Current().Members.HasFormat(2) {
+		return attestation.ShardFlags{}
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.claims.getShardFlags()
+}
+
 // Changes returns a new channel of changes. Those that the receiver has not taken are merged, so
 // it never blocks the service. An epoch that adds nothing to the claimed shards is no change.
 func (s *Service) Changes() <-chan Change {
@@ -40,7 +50,7 @@ func (s *Service) updateClaims(update func(*claims)) {
 	if !s.isDraining && !s.isFull.Load() {
 		staleTime = time.Now().Add(-s.config.Policy.UnavailableDelay)
 	}
-	s.claims.settle(staleTime)
+	s.claims.advanceInventoryEpoch(staleTime)
 }
 
 // announce tells the subscribers and the saver about the changes since its last call.

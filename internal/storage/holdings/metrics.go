@@ -6,7 +6,7 @@ import (
 )
 
 type metrics struct {
-	storedObjects, storedBytes, damagedObjects, deletedObjects, receipts, refusedUploads prometheus.Counter
+	storedObjects, storedBytes, damagedObjects, deletedObjects, evictedObjects, receipts, refusedUploads prometheus.Counter
 }
 
 func newMetrics(s *Service) metrics {
@@ -30,6 +30,7 @@ func newMetrics(s *Service) metrics {
 	addGauge("quota_bytes", "The configured quota, or 0.", func() int64 { return s.config.QuotaBytes })
 	addGauge("claimed_shards", "Shards in the inventory.", func() int64 { return int64(len(s.listShards(isClaimed))) })
 	addGauge("incomplete_shards", "Assigned or claimed shards that lack objects.", func() int64 { return int64(len(s.IncompleteShards())) })
+	addGauge("oversized_shards", "Shards with a file that exceeds the available space.", func() int64 { return int64(len(s.listShards(hasOversized))) })
 	addGauge("inventory_epoch", "The epoch of the inventory.", func() int64 { return int64(s.Inventory().Epoch) })
 	addGauge("pins", "Unexpired pins.", func() int64 { return int64(s.store.PinCount()) })
 	addFlag("full", "1 if the server takes no further objects.", s.IsFull)
@@ -40,6 +41,7 @@ func newMetrics(s *Service) metrics {
 		storedBytes:    newCounter("written_bytes_total", "Bytes stored by uploads and repairs."),
 		damagedObjects: newCounter("damaged_objects_total", "Stored files that were unreadable or had other bytes."),
 		deletedObjects: newCounter("deleted_objects_total", "Orphaned, retired and surplus objects deleted."),
+		evictedObjects: newCounter("evicted_objects_total", "Surplus objects deleted."),
 		receipts:       newCounter("receipts_total", "Storage receipts signed."),
 		refusedUploads: newCounter("refused_uploads_total", "Uploads that were refused or failed."),
 	}

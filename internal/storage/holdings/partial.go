@@ -39,11 +39,29 @@ func (c *claims) claimPartially(shard uint32, missing missingSet, limit int) {
 		return
 	}
 	for _, object := range missing {
-		if object.addedEpoch > c.epoch {
+		if !c.isListed(object) {
 			return
 		}
 	}
 	c.shards[shard] = c.shards[shard]&^isIncomplete | isClaimed | isPartial
 	c.missing[shard], c.missingCount = maps.Clone(missing), c.missingCount+len(missing)
 	c.markChanged()
+}
+
+// skipOversized ends applyScan. It claims a shard that lacks only oversized objects, so that they block no other.
+func (c *claims) skipOversized(shard uint32, missing missingSet) {
+	oversizedCount := 0
+	for _, object := range missing {
+		if object.isOversized {
+			oversizedCount++
+		}
+	}
+	c.setAttestedFlag(shard, hasOversized, oversizedCount > 0 && c.has(shard, isAssigned|isClaimed))
+	switch {
+	case oversizedCount == 0:
+	case c.has(shard, isClaimed):
+		c.shards[shard] |= isPartial
+	case oversizedCount == len(missing):
+		c.claimPartially(shard, missing, maxPartialListedCount)
+	}
 }

@@ -20,15 +20,15 @@ const (
 
 // SetAssignedShards names the shards to hold. Each is claimed as soon as it is complete. A shard
 // that is no longer assigned stays claimed, and keeps needing its new objects, until
-// [Service.RetractShard] or [Service.ReleaseShard]: it may be the only complete copy.
+// [Service.SetReleasableShards] names it: it may be the only complete copy.
 func (s *Service) SetAssignedShards(assigned attestation.ShardSet) {
 	s.updateClaims(func(c *claims) {
 		for shard := range uint32(len(c.shards)) {
 			c.assign(shard, assigned.Contains(shard))
 		}
-		for shard := range s.releases {
+		for shard := range s.surplus {
 			if c.has(shard, isAssigned) {
-				delete(s.releases, shard)
+				delete(s.surplus, shard)
 			}
 		}
 	})
@@ -45,19 +45,8 @@ func (s *Service) IncompleteShards() (shards []uint32) {
 	return shards
 }
 
-// SurplusShards returns, in ascending order, the unassigned shards that may have objects here and
-// are not being released.
-func (s *Service) SurplusShards() (shards []uint32) {
-	s.withLock(func() {
-		shards = s.claims.listShards(func(shard uint32) bool {
-			return s.claims.shards[shard]&(isOccupied|isAssigned) == isOccupied && s.releases[shard].isStillSafe == nil
-		})
-	})
-	return shards
-}
-
-// MissingObjects scans shard and returns up to limit of the live objects that the store lacks.
-// If there are none and the shard is assigned, it is claimed before the call returns.
+// MissingObjects scans shard and returns up to limit of the live objects that the store lacks and has
+// the space for. If there are none and the shard is assigned, it is claimed before the call returns.
 func (s *Service) MissingObjects(shard uint32, limit int) ([]content.Object, error) {
 	if int(shard) >= s.config.Policy.ShardCount() {
 		return nil, fmt.Errorf("list missing objects: shard=%d must be less than %d", shard, s.config.Policy.ShardCount())
@@ -65,7 +54,7 @@ func (s *Service) MissingObjects(shard uint32, limit int) ([]content.Object, err
 	objects, wasCovered, err := s.scanShard(shard, limit)
 	s.announce()
 	if wasCovered {
-		s.surveyTrigger.fire()
+		s.claimScanTrigger.fire()
 	}
 	return objects, err
 }
@@ -85,15 +74,15 @@ func (s *Service) Store(ctx context.Context, objects iter.Seq[content.Object], o
 			firstErr = err
 		}
 		if errors.Is(err, objectstore.ErrFull) {
-			s.recordShortage(objectstore.Footprint(object.Size), err)
+			s.recordAllocationFailure(objectstore.Footprint(object.Size), err)
 		}
-		if ctx.Err() != nil || errors.Is(err, objectstore.ErrFull) {
+		if ctx.Err() != nil || s.IsFull() {
 			break
 		}
 	}
 	commitErr := writer.commit()
 	if errors.Is(commitErr, objectstore.ErrFull) {
-		s.recordShortage(objectstore.Footprint(0), commitErr)
+		s.recordAllocationFailure(objectstore.Footprint(0), commitErr)
 	}
 	return errors.Join(firstErr, commitErr)
 }
@@ -122,6 +111,9 @@ func (s *Service) newWriter(pin *objectstore.Pin) *writer {
 }
 
 func (w *writer) add(object content.Object, data io.Reader) error {
+	if w.pin != nil {
+		w.service.recordUpload(object.ID)
+	}
 	if err := w.batch.Add(object, data); err != nil {
 		return err
 	}
@@ -134,6 +126,7 @@ func (w *writer) add(object content.Object, data io.Reader) error {
 
 // addStored reports whether the store has an intact copy of object, which the next commit covers.
 func (w *writer) addStored(object content.Object) (isStored bool, err error) {
+	w.service.recordUpload(object.ID)
 	err = w.batch.AddStored(object)
 	if errors.Is(err, objectstore.ErrDamaged) {
 		return false, w.service.recordLoss(object.ID, err)
@@ -158,7 +151,7 @@ func (w *writer) commit() error {
 		}
 	})
 	_ = s.store.RefreshSpace() // The last value stays in effect.
-	s.updateFull()
+	s.logFailure("evict surplus copies", s.restoreSpareSpace())
 	s.scanTrigger.fire()
 	return nil
 }

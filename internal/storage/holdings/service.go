@@ -22,9 +22,11 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/inbound"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
 )
 
@@ -59,7 +61,8 @@ type Config struct {
 	AdoptDirectories []string
 	// ScrubBytesPerSecond is the read rate of the background scrub; 0 is 4 MiB/s.
 	ScrubBytesPerSecond int64
-	// Logger and Metrics may be nil.
+	// Inbound caps the rate of uploads. It, Logger and Metrics may be nil.
+	Inbound *inbound.Limiter
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
 	// FileSystem replaces the real disk in tests.
@@ -80,6 +83,8 @@ type Service struct {
 	proofChecks singleflight.Group
 	// saveMutex serializes writes of the state file.
 	saveMutex sync.Mutex
+	// evictMutex serializes the deletions of surplus copies.
+	evictMutex sync.Mutex
 
 	// mutex guards the fields below and is never held during I/O, so a stalled disk does not
 	// block [Service.Inventory].
@@ -89,16 +94,20 @@ type Service struct {
 	// They override what the scan saw. It is nil between scans.
 	duringScan map[content.ID]*missingObject
 	// storeCount counts the calls of recordStored.
-	storeCount    uint64
-	subscribers   []chan Change
-	suspects      map[content.ID]bool
-	releases      map[uint32]release
-	scrubPosition scrubPosition
-	scrubStatus   ScrubStatus
-	adoptStatus   AdoptStatus
-	shortage      shortage
-	isDraining    bool
-	needsRecount  bool
+	storeCount        uint64
+	subscribers       []chan Change
+	suspects          map[content.ID]bool
+	scrubPosition     scrubPosition
+	scrubStatus       ScrubStatus
+	adoptStatus       AdoptStatus
+	allocationFailure allocationFailure
+	isDraining        bool
+	needsRecount      bool
+	ownCopyShards     attestation.ShardSet
+	surplus           map[uint32]*surplusShard
+	isStillSafe       func(content.ID) bool
+	// uploadTimes holds the time of the last upload to each shard, for Policy.SurplusDelay.
+	uploadTimes map[uint32]time.Time
 
 	isFull atomic.Bool
 	// isAdopting holds repairs back until the adopted trees were read, to avoid second copies.
@@ -108,7 +117,7 @@ type Service struct {
 	adoptSlot   chan struct{}
 	uploadSlots chan struct{}
 
-	scanTrigger, damageTrigger, surveyTrigger, adoptTrigger, saveTrigger trigger
+	scanTrigger, damageTrigger, claimScanTrigger, adoptTrigger, saveTrigger, evictTrigger, ownCopyTrigger trigger
 }
 
 // trigger wakes one goroutine. Wake-ups that arrive while it works are merged into one.
@@ -126,16 +135,21 @@ func New(config Config) (*Service, error) {
 			config.QuotaBytes, config.ScrubBytesPerSecond)
 	}
 	config.ScrubBytesPerSecond = cmp.Or(config.ScrubBytesPerSecond, defaultScrubBytesPerSecond)
-	store, err := objectstore.Open(config.DataDirectory, objectstore.Options{QuotaBytes: config.QuotaBytes, FileSystem: config.FileSystem})
+	var s *Service
+	store, err := objectstore.Open(config.DataDirectory, objectstore.Options{
+		QuotaBytes: config.QuotaBytes, FileSystem: config.FileSystem,
+		Evict: func(requiredBytes int64) { s.logFailure("evict surplus copies", s.evictSurplus(requiredBytes)) },
+	})
 	if err != nil {
 		return nil, err
 	}
-	s := &Service{
+	s = &Service{
 		config: config, logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)), store: store,
-		claims: newClaims(config.Policy.ShardBits), suspects: map[content.ID]bool{}, releases: map[uint32]release{},
+		claims: newClaims(config.Policy.ShardBits), suspects: map[content.ID]bool{},
+		surplus: map[uint32]*surplusShard{}, uploadTimes: map[uint32]time.Time{},
 		scrubSlot: make(chan struct{}, 1), adoptSlot: make(chan struct{}, 1), uploadSlots: make(chan struct{}, maxUploadCount),
-		scanTrigger: make(trigger, 1), damageTrigger: make(trigger, 1), surveyTrigger: make(trigger, 1),
-		adoptTrigger: make(trigger, 1), saveTrigger: make(trigger, 1),
+		scanTrigger: make(trigger, 1), damageTrigger: make(trigger, 1), claimScanTrigger: make(trigger, 1),
+		adoptTrigger: make(trigger, 1), saveTrigger: make(trigger, 1), evictTrigger: make(trigger, 1), ownCopyTrigger: make(trigger, 1),
 	}
 	s.isAdopting.Store(!store.HasAdopted(config.AdoptDirectories))
 	if err := s.loadState(); err != nil {
@@ -157,11 +171,13 @@ func (s *Service) Run(ctx context.Context) error {
 	group.Go(func() { s.runCollector(ctx) })
 	group.Go(func() { s.runOnTrigger(ctx, s.damageTrigger, 0, "check reported damage", s.checkSuspects) })
 	group.Go(func() {
-		s.runOnTrigger(ctx, s.surveyTrigger, policy.AttestationMinInterval, "look for lost files", s.survey)
+		s.runOnTrigger(ctx, s.claimScanTrigger, policy.AttestationMinInterval, "look for lost files", s.scanClaimedObjects)
 	})
 	group.Go(func() {
 		s.runOnTrigger(ctx, s.saveTrigger, policy.AttestationMinInterval, "save storage state", func(context.Context) error { return s.saveState() })
 	})
+	group.Go(func() { s.runOnTrigger(ctx, s.evictTrigger, 0, "evict surplus copies", s.evictInBackground) })
+	group.Go(func() { s.runOnTrigger(ctx, s.ownCopyTrigger, 0, "copy adopted files", s.replaceLinks) })
 	group.Go(func() { s.logFailure("check storage at start", s.checkAtStart(ctx)) })
 	group.Wait()
 	s.logFailure("save storage state", s.saveState())

@@ -14,16 +14,17 @@ import (
 )
 
 const (
-	// A server is full when less than a hundredth of its space, at most maxMarginBytes, is
+	// A server is full when less than a twentieth of its space, at most maxMarginBytes, is
 	// available, and until twice that is.
-	marginDivisor  = 100
+	marginDivisor  = 20
 	maxMarginBytes = 256 << 20
 )
 
-// shortage is the last repair that did not fit.
-type shortage struct {
-	requiredBytes int64
-	expiry        time.Time
+// allocationFailure is a write that the file system refused although its free space sufficed, as
+// under a user quota or a limit on file sizes. No write of that size is tried until expiry.
+type allocationFailure struct {
+	byteCount int64
+	expiry    time.Time
 }
 
 // Usage returns the space in use and available. It does no I/O.
@@ -33,15 +34,41 @@ func (s *Service) Usage() objectstore.Usage { return s.store.Usage() }
 // serves, answers audits and keeps its claims.
 func (s *Service) IsFull() bool { return s.isFull.Load() }
 
-// recordShortage makes the server full until requiredBytes are available. If they are already, the file system
-// has a limit that its free space does not show, and the server is full until it is time to try again.
-func (s *Service) recordShortage(requiredBytes int64, cause error) {
-	next := shortage{requiredBytes, time.Now().Add(s.config.Policy.UnavailableDelay)}
-	if _, isFromFileSystem := errors.AsType[syscall.Errno](cause); isFromFileSystem && s.store.RefreshSpace() == nil && s.store.Usage().AvailableBytes >= requiredBytes {
-		next = shortage{math.MaxInt64, time.Now().Add(2 * s.config.Policy.PassLifetime)}
+// SpareBytes returns the total space that the cache of [Service.SetCache] may occupy now. It does no I/O.
+func (s *Service) SpareBytes() int64 { return s.store.Usage().AvailableBytes }
+
+// SetCache registers a cache on the same volume, which is shrunk before an upload or a repair needs its space.
+func (s *Service) SetCache(cache objectstore.Cache) { s.store.SetCache(cache) }
+
+// recordAllocationFailure takes the error of a write of byteCount that found no space.
+func (s *Service) recordAllocationFailure(byteCount int64, cause error) {
+	_, isFromFileSystem := errors.AsType[syscall.Errno](cause)
+	if isFromFileSystem && s.store.RefreshSpace() == nil && s.store.Usage().AvailableBytes >= byteCount {
+		s.withLock(func() {
+			s.allocationFailure = allocationFailure{byteCount, time.Now().Add(2 * s.config.Policy.PassLifetime)}
+		})
 	}
-	s.withLock(func() { s.shortage = next })
 	s.updateFull()
+}
+
+// getMaxWriteBytes returns the size of the largest write that the file system may accept.
+func (f allocationFailure) getMaxWriteBytes() int64 {
+	if time.Now().Before(f.expiry) {
+		return f.byteCount - 1
+	}
+	return math.MaxInt64
+}
+
+// isOversized reports whether the server has space for further objects, but not for this one.
+func (s *Service) isOversized(object content.Object) bool {
+	if s.IsFull() {
+		return false
+	}
+	var maxWriteBytes int64
+	s.withLock(func() { maxWriteBytes = s.allocationFailure.getMaxWriteBytes() })
+	byteCount := objectstore.Footprint(object.Size)
+	deficitBytes := byteCount - s.store.Usage().AvailableBytes
+	return byteCount > maxWriteBytes || (deficitBytes > 0 && deficitBytes > s.estimateEvictableBytes())
 }
 
 // updateFull recomputes [Service.IsFull], and announces every change so far.
@@ -52,10 +79,8 @@ func (s *Service) updateFull() {
 		if s.isFull.Load() {
 			requiredBytes *= 2
 		}
-		if time.Now().Before(s.shortage.expiry) {
-			requiredBytes = max(requiredBytes, s.shortage.requiredBytes)
-		}
-		if isFull := usage.AvailableBytes < requiredBytes; s.isFull.Swap(isFull) != isFull {
+		isFull := min(usage.AvailableBytes, s.allocationFailure.getMaxWriteBytes()) < requiredBytes
+		if s.isFull.Swap(isFull) != isFull {
 			s.claims.isChanged = true
 			s.logger.Warn("storage state changed", "full", isFull, "used_bytes", usage.UsedBytes, "available_bytes", usage.AvailableBytes)
 		}
@@ -90,6 +115,8 @@ type DrainStatus struct {
 	NeededBytes int64 `json:"needed_bytes"`
 	// IsCatchingUp means that nothing was counted, because the ledger may not know the stored objects yet.
 	IsCatchingUp bool `json:"catching_up,omitempty"`
+	// AreLinksUnknown means that the archive is at format 1, in which other holders cannot report adopted links.
+	AreLinksUnknown bool `json:"links_unknown,omitempty"`
 }
 
 // IsSafeToStop reports whether a drain has finished.
@@ -99,7 +126,7 @@ func (d DrainStatus) IsSafeToStop() bool {
 
 // MeasureDrain asks isHeldElsewhere about every live object that is stored here, claimed or not.
 func (s *Service) MeasureDrain(ctx context.Context, isHeldElsewhere func(id content.ID, addedEpoch uint64) bool) (DrainStatus, error) {
-	status := DrainStatus{IsDraining: s.IsDraining()}
+	status := DrainStatus{IsDraining: s.IsDraining(), AreLinksUnknown: !s.config.Ledger.Current().Members.HasFormat(2)}
 	shards, err := s.listStoredShards()
 	if err != nil {
 		return DrainStatus{}, fmt.Errorf("measure drain: %w", err)

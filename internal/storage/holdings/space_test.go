@@ -76,42 +76,6 @@ func TestRetentionIsMeasuredInCertifiedTime(t *testing.T) {
 	requireEqual(t, "stored", [2]bool{h.isStored(objects[0]), h.isStored(objects[1])}, [2]bool{false, true})
 }
 
-func TestReleaseRetractsFirstAndDeletesOnlyWhatIsSafe(t *testing.T) {
-	h := newHarness(t, func(policy *membership.Policy) { policy.ShardBits = 1 }).start()
-	isInOtherShard := func(object content.Object) bool { return h.getShard(object) == 1 }
-	all := h.publish(20, 100)
-	objects := slices.DeleteFunc(slices.Clone(all), isInOtherShard)
-	needed, pinned, surplus := objects[0], objects[1], objects[2:]
-	h.expirePins()
-	h.upload(pinned)
-	deletionTimes := make(chan time.Time, len(all))
-	isStillSafe := func(id content.ID) bool {
-		deletionTimes <- time.Now()
-		return id != needed.ID
-	}
-	h.SetAssignedShards(attestation.NewShardSet(1))
-	releaseTime := time.Now()
-	h.ReleaseShard(0, isStillSafe)
-	h.ReleaseShard(1, isStillSafe) // Assigned, so nothing happens.
-	requireEqual(t, "covered", h.countCovered(all...), len(all)-len(objects))
-	requireEqual(t, "waited", (<-deletionTimes).Sub(releaseTime) >= h.config.Policy.RetractionDelay, true)
-	waitUntil(t, "the release ends", func() bool { return len(h.SurplusShards()) == 1 })
-	requireEqual(t, "deleted", slices.Equal(slices.DeleteFunc(slices.Clone(all), h.isStored), surplus), true)
-	h.open()
-	requireEqual(t, "covered after a restart", h.countCovered(objects...), 0)
-}
-
-func TestAssignmentCancelsARelease(t *testing.T) {
-	h := newHarness(t).start()
-	object := h.publish(1, 100)[0]
-	h.expirePins()
-	h.SetAssignedShards(attestation.ShardSet{})
-	h.ReleaseShard(h.getShard(object), func(content.ID) bool { return true })
-	h.SetAssignedShards(h.getAllShards())
-	time.Sleep(2 * h.config.Policy.RetractionDelay)
-	requireEqual(t, "fetched", len(h.repair(object)), 0)
-}
-
 func TestFullServerKeepsItsClaimsAndAnswersAudits(t *testing.T) {
 	h := newHarness(t, func(policy *membership.Policy) { policy.UnavailableDelay = 10 * time.Millisecond })
 	disk := h.useMemoryDisk(objectstoretest.NewDisk())
@@ -132,12 +96,36 @@ func TestFullServerKeepsItsClaimsAndAnswersAudits(t *testing.T) {
 	h.repair(absent...)
 }
 
-func TestRepairThatExceedsTheQuotaMakesTheServerFull(t *testing.T) {
+func TestObjectThatExceedsTheQuotaBlocksNoLaterOne(t *testing.T) {
 	h := newHarness(t)
 	h.config.QuotaBytes = largeSize * 5 / 2
-	requireError(t, h.start().Store(t.Context(), slices.Values(h.newObjects(4, largeSize)), h.openContents), objectstore.ErrFull)
+	objects := append(h.newObjects(4, largeSize), h.newObjects(1, 100)...)
+	requireError(t, h.start().Store(t.Context(), slices.Values(objects), h.openContents), objectstore.ErrFull)
+	requireEqual(t, "full", h.IsFull(), false)
+	requireEqual(t, "usedBytes", h.Usage().UsedBytes, 2*objectstore.Footprint(largeSize)+objectstore.Footprint(100))
+	requireError(t, h.Store(t.Context(), slices.Values(h.newObjects(100, 100)), h.openContents), objectstore.ErrFull)
 	requireEqual(t, "full", h.IsFull(), true)
-	requireEqual(t, "usedBytes", h.Usage().UsedBytes, 2*objectstore.Footprint(largeSize))
+}
+
+func TestOversizedObjectsCostNoOtherObjectItsClaim(t *testing.T) {
+	h := newHarness(t)
+	h.config.QuotaBytes = 600_000
+	// More than the inventory lists of either new or lost files, in unclaimed and then in claimed shards.
+	var oversized, small []content.Object
+	h.start()
+	for range 2 {
+		added := slices.Concat(h.newObjects(40, 600_001), h.newObjects(40, 100))
+		h.certify(added...)
+		oversized, small = append(oversized, added[:40]...), append(small, added[40:]...)
+		requireEqual(t, "fetched", len(h.repair(small...)), 40)
+	}
+	requireEqual(t, "covered oversized objects", h.countCovered(oversized...), 0)
+	requireEqual(t, "flagged", h.ShardFlags().Oversized.Contains(h.getShard(oversized[0])), true)
+	requireEqual(t, "covered after a restart", h.start().countCovered(small...), len(small))
+
+	h.config.QuotaBytes = 0
+	h.start().repair(oversized...)
+	waitUntil(t, "the flags are cleared", func() bool { return h.ShardFlags() == attestation.ShardFlags{} })
 }
 
 func TestWriteThatIsRefusedDespiteFreeSpaceMakesTheServerFullForAWhile(t *testing.T) {

@@ -56,6 +56,9 @@ func (s *Service) loadState() error {
 	}
 	for shard, flags := range state.Shards {
 		s.claims.shards[shard] = shardFlags(flags) & savedFlags
+		if s.claims.has(uint32(shard), isClaimed) && s.mayHaveLinks() {
+			s.claims.shards[shard] |= hasLinks | needsScan
+		}
 	}
 	s.claims.epoch, s.claims.followedEpoch = state.Epoch, state.Epoch
 	for _, id := range state.Missing {

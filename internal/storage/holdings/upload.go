@@ -124,7 +124,7 @@ func (s *Service) receiveUpload(ctx context.Context, body io.Reader) (protocol.U
 	pin := s.store.Pin(offer.LastValidEpoch, ids)
 	defer pin.Close()
 	writer := s.newWriter(pin)
-	missing, err := receiveObjects(writer, offer.Objects, header.Included, bufio.NewReaderSize(body, uploadBufferSize))
+	missing, err := receiveObjects(writer, offer.Objects, header.Included, bufio.NewReaderSize(s.config.Inbound.LimitReader(ctx, body), uploadBufferSize))
 	// Complete objects are kept after an error, so that a repeat resumes.
 	err = errors.Join(err, writer.commit())
 	if err != nil || len(missing) > 0 {

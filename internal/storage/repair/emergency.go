@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
 )
 
 // minRepairBytesPerSecond sets the deadline of a repair, whatever progress its server reports.
@@ -42,7 +43,8 @@ func (e Emergency) Compare(other Emergency) int {
 	return cmp.Compare(e.HolderCount+e.Position, other.HolderCount+other.Position)
 }
 
-// emergencyState lasts from when a shard falls to the threshold until it is back at the target.
+// emergencyState lasts from when a shard falls to the threshold until it is above it. Further copies
+// wait until the absent holders are unavailable, since most return before that.
 type emergencyState struct {
 	// repairers holds the servers that are expected to repair the shard, by index.
 	repairers   map[int]chosenRepairer
@@ -74,11 +76,11 @@ func (p *Planner) checkEmergency(v *view, window shardWindow) (_ Emergency, must
 	var buffer [32]*audit.ServerStatus
 	holders := p.appendCountedHolders(buffer[:0], v, window)
 	switch {
-	case summary.FileCount == 0 || len(holders) >= v.target:
+	case summary.FileCount == 0 || len(holders) > v.threshold:
 		delete(p.emergencies, shard)
 		return Emergency{}, false
-	case state == nil && len(holders) > v.threshold:
-		return Emergency{}, false
+	case state == nil && len(holders) >= p.policy.RepairThreshold && v.hasOverloadedHolder(window):
+		return Emergency{}, false // No promise needs this copy yet, and it would add to the load.
 	case state == nil:
 		state = &emergencyState{repairers: map[int]chosenRepairer{}, holderCount: v.target}
 		p.emergencies[shard] = state
@@ -137,9 +139,9 @@ func (p *Planner) appendCountedHolders(buffer []*audit.ServerStatus, v *view, wi
 	return v.appendFewestHolders(buffer, window, epoch, selectClaimed)
 }
 
-// chooseRepairers walks down the ranking until holders and repairers reach the target, and
-// reports whether it passed this server. A stalled repairer keeps trying, but it is not
-// counted while the others are too few to lift the shard above the threshold.
+// chooseRepairers walks down the ranking until holders and repairers exceed the threshold, and
+// reports whether it passed this server. A repairer that has stalled, or lacks the space for one of
+// the files, copies what it can and is not counted.
 func (e *emergencyState) chooseRepairers(v *view, window shardWindow, holders []*audit.ServerStatus, summary ShardSummary) (own Emergency, includesSelf bool) {
 	chosen := holderSet{view: v}
 	for _, holder := range holders {
@@ -149,8 +151,7 @@ func (e *emergencyState) chooseRepairers(v *view, window shardWindow, holders []
 	effectiveCount, isCovered := len(holders), false
 	for _, index := range window.servers {
 		server := v.servers[index]
-		isSatisfied := chosen.count() >= v.target && effectiveCount > v.threshold
-		if isSatisfied || !isUsable(server) || slices.Contains(holders, server) || !chosen.add(server) {
+		if effectiveCount > v.threshold || !isUsable(server) || slices.Contains(holders, server) || !chosen.add(server) {
 			delete(e.repairers, server.Index)
 			continue
 		}
@@ -166,7 +167,7 @@ func (e *emergencyState) chooseRepairers(v *view, window shardWindow, holders []
 				AwaitsFirstCopy: awaitsFirstCopy, IsUrgent: awaitsFirstCopy && !isCovered && len(holders) > 0,
 			}, true
 		}
-		if !v.isStalled(server, window.shard, summary, v.Now.Sub(repairer.chosenAt)) {
+		if !server.ShardFlags.Oversized.Contains(window.shard) && !v.isStalled(server, window.shard, summary, v.Now.Sub(repairer.chosenAt)) {
 			effectiveCount++
 			isCovered = isCovered || v.Now.Sub(e.lostAt) < v.getStartTimeout() || server.IsRepairing(window.shard)
 		}
@@ -179,12 +180,9 @@ func (v *view) getStartTimeout() time.Duration {
 	return v.policy.RepairStartTimeout + v.getReportDelay()
 }
 
-// getReportDelay returns how long a repair may stay unreported. Every server verifies every
-// attestation, so the delay grows with the square of the server count, up to one routine interval.
+// getReportDelay returns how long a repair may stay unreported.
 func (v *view) getReportDelay() time.Duration {
-	const maxDelayServerCount = 256
-	share := min(1, float64(len(v.servers))/maxDelayServerCount)
-	return time.Duration(share * share * float64(v.policy.AttestationInterval))
+	return attestation.ComputeReportDelay(v.Snapshot.Members, v.policy)
 }
 
 // isStalled reports whether server, chosen elapsed ago, did not start or did not finish in

@@ -29,7 +29,7 @@ func TestOnlyTheFirstCopyAfterALossIsUrgent(t *testing.T) {
 	s.claim(7)
 	s.advance(0)
 	s.requireUrgent(t)
-	s.requireRepairers(t, 8, 9, 10, 11)
+	s.requireRepairers(t, 8, 9)
 	s.fail(5)
 	s.advance(0)
 	s.requireUrgent(t, 8)

@@ -7,7 +7,11 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/placement"
 )
+
+// overloadPassLifetimes is how long a holder can count as overloaded, in units of Policy.PassLifetime.
+const overloadPassLifetimes = 4
 
 // inventorySelector chooses which inventory of a verified server is counted.
 type inventorySelector func(*audit.ServerStatus) *attestation.Inventory
@@ -29,16 +33,15 @@ func (v *view) listMissing(inventory *attestation.Inventory, shard uint32) []con
 	return missing[start:end]
 }
 
-// appendHolders appends the independent verified servers of window that hold its shard
+// appendHolders appends the independent verified servers of the window's operators that hold its shard
 // through epoch, missing files aside. It also returns, for each file that some of them lack,
 // how many do.
 func (v *view) appendHolders(holders []*audit.ServerStatus, window shardWindow, epoch uint64, selectInventory inventorySelector) (_ []*audit.ServerStatus, missingCounts map[content.ID]int) {
 	set := holderSet{view: v}
-	for _, index := range window.servers {
-		server := v.servers[index]
+	addHolder := func(server *audit.ServerStatus) {
 		inventory := selectInventory(server)
 		if server.State != audit.Verified || !coversShard(inventory, window.shard, epoch) || !set.add(server) {
-			continue
+			return
 		}
 		holders = append(holders, server)
 		for _, id := range v.listMissing(inventory, window.shard) {
@@ -48,7 +51,31 @@ func (v *view) appendHolders(holders []*audit.ServerStatus, window shardWindow, 
 			missingCounts[id]++
 		}
 	}
+	for _, index := range window.servers {
+		addHolder(v.servers[index])
+	}
+	if set.count() >= v.target {
+		return holders, missingCounts
+	}
+	// After the ranking has changed, an operator's copy may be on another of its servers.
+	for _, server := range v.Snapshot.ShardClaimants(window.shard) {
+		if slices.ContainsFunc(window.servers, func(index placement.ServerIndex) bool { return v.servers[index].OperatorIndex == server.OperatorIndex }) {
+			addHolder(server)
+		}
+	}
 	return holders, missingCounts
+}
+
+// hasOverloadedHolder reports whether a server of window claims its shard and still attests, but has
+// recently become unverified by late answers alone.
+func (v *view) hasOverloadedHolder(window shardWindow) bool {
+	return slices.ContainsFunc(window.servers, func(index placement.ServerIndex) bool {
+		server, now := v.servers[index], v.Snapshot.Time
+		isLate := server.Cause == audit.CauseOpenChallenge || server.Cause == audit.CausePublicRead || server.Cause == audit.CauseAwaitingAudit
+		isAttesting := now.Sub(server.AttestedAt) < v.policy.AttestationInterval+v.policy.RepairStartTimeout
+		isRecent := now.Sub(server.UnverifiedSince) < overloadPassLifetimes*v.policy.PassLifetime
+		return isLate && isAttesting && isRecent && v.holdsAll(&server.Claimed, window.shard)
+	})
 }
 
 // isAboveThreshold reports whether more than the threshold of the window's servers are audited

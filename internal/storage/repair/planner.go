@@ -42,6 +42,10 @@ type Plan struct {
 	Assigned attestation.ShardSet
 	// Emergencies holds each shard that the server must pull at once.
 	Emergencies map[uint32]Emergency
+	// AtRisk holds the shards at or below the threshold for which a copy on this server would count.
+	AtRisk attestation.ShardSet
+	// OwnCopies holds the assigned shards whose adopted links the server must replace with copies.
+	OwnCopies attestation.ShardSet
 	// Revision stays the same only while no holder count can have changed.
 	Revision uint64
 }
@@ -67,7 +71,8 @@ type Planner struct {
 
 	auditLags   map[uint32]auditLag
 	emergencies map[uint32]*emergencyState
-	surplus     map[uint32]epochObservation
+	// surplusEpochs holds the epoch through which each surplus shard must be audited elsewhere.
+	surplusEpochs map[uint32]uint64
 
 	// plan stays valid while basis does, unless a timer was running when it was made.
 	plan      Plan
@@ -107,9 +112,12 @@ func (p *Planner) Plan(input Input) Plan {
 		return plan
 	}
 	isPostponed := p.updateWindows(v)
-	var assigned []uint32
+	var assigned, ownCopies []uint32
 	for _, window := range p.windows {
 		isAssigned := v.isAssigned(window)
+		if isAssigned && !p.isStarting(v.Now) && v.needsOwnCopy(window) {
+			ownCopies = append(ownCopies, window.shard)
+		}
 		if emergency, mustRepair := p.checkEmergency(v, window); mustRepair {
 			plan.Emergencies[window.shard], isAssigned = emergency, true
 		}
@@ -118,6 +126,8 @@ func (p *Planner) Plan(input Input) Plan {
 		}
 	}
 	plan.Assigned = attestation.NewShardSet(assigned...)
+	plan.AtRisk = attestation.NewShardSet(slices.Collect(maps.Keys(p.emergencies))...)
+	plan.OwnCopies = attestation.NewShardSet(ownCopies...)
 	p.plan, p.hadTimers = plan, isPostponed || len(p.filledAt)+len(p.auditLags)+len(p.emergencies) > 0
 	return plan
 }

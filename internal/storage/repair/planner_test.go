@@ -45,16 +45,19 @@ func TestExcludedDrainingAndFullServersAreReplacedAtOnce(t *testing.T) {
 	s.requireAssigned(t, 2, 3, 4, 5, 6, 8, 9, 10)
 }
 
-func TestRepairStartsAtTheThresholdAndEndsAtTheTarget(t *testing.T) {
+func TestRepairStartsAtTheThresholdAndEndsAboveIt(t *testing.T) {
 	s := newScenario(20, 40)
 	s.fail(1, 2, 5, 8)
 	s.advance(0)
-	s.requireRepairers(t, 7, 9, 10)
+	s.requireRepairers(t, 7)
 	if actual := s.plans[s.ranked[7].Index].Emergencies[testShard].HolderCount; actual != 4 {
 		t.Errorf("holder count = %d, expected 4", actual)
 	}
+	s.fail(0, 3)
+	s.advance(0)
+	s.requireRepairers(t, 7, 9, 10)
 	s.claim(7)
-	s.advance(20 * time.Second)
+	s.advance(10 * time.Second)
 	s.requireRepairers(t, 9, 10)
 	s.hold(7, 1, 2) // Returning copies count again.
 	s.advance(0)
@@ -65,18 +68,18 @@ func TestRepairerThatDoesNotStartIsReplaced(t *testing.T) {
 	s := newScenario(20, 20)
 	s.fail(0, 1, 2)
 	s.advance(14 * time.Second)
-	s.requireRepairers(t, 7, 8, 9)
+	s.requireRepairers(t, 7)
 	s.advance(2 * time.Second)
-	s.requireRepairers(t, 7, 8, 9, 10)
+	s.requireRepairers(t, 7, 8)
 }
 
 func TestLargeMeshWaitsOneAttestationLongerForARepairer(t *testing.T) {
 	s := newScenario(260, 260)
 	s.fail(0, 1, 2)
 	s.advance(44 * time.Second)
-	s.requireRepairers(t, 7, 8, 9)
+	s.requireRepairers(t, 7)
 	s.advance(2 * time.Second)
-	s.requireRepairers(t, 7, 8, 9, 10)
+	s.requireRepairers(t, 7, 8)
 }
 
 func TestLargeMeshExtendsAWindowAfterAPostponedScan(t *testing.T) {
@@ -85,7 +88,7 @@ func TestLargeMeshExtendsAWindowAfterAPostponedScan(t *testing.T) {
 	s.advance(0)
 	s.fail(0, 1, 2, 3, 4)
 	s.advance(16 * time.Second)
-	s.requireRepairers(t, 13, 14, 15, 16, 17)
+	s.requireRepairers(t, 13, 14, 15)
 }
 
 func TestPromisedRepairThatIsNotDoneIsReplaced(t *testing.T) {
@@ -93,12 +96,12 @@ func TestPromisedRepairThatIsNotDoneIsReplaced(t *testing.T) {
 	s.fail(0, 1, 2)
 	s.reportRepair(7, 8, 9)
 	s.advance(60 * time.Second)
-	s.requireRepairers(t, 7, 8, 9)
+	s.requireRepairers(t, 7)
 	s.advance(10 * time.Second)
-	s.requireRepairers(t, 7, 8, 9, 10)
+	s.requireRepairers(t, 7, 8)
 	s.fail(7) // A failed challenge on its progress.
 	s.advance(0)
-	s.requireRepairers(t, 8, 9, 10)
+	s.requireRepairers(t, 8)
 }
 
 func TestClaimsOutsideTheWindowOrWithoutAuditsDoNotSuppressRepair(t *testing.T) {
@@ -106,13 +109,13 @@ func TestClaimsOutsideTheWindowOrWithoutAuditsDoNotSuppressRepair(t *testing.T) 
 	s.hold(14, 15, 16, 17, 18, 19, 20)
 	s.fail(0, 1, 2)
 	s.advance(0)
-	s.requireRepairers(t, 7, 8, 9)
+	s.requireRepairers(t, 7)
 
 	s = newScenario(30, 30)
 	s.claim(11, 12, 13)
 	s.fail(0, 1, 2)
 	s.advance(60 * time.Second)
-	s.requireRepairers(t, 7, 8, 9)
+	s.requireRepairers(t, 7)
 }
 
 func TestClaimsNeverDisplaceTheBestRankedOperators(t *testing.T) {
@@ -160,7 +163,7 @@ func TestFileMissingFromSeveralHoldersIsAnEmergency(t *testing.T) {
 	loseFile(1, testFile)
 	s.fail(6)
 	s.advance(0)
-	s.requireRepairers(t, 0, 1, 7)
+	s.requireRepairers(t, 0)
 	health := s.planners[0].MeasureHealth(s.getInput())
 	if !slices.Equal(health.FileCountByHolders, []int64{0, 0, 0, 0, 1, 3, 96, 0}) || !slices.Equal(health.AtRiskShards, []ShardHealth{{testShard, 4, 1}}) {
 		t.Errorf("health = %+v", health)
@@ -174,7 +177,7 @@ func TestHoldersThatLagBehindANewFileStopCountingAfterTheGracePeriod(t *testing.
 	s.advance(58 * time.Second)
 	s.requireRepairers(t)
 	s.advance(2 * time.Second)
-	s.requireRepairers(t, 4, 5, 6)
+	s.requireRepairers(t, 4)
 }
 
 func TestBulkPublishCausesNoRepairWhileAuditsLag(t *testing.T) {
@@ -197,7 +200,7 @@ func TestStartingMeshWaitsForVerdicts(t *testing.T) {
 	s.requireRepairers(t)
 	s.requireAssigned(t, 0, 1, 2, 3, 4, 5, 6)
 	s.advance(2 * time.Second)
-	s.requireRepairers(t, 7, 8, 9, 10, 11, 12, 13)
+	s.requireRepairers(t, 7, 8, 9, 10, 11)
 }
 
 func TestIsolatedServerTakesOverNothing(t *testing.T) {
@@ -213,7 +216,7 @@ func TestWindowExtendsWhenTooFewRankedServersRemain(t *testing.T) {
 	s := newScenario(30, 30)
 	s.fail(0, 1, 2, 3, 4, 7, 8, 9, 10, 11, 12)
 	s.advance(0)
-	s.requireRepairers(t, 13, 14, 15, 16, 17)
+	s.requireRepairers(t, 13, 14, 15)
 }
 
 func TestSmallMeshRepairsOntoAnotherServerOfTheSameOperator(t *testing.T) {
@@ -228,29 +231,20 @@ func TestSmallMeshRepairsOntoAnotherServerOfTheSameOperator(t *testing.T) {
 	s.requireAssigned(t, 0)
 }
 
-func TestSurplusNeedsBetterRankedHoldersWithoutInterruption(t *testing.T) {
+func TestSurplusNeedsBetterRankedAuditedHolders(t *testing.T) {
 	s := newScenario(20, 20)
 	s.hold(7, 8)
-	isReleasedAfter := func(rank int, duration time.Duration) bool {
-		s.now = s.now.Add(duration)
-		return len(s.planners[s.ranked[rank].Index].TrackSurplus(s.getInput(), attestation.NewShardSet(testShard))) > 0
-	}
-	isReleasable := func(rank int, addedEpoch uint64) bool {
-		return NewChecker(s.policy, s.getInput().Snapshot, s.ranked[rank].Key).IsReleasable(testFile, addedEpoch)
-	}
-	if isReleasedAfter(7, 0) || isReleasedAfter(7, 59*time.Minute) {
-		t.Fatal("released before the delay")
-	}
+	s.requireReleasable(t, 7, true)
+	s.requireReleasable(t, 6, false)
 	s.fail(2)
-	if isReleasedAfter(7, time.Minute) || isReleasable(7, 1) {
-		t.Fatal("released with six better-ranked holders")
-	}
+	s.requireReleasable(t, 7, false)
+	s.requireReleasable(t, 8, true)
+	s.ranked[2].State = audit.Verified // Its claim is not audited yet.
+	s.requireReleasable(t, 7, false)
 	s.hold(2)
-	if isReleasedAfter(7, time.Minute) || !isReleasedAfter(7, time.Hour) {
-		t.Fatal("the delay must start again after an interruption")
-	}
-	if !isReleasable(7, 1) || isReleasable(7, 2) || isReleasable(6, 1) {
-		t.Error("only a surplus server may release, and only a file that audits cover")
+	s.requireReleasable(t, 7, true)
+	if NewChecker(s.policy, s.getInput().Snapshot, s.ranked[7].Key).IsReleasable(testFile, 2) {
+		t.Error("a file that no audit covers is releasable")
 	}
 }
 

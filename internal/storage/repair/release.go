@@ -8,54 +8,46 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
-// Surplus is a shard whose files, up to Epoch, enough better-ranked operators have held for
-// Policy.SurplusDelay.
-type Surplus struct {
-	Shard uint32
-	Epoch uint64
-}
-
-// TrackSurplus advances the timers of the shards in held, which this server stores but is not
-// assigned, and returns those that it may release. A shard's timer restarts whenever a call
-// finds too few holders. [Checker.IsReleasable] makes the final check of each file.
-func (p *Planner) TrackSurplus(input Input, held attestation.ShardSet) []Surplus {
+// SelectReleasable returns the shards of held, which this server stores but is not assigned, that enough
+// better-ranked operators are audited holders of. [Checker.IsReleasable] makes the final check of each file.
+//
+// Audits always lag behind a continuous publish. So they need only reach the epoch at which the claims
+// first sufficed, for as long as those keep up.
+func (p *Planner) SelectReleasable(input Input, held attestation.ShardSet) attestation.ShardSet {
 	v := p.newView(input)
-	timers := map[uint32]epochObservation{}
-	var releasable []Surplus
+	epochs := map[uint32]uint64{}
+	var releasable []uint32
 	for shard := range held.All() {
-		timer, isRunning := p.surplus[shard]
-		if !isRunning {
-			timer = epochObservation{input.Now, input.Summarize(shard).LastAddedEpoch}
-		}
-		holderCount := v.countBetterRanked(shard, func(audited *attestation.Inventory) bool {
-			return v.holdsThrough(audited, shard, timer.epoch)
-		})
-		if holderCount < v.target {
+		if !v.hasBetterRankedHolders(shard, func(server *audit.ServerStatus) bool { return v.holdsAll(&server.Claimed, shard) }) {
 			continue
 		}
-		timers[shard] = timer
-		if input.Now.Sub(timer.at) >= p.policy.SurplusDelay {
-			releasable = append(releasable, Surplus{shard, timer.epoch})
+		epoch, isTracked := p.surplusEpochs[shard]
+		if !isTracked {
+			epoch = input.Summarize(shard).LastAddedEpoch
+		}
+		epochs[shard] = epoch
+		if v.hasBetterRankedHolders(shard, func(server *audit.ServerStatus) bool { return v.holdsThrough(&server.Audited, shard, epoch) }) {
+			releasable = append(releasable, shard)
 		}
 	}
-	p.surplus = timers
-	return releasable
+	p.surplusEpochs = epochs
+	return attestation.NewShardSet(releasable...)
 }
 
-// countBetterRanked counts the independent servers that rank above this one, are not leaving,
-// and whose audited inventories satisfy isHolder.
-func (v *view) countBetterRanked(shard uint32, isHolder func(*attestation.Inventory) bool) int {
-	holders := holderSet{view: v}
+// hasBetterRankedHolders reports whether the target is met by the verified servers that rank above this
+// one, are not leaving, and satisfy isHolder.
+func (v *view) hasBetterRankedHolders(shard uint32, isHolder func(*audit.ServerStatus) bool) bool {
+	copies := v.newCopyCounter(shard)
 	for _, index := range v.table.RankFirst(shard, v.policy.RankedHolderCount) {
 		server := v.servers[index]
 		if server == v.self {
 			break
 		}
-		if !server.Draining && isHolder(&server.Audited) {
-			holders.add(server)
+		if server.State == audit.Verified && !server.Draining && isHolder(server) {
+			copies.add(server)
 		}
 	}
-	return holders.count()
+	return copies.isSufficient(v.target)
 }
 
 // Checker decides from one snapshot whether a server's copies of single files are needed.
@@ -76,9 +68,9 @@ func NewChecker(policy membership.Policy, snapshot *audit.Snapshot, self signing
 // of the file. Two servers therefore never rely on each other's copies.
 func (c *Checker) IsReleasable(id content.ID, addedEpoch uint64) bool {
 	shardBits := c.view.policy.ShardBits
-	return c.view.countBetterRanked(content.Shard(id, shardBits), func(audited *attestation.Inventory) bool {
-		return audited.Covers(id, addedEpoch, shardBits)
-	}) >= c.view.target
+	return c.view.hasBetterRankedHolders(content.Shard(id, shardBits), func(server *audit.ServerStatus) bool {
+		return server.Audited.Covers(id, addedEpoch, shardBits)
+	})
 }
 
 // IsHeldElsewhere reports whether the server may stop: the file has as many audited holders as
@@ -88,7 +80,7 @@ func (c *Checker) IsHeldElsewhere(id content.ID, addedEpoch uint64) bool {
 	if v.self == nil {
 		return false
 	}
-	available, holders := holderSet{view: v}, holderSet{view: v}
+	available, copies := holderSet{view: v}, v.newCopyCounter(shard)
 	for _, index := range v.findWindow(shard, c.usable) {
 		server := v.servers[index]
 		if server == v.self || server.Draining {
@@ -98,8 +90,9 @@ func (c *Checker) IsHeldElsewhere(id content.ID, addedEpoch uint64) bool {
 			available.add(server)
 		}
 		if server.Audited.Covers(id, addedEpoch, v.policy.ShardBits) {
-			holders.add(server)
+			available.add(server)
+			copies.add(server)
 		}
 	}
-	return holders.count() >= max(1, min(v.target, available.count()))
+	return copies.isSufficient(max(1, min(v.target, available.count())))
 }

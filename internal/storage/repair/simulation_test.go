@@ -134,6 +134,27 @@ func TestLosingAQuarterOfTheServersMovesOnlyTheNecessaryCopies(t *testing.T) {
 	}
 }
 
+// Each side of a partition sees the other as offline.
+func TestAPartitionCopiesOnlyWhatLiftsShardsAboveTheThreshold(t *testing.T) {
+	for _, absentCount := range []int{32, 48} {
+		s := newSimulation(40, 80, 8)
+		for _, index := range s.random.Perm(80)[:absentCount] {
+			s.offlineSince[index] = s.now
+		}
+		necessaryCount := 0
+		for shard := range uint32(s.policy.ShardCount()) {
+			if count := s.countCopies(shard); count > 0 {
+				necessaryCount += max(0, s.policy.RepairThreshold+1-count)
+			}
+		}
+		s.run(5*time.Minute, 5*time.Second, func() {})
+		t.Logf("absentCount=%d: %d copies, %d necessary", absentCount, s.copyCount, necessaryCount)
+		if s.copyCount < necessaryCount || float64(s.copyCount) > 1.1*float64(necessaryCount) {
+			t.Errorf("copyCount=%d, expected about %d", s.copyCount, necessaryCount)
+		}
+	}
+}
+
 // Outages last 20 minutes on average, so a fifth outlast the delay after which shards move.
 func TestRepairTrafficSettlesUnderChurn(t *testing.T) {
 	const serverCount, meanOutageSteps = 24, 10

@@ -41,6 +41,6 @@ func isEquivalent(a, b *audit.ServerStatus, settledEpoch uint64) bool {
 	isSameInventory := func(a, b *attestation.Inventory) bool {
 		return min(a.Epoch, settledEpoch) == min(b.Epoch, settledEpoch) && a.HasSameClaim(b)
 	}
-	return a.State == b.State && a.Full == b.Full && a.Draining == b.Draining &&
+	return a.State == b.State && a.Full == b.Full && a.Draining == b.Draining && a.ShardFlags == b.ShardFlags &&
 		isSameInventory(&a.Claimed, &b.Claimed) && isSameInventory(&a.Audited, &b.Audited)
 }

@@ -85,7 +85,7 @@ func (s *holderSet) count() int { return s.size }
 // isAvailable reports whether server keeps its rank for shard.
 func (v *view) isAvailable(server *audit.ServerStatus, shard uint32) bool {
 	switch {
-	case !server.IsActive() || server.Draining:
+	case !server.IsActive() || server.Draining || server.ShardFlags.Oversized.Contains(shard):
 		return false
 	case server.Full:
 		// Otherwise filling up would hand over every shard, and free the space again.

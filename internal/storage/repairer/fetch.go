@@ -5,60 +5,67 @@ import (
 	"io"
 	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
 
-// fetch reads object from the sources of its shard until ctx ends.
+// fetch writes object to output, and counts a failure against its shard.
 func (p *puller) fetch(ctx context.Context, object content.Object, output io.Writer) error {
 	if object.Size == 0 {
 		return nil
 	}
-	s, shard := p.service, p.service.getShard(object)
+	s, startedAt := p.service, time.Now()
+	damaged, err := s.config.Holdings.OpenDamaged(object)
+	if err == nil {
+		err = p.restoreDamaged(ctx, object, damaged, output)
+		damaged.Close()
+	} else {
+		_, err = p.downloadRange(ctx, object, 0, object.Size, output)
+	}
+	if err == nil {
+		s.metrics.fetchedObjects.Inc()
+		return nil
+	}
 	p.mutex.Lock()
-	if p.sources[shard] == nil {
-		p.sources[shard] = s.listSources(shard)
+	defer p.mutex.Unlock()
+	p.failureCounts[s.getShard(object)]++
+	if ctx.Err() != nil || time.Since(startedAt) > p.timeout {
+		p.failureCounts[s.getShard(object)] += maxShardFailureCount
 	}
-	sources := p.sources[shard]
-	p.mutex.Unlock()
-	startedAt := time.Now()
-	request := download.Request{Object: object, Mirrors: listMirrors(sources, object), OnProgress: func() { p.stalls.recordActivity(0) }}
-	result, err := p.readObject(ctx, request, output)
-	s.metrics.fetchedBytes.Add(float64(result.ByteCount))
-	if err != nil {
-		p.mutex.Lock()
-		defer p.mutex.Unlock()
-		p.failureCounts[shard]++
-		if ctx.Err() != nil || time.Since(startedAt) > p.timeout {
-			p.failureCounts[shard] += maxShardFailureCount
-		}
-		return err
-	}
-	s.metrics.fetchedObjects.Inc()
-	return nil
+	return err
 }
 
-// readObject also searches the other servers in a retry. If no search is free, it asks the sources first and then waits for one.
-func (p *puller) readObject(ctx context.Context, request download.Request, output io.Writer) (download.Result, error) {
-	downloader := p.service.config.Downloader
-	maySearch := func() bool { return p.isRetry() && p.failedSearchCount.Load() < maxSearchCount }
-	if !maySearch() || !p.searches.TryAcquire(1) {
-		result, err := downloader.Read(ctx, request, output)
-		if err == nil || result.ByteCount > 0 || !maySearch() || p.searches.Acquire(ctx, 1) != nil {
-			return result, err
-		}
-		if !maySearch() {
-			p.searches.Release(1)
-			return result, err
-		}
-	}
-	defer p.searches.Release(1)
-	request.Locator = p.service.config.Locator
-	result, err := downloader.Read(ctx, request, output)
-	if err == nil {
-		p.failedSearchCount.Store(0)
-	} else {
-		p.failedSearchCount.Add(1)
-	}
+// downloadRange returns the number of bytes that it wrote to output.
+func (p *puller) downloadRange(ctx context.Context, object content.Object, offset, length int64, output io.Writer) (int64, error) {
+	return p.service.config.Inbound.Download(ctx, p.readRange, download.Request{Object: object, Offset: offset, Length: length}, output)
+}
+
+// readRange leaves the choice of sources and every retry to the downloader. Only its own time
+// counts toward a stall, and not the wait for the receive cap.
+func (p *puller) readRange(ctx context.Context, request download.Request, output io.Writer) (download.Result, error) {
+	s := p.service
+	request.Mirrors = s.listMirrors(request.Object)
+	request.Locator = s.config.Locator
+	request.IsRepair = true
+	request.OnProgress = func() { p.stalls.recordActivity(0) }
+	p.stalls.recordActivity(1)
+	defer p.stalls.recordActivity(-1)
+	result, err := s.config.Downloader.Read(ctx, request, output)
+	s.metrics.fetchedBytes.Add(float64(result.ByteCount))
 	return result, err
+}
+
+// listMirrors returns the other verified servers that claim object. The locator names all further ones.
+func (s *Service) listMirrors(object content.Object) (mirrors []download.Mirror) {
+	snapshot := s.config.Snapshot()
+	for _, server := range snapshot.Claimants(object.ID) {
+		if server.State == audit.Verified && server.Key != s.config.Server && server.PublicURL != "" {
+			member := &snapshot.Members.Servers[server.Index]
+			mirrors = append(mirrors, download.Mirror{
+				ID: server.Key, Operator: server.OperatorIndex, URL: server.PublicURL, Verified: true, Region: member.Region, LinkMbit: member.LinkMbit,
+			})
+		}
+	}
+	return mirrors
 }

@@ -8,7 +8,6 @@ import (
 	"net/http/httptest"
 	"strconv"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -17,45 +16,6 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
-
-func TestLostFilesCostFewSearches(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t, 20)
-	var searchCount atomic.Int64
-	f.edit(func() {
-		f.beforeRead = func(_ context.Context, request download.Request) error {
-			if request.Locator != nil {
-				searchCount.Add(1)
-			}
-			return download.ErrUnavailable
-		}
-	})
-	_, err := f.pullDirectly(task{failureCount: 1}, f.describe(200))
-	if actual := searchCount.Load(); err == nil || actual == 0 || actual >= 2*maxSearchCount {
-		t.Errorf("err=%v searchCount=%d, expected an error after 1 to %d searches", err, actual, 2*maxSearchCount-1)
-	}
-}
-
-func TestRetryFindsEveryFileThatOnlyASearchFinds(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t, 20)
-	f.stallTimeout = time.Minute
-	f.edit(func() {
-		f.beforeRead = func(_ context.Context, request download.Request) error {
-			if request.Locator == nil {
-				time.Sleep(2 * time.Millisecond) // One round of 404.
-				return download.ErrUnavailable
-			}
-			time.Sleep(20 * time.Millisecond) // A search takes several.
-			return nil
-		}
-	})
-	objects := f.describe(200)
-	_, _ = f.pullDirectly(task{failureCount: 3}, objects)
-	if actual := f.countStored(objects); actual != len(objects) {
-		t.Errorf("storedCount=%d, expected %d", actual, len(objects))
-	}
-}
 
 type fixedMirrorDownloader struct {
 	*download.Downloader

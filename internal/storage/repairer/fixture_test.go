@@ -8,7 +8,6 @@ import (
 	"io"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -18,6 +17,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/peer/transport"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/catalog"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/holdings"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/placement"
@@ -26,13 +26,10 @@ import (
 
 const testShardBits = 4
 
-// observedHoldings is real storage whose full state a test controls.
-type observedHoldings struct {
-	*holdings.Service
-	isFull atomic.Bool
-}
+// unreachableNetwork has no peers.
+type unreachableNetwork struct{ transport.Network }
 
-func (h *observedHoldings) IsFull() bool { return h.isFull.Load() }
+func (unreachableNetwork) Handle(string, transport.Options, transport.Handler) {}
 
 // fixture runs server 0 with a real ledger and real storage. Its peers exist only in the
 // snapshot, where each is an audited holder of its own shards unless it has failed.
@@ -42,7 +39,7 @@ type fixture struct {
 	archive  membershiptest.Archive
 	table    *placement.Table
 	ledger   *ledgertest.Ledger
-	holdings *observedHoldings
+	holdings *holdings.Service
 
 	mutex    sync.Mutex
 	contents map[content.ID][]byte
@@ -55,7 +52,7 @@ type fixture struct {
 
 func newFixture(t *testing.T, operatorCount int) *fixture {
 	policy := membership.DefaultPolicy().Accelerate(100)
-	policy.ShardBits, policy.SurplusDelay, policy.RetractionDelay, policy.UnavailableDelay = testShardBits, 600*time.Millisecond, 50*time.Millisecond, time.Hour
+	policy.ShardBits, policy.SurplusDelay, policy.RetractionDelay, policy.UnavailableDelay = testShardBits, 20*time.Millisecond, 50*time.Millisecond, time.Hour
 	archive := membershiptest.NewWithPolicy(operatorCount, operatorCount, policy)
 	f := &fixture{
 		t: t, archive: archive, table: placement.New(archive.Genesis.Members, testShardBits), ledger: ledgertest.Open(t, archive),
@@ -65,9 +62,10 @@ func newFixture(t *testing.T, operatorCount int) *fixture {
 	if err != nil {
 		t.Fatal(err)
 	}
-	f.holdings = &observedHoldings{Service: storage}
+	f.holdings = storage
 	f.Service, err = New(Config{
 		Server: archive.ServerKeys[0].Public(), Policy: policy, Ledger: f.ledger, Holdings: f.holdings, Downloader: f, Snapshot: f.takeSnapshot,
+		Network: unreachableNetwork{},
 		Locator: &catalog.Locator{Self: archive.ServerKeys[0].Public(), ShardBits: testShardBits, Snapshot: f.takeSnapshot},
 	})
 	if err != nil {

@@ -33,7 +33,7 @@ func newMetrics(registerer prometheus.Registerer, service *Service) *metrics {
 	m := &metrics{
 		startedShards:  factory.NewCounterVec(describeCounter("started_total", "Shards that this server started to pull."), []string{"kind"}),
 		failedShards:   factory.NewCounter(describeCounter("failed_total", "Attempts that left a shard incomplete.")),
-		releasedShards: factory.NewCounter(describeCounter("released_total", "Surplus shards released to free space.")),
+		releasedShards: factory.NewCounter(describeCounter("released_total", "Surplus shards that were retracted and became a cache.")),
 		fetchedObjects: factory.NewCounter(describeCounter("fetched_objects_total", "Objects fetched from other servers.")),
 		fetchedBytes:   factory.NewCounter(describeCounter("fetched_bytes_total", "Verified bytes fetched from other servers.")),
 		assignedShards: factory.NewGauge(prometheus.GaugeOpts{Name: "mirrormesh_repair_assigned_shards", Help: "Shards that this server must hold."}),

@@ -23,9 +23,6 @@ const (
 	maxPrefetchedBytes = prefetchBytes / 2
 	// maxShardFailureCount is the number of failed objects after which a step skips their shard.
 	maxShardFailureCount = 32
-	// maxSearchCount bounds the concurrent searches of a step, which ends them after as many consecutive
-	// failures. Files that nobody has therefore cost few requests.
-	maxSearchCount = 2
 	// maxTimeoutDoublings bounds how often retries double the stall timeout.
 	maxTimeoutDoublings = 3
 )
@@ -46,13 +43,10 @@ type puller struct {
 	current prefetch
 
 	// isInterrupted means that some object was not tried, although its shard had no failure.
-	isInterrupted     atomic.Bool
-	searches          *semaphore.Weighted
-	failedSearchCount atomic.Int32
+	isInterrupted atomic.Bool
 
 	mutex         sync.Mutex
 	failureCounts map[uint32]int
-	sources       map[uint32][]source
 }
 
 type prefetch struct {
@@ -70,7 +64,7 @@ func (s *Service) pullObjects(ctx context.Context, j *job, objects []content.Obj
 		service: s, job: j, ctx: pullCtx, prefetchCtx: prefetchCtx,
 		timeout: s.stallTimeout << min(j.tasks[0].failureCount, maxTimeoutDoublings),
 		window:  semaphore.NewWeighted(prefetchBytes), prefetches: make(chan prefetch, len(objects)),
-		searches: semaphore.NewWeighted(maxSearchCount), failureCounts: map[uint32]int{}, sources: map[uint32][]source{},
+		failureCounts: map[uint32]int{},
 	}
 	p.stalls = newStallTimer(p.timeout, cancelPrefetches)
 	p.goroutines.Go(func() { p.prefetchObjects(slices.DeleteFunc(slices.Clone(objects), isLarge)) })
@@ -182,11 +176,9 @@ func (p *puller) startPrefetch(fetches *sync.WaitGroup, object content.Object, o
 		p.isInterrupted.Store(true)
 		return false
 	}
-	p.stalls.recordActivity(1)
 	fetches.Go(func() {
 		buffer := bytes.NewBuffer(make([]byte, 0, object.Size))
 		err := p.fetch(p.prefetchCtx, object, buffer)
-		p.stalls.recordActivity(-1)
 		releaseSlot()
 		p.prefetches <- prefetch{object, buffer.Bytes(), err}
 		onEnd()

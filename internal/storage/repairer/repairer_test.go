@@ -49,7 +49,7 @@ func TestUnavailableFileDoesNotBlockOthersAndIsRetried(t *testing.T) {
 	f.waitUntilStored(objects)
 }
 
-func TestEmergencyCopyIsReportedAndReleasedOnlyWhenSpaceIsNeeded(t *testing.T) {
+func TestEmergencyCopyIsReportedAndReleasedOnlyAfterTheHoldersReturn(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, 10)
 	objects := f.publish(100)
@@ -92,15 +92,11 @@ func TestEmergencyCopyIsReportedAndReleasedOnlyWhenSpaceIsNeeded(t *testing.T) {
 		t.Error("the emergency was not counted")
 	}
 
-	f.holdings.isFull.Store(true)
-	time.Sleep(2 * f.config.Policy.SurplusDelay)
-	f.holdings.isFull.Store(false)
-	f.edit(func() { clear(f.failed) })
-	time.Sleep(2 * f.config.Policy.SurplusDelay)
-	if f.countStored(surplus) != len(surplus) {
-		t.Fatal("a copy was deleted while it was needed, or while space was not")
+	time.Sleep(60 * f.config.Policy.SurplusDelay) // Longer than the lifetime of a surplus copy.
+	if f.countStored(surplus) != len(surplus) || !f.holdings.Inventory().Shards.Contains(shard) {
+		t.Fatal("a copy was retracted or deleted while it was needed")
 	}
-	f.holdings.isFull.Store(true)
+	f.edit(func() { clear(f.failed) })
 	f.waitUntil("the surplus is deleted", func() bool { return f.countStored(surplus) == 0 })
 	if f.countStored(assigned) != len(assigned) {
 		t.Error("an assigned file was deleted")

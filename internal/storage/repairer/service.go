@@ -12,7 +12,9 @@ import (
 	"io"
 	"iter"
 	"log/slog"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -20,9 +22,13 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/blocklist"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/peer/transport"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/inbound"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/repair"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
@@ -54,8 +60,9 @@ type Holdings interface {
 	Store(ctx context.Context, objects iter.Seq[content.Object], open func(content.Object) (io.ReadCloser, error)) error
 	ClaimPartially(shard uint32, isFirstCopy bool) (hasClaim bool, err error)
 	SurplusShards() []uint32
-	RetractShard(shard uint32)
-	ReleaseShard(shard uint32, isStillSafe func(content.ID) bool)
+	SetReleasableShards(releasable attestation.ShardSet, isStillSafe func(content.ID) bool)
+	SetOwnCopyShards(shards attestation.ShardSet)
+	OpenDamaged(object content.Object) (*objectstore.DamagedCopy, error)
 }
 
 // Downloader is the part of [download.Downloader] that repair uses.
@@ -63,7 +70,7 @@ type Downloader interface {
 	Read(ctx context.Context, request download.Request, output io.Writer) (download.Result, error)
 }
 
-// Config configures a [Service]. Logger and Metrics may be nil.
+// Config configures a [Service]. Inbound, Logger and Metrics may be nil.
 type Config struct {
 	// Server is the local server's key.
 	Server     signing.PublicKey
@@ -71,8 +78,11 @@ type Config struct {
 	Ledger     Ledger
 	Holdings   Holdings
 	Downloader Downloader
-	// Locator names the servers to search for a file that its sources do not deliver.
+	Inbound    *inbound.Limiter
+	// Locator names the servers to search for a file that its verified holders do not deliver.
 	Locator download.Locator
+	// Network exchanges the damaged copies of small files.
+	Network transport.Network
 	// Snapshot returns the newest audit snapshot. It is polled, and may return nil at first.
 	Snapshot func() *audit.Snapshot
 	Logger   *slog.Logger
@@ -88,6 +98,7 @@ type Service struct {
 	queue        *queue
 	pacer        *pacer
 	changes      chan struct{}
+	blocked      atomic.Pointer[blocklist.List]
 
 	plannerMutex sync.Mutex
 	planner      *repair.Planner
@@ -101,8 +112,8 @@ type Service struct {
 
 // New returns a service that does nothing until [Service.Run].
 func New(config Config) (*Service, error) {
-	if config.Ledger == nil || config.Holdings == nil || config.Downloader == nil || config.Locator == nil || config.Snapshot == nil {
-		return nil, errors.New("create repairer: Ledger, Holdings, Downloader, Locator and Snapshot are required")
+	if config.Ledger == nil || config.Holdings == nil || config.Downloader == nil || config.Locator == nil || config.Snapshot == nil || config.Network == nil {
+		return nil, errors.New("create repairer: Ledger, Holdings, Downloader, Locator, Snapshot and Network are required")
 	}
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	s := &Service{
@@ -112,6 +123,7 @@ func New(config Config) (*Service, error) {
 	}
 	s.queue = newQueue(config.Policy.ConcurrentRepairCount, s.pollInterval, s.summarize)
 	s.metrics = newMetrics(config.Metrics, s)
+	config.Network.Handle(methodReadDamaged, transport.Options{MaxBytes: len(content.ID{})}, s.handleReadDamaged)
 	return s, nil
 }
 
@@ -143,6 +155,7 @@ func (s *Service) Run(ctx context.Context) error {
 type pollState struct {
 	assigned         *attestation.ShardSet
 	surplusCheckedAt time.Time
+	surplusRevision  uint64
 }
 
 func (s *Service) poll(state *pollState) {
@@ -154,16 +167,14 @@ func (s *Service) poll(state *pollState) {
 	plan := s.planner.Plan(input)
 	s.planRevision = plan.Revision
 	s.plannerMutex.Unlock()
-	if state.assigned == nil || !plan.Assigned.Equal(*state.assigned) {
-		s.config.Holdings.SetAssignedShards(plan.Assigned)
-		s.metrics.assignedShards.Set(float64(plan.Assigned.Len()))
-		state.assigned = &plan.Assigned
+	s.assignShards(plan, state)
+	s.config.Holdings.SetOwnCopyShards(plan.OwnCopies)
+	if plan.Revision != state.surplusRevision || input.Now.Sub(state.surplusCheckedAt) >= s.config.Policy.SurplusDelay/surplusChecksPerDelay {
+		state.surplusCheckedAt = input.Now
+		state.surplusRevision = plan.Revision
+		s.releaseSurplus(input)
 	}
 	incomplete := s.config.Holdings.IncompleteShards()
-	if input.Now.Sub(state.surplusCheckedAt) >= s.config.Policy.SurplusDelay/surplusChecksPerDelay {
-		state.surplusCheckedAt = input.Now
-		s.releaseSurplus(input, incomplete)
-	}
 	if s.config.Holdings.IsFull() || s.config.Holdings.IsDraining() {
 		s.queue.update(nil, nil)
 		return
@@ -178,6 +189,20 @@ func (s *Service) poll(state *pollState) {
 		}
 	}
 	s.queue.update(incomplete, plan.Emergencies)
+}
+
+// assignShards also takes back the surplus copies of the shards at risk, which need no transfer and no space.
+func (s *Service) assignShards(plan repair.Plan, state *pollState) {
+	assigned := plan.Assigned
+	if state.assigned != nil && !plan.AtRisk.IsEmpty() {
+		stored := state.assigned.With(s.config.Holdings.SurplusShards()...)
+		assigned = assigned.With(slices.Collect(stored.Intersect(plan.AtRisk).All())...)
+	}
+	if state.assigned == nil || !assigned.Equal(*state.assigned) {
+		s.config.Holdings.SetAssignedShards(assigned)
+		s.metrics.assignedShards.Set(float64(assigned.Len()))
+		state.assigned = &assigned
+	}
 }
 
 func (s *Service) readInput() (repair.Input, bool) {

@@ -1,38 +1,26 @@
 package repairer
 
 import (
-	"slices"
-
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/repair"
 )
 
-// releaseSurplus deletes surplus copies only when space is needed. Otherwise it stops claiming
-// those that would need new files, so that they cause no further traffic.
-func (s *Service) releaseSurplus(input repair.Input, incomplete []uint32) {
+// releaseSurplus turns the unassigned shards that enough others hold into a cache.
+func (s *Service) releaseSurplus(input repair.Input) {
 	held := attestation.NewShardSet(s.config.Holdings.SurplusShards()...)
 	s.plannerMutex.Lock()
-	releasable := s.planner.TrackSurplus(input, held)
+	releasable := s.planner.SelectReleasable(input, held)
 	s.plannerMutex.Unlock()
-	needsSpace := s.config.Holdings.IsFull()
-	for _, surplus := range releasable {
-		_, isIncomplete := slices.BinarySearch(incomplete, surplus.Shard)
-		switch {
-		case needsSpace:
-			s.metrics.releasedShards.Inc()
-			s.config.Holdings.ReleaseShard(surplus.Shard, func(id content.ID) bool {
-				record, found, err := s.config.Ledger.LookupID(id)
-				checker := s.getChecker()
-				return err == nil && found && record.AddedEpoch <= surplus.Epoch && checker != nil && checker.IsReleasable(id, record.AddedEpoch)
-			})
-		case isIncomplete || input.Summarize(surplus.Shard).LastAddedEpoch > surplus.Epoch:
-			s.config.Holdings.RetractShard(surplus.Shard)
-		}
-	}
-	if needsSpace && len(releasable) > 0 {
-		s.config.Logger.Info("releasing surplus shards to free space", "shard_count", len(releasable))
-	}
+	s.metrics.releasedShards.Add(float64(releasable.Intersect(s.config.Holdings.Inventory().Shards).Len()))
+	s.config.Holdings.SetReleasableShards(releasable, s.isReleasable)
+}
+
+// isReleasable checks the holders of one file in the newest snapshot.
+func (s *Service) isReleasable(id content.ID) bool {
+	record, found, err := s.config.Ledger.LookupID(id)
+	checker := s.getChecker()
+	return err == nil && found && checker != nil && checker.IsReleasable(id, record.AddedEpoch)
 }
 
 // IsHeldElsewhere reports whether a draining server may stop as far as the file id is concerned.

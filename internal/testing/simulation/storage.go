@@ -73,7 +73,7 @@ type storageWorld struct {
 
 func (s *Simulator) newStorageWorld(seed uint64) *storageWorld {
 	w := &storageWorld{schedule: s.newSchedule(seed), policy: membership.DefaultPolicy(), atRiskSince: map[int]time.Duration{}}
-	w.policy.ShardBits, w.policy.SurplusDelay = storageShardBits, time.Minute
+	w.policy.ShardBits = storageShardBits
 	operatorCount := 12
 	if w.drawChance(0.9) {
 		// A scaled-down policy reaches the same states with a third of the signatures.

@@ -149,10 +149,10 @@ func (s *storageServer) followPlan() {
 		s.pulling, s.hasNews = s.pulling.With(shard), true
 		w.runAfter(w.drawDuration(20*time.Second), func() { s.finishPull(shard) })
 	}
-	for _, surplus := range s.planner.TrackSurplus(input, s.claimed.Shards.Subtract(plan.Assigned)) {
+	for shard := range s.planner.SelectReleasable(input, s.claimed.Shards.Subtract(plan.Assigned)).All() {
 		checker := repair.NewChecker(w.policy, s.snapshot, s.getKey().Public())
 		for fileIndex, file := range listFiles() {
-			if file.getShard() == surplus.Shard && checker.IsReleasable(file.object.ID, storageEpoch) {
+			if file.getShard() == shard && checker.IsReleasable(file.object.ID, storageEpoch) {
 				w.record("surplus copy released", s.index)
 				w.checkRelease(s, fileIndex)
 				s.files[fileIndex] = nil

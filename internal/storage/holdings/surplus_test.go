@@ -1,0 +1,104 @@
+package holdings_test
+
+import (
+	"net/http"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
+)
+
+// startWithTwoShards stores count repaired objects, leaves only shard 1 assigned, and returns those of each shard.
+func startWithTwoShards(t *testing.T, count int, quotaBytes int64, surplusDelay time.Duration) (h *harness, shards [2][]content.Object) {
+	h = newHarness(t, func(policy *membership.Policy) { policy.ShardBits, policy.SurplusDelay = 1, surplusDelay })
+	h.config.QuotaBytes = quotaBytes
+	objects := h.start().newObjects(count, 4096)
+	h.certify(objects...)
+	h.repair(objects...)
+	h.SetAssignedShards(attestation.NewShardSet(1))
+	for _, object := range objects {
+		shards[h.getShard(object)] = append(shards[h.getShard(object)], object)
+	}
+	return h, shards
+}
+
+func (h *harness) listAbsent(objects ...[]content.Object) []content.Object {
+	return slices.DeleteFunc(slices.Concat(objects...), h.isStored)
+}
+
+func (h *harness) newAssignedObject(size int) content.Object {
+	for {
+		if object := h.newObjects(1, size)[0]; h.getShard(object) == 1 {
+			return object
+		}
+	}
+}
+
+func isAlwaysSafe(content.ID) bool { return true }
+
+func TestReleaseRetractsFirstAndDeletesOnlyWhatIsSafe(t *testing.T) {
+	h, shards := startWithTwoShards(t, 20, 0, 10*time.Millisecond)
+	needed, pinned, surplus := shards[0][0], shards[0][1], shards[0][2:]
+	h.upload(pinned)
+	h.SetReleasableShards(h.getAllShards(), func(id content.ID) bool { return id != needed.ID })
+	requireEqual(t, "covered", [2]int{h.countCovered(shards[0]...), h.countCovered(shards[1]...)}, [2]int{0, len(shards[1])})
+	waitUntil(t, "the surplus copies expire", func() bool {
+		h.SetReleasableShards(h.getAllShards(), func(id content.ID) bool { return id != needed.ID })
+		return len(h.listAbsent(surplus)) == len(surplus)
+	})
+	h.open()
+	requireEqual(t, "deleted only the surplus", slices.Equal(h.listAbsent(shards[:]...), surplus), true)
+	requireEqual(t, "covered after a restart", h.countCovered(shards[0]...), 0)
+}
+
+func TestSurplusYieldsToAnUploadAfterTheRetractionDelay(t *testing.T) {
+	h, shards := startWithTwoShards(t, 40, 50*4096, time.Hour)
+	body, releaseTime := h.encodeFullUpload(h.newAssignedObject(15*4096)), time.Now()
+	h.SetReleasableShards(attestation.NewShardSet(0), func(content.ID) bool {
+		if elapsed := time.Since(releaseTime); elapsed < h.config.Policy.RetractionDelay {
+			t.Errorf("eviction after elapsed=%v, expected at least %v", elapsed, h.config.Policy.RetractionDelay)
+		}
+		return true
+	})
+	waitUntil(t, "the upload fits", func() bool {
+		response, _ := h.post(body)
+		return response.Code == http.StatusOK
+	})
+	requireEqual(t, "deleted only the surplus", slices.Equal(h.listAbsent(shards[:]...), shards[0]), true)
+}
+
+func TestSurplusThatIsNeededAgainIsKeptAndClaimedWithoutAFetch(t *testing.T) {
+	h, shards := startWithTwoShards(t, 40, 50*4096, time.Hour)
+	body, releaseTime := h.encodeFullUpload(h.newAssignedObject(15*4096)), time.Now()
+	h.SetReleasableShards(attestation.NewShardSet(0), isAlwaysSafe)
+	h.SetReleasableShards(attestation.ShardSet{}, isAlwaysSafe)
+	waitUntil(t, "the retraction delay is over", func() bool { return time.Since(releaseTime) > 2*h.config.Policy.RetractionDelay })
+	response, _ := h.post(body)
+	requireEqual(t, "status with too few other holders", response.Code, http.StatusInsufficientStorage)
+	h.SetAssignedShards(h.getAllShards())
+	h.SetReleasableShards(attestation.NewShardSet(0), isAlwaysSafe)
+	response, _ = h.post(body)
+	requireEqual(t, "status after the assignment", response.Code, http.StatusInsufficientStorage)
+	requireEqual(t, "fetched", len(h.repair(shards[0]...)), 0)
+}
+
+type fakeCache struct{ byteCount atomic.Int64 }
+
+func (c *fakeCache) DiskBytes() int64      { return c.byteCount.Load() }
+func (c *fakeCache) Shrink(maxBytes int64) { c.byteCount.Store(maxBytes) }
+
+func TestCacheYieldsExactlyTheSpaceThatAWriteNeeds(t *testing.T) {
+	h, cache := newHarness(t), &fakeCache{}
+	h.config.QuotaBytes = 1 << 20
+	h.open()
+	h.SetCache(cache)
+	cache.byteCount.Store(h.SpareBytes())
+	requireError(t, h.Store(t.Context(), slices.Values(h.newObjects(1, largeSize)), h.openContents), nil)
+	requireEqual(t, "cacheBytes", cache.DiskBytes(), h.config.QuotaBytes-objectstore.Footprint(largeSize))
+	requireEqual(t, "full", h.IsFull(), false)
+}

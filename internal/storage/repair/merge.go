@@ -1,0 +1,42 @@
+package repair
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+)
+
+// maxMergeAttemptCount bounds the combinations of chunks that [MergeCopies] hashes.
+const maxMergeAttemptCount = 1024
+
+// MergeCopies combines the chunks of untrusted copies, at least one and each of the object's size, until
+// the result has the object's hash. It starts with the most frequent version of each chunk.
+func MergeCopies(object content.Object, copies [][]byte) (data []byte, isIntact bool) {
+	var chunkVersions [][]string
+	for offset := int64(0); offset < object.Size; offset += content.ChunkSize {
+		counts := map[string]int{}
+		for _, copied := range copies {
+			counts[string(copied[offset:min(offset+content.ChunkSize, object.Size)])]++
+		}
+		mostFrequentFirst := func(a, b string) int { return cmp.Or(counts[b]-counts[a], cmp.Compare(a, b)) }
+		chunkVersions = append(chunkVersions, slices.SortedFunc(maps.Keys(counts), mostFrequentFirst))
+	}
+	for attempt := range maxMergeAttemptCount {
+		// attempt is a mixed-radix number, with one digit for each chunk.
+		digits := attempt
+		data = data[:0]
+		for _, versions := range chunkVersions {
+			data = append(data, versions[digits%len(versions)]...)
+			digits /= len(versions)
+		}
+		if digits > 0 {
+			break
+		}
+		if content.VerifyBytes(object.ID, data) == nil {
+			return data, true
+		}
+	}
+	return nil, false
+}
