@@ -34,6 +34,7 @@ import (
 // Local is the objects on this server's disk. holdings.Service implements it.
 type Local interface {
 	Open(object content.Object) (*objectstore.Reader, error)
+	OpenDamaged(object content.Object) (*objectstore.DamagedCopy, error)
 	// ReportDamage must not block.
 	ReportDamage(id content.ID)
 }

@@ -34,6 +34,13 @@ func (g *Gateway) hasSpan(object content.Object, span content.Span) bool {
 // the manifest and the block list, and has admitted r. After an error, nothing has been sent: it is
 // errNotHeld, or wraps [cache.ErrFull]. A later failure leaves the body short.
 func (g *Gateway) sendSpan(r *request, response spanResponse) error {
+	if err := g.sendIntactSpan(r, response); !errors.Is(err, errNotHeld) {
+		return err
+	}
+	return g.sendDamagedSpan(r, response)
+}
+
+func (g *Gateway) sendIntactSpan(r *request, response spanResponse) error {
 	object := response.file.Object
 	err := g.sendLocalSpan(r, response)
 	if !errors.Is(err, errNotHeld) || !isInsideOnePiece(object.Size, response.span) {

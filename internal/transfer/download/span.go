@@ -72,16 +72,15 @@ func (s *spanResponse) readGroups(body io.Reader, verifier *content.SpanVerifier
 		if end < span.Length {
 			end -= end % content.GroupSize
 		}
-		if end > verifiedBytes {
-			if err := verifier.Verify(span.Offset+verifiedBytes, s.buffer.data[verifiedBytes:end]); err != nil {
-				return &wrongBytesError{span.Offset + verifiedBytes, err}
-			}
-			verifiedBytes = end
-		}
+		intactBytes, verifyError := verifyPrefix(verifier, span.Offset+verifiedBytes, s.buffer.data[verifiedBytes:end])
+		verifiedBytes += intactBytes
 		s.call.updateAttempt(func(now time.Time) {
 			s.verifiedBytes = verifiedBytes
 			s.call.attempt.RecordBytes(now, int64(count), verifiedBytes)
 		})
+		if verifyError != nil {
+			return &wrongBytesError{span.Offset + verifiedBytes, verifyError}
+		}
 		if readError != nil && receivedBytes < span.Length {
 			return fmt.Errorf("body ends after %d of %d bytes: %w", receivedBytes, span.Length, readError)
 		}
@@ -90,4 +89,18 @@ func (s *spanResponse) readGroups(body io.Reader, verifier *content.SpanVerifier
 		}
 	}
 	return nil
+}
+
+// verifyPrefix returns the length of the leading groups that are intact. The error is nil if all are.
+func verifyPrefix(verifier *content.SpanVerifier, offset int64, groups []byte) (length int64, err error) {
+	if len(groups) > 0 {
+		err = verifier.Verify(offset, groups)
+	}
+	if err == nil {
+		return int64(len(groups)), nil
+	}
+	for length+content.GroupSize < int64(len(groups)) && verifier.Verify(offset+length, groups[length:length+content.GroupSize]) == nil {
+		length += content.GroupSize
+	}
+	return length, err
 }

@@ -189,6 +189,11 @@ func (a *Attempt) Finish(now time.Time, result Result) {
 		return
 	}
 	j.scheduler.statistics.FailureCount++
+	if a.usefulBytes > 0 && result.Outcome != TimedOut {
+		// The server is up, and its copy may be damaged here. Those that failed earlier may have the rest.
+		result.Outcome = Absent
+		j.reopenCandidates(target)
+	}
 	switch result.Outcome {
 	case Capped:
 		source.load.Wait, source.loadBytes = min(result.RetryAfter, maxFailureBackoff), 1

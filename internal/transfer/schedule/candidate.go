@@ -185,3 +185,10 @@ func (j *Job) scheduleRetry(now time.Time, refused *Attempt, result Result) {
 	target.isExhausted = !j.task.Waits || now.Add(delay).After(deadline)
 	target.retryAt = now.Add(delay + time.Duration(config.Random.Int64N(int64(min(delay, time.Minute)/4))))
 }
+
+// reopenCandidates lets the job ask every exhausted candidate again, other than failed.
+func (j *Job) reopenCandidates(failed *candidate) {
+	for _, next := range j.candidates {
+		next.isExhausted = next == failed
+	}
+}
