@@ -106,9 +106,6 @@ func (s *Snapshot) derive(now time.Time, members *membership.Membership, servers
 	return next
 }
 
-// IsLargeMesh reports whether the report delay is a whole attestation interval.
-func (s *Snapshot) IsLargeMesh() bool { return len(s.Servers) > 256 }
-
 // Find returns the status of the server with key, or nil if it is not a member.
 func (s *Snapshot) Find(key signing.PublicKey) *ServerStatus {
 	if index, found := s.Members.FindServer(key); found {

@@ -19,7 +19,7 @@ func (s *Service) FetchObject(ctx context.Context, object content.Object) error 
 	return s.config.Holdings.Store(ctx, slices.Values([]content.Object{object}), func(content.Object) (io.ReadCloser, error) {
 		reader, writer := io.Pipe()
 		fetches.Go(func() {
-			request := download.Request{Object: object, Mirrors: s.config.Locator.FindCandidates(ctx, object), Locator: s.config.Locator}
+			request := download.Request{Object: object, Mirrors: s.config.Locator.FindCandidates(ctx, object), Locator: s.config.Locator, IsRepair: true}
 			_, err := s.config.Downloader.Read(ctx, request, writer)
 			writer.CloseWithError(err)
 		})
