@@ -146,6 +146,7 @@ func TestPartitionsLeaveNoExtraHoldersAndBlockNoSave(t *testing.T) {
 		usedBytes := int64(countStoredFiles([]testnet.Server{server}, files)) * objectstore.Footprint(fileSize)
 		storage.Quota = config.ByteSize(usedBytes * 10 / 7)
 	})
+	servers = mesh.State().Servers
 	for _, mask := range []int{1, 2} {
 		sides := mesh.partitionKeepingConfig(mask)
 		for side, reachable := range sides {

@@ -150,7 +150,11 @@ func (n *node) buildStorage(s *Services) (err error) {
 		Inbound: s.inbound, Network: s.Network,
 		Holdings: applyWrapper[repairer.Holdings](n.options.WrapRepairedHoldings, s.Holdings), Logger: n.logger, Metrics: s.metrics,
 	})
-	return err
+	if err != nil {
+		return err
+	}
+	s.Network.Handle(repairer.MethodReadDamaged, transport.Options{MaxBytes: len(content.ID{})}, s.Repairer.HandleReadDamaged)
+	return nil
 }
 
 func (n *node) buildVoter(s *Services) (err error) {

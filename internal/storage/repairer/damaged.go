@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// methodReadDamaged takes an ID, and returns the unverified bytes of a quarantined object without a stored tree.
-	methodReadDamaged = "repair.damaged/1"
+	// MethodReadDamaged takes an ID, and returns the unverified bytes of a quarantined object without a stored tree.
+	MethodReadDamaged = "repair.damaged/1"
 	// maxDamagedRangeCount is the number of separate requests after which the rest of an object is fetched in one.
 	maxDamagedRangeCount = 1024
 )
@@ -66,7 +66,7 @@ func (s *Service) fetchDamagedCopies(ctx context.Context, object content.Object)
 	var calls sync.WaitGroup
 	for index, candidate := range candidates {
 		calls.Go(func() {
-			data, err := s.config.Network.Call(callCtx, candidate.ID, methodReadDamaged, object.ID[:])
+			data, err := s.config.Network.Call(callCtx, candidate.ID, MethodReadDamaged, object.ID[:])
 			if err == nil && int64(len(data)) == object.Size {
 				copies[index] = data
 			}
@@ -81,7 +81,8 @@ func (s *Service) fetchDamagedCopies(ctx context.Context, object content.Object)
 // SetBlocked names the files whose damaged copies this server does not send.
 func (s *Service) SetBlocked(blocked *blocklist.List) { s.blocked.Store(blocked) }
 
-func (s *Service) handleReadDamaged(_ context.Context, _ signing.PublicKey, request []byte) ([]byte, error) {
+// HandleReadDamaged answers [MethodReadDamaged].
+func (s *Service) HandleReadDamaged(_ context.Context, _ signing.PublicKey, request []byte) ([]byte, error) {
 	if len(request) != len(content.ID{}) {
 		return nil, fmt.Errorf("request has %d bytes, expected an ID", len(request))
 	}

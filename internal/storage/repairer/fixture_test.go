@@ -17,7 +17,6 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/peer/transport"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/catalog"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/holdings"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/placement"
@@ -26,10 +25,8 @@ import (
 
 const testShardBits = 4
 
-// unreachableNetwork has no peers.
-type unreachableNetwork struct{ transport.Network }
-
-func (unreachableNetwork) Handle(string, transport.Options, transport.Handler) {}
+// unusedNetwork is never called, since no test here damages a small file.
+type unusedNetwork struct{ Network }
 
 // fixture runs server 0 with a real ledger and real storage. Its peers exist only in the
 // snapshot, where each is an audited holder of its own shards unless it has failed.
@@ -65,7 +62,7 @@ func newFixture(t *testing.T, operatorCount int) *fixture {
 	f.holdings = storage
 	f.Service, err = New(Config{
 		Server: archive.ServerKeys[0].Public(), Policy: policy, Ledger: f.ledger, Holdings: f.holdings, Downloader: f, Snapshot: f.takeSnapshot,
-		Network: unreachableNetwork{},
+		Network: unusedNetwork{},
 		Locator: &catalog.Locator{Self: archive.ServerKeys[0].Public(), ShardBits: testShardBits, Snapshot: f.takeSnapshot},
 	})
 	if err != nil {

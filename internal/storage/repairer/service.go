@@ -26,7 +26,6 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/peer/transport"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/inbound"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/repair"
@@ -70,6 +69,11 @@ type Downloader interface {
 	Read(ctx context.Context, request download.Request, output io.Writer) (download.Result, error)
 }
 
+// Network is the part of transport.Network that repair uses.
+type Network interface {
+	Call(ctx context.Context, to signing.PublicKey, method string, request []byte) ([]byte, error)
+}
+
 // Config configures a [Service]. Inbound, Logger and Metrics may be nil.
 type Config struct {
 	// Server is the local server's key.
@@ -82,7 +86,7 @@ type Config struct {
 	// Locator names the servers to search for a file that its verified holders do not deliver.
 	Locator download.Locator
 	// Network exchanges the damaged copies of small files.
-	Network transport.Network
+	Network Network
 	// Snapshot returns the newest audit snapshot. It is polled, and may return nil at first.
 	Snapshot func() *audit.Snapshot
 	Logger   *slog.Logger
@@ -123,7 +127,6 @@ func New(config Config) (*Service, error) {
 	}
 	s.queue = newQueue(config.Policy.ConcurrentRepairCount, s.pollInterval, s.summarize)
 	s.metrics = newMetrics(config.Metrics, s)
-	config.Network.Handle(methodReadDamaged, transport.Options{MaxBytes: len(content.ID{})}, s.handleReadDamaged)
 	return s, nil
 }
 
