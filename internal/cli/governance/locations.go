@@ -35,8 +35,9 @@ func LoadLocations(path string) ([]Location, error) {
 	for {
 		fields, err := reader.Read()
 		if errors.Is(err, io.EOF) {
-			return locations, nil
-		} else if err != nil {
+			break
+		}
+		if err != nil {
 			return nil, fmt.Errorf("%s: %w", path, err)
 		}
 		for index, field := range fields {
@@ -52,6 +53,10 @@ func LoadLocations(path string) ([]Location, error) {
 		}
 		locations = append(locations, location)
 	}
+	if len(locations) == 0 {
+		return nil, fmt.Errorf("%s lists no server", path)
+	}
+	return locations, nil
 }
 
 func parseLocation(fields []string) (Location, error) {

@@ -13,6 +13,7 @@ func TestLoadLocationsReadsSavedFilesOrNamesTheCause(t *testing.T) {
 	for text, expectedError := range map[string]string{
 		"a,eu,2000\nb,oc,50": "",
 		"\ufeffServer,Region,link_mbit_s\r\n\"a\", EU ,2000\r\n \r\n,,\r\nb,oc,50\r\n": "",
+		"":                       "lists no server",
 		"a;eu;2000":              "line 1: fieldCount=1",
 		"a,eu,2000\nb,oc,1 Gbit": `line 2: link_mbit_s="1 Gbit"`,
 	} {

@@ -39,7 +39,7 @@ const (
 
 var errSuperseded = errors.New("a newer process runs with this server's key; this one has stopped signing. Stop one of the two, then restart the other")
 
-var errReconfigured = errors.New("the storage configuration changed")
+var errReconfigured = errors.New("the storage configuration or the archive's policy changed")
 
 // startError is a failure that the operator must correct, such as a port in use.
 type startError struct{ error }

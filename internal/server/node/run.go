@@ -65,6 +65,7 @@ func (n *node) runServices(ctx context.Context, dataVolume *volume.Volume, store
 		"transport": s.transport.Run, "gossip": s.Gossip.Run, "catchup": s.Catchup.Run, "voter": s.Voter.Run,
 		"holdings": s.Holdings.Run, "auditor": s.Auditor.Run, "repairer": s.runRepairer,
 		"gateway": func(ctx context.Context) error { return s.gateway.Serve(ctx, publicListener) },
+		"policy":  func(ctx context.Context) error { return n.watchPolicy(ctx, s) },
 		"node":    func(ctx context.Context) error { return n.watchServices(ctx, s, dataVolume, &running) },
 	} {
 		running.Go(func() {

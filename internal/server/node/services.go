@@ -64,12 +64,15 @@ type Services struct {
 	storage    config.Storage
 	stop       context.CancelCauseFunc
 	stopping   <-chan struct{}
+	// policy is the one that was in force when the services started.
+	policy membership.Policy
 	// tasks carries work that the admin listener starts and that must end with the services.
 	tasks chan func(context.Context)
 }
 
 func (n *node) buildServices(store *ledger.Ledger, peerListener net.Listener, publicTLS publictls.Source) (*Services, error) {
 	s := &Services{ArchiveID: n.archive.ArchiveID, Ledger: store, metrics: prometheus.NewRegistry(), publicTLS: publicTLS, tasks: make(chan func(context.Context))}
+	s.policy = store.Current().Members.ResolvePolicy(n.archive.Genesis.Policy)
 	if err := n.buildNetwork(s, peerListener); err != nil {
 		return nil, err
 	}
@@ -90,14 +93,14 @@ func (n *node) buildNetwork(s *Services, peerListener net.Listener) (err error) 
 	if err != nil {
 		return err
 	}
-	s.violations = violation.NewMonitor(n.archive.Genesis.Policy)
+	s.violations = violation.NewMonitor(s.policy)
 	s.Network = applyWrapper(n.options.WrapNetwork, s.violations.WatchNetwork(s.transport, gossip.MethodExchange, gossip.MethodPush, auditor.MethodChallenge))
 	s.Catchup, err = catchup.New(catchup.Config{Self: n.key.Public(), Ledger: s.Ledger, Network: s.Network, Logger: n.logger, Metrics: s.metrics})
 	if err != nil {
 		return err
 	}
 	s.Gossip, err = gossip.New(gossip.Config{
-		DataDirectory: n.config.DataDirectory, ArchiveID: s.ArchiveID, Key: n.key, Policy: n.archive.Genesis.Policy,
+		DataDirectory: n.config.DataDirectory, ArchiveID: s.ArchiveID, Key: n.key, Policy: s.policy,
 		Network: s.Network, SetAddress: s.transport.SetAddress, Ledger: s.Ledger, BootstrapURLs: n.archive.ServerURLs,
 		Clock: n.options.Now, Logger: n.logger, Metrics: s.metrics,
 		OnInvalidReport: func(peer signing.PublicKey, id gossip.ReportID, encoded []byte, cause error) {
@@ -115,7 +118,7 @@ func (n *node) buildNetwork(s *Services, peerListener net.Listener) (err error) 
 // buildStorage builds the services that hold, audit and repair files.
 func (n *node) buildStorage(s *Services) (err error) {
 	s.storage = n.reloaded.Load().Storage
-	policy, storage := n.archive.Genesis.Policy, s.storage
+	policy, storage := s.policy, s.storage
 	s.inbound = inbound.NewLimiter(int64(storage.ReceiveBytesPerSecond))
 	s.Holdings, err = holdings.New(holdings.Config{
 		DataDirectory: n.config.DataDirectory, ArchiveID: s.ArchiveID, Key: n.key, Policy: policy, Ledger: s.Ledger,
@@ -160,7 +163,7 @@ func (n *node) buildStorage(s *Services) (err error) {
 func (n *node) buildVoter(s *Services) (err error) {
 	s.Voter, err = voter.New(voter.Config{
 		DataDirectory: n.config.DataDirectory, ArchiveID: s.ArchiveID, Key: n.key, Incarnation: signing.NewIncarnation(),
-		Policy: n.archive.Genesis.Policy, Ledger: s.Ledger, Network: s.Network,
+		Policy: s.policy, Ledger: s.Ledger, Network: s.Network,
 		Now: s.Gossip.Now, NotifyEpoch: s.Catchup.Notify, Refresh: s.Catchup.Refresh,
 		SubmitEvidence: s.Gossip.SubmitEvidence, SubmitConflict: s.Gossip.SubmitConflict,
 		IsAvailable: func(index int) bool {
@@ -215,7 +218,7 @@ func (n *node) buildGateway(s *Services) (err error) {
 		Fallback: routes, TLS: s.publicTLS.TLS, Logger: n.logger, Metrics: s.metrics,
 		Deliveries: s.Auditor.Deliveries(), TrustedProxies: trustedProxies, RedirectAtCap: n.config.Public.RedirectAtCap,
 		Tokens: &gateway.Tokens{
-			ArchiveID: s.ArchiveID, AuditInterval: n.archive.Genesis.Policy.AuditInterval, FindOperator: ledgerCatalog.FindOperator,
+			ArchiveID: s.ArchiveID, AuditInterval: s.policy.AuditInterval, FindOperator: ledgerCatalog.FindOperator,
 			IsPublisher: func(key signing.PublicKey) bool { return s.Ledger.Current().Members.IsPublisher(key) },
 		},
 		Bandwidth: bandwidth.New(bandwidth.Config{
