@@ -82,7 +82,11 @@ func (s State) countReceipts(receipts []AttachedReceipt, operations []Operation,
 		}
 	}
 	for _, operation := range operations {
-		if signers := operators[operation.Object]; operation.Kind.HasObject() && !rule.IsMetBy(signers) {
+		signers := operators[operation.Object]
+		if operation.Kind == Restore && len(signers) > 0 {
+			continue // No server hands out the retired bytes, so only repair can add copies.
+		}
+		if operation.Kind.HasObject() && !rule.IsMetBy(signers) {
 			return nil, newRejection(CodeReceipts, operation.Path, "%d operators have an active server with a receipt valid in epoch=%d, expected at least %d in %d network prefixes",
 				len(signers), s.nextEpoch(), rule.OperatorCount, rule.PrefixCount)
 		}

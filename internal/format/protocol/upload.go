@@ -15,6 +15,11 @@ const (
 	// carries a line of text: 400 malformed or wrong bytes, 403 not signed by a publisher for this
 	// server, 409 LastValidEpoch out of range, 503 busy or not ready, 507 full or draining.
 	UploadRoute = "/v1/uploads"
+	// ResumeParameter, in the query of an upload, allows UploadResult.Offsets.
+	ResumeParameter = "resume"
+	// RenewParameter, in the query of an upload, lets a server sign again for a list of objects
+	// that it has recently checked, without hashing them again.
+	RenewParameter = "renew"
 	// MaxUploadObjects is the largest number of objects in one offer.
 	MaxUploadObjects = 5000
 	// MaxUploadHeaderSize bounds an encoded [UploadHeader], in bytes.
@@ -32,6 +37,8 @@ type UploadOffer struct {
 	LastValidEpoch uint64 `cbor:"2,keyasint"`
 	// Objects is the list that the receipt covers, in this order. It may repeat an object.
 	Objects []content.Object `cbor:"3,keyasint"`
+	// AllowsPurged accepts objects that the admins have purged. It needs format 2.
+	AllowsPurged bool `cbor:"4,keyasint,omitempty"`
 }
 
 // MessageType implements [signing.Message].
@@ -41,11 +48,13 @@ func (UploadOffer) MessageType() string { return "upload-offer/1" }
 type UploadHeader struct {
 	Offer signing.Signed[UploadOffer] `cbor:"1,keyasint"`
 	// Included lists, in ascending order, the indexes of the objects whose bytes follow. A
-	// publisher includes small objects at once, and large ones only when they are reported missing.
+	// publisher includes a small upload at once, and otherwise only what is reported missing.
 	Included []uint32 `cbor:"2,keyasint,omitempty"`
+	// Offsets repeats UploadResult.Offsets. The bytes of such an object start at its offset.
+	Offsets map[uint32]int64 `cbor:"3,keyasint,omitempty"`
 }
 
-// UploadResult has either Missing or Receipt.
+// UploadResult has one of Missing, Receipt and Purged.
 type UploadResult struct {
 	// Missing lists, in ascending order, the indexes of the objects that the server still needs.
 	// It names a repeated object once. The server keeps the others, so the publisher repeats the
@@ -54,6 +63,10 @@ type UploadResult struct {
 	// Receipt is the server's signature of changeset.Receipt{offer.LastValidEpoch,
 	// changeset.HashObjects(offer.Objects)}, made after every object was checked, synced and pinned.
 	Receipt *signing.Signature `cbor:"2,keyasint,omitempty"`
+	// Offsets holds, by index, the length of each missing object that an interrupted upload delivered.
+	Offsets map[uint32]int64 `cbor:"3,keyasint,omitempty"`
+	// Purged lists the indexes of purged objects. The server has stored nothing.
+	Purged []uint32 `cbor:"4,keyasint,omitempty"`
 }
 
 // EncodeUploadHeader returns the length of header's encoding, as 4 big-endian bytes, and the encoding.
@@ -100,6 +113,11 @@ func (h UploadHeader) Verify(archiveID signing.Hash) (UploadOffer, error) {
 	for position, index := range h.Included {
 		if index >= uint32(len(offer.Objects)) || (position > 0 && index <= h.Included[position-1]) {
 			return UploadOffer{}, fmt.Errorf("verify upload: included index=%d must be ascending and less than objectCount=%d", index, len(offer.Objects))
+		}
+	}
+	for index, offset := range h.Offsets {
+		if index >= uint32(len(offer.Objects)) || offset <= 0 || offset >= offer.Objects[index].Size {
+			return UploadOffer{}, fmt.Errorf("verify upload: offset=%d must be inside the object with index=%d", offset, index)
 		}
 	}
 	return offer, nil

@@ -8,19 +8,21 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 )
 
 // runCollector deletes orphans and purged objects, and watches the free space.
 func (s *Service) runCollector(ctx context.Context) {
-	var purgedCount int
+	s.store.SetOrphanRetention(s.getOrphanRetention())
+	defer s.suspended.abortAll()
+	var purgedRevision uint64
 	for {
 		s.logFailure("measure free space", s.store.RefreshSpace())
 		state := s.config.Ledger.Current()
 		s.logFailure("delete orphans", s.afterRemoval(s.store.ExpirePins(state.Header.Epoch, s.isDisposable)))
-		if purges := state.Members.Purges; len(purges) > purgedCount {
-			if !s.logFailure("delete purged objects", s.deletePurged(purges[purgedCount:])) {
-				purgedCount = len(purges)
+		s.suspended.abortIf(s.isAbandoned)
+		if revision := state.Members.AdminRevision; revision > purgedRevision {
+			if !s.logFailure("delete purged objects", s.deletePurged(ctx)) {
+				purgedRevision = revision
 			}
 		}
 		s.store.ShrinkCache()
@@ -32,26 +34,41 @@ func (s *Service) runCollector(ctx context.Context) {
 	}
 }
 
+// getOrphanRetention returns how long uncertified bytes are kept: the lifetime of a receipt in an idle archive.
+func (s *Service) getOrphanRetention() time.Duration {
+	return time.Duration(s.config.Policy.ValidEpochCount) * s.config.Policy.EpochInterval
+}
+
 // isDisposable reports whether the ledger has no use for the object of an expired pin.
 func (s *Service) isDisposable(id content.ID) (bool, error) {
 	record, isKnown, err := s.config.Ledger.LookupID(id)
-	return err == nil && (!isKnown || s.isPastRetention(record)), err
+	if err != nil || !isKnown {
+		return err == nil, err
+	}
+	return s.isPastRetention(record)
 }
 
 // isExpired reports whether the ledger knows id and no longer needs its bytes.
 func (s *Service) isExpired(id content.ID) (bool, error) {
 	record, isKnown, err := s.config.Ledger.LookupID(id)
-	return err == nil && isKnown && s.isPastRetention(record), err
+	if err != nil || !isKnown {
+		return false, err
+	}
+	return s.isPastRetention(record)
 }
 
 // isPastRetention compares two certified times, so the local clock cannot cause a deletion.
-func (s *Service) isPastRetention(record ledger.ObjectRecord) bool {
-	if record.IsLive() {
-		return false
-	}
+// Nobody decided to retire a version that a format 1 replacement ended, so only a purge deletes it.
+func (s *Service) isPastRetention(record ledger.ObjectRecord) (bool, error) {
 	state := s.config.Ledger.Current()
-	return state.Members.IsPurged(record.Object.ID, record.RetiredEpoch) ||
-		state.Header.Time().Sub(time.Unix(record.RetiredUnix, 0)) > s.config.Policy.RetentionPeriod
+	if state.FindPurgeEpoch(record) != 0 {
+		return true, nil
+	}
+	if record.IsLive() || state.Header.Time().Sub(time.Unix(record.RetiredUnix, 0)) <= state.Members.ResolvePolicy(s.config.Policy).RetentionPeriod {
+		return false, nil
+	}
+	isRestorable, err := s.config.Ledger.IsRestorable(record)
+	return err == nil && !isRestorable, err
 }
 
 // remove deletes the unpinned objects among ids for which mayRemove is true.
@@ -70,13 +87,4 @@ func (s *Service) afterRemoval(removed []content.ID, err error) error {
 		s.withLock(func() { s.claims.isUnsaved = true })
 	}
 	return err
-}
-
-// deletePurged leaves a pinned object, which is deleted when its pin expires.
-func (s *Service) deletePurged(purges []membership.Purge) error {
-	ids := make([]content.ID, len(purges))
-	for index, purge := range purges {
-		ids[index] = purge.ID
-	}
-	return s.remove(ids, s.isExpired)
 }

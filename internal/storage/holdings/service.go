@@ -44,6 +44,8 @@ type Ledger interface {
 	ScanShard(shard uint32, visit func(ledger.ObjectRecord) bool) error
 	ScanAdded(afterEpoch uint64, isSelected func(content.ID) bool, visit func(ledger.ObjectRecord) bool) error
 	ShardSummary(shard uint32) ledger.ShardSummary
+	ScanPurged(visit func(content.ID) bool) error
+	IsRestorable(record ledger.ObjectRecord) (bool, error)
 }
 
 // Config configures a [Service].
@@ -116,6 +118,8 @@ type Service struct {
 	scrubSlot   chan struct{}
 	adoptSlot   chan struct{}
 	uploadSlots chan struct{}
+	suspended   suspendedObjects
+	receipted   receiptedLists
 
 	scanTrigger, damageTrigger, claimScanTrigger, adoptTrigger, saveTrigger, evictTrigger, ownCopyTrigger trigger
 }

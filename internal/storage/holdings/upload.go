@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
@@ -47,7 +48,7 @@ func (s *Service) ServeHTTP(response http.ResponseWriter, request *http.Request)
 		return
 	}
 	controller := http.NewResponseController(response)
-	result, err := s.receiveUpload(request.Context(), &uploadBody{source: request.Body, controller: controller})
+	result, err := s.receiveUpload(request.Context(), request.URL.Query(), &uploadBody{source: request.Body, controller: controller})
 	_ = controller.SetWriteDeadline(time.Now().Add(uploadProgressTimeout)) // Not every server has deadlines.
 	if err != nil {
 		status := getUploadStatus(err)
@@ -101,7 +102,7 @@ func (b *uploadBody) Read(buffer []byte) (int, error) {
 	return byteCount, err
 }
 
-func (s *Service) receiveUpload(ctx context.Context, body io.Reader) (protocol.UploadResult, error) {
+func (s *Service) receiveUpload(ctx context.Context, parameters url.Values, body io.Reader) (protocol.UploadResult, error) {
 	header, err := protocol.ReadUploadHeader(body)
 	if err != nil {
 		return protocol.UploadResult{}, uploadError{http.StatusBadRequest, err}
@@ -117,6 +118,17 @@ func (s *Service) receiveUpload(ctx context.Context, body io.Reader) (protocol.U
 	}
 	defer func() { <-s.uploadSlots }()
 
+	if !offer.AllowsPurged {
+		purged, err := s.findPurged(offer.Objects)
+		if err != nil || len(purged) > 0 {
+			return protocol.UploadResult{Purged: purged}, err
+		}
+	}
+	return s.storeOffer(offer, header, parameters, bufio.NewReaderSize(s.config.Inbound.LimitReader(ctx, body), uploadBufferSize))
+}
+
+// storeOffer pins the objects of offer, stores those in body, and signs a receipt if none is missing.
+func (s *Service) storeOffer(offer protocol.UploadOffer, header protocol.UploadHeader, parameters url.Values, body io.Reader) (result protocol.UploadResult, err error) {
 	ids := make([]content.ID, len(offer.Objects))
 	for index, object := range offer.Objects {
 		ids[index] = object.ID
@@ -124,13 +136,27 @@ func (s *Service) receiveUpload(ctx context.Context, body io.Reader) (protocol.U
 	pin := s.store.Pin(offer.LastValidEpoch, ids)
 	defer pin.Close()
 	writer := s.newWriter(pin)
-	missing, err := receiveObjects(writer, offer.Objects, header.Included, bufio.NewReaderSize(s.config.Inbound.LimitReader(ctx, body), uploadBufferSize))
+	receipt := changeset.Receipt{LastValidEpoch: offer.LastValidEpoch, ObjectsHash: changeset.HashObjects(offer.Objects)}
+	isRenewal := parameters.Has(protocol.RenewParameter) && len(header.Included) == 0 && s.isRenewable(receipt.ObjectsHash, offer.Objects)
+	if isRenewal {
+		for _, id := range ids {
+			s.recordUpload(id)
+		}
+	} else {
+		result.Missing, err = receiveObjects(writer, offer.Objects, header, body)
+	}
 	// Complete objects are kept after an error, so that a repeat resumes.
 	err = errors.Join(err, writer.commit())
-	if err != nil || len(missing) > 0 {
-		return protocol.UploadResult{Missing: missing}, err
+	if errors.Is(err, objectstore.ErrFull) {
+		s.suspended.abortAll()
 	}
-	receipt := changeset.Receipt{LastValidEpoch: offer.LastValidEpoch, ObjectsHash: changeset.HashObjects(offer.Objects)}
+	if err != nil || len(result.Missing) > 0 {
+		if parameters.Has(protocol.ResumeParameter) {
+			result.Offsets = s.suspended.findOffsets(offer.Objects, result.Missing)
+		}
+		return result, err
+	}
+	s.receipted.add(receipt.ObjectsHash, offer.Objects)
 	signature := signing.Sign(s.config.Key, s.config.ArchiveID, receipt).Signature
 	s.metrics.receipts.Inc()
 	return protocol.UploadResult{Receipt: &signature}, nil
@@ -143,7 +169,7 @@ func (s *Service) admitUpload(header protocol.UploadHeader) (protocol.UploadOffe
 		return protocol.UploadOffer{}, newUploadError(http.StatusForbidden, "key=%s is not a publisher at epoch=%d", header.Offer.Signer, state.Header.Epoch)
 	}
 	offer, err := header.Verify(s.config.ArchiveID)
-	epoch, maxEpoch := state.Header.Epoch, state.Header.Epoch+2*s.config.Policy.ValidEpochCount
+	epoch, maxEpoch := state.Header.Epoch, s.config.Policy.MaxReceiptEpoch(state.Header.Epoch)
 	switch {
 	case errors.Is(err, signing.ErrInvalidSignature):
 		err = uploadError{http.StatusForbidden, err}
@@ -165,17 +191,17 @@ func (s *Service) admitUpload(header protocol.UploadHeader) (protocol.UploadOffe
 
 // receiveObjects stores the included objects from body, and returns the indexes of the others
 // that the store lacks.
-func receiveObjects(writer *writer, objects []content.Object, included []uint32, body io.Reader) (missing []uint32, err error) {
+func receiveObjects(writer *writer, objects []content.Object, header protocol.UploadHeader, body io.Reader) (missing []uint32, err error) {
 	isSeen := make(map[content.Object]bool, len(objects))
-	for _, index := range included {
+	for _, index := range header.Included {
 		object := objects[index]
-		if err := receiveObject(writer, object, isSeen[object], body); err != nil {
+		if err := receiveObject(writer, object, header.Offsets[index], isSeen[object], body); err != nil {
 			return nil, err
 		}
 		isSeen[object] = true
 	}
 	if byteCount, _ := body.Read(make([]byte, 1)); byteCount > 0 {
-		return nil, newUploadError(http.StatusBadRequest, "upload continues after its %d included objects", len(included))
+		return nil, newUploadError(http.StatusBadRequest, "upload continues after its %d included objects", len(header.Included))
 	}
 	for index, object := range objects {
 		if isSeen[object] {
@@ -192,17 +218,26 @@ func receiveObjects(writer *writer, objects []content.Object, included []uint32,
 }
 
 // receiveObject skips the bytes of an object that is stored already: it needs no space or sync.
-func receiveObject(writer *writer, object content.Object, isStored bool, body io.Reader) (err error) {
+func receiveObject(writer *writer, object content.Object, offset int64, isStored bool, body io.Reader) (err error) {
 	if !isStored {
 		isStored, err = writer.addStored(object)
 		if err != nil {
 			return err
 		}
 	}
-	if !isStored {
+	switch {
+	case isStored:
+		_, err = io.CopyN(io.Discard, body, object.Size-offset)
+		return convertEOF(object, err)
+	case object.Size >= minResumableSize || offset > 0:
+		return writer.addResumable(object, offset, body)
+	default:
 		return writer.add(object, body)
 	}
-	_, err = io.CopyN(io.Discard, body, object.Size)
+}
+
+// convertEOF reports the end of the body inside object as unexpected.
+func convertEOF(object content.Object, err error) error {
 	if errors.Is(err, io.EOF) {
 		return fmt.Errorf("read object %s: %w", object.ID, io.ErrUnexpectedEOF)
 	}

@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/singleflight"
 
@@ -28,8 +29,9 @@ type pinTable struct {
 	deletion sync.RWMutex
 	writes   singleflight.Group
 
-	mutex   sync.Mutex
-	entries map[string]*pinEntry // By file name.
+	mutex           sync.Mutex
+	entries         map[string]*pinEntry // By file name.
+	orphanRetention time.Duration
 }
 
 type pinEntry struct {
@@ -37,6 +39,10 @@ type pinEntry struct {
 	byteCount      int64
 	wasWritten     bool // A write succeeded, in this process or perhaps in an earlier one.
 	openCount      int  // Uploads in progress. Their pin outlasts its epoch, to name their orphans.
+	// closedAt is the end of the last upload, or the start of this process.
+	closedAt time.Time
+	// hasOrphans is set once the pin has expired and is kept for the orphan retention.
+	hasOrphans bool
 }
 
 // Pin protects a list of IDs from [Store.Remove] until [Store.ExpirePins] passes its epoch.
@@ -59,7 +65,7 @@ func (s *Store) loadPins() error {
 		epochText, _, _ := strings.Cut(name, "-")
 		if epoch, err := strconv.ParseUint(epochText, 10, 64); err == nil {
 			byteCount, _ := s.measureFile(s.join(pinsName, name)) // An unreadable file counts nothing.
-			s.pins.entries[name] = &pinEntry{lastValidEpoch: epoch, byteCount: byteCount, wasWritten: true}
+			s.pins.entries[name] = &pinEntry{lastValidEpoch: epoch, byteCount: byteCount, wasWritten: true, closedAt: time.Now()}
 			s.space.storedBytes.Add(byteCount)
 		}
 	}
@@ -156,24 +162,50 @@ func (p *Pin) Close() {
 	p.store.pins.mutex.Lock()
 	defer p.store.pins.mutex.Unlock()
 	p.entry.openCount--
+	p.entry.closedAt = time.Now()
 	p.entry.wasWritten = p.entry.wasWritten || p.err == nil
 	if !p.entry.wasWritten {
 		_ = p.store.removePinLocked(p.name) // Otherwise it expires.
 	}
 }
 
-// listPins returns the names of the pins that have, and have not, expired at epoch.
+// listPins returns the names of the pins that have, and have not, expired at epoch. It omits an
+// expired pin whose orphans are retained.
 func (s *Store) listPins(epoch uint64) (expired, current []string) {
 	s.pins.mutex.Lock()
 	defer s.pins.mutex.Unlock()
 	for name, entry := range s.pins.entries {
-		if entry.lastValidEpoch <= epoch && entry.openCount == 0 {
-			expired = append(expired, name)
-		} else {
+		if entry.lastValidEpoch > epoch || entry.openCount > 0 {
 			current = append(current, name)
+		} else if !s.pins.isRetained(entry) {
+			expired = append(expired, name)
 		}
 	}
 	return expired, current
+}
+
+// SetOrphanRetention makes [Store.ExpirePins] keep orphans for retention after their upload,
+// however many epochs pass, so that a slow or interrupted publisher need not send them again.
+func (s *Store) SetOrphanRetention(retention time.Duration) {
+	s.pins.mutex.Lock()
+	defer s.pins.mutex.Unlock()
+	s.pins.orphanRetention = retention
+}
+
+func (t *pinTable) isRetained(entry *pinEntry) bool {
+	return entry.hasOrphans && time.Since(entry.closedAt) < t.orphanRetention
+}
+
+// retainOrphans records that the named pin has orphans, and reports whether they are still retained.
+func (t *pinTable) retainOrphans(name string) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	entry := t.entries[name]
+	if entry == nil {
+		return false
+	}
+	entry.hasOrphans = true
+	return t.isRetained(entry)
 }
 
 // PinCount returns the number of pins.
@@ -212,6 +244,9 @@ func (s *Store) ExpirePins(epoch uint64, isOrphan func(content.ID) (bool, error)
 			} else if ok {
 				orphans = append(orphans, id)
 			}
+		}
+		if len(orphans) > 0 && s.pins.retainOrphans(name) {
+			continue
 		}
 		deleted, err := s.Remove(orphans, epoch, isOrphan)
 		removed = append(removed, deleted...)
