@@ -7,6 +7,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 )
 
@@ -28,11 +29,28 @@ func (c *Client) ChangeMembership(ctx context.Context, change MembershipChange) 
 	if err := change.Validate(c.archiveID); err != nil {
 		return Epoch{}, fmt.Errorf("%w: %w", ErrInvalidArgument, err)
 	}
-	err := c.certifyChange(ctx, changeset.Change{Membership: &change}, defaultCertifyTimeout, func(ctx context.Context) (bool, error) {
+	err := c.certifyChange(ctx, changeset.Change{Membership: &change}, defaultCertifyTimeout, nil, func(ctx context.Context) (bool, error) {
 		members, err := c.fetchMembership(ctx)
-		return err == nil && members.HasEffect(change.Change), err
+		if err != nil {
+			return false, err
+		}
+		return c.HasEffect(ctx, members, change)
 	})
 	return c.Epoch(), err
+}
+
+// HasEffect reports whether members and, for a purge, the newest verified manifest show the effect of change.
+func (c *Client) HasEffect(ctx context.Context, members *Membership, change MembershipChange) (bool, error) {
+	hasEffect := members.HasEffect(change.Change)
+	if !hasEffect || len(change.Change.Versions) == 0 {
+		return hasEffect, nil
+	}
+	var keys []manifest.Key
+	for _, version := range change.Change.Versions {
+		keys = append(keys, manifest.Key{Path: version.Path, AddedEpoch: version.AddedEpoch})
+	}
+	entries, err := c.lookupVersions(ctx, keys)
+	return err == nil && !slices.ContainsFunc(entries, func(entry manifest.Entry) bool { return entry.PurgedEpoch == 0 }), err
 }
 
 // FetchArchiveFile returns the contents of an archive file with the newest epoch as its

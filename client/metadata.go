@@ -86,12 +86,12 @@ type pathProof struct {
 }
 
 // lookupPaths looks up paths under header, which c has verified. Servers keep the pages of an old
-// root for some minutes; after that the error wraps [ErrUnavailable].
-func (c *Client) lookupPaths(ctx context.Context, header certificate.Header, paths []string) (pathProof, error) {
+// root for some minutes; after that the error wraps [ErrUnavailable]. asOf is 0 for the latest versions.
+func (c *Client) lookupPaths(ctx context.Context, header certificate.Header, paths []string, asOf uint64) (pathProof, error) {
 	proof := pathProof{header: header, pages: manifest.PageSet{}}
 	for len(proof.entries) < len(paths) {
 		remaining := paths[len(proof.entries):]
-		query := protocol.Query{Paths: remaining[:min(len(remaining), protocol.MaxQueryPathCount)], Pinned: true}
+		query := protocol.Query{Paths: remaining[:min(len(remaining), protocol.MaxQueryPathCount)], AsOf: asOf, Pinned: true}
 		pending := c.prepareQuery(query, certificate.Checkpoint{Header: header}, nil)
 		result, err := pending.local, error(nil)
 		if result == nil {

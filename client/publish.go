@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"sync"
 	"time"
 
@@ -19,6 +18,9 @@ import (
 
 // ErrConflict means that a path exists with other content, or would be both a file and a directory.
 var ErrConflict = errors.New("conflict")
+
+// ErrPurged means that the admins have purged the content of a file to publish.
+var ErrPurged = errors.New("purged content")
 
 // Key is a private key.
 type Key = signing.PrivateKey
@@ -47,6 +49,7 @@ const (
 	ActionAdd       Action = "add"
 	ActionReplace   Action = "replace"
 	ActionUnchanged Action = "unchanged"
+	ActionDelete    Action = "delete"
 )
 
 // PublishedFile is the outcome for one [SourceFile]. In a dry run the hashes of an added file are zero.
@@ -66,8 +69,17 @@ func (f PublishedFile) object() content.Object {
 
 // PublishOptions configures [Publisher.Publish]. The zero value is usable.
 type PublishOptions struct {
-	// Replace allows new content for a path that exists.
+	// Replace allows new content for a path that exists. The old version stays readable by epoch and by hash.
 	Replace bool
+	// Directory, if set, is the directory ("/" for the root) whose whole contents the files are.
+	// Its other paths are extra: they are an [*ExtraPathsError] unless Delete is set.
+	Directory string
+	// Delete deletes the extra paths. Their versions stay readable by epoch and by hash.
+	Delete bool
+	// IsExcluded, if not nil, reports whether a path is never extra.
+	IsExcluded func(path string) bool
+	// AllowPurged allows content that the admins have purged.
+	AllowPurged bool
 	// Restore uploads every unchanged file to the holders that lack it, not only those that no online server
 	// claims. It repairs a loss that the holders have not noticed, and is off by default because they check every file.
 	Restore bool
@@ -83,6 +95,14 @@ type PublishResult struct {
 	Epoch Epoch
 	// Files are in the order of the source files.
 	Files []PublishedFile
+	// Deleted describes the last version of each extra path that was deleted.
+	Deleted []PublishedFile
+	// RetiresReplaced is set if the archive has format 1, in which a replaced version is not
+	// readable until [Publisher.RestoreVersions] restores it.
+	RetiresReplaced bool
+	// BaseURL, followed by an escaped path, is the permanent URL of a file or a directory in Epoch.
+	// Its host is the archive's address or, if there is none, a server. It is empty after a dry run.
+	BaseURL string
 }
 
 // Publisher changes the archive's files with a publisher's key. It is safe for concurrent use.
@@ -96,6 +116,9 @@ type Publisher struct {
 	directoryMutex sync.Mutex
 	directory      map[ServerID]Mirror
 	directoryTime  time.Time
+
+	refreshMutex sync.Mutex
+	refreshTime  time.Time
 }
 
 // NewPublisher returns a publisher that signs with key. It contacts no server.
@@ -106,53 +129,33 @@ func (c *Client) NewPublisher(key Key) *Publisher {
 // Publish saves files, and succeeds only when it has verified that a certified manifest holds
 // every one. Paths are checked before anything is sent. A large set is certified in batches, so
 // after an error some files may be saved: calling Publish again is harmless, and resumes.
+// Additions are certified first. Replacements and deletions are certified last, in one epoch if
+// one change set can hold them.
 func (p *Publisher) Publish(ctx context.Context, files []SourceFile, options PublishOptions) (PublishResult, error) {
-	plan, err := p.planPublication(ctx, files, options.Replace)
+	plan, err := p.planPublication(ctx, files, options)
 	if err != nil {
 		return PublishResult{}, err
 	}
-	reportProgress := func(saved ...*plannedFile) {
-		if options.OnProgress != nil {
-			var byteCount int64
-			for _, file := range saved {
-				byteCount += file.Size
-			}
-			options.OnProgress(len(saved), byteCount)
+	p.markRestoredFiles(ctx, plan.files, options.Restore)
+	result := PublishResult{RetiresReplaced: !plan.members.HasFormat(2)}
+	if !options.DryRun {
+		if err := plan.execute(ctx); err != nil {
+			return PublishResult{}, err
 		}
 	}
-	p.markRestoredFiles(ctx, plan, options.Restore)
-	var pending, restored []*plannedFile
-	for index := range plan {
-		switch file := &plan[index]; {
-		case file.Restored && !options.DryRun:
-			restored = append(restored, file)
-		case file.Action == ActionUnchanged:
-			reportProgress(file)
-		case !options.DryRun:
-			pending = append(pending, file)
-		}
-	}
-	processFiles := func(files []*plannedFile, processBatch func(context.Context, []*plannedFile) error) error {
-		batches := slices.Collect(splitBatches(files, func(file *plannedFile) (int, int64) { return len(file.Path), file.Size }))
-		return runBatches(ctx, len(batches), p.Timeout/4, func(ctx context.Context, index int) error {
-			err := processBatch(ctx, batches[index])
-			if err == nil {
-				reportProgress(batches[index]...)
-			}
-			return err
-		})
-	}
-	if err := processFiles(restored, p.restoreBatch); err != nil {
-		return PublishResult{}, err
-	}
-	if err := processFiles(pending, p.saveBatch); err != nil {
-		return PublishResult{}, err
-	}
-	result := PublishResult{Epoch: p.client.Epoch(), Files: make([]PublishedFile, len(plan))}
-	for index, file := range plan {
-		result.Files[index] = file.PublishedFile
+	result.Epoch, result.Files, result.Deleted = p.client.Epoch(), listOutcomes(plan.files), listOutcomes(plan.deletions)
+	if !options.DryRun {
+		result.BaseURL = fmt.Sprintf("%s/epochs/%d/files/", p.selectAddress(plan.members), result.Epoch.Number)
 	}
 	return result, nil
+}
+
+func listOutcomes(files []plannedFile) []PublishedFile {
+	outcomes := make([]PublishedFile, len(files))
+	for index, file := range files {
+		outcomes[index] = file.PublishedFile
+	}
+	return outcomes
 }
 
 // FetchSaveCertificate returns the contents of a save certificate file for files, which must be in the
@@ -166,7 +169,7 @@ func (c *Client) FetchSaveCertificate(ctx context.Context, files []PublishedFile
 	for index, file := range files {
 		paths[index], claims[index] = file.Path, saveproof.NewClaim(file.Path, file.object())
 	}
-	proof, err := c.lookupPaths(ctx, chain.Latest.Header, paths)
+	proof, err := c.lookupPaths(ctx, chain.Latest.Header, paths, 0)
 	if err != nil {
 		return nil, fmt.Errorf("fetch the save certificate: %w", err)
 	}

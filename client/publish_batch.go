@@ -4,63 +4,37 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"iter"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/upload"
 )
 
 const (
-	// maxBatchTextBytes bounds a batch's paths and reasons, so that it fits a change set with its receipts.
-	maxBatchTextBytes = 1 << 20
-	// maxBatchContentBytes bounds the work that an interruption loses. The file that reaches it ends its batch.
-	maxBatchContentBytes = 512 << 20
-	replacementReason    = "replaced by a newer version"
+	// replacementReason is the reason of a version that a replacement retires in format 1.
+	replacementReason = "replaced by a newer version"
 	// maxModifiedYear is the last year that RFC 3339, and so JSON output, can represent.
 	maxModifiedYear = 9999
 	// maxSubstitutionDelay covers the start of a server, and the spread of its address.
 	maxSubstitutionDelay = 5 * time.Second
+	// minRefreshInterval lets the transfers of a batch share a refresh of the epoch.
+	minRefreshInterval = 100 * time.Millisecond
 )
 
-// splitBatches divides items into runs that each fit one publication. measure returns the
-// length of an item's text and of its content.
-func splitBatches[T any](items []T, measure func(T) (int, int64)) iter.Seq[[]T] {
-	return func(yield func([]T) bool) {
-		for len(items) > 0 {
-			count, textBytes, contentBytes := 0, 0, int64(0)
-			for count < min(len(items), changeset.MaxOperationCount) && textBytes < maxBatchTextBytes && contentBytes < maxBatchContentBytes {
-				itemTextBytes, itemContentBytes := measure(items[count])
-				count, textBytes, contentBytes = count+1, textBytes+itemTextBytes, contentBytes+itemContentBytes
-			}
-			if !yield(items[:count]) {
-				return
-			}
-			items = items[count:]
-		}
-	}
-}
-
-// saveBatch hashes, uploads and certifies files.
-func (p *Publisher) saveBatch(ctx context.Context, files []*plannedFile) error {
+// saveBatch hashes, uploads and certifies files. Their deletions come last, and have no item.
+func (p *publication) saveBatch(ctx context.Context, files []*plannedFile) error {
 	if err := describeFiles(ctx, files); err != nil {
 		return err
 	}
-	operations, items := make([]changeset.Operation, len(files)), make([]upload.Item, len(files))
+	operations, items := make([]changeset.Operation, len(files)), make([]upload.Item, 0, len(files))
 	for index, file := range files {
-		operations[index] = changeset.Operation{Kind: changeset.Add, Path: file.Path, Prior: file.prior, Object: file.object()}
-		if modified := file.source.ModifiedTime.UTC(); modified.After(time.Time{}) && modified.Year() <= maxModifiedYear {
-			operations[index].ModifiedUnix = modified.Unix()
+		operations[index] = p.newOperation(file)
+		if file.Action != ActionDelete {
+			items = append(items, file.newItem())
 		}
-		if file.Action == ActionReplace {
-			operations[index].Kind, operations[index].Reason = changeset.Replace, replacementReason
-		}
-		items[index] = file.newItem()
 	}
 	substitution := &upload.Substitution{Delay: min(maxSubstitutionDelay, p.Timeout/4)}
 	if err := p.saveItems(ctx, operations, items, substitution); err != nil {
@@ -74,8 +48,25 @@ func (p *Publisher) saveBatch(ctx context.Context, files []*plannedFile) error {
 	return nil
 }
 
+func (p *publication) newOperation(file *plannedFile) changeset.Operation {
+	if file.Action == ActionDelete {
+		return changeset.Operation{Kind: changeset.Delete, Path: file.Path, Prior: file.prior}
+	}
+	operation := changeset.Operation{Kind: changeset.Add, Path: file.Path, Prior: file.prior, Object: file.object()}
+	if modified := file.source.ModifiedTime.UTC(); modified.After(time.Time{}) && modified.Year() <= maxModifiedYear {
+		operation.ModifiedUnix = modified.Unix()
+	}
+	if file.Action == ActionReplace {
+		operation.Kind = changeset.Replace
+		if !p.members.HasFormat(2) {
+			operation.Reason = replacementReason
+		}
+	}
+	return operation
+}
+
 // replicateItems offers saved items to their ranked holders again, and retries for timeout.
-func (p *Publisher) replicateItems(ctx context.Context, items []upload.Item, timeout time.Duration) error {
+func (p *publication) replicateItems(ctx context.Context, items []upload.Item, timeout time.Duration) error {
 	deadline := time.Now().Add(timeout)
 	for delay := firstRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
 		p.expireDirectory()
@@ -89,9 +80,10 @@ func (p *Publisher) replicateItems(ctx context.Context, items []upload.Item, tim
 	}
 }
 
-// saveItems uploads again with a new directory, which costs little for objects that the holders
+// saveItems certifies operations, of which the first have the objects of items.
+// It uploads again with a new directory, which costs little for objects that the holders
 // kept, when receipts are too few or have expired.
-func (p *Publisher) saveItems(ctx context.Context, operations []changeset.Operation, items []upload.Item, substitution *upload.Substitution) error {
+func (p *publication) saveItems(ctx context.Context, operations []changeset.Operation, items []upload.Item, substitution *upload.Substitution) error {
 	var deadline time.Time
 	for delay := firstRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
 		err := p.uploadAndCertify(ctx, operations, items, substitution)
@@ -123,13 +115,13 @@ func (p *Publisher) saveItems(ctx context.Context, operations []changeset.Operat
 			return err
 		}
 		operations, items = selectPending(operations, states), selectPending(items, states)
-		if len(items) == 0 {
+		if len(operations) == 0 {
 			return nil
 		}
 	}
 }
 
-func (p *Publisher) prepareUpload(ctx context.Context, items []upload.Item) (upload.Batch, error) {
+func (p *publication) prepareUpload(ctx context.Context, items []upload.Item) (upload.Batch, error) {
 	c := p.client
 	members, err := retryUnavailable(ctx, p.Timeout, c.fetchMembership)
 	if err != nil {
@@ -137,12 +129,17 @@ func (p *Publisher) prepareUpload(ctx context.Context, items []upload.Item) (upl
 	}
 	directory, err := retryUnavailable(ctx, p.Timeout, p.getDirectory)
 	return upload.Batch{
-		ArchiveID: c.archiveID, Key: p.key, Policy: c.genesis.Policy, Members: members, LastValidEpoch: p.computeLastValidEpoch(),
+		ArchiveID: c.archiveID, Key: p.key, Policy: c.genesis.Policy, Members: members,
+		LastValidEpoch: p.computeReceiptEpoch(), RefreshLastValidEpoch: p.refreshReceiptEpoch,
+		AllowsPurged: p.options.AllowPurged, CheckPurged: p.checkPurged,
 		Mirrors: directory, Items: items, HTTPClient: c.httpClient, ReadSpan: c.spotCheckSpan,
 	}, err
 }
 
-func (p *Publisher) uploadAndCertify(ctx context.Context, operations []changeset.Operation, items []upload.Item, substitution *upload.Substitution) error {
+func (p *publication) uploadAndCertify(ctx context.Context, operations []changeset.Operation, items []upload.Item, substitution *upload.Substitution) error {
+	if len(items) == 0 {
+		return p.certifyOperations(ctx, operations, nil)
+	}
 	batch, err := p.prepareUpload(ctx, items)
 	if err != nil {
 		return err
@@ -165,60 +162,37 @@ func (c *Client) spotCheckSpan(ctx context.Context, mirror Mirror, object conten
 	return err
 }
 
-func (p *Publisher) computeLastValidEpoch() uint64 {
-	return p.client.checkpoint().Header.Epoch + p.client.genesis.Policy.ValidEpochCount
+// computeReceiptEpoch returns the last valid epoch of a receipt that is requested now. That of a
+// purged object must prove that it follows the purge.
+func (p *publication) computeReceiptEpoch() uint64 {
+	if p.options.AllowPurged {
+		return max(p.computeLastValidEpoch(), p.client.genesis.Policy.MaxReceiptEpoch(p.startEpoch))
+	}
+	return p.computeLastValidEpoch()
 }
 
-// errPartlyApplied means that another publication had the effect of some operations, but not all.
-var errPartlyApplied = errors.New("another publisher made some of the same changes")
-
-// certifyOperations returns nil once a verified manifest shows the effect of every operation.
-func (p *Publisher) certifyOperations(ctx context.Context, operations []changeset.Operation, receipts []changeset.AttachedReceipt) error {
-	publication := changeset.Publication{LastValidEpoch: p.computeLastValidEpoch(), Operations: operations}
-	change := changeset.Change{Files: &changeset.FileChange{Publication: signing.Sign(p.key, p.client.archiveID, publication), Receipts: receipts}}
-	return p.client.certifyChange(ctx, change, p.Timeout, func(ctx context.Context) (bool, error) {
-		states, err := p.findOperationStates(ctx, operations)
-		pendingCount := len(selectPending(operations, states))
-		if err == nil && pendingCount > 0 && pendingCount < len(operations) {
-			err = errPartlyApplied
-		}
-		return pendingCount == 0, err
-	})
+// refreshReceiptEpoch is computeReceiptEpoch for an epoch that is at most minRefreshInterval old.
+func (p *publication) refreshReceiptEpoch(ctx context.Context) uint64 {
+	p.refreshMutex.Lock()
+	defer p.refreshMutex.Unlock()
+	if time.Since(p.refreshTime) > minRefreshInterval {
+		_, _ = p.client.Refresh(ctx) // After a failure the voters reject what has expired, and the save is retried.
+		p.refreshTime = time.Now()
+	}
+	return p.computeReceiptEpoch()
 }
 
-// findOperationStates reports, for each operation, whether the newest verified manifest shows its
-// effect. A path in any third state is an [ErrConflict].
-func (p *Publisher) findOperationStates(ctx context.Context, operations []changeset.Operation) ([]bool, error) {
-	paths := make([]string, len(operations))
-	for index, operation := range operations {
-		paths[index] = operation.Path
+// checkPurged returns an error only if the certified state proves that item is purged.
+func (p *publication) checkPurged(ctx context.Context, item upload.Item) error {
+	_, err := p.client.Resolve(ctx, "blake3:"+item.Object.ID.String(), 0)
+	retired, isRetired := errors.AsType[*RetiredError](err)
+	if !isRetired {
+		return nil
 	}
-	proof, err := p.lookupNewestPaths(ctx, paths)
-	if err != nil {
-		return nil, err
+	purgeEpoch := p.members.FindPurgeEpoch(item.Object.ID, retired.File.RetiredEpoch, retired.File.PurgedEpoch)
+	if purgeEpoch == 0 {
+		return nil
 	}
-	isApplied := make([]bool, len(operations))
-	for index, entry := range proof.entries {
-		isApplied[index] = showsEffect(entry, operations[index])
-		if !isApplied[index] && changeset.VersionOf(entry) != operations[index].Prior {
-			return nil, fmt.Errorf("%w: another publisher changed path %q in epoch %d", ErrConflict, entry.Path, max(entry.AddedEpoch, entry.RetiredEpoch))
-		}
-	}
-	return isApplied, nil
-}
-
-func showsEffect(entry manifest.Entry, operation changeset.Operation) bool {
-	if operation.Kind == changeset.Retire {
-		return entry.RetiredEpoch != 0
-	}
-	return changeset.VersionOf(entry).IsLive() && entry.Object == operation.Object
-}
-
-func selectPending[T any](values []T, isApplied []bool) (pending []T) {
-	for index, applied := range isApplied {
-		if !applied {
-			pending = append(pending, values[index])
-		}
-	}
-	return pending
+	return fmt.Errorf("%w: %q has the bytes of %q, which the admins purged in epoch %d with reason=%q; leave it out, or pass --allow-purged",
+		ErrPurged, item.Name, retired.File.Path, purgeEpoch, retired.File.Reason)
 }

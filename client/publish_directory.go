@@ -1,10 +1,13 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"strings"
 	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 )
 
@@ -71,4 +74,19 @@ func (p *Publisher) expireDirectory() {
 	p.directoryMutex.Lock()
 	defer p.directoryMutex.Unlock()
 	p.directoryTime = time.Time{}
+}
+
+// selectAddress returns the archive's address or else the URL of its oldest active server, a verified one if possible.
+func (p *Publisher) selectAddress(members *Membership) string {
+	p.directoryMutex.Lock()
+	defer p.directoryMutex.Unlock()
+	var selected Mirror
+	for _, server := range members.Servers {
+		mirror := p.directory[server.Key]
+		isBetter := selected.URL == "" || (mirror.Verified && !selected.Verified)
+		if isBetter && server.State == membership.ServerActive {
+			selected = mirror
+		}
+	}
+	return strings.TrimSuffix(cmp.Or(members.Address, selected.URL), "/")
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/upload"
 )
 
@@ -31,18 +32,31 @@ func (f *plannedFile) newItem() upload.Item {
 	return upload.Item{Name: f.Path, Object: f.object(), Open: f.source.Open}
 }
 
-// checkAuthority refreshes the epoch and checks that the key may publish in it.
-func (p *Publisher) checkAuthority(ctx context.Context) error {
+// publication is one call that changes files.
+type publication struct {
+	*Publisher
+	options PublishOptions
+	// members is the membership of startEpoch, the newest epoch when the call began, or of a later one.
+	members          *Membership
+	startEpoch       uint64
+	files, deletions []plannedFile
+}
+
+// checkAuthority refreshes the epoch and returns its membership, if the key may publish in it.
+func (p *Publisher) checkAuthority(ctx context.Context) (*Membership, error) {
 	members, err := retryUnavailable(ctx, p.Timeout, p.client.FetchMembership)
 	if err == nil && !members.IsPublisher(p.key.Public()) {
 		err = fmt.Errorf("key %s is not a publisher of archive %q", p.key.Public(), p.client.genesis.Name)
 	}
-	return err
+	return members, err
 }
 
 // planPublication decides each file's action. It hashes only the files whose path exists.
-func (p *Publisher) planPublication(ctx context.Context, files []SourceFile, allowReplace bool) ([]plannedFile, error) {
-	directories, err := validateSourcePaths(files)
+func (p *Publisher) planPublication(ctx context.Context, files []SourceFile, options PublishOptions) (*publication, error) {
+	if options.Delete && options.Directory == "" {
+		return nil, fmt.Errorf("%w: the option Delete needs the option Directory", ErrInvalidArgument)
+	}
+	isFile, directories, err := validateSourcePaths(files)
 	if err != nil {
 		return nil, err
 	}
@@ -50,31 +64,44 @@ func (p *Publisher) planPublication(ctx context.Context, files []SourceFile, all
 	var prefetch sync.WaitGroup
 	defer prefetch.Wait()
 	prefetch.Go(func() { _, _ = p.getDirectory(ctx) }) // The upload repeats it after a failure.
-	if err := p.checkAuthority(ctx); err != nil {
+	if len(isFile)+len(directories) <= protocol.MaxQueryPathCount {
+		prefetchContext, cancel := context.WithCancel(ctx)
+		defer cancel()
+		prefetch.Go(func() {
+			p.client.prefetchPaths(prefetchContext, slices.AppendSeq(slices.Clone(directories), maps.Keys(isFile)))
+		})
+	}
+	plan := &publication{Publisher: p, options: options, files: make([]plannedFile, len(files))}
+	plan.members, err = p.checkAuthority(ctx)
+	if err != nil {
+		return nil, err
+	}
+	plan.startEpoch = p.client.Epoch().Number
+	plan.options.AllowPurged = options.AllowPurged && plan.members.HasFormat(2)
+	if err := plan.planDeletions(ctx, isFile); err != nil {
 		return nil, err
 	}
 	checks, checkContext := errgroup.WithContext(ctx)
 	checks.SetLimit(maxBatchWindow)
-	checks.Go(func() error { return p.checkDirectories(checkContext, directories) })
-	plan := make([]plannedFile, len(files))
+	checks.Go(func() error { return plan.checkDirectories(checkContext, directories) })
 	for index, file := range files {
-		plan[index] = plannedFile{PublishedFile: PublishedFile{Path: file.Path, Action: ActionAdd, Size: file.Size}, source: &files[index]}
+		plan.files[index] = plannedFile{PublishedFile: PublishedFile{Path: file.Path, Action: ActionAdd, Size: file.Size}, source: &files[index]}
 	}
-	for part := range slices.Chunk(plan, changeset.MaxOperationCount) {
-		checks.Go(func() error { return p.planPart(checkContext, part, allowReplace) })
+	for part := range slices.Chunk(plan.files, changeset.MaxOperationCount) {
+		checks.Go(func() error { return plan.planPart(checkContext, part) })
 	}
 	return plan, checks.Wait()
 }
 
-// validateSourcePaths checks the paths against each other, and returns their directories.
-func validateSourcePaths(files []SourceFile) ([]string, error) {
+// validateSourcePaths checks the paths against each other, and returns them and their directories.
+func validateSourcePaths(files []SourceFile) (map[string]bool, []string, error) {
 	isFile, isDirectory := make(map[string]bool, len(files)), map[string]bool{}
 	for _, file := range files {
 		if err := manifest.ValidatePath(file.Path); err != nil {
-			return nil, fmt.Errorf("%w: %w", ErrInvalidArgument, err)
+			return nil, nil, fmt.Errorf("%w: %w", ErrInvalidArgument, err)
 		}
 		if isFile[file.Path] {
-			return nil, fmt.Errorf("%w: path %q is listed twice", ErrInvalidArgument, file.Path)
+			return nil, nil, fmt.Errorf("%w: path %q is listed twice", ErrInvalidArgument, file.Path)
 		}
 		isFile[file.Path] = true
 		for parent := path.Dir(file.Path); parent != "." && !isDirectory[parent]; parent = path.Dir(parent) {
@@ -83,26 +110,26 @@ func validateSourcePaths(files []SourceFile) ([]string, error) {
 	}
 	directories := slices.Sorted(maps.Keys(isDirectory))
 	if index := slices.IndexFunc(directories, func(directory string) bool { return isFile[directory] }); index >= 0 {
-		return nil, newKindConflictError(directories[index])
+		return nil, nil, newKindConflictError(directories[index])
 	}
-	return directories, nil
+	return isFile, directories, nil
 }
 
 func newKindConflictError(path string) error {
 	return fmt.Errorf("%w: path %q would be both a file and a directory", ErrConflict, path)
 }
 
-func (p *Publisher) checkDirectories(ctx context.Context, directories []string) error {
+func (p *publication) checkDirectories(ctx context.Context, directories []string) error {
 	proof, err := p.lookupNewestPaths(ctx, directories)
 	for _, entry := range proof.entries {
-		if changeset.VersionOf(entry).IsLive() {
+		if changeset.VersionOf(entry).IsLive() && !p.isDeleted(entry.Path) {
 			return newKindConflictError(entry.Path)
 		}
 	}
 	return err
 }
 
-func (p *Publisher) planPart(ctx context.Context, part []plannedFile, allowReplace bool) error {
+func (p *publication) planPart(ctx context.Context, part []plannedFile) error {
 	paths := make([]string, len(part))
 	for index := range part {
 		paths[index] = part[index].Path
@@ -118,7 +145,7 @@ func (p *Publisher) planPart(ctx context.Context, part []plannedFile, allowRepla
 		file.prior = changeset.VersionOf(entry)
 		if file.prior.IsLive() {
 			file.currentID, existing = entry.Object.ID, append(existing, file)
-		} else if isDirectory, _ := tree.IsDirectory(file.Path, manifest.NewestEpoch); isDirectory {
+		} else if isDirectory, _ := tree.IsDirectory(file.Path, manifest.NewestEpoch); isDirectory && !p.isBlockedByDeletion(file.Path) {
 			// If the proof lacks a page for this check, the voters make it.
 			return newKindConflictError(file.Path)
 		}
@@ -130,7 +157,7 @@ func (p *Publisher) planPart(ctx context.Context, part []plannedFile, allowRepla
 		switch {
 		case file.BLAKE3 == file.currentID:
 			file.Action = ActionUnchanged
-		case allowReplace:
+		case p.options.Replace:
 			file.Action = ActionReplace
 		default:
 			return fmt.Errorf("%w: path %q exists with other content, blake3:%s; pass --replace to replace it", ErrConflict, file.Path, file.currentID)

@@ -40,7 +40,7 @@ func isOnline(server *audit.ServerStatus) bool {
 }
 
 // restoreBatch uploads files that are in the manifest to the ranked holders that lack them.
-func (p *Publisher) restoreBatch(ctx context.Context, files []*plannedFile) error {
+func (p *publication) restoreBatch(ctx context.Context, files []*plannedFile) error {
 	items := make([]upload.Item, len(files))
 	for index, file := range files {
 		items[index] = file.newItem()

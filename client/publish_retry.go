@@ -28,12 +28,10 @@ func retryUnavailable[T any](ctx context.Context, timeout time.Duration, query f
 // lookupNewestPaths looks up paths in the newest verified epoch, and retries while no server answers.
 func (p *Publisher) lookupNewestPaths(ctx context.Context, paths []string) (pathProof, error) {
 	return retryUnavailable(ctx, p.Timeout, func(ctx context.Context) (pathProof, error) {
-		// Hashing or uploading may have taken longer than servers keep the pages of a root.
-		if !p.client.isConfirmed() {
-			if _, err := p.client.Refresh(ctx); err != nil {
-				return pathProof{}, err
-			}
+		header, err := p.client.getConfirmedHeader(ctx)
+		if err != nil {
+			return pathProof{}, err
 		}
-		return p.client.lookupPaths(ctx, p.client.checkpoint().Header, paths)
+		return p.client.lookupPaths(ctx, header, paths, 0)
 	})
 }

@@ -17,6 +17,7 @@ import (
 
 const (
 	defaultCertifyTimeout = 45 * time.Second
+	proofPrefetchTimeout  = time.Second
 	firstRetryDelay       = 250 * time.Millisecond
 	maxRetryDelay         = 4 * time.Second
 	// expectedChangeBytesPerSecond is the rate at which a busy mesh certifies one publisher's change.
@@ -30,6 +31,8 @@ const (
 type submission struct {
 	client *Client
 	body   []byte
+	// paths are those that isCertified looks up.
+	paths []string
 	// isCertified reports whether the client's newest verified epoch has the change's effect.
 	isCertified func(context.Context) (bool, error)
 
@@ -40,7 +43,7 @@ type submission struct {
 }
 
 // certifyChange submits change until isCertified confirms it. No server's word is accepted for that.
-func (c *Client) certifyChange(ctx context.Context, change changeset.Change, timeout time.Duration, isCertified func(context.Context) (bool, error)) error {
+func (c *Client) certifyChange(ctx context.Context, change changeset.Change, timeout time.Duration, paths []string, isCertified func(context.Context) (bool, error)) error {
 	submitContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	body := signing.Encode(change)
@@ -51,7 +54,7 @@ func (c *Client) certifyChange(ctx context.Context, change changeset.Change, tim
 		isRandom:         len(body) > expectedChangeBytesPerSecond,
 	}
 	for delay := firstRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
-		s := &submission{client: c, body: body, isCertified: isCertified}
+		s := &submission{client: c, body: body, paths: paths, isCertified: isCertified}
 		outcome, err := askFirst(submitContext, c, plan, s.submitTo)
 		if err != nil {
 			outcome = s.getFinalRejection()
@@ -93,6 +96,12 @@ func (s *submission) submitTo(ctx context.Context, target *server) (outcome, err
 			return result.Rejection, nil
 		}
 		return nil, result.Rejection
+	}
+	if len(s.paths) <= protocol.MaxQueryPathCount {
+		// This server has the epoch, so one round trip caches its certificate and the proof. The calls below report a failure.
+		prefetchContext, cancel := context.WithTimeout(ctx, proofPrefetchTimeout)
+		_, _ = s.client.sendQuery(prefetchContext, target, s.client.prepareQuery(protocol.Query{Paths: s.paths, Newest: true}, s.client.checkpoint(), nil))
+		cancel()
 	}
 	if err := s.client.waitForEpoch(ctx, result.Epoch); err != nil {
 		return nil, err

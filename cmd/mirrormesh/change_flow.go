@@ -149,7 +149,11 @@ func (f changeFlags) run(global *globalOptions, state changeContext, file govern
 	newEditor := func() *membership.Editor {
 		return membership.NewEditor(archiveID, state.archive.Epoch().Number+1, state.members)
 	}
-	preview, isCertified := newEditor(), state.members.HasEffect(file.Change)
+	isCertified, err := state.archive.HasEffect(command.Context(), state.members, file.SignedChange)
+	if err != nil {
+		return err
+	}
+	preview := newEditor()
 	var signatureErr error
 	if !isCertified {
 		if err := preview.Preview(file.Change); err != nil {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/placement"
 )
@@ -38,7 +39,8 @@ func (s *Substitution) ListItems() []Item { return slices.Collect(maps.Values(s.
 // assignment is one round of new transfers.
 type assignment struct {
 	*collector
-	transfers map[signing.PublicKey]*transfer
+	// itemIndexes holds the items to offer to each server.
+	itemIndexes map[signing.PublicKey][]uint32
 	// isUsable and isVerified are by server index.
 	isUsable, isVerified []bool
 }
@@ -48,7 +50,7 @@ type assignment struct {
 // result delivers when they may be used. Otherwise it is nil.
 func (c *collector) assignHolders(ctx context.Context) (substitutionTimer <-chan time.Time) {
 	serverCount := len(c.Members.Servers)
-	a := assignment{c, map[signing.PublicKey]*transfer{}, make([]bool, serverCount), make([]bool, serverCount)}
+	a := assignment{c, map[signing.PublicKey][]uint32{}, make([]bool, serverCount), make([]bool, serverCount)}
 	for serverIndex, server := range c.Members.Servers {
 		mirror, isKnown := c.Mirrors[server.Key]
 		a.isUsable[serverIndex] = isKnown && server.State == membership.ServerActive && c.failures[server.Key] == nil
@@ -74,10 +76,10 @@ func (c *collector) assignHolders(ctx context.Context) (substitutionTimer <-chan
 			substitutionTimer = time.After(delay)
 		}
 	}
-	for _, next := range a.transfers {
-		c.runningCount++
-		c.progressingCount++
-		c.transfers.Go(func() { c.runTransfer(ctx, next) })
+	for server, indexes := range a.itemIndexes {
+		for offered := range slices.Chunk(indexes, protocol.MaxUploadObjects) {
+			c.startTransfer(ctx, &transfer{batch: c, mirror: c.Mirrors[server], itemIndexes: offered})
+		}
 	}
 	return substitutionTimer
 }
@@ -108,10 +110,7 @@ func (a assignment) assign(index int, serverIndex placement.ServerIndex) {
 	if !a.isUsable[serverIndex] || slices.Contains(state.candidates, server.OperatorIndex) {
 		return
 	}
-	if a.transfers[server.Key] == nil {
-		a.transfers[server.Key] = &transfer{batch: a.collector, mirror: a.Mirrors[server.Key]}
-	}
-	a.transfers[server.Key].itemIndexes = append(a.transfers[server.Key].itemIndexes, uint32(index))
+	a.itemIndexes[server.Key] = append(a.itemIndexes[server.Key], uint32(index))
 	state.candidates = append(state.candidates, server.OperatorIndex)
 }
 

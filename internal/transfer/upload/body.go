@@ -6,6 +6,8 @@ import (
 	"io"
 	"os"
 	"sync"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 )
 
 // bodyReader streams an upload's header and then its objects, with one file open at a time.
@@ -14,12 +16,17 @@ type bodyReader struct {
 	transfer  *transfer
 	header    []byte
 	positions []uint32
+	offsets   map[uint32]int64
 
 	mutex         sync.Mutex
 	isClosed      bool
 	item          Item
 	file          io.ReadCloser
 	remainingSize int64
+}
+
+func (t *transfer) newBodyReader(header protocol.UploadHeader) *bodyReader {
+	return &bodyReader{transfer: t, header: protocol.EncodeUploadHeader(header), positions: header.Included, offsets: header.Offsets}
 }
 
 // Read fills buffer across file boundaries, so that small files share a system call.
@@ -37,7 +44,7 @@ func (r *bodyReader) Read(buffer []byte) (int, error) {
 		}
 		readCount, err := r.readItem(buffer[count:])
 		if err != nil {
-			return 0, &sourceError{fmt.Errorf("read %q: %w", r.item.Name, err)}
+			return 0, &fatalError{fmt.Errorf("read %q: %w", r.item.Name, err)}
 		}
 		count += readCount
 	}
@@ -45,14 +52,33 @@ func (r *bodyReader) Read(buffer []byte) (int, error) {
 	return count, nil
 }
 
+// openNextItem opens the next item at its offset.
+func (r *bodyReader) openNextItem() error {
+	position := r.positions[0]
+	r.positions = r.positions[1:]
+	r.item = r.transfer.batch.Items[r.transfer.itemIndexes[position]]
+	file, err := r.item.Open()
+	if err != nil {
+		return err
+	}
+	offset := r.offsets[position]
+	r.file, r.remainingSize = file, r.item.Object.Size-offset
+	if offset == 0 {
+		return nil
+	}
+	if seeker, ok := file.(io.Seeker); ok {
+		_, err = seeker.Seek(offset, io.SeekCurrent)
+	} else {
+		_, err = io.CopyN(io.Discard, file, offset)
+	}
+	return err
+}
+
 func (r *bodyReader) readItem(buffer []byte) (int, error) {
 	if r.file == nil {
-		r.item, r.positions = r.transfer.batch.Items[r.transfer.itemIndexes[r.positions[0]]], r.positions[1:]
-		file, err := r.item.Open()
-		if err != nil {
+		if err := r.openNextItem(); err != nil {
 			return 0, err
 		}
-		r.file, r.remainingSize = file, r.item.Object.Size
 	}
 	count, err := io.ReadFull(r.file, buffer[:min(int64(len(buffer)), r.remainingSize)])
 	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {

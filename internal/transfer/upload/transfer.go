@@ -2,6 +2,7 @@ package upload
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,8 +21,8 @@ import (
 )
 
 const (
-	// maxInlineSize is the largest object that is sent before the holder has reported it missing.
-	maxInlineSize = 256 << 10
+	// maxInlineSize is the largest total size that is sent before the holder has reported what it lacks.
+	maxInlineSize = 1 << 20
 	// A transfer without progress for stallTimeout is backed by one to the next-ranked holder,
 	// and is cancelled after failureTimeout. Both grow by the time that a slow disk needs to
 	// check and sync the transfer's objects.
@@ -29,143 +30,194 @@ const (
 	failureTimeout         = 20 * time.Second
 	slowDiskBytesPerSecond = 20 << 20
 	slowDiskObjectDuration = 5 * time.Millisecond
-	// firstReceiptFactor multiplies the stall timeout until some holder has signed a receipt.
-	firstReceiptFactor = 8
 	// progressQuantum is the byte count that counts as progress, so that a trickle does not.
 	progressQuantum = 32 << 10
 	maxErrorBytes   = 300
 )
 
-// sourceError is a failure to read the publisher's own file. Another holder cannot help.
-type sourceError struct{ error }
+// fatalError is a failure that another holder cannot remedy, such as that of reading the publisher's own file.
+type fatalError struct{ error }
 
-func (e *sourceError) Unwrap() error { return e.error }
+func (e *fatalError) Unwrap() error { return e.error }
+
+// errOutdatedOffer means that the last valid epoch or an offset of a request is no longer valid.
+var errOutdatedOffer = errors.New("outdated offer")
 
 // transfer sends some items of a batch to one holder.
 type transfer struct {
 	batch       *collector
 	mirror      download.Mirror
 	itemIndexes []uint32
-	// isStalled belongs to the collector's goroutine.
+	// renewalEpoch, if not 0, is the last valid epoch of a new receipt for items that the holder has signed for.
+	renewalEpoch uint64
+	// isStalled and queuedAt belong to the collector's goroutine.
 	isStalled     bool
+	queuedAt      time.Time
 	sentByteCount atomic.Int64
+	hasResponse   atomic.Bool
+}
+
+func (t *transfer) measureItems() (byteCount int64) {
+	for _, index := range t.itemIndexes {
+		byteCount += t.batch.Items[index].Object.Size
+	}
+	return byteCount
+}
+
+func (t *transfer) estimateDiskTime() time.Duration {
+	seconds := float64(t.measureItems()) / slowDiskBytesPerSecond
+	return time.Duration(len(t.itemIndexes))*slowDiskObjectDuration + time.Duration(seconds*float64(time.Second))
+}
+
+func (t *transfer) newOffer(lastValidEpoch uint64) protocol.UploadOffer {
+	offer := protocol.UploadOffer{Server: t.mirror.ID, LastValidEpoch: lastValidEpoch, AllowsPurged: t.batch.AllowsPurged}
+	for _, index := range t.itemIndexes {
+		offer.Objects = append(offer.Objects, t.batch.Items[index].Object)
+	}
+	return offer
 }
 
 // run returns the holder's verified receipt. It calls reportStall at most once, before it returns.
 func (t *transfer) run(ctx context.Context, reportStall func()) (changeset.AttachedReceipt, error) {
-	offer := protocol.UploadOffer{Server: t.mirror.ID, LastValidEpoch: t.batch.LastValidEpoch}
-	var included []uint32
-	var diskTime time.Duration
-	for position, index := range t.itemIndexes {
-		object := t.batch.Items[index].Object
-		offer.Objects = append(offer.Objects, object)
-		diskTime += slowDiskObjectDuration + time.Duration(float64(object.Size)/slowDiskBytesPerSecond*float64(time.Second))
-		if object.Size <= maxInlineSize {
-			included = append(included, uint32(position))
-		}
-	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	var watchdog sync.WaitGroup
 	defer watchdog.Wait()
 	defer cancel(nil)
-	watchdog.Go(func() { t.watchProgress(ctx, diskTime, sync.OnceFunc(reportStall), cancel) })
+	watchdog.Go(func() { t.watchProgress(ctx, t.estimateDiskTime(), sync.OnceFunc(reportStall), cancel) })
 
-	header := protocol.UploadHeader{Offer: signing.Sign(t.batch.Key, t.batch.ArchiveID, offer), Included: included}
+	receipt, err := t.sendOffer(ctx, t.newOffer(cmp.Or(t.renewalEpoch, t.batch.LastValidEpoch)))
+	if errors.Is(err, errOutdatedOffer) && t.batch.RefreshLastValidEpoch != nil {
+		return t.sendOffer(ctx, t.newOffer(t.batch.RefreshLastValidEpoch(ctx)))
+	}
+	return receipt, err
+}
+
+// sendOffer sends offer and the bytes that the holder lacks, and returns its checked receipt.
+func (t *transfer) sendOffer(ctx context.Context, offer protocol.UploadOffer) (changeset.AttachedReceipt, error) {
+	header := protocol.UploadHeader{Offer: signing.Sign(t.batch.Key, t.batch.ArchiveID, offer)}
+	if t.renewalEpoch == 0 && t.measureItems() <= maxInlineSize {
+		for position := range offer.Objects {
+			header.Included = append(header.Included, uint32(position))
+		}
+	}
 	result, err := t.post(ctx, header)
-	if err == nil && result.Receipt == nil {
-		header.Included = result.Missing
+	if err == nil && result.Receipt == nil && len(result.Purged) == 0 {
+		header.Included, header.Offsets = result.Missing, result.Offsets
 		_, err = header.Verify(t.batch.ArchiveID)
 		if err == nil {
 			result, err = t.post(ctx, header)
 		}
 	}
-	if err != nil {
+	switch {
+	case err != nil:
 		return changeset.AttachedReceipt{}, err
+	case result.Receipt == nil && len(result.Purged) > 0:
+		return changeset.AttachedReceipt{}, t.checkPurgeClaim(ctx, result.Purged[0])
+	case result.Receipt == nil:
+		return changeset.AttachedReceipt{}, errors.New("no receipt after every missing object was sent")
 	}
-	return t.checkReceipt(ctx, offer, result.Receipt)
+	receipt, err := t.verifyReceipt(offer, *result.Receipt)
+	if err != nil {
+		return receipt, err
+	}
+	return receipt, t.spotCheck(ctx, offer.Objects)
+}
+
+// checkPurgeClaim returns the error for a holder that reports the object at position purged.
+func (t *transfer) checkPurgeClaim(ctx context.Context, position uint32) error {
+	if uint64(position) < uint64(len(t.itemIndexes)) && t.batch.CheckPurged != nil {
+		if err := t.batch.CheckPurged(ctx, t.batch.Items[t.itemIndexes[position]]); err != nil {
+			return &fatalError{err}
+		}
+	}
+	return errors.New("the holder reports a purged object, which the manifest does not confirm")
 }
 
 func (t *transfer) watchProgress(ctx context.Context, diskTime time.Duration, reportStall func(), cancel context.CancelCauseFunc) {
 	ticker := time.NewTicker(stallTimeout / 4)
 	defer ticker.Stop()
-	progressTime, progressByteCount := time.Now(), int64(0)
+	startTime := time.Now()
+	progressTime, progressByteCount := startTime, int64(0)
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
 		}
+		if t.batch.pace.isLagging(t.sentByteCount.Load(), time.Since(startTime)) {
+			reportStall()
+		}
 		switch idleTime := time.Since(progressTime); {
 		case t.sentByteCount.Load() >= progressByteCount+progressQuantum:
 			progressTime, progressByteCount = time.Now(), t.sentByteCount.Load()
 		case idleTime > failureTimeout+2*diskTime:
 			cancel(fmt.Errorf("no progress for %v", idleTime.Round(time.Second)))
-		case idleTime > t.batch.computeStallTimeout(stallTimeout+diskTime):
+		case idleTime > t.batch.pace.computeStallTimeout(stallTimeout+diskTime):
 			reportStall()
 		}
 	}
 }
 
-// computeStallTimeout stretches timeout by the pace of the other holders. When all of them are
-// slow, further copies would only add to the load.
-func (c *collector) computeStallTimeout(timeout time.Duration) time.Duration {
-	if slowest := time.Duration(c.slowestReceiptDuration.Load()); slowest > 0 {
-		return max(timeout, 2*slowest)
-	}
-	return firstReceiptFactor * timeout
-}
-
 func (t *transfer) post(ctx context.Context, header protocol.UploadHeader) (protocol.UploadResult, error) {
-	body := &bodyReader{transfer: t, header: protocol.EncodeUploadHeader(header), positions: header.Included}
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, t.mirror.URL+protocol.UploadRoute, body)
+	body := t.newBodyReader(header)
+	address := t.mirror.URL + protocol.UploadRoute + "?" + protocol.ResumeParameter
+	if t.renewalEpoch != 0 {
+		address += "&" + protocol.RenewParameter
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, address, body)
 	if err != nil {
 		return protocol.UploadResult{}, err
 	}
 	request.ContentLength = int64(len(body.header))
 	for _, position := range header.Included {
-		request.ContentLength += t.batch.Items[t.itemIndexes[position]].Object.Size
+		request.ContentLength += t.batch.Items[t.itemIndexes[position]].Object.Size - header.Offsets[position]
 	}
 	// An upload is idempotent, so net/http may repeat it when a reused connection was closed.
 	request.Header["Idempotency-Key"] = nil
 	request.GetBody = func() (io.ReadCloser, error) {
-		return &bodyReader{transfer: t, header: protocol.EncodeUploadHeader(header), positions: header.Included}, nil
+		return t.newBodyReader(header), nil
 	}
 	response, err := t.batch.HTTPClient.Do(request)
 	if err != nil {
 		return protocol.UploadResult{}, err
 	}
 	defer func() { _ = response.Body.Close() }()
+	t.hasResponse.Store(true)
 	data, err := io.ReadAll(io.LimitReader(response.Body, protocol.MaxUploadResultSize))
 	if err != nil {
 		return protocol.UploadResult{}, err
 	}
 	if response.StatusCode != http.StatusOK {
 		err = fmt.Errorf("status=%d: %s", response.StatusCode, bytes.TrimSpace(data[:min(len(data), maxErrorBytes)]))
-		if response.StatusCode == http.StatusBadRequest {
+		switch response.StatusCode {
+		case http.StatusBadRequest:
 			err = fmt.Errorf("%w: %w", ErrRejected, err)
+		case http.StatusConflict:
+			err = fmt.Errorf("%w: %w", errOutdatedOffer, err)
 		}
 		return protocol.UploadResult{}, err
 	}
 	return signing.Decode[protocol.UploadResult](data)
 }
 
-// checkReceipt verifies the signature, then reads one random group back from the signer.
-func (t *transfer) checkReceipt(ctx context.Context, offer protocol.UploadOffer, signature *signing.Signature) (changeset.AttachedReceipt, error) {
-	if signature == nil {
-		return changeset.AttachedReceipt{}, errors.New("no receipt after every missing object was sent")
-	}
+func (t *transfer) verifyReceipt(offer protocol.UploadOffer, signature signing.Signature) (changeset.AttachedReceipt, error) {
 	receipt := changeset.Receipt{LastValidEpoch: offer.LastValidEpoch, ObjectsHash: changeset.HashObjects(offer.Objects)}
-	signed := signing.Assemble(t.mirror.ID, receipt, *signature)
+	signed := signing.Assemble(t.mirror.ID, receipt, signature)
 	if _, err := signed.Verify(t.batch.ArchiveID); err != nil {
 		return changeset.AttachedReceipt{}, err
 	}
-	for _, position := range rand.Perm(len(offer.Objects)) {
-		if object := offer.Objects[position]; object.Size > 0 {
+	return changeset.AttachReceipt(signed, t.itemIndexes)
+}
+
+// spotCheck reads one random group of objects back from the holder.
+func (t *transfer) spotCheck(ctx context.Context, objects []content.Object) error {
+	for _, position := range rand.Perm(len(objects)) {
+		if object := objects[position]; object.Size > 0 {
 			if err := t.batch.ReadSpan(ctx, t.mirror, object, content.AlignSpan(object.Size, rand.Int64N(object.Size), 1)); err != nil {
-				return changeset.AttachedReceipt{}, fmt.Errorf("signed a receipt, but failed the spot check: %w", err)
+				return fmt.Errorf("signed a receipt, but failed the spot check: %w", err)
 			}
 			break
 		}
 	}
-	return changeset.AttachReceipt(signed, t.itemIndexes)
+	return nil
 }

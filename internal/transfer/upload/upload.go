@@ -14,7 +14,6 @@ import (
 	"net/http"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
@@ -57,6 +56,13 @@ type Batch struct {
 	Policy         membership.Policy
 	Members        *membership.Membership
 	LastValidEpoch uint64
+	// RefreshLastValidEpoch, if not nil, returns the value of LastValidEpoch for an offer made now.
+	// It is called concurrently.
+	RefreshLastValidEpoch func(context.Context) uint64
+	// AllowsPurged is that field of each offer.
+	AllowsPurged bool
+	// CheckPurged, if not nil, checks a holder's claim that an item is purged. An error ends the upload.
+	CheckPurged func(context.Context, Item) error
 	// Mirrors holds the address and the audit state of each server that may receive objects.
 	Mirrors map[signing.PublicKey]download.Mirror
 	// Items are in the order of the publication's operations.
@@ -99,6 +105,7 @@ type collector struct {
 	rule           changeset.ReceiptRule
 	states         []itemState
 	receipts       []changeset.AttachedReceipt
+	running        map[*transfer]bool
 	failures       map[signing.PublicKey]error
 	stalledServers []int
 	// runningCount counts the transfers that have not ended, and progressingCount those that have not stalled either.
@@ -106,15 +113,14 @@ type collector struct {
 	events                         chan event
 	slots                          chan struct{}
 	transfers                      sync.WaitGroup
-	// slowestReceiptDuration is written by the collector and read by the transfers.
-	slowestReceiptDuration atomic.Int64
+	pace                           pace
 }
 
 func (b Batch) newCollector() *collector {
 	return &collector{
 		Batch: b, table: placement.New(b.Members, b.Policy.ShardBits), rule: changeset.NewReceiptRule(b.Policy, b.Members),
 		states: make([]itemState, len(b.Items)), failures: map[signing.PublicKey]error{},
-		events: make(chan event), slots: make(chan struct{}, maxTransferCount),
+		running: map[*transfer]bool{}, events: make(chan event), slots: make(chan struct{}, maxTransferCount),
 	}
 }
 
@@ -123,6 +129,7 @@ func (b Batch) newCollector() *collector {
 func (b Batch) Replicate(ctx context.Context) error {
 	b.Substitution = nil
 	c := b.newCollector()
+	c.pace.ignoresRates = true
 	ctx, cancel := context.WithCancel(ctx)
 	defer c.transfers.Wait()
 	defer cancel()
@@ -130,8 +137,8 @@ func (b Batch) Replicate(ctx context.Context) error {
 }
 
 // Run uploads the batch to every ranked holder. As soon as each object has enough receipts it
-// calls certify, while the remaining holders finish; these get as much time again as the quorum
-// took, after which repair completes their copies. Run returns the error of certify.
+// calls certify, while the remaining holders finish. Those that are neither stalled nor silent get
+// as much time again as the quorum took, and repair completes the other copies. Run returns the error of certify.
 func (b Batch) Run(ctx context.Context, certify func([]changeset.AttachedReceipt) error) error {
 	c := b.newCollector()
 	ctx, cancel := context.WithCancel(ctx)
@@ -141,21 +148,46 @@ func (b Batch) Run(ctx context.Context, certify func([]changeset.AttachedReceipt
 	if err := c.collectQuorum(ctx, &c.runningCount); err != nil {
 		return err
 	}
+	for range maxRenewalCount {
+		if time.Since(startTime) < minRenewalAge || !c.renewExpiringReceipts(ctx) {
+			break
+		}
+		if err := c.collectQuorum(ctx, &c.runningCount); err != nil {
+			return err
+		}
+	}
 	stragglerTimer := time.NewTimer(max(minStragglerTimeout, time.Since(startTime)))
 	defer stragglerTimer.Stop()
 	certified := make(chan error, 1)
 	go func(receipts []changeset.AttachedReceipt) { certified <- certify(receipts) }(c.selectReceipts())
-	for c.runningCount > 0 {
+	for {
 		select {
 		case next := <-c.events:
 			c.record(next)
-		case <-stragglerTimer.C:
-			return <-certified
-		case <-ctx.Done():
-			return <-certified
+		case err := <-certified:
+			if err == nil {
+				c.waitForStragglers(ctx, stragglerTimer.C)
+			}
+			return err
 		}
 	}
-	return <-certified
+}
+
+// waitForStragglers returns at the timeout, or once each running transfer is stalled or has never had a response.
+func (c *collector) waitForStragglers(ctx context.Context, timeout <-chan time.Time) {
+	isActive := func(t *transfer) bool {
+		return !t.isStalled && (t.hasResponse.Load() || time.Since(t.queuedAt) < stallTimeout)
+	}
+	for slices.ContainsFunc(slices.Collect(maps.Keys(c.running)), isActive) {
+		select {
+		case next := <-c.events:
+			c.record(next)
+		case <-timeout:
+			return
+		case <-ctx.Done():
+			return
+		}
+	}
 }
 
 // collectQuorum fails when awaitedCount, one of the collector's counts of transfers, falls to 0.
@@ -172,8 +204,8 @@ func (c *collector) collectQuorum(ctx context.Context, awaitedCount *int) error 
 		}
 		select {
 		case next := <-c.events:
-			if readErr, ok := errors.AsType[*sourceError](next.err); ok {
-				return readErr
+			if fatalErr, ok := errors.AsType[*fatalError](next.err); ok {
+				return fatalErr
 			}
 			c.record(next)
 			if (next.isStalled || next.err != nil) && reassignment == nil {
@@ -187,6 +219,14 @@ func (c *collector) collectQuorum(ctx context.Context, awaitedCount *int) error 
 			return context.Cause(ctx)
 		}
 	}
+}
+
+func (c *collector) startTransfer(ctx context.Context, t *transfer) {
+	c.runningCount++
+	c.progressingCount++
+	c.running[t] = true
+	t.queuedAt = time.Now()
+	c.transfers.Go(func() { c.runTransfer(ctx, t) })
 }
 
 func (c *collector) runTransfer(ctx context.Context, t *transfer) {
@@ -235,30 +275,13 @@ func (c *collector) record(next event) {
 		return
 	}
 	c.runningCount--
+	delete(c.running, t)
 	if hasReceipt {
 		c.receipts = append(c.receipts, next.receipt)
-		c.slowestReceiptDuration.Store(max(c.slowestReceiptDuration.Load(), int64(next.duration)))
+		c.pace.recordReceipt(t.sentByteCount.Load(), next.duration)
 	} else {
 		c.failures[t.mirror.ID] = fmt.Errorf("mirror %s: %w", t.mirror.URL, next.err)
 	}
-}
-
-// selectReceipts leaves out the receipts that no item needs, smallest first, since every voter
-// verifies each one.
-func (c *collector) selectReceipts() []changeset.AttachedReceipt {
-	states, receipts := slices.Clone(c.states), slices.Clone(c.receipts)
-	slices.SortFunc(receipts, func(a, b changeset.AttachedReceipt) int { return len(a.OperationIndexes) - len(b.OperationIndexes) })
-	return slices.DeleteFunc(receipts, func(receipt changeset.AttachedReceipt) bool {
-		operator := c.findOperator(receipt.Server)
-		isNeededBy := func(index uint32) bool { return !c.rule.IsMetBy(removeOperator(states[index].signers, operator)) }
-		if slices.ContainsFunc(receipt.OperationIndexes, isNeededBy) {
-			return false
-		}
-		for _, index := range receipt.OperationIndexes {
-			states[index].signers = removeOperator(states[index].signers, operator)
-		}
-		return true
-	})
 }
 
 func (c *collector) describeFailure(index int) error {

@@ -1,0 +1,65 @@
+package client
+
+import (
+	"context"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
+)
+
+// maxConcurrentLookupPartCount bounds the concurrent queries of one call of lookupVersions.
+const maxConcurrentLookupPartCount = 8
+
+// getConfirmedHeader returns the newest verified header, after a refresh if it may be so old that servers lack its pages.
+func (c *Client) getConfirmedHeader(ctx context.Context) (header certificate.Header, err error) {
+	if !c.isConfirmed() {
+		_, err = c.Refresh(ctx)
+	}
+	return c.checkpoint().Header, err
+}
+
+// lookupVersions returns the result of [manifest.Tree.Lookup] for each key, in the newest verified epoch.
+func (c *Client) lookupVersions(ctx context.Context, keys []manifest.Key) ([]manifest.Entry, error) {
+	header, err := c.getConfirmedHeader(ctx)
+	if err != nil {
+		return nil, err
+	}
+	indexesByEpoch := map[uint64][]int{}
+	for index, key := range keys {
+		epoch := min(key.AddedEpoch, header.Epoch)
+		indexesByEpoch[epoch] = append(indexesByEpoch[epoch], index)
+	}
+	entries := make([]manifest.Entry, len(keys))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentLookupPartCount)
+	for epoch, indexes := range indexesByEpoch {
+		for part := range slices.Chunk(indexes, protocol.MaxQueryPathCount) {
+			group.Go(func() error {
+				paths := make([]string, len(part))
+				for position, index := range part {
+					paths[position] = keys[index].Path
+				}
+				proof, err := c.lookupPaths(ctx, header, paths, epoch)
+				for position, entry := range proof.entries {
+					entries[part[position]] = entry
+				}
+				return err
+			})
+		}
+	}
+	return entries, group.Wait()
+}
+
+// prefetchPaths caches, in one round trip, the newest epoch, the pages of paths and, on the first
+// call, the membership. The lookups that follow repeat what it fails to fetch.
+func (c *Client) prefetchPaths(ctx context.Context, paths []string) {
+	query := protocol.Query{Paths: paths, Newest: true, WithMembership: c.members.Load() == c.genesis.Members}
+	result, err := c.askQuery(ctx, query)
+	if err == nil && query.WithMembership {
+		c.members.CompareAndSwap(c.genesis.Members, result.answer.Membership)
+	}
+}

@@ -1,0 +1,155 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"iter"
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+)
+
+// VersionState says what has become of a version.
+type VersionState string
+
+// The states. A live or superseded version is stored and readable.
+const (
+	StateLive       VersionState = "live"
+	StateSuperseded VersionState = "superseded"
+	// StateRestorable is that of a version that a replacement retired in format 1, if no later
+	// version of its path has been retired. See [Publisher.RestoreVersions].
+	StateRestorable VersionState = "restorable"
+	StateRetired    VersionState = "retired"
+	StatePurged     VersionState = "purged"
+)
+
+// Version is a version of a path with its state.
+type Version struct {
+	File
+	State VersionState `json:"state"`
+}
+
+// Versions returns every version that path has ever had, oldest first, with proof that none is
+// omitted. With recursive it continues with the paths under it, in byte order; "" is the root.
+// The sequence is empty for an unknown path. An error ends it.
+func (c *Client) Versions(ctx context.Context, path string, recursive bool) iter.Seq2[Version, error] {
+	return newSequence(func(yield func(Version) bool) error {
+		path, err := parseDirectory(path)
+		if err != nil {
+			return err
+		}
+		if _, err := c.Refresh(ctx); err != nil {
+			return err
+		}
+		var history []manifest.Entry
+		isOpen := true
+		// The zero entry ends the last path's history.
+		addEntry := func(entry manifest.Entry) bool {
+			if len(history) > 0 && entry.Path != history[0].Path {
+				for _, version := range classifyVersions(history) {
+					isOpen = yield(version)
+				}
+				history = history[:0]
+			}
+			history = append(history, entry)
+			return isOpen
+		}
+		if path != "" {
+			query := protocol.Query{Scan: &protocol.Scan{Prefix: path, ChangedOnly: true}}
+			err = c.scanManifest(ctx, query, func(entry manifest.Entry) bool { return entry.Path == path && addEntry(entry) })
+		}
+		if err == nil && recursive {
+			err = c.scanManifest(ctx, protocol.Query{Scan: &protocol.Scan{Prefix: formatPrefix(path), ChangedOnly: true}}, addEntry)
+		}
+		if err == nil {
+			addEntry(manifest.Entry{})
+		}
+		return err
+	})
+}
+
+// classifyVersions converts every entry of one path, in ascending order.
+func classifyVersions(history []manifest.Entry) []Version {
+	versions := make([]Version, len(history))
+	var next manifest.Entry
+	hasLaterRetirement := false
+	for index, entry := range slices.Backward(history) {
+		state := StateRetired
+		switch {
+		case entry.IsLive():
+			state = StateLive
+		case !entry.IsRetired():
+			state = StateSuperseded
+		case entry.PurgedEpoch != 0:
+			state = StatePurged
+		case entry.IsRestorable(next) && !hasLaterRetirement:
+			state = StateRestorable
+		}
+		if entry.IsRetired() && entry.SupersededEpoch == 0 && entry.RetiredEpoch != next.AddedEpoch {
+			hasLaterRetirement = true
+		}
+		versions[index] = Version{newFile(entry), state}
+		next = entry
+	}
+	return versions
+}
+
+func (f File) key() manifest.Key { return manifest.Key{Path: f.Path, AddedEpoch: f.AddedEpoch} }
+
+// FindDuplicates returns the readable versions, other than files, that have the content of one of
+// files: up to 8 for each content. It omits the live paths under excludedDirectory, unless that is "".
+// Each result is proven, but nothing proves that the list is complete.
+func (c *Client) FindDuplicates(ctx context.Context, files []File, excludedDirectory string) ([]File, error) {
+	isListed, isSought := map[manifest.Key]bool{}, map[Hash]bool{}
+	var ids []Hash
+	for _, file := range files {
+		isListed[file.key()] = true
+		if file.Size > 0 && !isSought[file.BLAKE3] {
+			isSought[file.BLAKE3] = true
+			ids = append(ids, file.BLAKE3)
+		}
+	}
+	var duplicates []File
+	for part := range slices.Chunk(ids, protocol.MaxVersionsQueryIDCount) {
+		query := protocol.VersionsQuery{IDs: part, MinEpoch: c.Epoch().Number, ExcludedPrefix: formatPrefix(strings.TrimSuffix(excludedDirectory, "/"))}
+		entries, err := c.fetchVersions(ctx, query)
+		if err != nil {
+			return nil, fmt.Errorf("find other versions with the same content: %w", err)
+		}
+		for _, entry := range entries {
+			if isSought[entry.Object.ID] && !entry.IsRetired() && !isListed[entry.Key()] {
+				isListed[entry.Key()] = true
+				duplicates = append(duplicates, newFile(entry))
+			}
+		}
+	}
+	return duplicates, nil
+}
+
+// fetchVersions returns the proven entries at the locations that one server names for query.
+func (c *Client) fetchVersions(ctx context.Context, query protocol.VersionsQuery) ([]manifest.Entry, error) {
+	keys, err := askServers(ctx, c, func(ctx context.Context, target *server) (keys []manifest.Key, _ error) {
+		data, err := c.callServer(ctx, target.url, http.MethodPost, protocol.VersionsRoute, signing.Encode(query), protocol.MaxVersionsAnswerBytes)
+		if err != nil {
+			return nil, err
+		}
+		locations, err := signing.Decode[[]protocol.Location](data)
+		if limit := len(query.IDs) * protocol.MaxLocationsPerID; len(locations) > limit {
+			return nil, fmt.Errorf("locationCount=%d exceeds the limit of %d", len(locations), limit)
+		}
+		for _, location := range locations {
+			err = cmp.Or(err, manifest.ValidatePath(location.Path))
+			keys = append(keys, manifest.Key{Path: location.Path, AddedEpoch: cmp.Or(location.AsOf, manifest.NewestEpoch)})
+		}
+		return keys, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return c.lookupVersions(ctx, keys)
+}
