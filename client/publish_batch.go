@@ -132,7 +132,7 @@ func (p *publication) prepareUpload(ctx context.Context, items []upload.Item) (u
 		ArchiveID: c.archiveID, Key: p.key, Policy: c.genesis.Policy, Members: members,
 		LastValidEpoch: p.computeReceiptEpoch(), RefreshLastValidEpoch: p.refreshReceiptEpoch,
 		AllowsPurged: p.options.AllowPurged, CheckPurged: p.checkPurged,
-		Mirrors: directory, Items: items, HTTPClient: c.httpClient, ReadSpan: c.spotCheckSpan,
+		Mirrors: directory, Items: items, HTTPClient: c.httpClient, ReadSpan: p.spotCheckSpan,
 	}, err
 }
 
@@ -152,10 +152,10 @@ func (p *publication) uploadAndCertify(ctx context.Context, operations []changes
 
 // spotCheckSpan reads a span back from a holder. Content that the manifest proves retired is not
 // served until it is live again, so only then does a refusal pass.
-func (c *Client) spotCheckSpan(ctx context.Context, mirror Mirror, object content.Object, span content.Span) error {
-	err := c.downloader.ReadSpan(ctx, mirror, object, span)
+func (p *Publisher) spotCheckSpan(ctx context.Context, mirror Mirror, object content.Object, span content.Span) error {
+	err := p.client.downloader.SpotCheck(ctx, p.key, mirror, object, span)
 	if errors.Is(err, download.ErrRetired) {
-		if _, resolveErr := c.Resolve(ctx, "blake3:"+object.ID.String(), 0); errors.Is(resolveErr, ErrRetired) {
+		if _, resolveErr := p.client.Resolve(ctx, "blake3:"+object.ID.String(), 0); errors.Is(resolveErr, ErrRetired) {
 			return nil
 		}
 	}

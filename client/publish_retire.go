@@ -18,12 +18,16 @@ type RetireOptions struct {
 	Epoch uint64
 	// AllVersions selects the live and every earlier version.
 	AllVersions bool
+	// OldVersions selects every version but the live one.
+	OldVersions bool
 }
 
 func (o RetireOptions) isSelected(version Version) bool {
 	switch {
 	case o.AllVersions:
 		return true
+	case o.OldVersions:
+		return version.State != StateLive
 	case o.Epoch != 0:
 		return version.AddedEpoch <= o.Epoch && o.Epoch < cmp.Or(version.endedEpoch(), manifest.NewestEpoch)
 	default:
@@ -72,7 +76,7 @@ func (p *Publisher) PlanRetirement(ctx context.Context, path string, options Ret
 		}
 	}
 	switch {
-	case hasSelection:
+	case hasSelection, isKnown && options.OldVersions:
 		return files, nil
 	case isKnown && options.Epoch == 0:
 		return nil, fmt.Errorf("path %q: %w: it was deleted; pass --epoch or --all-versions to retire its old versions", path, ErrNotFound)

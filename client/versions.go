@@ -131,10 +131,33 @@ func (c *Client) FindDuplicates(ctx context.Context, files []File, excludedDirec
 	return duplicates, nil
 }
 
+// LocateContents returns, for each of files, the version that its hash resolves to: a readable one
+// if there is one, and otherwise one that was retired last. Each result is proven, but that choice is not.
+func (c *Client) LocateContents(ctx context.Context, files []File) ([]File, error) {
+	located := make([]File, 0, len(files))
+	for part := range slices.Chunk(files, protocol.MaxVersionsQueryIDCount) {
+		query := protocol.VersionsQuery{MinEpoch: c.Epoch().Number}
+		for _, file := range part {
+			query.IDs = append(query.IDs, file.BLAKE3)
+		}
+		entries, err := c.fetchVersions(ctx, query)
+		if err != nil {
+			return nil, fmt.Errorf("find other versions with the same content: %w", err)
+		}
+		for _, file := range part {
+			if index := slices.IndexFunc(entries, func(entry manifest.Entry) bool { return entry.Object.ID == file.BLAKE3 }); index >= 0 {
+				file = newFile(entries[index])
+			}
+			located = append(located, file)
+		}
+	}
+	return located, nil
+}
+
 // fetchVersions returns the proven entries at the locations that one server names for query.
 func (c *Client) fetchVersions(ctx context.Context, query protocol.VersionsQuery) ([]manifest.Entry, error) {
 	keys, err := askServers(ctx, c, func(ctx context.Context, target *server) (keys []manifest.Key, _ error) {
-		data, err := c.callServer(ctx, target.url, http.MethodPost, protocol.VersionsRoute, signing.Encode(query), protocol.MaxVersionsAnswerBytes)
+		data, err := c.callTarget(ctx, target, http.MethodPost, protocol.VersionsRoute, signing.Encode(query), protocol.MaxVersionsAnswerBytes)
 		if err != nil {
 			return nil, err
 		}

@@ -4,72 +4,152 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"slices"
 
 	"github.com/spf13/cobra"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 )
 
+// maxPurgedPathBytes bounds the paths of one purge, so that it fits a change set and a change file.
+const maxPurgedPathBytes = 2 << 20
+
+var errAlreadyPurged = errors.New("every retired version is already purged")
+
 func newPurgeCommand(global *globalOptions) *cobra.Command {
-	return attachDraftFlow(global, &cobra.Command{
+	draft := &purgeDraft{isListed: map[manifest.Key]bool{}}
+	command := attachDraftFlow(global, &cobra.Command{
 		Use: "purge REFERENCE...", Short: "Delete the bytes of retired files before the retention period ends", Args: cobra.MinimumNArgs(1),
-		Long: " A path includes its earlier versions. It needs the admins, and cannot be undone.", Example: "  mirrormesh admin purge surveys/2026/raw/names.csv --key admin.key",
-	}, draftPurge)
+		Long: `
+A reference is a file, a directory or a hash, and covers each of its retired versions. Every server
+that is online deletes the bytes within a minute. It needs the admins, and cannot be undone.`,
+		Example: "  mirrormesh admin purge surveys/2026/raw --key admin.key",
+	}, draft.build)
+	runFlow := command.RunE
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		err := runFlow(command, arguments)
+		if errors.Is(err, errAlreadyPurged) {
+			report := changeReport{Description: []string{}, Certified: true, Epoch: draft.archive.Epoch().Number}
+			return global.printResult(command, report, func(output io.Writer) { printLine(output, "Already purged. Certified as of epoch %d", report.Epoch) })
+		}
+		if err == nil && draft.isFull {
+			return fmt.Errorf("one purge covers only these %d versions; repeat the command for the rest once it is certified", len(draft.versions))
+		}
+		return err
+	}
+	return command
 }
 
-// draftPurge refuses a reference whose content any live path still has. A path includes its earlier
-// versions, except those with live content.
-func draftPurge(state changeContext, references []string) (membership.Change, error) {
-	change, ctx := membership.Change{Kind: membership.PurgeObjects}, state.command.Context()
-	isListed := map[client.Hash]bool{}
+// purgeDraft collects the versions of one purge.
+type purgeDraft struct {
+	changeContext
+	versions  []membership.PurgedVersion
+	isListed  map[manifest.Key]bool
+	pathBytes int
+	// isFull is set once a version has been left for a further purge.
+	isFull bool
+}
+
+func (d *purgeDraft) build(state changeContext, references []string) (membership.Change, error) {
+	d.changeContext = state
+	change := membership.Change{Kind: membership.PurgeObjects}
 	for _, reference := range references {
-		versions, err := listRetiredVersions(ctx, state.archive, reference)
-		if err != nil {
+		if err := d.addReference(reference); err != nil {
 			return change, err
 		}
-		for index, version := range versions {
-			live, err := state.archive.Resolve(ctx, "blake3:"+version.BLAKE3.String(), 0)
-			switch {
-			case err == nil && index == 0:
-				return change, newLiveContentError(reference, live)
-			case err == nil:
-				printLine(state.command.ErrOrStderr(), "kept the version of %q from epoch %d: its content is live at path %q", reference, version.AddedEpoch, live.Path)
-			case !errors.Is(err, client.ErrRetired):
-				return change, err
-			case !isListed[version.BLAKE3]:
-				isListed[version.BLAKE3], change.IDs = true, append(change.IDs, version.BLAKE3)
-			}
+	}
+	if len(d.versions) == 0 {
+		return change, errAlreadyPurged
+	}
+	if d.members.HasFormat(2) {
+		change.Versions = d.versions
+		return change, nil
+	}
+	printLine(d.command.ErrOrStderr(), "warning: until `mirrormesh admin upgrade`, servers delete a recently uploaded file only when its receipts expire")
+	for _, version := range d.versions {
+		if !slices.Contains(change.IDs, version.ID) {
+			change.IDs = append(change.IDs, version.ID)
 		}
 	}
 	return change, nil
 }
 
-func newLiveContentError(reference string, live client.File) error {
-	return fmt.Errorf("the content of %q is live at path %q; retire that first, or name a replaced version as blake3:HEX", reference, live.Path)
+// addReference adds the retired versions of reference whose content no readable version has, and warns of
+// the others. It fails if that leaves none, and some are not purged yet.
+func (d *purgeDraft) addReference(reference string) error {
+	retired, kept, err := d.listVersions(reference)
+	if err != nil {
+		return err
+	}
+	located, err := d.archive.LocateContents(d.command.Context(), retired)
+	if err != nil {
+		return err
+	}
+	hasPurgeable := false
+	for index, file := range retired {
+		if located[index].RetiredEpoch == 0 {
+			kept = append(kept, located[index])
+		} else {
+			hasPurgeable = true
+			d.addVersions(file, located[index]) // A lookup by hash then proves the purge.
+		}
+	}
+	if len(kept) > 0 && !hasPurgeable {
+		return fmt.Errorf("the content of %q is readable at %s; retire that first", reference, formatVersion(kept[0]))
+	}
+	if len(kept) > 0 {
+		printVersionSample(d.command.ErrOrStderr(), "warning: files that are not retired, and whose bytes are kept", kept)
+	}
+	return nil
 }
 
-// listRetiredVersions returns every version of a retired path, newest first, or one version of a retired hash.
-func listRetiredVersions(ctx context.Context, archive *client.Client, reference string) (versions []client.File, err error) {
-	for epoch := uint64(0); ; {
-		file, err := archive.Resolve(ctx, reference, epoch)
-		retired, isRetired := errors.AsType[*client.RetiredError](err)
+// listVersions returns the versions of reference that have bytes and are not purged.
+func (d *purgeDraft) listVersions(reference string) (retired, readable []client.File, _ error) {
+	ctx := d.command.Context()
+	versions := d.archive.Versions(ctx, unescapePath(reference), true)
+	if isHash := escapedPathPattern.MatchString("/" + reference); isHash || reference == "" {
+		versions = func(yield func(client.Version, error) bool) {
+			file, err := resolveRetiredOrReadable(ctx, d.archive, reference)
+			yield(client.Version{File: file}, err)
+		}
+	}
+	notFoundErr := fmt.Errorf("path %q: %w", reference, client.ErrNotFound)
+	for version, err := range versions {
 		switch {
-		case isRetired:
-			file = retired.File
-		case epoch != 0 && errors.Is(err, client.ErrNotFound):
-			return versions, nil
 		case err != nil:
-			return nil, err
-		case epoch == 0:
-			return nil, newLiveContentError(reference, file)
+			return nil, nil, err
+		case version.RetiredEpoch == 0:
+			readable = append(readable, version.File)
+		case version.Size > 0 && d.members.FindPurgeEpoch(version.BLAKE3, version.RetiredEpoch, version.PurgedEpoch) == 0:
+			retired = append(retired, version.File)
 		}
-		if epoch != 0 && file.AddedEpoch > epoch { // A hash ignores the epoch.
-			return versions, nil
-		}
-		versions, epoch = append(versions, file), file.AddedEpoch-1
-		if epoch == 0 {
-			return versions, nil
+		notFoundErr = nil
+	}
+	return retired, readable, notFoundErr
+}
+
+func resolveRetiredOrReadable(ctx context.Context, archive *client.Client, reference string) (client.File, error) {
+	file, err := archive.Resolve(ctx, reference, 0)
+	if retired, isRetired := errors.AsType[*client.RetiredError](err); isRetired {
+		return retired.File, nil
+	}
+	return file, err
+}
+
+// addVersions adds all of files, or none if the change is full.
+func (d *purgeDraft) addVersions(files ...client.File) {
+	if len(d.versions)+len(files) > membership.MaxPurgedVersionCount || d.pathBytes > maxPurgedPathBytes {
+		d.isFull = true
+		return
+	}
+	for _, file := range files {
+		if !d.isListed[getVersionKey(file)] {
+			d.isListed[getVersionKey(file)] = true
+			d.pathBytes += len(file.Path)
+			d.versions = append(d.versions, membership.PurgedVersion{Path: file.Path, AddedEpoch: file.AddedEpoch, ID: file.BLAKE3})
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"os"
 	"regexp"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
@@ -43,14 +44,28 @@ func TestPublishedLinkKeepsItsOwnName(t *testing.T) {
 	f.checkContains(f.planPublication(exitSuccess, "results.csv", "--as", "directory/"), " directory/results.csv\n")
 }
 
-func TestPublishRefusesOnlyThePrivateKeysOfTheArchive(t *testing.T) {
+func TestPublishRefusesSecretKeysUnderAnyName(t *testing.T) {
 	f := newOwnerFixture(t)
-	f.checkNoError(trustfile.SaveKey("source/unrelated.key", signing.GenerateKey()))
-	f.checkNoError(os.WriteFile("source/slides.key", []byte("\xff\xfeodd"), 0o644))
+	f.checkNoError(os.WriteFile("source/slides.key", []byte("\xff\xfeodd"+strings.Repeat(" ", 200)), 0o644))
+	f.checkNoError(trustfile.SaveKey("source/id_ed25519", signing.GenerateKey()))
+	f.checkContains(f.planPublication(exitFailure, "source", "--as", "new"), `"id_ed25519" holds a private key`)
+	f.planPublication(exitSuccess, "source", "--as", "new", "--allow-private-keys")
+	f.checkNoError(os.Chmod("source/id_ed25519", 0o644)) // As a test key of a source tree is.
 	f.planPublication(exitSuccess, "source", "--as", "new")
 	f.checkContains(f.planPublication(exitFailure, ".", "--as", "new"), `"publisher.key" is a private key of this archive`)
-	f.checkNoError(trustfile.SaveKey("source/server.key", f.Source.Archive.ServerKeys[0]))
-	f.checkContains(f.planPublication(exitFailure, "source", "--as", "new"), `"server.key" is a private key of this archive`)
+	archive := f.Source.Archive
+	for name, text := range map[string]string{
+		"server.key":     string(archive.ServerKeys[0].EncodePEM()),
+		"admin.key.bak":  string(archive.AdminKey.EncodePEM()),
+		"publisher.key~": "\ufeff" + strings.ReplaceAll(string(archive.PublisherKey.EncodePEM()), "\n", "\r\n"),
+		"backup.tar":     string(slices.Concat(signing.GenerateKey().EncodePEM(), make([]byte, 512), archive.AdminKey.EncodePEM())),
+		"secrets.yaml":   "key: |\n  " + strings.ReplaceAll(string(archive.AdminKey.EncodePEM()), "\n", "\n  "),
+	} {
+		f.checkNoError(os.WriteFile("source/"+name, []byte(text), 0o644))
+		f.checkContains(f.planPublication(exitFailure, "source", "--as", "new", "--allow-private-keys"), `"`+name+`" is a private key of this archive`)
+		f.planPublication(exitSuccess, "source", "--as", "new", "--exclude", name)
+		f.checkNoError(os.Remove("source/" + name))
+	}
 }
 
 func TestOutputFileNeverReplacesAPrivateKey(t *testing.T) {
@@ -87,13 +102,14 @@ func TestPurgeOfAPathCoversEveryVersionWhoseContentIsNotLive(t *testing.T) {
 		f.Source.Retire("personal data", "names")
 	}
 	f.Publish(map[string][]byte{"names": {10}})
-	f.checkContains(f.run(exitFailure, "admin", "purge", "names", "--dry-run"), "retire that first")
+	f.checkContains(f.run(exitFailure, "admin", "purge", "directory", "--dry-run"), "retire that first")
+	f.checkContains(f.run(exitFailure, "admin", "purge", formatID(10), "--dry-run"), "retire that first")
 	f.Source.Retire("personal data", "names")
 	f.Publish(map[string][]byte{"names": {12}})
 	f.Source.Retire("personal data", "names")
-	for reference, expected := range map[string][]string{"names": {formatID(12), formatID(10), formatID(11)}, formatID(11): {formatID(11)}} {
+	for reference, expected := range map[string][]string{"names": {formatID(10), formatID(10), formatID(11), formatID(10), formatID(12)}, formatID(11): {formatID(11)}} {
 		output := f.run(exitSuccess, "admin", "purge", reference, "--dry-run")
-		if actual := regexp.MustCompile(`blake3:\w+`).FindAllString(output, -1); !slices.Equal(actual, expected) {
+		if actual := regexp.MustCompile(`blake3:\w+`).FindAllString(output, -1); !slices.Equal(slices.Sorted(slices.Values(actual)), slices.Sorted(slices.Values(expected))) {
 			t.Errorf("purge %s lists %q, expected %q", reference, actual, expected)
 		}
 	}

@@ -1,11 +1,11 @@
 package main
 
 import (
-	"context"
-	"errors"
 	"fmt"
 	"io"
-	"path/filepath"
+	"net/url"
+	"path"
+	"slices"
 	"strings"
 	"time"
 
@@ -50,7 +50,10 @@ func (f *publisherFlags) runWithPublisher(command *cobra.Command, global *global
 type publishFlags struct {
 	publisherFlags
 	archivePath, certificateFile, checksumList string
-	replace, restore, isBag, skipSpecial       bool
+	replace, delete, keepExtra, restore        bool
+	isBag, skipSpecial                         bool
+	allowPurged, allowPrivateKeys              bool
+	filter                                     source.Filter
 }
 
 func newPublishCommand(global *globalOptions) *cobra.Command {
@@ -59,9 +62,14 @@ func newPublishCommand(global *globalOptions) *cobra.Command {
 		Use:   "publish SOURCE --as PATH --key FILE",
 		Short: "Save a file or a directory tree in the archive",
 		Long: `Save a file or a directory tree in the archive. The exit code is 0 only when all of it is
-certified. Repeating the command is harmless, and resumes.`,
+certified. Repeating the command is harmless, and resumes.
+
+A replaced or deleted version stays readable by epoch and by hash until it is retired. If the
+directory in the archive has paths that SOURCE lacks, --replace needs --delete or --keep-extra.
+Version-control directories are left out, and a secret key is refused.`,
 		Example: `  mirrormesh publish ./survey --as surveys/2026 --key publisher.key --certificate survey.certificate.json
   mirrormesh publish ./survey --as surveys/2026 --key publisher.key --checksums SHA256SUMS --dry-run
+  mirrormesh publish ./ocean.zarr --as ocean.zarr --key publisher.key --replace --delete --exclude '*.tmp'
   mirrormesh publish ./bag --as deposits/1234 --key publisher.key --bag`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -73,55 +81,53 @@ certified. Repeating the command is harmless, and resumes.`,
 	flags.register(command)
 	command.Flags().StringVar(&flags.archivePath, "as", "", "the `PATH` of the file or directory in the archive; / is the root")
 	command.Flags().BoolVar(&flags.replace, "replace", false, "replace paths that exist with other content")
+	command.Flags().BoolVar(&flags.delete, "delete", false, "delete the paths under PATH that SOURCE lacks")
+	command.Flags().BoolVar(&flags.keepExtra, "keep-extra", false, "keep the paths under PATH that SOURCE lacks")
+	command.Flags().StringArrayVar(&flags.filter.Patterns, "exclude", nil, "leave out, and never delete, what matches the glob `PATTERN`; may be repeated")
+	command.Flags().BoolVar(&flags.filter.IncludesVersionControl, "include-vcs", false, "publish version-control directories such as .git too")
+	command.Flags().BoolVar(&flags.allowPrivateKeys, "allow-private-keys", false, "publish private keys, except those of this archive")
+	command.Flags().BoolVar(&flags.allowPurged, "allow-purged", false, "publish content that the admins have purged")
 	command.Flags().BoolVar(&flags.restore, "restore", false, "have the holders check every unchanged file, and upload what they lack")
 	command.Flags().StringVar(&flags.certificateFile, "certificate", "", "write the save certificate to `FILE`")
 	command.Flags().StringVar(&flags.checksumList, "checksums", "", "publish the files that this sha256sum `LIST` names, after checking them")
 	command.Flags().BoolVar(&flags.isBag, "bag", false, "SOURCE is a BagIt bag: validate it first")
-	command.Flags().BoolVar(&flags.skipSpecial, "skip-special", false, "leave out special files and links that are not to a file inside SOURCE")
+	command.Flags().BoolVar(&flags.skipSpecial, "skip-special", false, "leave out special files and links that are not to a file or a directory inside SOURCE")
 	command.MarkFlagsMutuallyExclusive("checksums", "bag", "skip-special")
+	command.MarkFlagsMutuallyExclusive("delete", "keep-extra")
+	command.MarkFlagsMutuallyExclusive("bag", "exclude")
 	cobra.CheckErr(command.MarkFlagRequired("as"))
 	return command
 }
 
-func (f publishFlags) openSource(ctx context.Context, path string) (tree *source.Tree, err error) {
-	switch {
-	case f.isBag:
-		tree, err = source.OpenBag(ctx, path)
-	case f.checksumList != "":
-		tree, err = source.OpenChecksumList(ctx, path, f.checksumList)
-	default:
-		tree, err = source.OpenPath(path, f.skipSpecial)
+// newOptions makes the source the whole of its directory if it may replace or delete files there.
+func (f publishFlags) newOptions(tree *source.Tree) (client.PublishOptions, error) {
+	options := client.PublishOptions{Replace: f.replace, Delete: f.delete, Restore: f.restore, AllowPurged: f.allowPurged, DryRun: f.dryRun}
+	if tree.IsSingleFile && f.delete {
+		return options, newUsageError("--delete needs a directory as SOURCE")
 	}
-	if errors.Is(err, source.ErrInvalid) {
-		err = withExitCode(exitVerification, err)
+	if tree.IsSingleFile || f.keepExtra || (!f.replace && !f.delete) {
+		return options, nil
 	}
-	return tree, err
-}
-
-func listSourceFiles(tree *source.Tree, sourcePath, archivePath string) []client.SourceFile {
-	prefix := strings.TrimSuffix(archivePath, "/") + "/"
-	if archivePath == "/" {
-		prefix = ""
+	isSkipped := map[string]bool{}
+	for _, name := range tree.Skipped {
+		isSkipped[name] = true
 	}
-	files := make([]client.SourceFile, len(tree.Files))
-	for index, file := range tree.Files {
-		files[index] = client.SourceFile{
-			Path: prefix + file.Name, Size: file.Size, ModifiedTime: file.ModifiedTime, SHA256: file.SHA256,
-			Open: func() (io.ReadCloser, error) { return tree.Open(file.Name) },
+	options.Directory = f.archivePath
+	options.IsExcluded = func(archivePath string) bool {
+		name := strings.TrimPrefix(archivePath, formatDirectoryPrefix(f.archivePath))
+		for parent := name; parent != "."; parent = path.Dir(parent) {
+			if isSkipped[parent] {
+				return true
+			}
 		}
+		return f.filter.MatchesPattern(name, false)
 	}
-	if tree.IsSingleFile {
-		// For a symbolic link, the tree has the name of the target.
-		files[0].Path = archivePath
-		if strings.HasSuffix(archivePath, "/") {
-			files[0].Path = prefix + filepath.Base(sourcePath)
-		}
-	}
-	return files
+	return options, nil
 }
 
 func runPublish(command *cobra.Command, global *globalOptions, flags publishFlags, sourcePath string, archive *client.Client, publisher *client.Publisher) error {
 	ctx := command.Context()
+	flags.archivePath = unescapePath(flags.archivePath)
 	if err := checkOutputFile(flags.certificateFile); err != nil {
 		return err
 	}
@@ -133,10 +139,17 @@ func runPublish(command *cobra.Command, global *globalOptions, flags publishFlag
 	for _, name := range tree.Skipped {
 		printLine(command.ErrOrStderr(), "skipped %q", name)
 	}
+	for _, name := range tree.VersionControl {
+		printLine(command.ErrOrStderr(), "left out the version-control data %q", name)
+	}
 	if len(tree.Files) == 0 {
 		return fmt.Errorf("%s has no file to publish; the archive does not record empty directories", sourcePath)
 	}
-	if err := checkSourceKeys(ctx, archive, tree, flags.keyFile); err != nil {
+	options, err := flags.newOptions(tree)
+	if err != nil {
+		return err
+	}
+	if err := flags.checkSourceKeys(ctx, archive, tree, command.ErrOrStderr()); err != nil {
 		return err
 	}
 	meter := startProgress(command.ErrOrStderr(), "saved")
@@ -144,13 +157,11 @@ func runPublish(command *cobra.Command, global *globalOptions, flags publishFlag
 		meter.totalFileCount.Add(1)
 		meter.totalByteCount.Add(file.Size)
 	}
-	result, err := publisher.Publish(ctx, listSourceFiles(tree, sourcePath, unescapePath(flags.archivePath)), client.PublishOptions{
-		Replace: flags.replace, Restore: flags.restore, DryRun: flags.dryRun,
-		OnProgress: func(fileCount int, byteCount int64) {
-			meter.doneFileCount.Add(int64(fileCount))
-			meter.doneByteCount.Add(byteCount)
-		},
-	})
+	options.OnProgress = func(fileCount int, byteCount int64) {
+		meter.doneFileCount.Add(int64(fileCount))
+		meter.doneByteCount.Add(byteCount)
+	}
+	result, err := publisher.Publish(ctx, listSourceFiles(tree, sourcePath, flags.archivePath), options)
 	meter.stop()
 	if err != nil {
 		return err
@@ -164,14 +175,18 @@ func runPublish(command *cobra.Command, global *globalOptions, flags publishFlag
 			return fmt.Errorf("the files are saved, but the certificate was not written; repeat the command: %w", err)
 		}
 	}
-	return printPublication(command, global, result, flags.dryRun, meter.totalByteCount.Load())
+	publishedPath := formatDirectoryPrefix(flags.archivePath)
+	if tree.IsSingleFile {
+		publishedPath = result.Files[0].Path
+	}
+	return printPublication(command, global, result, publishedPath, flags.dryRun, meter.totalByteCount.Load())
 }
 
-func printPublication(command *cobra.Command, global *globalOptions, result client.PublishResult, isDryRun bool, byteCount int64) error {
+func printPublication(command *cobra.Command, global *globalOptions, result client.PublishResult, publishedPath string, isDryRun bool, byteCount int64) error {
 	counts := map[client.Action]int{}
 	var changed []client.PublishedFile
 	restoredCount := 0
-	for _, file := range result.Files {
+	for _, file := range slices.Concat(result.Files, result.Deleted) {
 		if file.Restored {
 			restoredCount++
 		}
@@ -184,15 +199,25 @@ func printPublication(command *cobra.Command, global *globalOptions, result clie
 		"epoch": result.Epoch.Number, "manifest_root": result.Epoch.ManifestRoot, "dry_run": isDryRun,
 		"file_count": len(result.Files), "byte_count": byteCount, "files": result.Files, "restored_count": restoredCount,
 		"added_count": counts[client.ActionAdd], "replaced_count": counts[client.ActionReplace], "unchanged_count": counts[client.ActionUnchanged],
+		"deleted_count": len(result.Deleted), "deleted": result.Deleted,
+	}
+	if !isDryRun {
+		summary["url"] = result.BaseURL + (&url.URL{Path: publishedPath}).EscapedPath()
+	}
+	if result.RetiresReplaced && counts[client.ActionReplace] > 0 {
+		printLine(command.ErrOrStderr(), "warning: a replaced version is not readable until `mirrormesh admin upgrade` and `mirrormesh restore-versions` have run")
 	}
 	return global.printResult(command, summary, func(output io.Writer) {
 		totals := fmt.Sprintf("%d added, %d replaced, %d unchanged (%s)",
 			counts[client.ActionAdd], counts[client.ActionReplace], counts[client.ActionUnchanged], formatBytes(byteCount))
+		if len(result.Deleted) > 0 {
+			totals += fmt.Sprintf("; %d deleted", len(result.Deleted))
+		}
 		if restoredCount > 0 {
 			totals += fmt.Sprintf("; %d unchanged offered to the holders again", restoredCount)
 		}
 		if !isDryRun {
-			printLine(output, "Saved: %s\nEpoch %d, manifest root %s", totals, result.Epoch.Number, result.Epoch.ManifestRoot)
+			printLine(output, "Saved: %s\nEpoch %d, manifest root %s\nThis version: %s", totals, result.Epoch.Number, result.Epoch.ManifestRoot, summary["url"])
 			return
 		}
 		printLine(output, "Dry run: %s", totals)

@@ -1,68 +1,125 @@
 package main
 
 import (
+	"context"
 	"io"
 
 	"github.com/spf13/cobra"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
 )
 
 func init() { registerCommand(newRetireCommand) }
 
+type retireFlags struct {
+	publisherFlags
+	options     client.RetireOptions
+	reason      string
+	isConfirmed bool
+}
+
 func newRetireCommand(global *globalOptions) *cobra.Command {
-	var flags publisherFlags
-	var options client.RetireOptions
-	var reason string
-	var isConfirmed bool
+	var flags retireFlags
 	command := &cobra.Command{
 		Use:   "retire PATH --key FILE --reason TEXT",
 		Short: "Retire a file or a tree",
-		Long: `Retire a file or a tree. Each server stops serving it as soon as it has the new epoch.
-The manifest keeps the entry with the reason, and mirrors keep the bytes for the archive's
-retention period. On a terminal, the command shows what it affects and asks before it signs.`,
-		Example: `  mirrormesh retire surveys/2026/raw -r --key publisher.key --reason "Contains personal data" --dry-run`,
-		Args:    cobra.ExactArgs(1),
+		Long: `Retire a file or a tree: its live version, that of one epoch, or all. Each server stops serving it as
+soon as it has the new epoch. The manifest keeps the entry with the reason, and mirrors keep the bytes
+for the archive's retention period. The command names the old versions, and the other paths with the
+same bytes, that stay readable. On a terminal it asks before it signs.`,
+		Example: `  mirrormesh retire surveys/2026/raw -r --all-versions --key publisher.key --reason "Contains personal data" --dry-run
+  mirrormesh retire surveys/2026/results.csv --epoch 1200 --key publisher.key --reason "Wrong units"`,
+		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return flags.runWithPublisher(command, global, func(archive *client.Client, publisher *client.Publisher) error {
-				files, err := publisher.PlanRetirement(command.Context(), unescapePath(arguments[0]), options)
-				if err != nil {
-					return err
-				}
-				if !global.json {
-					printRetirementPreview(command.OutOrStdout(), files)
-				}
-				if !flags.dryRun && len(files) > 0 {
-					if err := confirmOnTerminal(command, isConfirmed || global.json); err != nil {
-						return err
-					}
-					if _, err := publisher.Retire(command.Context(), files, reason); err != nil {
-						return err
-					}
-				}
-				epoch := archive.Epoch().Number
-				result := map[string]any{"epoch": epoch, "dry_run": flags.dryRun, "file_count": len(files), "files": append([]client.File{}, files...)}
-				return global.printResult(command, result, func(output io.Writer) {
-					if !flags.dryRun {
-						printLine(output, "Retired as of epoch %d", epoch)
-					}
-				})
+				return runRetire(command, global, flags, unescapePath(arguments[0]), archive, publisher)
 			})
 		},
 	}
 	flags.register(command)
-	command.Flags().StringVar(&reason, "reason", "", "the `TEXT` that readers see")
-	command.Flags().BoolVarP(&options.Recursive, "recursive", "r", false, "retire every file under PATH")
-	command.Flags().BoolVarP(&isConfirmed, "yes", "y", false, "do not ask for confirmation")
+	addEpochFlag(command, &flags.options.Epoch)
+	command.Flags().Lookup("epoch").Usage = "retire the version that PATH had in epoch `N`"
+	command.Flags().BoolVar(&flags.options.AllVersions, "all-versions", false, "retire the replaced and deleted versions too")
+	command.Flags().BoolVar(&flags.options.OldVersions, "old-versions", false, "retire only the replaced and deleted versions")
+	command.Flags().StringVar(&flags.reason, "reason", "", "the `TEXT` that readers see")
+	command.Flags().BoolVarP(&flags.options.Recursive, "recursive", "r", false, "retire every file under PATH")
+	command.Flags().BoolVarP(&flags.isConfirmed, "yes", "y", false, "do not ask for confirmation")
+	command.MarkFlagsMutuallyExclusive("epoch", "all-versions", "old-versions")
 	cobra.CheckErr(command.MarkFlagRequired("reason"))
 	return command
 }
 
-func printRetirementPreview(output io.Writer, files []client.File) {
-	var byteCount int64
-	for _, file := range files {
-		byteCount += file.Size
+// retirementReport is the --json form of a retirement.
+type retirementReport struct {
+	Epoch     uint64        `json:"epoch"`
+	IsDryRun  bool          `json:"dry_run"`
+	FileCount int           `json:"file_count"`
+	Files     []client.File `json:"files"`
+	// OtherVersions and SameContent stay readable.
+	OtherVersions []client.File `json:"other_versions"`
+	SameContent   []client.File `json:"same_content"`
+}
+
+func runRetire(command *cobra.Command, global *globalOptions, flags retireFlags, path string, archive *client.Client, publisher *client.Publisher) error {
+	ctx := command.Context()
+	files, err := publisher.PlanRetirement(ctx, path, flags.options)
+	if err != nil {
+		return err
 	}
-	printLine(output, "Files to retire: %d (%s)", len(files), formatBytes(byteCount))
-	printSample(output, files, func(file client.File) string { return escapeText(file.Path) })
+	report := retirementReport{IsDryRun: flags.dryRun, FileCount: len(files), Files: append([]client.File{}, files...)}
+	if err := report.findReadableVersions(ctx, archive, path, flags.options); err != nil {
+		printLine(command.ErrOrStderr(), "warning: other paths may keep these bytes readable: %s", escapeText(err.Error()))
+	}
+	if !global.json {
+		report.printPreview(command.OutOrStdout())
+	}
+	if !flags.dryRun && len(files) > 0 {
+		if err := confirmOnTerminal(command, flags.isConfirmed || global.json); err != nil {
+			return err
+		}
+		if _, err := publisher.Retire(ctx, files, flags.reason); err != nil {
+			return err
+		}
+	}
+	report.Epoch = archive.Epoch().Number
+	return global.printResult(command, report, func(output io.Writer) {
+		if !flags.dryRun {
+			printLine(output, "Retired as of epoch %d", report.Epoch)
+		}
+	})
+}
+
+// findReadableVersions sets OtherVersions and SameContent.
+func (r *retirementReport) findReadableVersions(ctx context.Context, archive *client.Client, path string, options client.RetireOptions) error {
+	r.OtherVersions, r.SameContent = []client.File{}, []client.File{}
+	isRetired := map[manifest.Key]bool{}
+	for _, file := range r.Files {
+		isRetired[getVersionKey(file)] = true
+	}
+	for version, err := range archive.Versions(ctx, path, options.Recursive) {
+		if err != nil {
+			return err
+		}
+		if version.State == client.StateSuperseded && !isRetired[getVersionKey(version.File)] {
+			r.OtherVersions = append(r.OtherVersions, version.File)
+		}
+	}
+	retiredDirectory := ""
+	if options.Recursive && options.Epoch == 0 && !options.OldVersions {
+		retiredDirectory = path
+	}
+	duplicates, err := archive.FindDuplicates(ctx, r.Files, retiredDirectory)
+	r.SameContent = append(r.SameContent, duplicates...)
+	return err
+}
+
+func (r *retirementReport) printPreview(output io.Writer) {
+	printVersionSample(output, "Files to retire", r.Files)
+	if len(r.OtherVersions) > 0 {
+		printVersionSample(output, "Old versions that stay readable without --all-versions", r.OtherVersions)
+	}
+	if len(r.SameContent) > 0 {
+		printVersionSample(output, "Other files that keep the same bytes readable", r.SameContent)
+	}
 }

@@ -105,6 +105,7 @@ func TestAPurgeDeletesOnlyItsFileOnEveryServer(t *testing.T) {
 	}
 
 	// The purge does not apply to the same bytes once they are published again.
+	mesh.run("publish", filepath.Join(mesh.Directory(), "source", "retired"), "--as", "retired", "--key", state.PublisherKey, "--allow-purged")
 	mesh.publishAndWait("retired", 2, dataset.FixedSize(200_000))
 	mesh.expirePins("after")
 	mesh.requireNoDamage()

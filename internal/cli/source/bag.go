@@ -44,7 +44,7 @@ type bag struct {
 // The URLs of fetch.txt are never followed: every payload file must be present.
 func OpenBag(ctx context.Context, directory string) (*Tree, error) {
 	return openTree(directory, func(tree *Tree) error {
-		if err := tree.walk(false); err != nil {
+		if err := tree.walk(Options{Filter: Filter{IncludesVersionControl: true}}); err != nil {
 			return err
 		}
 		b := &bag{Tree: tree, isPresent: map[string]bool{}, namesByNFC: map[string][]string{}, checksums: map[string][]checksum{}}

@@ -51,9 +51,9 @@ func TestLinkOutOfTheTreeIsNeverRead(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	tree, err := OpenPath(directory, false)
+	tree, err := OpenPath(directory, Options{})
 	checkResult(t, tree, err, `"outside" is not a regular file inside the source`)
-	tree, err = OpenPath(directory, true)
+	tree, err = OpenPath(directory, Options{SkipSpecial: true})
 	if actual := checkResult(t, tree, err, ""); !slices.Equal(actual, []string{"a", "inside"}) || !slices.Equal(tree.Skipped, []string{"outside"}) {
 		t.Errorf("files=%q skipped=%q", actual, tree.Skipped)
 	}
@@ -165,6 +165,6 @@ func TestDirectoryNameInAnotherEncodingIsNamed(t *testing.T) {
 	if err := os.Mkdir(filepath.Join(directory, "caf\xe9"), 0o755); err != nil {
 		t.Skipf("the file system refuses the name: %v", err)
 	}
-	tree, err := OpenPath(directory, false)
+	tree, err := OpenPath(directory, Options{})
 	checkResult(t, tree, err, `"caf\xe9" is not valid UTF-8`)
 }

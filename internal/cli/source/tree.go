@@ -12,7 +12,6 @@ import (
 	"os"
 	"path/filepath"
 	"time"
-	"unicode/utf8"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
@@ -28,6 +27,7 @@ type File struct {
 	ModifiedTime time.Time
 	// SHA256 is the hash that the file had when it was checked, or zero if nothing was checked.
 	SHA256 signing.Hash
+	mode   fs.FileMode
 }
 
 // Tree is an open directory and the files to publish from it.
@@ -37,7 +37,9 @@ type Tree struct {
 	IsSingleFile bool
 	// Skipped names the symbolic links and special files that were left out on request.
 	Skipped []string
-	root    *os.Root
+	// VersionControl names the version-control data that was left out.
+	VersionControl []string
+	root           *os.Root
 }
 
 // Open opens the file with the given Name.
@@ -46,10 +48,16 @@ func (t *Tree) Open(name string) (*os.File, error) { return t.root.Open(filepath
 // Close releases the directory.
 func (t *Tree) Close() error { return t.root.Close() }
 
-// OpenPath lists a file or a directory tree. A relative symbolic link to a regular file
-// inside the tree counts as that file. Any other link or special file is an error, unless
-// skipSpecial is set.
-func OpenPath(path string, skipSpecial bool) (*Tree, error) {
+// Options configures [OpenPath]. The zero value is usable.
+type Options struct {
+	Filter      Filter
+	SkipSpecial bool
+}
+
+// OpenPath lists a file or a directory tree. A relative symbolic link to a regular file or a
+// directory inside the tree counts as a copy of it. Any other link or special file is an error,
+// unless options.SkipSpecial is set.
+func OpenPath(path string, options Options) (*Tree, error) {
 	path, err := filepath.EvalSymlinks(path)
 	if err != nil {
 		return nil, err
@@ -59,7 +67,7 @@ func OpenPath(path string, skipSpecial bool) (*Tree, error) {
 		return nil, err
 	}
 	if info.IsDir() {
-		return openTree(path, func(tree *Tree) error { return tree.walk(skipSpecial) })
+		return openTree(path, func(tree *Tree) error { return tree.walk(options) })
 	}
 	return openTree(filepath.Dir(path), func(tree *Tree) error {
 		tree.IsSingleFile = true
@@ -79,31 +87,27 @@ func openTree(directory string, populate func(*Tree) error) (*Tree, error) {
 	return tree, nil
 }
 
-func (t *Tree) walk(skipSpecial bool) error {
-	return fs.WalkDir(t.root.FS(), ".", func(name string, entry fs.DirEntry, err error) error {
-		if err != nil && !utf8.ValidString(name) {
-			return fmt.Errorf("directory name %q is not valid UTF-8", name)
-		}
-		if err != nil || entry.IsDir() {
-			return err
-		}
-		err = t.addFile(name)
-		if err != nil && skipSpecial && !entry.Type().IsRegular() {
-			t.Skipped = append(t.Skipped, name)
-			return nil
-		}
+func (t *Tree) addFile(name string) error {
+	info, err := t.statFile(name)
+	if err != nil {
 		return err
-	})
+	}
+	return t.addRegularFile(name, info)
 }
 
-func (t *Tree) addFile(name string) error {
+// statFile follows links.
+func (t *Tree) statFile(name string) (fs.FileInfo, error) {
 	info, err := t.root.Stat(filepath.FromSlash(name))
 	if err != nil {
-		return fmt.Errorf("%q is not a regular file inside the source: %w", name, err)
+		return nil, fmt.Errorf("%q is not a regular file inside the source: %w", name, err)
 	}
+	return info, nil
+}
+
+func (t *Tree) addRegularFile(name string, info fs.FileInfo) error {
 	if !info.Mode().IsRegular() {
 		return fmt.Errorf("%q is not a regular file or a link to one: mode=%s", name, info.Mode())
 	}
-	t.Files = append(t.Files, File{Name: name, Size: info.Size(), ModifiedTime: info.ModTime()})
+	t.Files = append(t.Files, File{Name: name, Size: info.Size(), ModifiedTime: info.ModTime(), mode: info.Mode()})
 	return nil
 }

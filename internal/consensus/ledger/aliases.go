@@ -67,11 +67,11 @@ func (l *Ledger) scanAliases(id content.ID, visit func(location) bool) error {
 	})
 }
 
-// ScanReadableVersions calls visit, until it returns false, for each version of id that is not
-// retired, the live ones first. epoch is the added epoch of a superseded version, and otherwise 0.
-func (l *Ledger) ScanReadableVersions(id content.ID, visit func(path string, epoch uint64) bool) error {
+// ScanLocations calls visit, until it returns false, for each readable version of id, the live ones
+// first, or else for one that was retired last. path names the version as of epoch, which is 0 for a live one.
+func (l *Ledger) ScanLocations(id content.ID, visit func(path string, epoch uint64) bool) error {
 	record, ok, err := l.LookupID(id)
-	if !ok || !record.IsLive() || !visit(record.Path, record.VersionEpoch) {
+	if !ok || !visit(record.Path, record.LookupEpoch()) {
 		return err
 	}
 	return l.scanAliases(id, func(alias location) bool { return visit(alias.path, alias.versionEpoch) })

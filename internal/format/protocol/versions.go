@@ -4,7 +4,7 @@ import "github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 
 const (
 	// VersionsRoute takes a POST of an encoded [VersionsQuery], and answers with an encoded list of
-	// [Location]: readable versions that have one of its IDs. The answer carries no proof.
+	// [Location]: for each ID its readable versions, or else one that was retired last. The answer carries no proof.
 	VersionsRoute = "/v1/versions"
 	// MaxVersionsQueryIDCount bounds VersionsQuery.IDs.
 	MaxVersionsQueryIDCount = 256

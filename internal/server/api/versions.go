@@ -33,7 +33,7 @@ func (h *Handler) findVersions(request *http.Request) (any, error) {
 	locations := []protocol.Location{}
 	for _, id := range query.IDs {
 		scannedCount, maxLocationCount := 0, len(locations)+protocol.MaxLocationsPerID
-		err := h.config.Ledger.ScanReadableVersions(id, func(path string, epoch uint64) bool {
+		err := h.config.Ledger.ScanLocations(id, func(path string, epoch uint64) bool {
 			scannedCount++
 			if epoch != 0 || query.ExcludedPrefix == "" || !strings.HasPrefix(path, query.ExcludedPrefix) {
 				locations = append(locations, protocol.Location{Path: path, AsOf: epoch})

@@ -46,6 +46,7 @@ type harness struct {
 func newHarness(t testing.TB, adjustments ...func(*membership.Policy)) *harness {
 	policy := membership.DefaultPolicy().Accelerate(1000)
 	policy.ShardBits, policy.RetentionPeriod, policy.UnavailableDelay = 4, 10_000*time.Hour, time.Hour
+	policy.ValidEpochCount = 10 // It sets how long orphans are kept.
 	for _, adjust := range adjustments {
 		adjust(&policy)
 	}

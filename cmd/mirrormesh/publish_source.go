@@ -1,0 +1,103 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/client"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/cli/source"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+)
+
+func (f publishFlags) openSource(ctx context.Context, path string) (tree *source.Tree, err error) {
+	if err := f.filter.Validate(); err != nil {
+		return nil, newUsageError("--exclude: %v", err)
+	}
+	switch {
+	case f.isBag:
+		tree, err = source.OpenBag(ctx, path)
+	case f.checksumList != "":
+		tree, err = source.OpenChecksumList(ctx, path, f.checksumList)
+	default:
+		return source.OpenPath(path, source.Options{Filter: f.filter, SkipSpecial: f.skipSpecial})
+	}
+	if errors.Is(err, source.ErrInvalid) {
+		err = withExitCode(exitVerification, err)
+	}
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range tree.ApplyFilter(f.filter) {
+		if f.isBag && strings.HasPrefix(name, "data/") {
+			return nil, errors.Join(fmt.Errorf("the bag's payload has the version-control file %q; remove it from the bag, or pass --include-vcs", name), tree.Close())
+		}
+	}
+	return tree, nil
+}
+
+// formatDirectoryPrefix returns the prefix of the paths under directory. "/" is the root.
+func formatDirectoryPrefix(directory string) string {
+	if directory == "/" {
+		return ""
+	}
+	return strings.TrimSuffix(directory, "/") + "/"
+}
+
+func listSourceFiles(tree *source.Tree, sourcePath, archivePath string) []client.SourceFile {
+	prefix := formatDirectoryPrefix(archivePath)
+	files := make([]client.SourceFile, len(tree.Files))
+	for index, file := range tree.Files {
+		files[index] = client.SourceFile{
+			Path: prefix + file.Name, Size: file.Size, ModifiedTime: file.ModifiedTime, SHA256: file.SHA256,
+			Open: func() (io.ReadCloser, error) { return tree.Open(file.Name) },
+		}
+	}
+	if tree.IsSingleFile {
+		// For a symbolic link, the tree has the name of the target.
+		files[0].Path = archivePath
+		if strings.HasSuffix(archivePath, "/") {
+			files[0].Path = prefix + filepath.Base(sourcePath)
+		}
+	}
+	return files
+}
+
+// checkSourceKeys refuses a tree with a secret key, since nothing undoes a publication. It only warns
+// of a key that is not a member's and that other users may read: source trees have many test keys.
+func (f publishFlags) checkSourceKeys(ctx context.Context, archive *client.Client, tree *source.Tree, warnings io.Writer) error {
+	keys, err := tree.FindPrivateKeys(ctx)
+	if err != nil || len(keys) == 0 {
+		return err
+	}
+	members, err := archive.FetchMembership(ctx)
+	if err != nil {
+		return err
+	}
+	var refusals []error
+	for _, found := range keys {
+		key, err := signing.ParsePrivateKey(found.PEM)
+		if err == nil && isMemberKey(members, key.Public()) {
+			refusals = append(refusals, fmt.Errorf("%q is a private key of this archive; move it out of the source, or pass --exclude", found.Name))
+		} else if found.IsOwnerOnly && !f.allowPrivateKeys {
+			refusals = append(refusals, fmt.Errorf("%q holds a private key; move it out of the source, or pass --exclude or --allow-private-keys", found.Name))
+		}
+	}
+	if len(refusals) == 0 && !f.allowPrivateKeys {
+		printLine(warnings, "warning: the source has %d private keys that other users can read, the first in %q; they will be public", len(keys), keys[0].Name)
+	}
+	return errors.Join(refusals[:min(len(refusals), maxPrintedFileCount)]...)
+}
+
+// isMemberKey includes revoked publishers, and removed operators and servers.
+func isMemberKey(members *membership.Membership, key signing.PublicKey) bool {
+	_, isServer := members.FindServer(key)
+	return isServer || slices.Contains(members.Admins, key) ||
+		slices.ContainsFunc(members.Publishers, func(publisher membership.Publisher) bool { return publisher.Key == key }) ||
+		slices.ContainsFunc(members.Operators, func(operator membership.Operator) bool { return operator.Key == key })
+}

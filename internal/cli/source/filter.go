@@ -1,0 +1,85 @@
+package source
+
+import (
+	"fmt"
+	"io/fs"
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/bmatcuk/doublestar/v4"
+)
+
+// versionControlNames are the names under which version-control systems keep their history and credentials.
+var versionControlNames = []string{".git", ".hg", ".svn", ".bzr", ".jj", ".sl", ".pijul", "_darcs"}
+
+// Filter selects the names to leave out of a source. The zero value leaves out only version-control data.
+type Filter struct {
+	// Patterns are globs in which ** matches any number of directories. One without a slash matches a
+	// name at any depth, and any other the path from the root. A trailing slash matches only directories.
+	Patterns []string
+	// IncludesVersionControl keeps version-control data.
+	IncludesVersionControl bool
+}
+
+// Validate checks the syntax of the patterns.
+func (f Filter) Validate() error {
+	for _, pattern := range f.Patterns {
+		if glob := strings.TrimPrefix(path.Clean(pattern), "/"); glob == "." || !fs.ValidPath(glob) || !doublestar.ValidatePattern(glob) {
+			return fmt.Errorf("pattern=%q must be a valid glob for names inside the source", pattern)
+		}
+	}
+	return nil
+}
+
+// MatchesPattern reports whether a pattern matches name or a directory above it.
+func (f Filter) MatchesPattern(name string, isDirectory bool) bool {
+	for ; name != "." && len(f.Patterns) > 0; name, isDirectory = path.Dir(name), true {
+		if slices.ContainsFunc(f.Patterns, func(pattern string) bool { return matchPattern(pattern, name, isDirectory) }) {
+			return true
+		}
+	}
+	return false
+}
+
+func matchPattern(pattern, name string, isDirectory bool) bool {
+	glob, needsDirectory := strings.CutSuffix(pattern, "/")
+	if !strings.Contains(glob, "/") {
+		name = path.Base(name)
+	}
+	return (isDirectory || !needsDirectory) && doublestar.MatchUnvalidated(strings.TrimPrefix(path.Clean(glob), "/"), name)
+}
+
+// findVersionControl returns the version-control data to leave out that name is or is under, or "".
+func (f Filter) findVersionControl(name string) string {
+	for ; name != "." && !f.IncludesVersionControl; name = path.Dir(name) {
+		if slices.Contains(versionControlNames, path.Base(name)) {
+			return name
+		}
+	}
+	return ""
+}
+
+// exclude reports whether filter leaves name out, and records version-control data that it does.
+func (t *Tree) exclude(filter Filter, name string, isDirectory bool) bool {
+	if filter.MatchesPattern(name, isDirectory) {
+		return true
+	}
+	found := filter.findVersionControl(name)
+	if found != "" && !slices.Contains(t.VersionControl, found) {
+		t.VersionControl = append(t.VersionControl, found)
+	}
+	return found != ""
+}
+
+// ApplyFilter removes the files that filter leaves out, and returns their names.
+func (t *Tree) ApplyFilter(filter Filter) (removed []string) {
+	t.Files = slices.DeleteFunc(t.Files, func(file File) bool {
+		isExcluded := t.exclude(filter, file.Name, false)
+		if isExcluded {
+			removed = append(removed, file.Name)
+		}
+		return isExcluded
+	})
+	return removed
+}
