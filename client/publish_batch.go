@@ -129,7 +129,7 @@ func (p *publication) prepareUpload(ctx context.Context, items []upload.Item) (u
 	}
 	directory, err := retryUnavailable(ctx, p.Timeout, p.getDirectory)
 	return upload.Batch{
-		ArchiveID: c.archiveID, Key: p.key, Policy: c.genesis.Policy, Members: members,
+		ArchiveID: c.archiveID, Key: p.key, Policy: members.ResolvePolicy(c.genesis.Policy), Members: members,
 		LastValidEpoch: p.computeReceiptEpoch(), RefreshLastValidEpoch: p.refreshReceiptEpoch,
 		AllowsPurged: p.options.AllowPurged, CheckPurged: p.checkPurged,
 		Mirrors: directory, Items: items, HTTPClient: c.httpClient, ReadSpan: p.spotCheckSpan,

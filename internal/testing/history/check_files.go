@@ -101,17 +101,23 @@ func (c *checker) checkListing(event *Event, path string, f *file, digests []str
 
 // explainsRead reports whether a file in state gives the outcome and the bytes of read.
 func (f *file) explainsRead(state int, read *Read) bool {
-	isLive := f.isLive(state) && (read.Hash == "" || state == read.Version)
+	mayBeReadable, mayBeRetired, version := f.isLive(state), !f.isLive(state), state
+	if read.Hash != "" && state > read.Version {
+		ending := f.writes[read.Version].Write
+		mayBeReadable = f.isLive(read.Version) && !ending.IsRetirement && (ending.Supersedes || ending.MaySupersede)
+		mayBeRetired = ending.IsRetirement || !ending.Supersedes
+		version = read.Version
+	}
 	isUnknown := state == 0 || (read.Hash != "" && state < read.Version)
 	switch {
 	case read.Outcome == OutcomeNotFound:
 		return isUnknown && read.ByteCount == 0
 	case read.Outcome == OutcomeRetired && read.ByteCount == 0:
-		return !isLive && !isUnknown
-	case !isLive:
+		return mayBeRetired && !isUnknown
+	case isUnknown || !mayBeReadable:
 		return false
 	}
-	content := f.getContent(state)
+	content := f.getContent(version)
 	expected := content[min(read.Offset, int64(len(content))):]
 	if read.Length > 0 {
 		expected = expected[:min(read.Length, int64(len(expected)))]

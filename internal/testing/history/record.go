@@ -65,6 +65,10 @@ type Write struct {
 	Version      int    `json:"version"`
 	Size         int64  `json:"size,omitempty"`
 	IsRetirement bool   `json:"retirement,omitempty"`
+	// Supersedes is set if the archive had format 2 before the write began, so that a version that
+	// it replaces stays readable by hash. MaySupersede is set if it may have gained it during the write.
+	Supersedes   bool `json:"supersedes,omitempty"`
+	MaySupersede bool `json:"may_supersede,omitempty"`
 	// Epoch acknowledged the write. If it is 0, the write may or may not take effect.
 	Epoch uint64 `json:"epoch,omitempty"`
 	// Error is that of the last failed attempt.

@@ -71,6 +71,8 @@ type recorder struct {
 	directory string
 	files     catalog
 	isCheat   []atomic.Bool
+	// hasFormat2 is set once a verified membership has that format.
+	hasFormat2 atomic.Bool
 	// newestEpoch and excludedCount are the highest values that a sweep has seen.
 	newestEpoch, excludedCount atomic.Int64
 

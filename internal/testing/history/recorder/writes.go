@@ -163,7 +163,7 @@ func (r *recorder) writeVersions(ctx context.Context, key client.Key, versions [
 			})
 		}
 	}
-	start, write := readClock(), history.Write{IsRetirement: isRetirement}
+	start, write := readClock(), history.Write{IsRetirement: isRetirement, Supersedes: r.hasFormat2.Load()}
 	var result client.PublishResult
 	for ; ctx.Err() == nil; _ = testnet.Sleep(ctx, time.Second) {
 		var err error
@@ -176,6 +176,7 @@ func (r *recorder) writeVersions(ctx context.Context, key client.Key, versions [
 		}
 	}
 	end := readClock()
+	write.MaySupersede = !write.Supersedes && r.mayHaveFormat2(ctx)
 	if write.Epoch != 0 {
 		r.files.addVersions(versions)
 		r.emitEpoch(start, result.Epoch)
@@ -188,6 +189,17 @@ func (r *recorder) writeVersions(ctx context.Context, key client.Key, versions [
 		r.emit(history.Event{Start: start, End: end, Write: &write})
 	}
 	return write.Epoch != 0
+}
+
+// mayHaveFormat2 is false only if the newest epoch has format 1.
+func (r *recorder) mayHaveFormat2(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	members, err := r.readers[readerCount].FetchMembership(ctx)
+	if err == nil && members.HasFormat(2) {
+		r.hasFormat2.Store(true)
+	}
+	return err != nil || members.HasFormat(2)
 }
 
 // attemptWrite publishes sources or, if there are none, retires path.
