@@ -132,7 +132,7 @@ func (p *publication) prepareUpload(ctx context.Context, items []upload.Item) (u
 		ArchiveID: c.archiveID, Key: p.key, Policy: members.ResolvePolicy(c.genesis.Policy), Members: members,
 		LastValidEpoch: p.computeReceiptEpoch(), RefreshLastValidEpoch: p.refreshReceiptEpoch,
 		AllowsPurged: p.options.AllowPurged, CheckPurged: p.checkPurged,
-		Mirrors: directory, Items: items, HTTPClient: c.httpClient, ReadSpan: p.spotCheckSpan,
+		Mirrors: directory, Items: items, HTTPClient: c.httpClient, ReadSpan: p.spotCheckSpan, PrepareRead: c.downloader.Preconnect,
 	}, err
 }
 

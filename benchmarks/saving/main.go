@@ -36,7 +36,7 @@ type settings struct {
 	saveCount                      int
 	interval                       time.Duration
 	seed                           uint64
-	isVerbose                      bool
+	isVerbose, isOneShot           bool
 }
 
 func main() {
@@ -48,6 +48,7 @@ func main() {
 	flag.DurationVar(&s.interval, "interval", 400*time.Millisecond, "time between the scheduled starts of saves")
 	flag.Uint64Var(&s.seed, "seed", 1, "seed of the choice of faulty servers")
 	flag.BoolVar(&s.isVerbose, "v", false, "print each save's latency")
+	flag.BoolVar(&s.isOneShot, "one-shot", false, "use a new client for each save, in the readers' regions of a wide-area mesh")
 	flag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
 	err := runBenchmark(ctx, s)
@@ -91,6 +92,9 @@ func runBenchmark(ctx context.Context, s settings) (err error) {
 		requests[index] = load.Request{Offset: time.Duration(index) * s.interval, Reference: fmt.Sprintf("%s/%d", prefix, index)}
 	}
 	save := func(ctx context.Context, request load.Request, _ io.Writer) (string, error) {
+		if s.isOneShot {
+			return "", saveWithNewClient(ctx, state, key, int(request.Offset/max(1, s.interval)), request.Reference)
+		}
 		return "", saveFile(ctx, publisher, request.Reference)
 	}
 	firstEpoch, cpuBefore := archive.Epoch().Number, sumCPUTime(network.State())
@@ -106,6 +110,15 @@ func runBenchmark(ctx context.Context, s settings) (err error) {
 	fmt.Printf("%d epochs, %.1f ms of CPU per epoch per running server, all of its work included\n",
 		epochCount, cpuTime.Seconds()*1000/float64(epochCount)/float64(runningCount))
 	return nil
+}
+
+func saveWithNewClient(ctx context.Context, state testnet.State, key client.Key, index int, path string) error {
+	regions := [...]int{0, 1, 2, 0, 1, 3, 0, 1, 2, 0} // In the proportions of testnet.ReaderPercents.
+	archive, err := client.Open(state.ArchiveFile, client.Options{DialContext: state.NewReaderDialer(regions[index%len(regions)], index)})
+	if err != nil {
+		return err
+	}
+	return errors.Join(saveFile(ctx, archive.NewPublisher(key), path), archive.Close())
 }
 
 func saveFile(ctx context.Context, publisher *client.Publisher, path string) error {

@@ -80,10 +80,13 @@ func (t *transfer) newOffer(lastValidEpoch uint64) protocol.UploadOffer {
 // run returns the holder's verified receipt. It calls reportStall at most once, before it returns.
 func (t *transfer) run(ctx context.Context, reportStall func()) (changeset.AttachedReceipt, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
-	var watchdog sync.WaitGroup
-	defer watchdog.Wait()
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
 	defer cancel(nil)
-	watchdog.Go(func() { t.watchProgress(ctx, t.estimateDiskTime(), sync.OnceFunc(reportStall), cancel) })
+	tasks.Go(func() { t.watchProgress(ctx, t.estimateDiskTime(), sync.OnceFunc(reportStall), cancel) })
+	if t.batch.PrepareRead != nil {
+		tasks.Go(func() { t.batch.PrepareRead(ctx, t.mirror) })
+	}
 
 	receipt, err := t.sendOffer(ctx, t.newOffer(cmp.Or(t.renewalEpoch, t.batch.LastValidEpoch)))
 	if errors.Is(err, errOutdatedOffer) && t.batch.RefreshLastValidEpoch != nil {

@@ -70,6 +70,8 @@ type Batch struct {
 	HTTPClient *http.Client
 	// ReadSpan reads and verifies part of an object from one mirror.
 	ReadSpan func(context.Context, download.Mirror, content.Object, content.Span) error
+	// PrepareRead, if not nil, runs during the transfer to a mirror, and opens the connection for ReadSpan.
+	PrepareRead func(context.Context, download.Mirror)
 	// Substitution is nil if no server outside an object's placement window may receive it.
 	Substitution *Substitution
 }
