@@ -83,6 +83,7 @@ export function verifyCertificate(data, archiveID) {
     const entry = findNewestEntry(pages, header.manifestRoot, stated.path);
     check(entry, `${name} is not in the manifest`);
     check(entry.retiredEpoch === 0n, `${name} was retired in epoch ${entry.retiredEpoch}`);
+    check(entry.supersededEpoch === 0n, `${name} was deleted in epoch ${entry.supersededEpoch}`);
     check(equalBytes(entry.id, parseHash(stated.blake3, "blake3")), `${name} has another BLAKE3 hash`);
     check(equalBytes(entry.sha256, parseHash(stated.sha256, "sha256")), `${name} has another SHA-256 hash`);
     check(Number(entry.size) === stated.size, `${name} has size=${entry.size}, and the certificate states ${stated.size}`);

@@ -5,12 +5,13 @@ import { check } from "./check.js";
 /**
  * @typedef {{path: Uint8Array, addedEpoch: bigint}} Key
  * @typedef {{fileCount: bigint, byteCount: bigint, firstEpoch: bigint, lastEpoch: bigint}} Summary
- * @typedef {{id: Uint8Array, sha256: Uint8Array, size: bigint, retiredEpoch: bigint}} Entry
+ * @typedef {{id: Uint8Array, sha256: Uint8Array, size: bigint, supersededEpoch: bigint, retiredEpoch: bigint}} Entry
  * @typedef {Key & Summary & {entry?: Entry, childHash?: Uint8Array}} PageRecord
  * @typedef {{level: number, records: PageRecord[]}} Page
  */
 
 const MAX_PAGE_SIZE = 32_768;
+const EXTENSION_MARKER = 1n;
 
 /** Reads the bytes, LEB128 numbers and strings of a binary encoding. */
 export class Reader {
@@ -49,16 +50,21 @@ export const compareKeys = (first, second) => Buffer.compare(first.path, second.
 function readLeafRecord(reader, key) {
   const [id, sha256, size] = [reader.readBytes(32), reader.readBytes(32), reader.readNumber()];
   reader.readNumber(); // modification time
-  const retiredEpoch = reader.readNumber();
-  const isLive = retiredEpoch === 0n;
-  if (!isLive) reader.readString(); // reason
+  const markerOrEpoch = reader.readNumber();
+  const isExtended = markerOrEpoch === EXTENSION_MARKER;
+  const extension = isExtended ? [reader.readNumber(), reader.readNumber(), reader.readNumber()] : [0n];
+  check(extension.some((epoch) => epoch !== 0n) === isExtended, "an entry has an empty extension");
+  const [supersededEpoch] = extension;
+  const retiredEpoch = isExtended ? reader.readNumber() : markerOrEpoch;
+  if (retiredEpoch !== 0n) reader.readString(); // reason
+  const isLive = supersededEpoch === 0n && retiredEpoch === 0n;
   return {
     ...key,
-    entry: { id, sha256, size, retiredEpoch },
+    entry: { id, sha256, size, supersededEpoch, retiredEpoch },
     fileCount: isLive ? 1n : 0n,
     byteCount: isLive ? size : 0n,
     firstEpoch: key.addedEpoch,
-    lastEpoch: isLive ? key.addedEpoch : retiredEpoch,
+    lastEpoch: [key.addedEpoch, retiredEpoch, ...extension].reduce((highest, epoch) => (epoch > highest ? epoch : highest)),
   };
 }
 
