@@ -32,7 +32,8 @@ for (const { file, valid, kind, server } of index.vectors) {
 for (const file of readdirSync(join(VECTORS, "certificate"))) {
   test(`certificate ${file}`, () => {
     const data = readVector(`certificate/${file}`);
-    const archiveID = file.startsWith("valid") ? parseHash(JSON.parse(data.toString()).archive_id, "archive_id") : certificateArchiveID;
+    const hasOwnArchive = file.startsWith("valid") || file === "invalid-deleted-file.json";
+    const archiveID = hasOwnArchive ? parseHash(JSON.parse(data.toString()).archive_id, "archive_id") : certificateArchiveID;
     const verify = () => verifyCertificate(data, archiveID);
     if (file.startsWith("valid")) assert.deepEqual(verify().paths, ["data/é #1.csv", "data/99"]);
     else assert.throws(verify, InvalidError);

@@ -10,8 +10,8 @@ import (
 // Limits on the receipts of one file change. They allow every server of a large archive to sign
 // several batches, and every object to have 32 receipts.
 const (
-	MaxReceiptCount      = 8192
-	maxReceiptIndexCount = 32 * MaxOperationCount
+	MaxReceiptCount        = 8192
+	maxIndexesPerOperation = 32
 )
 
 // Receipt is a holder's statement that it has checked and synced a list of objects, and keeps

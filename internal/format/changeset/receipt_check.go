@@ -56,7 +56,7 @@ func (r ReceiptRule) isAdvancedBy(signers []int, operatorIndex int) bool {
 // whose server is not active in the parent's membership, is ignored. So is, for a purged object,
 // one that may predate the purge, since its signer has deleted the bytes.
 func (s State) countReceipts(receipts []AttachedReceipt, operations []Operation, known map[content.Object]KnownObject) ([]AttachedReceipt, error) {
-	if err := checkReceiptIndexes(receipts, operations); err != nil {
+	if err := checkReceiptIndexes(receipts, operations, maxIndexesPerOperation*GetMaxOperationCount(s.Members)); err != nil {
 		return nil, err
 	}
 	rule := NewReceiptRule(s.Policy, s.Members)
@@ -103,7 +103,7 @@ func (s State) findMinReceiptEpoch(known KnownObject) uint64 {
 	return s.Policy.MaxReceiptEpoch(purgeEpoch)
 }
 
-func checkReceiptIndexes(receipts []AttachedReceipt, operations []Operation) error {
+func checkReceiptIndexes(receipts []AttachedReceipt, operations []Operation, maxReceiptIndexCount int) error {
 	if len(receipts) > MaxReceiptCount {
 		return newRejection(CodeInvalid, "", "receiptCount=%d exceeds the limit of %d", len(receipts), MaxReceiptCount)
 	}

@@ -28,7 +28,7 @@ func TestVerifyReadsPagesWithSupersededAndPurgedVersions(t *testing.T) {
 		ledger.Purge(savedClaim.Path, 1)
 		chain, err := ledger.Chain(0)
 		if err == nil {
-			file, err = New(archive.Genesis, chain, []Claim{savedClaim}, ledger.Pages())
+			file, err = New(archive.Genesis, chain, []Claim{savedClaim, otherClaim}, ledger.Pages())
 		}
 		if err != nil {
 			t.Fatal(err)
