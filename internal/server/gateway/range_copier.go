@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -24,6 +25,8 @@ type rangeCopier struct {
 	output             rateMeter
 	// readAhead holds the pieces from that of offset on, in order.
 	readAhead []*cache.Reader
+	// minFetchLatency is the shortest time to the first byte of a fetch, in nanoseconds, or 0.
+	minFetchLatency atomic.Int64
 }
 
 // copyVerified writes a non-empty range of file to output: from this server's copy while that

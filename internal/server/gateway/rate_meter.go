@@ -3,6 +3,7 @@ package gateway
 import (
 	"io"
 	"math"
+	"sync/atomic"
 	"time"
 )
 
@@ -41,4 +42,19 @@ func (m *rateMeter) computeClientRate() float64 { return m.recentBytes / m.recen
 // computeDeliveryRate includes the waits for the source.
 func (m *rateMeter) computeDeliveryRate() float64 {
 	return float64(m.byteCount) / max(time.Since(m.firstWriteAt), time.Microsecond).Seconds()
+}
+
+// latencyWriter lowers minimum, which is in nanoseconds or 0, to the time until its first write.
+type latencyWriter struct {
+	io.Writer
+	startedAt time.Time
+	minimum   *atomic.Int64
+}
+
+func (w *latencyWriter) Write(data []byte) (int, error) {
+	latency := int64(time.Since(w.startedAt))
+	if known := w.minimum.Load(); known == 0 || latency < known {
+		w.minimum.CompareAndSwap(known, latency)
+	}
+	return w.Writer.Write(data)
 }

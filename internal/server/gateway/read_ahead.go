@@ -1,7 +1,9 @@
 package gateway
 
 import (
+	"context"
 	"errors"
+	"io"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
@@ -9,26 +11,31 @@ import (
 )
 
 const (
-	// readAheadDuration is above the longest round trip to a holder.
-	readAheadDuration = 500 * time.Millisecond
+	// maxWindowDuration is above the longest round trip to a holder.
+	maxWindowDuration = 500 * time.Millisecond
 	// initialWindowBytes covers nine files in ten with one round trip.
 	initialWindowBytes = 2 * cache.PieceSize
 	// slowSourceWindowBytes is the window of a fast client while the sources are the bottleneck.
 	slowSourceWindowBytes = 8 * cache.PieceSize
 	maxWindowBytes        = 32 * cache.PieceSize
-	// windowsPerDirectRead amortizes the round trip of a read that bypasses the cache, and has no read-ahead.
-	windowsPerDirectRead = 4
+	// directReadDuration amortizes the round trip of a read that bypasses the cache, and has no read-ahead.
+	directReadDuration = 2 * time.Second
 )
 
-// computeWindow returns how many bytes to request ahead of the client: those of readAheadDuration.
-// The windows of all clients together are thus bounded by the link's rate, not by their number.
-func (c *rangeCopier) computeWindow() int64 {
+// computeWindow returns the bytes that can be delivered to the client in duration. The windows of all
+// clients together are thus bounded by the link's rate, not by their number.
+func (c *rangeCopier) computeWindow(duration time.Duration) int64 {
 	if c.output.byteCount == 0 {
 		return initialWindowBytes
 	}
-	clientBytes := c.output.computeClientRate() * readAheadDuration.Seconds()
-	sourceBytes := max(c.output.computeDeliveryRate()*readAheadDuration.Seconds(), slowSourceWindowBytes)
+	clientBytes := c.output.computeClientRate() * duration.Seconds()
+	sourceBytes := max(c.output.computeDeliveryRate()*duration.Seconds(), slowSourceWindowBytes)
 	return max(int64(min(clientBytes, sourceBytes, maxWindowBytes)), content.GroupSize)
+}
+
+// fetchPiece is a [cache.FetchFunc] that updates minFetchLatency.
+func (c *rangeCopier) fetchPiece(ctx context.Context, piece content.Span, output io.Writer) error {
+	return c.gateway.newPieceFetch(c.file)(ctx, piece, &latencyWriter{Writer: output, startedAt: time.Now(), minimum: &c.minFetchLatency})
 }
 
 // copyRemotePart copies one piece through the cache, or else a few windows directly from the holders.
@@ -61,14 +68,16 @@ func (c *rangeCopier) copyPiece() error {
 
 // extendReadAhead opens the pieces of the window from firstOffset, up to the first failure.
 func (c *rangeCopier) extendReadAhead(firstOffset int64) error {
-	pieces, object, window := c.gateway.cache, c.file.Object, c.computeWindow()
-	end := min(c.end, firstOffset+window)
+	pieces, object, window := c.gateway.cache, c.file.Object, c.computeWindow(maxWindowDuration)
+	// Fetches share the downlink, so more of them than cover the latency only delay the first one.
+	pipelineBytes := initialWindowBytes + c.computeWindow(time.Duration(c.minFetchLatency.Load()))
+	end := min(c.end, firstOffset+min(window, pipelineBytes))
 	for offset := firstOffset + int64(len(c.readAhead))*cache.PieceSize; offset < end; offset += cache.PieceSize {
 		// A short range would waste most of a fetch, and so would a client that is slower than eviction.
 		var fetch cache.FetchFunc
 		usefulBytes := min(2*window, 4*(c.end-c.start))
 		if usefulBytes >= cache.FindPiece(object.Size, offset).Length || pieces.IsPopular(object, offset) {
-			fetch = c.gateway.newPieceFetch(c.file)
+			fetch = c.fetchPiece
 		}
 		openPiece := pieces.OpenAhead
 		if offset == firstOffset {
@@ -94,7 +103,7 @@ func (c *rangeCopier) closeReadAhead() {
 func (c *rangeCopier) copyDirectly() error {
 	g := c.gateway
 	groupOffset := c.offset - c.offset%content.GroupSize
-	length := min(windowsPerDirectRead*c.computeWindow(), c.end-groupOffset)
+	length := min(c.computeWindow(directReadDuration), c.end-groupOffset)
 	reservedBytes := g.memory.Reserve(length)
 	defer g.memory.Release(reservedBytes)
 	if reservedBytes < initialWindowBytes {
