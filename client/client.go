@@ -109,7 +109,7 @@ func New(archive *Archive, options Options) (*Client, error) {
 	}
 	c.members.Store(c.genesis.Members)
 	c.downloader = download.New(download.Options{
-		TLS: options.TLS, DialContext: options.DialContext, BusyTimeout: options.BusyTimeout, OnWrongBytes: c.handleWrongBytes,
+		ArchiveID: c.archiveID, TLS: options.TLS, DialContext: options.DialContext, BusyTimeout: options.BusyTimeout, OnWrongBytes: c.handleWrongBytes,
 	})
 	servers, err := newServerList(c.downloader, options.ServerURL, &archive.file)
 	if err != nil {

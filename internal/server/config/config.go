@@ -70,7 +70,7 @@ type Storage struct {
 
 // Cache configures the gateway's cache.
 type Cache struct {
-	Size ByteSize `toml:"size" comment:"Memory for verified copies of popular files."`
+	Size ByteSize `toml:"size" comment:"Spare disk space for popular files that other servers hold."`
 }
 
 // Default returns the values of the keys that a file may omit.

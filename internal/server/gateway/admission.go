@@ -22,8 +22,14 @@ func (g *Gateway) checkBlocked(file File) error {
 }
 
 // admitObjectRead applies the block list and the bandwidth limits to a verifying client's read.
-func (g *Gateway) admitObjectRead(r *request, query *download.ObjectQuery, file File) error {
+func (g *Gateway) admitObjectRead(r *request, query *download.ObjectQuery, file File) (err error) {
 	credential := g.config.Tokens.verify(query, g.config.ServerID)
+	if file.Path == "" {
+		file, err = g.resolveUnlisted(r, query, credential)
+		if err != nil {
+			return err
+		}
+	}
 	if credential.class != pacing.Audit || credential.isPublisher {
 		if err := g.checkBlocked(file); err != nil {
 			return err

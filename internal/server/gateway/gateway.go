@@ -26,6 +26,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/bandwidth"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/cache"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/inbound"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/schedule"
@@ -55,6 +56,11 @@ type Config struct {
 	PublicURL string
 	// Cache configures the cache of pieces that Local lacks. New sets its HasProofs.
 	Cache cache.Config
+	// Inbound, if set, caps what is fetched from holders.
+	Inbound *inbound.Limiter
+	// AllowsUnsignedSpotChecks, if set, reports whether the archive may have publishers that read their
+	// uploads back without a token. Anyone may then read one group of an upload.
+	AllowsUnsignedSpotChecks func() bool
 	// Bandwidth paces the responses, and Serve runs it. The default has no rate.
 	Bandwidth *bandwidth.Limiter
 	// RedirectAtCap sends a plain client that Bandwidth refuses to another holder, instead of an error.

@@ -19,7 +19,6 @@ func (g *Gateway) serveObject(r *request, idText string) error {
 		return err
 	}
 	g.recordDemand(r, &query)
-	g.config.Deliveries.RecordSpan(query.Object.ID, query.Span)
 	if err := g.admitObjectRead(r, &query, file); err != nil {
 		return err
 	}

@@ -36,7 +36,7 @@ func (g *Gateway) copyFromHolders(ctx context.Context, file File, selected byteR
 	err := g.requestFromHolders(ctx, file, func(request download.Request) error {
 		request.Offset = selected.offset + counted.byteCount
 		request.Length = selected.length - counted.byteCount
-		_, err := g.config.Downloader.Read(ctx, request, counted)
+		_, err := g.config.Inbound.Download(ctx, g.config.Downloader.Read, request, counted)
 		return err
 	})
 	return counted.byteCount, err
@@ -48,6 +48,9 @@ func (g *Gateway) newPieceFetch(file File) cache.FetchFunc {
 	return func(ctx context.Context, piece content.Span, output io.Writer) (err error) {
 		if g.replica == nil {
 			_, err = g.copyFromHolders(ctx, file, byteRange{piece.Offset, piece.Length}, output)
+			return err
+		}
+		if err := g.config.Inbound.Wait(ctx, piece.Length); err != nil {
 			return err
 		}
 		counted := &countingWriter{Writer: output, counter: g.metrics.holderBytes}

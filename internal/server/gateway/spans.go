@@ -104,6 +104,7 @@ func (g *Gateway) beginSpan(r *request, response spanResponse) bool {
 	if r.isHead {
 		return false
 	}
+	g.config.Deliveries.RecordSpan(response.file.Object.ID, response.span)
 	g.metrics.objectBytes.Add(float64(contentLength))
 	r.bufferBody(response.prefix)
 	return response.span.Length > 0

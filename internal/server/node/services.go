@@ -38,6 +38,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/inbound"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/repairer"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/schedule"
 )
 
 // Services are the parts of one start of a server.
@@ -213,8 +214,9 @@ func (n *node) buildGateway(s *Services) (err error) {
 		Downloader: s.downloader, Local: s.Holdings, ServerID: n.key.Public(), PublicURL: n.config.Public.URL,
 		Cache: cache.Config{
 			Directory: filepath.Join(n.config.DataDirectory, "cache"), CapacityBytes: int64(n.config.Cache.Size),
-			GetSpareBytes: func() int64 { return s.Holdings.Usage().AvailableBytes },
+			GetSpareBytes: s.Holdings.SpareBytes,
 		},
+		Inbound: s.inbound, AllowsUnsignedSpotChecks: func() bool { return !s.Ledger.Current().Members.HasFormat(2) },
 		Fallback: routes, TLS: s.publicTLS.TLS, Logger: n.logger, Metrics: s.metrics,
 		Deliveries: s.Auditor.Deliveries(), TrustedProxies: trustedProxies, RedirectAtCap: n.config.Public.RedirectAtCap,
 		Tokens: &gateway.Tokens{
@@ -227,7 +229,22 @@ func (n *node) buildGateway(s *Services) (err error) {
 			UsageFile: filepath.Join(n.config.DataDirectory, "bandwidth.json"), Logger: n.logger, Metrics: s.metrics,
 		}),
 	})
-	return err
+	if err != nil {
+		return err
+	}
+	s.Holdings.SetCache(s.gateway.Cache())
+	preferOwnRegion(s.downloader, s.Ledger.Current().Members, n.key.Public())
+	return nil
+}
+
+// preferOwnRegion sends the first fetches of server to its own region, before any round trip is measured.
+func preferOwnRegion(downloader *download.Downloader, members *membership.Membership, server signing.PublicKey) {
+	const regionalRoundTrip = 20 * time.Millisecond
+	if index, ok := members.FindServer(server); ok && members.Servers[index].Region != "" {
+		downloader.UseScheduler(func(scheduler *schedule.Scheduler) {
+			scheduler.AssumeRoundTrip(members.Servers[index].Region, regionalRoundTrip)
+		})
+	}
 }
 
 // findLinkMbit returns the certified link rate of server, or 0.

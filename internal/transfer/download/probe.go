@@ -30,9 +30,11 @@ func (d *Downloader) Probe(ctx context.Context, mirror Mirror, query ObjectQuery
 	return d.probe(ctx, d.options.AuditKey, mirror, query, isPlain)
 }
 
-// SpotCheck is ReadSpan for a publisher, whose key signs the audit token after a refusal.
+// SpotCheck is ReadSpan for a publisher, whose key signs the audit token that an uncertified object needs.
 func (d *Downloader) SpotCheck(ctx context.Context, key signing.PrivateKey, mirror Mirror, object content.Object, span content.Span) error {
-	return d.probe(ctx, &key, mirror, ObjectQuery{Object: object, Span: span}, false)
+	query := ObjectQuery{Object: object, Span: span}
+	query.Token = query.SignToken(PurposeAudit, key, d.options.ArchiveID, mirror.ID)
+	return d.probe(ctx, &key, mirror, query, false)
 }
 
 func (d *Downloader) probe(ctx context.Context, key *signing.PrivateKey, mirror Mirror, query ObjectQuery, isPlain bool) error {

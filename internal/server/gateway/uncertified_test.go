@@ -1,0 +1,63 @@
+package gateway
+
+import (
+	"context"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/blocklist"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
+)
+
+func TestOnlyAPublisherReadsAnUncertifiedUpload(t *testing.T) {
+	publisher, member, stranger := signing.GenerateKey(), signing.GenerateKey(), signing.GenerateKey()
+	server := startServer(t, newFakeCatalog(), func(config *Config) {
+		config.Tokens = &Tokens{
+			AuditInterval: time.Hour,
+			IsPublisher:   func(key signing.PublicKey) bool { return key == publisher.Public() },
+			FindOperator:  func(key signing.PublicKey) (int, bool) { return 0, key == member.Public() },
+		}
+	})
+	data := generateData(100)
+	storeData(t, server.Store, data)
+	query := download.ObjectQuery{Object: content.DescribeBytes(data), Span: content.Span{Length: 100}}
+	signTarget := func(purpose download.TokenPurpose, key signing.PrivateKey) string {
+		signed := query
+		signed.Token = signed.SignToken(purpose, key, signing.Hash{}, server.ID)
+		return string(signed.AppendTarget(nil))
+	}
+	anonymous := string(query.AppendTarget(nil))
+	for _, target := range []string{
+		anonymous, anonymous + "&spread=1", anonymous + "&epoch=99&path=f", "/blake3/" + query.Object.ID.String(),
+		signTarget(download.PurposeAudit, stranger), signTarget(download.PurposeAudit, member), signTarget(download.PurposeRepair, member),
+	} {
+		server.expectStatus(target, http.StatusNotFound)
+	}
+	for range 2 * auditTokensPerInterval {
+		server.expectBody(signTarget(download.PurposeAudit, publisher), data)
+	}
+}
+
+// searchingCatalog looks for a newer epoch in Resolve, as a server's catalog does after a miss.
+type searchingCatalog struct{ laggingCatalog }
+
+func (c searchingCatalog) Resolve(ctx context.Context, reference Reference) (File, error) {
+	if _, err := c.RefreshEpoch(ctx); err != nil {
+		return File{}, err
+	}
+	return c.fakeCatalog.Resolve(ctx, reference)
+}
+
+func TestLaggingHolderServesANewFileUnlessItIsBlocked(t *testing.T) {
+	newest := newFakeCatalog()
+	holder := startServer(t, searchingCatalog{laggingCatalog{newFakeCatalog(), newest}})
+	blocked, _ := blocklist.Parse([]string{"blocked"})
+	holder.gateway.SetBlocked(blocked)
+	for path, expected := range map[string]int{"new": http.StatusOK, "blocked": http.StatusUnavailableForLegalReasons} {
+		object := publish(newest, path, []byte(path), holder)
+		holder.expectStatus(formatSpanTarget(object, content.Span{Length: object.Size}, 0), expected)
+	}
+}
