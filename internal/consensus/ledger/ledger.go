@@ -11,7 +11,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -139,21 +138,6 @@ func Open(directory string, genesis membership.Genesis, options Options) (*Ledge
 		return nil, errors.Join(fmt.Errorf("open ledger %s: %w", directory, err), db.close())
 	}
 	return l, nil
-}
-
-// Discard deletes the closed ledger in directory. If it is interrupted, the next [Open] finds
-// either the whole ledger or none.
-func Discard(directory string) error { return discard(vfs.Default, directory) }
-
-func discard(fileSystem vfs.FS, directory string) error {
-	discarded := directory + ".discarded"
-	if err := fileSystem.RemoveAll(discarded); err != nil {
-		return err
-	}
-	if err := fileSystem.Rename(directory, discarded); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return fileSystem.RemoveAll(discarded)
 }
 
 func (l *Ledger) loadState() error {
