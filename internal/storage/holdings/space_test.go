@@ -195,3 +195,13 @@ func TestDrainCountsObjectsThatALostStateFileNamed(t *testing.T) {
 	requireError(t, err, nil)
 	requireEqual(t, "status", actual, holdings.DrainStatus{IsDraining: true, ObjectCount: 3, NeededCount: 3, NeededBytes: 300})
 }
+
+func TestDrainCountsQuarantinedCopies(t *testing.T) {
+	h := newHarness(t)
+	object := h.start().publish(1, largeSize)[0]
+	requireError(t, os.Truncate(h.formatPath("objects", object), largeSize-1), nil)
+	requireError(t, h.Scrub(t.Context()), nil)
+	actual, err := h.MeasureDrain(t.Context(), func(content.ID, uint64) bool { return false })
+	requireError(t, err, nil)
+	requireEqual(t, "neededCount", actual.NeededCount, 1)
+}

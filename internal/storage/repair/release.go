@@ -65,8 +65,12 @@ func NewChecker(policy membership.Policy, snapshot *audit.Snapshot, self signing
 }
 
 // IsReleasable reports whether enough operators that rank above the server are audited holders
-// of the file. Two servers therefore never rely on each other's copies.
+// of the file. Two servers therefore never rely on each other's copies. Nothing is releasable
+// at format 1, in which all of those could be adopted links.
 func (c *Checker) IsReleasable(id content.ID, addedEpoch uint64) bool {
+	if !c.view.Snapshot.Members.HasFormat(2) {
+		return false
+	}
 	shardBits := c.view.policy.ShardBits
 	return c.view.hasBetterRankedHolders(content.Shard(id, shardBits), func(server *audit.ServerStatus) bool {
 		return server.Audited.Covers(id, addedEpoch, shardBits)

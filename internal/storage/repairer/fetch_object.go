@@ -19,8 +19,8 @@ func (s *Service) FetchObject(ctx context.Context, object content.Object) error 
 	return s.config.Holdings.Store(ctx, slices.Values([]content.Object{object}), func(content.Object) (io.ReadCloser, error) {
 		reader, writer := io.Pipe()
 		fetches.Go(func() {
-			request := download.Request{Object: object, Mirrors: s.config.Locator.FindCandidates(ctx, object), Locator: s.config.Locator, IsRepair: true}
-			_, err := s.config.Downloader.Read(ctx, request, writer)
+			request := download.Request{Object: object, Length: object.Size, Mirrors: s.config.Locator.FindCandidates(ctx, object), Locator: s.config.Locator, IsRepair: true}
+			_, err := s.config.Inbound.Download(ctx, s.config.Downloader.Read, request, writer)
 			writer.CloseWithError(err)
 		})
 		return reader, nil

@@ -32,11 +32,12 @@ type unusedNetwork struct{ Network }
 // snapshot, where each is an audited holder of its own shards unless it has failed.
 type fixture struct {
 	*Service
-	t        *testing.T
-	archive  membershiptest.Archive
-	table    *placement.Table
-	ledger   *ledgertest.Ledger
-	holdings *holdings.Service
+	t             *testing.T
+	archive       membershiptest.Archive
+	table         *placement.Table
+	ledger        *ledgertest.Ledger
+	holdings      *holdings.Service
+	dataDirectory string
 
 	mutex    sync.Mutex
 	contents map[content.ID][]byte
@@ -53,9 +54,9 @@ func newFixture(t *testing.T, operatorCount int) *fixture {
 	archive := membershiptest.NewWithPolicy(operatorCount, operatorCount, policy)
 	f := &fixture{
 		t: t, archive: archive, table: placement.New(archive.Genesis.Members, testShardBits), ledger: ledgertest.Open(t, archive),
-		contents: map[content.ID][]byte{}, failed: map[int]bool{}, epochs: map[int]uint64{},
+		dataDirectory: t.TempDir(), contents: map[content.ID][]byte{}, failed: map[int]bool{}, epochs: map[int]uint64{},
 	}
-	storage, err := holdings.New(holdings.Config{DataDirectory: t.TempDir(), ArchiveID: archive.ID, Key: archive.ServerKeys[0], Policy: policy, Ledger: f.ledger})
+	storage, err := holdings.New(holdings.Config{DataDirectory: f.dataDirectory, ArchiveID: archive.ID, Key: archive.ServerKeys[0], Policy: policy, Ledger: f.ledger})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -112,6 +112,8 @@ type Service struct {
 	checkerMutex    sync.Mutex
 	checker         *repair.Checker
 	checkerSnapshot *audit.Snapshot
+	// upgradedAt is when this process saw the archive move to format 2, if it did.
+	upgradedAt time.Time
 }
 
 // New returns a service that does nothing until [Service.Run].

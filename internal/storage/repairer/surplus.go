@@ -1,6 +1,8 @@
 package repairer
 
 import (
+	"time"
+
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/repair"
@@ -8,6 +10,7 @@ import (
 
 // releaseSurplus turns the unassigned shards that enough others hold into a cache.
 func (s *Service) releaseSurplus(input repair.Input) {
+	s.getChecker() // It must see the format before an upgrade.
 	held := attestation.NewShardSet(s.config.Holdings.SurplusShards()...)
 	s.plannerMutex.Lock()
 	releasable := s.planner.SelectReleasable(input, held)
@@ -30,13 +33,19 @@ func (s *Service) IsHeldElsewhere(id content.ID, addedEpoch uint64) bool {
 	return checker != nil && checker.IsHeldElsewhere(id, addedEpoch)
 }
 
-// getChecker returns the checker of the newest snapshot, or nil if there is none yet.
+// getChecker returns the checker of the newest snapshot. It returns nil if there is none yet, and
+// while attestations from before an upgrade, which report no adopted links, may still count.
 func (s *Service) getChecker() *repair.Checker {
-	snapshot := s.config.Snapshot()
 	s.checkerMutex.Lock()
 	defer s.checkerMutex.Unlock()
-	if snapshot != nil && snapshot != s.checkerSnapshot {
+	if snapshot := s.config.Snapshot(); snapshot != nil && snapshot != s.checkerSnapshot {
+		if s.checkerSnapshot != nil && !s.checkerSnapshot.Members.HasFormat(2) && snapshot.Members.HasFormat(2) {
+			s.upgradedAt = time.Now()
+		}
 		s.checker, s.checkerSnapshot = repair.NewChecker(s.config.Policy, snapshot, s.config.Server), snapshot
+	}
+	if time.Since(s.upgradedAt) < s.config.Policy.PassLifetime {
+		return nil
 	}
 	return s.checker
 }
