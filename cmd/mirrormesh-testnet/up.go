@@ -86,6 +86,7 @@ func addNetworkFlags(flags *pflag.FlagSet, options *testnet.Options) {
 	flags.IntVar(&options.SubnetOperatorCount, "subnet-operators", 0, "number of further operators that share one network prefix")
 	flags.Uint64Var(&options.Seed, "seed", options.Seed, "seed of all keys and random choices; up draws one if it is omitted")
 	flags.BoolVar(&options.Uneven, "uneven", false, "give operators log-normal server counts and capacities")
+	flags.BoolVar(&options.FromInit, "from-init", options.FromInit, "begin with mirrormesh init and admit the other members, instead of listing all in the genesis")
 	flags.IntVar(&options.Acceleration, "accelerate", max(1, options.Acceleration), "divide every interval of the default policy by this factor")
 	flags.IntVar(&options.ShardBits, "shard-bits", 0, "shard prefix length; 0 keeps the default policy's")
 	flags.Int64Var(&options.CacheBytes, "cache-bytes", options.CacheBytes, "cache size of each server; 0 keeps the product's default")

@@ -15,7 +15,7 @@ const listenTimeout = 30 * time.Second
 // and with every server of another partition blocked.
 func (s State) BuildConfig(server Server) config.Config {
 	result := config.Default()
-	result.ArchiveFile, result.KeyFile, result.DataDirectory = s.ArchiveFile, server.KeyFile, server.DataDirectory
+	result.ArchiveFile, result.KeyFile, result.DataDirectory = s.getArchiveFile(server), server.KeyFile, server.DataDirectory
 	result.Public.Listen, result.Public.URL = server.Listeners.Public, server.PublicURL
 	result.Peer.Listen, result.Peer.Address = server.Listeners.Peer, server.Listeners.advertise(server.Listeners.Peer)
 	result.Admin.Listen = server.Listeners.Admin

@@ -57,7 +57,10 @@ func Up(ctx context.Context, options Options) (*Network, error) {
 	if err != nil {
 		return nil, err
 	}
-	err = network.Start(Names(network.State().Servers)...)
+	err = network.Grow(ctx)
+	if err == nil {
+		err = network.Start(Names(network.State().Servers)...)
+	}
 	if err == nil {
 		err = network.WaitUntilWritable(ctx)
 	}
@@ -115,6 +118,10 @@ func Create(options Options) (*Network, error) {
 		if err := errors.Join(state.writeAuthority(), state.trustAuthority()); err != nil {
 			return nil, err
 		}
+	}
+	genesis, err = foundArchive(&state, genesis)
+	if err != nil {
+		return nil, err
 	}
 	if err := writeNetworkFiles(&state, genesis); err != nil {
 		return nil, err

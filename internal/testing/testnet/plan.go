@@ -54,6 +54,8 @@ type Topology struct {
 	WideArea bool `json:"wide_area,omitempty"`
 	// Format is that of the genesis; 0 is the latest. Format 1 certifies no region or link.
 	Format int `json:"format,omitempty"`
+	// FromInit begins the archive with `mirrormesh init`. [Network.Grow] admits the other members.
+	FromInit bool `json:"from_init,omitempty"`
 }
 
 // Validate checks that every count is in its range.
