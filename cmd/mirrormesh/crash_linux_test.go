@@ -68,7 +68,7 @@ func (f readerFixture) killAtEachPublication(finalName string, arguments ...stri
 			}
 		}
 	}
-	if expectedCount := len(expected) - 1; killCount < expectedCount { // One of them is the directory "data".
+	if expectedCount := len(expected) - 2; killCount < expectedCount { // Two of them are the directories "anchor" and "data".
 		f.t.Errorf("killCount=%d, expected that each of %d files gets its name atomically", killCount, expectedCount)
 	}
 }

@@ -133,12 +133,10 @@ func runInit(command *cobra.Command, global *globalOptions, flags *initFlags, di
 		return withExitCode(exitUsage, err)
 	}
 	archive := trustfile.File{Genesis: genesis, ServerURLs: []string{flags.config.Public.URL}}
-	if err := flags.writeFiles(directory, map[string][]byte{archiveFileName: archive.Encode()}, keys); err != nil {
-		return err
-	}
 	// Nothing else writes an anchor of epoch 0, so a founder that loses its data never begins the archive again.
 	anchor := trustfile.Anchor{ArchiveID: genesis.ArchiveID(), Checkpoint: certificate.GenesisCheckpoint(genesis)}
-	if err := anchor.Save(trustfile.GetAnchorPath(filepath.Join(directory, serverKeyFileName))); err != nil {
+	publicFiles := map[string][]byte{archiveFileName: archive.Encode(), trustfile.GetAnchorPath(serverKeyFileName): anchor.Encode()}
+	if err := flags.writeFiles(directory, publicFiles, keys); err != nil {
 		return err
 	}
 	configFile := filepath.Join(directory, configFileName)

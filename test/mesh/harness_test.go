@@ -111,11 +111,21 @@ func prepareTest(t *testing.T) string {
 	return directory
 }
 
-// startMesh calls [prepareTest] and starts a mesh. When t ends, it checks that no server has crashed
-// and that no honest one has been excluded.
+// startMesh calls [createMesh] and starts the servers.
 func startMesh(t *testing.T, topology testnet.Topology) *testMesh {
 	t.Helper()
+	mesh := createMesh(t, topology)
+	mesh.require(mesh.Grow(mesh.newContext()))
+	mesh.startServers()
+	return mesh
+}
+
+// createMesh calls [prepareTest] and creates a mesh that begins with `mirrormesh init`. When t ends,
+// it checks that no server has crashed and that no honest one has been excluded.
+func createMesh(t *testing.T, topology testnet.Topology) *testMesh {
+	t.Helper()
 	directory := prepareTest(t)
+	topology.FromInit = true
 	topology.ServerCount = cmp.Or(topology.ServerCount, topology.OperatorCount)
 	topology.Acceleration = cmp.Or(topology.Acceleration, *acceleration)
 	mesh := &testMesh{t: t, policy: topology.Policy()}
@@ -129,10 +139,14 @@ func startMesh(t *testing.T, topology testnet.Topology) *testMesh {
 			t.Error(err)
 		}
 	})
-	names := testnet.Names(mesh.State().Servers)
-	mesh.require(mesh.Start(names[:min(len(names), topology.ServerCount+*runningSybilCount)]...))
-	mesh.require(mesh.WaitUntilWritable(mesh.newContext()))
 	return mesh
+}
+
+func (m *testMesh) startServers() {
+	m.t.Helper()
+	names := testnet.Names(m.State().Servers)
+	m.require(m.Start(names[:min(len(names), m.State().Topology.ServerCount+*runningSybilCount)]...))
+	m.require(m.WaitUntilWritable(m.newContext()))
 }
 
 func (m *testMesh) require(err error) {

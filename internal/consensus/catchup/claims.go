@@ -89,7 +89,8 @@ func (s *Service) refuteClaim(ctx context.Context, claim peerStatus) bool {
 	if claim.Epoch <= s.getKnownEpoch() {
 		return false
 	}
-	snapshot, err := s.fetchSnapshot(ctx, s.ledger.Current(), claim.peer)
+	state := s.ledger.Current()
+	snapshot, err := s.fetchSnapshot(ctx, state, state.Checkpoint(), claim.peer)
 	if err != nil {
 		return errors.Is(err, errNoProof)
 	}

@@ -44,7 +44,7 @@ var errNoProof = errors.New("the answer proves no epoch")
 // fetchNewerEpoch moves the ledger past state with the help of claim.peer, and names the means.
 func (s *Service) fetchNewerEpoch(ctx context.Context, state *ledger.State, claim hint) (string, error) {
 	maxGap := min(max(maxReplayedVoteCount/len(state.Voters), minReplayedEpochCount), maxReplayedEpochCount)
-	if claim.epoch-state.Header.Epoch <= uint64(maxGap) {
+	if claim.epoch-state.Header.Epoch <= uint64(maxGap) && state.Header.Epoch >= s.anchor.getCheckpoint().Header.Epoch {
 		err := s.fetchNextEpoch(ctx, state, claim.peer)
 		// A peer that imported the epoch has no change set for it, but has its pages.
 		if _, isRefused := errors.AsType[*transport.RemoteError](err); !isRefused {
@@ -83,7 +83,7 @@ func (s *Service) verifyAnswer(verify func()) {
 }
 
 func (s *Service) importSnapshot(ctx context.Context, state *ledger.State, peer signing.PublicKey) error {
-	snapshot, err := s.fetchSnapshot(ctx, state, peer)
+	snapshot, err := s.fetchSnapshot(ctx, state, state.Checkpoint(), peer)
 	if err != nil {
 		return err
 	}
@@ -98,10 +98,11 @@ func (s *Service) importSnapshot(ctx context.Context, state *ledger.State, peer 
 	return nil
 }
 
-// fetchSnapshot returns a verified chain from state to a later epoch, with that epoch's membership.
-func (s *Service) fetchSnapshot(ctx context.Context, state *ledger.State, peer signing.PublicKey) (snapshotResponse, error) {
+// fetchSnapshot returns a verified chain from base, an epoch of the ledger at state, to a later epoch,
+// with that epoch's membership. While the ledger is behind the anchor, the chain must extend the anchor.
+func (s *Service) fetchSnapshot(ctx context.Context, state *ledger.State, base certificate.Checkpoint, peer signing.PublicKey) (snapshotResponse, error) {
 	var transitions []certificate.Transition
-	for checkpoint := state.Checkpoint(); ; {
+	for checkpoint := base; ; {
 		afterEpoch := checkpoint.Header.Epoch
 		callCtx, cancel := context.WithTimeout(ctx, callTimeout)
 		response, err := callPeer[snapshotResponse](callCtx, s, peer, snapshotMethod, snapshotRequest{afterEpoch, state.Header.MembershipRoot})
@@ -113,7 +114,7 @@ func (s *Service) fetchSnapshot(ctx context.Context, state *ledger.State, peer s
 		if err != nil {
 			return snapshotResponse{}, fmt.Errorf("%w: %w", errNoProof, err)
 		}
-		if checkpoint.Header.Epoch == state.Header.Epoch || response.IsPartial && checkpoint.Header.Epoch == afterEpoch {
+		if checkpoint.Header.Epoch == base.Header.Epoch || (response.IsPartial && checkpoint.Header.Epoch == afterEpoch) {
 			return snapshotResponse{}, fmt.Errorf("%w after epoch=%d", errNoProof, afterEpoch)
 		}
 		transitions = append(transitions, response.Chain.Transitions...)
@@ -130,7 +131,11 @@ func (s *Service) fetchSnapshot(ctx context.Context, state *ledger.State, peer s
 		if root := response.Members.Root(); root != checkpoint.Header.MembershipRoot {
 			return snapshotResponse{}, fmt.Errorf("the membership has root=%s, expected %s", root, checkpoint.Header.MembershipRoot)
 		}
-		return response, nil
+		if anchor := s.anchor.getCheckpoint(); s.getEpoch() < anchor.Header.Epoch {
+			s.verifyAnswer(func() { _, err = anchor.Advance(s.ledger.ArchiveID(), response.Chain) })
+			return response, err
+		}
+		return response, s.checkBranch(base, checkpoint, response.Chain)
 	}
 }
 

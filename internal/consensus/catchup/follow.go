@@ -2,10 +2,13 @@ package catchup
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 )
 
 const (
@@ -90,6 +93,12 @@ func (s *Service) attempt(ctx context.Context, state *ledger.State, claim hint) 
 	case ctx.Err() == nil:
 		s.peers.recordFailure(claim.operator)
 		s.syncs.WithLabelValues("failed").Inc()
+		if errors.Is(err, certificate.ErrInvalid) || errors.Is(err, changeset.ErrHeaderMismatch) {
+			select {
+			case s.conflictingPeers <- claim.peer:
+			default:
+			}
+		}
 		s.logger.Info("cannot fetch a newer epoch", "server", claim.peer, "epoch", state.Header.Epoch, "claimed_epoch", claim.epoch, "error", err)
 	}
 	return err

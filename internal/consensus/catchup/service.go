@@ -2,7 +2,8 @@
 // and manifest pages to them.
 //
 // Invariant: a peer's word is only a hint. The ledger verifies every certificate, change set and
-// page, so a peer that lies or stalls costs time and nothing else.
+// page, so a peer that lies or stalls costs time and nothing else. The service is not ready while
+// the ledger is behind the anchor, which the server keeps outside its data directory.
 package catchup
 
 import (
@@ -19,26 +20,39 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/peer/transport"
 )
 
-// Config holds the dependencies of a [Service]. Logger and Metrics may be nil.
+// Config holds the dependencies of a [Service]. Every field from Anchor on may be nil.
 type Config struct {
 	// Self is the local server's key.
-	Self    signing.PublicKey
-	Ledger  *ledger.Ledger
-	Network transport.Network
-	Logger  *slog.Logger
-	Metrics prometheus.Registerer
+	Self      signing.PublicKey
+	Ledger    *ledger.Ledger
+	Network   transport.Network
+	Anchor    *AnchorStore
+	Addresses AddressBook
+	Logger    *slog.Logger
+	Metrics   prometheus.Registerer
 }
 
 // Service is safe for concurrent use.
 type Service struct {
-	self    signing.PublicKey
-	ledger  *ledger.Ledger
-	network transport.Network
-	logger  *slog.Logger
+	self      signing.PublicKey
+	ledger    *ledger.Ledger
+	network   transport.Network
+	anchor    *AnchorStore
+	addresses AddressBook
+	logger    *slog.Logger
+
+	// obsolete ends Run.
+	obsolete chan obsoleteLedger
+	// conflictingPeers carries a peer whose epoch does not follow from the ledger's.
+	conflictingPeers chan signing.PublicKey
+	// comparisonCount is the number of running calls of ComparePeer.
+	comparisonCount atomic.Int32
 
 	peers peerTable
 	// hinted wakes a goroutine of Run.
@@ -71,6 +85,7 @@ func New(config Config) (*Service, error) {
 	metrics := promauto.With(config.Metrics)
 	s := &Service{
 		self: config.Self, ledger: config.Ledger, network: config.Network, logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
+		anchor: config.Anchor, addresses: config.Addresses, obsolete: make(chan obsoleteLedger, 1), conflictingPeers: make(chan signing.PublicKey, 1),
 		peers:  peerTable{operators: map[int]*operatorRecord{}},
 		hinted: make(chan struct{}, 1), ready: make(chan struct{}), stopped: make(chan struct{}),
 		newer: newerEpochTracker{changed: make(chan struct{})}, lookups: make(chan struct{}, maxLookupCount),
@@ -83,6 +98,12 @@ func New(config Config) (*Service, error) {
 			Name: "mirrormesh_catchup_received_bytes_total", Help: "Bytes of certificates, change sets and manifest pages received from peers.",
 		}),
 	}
+	if s.anchor == nil {
+		s.anchor = newAnchorStore("", trustfile.Anchor{Checkpoint: certificate.GenesisCheckpoint(s.ledger.Genesis())}, s.logger)
+	}
+	if s.addresses == nil {
+		s.addresses = emptyAddressBook{}
+	}
 	for scope := range scopeCount {
 		s.refreshers[scope] = &refresher{scope: scope, requested: make(chan struct{}, 1), minInterval: minRefreshInterval}
 	}
@@ -90,18 +111,35 @@ func New(config Config) (*Service, error) {
 	return s, nil
 }
 
-// Run fetches newer epochs until ctx ends, and returns nil after its goroutines have. Call it once.
+// Run fetches newer epochs until ctx ends or [ErrObsoleteLedger] is detected, and returns after its
+// goroutines have. Call it once.
 func (s *Service) Run(ctx context.Context) error {
 	defer close(s.stopped)
+	if err := s.checkAnchor(); err != nil {
+		return err
+	}
 	var workers sync.WaitGroup
-	workers.Go(func() { s.followHints(ctx) })
-	workers.Go(func() { s.serveRefreshes(ctx) })
+	workerCtx, cancel := context.WithCancel(ctx)
+	defer workers.Wait()
+	defer cancel()
+	for _, work := range []func(context.Context){s.followHints, s.serveRefreshes, s.becomeReady, s.maintainAnchor, s.comparePeers, s.contactOldestServer} {
+		workers.Go(func() { work(workerCtx) })
+	}
+	select {
+	case <-ctx.Done():
+		return nil
+	case obsolete := <-s.obsolete:
+		cancel() // maintainAnchor must not overwrite the proven checkpoint.
+		s.anchor.save(context.WithoutCancel(ctx), obsolete.proven, s.listPeerAddresses(s.ledger.Current()))
+		return obsolete.err
+	}
+}
+
+func (s *Service) becomeReady(ctx context.Context) {
 	if s.waitUntilCurrent(ctx) {
 		s.logger.Info("caught up", "epoch", s.getEpoch())
 		close(s.ready)
 	}
-	workers.Wait()
-	return nil
 }
 
 // Notify reports an unproven claim that peer holds epoch. It never blocks.
@@ -113,7 +151,7 @@ func (s *Service) Notify(peer signing.PublicKey, epoch uint64) {
 }
 
 // Ready is closed once the ledger has the newest epoch that the reachable peers can prove. If no
-// peer answers, it is closed after a few seconds, unless the ledger is empty.
+// peer answers, it is closed after a few seconds, unless the ledger is empty or behind the anchor.
 func (s *Service) Ready() <-chan struct{} { return s.ready }
 
 func (s *Service) isReady() bool {

@@ -2,16 +2,20 @@ package catchup
 
 import (
 	"context"
+	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
 const (
 	startRetryInterval = 100 * time.Millisecond
-	// After partialStartDelay, answers from servers that are themselves starting suffice. After
-	// isolatedStartDelay no answer is needed, unless the ledger is empty.
-	partialStartDelay  = time.Second
+	// After partialStartDelay, answers from servers that are themselves starting suffice, and a sole
+	// server needs none. By then the voters of a later membership have dialed the oldest server.
+	// After isolatedStartDelay no answer is needed, unless the ledger is empty.
+	partialStartDelay  = 2 * time.Second
 	isolatedStartDelay = 5 * time.Second
 	// maxStartFetchCount bounds the polls that find a newer epoch, since a busy archive always has one.
 	maxStartFetchCount = 3
@@ -21,7 +25,13 @@ const (
 func (s *Service) waitUntilCurrent(ctx context.Context) bool {
 	for startedAt, fetchCount := time.Now(), 0; ctx.Err() == nil; {
 		state, claimedEpoch, readyCount := s.ledger.Current(), uint64(0), 0
-		answers := s.poll(ctx, s.pickPeers(2*startPeerCount), startPeerCount)
+		candidates := s.pickPeers(2 * startPeerCount)
+		if state.Header.Epoch < s.anchor.RequiredEpoch() {
+			isPicked := func(key signing.PublicKey) bool { return slices.Contains(candidates, key) }
+			candidates = append(candidates, slices.DeleteFunc(s.introduceAnchorPeers(), isPicked)...)
+			rand.Shuffle(len(candidates), func(a, b int) { candidates[a], candidates[b] = candidates[b], candidates[a] })
+		}
+		answers := s.poll(ctx, candidates, startPeerCount)
 		for _, answer := range answers {
 			claimedEpoch = max(claimedEpoch, answer.Epoch)
 			if answer.IsReady {
@@ -35,11 +45,13 @@ func (s *Service) waitUntilCurrent(ctx context.Context) bool {
 		}
 		elapsed, epoch := time.Since(startedAt), s.getEpoch()
 		switch {
+		case epoch < s.anchor.RequiredEpoch():
+		case s.comparisonCount.Load() > 0 && (elapsed < isolatedStartDelay || (readyCount == 0 && s.importCount.Load() > 0)):
 		case epoch == 0 && claimedEpoch > 0 && elapsed < isolatedStartDelay:
 		case readyCount >= min(2, max(1, state.Members.StoringOperatorCount()-1)),
 			len(answers) > 0 && elapsed >= partialStartDelay,
 			epoch > 0 && elapsed >= isolatedStartDelay,
-			len(state.Members.Servers) == 1 && state.Members.Servers[0].Key == s.self:
+			len(state.Members.Servers) == 1 && state.Members.Servers[0].Key == s.self && elapsed >= partialStartDelay:
 			return ctx.Err() == nil
 		}
 		_ = wakeup.Sleep(ctx, min(max(startRetryInterval, elapsed/10), isolatedStartDelay))

@@ -15,6 +15,10 @@ type Config struct {
 	Incarnation signing.Incarnation
 	Signatures  Signatures
 	Application Application
+	// RequiredEpoch is an epoch that is known to be certified, from a source outside the disk of the
+	// ledger and the voting state. The machine neither votes nor answers a query until it holds that
+	// epoch, since the voters of an earlier one may be long replaced.
+	RequiredEpoch uint64
 	// RoundTimeout is the timeout of a round that follows no stalled round.
 	RoundTimeout time.Duration
 	// EpochInterval is the longest time between epochs.

@@ -96,8 +96,7 @@ func (m *Machine) Advance(now time.Duration, parentEpoch uint64, voters membersh
 	}
 	m.round = roundState{startedAt: now}
 	switch {
-	case m.loaded.Epoch > m.epoch:
-		// The ledger is older than the voting state, which a vote in this epoch would overwrite.
+	case m.isLedgerObsolete():
 		m.selfIndex = -1
 	case m.loaded.Epoch == m.epoch:
 		m.restoreState(m.loaded)
@@ -109,6 +108,12 @@ func (m *Machine) Advance(now time.Duration, parentEpoch uint64, voters membersh
 		_ = m.receive(entry.from, entry.message) // The error describes the sender only.
 	}
 	return m.finishStep()
+}
+
+// isLedgerObsolete reports whether the current epoch is known to be certified already. A vote in it
+// could fork the archive, and would overwrite a later voting state.
+func (m *Machine) isLedgerObsolete() bool {
+	return m.loaded.Epoch > m.epoch || m.config.RequiredEpoch >= m.epoch
 }
 
 // Receive processes a message from a member. The error describes an invalid message; the

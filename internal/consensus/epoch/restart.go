@@ -124,8 +124,8 @@ func (m *Machine) newQuery() *Message {
 
 // answerQuery sends the position, and whatever part of its proof and of the lock the asker lacks.
 func (m *Machine) answerQuery(from signing.PublicKey, query *Message) {
-	if m.loaded.Epoch > m.epoch {
-		return // The position on disk is higher than any that this server can prove.
+	if m.isLedgerObsolete() {
+		return // The known position is higher than any that this server can prove.
 	}
 	answer := &Message{Kind: KindAnswer, Nonce: query.Nonce, Incarnation: &m.config.Incarnation, Entry: m.getEntryFor(query)}
 	if query.Epoch < m.epoch {

@@ -40,18 +40,22 @@ func GetAnchorPath(keyFile string) string {
 	return filepath.Join(filepath.Dir(keyFile), "anchor", filepath.Base(keyFile)+".json")
 }
 
-// Save atomically writes a to path, and creates the directory of path if it is missing.
-func (a Anchor) Save(path string) error {
+// Encode returns the JSON form of a.
+func (a Anchor) Encode() []byte {
 	header := a.Checkpoint.Header
 	checkpoint := certificate.Transition{Certificate: certificate.Certificate{Header: header}, NextVoters: a.Checkpoint.Voters}
-	document := anchorDocument{
+	return textfile.EncodeJSON(anchorDocument{
 		Format: anchorFormat, ArchiveID: a.ArchiveID, Epoch: header.Epoch, HeaderHash: header.Hash(),
 		Peers: a.PeerAddresses, Checkpoint: signing.Encode(checkpoint),
-	}
+	})
+}
+
+// Save atomically writes a to path, and creates the directory of path if it is missing.
+func (a Anchor) Save(path string) error {
 	if err := durable.MakeDirectory(filepath.Dir(path)); err != nil {
 		return err
 	}
-	return durable.WriteFile(path, textfile.EncodeJSON(document), 0o644)
+	return durable.WriteFile(path, a.Encode(), 0o644)
 }
 
 // LoadAnchor reads the anchor of archiveID. It detects damage, but verifies no signature.

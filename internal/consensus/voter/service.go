@@ -26,13 +26,16 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/peer/transport"
 )
 
+// StateDirectoryName is the subdirectory of [Config.DataDirectory] that holds the voting state.
+const StateDirectoryName = "voter"
+
 // ErrStopped is returned by calls on a service whose Run has returned.
 var ErrStopped = errors.New("the voter service has stopped")
 
 // Config holds the dependencies of a [Service]. Every field from Now on is optional.
 // No callback may block, except Refresh.
 type Config struct {
-	// DataDirectory exists. The voting state is kept in its subdirectory "voter".
+	// DataDirectory exists.
 	DataDirectory string
 	ArchiveID     signing.Hash
 	Key           signing.PrivateKey
@@ -44,6 +47,11 @@ type Config struct {
 
 	// Now returns mesh time.
 	Now func() time.Time
+	// Ready is closed once the ledger has the newest epoch that peers can prove. Until then the
+	// service neither votes nor judges a change.
+	Ready <-chan struct{}
+	// RequiredEpoch is [epoch.Config.RequiredEpoch].
+	RequiredEpoch uint64
 	// NotifyEpoch reports that peer claims to hold a newer certified epoch.
 	NotifyEpoch func(peer signing.PublicKey, epoch uint64)
 	// Refresh waits until the ledger has the newest epoch that peers can prove. It is called
@@ -65,6 +73,11 @@ type Config struct {
 func (c Config) withDefaults() Config {
 	if c.Now == nil {
 		c.Now = time.Now
+	}
+	if c.Ready == nil {
+		ready := make(chan struct{})
+		close(ready)
+		c.Ready = ready
 	}
 	if c.NotifyEpoch == nil {
 		c.NotifyEpoch = func(signing.PublicKey, uint64) {}
@@ -137,13 +150,13 @@ func New(config Config) (*Service, error) {
 	}
 	s.detector = newDetector(config.Network, config.Policy.RoundTimeout/5)
 	s.metrics = newMetrics(config.Metrics, s)
-	store, loaded, err := openStateStore(config.FileSystem, filepath.Join(config.DataDirectory, "voter"), config.ArchiveID, s.key, config.Logger)
+	store, loaded, err := openStateStore(config.FileSystem, filepath.Join(config.DataDirectory, StateDirectoryName), config.ArchiveID, s.key, config.Logger)
 	if err != nil {
 		return nil, fmt.Errorf("create voter: %w", err)
 	}
 	s.store = store
 	s.machine = epoch.New(epoch.Config{
-		Key: s.key, Incarnation: config.Incarnation, Application: application{s},
+		Key: s.key, Incarnation: config.Incarnation, Application: application{s}, RequiredEpoch: config.RequiredEpoch,
 		Signatures:   epoch.Ed25519Signatures{ArchiveID: config.ArchiveID, Key: config.Key},
 		RoundTimeout: config.Policy.RoundTimeout, EpochInterval: config.Policy.EpochInterval,
 	}, loaded)
@@ -156,6 +169,11 @@ func (s *Service) Run(ctx context.Context) error {
 	defer s.workers.Wait()
 	defer s.detector.stop()
 	defer close(s.stopped)
+	select {
+	case <-ctx.Done():
+		return nil
+	case <-s.config.Ready:
+	}
 	s.workers.Go(func() { s.claimVotes(ctx) })
 	timer := time.NewTimer(0)
 	defer timer.Stop()

@@ -62,6 +62,9 @@ func (s *Service) Status() Status {
 		return fmt.Sprintf("%d of %d voters are present, and %d are needed", len(state.Voters)-len(status.MissingVoters), len(state.Voters), state.Voters.QuorumSize())
 	}
 	switch {
+	case status.Phase == "":
+		status.Epoch, status.Phase = state.Header.Epoch+1, epoch.PhaseRestarting
+		status.Explanation = "this server has restarted and votes once it has the newest epoch"
 	case saveError != nil:
 		status.IsStalled, status.Explanation = true, "this server cannot save its voting state: "+saveError.Error()
 	case status.Phase == epoch.PhaseRestarting:

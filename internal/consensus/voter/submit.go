@@ -25,6 +25,8 @@ const (
 	submitBytesPerSecond = 256 << 10
 )
 
+var errNotReady = errors.New("the server is starting, and has not yet caught up with its peers")
+
 func getSubmitTime(byteCount int) time.Duration {
 	return time.Duration(byteCount) * time.Second / submitBytesPerSecond
 }
@@ -34,6 +36,11 @@ func getSubmitTime(byteCount int) time.Duration {
 // the change, never a peer's. After any other error the change may still be certified.
 func (s *Service) Submit(ctx context.Context, change changeset.Change) (uint64, error) {
 	startedAt := time.Now()
+	select {
+	case <-s.config.Ready:
+	default:
+		return 0, errNotReady
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	state := s.config.Ledger.Current()
 	submission := &submission{

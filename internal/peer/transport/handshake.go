@@ -142,16 +142,21 @@ func (t *Transport) acceptLink(plain net.Conn) {
 		t.config.Logger.Debug("peer handshake failed", "address", plain.RemoteAddr(), "error", err)
 		return
 	}
-	admission := byte(admissionAccepted)
-	if !isMember {
+	admission, serve := byte(admissionAccepted), t.serveLink
+	switch {
+	case t.IsBlocked(key):
+		admission = admissionBlocked
+	case isMember:
+	case t.config.OnUnknownPeer != nil && t.unknownLinks.tryAcquire():
+		defer t.unknownLinks.release()
+		serve = t.serveUnknownLink
+	default:
 		admission = admissionNotMember
 		t.metrics.refusals.WithLabelValues("not_member").Inc()
-	} else if t.IsBlocked(key) {
-		admission = admissionBlocked
 	}
 	_ = connection.SetWriteDeadline(time.Now().Add(handshakeTimeout)) // A failure shows in Write.
 	if _, err := connection.Write([]byte{admission}); err == nil && admission == admissionAccepted {
-		t.serveLink(newLink(t, key, connection, false))
+		serve(newLink(t, key, connection, false))
 	}
 }
 

@@ -180,6 +180,11 @@ func (t *Transport) failDial(p *peer, queue *dialQueue, err error) {
 // serveLink reads from l until it closes.
 func (t *Transport) serveLink(l *link) {
 	t.attachLink(l)
+	t.runLink(l)
+}
+
+// runLink reads from an attached link until it closes, and then detaches it.
+func (t *Transport) runLink(l *link) {
 	t.metrics.links.Inc()
 	l.run()
 	t.metrics.links.Dec()

@@ -30,6 +30,10 @@ type Config struct {
 	Listener net.Listener
 	// Members returns the newest certified membership. It is called for every request.
 	Members func() *membership.Membership
+	// OnUnknownPeer, if set, may call a key outside the membership over the link that this key has
+	// opened. A server with an obsolete membership learns of the later one this way. The link
+	// closes when OnUnknownPeer returns, and ctx ends when the link closes.
+	OnUnknownPeer func(ctx context.Context, peer signing.PublicKey)
 	// Dial opens a plain connection. Nil means TCP.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
 	// IdleTimeout closes a link without traffic. Zero means 150 s, which outlasts the
@@ -44,12 +48,13 @@ type Config struct {
 // Transport is the [Network] of a server: one mutual TLS link per peer, opened on demand by
 // either side and used in both directions.
 type Transport struct {
-	config      Config
-	self        signing.PublicKey
-	certificate tls.Certificate
-	metrics     *metrics
-	methods     sync.Map // From a name to its *method.
-	handshakes  handshakeLimiter
+	config       Config
+	self         signing.PublicKey
+	certificate  tls.Certificate
+	metrics      *metrics
+	methods      sync.Map // From a name to its *method.
+	handshakes   handshakeLimiter
+	unknownLinks unknownLinkLimiter
 
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -87,7 +92,7 @@ func New(config Config) (*Transport, error) {
 	}
 	t := &Transport{
 		config: config, self: config.Key.Public(), certificate: certificate, metrics: newMetrics(config.Metrics),
-		peers: map[signing.PublicKey]*peer{}, accounts: map[int]*account{},
+		peers: map[signing.PublicKey]*peer{}, accounts: map[int]*account{}, unknownLinks: newUnknownLinkLimiter(),
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	return t, nil

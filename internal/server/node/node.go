@@ -21,8 +21,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/durable"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/catchup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/voter"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/config"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/publictls"
@@ -54,6 +56,7 @@ type node struct {
 	reloadMutex sync.Mutex
 	options     Options
 	archive     trustfile.File
+	anchor      *catchup.AnchorStore
 	key         signing.PrivateKey
 	logger      *slog.Logger
 	hook        *stateHook
@@ -120,6 +123,10 @@ func newNode(configPath string, options Options) (n *node, err error) {
 	n.logger = slog.New(slog.NewTextHandler(options.LogOutput, handlerOptions))
 	if n.config.LogFormat == "json" {
 		n.logger = slog.New(slog.NewJSONHandler(options.LogOutput, handlerOptions))
+	}
+	n.anchor, err = catchup.OpenAnchorStore(trustfile.GetAnchorPath(n.config.KeyFile), n.archive, n.logger)
+	if err != nil {
+		return nil, err
 	}
 	n.hook = newStateHook(n.config.StateHook, n.logger)
 	n.reloaded.Store(&n.config)
@@ -197,7 +204,12 @@ func (n *node) runOnVolume(ctx context.Context) error {
 	if err == nil {
 		err = n.runServices(ctx, dataVolume, store)
 	}
-	if errors.Is(err, ledger.ErrCorrupt) && dataVolume.Check() == nil {
+	isObsolete := errors.Is(err, catchup.ErrObsoleteLedger)
+	if isObsolete && dataVolume.Check() == nil {
+		// The voting state belongs to the same branch. Restart tolerates its loss.
+		err = errors.Join(err, os.RemoveAll(filepath.Join(n.config.DataDirectory, voter.StateDirectoryName)))
+	}
+	if (isObsolete || errors.Is(err, ledger.ErrCorrupt)) && dataVolume.Check() == nil {
 		err = errors.Join(fmt.Errorf("fetching the ledger again from peers: %w", err), ledger.Discard(directory))
 	}
 	return err

@@ -89,14 +89,17 @@ func (n *node) buildServices(store *ledger.Ledger, peerListener net.Listener, pu
 func (n *node) buildNetwork(s *Services, peerListener net.Listener) (err error) {
 	s.transport, err = transport.New(transport.Config{
 		Key: n.key, Listener: peerListener,
-		Members: func() *membership.Membership { return s.Ledger.Current().Members }, Logger: n.logger, Metrics: s.metrics,
+		OnUnknownPeer: func(ctx context.Context, peer signing.PublicKey) { s.Catchup.ComparePeer(ctx, peer) },
+		Members:       func() *membership.Membership { return s.Ledger.Current().Members }, Logger: n.logger, Metrics: s.metrics,
 	})
 	if err != nil {
 		return err
 	}
 	s.violations = violation.NewMonitor(s.policy)
 	s.Network = applyWrapper(n.options.WrapNetwork, s.violations.WatchNetwork(s.transport, gossip.MethodExchange, gossip.MethodPush, auditor.MethodChallenge))
-	s.Catchup, err = catchup.New(catchup.Config{Self: n.key.Public(), Ledger: s.Ledger, Network: s.Network, Logger: n.logger, Metrics: s.metrics})
+	s.Catchup, err = catchup.New(catchup.Config{
+		Self: n.key.Public(), Ledger: s.Ledger, Network: s.Network, Anchor: n.anchor, Addresses: s.transport, Logger: n.logger, Metrics: s.metrics,
+	})
 	if err != nil {
 		return err
 	}
@@ -165,6 +168,7 @@ func (n *node) buildVoter(s *Services) (err error) {
 	s.Voter, err = voter.New(voter.Config{
 		DataDirectory: n.config.DataDirectory, ArchiveID: s.ArchiveID, Key: n.key, Incarnation: signing.NewIncarnation(),
 		Policy: s.policy, Ledger: s.Ledger, Network: s.Network,
+		Ready: s.Catchup.Ready(), RequiredEpoch: n.anchor.RequiredEpoch(),
 		Now: s.Gossip.Now, NotifyEpoch: s.Catchup.Notify, Refresh: s.Catchup.Refresh,
 		SubmitEvidence: s.Gossip.SubmitEvidence, SubmitConflict: s.Gossip.SubmitConflict,
 		IsAvailable: func(index int) bool {

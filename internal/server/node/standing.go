@@ -2,10 +2,13 @@ package node
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"os"
 	"os/exec"
 	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
 )
 
 // The states of a server that has no audit state.
@@ -38,6 +41,12 @@ func (n *node) describeStanding() Standing {
 	if status == nil {
 		return Standing{stateNotAdmitted, "The newest membership that this server knows does not have its key.",
 			"Have request.json submitted. If it was, check that a server in the archive file is reachable."}
+	}
+	if epoch, requiredEpoch := s.Ledger.Current().Header.Epoch, n.anchor.RequiredEpoch(); epoch < requiredEpoch {
+		return Standing{stateCatchingUp,
+			fmt.Sprintf("The data directory is empty or old: it has epoch %d, and the archive has reached at least epoch %d.", epoch, requiredEpoch),
+			"Wait until another server is reachable. If no other server has the archive, restore the newest backup of the data directory and delete " +
+				trustfile.GetAnchorPath(n.config.KeyFile) + "."}
 	}
 	select {
 	case <-s.Catchup.Ready():

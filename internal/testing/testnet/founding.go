@@ -7,23 +7,21 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strconv"
+	"strings"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/textfile"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 )
 
 // FounderName is the server that begins the archive under [Topology.FromInit].
 const FounderName = "server-000"
 
-// isGrown reports whether the archive begins with the founder alone. Only init authorizes a sole
-// voter to certify a first epoch.
-func (t Topology) isGrown() bool { return t.FromInit || t.OperatorCount == 1 }
-
 // getArchiveFile returns the archive file that server reads. The founder keeps the one that init
 // wrote, which names no other server.
 func (s State) getArchiveFile(server Server) string {
-	if s.Topology.isGrown() && server.Name == FounderName {
+	if s.Topology.FromInit && server.Name == FounderName {
 		return filepath.Join(filepath.Dir(server.KeyFile), "archive.json")
 	}
 	return s.ArchiveFile
@@ -39,9 +37,12 @@ func listAdmissions(members *membership.Membership) []membership.Admission {
 	}
 	for _, server := range members.Servers {
 		admission := &admissions[server.OperatorIndex]
-		admission.Servers = append(admission.Servers, membership.NewServer{
-			Key: server.Key, Name: server.Name, Region: server.Region, LinkMbit: server.LinkMbit, CapacityBytes: server.CapacityBytes,
-		})
+		added := membership.NewServer{Key: server.Key, Name: server.Name, Region: server.Region, LinkMbit: server.LinkMbit}
+		if server.OperatorIndex == 0 {
+			// init gives the founder its operator's capacity. Equal values keep the servers' shares equal.
+			added.CapacityBytes = admission.CapacityBytes
+		}
+		admission.Servers = append(admission.Servers, added)
 	}
 	return admissions
 }
@@ -49,15 +50,18 @@ func listAdmissions(members *membership.Membership) []membership.Admission {
 // foundArchive returns the genesis that the network starts from. For a grown archive that is the
 // founder's part of planned, and the founder's host runs `mirrormesh init` to create it.
 func foundArchive(state *State, planned membership.Genesis) (membership.Genesis, error) {
-	if !state.Topology.isGrown() {
-		return planned, nil
+	if !state.Topology.FromInit {
+		return planned, authorizeSoleVoter(state.Servers[0], planned)
 	}
 	members := planned.Members
+	if !members.HasFormat(membership.LatestFormat) {
+		return planned, fmt.Errorf("format=%d conflicts with --from-init: init creates format=%d", state.Topology.Format, membership.LatestFormat)
+	}
 	admission := listAdmissions(members)[0]
 	admission.Servers = admission.Servers[:1]
 	founding := membership.Founding{
 		Admins: members.Admins, AdminThreshold: members.AdminThreshold, Operators: []membership.Admission{admission},
-		Format: max(1, members.Format), Regions: members.Regions,
+		Regions: members.Regions,
 	}
 	founding.Publishers = append(founding.Publishers, members.Publishers[0].Key)
 	genesis, err := membership.NewGenesis(planned.Name, planned.Policy, founding)
@@ -65,6 +69,18 @@ func foundArchive(state *State, planned membership.Genesis) (membership.Genesis,
 		return genesis, err
 	}
 	return genesis, runInit(state, genesis)
+}
+
+// authorizeSoleVoter writes the anchor without which the only voter of genesis certifies no first epoch.
+func authorizeSoleVoter(founder Server, genesis membership.Genesis) error {
+	if founder.Remote || len(genesis.Members.VoterSet()) > 1 {
+		return nil
+	}
+	if err := os.MkdirAll(filepath.Dir(founder.KeyFile), 0o755); err != nil {
+		return err
+	}
+	anchor := trustfile.Anchor{ArchiveID: genesis.ArchiveID(), Checkpoint: certificate.GenesisCheckpoint(genesis)}
+	return anchor.Save(trustfile.GetAnchorPath(founder.KeyFile))
 }
 
 // runInit creates the founder's directory. It requires expected as the result, since the other
@@ -85,6 +101,9 @@ func runInit(state *State, expected membership.Genesis) error {
 		"--admin", expected.Members.Admins[0].String(), "--operator", admission.Name, "--prefix", admission.Prefix,
 		"--capacity", strconv.FormatInt(admission.CapacityBytes, 10), "--server-quota", strconv.Itoa(admission.ServerQuota),
 		"--server-name", founder.Name, "--url", founder.PublicURL,
+	}
+	if server := admission.Servers[0]; server.Region != "" {
+		arguments = append(arguments, "--regions", strings.Join(expected.Members.Regions, ","), "--region", server.Region, "--link-mbit", strconv.Itoa(server.LinkMbit))
 	}
 	output, err := exec.Command(filepath.Join(state.BinaryDirectory, ProductBinaryName), arguments...).CombinedOutput()
 	if err != nil {

@@ -17,7 +17,7 @@ import (
 // voters running. It does nothing if the genesis has every member.
 func (n *Network) Grow(ctx context.Context) error {
 	state := n.State()
-	if !state.Topology.isGrown() {
+	if !state.Topology.FromInit {
 		return nil
 	}
 	planned, _, err := planArchive(state.Topology)
@@ -70,7 +70,7 @@ func admitMembers(ctx context.Context, state State, founder Server, admissions [
 		for _, signer := range admissions[max(0, index-2) : index+1] {
 			signed = signed.Endorse(status.ArchiveID, state.Topology.DeriveKey("operator/"+signer.Name))
 		}
-		status.Epoch, err = submitChange(ctx, founder, changeset.Change{Membership: &signed})
+		status.Epoch, err = founder.SubmitChange(ctx, changeset.Change{Membership: &signed})
 		if err != nil {
 			return fmt.Errorf("%s: %w", admission.Name, err)
 		}
@@ -78,9 +78,9 @@ func admitMembers(ctx context.Context, state State, founder Server, admissions [
 	return nil
 }
 
-// submitChange returns an epoch that has the effect of change.
-func submitChange(ctx context.Context, server Server, change changeset.Change) (uint64, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, server.PublicURL+protocol.ChangesRoute, bytes.NewReader(signing.Encode(change)))
+// SubmitChange returns an epoch that has the effect of change.
+func (s Server) SubmitChange(ctx context.Context, change changeset.Change) (uint64, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, s.PublicURL+protocol.ChangesRoute, bytes.NewReader(signing.Encode(change)))
 	if err != nil {
 		return 0, err
 	}

@@ -1,0 +1,163 @@
+package catchup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+)
+
+// AnchorStore holds the newest epoch that a server knows without its data directory: that of its
+// anchor file or of its archive file. It outlasts restarts of the [Service], and is safe for concurrent use.
+type AnchorStore struct {
+	// path is empty for a store that is kept in memory only.
+	path   string
+	logger *slog.Logger
+	// isGenesisCurrent is false if nothing shows that the sole genesis voter has yet to certify an epoch.
+	isGenesisCurrent bool
+	current          atomic.Pointer[trustfile.Anchor]
+
+	// mutex serializes the writers of current, and guards hasSaveFailed.
+	mutex         sync.Mutex
+	hasSaveFailed bool
+}
+
+func newAnchorStore(path string, anchor trustfile.Anchor, logger *slog.Logger) *AnchorStore {
+	store := &AnchorStore{path: path, logger: logger, isGenesisCurrent: true}
+	store.current.Store(&anchor)
+	return store
+}
+
+// OpenAnchorStore loads the anchor file at path. A missing or damaged file counts as lost.
+func OpenAnchorStore(path string, archive trustfile.File, logger *slog.Logger) (*AnchorStore, error) {
+	anchor, err := trustfile.LoadAnchor(path, archive.ArchiveID)
+	isLoaded := err == nil
+	if !isLoaded && !errors.Is(err, fs.ErrNotExist) {
+		logger.Warn("ignoring the anchor file", "error", err)
+	}
+	// An anchor that stayed at epoch 0 would authorize another first epoch after every loss of the data.
+	if isLoaded && anchor.Checkpoint.Header.Epoch == 0 {
+		if err := anchor.Save(path); err != nil {
+			return nil, fmt.Errorf("the first server of an archive needs write access to the directory of %s: %w", path, err)
+		}
+	}
+	if !isLoaded || archive.Checkpoint.Header.Epoch > anchor.Checkpoint.Header.Epoch {
+		anchor.ArchiveID, anchor.Checkpoint = archive.ArchiveID, archive.Checkpoint
+	}
+	store := newAnchorStore(path, anchor, logger)
+	store.isGenesisCurrent = isLoaded || len(archive.Genesis.Members.VoterSet()) > 1
+	return store, nil
+}
+
+// RequiredEpoch returns the epoch that the ledger must reach before the server votes or answers.
+func (a *AnchorStore) RequiredEpoch() uint64 {
+	epoch := a.getCheckpoint().Header.Epoch
+	if epoch == 0 && !a.isGenesisCurrent {
+		return 1
+	}
+	return epoch
+}
+
+func (a *AnchorStore) getCheckpoint() certificate.Checkpoint { return a.current.Load().Checkpoint }
+
+// save replaces the anchor unless ctx has ended. If the file cannot be written, the anchor lasts
+// as long as the process.
+func (a *AnchorStore) save(ctx context.Context, checkpoint certificate.Checkpoint, peerAddresses map[signing.PublicKey]string) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if ctx.Err() != nil {
+		return
+	}
+	anchor := trustfile.Anchor{ArchiveID: a.current.Load().ArchiveID, Checkpoint: checkpoint, PeerAddresses: peerAddresses}
+	a.current.Store(&anchor)
+	if a.path == "" {
+		return
+	}
+	err := anchor.Save(a.path)
+	if err != nil && !a.hasSaveFailed {
+		a.logger.Error("cannot write the anchor file, which detects an old data directory; give the server write access to its directory",
+			"path", a.path, "error", err)
+	}
+	a.hasSaveFailed = err != nil
+}
+
+// maintainAnchor saves the ledger's epoch once in each epoch interval. It saves at once a new
+// membership, and each epoch of a sole voter, which no other server needs to have seen.
+func (s *Service) maintainAnchor(ctx context.Context) {
+	policy := s.ledger.Genesis().Policy
+	ticker := time.NewTicker(policy.AttestationMinInterval)
+	defer ticker.Stop()
+	for savedAt := time.Now(); ; {
+		anchor, state := s.anchor.current.Load(), s.ledger.Current()
+		if header, saved := state.Header, anchor.Checkpoint.Header; header.Epoch >= max(1, saved.Epoch) {
+			isDue := header.MembershipRoot != saved.MembershipRoot || len(state.Voters) == 1 || time.Since(savedAt) >= policy.EpochInterval
+			addresses := s.listPeerAddresses(state)
+			if (isDue && header.Epoch > saved.Epoch) || !maps.Equal(addresses, anchor.PeerAddresses) {
+				s.anchor.save(ctx, state.Checkpoint(), addresses)
+				savedAt = time.Now()
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-state.Superseded():
+		case <-ticker.C:
+		}
+	}
+}
+
+// listPeerAddresses returns the known addresses of the first voters, or else of other active servers.
+func (s *Service) listPeerAddresses(state *ledger.State) map[signing.PublicKey]string {
+	addresses := map[signing.PublicKey]string{}
+	add := func(key signing.PublicKey) {
+		if key == s.self || len(addresses) == trustfile.SuggestedURLCount {
+			return
+		}
+		if address := s.addresses.GetAddress(key); address != "" {
+			addresses[key] = address
+		}
+	}
+	for _, voter := range state.Voters {
+		add(voter)
+	}
+	for _, server := range state.Members.Servers {
+		if server.State == membership.ServerActive {
+			add(server.Key)
+		}
+	}
+	return addresses
+}
+
+// introduceAnchorPeers gives the transport the anchor's addresses that it lacks, and returns their keys.
+func (s *Service) introduceAnchorPeers() []signing.PublicKey {
+	addresses := s.anchor.current.Load().PeerAddresses
+	for key, address := range addresses {
+		if s.addresses.GetAddress(key) == "" {
+			s.addresses.SetAddress(key, address)
+		}
+	}
+	return slices.Collect(maps.Keys(addresses))
+}
+
+// AddressBook holds the HOST:PORT of peers. transport.Transport implements it.
+type AddressBook interface {
+	GetAddress(key signing.PublicKey) string
+	SetAddress(key signing.PublicKey, address string)
+}
+
+type emptyAddressBook struct{}
+
+func (emptyAddressBook) GetAddress(signing.PublicKey) string  { return "" }
+func (emptyAddressBook) SetAddress(signing.PublicKey, string) {}

@@ -1,0 +1,163 @@
+package catchup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+)
+
+// ErrObsoleteLedger is wrapped by the error of [Service.Run] if the ledger is, or may be, on a branch
+// that its voters began from old disks. The owner discards the ledger and the voting state, and
+// starts again. The anchor then admits only the archive's own branch.
+var ErrObsoleteLedger = errors.New("the ledger descends from an old copy of the archive")
+
+const (
+	// comparisonIntervalPerVoter spaces the comparisons with a random peer, up to the epoch interval.
+	// The fewer voters a ledger has, the fewer old disks can fork it.
+	comparisonIntervalPerVoter = 2 * time.Second
+	// comparisonTimeout bounds the wait for a peer's chain.
+	comparisonTimeout = 10 * time.Second
+	// contactIntervalPerVoter makes the voters together dial the oldest server 8 times a second while it is unreachable.
+	contactIntervalPerVoter = 125 * time.Millisecond
+)
+
+// detectObsoleteLedger checks a ledger at state against first, a verified certificate of its own
+// voters. It trusts no other signer, so former voters cannot move a server to another branch.
+func detectObsoleteLedger(state *ledger.State, self signing.PublicKey, first certificate.Certificate) error {
+	header, nextEpoch := first.Header, state.Header.Epoch+1
+	isSigner := func(share certificate.VoteSignature) bool { return state.Voters[share.VoterIndex] == self }
+	isConflict := header.Epoch < nextEpoch || (header.Epoch == nextEpoch && header.ParentHash != state.HeaderHash)
+	// A server that has signed a later epoch was restored. It may have certified other epochs since if its
+	// voters tolerate no lost disk, or if they have been replaced and so are outside the fault bound.
+	mayHaveForked := state.Voters.QuorumSize() == len(state.Voters) || (state.Header.Epoch > 0 && header.ChangesVoters())
+	switch {
+	case header.VoterSetHash != state.Header.NextVoterSetHash:
+		return nil
+	case isConflict && header.ChangesVoters():
+		// A change of voters prevails over whatever the former voters have signed instead of it.
+		return fmt.Errorf("%w: it has forked, and lacks the change of its voters in epoch=%d", ErrObsoleteLedger, header.Epoch)
+	case mayHaveForked && header.Epoch >= nextEpoch && header.ParentHash != state.HeaderHash && slices.ContainsFunc(first.Commits.Signatures, isSigner):
+		// An import cannot check that its target descends from the ledger.
+		return fmt.Errorf("%w: it ends at epoch=%d, and this server has signed epoch=%d", ErrObsoleteLedger, state.Header.Epoch, header.Epoch)
+	}
+	return nil
+}
+
+// checkBranch stops the service if chain, which was verified from base and leads to proven, shows
+// that the ledger is obsolete.
+func (s *Service) checkBranch(base, proven certificate.Checkpoint, chain certificate.Chain) error {
+	first := chain.Latest
+	for _, transition := range chain.Transitions {
+		// Checkpoint.Advance verifies no transition outside this range.
+		if epoch := transition.Certificate.Header.Epoch; base.Header.Epoch < epoch && epoch < proven.Header.Epoch {
+			first = transition.Certificate
+			break
+		}
+	}
+	// The ledger may have changed its voters, and changed them back, since base was read.
+	state := s.ledger.Current()
+	lastChange, err := s.ledger.FindLastVoterChange(state)
+	if err != nil || first.Header.Epoch <= lastChange.Header.Epoch {
+		return err
+	}
+	err = detectObsoleteLedger(state, s.self, first)
+	if err != nil {
+		select {
+		case s.obsolete <- obsoleteLedger{proven, err}:
+		default:
+		}
+	}
+	return err
+}
+
+// obsoleteLedger is the reason for which Run ends, with a checkpoint of the archive's own branch.
+type obsoleteLedger struct {
+	proven certificate.Checkpoint
+	err    error
+}
+
+// checkAnchor returns an error that wraps [ErrObsoleteLedger] if the ledger contradicts the anchor.
+func (s *Service) checkAnchor() error {
+	anchor := s.anchor.getCheckpoint()
+	if s.getEpoch() < anchor.Header.Epoch {
+		return nil
+	}
+	voters, err := s.ledger.FindVoters(anchor.Header.Epoch + 1)
+	if err != nil {
+		return err
+	}
+	stored, err := s.ledger.Certificate(anchor.Header.Epoch)
+	if !slices.Equal(voters, anchor.Voters) || (err == nil && stored.Header != anchor.Header) {
+		return fmt.Errorf("%w: its epoch=%d differs from that of the anchor file or the archive file", ErrObsoleteLedger, anchor.Header.Epoch)
+	}
+	return nil
+}
+
+// ComparePeer asks peer, which may be outside the membership, what the ledger's voters have
+// certified. If that is a later epoch, it returns when the ledger has fetched it or has stopped trying.
+func (s *Service) ComparePeer(ctx context.Context, peer signing.PublicKey) {
+	s.comparisonCount.Add(1)
+	defer s.comparisonCount.Add(-1)
+	state := s.ledger.Current()
+	base, err := s.ledger.FindLastVoterChange(state)
+	if err != nil {
+		return // The ledger reports its own failure.
+	}
+	fetchCtx, cancel := context.WithTimeout(ctx, comparisonTimeout)
+	defer cancel()
+	snapshot, err := s.fetchSnapshot(fetchCtx, state, base, peer)
+	if err != nil {
+		return
+	}
+	provenEpoch := snapshot.Chain.Latest.Header.Epoch
+	s.Notify(peer, provenEpoch)
+	s.awaitClaim(ctx, provenEpoch)
+}
+
+// comparePeers compares with each peer whose later epoch the ledger has refused, and periodically
+// with a random one: no hint reveals a fork whose epoch numbers have passed the archive's.
+func (s *Service) comparePeers(ctx context.Context) {
+	timer := time.NewTimer(comparisonIntervalPerVoter)
+	defer timer.Stop()
+	for {
+		interval := min(time.Duration(len(s.ledger.Current().Voters))*comparisonIntervalPerVoter, s.ledger.Genesis().Policy.EpochInterval)
+		select {
+		case <-ctx.Done():
+			return
+		case peer := <-s.conflictingPeers:
+			s.ComparePeer(ctx, peer)
+		case <-timer.C:
+			timer.Reset(interval)
+			// The first peers are those without a recent failure, which on a fork share it.
+			if peers := s.pickPeers(membership.MaxOperatorCount); len(peers) > 0 {
+				s.ComparePeer(ctx, peers[rand.IntN(len(peers))])
+			}
+		}
+	}
+}
+
+// contactOldestServer dials the oldest active server while it is unreachable. If its whole machine is
+// restored, it may know no other server, and it learns of the archive only from one that dials it.
+// Every other server has it in each of its memberships.
+func (s *Service) contactOldestServer(ctx context.Context) {
+	isActive := func(server membership.Server) bool { return server.State == membership.ServerActive }
+	for wakeup.Sleep(ctx, time.Duration(len(s.ledger.Current().Voters))*contactIntervalPerVoter) == nil {
+		state := s.ledger.Current()
+		index := slices.IndexFunc(state.Members.Servers, isActive)
+		if index < 0 || (len(state.Voters) > 1 && !slices.Contains(state.Voters, s.self)) {
+			continue
+		}
+		if oldest := state.Members.Servers[index].Key; !s.network.IsReachable(oldest) {
+			s.poll(ctx, []signing.PublicKey{oldest}, 1)
+		}
+	}
+}
