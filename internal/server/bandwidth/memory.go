@@ -12,9 +12,9 @@ const (
 	// MinBufferBytes is the unit of verification, with which any response can make progress.
 	MinBufferBytes = content.GroupSize
 	// sharedBufferBytes bounds the sum of the reservations above MinBufferBytes.
-	sharedBufferBytes = 128 << 20
+	sharedBufferBytes = 32 << 20
 	// A reservation gets at most this fraction of the free memory.
-	freeMemoryDivisor = 64
+	freeMemoryDivisor = 16
 )
 
 // Memory shares buffer space between responses. It never refuses and never waits: the more is

@@ -16,7 +16,7 @@ import (
 const (
 	sampleInterval = 250 * time.Millisecond
 	// The kernel queues about one grant for a socket. That is also what a canceled read wastes.
-	minUnsentBytes, maxUnsentBytes = 32 << 10, 256 << 10
+	minUnsentBytes, maxUnsentBytes = 32 << 10, 128 << 10
 )
 
 // computeMaxUnsentBytes returns a power of two, so that a small change of the rate needs no system call.

@@ -18,7 +18,7 @@ const (
 	// burstDuration is the idle link time that may be used later. It covers a late timer.
 	burstDuration = 20 * time.Millisecond
 	// quantumDuration bounds the link time of one grant, and so the wait of the next flow.
-	quantumDuration = 4 * time.Millisecond
+	quantumDuration = 10 * time.Millisecond
 	minQuantumBytes = 4 << 10
 	maxQuantumBytes = 1 << 20
 	// unpacedQuantumBytes applies without a rate, so that a rate set later takes effect soon.
