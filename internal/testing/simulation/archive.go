@@ -22,8 +22,8 @@ const sybilServerCount = 12
 // them. Its headers omit the parent hash and the time, so that schedules share their states.
 type archive struct {
 	membershiptest.Archive
-	// admission is that of one more operator, which owns the last two server keys.
-	admission membership.Admission
+	// admissions is by operator index. The last is that of one more operator, which no genesis has.
+	admissions []membership.Admission
 	// operatorIndexes is by server index.
 	operatorIndexes []int
 	serverIndexes   map[signing.PublicKey]int
@@ -62,16 +62,19 @@ func (emptyIndex) FindObjects([]content.Object) (map[int]changeset.KnownObject, 
 	return nil, nil
 }
 
-func newArchive(memo *Memo, operatorCount int) *archive {
+func newArchive(memo *Memo, key archiveKey) *archive {
 	a := &archive{
 		Archive:       membershiptest.Archive{AdminKey: membershiptest.DeriveKey("admin"), PublisherKey: membershiptest.DeriveKey("publisher")},
 		serverIndexes: map[signing.PublicKey]int{}, pages: pageStore{pages: manifest.PageSet{}}, memo: memo,
 	}
 	founding := membership.Founding{Admins: []signing.PublicKey{a.AdminKey.Public()}, AdminThreshold: 1, Publishers: []signing.PublicKey{a.PublisherKey.Public()}}
-	for index := range operatorCount {
-		founding.Operators = append(founding.Operators, a.addOperator(index))
+	for index := range key.operatorCount + 1 {
+		a.admissions = append(a.admissions, a.addOperator(index))
 	}
-	a.admission = a.addOperator(operatorCount)
+	founding.Operators = a.admissions[:key.operatorCount]
+	if key.isGrown {
+		founding.Operators = a.admissions[:1]
+	}
 	a.Genesis = must(membership.NewGenesis("Simulated archive", membership.DefaultPolicy(), founding))
 	a.ID = a.Genesis.ArchiveID()
 	a.genesis = a.getState(certificate.GenesisHeader(a.Genesis), a.Genesis.Members)

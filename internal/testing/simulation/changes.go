@@ -63,9 +63,9 @@ func (a *archive) signChange(c change) changeset.Change {
 	case claimVote:
 		signed = membership.NewVoteClaim(a.ID, a.ServerKeys[c.subject], getOperatorName(a.operatorIndexes[c.subject]), uint64(c.caughtUpEpoch))
 	case admitOperator:
-		signed.Change = membership.Change{Kind: membership.AdmitOperator, LastValidEpoch: lastValidEpoch, Admission: &a.admission}
+		signed.Change = membership.Change{Kind: membership.AdmitOperator, LastValidEpoch: lastValidEpoch, Admission: &a.admissions[c.subject]}
 		// Three sponsors leave two if one of them is removed first.
-		signed = signed.Endorse(a.ID, a.AdminKey, a.OperatorKeys[len(a.OperatorKeys)-1]).Endorse(a.ID, a.OperatorKeys[:min(3, len(a.OperatorKeys))]...)
+		signed = signed.Endorse(a.ID, a.AdminKey, a.OperatorKeys[c.subject]).Endorse(a.ID, a.OperatorKeys[:min(3, len(a.OperatorKeys))]...)
 	case removeOperator:
 		signed.Change = membership.Change{Kind: membership.RemoveOperator, LastValidEpoch: lastValidEpoch, Operator: getOperatorName(int(c.subject))}
 		signed = signed.Endorse(a.ID, a.OperatorKeys[c.subject])

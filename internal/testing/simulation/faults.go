@@ -25,7 +25,6 @@ const (
 
 // injectFaults schedules the scenario's faults and changes.
 func (w *world) injectFaults() {
-	w.runGossip()
 	for at := w.drawDuration(w.scenario.faultInterval); at < w.scenario.faultDuration && len(w.scenario.faults) > 0; at += w.drawDuration(w.scenario.faultInterval) {
 		w.runAfter(at, func() {
 			w.injectFault(chooseOption(w.random, w.scenario.faults...), chooseOption(w.random, w.processes...))
@@ -42,7 +41,7 @@ func (w *world) startChange(kind changeKind, index int) {
 	case claimVote:
 		w.claimVote(w.archive.getFirstServer(operatorIndex) + 1)
 	case admitOperator:
-		w.submit(change{kind: kind})
+		w.submit(change{kind: kind, subject: uint8(w.scenario.operatorCount)})
 		w.claimVote(w.archive.getFirstServer(w.scenario.operatorCount))
 	case removeOperator:
 		w.submit(change{kind: kind, subject: uint8(operatorIndex)})
@@ -157,7 +156,7 @@ func (w *world) cloneKey(p *process) {
 	}
 	w.record("second copy of a key", p.serverIndex)
 	p.isCloned = true
-	clone := &process{world: w, serverIndex: p.serverIndex, key: p.key, disk: p.disk, isCloned: true, wallOffset: time.Second}
+	clone := &process{world: w, serverIndex: p.serverIndex, key: p.key, disk: p.disk, anchorEpoch: p.anchorEpoch, isCloned: true, wallOffset: time.Second}
 	w.processes = append(w.processes, clone)
 	clone.start()
 }

@@ -15,21 +15,26 @@ const maxTransitionCount = 500_000
 // Simulators may share one. The zero value is empty.
 type Memo struct {
 	mutex           sync.Mutex
-	archives        map[int]*archive
+	archives        map[archiveKey]*archive
 	transitionCount atomic.Int64
 }
 
-func (m *Memo) getArchive(operatorCount int) *archive {
+type archiveKey struct {
+	operatorCount int
+	isGrown       bool
+}
+
+func (m *Memo) getArchive(key archiveKey) *archive {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.archives == nil || m.transitionCount.Load() > maxTransitionCount {
-		m.archives = map[int]*archive{}
+		m.archives = map[archiveKey]*archive{}
 		m.transitionCount.Store(0)
 	}
-	if m.archives[operatorCount] == nil {
-		m.archives[operatorCount] = newArchive(m, operatorCount)
+	if m.archives[key] == nil {
+		m.archives[key] = newArchive(m, key)
 	}
-	return m.archives[operatorCount]
+	return m.archives[key]
 }
 
 // memoTable caches a pure function. It is safe for concurrent use, and the zero value is empty.

@@ -31,6 +31,7 @@ var mutations = []mutation{
 	{"no abstention in the next epoch", "consensus/epoch/restart.go", "m.epoch == m.restart.epoch+1 && m.round.number == 0", "false", "TestRestartAbstainsBeyondTheHighestPosition", NoDoubleSignature},
 	{"single restart query", "consensus/epoch/restart.go", "case repeatedCount >= m.voters.QuorumSize():", "case max(answerCount, repeatedCount) >= m.voters.QuorumSize():", "TestRestartAsksTwice", NoDoubleSignature},
 	{"no restart after a voter change", "consensus/epoch/restart.go", "isObsolete = previous.epoch == m.restart.epoch &&", "isObsolete = false &&", "TestRestartRepeatsAfterAVoterChange", NoDoubleSignature},
+	{"no anchor", "consensus/epoch/machine.go", " || m.config.RequiredEpoch >= m.epoch", "", "TestGrowthSchedulesAreSafeAndLive", Agreement},
 	{"lock not saved", "consensus/epoch/machine.go", "	if state.Lock != nil {", "	if false {", randomEpochTest, Agreement},
 	{"one vote per server", "format/membership/membership.go", "d.voters = append(d.voters, operator.Voter)", "for _, server := range d.activeServers[index] { d.voters = append(d.voters, m.Servers[server].Key) }", randomEpochTest, OperatorQuorum},
 	{"repeated signers count", "format/certificate/vote.go", "share.VoterIndex <= q.Signatures[position-1].VoterIndex", "share.VoterIndex < q.Signatures[position-1].VoterIndex", randomEpochTest, OperatorQuorum},

@@ -26,7 +26,8 @@ type process struct {
 	key         signing.PublicKey
 	disk        disk
 	// backups holds earlier contents of the disk.
-	backups []disk
+	backups     []disk
+	anchorEpoch uint64
 
 	// machine is nil while the process is down.
 	machine     *epoch.Machine
@@ -65,7 +66,7 @@ func (p *process) start() {
 	}
 	p.pausedUntil, p.timerAt, p.restartEpoch = 0, epoch.Never, 0
 	p.machine = epoch.New(epoch.Config{
-		Key: p.key, Incarnation: incarnation, Signatures: p, Application: p,
+		Key: p.key, Incarnation: incarnation, Signatures: p, Application: p, RequiredEpoch: p.anchorEpoch,
 		RoundTimeout: roundTimeout, EpochInterval: w.scenario.epochInterval,
 	}, p.disk.state)
 	age := w.now + p.wallOffset - time.Duration(w.chain[p.disk.epoch].header.UnixMilli)*time.Millisecond
@@ -77,6 +78,7 @@ func (p *process) start() {
 
 func (p *process) advance(age time.Duration) {
 	p.world.trace("advance: server %d has epoch %d", p.serverIndex, p.disk.epoch)
+	p.saveAnchor()
 	p.perform(p.machine.Advance(p.getTime(), p.disk.epoch, p.world.chain[p.disk.epoch].state.voters, age))
 }
 

@@ -11,6 +11,8 @@ const roundTimeout = time.Second
 // a schedule with every fault at once makes too little progress to reach deep states.
 type scenario struct {
 	operatorCount int
+	// isGrown leaves every operator but the first out of the genesis.
+	isGrown bool
 	// faultLimit bounds the operators that are Byzantine, cloned or without their voting state.
 	faultLimit     int
 	byzantineCount int

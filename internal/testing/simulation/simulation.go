@@ -71,6 +71,7 @@ func NewSimulator(memo *Memo) *Simulator { return &Simulator{Counters: Counters{
 // RunEpochSchedule runs the schedule of seed, and returns a *[Violation] or nil.
 func (s *Simulator) RunEpochSchedule(seed uint64) error {
 	w := s.newWorld(seed, drawScenario(seed))
+	w.runGossip()
 	w.injectFaults()
 	w.runUntil(w.scenario.faultDuration, nil)
 	w.checkLiveness()

@@ -93,6 +93,10 @@ func TestEpochSchedulesAreSafeAndLive(t *testing.T) {
 		"split vote", "saved file omitted", "lock hidden", "certificate withheld", "forged certificate refused", "invalid signature")
 }
 
+func TestGrowthSchedulesAreSafeAndLive(t *testing.T) {
+	runSchedules(t, 300, (*Simulator).RunGrowthSchedule, "founder restored", "former quorum restored", "empty disk", "old disk", "ledger discarded")
+}
+
 func TestStorageSchedulesAreSafeAndRecover(t *testing.T) {
 	runSchedules(t, 16, (*Simulator).RunStorageSchedule, "holder killed", "emergency repair", "audit loss")
 }

@@ -45,7 +45,7 @@ type pendingChange struct {
 }
 
 func (s *Simulator) newWorld(seed uint64, scenario scenario) *world {
-	w := &world{schedule: s.newSchedule(seed), scenario: scenario, archive: s.memo.getArchive(scenario.operatorCount)}
+	w := &world{schedule: s.newSchedule(seed), scenario: scenario, archive: s.memo.getArchive(archiveKey{scenario.operatorCount, scenario.isGrown})}
 	genesis := w.archive.genesis
 	w.chain = []block{{header: genesis.Header, hash: genesis.Header.Hash(), state: genesis}}
 	w.checker = newChecker()
