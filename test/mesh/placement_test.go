@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/placement"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet"
@@ -26,9 +25,8 @@ func (m *testMesh) generateRankedFile(prefix string) rankedFile {
 	m.t.Helper()
 	files, sourceDirectory := dataset.Plan(1, prefix, 1, dataset.FixedSize(3000)), filepath.Join(m.Directory(), "source")
 	m.require(dataset.Write(sourceDirectory, files))
-	archive, err := trustfile.Load(m.State().ArchiveFile)
+	members, err := testnet.PlanMembers(m.State().Topology)
 	m.require(err)
-	members := archive.Genesis.Members
 	var ranking []testnet.Server
 	for _, index := range placement.New(members, m.policy.ShardBits).RankAll(content.Shard(files[0].ID, m.policy.ShardBits)) {
 		ranking = append(ranking, m.State().Select(func(server testnet.Server) bool { return server.ID == members.Servers[index].Key })...)

@@ -20,7 +20,7 @@ func (n *Network) Grow(ctx context.Context) error {
 	if !state.Topology.FromInit {
 		return nil
 	}
-	planned, _, err := planArchive(state.Topology)
+	members, err := PlanMembers(state.Topology)
 	if err != nil {
 		return err
 	}
@@ -29,11 +29,11 @@ func (n *Network) Grow(ctx context.Context) error {
 	}
 	founder := n.State().Servers[0]
 	if !founder.Remote {
-		if err := admitMembers(ctx, state, founder, listAdmissions(planned.Members)); err != nil {
+		if err := admitMembers(ctx, state, founder, listAdmissions(members)); err != nil {
 			return fmt.Errorf("admit the members: %w", err)
 		}
 	}
-	operatorCount := len(planned.Members.Operators)
+	operatorCount := len(members.Operators)
 	if err := waitForMembership(ctx, []Server{founder}, operatorCount, 1); err != nil {
 		return err
 	}
@@ -113,4 +113,10 @@ func waitForMembership(ctx context.Context, servers []Server, operatorCount, vot
 		}
 		return err
 	})
+}
+
+// PlanMembers returns the operators and servers that a network of topology has once it has grown.
+func PlanMembers(topology Topology) (*membership.Membership, error) {
+	planned, _, err := planArchive(topology)
+	return planned.Members, err
 }
