@@ -1,15 +1,18 @@
 #!/usr/bin/env bash
-# Measures reads: a whole mesh, one server beside nginx, Caddy and Kubo, verification, and the
-# reader's commands beside rclone. The defaults need Linux, 32 cores and 64 GB of memory.
+# Measures reads: the emulated reference network beside an nginx redirector, a mesh on plain loopback,
+# one server beside nginx, Caddy and Kubo, verification, and the reader's commands beside rclone.
+# The defaults need Linux, 32 cores and 64 GB of memory.
 #
 # Override a setting in the environment or on make's command line. For a small machine:
 #
-#	make benchmark OPERATORS=7 SERVERS=14 RATE=1000 FILES=2000 LARGE_FILE_BYTES=100000000
+#	make benchmark WIDE_AREA_SERVERS=16 OPERATORS=7 SERVERS=14 RATE=1000 FILES=2000 LARGE_FILE_BYTES=100000000
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-: "${PARTS:=mesh serving verification commands}"
-: "${OPERATORS:=150}" "${SERVERS:=600}" "${CASES:=all}" "${RATE:=20000}" "${FILES:=20000}"
+: "${PARTS:=wide_area mesh serving verification commands}"
+# WIDE_AREA_RATE=1 is the reference load, 2.2 GB/s at 60 servers. Check the report's CPU figures before trusting it.
+: "${WIDE_AREA_SERVERS:=60}" "${WIDE_AREA_RATE:=1}" "${WIDE_AREA_DURATION:=120s}" "${WIDE_AREA_FLAGS:=}"
+: "${OPERATORS:=15}" "${SERVERS:=60}" "${CASES:=all}" "${RATE:=20000}" "${FILES:=20000}"
 : "${LARGE_FILE_BYTES:=1073741824}" "${TREE_FILES:=10000}" "${REPEATS:=3}"
 # mirrormesh uses reno on loopback, so the peers get it too, in a network namespace. If that is not
 # permitted, CONGESTION= keeps the system's default, which may be unfair to them.
@@ -28,7 +31,7 @@ declare -A program_sources=(
 	[rclone]="micromamba install -c conda-forge rclone, or https://rclone.org/downloads/"
 )
 declare -A part_programs=(
-	[mesh]="" [verification]=""
+	[wide_area]="nginx" [mesh]="" [verification]=""
 	[serving]="nginx caddy ipfs wrk curl taskset pgrep /usr/bin/time ${CONGESTION:+unshare ip}"
 	[commands]="nginx rclone hyperfine python3 /usr/bin/time"
 )
@@ -50,6 +53,21 @@ check_programs() {
 	((status == 0)) || echo "Install these, or leave their parts out of PARTS=\"$PARTS\"." >&2
 	return $status
 }
+
+# Each repetition draws a seed, and replays its trace against the mesh and then against the peer.
+# shellcheck disable=SC2086 # WIDE_AREA_FLAGS is a list.
+measure_wide_area() (
+	directory=$(mktemp -d) || exit
+	trap 'bin/mirrormesh-testnet down --dir "$directory" && rm -r "$directory"' EXIT
+	bin/mirrormesh-testnet wide-area up --dir "$directory" --servers "$WIDE_AREA_SERVERS" || exit
+	for _ in $(seq "$REPEATS"); do
+		seed=$RANDOM
+		for is_peer in false true; do
+			bin/mirrormesh-testnet wide-area run --dir "$directory" --output "$directory/results" --seed $seed --peer=$is_peer \
+				--rate "$WIDE_AREA_RATE" --duration "$WIDE_AREA_DURATION" $WIDE_AREA_FLAGS || exit
+		done
+	done
+)
 
 # shellcheck disable=SC2086 # MESH_FLAGS is a list.
 measure_mesh() {

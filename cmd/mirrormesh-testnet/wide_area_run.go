@@ -80,6 +80,7 @@ func addScenarioFlags(flags *pflag.FlagSet, s *widearea.Scenario) {
 	flags.StringVar(&s.UpgradeDirectory, "upgrade-bin", "", "`DIRECTORY` with the programs that an upgrade starts")
 	flags.BoolVar(&s.IsPeer, "peer", false, "read from nginx mirrors behind a redirector instead; nginx must be on PATH")
 	flags.BoolVar(&s.IsRecorded, "record", false, "run the recorder beside the load, and check its record")
+	flags.BoolVar(&s.IsReadersOnly, "readers-only", false, "leave the servers' machines out, so that they can lose power")
 	flags.DurationVar(&s.SettleTimeout, "settle-timeout", s.SettleTimeout, "longest wait, before the run, until every server is verified")
 }
 

@@ -103,7 +103,7 @@ func Run(ctx context.Context, configFile string, options Options) (err error) {
 		if err != nil {
 			return err
 		}
-		stopProxy, proxyErr := startProxy(serverConfig.Public.Listen, hooks.PublicListen, c.publicWrappers)
+		stopProxy, proxyErr := startProxy(serverConfig.Public, hooks.PublicListen, c.publicWrappers)
 		if proxyErr != nil {
 			return proxyErr
 		}

@@ -2,6 +2,7 @@ package byzantine
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -9,11 +10,13 @@ import (
 	"net/http"
 	"net/http/httputil"
 	"net/netip"
+	"net/url"
 	"slices"
 	"strings"
 	"sync"
 	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/config"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
 
@@ -26,17 +29,24 @@ const (
 // middleware wraps the handler of the public listener.
 type middleware = func(next http.Handler) http.Handler
 
-// startProxy forwards the requests to publicAddress through wrappers to the node at innerAddress.
-func startProxy(publicAddress, innerAddress string, wrappers []middleware) (stop func() error, err error) {
-	listener, err := net.Listen("tcp", publicAddress)
+// startProxy forwards the requests to the public listener through wrappers to the node at innerAddress.
+func startProxy(public config.Public, innerAddress string, wrappers []middleware) (stop func() error, err error) {
+	publicURL, err := url.Parse(public.URL)
+	if err != nil {
+		return nil, err
+	}
+	listener, err := openPublicListener(public)
 	if err != nil {
 		return nil, err
 	}
 	var handler http.Handler = &httputil.ReverseProxy{
 		Rewrite: func(request *httputil.ProxyRequest) {
-			request.Out.URL.Scheme, request.Out.URL.Host = "http", innerAddress
+			request.Out.URL.Scheme, request.Out.URL.Host = publicURL.Scheme, innerAddress
 		},
-		Transport:  &http.Transport{MaxIdleConnsPerHost: proxyIdleConnectionCount, DisableCompression: true},
+		Transport: &http.Transport{
+			MaxIdleConnsPerHost: proxyIdleConnectionCount, DisableCompression: true,
+			TLSClientConfig: &tls.Config{ServerName: publicURL.Hostname()},
+		},
 		BufferPool: new(bufferPool),
 		ErrorLog:   slog.NewLogLogger(slog.DiscardHandler, slog.LevelError),
 	}
@@ -53,6 +63,17 @@ func startProxy(publicAddress, innerAddress string, wrappers []middleware) (stop
 		}
 		return closeErr
 	}, nil
+}
+
+func openPublicListener(public config.Public) (net.Listener, error) {
+	if public.CertificateFile == "" {
+		return net.Listen("tcp", public.Listen)
+	}
+	certificate, err := tls.LoadX509KeyPair(public.CertificateFile, public.KeyFile)
+	if err != nil {
+		return nil, err
+	}
+	return tls.Listen("tcp", public.Listen, &tls.Config{Certificates: []tls.Certificate{certificate}})
 }
 
 // findInnerAddress returns the port after the admin port, which the test network reserves for this.

@@ -102,7 +102,7 @@ func (m *Mesh) collectArrivals(ctx context.Context, own arrival, timeout time.Du
 		if failure == "" {
 			failure = next.Error
 		}
-		if len(arrived) == len(m.Machines) {
+		if len(arrived) == len(m.Machines)-m.absentCount {
 			endWait()
 		}
 	}

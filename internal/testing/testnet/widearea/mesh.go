@@ -42,6 +42,8 @@ type Mesh struct {
 
 	network  *testnet.Network
 	progress io.Writer
+	// absentCount machines take no part in the current run.
+	absentCount int
 }
 
 // Up creates this machine's servers with their files, and starts them when all machines have done so.

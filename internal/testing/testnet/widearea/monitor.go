@@ -99,7 +99,7 @@ func (r *run) readCountersAt(ctx context.Context, offset time.Duration) (counter
 	return counters, errors.Join(err, statErr, ownErr)
 }
 
-// readInterfaceCounters counts packet headers and retransmissions too.
+// readInterfaceCounters counts packet headers, and packets that the link later drops.
 func (r *run) readInterfaceCounters(system procfs.FS) (emulator.Counters, error) {
 	name, nameErr := findInterface(r.Machines[(r.MachineIndex+1)%len(r.Machines)].Host)
 	interfaces, err := system.NetDev()

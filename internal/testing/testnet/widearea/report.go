@@ -74,8 +74,12 @@ func (r *Report) Check() error {
 
 func (r *Report) String() string {
 	var text strings.Builder
-	fmt.Fprintf(&text, "%d servers, %d machines, first read at Unix time %d\n%+v\n\n",
-		len(r.coordinator.Members), len(r.results), r.coordinator.StartTime.Unix(), r.scenario)
+	subject := "mirrormesh"
+	if r.scenario.IsPeer {
+		subject = "nginx redirector and mirrors"
+	}
+	fmt.Fprintf(&text, "%s: %d servers, %d machines, first read at Unix time %d\n%+v\n\n",
+		subject, len(r.coordinator.Members), len(r.results), r.coordinator.StartTime.Unix(), r.scenario)
 	for _, writeSection := range []func(io.Writer){r.writeLatencies, r.writeTimeline, r.writeMachines, r.writeTotals, r.writeDetails} {
 		table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
 		writeSection(table)

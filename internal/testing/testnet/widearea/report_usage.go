@@ -119,6 +119,10 @@ func (r *Report) writeTotals(output io.Writer) {
 	}
 	p50, p99 := r.saves.computePercentiles((*sample).countLatency)
 	fmt.Fprintf(output, "saves: %d, p50 %s ms, p99 %s ms, %d failed\n", len(r.saves), formatLatency(p50), formatLatency(p99), len(r.saves.selectSamples(isFailed)))
+	if r.scenario.IsReadersOnly {
+		fmt.Fprintln(output, "the servers were not observed, so their bytes are missing above")
+		return
+	}
 	fmt.Fprintf(output, "unverified servers that had no fault: at most %d at once; repairs started: %.0f\n", maxUnverifiedCount, sumSeries(counters, "repair_started_total"))
 	fmt.Fprintln(output, "counters:", formatCounters(counters))
 }

@@ -42,8 +42,17 @@ type run struct {
 // outputDirectory and returns them: those of all machines on the coordinator, and elsewhere this
 // machine's own if the coordinator did not take them.
 func (m *Mesh) Run(ctx context.Context, scenario Scenario, outputDirectory string) (results []Result, err error) {
+	m.absentCount = 0
+	for index, machine := range m.Machines {
+		if scenario.IsReadersOnly && machine.Role != roleCoordinator && machine.Role != roleReader {
+			if index == m.MachineIndex {
+				return nil, nil
+			}
+			m.absentCount++
+		}
+	}
 	r := &run{Mesh: m, Scenario: scenario, state: m.network.State()}
-	result := Result{Scenario: scenario, Machine: m.Machines[m.MachineIndex], MachineCount: len(m.Machines)}
+	result := Result{Scenario: scenario, Machine: m.Machines[m.MachineIndex], MachineCount: len(m.Machines) - m.absentCount}
 	err = errors.Join(os.MkdirAll(outputDirectory, 0o755), r.planLoad())
 	if !r.IsPeer {
 		result.addWarning(r.waitUntilSettled(ctx))

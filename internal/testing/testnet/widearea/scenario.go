@@ -2,6 +2,7 @@ package widearea
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -71,6 +72,8 @@ type Scenario struct {
 	IsPeer bool
 	// IsRecorded runs the recorder and the checker beside the load.
 	IsRecorded bool
+	// IsReadersOnly leaves the servers' machines out of the run, so that they can lose power during it.
+	IsReadersOnly bool
 	// SettleTimeout bounds the wait, before the run, until every honest server is verified.
 	SettleTimeout time.Duration
 }
@@ -115,6 +118,8 @@ func (s Scenario) Validate() error {
 	switch {
 	case s.CheatFraction > 0 && len(s.CheatKinds) == 0:
 		return fmt.Errorf("cheating=%v needs at least one of cheat-kinds", s.CheatFraction)
+	case s.IsReadersOnly && (s.OfflineFraction+s.CheatFraction > 0 || s.Event != "" || s.IsPeer):
+		return errors.New("readers-only needs offline=0 and cheating=0, and excludes event and peer")
 	case s.Event == "":
 		return nil
 	case !slices.Contains(EventNames, s.Event):
