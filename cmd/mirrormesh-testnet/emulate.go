@@ -18,7 +18,11 @@ func newEmulateCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 		Hidden:  true,
 	}
+	firstServer := command.Flags().Int("first-server", -1, "run only the relay process that starts at this server `INDEX`")
 	return setNetworkRunner(command, func(network *testnet.Network, _ []string) error {
+		if *firstServer >= 0 {
+			return emulator.RunRelay(command.Context(), network, *firstServer)
+		}
 		return emulator.Run(command.Context(), network)
 	})
 }

@@ -277,8 +277,12 @@ func assignLocations(state *State, directory string, options Options) (err error
 
 func writeNetworkFiles(state *State, genesis membership.Genesis) error {
 	archive := trustfile.File{Genesis: genesis}
-	for _, server := range state.SelectBootstrapServers() {
-		archive.ServerURLs = append(archive.ServerURLs, server.PublicURL)
+	if len(genesis.Members.Regions) > 0 {
+		archive.AddServers(genesis.Members, func(index int) string { return state.Servers[index].PublicURL })
+	} else {
+		for _, server := range state.SelectBootstrapServers() {
+			archive.ServerURLs = append(archive.ServerURLs, server.PublicURL)
+		}
 	}
 	err := errors.Join(
 		archive.Save(state.ArchiveFile),

@@ -1,7 +1,9 @@
 package emulator
 
 import (
+	"errors"
 	"fmt"
+	"net/http"
 	"net/netip"
 	"slices"
 	"sync"
@@ -9,6 +11,9 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet"
 )
+
+// noServer is the owner of a connection that no server opened.
+const noServer = -1
 
 // ownerIndex finds the server that opened a connection. All servers dial from 127.0.0.1, so only the
 // descriptor tables of their processes tell them apart.
@@ -24,6 +29,24 @@ type ownerIndex struct {
 }
 
 func newOwnerIndex(network *testnet.Network) *ownerIndex { return &ownerIndex{network: network} }
+
+// ServeHTTP answers with the index of the server that opened a connection, or with noServer.
+func (o *ownerIndex) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	source, sourceErr := netip.ParseAddrPort(request.PathValue("source"))
+	destination, err := netip.ParseAddrPort(request.PathValue("destination"))
+	if err := errors.Join(sourceErr, err); err != nil {
+		http.Error(writer, err.Error(), http.StatusBadRequest)
+		return
+	}
+	switch index, isFound, err := o.findServer(source, destination); {
+	case err != nil:
+		http.Error(writer, err.Error(), http.StatusInternalServerError)
+	case isFound:
+		fmt.Fprint(writer, index)
+	default:
+		fmt.Fprint(writer, noServer)
+	}
+}
 
 // findServer returns the index of the server whose socket is bound to source and connected to destination.
 func (o *ownerIndex) findServer(source, destination netip.AddrPort) (index int, isFound bool, err error) {

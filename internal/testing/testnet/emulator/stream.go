@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -20,9 +21,8 @@ const (
 type link struct {
 	// rateMbit is 0 for a link without a limit.
 	rateMbit int
-
-	mutex    sync.Mutex
-	freeTime time.Time
+	// freeUnixNano is when the link will have sent all that is queued.
+	freeUnixNano atomic.Int64
 }
 
 // reserve queues byteCount bytes at now, and returns the time until the last one has passed.
@@ -30,13 +30,14 @@ func (l *link) reserve(now time.Time, byteCount int) time.Duration {
 	if l.rateMbit == 0 || byteCount == 0 {
 		return 0
 	}
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if l.freeTime.Before(now) {
-		l.freeTime = now
+	duration := time.Duration(8*byteCount) * time.Microsecond / time.Duration(l.rateMbit)
+	for {
+		previous := l.freeUnixNano.Load()
+		next := max(previous, now.UnixNano()) + duration.Nanoseconds()
+		if l.freeUnixNano.CompareAndSwap(previous, next) {
+			return time.Duration(next - now.UnixNano())
+		}
 	}
-	l.freeTime = l.freeTime.Add(time.Duration(8*byteCount) * time.Microsecond / time.Duration(l.rateMbit))
-	return l.freeTime.Sub(now)
 }
 
 // socket is the part of [net.TCPConn] that a relay uses.

@@ -66,6 +66,8 @@ func (r *Report) Check() error {
 		return fmt.Errorf("%d answers were wrong; the first: %s", len(wrong), r.describeSample(wrong[0]))
 	case r.coordinator.IsViolated:
 		return errors.New("the checker did not pass the record")
+	case slices.ContainsFunc(r.results, func(result Result) bool { return result.HasEquipmentFailed }):
+		return errors.New("the equipment failed; see the warnings")
 	case len(r.results) != r.coordinator.MachineCount:
 		return fmt.Errorf("only %d of %d machines delivered a result", len(r.results), r.coordinator.MachineCount)
 	}

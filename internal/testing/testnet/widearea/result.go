@@ -50,6 +50,8 @@ type Result struct {
 	// ReaderBytes counts what the machine's readers received.
 	ReaderBytes int64
 	Warnings    []string
+	// HasEquipmentFailed is set if a fault could not be injected or a counter not be read.
+	HasEquipmentFailed bool
 
 	// The coordinator alone sets the fields below. Verdict is the checker's report, or empty.
 	Members    []testnet.Server

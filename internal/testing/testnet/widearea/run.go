@@ -206,7 +206,9 @@ func (r *run) measureLoad(ctx context.Context, result *Result, record *recording
 	_, _, barrierErr := r.waitAtBarrier(ctx, fmt.Sprint("end ", r.startTime.Unix()), computeTimeout(r.CrowdFileBytes)+readTimeout, nil, nil)
 	countErr := r.countTotalBytes(ctx, result, firstCounters)
 	endFaults()
-	result.addWarning(errors.Join(replayErr, monitorErr, barrierErr, countErr, faults.Wait()))
+	err := errors.Join(replayErr, monitorErr, barrierErr, countErr, faults.Wait())
+	result.addWarning(err)
+	result.HasEquipmentFailed = err != nil
 	result.StartTime, result.Samples = r.startTime, samples
 	if r.IsCoordinator() {
 		result.Members, result.Faults = r.state.Servers, r.faults

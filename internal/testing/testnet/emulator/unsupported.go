@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"os/exec"
 )
 
 // An emulated mesh cannot be created without Linux.
@@ -15,3 +16,7 @@ func findSocketInode(_, _ netip.AddrPort) (uint32, error) { return 0, errors.Err
 func listSocketInodes(int) []uint32 { return nil }
 
 func tuneSocket(*net.TCPConn) {}
+
+func mapHosts(string, int) ([]host, error) { return nil, errors.ErrUnsupported }
+
+func endWithParent(*exec.Cmd) {}
