@@ -15,9 +15,9 @@ const (
 	maxWindowDuration = 500 * time.Millisecond
 	// initialWindowBytes covers nine files in ten with one round trip.
 	initialWindowBytes = 2 * cache.PieceSize
-	// slowSourceWindowBytes is the window of a fast client while the sources are the bottleneck.
-	slowSourceWindowBytes = 8 * cache.PieceSize
-	maxWindowBytes        = 32 * cache.PieceSize
+	maxWindowBytes     = 32 * cache.PieceSize
+	// minSourceBytesPerSecond is assumed of slower sources, which more connections may make faster.
+	minSourceBytesPerSecond = 16 << 20
 	// directReadDuration amortizes the round trip of a read that bypasses the cache, and has no read-ahead.
 	directReadDuration = 2 * time.Second
 )
@@ -28,9 +28,8 @@ func (c *rangeCopier) computeWindow(duration time.Duration) int64 {
 	if c.output.byteCount == 0 {
 		return initialWindowBytes
 	}
-	clientBytes := c.output.computeClientRate() * duration.Seconds()
-	sourceBytes := max(c.output.computeDeliveryRate()*duration.Seconds(), slowSourceWindowBytes)
-	return max(int64(min(clientBytes, sourceBytes, maxWindowBytes)), content.GroupSize)
+	bytesPerSecond := min(c.output.computeClientRate(), max(c.output.computeDeliveryRate(), minSourceBytesPerSecond))
+	return max(int64(min(bytesPerSecond*duration.Seconds(), maxWindowBytes)), content.GroupSize)
 }
 
 // fetchPiece is a [cache.FetchFunc] that updates minFetchLatency.
