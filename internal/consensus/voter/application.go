@@ -31,7 +31,7 @@ func (a application) BuildProposal(allowEmpty bool, targetBytes int) (certificat
 			continue // The oldest changes were certified already, and others may wait behind them.
 		}
 		// The ledger may have caught up since the machine last advanced.
-		if proposal.Header.ParentHash != a.parent.HeaderHash || len(proposal.Set) == 0 && !allowEmpty {
+		if proposal.Header.ParentHash != a.parent.HeaderHash || (len(proposal.Set) == 0 && !allowEmpty) {
 			break
 		}
 		return proposal.Header, signing.Encode(proposal.Set), true

@@ -41,7 +41,12 @@ type server struct {
 const messageDelay = 5 * time.Millisecond
 
 func startCluster(t *testing.T, operatorCount, serverCount int, configure func(int, *Config)) *cluster {
-	c := &cluster{t: t, archive: membershiptest.New(operatorCount, serverCount), mesh: transporttest.NewMesh(), configure: configure}
+	return startArchiveCluster(t, membershiptest.New(operatorCount, serverCount), configure)
+}
+
+func startArchiveCluster(t *testing.T, archive membershiptest.Archive, configure func(int, *Config)) *cluster {
+	serverCount := len(archive.ServerKeys)
+	c := &cluster{t: t, archive: archive, mesh: transporttest.NewMesh(), configure: configure}
 	c.mesh.SetDelay(messageDelay)
 	for range serverCount {
 		c.servers = append(c.servers, c.newServer())

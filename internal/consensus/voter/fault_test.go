@@ -160,7 +160,7 @@ func TestNoCommitLeavesWhileTheLockCannotBeSynced(t *testing.T) {
 		}
 		config.FileSystem = errorfs.Wrap(config.FileSystem, failure)
 		config.Network = interceptingNetwork{Network: config.Network, rewrite: func(_ signing.PublicKey, message *epoch.Message) []*epoch.Message {
-			if message.Kind == epoch.KindDecision || message.Vote != nil && message.Vote.Vote.Type == certificate.Commit {
+			if message.Kind == epoch.KindDecision || (message.Vote != nil && message.Vote.Vote.Type == certificate.Commit) {
 				commitCount.Add(1)
 			}
 			return []*epoch.Message{message}

@@ -24,6 +24,9 @@ const (
 	MethodSubmit = "voter.submit/1"
 	// MethodBulkSubmit is MethodSubmit for a larger request.
 	MethodBulkSubmit = "voter.bulk-submit/1"
+	// MethodDelegate takes a [changeset.Change] of at most [epoch.MaxInlineBytes] from a server
+	// without a vote, submits it, and returns the number of the epoch that has its effect.
+	MethodDelegate = "voter.delegate/1"
 	// MethodWake is one-way, and carries the [epoch.Position] of a voter whose pending change
 	// the proposer has not certified. The receiver starts its round timer.
 	MethodWake = "voter.wake/1"
@@ -55,6 +58,8 @@ func (s *Service) registerHandlers() {
 	network.Handle(MethodBulkMessage, bulk(epoch.MaxControlBytes+epoch.MaxChangeSetBytes), s.handleMessage)
 	network.Handle(MethodSubmit, high(epoch.MaxInlineBytes), s.handleSubmit)
 	network.Handle(MethodBulkSubmit, bulk(changeset.MaxChangeBytes+envelopeBytes), s.handleSubmit)
+	// A delegated change waits for a whole epoch, so it must not hold the budget of votes.
+	network.Handle(MethodDelegate, bulk(epoch.MaxInlineBytes), s.handleDelegate)
 	network.Handle(MethodWake, high(envelopeBytes), s.handleWake)
 	network.Handle(MethodProbe, high(envelopeBytes), func(context.Context, signing.PublicKey, []byte) ([]byte, error) { return nil, nil })
 }

@@ -157,7 +157,7 @@ func (s *Service) watchPool() {
 	// Drop certified and rejected changes up to the first that is still pending.
 	hasPending := false
 	s.pool.removeIf(func(entry *poolEntry) bool {
-		hasPending = hasPending || !entry.isLocal && !s.isRejected(entry)
+		hasPending = hasPending || (!entry.isLocal && !s.isRejected(entry))
 		return !hasPending && !entry.isLocal
 	})
 	state.wakeCount++

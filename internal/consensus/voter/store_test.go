@@ -67,7 +67,7 @@ func TestPowerLossAtEveryOperationKeepsTheLastSavedState(t *testing.T) {
 			for _, percent := range []int{0, 30, 70, 100} {
 				crashed := fileSystem.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: rand.New(rand.NewPCG(uint64(failedIndex), attemptedEpoch))})
 				_, actual := openTestStore(t, crashed, 1)
-				if actual.Epoch < savedEpoch || actual.Epoch != 0 && !reflect.DeepEqual(actual, newTestState(actual.Epoch)) {
+				if actual.Epoch < savedEpoch || (actual.Epoch != 0 && !reflect.DeepEqual(actual, newTestState(actual.Epoch))) {
 					t.Fatalf("failedIndex=%d unsyncedPercent=%d: recovered epoch=%d, expected the intact state of epoch %d or later", failedIndex, percent, actual.Epoch, savedEpoch)
 				}
 			}

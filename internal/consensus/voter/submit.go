@@ -35,6 +35,11 @@ func getSubmitTime(byteCount int) time.Duration {
 // its effect, and returns that epoch. A *[changeset.Rejection] is this server's own verdict on
 // the change, never a peer's. After any other error the change may still be certified.
 func (s *Service) Submit(ctx context.Context, change changeset.Change) (uint64, error) {
+	isVoter := slices.Contains(s.config.Ledger.Current().Voters, s.key)
+	return s.submit(ctx, change, !isVoter && len(signing.Encode(change)) <= epoch.MaxInlineBytes)
+}
+
+func (s *Service) submit(ctx context.Context, change changeset.Change, mayDelegate bool) (uint64, error) {
 	startedAt := time.Now()
 	select {
 	case <-s.config.Ready:
@@ -57,6 +62,11 @@ func (s *Service) Submit(ctx context.Context, change changeset.Change) (uint64, 
 		}
 		if appliedEpoch != 0 || err != nil {
 			return appliedEpoch, err
+		}
+		if mayDelegate {
+			mayDelegate = false
+			submission.delegate(ctx)
+			continue
 		}
 		if err := submission.forwardUntil(ctx, ledgerChanged); err != nil {
 			return 0, err

@@ -1,0 +1,162 @@
+package voter
+
+import (
+	"context"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/peer/transport"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet"
+)
+
+// handshakeRoundTripCount covers TCP, TLS and the admission byte.
+const handshakeRoundTripCount = 3
+
+// wideArea gives a cluster the round trips of the reference network, the cost of opening each link,
+// and paused servers, which look reachable.
+type wideArea struct {
+	ctx        context.Context
+	mutex      sync.Mutex
+	regions    map[signing.PublicKey]int
+	openTimes  map[[2]signing.PublicKey]time.Time
+	pausedKeys []signing.PublicKey
+}
+
+// transmit waits until a message has arrived.
+func (w *wideArea) transmit(ctx context.Context, from, to signing.PublicKey) error {
+	if from == to {
+		return nil
+	}
+	w.mutex.Lock()
+	roundTrip := testnet.GetRoundTrip(w.regions[from], w.regions[to])
+	openTime, isOpened := w.openTimes[[2]signing.PublicKey{from, to}]
+	if !isOpened {
+		openTime = time.Now().Add(handshakeRoundTripCount * roundTrip)
+		w.openTimes[[2]signing.PublicKey{from, to}], w.openTimes[[2]signing.PublicKey{to, from}] = openTime, openTime
+	}
+	delay := max(0, time.Until(openTime)) + roundTrip/2
+	if slices.Contains(w.pausedKeys, from) || slices.Contains(w.pausedKeys, to) {
+		delay = time.Hour
+	}
+	w.mutex.Unlock()
+	return testnet.Sleep(ctx, delay)
+}
+
+type wideAreaNetwork struct {
+	transport.Network
+	*wideArea
+	self signing.PublicKey
+}
+
+func (n wideAreaNetwork) Send(to signing.PublicKey, method string, message []byte) {
+	go func() {
+		if n.transmit(n.ctx, n.self, to) == nil {
+			n.Network.Send(to, method, message)
+		}
+	}()
+}
+
+func (n wideAreaNetwork) Call(ctx context.Context, to signing.PublicKey, method string, request []byte) ([]byte, error) {
+	if err := n.transmit(ctx, n.self, to); err != nil {
+		return nil, err
+	}
+	response, err := n.Network.Call(ctx, to, method, request)
+	if err := n.transmit(ctx, to, n.self); err != nil {
+		return nil, err
+	}
+	return response, err
+}
+
+// runWideAreaCluster runs a cluster whose voters have opened their links to each other.
+func runWideAreaCluster(t *testing.T, operatorCount, serverCount int, run func(*cluster, *wideArea)) {
+	operatorRegions := []int{0, 1, 2, 0, 1, 0, 3, 1, 0, 2, 1, 0, 2, 1, 0}
+	synctest.Test(t, func(t *testing.T) {
+		w := &wideArea{ctx: t.Context(), regions: map[signing.PublicKey]int{}, openTimes: map[[2]signing.PublicKey]time.Time{}}
+		archive := membershiptest.NewCustom(operatorCount, serverCount, membership.DefaultPolicy(), func(founding *membership.Founding) {
+			founding.Regions = testnet.RegionNames[:]
+			for operatorIndex, operator := range founding.Operators {
+				region := operatorRegions[operatorIndex%len(operatorRegions)]
+				for index, server := range operator.Servers {
+					operator.Servers[index].Region, w.regions[server.Key] = testnet.RegionNames[region], region
+				}
+			}
+		})
+		c := startArchiveCluster(t, archive, func(_ int, config *Config) {
+			config.Network = wideAreaNetwork{config.Network, w, config.Key.Public()}
+		})
+		defer c.close()
+		c.mesh.SetDelay(0)
+		for range operatorCount {
+			c.saveFile(0, time.Minute)
+		}
+		run(c, w)
+	})
+}
+
+func (w *wideArea) pause(key signing.PublicKey) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.pausedKeys = append(w.pausedKeys, key)
+}
+
+func TestServerWithoutAVoteOpensNoLinkToDistantProposers(t *testing.T) {
+	runWideAreaCluster(t, 7, 8, func(c *cluster, w *wideArea) {
+		const submitter = 1 // The only server that does not vote.
+		countLinks := func() int {
+			w.mutex.Lock()
+			defer w.mutex.Unlock()
+			return len(w.openTimes) / 2
+		}
+		initialCount := countLinks()
+		c.saveFile(submitter, time.Minute)
+		if actual := countLinks() - initialCount; actual > delegateCandidateCount {
+			t.Errorf("the save opened %d links, expected at most %d to voters of its region", actual, delegateCandidateCount)
+		}
+		w.pause(c.getKey(0))
+		c.saveFile(submitter, requestTimeout)
+	})
+}
+
+// TestWideAreaSaveLatency logs the virtual time of Submit with 40 voters among 120 servers, of which
+// a tenth are paused. No gossip runs, so a server without a vote is several epochs behind.
+func TestWideAreaSaveLatency(t *testing.T) {
+	if os.Getenv("FULL_SIZE") == "" {
+		t.Skip("a measurement; set FULL_SIZE=1")
+	}
+	for _, meanInterval := range []time.Duration{5 * time.Second, 500 * time.Millisecond} {
+		runWideAreaCluster(t, 40, 120, func(c *cluster, w *wideArea) {
+			random := rand.New(rand.NewPCG(1, 1))
+			order := random.Perm(len(c.servers))
+			for _, serverIndex := range order[:len(order)/10] {
+				w.pause(c.getKey(serverIndex))
+			}
+			var saves sync.WaitGroup
+			latencies := map[bool][]time.Duration{}
+			for _, serverIndex := range order[len(order)/10:] {
+				time.Sleep(time.Duration(random.ExpFloat64() * float64(meanInterval)))
+				change, startedAt := c.newFileChange(), time.Now()
+				isVoter := slices.Contains(c.archive.Genesis.Members.VoterSet(), c.getKey(serverIndex))
+				saves.Go(func() {
+					c.submit(serverIndex, change, requestTimeout)
+					w.mutex.Lock()
+					defer w.mutex.Unlock()
+					latencies[isVoter] = append(latencies[isVoter], time.Since(startedAt).Round(time.Millisecond))
+				})
+			}
+			saves.Wait()
+			for _, isVoter := range []bool{true, false} {
+				sorted := slices.Sorted(slices.Values(latencies[isVoter]))
+				t.Logf("meanInterval=%v isVoter=%v saveCount=%d: p50=%v p90=%v max=%v",
+					meanInterval, isVoter, len(sorted), sorted[len(sorted)/2], sorted[len(sorted)*9/10], slices.Max(sorted))
+			}
+		})
+	}
+}
