@@ -96,6 +96,7 @@ func (a *AnchorStore) save(ctx context.Context, checkpoint certificate.Checkpoin
 // maintainAnchor saves the ledger's epoch once in each epoch interval. It saves at once a new
 // membership, and each epoch of a sole voter, which no other server needs to have seen.
 func (s *Service) maintainAnchor(ctx context.Context) {
+	s.introduceAnchorPeers() // Otherwise the first save could drop them.
 	policy := s.ledger.Genesis().Policy
 	ticker := time.NewTicker(policy.AttestationMinInterval)
 	defer ticker.Stop()

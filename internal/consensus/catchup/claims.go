@@ -133,7 +133,7 @@ func (s *Service) demoteClaimants(r *refresher, answers []peerStatus) {
 	members, knownEpoch := s.ledger.Current().Members, s.getKnownEpoch()
 	var claimants []int
 	for _, answer := range answers {
-		if answer.Epoch > knownEpoch || answer.Epoch == knownEpoch && answer.HasProposal {
+		if answer.Epoch > knownEpoch || (answer.Epoch == knownEpoch && answer.HasProposal) {
 			claimants = append(claimants, findOperator(members, answer.peer))
 		}
 	}

@@ -125,7 +125,7 @@ func (m *Machine) fetchChangeSets() {
 		}
 		m.sendToVoter(&Message{Kind: KindFetch, Header: &proposal.header}, source)
 	}
-	if len(m.offers) == 0 || !m.isActive && m.restart.isFinished || !m.hasElapsed(m.fetchAt) {
+	if len(m.offers) == 0 || (!m.isActive && m.restart.isFinished) || !m.hasElapsed(m.fetchAt) {
 		return
 	}
 	offer := m.offers[0]
@@ -141,7 +141,7 @@ func (m *Machine) fetchChangeSets() {
 func (m *Machine) answerFetch(voterIndex int, header certificate.Header) {
 	known := m.findBody(header.Hash())
 	// Large answers also share one rate, so that fetches never build a queue on a congested uplink.
-	if known == nil || m.now < m.nextFetchAt[voterIndex] || len(known.changeSet) > MaxInlineBytes && m.now < m.nextLargeFetchAt {
+	if known == nil || m.now < m.nextFetchAt[voterIndex] || (len(known.changeSet) > MaxInlineBytes && m.now < m.nextLargeFetchAt) {
 		return
 	}
 	m.nextLargeFetchAt = m.now + getTransferTime(len(known.changeSet))<<m.congestionShift

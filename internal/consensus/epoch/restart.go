@@ -30,8 +30,8 @@ type restartState struct {
 
 // mayVote reports whether this process may sign a proposal, prepare or commit in the current round.
 func (m *Machine) mayVote() bool {
-	isAbstaining := m.epoch == m.restart.epoch && m.round.number <= m.restart.round+1 ||
-		m.epoch == m.restart.epoch+1 && m.round.number == 0
+	isAbstaining := (m.epoch == m.restart.epoch && m.round.number <= m.restart.round+1) ||
+		(m.epoch == m.restart.epoch+1 && m.round.number == 0)
 	return m.restart.isFinished && !isAbstaining
 }
 

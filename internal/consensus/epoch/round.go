@@ -52,7 +52,7 @@ func (m *Machine) prepare() {
 	if m.lock != nil && m.lockedBody.hash != hash {
 		return
 	}
-	if m.findBody(hash) == nil || m.lock == nil && !m.config.Application.IsTimely(proposal.header) {
+	if m.findBody(hash) == nil || (m.lock == nil && !m.config.Application.IsTimely(proposal.header)) {
 		return
 	}
 	m.round.hasPrepared = true

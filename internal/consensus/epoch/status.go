@@ -53,7 +53,7 @@ func (m *Machine) ListMissingVoters() (missing []signing.PublicKey) {
 	phase := m.Phase()
 	timeout := certificate.Vote{Type: certificate.Timeout, Round: m.round.number}
 	for index, voter := range m.voters {
-		if phase == PhaseRestarting && m.restart.answers[index] == nil || phase == PhaseStalled && m.votes.findVote(timeout, index) == nil {
+		if (phase == PhaseRestarting && m.restart.answers[index] == nil) || (phase == PhaseStalled && m.votes.findVote(timeout, index) == nil) {
 			missing = append(missing, voter)
 		}
 	}

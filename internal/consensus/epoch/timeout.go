@@ -85,14 +85,14 @@ func getTransferTime(byteCount int) time.Duration {
 // getBlockingCount returns the fewest voters whose absence prevents a quorum. One of them is honest.
 func (m *Machine) getBlockingCount() int { return len(m.voters) - m.voters.QuorumSize() + 1 }
 
-// timeOut signs the round's timeout when the round is futile or has stalled, and sends it.
+// timeOut signs the round's timeout when the round is skipped or has stalled, and sends it.
 func (m *Machine) timeOut() {
 	if !m.restart.isFinished {
 		return
 	}
 	state := &m.round.timeout
 	if state.vote == nil {
-		state.isSkipped = m.isRoundFutile()
+		state.isSkipped = m.shouldSkipRound()
 		if !state.isSkipped && !state.isBlocked &&
 			(!m.isActive || !m.hasElapsed(m.round.timerStartedAt+m.getRoundTimeout()+m.getTransferAllowance())) {
 			return
@@ -119,8 +119,8 @@ func (m *Machine) timeOut() {
 	}
 }
 
-// isRoundFutile reports whether waiting for the round's timer would gain nothing.
-func (m *Machine) isRoundFutile() bool {
+// shouldSkipRound reports whether waiting for the round's timer would gain nothing.
+func (m *Machine) shouldSkipRound() bool {
 	proposerIndex := m.getProposer(m.round.number)
 	if !m.mayVote() || m.round.timeout.isDeclined || slices.Contains(m.round.checkedSenders, proposerIndex) {
 		return true
@@ -170,7 +170,7 @@ func (m *Machine) receiveTimeout(senderIndex int, message *Message) error {
 	if message.Vote.Voter != m.voters[senderIndex] {
 		return fmt.Errorf("voter=%s is not the sender", message.Vote.Voter)
 	}
-	if message.Round > m.round.number || message.IsResent && message.Round < m.round.number {
+	if message.Round > m.round.number || (message.IsResent && message.Round < m.round.number) {
 		m.sendPosition(message.Vote.Voter, message)
 	}
 	m.recordVote(&m.votes, *message.Vote, false)

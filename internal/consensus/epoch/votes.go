@@ -114,7 +114,7 @@ func (m *Machine) recordObservedVote(log *voteLog, signed *SignedVote) error {
 	}
 	share := certificate.VoteSignature{VoterIndex: uint32(voterIndex), Incarnation: vote.Incarnation, Signature: signed.Signature}
 	logged := log.findVote(vote, voterIndex)
-	if !log.isInWindow(vote.Round) || logged != nil && logged.isVerified && logged.headerHash == vote.HeaderHash && logged.VoteSignature == share {
+	if !log.isInWindow(vote.Round) || (logged != nil && logged.isVerified && logged.headerHash == vote.HeaderHash && logged.VoteSignature == share) {
 		return nil
 	}
 	quorum := certificate.Quorum{Round: vote.Round, Signatures: []certificate.VoteSignature{share}}
