@@ -2,6 +2,7 @@ package compatibility
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"errors"
 	"flag"
@@ -14,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/history"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet"
 )
 
@@ -42,6 +44,10 @@ func runShell(t *testing.T, script string, arguments ...string) {
 
 // startReleasedMesh builds both versions, and starts every server from the release.
 func startReleasedMesh(t *testing.T) *mixedMesh {
+	if *releaseRevision == "" {
+		t.Skip("needs -release REVISION and the Git history, and takes minutes")
+	}
+	t.Parallel()
 	directory, err := os.MkdirTemp("", "mirrormesh-upgrade-")
 	requireSuccess(t, err)
 	t.Cleanup(func() {
@@ -56,7 +62,7 @@ func startReleasedMesh(t *testing.T) *mixedMesh {
 	runShell(t, `git archive "$1" | tar -x -C "$2"; go build -C "$2" -trimpath -buildvcs=false -o "$3/" ./cmd/...`, *releaseRevision, t.TempDir(), m.releaseDirectory)
 	requireSuccess(t, os.Symlink(m.releaseDirectory, m.linkPath))
 	m.Network, err = testnet.Up(m.newContext(), testnet.Options{
-		Topology:  testnet.Topology{Seed: *seed, OperatorCount: 10, ServerCount: 14, Acceleration: *acceleration},
+		Topology:  testnet.Topology{Seed: *seed, OperatorCount: 10, ServerCount: 14, Acceleration: *acceleration, Format: 1},
 		Directory: filepath.Join(directory, "mesh"), BinaryDirectory: m.linkPath, Attached: true, Environment: []string{"GOMAXPROCS=2"},
 	})
 	requireSuccess(t, err)
@@ -128,9 +134,6 @@ func (m *mixedMesh) startRecorder(binaryDirectory string, recorderSeed uint64) (
 }
 
 func TestRollingUpgradeKeepsEveryPromise(t *testing.T) {
-	if *releaseRevision == "" {
-		t.Skip("needs -release REVISION and the Git history, and takes minutes")
-	}
 	m := startReleasedMesh(t)
 	stopReleaseRecorder, stopCurrentRecorder := m.startRecorder(m.releaseDirectory, *seed), m.startRecorder(m.currentDirectory, *seed+1)
 	// Each half has 5 voters and 2 other servers, so every quorum needs both versions.
@@ -161,9 +164,58 @@ func TestRollingUpgradeKeepsEveryPromise(t *testing.T) {
 	m.restartWith(m.releaseDirectory, halves[0][:2])
 	m.requireAllStayVerified("two rolled back")
 
-	output, err := exec.CommandContext(t.Context(), filepath.Join(m.currentDirectory, testnet.TestnetBinaryName), "check", stopReleaseRecorder(), stopCurrentRecorder()).CombinedOutput()
-	t.Logf("%s", output)
+	m.checkRecords(stopReleaseRecorder(), stopCurrentRecorder())
+}
+
+func (m *mixedMesh) checkRecords(paths ...string) {
+	program := filepath.Join(m.currentDirectory, testnet.TestnetBinaryName)
+	output, err := exec.CommandContext(m.t.Context(), program, append([]string{"check"}, paths...)...).CombinedOutput()
+	m.t.Logf("%s", output)
 	if err != nil {
-		t.Errorf("check: %v", err)
+		m.t.Errorf("check: %v", err)
+	}
+}
+
+func TestUpgradeOfServersAndFormatFailsNoReadOrSave(t *testing.T) {
+	m := startReleasedMesh(t)
+	stopReleaseRecorder, stopCurrentRecorder := m.startRecorder(m.releaseDirectory, *seed), m.startRecorder(m.currentDirectory, *seed+1)
+	m.requireAllStayVerified("released")
+	m.restartWith(m.currentDirectory, m.State().Servers)
+	m.requireAllStayVerified("upgraded")
+	releaseRecord := stopReleaseRecorder() // The release's publisher does not support the new format.
+	_, err := m.RunProduct(m.newContext(), "admin", "upgrade", "--key", m.State().AdminKey, "--yes")
+	requireSuccess(t, err)
+	m.requireAllStayVerified("new format")
+	currentRecord := stopCurrentRecorder()
+	m.checkRecords(releaseRecord, currentRecord)
+	requireNoFailure(t, releaseRecord)
+	requireNoFailure(t, currentRecord)
+}
+
+// requireNoFailure is stricter than the checker, which allows retries. A plain HTTP read fails
+// while its own server restarts, so the checker alone judges those.
+func requireNoFailure(t *testing.T, recordPath string) {
+	data, err := os.ReadFile(recordPath)
+	requireSuccess(t, err)
+	record, err := history.Parse(bytes.NewReader(data))
+	requireSuccess(t, err)
+	readCount, writeCount := 0, 0
+	for _, event := range record.Events {
+		if read := event.Read; read != nil && read.Client != "" {
+			readCount++
+			if read.Outcome == history.OutcomeError {
+				t.Errorf("%s: read at time=%d: %+v", recordPath, event.Start, *read)
+			}
+		}
+		if write := event.Write; write != nil {
+			writeCount++
+			if write.Error != "" {
+				t.Errorf("%s: write at time=%d: %+v", recordPath, event.Start, *write)
+			}
+		}
+	}
+	t.Logf("%s: readCount=%d writeCount=%d", recordPath, readCount, writeCount)
+	if readCount == 0 || writeCount == 0 {
+		t.Errorf("%s has no reads or no writes", recordPath)
 	}
 }

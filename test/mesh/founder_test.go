@@ -126,6 +126,11 @@ func TestFormerQuorumWithOldDataNeitherAnswersNorCertifies(t *testing.T) {
 			if mesh.requireNoFalseAbsence(isolationDuration) {
 				t.Fatal("the founder serves a file that its ledger cannot have")
 			}
+			founder := mesh.State().Servers[0]
+			mesh.requireStatus(http.StatusServiceUnavailable, founder.PublicURL+"/files/")
+			if epoch, err := mesh.addPublisher(founder); err == nil {
+				t.Fatalf("the founder certified a change in epoch=%d", epoch)
+			}
 			saveCounts, err := testnet.SumMetrics(t.Context(), mesh.selectServers(0), "mirrormesh_voter_state_save_seconds_count")
 			mesh.require(err)
 			if saveCounts[0] != 0 {
@@ -160,7 +165,9 @@ func TestForkedServersReturnToTheArchive(t *testing.T) {
 			mesh.require(testnet.WaitUntilReady(mesh.newContext(), []testnet.Server{founder}))
 			// The fork passes the epoch numbers of the real changes of voters.
 			for forkEpoch := uint64(0); forkEpoch <= archiveEpoch; {
-				forkEpoch = mesh.addPublisher(founder)
+				var err error
+				forkEpoch, err = mesh.addPublisher(founder)
+				mesh.require(err)
 			}
 			mesh.require(mesh.Heal())
 			mesh.requireRecovery()
@@ -169,13 +176,11 @@ func TestForkedServersReturnToTheArchive(t *testing.T) {
 }
 
 // addPublisher certifies a new publisher key through server, and returns the epoch.
-func (m *testMesh) addPublisher(server testnet.Server) uint64 {
+func (m *testMesh) addPublisher(server testnet.Server) (uint64, error) {
 	m.t.Helper()
 	archive, err := trustfile.Load(m.State().ArchiveFile)
 	m.require(err)
 	change := membership.Change{Kind: membership.AddPublisher, LastValidEpoch: m.policy.ValidEpochCount, Keys: []signing.PublicKey{signing.GenerateKey().Public()}}
 	signed := membership.SignedChange{Change: change}.Endorse(archive.ArchiveID, m.State().Topology.DeriveKey("admin"))
-	epoch, err := server.SubmitChange(m.newContext(), changeset.Change{Membership: &signed})
-	m.require(err)
-	return epoch
+	return server.SubmitChange(m.newContext(), changeset.Change{Membership: &signed})
 }

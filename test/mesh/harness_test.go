@@ -125,7 +125,7 @@ func startMesh(t *testing.T, topology testnet.Topology) *testMesh {
 func createMesh(t *testing.T, topology testnet.Topology) *testMesh {
 	t.Helper()
 	directory := prepareTest(t)
-	topology.FromInit = true
+	topology.FromInit = topology.Format == 0 // init creates only the latest format.
 	topology.ServerCount = cmp.Or(topology.ServerCount, topology.OperatorCount)
 	topology.Acceleration = cmp.Or(topology.Acceleration, *acceleration)
 	mesh := &testMesh{t: t, policy: topology.Policy()}

@@ -11,19 +11,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet/dataset"
 )
-
-// restartWithPolicy replaces the archive with an empty one whose policy edit has changed.
-func (m *testMesh) restartWithPolicy(edit func(*membership.Policy)) {
-	m.t.Helper()
-	archive, names := m.loadArchive(), testnet.Names(m.State().Servers)
-	edit(&archive.Genesis.Policy)
-	m.policy = archive.Genesis.Policy
-	m.require(errors.Join(m.Kill(names...), archive.Save(m.State().ArchiveFile), m.Wipe(names...), m.WaitUntilWritable(m.newContext())))
-}
 
 // expirePins certifies epochs until every earlier upload has passed its last valid epoch.
 func (m *testMesh) expirePins(prefix string) {
@@ -51,8 +41,7 @@ func (m *testMesh) waitForDeletion(file dataset.File, beforePoll func()) (firstD
 }
 
 func TestRetiredBytesAreDeletedAfterRetentionAndNeverWhileAPathIsLive(t *testing.T) {
-	mesh := startMesh(t, testnet.Topology{OperatorCount: 4})
-	mesh.restartWithPolicy(func(policy *membership.Policy) { policy.ValidEpochCount, policy.RetentionPeriod = 10, 20*time.Second })
+	mesh := startMesh(t, testnet.Topology{OperatorCount: 4, ValidEpochCount: 10, RetentionPeriod: 20 * time.Second})
 	files := mesh.publishAndWait("retired", 2, dataset.FixedSize(200_000))
 	expiring, shared := files[0], files[1]
 	_, err := mesh.Publish(mesh.newContext(), filepath.Join(mesh.Directory(), "source", shared.Path), "second-path")
@@ -82,8 +71,7 @@ func TestRetiredBytesAreDeletedAfterRetentionAndNeverWhileAPathIsLive(t *testing
 }
 
 func TestAPurgeDeletesOnlyItsFileOnEveryServer(t *testing.T) {
-	mesh := startMesh(t, testnet.Topology{OperatorCount: 4})
-	mesh.restartWithPolicy(func(policy *membership.Policy) { policy.ValidEpochCount = 10 })
+	mesh := startMesh(t, testnet.Topology{OperatorCount: 4, ValidEpochCount: 10})
 	files, state := mesh.publishAndWait("retired", 2, dataset.FixedSize(200_000)), mesh.State()
 	purged, retained := files[0], files[1]
 	mesh.files = nil

@@ -99,7 +99,7 @@ func (r recording) stopAndCheck(t *testing.T) history.Record {
 	return record
 }
 
-// startNetwork starts a mesh whose directory stays if t fails or if directory names it.
+// startNetwork grows a mesh from `mirrormesh init`. Its directory stays if t fails or if directory names it.
 func startNetwork(t *testing.T, topology testnet.Topology, directory string) *testnet.Network {
 	if testing.Short() {
 		t.Skip("starts server processes")
@@ -128,6 +128,7 @@ func startNetwork(t *testing.T, topology testnet.Topology, directory string) *te
 			}
 		})
 	}
+	topology.FromInit = true
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	defer cancel()
 	network, err := testnet.Up(ctx, testnet.Options{

@@ -28,7 +28,7 @@ func newSchedule(t *testing.T, network *testnet.Network) *schedule {
 	return &schedule{t: t, network: network, random: rand.New(rand.NewPCG(*seed, 0))}
 }
 
-// runCycle takes about 6 minutes under the default policy, and ends with every server running.
+// runCycle takes about 7 minutes under the default policy, and ends with every server running.
 func (s *schedule) runCycle(ctx context.Context) {
 	network := s.network
 	voterCount := network.State().Topology.OperatorCount
@@ -78,6 +78,7 @@ func (s *schedule) runCycle(ctx context.Context) {
 	all := testnet.Names(network.State().Servers)
 	s.applyFault(ctx, "kill all", network.Kill, all, 2)
 	s.applyFault(ctx, "start all", network.Start, all, 60)
+	s.applyFault(ctx, "replace the founder's disk", network.Wipe, []string{testnet.FounderName}, 60)
 }
 
 // selectServers draws honest servers: voterCount voters, and otherCount others.

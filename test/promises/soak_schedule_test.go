@@ -17,6 +17,7 @@ const (
 	killSeconds          = 40
 	restartSeconds       = 45
 	firstFaultSeconds    = 120
+	founderWipeSeconds   = 465
 	lastCheatSeconds     = 640
 	faultPhaseSeconds    = 1000
 	churnIntervalSeconds = 30
@@ -58,6 +59,8 @@ func planSoakSchedule(t *testing.T, network *testnet.Network) *soakSchedule {
 		s.applyFault(ctx, "start", network.Start, all, 0)
 		s.restartTime.Store(time.Now().UnixMilli())
 	}})
+	founder := s.takeServers(1, func(server testnet.Server) bool { return server.Name == testnet.FounderName })
+	s.addFault(founderWipeSeconds, "replace the founder's disk", network.Wipe, founder)
 	s.planCheats()
 	s.measured = s.takeServers(len(all)/9, func(server testnet.Server) bool { return !server.Sybil })
 	s.planAccidents()
@@ -123,7 +126,7 @@ func (s *soakSchedule) planCheats() {
 	addCheat(firstFaultSeconds, "withhold-gossip", s.takeServers(topology.SybilServerCount/2, func(server testnet.Server) bool { return server.Sybil && !server.Voter }))
 	isCheatingOperator := map[string]bool{}
 	for _, voter := range s.shuffleServers() {
-		if voter.Voter && !voter.Sybil && len(isCheatingOperator) < topology.OperatorCount/6 {
+		if voter.Voter && !voter.Sybil && voter.Name != testnet.FounderName && len(isCheatingOperator) < topology.OperatorCount/6 {
 			isCheatingOperator[voter.Operator] = true
 		}
 	}

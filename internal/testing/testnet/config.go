@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/config"
@@ -34,7 +36,18 @@ func (s State) BuildConfig(server Server) config.Config {
 }
 
 func writeConfig(state *State, server Server) error {
-	return writePrivateFile(server.ConfigFile, state.BuildConfig(server).Encode())
+	text := string(state.BuildConfig(server).Encode())
+	if state.Topology.Format == 1 {
+		text = removeDefaultKeys(text)
+	}
+	return writePrivateFile(server.ConfigFile, []byte(text))
+}
+
+// removeDefaultKeys makes a configuration readable by an earlier release, which refuses a key that it does not know.
+func removeDefaultKeys(text string) string {
+	defaultLines := slices.Collect(strings.Lines(string(config.Default().Encode())))
+	isDefault := func(line string) bool { return !strings.HasPrefix(line, "[") && slices.Contains(defaultLines, line) }
+	return strings.Join(slices.DeleteFunc(slices.Collect(strings.Lines(text)), isDefault), "")
 }
 
 // reloadConfigs rewrites the configuration of every local server, then makes the running ones read it.

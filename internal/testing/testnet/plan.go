@@ -12,6 +12,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
@@ -48,8 +49,10 @@ type Topology struct {
 	Uneven bool `json:"uneven,omitempty"`
 	// Acceleration divides every interval of the default policy. 0 and 1 keep the default.
 	Acceleration int `json:"acceleration,omitempty"`
-	// ShardBits replaces the default policy's value if it is not 0.
-	ShardBits int `json:"shard_bits,omitempty"`
+	// ShardBits, ValidEpochCount and RetentionPeriod replace the policy's value if they are not 0.
+	ShardBits       int           `json:"shard_bits,omitempty"`
+	ValidEpochCount uint64        `json:"valid_epoch_count,omitempty"`
+	RetentionPeriod time.Duration `json:"retention_period,omitempty"`
 	// WideArea gives the servers the regions and links of the reference network.
 	WideArea bool `json:"wide_area,omitempty"`
 	// Format is that of the genesis; 0 is the latest. Format 1 certifies no region or link.
@@ -84,9 +87,9 @@ func (t Topology) Policy() membership.Policy {
 	if t.Acceleration > 1 {
 		policy = policy.Accelerate(t.Acceleration)
 	}
-	if t.ShardBits != 0 {
-		policy.ShardBits = t.ShardBits
-	}
+	policy.ShardBits = cmp.Or(t.ShardBits, policy.ShardBits)
+	policy.ValidEpochCount = cmp.Or(t.ValidEpochCount, policy.ValidEpochCount)
+	policy.RetentionPeriod = cmp.Or(t.RetentionPeriod, policy.RetentionPeriod)
 	return policy
 }
 
