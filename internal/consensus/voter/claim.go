@@ -72,6 +72,12 @@ func (s *Service) isClaimDue(members *membership.Membership, operator membership
 func (s *Service) submitClaim(ctx context.Context, operatorName string, caughtUpEpoch uint64) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
+	if s.config.CheckInbound != nil {
+		if err := s.config.CheckInbound(ctx); err != nil {
+			s.config.Logger.Warn("not claiming the operator's vote", "operator", operatorName, "error", err)
+			return
+		}
+	}
 	// The claim names the epoch that it was decided on, so it fails if the voter has changed since.
 	if s.config.Refresh(ctx) != nil || s.config.Ledger.Current().Header.Epoch > caughtUpEpoch+membership.VoteClaimEpochCount/2 {
 		return

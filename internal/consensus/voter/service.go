@@ -64,6 +64,8 @@ type Config struct {
 	IsAvailable func(serverIndex int) bool
 	// UnverifiedFor returns how long a server has been unverified, or 0 if it is verified.
 	UnverifiedFor func(serverIndex int) time.Duration
+	// CheckInbound, if set, returns an error while peers cannot dial this server. It then claims no vote.
+	CheckInbound func(ctx context.Context) error
 	// FileSystem holds the voting state. The default is the operating system's.
 	FileSystem vfs.FS
 	Logger     *slog.Logger

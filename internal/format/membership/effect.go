@@ -37,8 +37,9 @@ func (m *Membership) HasEffect(change Change) bool {
 
 // matchesAdmission compares the fields that a later change can edit only while there has been none.
 func (o Operator) matchesAdmission(admission *Admission) bool {
-	return !o.Removed && o.Prefix == admission.Prefix &&
-		(o.Revision > 0 || o.Key == admission.Key && o.CapacityBytes == admission.CapacityBytes && o.ServerQuota == admission.ServerQuota)
+	isUnedited := o.Key == admission.Key && o.NonVoting == admission.NonVoting &&
+		o.CapacityBytes == admission.CapacityBytes && o.ServerQuota == admission.ServerQuota
+	return !o.Removed && o.Prefix == admission.Prefix && (o.Revision > 0 || isUnedited)
 }
 
 func (m *Membership) hasOperatorEffect(index int, change Change) bool {

@@ -172,7 +172,7 @@ func (m *Membership) admitOperator(admission Admission) error {
 	}
 	m.Operators = append(m.Operators, Operator{
 		Key: admission.Key, Name: admission.Name, Prefix: admission.Prefix,
-		CapacityBytes: admission.CapacityBytes, ServerQuota: admission.ServerQuota,
+		CapacityBytes: admission.CapacityBytes, ServerQuota: admission.ServerQuota, NonVoting: admission.NonVoting,
 	})
 	return m.editServers(len(m.Operators)-1, nil, admission.Servers)
 }

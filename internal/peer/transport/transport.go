@@ -95,6 +95,7 @@ func New(config Config) (*Transport, error) {
 		peers: map[signing.PublicKey]*peer{}, accounts: map[int]*account{}, unknownLinks: newUnknownLinkLimiter(),
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
+	t.Handle(methodDialBack, Options{MaxBytes: maxDialBackBytes}, t.dialBack)
 	return t, nil
 }
 

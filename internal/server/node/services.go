@@ -171,6 +171,7 @@ func (n *node) buildVoter(s *Services) (err error) {
 		Ready: s.Catchup.Ready(), RequiredEpoch: n.anchor.RequiredEpoch(),
 		Now: s.Gossip.Now, NotifyEpoch: s.Catchup.Notify, Refresh: s.Catchup.Refresh,
 		SubmitEvidence: s.Gossip.SubmitEvidence, SubmitConflict: s.Gossip.SubmitConflict,
+		CheckInbound: func(ctx context.Context) error { return s.transport.CheckInbound(ctx, n.config.Peer.Address) },
 		IsAvailable: func(index int) bool {
 			servers := s.Auditor.Snapshot().Servers
 			return index >= len(servers) || servers[index].State != audit.Excluded
