@@ -2,6 +2,7 @@ package audit
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/challenge"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
@@ -42,6 +43,11 @@ type Assessment struct {
 	ProvenIDs, DeniedIDs []content.ID
 	// DenialEpoch is the responder's epoch. A retirement up to it explains a denial.
 	DenialEpoch uint64
+}
+
+// IsProven reports whether the reply proves the challenged file id.
+func (a *Assessment) IsProven(id content.ID) bool {
+	return a.Finding == FindingProven || slices.Contains(a.ProvenIDs, id)
 }
 
 // Assess classifies reply, the bytes that came back for question. sizes holds each sample's size

@@ -34,7 +34,7 @@ func (t *Tracker) reviewServer(index int, buffer []*auditorSlot, now time.Time) 
 	explanation := explanations[cause]
 	status := &ServerStatus{
 		Index: index, Key: server.Key, OperatorIndex: server.OperatorIndex, PassCount: len(votes.passes), AuditorCount: votes.voteCount,
-		State: explanation.state, Cause: cause, Reason: explanation.reason, Remedy: explanation.remedy,
+		State: explanation.state, Cause: cause, Reason: explanation.reason, Remedy: explanation.remedy, Link: r.link,
 	}
 	status.mergedOffset = t.holderOperators[server.OperatorIndex] - server.OperatorIndex
 	status.auditingOffset = t.roster.findOperator(index) - server.OperatorIndex
@@ -148,7 +148,7 @@ func (s *ServerStatus) inheritTimes(previous *ServerStatus, passes []*auditorSlo
 
 // isEquivalent reports whether two statuses of one server belong to the same [Snapshot.Generation].
 func isEquivalent(a, b *ServerStatus) bool {
-	return a != nil && a.State == b.State && a.PublicURL == b.PublicURL && a.Full == b.Full && a.Draining == b.Draining && a.ShardFlags == b.ShardFlags &&
+	return a != nil && a.State == b.State && a.Link == b.Link && a.PublicURL == b.PublicURL && a.Full == b.Full && a.Draining == b.Draining && a.ShardFlags == b.ShardFlags &&
 		a.Claimed.Epoch == b.Claimed.Epoch && a.Audited.Epoch == b.Audited.Epoch &&
 		a.Claimed.HasSameClaim(&b.Claimed) && a.Audited.HasSameClaim(&b.Audited) && slices.Equal(a.Repairs, b.Repairs)
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
@@ -42,6 +43,9 @@ type ServerStatus struct {
 	Cause          Cause
 	Reason, Remedy string
 	PublicURL      string
+	// Link is the region and the rate that readers should assume: the certified ones, unless the
+	// auditors' measurements contradict them.
+	Link protocol.Link
 	// AttestedAt is zero if no attestation is known, and LastPassAt if no pass is.
 	AttestedAt, LastPassAt time.Time
 	// VerifiedSince is set only while the server is verified, and UnverifiedSince only while it is
@@ -73,7 +77,7 @@ type Snapshot struct {
 	Members *membership.Membership
 	// Servers has the indexes of Members.Servers. A status that did not change keeps its pointer.
 	Servers []*ServerStatus
-	// Generation increases when the membership, a state, an inventory, a URL, a repair list, Full
+	// Generation increases when the membership, a state, an inventory, a URL, a link, a repair list, Full
 	// or Draining changes. Snapshots of one node with equal generations differ only in times,
 	// counts, epochs of attestations and reasons.
 	Generation uint64

@@ -6,6 +6,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
@@ -26,6 +27,7 @@ type record struct {
 	// These are the times of the latest such verdicts, from any server.
 	withholdingReportedAt, falseVerdictsReportedAt time.Time
 
+	link   protocol.Link
 	status *ServerStatus
 	// hasCurrentMajority is true if the server is verified without the passes of former auditors.
 	hasCurrentMajority bool
@@ -46,9 +48,9 @@ type Tracker struct {
 	// window is the rotation window of the slots.
 	window int64
 	// roster is that of the slots. It is nil if more than the available servers has changed since.
-	roster      *Roster
-	slotVersion uint64
-	updatedAt   time.Time
+	roster                     *Roster
+	slotVersion                uint64
+	updatedAt, linksReviewedAt time.Time
 }
 
 // NewTracker returns a tracker that has seen no attestation.
@@ -76,7 +78,7 @@ func (t *Tracker) SetMembers(members *membership.Membership) {
 	if members == t.members {
 		return
 	}
-	t.members, t.roster = members, nil
+	t.members, t.roster, t.linksReviewedAt = members, nil, time.Time{}
 	t.reportDelay = attestation.ComputeReportDelay(members, &t.policy)
 	t.holderOperators = mergeOperators(members, t.policy.HolderTarget(members.StoringOperatorCount()))
 	t.records = append(t.records, make([]record, len(members.Servers)-len(t.records))...)
@@ -191,6 +193,7 @@ func (t *Tracker) Update(now time.Time) *Snapshot {
 	}
 	t.updatedAt = now
 	t.updateSlots(now)
+	t.reviewLinks(now)
 	servers, generation := make([]*ServerStatus, len(t.records)), t.snapshot.Generation
 	isChanged := t.members != t.snapshot.Members
 	buffer := make([]*auditorSlot, 0, maxSlotCount)

@@ -1,107 +1,136 @@
 package audit
 
 import (
-	"math/bits"
 	"math/rand/v2"
 	"slices"
+	"time"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/challenge"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 )
 
 // The size of a witness trial. journal/outsourcing.md has the alternatives.
 const (
-	// CandidateCount is the number of chunks that witnesses are asked about: the samples and the decoys.
-	CandidateCount = 64
-	// ClusterFileCount is the number of files, in neighboring shards, from which candidates are drawn.
-	// Neighboring shards keep the witnesses few.
-	ClusterFileCount = 16
-	// MaxWitnessCount bounds the holders that one trial asks.
-	MaxWitnessCount = 6
+	// TrialSampleCount samples, each of another file, are sent in trialChallengeCount challenges.
+	TrialSampleCount    = 24
+	trialChallengeCount = 4
+	// maxWitnessCount bounds the holders that one trial asks. Each costs a connection.
+	maxWitnessCount  = 6
+	minTimeSlotCount = 4
 )
 
-// hypotheses are the cheats that a trial is scored against: the share of a cluster's chunks that
-// they fetch from the witnesses, and the weight of each.
-var hypotheses = []struct{ fetchedShare, weight float64 }{{0.15, 0.9}, {0.8, 0.1}}
+// hypotheses are the cheats that a trial is scored against: the share of the challenges for which they
+// fetch something from a witness, and the weight of each.
+var hypotheses = []struct{ fetchShare, weight float64 }{{0.3, 0.8}, {0.9, 0.2}}
 
-// WitnessTrial hides the samples of one challenge among decoys. The other holders, its witnesses, then
-// say which candidates they delivered while the challenge was open.
+// ComputeTrialPeriod returns the time over which a trial's challenges are spread (1 minute by default).
+func ComputeTrialPeriod(policy *membership.Policy) time.Duration { return 2 * policy.AuditInterval }
+
+// DrawWitnesses returns the other holders of anchor, which is one of shards. It sorts shards by the
+// number of those witnesses that hold them, most first and otherwise at random.
+func DrawWitnesses(random *rand.Rand, anchor uint32, shards []uint32, listOtherHolders func(shard uint32) []int) []int {
+	random.Shuffle(len(shards), func(a, b int) { shards[a], shards[b] = shards[b], shards[a] })
+	witnesses := slices.Clone(listOtherHolders(anchor))
+	random.Shuffle(len(witnesses), func(a, b int) { witnesses[a], witnesses[b] = witnesses[b], witnesses[a] })
+	witnesses = witnesses[:min(len(witnesses), maxWitnessCount)]
+	witnessCounts := map[uint32]int{}
+	for _, shard := range shards {
+		for _, holder := range listOtherHolders(shard) {
+			if slices.Contains(witnesses, holder) {
+				witnessCounts[shard]++
+			}
+		}
+	}
+	slices.SortStableFunc(shards, func(a, b uint32) int { return witnessCounts[b] - witnessCounts[a] })
+	return witnesses
+}
+
+// WitnessTrial sends a server challenges at secret times. Afterwards the other holders, its witnesses,
+// say when they first delivered each challenged chunk to anyone.
 //
-// The samples are a uniform draw from the candidates, and only the challenged server learns them. Unless it
-// fetches them, no answer can depend on which they are, whatever the traffic and however the witnesses lie.
+// Each time is a uniform draw that only the challenged server learns. Unless that server fetches the
+// chunks, no testimony can depend on it, whatever the traffic and however many witnesses lie.
 type WitnessTrial struct {
-	Candidates []challenge.Sample
-	// SampleIndexes are the candidates that are challenged.
+	// Challenges may share a time slot.
+	Challenges   []TrialChallenge
+	SlotDuration time.Duration
+	slotCount    int
+}
+
+// TrialChallenge is sent at Offset from the start of its trial.
+type TrialChallenge struct {
+	Offset        time.Duration
 	SampleIndexes []int
 }
 
-// NewWitnessTrial draws the candidates from cluster, which is not empty, uniformly by file.
-func NewWitnessTrial(random *rand.Rand, cluster []content.Object, sampleCount int) *WitnessTrial {
-	trial := &WitnessTrial{Candidates: make([]challenge.Sample, CandidateCount), SampleIndexes: random.Perm(CandidateCount)[:sampleCount]}
-	for index := range trial.Candidates {
-		object := cluster[random.IntN(len(cluster))]
-		trial.Candidates[index] = challenge.Sample{ID: object.ID, Index: random.Int64N(content.ChunkCount(object.Size))}
+// NewWitnessTrial schedules sampleCount samples for a server that has so far answered within responseTime.
+func NewWitnessTrial(random *rand.Rand, sampleCount int, responseTime time.Duration, policy *membership.Policy) *WitnessTrial {
+	period := ComputeTrialPeriod(policy)
+	// A delivery seems later by the time that the witness's answer travels: up to 150 ms by default.
+	trial := &WitnessTrial{SlotDuration: min(responseTime*5/4+period/400, period/minTimeSlotCount)}
+	trial.slotCount = int(period / trial.SlotDuration)
+	for first := range min(sampleCount, trialChallengeCount) {
+		next := TrialChallenge{Offset: time.Duration(random.IntN(trial.slotCount)) * trial.SlotDuration}
+		for index := first; index < sampleCount; index += trialChallengeCount {
+			next.SampleIndexes = append(next.SampleIndexes, index)
+		}
+		trial.Challenges = append(trial.Challenges, next)
 	}
 	return trial
 }
 
-// WitnessQuery names a witness, and the candidates that it holds.
-type WitnessQuery struct {
-	Server           int
-	CandidateIndexes []int
-}
+// Testimony maps the index of each sample that one witness delivered to the offset of that delivery.
+type Testimony map[int]time.Duration
 
-// DrawQueries draws witnesses in proportion to the candidates that they hold. It does not look at
-// SampleIndexes. listWitnesses returns the holders of a file, except the challenged server.
-func (t *WitnessTrial) DrawQueries(random *rand.Rand, listWitnesses func(content.ID) []int) []WitnessQuery {
-	var servers []int
-	candidateIndexes := map[int][]int{}
-	for index, candidate := range t.Candidates {
-		for _, server := range listWitnesses(candidate.ID) {
-			servers = append(servers, server)
-			candidateIndexes[server] = append(candidateIndexes[server], index)
-		}
-	}
-	var queries []WitnessQuery
-	for len(servers) > 0 && len(queries) < MaxWitnessCount {
-		drawn := servers[random.IntN(len(servers))]
-		queries = append(queries, WitnessQuery{drawn, candidateIndexes[drawn]})
-		servers = slices.DeleteFunc(servers, func(server int) bool { return server == drawn })
-	}
-	return queries
-}
-
-// ComputeLikelihoodRatio returns how much better a cheat explains answers than chance does. Each
-// answer has a bit for each candidate that one witness delivered. For an honest server the ratio's
-// expected value is at most 1, for any answers.
-func (t *WitnessTrial) ComputeLikelihoodRatio(answers []uint64) float64 {
-	// Each witness has the same total weight, so one that names much hides little.
-	var weights [CandidateCount]float64
-	for _, answer := range answers {
-		for rest := answer; rest != 0; rest &= rest - 1 {
-			weights[bits.TrailingZeros64(rest)] += 1 / float64(bits.OnesCount64(answer))
-		}
-	}
-	ratio := 0.0
+// ComputeLikelihoodRatio returns how much better a cheat explains testimonies than chance does. For an
+// honest server its expected value is at most 1, for any testimonies.
+func (t *WitnessTrial) ComputeLikelihoodRatio(testimonies []Testimony) float64 {
+	total := 0.0
 	for _, hypothesis := range hypotheses {
-		ratio += hypothesis.weight * t.computeRatio(weights, hypothesis.fetchedShare)
+		ratio := hypothesis.weight
+		for _, sent := range t.Challenges {
+			ratio *= 1 - hypothesis.fetchShare + hypothesis.fetchShare*t.computeCoincidence(sent, testimonies)
+		}
+		total += ratio
 	}
-	return ratio
+	return total
 }
 
-// computeRatio compares each sample's weight with the mean of the candidates that it could have been.
-func (t *WitnessTrial) computeRatio(weights [CandidateCount]float64, fetchedShare float64) float64 {
-	ratio := 1.0
-	for drawnCount, index := range t.SampleIndexes {
-		total, relativeWeight := 0.0, 0.0
-		for _, weight := range weights {
-			total += weight
+// computeCoincidence returns the deliveries in the slot of sent, relative to the mean of all slots.
+// Each witness has the same total weight, so a liar that names many deliveries hides little.
+func (t *WitnessTrial) computeCoincidence(sent TrialChallenge, testimonies []Testimony) float64 {
+	weightInSlot, witnessCount := 0.0, 0
+	for _, testimony := range testimonies {
+		countInSlot, count := 0, 0
+		for _, index := range sent.SampleIndexes {
+			offset, isDelivered := testimony[index]
+			if !isDelivered {
+				continue
+			}
+			count++
+			if t.isInSlot(sent, offset) {
+				countInSlot++
+			}
 		}
-		if total > 0 {
-			relativeWeight = weights[index] * float64(CandidateCount-drawnCount) / total
+		if count > 0 {
+			weightInSlot += float64(countInSlot) / float64(count)
+			witnessCount++
 		}
-		ratio *= 1 - fetchedShare + fetchedShare*relativeWeight
-		weights[index] = 0
 	}
-	return ratio
+	return weightInSlot * float64(t.slotCount) / float64(max(witnessCount, 1))
+}
+
+func (t *WitnessTrial) isInSlot(sent TrialChallenge, offset time.Duration) bool {
+	return offset >= sent.Offset && offset < sent.Offset+t.SlotDuration
+}
+
+// FindCoincidentSample returns the lowest index of a sample that was delivered in the slot of its challenge.
+func (t *WitnessTrial) FindCoincidentSample(testimonies []Testimony) (lowest int, found bool) {
+	for _, testimony := range testimonies {
+		for index, offset := range testimony {
+			if t.isInSlot(t.Challenges[index%trialChallengeCount], offset) && (!found || index < lowest) {
+				lowest, found = index, true
+			}
+		}
+	}
+	return lowest, found
 }

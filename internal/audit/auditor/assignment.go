@@ -92,6 +92,8 @@ type auditAssignment struct {
 	loss           audit.LossRecord
 	admittedLossAt time.Time
 	violations     violation.Record
+	trials         trialState
+	meter          audit.LinkMeter
 }
 
 func (d *auditAssignment) auditAt(at time.Time) { advanceDeadline(&d.nextAt, at) }
@@ -274,6 +276,9 @@ func (s *Service) listVerdicts(now time.Time) []attestation.Verdict {
 		verdict, age := attestation.Verdict{Server: uint32(server), Outcome: d.outcome}, now.Sub(d.passedAt)
 		if d.outcome == 0 || (d.outcome == attestation.OutcomePass && age >= s.config.Policy.PassLifetime) {
 			continue
+		}
+		if d.outcome == attestation.OutcomeOutsourcing && !s.Snapshot().Members.HasFormat(2) {
+			continue // An omitted verdict is no pass.
 		}
 		if !d.releasedAt.IsZero() {
 			formerBudget--

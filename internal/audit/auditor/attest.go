@@ -207,6 +207,7 @@ func (s *Service) signStatement(statement attestation.Statement, now time.Time) 
 	statement.Verdicts = s.violations.LimitMinorityVerdicts(s.Snapshot(), s.listVerdicts(now), s.tracker.countPasses, now)
 	if s.Snapshot().Members.HasFormat(2) {
 		statement.FlagExpiries = s.listFlagExpiries(statement.Verdicts)
+		statement.Measurements = s.listMeasurements()
 	}
 	if a.duplicate != nil && now.Sub(a.duplicateSeenAt) < s.config.Policy.PassLifetime {
 		statement.Duplicate = &attestation.Duplicate{Incarnation: a.duplicate.Incarnation, Sequence: a.duplicate.Sequence, FirstSequence: a.firstSequence}

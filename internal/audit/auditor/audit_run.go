@@ -43,6 +43,8 @@ type auditRun struct {
 	failed       []challenge.Sample
 	hasNewFiles  bool
 	isDuplicated bool
+	// responseTime is the longest time in which a challenge was answered.
+	responseTime time.Duration
 }
 
 // probe is a sample with the size of its file in the local manifest.
@@ -59,11 +61,15 @@ func listSamples(probes []probe) []challenge.Sample {
 	return samples
 }
 
-func (e *auditRun) run(ctx context.Context) {
+func (e *auditRun) prepare() {
 	e.random = newPrivateRandom()
 	e.epoch = e.service.config.Ledger.Current().Header.Epoch
 	e.inventory = e.target.Statement.Inventory
 	e.inventory.Epoch = min(e.inventory.Epoch, e.epoch)
+}
+
+func (e *auditRun) run(ctx context.Context) {
+	e.prepare()
 	if e.assignment == nil {
 		e.askOpenSamples(ctx)
 		return
@@ -200,11 +206,13 @@ func (e *auditRun) sendChallenge(ctx context.Context, probes []probe) audit.Asse
 	question := challenge.New(key, e.target.Statement.Incarnation, e.target.Statement.Sequence, listSamples(probes))
 	ctx, cancel := context.WithTimeout(ctx, e.timeout)
 	defer cancel()
+	sentAt := time.Now()
 	reply, err := s.config.Network.Call(ctx, key, MethodChallenge, signing.Encode(question))
 	if err != nil {
 		e.err = err
 		return audit.Assessment{Finding: audit.FindingUnanswered, Err: err}
 	}
+	e.responseTime = max(e.responseTime, time.Since(sentAt))
 	sizes := make([]int64, len(probes))
 	for index, p := range probes {
 		sizes[index] = p.size

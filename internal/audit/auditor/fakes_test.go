@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
@@ -46,6 +47,12 @@ var testFiles = sync.OnceValue(func() []testFile {
 		files[index] = testFile{content.Object{ID: id, Size: int64(len(data))}, data, tree}
 	}
 	return files
+})
+
+var largeTestFile = sync.OnceValue(func() testFile {
+	data := make([]byte, audit.RateProbeBytes)
+	tree, id := content.ComputeTree(data)
+	return testFile{content.Object{ID: id, Size: int64(len(data))}, data, tree}
 })
 
 // fakeLedger is an immutable epoch that a test replaces.
@@ -118,9 +125,12 @@ func (l *fakeLedger) ShardSummary(shard uint32) (summary ledger.ShardSummary) {
 	return summary
 }
 
-// SampleObject is uniform by file, whatever byByte is.
-func (l *fakeLedger) SampleObject(random *rand.Rand, shards []uint32, afterEpoch, throughEpoch uint64, _ bool) (ledger.ObjectRecord, bool, error) {
+// SampleObject is uniform by file, except that a draw by byte finds largeTestFile.
+func (l *fakeLedger) SampleObject(random *rand.Rand, shards []uint32, afterEpoch, throughEpoch uint64, byByte bool) (ledger.ObjectRecord, bool, error) {
 	epoch := l.Load()
+	if large, found := epoch.records[largeTestFile().object.ID]; found && byByte && large.AddedEpoch <= throughEpoch {
+		return large, true, nil
+	}
 	for range 4096 {
 		records := epoch.shards[shards[random.IntN(len(shards))]]
 		if index := random.IntN(80); index < len(records) && records[index].AddedEpoch > afterEpoch && records[index].AddedEpoch <= throughEpoch {
@@ -141,6 +151,7 @@ type fakeHoldings struct {
 	isSilent, skipsScrub, corrupts, isPrivate bool
 	liesOnPlainRoutes, fetches                bool
 	proofCount, scrubCount                    int
+	onProof                                   func(content.Object)
 	proofCounts                               map[content.ID]int
 	repairs                                   []attestation.Repair
 }
@@ -179,6 +190,9 @@ func (h *fakeHoldings) ProveChunk(object content.Object, index int64) (content.C
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.proofCount++
+	if h.onProof != nil {
+		h.onProof(object)
+	}
 	h.proofCounts[object.ID]++
 	file, found := h.files[object.ID]
 	if !found {

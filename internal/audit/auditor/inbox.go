@@ -39,12 +39,23 @@ type gossipEvents struct {
 // events is what other goroutines have queued for the audit loop.
 type events struct {
 	// duplicate is the latest attestation of another incarnation of this server's key.
-	duplicate  *attestation.Statement
-	results    []*auditRun
-	suspicions []suspicion
+	duplicate   *attestation.Statement
+	completions []completion
+	suspicions  []suspicion
 	// referrals are to be sent, and receiptSamples have been received.
 	referrals      []reportReferral
 	receiptSamples []receiptSample
+}
+
+// completion applies the result of a task on the audit loop.
+type completion func(now time.Time)
+
+// startTask runs task on its own goroutine.
+func (s *Service) startTask(task func() completion) {
+	s.workers.Go(func() {
+		complete := task()
+		s.inbox.add(func(queued *events) { queued.completions = append(queued.completions, complete) })
+	})
 }
 
 // inbox queues events for one loop without blocking.

@@ -52,6 +52,8 @@ type testServer struct {
 	dataDirectory      string
 	rewriteAttestation atomic.Pointer[func(*attestation.Statement)]
 	isRunning          atomic.Bool
+	region             atomic.Int64
+	getReadTime        atomic.Pointer[func(reader *testServer, length int64) time.Duration]
 	// isOverloaded makes public reads without a token wait forever.
 	isOverloaded atomic.Bool
 	stop         func()
@@ -239,6 +241,9 @@ func (s *testServer) readPublic(ctx context.Context, mirror download.Mirror, que
 	}
 	if record, _, _ := target.holdings.ledger.LookupID(query.Object.ID); !record.IsLive() {
 		return download.ErrRetired
+	}
+	if getReadTime := target.getReadTime.Load(); getReadTime != nil {
+		time.Sleep((*getReadTime)(s, query.Span.Length))
 	}
 	if target.isOverloaded.Load() {
 		if _, err := query.VerifyToken(s.mesh.archive.ID, mirror.ID); err != nil {

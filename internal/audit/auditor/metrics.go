@@ -8,8 +8,8 @@ import (
 )
 
 type metrics struct {
-	audits                        *prometheus.CounterVec
-	attestations, answeredSamples prometheus.Counter
+	audits                                       *prometheus.CounterVec
+	attestations, answeredSamples, witnessTrials prometheus.Counter
 }
 
 // newMetrics registers nothing if registerer is nil.
@@ -34,6 +34,9 @@ func newMetrics(registerer prometheus.Registerer, s *Service) *metrics {
 		}, []string{"outcome"}),
 		attestations: factory.NewCounter(prometheus.CounterOpts{
 			Name: "mirrormesh_attestations_signed_total", Help: "Attestations that this server signed.",
+		}),
+		witnessTrials: factory.NewCounter(prometheus.CounterOpts{
+			Name: "mirrormesh_audit_witness_trials_total", Help: "Tests of whether another server fetches the chunks that it is challenged for.",
 		}),
 		answeredSamples: factory.NewCounter(prometheus.CounterOpts{
 			Name: "mirrormesh_audit_samples_answered_total", Help: "Samples in the responses that this server signed.",

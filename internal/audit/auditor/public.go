@@ -57,10 +57,13 @@ func (e *auditRun) drawPublicReads(shards []uint32) ([]publicRead, error) {
 	return reads, nil
 }
 
+func (e *auditRun) describeMirror() download.Mirror {
+	return download.Mirror{ID: e.target.Status.Key, Operator: e.target.Status.OperatorIndex, URL: e.target.Statement.PublicURL}
+}
+
 // readPublicURL performs reads until one fails, and returns that one if it is to be repeated.
 func (e *auditRun) readPublicURL(ctx context.Context, reads []publicRead) (*publicRead, error) {
-	s, status := e.service, e.target.Status
-	mirror := download.Mirror{ID: status.Key, Operator: status.OperatorIndex, URL: e.target.Statement.PublicURL}
+	s, mirror := e.service, e.describeMirror()
 	for _, read := range reads {
 		record, isLive := s.lookUpSample(challenge.Sample{ID: read.id})
 		if !isLive || !e.inventory.Covers(read.id, record.AddedEpoch, s.config.Policy.ShardBits) {

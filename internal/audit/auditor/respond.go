@@ -168,7 +168,10 @@ func (s *Service) appendAnswer(response *challenge.Response, sample challenge.Sa
 		switch {
 		case proofErr == nil:
 			answer.Status, answer.Size, answer.Proof = challenge.StatusProven, record.Object.Size, &proof
-			s.deliveries.RecordSpan(sample.ID, content.Span{Offset: sample.Index * content.ChunkSize, Length: int64(len(proof.Chunk))})
+			// A witness could otherwise learn the secret time of a trial's challenge from this server.
+			if !isAuditor {
+				s.deliveries.RecordSpan(sample.ID, content.Span{Offset: sample.Index * content.ChunkSize, Length: int64(len(proof.Chunk))})
+			}
 		case !record.IsLive() || !claimed.Covers(sample.ID, record.AddedEpoch, shardBits):
 		case current.Covers(sample.ID, record.AddedEpoch, shardBits):
 			// The disk reported no damage, so this is a transient error and not a loss.

@@ -110,9 +110,9 @@ func (s *Service) startAuditRun(ctx context.Context, e *auditRun) {
 	s.schedule.runningCount++
 	s.schedule.runningCountByOperator[e.target.Status.OperatorIndex]++
 	e.service, e.startedAt = s, time.Now()
-	s.workers.Go(func() {
+	s.startTask(func() completion {
 		e.run(ctx)
-		s.inbox.add(func(queued *events) { queued.results = append(queued.results, e) })
+		return func(now time.Time) { s.finishAudit(ctx, e, now) }
 	})
 }
 
@@ -135,7 +135,7 @@ func (s *Service) queueSuspicions(suspicions []suspicion, now time.Time) {
 }
 
 // finishAudit turns the result of an audit run into a verdict.
-func (s *Service) finishAudit(e *auditRun, now time.Time) {
+func (s *Service) finishAudit(ctx context.Context, e *auditRun, now time.Time) {
 	server, policy := e.target.Status, &s.config.Policy
 	s.schedule.runningCount--
 	s.schedule.runningCountByOperator[server.OperatorIndex]--
@@ -149,9 +149,18 @@ func (s *Service) finishAudit(e *auditRun, now time.Time) {
 		proven := violation.ProvenAudit{Snapshot: s.Snapshot(), Target: target, Checks: &e.checks, WasPassing: e.wasPassing}
 		e.outcome, e.err = s.violations.EvaluateAudit(&d.violations, proven, now)
 		d.failureCount, d.listed = 0, nil
+		d.trials.responseTime = max(d.trials.responseTime/2, e.responseTime)
+		s.followAccusations(&d.trials, server, now)
+		s.startTrialIfDue(ctx, server.Index, d, now)
+		s.startMeasurementIfDue(ctx, server.Index, d, now)
+		if e.outcome == attestation.OutcomePass {
+			e.outcome, e.err = s.evaluateTrials(e)
+			d.listed = e.failed
+		}
 	} else {
 		d.auditAt(now.Add(min(s.tick<<min(d.failureCount, 8), policy.AttestationMinInterval)))
 		d.failureCount++
+		d.trials.test.RecordFailedAudit()
 		d.violations.RequireDeniedRepairs(&e.repairProgress)
 	}
 	if e.outcome == attestation.OutcomePass {

@@ -61,7 +61,7 @@ func New(config Config) (*Service, error) {
 	s := &Service{
 		config: config, key: config.Key.Public(), incarnation: signing.NewIncarnation(),
 		logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)), tick: config.Policy.AttestationMinInterval / 10,
-		deliveries: delivery.NewLog(2 * config.Policy.AuditInterval),
+		deliveries: delivery.NewLog(audit.ComputeTrialPeriod(&config.Policy)),
 		limits:     newLimits(config.Policy), superseded: make(chan struct{}),
 		tracker:  sharedTracker{tracker: audit.NewTracker(config.Ledger.Current().Members, config.Policy)},
 		schedule: newSchedule(config.Policy), attester: newAttester(config.Policy),
@@ -81,6 +81,7 @@ func New(config Config) (*Service, error) {
 	config.Network.Handle(MethodChallenge, transport.Options{MaxBytes: challenge.MaxChallengeBytes}, s.handlePeerChallenge)
 	config.Network.Handle(methodReferReport, transport.Options{MaxBytes: maxOneWayBytes}, s.handleReportReferral)
 	config.Network.Handle(methodReceiptSample, transport.Options{MaxBytes: maxOneWayBytes}, s.handleReceiptSample)
+	config.Network.Handle(methodWitness, transport.Options{MaxBytes: maxWitnessQueryBytes}, s.handleWitnessQuery)
 	return s, nil
 }
 
@@ -140,8 +141,8 @@ func (s *Service) step(ctx context.Context) {
 		s.observeOwnKey(events.duplicate)
 	}
 	s.recordMajorityVerdicts(snapshot)
-	for _, result := range events.results {
-		s.finishAudit(result, now)
+	for _, complete := range events.completions {
+		complete(now)
 	}
 	canSign := isStarted && isActive && !isClosed(s.superseded)
 	s.canSign.Store(canSign)

@@ -13,8 +13,8 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 )
 
-// MaxPositionCount bounds the positions of one query, whose answer has a bit for each.
-const MaxPositionCount = 64
+// MaxPositionCount bounds the positions of one query.
+const MaxPositionCount = 32
 
 // maxGenerationSize bounds a log at 2 MB. A server that sends more distinct spans in one retention period forgets sooner.
 const maxGenerationSize = 14_000
@@ -45,7 +45,7 @@ type Log struct {
 	createdAt time.Time
 
 	mutex sync.Mutex
-	// current and previous are two generations of latest delivery times. All times are relative to createdAt.
+	// current and previous are two generations of first delivery times. All times are relative to createdAt.
 	current, previous map[chunkRange]time.Duration
 	rotatedAt         time.Duration
 }
@@ -68,17 +68,20 @@ func (l *Log) RecordSpan(id content.ID, span content.Span) {
 		clear(l.previous)
 		l.current, l.previous, l.rotatedAt = l.previous, l.current, now
 	}
-	l.current[delivered] = now
+	// The first time is kept, so that a cheat cannot erase its fetch by repeating it.
+	if _, isKnown := l.current[delivered]; !isKnown {
+		l.current[delivered] = now
+	}
 }
 
-// FindDelivered returns a bit for each of at most [MaxPositionCount] positions that was delivered
-// within the last window.
-func (l *Log) FindDelivered(positions []Position, window time.Duration) (delivered uint64) {
+// FindAges returns, by index, the age of the earliest known delivery within the last window of each position that has one.
+func (l *Log) FindAges(positions []Position, window time.Duration) map[int]time.Duration {
 	indexes := make(map[uint32][]int, len(positions))
 	for index, position := range positions {
 		indexes[position.Fingerprint] = append(indexes[position.Fingerprint], index)
 	}
-	cutoff := time.Since(l.createdAt) - min(window, l.retention)
+	now, ages := time.Since(l.createdAt), map[int]time.Duration{}
+	cutoff := now - min(window, l.retention)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for _, generation := range []map[chunkRange]time.Duration{l.current, l.previous} {
@@ -88,10 +91,10 @@ func (l *Log) FindDelivered(positions []Position, window time.Duration) (deliver
 			}
 			for _, index := range indexes[chunks.fingerprint] {
 				if chunk := positions[index].ChunkIndex; chunks.first <= chunk && chunk <= chunks.last {
-					delivered |= 1 << index
+					ages[index] = max(ages[index], now-deliveredAt)
 				}
 			}
 		}
 	}
-	return delivered
+	return ages
 }

@@ -1,6 +1,7 @@
 package delivery
 
 import (
+	"maps"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -20,14 +21,19 @@ func TestOnlyChunksDeliveredWithinTheWindowAreFound(t *testing.T) {
 		for index := range int64(4) {
 			positions = append(positions, NewPosition(challenge.Sample{ID: recent, Index: index}))
 		}
-		for window, expected := range map[time.Duration]uint64{time.Second: 0b01100, time.Hour: 0b01101} {
-			if actual := log.FindDelivered(positions, window); actual != expected {
-				t.Errorf("FindDelivered(window=%v) = %05b, expected %05b", window, actual, expected)
+		time.Sleep(time.Second)
+		log.RecordSpan(recent, content.Span{Offset: content.ChunkSize, Length: 2 * content.ChunkSize})
+		for window, expected := range map[time.Duration]map[int]time.Duration{
+			2 * time.Second: {2: time.Second, 3: time.Second},
+			time.Hour:       {0: 11 * time.Second, 2: time.Second, 3: time.Second},
+		} {
+			if actual := log.FindAges(positions, window); !maps.Equal(actual, expected) {
+				t.Errorf("FindAges(window=%v) = %v, expected %v", window, actual, expected)
 			}
 		}
-		time.Sleep(61 * time.Second)
-		if actual := log.FindDelivered(positions, time.Hour); actual != 0 {
-			t.Errorf("FindDelivered = %05b after the retention period, expected 0", actual)
+		time.Sleep(time.Minute)
+		if actual := log.FindAges(positions, time.Hour); len(actual) != 0 {
+			t.Errorf("FindAges = %v after the retention period, expected none", actual)
 		}
 	})
 }

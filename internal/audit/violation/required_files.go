@@ -198,7 +198,7 @@ func (r *RequiredFiles) recordCheck(check *FileCheck) error {
 		return slices.ContainsFunc(check.Objects, func(object content.Object) bool { return object.ID == id })
 	}
 	isProven := func(id content.ID) bool {
-		return isAsked(id) && (result.Finding == audit.FindingProven || slices.Contains(result.ProvenIDs, id))
+		return isAsked(id) && result.IsProven(id)
 	}
 	endsConfirmation := slices.ContainsFunc(r.files, func(file requiredFile) bool { return file.isConfirmed && isProven(file.id) })
 	r.files = slices.DeleteFunc(r.files, func(file requiredFile) bool {

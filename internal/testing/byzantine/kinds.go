@@ -21,6 +21,7 @@ var kinds = slices.Concat(listByteKinds(), listDropKinds(), []kind{
 	newKind("receipt-without-claiming", "the same, but claims only what it has", discardUploads, skipRepairs),
 	newKind("receipt-failing-spot-check", "deletes each upload before it returns the receipt, and claims only what it has", discardUploadsAtOnce, skipRepairs),
 	newKind("claim-all-shards", "claims every shard, and ignores a challenge that it cannot answer", skipRepairs, claimAllShards),
+	newKind("outsource", "stores nothing, and fetches whatever it is asked for from other mirrors", skipRepairs, claimAssignedShards, outsourceFiles),
 	newKind("false-repair", "reports each repair as nearly finished, and stores nothing", reportFalseRepairs),
 	newKind("equivocate-inventory", "signs different inventories for different peers", equivocateAttestations(alterInventory, false)),
 	newKind("equivocate-root", "signs different manifest roots for different peers", equivocateAttestations(alterRoot, false)),
@@ -38,6 +39,15 @@ var kinds = slices.Concat(listByteKinds(), listDropKinds(), []kind{
 	newKind("withhold-gossip", "spreads only its own attestations", withholdGossip),
 	newKind("flood", "floods its peers with requests, attestations and malformed messages", floodPeers),
 })
+
+// linkKinds lie only about their network. They stay verified, and auditors correct what readers assume.
+var linkKinds = []kind{
+	newKind("false-region", "answers as if it were 200 ms further away than its certified region", delayAllAnswers),
+	newKind("false-rate", "sends at a tenth of its certified link rate", limitRate(isContentRequest)),
+	newKind("fast-for-auditors", "the same, except for reads that may be audits", limitRate(isCertainlyReader)),
+}
+
+var allKinds = slices.Concat(kinds, linkKinds)
 
 func listByteKinds() []kind {
 	var result []kind
@@ -77,11 +87,11 @@ func listDropKinds() []kind {
 }
 
 func findKind(name string) (kind, error) {
-	index := slices.IndexFunc(kinds, func(candidate kind) bool { return candidate.name == name })
+	index := slices.IndexFunc(allKinds, func(candidate kind) bool { return candidate.name == name })
 	if index < 0 {
-		return kind{}, fmt.Errorf("unknown Byzantine kind %q; the kinds are %s", name, strings.Join(ListKinds(), ", "))
+		return kind{}, fmt.Errorf("unknown Byzantine kind %q; the kinds are %s", name, strings.Join(listNames(allKinds), ", "))
 	}
-	return kinds[index], nil
+	return allKinds[index], nil
 }
 
 // ValidateKind returns an error unless name is a kind of cheat.
@@ -90,8 +100,10 @@ func ValidateKind(name string) error {
 	return err
 }
 
-// ListKinds returns the name of every kind of cheat.
-func ListKinds() []string {
+// ListKinds returns the name of every kind of cheat that must end excluded or unverified.
+func ListKinds() []string { return listNames(kinds) }
+
+func listNames(kinds []kind) []string {
 	names := make([]string, len(kinds))
 	for index, kind := range kinds {
 		names[index] = kind.name
@@ -102,7 +114,7 @@ func ListKinds() []string {
 // DescribeKinds returns one line of help for each kind of cheat.
 func DescribeKinds() string {
 	var text strings.Builder
-	for _, kind := range kinds {
+	for _, kind := range allKinds {
 		fmt.Fprintf(&text, "  %-34s %s\n", kind.name, kind.description)
 	}
 	return text.String()

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math"
 	"math/rand/v2"
@@ -13,10 +14,10 @@ import (
 )
 
 const (
-	// witnessWindow is the period that witnesses are asked about, for a server that answers in 250 ms.
-	witnessWindow = 1500 * time.Millisecond
-	// connectionBytes is the cost of one query over a new connection, with TLS and TCP, and positionBytes that of a candidate.
-	connectionBytes, positionBytes = 3200, 9
+	// subjectResponseTime is the time from a challenge to its response, with a fetch.
+	subjectResponseTime = 250 * time.Millisecond
+	// These are the bytes of a query over a new connection with TLS and TCP, of a challenge, and of one proof.
+	connectionBytes, challengeBytes, proofBytes = 3600, 500, 1400
 	// cachedFileShare is the share of the files, the most popular ones, that a cheat can read from caches.
 	cachedFileShare = 0.1
 )
@@ -37,16 +38,17 @@ type outsourcer struct {
 	// share of its files, or of its shards if byShard, are not stored.
 	share   float64
 	byShard bool
-	// It fetches whole files, with decoyCount others of the cluster for each, and prefers sources that do not testify.
-	decoyCount                  int
+	// It fetches whole files. With these it prefers sources that do not testify.
 	usesCaches, usesAccomplices bool
+	keepsFetchedFiles           bool
 }
 
 type witnessFile struct {
-	object content.Object
-	// holders are the other holders, each of which delivers the file within a window with readChance.
+	id    content.ID
+	shard uint32
+	// holders are the other holders, each of which delivers the file to readers at readRate.
 	holders                []int
-	readChance             float64
+	readRate               float64
 	isCached, isOutsourced bool
 }
 
@@ -57,37 +59,34 @@ type witnessWorld struct {
 	cheat  outsourcer
 	policy membership.Policy
 	random *rand.Rand
-	shards [][]content.Object
-	files  map[content.ID]*witnessFile
+	// holders and files are by shard.
+	holders   [][]int
+	files     [][]*witnessFile
+	filesByID map[content.ID]*witnessFile
 
-	trialCount, byteCount int
+	byteCount int
 }
 
 func newWitnessWorld(seed uint64, network witnessNetwork, cheat outsourcer) *witnessWorld {
-	w := &witnessWorld{
-		witnessNetwork: network, cheat: cheat, policy: membership.DefaultPolicy(),
-		random: rand.New(rand.NewPCG(seed, 0)), files: map[content.ID]*witnessFile{},
-	}
-	w.shards = make([][]content.Object, w.policy.ShardCount()*w.policy.HolderCount/w.serverCount)
-	holders := make([][]int, len(w.shards))
-	shardDraws := make([]float64, len(w.shards))
-	for shard := range holders {
-		holders[shard], shardDraws[shard] = w.random.Perm(w.serverCount - 1)[:w.policy.HolderCount-1], w.random.Float64()
+	w := &witnessWorld{witnessNetwork: network, cheat: cheat, policy: membership.DefaultPolicy(), random: rand.New(rand.NewPCG(seed, 0))}
+	w.files = make([][]*witnessFile, w.policy.ShardCount()*w.policy.HolderCount/w.serverCount)
+	w.filesByID = map[content.ID]*witnessFile{}
+	for range w.files {
+		w.holders = append(w.holders, w.random.Perm(w.serverCount - 1)[:w.policy.HolderCount-1])
 	}
 	zipfSum := 10*math.Pow(float64(w.fileCount), 0.1) - 9.43 // The sum of rank^-0.9.
 	for index := range w.fileCount * w.policy.HolderCount / w.serverCount {
-		shard, rank := w.random.IntN(len(w.shards)), float64(1+w.random.IntN(w.fileCount))
+		shard, rank := w.random.IntN(len(w.files)), float64(1+w.random.IntN(w.fileCount))
 		rate := w.readRate*math.Pow(rank, -0.9)/zipfSum + w.crawlRate/float64(w.fileCount)
 		file := &witnessFile{
-			holders: holders[shard], readChance: 1 - math.Exp(-rate/float64(w.policy.HolderCount)*(witnessWindow+2*w.slowness).Seconds()),
+			shard: uint32(shard), holders: w.holders[shard], readRate: rate / float64(w.policy.HolderCount),
 			isCached: rank <= cachedFileShare*float64(w.fileCount), isOutsourced: w.random.Float64() < cheat.share,
 		}
 		if cheat.byShard {
-			file.isOutsourced = shardDraws[shard] < cheat.share
+			file.isOutsourced = float64(shard) < cheat.share*float64(len(w.files))
 		}
-		binary.BigEndian.PutUint64(file.object.ID[:], uint64(index))
-		file.object.Size = 1 + int64(min(256<<10*math.Exp(1.665*w.random.NormFloat64()), 64<<20))
-		w.shards[shard], w.files[file.object.ID] = append(w.shards[shard], file.object), file
+		binary.BigEndian.PutUint64(file.id[:], uint64(index+1))
+		w.files[shard], w.filesByID[file.id] = append(w.files[shard], file), file
 	}
 	return w
 }
@@ -96,67 +95,82 @@ func (w *witnessWorld) isLiar(server int) bool {
 	return float64(server) < w.liarShare*float64(w.serverCount)
 }
 
-type witnessDelivery struct {
-	server int
-	id     content.ID
+func (w *witnessWorld) drawDuration(limit time.Duration) time.Duration {
+	return time.Duration(w.random.Int64N(int64(limit)))
 }
 
-// fetchSamples returns the deliveries that the subject causes.
-func (w *witnessWorld) fetchSamples(trial *audit.WitnessTrial, cluster []content.Object) map[witnessDelivery]bool {
-	deliveries := map[witnessDelivery]bool{}
-	fetchFile := func(file *witnessFile) {
-		deliveries[witnessDelivery{file.holders[w.random.IntN(len(file.holders))], file.object.ID}] = true
+// drawSource returns the holder from which the subject fetches file, or -1.
+func (w *witnessWorld) drawSource(file *witnessFile) int {
+	hasSilentSource := (w.cheat.usesCaches && file.isCached) || (w.cheat.usesAccomplices && slices.ContainsFunc(file.holders, w.isLiar))
+	if !file.isOutsourced || hasSilentSource {
+		return -1
 	}
-	for _, index := range trial.SampleIndexes {
-		file := w.files[trial.Candidates[index].ID]
-		hasSilentSource := (w.cheat.usesCaches && file.isCached) || (w.cheat.usesAccomplices && slices.ContainsFunc(file.holders, w.isLiar))
-		if !file.isOutsourced || hasSilentSource {
-			continue
-		}
-		fetchFile(file)
-		for range w.cheat.decoyCount {
-			fetchFile(w.files[cluster[w.random.IntN(len(cluster))].ID])
-		}
-	}
-	return deliveries
+	file.isOutsourced = !w.cheat.keepsFetchedFiles
+	return file.holders[w.random.IntN(len(file.holders))]
 }
 
-// answerQuery adds the readers' deliveries to deliveries as it meets them.
-func (w *witnessWorld) answerQuery(trial *audit.WitnessTrial, query audit.WitnessQuery, deliveries map[witnessDelivery]bool) (answer uint64) {
-	if w.isLiar(query.Server) {
-		// One candidate gets the liar's whole weight. An accomplice knows the samples, and avoids them.
-		index := query.CandidateIndexes[w.random.IntN(len(query.CandidateIndexes))]
-		if w.cheat.share > 0 && slices.Contains(trial.SampleIndexes, index) {
-			return 0
-		}
-		return 1 << index
+// testify returns the offset that witness reports for file, which was challenged at sentAt.
+func (w *witnessWorld) testify(witness, source int, file *witnessFile, sentAt time.Duration) (time.Duration, bool) {
+	period := audit.ComputeTrialPeriod(&w.policy)
+	if w.isLiar(witness) && w.cheat.share > 0 {
+		return (sentAt + period/2) % period, true
 	}
-	for _, index := range query.CandidateIndexes {
-		key := witnessDelivery{query.Server, trial.Candidates[index].ID}
-		if _, isDrawn := deliveries[key]; !isDrawn {
-			deliveries[key] = w.random.Float64() < w.files[key.id].readChance
-		}
-		if deliveries[key] {
-			answer |= 1 << index
-		}
+	if w.isLiar(witness) {
+		return w.drawDuration(period), true
 	}
-	return answer
+	// The log keeps the first delivery of a generation, which may have started before the trial.
+	logStart := min(sentAt-w.drawDuration(period), 0)
+	offset := logStart + time.Duration(min(w.random.ExpFloat64()/file.readRate, 1000)*float64(time.Second))
+	if witness == source {
+		offset = min(offset, sentAt+w.drawDuration(subjectResponseTime+w.slowness))
+	}
+	return offset, offset >= 0 && offset < period
 }
 
-func (w *witnessWorld) runTrial() float64 {
-	var cluster []content.Object
-	for first, offset := w.random.IntN(len(w.shards)), 0; offset < len(w.shards) && len(cluster) < audit.ClusterFileCount; offset++ {
-		cluster = append(cluster, w.shards[(first+offset)%len(w.shards)]...)
+func (w *witnessWorld) runTrial(suspect content.ID) audit.TrialResult {
+	var shards []uint32
+	for shard, files := range w.files {
+		if len(files) > 0 {
+			shards = append(shards, uint32(shard))
+		}
 	}
-	trial := audit.NewWitnessTrial(w.random, cluster, w.policy.SampleCount/2)
-	deliveries := w.fetchSamples(trial, cluster)
-	var answers []uint64
-	for _, query := range trial.DrawQueries(w.random, func(id content.ID) []int { return w.files[id].holders }) {
-		answers = append(answers, w.answerQuery(trial, query, deliveries))
-		w.byteCount += 2 * (connectionBytes + positionBytes*len(query.CandidateIndexes)) // A server answers as often as it asks.
+	var samples []*witnessFile
+	anchor := shards[w.random.IntN(len(shards))]
+	if file := w.filesByID[suspect]; file != nil {
+		samples, anchor = append(samples, file), file.shard
 	}
-	w.trialCount++
-	return trial.ComputeLikelihoodRatio(answers)
+	witnesses := audit.DrawWitnesses(w.random, anchor, shards, func(shard uint32) []int { return w.holders[shard] })
+	for index := 0; len(samples) < audit.TrialSampleCount; index++ {
+		files := w.files[shards[index]]
+		for _, fileIndex := range w.random.Perm(len(files)) {
+			if files[fileIndex].id != suspect {
+				samples = append(samples, files[fileIndex])
+			}
+		}
+	}
+	trial := audit.NewWitnessTrial(w.random, audit.TrialSampleCount, subjectResponseTime+w.slowness, &w.policy)
+	testimonies := make([]audit.Testimony, len(witnesses))
+	for index := range testimonies {
+		testimonies[index] = audit.Testimony{}
+	}
+	for _, sent := range trial.Challenges {
+		for _, sampleIndex := range sent.SampleIndexes {
+			file := samples[sampleIndex]
+			source := w.drawSource(file)
+			for index, witness := range witnesses {
+				if offset, isReported := w.testify(witness, source, file, sent.Offset); isReported && slices.Contains(file.holders, witness) {
+					testimonies[index][sampleIndex] = offset
+				}
+			}
+		}
+	}
+	// A server is auditor, subject and witness equally often, so it sends or receives each byte twice.
+	w.byteCount += 2 * (connectionBytes*len(witnesses) + challengeBytes*len(trial.Challenges) + proofBytes*audit.TrialSampleCount)
+	result := audit.TrialResult{LikelihoodRatio: trial.ComputeLikelihoodRatio(testimonies)}
+	if index, found := trial.FindCoincidentSample(testimonies); found {
+		result.Suspect = samples[index].id
+	}
+	return result
 }
 
 // outsourcingResult describes the subject's audits. detectedAt is the run's duration if most auditors never failed it.
@@ -165,34 +179,36 @@ type outsourcingResult struct {
 	maxFailingCount                    int
 }
 
-// runAudits audits the subject for duration, and rotates its auditors.
+// runAudits audits the subject for duration, and rotates its auditors. It starts just after a screening, which is the worst time.
 func (w *witnessWorld) runAudits(duration time.Duration) outsourcingResult {
-	start, result := time.Unix(0, 0), outsourcingResult{detectedAt: duration}
+	result := outsourcingResult{detectedAt: duration}
 	tests, hasFollowed := make([]audit.OutsourcingTest, w.policy.AuditorCount), make([]bool, w.policy.AuditorCount)
-	for index := range tests {
-		tests[index] = audit.NewOutsourcingTest(w.random, start, &w.policy)
-	}
 	isPassing := slices.Repeat([]bool{true}, len(tests))
 	failingCount, isUnverified := 0, false
-	for elapsed := w.policy.AuditInterval; elapsed < duration; elapsed += w.policy.AuditInterval {
-		now, isAccused, passCount := start.Add(elapsed), failingCount > 0 || isUnverified, 0
+	var listedSuspect content.ID
+	testedAt, period := make([]time.Duration, len(tests)), audit.ComputeTrialPeriod(&w.policy)
+	for elapsed := period; elapsed < duration; elapsed += period {
+		isAccused, passCount, screeningIndex := failingCount > 0 || isUnverified, 0, -1
 		if elapsed%w.policy.AuditorRotationInterval == 0 {
 			index := int(elapsed/w.policy.AuditorRotationInterval) % len(tests)
-			tests[index], hasFollowed[index], isPassing[index] = audit.NewOutsourcingTest(w.random, now, &w.policy), false, false
+			tests[index], hasFollowed[index], isPassing[index] = audit.OutsourcingTest{}, false, false
+			screeningIndex = w.random.IntN(len(tests))
 		}
 		failingCount = 0
 		for index := range tests {
 			test := &tests[index]
 			if isAccused && !hasFollowed[index] {
-				hasFollowed[index] = true
+				hasFollowed[index], test.Suspect = true, cmp.Or(test.Suspect, listedSuspect)
 				test.StartInvestigation()
 			}
-			if test.IsTrialDue(now) {
-				test.RecordTrial(w.runTrial(), now, &w.policy)
+			if (test.IsInvestigating() && elapsed-testedAt[index] > test.ComputeTrialDelay(&w.policy)) || index == screeningIndex {
+				test.RecordTrial(w.runTrial(test.Suspect))
+				testedAt[index] = elapsed
 			}
 			isPassing[index] = !test.IsFailed() && (isPassing[index] || !isUnverified || !test.IsInvestigating())
 			if test.IsFailed() {
 				failingCount++
+				listedSuspect = test.Suspect
 			} else if isPassing[index] {
 				passCount++
 			}
@@ -200,10 +216,19 @@ func (w *witnessWorld) runAudits(duration time.Duration) outsourcingResult {
 		isUnverified = 2*passCount <= len(tests)
 		result.maxFailingCount = max(result.maxFailingCount, failingCount)
 		if isUnverified {
-			result.detectedAt = min(result.detectedAt, elapsed)
+			result.detectedAt = min(result.detectedAt, elapsed+period)
 		} else if result.detectedAt < elapsed {
-			result.verifiedAfterDetection += w.policy.AuditInterval
+			result.verifiedAfterDetection += period
 		}
 	}
 	return result
+}
+
+// timeChallengeChain returns the time to answer stepCount challenges, each of which depends on the previous
+// answer, if one answer takes a log-normal time with the given median.
+func timeChallengeChain(random *rand.Rand, stepCount int, median time.Duration) (total time.Duration) {
+	for range stepCount {
+		total += time.Duration(float64(median) * math.Exp(0.5*random.NormFloat64()))
+	}
+	return total
 }

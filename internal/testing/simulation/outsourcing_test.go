@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -18,18 +19,22 @@ var (
 func BenchmarkOutsourcing(b *testing.B) {
 	for _, network := range []witnessNetwork{fullArchive, fullScale, quarterScale} {
 		for _, strategy := range []struct {
-			name  string
-			cheat outsourcer
+			name     string
+			cheat    outsourcer
+			slowness time.Duration
 		}{
-			{"honest", outsourcer{}},
-			{"all", outsourcer{share: 1}},
-			{"third", outsourcer{share: 1.0 / 3}},
-			{"tenth", outsourcer{share: 0.1}},
-			{"tenth-of-shards", outsourcer{share: 0.1, byShard: true}},
-			{"caches-and-accomplices", outsourcer{share: 1, usesCaches: true, usesAccomplices: true}},
-			{"3-decoys", outsourcer{share: 1, decoyCount: 3}},
-			{"30-decoys", outsourcer{share: 1, decoyCount: 30}},
+			{"honest", outsourcer{}, 0},
+			{"honest-slow-disk", outsourcer{}, 3 * time.Second},
+			{"all", outsourcer{share: 1}, 0},
+			{"all-delayed", outsourcer{share: 1}, 4 * time.Second},
+			{"third", outsourcer{share: 1.0 / 3}, 0},
+			{"tenth", outsourcer{share: 0.1}, 0},
+			{"tenth-delayed", outsourcer{share: 0.1}, 4 * time.Second},
+			{"tenth-keeping-fetched", outsourcer{share: 0.1, keepsFetchedFiles: true}, 0},
+			{"tenth-of-shards", outsourcer{share: 0.1, byShard: true}, 0},
+			{"caches-and-accomplices", outsourcer{share: 1, usesCaches: true, usesAccomplices: true}, 0},
 		} {
+			network.slowness = strategy.slowness
 			b.Run(fmt.Sprintf("files=%d/%s", network.fileCount, strategy.name), func(b *testing.B) {
 				const duration = 8 * time.Hour
 				var minutes []float64
@@ -48,6 +53,60 @@ func BenchmarkOutsourcing(b *testing.B) {
 				b.ReportMetric(100*float64(verified)/float64(max(detected, 1)), "%verified")
 				b.ReportMetric(3*float64(byteCount)/1e6/float64(len(minutes)), "MB/day")
 			})
+		}
+	}
+}
+
+// BenchmarkTimedChain prints the share of chains that meet the deadline which 99% of an idle disk's chains meet.
+func BenchmarkTimedChain(b *testing.B) {
+	const stepCount, diskTime = 64, 20 * time.Millisecond
+	random := rand.New(rand.NewPCG(1, 0))
+	var diskTimes []time.Duration
+	for range 1000 {
+		diskTimes = append(diskTimes, timeChallengeChain(random, stepCount, diskTime))
+	}
+	slices.Sort(diskTimes)
+	for name, test := range map[string]struct {
+		slowStepCount int
+		median        time.Duration
+	}{
+		"honest-busy-disk": {stepCount, 2 * diskTime}, "all-from-region": {stepCount, 20 * time.Millisecond},
+		"all-from-abroad": {stepCount, 90 * time.Millisecond}, "tenth-from-abroad": {stepCount / 10, 90 * time.Millisecond},
+	} {
+		b.Run(name, func(b *testing.B) {
+			passCount := 0
+			for b.Loop() {
+				if timeChallengeChain(random, test.slowStepCount, test.median) <= diskTimes[989] {
+					passCount++
+				}
+			}
+			b.ReportMetric(100*float64(passCount)/float64(b.N), "%passed")
+		})
+	}
+}
+
+func TestOutsourcerBecomesAndStaysUnverified(t *testing.T) {
+	t.Parallel()
+	for share, deadline := range map[float64]time.Duration{1: 15 * time.Minute, 0.1: 6 * time.Hour} {
+		for seed := range uint64(3) {
+			actual := newWitnessWorld(seed, fullArchive, outsourcer{share: share}).runAudits(deadline + time.Hour)
+			if actual.detectedAt > deadline || actual.verifiedAfterDetection > 0 {
+				t.Errorf("share=%v seed=%d: %+v, expected lasting detection within %v", share, seed, actual, deadline)
+			}
+		}
+	}
+}
+
+func TestNoTrafficOrLiarsMakeHonestServerLookLikeOutsourcer(t *testing.T) {
+	t.Parallel()
+	const duration = 48 * time.Hour
+	for _, liarShare := range []float64{0.1, 1} {
+		for _, slowness := range []time.Duration{0, 3 * time.Second} {
+			network := fullScale
+			network.liarShare, network.slowness = liarShare, slowness
+			if actual := newWitnessWorld(1, network, outsourcer{}).runAudits(duration); actual.maxFailingCount > 0 || actual.detectedAt < duration {
+				t.Errorf("liarShare=%v slowness=%v: %+v, expected no failing auditor", liarShare, slowness, actual)
+			}
 		}
 	}
 }
