@@ -17,6 +17,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/schedule"
@@ -116,9 +117,7 @@ func New(archive *Archive, options Options) (*Client, error) {
 		return nil, err
 	}
 	c.downloader.UseScheduler(func(scheduler *schedule.Scheduler) {
-		for _, saved := range c.epochs.savedDistances {
-			scheduler.AssumeRoundTrip(saved.Region, saved.RoundTrip)
-		}
+		scheduler.AssumeDistances("", c.epochs.savedDistances)
 	})
 	c.servers, c.locator.client = servers, c
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
@@ -140,11 +139,9 @@ func (c *Client) Close() error {
 	c.background.Wait()
 	c.downloader.Close()
 	c.httpClient.CloseIdleConnections()
-	var distances []distance
+	var distances []protocol.Distance
 	c.downloader.UseScheduler(func(scheduler *schedule.Scheduler) {
-		for region, roundTrip := range scheduler.RoundTrips() {
-			distances = append(distances, distance{region, roundTrip})
-		}
+		distances = scheduler.Distances()
 	})
 	return c.epochs.save(distances)
 }

@@ -97,13 +97,7 @@ type epochTracker struct {
 	coldQuery atomic.Pointer[chan struct{}]
 	filePath  string
 	// savedDistances are those of the file when the client started.
-	savedDistances []distance
-}
-
-// distance is the round trip to a region.
-type distance struct {
-	Region    string        `cbor:"1,keyasint"`
-	RoundTrip time.Duration `cbor:"2,keyasint"`
+	savedDistances []protocol.Distance
 }
 
 type checkpointFile struct {
@@ -111,8 +105,8 @@ type checkpointFile struct {
 	Header  certificate.Header  `cbor:"2,keyasint"`
 	Voters  membership.VoterSet `cbor:"3,keyasint"`
 	// HeaderHash detects a damaged file.
-	HeaderHash signing.Hash `cbor:"4,keyasint"`
-	Distances  []distance   `cbor:"5,keyasint,omitempty"`
+	HeaderHash signing.Hash        `cbor:"4,keyasint"`
+	Distances  []protocol.Distance `cbor:"5,keyasint,omitempty"`
 }
 
 func newEpochTracker(archiveID signing.Hash, checkpoint certificate.Checkpoint, stateDirectory string) *epochTracker {
@@ -192,7 +186,7 @@ func (t *epochTracker) load() checkpointFile {
 
 // save writes the checkpoint unless the file has a newer one. It does not sync, since a sync
 // costs more than a whole small read and load tolerates a damaged file.
-func (t *epochTracker) save(distances []distance) error {
+func (t *epochTracker) save(distances []protocol.Distance) error {
 	if t.filePath == "" {
 		return nil
 	}

@@ -96,6 +96,7 @@ func (c *Client) applyRouting(url string, routing *protocol.Routing, id Hash) {
 	}
 	c.downloader.UseScheduler(func(scheduler *schedule.Scheduler) {
 		scheduler.UpdateMirror(Mirror{URL: url, Region: routing.Region})
+		scheduler.AssumeDistances(routing.Region, routing.Distances)
 		if len(caches) > 0 && scheduler.Region() == routing.Region {
 			scheduler.SetCaches(map[string][]Mirror{routing.Region: caches})
 			scheduler.SetCopyCount(time.Now(), id, routing.CopyCount)
@@ -164,6 +165,7 @@ func (c *Client) refreshHolderMap(ctx context.Context) {
 		scheduler.SetCaches(caches)
 		region = scheduler.Region()
 	})
+	c.downloader.MeasureDistances(caches)
 	c.servers.setLearned(holders.mirrors, caches[region], region)
 }
 

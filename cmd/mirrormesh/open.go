@@ -11,6 +11,9 @@ import (
 
 const cacheDirectoryVariable = "MIRRORMESH_CACHE"
 
+// busyTimeout is how long a command waits for overloaded mirrors. Its user prefers a wait to a failure.
+const busyTimeout = 2 * time.Minute
+
 // findCacheDirectory returns "" if the user has no cache directory.
 func findCacheDirectory() string {
 	if directory := os.Getenv(cacheDirectoryVariable); directory != "" {
@@ -30,7 +33,7 @@ func (g *globalOptions) openClient() (*client.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	options := client.Options{ServerURL: g.serverURL, StateDirectory: findCacheDirectory()}
+	options := client.Options{ServerURL: g.serverURL, StateDirectory: findCacheDirectory(), BusyTimeout: busyTimeout}
 	return client.Open(archiveFile, options)
 }
 

@@ -3,6 +3,7 @@ package protocol
 import (
 	"iter"
 	"slices"
+	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
@@ -21,6 +22,15 @@ type Routing struct {
 	Caches []Mirror `cbor:"3,keyasint,omitempty"`
 	// Links has one entry for each mirror of the answer, in the order of [Answer.listMirrors].
 	Links []Link `cbor:"4,keyasint,omitempty"`
+	// Distances are those of the server that answers. They accompany Answer.Mirrors.
+	Distances []Distance `cbor:"5,keyasint,omitempty"`
+}
+
+// Distance is the round trip to a region.
+type Distance struct {
+	_         struct{} `cbor:",toarray"`
+	Region    string
+	RoundTrip time.Duration
 }
 
 // Link is the region and link rate that readers should assume of a server.

@@ -63,7 +63,7 @@ type Gossip interface {
 	Now() time.Time
 }
 
-// Config holds the dependencies of a [Handler]. Only MaxChainBytes, Logger and Metrics are optional.
+// Config holds the dependencies of a [Handler]. Only MeasureDistances, MaxChainBytes, Logger and Metrics are optional.
 type Config struct {
 	// ServerKey, PublicURL and PeerAddress identify this server.
 	ServerKey              signing.PublicKey
@@ -77,6 +77,8 @@ type Config struct {
 	VoterStatus  func() VoterStatus
 	RepairStatus func() protocol.RepairReport
 
+	// MeasureDistances returns the round trips from this server to the regions of caches.
+	MeasureDistances func(caches map[string][]schedule.Mirror) []protocol.Distance
 	// MaxChainBytes bounds the transitions of one answer. Zero means [certificate.MaxChainPartBytes].
 	MaxChainBytes int
 

@@ -11,10 +11,10 @@ import (
 // spareCacheCount further caches of a small file are named, in case some are down.
 const spareCacheCount = 2
 
-// regionCaches holds the caches of this server's region, as of snapshot.
+// regionCaches holds the caches of each region, as of snapshot.
 type regionCaches struct {
 	snapshot *audit.Snapshot
-	mirrors  []schedule.Mirror
+	mirrors  map[string][]schedule.Mirror
 }
 
 // DescribeLink returns the region and link rate of this server.
@@ -33,13 +33,17 @@ func (h *Handler) addRouting(answer *protocol.Answer, trace *protocol.Trace) {
 	if len(answer.Mirrors) > 0 {
 		object, snapshot := trace.Entries[0].Object, h.config.Snapshot()
 		routing.CopyCount = h.demand.RecordLookup(time.Now(), object, link.Region, link.LinkMbit)
+		caches := h.listCaches(snapshot)
+		if h.config.MeasureDistances != nil {
+			routing.Distances = h.config.MeasureDistances(caches)
+		}
 		cacheCount := 0
 		if object.Size > schedule.PieceSize {
 			cacheCount = schedule.MaxCacheCount
 		} else if routing.CopyCount > 0 {
 			cacheCount = routing.CopyCount + spareCacheCount
 		}
-		for cache := range schedule.RankCaches(h.listCaches(snapshot, link.Region), object.ID, 0) {
+		for cache := range schedule.RankCaches(caches[link.Region], object.ID, 0) {
 			if len(routing.Caches) == cacheCount {
 				break
 			}
@@ -49,7 +53,7 @@ func (h *Handler) addRouting(answer *protocol.Answer, trace *protocol.Trace) {
 	answer.SetRouting(routing)
 }
 
-func (h *Handler) listCaches(snapshot *audit.Snapshot, region string) []schedule.Mirror {
+func (h *Handler) listCaches(snapshot *audit.Snapshot) map[string][]schedule.Mirror {
 	if known := h.caches.Load(); known != nil && known.snapshot == snapshot {
 		return known.mirrors
 	}
@@ -57,7 +61,7 @@ func (h *Handler) listCaches(snapshot *audit.Snapshot, region string) []schedule
 	for index, status := range snapshot.Servers {
 		mirrors[index] = schedule.ConvertMirror(h.describeMirror(snapshot, status))
 	}
-	selected := &regionCaches{snapshot, schedule.SelectCaches(mirrors)[region]}
+	selected := &regionCaches{snapshot, schedule.SelectCaches(mirrors)}
 	h.caches.Store(selected)
 	return selected.mirrors
 }

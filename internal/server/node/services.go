@@ -197,7 +197,8 @@ func (n *node) buildGateway(s *Services) (err error) {
 	apiHandler := api.New(api.Config{
 		ServerKey: n.key.Public(), PublicURL: n.config.Public.URL, PeerAddress: n.config.Peer.Address,
 		Ledger: s.Ledger, Catchup: s.Catchup, Gossip: s.Gossip, Snapshot: s.Auditor.Snapshot,
-		VoterStatus: s.Voter.Status, RepairStatus: s.Repairer.Status, Logger: n.logger, Metrics: s.metrics,
+		VoterStatus: s.Voter.Status, RepairStatus: s.Repairer.Status, MeasureDistances: s.downloader.MeasureDistances,
+		Logger: n.logger, Metrics: s.metrics,
 	})
 	routes := http.NewServeMux()
 	routes.Handle("POST "+protocol.UploadRoute, s.Holdings)

@@ -73,10 +73,11 @@ func (w *readWorld) newMirror(description scheduling.Mirror, region int) *readMi
 // receiveRequest is called when request arrives.
 func (m *readMirror) receiveRequest(request *readRequest) {
 	now, attempt, task := m.world.getTime(), request.attempt, &request.job.task
-	switch {
-	case m.fault == pausedMirror:
+	switch m.fault {
+	default:
+	case pausedMirror:
 		return
-	case m.fault == killedMirror:
+	case killedMirror:
 		request.sendResult(scheduling.Failed)
 		return
 	}
@@ -91,7 +92,7 @@ func (m *readMirror) receiveRequest(request *readRequest) {
 	switch {
 	case !isAdmitted:
 		request.sendHeader(header)
-		request.retryAfter = max(wait/2, time.Second).Truncate(time.Second)
+		request.retryAfter = max(wait-pacing.MaxWait, time.Second)
 		request.sendResult(scheduling.Busy)
 	case m.fault == stallingMirror && task.ByteCount > 0:
 		request.sendHeader(header)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/pacing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet"
 	scheduling "github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/schedule"
@@ -60,6 +61,7 @@ func (r *reader) readFile(object content.Object, lookupMirrors []scheduling.Mirr
 		}
 		if source := lookup.source; isOneShot {
 			r.scheduler.SetCaches(w.caches)
+			r.scheduler.AssumeDistances(source.Region, source.filler.measureDistances())
 			r.scheduler.SetCopyCount(w.getTime(), object.ID, source.demand.RecordLookup(w.getTime(), object, source.Region, source.LinkMbit))
 		}
 		r.readPieces(object, finish)
@@ -159,6 +161,13 @@ func (j *readJob) close() {
 	}
 }
 
+func (r *reader) measureDistances() []protocol.Distance {
+	for _, probe := range r.scheduler.ListRegionProbes(r.world.getTime(), r.world.caches) {
+		r.sendProbe(probe)
+	}
+	return r.scheduler.Distances()
+}
+
 func (r *reader) sendProbe(probe scheduling.Probe) {
 	target := r.world.byURL[probe.URL]
 	delay, result := 2*testnet.GetRoundTrip(r.region, target.filler.region), scheduling.Result{}
@@ -216,7 +225,9 @@ func (q *readRequest) watchStall() {
 func (q *readRequest) close() {
 	if !q.isClosed {
 		q.isClosed = true
-		q.job.reader.world.runAfter(q.roundTrip/2, func() { q.isClosedAtMirror = true })
+		q.job.reader.world.runAfter(q.roundTrip/2, func() {
+			q.isClosedAtMirror = true
+		})
 	}
 }
 

@@ -42,6 +42,7 @@ func newReferenceLoad(seed uint64, operatorCount int, zipfExponent float64, dura
 		for range count {
 			warm := l.newReader(region, referenceReaderMbit)
 			warm.scheduler.SetCaches(l.caches)
+			warm.measureDistances()
 			l.readers = append(l.readers, warm)
 		}
 		caches := l.caches[testnet.RegionNames[region]]

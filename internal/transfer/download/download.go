@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/schedule"
 )
@@ -108,6 +109,15 @@ func (d *Downloader) UseScheduler(use func(*schedule.Scheduler)) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	use(d.scheduler)
+}
+
+// MeasureDistances returns the known round trips to regions, and starts probes of some of caches,
+// a result of [schedule.SelectCaches], for the others.
+func (d *Downloader) MeasureDistances(caches map[string][]Mirror) []protocol.Distance {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.startProbes(d.scheduler.ListRegionProbes(time.Now(), caches))
+	return d.scheduler.Distances()
 }
 
 // Statistics returns the totals since New.

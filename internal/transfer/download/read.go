@@ -172,7 +172,7 @@ func (r *read) readPieces() error {
 	defer func() {
 		cancel()
 		for _, abandoned := range window {
-			<-abandoned.done
+			_ = <-abandoned.done //nolint:staticcheck // The read already has its result.
 			abandoned.release()
 			d.readAheadSlots.Release(1)
 		}

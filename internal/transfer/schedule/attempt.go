@@ -139,6 +139,7 @@ func (a *Attempt) RecordBytes(now time.Time, byteCount, verifiedBytes int64) {
 	}
 	a.usefulBytes += newBytes
 	j.verifiedBytes += newBytes
+	j.task.Read.verifiedBytes += newBytes
 	j.task.Read.progressAt = now
 	s.statistics.VerifiedBytes += newBytes
 	s.releaseWindow(now, j, newBytes)
@@ -197,13 +198,13 @@ func (a *Attempt) Finish(now time.Time, result Result) {
 	switch result.Outcome {
 	case Capped:
 		source.load.Wait, source.loadBytes = min(result.RetryAfter, maxFailureBackoff), 1
-		fallthrough
+		j.scheduleRetry(now, target, result)
 	case Busy:
 		source.idleCount++
-		j.scheduleRetry(now, a, result)
+		a.recordBusy(now, result)
 	case NotReady:
 		source.recordFailure(now, a.startedAt, result)
-		j.scheduleRetry(now, a, result)
+		j.scheduleRetry(now, target, result)
 	case Absent, Invalid:
 		j.fruitlessCount++
 		target.isBusy = false

@@ -8,17 +8,8 @@ const (
 	uncachedCostFactor = 4
 	// tieBreakShare is the random part of a prediction, so that readers do not all choose one server.
 	tieBreakShare = 0.1
-	// selectiveAttemptCount requests of a job let a server refuse if another would be faster.
-	selectiveAttemptCount = 3
-	// maxNewReadWait is the longest wait at a server that a read accepts before its first byte.
-	maxNewReadWait = time.Second
 	// minDownWait is how long a job waits for a server that was silent before the job began.
 	minDownWait = 2 * time.Second
-	// These bound a job's wait for a server that is starting, for one at its operator's cap, and for
-	// busy ones once its read has begun.
-	maxNotReadyWait    = 10 * time.Second
-	maxCappedWait      = 2 * time.Minute
-	minStartedReadWait = 30 * time.Second
 )
 
 // tier orders candidates before any prediction does.
@@ -134,20 +125,6 @@ func (j *Job) predictFinishTime(now time.Time, target *candidate) time.Duration 
 	return time.Duration(float64(total) * (1 + tieBreakShare*j.scheduler.config.Random.Float64()))
 }
 
-// computeMaxWait returns the wait at the chosen server from which the job prefers a refusal, or 0
-// for the server's own limit.
-func (j *Job) computeMaxWait(now time.Time, chosen, alternative choice) (limit time.Duration) {
-	if j.task.Read.progressAt.IsZero() {
-		limit = maxNewReadWait + now.Sub(j.admittedAt)/4
-	}
-	isSelective := alternative.candidate != nil && alternative.tier == chosen.tier &&
-		j.attemptCount <= selectiveAttemptCount && !chosen.candidate.isBusy
-	if wait := alternative.finishTime + minPollInterval; isSelective && (limit == 0 || wait < limit) {
-		return wait
-	}
-	return limit
-}
-
 // isPending reports whether a candidate that cannot be asked now is worth waiting for.
 func (j *Job) isPending(now time.Time, next *candidate) bool {
 	source := next.server
@@ -162,28 +139,6 @@ func (j *Job) isPending(now time.Time, next *candidate) bool {
 		return now.Sub(j.admittedAt) < maxNotReadyWait
 	}
 	return now.Sub(source.downSince) < j.scheduler.config.StallTimeout || now.Sub(j.admittedAt) < minDownWait
-}
-
-// scheduleRetry decides when a candidate that refused an attempt is asked again, if at all.
-func (j *Job) scheduleRetry(now time.Time, refused *Attempt, result Result) {
-	target, config := refused.candidate, &j.scheduler.config
-	isSelectiveRefusal := result.Outcome == Busy && !target.isBusy && refused.MaxWait > 0 && refused.load.Wait < maxNewReadWait
-	target.isBusy = result.Outcome != NotReady
-	if isSelectiveRefusal && !j.isLookup() {
-		return // It may still be the best one.
-	}
-	deadline := j.admittedAt.Add(config.BusyTimeout)
-	switch progressAt := j.task.Read.progressAt; {
-	case result.Outcome == Capped:
-		deadline = maxTime(j.admittedAt, progressAt).Add(maxCappedWait)
-	case result.Outcome == NotReady:
-		deadline = j.admittedAt.Add(maxNotReadyWait)
-	case !progressAt.IsZero():
-		deadline = maxTime(j.admittedAt, progressAt).Add(max(config.BusyTimeout, minStartedReadWait))
-	}
-	delay := max(result.RetryAfter, minProbeInterval)
-	target.isExhausted = !j.task.Waits || now.Add(delay).After(deadline)
-	target.retryAt = now.Add(delay + time.Duration(config.Random.Int64N(int64(min(delay, time.Minute)/4))))
 }
 
 // reopenCandidates lets the job ask every exhausted candidate again, other than failed.

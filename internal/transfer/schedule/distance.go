@@ -2,8 +2,11 @@ package schedule
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 )
 
 const (
@@ -15,7 +18,9 @@ const (
 	// regionSampleCount servers determine a region's round trip. It is their median, so that a server
 	// with a false region does not move it.
 	regionSampleCount = 5
-	maxRegionCount    = 256
+	// regionProbeInterval separates the probes of a region to which no request has gone.
+	regionProbeInterval = time.Minute
+	maxRegionCount      = 256
 	// minLatenessMargin is the least time by which a response may exceed its round trip.
 	minLatenessMargin = 4 * time.Millisecond
 )
@@ -24,10 +29,11 @@ const (
 type region struct {
 	name    string
 	samples []*server
-	// roundTrip is 0 if nothing is known. Without samples it is from a handshake or an earlier run.
+	// roundTrip is 0 if nothing is known. Without samples it is from a handshake, a probe or a report.
 	roundTrip time.Duration
 	// lowerBound is set if the region lost the race of the first contact.
 	lowerBound time.Duration
+	probedAt   time.Time
 }
 
 // distanceTable holds the round trips to regions.
@@ -120,15 +126,24 @@ func (s *Scheduler) Region() string {
 	return nearest.name
 }
 
-// RoundTrips returns the round trip of each known region.
-func (s *Scheduler) RoundTrips() map[string]time.Duration {
-	roundTrips := map[string]time.Duration{}
+// Distances returns the round trip to each known region.
+func (s *Scheduler) Distances() (distances []protocol.Distance) {
 	for _, known := range s.distances.regions {
 		if known.name != "" && known.roundTrip > 0 {
-			roundTrips[known.name] = known.roundTrip
+			distances = append(distances, protocol.Distance{Region: known.name, RoundTrip: known.roundTrip})
 		}
 	}
-	return roundTrips
+	return distances
+}
+
+// AssumeDistances takes the distances of a server in the region origin, for the regions of which nothing is known.
+func (s *Scheduler) AssumeDistances(origin string, distances []protocol.Distance) {
+	nearest := s.distances.findRegion(origin).roundTrip
+	for _, distance := range distances[:min(len(distances), maxRegionCount)] {
+		if known := s.distances.findRegion(distance.Region); known.name != "" && known.roundTrip == 0 {
+			known.roundTrip = max(min(distance.RoundTrip, 2*maxPlausibleRoundTrip), 2*nearest, time.Microsecond)
+		}
+	}
 }
 
 // AssumeRoundTrip sets the round trip of a region until one of its servers has been measured.
@@ -136,4 +151,20 @@ func (s *Scheduler) AssumeRoundTrip(name string, roundTrip time.Duration) {
 	if known := s.distances.findRegion(name); len(known.samples) == 0 && roundTrip > 0 {
 		known.roundTrip = roundTrip
 	}
+}
+
+// ListRegionProbes returns a probe of some of caches, a result of [SelectCaches], in each region whose
+// round trip no request has measured. A read that must leave its region then knows the next nearest.
+func (s *Scheduler) ListRegionProbes(now time.Time, caches map[string][]Mirror) (probes []Probe) {
+	for _, name := range slices.Sorted(maps.Keys(caches)) {
+		known := s.distances.findRegion(name)
+		if known.name == "" || len(known.samples) > 0 || now.Sub(known.probedAt) < regionProbeInterval {
+			continue
+		}
+		known.probedAt = now
+		for _, index := range s.config.Random.Perm(len(caches[name]))[:min(raceWidth, len(caches[name]))] {
+			probes = s.appendProbe(probes, now, s.findServer(&caches[name][index]), false)
+		}
+	}
+	return probes
 }

@@ -17,11 +17,15 @@ var (
 // Read is what the jobs of one read share.
 type Read struct {
 	// ByteCount is the size of the whole read.
-	ByteCount int64
-	// progressAt is when any of its jobs last received bytes. Under overload, reads that have begun
-	// go before new ones, so that the bytes that are sent complete reads.
+	ByteCount     int64
+	verifiedBytes int64
+	// progressAt is when any of its jobs last received bytes.
 	progressAt time.Time
 }
+
+// hasBegun reports whether the read has received too much to give up. Under overload such reads go
+// before new ones, so that the bytes that are sent complete reads.
+func (r *Read) hasBegun() bool { return r.verifiedBytes > min(r.ByteCount/4, 4*PieceSize) }
 
 // Task describes a job: a lookup, or a part of one piece of an object.
 type Task struct {

@@ -136,7 +136,7 @@ func TestOverloadFailsANewReadSoonAndCausesNoSearch(t *testing.T) {
 		f, task := newFixture(), newPieceTask(PieceSize)
 		task.CanLocate, task.Read = true, new(Read)
 		if hasBegun {
-			task.Read.progressAt = f.now
+			task.Read.verifiedBytes, task.Read.progressAt = 1, f.now
 		}
 		refuseAll := func(step Step) bool {
 			for _, started := range step.Start {

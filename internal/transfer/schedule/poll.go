@@ -73,6 +73,10 @@ func (j *Job) startAttempts(now time.Time, outlook *forecast, step *Step) {
 		if !hasCandidate || !isWorthMoving(outlook.remainingTime, best) {
 			break
 		}
+		if shared := &best.candidate.server.refusal; shared.appliesTo(now, j) {
+			j.scheduleRetry(now, best.candidate, shared.result)
+			continue
+		}
 		if outlook.hedgeBytes > 0 && !s.budget.tryReserve(now, outlook.hedgeBytes) {
 			break
 		}

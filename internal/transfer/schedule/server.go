@@ -51,6 +51,7 @@ type server struct {
 	load      Load
 	loadAt    time.Time
 	loadBytes int64
+	refusal   refusal
 	// correction is the logarithm of the measured rate over the stated one, as of correctedAt.
 	correction  float64
 	correctedAt time.Time
@@ -181,6 +182,9 @@ func (s *Scheduler) appendProbe(probes []Probe, now time.Time, target *server, i
 func (p Probe) Finish(now time.Time, result Result) {
 	target := p.server
 	target.isProbing = false
+	if result.Outcome == Delivered && len(target.region.samples) == 0 {
+		target.region.roundTrip = max(now.Sub(target.probedAt)/(target.countSetupRoundTrips()+1), time.Microsecond)
+	}
 	if result.Outcome == Delivered || !target.isDown() {
 		target.failure = nil
 		return
