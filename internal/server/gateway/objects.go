@@ -18,8 +18,9 @@ func (g *Gateway) serveObject(r *request, idText string) error {
 	if err != nil {
 		return err
 	}
-	g.recordDemand(r, &query)
-	if err := g.admitObjectRead(r, &query, file); err != nil {
+	err = g.admitObjectRead(r, &query, file)
+	g.recordDemand(r, &query, err != nil)
+	if err != nil {
 		return err
 	}
 	return g.sendSpan(r, spanResponse{file: file, span: query.Span, mayFetch: query.SpreadWidth > 0 && file.Path != ""})

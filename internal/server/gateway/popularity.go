@@ -10,11 +10,11 @@ import (
 
 // recordDemand counts a verifying reader's request, and tells the reader how many caches of its
 // region should share the piece. A refusal carries that header too.
-func (g *Gateway) recordDemand(r *request, query *download.ObjectQuery) {
+func (g *Gateway) recordDemand(r *request, query *download.ObjectQuery, isRefused bool) {
 	link := g.replica.DescribeLink()
 	read := schedule.PieceRead{
 		Object: query.Object.ID, PieceIndex: query.Span.Offset / schedule.PieceSize, ByteCount: query.Span.Length,
-		Region: query.Region, IsRemote: query.Region != link.Region, CopyCount: query.SpreadWidth,
+		Region: query.Region, IsRemote: query.Region != link.Region, CopyCount: query.SpreadWidth, IsRefused: isRefused,
 	}
 	if copyCount := g.demand.RecordRead(time.Now(), read, link.LinkMbit); copyCount > 0 {
 		r.addHeader(download.SpreadHeader, strconv.Itoa(copyCount))

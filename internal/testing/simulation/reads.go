@@ -27,13 +27,14 @@ const (
 // links with finite rates. It models no packet loss, slow start, disk or CPU.
 type readWorld struct {
 	eventQueue
-	random  *rand.Rand
-	table   *placement.Table
-	policy  membership.Policy
-	mirrors []*readMirror
-	byURL   map[string]*readMirror
-	caches  map[string][]scheduling.Mirror
-	records []readRecord
+	// readerRandom is apart from random, so that a change to the scheduler leaves the load and the faults as they are.
+	random, readerRandom *rand.Rand
+	table                *placement.Table
+	policy               membership.Policy
+	mirrors              []*readMirror
+	byURL                map[string]*readMirror
+	caches               map[string][]scheduling.Mirror
+	records              []readRecord
 	// sentBytes counts every body byte that a mirror has sent, to readers and to caches.
 	sentBytes int64
 }
@@ -52,6 +53,7 @@ type mirrorPlan struct{ region, linkMbit int }
 // newReadWorld groups each mirrorsPerOperator consecutive plans under one operator.
 func newReadWorld(seed uint64, plans []mirrorPlan, mirrorsPerOperator int) *readWorld {
 	w := &readWorld{random: rand.New(rand.NewPCG(seed, 1)), policy: membership.DefaultPolicy(), byURL: map[string]*readMirror{}}
+	w.readerRandom = rand.New(rand.NewPCG(seed, 3))
 	members := membershiptest.NewCustom(len(plans)/mirrorsPerOperator, len(plans), w.policy, func(founding *membership.Founding) {
 		founding.Regions = testnet.RegionNames[:]
 		for index, plan := range plans {

@@ -49,7 +49,6 @@ type readMirror struct {
 	queue         pacing.Queue[*readRequest]
 	hasGrantTimer bool
 	linkBusyUntil time.Duration
-	sentBytes     int64
 }
 
 type cacheKey struct {
@@ -86,7 +85,7 @@ func (m *readMirror) receiveRequest(request *readRequest) {
 	if task.ByteCount > 0 {
 		header.CopyCount = m.demand.RecordRead(now, scheduling.PieceRead{
 			Object: task.Object, PieceIndex: task.PieceIndex, ByteCount: request.size,
-			Region: attempt.Region, IsRemote: attempt.Region != m.Region, CopyCount: attempt.CopyCount,
+			Region: attempt.Region, IsRemote: attempt.Region != m.Region, CopyCount: attempt.CopyCount, IsRefused: !isAdmitted,
 		}, m.LinkMbit)
 	}
 	switch {
@@ -171,7 +170,6 @@ func (m *readMirror) sendGrants() {
 			break
 		}
 		request := flow.Owner
-		m.sentBytes += byteCount
 		w.sentBytes += byteCount
 		m.linkBusyUntil = max(m.linkBusyUntil, w.now) + computeLinkTime(byteCount, float64(m.LinkMbit)*bytesPerMegabit)
 		w.runAfter(m.linkBusyUntil-w.now+request.roundTrip/2, func() { request.enterReaderLink(byteCount) })

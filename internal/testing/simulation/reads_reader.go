@@ -37,7 +37,7 @@ func (w *readWorld) newReader(region, linkMbit int) *reader {
 func (w *readWorld) newReaderWithBusyTimeout(region, linkMbit int, busyTimeout time.Duration) *reader {
 	return &reader{
 		world: w, region: region, linkRate: float64(linkMbit) * bytesPerMegabit, idleCounts: map[*readMirror]int{},
-		scheduler: scheduling.New(scheduling.Config{StallTimeout: readStallTimeout, BusyTimeout: busyTimeout, Random: w.random}),
+		scheduler: scheduling.New(scheduling.Config{StallTimeout: readStallTimeout, BusyTimeout: busyTimeout, Random: w.readerRandom}),
 	}
 }
 
@@ -227,6 +227,9 @@ func (q *readRequest) close() {
 		q.isClosed = true
 		q.job.reader.world.runAfter(q.roundTrip/2, func() {
 			q.isClosedAtMirror = true
+			if q.flow != nil {
+				q.mirror.queue.Cancel(q.flow)
+			}
 		})
 	}
 }

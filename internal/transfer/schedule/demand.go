@@ -42,6 +42,8 @@ type PieceRead struct {
 	IsRemote bool
 	// CopyCount is the number of servers among which the reader chose, or 0 if it asked a holder.
 	CopyCount int
+	// IsRefused requests are not counted, since their readers repeat them.
+	IsRefused bool
 }
 
 // Demand is a server's estimate of how often each region reads each piece, in constant memory.
@@ -98,8 +100,12 @@ func (d *Demand) countRead(now time.Time, read PieceRead) pieceDemand {
 		d.pieces.Add(key, piece)
 	}
 	age := now.Sub(piece.updatedAt).Seconds()
-	piece.readCount = piece.readCount*math.Exp(-age/readCountLifetime.Seconds()) + 1
-	piece.recentCount = piece.recentCount*math.Exp(-age/readRateLifetime.Seconds()) + float64(max(read.CopyCount, 1))
+	piece.readCount *= math.Exp(-age / readCountLifetime.Seconds())
+	piece.recentCount *= math.Exp(-age / readRateLifetime.Seconds())
+	if !read.IsRefused {
+		piece.readCount++
+		piece.recentCount += float64(max(read.CopyCount, 1))
+	}
 	piece.updatedAt = now
 	return *piece
 }
