@@ -13,6 +13,7 @@ func DescribeServers(snapshot *Snapshot, statuses ...*ServerStatus) []protocol.S
 		member := snapshot.Members.Servers[status.Index]
 		reports[index] = protocol.ServerReport{
 			ID: status.Key, Name: member.Name, Operator: operator.Name, Region: member.Region, LinkMbit: member.LinkMbit,
+			AssumedRegion: status.Link.Region, AssumedLinkMbit: status.Link.LinkMbit,
 			State: string(status.State), Cause: string(status.Cause), Reason: status.Reason, Remedy: status.Remedy,
 			PublicURL: status.PublicURL, IsVoter: operator.Voter == status.Key, Epoch: status.Epoch,
 			AttestedAt: status.AttestedAt.UTC(), LastPassAt: status.LastPassAt.UTC(), PassCount: status.PassCount, AuditorCount: status.AuditorCount,

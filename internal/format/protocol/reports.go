@@ -69,6 +69,9 @@ type ServerReport struct {
 	// Region and LinkMbit are the certified ones, or empty and 0 if they are unknown.
 	Region   string `json:"region"`
 	LinkMbit int    `json:"link_mbit_s"`
+	// AssumedRegion and AssumedLinkMbit are what readers are told. They differ from those if auditors measure otherwise.
+	AssumedRegion   string `json:"assumed_region"`
+	AssumedLinkMbit int    `json:"assumed_link_mbit_s"`
 	// State is "verified", "unverified", "excluded" or "removed".
 	State string `json:"state"`
 	// Cause is a stable identifier. Reason and Remedy are sentences.

@@ -92,11 +92,6 @@ func killProcesses(servers []*Server) error {
 	if err := signalProcesses(servers, signalKill); err != nil {
 		return err
 	}
-	for _, server := range servers {
-		if server.IsRunning() {
-			restorePriority(server.PID)
-		}
-	}
 	return waitForExit(servers, exitTimeout)
 }
 

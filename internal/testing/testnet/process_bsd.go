@@ -29,9 +29,6 @@ func ReadUsage(pid int) (Usage, error) {
 	return Usage{}, fmt.Errorf("read the resource usage of pid=%d without Linux: %w", pid, errors.ErrUnsupported)
 }
 
-// restorePriority does nothing, since servers use the idle priority only on Linux.
-func restorePriority(int) {}
-
 func setDiskFull(Server, bool) error {
 	return fmt.Errorf("limit the file size of another process without Linux: %w", errors.ErrUnsupported)
 }

@@ -41,18 +41,6 @@ func readStartTime(pid int) (string, error) {
 	return strconv.FormatUint(stat.Starttime, 10), nil
 }
 
-// restorePriority ends the idle priority of the threads of a killed process. On a saturated machine
-// such a thread gets no CPU time to exit, and keeps the process's sockets and locks for minutes.
-func restorePriority(pid int) {
-	threads, _ := procfs.AllThreads(pid) // The process may have exited, and so may each thread.
-	for _, thread := range threads {
-		if attributes, err := unix.SchedGetAttr(thread.PID, 0); err == nil && attributes.Policy == unix.SCHED_IDLE {
-			attributes.Policy = unix.SCHED_NORMAL
-			_ = unix.SchedSetAttr(thread.PID, attributes, 0)
-		}
-	}
-}
-
 // ReadUsage returns the resources that the process pid has used since it started.
 func ReadUsage(pid int) (Usage, error) {
 	process, err := procfs.NewProc(pid)

@@ -20,7 +20,6 @@ const (
 func lockFile(string) (func(), error)                { return nil, errNeedsUnix }
 func sendSignal(int, syscall.Signal) error           { return errNeedsUnix }
 func setDiskFull(Server, bool) error                 { return errNeedsUnix }
-func restorePriority(int)                            {}
 func reapProcess(int)                                {}
 func newProcessAttributes(bool) *syscall.SysProcAttr { return nil }
 func readStartTime(int) (string, error)              { return "", errNeedsUnix }
