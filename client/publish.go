@@ -132,21 +132,48 @@ func (c *Client) NewPublisher(key Key) *Publisher {
 // Additions are certified first. Replacements and deletions are certified last, in one epoch if
 // one change set can hold them.
 func (p *Publisher) Publish(ctx context.Context, files []SourceFile, options PublishOptions) (PublishResult, error) {
-	plan, err := p.planPublication(ctx, files, options)
+	if options.Delete && options.Directory == "" {
+		return PublishResult{}, fmt.Errorf("%w: the option Delete needs the option Directory", ErrInvalidArgument)
+	}
+	sources, err := validateSourcePaths(files)
+	if err != nil {
+		return PublishResult{}, err
+	}
+	// Independent requests overlap, since round trips make up most of the time of a small save.
+	var polls sync.WaitGroup
+	defer polls.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	findStartEpoch := sync.OnceValues(func() (Epoch, error) { return retryUnavailable(ctx, p.Timeout, p.client.Refresh) })
+	attempt := &speculation{findStartEpoch: findStartEpoch, needsDirectory: !p.hasDirectory()}
+	polls.Go(func() { _, _ = findStartEpoch() })    // Later calls return its result.
+	polls.Go(func() { _, _ = p.getDirectory(ctx) }) // The upload repeats it after a failure.
+	result, err := attempt.publish(ctx, p, sources, options)
+	if !errors.Is(err, errSpeculationFailed) {
+		return result, err
+	}
+	if _, err := findStartEpoch(); err != nil {
+		return PublishResult{}, err
+	}
+	plan, err := p.planPublication(ctx, sources, options)
 	if err != nil {
 		return PublishResult{}, err
 	}
 	p.markRestoredFiles(ctx, plan.files, options.Restore)
-	result := PublishResult{RetiresReplaced: !plan.members.HasFormat(2)}
-	if !options.DryRun {
-		if err := plan.execute(ctx); err != nil {
+	return plan.run(ctx)
+}
+
+// run executes the plan, unless it is a dry run, and describes it.
+func (p *publication) run(ctx context.Context) (PublishResult, error) {
+	result := PublishResult{RetiresReplaced: !p.members.HasFormat(2), Epoch: p.client.Epoch()}
+	if !p.options.DryRun {
+		if err := p.execute(ctx); err != nil {
 			return PublishResult{}, err
 		}
+		result.Epoch = p.client.Epoch()
+		result.BaseURL = fmt.Sprintf("%s/epochs/%d/files/", p.selectAddress(ctx, p.members), result.Epoch.Number)
 	}
-	result.Epoch, result.Files, result.Deleted = p.client.Epoch(), listOutcomes(plan.files), listOutcomes(plan.deletions)
-	if !options.DryRun {
-		result.BaseURL = fmt.Sprintf("%s/epochs/%d/files/", p.selectAddress(plan.members), result.Epoch.Number)
-	}
+	result.Files, result.Deleted = listOutcomes(p.files), listOutcomes(p.deletions)
 	return result, nil
 }
 

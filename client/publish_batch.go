@@ -128,26 +128,35 @@ func (p *publication) prepareUpload(ctx context.Context, items []upload.Item) (u
 		return upload.Batch{}, err
 	}
 	directory, err := retryUnavailable(ctx, p.Timeout, p.getDirectory)
+	return p.newBatch(members, directory, items), err
+}
+
+func (p *publication) newBatch(members *Membership, directory map[ServerID]Mirror, items []upload.Item) upload.Batch {
+	c := p.client
 	return upload.Batch{
 		ArchiveID: c.archiveID, Key: p.key, Policy: members.ResolvePolicy(c.genesis.Policy), Members: members,
 		LastValidEpoch: p.computeReceiptEpoch(), RefreshLastValidEpoch: p.refreshReceiptEpoch,
 		AllowsPurged: p.options.AllowPurged, CheckPurged: p.checkPurged,
 		Mirrors: directory, Items: items, HTTPClient: c.httpClient, ReadSpan: p.spotCheckSpan, PrepareRead: c.downloader.Preconnect,
-	}, err
+	}
 }
 
 func (p *publication) uploadAndCertify(ctx context.Context, operations []changeset.Operation, items []upload.Item, substitution *upload.Substitution) error {
 	if len(items) == 0 {
 		return p.certifyOperations(ctx, operations, nil)
 	}
+	certify := func(receipts []changeset.AttachedReceipt) error {
+		return p.certifyOperations(ctx, operations, receipts)
+	}
+	if err := p.uploadSpeculatively(ctx, items, certify); !errors.Is(err, errSpeculationFailed) {
+		return err
+	}
 	batch, err := p.prepareUpload(ctx, items)
 	if err != nil {
 		return err
 	}
 	batch.Substitution = substitution
-	return batch.Run(ctx, func(receipts []changeset.AttachedReceipt) error {
-		return p.certifyOperations(ctx, operations, receipts)
-	})
+	return batch.Run(ctx, certify)
 }
 
 // spotCheckSpan reads a span back from a holder. Content that the manifest proves retired is not

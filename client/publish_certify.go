@@ -13,8 +13,20 @@ import (
 // errPartlyApplied means that another publication had the effect of some operations, but not all.
 var errPartlyApplied = errors.New("another publisher made some of the same changes")
 
+// changedPathError is an [ErrConflict] with a change that another publisher made in epoch.
+type changedPathError struct {
+	path  string
+	epoch uint64
+}
+
+func (e *changedPathError) Error() string {
+	return fmt.Sprintf("%v: another publisher changed path %q in epoch %d", ErrConflict, e.path, e.epoch)
+}
+
+func (e *changedPathError) Unwrap() error { return ErrConflict }
+
 // certifyOperations returns nil once a verified manifest shows the effect of every operation.
-func (p *Publisher) certifyOperations(ctx context.Context, operations []changeset.Operation, receipts []changeset.AttachedReceipt) error {
+func (p *publication) certifyOperations(ctx context.Context, operations []changeset.Operation, receipts []changeset.AttachedReceipt) error {
 	publication := changeset.Publication{LastValidEpoch: p.computeLastValidEpoch(), Operations: operations}
 	change := changeset.Change{Files: &changeset.FileChange{Publication: signing.Sign(p.key, p.client.archiveID, publication), Receipts: receipts}}
 	return p.client.certifyChange(ctx, change, p.Timeout, listPaths(operations), func(ctx context.Context) (bool, error) {
@@ -44,7 +56,12 @@ func listPaths(operations []changeset.Operation) []string {
 
 // findOperationStates reports, for each operation, whether the newest verified manifest shows its
 // effect. A path in any third state is an [ErrConflict].
-func (p *Publisher) findOperationStates(ctx context.Context, operations []changeset.Operation) ([]bool, error) {
+func (p *publication) findOperationStates(ctx context.Context, operations []changeset.Operation) ([]bool, error) {
+	if p.speculation != nil {
+		if _, err := p.speculation.findStartEpoch(); err != nil {
+			return nil, err
+		}
+	}
 	keys := make([]manifest.Key, len(operations))
 	for index, operation := range operations {
 		keys[index] = manifest.Key{Path: operation.Path, AddedEpoch: operation.LookupEpoch()}
@@ -57,7 +74,7 @@ func (p *Publisher) findOperationStates(ctx context.Context, operations []change
 	for index, entry := range entries {
 		isApplied[index] = operations[index].IsAppliedIn(entry)
 		if !isApplied[index] && changeset.VersionOf(entry) != operations[index].Prior {
-			return nil, fmt.Errorf("%w: another publisher changed path %q in epoch %d", ErrConflict, entry.Path, entry.ChangedEpoch())
+			return nil, &changedPathError{entry.Path, entry.ChangedEpoch()}
 		}
 	}
 	return isApplied, nil

@@ -70,6 +70,12 @@ func (p *Publisher) getDirectory(ctx context.Context) (map[ServerID]Mirror, erro
 	return p.directory, nil
 }
 
+func (p *Publisher) hasDirectory() bool {
+	p.directoryMutex.Lock()
+	defer p.directoryMutex.Unlock()
+	return time.Since(p.directoryTime) <= directoryLifetime
+}
+
 func (p *Publisher) expireDirectory() {
 	p.directoryMutex.Lock()
 	defer p.directoryMutex.Unlock()
@@ -77,12 +83,11 @@ func (p *Publisher) expireDirectory() {
 }
 
 // selectAddress returns the archive's address or else the URL of its oldest active server, a verified one if possible.
-func (p *Publisher) selectAddress(members *Membership) string {
-	p.directoryMutex.Lock()
-	defer p.directoryMutex.Unlock()
+func (p *Publisher) selectAddress(ctx context.Context, members *Membership) string {
+	directory, _ := p.getDirectory(ctx) // The files are saved, so a failure only leaves the URL without a host.
 	var selected Mirror
 	for _, server := range members.Servers {
-		mirror := p.directory[server.Key]
+		mirror := directory[server.Key]
 		isBetter := selected.URL == "" || (mirror.Verified && !selected.Verified)
 		if isBetter && server.State == membership.ServerActive {
 			selected = mirror

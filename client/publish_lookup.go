@@ -53,13 +53,3 @@ func (c *Client) lookupVersions(ctx context.Context, keys []manifest.Key) ([]man
 	}
 	return entries, group.Wait()
 }
-
-// prefetchPaths caches, in one round trip, the newest epoch, the pages of paths and, on the first
-// call, the membership. The lookups that follow repeat what it fails to fetch.
-func (c *Client) prefetchPaths(ctx context.Context, paths []string) {
-	query := protocol.Query{Paths: paths, Newest: true, WithMembership: c.members.Load() == c.genesis.Members}
-	result, err := c.askQuery(ctx, query)
-	if err == nil && query.WithMembership {
-		c.members.CompareAndSwap(c.genesis.Members, result.answer.Membership)
-	}
-}

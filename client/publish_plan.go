@@ -8,14 +8,12 @@ import (
 	"path"
 	"runtime"
 	"slices"
-	"sync"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/upload"
 )
 
@@ -40,50 +38,48 @@ type publication struct {
 	members          *Membership
 	startEpoch       uint64
 	files, deletions []plannedFile
+	// speculation is nil unless the plan rests on the answer of one server.
+	speculation *speculation
 }
 
 // checkAuthority refreshes the epoch and returns its membership, if the key may publish in it.
 func (p *Publisher) checkAuthority(ctx context.Context) (*Membership, error) {
-	members, err := retryUnavailable(ctx, p.Timeout, p.client.FetchMembership)
+	if _, err := retryUnavailable(ctx, p.Timeout, p.client.Refresh); err != nil {
+		return nil, err
+	}
+	return p.fetchAuthorizedMembership(ctx)
+}
+
+func (p *Publisher) fetchAuthorizedMembership(ctx context.Context) (*Membership, error) {
+	members, err := retryUnavailable(ctx, p.Timeout, p.client.fetchMembership)
 	if err == nil && !members.IsPublisher(p.key.Public()) {
 		err = fmt.Errorf("key %s is not a publisher of archive %q", p.key.Public(), p.client.genesis.Name)
 	}
 	return members, err
 }
 
-// planPublication decides each file's action. It hashes only the files whose path exists.
-func (p *Publisher) planPublication(ctx context.Context, files []SourceFile, options PublishOptions) (*publication, error) {
-	if options.Delete && options.Directory == "" {
-		return nil, fmt.Errorf("%w: the option Delete needs the option Directory", ErrInvalidArgument)
-	}
-	isFile, directories, err := validateSourcePaths(files)
+// sourceSet is the validated argument of [Publisher.Publish].
+type sourceSet struct {
+	files       []SourceFile
+	isFile      map[string]bool
+	directories []string
+}
+
+// planPublication decides each file's action in the newest verified epoch. It hashes only the files whose path exists.
+func (p *Publisher) planPublication(ctx context.Context, sources sourceSet, options PublishOptions) (*publication, error) {
+	members, err := p.fetchAuthorizedMembership(ctx)
 	if err != nil {
 		return nil, err
 	}
-	// Independent requests overlap, since round trips make up most of the time of a small save.
-	var prefetch sync.WaitGroup
-	defer prefetch.Wait()
-	prefetch.Go(func() { _, _ = p.getDirectory(ctx) }) // The upload repeats it after a failure.
-	if len(isFile)+len(directories) <= protocol.MaxQueryPathCount {
-		prefetchContext, cancel := context.WithCancel(ctx)
-		defer cancel()
-		prefetch.Go(func() {
-			p.client.prefetchPaths(prefetchContext, slices.AppendSeq(slices.Clone(directories), maps.Keys(isFile)))
-		})
-	}
-	plan := &publication{Publisher: p, options: options, files: make([]plannedFile, len(files))}
-	plan.members, err = p.checkAuthority(ctx)
-	if err != nil {
-		return nil, err
-	}
-	plan.startEpoch = p.client.Epoch().Number
-	plan.options.AllowPurged = options.AllowPurged && plan.members.HasFormat(2)
-	if err := plan.planDeletions(ctx, isFile); err != nil {
+	files := sources.files
+	plan := &publication{Publisher: p, options: options, members: members, startEpoch: p.client.Epoch().Number, files: make([]plannedFile, len(files))}
+	plan.options.AllowPurged = options.AllowPurged && members.HasFormat(2)
+	if err := plan.planDeletions(ctx, sources.isFile); err != nil {
 		return nil, err
 	}
 	checks, checkContext := errgroup.WithContext(ctx)
 	checks.SetLimit(maxBatchWindow)
-	checks.Go(func() error { return plan.checkDirectories(checkContext, directories) })
+	checks.Go(func() error { return plan.checkDirectories(checkContext, sources.directories) })
 	for index, file := range files {
 		plan.files[index] = plannedFile{PublishedFile: PublishedFile{Path: file.Path, Action: ActionAdd, Size: file.Size}, source: &files[index]}
 	}
@@ -93,15 +89,15 @@ func (p *Publisher) planPublication(ctx context.Context, files []SourceFile, opt
 	return plan, checks.Wait()
 }
 
-// validateSourcePaths checks the paths against each other, and returns them and their directories.
-func validateSourcePaths(files []SourceFile) (map[string]bool, []string, error) {
+// validateSourcePaths checks the paths against each other.
+func validateSourcePaths(files []SourceFile) (sourceSet, error) {
 	isFile, isDirectory := make(map[string]bool, len(files)), map[string]bool{}
 	for _, file := range files {
 		if err := manifest.ValidatePath(file.Path); err != nil {
-			return nil, nil, fmt.Errorf("%w: %w", ErrInvalidArgument, err)
+			return sourceSet{}, fmt.Errorf("%w: %w", ErrInvalidArgument, err)
 		}
 		if isFile[file.Path] {
-			return nil, nil, fmt.Errorf("%w: path %q is listed twice", ErrInvalidArgument, file.Path)
+			return sourceSet{}, fmt.Errorf("%w: path %q is listed twice", ErrInvalidArgument, file.Path)
 		}
 		isFile[file.Path] = true
 		for parent := path.Dir(file.Path); parent != "." && !isDirectory[parent]; parent = path.Dir(parent) {
@@ -110,9 +106,9 @@ func validateSourcePaths(files []SourceFile) (map[string]bool, []string, error) 
 	}
 	directories := slices.Sorted(maps.Keys(isDirectory))
 	if index := slices.IndexFunc(directories, func(directory string) bool { return isFile[directory] }); index >= 0 {
-		return nil, nil, newKindConflictError(directories[index])
+		return sourceSet{}, newKindConflictError(directories[index])
 	}
-	return isFile, directories, nil
+	return sourceSet{files, isFile, directories}, nil
 }
 
 func newKindConflictError(path string) error {

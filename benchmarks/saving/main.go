@@ -99,6 +99,9 @@ func runBenchmark(ctx context.Context, s settings) (err error) {
 	}
 	firstEpoch, cpuBefore := archive.Epoch().Number, sumCPUTime(network.State())
 	records := load.Replay(ctx, requests, load.Options{Readers: []load.Reader{save}, Timeout: saveTimeout})
+	if _, err := archive.Refresh(ctx); err != nil {
+		return err
+	}
 	epochCount, cpuTime := max(1, archive.Epoch().Number-firstEpoch), sumCPUTime(network.State())-cpuBefore
 	if s.isVerbose {
 		if err := load.WriteHistory(os.Stdout, records); err != nil {

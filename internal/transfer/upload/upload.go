@@ -74,6 +74,8 @@ type Batch struct {
 	PrepareRead func(context.Context, download.Mirror)
 	// Substitution is nil if no server outside an object's placement window may receive it.
 	Substitution *Substitution
+	// FailsOnStall ends [Batch.Run] once every remaining transfer is stalled, without waiting for their timeouts.
+	FailsOnStall bool
 }
 
 // itemState tracks an item's holders by operator index. Ranks below nextRank have been tried.
@@ -147,7 +149,11 @@ func (b Batch) Run(ctx context.Context, certify func([]changeset.AttachedReceipt
 	defer c.transfers.Wait()
 	defer cancel()
 	startTime := time.Now()
-	if err := c.collectQuorum(ctx, &c.runningCount); err != nil {
+	awaitedCount := &c.runningCount
+	if b.FailsOnStall {
+		awaitedCount = &c.progressingCount
+	}
+	if err := c.collectQuorum(ctx, awaitedCount); err != nil {
 		return err
 	}
 	for range maxRenewalCount {

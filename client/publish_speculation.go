@@ -1,0 +1,131 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/upload"
+)
+
+// errSpeculationFailed means that the work must be done on what several operators have confirmed.
+var errSpeculationFailed = errors.New("the first server's answer does not suffice")
+
+// speculation starts a small save on the answer of the nearest server, while several operators are
+// polled for the newest epoch and the directory. No receipt is used before the directory is
+// confirmed, and no success is reported before the epoch is.
+type speculation struct {
+	// findStartEpoch waits for the poll of the newest epoch.
+	findStartEpoch func() (Epoch, error)
+	needsDirectory bool
+	// directory holds the first server's addresses until an upload takes them.
+	directory atomic.Pointer[map[ServerID]Mirror]
+}
+
+// maxSpeculativeBytes bounds the uploads that a false answer can waste.
+const maxSpeculativeBytes = 16 << 20
+
+func (s sourceSet) isSmall() bool {
+	var byteCount int64
+	for _, file := range s.files {
+		byteCount += file.Size
+	}
+	return len(s.files) > 0 && len(s.files)+len(s.directories) <= protocol.MaxQueryPathCount && byteCount <= maxSpeculativeBytes
+}
+
+// publish returns errSpeculationFailed unless every file changes, since only then do the voters check the whole plan.
+func (s *speculation) publish(ctx context.Context, p *Publisher, sources sourceSet, options PublishOptions) (PublishResult, error) {
+	if !sources.isSmall() || options.Directory != "" || options.DryRun || options.AllowPurged || !s.askNearestServer(ctx, p.client, sources) {
+		return PublishResult{}, errSpeculationFailed
+	}
+	plan, err := p.planPublication(ctx, sources, options)
+	if err != nil || slices.ContainsFunc(plan.files, func(file plannedFile) bool { return file.Action == ActionUnchanged }) {
+		return PublishResult{}, errSpeculationFailed
+	}
+	plan.speculation = s
+	result, err := plan.run(ctx)
+	if changed, ok := errors.AsType[*changedPathError](err); ok {
+		start, _ := s.findStartEpoch() // After an error the conflict stands.
+		if changed.epoch <= start.Number {
+			err = errSpeculationFailed
+		}
+	}
+	return result, err
+}
+
+// askNearestServer caches, in one round trip, everything that the plan and the upload need. It reports
+// whether the answer is recent, and shows no path whose file would have to be hashed to find it unchanged.
+func (s *speculation) askNearestServer(ctx context.Context, c *Client, sources sourceSet) bool {
+	query := protocol.Query{Newest: true, WithMembership: c.members.Load() == c.genesis.Members, WithDirectory: s.needsDirectory}
+	for _, file := range sources.files {
+		query.Paths = append(query.Paths, file.Path)
+	}
+	query.Paths = append(query.Paths, sources.directories...)
+	pending := c.prepareQuery(query, c.checkpoint(), nil)
+	result, err := askFirst(ctx, c, askPlan{isSmall: true}, func(ctx context.Context, target *server) (*view, error) { return c.sendQuery(ctx, target, pending) })
+	if err != nil || c.isStale(result.header) {
+		return false
+	}
+	c.epochs.markConfirmed()
+	if query.WithMembership {
+		c.members.CompareAndSwap(c.genesis.Members, result.answer.Membership)
+	}
+	if s.needsDirectory {
+		directory := map[ServerID]Mirror{}
+		for _, reported := range result.answer.Directory {
+			mirror, err := convertMirror(protocol.Mirror{ID: reported.ID, URL: reported.URL})
+			if err == nil {
+				directory[mirror.ID] = mirror
+			}
+		}
+		s.directory.Store(&directory)
+	}
+	for index, entry := range result.trace.Entries[:min(len(result.trace.Entries), len(sources.files))] {
+		if changeset.VersionOf(entry).IsLive() && entry.Object.Size == sources.files[index].Size {
+			return false
+		}
+	}
+	return true
+}
+
+// uploadSpeculatively is [upload.Batch.Run] with the first server's addresses, and with no audit
+// states or substitutes, so that only ranked holders receive items. It ends as soon as the majority's directory contradicts them.
+func (p *publication) uploadSpeculatively(ctx context.Context, items []upload.Item, certify func([]changeset.AttachedReceipt) error) error {
+	if p.speculation == nil {
+		return errSpeculationFailed
+	}
+	directory := p.speculation.directory.Swap(nil)
+	if directory == nil {
+		return errSpeculationFailed
+	}
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	isConfirmed := sync.OnceValue(func() bool {
+		confirmed, err := p.getDirectory(ctx)
+		isEqual := err == nil && maps.EqualFunc(confirmed, *directory, func(left, right Mirror) bool { return left.URL == right.URL })
+		if !isEqual {
+			cancel()
+		}
+		return isEqual
+	})
+	tasks.Go(func() { isConfirmed() })
+	batch := p.newBatch(p.members, *directory, items)
+	batch.FailsOnStall = true
+	err := batch.Run(ctx, func(receipts []changeset.AttachedReceipt) error {
+		if !isConfirmed() {
+			return errSpeculationFailed
+		}
+		return certify(receipts)
+	})
+	if !isConfirmed() || errors.Is(err, upload.ErrTooFewReceipts) {
+		return errSpeculationFailed
+	}
+	return err
+}
