@@ -24,7 +24,9 @@ const (
 	// copyCountHoldTime is how long a count stands against lower ones, since a new cache has seen few readers.
 	copyCountHoldTime = 10 * time.Second
 	copyCountLifetime = 10 * time.Minute
-	maxSpreadCount    = 4096
+	// maxRelayedBytes bounds the reads that go through a cache on speculation. A miss sends their bytes twice.
+	maxRelayedBytes = PieceSize / 2
+	maxSpreadCount  = 4096
 )
 
 // spreadTable holds the caches of each region, and the objects whose readers should use them.
@@ -103,12 +105,13 @@ func (s *Scheduler) SetCopyCount(now time.Time, id content.ID, copyCount int) {
 // addCaches adds the caches of the job's piece to its candidates. They are the best-ranked that are not down.
 func (j *Job) addCaches(now time.Time) {
 	s := j.scheduler
-	known := s.spreads.objects[j.task.Object]
-	if known.copyCount <= j.copyCount || now.Sub(known.reportedAt) >= copyCountLifetime {
+	region := s.Region()
+	caches := s.spreads.caches[region]
+	copyCount := min(j.findCopyCount(now, region), len(caches))
+	if copyCount <= j.copyCount {
 		return
 	}
-	caches := s.spreads.caches[s.Region()]
-	j.copyCount = min(known.copyCount, len(caches))
+	j.copyCount = copyCount
 	usableCount := 0
 	for cache := range RankCaches(caches, j.task.Object, j.task.PieceIndex) {
 		if usableCount == j.copyCount {
@@ -128,4 +131,22 @@ func (j *Job) addCaches(now time.Time) {
 			usableCount++
 		}
 	}
+}
+
+// findCopyCount returns the reported count. Without one, a small read that would leave its region goes
+// through one cache. Most readers read a file once, so a report would come too late for each of them.
+func (j *Job) findCopyCount(now time.Time, region string) int {
+	if known := j.scheduler.spreads.objects[j.task.Object]; now.Sub(known.reportedAt) < copyCountLifetime {
+		return known.copyCount
+	}
+	if j.isLookup() || region == "" || j.task.Read.ByteCount > maxRelayedBytes {
+		return 0
+	}
+	for _, next := range j.candidates {
+		isUsable := !next.isExhausted && !next.isRunning && !next.server.isDown() && !now.Before(next.server.distrustedUntil)
+		if isUsable && next.tier <= verifiedTier && next.server.region.name == region {
+			return 0
+		}
+	}
+	return 1
 }
