@@ -42,14 +42,14 @@ func TestRateIsSharedAndABacklogIsRefused(t *testing.T) {
 			})
 		}
 		synctest.Wait()
-		if wait, err := limiter.Admit(response); !errors.Is(err, ErrBusy) || wait.Round(100*time.Millisecond) != 5*time.Second {
+		if _, wait, err := limiter.Admit(response); !errors.Is(err, ErrBusy) || wait.Round(100*time.Millisecond) != 5*time.Second {
 			t.Errorf("Admit = %v, %v; expected 5s and ErrBusy", wait, err)
 		}
 		readers.Wait()
 		if actual := time.Since(start).Round(100 * time.Millisecond); actual != 5*time.Second {
 			t.Errorf("5 MB took %v, expected 5s", actual)
 		}
-		if _, err := limiter.Admit(response); err != nil {
+		if _, _, err := limiter.Admit(response); err != nil {
 			t.Errorf("Admit after the backlog: %v", err)
 		}
 	})
@@ -64,7 +64,7 @@ func TestCanceledResponseLeavesTheQueue(t *testing.T) {
 			t.Fatalf("error = %v, expected the context's", err)
 		}
 		time.Sleep(100 * time.Millisecond)
-		if wait, err := limiter.Admit(response); wait != 0 || err != nil {
+		if _, wait, err := limiter.Admit(response); wait != 0 || err != nil {
 			t.Errorf("Admit = %v, %v after the cancellation", wait, err)
 		}
 	})
@@ -99,7 +99,7 @@ func TestMonthlyCapSurvivesACrashKeepsAReserveAndEndsWithTheMonth(t *testing.T) 
 		synctest.Wait()
 		restarted := New(config)
 		for _, response := range []Response{describeFile(pacing.Plain, 1), describeFile(pacing.Verifying, 1), describeFile(pacing.Reserved, 101)} {
-			_, err := restarted.Admit(response)
+			_, _, err := restarted.Admit(response)
 			expected := RefusalError{Cause: ErrMonthlyCap, RetryAfter: 31*24*time.Hour - saveInterval}
 			if refusal, ok := errors.AsType[*RefusalError](err); !ok || *refusal != expected {
 				t.Errorf("Admit(%+v) = %#v, expected %#v", response, err, expected)
@@ -109,13 +109,13 @@ func TestMonthlyCapSurvivesACrashKeepsAReserveAndEndsWithTheMonth(t *testing.T) 
 			}
 		}
 		for _, response := range []Response{describeFile(pacing.Reserved, 100), describeFile(pacing.Audit, 5000), {SizeBytes: 5000}} {
-			_, err := restarted.Admit(response)
+			_, _, err := restarted.Admit(response)
 			if err := errors.Join(err, sendResponse(t.Context(), restarted, response)); err != nil {
 				t.Errorf("sending %+v: %v", response, err)
 			}
 		}
 		time.Sleep(31 * 24 * time.Hour)
-		if _, err := restarted.Admit(describeFile(pacing.Plain, 900)); err != nil {
+		if _, _, err := restarted.Admit(describeFile(pacing.Plain, 900)); err != nil {
 			t.Errorf("Admit in the next month: %v", err)
 		}
 	})

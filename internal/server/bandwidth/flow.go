@@ -20,7 +20,7 @@ type Response struct {
 	MaxWait time.Duration
 }
 
-// Flow is one response's use of the link, by one goroutine. It needs no release.
+// Flow is one response's use of the link, by one goroutine.
 type Flow struct {
 	limiter *Limiter
 	paced   *pacing.Flow[*Flow]
@@ -32,12 +32,12 @@ type Flow struct {
 	unusedBytes int64
 }
 
-// Admit returns the predicted time that response waits behind others, and a *RefusalError if it
-// must not start.
-func (l *Limiter) Admit(response Response) (wait time.Duration, err error) {
+// Admit returns the flow of response, or a *RefusalError. In both cases, wait is the predicted
+// time behind other responses.
+func (l *Limiter) Admit(response Response) (flow *Flow, wait time.Duration, err error) {
 	if l.isCounted(response) {
 		if err := l.month.check(response.Class, response.SizeBytes); err != nil {
-			return 0, err
+			return nil, 0, err
 		}
 	}
 	l.mutex.Lock()
@@ -45,16 +45,20 @@ func (l *Limiter) Admit(response Response) (wait time.Duration, err error) {
 	wait, isAdmitted := l.queue.Admit(time.Now(), response.Class, response.SizeBytes, response.MaxWait)
 	if !isAdmitted {
 		// A reader that returns only when the queue is empty would leave the link idle.
-		return wait, &RefusalError{Cause: ErrBusy, RetryAfter: max(wait-pacing.MaxWait, time.Second)}
+		return nil, wait, &RefusalError{Cause: ErrBusy, RetryAfter: max(wait-pacing.MaxWait, time.Second)}
 	}
-	return wait, nil
+	return l.newFlowLocked(response), wait, nil
 }
 
-// NewFlow returns the flow of a response whose body is about to start.
+// NewFlow is Admit for bytes that can no longer be refused.
 func (l *Limiter) NewFlow(response Response) *Flow {
-	flow := &Flow{limiter: l, class: response.Class, isCounted: l.isCounted(response), grants: make(chan int64, 1)}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	return l.newFlowLocked(response)
+}
+
+func (l *Limiter) newFlowLocked(response Response) *Flow {
+	flow := &Flow{limiter: l, class: response.Class, isCounted: l.isCounted(response), grants: make(chan int64, 1)}
 	flow.paced = l.queue.NewFlow(time.Now(), response.Class, response.SizeBytes, flow)
 	return flow
 }
@@ -63,14 +67,26 @@ func (l *Limiter) isCounted(response Response) bool {
 	return l.config.BytesPerMonth > 0 && response.IsFile && response.Class != pacing.Audit
 }
 
+// Resize sets the exact size of the body, before the first Acquire.
+func (f *Flow) Resize(sizeBytes int64) {
+	f.limiter.mutex.Lock()
+	defer f.limiter.mutex.Unlock()
+	f.paced.Resize(sizeBytes)
+}
+
+// Cancel withdraws an admitted response that is not sent after all. One that has begun needs no release.
+func (f *Flow) Cancel() {
+	f.limiter.mutex.Lock()
+	defer f.limiter.mutex.Unlock()
+	f.limiter.queue.Cancel(f.paced)
+}
+
 // Acquire returns how many of the next desiredBytes may be sent now: at least 1. It calls
 // beforeWait if it has to wait for the link. After an error, the flow must not be used.
 func (f *Flow) Acquire(ctx context.Context, desiredBytes int64, beforeWait func()) (int64, error) {
 	if f.unusedBytes == 0 {
 		if err := f.awaitGrant(ctx, beforeWait); err != nil {
-			f.limiter.mutex.Lock()
-			defer f.limiter.mutex.Unlock()
-			f.limiter.queue.Cancel(f.paced)
+			f.Cancel()
 			return 0, err
 		}
 	}

@@ -20,7 +20,7 @@ func FuzzUsageFile(f *testing.F) {
 			if err := os.WriteFile(config.UsageFile, data, 0o600); err != nil {
 				t.Fatal(err)
 			}
-			if _, err := New(config).Admit(Response{Class: pacing.Reserved, SizeBytes: config.BytesPerMonth + 1, IsFile: true}); err == nil {
+			if _, _, err := New(config).Admit(Response{Class: pacing.Reserved, SizeBytes: config.BytesPerMonth + 1, IsFile: true}); err == nil {
 				t.Errorf("usage file %q raised the cap above bytesPerMonth=%d", data, config.BytesPerMonth)
 			}
 		})

@@ -5,6 +5,7 @@ import (
 	"net/http"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/blocklist"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/bandwidth"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/pacing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
@@ -35,7 +36,7 @@ func (g *Gateway) admitObjectRead(r *request, query *download.ObjectQuery, file 
 			return err
 		}
 	}
-	return g.admit(r, credential.class, query.Span.Length)
+	return g.admit(r, credential.class, int64(content.ProofSize(query.Object.Size, query.Span))+query.Span.Length)
 }
 
 // admit returns a refusal unless r may be answered with length bytes of a file.
@@ -43,13 +44,17 @@ func (g *Gateway) admit(r *request, class pacing.Class, length int64) error {
 	return g.admitResponse(r, bandwidth.Response{Class: class, SizeBytes: length, IsFile: true})
 }
 
+// admitMetadata refuses a response of unknown size only if even the smallest one would wait too long.
+func (g *Gateway) admitMetadata(r *request) error {
+	return g.admitResponse(r, bandwidth.Response{Class: pacing.Plain})
+}
+
 func (g *Gateway) admitResponse(r *request, response bandwidth.Response) (err error) {
 	if r.isHead {
 		return nil
 	}
 	response.MaxWait = download.ParseMaxWait(r.rawQuery)
-	r.paced.response = response
-	r.paced.predictedWait, err = g.config.Bandwidth.Admit(response)
+	r.paced.flow, r.paced.predictedWait, err = g.config.Bandwidth.Admit(response)
 	refusal, isRefused := errors.AsType[*bandwidth.RefusalError](err)
 	if !isRefused {
 		return err

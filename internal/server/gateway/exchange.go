@@ -106,10 +106,9 @@ func (g *Gateway) trimPathPrefix(path string) string {
 func (g *Gateway) dispatch(matched *route, r *request, path string) {
 	g.startPacing(r, path)
 	var err error
-	// Metadata is refused only when even the smallest response would wait too long. An object
-	// read may have a token, which has to be verified first.
+	// An object read may have a token, which has to be verified first.
 	if matched.prefix != download.ObjectsRoute {
-		err = g.admitResponse(r, bandwidth.Response{})
+		err = g.admitMetadata(r)
 	}
 	if err == nil {
 		err = matched.handle(g, r, path[len(matched.prefix):])

@@ -40,7 +40,7 @@ func (g *Gateway) ServeHTTP(writer http.ResponseWriter, httpRequest *http.Reques
 func (g *Gateway) serveFallback(r *request, path string, writer http.ResponseWriter, httpRequest *http.Request) {
 	if httpRequest.Method != http.MethodPost || path == protocol.QueryRoute {
 		g.startPacing(r, path)
-		if err := g.admitResponse(r, bandwidth.Response{}); err != nil {
+		if err := g.admitMetadata(r); err != nil {
 			g.writeError(r, err)
 			return
 		}

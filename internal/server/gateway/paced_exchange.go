@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/bandwidth"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/pacing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
 
@@ -18,16 +19,16 @@ type pacedExchange struct {
 	limiter     *bandwidth.Limiter
 	reportsLoad bool
 
-	// These are the input and the results of the last admission.
-	response      bandwidth.Response
+	// These are the results of the last admission.
+	flow          *bandwidth.Flow
 	predictedWait time.Duration
 	isRefused     bool
 
 	// isUnpaced is set for the short text of a refusal or a redirect, which leaves at once.
 	isUnpaced bool
-	// flow is nil for a body of unknown length, in which each write is a flow.
-	flow *bandwidth.Flow
-	err  error
+	// hasLength is false for a body of unknown length, in which each write is a flow of its own.
+	hasLength bool
+	err       error
 }
 
 // startPacing makes r send through its pacedExchange.
@@ -47,9 +48,11 @@ func (e *pacedExchange) addLoadHeader(status int) {
 func (e *pacedExchange) writeHeader(status int, contentLength int64) {
 	e.addLoadHeader(status)
 	e.isUnpaced = status >= http.StatusMultipleChoices
-	if contentLength > 0 && !e.isUnpaced {
-		e.response.SizeBytes = contentLength
-		e.flow = e.limiter.NewFlow(e.response)
+	e.hasLength = e.flow != nil && contentLength > 0 && !e.isUnpaced
+	if e.hasLength {
+		e.flow.Resize(contentLength)
+	} else if e.flow != nil {
+		e.flow.Cancel()
 	}
 	e.exchange.writeHeader(status, contentLength)
 }
@@ -59,8 +62,8 @@ func (e *pacedExchange) sendParts(length int64, send func(offset, length int64) 
 		return length, send(0, length)
 	}
 	flow := e.flow
-	if flow == nil {
-		flow = e.limiter.NewFlow(bandwidth.Response{SizeBytes: length})
+	if !e.hasLength {
+		flow = e.limiter.NewFlow(bandwidth.Response{Class: pacing.Plain, SizeBytes: length})
 	}
 	for sentBytes < length && e.err == nil {
 		var partLength int64

@@ -9,9 +9,9 @@ import (
 type Class int
 
 const (
-	// Verifying is a reader that verifies the bytes, or a request for metadata.
+	// Verifying is a reader that verifies the bytes.
 	Verifying Class = iota
-	// Plain is a plain HTTP client's read of a file.
+	// Plain is a plain HTTP client's read of a file, or anyone's read of metadata.
 	Plain
 	// Reserved is a repair or a save, proven by a signed token.
 	Reserved
@@ -31,35 +31,46 @@ const (
 	maxGrantGrowth  = 4
 )
 
-// Flow is one admitted response. The queue refers to it only between Request and its grant, so
-// a flow that is busy with its reader or its source delays no other, and needs no release.
+// Flow is one admitted response. It is queued only between Request and its grant, so a flow that
+// is busy with its reader or its source delays no other.
 type Flow[T any] struct {
 	// Owner is for the caller's use.
 	Owner T
 
-	laneIndex      int
-	remainingBytes int64
-	admittedAt     time.Time
+	class                     Class
+	laneIndex                 int
+	sizeBytes, remainingBytes int64
+	isStarting                bool
+	// age is the time spent behind other flows, which excludes that of the flow's own bytes.
+	age         time.Duration
+	requestedAt time.Time
 	// rank orders the waiting flows of a lane. The earliest is served first.
 	rank time.Time
 	// grantBytes is the size of the requested grant, and afterwards that of the last one.
 	grantBytes int64
-	grantedAt  time.Time
+	// grantedAt is the time of the last grant, or of the admission.
+	grantedAt time.Time
 }
 
 // RemainingBytes returns the part of the response that has not been granted.
 func (f *Flow[T]) RemainingBytes() int64 { return f.remainingBytes }
+
+// Resize corrects the size of a response before its first Request.
+func (f *Flow[T]) Resize(sizeBytes int64) {
+	f.sizeBytes = sizeBytes
+	f.remainingBytes = sizeBytes
+}
 
 // computeRank gives least remaining bytes first, with aging. Streams take turns instead.
 func (f *Flow[T]) computeRank(now time.Time) time.Time {
 	if f.laneIndex == streamLane {
 		return now
 	}
-	return f.admittedAt.Add(time.Duration(math.Log2(float64(f.remainingBytes)+1) * float64(agingHalfLife)))
+	return now.Add(time.Duration(math.Log2(float64(f.remainingBytes)+1)*float64(agingHalfLife)) - f.age)
 }
 
 func (f *Flow[T]) computeGrantBytes(now time.Time) int64 {
-	if f.grantBytes == 0 {
+	if f.remainingBytes == f.sizeBytes {
 		return firstGrantBytes
 	}
 	elapsed := max(now.Sub(f.grantedAt), grantHorizon/maxGrantGrowth)

@@ -6,7 +6,6 @@
 package pacing
 
 import (
-	"math"
 	"slices"
 	"sort"
 	"time"
@@ -15,6 +14,8 @@ import (
 const (
 	// MaxWait is the longest predicted wait with which a response is admitted.
 	MaxWait = 3 * time.Second
+	// startTimeout is how long an admitted response counts as backlog while its source has no bytes.
+	startTimeout = time.Second
 	// burstDuration is the idle link time that may be used later. It covers a late timer.
 	burstDuration = 20 * time.Millisecond
 	// quantumDuration bounds the link time of one grant, and so the wait of the next flow.
@@ -61,6 +62,8 @@ type Queue[T any] struct {
 	bytesPerSecond int64
 	lanes          [laneCount]lane[T]
 	virtualTime    float64
+	// starting has the flows before their first Request, oldest first.
+	starting []*Flow[T]
 	// busyUntil is when the link has sent all granted bytes. lastGranted is their last flow.
 	busyUntil   time.Time
 	lastGranted *Flow[T]
@@ -80,59 +83,56 @@ func (q *Queue[T]) QuantumBytes() int64 {
 	return min(max(q.bytesPerSecond/int64(time.Second/quantumDuration), minQuantumBytes), maxQuantumBytes)
 }
 
-// Admit predicts how long a response of sizeBytes waits behind others. It refuses the response if
-// that exceeds MaxWait, or maxWait unless it is 0. Admit does not change q.
-func (q *Queue[T]) Admit(now time.Time, class Class, sizeBytes int64, maxWait time.Duration) (wait time.Duration, isAdmitted bool) {
-	var noOwner T
-	wait = q.predictWait(now, q.NewFlow(now, class, sizeBytes, noOwner))
-	return wait, wait <= MaxWait && (maxWait == 0 || wait <= maxWait)
+// NewFlow returns the flow of a response that has just been admitted. Later admissions count it,
+// so that simultaneous requests cannot all see an empty queue.
+func (q *Queue[T]) NewFlow(now time.Time, class Class, sizeBytes int64, owner T) *Flow[T] {
+	flow := q.describeFlow(now, class, sizeBytes)
+	flow.Owner = owner
+	for len(q.starting) > 0 && now.Sub(q.starting[0].grantedAt) > startTimeout {
+		q.removeStarting(q.starting[0])
+	}
+	if q.computeLinkTime(float64(sizeBytes)) > 0 {
+		flow.isStarting = true
+		q.starting = append(q.starting, &flow)
+	}
+	return &flow
 }
 
-// NewFlow returns the flow of an admitted response.
-func (q *Queue[T]) NewFlow(now time.Time, class Class, sizeBytes int64, owner T) *Flow[T] {
-	flow := &Flow[T]{Owner: owner, laneIndex: readLane, remainingBytes: sizeBytes, admittedAt: now}
-	switch {
-	case class == Audit:
-		flow.laneIndex = auditLane
-	case class == Reserved:
-		flow.laneIndex = reservedLane
-	case class == Plain && q.computeLinkTime(float64(sizeBytes)) > streamDuration:
-		flow.laneIndex = streamLane
-	}
+func (q *Queue[T]) describeFlow(now time.Time, class Class, sizeBytes int64) Flow[T] {
+	flow := Flow[T]{class: class, sizeBytes: sizeBytes, remainingBytes: sizeBytes, grantedAt: now}
+	q.prepareRequest(now, &flow)
 	return flow
 }
 
-func (q *Queue[T]) predictWait(now time.Time, flow *Flow[T]) time.Duration {
-	if flow.laneIndex == auditLane {
-		return 0
+// prepareRequest sets the lane, the rank and the size of flow's next grant, for the present rate.
+func (q *Queue[T]) prepareRequest(now time.Time, flow *Flow[T]) {
+	switch {
+	case flow.class == Audit:
+		flow.laneIndex = auditLane
+	case flow.class == Reserved:
+		flow.laneIndex = reservedLane
+	case flow.class == Plain && q.computeLinkTime(float64(flow.sizeBytes)) > streamDuration:
+		flow.laneIndex = streamLane
+	default:
+		flow.laneIndex = readLane
 	}
-	totalWeight := 0.0
-	for index := range q.lanes {
-		if index == flow.laneIndex || len(q.lanes[index].waiting) > 0 {
-			totalWeight += laneWeights[index]
-		}
-	}
-	aheadBytes := q.sumBacklogBytes(now, flow.laneIndex, flow.computeRank(now)) * totalWeight / laneWeights[flow.laneIndex]
-	if flow.laneIndex == streamLane {
-		// A plain reader is never admitted where a verifying one would be refused.
-		readBytes := q.sumBacklogBytes(now, readLane, now.Add(math.MaxInt64))
-		aheadBytes = max(aheadBytes, readBytes*max(totalWeight/laneWeights[readLane], 1))
-	}
-	return max(q.busyUntil.Sub(now), 0) + q.computeLinkTime(aheadBytes)
+	flow.grantBytes = min(flow.computeGrantBytes(now), q.QuantumBytes(), flow.remainingBytes)
+	flow.rank = flow.computeRank(now)
+	flow.requestedAt = now
 }
 
-// sumBacklogBytes returns the bytes that a lane sends before a flow of the given rank.
-func (q *Queue[T]) sumBacklogBytes(now time.Time, laneIndex int, rank time.Time) float64 {
-	lane := &q.lanes[laneIndex]
-	var sum int64
-	for _, flow := range lane.waiting[:lane.countFlowsAhead(rank)] {
-		sum += flow.countBacklogBytes()
+func (q *Queue[T]) removeStarting(flow *Flow[T]) {
+	if flow.isStarting {
+		flow.isStarting = false
+		q.starting = removeFlow(q.starting, flow)
 	}
-	sending := q.lastGranted
-	if sending != nil && q.busyUntil.After(now) && sending.laneIndex == laneIndex && !sending.rank.After(rank) {
-		sum += sending.countBacklogBytes()
+}
+
+func removeFlow[T any](flows []*Flow[T], flow *Flow[T]) []*Flow[T] {
+	if index := slices.Index(flows, flow); index >= 0 {
+		return slices.Delete(flows, index, index+1)
 	}
-	return float64(sum)
+	return flows
 }
 
 func (q *Queue[T]) computeLinkTime(byteCount float64) time.Duration {
@@ -145,8 +145,8 @@ func (q *Queue[T]) computeLinkTime(byteCount float64) time.Duration {
 
 // Request queues flow for one grant. flow has remaining bytes and is not queued.
 func (q *Queue[T]) Request(now time.Time, flow *Flow[T]) {
-	flow.grantBytes = min(flow.computeGrantBytes(now), q.QuantumBytes(), flow.remainingBytes)
-	flow.rank = flow.computeRank(now)
+	q.removeStarting(flow)
+	q.prepareRequest(now, flow)
 	if q.lastGranted == flow {
 		q.lastGranted = nil
 	}
@@ -157,12 +157,11 @@ func (q *Queue[T]) Request(now time.Time, flow *Flow[T]) {
 	lane.waiting = slices.Insert(lane.waiting, lane.countFlowsAhead(flow.rank), flow)
 }
 
-// Cancel withdraws flow's Request, if it is still queued.
+// Cancel withdraws a flow that has not started, or whose Request is still queued.
 func (q *Queue[T]) Cancel(flow *Flow[T]) {
 	lane := &q.lanes[flow.laneIndex]
-	if index := slices.Index(lane.waiting, flow); index >= 0 {
-		lane.waiting = slices.Delete(lane.waiting, index, index+1)
-	}
+	lane.waiting = removeFlow(lane.waiting, flow)
+	q.removeStarting(flow)
 }
 
 // Grant dequeues the flow that may send byteCount bytes now, or returns nil.
@@ -182,10 +181,12 @@ func (q *Queue[T]) Grant(now time.Time) (flow *Flow[T], byteCount int64) {
 	if earliest := now.Add(-burstDuration); q.busyUntil.Before(earliest) {
 		q.busyUntil = earliest
 	}
-	q.busyUntil = q.busyUntil.Add(q.computeLinkTime(float64(flow.grantBytes)))
+	linkTime := q.computeLinkTime(float64(flow.grantBytes))
+	q.busyUntil = q.busyUntil.Add(linkTime)
 	q.recentBytes = q.decayRecentBytes(now) + float64(flow.grantBytes)
 	q.recentAt = now
 	flow.remainingBytes -= flow.grantBytes
+	flow.age += max(now.Sub(flow.requestedAt)-linkTime, 0)
 	flow.grantedAt = now
 	return flow, flow.grantBytes
 }
@@ -206,16 +207,4 @@ func (q *Queue[T]) selectLane() (selected int, ok bool) {
 func (q *Queue[T]) NextGrantTime() (next time.Time, ok bool) {
 	_, ok = q.selectLane()
 	return q.busyUntil, ok
-}
-
-// FreeRate returns the bytes per second that were recently unused: at least 1, or 0 without a rate.
-func (q *Queue[T]) FreeRate(now time.Time) int64 {
-	if q.bytesPerSecond == 0 {
-		return 0
-	}
-	return max(q.bytesPerSecond-int64(q.decayRecentBytes(now)/utilizationWindow.Seconds()), 1)
-}
-
-func (q *Queue[T]) decayRecentBytes(now time.Time) float64 {
-	return q.recentBytes * math.Exp(-float64(now.Sub(q.recentAt))/float64(utilizationWindow))
 }

@@ -202,3 +202,47 @@ func TestCanceledFlowGetsNoGrant(t *testing.T) {
 		t.Errorf("isQueued=%t sentBytes=%d after Cancel", isQueued, r.sentBytes)
 	}
 }
+
+func TestAdmittedResponsesCountUntilTheyStartAreCanceledOrTimeOut(t *testing.T) {
+	link := newTestLink(testRate)
+	expectWait := func(expected time.Duration) {
+		t.Helper()
+		if actual, _ := link.queue.Admit(link.now, Verifying, testRate, 0); actual != expected {
+			t.Errorf("predicted wait = %v, expected %v", actual, expected)
+		}
+	}
+	canceled := link.queue.NewFlow(link.now, Verifying, testRate, nil)
+	link.queue.NewFlow(link.now, Verifying, testRate, nil)
+	link.admit(Verifying, testRate)
+	expectWait(3 * time.Second)
+	link.queue.Cancel(canceled)
+	expectWait(2 * time.Second)
+	link.advance(startTimeout + time.Second)
+	expectWait(0)
+}
+
+func TestLongPlainResponsesThatPredateTheRateBecomeStreams(t *testing.T) {
+	link := newTestLink(0)
+	first, second := link.admit(Plain, 1<<30), link.admit(Plain, 1<<40)
+	link.queue.SetRate(testRate)
+	link.advance(20 * time.Second)
+	if second.sentBytes < first.sentBytes*9/10 || link.admit(Verifying, pieceBytes).flow == nil || link.admit(Plain, 1<<30).flow == nil {
+		t.Errorf("sent %d and %d bytes, expected equal shares and no refusal", first.sentBytes, second.sentBytes)
+	}
+}
+
+func TestOnlyWaitingAgesAResponse(t *testing.T) {
+	for _, firstGrantRate := range []int64{0, 1000} {
+		link := newTestLink(testRate)
+		large := link.admit(Verifying, 100*testRate)
+		large.readerRate = firstGrantRate
+		link.advance(time.Millisecond)
+		large.readerRate = 0
+		link.advance(70 * time.Second)
+		small := link.admit(Verifying, 1000)
+		link.advance(2 * quantumDuration)
+		if !small.isComplete {
+			t.Errorf("firstGrantRate=%d: a small response waits behind an old one: %+v", firstGrantRate, small)
+		}
+	}
+}
