@@ -20,12 +20,12 @@ const (
 	requestTimeout = 20 * time.Second
 	// maxRequestBytes bounds the bodies of all open requests together.
 	maxRequestBytes = 8 * changeset.MaxSetBytes
-	// requestBlockBytes is the unit in which a body is read and charged.
+	// requestBlockBytes is charged for each request, beside its body.
 	requestBlockBytes = 16 << 10
 )
 
-// requestLimiter charges each request for the bytes that have arrived, so that a client that
-// declares a large body and sends nothing holds almost none of the budget.
+// requestLimiter charges a request once it is complete, so that stalled bodies block no change.
+// The public listener bounds the memory of incomplete ones.
 type requestLimiter struct{ *semaphore.Weighted }
 
 func newRequestLimiter() requestLimiter {
@@ -34,17 +34,12 @@ func newRequestLimiter() requestLimiter {
 
 // readBody returns the body, and the number of bytes that the caller releases, even after an error.
 func (l requestLimiter) readBody(body io.Reader) (data []byte, chargedBytes int64, err error) {
-	for {
-		if !l.TryAcquire(requestBlockBytes) {
-			return nil, chargedBytes, fmt.Errorf("%w: open requests hold %d bytes", ErrBusy, maxRequestBytes)
-		}
-		chargedBytes += requestBlockBytes
-		block, err := io.ReadAll(io.LimitReader(body, requestBlockBytes))
-		data = append(data, block...)
-		if err != nil || len(block) < requestBlockBytes {
-			return data, chargedBytes, err
-		}
+	data, err = io.ReadAll(body)
+	chargedBytes = int64(len(data) + requestBlockBytes)
+	if !l.TryAcquire(chargedBytes) {
+		return nil, 0, fmt.Errorf("%w: open requests hold %d bytes", ErrBusy, maxRequestBytes)
 	}
+	return data, chargedBytes, err
 }
 
 // ServeHTTP serves [protocol.ChangesRoute].

@@ -3,10 +3,12 @@ package voter
 import (
 	"bytes"
 	"errors"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
@@ -83,4 +85,24 @@ func TestPoolBudgetsEachOperatorAndKeepsRoomForEvidence(t *testing.T) {
 	if len(p.entries) != 1 || !p.entries[0].isLocal || add(0) != nil {
 		t.Errorf("entryCount=%d after expiry, expected the local entry and room for more", len(p.entries))
 	}
+}
+
+func TestStalledBodiesDoNotBlockAChange(t *testing.T) {
+	runCluster(t, 1, 1, nil, func(c *cluster) {
+		var requests sync.WaitGroup
+		defer requests.Wait()
+		for range maxRequestBytes / changeset.MaxSetBytes {
+			body, client := io.Pipe()
+			defer func() { _ = client.Close() }()
+			requests.Go(func() {
+				c.servers[0].ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, protocol.ChangesRoute, body))
+			})
+			_, _ = client.Write(make([]byte, changeset.MaxChangeBytes))
+		}
+		response := httptest.NewRecorder()
+		c.servers[0].ServeHTTP(response, httptest.NewRequest(http.MethodPost, protocol.ChangesRoute, bytes.NewReader(signing.Encode(c.newFileChange()))))
+		if response.Code != http.StatusOK {
+			t.Errorf("status=%d body=%.200q, expected 200", response.Code, response.Body)
+		}
+	})
 }
