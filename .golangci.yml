@@ -3,10 +3,12 @@ run:
   allow-parallel-runners: true
 linters:
   default: standard
-  enable: [bodyclose, depguard, errorlint, exhaustive, nolintlint, revive]
+  enable: [bodyclose, depguard, errorlint, exhaustive, forbidigo, nolintlint, revive]
   settings:
     exhaustive:
       default-signifies-exhaustive: true
+    forbidigo:
+      forbid: [{ pattern: '\.RawSyscall', msg: a raw system call that blocks stops the whole process }]
     nolintlint:
       require-explanation: true
       require-specific: true

@@ -23,7 +23,7 @@ each on its own 8 cores, which rotated.
 - The `fasthttp` build is `serve.go` of d915df5 (removed in bf2d074) on today's handlers. `fasthttp` pulls a body after the handler has
   returned, so a body above 64 KiB had to bypass it, and its own response had to be discarded. Its 1 MiB figure is really our writer's.
 - The own loop answers GET and HEAD of the gateway's routes. At the first request of any other kind it gives the connection, with the bytes
-  that it has read, to `net/http`. Its socket calls are raw (`internal/rawio`), because an ordinary one wakes the runtime's monitor thread.
+  that it has read, to `net/http`. Its socket calls were raw, because an ordinary one wakes the runtime's monitor thread; [pacing.md](pacing.md) says why they no longer are.
 
 ## The parser: removed, then restored
 

@@ -41,9 +41,9 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "Stored files were damaged and are being fetched again. Check the disk."}
       - alert: MirrormeshMonthlyCapNearlyUsed
-        expr: mirrormesh_bandwidth_monthly_used_bytes > 0.9 * mirrormesh_bandwidth_monthly_cap_bytes
+        expr: mirrormesh_bandwidth_monthly_used_bytes > 0.8 * mirrormesh_bandwidth_monthly_cap_bytes
         labels: {severity: warning}
-        annotations: {summary: "Nine tenths of public.bytes_per_month are used. At the cap, readers are refused until the month ends."}
+        annotations: {summary: "Eight tenths of public.bytes_per_month are used. At nine tenths, readers are refused until the month ends."}
       - alert: MirrormeshClockSkew
         expr: abs(mirrormesh_clock_offset_seconds) > 30
         for: 30m

@@ -44,7 +44,7 @@ type Public struct {
 	TrustedProxies  []string `toml:"trusted_proxies" comment:"CIDR prefixes whose X-Forwarded-For header is believed."`
 	BytesPerSecond  ByteSize `toml:"bytes_per_second" comment:"Caps on the bytes sent to readers, such as '50 MB' and '10 TB'; '0' is no cap. Audits are exempt."`
 	BytesPerMonth   ByteSize `toml:"bytes_per_month"`
-	RedirectAtCap   bool     `toml:"redirect_at_cap" comment:"At a cap, redirect curl and wget to another audited holder instead of answering 429. Off, because they cannot verify that holder's bytes. Turn it on if scripts that do not retry matter more. See journal/review.md."`
+	RedirectAtCap   bool     `toml:"redirect_at_cap" comment:"When busy or at a cap, redirect curl and wget to another audited holder instead of refusing them. Off, because they cannot verify that holder's bytes. Turn it on if scripts that do not retry matter more. See journal/review.md."`
 	Blocked         []string `toml:"blocked" comment:"Paths, directories (ending in /) and blake3:HEX IDs that this server refuses with 451. Reloads on SIGHUP."`
 }
 
