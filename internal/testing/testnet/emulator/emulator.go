@@ -2,8 +2,9 @@
 // without root. It relays each TCP connection from a server's advertised port to its listener.
 //
 // Invariants: a byte arrives no earlier than the sender's and the receiver's links and half a round
-// trip allow, and a new connection carries nothing during its first round trip. Loss, slow start and
-// the queue of a congested router are not emulated: the connections on a link share it equally.
+// trip allow; and a new connection carries nothing during its first round trip, and then one growing
+// window in each. Loss and the queue of a congested router are not emulated: the connections on a
+// link share it equally.
 package emulator
 
 import (

@@ -11,7 +11,10 @@ import (
 const (
 	// segmentBytes is the most that one connection sends before the next one has its turn on a link.
 	segmentBytes = 64 << 10
-	// maxSegmentCount bounds the segments in flight in one direction: 4 MiB, Linux's largest default send buffer.
+	// A connection's window starts at one segment and doubles in each round trip up to maxWindowBytes.
+	// Linux does that with its default buffers and large packets. See journal/wide-area-equipment.md.
+	maxWindowBytes = 2 << 20
+	// maxSegmentCount bounds the memory of small segments in flight in one direction.
 	maxSegmentCount = 64
 	// timerSlack is how far a connection may reserve a link ahead, so that a late timer does not leave the link idle.
 	timerSlack = 2 * time.Millisecond
@@ -37,6 +40,44 @@ func (l *link) reserve(now time.Time, byteCount int) time.Duration {
 		if l.freeUnixNano.CompareAndSwap(previous, next) {
 			return time.Duration(next - now.UnixNano())
 		}
+	}
+}
+
+// window limits the unacknowledged bytes of one direction of a connection.
+type window struct {
+	sizeBytes, pendingBytes int
+	pending                 []acknowledgement
+	roundEnd                time.Time
+}
+
+type acknowledgement struct {
+	byteCount   int
+	arrivalTime time.Time
+}
+
+// addSegment records a sent segment, and waits until the window has room for another.
+func (w *window) addSegment(byteCount int, acknowledgementTime time.Time) {
+	w.pending = append(w.pending, acknowledgement{byteCount, acknowledgementTime})
+	w.pendingBytes += byteCount
+	for len(w.pending) > 0 {
+		oldest := w.pending[0]
+		if remaining := time.Until(oldest.arrivalTime); remaining > 0 {
+			if w.pendingBytes < w.sizeBytes {
+				return
+			}
+			time.Sleep(remaining)
+			w.growSize(acknowledgementTime)
+		}
+		w.pending = w.pending[1:]
+		w.pendingBytes -= oldest.byteCount
+	}
+}
+
+// growSize doubles a window that was full, and not again before roundEnd.
+func (w *window) growSize(roundEnd time.Time) {
+	if time.Now().After(w.roundEnd) {
+		w.sizeBytes = min(maxWindowBytes, 2*w.sizeBytes)
+		w.roundEnd = roundEnd
 	}
 }
 
@@ -77,6 +118,7 @@ func relayStream(output, input socket, sender, receiver *host, delay time.Durati
 
 // sendSegments returns after it has sent a segment with an error.
 func sendSegments(segments chan<- segment, input io.Reader, sender, receiver *host, delay time.Duration) {
+	flow := window{sizeBytes: segmentBytes}
 	for {
 		buffer := bufferPool.Get().(*[segmentBytes]byte)
 		length, err := input.Read(buffer[:])
@@ -89,6 +131,7 @@ func sendSegments(segments chan<- segment, input io.Reader, sender, receiver *ho
 			return
 		}
 		time.Sleep(time.Until(now.Add(transmission - timerSlack)))
+		flow.addSegment(length, now.Add(transmission+2*delay))
 	}
 }
 
