@@ -44,7 +44,7 @@ type OutsourcingTest struct {
 	// Any choice of samples is safe for an honest server.
 	Suspect content.ID
 
-	score float64
+	score, lastStep float64
 	// investigationScore is positive during an investigation. It decides when to run trials, never the verdict.
 	investigationScore   float64
 	hasFailingScore      bool
@@ -104,8 +104,16 @@ func (t *OutsourcingTest) RecordTrial(result TrialResult) {
 	} else if t.score >= suspicionScore {
 		t.investigationScore = t.score
 	}
-	t.Suspect = cmp.Or(result.Suspect, t.Suspect)
-	if !t.IsInvestigating() {
+	t.updateSuspect(result.Suspect, step)
+}
+
+// updateSuspect moves on after two trials in a row that favor the server, which may keep what it has fetched.
+func (t *OutsourcingTest) updateSuspect(coincident content.ID, step float64) {
+	if step > 0 {
+		t.Suspect = coincident
+	}
+	if (step <= 0 && t.lastStep < 0) || !t.IsInvestigating() {
 		t.Suspect = content.ID{}
 	}
+	t.lastStep = step
 }

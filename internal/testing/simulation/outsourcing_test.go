@@ -27,6 +27,7 @@ func BenchmarkOutsourcing(b *testing.B) {
 			{"honest-slow-disk", outsourcer{}, 3 * time.Second},
 			{"all", outsourcer{share: 1}, 0},
 			{"all-delayed", outsourcer{share: 1}, 4 * time.Second},
+			{"all-keeping-fetched", outsourcer{share: 1, keepsFetchedFiles: true}, 0},
 			{"third", outsourcer{share: 1.0 / 3}, 0},
 			{"tenth", outsourcer{share: 0.1}, 0},
 			{"tenth-delayed", outsourcer{share: 0.1}, 4 * time.Second},
