@@ -3,9 +3,6 @@ package schedule
 import "time"
 
 const (
-	// uncachedCostFactor multiplies the transfer time of a holder when caches share the piece. It leaves
-	// the holder's link to the pieces that only it has.
-	uncachedCostFactor = 4
 	// tieBreakShare is the random part of a prediction, so that readers do not all choose one server.
 	tieBreakShare = 0.1
 	// minDownWait is how long a job waits for a server that was silent before the job began.
@@ -114,11 +111,9 @@ func (j *Job) chooseCandidates(now time.Time) (best, second choice) {
 func (j *Job) predictFinishTime(now time.Time, target *candidate) time.Duration {
 	source := target.server
 	total := source.predictTransferTime(now, j.countRemainingBytes())
-	if j.copyCount > 0 && !target.isCache {
-		total *= uncachedCostFactor
-	}
 	roundTrip := source.predictRoundTrip()
 	total += roundTrip
+	// A connection to a cache serves later pieces too, and without it the reader would stay at the holder.
 	if source.idleCount == 0 && !target.isCache {
 		total += source.countSetupRoundTrips() * roundTrip
 	}
