@@ -91,11 +91,11 @@ func TestOwnerAndOperatorsFollowTheManual(t *testing.T) {
 
 	// A bad day: the quorum is lost, reads go on, and the voter returns with an empty disk.
 	second.stopServer()
-	owner.runScript(`mirrormesh publish survey --as copy --key publisher.key --timeout 3s || echo "code $?"`, "code 5")
+	owner.runScript(`mirrormesh publish survey --as copy --exclude raw --key publisher.key --timeout 3s || echo "code $?"`, "code 5")
 	owner.waitUntil("mirrormesh status | grep 'Second Institute'")
 	owner.runSection(owning, "Runbook", "Second Institute")
 	owner.runScript("mirrormesh get -r surveys/2026 -o download && diff -r -x raw download survey")
 	second.runScript("rm -r /etc/mirrormesh/data && mkdir /etc/mirrormesh/data")
 	second.startServer()
-	owner.runScript("mirrormesh publish survey --as copy --key publisher.key", "Saved:")
+	owner.runScript("mirrormesh publish survey --as copy --exclude raw --key publisher.key", "Saved:")
 }
