@@ -5,6 +5,7 @@ package tcpsocket
 import (
 	"errors"
 	"os"
+	"syscall"
 )
 
 const isSupported = false
@@ -20,3 +21,6 @@ func (*Socket) SetCongestionControl(string) error { return errors.ErrUnsupported
 
 // ReadProgress is unreachable too.
 func (*Socket) ReadProgress() (Progress, error) { return Progress{}, errors.ErrUnsupported }
+
+// EnlargeReceiveWindow does nothing.
+func EnlargeReceiveWindow(_, _ string, _ syscall.RawConn) error { return nil }

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/tcpsocket"
 )
 
 const (
@@ -49,7 +51,7 @@ func newConnectionPool(options Options) *connectionPool {
 	pool.dialer = options.DialContext
 	if pool.dialer == nil {
 		// Idle connections are closed before a TCP keepalive would matter.
-		pool.dialer = (&net.Dialer{KeepAlive: -1}).DialContext
+		pool.dialer = (&net.Dialer{KeepAlive: -1, Control: tcpsocket.EnlargeReceiveWindow}).DialContext
 	}
 	if pool.tlsConfig == nil {
 		pool.tlsConfig = new(tls.Config)

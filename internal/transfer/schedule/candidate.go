@@ -109,13 +109,15 @@ func (j *Job) chooseCandidates(now time.Time) (best, second choice) {
 
 // predictFinishTime returns the time that target needs for the remaining bytes: set-up, round trip and transfer.
 func (j *Job) predictFinishTime(now time.Time, target *candidate) time.Duration {
-	source := target.server
-	total := source.predictTransferTime(now, j.countRemainingBytes())
+	source, byteCount := target.server, j.countRemainingBytes()
+	total := source.predictTransferTime(now, byteCount)
 	roundTrip := source.predictRoundTrip()
 	total += roundTrip
 	// A connection to a cache serves later pieces too, and without it the reader would stay at the holder.
 	if source.idleCount == 0 && !target.isCache {
-		total += source.countSetupRoundTrips() * roundTrip
+		total += source.countSetupRoundTrips()*roundTrip + source.predictSlowStart(byteCount, newWindowBytes)
+	} else {
+		total += source.predictSlowStart(byteCount, usedWindowBytes)
 	}
 	return time.Duration(float64(total) * (1 + tieBreakShare*j.scheduler.config.Random.Float64()))
 }

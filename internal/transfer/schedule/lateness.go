@@ -76,7 +76,7 @@ func (a *Attempt) computeTransferDeadline(now time.Time) time.Time {
 	if a.job.isLookup() {
 		timeout = max(timeout, minAnswerTime)
 	}
-	deadline := a.respondedAt.Add(a.transferTime + timeout)
+	deadline := a.respondedAt.Add(max(a.transferTime, a.server.predictSlowStart(a.receivedBytes, smallestWindowBytes)) + timeout)
 	if !now.Before(deadline) && a.isLimitedByLink(now) {
 		return maxTime(deadline, a.progressAt.Add(timeout))
 	}
@@ -122,5 +122,6 @@ func (a *Attempt) measureRate(now time.Time) {
 	if a.job.isLookup() || a.isFetching || elapsed <= 0 || (a.receivedBytes < minRateSampleBytes && !isStalled) {
 		return
 	}
-	a.server.recordRate(now, float64(max(byteCount, requestBytes))/elapsed.Seconds(), a.isLimitedByLink(now))
+	isLowerBound := a.isLimitedByLink(now) || elapsed < a.server.predictSlowStart(a.receivedBytes, newWindowBytes)
+	a.server.recordRate(now, float64(max(byteCount, requestBytes))/elapsed.Seconds(), isLowerBound)
 }

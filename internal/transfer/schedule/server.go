@@ -19,6 +19,10 @@ const (
 	correctionWeight   = 0.25
 	// minRateSampleBytes is the smallest response that measures a rate.
 	minRateSampleBytes = 128 << 10
+	// The TCP window of a used and of a new connection, for predictions, and the smallest one, for deadlines.
+	usedWindowBytes     = 2 << 20
+	newWindowBytes      = 512 << 10
+	smallestWindowBytes = 14 << 10
 
 	minProbeInterval = 250 * time.Millisecond
 	maxProbeInterval = 3 * time.Second
@@ -112,7 +116,7 @@ func (s *server) predictRate(now time.Time) float64 {
 	return s.computeStatedRate(now) * math.Exp(s.computeCorrection(now))
 }
 
-// recordRate corrects the stated rate. A sample that the reader's own link limited can only raise it.
+// recordRate corrects the stated rate. A sample that the reader's own link or the TCP window limited can only raise it.
 func (s *server) recordRate(now time.Time, rate float64, isLowerBound bool) {
 	current := s.computeCorrection(now)
 	sample := math.Log(max(rate, 1) / s.computeStatedRate(now))
@@ -131,6 +135,11 @@ func (s *server) countSetupRoundTrips() time.Duration {
 		return 2
 	}
 	return 1
+}
+
+// predictSlowStart returns the time in which a window that doubles from initialBytes passes byteCount.
+func (s *server) predictSlowStart(byteCount, initialBytes int64) time.Duration {
+	return time.Duration(float64(s.predictRoundTrip()) * math.Log2(1+float64(byteCount)/float64(initialBytes)))
 }
 
 // predictTransferTime returns the time from the header of a new response to its last byte. Servers
