@@ -181,7 +181,7 @@ func (a *Attempt) Finish(now time.Time, result Result) {
 	j.task.Wake()
 	target.err, target.isExhausted = result.Err, true
 	if result.Outcome == Delivered {
-		source.failure, source.failureCount = nil, 0
+		source.failure, source.failureCount, source.incompleteCount = nil, 0, 0
 		source.idleCount++
 		j.neededCount--
 		for _, rival := range j.running {
@@ -194,6 +194,7 @@ func (a *Attempt) Finish(now time.Time, result Result) {
 		// The server is up, and its copy may be damaged here. Those that failed earlier may have the rest.
 		result.Outcome = Absent
 		j.reopenCandidates(target)
+		source.recordIncomplete(now, a.startedAt)
 	}
 	switch result.Outcome {
 	case Capped:

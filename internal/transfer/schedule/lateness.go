@@ -56,15 +56,17 @@ func (a *Attempt) isSilent(now, deadline time.Time) bool {
 	return now.Sub(deadline) >= max(minSilenceTime, silenceFactor*timeout)-timeout
 }
 
-// recordOvertaking marks the server as down if winner, which started later, has responded while
-// the server has sent nothing.
+// recordOvertaking is called when winner has delivered bytes that a has not. If winner started later,
+// it records that the server has sent nothing, or only a header.
 func (a *Attempt) recordOvertaking(now time.Time, winner *Attempt) {
 	lastActivity := maxTime(a.sentAt, a.server.respondedAt)
-	timeout := a.computeResponseDeadline().Sub(a.sentAt)
-	if a.hasResponse() {
-		timeout += a.load.Wait + minSilenceTime
-	}
-	if winner.startedAt.After(lastActivity) && now.Sub(lastActivity) >= timeout {
+	switch {
+	case !winner.startedAt.After(a.startedAt):
+	case a.hasResponse():
+		if a.usefulBytes == 0 && now.Sub(a.respondedAt) > a.load.Wait {
+			a.server.recordIncomplete(now, a.startedAt)
+		}
+	case winner.startedAt.After(lastActivity) && now.Sub(lastActivity) >= a.computeResponseDeadline().Sub(a.sentAt):
 		a.server.markDown(now, errNoResponse)
 	}
 }

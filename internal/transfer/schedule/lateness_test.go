@@ -151,3 +151,22 @@ func TestOverloadFailsANewReadSoonAndCausesNoSearch(t *testing.T) {
 		}
 	}
 }
+
+func TestMirrorThatSendsOnlyHeadersIsAskedLast(t *testing.T) {
+	f, mirrors, stallCount := newFixture(), newMirrors("eu", 2), 0
+	f.measure(testRoundTrip, mirrors[0])
+	f.measure(5*testRoundTrip, mirrors[1])
+	for range 20 {
+		job, step := f.startJob(newPieceTask(100), mirrors)
+		if step.Start[0].Mirror.URL == mirrors[0].URL {
+			stallCount++
+			step.Start[0].RecordHeader(f.now, Header{})
+			f.pollUntil(job, hasStart)
+		}
+		f.advance(5 * testRoundTrip)
+		f.deliver(job.running[len(job.running)-1])
+	}
+	if stallCount != 2 {
+		t.Errorf("stallCount=%d of 20 reads, expected 2", stallCount)
+	}
+}

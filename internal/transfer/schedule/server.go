@@ -23,16 +23,6 @@ const (
 	usedWindowBytes     = 2 << 20
 	newWindowBytes      = 512 << 10
 	smallestWindowBytes = 14 << 10
-
-	minProbeInterval = 250 * time.Millisecond
-	maxProbeInterval = 3 * time.Second
-	// probeSpacing bounds the probes of a reader that finds every server down to 500 a second.
-	probeSpacing    = 2 * time.Millisecond
-	minProbeTimeout = 2 * time.Second
-	// maxFailureBackoff bounds the time before the first probe of a server that keeps failing requests.
-	maxFailureBackoff = time.Minute
-	// distrustDuration is how long a server that failed a verification is asked last.
-	distrustDuration = 10 * time.Minute
 )
 
 // server is one entry of the health table.
@@ -71,7 +61,10 @@ type server struct {
 	notReadyAt            time.Time
 	isProbing             bool
 	probedAt, nextProbeAt time.Time
-	distrustedUntil       time.Time
+	// incompleteCount counts the responses in a row that began and did not end, the last at incompleteAt.
+	incompleteCount int
+	incompleteAt    time.Time
+	distrustedUntil time.Time
 }
 
 // Load is a server's report of its own link.
@@ -152,64 +145,4 @@ func (s *server) predictTransferTime(now time.Time, byteCount int64) time.Durati
 		wait = max(wait, time.Duration(float64(reported)*min(1, float64(byteCount)/float64(s.loadBytes))))
 	}
 	return wait + computeTransferTime(byteCount, rate)
-}
-
-// markDown stops requests to the server until a response or a probe shows that it is back.
-// Requests that fail together count once.
-func (s *server) markDown(now time.Time, cause error) {
-	if !s.isDown() {
-		s.downSince, s.idleCount = now, 0
-		s.nextProbeAt = now.Add(min(minProbeInterval*(1<<min(s.failureCount, 10)-1), maxFailureBackoff))
-		s.failureCount++
-	}
-	s.failure = cause
-}
-
-// Probe is a cheap request that tests whether a server is back. It outlives the job that caused it.
-type Probe struct {
-	URL     string
-	Timeout time.Duration
-	server  *server
-}
-
-// appendProbe adds a probe of target, which is down, if one is due. isUrgent means that a job has
-// no other server.
-func (s *Scheduler) appendProbe(probes []Probe, now time.Time, target *server, isUrgent bool) []Probe {
-	due := target.nextProbeAt
-	if isUrgent {
-		due = target.probedAt.Add(max(minProbeInterval, time.Duration(len(s.servers))*probeSpacing))
-	}
-	if target.isProbing || now.Before(due) {
-		return probes
-	}
-	target.isProbing, target.probedAt = true, now
-	timeout := max(minProbeTimeout, silenceFactor*s.computeResponseTimeout(target, true))
-	return append(probes, Probe{URL: target.url, Timeout: min(timeout, s.config.StallTimeout), server: target})
-}
-
-// Finish takes the probe's result: [Delivered], [NotReady], [TimedOut] or [Failed].
-func (p Probe) Finish(now time.Time, result Result) {
-	target := p.server
-	target.isProbing = false
-	if result.Outcome == Delivered && len(target.region.samples) == 0 {
-		target.region.roundTrip = max(now.Sub(target.probedAt)/(target.countSetupRoundTrips()+1), time.Microsecond)
-	}
-	if result.Outcome == Delivered || !target.isDown() {
-		target.failure = nil
-		return
-	}
-	target.recordFailure(now, target.probedAt, result)
-	target.nextProbeAt = now.Add(min(max(now.Sub(target.downSince)/4, minProbeInterval), maxProbeInterval))
-}
-
-// recordFailure takes the result of a request or probe that began at start and found the server down.
-func (s *server) recordFailure(now, start time.Time, result Result) {
-	s.markDown(now, result.Err)
-	switch result.Outcome {
-	case NotReady:
-		s.notReadyAt, s.refusedAt = now, time.Time{}
-	case Failed:
-		s.refusedAt = maxTime(s.refusedAt, start)
-	default:
-	}
 }

@@ -1,0 +1,88 @@
+package schedule
+
+import "time"
+
+const (
+	minProbeInterval = 250 * time.Millisecond
+	maxProbeInterval = 3 * time.Second
+	// probeSpacing bounds the probes of a reader that finds every server down to 500 a second.
+	probeSpacing    = 2 * time.Millisecond
+	minProbeTimeout = 2 * time.Second
+	// maxFailureBackoff bounds the time before the first probe of a server that keeps failing requests.
+	maxFailureBackoff = time.Minute
+	// distrustDuration is how long a server that failed a verification is asked last.
+	distrustDuration = 10 * time.Minute
+)
+
+// markDown stops requests to the server until a response or a probe shows that it is back.
+// Requests that fail together count once.
+func (s *server) markDown(now time.Time, cause error) {
+	if !s.isDown() {
+		s.downSince, s.idleCount = now, 0
+		s.nextProbeAt = now.Add(min(minProbeInterval*(1<<min(s.failureCount, 10)-1), maxFailureBackoff))
+		s.failureCount++
+	}
+	s.failure = cause
+}
+
+// recordIncomplete takes a response, requested at start, that stalled or was cut short. From the second
+// in a row, the server is asked last for a time that doubles. Responses that fail together count once.
+func (s *server) recordIncomplete(now, start time.Time) {
+	if start.Before(s.incompleteAt) {
+		return
+	}
+	s.incompleteCount++
+	s.incompleteAt = now
+	if s.incompleteCount > 1 {
+		s.distrustedUntil = maxTime(s.distrustedUntil, now.Add(min(2*time.Second<<min(s.incompleteCount, 10), distrustDuration)))
+	}
+}
+
+// Probe is a cheap request that tests whether a server is back. It outlives the job that caused it.
+type Probe struct {
+	URL     string
+	Timeout time.Duration
+	server  *server
+}
+
+// appendProbe adds a probe of target, which is down, if one is due. isUrgent means that a job has
+// no other server.
+func (s *Scheduler) appendProbe(probes []Probe, now time.Time, target *server, isUrgent bool) []Probe {
+	due := target.nextProbeAt
+	if isUrgent {
+		due = target.probedAt.Add(max(minProbeInterval, time.Duration(len(s.servers))*probeSpacing))
+	}
+	if target.isProbing || now.Before(due) {
+		return probes
+	}
+	target.isProbing, target.probedAt = true, now
+	timeout := max(minProbeTimeout, silenceFactor*s.computeResponseTimeout(target, true))
+	return append(probes, Probe{URL: target.url, Timeout: min(timeout, s.config.StallTimeout), server: target})
+}
+
+// Finish takes the probe's result: [Delivered], [NotReady], [TimedOut] or [Failed].
+func (p Probe) Finish(now time.Time, result Result) {
+	target := p.server
+	target.isProbing = false
+	if result.Outcome == Delivered && len(target.region.samples) == 0 {
+		target.region.roundTrip = max(now.Sub(target.probedAt)/(target.countSetupRoundTrips()+1), time.Microsecond)
+	}
+	if result.Outcome == Delivered || !target.isDown() {
+		target.failure = nil
+		return
+	}
+	target.recordFailure(now, target.probedAt, result)
+	target.nextProbeAt = now.Add(min(max(now.Sub(target.downSince)/4, minProbeInterval), maxProbeInterval))
+}
+
+// recordFailure takes the result of a request or probe that began at start and found the server down.
+func (s *server) recordFailure(now, start time.Time, result Result) {
+	s.markDown(now, result.Err)
+	switch result.Outcome {
+	case NotReady:
+		s.notReadyAt, s.refusedAt = now, time.Time{}
+	case Failed:
+		s.refusedAt = maxTime(s.refusedAt, start)
+	default:
+	}
+}
