@@ -89,7 +89,7 @@ func (p *publication) saveItems(ctx context.Context, operations []changeset.Oper
 		err := p.uploadAndCertify(ctx, operations, items, substitution)
 		rejection, isRejected := errors.AsType[*changeset.Rejection](err)
 		if !errors.Is(err, upload.ErrTooFewReceipts) && !errors.Is(err, errPartlyApplied) &&
-			(!isRejected || rejection.Code != changeset.CodeExpired && rejection.Code != changeset.CodeReceipts) {
+			(!isRejected || (rejection.Code != changeset.CodeExpired && rejection.Code != changeset.CodeReceipts)) {
 			return err
 		}
 		if errors.Is(err, upload.ErrRejected) {

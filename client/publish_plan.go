@@ -199,7 +199,7 @@ func (f *plannedFile) describe(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("read the source of %q: %w", f.Path, err)
 	}
-	if object.Size != f.Size || f.source.SHA256 != (Hash{}) && object.SHA256 != f.source.SHA256 {
+	if object.Size != f.Size || (f.source.SHA256 != (Hash{}) && object.SHA256 != f.source.SHA256) {
 		return fmt.Errorf("the source of %q changed after it was listed: it now has size=%d and sha256=%s", f.Path, object.Size, object.SHA256)
 	}
 	f.BLAKE3, f.SHA256 = object.ID, object.SHA256

@@ -58,6 +58,7 @@ func TestPublishRefusesSecretKeysUnderAnyName(t *testing.T) {
 		"server.key":     string(archive.ServerKeys[0].EncodePEM()),
 		"admin.key.bak":  string(archive.AdminKey.EncodePEM()),
 		"publisher.key~": "\ufeff" + strings.ReplaceAll(string(archive.PublisherKey.EncodePEM()), "\n", "\r\n"),
+		"notes.txt":      strings.ReplaceAll(string(archive.AdminKey.EncodePEM()), "\n", "\r"),
 		"backup.tar":     string(slices.Concat(signing.GenerateKey().EncodePEM(), make([]byte, 512), archive.AdminKey.EncodePEM())),
 		"secrets.yaml":   "key: |\n  " + strings.ReplaceAll(string(archive.AdminKey.EncodePEM()), "\n", "\n  "),
 	} {

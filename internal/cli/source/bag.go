@@ -172,7 +172,7 @@ func (b *bag) readManifests() error {
 		}
 		lacking := slices.DeleteFunc(slices.Clone(payloadManifests), func(name string) bool { return b.isListed(name, file.Name) })
 		// Before version 1.0, one manifest that lists the file is enough.
-		if len(lacking) == len(payloadManifests) || len(lacking) > 0 && b.version == "1.0" {
+		if len(lacking) == len(payloadManifests) || (len(lacking) > 0 && b.version == "1.0") {
 			return fmt.Errorf("%w: payload file %q is not listed in %s", ErrInvalid, file.Name, lacking[0])
 		}
 	}

@@ -1,7 +1,6 @@
 package source
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"io"
@@ -23,6 +22,9 @@ const (
 
 // privateKeyPattern matches a PEM block, even if it is indented or does not start a line.
 var privateKeyPattern = regexp.MustCompile(`-----BEGIN [A-Z0-9 ]*PRIVATE KEY[A-Z ]*-----[\w\s+/=:,.()-]{40,}?-----END [A-Z0-9 ]*-----`)
+
+// lineBreakPattern matches a line break of any system, with the white space around it.
+var lineBreakPattern = regexp.MustCompile(`\s*[\r\n]\s*`)
 
 // PrivateKey is a private key in a file of a [Tree].
 type PrivateKey struct {
@@ -65,10 +67,7 @@ func (t *Tree) scanFile(file File) ([]PrivateKey, error) {
 	}
 	var keys []PrivateKey
 	for _, block := range privateKeyPattern.FindAll(text, -1) {
-		var unindented []byte
-		for line := range bytes.Lines(block) {
-			unindented = append(append(unindented, bytes.TrimSpace(line)...), '\n')
-		}
+		unindented := lineBreakPattern.ReplaceAll(block, []byte{'\n'})
 		keys = append(keys, PrivateKey{Name: file.Name, PEM: unindented, IsOwnerOnly: file.mode&0o044 == 0})
 	}
 	return keys, nil

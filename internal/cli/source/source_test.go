@@ -29,7 +29,7 @@ func writeTree(t *testing.T, files map[string]string) string {
 
 func checkResult(t *testing.T, tree *Tree, err error, expectedError string) (names []string) {
 	t.Helper()
-	if (err == nil) != (expectedError == "") || err != nil && !strings.Contains(err.Error(), expectedError) {
+	if (err == nil) != (expectedError == "") || (err != nil && !strings.Contains(err.Error(), expectedError)) {
 		t.Fatalf("error = %v, expected %q", err, expectedError)
 	}
 	if err != nil {

@@ -35,7 +35,7 @@ type database struct {
 // stored data intact, such as a permission, a lock or a descriptor limit.
 func classifyReadError(err error) error {
 	errno, isSystemError := errors.AsType[syscall.Errno](err)
-	if !pebble.IsCorruptionError(err) && isSystemError && errno != syscall.EIO && !errors.Is(err, fs.ErrNotExist) ||
+	if (!pebble.IsCorruptionError(err) && isSystemError && errno != syscall.EIO && !errors.Is(err, fs.ErrNotExist)) ||
 		strings.Contains(err.Error(), "lock held by current process") {
 		return err
 	}

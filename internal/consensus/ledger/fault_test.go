@@ -85,7 +85,7 @@ type fullDisk struct {
 func newFullDisk() *fullDisk {
 	disk := &fullDisk{refused: make(chan struct{}, 1)}
 	disk.FS = injectOnWrite(vfs.NewMem(), func(operation errorfs.Op) error {
-		if !disk.isFull.Load() || operation.Kind != errorfs.OpFileWrite && operation.Kind != errorfs.OpCreate {
+		if !disk.isFull.Load() || (operation.Kind != errorfs.OpFileWrite && operation.Kind != errorfs.OpCreate) {
 			return nil
 		}
 		select {

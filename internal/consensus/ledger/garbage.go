@@ -45,7 +45,7 @@ func makeGarbageKey(markedAt time.Time) []byte {
 // no timer. The caller holds writeMutex.
 func (l *Ledger) collectGarbage() error {
 	now := l.options.Now()
-	if delay := l.nextCollection.Sub(now); delay > 0 && delay <= collectionInterval || !l.importMutex.TryLock() {
+	if delay := l.nextCollection.Sub(now); (delay > 0 && delay <= collectionInterval) || !l.importMutex.TryLock() {
 		return nil
 	}
 	defer l.importMutex.Unlock()

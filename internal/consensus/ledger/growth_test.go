@@ -57,7 +57,7 @@ func TestOnlyTheManifestGrowsUnderSteadyPublishing(t *testing.T) {
 		step - 1: nil, // It was stored before the first deletion, as by an earlier release.
 		step:     ledger.ErrNotStored, transitionEpoch: nil, 4*step - changeCount - 1: ledger.ErrNotStored, 4*step - changeCount: nil, 4 * step: nil,
 	} {
-		if actual, err := l.Certificate(epoch); !errors.Is(err, expected) || err == nil && actual.Header.Epoch != epoch {
+		if actual, err := l.Certificate(epoch); !errors.Is(err, expected) || (err == nil && actual.Header.Epoch != epoch) {
 			t.Errorf("Certificate(%d) = epoch %d, %v, expected %v", epoch, actual.Header.Epoch, err, expected)
 		}
 	}

@@ -19,7 +19,7 @@ func FuzzParseObjectRecord(f *testing.F) {
 		}
 		// A varint with padding is accepted, so the encoding may be shorter than value.
 		encoded := record.appendValue(nil)
-		if !bytes.Equal(record.Object.ID[:], id) || len(encoded) > len(value) || len(encoded) == len(value) && !bytes.Equal(encoded, value) {
+		if !bytes.Equal(record.Object.ID[:], id) || len(encoded) > len(value) || (len(encoded) == len(value) && !bytes.Equal(encoded, value)) {
 			t.Errorf("record=%+v encodes to %x, expected id=%x and %x", record, encoded, id, value)
 		}
 		if actual, err := parseObjectRecord(id, encoded); err != nil || actual != record {

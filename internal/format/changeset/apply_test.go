@@ -240,7 +240,7 @@ func TestConflictingChangesNeverShareASet(t *testing.T) {
 			t.Fatalf("%s: rejections=%v err=%v, expected one of each", name, rejections, err)
 		}
 		for hash, rejection := range rejections {
-			if rejection.Code != changeset.CodeDeferred || pair[0].Files != nil && hash != pair[1].Hash() {
+			if rejection.Code != changeset.CodeDeferred || (pair[0].Files != nil && hash != pair[1].Hash()) {
 				t.Errorf("%s: rejection=%v, expected the later change to be deferred", name, rejection)
 			}
 		}

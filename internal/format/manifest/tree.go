@@ -48,8 +48,7 @@ func (t Tree) loadChild(parent node, index int) (node, error) {
 	if index+1 < parent.count() {
 		child.limit, child.limitIndex = parent.Page, index+1
 	}
-	if child.level != parent.level-1 || child.summary != summary || compareRecords(child.Page, 0, parent.Page, index) != 0 ||
-		child.limit != nil && compareRecords(child.Page, child.count()-1, child.limit, child.limitIndex) >= 0 {
+	if child.level != parent.level-1 || child.summary != summary || compareRecords(child.Page, 0, parent.Page, index) != 0 || (child.limit != nil && compareRecords(child.Page, child.count()-1, child.limit, child.limitIndex) >= 0) {
 		return node{}, fmt.Errorf("%w: the level, summary or key range of page %s contradicts its parent %s", ErrInvalidPage, hash, parent.hash)
 	}
 	return child, nil

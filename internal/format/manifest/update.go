@@ -151,7 +151,7 @@ func (b *treeBuilder) push(level int, next record) {
 	page.records = append(page.records, next)
 	page.weight += recordBaseWeight + len(next.key.Path) + len(next.value)
 	count := len(page.records)
-	if level <= MaxLevel && (count == maxRecordCount || page.weight >= maxPageWeight || count >= minRecordCount && isBoundary(level, next.key)) {
+	if level <= MaxLevel && (count == maxRecordCount || page.weight >= maxPageWeight || (count >= minRecordCount && isBoundary(level, next.key))) {
 		b.closePage(level)
 	}
 }

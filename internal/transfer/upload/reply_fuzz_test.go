@@ -55,7 +55,7 @@ func FuzzRepliesYieldOnlyTheHoldersReceipt(f *testing.F) {
 			ReadSpan: func(context.Context, download.Mirror, content.Object, content.Span) error { return nil },
 		}}}
 		receipt, err := attempt.run(t.Context(), func() {})
-		if actual := signing.Encode(protocol.UploadResult{Receipt: &receipt.Signature}); err == nil && !bytes.Equal(actual, expected) || err != nil && bytes.Equal(first, expected) {
+		if actual := signing.Encode(protocol.UploadResult{Receipt: &receipt.Signature}); (err == nil && !bytes.Equal(actual, expected)) || (err != nil && bytes.Equal(first, expected)) {
 			t.Errorf("run = %+v, %v, expected the receipt %x", receipt, err, expected)
 		}
 		if holder.receivedByteCount > 2*object.Size {
