@@ -53,6 +53,9 @@ directly. With 0.5 s, a 100 kB/s client 200 ms from the holders took 109 s for 8
 5,000 clients at up to 10 kB/s on one real server with a 4.5 MB cache: no response aborted, 215 MB of live heap, 630 to 710 MB resident. In 60 s it fetched
 2.66 GB while they read 2.08 GB. The difference includes what was still in buffers.
 
+One emulated run with faults and saves (`wide-area run --rate 0.2 --plain 0.2 --duration 40s`, 40 servers, 600 files) gave 2,060 plain reads a p50 of 47 ms and a
+p99 of 155 ms, with no failure. That is a fifth of the reference rate, on an archive small enough to favor caches.
+
 ## What was removed
 
 The memory copies of a server's own files and the cache of open descriptors ([sendfile-and-cache.md](sendfile-and-cache.md)). By that entry's figures this costs
