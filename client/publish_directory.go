@@ -1,13 +1,10 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"fmt"
-	"strings"
 	"time"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 )
 
@@ -85,13 +82,6 @@ func (p *Publisher) expireDirectory() {
 // selectAddress returns the archive's address or else the URL of its oldest active server, a verified one if possible.
 func (p *Publisher) selectAddress(ctx context.Context, members *Membership) string {
 	directory, _ := p.getDirectory(ctx) // The files are saved, so a failure only leaves the URL without a host.
-	var selected Mirror
-	for _, server := range members.Servers {
-		mirror := directory[server.Key]
-		isBetter := selected.URL == "" || (mirror.Verified && !selected.Verified)
-		if isBetter && server.State == membership.ServerActive {
-			selected = mirror
-		}
-	}
-	return strings.TrimSuffix(cmp.Or(members.Address, selected.URL), "/")
+	address, _ := selectAddress(members, directory)
+	return address
 }

@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"fmt"
 	"io"
 	"strings"
@@ -48,31 +49,33 @@ name the content, so they never return other bytes. A bag lists its payload in f
 				return err
 			}
 			return global.runWithClient(command.ErrOrStderr(), func(archive *client.Client) error {
-				return flags.run(command, global, archive, format, directory)
+				return flags.run(command, archive, format, directory)
 			})
 		},
 	}
 	command.Flags().StringVarP(&flags.output, "output", "o", "", "the `FILE` to write, or the new directory of a bag (default: standard output)")
-	command.Flags().StringVar(&flags.baseURL, "url", "", "the server or gateway `URL` to point to (default: --server, else the archive file's first)")
+	command.Flags().StringVar(&flags.baseURL, "url", "", "the server or gateway `URL` to point to (default: the archive's address, else a verified server)")
 	addEpochFlag(command, &flags.epoch)
 	return command
 }
 
-func (f exportFlags) selectBaseURL(global *globalOptions) (string, error) {
-	if named := cmp.Or(f.baseURL, global.serverURL); named != "" {
-		baseURL, err := trustfile.ParseServerURL(named)
+func (f exportFlags) selectBaseURL(ctx context.Context, archive *client.Client, format string) (string, error) {
+	if f.baseURL != "" {
+		baseURL, err := trustfile.ParseServerURL(f.baseURL)
 		return baseURL, withExitCode(exitUsage, err)
 	}
-	path, _ := global.requireArchiveFile() // The client has been opened from it.
-	file, err := trustfile.Load(path)
-	if err != nil || len(file.ServerURLs) == 0 {
-		return "", cmp.Or(err, newUsageError("the archive file lists no server; pass --url"))
+	if format == "sha256sum" { // It has no URLs.
+		return "", nil
 	}
-	return file.ServerURLs[0], nil
+	address, err := archive.FetchAddress(ctx)
+	if err != nil {
+		return "", fmt.Errorf("%w; pass --url to name the server of the exported URLs", err)
+	}
+	return address, nil
 }
 
-func (f exportFlags) run(command *cobra.Command, global *globalOptions, archive *client.Client, format, directory string) error {
-	baseURL, err := f.selectBaseURL(global)
+func (f exportFlags) run(command *cobra.Command, archive *client.Client, format, directory string) error {
+	baseURL, err := f.selectBaseURL(command.Context(), archive, format)
 	if err != nil {
 		return err
 	}
