@@ -8,19 +8,12 @@ import (
 	"os"
 	"path"
 	"path/filepath"
-	"runtime"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/cli/localcopy"
-)
-
-const (
-	maxJobCount = 256
-	// maxDownloadThreadCount threads verify faster than any link. More only add wakeups.
-	maxDownloadThreadCount = 8
 )
 
 func init() { registerCommand(newGetCommand) }
@@ -52,7 +45,8 @@ func newGetCommand(global *globalOptions) *cobra.Command {
 REFERENCE is a path, blake3:HEX or sha256:HEX. A file gets its final name only
 when all of it is verified. Repeat an interrupted command to resume it.
 With -r, OUTPUT receives the contents of the directory: correct files are kept,
-others are replaced, and nothing is deleted without --delete.`,
+others are replaced, and nothing is deleted without --delete. A private key is
+never replaced or deleted.`,
 		Example: `  mirrormesh get surveys/2026/results.csv
   mirrormesh get -r surveys/2026 -o copy
   mirrormesh get surveys/2026/results.csv --range 0-1023 -o -`,
@@ -73,9 +67,9 @@ others are replaced, and nothing is deleted without --delete.`,
 	flags := command.Flags()
 	flags.StringVarP(&options.output, "output", "o", "", "file or directory to write, or - for standard output (default: the last path segment)")
 	flags.BoolVarP(&options.recursive, "recursive", "r", false, "download every file under a directory")
-	flags.BoolVar(&options.deletesExtra, "delete", false, "with -r and -o, first delete every file in OUTPUT that the directory lacks")
+	flags.BoolVar(&options.deletesExtra, "delete", false, "with -r and -o, delete every file in OUTPUT that the directory lacks, once all others are downloaded")
 	flags.StringVar(&options.rangeText, "range", "", "download only bytes `FIRST-LAST`, FIRST- or -LENGTH")
-	flags.IntVarP(&options.jobCount, "jobs", "j", 16, "number of files to download at once")
+	flags.IntVarP(&options.jobCount, "jobs", "j", localcopy.SelectWorkerCount(), "largest number of files to download at once")
 	flags.BoolVarP(&options.isQuiet, "quiet", "q", false, "print no progress and no summary")
 	addEpochFlag(command, &options.read.Epoch)
 	return command
@@ -89,8 +83,8 @@ func (o *getOptions) validate() (err error) {
 		return newUsageError("--delete needs -r, and -o to name the directory that it deletes from")
 	case o.json && o.output == "-":
 		return newUsageError("--json cannot be combined with -o -, since both use standard output")
-	case o.jobCount < 1 || o.jobCount > maxJobCount:
-		return newUsageError("--jobs=%d must be from 1 to %d", o.jobCount, maxJobCount)
+	case o.jobCount < 1 || o.jobCount > localcopy.MaxWorkerCount:
+		return newUsageError("--jobs=%d must be from 1 to %d", o.jobCount, localcopy.MaxWorkerCount)
 	case o.rangeText != "":
 		o.read.Range, err = client.ParseRange(o.rangeText)
 	}
@@ -118,7 +112,7 @@ func (o *getOptions) downloadFile(command *cobra.Command, archive *client.Client
 	if o.output == "-" {
 		_, err = read(ctx, o.read, command.OutOrStdout())
 	} else if outputPath, err = selectOutputPath(o.output, reference); err == nil {
-		result, err = o.saveFile(command, read, outputPath)
+		result, err = o.saveFile(command, archive, read, outputPath)
 	}
 	if errors.Is(err, client.ErrNotFound) && isDirectory(ctx, archive, reference, o.read.Epoch) {
 		return newUsageError("%q is a directory; add -r to download it", reference)
@@ -161,7 +155,7 @@ func selectOutputPath(output, reference string) (string, error) {
 	return filepath.Join(output, name), nil
 }
 
-func (o *getOptions) saveFile(command *cobra.Command, read localcopy.ReadFunc, outputPath string) (client.ReadResult, error) {
+func (o *getOptions) saveFile(command *cobra.Command, archive *client.Client, read localcopy.ReadFunc, outputPath string) (client.ReadResult, error) {
 	if isStream(outputPath) && outputPath == o.output {
 		stream, err := os.OpenFile(outputPath, os.O_WRONLY|os.O_APPEND, 0)
 		if err != nil {
@@ -175,6 +169,9 @@ func (o *getOptions) saveFile(command *cobra.Command, read localcopy.ReadFunc, o
 		return client.ReadResult{}, err
 	}
 	defer func() { _ = directory.Close() }()
+	if err := localcopy.CheckReplaceable(command.Context(), archive, directory, filepath.Base(outputPath)); err != nil {
+		return client.ReadResult{}, err
+	}
 	progress := startProgress(o.selectDiagnostics(command), "Downloading")
 	defer progress.stop()
 	progress.AddTotal(1, 0)
@@ -199,83 +196,4 @@ func openOutputDirectory(path string) (*os.Root, error) {
 		return nil, fmt.Errorf("create the output directory: %w", err)
 	}
 	return os.OpenRoot(path)
-}
-
-func (o *getOptions) downloadTree(command *cobra.Command, archive *client.Client, directory string) error {
-	ctx := command.Context()
-	directory = strings.TrimSuffix(directory, "/")
-	epoch, file, err := locatePath(ctx, archive, directory, o.read.Epoch)
-	if o.deletesExtra && file != nil {
-		if err := o.deleteRetiredTree(command, archive, directory, epoch, *file); err != nil {
-			return err
-		}
-	}
-	if err != nil {
-		return err
-	}
-	if file != nil {
-		if o.output != "" {
-			o.output += string(filepath.Separator)
-		}
-		return o.downloadFile(command, archive, directory)
-	}
-	output := o.output
-	if output == "" {
-		output, err = filepath.Localize(path.Base(directory))
-		if err != nil {
-			return newUsageError("%q does not end in a valid local directory name; name one with -o", directory)
-		}
-	}
-	local, err := openOutputDirectory(output)
-	if err != nil {
-		return err
-	}
-	defer func() { _ = local.Close() }()
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), maxDownloadThreadCount)))
-	progress := startProgress(o.selectDiagnostics(command), "Downloading")
-	tree := localcopy.Tree{Files: archive.Walk(ctx, directory, epoch), Directory: directory, Local: local, WorkerCount: o.jobCount, Observer: progress}
-	var summary localcopy.Summary
-	var deletedCount int64
-	// Deleting first frees the name of a file that became a directory, and withdraws retired files even if a download fails.
-	if o.deletesExtra {
-		deletedCount, err = tree.DeleteExtra(ctx)
-	}
-	if err == nil {
-		summary, err = tree.Download(ctx, archive)
-	}
-	progress.stop()
-	if err != nil {
-		return fmt.Errorf("%w\n%d files are complete; repeat the command to resume", err, summary.FileCount)
-	}
-	if o.json {
-		return printJSON(command.OutOrStdout(), struct {
-			Epoch  uint64 `json:"epoch"`
-			Output string `json:"output"`
-			localcopy.Summary
-			DeletedCount int64 `json:"deleted_count"`
-		}{epoch, output, summary, deletedCount})
-	}
-	if o.deletesExtra {
-		printLine(o.selectDiagnostics(command), "Deleted %d files that the archive lacks", deletedCount)
-	}
-	printLine(o.selectDiagnostics(command), "Saved %d files of epoch %d in %s: %s downloaded and verified, %d files already correct",
-		summary.FileCount, epoch, escapeText(output), formatBytes(summary.DownloadedByteCount), summary.UnchangedCount)
-	return nil
-}
-
-// deleteRetiredTree applies --delete to a directory that has no file in epoch, if it once had one.
-// A misspelled name thus deletes nothing. successor is the file that now has its path, or zero.
-func (o *getOptions) deleteRetiredTree(command *cobra.Command, archive *client.Client, directory string, epoch uint64, successor client.File) error {
-	if wasRetired, err := archive.HasRetiredFiles(command.Context(), directory, epoch); err != nil || !wasRetired {
-		return err
-	}
-	local, err := openOutputDirectory(o.output)
-	if err != nil {
-		return err
-	}
-	defer func() { _ = local.Close() }()
-	tree := localcopy.Tree{Files: func(yield func(client.File, error) bool) { yield(successor, nil) }, Directory: path.Dir(directory), Local: local}
-	deletedCount, err := tree.DeleteExtra(command.Context())
-	printLine(o.selectDiagnostics(command), "Deleted %d files of the retired directory", deletedCount)
-	return err
 }

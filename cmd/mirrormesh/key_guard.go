@@ -1,17 +1,26 @@
 package main
 
 import (
+	"fmt"
 	"os"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/cli/source"
 )
 
 // checkOutputFile refuses to replace a private key, which may be the only copy.
 func checkOutputFile(outputFile string) error {
-	if info, err := os.Stat(outputFile); err == nil && info.Mode().IsRegular() {
-		if _, err := trustfile.LoadKey(outputFile); err == nil {
-			return newUsageError("output file %q holds a private key and is never replaced; name another file", outputFile)
-		}
+	info, err := os.Stat(outputFile)
+	if isRegular := err == nil && info.Mode().IsRegular(); !isRegular {
+		return nil
 	}
-	return nil
+	existing, err := os.Open(outputFile)
+	if err != nil {
+		return fmt.Errorf("check whether the output file is a private key: %w", err)
+	}
+	defer func() { _ = existing.Close() }()
+	keys, err := source.ReadPrivateKeys(existing)
+	if len(keys) > 0 {
+		return newUsageError("output file %q holds a private key and is never replaced; name another file", outputFile)
+	}
+	return err
 }

@@ -53,7 +53,7 @@ func (c *Comparison) Record(path string, state State, err error) {
 func (t Tree) Compare(ctx context.Context, findExtra bool) (Comparison, error) {
 	var mutex sync.Mutex
 	comparison := Comparison{Mismatches: []Mismatch{}}
-	expectedPaths := map[string]bool{}
+	expectedPaths := pathSet{}
 	err := t.visitRuns(ctx, func(_ context.Context, run []*client.File) error {
 		for _, file := range run {
 			path := t.trimDirectory(file.Path)
@@ -62,19 +62,20 @@ func (t Tree) Compare(ctx context.Context, findExtra bool) (Comparison, error) {
 			mutex.Lock()
 			comparison.Record(path, state, err)
 			if findExtra {
-				expectedPaths[path] = true
+				expectedPaths.addFile(path)
 			}
 			mutex.Unlock()
 		}
 		return nil
 	})
 	if err == nil && findExtra {
-		err = t.walkLocal(ctx, func(path string, isDirectory bool, err error) error {
-			if err != nil || !isDirectory && !expectedPaths[path] {
-				comparison.Record(path, Extra, err)
+		var extras []extraEntry
+		extras, err = listExtra(ctx, t.Local.FS(), expectedPaths)
+		for _, extra := range extras {
+			if extra.err != nil || !extra.isDirectory {
+				comparison.Record(extra.path, Extra, extra.err)
 			}
-			return nil
-		})
+		}
 	}
 	slices.SortFunc(comparison.Mismatches, func(a, b Mismatch) int { return strings.Compare(a.Path, b.Path) })
 	return comparison, err

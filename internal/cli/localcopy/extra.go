@@ -2,64 +2,130 @@ package localcopy
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io/fs"
 	"path"
 	"slices"
-	"sync"
-
-	"github.com/auditable-mirror-mesh/mirrormesh/client"
+	"strings"
 )
 
-// walkLocal calls visit for each local file and directory, parents first, and again for each
-// unreadable directory, with its error. It follows no symbolic link.
-func (t Tree) walkLocal(ctx context.Context, visit func(path string, isDirectory bool, err error) error) error {
-	return fs.WalkDir(t.Local.FS(), ".", func(path string, entry fs.DirEntry, err error) error {
-		if ctx.Err() != nil {
-			return ctx.Err()
-		}
-		return visit(path, err == nil && entry.IsDir(), err)
-	})
+// pathSet holds the archive's paths, relative to the tree. The value is true for a directory.
+type pathSet map[string]bool
+
+func (s pathSet) addFile(filePath string) {
+	s[filePath] = false
+	for parent := path.Dir(filePath); !s[parent]; parent = path.Dir(parent) {
+		s[parent] = true
+	}
 }
 
-// DeleteExtra deletes the local files that the archive lacks, and then every empty directory. It keeps
-// only the partial downloads that [Tree.Download] would continue. It deletes nothing unless the listing
-// is complete, and holds every path in memory.
-func (t Tree) DeleteExtra(ctx context.Context) (deletedCount int64, err error) {
-	expectedIDs := map[string]client.Hash{}
-	for file, err := range t.Files {
-		if err != nil {
-			return 0, err
-		}
-		expectedIDs[t.trimDirectory(file.Path)] = file.BLAKE3
-	}
-	listPartialPaths := sync.OnceValue(func() map[string]bool {
-		partialPaths := map[string]bool{}
-		for name, id := range expectedIDs {
-			parent, finalName := path.Split(name)
-			partialPaths[parent+formatPartialName(id, client.Range{}, finalName)] = true
-		}
-		return partialPaths
-	})
-	var directories []string
-	err = t.walkLocal(ctx, func(name string, isDirectory bool, err error) error {
-		if isDirectory && name != "." {
-			directories = append(directories, name)
-		}
-		if _, isExpected := expectedIDs[name]; err != nil || isDirectory || isExpected || isPartialName(path.Base(name)) && listPartialPaths()[name] {
-			return err
-		}
-		err = t.Local.Remove(name)
-		if err == nil {
-			deletedCount++
-		}
-		return err
-	})
+// extraEntry is a local file or directory that the archive lacks, or an unreadable directory.
+type extraEntry struct {
+	path        string
+	isDirectory bool
+	err         error
+}
+
+// extraFinder walks a local tree. It follows no symbolic link.
+type extraFinder struct {
+	local    fs.FS
+	expected pathSet
+	// pathsByFoldedName is built at the first unexpected name.
+	pathsByFoldedName map[string]string
+	extras            []extraEntry
+}
+
+// listExtra returns the entries of local that expected lacks, children before their directory.
+func listExtra(ctx context.Context, local fs.FS, expected pathSet) ([]extraEntry, error) {
+	finder := extraFinder{local: local, expected: expected}
+	finder.walkDirectory(ctx, ".")
+	return finder.extras, ctx.Err()
+}
+
+func (f *extraFinder) walkDirectory(ctx context.Context, directory string) {
+	entries, err := fs.ReadDir(f.local, directory)
 	if err != nil {
-		return deletedCount, fmt.Errorf("delete files that the archive lacks: %w", err)
+		f.extras = append(f.extras, extraEntry{path: directory, isDirectory: true, err: err})
 	}
-	for _, name := range slices.Backward(directories) {
-		_ = t.Local.Remove(name) // It fails for a directory that is not empty.
+	for _, entry := range entries {
+		entryPath := f.findArchivePath(path.Join(directory, entry.Name()), entries)
+		if entry.IsDir() && ctx.Err() == nil {
+			f.walkDirectory(ctx, entryPath)
+		}
+		isDirectory, isExpected := f.expected[entryPath]
+		if !isExpected || (isDirectory != entry.IsDir() && entry.Type() != fs.ModeSymlink) {
+			f.extras = append(f.extras, extraEntry{path: entryPath, isDirectory: entry.IsDir()})
+		}
 	}
-	return deletedCount, nil
+}
+
+func foldLastName(filePath string) string {
+	directory, name := path.Split(filePath)
+	return directory + foldName(name)
+}
+
+// findArchivePath returns the archive's spelling of localPath if the file system equates the two,
+// and otherwise localPath. It does so if that spelling exists without being among siblings.
+func (f *extraFinder) findArchivePath(localPath string, siblings []fs.DirEntry) string {
+	if _, isExpected := f.expected[localPath]; isExpected {
+		return localPath
+	}
+	if f.pathsByFoldedName == nil {
+		f.pathsByFoldedName = make(map[string]string, len(f.expected))
+		for expectedPath := range f.expected {
+			f.pathsByFoldedName[foldLastName(expectedPath)] = expectedPath
+		}
+	}
+	archivePath, isSimilar := f.pathsByFoldedName[foldLastName(localPath)]
+	_, isListed := slices.BinarySearchFunc(siblings, path.Base(archivePath), func(entry fs.DirEntry, name string) int {
+		return strings.Compare(entry.Name(), name)
+	})
+	if isSimilar && !isListed {
+		if _, err := fs.Lstat(f.local, archivePath); err == nil {
+			return archivePath
+		}
+	}
+	return localPath
+}
+
+// planDeletion lists the local entries that the archive lacks. It fails if one is a private key, since
+// the output is then probably the wrong directory. It holds every path in memory.
+func (d *treeDownload) planDeletion(ctx context.Context) ([]extraEntry, error) {
+	expected := pathSet{}
+	for file, err := range d.Files {
+		if err != nil {
+			return nil, err
+		}
+		expected.addFile(d.trimDirectory(file.Path))
+	}
+	extras, err := listExtra(ctx, d.Local.FS(), expected)
+	if err != nil {
+		return nil, err
+	}
+	extras = slices.DeleteFunc(extras, func(extra extraEntry) bool { return path.Dir(extra.path) == stagingDirectory })
+	for _, extra := range extras {
+		err := extra.err
+		if err == nil && !isPartialName(path.Base(extra.path)) {
+			err = CheckReplaceable(ctx, d.archive, d.Local, extra.path)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return extras, nil
+}
+
+func (d *treeDownload) deleteExtra(extras []extraEntry) error {
+	for _, extra := range extras {
+		err := d.Local.Remove(extra.path)
+		switch {
+		case extra.isDirectory: // Another program may have added a file since the plan.
+		case err == nil:
+			d.summary.DeletedCount++
+		case !errors.Is(err, fs.ErrNotExist):
+			return fmt.Errorf("delete files that the archive lacks: %w", err)
+		}
+	}
+	return nil
 }

@@ -1,7 +1,8 @@
 // Package localcopy writes files of an archive to the local disk, and compares local files with it.
 //
-// Invariants: a file receives its final name only when every byte has been verified, and no
-// archive path or symbolic link makes a write leave the output directory.
+// Invariants: a file receives its final name only when every byte has been verified; no archive
+// path or symbolic link makes a write reach another path; nothing is deleted until every file is
+// downloaded; and an unpublished private key is never replaced or deleted.
 package localcopy
 
 import (
@@ -61,7 +62,7 @@ type partialFile struct {
 // download of the same bytes, unless options selects a range.
 func SaveFile(ctx context.Context, read ReadFunc, options client.ReadOptions, directory *os.Root, name string, observer Observer) (client.ReadResult, error) {
 	if isPartialName(name) {
-		return client.ReadResult{}, fmt.Errorf("name=%q is reserved for incomplete downloads", name)
+		return client.ReadResult{}, newReservedNameError(name)
 	}
 	partial := &partialFile{directory: directory, finalName: name, selection: options.Range, canResume: options.Range == client.Range{}, observer: observer}
 	defer partial.abandon()
@@ -99,6 +100,10 @@ func (p *partialFile) download(ctx context.Context, read ReadFunc, options clien
 		return result, err
 	}
 	return result, p.commit(result.File.Modified)
+}
+
+func newReservedNameError(name string) error {
+	return fmt.Errorf("name=%q is reserved for incomplete downloads", name)
 }
 
 func generatePrivateName() string { return partialPrefix + rand.Text() + partialSuffix }
@@ -144,6 +149,10 @@ func (p *partialFile) open(file client.File) (int64, error) {
 		return 0, fmt.Errorf("partial download %q is not a regular file; remove it", p.name)
 	}
 	p.file, err = p.directory.OpenFile(p.name, os.O_RDWR, 0)
+	if errors.Is(err, fs.ErrPermission) && !p.isPrivate { // It belongs to another user.
+		p.isPrivate = true
+		return p.open(file)
+	}
 	if err == nil && p.canResume {
 		// One byte is always read, so that a holder confirms that the path is current.
 		p.resumedCount = max(0, min(info.Size(), file.Size-1))
@@ -170,30 +179,23 @@ func (p *partialFile) commit(modified time.Time) error {
 	}
 	err = errors.Join(err, p.file.Close())
 	p.file = nil
-	if err == nil {
-		privateName := generatePrivateName()
-		if err := p.directory.Rename(p.name, privateName); err != nil {
-			return convertNotExist(err)
-		}
-		p.name = privateName
-		err = p.renameIfSame(written, modified)
-	}
 	if err != nil {
 		_ = p.directory.Remove(p.name) // err already reports the failure.
+		return err
 	}
-	return err
-}
-
-func (p *partialFile) renameIfSame(written fs.FileInfo, modified time.Time) error {
-	named, err := p.directory.Lstat(p.name)
-	if err == nil && !os.SameFile(named, written) {
+	privateName := generatePrivateName()
+	if err := p.directory.Rename(p.name, privateName); err != nil {
+		return convertNotExist(err)
+	}
+	// Some network file systems change a file's identity when it is renamed.
+	if named, err := p.directory.Lstat(privateName); err == nil && !p.isPrivate && !os.SameFile(named, written) {
+		_ = p.directory.Remove(privateName) // Its writer starts again.
 		return errPartialLost
 	}
-	if err == nil {
-		err = p.directory.Chtimes(p.name, time.Time{}, modified)
-	}
-	if err == nil {
-		err = p.directory.Rename(p.name, p.finalName)
+	_ = p.directory.Chtimes(privateName, time.Time{}, modified) // A shared file system may allow it only to the mount's owner.
+	err = p.directory.Rename(privateName, p.finalName)
+	if err != nil {
+		_ = p.directory.Rename(privateName, p.name) // A later run resumes from it.
 	}
 	return convertNotExist(err)
 }

@@ -2,18 +2,12 @@ package localcopy
 
 import (
 	"context"
-	"errors"
-	"fmt"
-	"io"
-	"io/fs"
 	"iter"
 	"os"
-	"path/filepath"
 	"strings"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
 )
@@ -21,14 +15,13 @@ import (
 const (
 	// queuedFileCount bounds how far the listing runs ahead of the downloads.
 	queuedFileCount = 1 << 16
-	// A download buffers at most fileBufferBytes, and all together at most treeBufferBytes.
-	fileBufferBytes = 8 << 20
-	treeBufferBytes = 32 << 20
+	// MaxWorkerCount files of 25 kB fill 1,000 Mbit/s at a round trip of 200 ms.
+	MaxWorkerCount = 1024
+	// descriptorsPerWorker covers a directory, a file, and active and idle connections.
+	descriptorsPerWorker = 8
 	// A worker takes a run of at most maxRunCount files, which ends once it has maxRunBytes.
 	maxRunCount = 128
 	maxRunBytes = 1 << 20
-	// maxFailureCount is the number of failed files at which a download stops.
-	maxFailureCount = 20
 )
 
 // Tree is a directory of the archive and its local copy.
@@ -43,12 +36,12 @@ type Tree struct {
 	Observer    Observer
 }
 
-// Summary counts the files of a completed download.
-type Summary struct {
-	FileCount int64 `json:"file_count"`
-	// UnchangedCount is the number of files whose local copy was already correct.
-	UnchangedCount      int64 `json:"unchanged_count"`
-	DownloadedByteCount int64 `json:"downloaded_byte_count"`
+// SelectWorkerCount returns the WorkerCount of a download that the descriptor limit allows.
+func SelectWorkerCount() int {
+	if limit := getDescriptorLimit(); limit > 0 {
+		return min(max(1, limit/descriptorsPerWorker), MaxWorkerCount)
+	}
+	return MaxWorkerCount
 }
 
 // visitRuns calls visit concurrently for runs of consecutive files, until one returns an error.
@@ -99,102 +92,3 @@ func (t Tree) visitRuns(ctx context.Context, visit func(context.Context, []*clie
 }
 
 func (t Tree) trimDirectory(path string) string { return strings.TrimPrefix(path, t.Directory+"/") }
-
-// Download makes the local copy hold every file. It keeps files that are already correct, and
-// deletes nothing. It continues after a failed file; the error then names each one.
-func (t Tree) Download(ctx context.Context, archive *client.Client) (Summary, error) {
-	var mutex sync.Mutex
-	var summary Summary
-	var failures []error
-	buffers := semaphore.NewWeighted(treeBufferBytes)
-	download := func(ctx context.Context, parent *parentDirectory, file client.File) error {
-		if err := buffers.Acquire(ctx, min(file.Size, fileBufferBytes)); err != nil {
-			return err
-		}
-		isUnchanged, byteCount, err := t.downloadFile(ctx, archive, parent, file)
-		buffers.Release(min(file.Size, fileBufferBytes))
-		mutex.Lock()
-		defer mutex.Unlock()
-		summary.DownloadedByteCount += byteCount
-		switch {
-		case err == nil:
-			t.Observer.AddDone(1, 0)
-			summary.FileCount++
-			if isUnchanged {
-				summary.UnchangedCount++
-			}
-		case ctx.Err() != nil:
-			return ctx.Err()
-		default:
-			failures = append(failures, fmt.Errorf("save %q: %w", t.trimDirectory(file.Path), err))
-			if len(failures) >= maxFailureCount {
-				return fmt.Errorf("stopped after %d failed files", len(failures))
-			}
-		}
-		return nil
-	}
-	err := t.visitRuns(ctx, func(ctx context.Context, run []*client.File) error {
-		var parent parentDirectory
-		defer parent.close()
-		for _, file := range run {
-			if err := download(ctx, &parent, *file); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-	return summary, errors.Join(append(failures, err)...)
-}
-
-// parentDirectory keeps the directory of the previous file open.
-type parentDirectory struct {
-	path string
-	root *os.Root
-}
-
-// open returns the directory at path under local, and creates it if necessary.
-func (p *parentDirectory) open(local *os.Root, path string) (_ *os.Root, err error) {
-	if p.root != nil && p.path == path {
-		return p.root, nil
-	}
-	p.close()
-	p.path = path
-	p.root, err = local.OpenRoot(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		// Another worker may create the same directory, so only the second open decides.
-		mkdirErr := local.MkdirAll(path, 0o777)
-		p.root, err = local.OpenRoot(path)
-		if err != nil && mkdirErr != nil {
-			err = mkdirErr
-		}
-	}
-	return p.root, err
-}
-
-func (p *parentDirectory) close() {
-	if p.root != nil {
-		_ = p.root.Close() // Nothing is written through a directory handle.
-	}
-}
-
-func (t Tree) downloadFile(ctx context.Context, archive *client.Client, parent *parentDirectory, file client.File) (isUnchanged bool, byteCount int64, err error) {
-	localPath, err := filepath.Localize(t.trimDirectory(file.Path))
-	if err != nil {
-		return false, 0, fmt.Errorf("the name is not valid on this system: %w", err)
-	}
-	name := filepath.Base(localPath)
-	directory, err := parent.open(t.Local, filepath.Dir(localPath))
-	if err != nil {
-		return false, 0, err
-	}
-	// A local file that cannot be compared, such as a link out of the directory, is replaced.
-	if state, _ := CompareFile(directory, name, file); state == Equal {
-		t.Observer.AddDone(0, file.Size)
-		return true, 0, nil
-	}
-	read := func(ctx context.Context, options client.ReadOptions, output io.Writer) (client.ReadResult, error) {
-		return archive.ReadFile(ctx, file, options, output)
-	}
-	result, err := SaveFile(ctx, read, client.ReadOptions{}, directory, name, t.Observer)
-	return false, result.ByteCount, err
-}

@@ -61,14 +61,26 @@ func (t *Tree) scanFile(file File) ([]PrivateKey, error) {
 		return nil, err
 	}
 	defer func() { _ = reader.Close() }()
-	text, err := io.ReadAll(textfile.NewReader(io.LimitReader(reader, maxScannedKeyBytes)))
+	blocks, err := ReadPrivateKeys(reader)
 	if err != nil {
 		return nil, fmt.Errorf("read %q: %w", file.Name, err)
 	}
 	var keys []PrivateKey
-	for _, block := range privateKeyPattern.FindAll(text, -1) {
-		unindented := lineBreakPattern.ReplaceAll(block, []byte{'\n'})
-		keys = append(keys, PrivateKey{Name: file.Name, PEM: unindented, IsOwnerOnly: file.mode&0o044 == 0})
+	for _, block := range blocks {
+		keys = append(keys, PrivateKey{Name: file.Name, PEM: block, IsOwnerOnly: file.mode&0o044 == 0})
 	}
 	return keys, nil
+}
+
+// ReadPrivateKeys returns the PEM block of each private key in the first 64 KiB of reader.
+func ReadPrivateKeys(reader io.Reader) ([][]byte, error) {
+	text, err := io.ReadAll(textfile.NewReader(io.LimitReader(reader, maxScannedKeyBytes)))
+	if err != nil {
+		return nil, err
+	}
+	var blocks [][]byte
+	for _, block := range privateKeyPattern.FindAll(text, -1) {
+		blocks = append(blocks, lineBreakPattern.ReplaceAll(block, []byte{'\n'}))
+	}
+	return blocks, nil
 }

@@ -1,0 +1,44 @@
+package localcopy
+
+import (
+	"io/fs"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+)
+
+func TestOnlyTheLaterOfTwoEquatedNamesCollides(t *testing.T) {
+	paths := []string{"A/x", "B", "a.txt", "a/x", "a/y", "b/x", "c/X", "c/e\u0301", "c/x", "c/x.", "c/\u00e9", "d/x"}
+	for name, test := range map[string]struct {
+		isSameName func(_, first, second string) bool
+		expected   []string
+	}{
+		"exact":        {func(_, first, second string) bool { return first == second }, nil},
+		"ignores case": {func(_, first, second string) bool { return strings.EqualFold(first, second) }, []string{"a/x", "a/y", "b/x", "c/x"}},
+		"ignores all":  {func(_, _, _ string) bool { return true }, []string{"a/x", "a/y", "b/x", "c/x", "c/x.", "c/\u00e9"}},
+	} {
+		detector := collisionDetector{isSameName: test.isSameName}
+		var actual []string
+		for _, path := range paths {
+			if detector.checkPath(path) != nil {
+				actual = append(actual, path)
+			}
+		}
+		if !slices.Equal(actual, test.expected) {
+			t.Errorf("%s: collisions=%q, expected %q", name, actual, test.expected)
+		}
+	}
+}
+
+func TestNameProbeLeavesNoEntry(t *testing.T) {
+	local, err := os.OpenRoot(t.TempDir())
+	requireSuccess(t, err)
+	defer func() { requireSuccess(t, local.Close()) }()
+	if !probeSameName(local, "absent/directory", "a", "a") || probeSameName(local, "", "a", "b") {
+		t.Error("probeSameName does not tell equal names from different ones")
+	}
+	if names, _ := fs.Glob(local.FS(), "*"); len(names) > 0 {
+		t.Errorf("names=%q remain", names)
+	}
+}

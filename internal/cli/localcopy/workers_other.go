@@ -1,0 +1,5 @@
+//go:build !unix
+
+package localcopy
+
+func getDescriptorLimit() int { return 0 }
