@@ -34,5 +34,4 @@ The publisher must not wait for a paused holder, and must not report success on 
 ## Left
 
 A small save at 100 ms round trip took 1.7 s, of which the epoch was 0.42 s; the rest was about 13 sequential round trips
-of the client. The server list and the directory check now overlap with the other requests. The remaining ones (refresh, lookup,
-upload, spot check, submit, refresh, lookup, and their connection set-up) each check something different.
+of the client. The server list and the directory check now overlap with the other requests. [publishing-over-real-links.md](publishing-over-real-links.md) removes more of them.
