@@ -26,9 +26,18 @@ for a holder that still attests and only answers late. P4 begins below 4, so loa
 | Retract at once, evict on demand after 5 minutes, keep an eighth free | Built. A second partition that followed at once did not bring every file to 4 holders within 2 minutes. I infer the cause: nothing is evictable while 7 holders are not visible, and the retracted copies did not count |
 | Also keep a quarter free, and claim a surplus copy again while its shard is at risk (chosen) | Every file has exactly 7 holders 1 s after all servers are verified again. A one-file publish succeeds at once, and a fifth more files after 33 s: the retraction delay is 30 s there |
 
-One or two runs each, on a loaded machine. The test does not require 4 holders on each side of back-to-back partitions: on nearly full disks that is still not assured.
+That inference was incomplete: even the first partition left a file at 3 holders, because fifth copies had filled the disks.
 
-**Left.** Eviction needs all of 7 better-ranked holders verified, so with a tenth offline about half of the eighth-ranked copies must wait.
+| Fifth copies | Copies of each file after one partition | 4 holders on both sides |
+|---|---|---|
+| Always | 9.49 | No |
+| While a quarter of the space is free | 9.26 | No: one plan queued more than the disk held |
+| If a quarter stays free after all of the server's emergencies (chosen) | 8.62 | Yes |
+
+That sum at first included a file that did not fit, which then blocked the fifth copies of other shards again. One or two runs each, on a loaded machine.
+
+**Left.** A second partition within the retraction delay still left a file at 3 holders on these disks.
+Eviction needs all of 7 better-ranked holders verified, so with a tenth offline about half of the eighth-ranked copies must wait.
 
 ## Adopted links
 

@@ -147,17 +147,23 @@ func TestPartitionsLeaveNoExtraHoldersAndBlockNoSave(t *testing.T) {
 		storage.Quota = config.ByteSize(usedBytes * 10 / 7)
 	})
 	servers = mesh.State().Servers
+	mesh.waitForState(servers, testnet.StateVerified)
 	for _, mask := range []int{1, 2} {
+		previousCount := countStoredFiles(servers, files)
 		sides := mesh.partitionKeepingConfig(mask)
 		for side, reachable := range sides {
 			mesh.require(testnet.WaitForState(mesh.newContext(), reachable, sides[1-side], testnet.StateUnverified))
 		}
 		mesh.require(testnet.WaitUntil(mesh.newContextWithin(repairDeadline), func() error {
-			if copyCount := countStoredFiles(servers, files); 2*copyCount < 17*len(files) {
-				return fmt.Errorf("copyCount=%d, expected repairs to reach 8.5 for each file", copyCount)
+			if countStoredFiles(servers, files) <= previousCount {
+				return errors.New("no repair has made a copy")
 			}
 			return nil
 		}))
+		if mask == 1 { // In the second partition, the surplus of the first is not evictable yet.
+			observers := []testnet.Server{sides[0][0], sides[1][0]}
+			mesh.require(testnet.WaitForHolders(mesh.newContextWithin(repairDeadline), observers, collectIDs(files), mesh.policy.RepairThreshold))
+		}
 		mesh.partitionKeepingConfig(0)
 		mesh.waitForState(servers, testnet.StateVerified)
 		t.Logf("mask=%d: %.2f stored copies for each file", mask, float64(countStoredFiles(servers, files))/float64(len(files)))

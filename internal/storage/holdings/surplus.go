@@ -17,6 +17,8 @@ const (
 	// Surplus copies leave a quarter of the space available: for the read cache, and for the repairs of a
 	// partition, during which too few other holders are visible for an eviction.
 	spareDivisor = 4
+	// maxHeadroomBytes is about what a link of 500 Mbit/s receives in Policy.UnavailableDelay.
+	maxHeadroomBytes = 100 << 30
 	// surplusLifetimeFactor times Policy.SurplusDelay is how long a surplus copy stays if no space is needed.
 	// Two days save a new transfer for each nightly or weekend outage.
 	surplusLifetimeFactor = 48
@@ -65,6 +67,12 @@ func (s *Service) SetReleasableShards(releasable attestation.ShardSet, isStillSa
 	})
 	s.announce()
 	s.evictTrigger.fire()
+}
+
+// HeadroomBytes returns the space that optional copies should leave to uploads and required copies.
+func (s *Service) HeadroomBytes() int64 {
+	usage := s.store.Usage()
+	return min((usage.UsedBytes+usage.AvailableBytes)/spareDivisor, maxHeadroomBytes)
 }
 
 // recordUpload keeps the shard of id from eviction while auditors may still challenge a receipt for it.

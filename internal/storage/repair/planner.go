@@ -34,6 +34,8 @@ type Input struct {
 	// Epoch is the newest certified epoch, which Summarize describes.
 	Epoch     uint64
 	Summarize func(shard uint32) ShardSummary
+	// Optional copies must leave HeadroomBytes of the server's AvailableBytes.
+	AvailableBytes, HeadroomBytes int64
 }
 
 // Plan is what one server should hold.
@@ -112,13 +114,20 @@ func (p *Planner) Plan(input Input) Plan {
 		return plan
 	}
 	isPostponed := p.updateWindows(v)
-	var assigned, ownCopies []uint32
+	var assigned, optional, ownCopies []uint32
+	var emergencyBytes int64
 	for _, window := range p.windows {
 		isAssigned := v.isAssigned(window)
 		if isAssigned && !p.isStarting(v.Now) && v.needsOwnCopy(window) {
 			ownCopies = append(ownCopies, window.shard)
 		}
 		if emergency, mustRepair := p.checkEmergency(v, window); mustRepair {
+			if byteCount := v.Summarize(window.shard).ByteCount; byteCount <= v.AvailableBytes { // An oversized file takes no space.
+				emergencyBytes += byteCount
+			}
+			if !isAssigned && emergency.HolderCount+emergency.Position >= p.policy.RepairThreshold {
+				optional = append(optional, window.shard)
+			}
 			plan.Emergencies[window.shard], isAssigned = emergency, true
 		}
 		if isAssigned {
@@ -126,6 +135,11 @@ func (p *Planner) Plan(input Input) Plan {
 		}
 	}
 	plan.Assigned = attestation.NewShardSet(assigned...)
+	if len(optional) > 0 && v.AvailableBytes-emergencyBytes < v.HeadroomBytes {
+		// A copy above the threshold must not take the space of one below it.
+		plan.Assigned = plan.Assigned.Without(optional...)
+		maps.DeleteFunc(plan.Emergencies, func(shard uint32, _ Emergency) bool { return !plan.Assigned.Contains(shard) })
+	}
 	plan.AtRisk = attestation.NewShardSet(slices.Collect(maps.Keys(p.emergencies))...)
 	plan.OwnCopies = attestation.NewShardSet(ownCopies...)
 	p.plan, p.hadTimers = plan, isPostponed || len(p.filledAt)+len(p.auditLags)+len(p.emergencies) > 0

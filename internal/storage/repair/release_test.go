@@ -151,3 +151,15 @@ func TestMergeCopiesReturnsOnlyTheIntactObject(t *testing.T) {
 		}
 	}
 }
+
+func TestServerThatIsLowOnSpaceMakesOnlyRequiredCopies(t *testing.T) {
+	s := newScenario(20, 20)
+	s.fail(0, 1, 2, 3)
+	input := s.getInput()
+	input.AvailableBytes, input.HeadroomBytes = s.summary.ByteCount, 1
+	for rank, expected := range map[int]bool{7: true, 8: false} { // The fourth and the fifth copy.
+		if actual := s.planners[s.ranked[rank].Index].Plan(input).Assigned.Contains(testShard); actual != expected {
+			t.Errorf("rank=%d: isAssigned=%v, expected %v", rank, actual, expected)
+		}
+	}
+}

@@ -52,6 +52,8 @@ type Ledger interface {
 type Holdings interface {
 	Inventory() attestation.Inventory
 	IsFull() bool
+	SpareBytes() int64
+	HeadroomBytes() int64
 	IsDraining() bool
 	SetAssignedShards(assigned attestation.ShardSet)
 	IncompleteShards() []uint32
@@ -212,7 +214,10 @@ func (s *Service) assignShards(plan repair.Plan, state *pollState) {
 
 func (s *Service) readInput() (repair.Input, bool) {
 	snapshot := s.config.Snapshot()
-	return repair.Input{Now: time.Now(), Snapshot: snapshot, Epoch: s.config.Ledger.Current().Header.Epoch, Summarize: s.summarize}, snapshot != nil
+	return repair.Input{
+		Now: time.Now(), Snapshot: snapshot, Epoch: s.config.Ledger.Current().Header.Epoch,
+		Summarize: s.summarize, AvailableBytes: s.config.Holdings.SpareBytes(), HeadroomBytes: s.config.Holdings.HeadroomBytes(),
+	}, snapshot != nil
 }
 
 func (s *Service) summarize(shard uint32) repair.ShardSummary {
