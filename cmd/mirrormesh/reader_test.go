@@ -232,7 +232,7 @@ func TestStatusExplainsStallAndRisk(t *testing.T) {
 	})
 	f.VoterStatus.IsStalled, f.VoterStatus.Explanation = true, "Only 2 voters answer."
 	shard := content.Shard(content.DescribeBytes(data).ID, f.Source.Genesis().Policy.ShardBits)
-	f.RepairStatus = protocol.RepairReport{AtRiskFileCount: 1, SafeHolderCount: 4, RepairCount: 1, Shards: []protocol.ShardReport{{Shard: shard, HolderCount: 2}}}
+	f.RepairStatus = protocol.RepairReport{AtRiskFileCount: 1, SafeHolderCount: 4, RepairCount: 1, Shards: []protocol.ShardReport{{Shard: shard, HolderCount: 2, FileCount: 1}}}
 	f.checkContains(f.run(exitSuccess, "status"), "LOST: 2 of 4 voters available, 3 needed", "Only 2 voters answer.",
 		"operator-3, server server-3: No recent attestation.", "fragile (2 holders", "1 shard copies running")
 	f.checkContains(f.run(exitSuccess, "status", "--json"), `"quorum_margin": -1`, `"epoch": 1`)

@@ -2,6 +2,7 @@ package main
 
 import (
 	"io"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -65,11 +66,7 @@ func printEpochStatus(output io.Writer, status client.Status) {
 		printLine(output, "Stalled\t%s", escapeText(consensus.Explanation))
 	}
 	for _, missing := range consensus.MissingVoters {
-		reason := missing.Reason
-		if missing.State == "verified" {
-			reason = "It does not answer in this epoch."
-		}
-		printLine(output, "Missing voter\t%s", escapeText(missing.Operator+", server "+missing.Name+": "+reason))
+		printLine(output, "Missing voter\t%s", escapeText(missing.Operator+", server "+missing.Name+": "+missing.Reason))
 	}
 	counts := status.ServerCounts
 	printLine(output, "Servers\t%d verified, %d unverified, %d excluded, %d removed, of %d operators",
@@ -80,27 +77,33 @@ func printEpochStatus(output io.Writer, status client.Status) {
 }
 
 func printRepairStatus(output io.Writer, repair protocol.RepairReport) {
-	if repair.IsStarting {
-		printLine(output, "Note\tThe server has just started and waits for audits: the counts below are too low.")
-	}
+	printLine(output, "Health\t%s %s", repair.SummarizeHealth(), strings.Join(repair.ExplainHealth(), " "))
 	for holderCount, fileCount := range repair.FilesByHolderCount {
 		if fileCount > 0 {
 			printLine(output, "Holders\t%d distinct files have %d audited holders (target %d)", fileCount, holderCount, repair.HolderTarget)
 		}
 	}
+	if repair.IsStarting {
+		return
+	}
 	printLine(output, "At risk\t%d files have fewer than %d audited holders", repair.AtRiskFileCount, repair.SafeHolderCount)
+	omittedCount := repair.AtRiskFileCount
 	for _, shard := range repair.Shards[:min(len(repair.Shards), maxPrintedShardCount)] {
 		for _, path := range shard.Paths {
-			printLine(output, "\t%s (%d holders, %d servers copying)", escapeText(path), shard.HolderCount, shard.RepairerCount)
+			printLine(output, "\t%s (%d holders)", escapeText(path), shard.HolderCount)
+			omittedCount--
 		}
 	}
+	if omittedCount > 0 {
+		printLine(output, "\tand %d more", omittedCount)
+	}
+	printLine(output, "Repair\t%s", repair.DescribeProgress())
 	switch {
 	case repair.RepairCount == 0:
-		printLine(output, "Repair\tnone running")
 	case repair.EstimatedFinish.IsZero():
-		printLine(output, "Repair\t%d shard copies running, %s left; no estimate yet", repair.RepairCount, formatBytes(repair.RemainingBytes))
+		printLine(output, "\t%d shard copies running, %s left; no estimate yet", repair.RepairCount, formatBytes(repair.RemainingBytes))
 	default:
-		printLine(output, "Repair\t%d shard copies running, %s left; finishes in about %v", repair.RepairCount,
+		printLine(output, "\t%d shard copies running, %s left; finishes in about %v", repair.RepairCount,
 			formatBytes(repair.RemainingBytes), max(time.Second, time.Until(repair.EstimatedFinish).Round(time.Second)))
 	}
 }

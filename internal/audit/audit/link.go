@@ -24,6 +24,31 @@ type regionalMeasurement struct {
 	attestation.Measurement
 }
 
+// MeasuredLink summarizes, for display, what AuditorCount auditors have measured of a server's network.
+type MeasuredLink struct {
+	AuditorCount int
+	// RoundTripMillis is the shortest. MaxRateMbit is the median of the upper bounds on the rate, or 0 if there is none.
+	RoundTripMillis, MaxRateMbit uint32
+}
+
+func summarizeMeasurements(measurements []regionalMeasurement) MeasuredLink {
+	summary := MeasuredLink{AuditorCount: len(measurements)}
+	var rates []uint32
+	for index, measurement := range measurements {
+		if index == 0 || measurement.RoundTripMillis < summary.RoundTripMillis {
+			summary.RoundTripMillis = measurement.RoundTripMillis
+		}
+		if measurement.MaxRateMbit > 0 {
+			rates = append(rates, measurement.MaxRateMbit)
+		}
+	}
+	if len(rates) > 0 {
+		slices.Sort(rates)
+		summary.MaxRateMbit = rates[len(rates)/2]
+	}
+	return summary
+}
+
 // roundTripTable holds the median round trip, in milliseconds, between each two regions.
 type roundTripTable map[[2]string]int
 
@@ -52,6 +77,7 @@ func (t *Tracker) reviewLinks(now time.Time) {
 	table := t.buildRoundTripTable(measurements)
 	for server := range t.records {
 		r, member := &t.records[server], &t.members.Servers[server]
+		r.measured = summarizeMeasurements(measurements[server])
 		link := protocol.Link{
 			Region:   table.estimateRegion(member.Region, t.members.Regions, measurements[server], r.countCurrentSlots()),
 			LinkMbit: estimateRate(member.LinkMbit, measurements[server], r.countCurrentSlots()),

@@ -34,7 +34,7 @@ func (t *Tracker) reviewServer(index int, buffer []*auditorSlot, now time.Time) 
 	explanation := explanations[cause]
 	status := &ServerStatus{
 		Index: index, Key: server.Key, OperatorIndex: server.OperatorIndex, PassCount: len(votes.passes), AuditorCount: votes.voteCount,
-		State: explanation.state, Cause: cause, Reason: explanation.reason, Remedy: explanation.remedy, Link: r.link,
+		State: explanation.state, Cause: cause, Reason: explanation.reason, Remedy: explanation.remedy, Link: r.link, Measured: r.measured,
 	}
 	status.mergedOffset = t.holderOperators[server.OperatorIndex] - server.OperatorIndex
 	status.auditingOffset = t.roster.findOperator(index) - server.OperatorIndex

@@ -45,7 +45,8 @@ type ServerStatus struct {
 	PublicURL      string
 	// Link is the region and the rate that readers should assume: the certified ones, unless the
 	// auditors' measurements contradict them.
-	Link protocol.Link
+	Link     protocol.Link
+	Measured MeasuredLink
 	// AttestedAt is zero if no attestation is known, and LastPassAt if no pass is.
 	AttestedAt, LastPassAt time.Time
 	// VerifiedSince is set only while the server is verified, and UnverifiedSince only while it is

@@ -27,8 +27,9 @@ type record struct {
 	// These are the times of the latest such verdicts, from any server.
 	withholdingReportedAt, falseVerdictsReportedAt time.Time
 
-	link   protocol.Link
-	status *ServerStatus
+	link     protocol.Link
+	measured MeasuredLink
+	status   *ServerStatus
 	// hasCurrentMajority is true if the server is verified without the passes of former auditors.
 	hasCurrentMajority bool
 	// reviewAt is the earliest time at which status can change by itself. Zero forces a review.

@@ -44,7 +44,9 @@ type ConsensusReport struct {
 
 // RepairReport describes the replication of the archive. Holders are audited, distinct operators.
 type RepairReport struct {
-	// IsStarting is set while the server waits for audit verdicts, so that the counts are too low.
+	// Health is the result of [RepairReport.ClassifyHealth].
+	Health Health `json:"health"`
+	// IsStarting is set while the server waits for audit verdicts, so that holder counts may be too low.
 	IsStarting   bool `json:"starting"`
 	HolderTarget int  `json:"holder_target"`
 	// FilesByHolderCount has, at index n, the number of distinct files with n holders.
@@ -52,6 +54,15 @@ type RepairReport struct {
 	// A file is at risk with fewer than SafeHolderCount holders.
 	SafeHolderCount int   `json:"safe_holder_count"`
 	AtRiskFileCount int64 `json:"at_risk_file_count"`
+	// Of the files at risk, NoHolderFileCount have no holder, and CopiedFileCount lack only audits of their new copies.
+	NoHolderFileCount int64 `json:"no_holder_file_count"`
+	CopiedFileCount   int64 `json:"copied_file_count"`
+	// NewFileCount files have too few holders, but are not at risk, since their first audits are not due.
+	NewFileCount int64 `json:"new_file_count"`
+	// LacksOperators means that fewer than SafeHolderCount operators have a verified server.
+	LacksOperators bool `json:"lacks_operators"`
+	// Incident is the current or latest one since the server started.
+	Incident Incident `json:"incident,omitzero"`
 	// Shards lists the shards at risk, fewest holders first.
 	Shards []ShardReport `json:"shards_at_risk"`
 	// RepairCount is the number of shard copies in progress in the mesh.
@@ -67,6 +78,6 @@ type ShardReport struct {
 	HolderCount   int    `json:"holder_count"`
 	FileCount     int64  `json:"file_count"`
 	RepairerCount int    `json:"repairer_count"`
-	// Paths names some of the shard's files.
+	// Paths names some of the shard's files at risk.
 	Paths []string `json:"paths"`
 }

@@ -10,8 +10,12 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 )
 
-// pathsPerShard is the number of paths that the status names for each shard at risk.
-const pathsPerShard = 5
+const (
+	// pathsPerShard is the number of paths that the status names for each shard at risk.
+	pathsPerShard = 5
+	// maxScannedObjectCount bounds the search for them in one shard.
+	maxScannedObjectCount = 1024
+)
 
 // VoterStatus is this server's part in certifying the next epoch.
 type VoterStatus = voter.Status
@@ -44,7 +48,8 @@ func (h *Handler) BuildStatus() (protocol.StatusReport, error) {
 	for _, status := range snapshot.Servers {
 		report.ServerCounts[string(status.State)]++
 	}
-	report.Repair.Shards, err = h.addPaths(report.Repair.Shards)
+	report.Repair.Health = report.Repair.ClassifyHealth()
+	report.Repair.Shards, err = h.addPaths(snapshot, report.Repair)
 	return report, err
 }
 
@@ -63,23 +68,34 @@ func (h *Handler) describeConsensus(state *ledger.State, snapshot *audit.Snapsho
 			missing = append(missing, server)
 		}
 	}
+	missingVoters := audit.DescribeServers(snapshot, missing...)
+	for index, server := range missing {
+		if server.State == audit.Verified {
+			missingVoters[index].Reason = "It does not answer in this epoch."
+		}
+	}
 	return protocol.ConsensusReport{
 		Phase: string(status.Phase), Round: status.Round, IsStalled: status.IsStalled, Explanation: status.Explanation,
 		PendingChangeCount: status.PendingCount, VoterCount: len(state.Voters), QuorumSize: state.Voters.QuorumSize(),
-		QuorumMargin: len(state.Voters) - len(missing) - state.Voters.QuorumSize(), MissingVoters: audit.DescribeServers(snapshot, missing...),
+		QuorumMargin: len(state.Voters) - len(missing) - state.Voters.QuorumSize(), MissingVoters: missingVoters,
 	}
 }
 
-// addPaths returns a copy of the first shards with some of their live paths.
-func (h *Handler) addPaths(shards []protocol.ShardReport) ([]protocol.ShardReport, error) {
-	shards = append([]protocol.ShardReport{}, shards[:min(len(shards), protocol.MaxReportedShardCount)]...)
-	for index := range shards {
-		paths := []string{}
-		err := h.config.Ledger.ScanShard(shards[index].Shard, func(record ledger.ObjectRecord) bool {
-			if record.IsLive() {
+// addPaths returns a copy of the first shards of repair, with some of their paths at risk.
+func (h *Handler) addPaths(snapshot *audit.Snapshot, repair protocol.RepairReport) ([]protocol.ShardReport, error) {
+	shards := append([]protocol.ShardReport{}, repair.Shards[:min(len(repair.Shards), protocol.MaxReportedShardCount)]...)
+	for index, shard := range shards {
+		paths, scannedCount := []string{}, 0
+		isWholeShard := shard.FileCount >= h.config.Ledger.ShardSummary(shard.Shard).FileCount
+		isAtRisk := func(record ledger.ObjectRecord) bool {
+			return isWholeShard || audit.CountOperators(snapshot.Holders(record.Object.ID, record.AddedEpoch)) < repair.SafeHolderCount
+		}
+		err := h.config.Ledger.ScanShard(shard.Shard, func(record ledger.ObjectRecord) bool {
+			scannedCount++
+			if record.IsLive() && isAtRisk(record) {
 				paths = append(paths, record.Path)
 			}
-			return len(paths) < pathsPerShard
+			return len(paths) < pathsPerShard && scannedCount < maxScannedObjectCount
 		})
 		if err != nil {
 			return nil, err

@@ -82,6 +82,7 @@ func TestPagesWorkInABrowserWithoutScriptsOrOutsideRequests(t *testing.T) {
 			for _, condition := range []string{
 				fmt.Sprintf("document.body.innerText.includes(%q)", page.expectedText),
 				"document.querySelector('#injected') === null",
+				"(document.querySelector('.risks')?.offsetTop ?? 0) < innerHeight",
 				"document.styleSheets[0].cssRules.length > 0",
 				"[...document.querySelectorAll('html, .scroll')].every(element => element.scrollWidth <= element.clientWidth)",
 			} {

@@ -13,10 +13,14 @@ import (
 	"net/url"
 	"strconv"
 	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/evidence"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
@@ -51,13 +55,21 @@ type page struct {
 	// Base is the path prefix of every link.
 	Base, PublicURL string
 	Status          protocol.StatusReport
-	Data            any
+	Now             time.Time
+	// IsPaused stops a page of changing state from reloading itself. ToggleLink inverts it.
+	IsPaused   bool
+	ToggleLink string
+	Data       any
+
+	snapshot *audit.Snapshot
 }
 
 type dashboard struct {
-	config Config
-	base   string
-	slots  chan struct{}
+	config    Config
+	base      string
+	slots     chan struct{}
+	startedAt time.Time
+	searcher  searcher
 }
 
 // Register adds the dashboard's routes to routes: "/", "/archive.json" and those under "/dashboard/".
@@ -66,8 +78,15 @@ func Register(routes *http.ServeMux, config Config) error {
 	if err != nil {
 		return err
 	}
-	d := &dashboard{config: config, base: publicURL.EscapedPath(), slots: make(chan struct{}, maxRenderCount)}
+	d := &dashboard{
+		config: config, base: publicURL.EscapedPath(), slots: make(chan struct{}, maxRenderCount), startedAt: time.Now(),
+		searcher: searcher{budget: rate.NewLimiter(searchMillisPerSecond, searchBurstMillis)},
+	}
 	routes.Handle("GET /{$}", d.handlePage(d.buildOverview))
+	routes.Handle("GET /dashboard/risk", d.handlePage(buildRisk))
+	routes.Handle("GET /dashboard/search", d.handlePage(d.buildSearch))
+	routes.Handle("GET /dashboard/changes", d.handlePage(d.buildChanges))
+	routes.Handle("GET /dashboard/mirror", d.handlePage(d.buildMirror))
 	routes.Handle("GET /dashboard/mirrors", d.handlePage(d.buildMirrors))
 	routes.Handle("GET /dashboard/exclusions", d.handlePage(d.buildExclusions))
 	routes.Handle("GET /dashboard/files", d.handlePage(d.buildFiles))
@@ -81,11 +100,25 @@ func Register(routes *http.ServeMux, config Config) error {
 	return nil
 }
 
+func (d *dashboard) resolvePolicy() membership.Policy {
+	return d.config.Ledger.Current().Members.ResolvePolicy(d.config.Ledger.Genesis().Policy)
+}
+
+func (d *dashboard) newPage(target *url.URL, status protocol.StatusReport) *page {
+	snapshot, query := d.config.Snapshot(), target.Query()
+	isPaused := query.Get("paused") == "true"
+	query.Set("paused", strconv.FormatBool(!isPaused))
+	return &page{
+		Base: d.base, PublicURL: d.config.PublicURL, Status: status, Now: snapshot.Time, snapshot: snapshot,
+		IsPaused: isPaused, ToggleLink: d.base + target.Path + "?" + query.Encode(),
+	}
+}
+
 func (d *dashboard) handlePage(build func(*page, url.Values) error) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		d.respond(writer, request, "text/html; charset=utf-8", func() (int, []byte, error) {
 			status, err := d.config.Status()
-			current, statusCode := &page{Base: d.base, PublicURL: d.config.PublicURL, Status: status}, http.StatusOK
+			current, statusCode := d.newPage(request.URL, status), http.StatusOK
 			if err == nil {
 				err = build(current, request.URL.Query())
 			}

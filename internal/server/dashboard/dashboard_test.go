@@ -14,10 +14,19 @@ import (
 	"testing"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testprogram"
 )
 
-const filesPage = pathPrefix + "/dashboard/files?path="
+const (
+	searchPage   = pathPrefix + "/dashboard/search?q="
+	overviewPage = pathPrefix + "/"
+	filesPage    = pathPrefix + "/dashboard/files?path="
+)
+
+func formatMirrorPage(serverIndex int) string {
+	return pathPrefix + "/dashboard/mirror?id=" + membershiptest.New(9, 18).ServerKeys[serverIndex].Public().String()
+}
 
 // pages has an instance of every template.
 var pages = []struct {
@@ -25,7 +34,13 @@ var pages = []struct {
 	status       int
 	expectedText string
 }{
-	{"overview", pathPrefix + "/", http.StatusOK, "122 at risk"},
+	{"overview", pathPrefix + "/", http.StatusOK, "122 files are at risk."},
+	{"risk", pathPrefix + "/dashboard/risk", http.StatusOK, "surveys/results.csv"},
+	{"search", searchPage + url.QueryEscape(hostileText), http.StatusOK, hostileText + "/"},
+	{"changes", pathPrefix + "/dashboard/changes", http.StatusOK, "added"},
+	{"verified-mirror", formatMirrorPage(0), http.StatusOK, "Verified: readers are sent"},
+	{"excluded-mirror", formatMirrorPage(excludedIndex), http.StatusOK, "for two different headers"},
+	{"offline-mirror", formatMirrorPage(17), http.StatusOK, "Start the server"},
 	{"mirrors", pathPrefix + "/dashboard/mirrors", http.StatusOK, "no attestation for an hour"},
 	{"operator", pathPrefix + "/dashboard/mirrors?operator=" + url.QueryEscape(hostileText), http.StatusOK, "It signed a false statement."},
 	{"exclusions", pathPrefix + "/dashboard/exclusions", http.StatusOK, "for two different headers"},
@@ -119,6 +134,7 @@ func BenchmarkPages(b *testing.B) {
 	f.publishDirectory(100_000)
 	for _, page := range [][2]string{
 		{"overview", pathPrefix + "/"}, {"mirrors", pathPrefix + "/dashboard/mirrors"}, {"exclusions", pathPrefix + "/dashboard/exclusions"},
+		{"changes", pathPrefix + "/dashboard/changes"},
 		{"root", filesPage}, {"first-page", filesPage + "large"}, {"last-page", filesPage + "large&after=099799"}, {"file", filesPage + "large/050000"},
 	} {
 		b.Run(page[0], func(b *testing.B) {

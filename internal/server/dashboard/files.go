@@ -5,11 +5,10 @@ import (
 	"net/http"
 	"net/url"
 	"path"
-	"slices"
+	"strconv"
 	"strings"
 	"time"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
 )
 
@@ -28,6 +27,7 @@ type listingRow struct {
 	Path        string
 	Modified    time.Time
 	HolderCount int
+	IsNew       bool
 }
 
 type listing struct {
@@ -35,14 +35,6 @@ type listing struct {
 	Rows []listingRow
 	// After starts this page and NextAfter the next one, if there is one.
 	After, NextAfter string
-}
-
-type fileDetail struct {
-	location
-	Entry                           manifest.Entry
-	Modified                        time.Time
-	Holders, Claimants              []serverRow
-	HolderCount, ClaimedHolderCount int
 }
 
 func newLocation(archivePath string) location {
@@ -55,16 +47,30 @@ func newLocation(archivePath string) location {
 	return result
 }
 
+func parseEpoch(query url.Values) (uint64, error) {
+	if !query.Has("epoch") {
+		return manifest.NewestEpoch, nil
+	}
+	epoch, err := strconv.ParseUint(query.Get("epoch"), 10, 64)
+	if err != nil {
+		return 0, pageError{fmt.Errorf("epoch=%.40q must be a whole number", query.Get("epoch")), http.StatusBadRequest}
+	}
+	return epoch, nil
+}
+
 func (d *dashboard) buildFiles(current *page, query url.Values) error {
 	archivePath, tree := strings.Trim(query.Get("path"), "/"), d.config.Ledger.Tree()
+	epoch, err := parseEpoch(query)
+	if err != nil {
+		return err
+	}
 	var entry manifest.Entry
 	isFile := false
 	if archivePath != "" {
 		if err := manifest.ValidatePath(archivePath); err != nil {
 			return pageError{err, http.StatusBadRequest}
 		}
-		var err error
-		entry, isFile, err = tree.Latest(archivePath)
+		entry, isFile, err = tree.Lookup(archivePath, epoch)
 		if err != nil {
 			return err
 		}
@@ -73,48 +79,33 @@ func (d *dashboard) buildFiles(current *page, query url.Values) error {
 	switch current.Title = "/" + archivePath; {
 	case err != nil:
 		return err
-	case isDirectory:
+	case isDirectory && !query.Has("epoch"):
 		current.Template = "listing"
-		current.Data, err = d.buildListing(tree, archivePath, query.Get("after"))
+		current.Data, err = d.buildListing(current, tree, archivePath, query.Get("after"))
 	case isFile:
-		current.Template, current.Data = "file", d.buildFileDetail(entry)
+		current.Template = "file"
+		current.Data, err = d.buildFileDetail(current, tree, entry)
+	case query.Has("epoch"):
+		err = pageError{fmt.Errorf("the archive had no file %q by epoch %d", archivePath, epoch), http.StatusNotFound}
 	default:
 		err = pageError{fmt.Errorf("the archive has no file or directory %q", archivePath), http.StatusNotFound}
 	}
 	return err
 }
 
-func (d *dashboard) buildListing(tree manifest.Tree, directory, after string) (listing, error) {
+func (d *dashboard) buildListing(current *page, tree manifest.Tree, directory, after string) (listing, error) {
 	children, err := tree.List(directory, after, manifest.NewestEpoch, listingPageSize+1)
-	data, snapshot := listing{location: newLocation(directory), After: after}, d.config.Snapshot()
+	data := listing{location: newLocation(directory), After: after}
 	if len(children) > listingPageSize {
 		children, data.NextAfter = children[:listingPageSize], children[listingPageSize-1].Name
 	}
 	for _, child := range children {
 		row := listingRow{Child: child, Path: path.Join(directory, child.Name), Modified: time.Unix(child.Entry.ModifiedUnix, 0)}
 		if !child.IsDirectory() {
-			row.HolderCount = audit.CountOperators(snapshot.Holders(child.Entry.Object.ID, child.Entry.AddedEpoch))
+			row.HolderCount = countHolders(current.snapshot, child.Entry)
+			row.IsNew = row.HolderCount < current.Status.Repair.HolderTarget && d.isNew(current.Now, child.Entry)
 		}
 		data.Rows = append(data.Rows, row)
 	}
 	return data, err
-}
-
-func (d *dashboard) buildFileDetail(entry manifest.Entry) fileDetail {
-	data := fileDetail{location: newLocation(entry.Path), Entry: entry, Modified: time.Unix(entry.ModifiedUnix, 0)}
-	if entry.IsRetired() {
-		return data
-	}
-	snapshot := d.config.Snapshot()
-	holders, claimants := snapshot.Holders(entry.Object.ID, entry.AddedEpoch), snapshot.Claimants(entry.Object.ID)
-	data.HolderCount, data.ClaimedHolderCount = audit.CountOperators(holders), audit.CountOperators(claimants)
-	for _, status := range holders {
-		data.Holders = append(data.Holders, newServerRow(snapshot, status))
-	}
-	for _, status := range claimants {
-		if !slices.Contains(holders, status) && len(data.Claimants) < listingPageSize {
-			data.Claimants = append(data.Claimants, newServerRow(snapshot, status))
-		}
-	}
-	return data
 }

@@ -32,8 +32,9 @@ const (
 // Every name that another party chooses has an instance that is hostileText.
 type fixture struct {
 	http.Handler
-	ledger *ledgertest.Ledger
-	status protocol.StatusReport
+	ledger   *ledgertest.Ledger
+	status   protocol.StatusReport
+	snapshot *audit.Snapshot
 }
 
 func newFixture(t testing.TB, operatorCount, serverCount int) *fixture {
@@ -42,13 +43,14 @@ func newFixture(t testing.TB, operatorCount, serverCount int) *fixture {
 	f.ledger.Publish(map[string][]byte{hostilePath: []byte("hostile"), "surveys/results.csv": []byte("a,b"), "withdrawn": nil})
 	f.ledger.Retire(hostileText, "withdrawn")
 	snapshot, archiveID := buildSnapshot(archive.Genesis), archive.Genesis.ArchiveID()
+	f.snapshot = snapshot
 	f.status = protocol.StatusReport{
 		Archive: "Open Climate Data " + hostileText, ArchiveID: archiveID, OperatorCount: operatorCount,
 		Server:       protocol.ServerReport{Name: hostileText, Operator: hostileText, State: "verified"},
 		EpochReport:  protocol.EpochReport{Epoch: 1204, Time: snapshot.Time.Add(-9 * time.Second), FileCount: 2_000_000, ByteCount: 3 << 40, SignerCount: 7, VoterCount: 9},
 		ServerCounts: map[string]int{"verified": serverCount - 2, "unverified": 1, "excluded": 1},
 		Consensus: protocol.ConsensusReport{VoterCount: 9, QuorumSize: 7, QuorumMargin: 1, MissingVoters: []protocol.ServerReport{
-			{Name: hostileText, Operator: hostileText, State: "unverified", Reason: snapshot.Servers[serverCount-1].Reason},
+			{ID: snapshot.Servers[serverCount-1].Key, Name: hostileText, Operator: hostileText, State: "unverified", Reason: snapshot.Servers[serverCount-1].Reason},
 		}},
 		Repair: protocol.RepairReport{
 			HolderTarget: 7, SafeHolderCount: 5, FilesByHolderCount: []int64{0, 0, 0, 0, 122, 14_000, 385_878, 1_600_000}, AtRiskFileCount: 122,

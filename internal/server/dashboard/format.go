@@ -10,13 +10,19 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 )
 
 var templateFunctions = template.FuncMap{
 	"formatCount":     func(count any) string { return humanize.Comma(convertToInt64(count)) },
 	"formatBytes":     func(count any) string { return humanize.IBytes(uint64(convertToInt64(count))) },
 	"formatAge":       formatAge,
-	"formatTime":      func(instant time.Time) string { return instant.UTC().Format(time.DateTime) + " UTC" },
+	"formatTime":      formatTime,
+	"formatSentence":  formatSentence,
+	"formatCommands":  formatCommands,
+	"hasSuffix":       strings.HasSuffix,
+	"classifyHolders": classifyHolders,
 	"escapePath":      escapePath,
 	"quoteShell":      quoteShell,
 	"formatReference": formatReference,
@@ -29,10 +35,38 @@ func convertToInt64(count any) int64 {
 	return reflect.ValueOf(count).Int()
 }
 
-// formatAge describes instant relative to now, both in mesh time.
+func formatTime(instant time.Time) string { return instant.UTC().Format(time.DateTime) + " UTC" }
+
+// formatSentence turns a clause that starts with an ASCII character into a sentence.
+func formatSentence(clause string) string {
+	if clause == "" {
+		return ""
+	}
+	return strings.ToUpper(clause[:1]) + strings.TrimSuffix(clause[1:], ".") + "."
+}
+
+var commandPattern = regexp.MustCompile("`([^`]*)`")
+
+// formatCommands escapes text, and sets the parts between backticks as code.
+func formatCommands(text string) template.HTML {
+	return template.HTML(commandPattern.ReplaceAllString(template.HTMLEscapeString(text), "<code>$1</code>"))
+}
+
+// classifyHolders returns the CSS class of a file with holderCount audited holders.
+func classifyHolders(repair protocol.RepairReport, holderCount int) string {
+	switch {
+	case holderCount < repair.SafeHolderCount:
+		return "bad"
+	case holderCount < repair.HolderTarget:
+		return "warn"
+	}
+	return "good"
+}
+
+// formatAge describes instant relative to now, both in mesh time. A server knows no event from before its start.
 func formatAge(now, instant time.Time) string {
 	if instant.IsZero() {
-		return "never"
+		return "unknown"
 	}
 	return humanize.RelTime(instant, now, "ago", "from now")
 }

@@ -5,7 +5,6 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
-	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
@@ -20,14 +19,21 @@ var stateOrder = []audit.State{audit.Unverified, audit.Excluded, audit.Verified,
 type serverRow struct {
 	*audit.ServerStatus
 	Name, Operator string
-	IsVoter        bool
-	PassAge        string
+	// Region and LinkMbit are the certified ones.
+	Region            string
+	LinkMbit          int
+	IsVoter           bool
+	PassAge, PageLink string
 }
 
-func newServerRow(snapshot *audit.Snapshot, status *audit.ServerStatus) serverRow {
-	server := snapshot.Members.Servers[status.Index]
-	operator := snapshot.Members.Operators[server.OperatorIndex]
-	return serverRow{status, server.Name, operator.Name, operator.Voter == server.Key, formatAge(snapshot.Time, status.LastPassAt)}
+func newServerRow(current *page, status *audit.ServerStatus) serverRow {
+	server := current.snapshot.Members.Servers[status.Index]
+	operator := current.snapshot.Members.Operators[server.OperatorIndex]
+	return serverRow{
+		ServerStatus: status, Name: server.Name, Operator: operator.Name, Region: server.Region, LinkMbit: server.LinkMbit,
+		IsVoter: operator.Voter == server.Key, PassAge: formatAge(current.Now, status.LastPassAt),
+		PageLink: current.Base + "/dashboard/mirror?id=" + server.Key.String(),
+	}
 }
 
 type operatorGroup struct {
@@ -37,16 +43,15 @@ type operatorGroup struct {
 }
 
 type mirrors struct {
-	Now             time.Time
 	State, Operator string
 	States          []audit.State
 	Groups          []operatorGroup
 }
 
 func (d *dashboard) buildMirrors(current *page, query url.Values) error {
-	snapshot := d.config.Snapshot()
+	snapshot := current.snapshot
 	data := mirrors{
-		Now: snapshot.Time, State: query.Get("state"), Operator: query.Get("operator"),
+		State: query.Get("state"), Operator: query.Get("operator"),
 		States: audit.ListStates(),
 	}
 	if _, ok := snapshot.Members.FindOperator(data.Operator); !ok && data.Operator != "" {
@@ -69,7 +74,7 @@ func (d *dashboard) buildMirrors(current *page, query url.Values) error {
 		case data.Operator == "" && len(group.Rows) == maxGroupRowCount:
 			group.HiddenCount++
 		default:
-			group.Rows = append(group.Rows, newServerRow(snapshot, status))
+			group.Rows = append(group.Rows, newServerRow(current, status))
 		}
 	}
 	for index, group := range groups {
@@ -79,28 +84,5 @@ func (d *dashboard) buildMirrors(current *page, query url.Values) error {
 		}
 	}
 	current.Template, current.Title, current.Data = "mirrors", "Mirrors", data
-	return nil
-}
-
-type exclusionRow struct {
-	serverRow
-	Explanation string
-	HasEvidence bool
-}
-
-func (d *dashboard) buildExclusions(current *page, _ url.Values) error {
-	snapshot := d.config.Snapshot()
-	var rows []exclusionRow
-	for _, status := range snapshot.Servers {
-		if status.State == audit.Excluded {
-			row := exclusionRow{serverRow: newServerRow(snapshot, status)}
-			if found, ok := d.config.Evidence(status.Key); ok {
-				finding, err := found.Verify(current.Status.ArchiveID)
-				row.Explanation, row.HasEvidence = finding.Explanation, err == nil
-			}
-			rows = append(rows, row)
-		}
-	}
-	current.Template, current.Title, current.Data = "exclusions", "Exclusions", rows
 	return nil
 }

@@ -1,15 +1,21 @@
 package dashboard
 
 import (
+	"math"
 	"net/url"
 	"slices"
+	"strings"
 	"time"
 
+	"github.com/dustin/go-humanize"
+
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 )
 
 const (
-	maxShownRepairCount = 25
+	maxShownRepairCount  = 25
+	maxOverviewRiskCount = 5
 	// The chart's geometry, in SVG units.
 	barWidth, barPitch, maxBarHeight, chartBaseline = 44, 60, 130, 150
 )
@@ -25,41 +31,73 @@ type bar struct {
 
 type repairRow struct {
 	attestation.Repair
-	Server    string
+	Server    serverRow
 	StartedAt time.Time
 }
 
+type riskRow struct {
+	Path        string
+	HolderCount int
+}
+
+// riskList names files at risk, fewest holders first, and counts those that it omits.
+type riskList struct {
+	Rows         []riskRow
+	OmittedCount int64
+}
+
+func listFilesAtRisk(repair protocol.RepairReport, limit int) (list riskList) {
+	for _, shard := range repair.Shards {
+		for _, path := range shard.Paths[:min(len(shard.Paths), limit-len(list.Rows))] {
+			list.Rows = append(list.Rows, riskRow{path, shard.HolderCount})
+		}
+	}
+	list.OmittedCount = max(0, repair.AtRiskFileCount-int64(len(list.Rows)))
+	return list
+}
+
+func buildRisk(current *page, _ url.Values) error {
+	current.Template, current.Title = "risk", "Files at risk"
+	current.Data = struct{ Risk riskList }{listFilesAtRisk(current.Status.Repair, math.MaxInt)}
+	return nil
+}
+
 type overview struct {
-	Now                  time.Time
-	Bars                 []bar
-	ChartWidth, Baseline int
-	Repairs              []repairRow
+	Risk             riskList
+	UnavailableDelay string
+	// RecoveredCount of IncidentCount files are safe again.
+	RecoveredCount, IncidentCount          int64
+	AvailableVoterCount, LackingVoterCount int
+	Bars                                   []bar
+	ChartWidth, Baseline                   int
+	Repairs                                []repairRow
 }
 
 func (d *dashboard) buildOverview(current *page, _ url.Values) error {
-	repair, snapshot := current.Status.Repair, d.config.Snapshot()
+	repair, snapshot := current.Status.Repair, current.snapshot
 	counts := slices.Clone(repair.FilesByHolderCount)
 	for len(counts) > repair.HolderTarget+1 && counts[len(counts)-1] == 0 {
 		counts = counts[:len(counts)-1]
 	}
-	data := overview{Now: snapshot.Time, ChartWidth: max(len(counts), 8) * barPitch, Baseline: chartBaseline}
+	consensus, incidentCount := current.Status.Consensus, max(repair.Incident.PeakFileCount, repair.AtRiskFileCount)
+	data := overview{
+		Risk: listFilesAtRisk(repair, maxOverviewRiskCount), RecoveredCount: incidentCount - repair.AtRiskFileCount, IncidentCount: incidentCount,
+		AvailableVoterCount: consensus.QuorumSize + consensus.QuorumMargin, LackingVoterCount: max(0, -consensus.QuorumMargin),
+		UnavailableDelay: strings.TrimSpace(humanize.RelTime(current.Now, current.Now.Add(d.resolvePolicy().UnavailableDelay), "", "")),
+		ChartWidth:       max(len(counts), 8) * barPitch, Baseline: chartBaseline,
+	}
 	for _, status := range snapshot.Servers {
 		for _, running := range status.Repairs[:min(len(status.Repairs), maxShownRepairCount-len(data.Repairs))] {
-			data.Repairs = append(data.Repairs, repairRow{running, snapshot.Members.Servers[status.Index].Name, time.UnixMilli(running.StartUnixMilli)})
+			data.Repairs = append(data.Repairs, repairRow{running, newServerRow(current, status), time.UnixMilli(running.StartUnixMilli)})
 		}
 	}
 	for holderCount, fileCount := range counts {
-		column := bar{HolderCount: holderCount, FileCount: fileCount, Width: barWidth, Class: "good"}
+		column := bar{HolderCount: holderCount, FileCount: fileCount, Width: barWidth, Class: classifyHolders(repair, holderCount)}
 		if fileCount > 0 { // Even one file is visible.
 			column.Height = max(2, int(fileCount*maxBarHeight/slices.Max(counts)))
 		}
 		column.X, column.Center = holderCount*barPitch+(barPitch-barWidth)/2, holderCount*barPitch+barPitch/2
 		column.Y, column.LabelY = chartBaseline-column.Height, chartBaseline-column.Height-5
-		if holderCount < repair.SafeHolderCount {
-			column.Class = "bad"
-		} else if holderCount < repair.HolderTarget {
-			column.Class = "warn"
-		}
 		data.Bars = append(data.Bars, column)
 	}
 	current.Template, current.Title, current.Data = "overview", "Overview", data

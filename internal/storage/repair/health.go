@@ -10,7 +10,7 @@ import (
 
 // Health describes the whole archive as one server sees it.
 type Health struct {
-	// IsStarting means that the server still waits for verdicts, so that the counts are too low.
+	// IsStarting means that the server still waits for verdicts, so that holder counts may be too low.
 	IsStarting bool
 	// Target is the number of holders that a file should have. At Threshold or fewer it is at risk.
 	Target, Threshold int
@@ -21,6 +21,9 @@ type Health struct {
 	// files are estimated. AtRiskShards has the fewest holders first.
 	AtRiskFileCount, AtRiskByteCount int64
 	AtRiskShards                     []ShardHealth
+	// Of the files at risk, NoHolderFileCount have no holder, and CopiedFileCount enough claimed copies.
+	// NewFileCount files would be at risk if their audits were due.
+	NoHolderFileCount, CopiedFileCount, NewFileCount int64
 }
 
 // ShardHealth describes a shard with FileCount files at risk, the rarest with HolderCount holders.
@@ -44,7 +47,9 @@ func (p *Planner) MeasureHealth(input Input) Health {
 		if summary.FileCount == 0 {
 			continue
 		}
-		holders, missingCounts := v.appendHolders(buffer[:0], shardWindow{shard, v.findWindow(shard, usable)}, v.getRequiredEpoch(shard), selectAudited)
+		window, epoch := shardWindow{shard, v.findWindow(shard, usable)}, v.getRequiredEpoch(shard)
+		holders, missingCounts := v.appendHolders(buffer[:0], window, epoch, selectAudited)
+		earlierNoHolderCount := health.FileCountByHolders[0]
 		atRisk := ShardHealth{Shard: shard, HolderCount: len(holders)}
 		record := func(holderCount int, fileCount int64) {
 			for len(health.FileCountByHolders) <= holderCount {
@@ -65,7 +70,13 @@ func (p *Planner) MeasureHealth(input Input) Health {
 			}
 		}
 		record(len(holders), completeCount)
-		if atRisk.FileCount > 0 && !p.isInGracePeriod(shard, input.Now) {
+		if _, isNew := p.filledAt[shard]; isNew {
+			health.NewFileCount += atRisk.FileCount
+		} else if atRisk.FileCount > 0 {
+			health.NoHolderFileCount += health.FileCountByHolders[0] - earlierNoHolderCount
+			if len(v.appendFewestHolders(buffer[:0], window, epoch, selectClaimed)) > v.threshold {
+				health.CopiedFileCount += atRisk.FileCount
+			}
 			health.AtRiskShards = append(health.AtRiskShards, atRisk)
 			health.AtRiskFileCount += atRisk.FileCount
 			health.AtRiskByteCount += int64(float64(summary.ByteCount) * float64(atRisk.FileCount) / float64(summary.FileCount))

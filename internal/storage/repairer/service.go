@@ -174,6 +174,7 @@ func (s *Service) poll(state *pollState) {
 	plan := s.planner.Plan(input)
 	s.planRevision = plan.Revision
 	s.plannerMutex.Unlock()
+	s.measureHealth(input, s.config.Policy.RepairStartTimeout) // It records an incident that nobody watches.
 	s.assignShards(plan, state)
 	s.config.Holdings.SetOwnCopyShards(plan.OwnCopies)
 	if plan.Revision != state.surplusRevision || input.Now.Sub(state.surplusCheckedAt) >= s.config.Policy.SurplusDelay/surplusChecksPerDelay {

@@ -18,18 +18,22 @@ type healthCache struct {
 	measuredAt   time.Time
 	planRevision uint64
 	manifestRoot signing.Hash
+	incident     protocol.Incident
 }
 
-func (s *Service) measureHealth(input repair.Input) repair.Health {
+func (s *Service) measureHealth(input repair.Input, maxAge time.Duration) healthCache {
 	root := s.config.Ledger.Current().Header.ManifestRoot
 	s.plannerMutex.Lock()
 	defer s.plannerMutex.Unlock()
 	cache := &s.health
 	isUnchanged := s.planRevision > 0 && cache.planRevision == s.planRevision && cache.manifestRoot == root
-	if !isUnchanged && input.Now.Sub(cache.measuredAt) >= s.pollInterval {
-		*cache = healthCache{s.planner.MeasureHealth(input), input.Now, s.planRevision, root}
+	if !isUnchanged && input.Now.Sub(cache.measuredAt) >= maxAge {
+		*cache = healthCache{s.planner.MeasureHealth(input), input.Now, s.planRevision, root, cache.incident}
+		if !cache.IsStarting {
+			cache.incident.Observe(input.Snapshot.Time.UTC(), cache.AtRiskFileCount)
+		}
 	}
-	return cache.Health
+	return *cache
 }
 
 // Status describes the replication of the whole archive, as this server sees it. It is
@@ -41,16 +45,20 @@ func (s *Service) Status() protocol.RepairReport {
 	if !ok {
 		return protocol.RepairReport{IsStarting: true}
 	}
-	health := s.measureHealth(input)
+	health := s.measureHealth(input, s.pollInterval)
 	report := protocol.RepairReport{
 		IsStarting: health.IsStarting, HolderTarget: health.Target, SafeHolderCount: health.Threshold + 1,
 		FilesByHolderCount: health.FileCountByHolders, AtRiskFileCount: health.AtRiskFileCount,
+		NoHolderFileCount: health.NoHolderFileCount, CopiedFileCount: health.CopiedFileCount, NewFileCount: health.NewFileCount,
+		Incident: health.incident,
 	}
+	var verified []*audit.ServerStatus
 	repairerCounts, bytesPerSecond := map[uint32]int{}, 0.0
 	for _, server := range input.Snapshot.Servers {
 		if server.State != audit.Verified {
 			continue
 		}
+		verified = append(verified, server)
 		for _, reported := range server.Repairs[:min(len(server.Repairs), s.config.Policy.ConcurrentRepairCount)] {
 			shardBytes := s.summarize(reported.Shard).ByteCount
 			remainingBytes := int64(min(reported.RemainingBytes, uint64(shardBytes)))
@@ -59,6 +67,7 @@ func (s *Service) Status() protocol.RepairReport {
 			report.RepairCount, report.RemainingBytes = report.RepairCount+1, report.RemainingBytes+remainingBytes
 		}
 	}
+	report.LacksOperators = audit.CountOperators(verified) < report.SafeHolderCount
 	for _, shard := range health.AtRiskShards[:min(len(health.AtRiskShards), protocol.MaxReportedShardCount)] {
 		report.Shards = append(report.Shards, protocol.ShardReport{
 			Shard: shard.Shard, HolderCount: shard.HolderCount, FileCount: shard.FileCount, RepairerCount: repairerCounts[shard.Shard],

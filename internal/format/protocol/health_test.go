@@ -1,0 +1,34 @@
+package protocol
+
+import (
+	"testing"
+	"time"
+)
+
+func TestProgressRunsFromTheFirstFileAtRiskToFinished(t *testing.T) {
+	var incident Incident
+	for minute, step := range []struct {
+		report   RepairReport
+		expected string
+	}{
+		{RepairReport{}, "No file needs an urgent repair."},
+		{RepairReport{AtRiskFileCount: 99}, "In progress: 0 of 99 files safe again, 0 copied and awaiting an audit, 99 still need copies."},
+		{RepairReport{AtRiskFileCount: 9, CopiedFileCount: 8}, "In progress: 90 of 99 files safe again, 8 copied and awaiting an audit, 1 still needs copies."},
+		{RepairReport{}, "Finished at 1970-01-01 00:03:00 UTC, after 2m0s: 99 files are safe again."},
+		{RepairReport{}, "Finished at 1970-01-01 00:03:00 UTC, after 2m0s: 99 files are safe again."},
+		{
+			RepairReport{AtRiskFileCount: 2, NoHolderFileCount: 2},
+			"Waiting for a holder to return: 0 of 2 files safe again, 0 copied and awaiting an audit, 2 still need copies.",
+		},
+		{
+			RepairReport{AtRiskFileCount: 3, LacksOperators: true},
+			"Waiting for mirrors of more operators: 0 of 3 files safe again, 0 copied and awaiting an audit, 3 still need copies.",
+		},
+	} {
+		incident.Observe(time.Unix(int64(60*minute), 0), step.report.AtRiskFileCount)
+		step.report.Incident = incident
+		if actual := step.report.DescribeProgress(); actual != step.expected {
+			t.Errorf("minute=%d: %q, expected %q", minute, actual, step.expected)
+		}
+	}
+}

@@ -1,0 +1,111 @@
+package dashboard
+
+import (
+	"slices"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
+)
+
+const versionPageSize = 20
+
+type versionRow struct {
+	manifest.Entry
+	Added, Superseded, Retired datedEpoch
+	HolderCount                int
+}
+
+type fileDetail struct {
+	location
+	Entry    versionRow
+	Modified time.Time
+	// IsNew means that the first audits of the file are not due yet.
+	IsNew              bool
+	CitationBase       string
+	Holders, Claimants []serverRow
+	ClaimedHolderCount int
+	// Versions is newest first. OlderEpoch, if not 0, is that of the version after the last.
+	Versions   []versionRow
+	OlderEpoch uint64
+}
+
+func (d *dashboard) newVersionRow(snapshot *audit.Snapshot, entry manifest.Entry) versionRow {
+	return versionRow{
+		Entry: entry, Added: d.dateEpoch(entry.AddedEpoch), Superseded: d.dateEpoch(entry.SupersededEpoch),
+		Retired: d.dateEpoch(entry.RetiredEpoch), HolderCount: countHolders(snapshot, entry),
+	}
+}
+
+func countHolders(snapshot *audit.Snapshot, entry manifest.Entry) int {
+	return audit.CountOperators(snapshot.Holders(entry.Object.ID, entry.StoredEpoch()))
+}
+
+// isNew allows for the receipts' grace period, and for the attestations that report the first audits.
+func (d *dashboard) isNew(now time.Time, entry manifest.Entry) bool {
+	policy := d.resolvePolicy()
+	return now.Sub(d.dateEpoch(entry.StoredEpoch()).Time) < policy.ReceiptGracePeriod+policy.AttestationInterval
+}
+
+func (d *dashboard) buildFileDetail(current *page, tree manifest.Tree, entry manifest.Entry) (fileDetail, error) {
+	snapshot := current.snapshot
+	data := fileDetail{
+		location: newLocation(entry.Path), Entry: d.newVersionRow(snapshot, entry), Modified: time.Unix(entry.ModifiedUnix, 0),
+		IsNew: d.isNew(current.Now, entry), CitationBase: selectCitationBase(current),
+	}
+	holders, claimants := snapshot.Holders(entry.Object.ID, entry.StoredEpoch()), snapshot.Claimants(entry.Object.ID)
+	data.ClaimedHolderCount = audit.CountOperators(claimants)
+	for _, status := range holders {
+		data.Holders = append(data.Holders, newServerRow(current, status))
+	}
+	for _, status := range claimants {
+		if !slices.Contains(holders, status) && len(data.Claimants) < listingPageSize {
+			data.Claimants = append(data.Claimants, newServerRow(current, status))
+		}
+	}
+	// The list starts at the newest version, unless entry would then not be in it.
+	versions, err := listVersions(tree, entry.Path, manifest.NewestEpoch)
+	if index := slices.Index(versions, entry); err == nil && (index < 0 || index == versionPageSize) {
+		versions, err = listVersions(tree, entry.Path, entry.AddedEpoch)
+	}
+	if len(versions) > versionPageSize {
+		versions, data.OlderEpoch = versions[:versionPageSize], versions[versionPageSize].AddedEpoch
+	}
+	for _, version := range versions {
+		data.Versions = append(data.Versions, d.newVersionRow(snapshot, version))
+	}
+	return data, err
+}
+
+// listVersions returns up to versionPageSize+1 versions of path that were added by lastEpoch, newest first.
+func listVersions(tree manifest.Tree, path string, lastEpoch uint64) (versions []manifest.Entry, err error) {
+	for len(versions) <= versionPageSize && lastEpoch > 0 {
+		entry, isFound, err := tree.Lookup(path, lastEpoch)
+		if err != nil || !isFound {
+			return versions, err
+		}
+		versions = append(versions, entry)
+		lastEpoch = entry.AddedEpoch - 1
+	}
+	return versions, nil
+}
+
+// selectCitationBase returns the archive's address, or else the URL of a verified mirror, this one if possible.
+func selectCitationBase(current *page) string {
+	candidates := []string{current.snapshot.Members.Address}
+	if current.Status.Server.State == string(audit.Verified) {
+		candidates = append(candidates, current.PublicURL)
+	}
+	for _, status := range current.snapshot.Servers {
+		if status.State == audit.Verified {
+			candidates = append(candidates, status.PublicURL)
+		}
+	}
+	for _, candidate := range candidates {
+		if baseURL, err := trustfile.ParseServerURL(candidate); err == nil {
+			return baseURL
+		}
+	}
+	return current.PublicURL
+}

@@ -1,0 +1,37 @@
+package repair
+
+import (
+	"testing"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
+)
+
+func TestAStartingServerCountsAFileWithoutHoldersAsAtRisk(t *testing.T) {
+	s := newStartingScenario(membershiptest.New(20, 20).Genesis.Members)
+	s.fail(0, 1, 2, 3, 4, 5, 6)
+	s.advance(time.Second)
+	if actual := s.planners[0].MeasureHealth(s.getInput()); !actual.IsStarting || actual.AtRiskFileCount != 100 {
+		t.Errorf("health = %+v, expected 100 files at risk during the start", actual)
+	}
+}
+
+func TestHealthFollowsARepairFromNoHolderToItsAudit(t *testing.T) {
+	s := newScenario(20, 20)
+	checkCounts := func(expected [3]int64) {
+		t.Helper()
+		health := s.planners[0].MeasureHealth(s.getInput())
+		if actual := [3]int64{health.AtRiskFileCount, health.NoHolderFileCount, health.CopiedFileCount}; actual != expected {
+			t.Errorf("files at risk, without a holder and copied = %v, expected %v", actual, expected)
+		}
+	}
+	s.fail(0, 1, 2, 3, 4, 5, 6)
+	checkCounts([3]int64{100, 100, 0})
+	s.hold(0, 1, 2)
+	s.claim(7)
+	checkCounts([3]int64{100, 0, 0})
+	s.claim(8)
+	checkCounts([3]int64{100, 0, 100})
+	s.hold(7, 8)
+	checkCounts([3]int64{})
+}
