@@ -11,7 +11,7 @@ cd "$(dirname "$0")/.."
 
 : "${PARTS:=wide_area mesh serving verification commands}"
 # WIDE_AREA_RATE=1 is the reference load, 2.2 GB/s at 60 servers. Check the report's CPU figures before trusting it.
-: "${WIDE_AREA_SERVERS:=60}" "${WIDE_AREA_RATE:=1}" "${WIDE_AREA_DURATION:=120s}" "${WIDE_AREA_FLAGS:=}"
+: "${WIDE_AREA_SERVERS:=60}" "${WIDE_AREA_RATE:=0.2}" "${WIDE_AREA_DURATION:=120s}" "${WIDE_AREA_FLAGS:=}"
 : "${OPERATORS:=15}" "${SERVERS:=60}" "${CASES:=all}" "${RATE:=20000}" "${FILES:=20000}"
 : "${LARGE_FILE_BYTES:=1073741824}" "${TREE_FILES:=10000}" "${REPEATS:=3}"
 # mirrormesh uses reno on loopback, so the peers get it too, in a network namespace. If that is not

@@ -6,7 +6,10 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"syscall"
 	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/tcpsocket"
 )
 
 // RegionCount is the number of regions of the reference network.
@@ -126,14 +129,23 @@ func FindReaderRegion(address netip.Addr) (region int, isReader bool) {
 	return region, region >= 0 && region < RegionCount
 }
 
-// NewReaderDialer returns the dialer of a reader in region. In an emulated mesh it has its own source
+// NewReaderDialer returns the dialer of a library client in region. In an emulated mesh it has its own source
 // address, and takes one round trip. In any other mesh it is nil, which selects the default.
 func (s State) NewReaderDialer(region, readerIndex int) DialFunc {
+	return s.newDialer(region, readerIndex, tcpsocket.EnlargeReceiveWindow)
+}
+
+// NewPlainDialer is [State.NewReaderDialer] with the system's socket options, which curl keeps.
+func (s State) NewPlainDialer(region, readerIndex int) DialFunc {
+	return s.newDialer(region, readerIndex, nil)
+}
+
+func (s State) newDialer(region, readerIndex int, control func(string, string, syscall.RawConn) error) DialFunc {
 	if s.Emulator == nil {
 		return nil
 	}
 	source := s.buildAddress(firstReaderSubnet+region, 1+readerIndex%readersPerSubnet)
-	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: source.AsSlice()}, KeepAlive: -1}
+	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: source.AsSlice()}, KeepAlive: -1, Control: control}
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
 		connection, err := dialer.DialContext(ctx, network, address)
 		if err != nil {

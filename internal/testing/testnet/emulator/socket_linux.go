@@ -103,3 +103,19 @@ func tuneSocket(connection *net.TCPConn) {
 		})
 	}
 }
+
+// readPeerWindow returns the receive window that the other end of connection advertises, or 0 if it is unknown.
+func readPeerWindow(connection socket) (byteCount int) {
+	tcp, isTCP := connection.(*net.TCPConn)
+	if !isTCP {
+		return 0
+	}
+	if raw, err := tcp.SyscallConn(); err == nil {
+		_ = raw.Control(func(descriptor uintptr) {
+			if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+				byteCount = int(info.Snd_wnd)
+			}
+		})
+	}
+	return byteCount
+}

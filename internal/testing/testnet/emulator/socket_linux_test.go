@@ -4,6 +4,7 @@ import (
 	"net"
 	"os"
 	"slices"
+	"syscall"
 	"testing"
 )
 
@@ -25,5 +26,34 @@ func TestSocketIsFoundInItsProcessUntilItIsClosed(t *testing.T) {
 			t.Errorf("inode=%d err=%v: isListed=%t, expected %t", inode, err, actual, expected)
 		}
 		_ = connection.Close()
+	}
+}
+
+func TestInitialWindowFollowsTheReceiver(t *testing.T) {
+	listener, err := net.ListenTCP("tcp4", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = listener.Close() }()
+	var windows []int
+	for _, bufferBytes := range []int{16 << 10, 200 << 10} {
+		dialer := net.Dialer{Control: func(_, _ string, raw syscall.RawConn) error {
+			return raw.Control(func(descriptor uintptr) {
+				_ = syscall.SetsockoptInt(int(descriptor), syscall.SOL_SOCKET, syscall.SO_RCVBUF, bufferBytes)
+			})
+		}}
+		receiver, err := dialer.Dial("tcp4", listener.Addr().String())
+		if err != nil {
+			t.Fatal(err)
+		}
+		sender, err := listener.AcceptTCP()
+		if err != nil {
+			t.Fatal(err)
+		}
+		windows = append(windows, newWindow(sender).sizeBytes)
+		_, _ = sender.Close(), receiver.Close()
+	}
+	if windows[0] != segmentBytes || windows[1] <= segmentBytes {
+		t.Errorf("windows=%v, expected %d for the small buffer and more for the large one", windows, segmentBytes)
 	}
 }

@@ -11,9 +11,11 @@ import (
 const (
 	// segmentBytes is the most that one connection sends before the next one has its turn on a link.
 	segmentBytes = 64 << 10
-	// A connection's window starts at one segment and doubles in each round trip up to maxWindowBytes.
+	// A connection's window starts at the one that its receiver advertises, but at most at ten packets
+	// of 60,000 bytes, and doubles in each round trip up to maxWindowBytes.
 	// Linux does that with its default buffers and large packets. See journal/wide-area-equipment.md.
-	maxWindowBytes = 2 << 20
+	maxInitialWindowBytes = 600_000
+	maxWindowBytes        = 2 << 20
 	// maxSegmentCount bounds the memory of small segments in flight in one direction.
 	maxSegmentCount = 64
 	// timerSlack is how far a connection may reserve a link ahead, so that a late timer does not leave the link idle.
@@ -53,6 +55,10 @@ type window struct {
 type acknowledgement struct {
 	byteCount   int
 	arrivalTime time.Time
+}
+
+func newWindow(output socket) *window {
+	return &window{sizeBytes: min(maxInitialWindowBytes, max(segmentBytes, readPeerWindow(output)))}
 }
 
 // addSegment records a sent segment, and waits until the window has room for another.
@@ -103,7 +109,7 @@ func relayStream(output, input socket, sender, receiver *host, delay time.Durati
 	segments := make(chan segment, maxSegmentCount)
 	go func() {
 		defer close(segments)
-		sendSegments(segments, input, sender, receiver, delay)
+		sendSegments(segments, input, newWindow(output), sender, receiver, delay)
 	}()
 	err := deliverSegments(output, segments)
 	if errors.Is(err, io.EOF) {
@@ -117,8 +123,7 @@ func relayStream(output, input socket, sender, receiver *host, delay time.Durati
 }
 
 // sendSegments returns after it has sent a segment with an error.
-func sendSegments(segments chan<- segment, input io.Reader, sender, receiver *host, delay time.Duration) {
-	flow := window{sizeBytes: segmentBytes}
+func sendSegments(segments chan<- segment, input io.Reader, flow *window, sender, receiver *host, delay time.Duration) {
 	for {
 		buffer := bufferPool.Get().(*[segmentBytes]byte)
 		length, err := input.Read(buffer[:])

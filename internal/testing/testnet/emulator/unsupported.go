@@ -20,3 +20,5 @@ func tuneSocket(*net.TCPConn) {}
 func mapHosts(string, int) ([]host, error) { return nil, errors.ErrUnsupported }
 
 func endWithParent(*exec.Cmd) {}
+
+func readPeerWindow(socket) int { return 0 }

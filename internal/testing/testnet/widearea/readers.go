@@ -50,7 +50,8 @@ func (r *run) openReaders(group readerGroup) *readers {
 		}
 		g.series = append(g.series, series)
 		g.httpClients = append(g.httpClients, &http.Client{Transport: &http.Transport{
-			DialContext: series.Dial, DisableKeepAlives: index >= g.warmCount, DisableCompression: true, MaxIdleConnsPerHost: 64,
+			DialContext:       r.state.NewPlainDialer(group.region, index),
+			DisableKeepAlives: index >= g.warmCount, DisableCompression: true, MaxIdleConnsPerHost: 64,
 		}})
 	}
 	return g
