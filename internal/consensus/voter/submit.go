@@ -35,8 +35,7 @@ func getSubmitTime(byteCount int) time.Duration {
 // its effect, and returns that epoch. A *[changeset.Rejection] is this server's own verdict on
 // the change, never a peer's. After any other error the change may still be certified.
 func (s *Service) Submit(ctx context.Context, change changeset.Change) (uint64, error) {
-	isVoter := slices.Contains(s.config.Ledger.Current().Voters, s.key)
-	return s.submit(ctx, change, !isVoter && len(signing.Encode(change)) <= epoch.MaxInlineBytes)
+	return s.submit(ctx, change, true)
 }
 
 func (s *Service) submit(ctx context.Context, change changeset.Change, mayDelegate bool) (uint64, error) {
@@ -65,8 +64,7 @@ func (s *Service) submit(ctx context.Context, change changeset.Change, mayDelega
 		}
 		if mayDelegate {
 			mayDelegate = false
-			submission.delegate(ctx)
-			continue
+			submission.calls.Go(func() { s.delegate(ctx, change) })
 		}
 		if err := submission.forwardUntil(ctx, ledgerChanged); err != nil {
 			return 0, err

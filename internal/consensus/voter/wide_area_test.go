@@ -107,20 +107,20 @@ func (w *wideArea) pause(key signing.PublicKey) {
 	w.pausedKeys = append(w.pausedKeys, key)
 }
 
-func TestServerWithoutAVoteOpensNoLinkToDistantProposers(t *testing.T) {
+func TestServerWithoutAVoteNeedsEitherItsVoterOrLinksToTheProposers(t *testing.T) {
 	runWideAreaCluster(t, 7, 8, func(c *cluster, w *wideArea) {
-		const submitter = 1 // The only server that does not vote.
-		countLinks := func() int {
-			w.mutex.Lock()
-			defer w.mutex.Unlock()
-			return len(w.openTimes) / 2
+		const ownVoter, submitter = 0, 1
+		const openDelay = time.Minute
+		w.mutex.Lock()
+		for serverIndex := submitter + 1; serverIndex < len(c.servers); serverIndex++ {
+			w.openTimes[[2]signing.PublicKey{c.getKey(submitter), c.getKey(serverIndex)}] = time.Now().Add(openDelay)
 		}
-		initialCount := countLinks()
-		c.saveFile(submitter, time.Minute)
-		if actual := countLinks() - initialCount; actual > delegateCandidateCount {
-			t.Errorf("the save opened %d links, expected at most %d to voters of its region", actual, delegateCandidateCount)
+		w.mutex.Unlock()
+		for range len(c.servers) {
+			c.saveFile(submitter, time.Second) // Three of the longest round trips, and two short ones.
 		}
-		w.pause(c.getKey(0))
+		time.Sleep(openDelay)
+		w.pause(c.getKey(ownVoter))
 		c.saveFile(submitter, requestTimeout)
 	})
 }
