@@ -5,7 +5,9 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
+	"strings"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
@@ -29,7 +31,7 @@ func (n *Network) Grow(ctx context.Context) error {
 	}
 	founder := n.State().Servers[0]
 	if !founder.Remote {
-		if err := admitMembers(ctx, state, founder, listAdmissions(members)); err != nil {
+		if err := admitMembers(ctx, state, bypassEmulator(founder), listAdmissions(members)); err != nil {
 			return fmt.Errorf("admit the members: %w", err)
 		}
 	}
@@ -44,6 +46,13 @@ func (n *Network) Grow(ctx context.Context) error {
 	}
 	voters := n.State().Select(isVoter)
 	return waitForMembership(ctx, voters, operatorCount, len(voters))
+}
+
+// bypassEmulator returns server with the URL of its own listener, since growth makes one request after another.
+func bypassEmulator(server Server) Server {
+	_, port, _ := net.SplitHostPort(server.Listeners.Public) // The plan has built both addresses.
+	server.PublicURL = server.PublicURL[:strings.LastIndex(server.PublicURL, ":")+1] + port
+	return server
 }
 
 // admitMembers certifies one change in each epoch, so that the membership has the planned order.
@@ -106,7 +115,7 @@ func (s Server) SubmitChange(ctx context.Context, change changeset.Change) (uint
 // waitForMembership waits until each of servers reports at least the given counts.
 func waitForMembership(ctx context.Context, servers []Server, operatorCount, voterCount int) error {
 	return WaitForEach(ctx, servers, func(server Server) error {
-		status, err := fetchJSON[protocol.StatusReport](ctx, server.PublicURL+protocol.StatusRoute)
+		status, err := fetchJSON[protocol.StatusReport](ctx, bypassEmulator(server).PublicURL+protocol.StatusRoute)
 		if err == nil && (status.OperatorCount < operatorCount || status.Consensus.VoterCount < voterCount) {
 			return fmt.Errorf("the archive has grown to operatorCount=%d and voterCount=%d, expected %d and %d",
 				status.OperatorCount, status.Consensus.VoterCount, operatorCount, voterCount)
