@@ -57,3 +57,18 @@ about 5 s. Alternating runs from nothing, 2,440,600 entries, on disk, while the 
 
 Fifteen leaves are probably too little work for a fork and a join. The scan stays serial. The target was met in one run, the least
 loaded. Sorting the entries as their pages arrive would remove the scan, and has not been tried.
+
+## One rule for every number of voters
+
+Catch-up had two variants, which switched at 32 voters: replay up to 8 epochs or up to 2, and poll 3 voters or 7. Both numbers now follow from the
+n voters: replay up to 64/n epochs (2 to 8), and poll n/4 (3 to 7). Replaying verifies one certificate for each epoch, and an import only one.
+
+| Voters | One certificate (ms, one run on a loaded machine) | Longest replay before (ms) | Now (ms) |
+|---|---|---|---|
+| 8 | 0.39 | 3.1 | 3.1 |
+| 16 | 0.64 | 5.1 | 2.6 |
+| 31 | 1.4 | 11 | 2.8 |
+| 150 | 8.7 | 17 | 17 |
+
+Votes and these verifications also no longer run at idle priority. That helped when 135 voters verified at once on one machine. A voter with its own machine
+verifies two quorums in an epoch: 35 ms a second at 150 voters and two saves a second. That figure is computed from the table, not measured on separate machines.
