@@ -11,7 +11,7 @@ SOAK_DIRECTORY ?= /var/tmp/mirrormesh-soak
 UNRACED_PACKAGES = $(sort $(dir $(shell grep -rlE --include='*_test.go' '^//go:build .*!race' .)))
 GOLANGCI_LINT := .tools/golangci-lint
 
-.PHONY: benchmark soak verifier simulate simulate-mutations install release update-golden build format lint test fuzz demo check clean
+.PHONY: test-environment benchmark soak verifier simulate simulate-mutations install release update-golden build format lint test fuzz demo check clean
 
 build:
 	CGO_ENABLED=0 go build -trimpath -ldflags '-X main.version=$(VERSION)' -o bin/ ./cmd/...
@@ -54,6 +54,12 @@ verifier/node_modules: verifier/package-lock.json
 # Lints the independent JavaScript verifier, and runs it on the shared test vectors.
 verifier: verifier/node_modules
 	cd verifier && npm run lint && npm test
+
+# Installs the Python clients and GDAL for the integration tests. It needs micromamba.
+test-environment: .tools/environment/conda-meta/history
+
+.tools/environment/conda-meta/history: test/environment.yml
+	micromamba create --yes --quiet --prefix $(CURDIR)/.tools/environment --file $<
 
 $(GOLANGCI_LINT): tools/go.mod
 	go build -C tools -o ../$@ github.com/golangci/golangci-lint/v2/cmd/golangci-lint

@@ -16,7 +16,7 @@ const listBatchCount = 2048
 
 // Child is one item of a directory.
 type Child struct {
-	// Name is one path segment. That of a subdirectory ends in "/".
+	// Name is one path segment, unless the listing is recursive. That of a subdirectory ends in "/".
 	Name string
 	// File is zero for a subdirectory.
 	File File
@@ -31,6 +31,8 @@ type ListOptions struct {
 	Epoch uint64
 	// After, if set, starts the listing after the child of that name.
 	After string
+	// Recursive selects the files at every depth. Their names are paths relative to the directory.
+	Recursive bool
 }
 
 // selectEpoch returns epoch once c has verified it, or the newest epoch if it is 0.
@@ -52,6 +54,9 @@ func (c *Client) selectEpoch(ctx context.Context, epoch uint64) (uint64, error) 
 // names. "" is the root. A directory without a file is [ErrNotFound]. An error ends the sequence.
 func (c *Client) List(ctx context.Context, directory string, options ListOptions) iter.Seq2[Child, error] {
 	return newSequence(func(yield func(Child) bool) error {
+		if options.Recursive {
+			return c.walkDirectory(ctx, directory, options, yield)
+		}
 		directory, err := parseDirectory(directory)
 		if err != nil {
 			return err
@@ -97,27 +102,35 @@ func (c *Client) List(ctx context.Context, directory string, options ListOptions
 // file is [ErrNotFound]. An error ends the sequence.
 func (c *Client) Walk(ctx context.Context, directory string, epoch uint64) iter.Seq2[File, error] {
 	return newSequence(func(yield func(File) bool) error {
-		directory, err := parseDirectory(directory)
-		if err != nil {
-			return err
-		}
-		query := protocol.Query{Scan: &protocol.Scan{Prefix: formatPrefix(directory)}}
-		query.AsOf, err = c.selectEpoch(ctx, epoch)
-		if err != nil {
-			return err
-		}
-		isEmpty := true
-		if query.AsOf > 0 {
-			err = c.scanManifest(ctx, query, func(entry manifest.Entry) bool {
-				isEmpty = false
-				return yield(newFile(entry))
-			})
-		}
-		if err == nil && isEmpty && directory != "" {
-			return newUnknownDirectoryError(directory, query.AsOf)
-		}
-		return err
+		return c.walkDirectory(ctx, directory, ListOptions{Epoch: epoch}, func(child Child) bool { return yield(child.File) })
 	})
+}
+
+func (c *Client) walkDirectory(ctx context.Context, directory string, options ListOptions, yield func(Child) bool) error {
+	directory, err := parseDirectory(directory)
+	if err != nil {
+		return err
+	}
+	prefix := formatPrefix(directory)
+	query := protocol.Query{Scan: &protocol.Scan{Prefix: prefix}}
+	if options.After != "" {
+		query.Scan.AfterPath, query.Scan.AfterAddedEpoch = prefix+options.After, manifest.NewestEpoch
+	}
+	query.AsOf, err = c.selectEpoch(ctx, options.Epoch)
+	if err != nil {
+		return err
+	}
+	isEmpty := options.After == ""
+	if query.AsOf > 0 {
+		err = c.scanManifest(ctx, query, func(entry manifest.Entry) bool {
+			isEmpty = false
+			return yield(Child{Name: entry.Path[len(prefix):], File: newFile(entry)})
+		})
+	}
+	if err == nil && isEmpty && directory != "" {
+		return newUnknownDirectoryError(directory, query.AsOf)
+	}
+	return err
 }
 
 // HasRetiredFiles reports whether any file under directory had been retired by epoch, and not deleted before.

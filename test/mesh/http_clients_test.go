@@ -42,7 +42,7 @@ func runClient(t *testing.T, directory string, arguments ...string) string {
 	t.Helper()
 	testprogram.Require(t, arguments[0])
 	command := exec.CommandContext(t.Context(), arguments[0], arguments[1:]...)
-	command.Dir, command.Env = directory, []string{"HOME=" + t.TempDir(), "LANG=C.UTF-8"}
+	command.Dir, command.Env = directory, testprogram.BuildClientVariables(t)
 	if output, err := command.CombinedOutput(); err != nil {
 		t.Fatalf("%q: %v\n%s", arguments, err, output)
 	}

@@ -69,16 +69,24 @@ func (c *Client) RefreshEpoch(ctx context.Context) (uint64, error) {
 }
 
 // List implements gateway.Catalog.
-func (c *Client) List(ctx context.Context, directory string, epoch uint64, visit func(gateway.ListEntry) error) error {
-	if epoch == 0 {
+func (c *Client) List(ctx context.Context, query gateway.ListQuery, visit func(gateway.ListEntry) error) error {
+	if query.Epoch == 0 {
 		return nil // The genesis has no files, and the client reads 0 as the newest epoch.
 	}
-	for child, err := range c.client.List(ctx, directory, client.ListOptions{Epoch: epoch}) {
+	options := client.ListOptions{Epoch: query.Epoch, After: query.AfterName, Recursive: query.IsRecursive}
+	for child, err := range c.client.List(ctx, query.Directory, options) {
+		if errors.Is(err, client.ErrNotFound) && query.Epoch <= c.client.Epoch().Number {
+			return nil
+		}
 		if err != nil {
 			return translateError(err)
 		}
 		name, isDirectory := strings.CutSuffix(child.Name, "/")
-		if err := visit(gateway.ListEntry{Name: name, IsDirectory: isDirectory, Size: child.File.Size, ModifiedUnix: child.File.Modified.Unix()}); err != nil {
+		entry := gateway.ListEntry{Name: name, IsDirectory: isDirectory}
+		if !isDirectory {
+			entry.File = convertClientFile(child.File)
+		}
+		if err := visit(entry); err != nil {
 			return err
 		}
 	}

@@ -95,9 +95,9 @@ func (l *Ledger) Resolve(ctx context.Context, reference gateway.Reference) (gate
 	case isConfirmed:
 		return result.file, result.err
 	case reference.Kind != gateway.ByPath:
-		return result.file, gateway.DoubtAbsence(result.err, gateway.LatestEpoch, result.epoch)
+		return result.file, gateway.ConvertUnconfirmedNotFound(result.err, gateway.LatestEpoch, result.epoch)
 	default:
-		return result.file, gateway.DoubtAbsence(result.err, reference.Epoch, result.epoch)
+		return result.file, gateway.ConvertUnconfirmedNotFound(result.err, reference.Epoch, result.epoch)
 	}
 }
 
@@ -152,7 +152,7 @@ func resolvePath(tree manifest.Tree, newestEpoch uint64, path string, epoch uint
 	}
 	availability := entry.AvailabilityAt(epoch)
 	if availability == manifest.Readable {
-		return gateway.File{Path: path, Object: entry.Object, AddedEpoch: entry.AddedEpoch, ModifiedUnix: entry.ModifiedUnix}, nil
+		return convertEntry(entry), nil
 	}
 	isDirectory, err := tree.IsDirectory(path, epoch)
 	switch {
@@ -165,6 +165,10 @@ func resolvePath(tree manifest.Tree, newestEpoch uint64, path string, epoch uint
 		err = fmt.Errorf("path=%q: %w in epoch=%d", path, gateway.ErrNotFound, epoch)
 	}
 	return gateway.File{}, err
+}
+
+func convertEntry(entry manifest.Entry) gateway.File {
+	return gateway.File{Path: entry.Path, Object: entry.Object, AddedEpoch: entry.AddedEpoch, ModifiedUnix: entry.ModifiedUnix}
 }
 
 // newRetiredError returns the body of a 410 for a path.
@@ -200,22 +204,22 @@ func (l *Ledger) ConfirmEpoch(ctx context.Context) (epoch uint64, isConfirmed bo
 
 // List implements gateway.Catalog. Each batch uses the newest tree, which answers
 // for every past epoch, so a slow reader does not outlast the pages of an old root.
-func (l *Ledger) List(ctx context.Context, directory string, epoch uint64, visit func(gateway.ListEntry) error) error {
-	if directory != "" && manifest.ValidatePath(directory) != nil {
+func (l *Ledger) List(ctx context.Context, query gateway.ListQuery, visit func(gateway.ListEntry) error) error {
+	if query.Directory != "" && manifest.ValidatePath(query.Directory) != nil {
 		return nil
 	}
-	for after := ""; ctx.Err() == nil; {
-		children, err := l.listChildren(directory, after, epoch)
+	for ctx.Err() == nil {
+		children, err := l.listChildren(query)
 		if err != nil {
 			return err
 		}
 		for _, child := range children {
 			name, isDirectory := strings.CutSuffix(child.Name, "/")
-			entry := gateway.ListEntry{Name: name, IsDirectory: isDirectory, Size: child.Entry.Object.Size, ModifiedUnix: child.Entry.ModifiedUnix}
+			entry := gateway.ListEntry{Name: name, IsDirectory: isDirectory, File: convertEntry(child.Entry)}
 			if err := visit(entry); err != nil {
 				return err
 			}
-			after = child.Name
+			query.AfterName = child.Name
 		}
 		if len(children) < listBatchSize {
 			return nil

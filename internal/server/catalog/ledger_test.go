@@ -118,7 +118,7 @@ func TestListingKeepsItsEpochAcrossBatches(t *testing.T) {
 	}
 	epoch := store.Publish(files).Header.Epoch
 	var actual []gateway.ListEntry
-	err := catalog.List(t.Context(), "d", epoch, func(entry gateway.ListEntry) error {
+	err := catalog.List(t.Context(), gateway.ListQuery{Directory: "d", Epoch: epoch}, func(entry gateway.ListEntry) error {
 		actual = append(actual, entry)
 		if len(actual) == 1 {
 			store.Retire("withdrawn", "d/sub/f")

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/catchup"
@@ -84,13 +85,26 @@ func locateHash(ctx context.Context, newer *catchup.NewerEpoch, tree manifest.Tr
 	return file, nil
 }
 
-// listChildren lists one batch, from the ledger if that has epoch.
-func (l *Ledger) listChildren(directory, after string, epoch uint64) ([]manifest.Child, error) {
-	if newer := l.Catchup.NewerEpoch(); newer != nil && l.Ledger.Current().Header.Epoch < epoch {
-		children, err := newer.Tree.List(directory, after, epoch, listBatchSize)
-		if err == nil || l.Ledger.Current().Header.Epoch < epoch {
+// listChildren lists one batch, from the ledger if that has query.Epoch.
+func (l *Ledger) listChildren(query gateway.ListQuery) ([]manifest.Child, error) {
+	if newer := l.Catchup.NewerEpoch(); newer != nil && l.Ledger.Current().Header.Epoch < query.Epoch {
+		children, err := listBatch(newer.Tree, query)
+		if err == nil || l.Ledger.Current().Header.Epoch < query.Epoch {
 			return children, err
 		}
 	}
-	return l.Ledger.Tree().List(directory, after, epoch, listBatchSize)
+	return listBatch(l.Ledger.Tree(), query)
+}
+
+func listBatch(tree manifest.Tree, query gateway.ListQuery) (children []manifest.Child, err error) {
+	if !query.IsRecursive {
+		return tree.List(query.Directory, query.AfterName, query.Epoch, listBatchSize)
+	}
+	prefix := strings.TrimPrefix(query.Directory+"/", "/")
+	after := manifest.Key{Path: prefix + query.AfterName, AddedEpoch: manifest.NewestEpoch}
+	err = tree.ScanLive(prefix, after, query.Epoch, func(entry manifest.Entry) bool {
+		children = append(children, manifest.Child{Name: entry.Path[len(prefix):], Entry: entry})
+		return len(children) < listBatchSize
+	})
+	return children, err
 }

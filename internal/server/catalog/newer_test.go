@@ -138,7 +138,7 @@ func TestLaggingServerAnswersFromTheNewestCertifiedEpoch(t *testing.T) {
 			}
 			var names []string
 			epoch, err := server.RefreshEpoch(t.Context())
-			err = errors.Join(err, server.List(t.Context(), "", epoch, func(entry gateway.ListEntry) error {
+			err = errors.Join(err, server.List(t.Context(), gateway.ListQuery{Epoch: epoch}, func(entry gateway.ListEntry) error {
 				names = append(names, entry.Name)
 				return nil
 			}))
@@ -191,7 +191,7 @@ func TestServerThatIsCutOffDuringAnImportDoesNotGoBack(t *testing.T) {
 	server.expect(t, byPath("old/0001", gateway.LatestEpoch), "", gateway.ErrRetired)
 	server.expect(t, byPath("new/0300", gateway.LatestEpoch), "", catchup.ErrNoPage)
 	entryCount := 0
-	err := server.List(t.Context(), "old", 1, func(gateway.ListEntry) error {
+	err := server.List(t.Context(), gateway.ListQuery{Directory: "old", Epoch: 1}, func(gateway.ListEntry) error {
 		entryCount++
 		return nil
 	})

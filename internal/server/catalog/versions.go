@@ -19,7 +19,7 @@ func (l *Ledger) ScanVersions(_ context.Context, file gateway.File, afterEpoch u
 		if entry.Path != file.Path {
 			return false
 		}
-		visit(gateway.File{Path: entry.Path, Object: entry.Object, AddedEpoch: entry.AddedEpoch, ModifiedUnix: entry.ModifiedUnix})
+		visit(convertEntry(entry))
 		return entry.AddedEpoch < file.AddedEpoch
 	})
 }

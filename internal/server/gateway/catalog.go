@@ -22,9 +22,9 @@ var (
 	ErrIsDirectory = errors.New("is a directory")
 )
 
-// DoubtAbsence turns an [ErrNotFound] into an error that means "unavailable for now", unless epoch
+// ConvertUnconfirmedNotFound turns an [ErrNotFound] into an error that means "unavailable for now", unless epoch
 // was requested and is at most knownEpoch. It is for a server that cannot rule out a later epoch.
-func DoubtAbsence(err error, epoch, knownEpoch uint64) error {
+func ConvertUnconfirmedNotFound(err error, epoch, knownEpoch uint64) error {
 	if !errors.Is(err, ErrNotFound) || epoch <= knownEpoch {
 		return err
 	}
@@ -62,10 +62,22 @@ type File struct {
 
 // ListEntry is a file or a subdirectory.
 type ListEntry struct {
-	Name         string
-	IsDirectory  bool
-	Size         int64
-	ModifiedUnix int64
+	// Name is relative to the listed directory, and has no trailing slash.
+	Name        string
+	IsDirectory bool
+	// File is zero for a subdirectory.
+	File File
+}
+
+// ListQuery selects the entries of a directory as of Epoch.
+type ListQuery struct {
+	// Directory has no trailing slash, and is "" for the root.
+	Directory string
+	Epoch     uint64
+	// AfterName excludes the names up to it. A subdirectory sorts as its name with a trailing slash.
+	AfterName string
+	// IsRecursive selects the files at every depth instead of the children.
+	IsRecursive bool
 }
 
 // Catalog is the verified manifest and the holder map. An error that wraps none
@@ -75,9 +87,8 @@ type Catalog interface {
 	Resolve(ctx context.Context, reference Reference) (File, error)
 	// RefreshEpoch returns the newest epoch that can be found.
 	RefreshEpoch(ctx context.Context) (uint64, error)
-	// List visits the children of directory ("" is the root, and there is no
-	// trailing slash) as of epoch, in a fixed order, until visit returns an error.
-	List(ctx context.Context, directory string, epoch uint64, visit func(ListEntry) error) error
+	// List visits entries in byte order until visit returns an error. An unknown directory has none.
+	List(ctx context.Context, query ListQuery, visit func(ListEntry) error) error
 	// ScanVersions visits the versions of file.Path that were added after afterEpoch, oldest first
 	// and retired ones included, up to file itself.
 	ScanVersions(ctx context.Context, file File, afterEpoch uint64, visit func(File)) error

@@ -84,8 +84,14 @@ var routes = []route{
 	{"/epochs/", (*Gateway).servePinnedPath},
 }
 
+// rootRoute matches only its exact path.
+var rootRoute = route{"/files", (*Gateway).serveLatestRoot}
+
 // findRoute returns the route of a decoded path, or nil.
 func findRoute(path string) *route {
+	if path == rootRoute.prefix {
+		return &rootRoute
+	}
 	for index := range routes {
 		if strings.HasPrefix(path, routes[index].prefix) {
 			return &routes[index]
@@ -105,6 +111,7 @@ func (g *Gateway) trimPathPrefix(path string) string {
 // dispatch answers r, whose decoded path belongs to matched.
 func (g *Gateway) dispatch(matched *route, r *request, path string) {
 	g.startPacing(r, path)
+	r.allowOtherOrigins()
 	var err error
 	// An object read may have a token, which has to be verified first.
 	if matched.prefix != download.ObjectsRoute {
@@ -144,6 +151,10 @@ func (g *Gateway) writeError(r *request, err error) {
 		r.addHeader("Retry-After", strconv.FormatInt(int64((retryAfter+time.Second-1)/time.Second), 10))
 	}
 	g.metrics.countRefusal(status)
+	if r.isS3() {
+		r.writeS3Error(status, err.Error())
+		return
+	}
 	r.writeText(status, err.Error())
 }
 

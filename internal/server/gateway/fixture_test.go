@@ -109,18 +109,22 @@ func (c *fakeCatalog) ConfirmEpoch(ctx context.Context) (uint64, bool, error) {
 	return epoch, !c.isIsolated.Load(), err
 }
 
-func (c *fakeCatalog) List(_ context.Context, directory string, epoch uint64, visit func(ListEntry) error) error {
+func (c *fakeCatalog) List(_ context.Context, query ListQuery, visit func(ListEntry) error) error {
 	c.mutex.Lock()
-	files := c.epochs[epoch]
+	files := c.epochs[query.Epoch]
 	c.mutex.Unlock()
-	previous := ""
 	for _, path := range slices.Sorted(maps.Keys(files)) {
-		rest, isBelow := strings.CutPrefix("/"+path, strings.TrimSuffix("/"+directory, "/")+"/")
-		if name, _, isDirectory := strings.Cut(rest, "/"); isBelow && name != previous {
-			previous = name
-			if err := visit(ListEntry{Name: name, IsDirectory: isDirectory, Size: files[path].Object.Size}); err != nil {
-				return err
-			}
+		name, isBelow := strings.CutPrefix("/"+path, strings.TrimSuffix("/"+query.Directory, "/")+"/")
+		if !query.IsRecursive {
+			name = strings.SplitAfter(name, "/")[0]
+		}
+		if !isBelow || name <= query.AfterName {
+			continue
+		}
+		query.AfterName = name
+		name, isDirectory := strings.CutSuffix(name, "/")
+		if err := visit(ListEntry{Name: name, IsDirectory: isDirectory, File: files[path]}); err != nil {
+			return err
 		}
 	}
 	return nil

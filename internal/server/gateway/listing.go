@@ -17,38 +17,50 @@ import (
 // instead of being kept in memory.
 const maxBufferedListing = 512 << 10
 
-// serveListing reports a missing directory or epoch only after a wider search for a newer epoch.
-func (g *Gateway) serveListing(r *request, page listingPage) error {
-	latestEpoch, err := g.config.Catalog.RefreshEpoch(r.ctx)
+// runListing calls list with epoch, or with the newest one for LatestEpoch. It reports
+// ErrNotFound only after a wider search for a newer epoch, which may repeat the call.
+func (g *Gateway) runListing(ctx context.Context, epoch uint64, list func(epoch uint64) error) error {
+	if g.replica == nil && epoch != LatestEpoch {
+		return list(epoch) // Such a Catalog looks for an unknown epoch itself.
+	}
+	listUpTo := func(newestEpoch uint64) error {
+		if epoch != LatestEpoch && epoch > newestEpoch {
+			return fmt.Errorf("epoch=%d: %w: the newest is %d", epoch, ErrNotFound, newestEpoch)
+		}
+		return list(min(epoch, newestEpoch))
+	}
+	latestEpoch, err := g.config.Catalog.RefreshEpoch(ctx)
 	if err != nil {
 		return err
 	}
-	listError := g.sendListing(r, page, latestEpoch)
+	listError := listUpTo(latestEpoch)
 	if g.replica == nil || !errors.Is(listError, ErrNotFound) {
 		return listError
 	}
-	knownEpoch, isConfirmed, err := g.replica.ConfirmEpoch(r.ctx)
+	knownEpoch, isConfirmed, err := g.replica.ConfirmEpoch(ctx)
 	if err != nil {
 		return err
 	}
 	if knownEpoch != latestEpoch {
-		listError = g.sendListing(r, page, knownEpoch)
+		listError = listUpTo(knownEpoch)
 	}
 	if !isConfirmed {
-		return DoubtAbsence(listError, page.epoch, knownEpoch)
+		return ConvertUnconfirmedNotFound(listError, epoch, knownEpoch)
 	}
 	return listError
+}
+
+func (g *Gateway) serveListing(r *request, page listingPage) error {
+	return g.runListing(r.ctx, page.epoch, func(epoch uint64) error {
+		page.epoch = epoch
+		return g.sendListing(r, page)
+	})
 }
 
 // sendListing sends a directory as one page, which rclone, wget and fsspec need.
 // The page is measured first: rclone sync deletes the files that a truncated
 // listing lacks, and only Content-Length reveals truncation through every proxy.
-func (g *Gateway) sendListing(r *request, page listingPage, latestEpoch uint64) error {
-	if page.epoch == LatestEpoch {
-		page.epoch = latestEpoch
-	} else if page.epoch > latestEpoch {
-		return fmt.Errorf("epoch=%d: %w: the newest is %d", page.epoch, ErrNotFound, latestEpoch)
-	}
+func (g *Gateway) sendListing(r *request, page listingPage) error {
 	page.catalog = g.config.Catalog
 	page.linkSuffix = r.formatEpochQuery()
 	var measured measuringBuffer
@@ -111,7 +123,7 @@ func formatLinkPrefix(rawPath string) string {
 		return ""
 	}
 	prefix := strings.Repeat("../", strings.Count(below, "/")) + "%2E/"
-	return prefix + strings.ReplaceAll(escapeSegment(below), "%2F", "/")
+	return prefix + escapePath(below)
 }
 
 const listingHeader = `<!DOCTYPE html>
@@ -131,7 +143,7 @@ func (p *listingPage) render(ctx context.Context, output io.Writer) (entryCount 
 		fmt.Fprintf(writer, listingHeader, html.EscapeString("/"+p.directory+"/"), p.epoch)
 		fmt.Fprintf(writer, "<tr><td><a href=\"../%s\">../</a></td></tr>\n", p.linkSuffix)
 	}
-	err = p.catalog.List(ctx, p.directory, p.epoch, func(entry ListEntry) (err error) {
+	err = p.catalog.List(ctx, ListQuery{Directory: p.directory, Epoch: p.epoch}, func(entry ListEntry) (err error) {
 		entryCount++
 		link, name := p.linkPrefix+escapeSegment(entry.Name), html.EscapeString(entry.Name)
 		if entry.IsDirectory {
@@ -139,7 +151,7 @@ func (p *listingPage) render(ctx context.Context, output io.Writer) (entryCount 
 			return err
 		}
 		_, err = fmt.Fprintf(writer, "<tr><td><a href=\"%s%s\">%s</a></td><td>%d</td><td>%s</td></tr>\n",
-			link, p.linkSuffix, name, entry.Size, time.Unix(entry.ModifiedUnix, 0).UTC().Format(time.DateTime))
+			link, p.linkSuffix, name, entry.File.Object.Size, time.Unix(entry.File.ModifiedUnix, 0).UTC().Format(time.DateTime))
 		return err
 	})
 	if err != nil {

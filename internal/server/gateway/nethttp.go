@@ -24,16 +24,25 @@ func (g *Gateway) ServeHTTP(writer http.ResponseWriter, httpRequest *http.Reques
 		rawQuery: httpRequest.URL.RawQuery,
 	}
 	switch matched := findRoute(path); {
-	case path == "/files" || (path != "" && path == g.pathPrefix):
+	case path != "" && path == g.pathPrefix:
 		r.redirectToDirectory(path)
 	case matched == nil:
 		g.serveFallback(r, path, writer, httpRequest)
 	case httpRequest.Method != http.MethodGet && !r.isHead:
-		r.addHeader("Allow", "GET, HEAD")
-		g.writeError(r, newStatusError(http.StatusMethodNotAllowed, "method %q is not allowed: use GET or HEAD", httpRequest.Method))
+		g.serveOtherMethod(r, httpRequest.Method)
 	default:
 		g.dispatch(matched, r, path)
 	}
+}
+
+func (g *Gateway) serveOtherMethod(r *request, method string) {
+	r.allowOtherOrigins()
+	r.addHeader("Allow", "GET, HEAD, OPTIONS")
+	if method == http.MethodOptions {
+		r.answerPreflight()
+		return
+	}
+	g.writeError(r, newStatusError(http.StatusMethodNotAllowed, "method %q is not allowed: use GET or HEAD", method))
 }
 
 // serveFallback paces the responses of Config.Fallback, apart from those to saves and challenges.
@@ -41,6 +50,7 @@ func (g *Gateway) serveFallback(r *request, path string, writer http.ResponseWri
 	if httpRequest.Method != http.MethodPost || path == protocol.QueryRoute {
 		g.startPacing(r, path)
 		if err := g.admitMetadata(r); err != nil {
+			r.allowOtherOrigins()
 			g.writeError(r, err)
 			return
 		}

@@ -65,8 +65,7 @@ func (g *Gateway) servePinnedPath(r *request, rest string) error {
 		return err
 	}
 	if rest == "files" {
-		r.redirectToDirectory(rest)
-		return nil
+		return g.serveRoot(r, epoch)
 	}
 	rest, ok := strings.CutPrefix(rest, "files/")
 	if !ok {
@@ -75,7 +74,30 @@ func (g *Gateway) servePinnedPath(r *request, rest string) error {
 	return g.servePath(r, rest, epoch)
 }
 
+// serveLatestRoot serves /files without a trailing slash.
+func (g *Gateway) serveLatestRoot(r *request, _ string) error {
+	epoch, err := parseEpochQuery(r.rawQuery)
+	if err != nil {
+		return err
+	}
+	return g.serveRoot(r, epoch)
+}
+
+func (g *Gateway) serveRoot(r *request, epoch uint64) error {
+	if r.isS3() {
+		return g.serveBucket(r, epoch)
+	}
+	r.redirectToDirectory(bucketName)
+	return nil
+}
+
 func (g *Gateway) servePath(r *request, rawPath string, epoch uint64) error {
+	switch {
+	case rawPath == "" && r.isS3():
+		return g.serveBucket(r, epoch)
+	case r.hasS3Header():
+		return g.serveS3Object(r, rawPath, epoch)
+	}
 	path, err := cleanPath(rawPath)
 	if err != nil {
 		return err
@@ -129,6 +151,8 @@ func cleanPath(path string) (string, error) {
 func escapeSegment(segment string) string {
 	return strings.ReplaceAll(url.QueryEscape(segment), "+", "%20")
 }
+
+func escapePath(path string) string { return strings.ReplaceAll(escapeSegment(path), "%2F", "/") }
 
 func parseEpochQuery(rawQuery string) (uint64, error) {
 	for parameter := range strings.SplitSeq(rawQuery, "&") {

@@ -39,10 +39,12 @@ type representation struct {
 	legacyDigest string
 }
 
+func formatEntityTag(file File) string { return `"` + file.Object.ID.String() + `"` }
+
 func describeFile(file File, kind ReferenceKind, date versionDate) representation {
 	digest := base64.StdEncoding.EncodeToString(file.Object.SHA256[:])
 	described := representation{
-		entityTag:    `"` + file.Object.ID.String() + `"`,
+		entityTag:    formatEntityTag(file),
 		contentType:  binaryType,
 		date:         date,
 		reprDigest:   "sha-256=:" + digest + ":",
@@ -67,7 +69,6 @@ func (d *representation) addHeaders(r *request, contentType string) {
 	r.addHeader("Accept-Ranges", "bytes")
 	r.addHeader("Repr-Digest", d.reprDigest)
 	r.addHeader("Digest", d.legacyDigest)
-	r.addHeader("Access-Control-Allow-Origin", "*")
 	if lastModified := d.date.formatLastModified(r); lastModified != "" {
 		r.addHeader("Last-Modified", lastModified)
 	}

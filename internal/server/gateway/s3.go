@@ -1,0 +1,110 @@
+package gateway
+
+import (
+	"cmp"
+	"encoding/xml"
+	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+)
+
+// bucketName is the only bucket, so that a path-style S3 URL is the file's ordinary URL.
+const bucketName = "files"
+
+var (
+	// s3Headers identify an S3 client. The AWS SDKs send the first in anonymous requests too.
+	s3Headers = []string{"Amz-Sdk-Invocation-Id", "X-Amz-Content-Sha256", "X-Amz-Date"}
+	// bucketParameters identify an S3 request for the bucket, whatever its header.
+	bucketParameters = []string{
+		"list-type", "prefix", "delimiter", "marker", "max-keys", "encoding-type", "start-after", "continuation-token", "fetch-owner", "location",
+	}
+	s3ErrorCodes = map[int]string{
+		http.StatusBadRequest:                   "InvalidArgument",
+		http.StatusNotFound:                     "NoSuchKey",
+		http.StatusRequestedRangeNotSatisfiable: "InvalidRange",
+	}
+)
+
+func (r *request) hasS3Header() bool {
+	return slices.ContainsFunc(s3Headers, func(name string) bool { return r.requestHeader(name) != "" })
+}
+
+// isS3 reports whether the client expects the responses of S3 where those differ from a web server's.
+func (r *request) isS3() bool {
+	for parameter := range strings.SplitSeq(r.rawQuery, "&") {
+		if name, _, _ := strings.Cut(parameter, "="); slices.Contains(bucketParameters, name) {
+			return true
+		}
+	}
+	return r.hasS3Header()
+}
+
+// parseS3Query refuses a parameter that selects another operation, such as ?acl or ?versions.
+func parseS3Query(rawQuery string, supportedNames []string) (url.Values, error) {
+	parameters, err := url.ParseQuery(rawQuery)
+	if err != nil {
+		return nil, newStatusError(http.StatusBadRequest, "parse the query: %v", err)
+	}
+	for name := range parameters {
+		isNeutral := name == "epoch" || strings.HasPrefix(strings.ToLower(name), "x-") || strings.HasPrefix(name, "response-")
+		if !isNeutral && !slices.Contains(supportedNames, name) {
+			return nil, newStatusError(http.StatusNotImplemented, "parameter=%q is not supported", name)
+		}
+	}
+	return parameters, nil
+}
+
+// serveS3Object serves GetObject and HeadObject. A key is exact, and a directory is not an object.
+func (g *Gateway) serveS3Object(r *request, key string, epoch uint64) error {
+	if _, err := parseS3Query(r.rawQuery, nil); err != nil {
+		return err
+	}
+	if path, err := cleanPath(key); err != nil || path != key {
+		return fmt.Errorf("key=%q: %w", key, ErrNotFound)
+	}
+	return g.serveReference(r, Reference{Path: key, Epoch: epoch})
+}
+
+// serveBucket serves HeadBucket, GetBucketLocation and both versions of ListObjects.
+func (g *Gateway) serveBucket(r *request, epoch uint64) error {
+	parameters, err := parseS3Query(r.rawQuery, bucketParameters)
+	switch {
+	case err != nil:
+		return err
+	case r.isHead:
+		r.addHeader("X-Amz-Bucket-Region", "us-east-1")
+		r.addHeader("Cache-Control", "no-store")
+		r.writeHeader(http.StatusOK, 0)
+		return nil
+	case parameters.Has("location"):
+		r.writeXML(http.StatusOK, struct {
+			XMLName xml.Name `xml:"http://s3.amazonaws.com/doc/2006-03-01/ LocationConstraint"`
+		}{})
+		return nil
+	}
+	return g.serveS3Listing(r, parameters, epoch)
+}
+
+func (r *request) writeS3Error(status int, message string) {
+	code := cmp.Or(s3ErrorCodes[status], strings.ReplaceAll(http.StatusText(status), " ", ""))
+	r.writeXML(status, struct {
+		XMLName       xml.Name `xml:"Error"`
+		Code, Message string
+	}{Code: code, Message: message})
+}
+
+// writeXML forbids caching, because other clients get another response from the same URL.
+func (r *request) writeXML(status int, document any) {
+	body, err := xml.Marshal(document)
+	if err != nil {
+		panic(err) // Only an unsupported type fails.
+	}
+	r.addContentType("application/xml")
+	r.addHeader("Cache-Control", "no-store")
+	r.writeHeader(status, int64(len(xml.Header)+len(body)))
+	if !r.isHead {
+		_, _ = r.Write(append([]byte(xml.Header), body...)) // The server closes a broken connection.
+	}
+}

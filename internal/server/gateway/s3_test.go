@@ -1,0 +1,104 @@
+package gateway
+
+import (
+	"encoding/xml"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"pgregory.net/rapid"
+)
+
+// fetchKeys returns the keys and common prefixes of one page in order.
+func (s *testServer) fetchKeys(parameters url.Values) (keys []string, page listBucketResult) {
+	s.t.Helper()
+	response := s.fetch("GET", "/files?"+parameters.Encode())
+	if err := xml.Unmarshal(response.body, &page); err != nil {
+		s.t.Errorf("list %v: %v: %s", parameters, err, response.body)
+	}
+	for _, object := range page.Contents {
+		keys = append(keys, object.Key)
+	}
+	for _, prefix := range page.CommonPrefixes {
+		keys = append(keys, prefix.Prefix)
+	}
+	slices.Sort(keys)
+	return keys, page
+}
+
+func TestS3ListingMatchesANaiveImplementation(t *testing.T) {
+	paths := []string{"a-b", "a.b/a", "a/0", "a/a/a", "a/a/b", "a/a0", "a/b", "a/é/a", "a0", "ab/a", "b", "é"}
+	catalog := newFakeCatalog()
+	for _, path := range paths {
+		catalog.commit(path, []byte(path))
+	}
+	server := startServer(t, catalog)
+	keyGenerator := rapid.StringOfN(rapid.SampledFrom([]rune("aa//b0.-é")), 0, 4, -1)
+	rapid.Check(t, func(t *rapid.T) {
+		prefix, afterKey := keyGenerator.Draw(t, "prefix"), keyGenerator.Draw(t, "afterKey")
+		delimiter := rapid.SampledFrom([]string{"", "/"}).Draw(t, "delimiter")
+		var actual, expected []string
+		for _, key := range paths {
+			rest, hasPrefix := strings.CutPrefix(key, prefix)
+			if delimiter != "" {
+				key = prefix + strings.SplitAfter(rest, "/")[0]
+			}
+			if hasPrefix && key > afterKey {
+				expected = slices.Compact(append(expected, key))
+			}
+		}
+		parameters := url.Values{"marker": {afterKey}}
+		if rapid.Bool().Draw(t, "isV2") {
+			parameters = url.Values{"list-type": {"2"}, "start-after": {afterKey}}
+		}
+		parameters.Set("prefix", prefix)
+		parameters.Set("delimiter", delimiter)
+		parameters.Set("max-keys", strconv.Itoa(rapid.IntRange(1, 4).Draw(t, "maxKeyCount")))
+		for isTruncated := true; isTruncated; {
+			keys, page := server.fetchKeys(parameters)
+			actual, isTruncated = append(actual, keys...), page.IsTruncated
+			parameters.Set("marker", page.NextMarker)
+			parameters.Set("continuation-token", page.NextContinuationToken)
+		}
+		if !slices.Equal(actual, expected) {
+			t.Fatalf("keys = %q, expected %q", actual, expected)
+		}
+	})
+}
+
+func TestS3ContinuationStaysInOneEpoch(t *testing.T) {
+	catalog := newFakeCatalog()
+	catalog.commit("a", []byte("a"))
+	catalog.commit("c", []byte("c"))
+	server := startServer(t, catalog)
+	_, first := server.fetchKeys(url.Values{"list-type": {"2"}, "max-keys": {"1"}})
+	catalog.commit("b", []byte("b"))
+	actual, _ := server.fetchKeys(url.Values{"list-type": {"2"}, "continuation-token": {first.NextContinuationToken}})
+	if !slices.Equal(actual, []string{"c"}) {
+		t.Errorf("second page = %q, expected only c", actual)
+	}
+}
+
+func TestS3RefusesWhatItCannotListExactly(t *testing.T) {
+	catalog := newFakeCatalog()
+	catalog.commit("control\x01", []byte("x"))
+	server := startServer(t, catalog)
+	for query, expected := range map[string]int{
+		"prefix=c&encoding-type=url": http.StatusOK,
+		"prefix=absent":              http.StatusOK,
+		"prefix=c":                   http.StatusBadRequest,
+		"prefix=%ff":                 http.StatusBadRequest,
+		"prefix=x&max-keys=-1":       http.StatusBadRequest,
+		"prefix=x&delimiter=-":       http.StatusBadRequest,
+		"continuation-token=AA":      http.StatusBadRequest,
+		"prefix=x&versions":          http.StatusNotImplemented,
+		"prefix=x&epoch=2":           http.StatusNotFound,
+	} {
+		server.expectStatus("/files?"+query, expected)
+	}
+	catalog.isIsolated.Store(true)
+	server.expectStatus("/files?prefix=absent", http.StatusServiceUnavailable)
+}

@@ -1,0 +1,18 @@
+# The clients that the integration tests run. `make test-environment` installs them in .tools/environment.
+channels:
+  - conda-forge
+  - nodefaults
+dependencies:
+  - python=3.12
+  - boto3
+  - fsspec
+  - libgdal-core
+  - mypy
+  - pandas
+  - pip
+  - pyarrow
+  - python-duckdb
+  - ruff
+  - s3fs>=2025
+  - xarray
+  - zarr
