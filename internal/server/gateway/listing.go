@@ -126,8 +126,10 @@ func formatLinkPrefix(rawPath string) string {
 	return prefix + escapePath(below)
 }
 
+// GDAL reads a page as a listing if the text after the first ": " of its title is part of the URL. Unlike
+// the whole path, "files" is that behind any proxy and with any escaping.
 const listingHeader = `<!DOCTYPE html>
-<html lang="en"><head><meta charset="utf-8"><meta name="viewport" content="width=device-width"><title>Index of %[1]s</title>
+<html lang="en"><head><meta charset="utf-8"><meta name="viewport" content="width=device-width"><title>%[3]s in epoch %[2]d: files</title>
 <style>:root{color-scheme:light dark}body{font-family:system-ui,sans-serif;margin:2em}td,th{padding:.1em 2em .1em 0;text-align:left}:is(td,th):nth-child(2){text-align:right}</style></head>
 <body><h1>Index of %[1]s</h1><p>Epoch %[2]d</p>
 <table><tr><th>Name</th><th>Bytes</th><th>Modified (UTC)</th></tr>
@@ -137,10 +139,9 @@ const listingHeader = `<!DOCTYPE html>
 // keeps a "./" in a name, and wget saves a query link as a file.
 func (p *listingPage) render(ctx context.Context, output io.Writer) (entryCount int, err error) {
 	writer := bufio.NewWriterSize(output, 32<<10)
-	if p.directory == "" {
-		fmt.Fprintf(writer, listingHeader, "/", p.epoch)
-	} else {
-		fmt.Fprintf(writer, listingHeader, html.EscapeString("/"+p.directory+"/"), p.epoch)
+	heading := html.EscapeString(strings.TrimSuffix("/"+p.directory, "/") + "/")
+	fmt.Fprintf(writer, listingHeader, heading, p.epoch, strings.ReplaceAll(heading, ":", "&#58;"))
+	if p.directory != "" {
 		fmt.Fprintf(writer, "<tr><td><a href=\"../%s\">../</a></td></tr>\n", p.linkSuffix)
 	}
 	err = p.catalog.List(ctx, ListQuery{Directory: p.directory, Epoch: p.epoch}, func(entry ListEntry) (err error) {
