@@ -1,7 +1,6 @@
 package dashboard
 
 import (
-	"context"
 	"flag"
 	"fmt"
 	"net/http/httptest"
@@ -10,50 +9,23 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/chromedp/cdproto/emulation"
 	cdplog "github.com/chromedp/cdproto/log"
 	"github.com/chromedp/cdproto/network"
 	"github.com/chromedp/chromedp"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testprogram"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testbrowser"
 )
 
-const browserTimeout = 5 * time.Minute
-
 var screenshotDirectory = flag.String("screenshots", "", "write a picture of each page to this directory")
-
-// startBrowser returns a tab of headless Chromium that can resolve no name.
-func startBrowser(t *testing.T) context.Context {
-	testprogram.Require(t, "chromium")
-	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath("chromium"), chromedp.DisableGPU, chromedp.WSURLReadTimeout(browserTimeout),
-		chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true), chromedp.Flag("no-proxy-server", true),
-		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"), chromedp.Flag("no-sandbox", os.Geteuid() == 0))
-	ctx, cancel := context.WithTimeout(context.Background(), browserTimeout)
-	t.Cleanup(cancel)
-	ctx, stopBrowser := chromedp.NewExecAllocator(ctx, options...)
-	t.Cleanup(stopBrowser)
-	ctx, closeTab := chromedp.NewContext(ctx)
-	t.Cleanup(closeTab)
-	return ctx
-}
-
-func runAction[T any](ctx context.Context, t *testing.T, action chromedp.Action[T]) T {
-	t.Helper()
-	result, err := chromedp.Run(ctx, action)
-	if err != nil {
-		t.Fatal(err)
-	}
-	return result
-}
 
 func TestPagesWorkInABrowserWithoutScriptsOrOutsideRequests(t *testing.T) {
 	f := newFixture(t, 9, 18)
 	f.publishDirectory(listingPageSize + 1)
 	server := httptest.NewServer(f)
 	t.Cleanup(server.Close)
-	ctx := startBrowser(t)
+	ctx := testbrowser.Start(t)
 	var requestCount atomic.Int64
 	if err := chromedp.Listen(ctx, func(event any) {
 		switch event := event.(type) {
@@ -75,9 +47,9 @@ func TestPagesWorkInABrowserWithoutScriptsOrOutsideRequests(t *testing.T) {
 	}
 
 	for _, width := range []int64{360, 1280} {
-		runAction(ctx, t, chromedp.EmulateViewport(width, 700))
+		testbrowser.Run(ctx, t, chromedp.EmulateViewport(width, 700))
 		for _, page := range pages {
-			runAction(ctx, t, chromedp.Navigate(server.URL+page.target))
+			testbrowser.Run(ctx, t, chromedp.Navigate(server.URL+page.target))
 			// The debugger can evaluate expressions while the page's own scripts are disabled.
 			for _, condition := range []string{
 				fmt.Sprintf("document.body.innerText.includes(%q)", page.expectedText),
@@ -86,26 +58,26 @@ func TestPagesWorkInABrowserWithoutScriptsOrOutsideRequests(t *testing.T) {
 				"document.styleSheets[0].cssRules.length > 0",
 				"[...document.querySelectorAll('html, .scroll')].every(element => element.scrollWidth <= element.clientWidth)",
 			} {
-				if !runAction(ctx, t, chromedp.Evaluate[bool](condition)) {
+				if !testbrowser.Run(ctx, t, chromedp.Evaluate[bool](condition)) {
 					t.Errorf("%s at width=%d: %s is false", page.name, width, condition)
 				}
 			}
 			if *screenshotDirectory != "" {
 				path := filepath.Join(*screenshotDirectory, fmt.Sprintf("%s-%d.png", page.name, width))
-				if err := os.WriteFile(path, runAction(ctx, t, chromedp.FullScreenshot(100)), 0o644); err != nil {
+				if err := os.WriteFile(path, testbrowser.Run(ctx, t, chromedp.FullScreenshot(100)), 0o644); err != nil {
 					t.Fatal(err)
 				}
 			}
 		}
 	}
 
-	runAction(ctx, t, chromedp.Navigate(server.URL+pathPrefix+"/"))
+	testbrowser.Run(ctx, t, chromedp.Navigate(server.URL+pathPrefix+"/"))
 	for _, selector := range []string{`nav a[href$="/files"]`, `a[href$="path=large"]`, `a[rel=next]`, `td.name a`} {
 		if _, err := chromedp.RunResponse(ctx, chromedp.Click(chromedp.CSS(selector))); err != nil {
 			t.Fatalf("click %s: %v", selector, err)
 		}
 	}
-	if actual, expected := runAction(ctx, t, chromedp.Title()), fmt.Sprintf("/large/%06d ", listingPageSize); !strings.HasPrefix(actual, expected) {
+	if actual, expected := testbrowser.Run(ctx, t, chromedp.Title()), fmt.Sprintf("/large/%06d ", listingPageSize); !strings.HasPrefix(actual, expected) {
 		t.Errorf("title = %q, expected it to start with %q", actual, expected)
 	}
 	if actual := requestCount.Load(); actual < int64(2*len(pages)) {
