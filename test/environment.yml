@@ -5,6 +5,7 @@ channels:
 dependencies:
   - python=3.12
   - boto3
+  - dask-core
   - fsspec
   - libgdal-core
   - mypy
