@@ -66,3 +66,41 @@ verification is 46% of it: about 5 ms for each of the two quorums. A server that
 The faster library would save about a fifth of an epoch's CPU. It has had no release since 2023, which is too
 much risk for the code that decides what is certified. Caching decoded keys in a batch verifier of our own would
 save about 4%, by the profile, and was not built.
+
+## From submission to certificate on the reference network
+
+R is a proposer's round trip to a quorum: 160 to 280 ms with a tenth of the servers paused, or 90 ms where two regions still make a quorum.
+
+| Step | Round trips | Needed for safety |
+|---|---|---|
+| A server without a vote opens a link to the proposer | 3, if the link is closed | No |
+| It is epochs behind, learns the round, and opens another link | Up to 4 | No |
+| The change reaches the proposer | 0.5 | Yes |
+| An epoch in progress ends | Up to 2 R | Yes, without pipelining |
+| Prepare, then commit | 2 R | Yes: one phase forks or deadlocks with a third of the voters faulty |
+| The certificate returns | 0.5 | Yes |
+
+A paused proposer is suspected four epochs ahead, and costs half a round trip. So only the first two rows could go. A server without a vote now also
+hands the change to its operator's voter.
+
+Virtual time, 40 voters among 120 servers, 71 saves through servers whose links are all closed (`FULL_SIZE=1 go test ./internal/consensus/voter -run WideArea -v`):
+
+| Design | p50, p90 with a save every 5 s (ms) | With two a second (ms) |
+|---|---|---|
+| Direct only | 620, 1,554 | 733, 1,398 |
+| Probe three nearby voters, and use the first instead (bcecba9) | 370, 700 | 499, 844 |
+| **The operator's voter and direct, at once** | 420, 760 | 493, 961 |
+
+Real processes on the emulator, 40 voters among 100 servers, a tenth paused, 40 saves of 4 KB at two a second, each from a new client that knows only servers
+without a vote. Each pair ran side by side, once, on a loaded machine.
+
+| Design | `POST /v1/changes`: p50, p90 (ms) | Whole publish (ms) |
+|---|---|---|
+| Direct only; probe first | 662, 932; 722, 1,007 | 1,343, 1,776; 1,427, 1,730 |
+| Direct only; both at once | 736, 1,065; 743, 1,011 | 1,341, 1,598; 1,373, 1,699 |
+
+I expected the model's gain, and there was none. Probably gossip and audits keep most links open among 100 servers, and the clients reuse a few of them. Probing first
+then only adds delay, so it was removed. Both at once costs nothing measurable, and is kept for 600 servers, where far fewer links can be open. That gain is shown only in the model.
+
+Not built: sending commits to the submitter too, which would save under half a round trip and needs a new format; and prepares from all to all, which would save
+half of R for 22,000 messages an epoch.

@@ -44,9 +44,9 @@ func (n *node) describeStanding() Standing {
 	}
 	if epoch, requiredEpoch := s.Ledger.Current().Header.Epoch, n.anchor.RequiredEpoch(); epoch < requiredEpoch {
 		return Standing{stateCatchingUp,
-			fmt.Sprintf("The data directory is empty or old: it has epoch %d, and the archive has reached at least epoch %d.", epoch, requiredEpoch),
+			fmt.Sprintf("The data directory is empty or old: it has epoch %d, and this server needs at least epoch %d.", epoch, requiredEpoch),
 			"Wait until another server is reachable. If no other server has the archive, restore the newest backup of the data directory and delete " +
-				trustfile.GetAnchorPath(n.config.KeyFile) + "."}
+				trustfile.GetAnchorPath(n.config.KeyFile) + ". If the archive has never been started, run `mirrormesh init` again in a new directory."}
 	}
 	select {
 	case <-s.Catchup.Ready():
