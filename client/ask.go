@@ -29,6 +29,8 @@ type askPlan struct {
 	isRandom bool
 	// waits makes the request wait for servers that are starting or down, as the bytes of a read do.
 	waits bool
+	// relay is set for the lookup of a read that can use the whole file.
+	relay *relayPlan
 }
 
 // server is the destination of one request.

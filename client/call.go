@@ -54,12 +54,17 @@ func (c *Client) callServer(ctx context.Context, baseURL, method, route string, 
 
 // callQuery sends an encoded query and returns the encoded answer. A small one travels over the
 // downloader's connections, on the calling goroutine: net/http would wake three more.
-func (c *Client) callQuery(ctx context.Context, target *server, query []byte) (answer []byte, err error) {
+func (c *Client) callQuery(ctx context.Context, target *server, query []byte, plan *relayPlan) (answer []byte, relay *download.Relay, err error) {
 	if len(query) > protocol.MaxSmallQueryBytes {
-		return c.callTarget(ctx, target, http.MethodPost, protocol.QueryRoute+"?"+protocol.RoutingParameter, query, protocol.MaxAnswerBytes)
+		answer, err = c.callTarget(ctx, target, http.MethodPost, protocol.QueryRoute+"?"+protocol.RoutingParameter, query, protocol.MaxAnswerBytes)
+		return answer, nil, err
 	}
-	route := protocol.SmallQueryRoute + base64.RawURLEncoding.EncodeToString(query) + "?" + protocol.RoutingParameter
-	return target.call.Get(ctx, route, protocol.MaxAnswerBytes)
+	route := protocol.SmallQueryRoute + base64.RawURLEncoding.EncodeToString(query) + "?"
+	if plan != nil && c.mayRelay(target.call.Mirror) {
+		return target.call.GetWithRelay(ctx, plan.lifetime, route+protocol.FormatRelayParameters(maxRelayFetchBytes), protocol.MaxAnswerBytes)
+	}
+	answer, err = target.call.Get(ctx, route+protocol.RoutingParameter, protocol.MaxAnswerBytes)
+	return answer, nil, err
 }
 
 // callTarget is callServer for a request that the scheduler has chosen.

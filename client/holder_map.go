@@ -175,6 +175,6 @@ func (c *Client) FindMirrors(ctx context.Context, file File) ([]Mirror, error) {
 	if mirrors := c.findCachedMirrors(file.BLAKE3); len(mirrors) > 0 {
 		return mirrors, nil
 	}
-	resolved, err := c.resolveRemotely(ctx, target{digest: protocol.Digest{Hash: file.BLAKE3}}, 0, true)
+	resolved, err := c.resolveRemotely(ctx, target{digest: protocol.Digest{Hash: file.BLAKE3}}, 0, true, nil)
 	return resolved.mirrors, err
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
 
 // polledOperatorCount is the number of operators that must agree on what no proof can show:
@@ -23,6 +24,8 @@ type view struct {
 	trace  *protocol.Trace
 	// answer has the unverified parts. It is zero if the cache answered.
 	answer protocol.Answer
+	// relay, if set, has the bytes of the first entry.
+	relay *download.Relay
 }
 
 // pendingQuery is a query bound to the checkpoint and the pages that the client had when it began.
@@ -32,8 +35,9 @@ type pendingQuery struct {
 	knownPages manifest.PageSet
 	// local is the result from the cache, or nil if a page is missing.
 	local *view
-	// waits is askPlan.waits.
+	// waits and relay are those of askPlan.
 	waits bool
+	relay *relayPlan
 }
 
 // prepareQuery walks as far as the cache and heldPages allow, and lists those pages as known.
@@ -59,7 +63,7 @@ func (c *Client) prepareQuery(query protocol.Query, base certificate.Checkpoint,
 // sendQuery sends pending to one server and verifies the answer.
 func (c *Client) sendQuery(ctx context.Context, target *server, pending *pendingQuery) (*view, error) {
 	for {
-		data, err := c.callQuery(ctx, target, signing.Encode(pending.query))
+		data, relay, err := c.callQuery(ctx, target, signing.Encode(pending.query), pending.relay)
 		if err != nil {
 			return nil, err
 		}
@@ -73,6 +77,7 @@ func (c *Client) sendQuery(ctx context.Context, target *server, pending *pending
 		} else if result, err = c.verifyAnswer(pending, answer); err == nil {
 			if answer.Routing != nil {
 				c.applyRouting(target.url, answer.Routing, result.firstEntry().Object.ID)
+				result.acceptRelay(relay, answer.Routing.Relay)
 			}
 			return result, nil
 		}
@@ -131,7 +136,7 @@ func (c *Client) askPending(ctx context.Context, pending *pendingQuery) (*view, 
 	query := pending.query
 	isLookup := len(query.Paths) == 1 || query.Digest != nil
 	// A renewed map comes from a random server, so that no server can keep a client on a false one.
-	plan := askPlan{isSmall: isLookup, isRandom: query.WithHolderMap && c.holders.Load() != nil, waits: pending.waits}
+	plan := askPlan{isSmall: isLookup, isRandom: query.WithHolderMap && c.holders.Load() != nil, waits: pending.waits, relay: pending.relay}
 	result, err := askFirst(ctx, c, plan, func(ctx context.Context, target *server) (*view, error) {
 		return c.sendQuery(ctx, target, pending)
 	})

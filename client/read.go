@@ -67,6 +67,8 @@ func (c *Client) Read(ctx context.Context, reference string, options ReadOptions
 
 func (c *Client) readTarget(ctx context.Context, target target, options ReadOptions, output io.Writer) (ReadResult, error) {
 	c.scheduleRefresh()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	resolved, err := c.resolveForRead(ctx, target, options)
 	if err != nil {
 		return ReadResult{}, err
@@ -80,13 +82,13 @@ func (c *Client) readTarget(ctx context.Context, target target, options ReadOpti
 			resolved, err = c.checkStaleClaim(ctx, target, options.Epoch, resolved, claim)
 		case errors.Is(err, ErrRetired) && target.path != "" && options.Epoch == 0:
 			// The bytes are retired, but the path may have been replaced and still be live.
-			resolved, err = c.resolveRemotely(ctx, target, 0, true)
+			resolved, err = c.resolveRemotely(ctx, target, 0, true, nil)
 			if err == nil && (result.ByteCount > 0 || !confirmPath) {
 				err = fmt.Errorf("%s: %w: the file was replaced during the read", target, ErrUnavailable)
 			}
 		case errors.Is(err, ErrUnavailable) && confirmPath && result.ByteCount == 0 && c.checkpoint().Header.Epoch > resolved.epoch:
 			// No holder of this version may be left to say that the path has changed.
-			current, resolveErr := c.resolveRemotely(ctx, target, options.Epoch, true)
+			current, resolveErr := c.resolveRemotely(ctx, target, options.Epoch, true, nil)
 			if resolveErr == nil && current.file.BLAKE3 == resolved.file.BLAKE3 {
 				return result, err
 			}
@@ -141,6 +143,7 @@ func (c *Client) readResolved(ctx context.Context, resolved resolution, options 
 		request.Path, request.Epoch = resolved.file.Path, resolved.epoch
 	}
 	request.Mirrors, request.Locator, request.StopsAtRetirement = resolved.mirrors, &c.locator, true
+	request.Relay = resolved.relay
 	if len(request.Mirrors) == 0 {
 		c.scheduleRefresh()
 		request.Mirrors = c.findCachedMirrors(resolved.file.BLAKE3)

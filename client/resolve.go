@@ -61,7 +61,7 @@ func (c *Client) Resolve(ctx context.Context, reference string, epoch uint64) (F
 	if err != nil {
 		return File{}, err
 	}
-	resolved, err := c.resolveRemotely(ctx, target, epoch, false)
+	resolved, err := c.resolveRemotely(ctx, target, epoch, false, nil)
 	return resolved.file, err
 }
 
@@ -72,6 +72,8 @@ type resolution struct {
 	epoch uint64
 	// mirrors is empty unless a server listed them.
 	mirrors []download.Mirror
+	// relay, if set, has the bytes of file.
+	relay *download.Relay
 }
 
 // resolveLocally returns the live file of target if the cache proves it under a confirmed checkpoint.
@@ -97,12 +99,12 @@ func (c *Client) resolveForRead(ctx context.Context, target target, options Read
 	if resolved, ok := c.resolveLocally(target); ok && options.Epoch == 0 && options.Range.Offset < resolved.file.Size {
 		return resolved, nil
 	}
-	return c.resolveRemotely(ctx, target, options.Epoch, true)
+	return c.resolveRemotely(ctx, target, options.Epoch, true, c.planRelay(ctx, target, options))
 }
 
 // resolveRemotely asks one server, and several operators unless its answer is a live, fresh file.
 // A read waits for servers that are starting, and gets mirrors unless the holder map has them.
-func (c *Client) resolveRemotely(ctx context.Context, target target, epoch uint64, isRead bool) (resolution, error) {
+func (c *Client) resolveRemotely(ctx context.Context, target target, epoch uint64, isRead bool, relay *relayPlan) (resolution, error) {
 	if !c.isConfirmed() {
 		defer c.epochs.waitForColdQuery(ctx)()
 	}
@@ -116,7 +118,7 @@ func (c *Client) resolveRemotely(ctx context.Context, target target, epoch uint6
 		return getAvailability(target, result.firstEntry(), manifest.NewestEpoch) == manifest.Readable
 	}
 	pending := c.prepareQuery(query, c.checkpoint(), nil)
-	pending.waits = isRead
+	pending.waits, pending.relay = isRead, relay
 	result, err := c.askPending(ctx, pending)
 	if err == nil && (!isFound(result) || !c.isConfirmed()) {
 		result, err = c.pollOperators(ctx, query, isFound)
@@ -149,7 +151,7 @@ func (c *Client) interpretLookup(target target, epoch uint64, result *view) (res
 	if availability == manifest.Retired && !entry.IsLiveAt(epoch) {
 		return resolution{}, &RetiredError{newFile(entry)}
 	}
-	return resolution{file: newFile(entry), epoch: result.header.Epoch, mirrors: convertMirrors(result.answer.Mirrors, protocol.MaxMirrorCount)}, nil
+	return resolution{file: newFile(entry), epoch: result.header.Epoch, mirrors: convertMirrors(result.answer.Mirrors, protocol.MaxMirrorCount), relay: result.relay}, nil
 }
 
 // getAvailability interprets entry, the result of looking up target as of epoch. A hash names its

@@ -82,6 +82,10 @@ func (l *serverList) planLookup(plan askPlan) download.Lookup {
 			lookup.PreferredURL = learned.nearSeed.URL // One map must not choose every server of a poll.
 		}
 	}
+	lookup.MayRelay = plan.relay != nil
+	if lookup.MayRelay && plan.relay.cache != nil && l.preferredURL == "" {
+		lookup.Mirrors, lookup.PreferredURL = append([]download.Mirror{*plan.relay.cache}, lookup.Mirrors...), plan.relay.cache.URL
+	}
 	if plan.isRandom {
 		lookup.Mirrors, lookup.PreferredURL = []download.Mirror{l.seeds[rand.IntN(len(l.seeds))]}, ""
 		if rand.IntN(2) == 0 {

@@ -24,6 +24,8 @@ type Routing struct {
 	Links []Link `cbor:"4,keyasint,omitempty"`
 	// Distances are those of the server that answers. They accompany Answer.Mirrors.
 	Distances []Distance `cbor:"5,keyasint,omitempty"`
+	// Relay is present only if the request has the result of [FormatRelayParameters].
+	Relay *RelayOffer `cbor:"8,keyasint,omitempty"`
 }
 
 // Distance is the round trip to a region.

@@ -85,8 +85,12 @@ func (h *Handler) buildAnswer(request *http.Request, encodedQuery []byte) (*prot
 		answer.Membership = state.Members
 	}
 	h.addMirrors(answer, query, trace)
-	if request.URL.RawQuery == protocol.RoutingParameter {
+	_, isRelayRequested := protocol.ParseRelayParameters(request.URL.RawQuery)
+	if isRelayRequested || request.URL.RawQuery == protocol.RoutingParameter {
 		h.addRouting(answer, trace)
+	}
+	if isRelayRequested {
+		answer.Routing.Relay = h.offerRelay(trace)
 	}
 	return answer, nil
 }

@@ -53,6 +53,21 @@ func (h *Handler) addRouting(answer *protocol.Answer, trace *protocol.Trace) {
 	answer.SetRouting(routing)
 }
 
+// offerRelay returns nil unless trace has found one live file of one piece, and this server is verified.
+func (h *Handler) offerRelay(trace *protocol.Trace) *protocol.RelayOffer {
+	if len(trace.Entries) != 1 {
+		return nil
+	}
+	entry, snapshot := trace.Entries[0], h.config.Snapshot()
+	if !entry.IsLive() || entry.Object.Size == 0 || entry.Object.Size > schedule.PieceSize {
+		return nil
+	}
+	if status := snapshot.Find(h.config.ServerKey); status == nil || !h.describeMirror(snapshot, status).Verified {
+		return nil
+	}
+	return &protocol.RelayOffer{ServerID: h.config.ServerKey, Path: entry.Path, ObjectID: entry.Object.ID}
+}
+
 func (h *Handler) listCaches(snapshot *audit.Snapshot) map[string][]schedule.Mirror {
 	if known := h.caches.Load(); known != nil && known.snapshot == snapshot {
 		return known.mirrors

@@ -99,6 +99,7 @@ func (g *Gateway) sendLocalSpan(r *request, response spanResponse) error {
 func (g *Gateway) beginSpan(r *request, response spanResponse) bool {
 	contentLength := int64(len(response.prefix)+content.ProofSize(response.file.Object.Size, response.span)) + response.span.Length
 	r.addContentType(binaryType)
+	r.addAnswerLength(response.prefix)
 	r.addHeader("Cache-Control", "no-store, no-transform")
 	r.writeHeader(http.StatusOK, contentLength)
 	if r.isHead {

@@ -12,10 +12,12 @@ import (
 	"net/netip"
 	"net/url"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/config"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
@@ -99,12 +101,20 @@ func (p *bufferPool) Get() []byte {
 
 func (p *bufferPool) Put(buffer []byte) { p.pool.Put((*[proxyBufferBytes]byte)(buffer)) }
 
-// isContentRequest reports whether the response to request carries the bytes of a file.
+// isContentRequest reports whether the response to request may carry the bytes of a file.
 func isContentRequest(request *http.Request) bool {
+	if isRelayRequest(request) {
+		return true
+	}
 	return request.Method == http.MethodGet && !strings.HasSuffix(request.URL.Path, "/") &&
 		slices.ContainsFunc([]string{download.ObjectsRoute, "/files/", "/blake3/", "/sha256/"}, func(prefix string) bool {
 			return strings.HasPrefix(request.URL.Path, prefix)
 		})
+}
+
+func isRelayRequest(request *http.Request) bool {
+	_, isRequested := protocol.ParseRelayParameters(request.URL.RawQuery)
+	return isRequested
 }
 
 // parseObjectRequest returns the query of a request for a proof and bytes.
@@ -117,12 +127,13 @@ func parseObjectRequest(request *http.Request) (query download.ObjectQuery, ok b
 // bodyEditor writes data, one part of a successful response's body, to output.
 type bodyEditor func(ctx context.Context, output http.ResponseWriter, data []byte) error
 
-// editBodies passes the successful responses to the selected requests through edit.
+// editBodies passes the successful responses to the selected requests through edit. It leaves the
+// answer to a lookup intact, so that the reader goes on to the bytes after it.
 func editBodies(isSelected func(*http.Request) bool, edit bodyEditor) middleware {
 	return func(next http.Handler) http.Handler {
 		return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			if isSelected(request) {
-				writer = &editingWriter{ResponseWriter: writer, ctx: request.Context(), edit: edit}
+				writer = &editingWriter{ResponseWriter: writer, ctx: request.Context(), edit: edit, isLookup: isRelayRequest(request)}
 			}
 			next.ServeHTTP(writer, request)
 		})
@@ -131,19 +142,32 @@ func editBodies(isSelected func(*http.Request) bool, edit bodyEditor) middleware
 
 type editingWriter struct {
 	http.ResponseWriter
-	ctx     context.Context
-	edit    bodyEditor
-	isError bool
+	ctx                context.Context
+	edit               bodyEditor
+	isLookup, isExempt bool
+	// answerLength is the number of bytes that still precede those of the file.
+	answerLength int
 }
 
 func (w *editingWriter) WriteHeader(status int) {
-	w.isError = status >= http.StatusMultipleChoices
+	w.answerLength, _ = strconv.Atoi(w.Header().Get(protocol.AnswerLengthHeader)) // It is 0 without the field.
+	w.isExempt = status >= http.StatusMultipleChoices || (w.isLookup && w.answerLength == 0)
 	w.ResponseWriter.WriteHeader(status)
 }
 
 func (w *editingWriter) Write(data []byte) (int, error) {
-	if w.isError || len(data) == 0 {
+	if w.isExempt {
 		return w.ResponseWriter.Write(data)
 	}
-	return len(data), w.edit(w.ctx, w.ResponseWriter, data)
+	answerLength := min(w.answerLength, len(data))
+	w.answerLength -= answerLength
+	var err error
+	if answerLength > 0 {
+		_, err = w.ResponseWriter.Write(data[:answerLength])
+		err = errors.Join(err, http.NewResponseController(w.ResponseWriter).Flush())
+	}
+	if err == nil && answerLength < len(data) {
+		err = w.edit(w.ctx, w.ResponseWriter, data[answerLength:])
+	}
+	return len(data), err
 }

@@ -42,25 +42,34 @@ func (c *Call) recordHeader(header schedule.Header) {
 
 // get sends request, and passes the response to consume on the calling goroutine.
 func (c *Call) get(ctx context.Context, request outgoingRequest, consume consumer) error {
-	return c.downloader.pool.get(ctx, c.Mirror.URL, request, c.recordConnection, func(header responseHeader, body io.Reader) error {
+	return c.downloader.pool.get(ctx, c.Mirror.URL, request, c.recordConnection, c.wrapConsumer(consume))
+}
+
+// wrapConsumer returns a consumer that first reports the header to the scheduler.
+func (c *Call) wrapConsumer(consume consumer) consumer {
+	return func(header responseHeader, body io.Reader) error {
 		c.recordHeader(header.Header)
 		return consume(header, body)
-	})
+	}
 }
 
 // Get sends a GET of route, which needs no escaping, over the connections that reads use, and
 // returns a body of at most maxBytes. It verifies nothing. A status other than 200 is a [*StatusError].
 func (c *Call) Get(ctx context.Context, route string, maxBytes int64) (data []byte, err error) {
 	err = c.get(ctx, routeRequest{route: route, maxBytes: maxBytes}, func(header responseHeader, body io.Reader) (err error) {
-		if header.status != http.StatusOK {
-			refusal := header.describeRefusal()
-			refusal.Text = readErrorText(body)
-			return refusal
-		}
-		data, err = readBody(&countedBody{body, c}, header.contentLength, maxBytes)
+		data, err = c.readAnswer(header, body, maxBytes)
 		return err
 	})
 	return data, err
+}
+
+func (c *Call) readAnswer(header responseHeader, body io.Reader, maxBytes int64) ([]byte, error) {
+	if header.status != http.StatusOK {
+		refusal := header.describeRefusal()
+		refusal.Text = readErrorText(body)
+		return nil, refusal
+	}
+	return readBody(&countedBody{body, c}, header.contentLength, maxBytes)
 }
 
 // countedBody reports the bytes of an answer to the scheduler.

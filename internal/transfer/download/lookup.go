@@ -32,6 +32,7 @@ type Lookup struct {
 	AnswerCount  int
 	ServiceTime  time.Duration
 	Waits        bool
+	MayRelay     bool
 }
 
 // Ask runs send on the servers that the scheduler chooses, concurrently if one is late. It passes
@@ -42,7 +43,7 @@ func Ask[T any](ctx context.Context, d *Downloader, lookup Lookup, send func(con
 	var neededCount atomic.Int64
 	neededCount.Store(int64(max(lookup.AnswerCount, 1)))
 	plan := jobPlan{
-		task:     schedule.Task{AnswerCount: lookup.AnswerCount, ServiceTime: lookup.ServiceTime, Waits: lookup.Waits, PreferredURL: lookup.PreferredURL},
+		task:     schedule.Task{AnswerCount: lookup.AnswerCount, ServiceTime: lookup.ServiceTime, Waits: lookup.Waits, MayRelay: lookup.MayRelay, PreferredURL: lookup.PreferredURL},
 		mirrors:  lookup.Mirrors,
 		onFinish: func(job *schedule.Job) { job.SetNeededCount(int(neededCount.Load())) },
 		send: func(ctx context.Context, call *Call) schedule.Result {

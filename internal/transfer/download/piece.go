@@ -40,6 +40,9 @@ func (p *piece) fetch(ctx context.Context) error {
 		task:    schedule.Task{Object: r.Object.ID, PieceIndex: p.span.Offset / PieceSize, ByteCount: p.span.Length, Read: &r.shared, Waits: true},
 		mirrors: r.Mirrors, send: p.sendRequest, onStep: p.handleStep,
 	}
+	if r.Relay != nil && p.span.Length == r.Object.Size && !r.Relay.isClaimed.Load() {
+		plan.task.PreferredURL, plan.mirrors = r.Relay.Mirror.URL, append([]Mirror{r.Relay.Mirror}, r.Mirrors...)
+	}
 	if r.Locator != nil {
 		plan.locate = r.locate
 	}
@@ -78,7 +81,12 @@ func (p *piece) sendRequest(ctx context.Context, call *Call) schedule.Result {
 	d.mutex.Lock()
 	p.responses = append(p.responses, response)
 	d.mutex.Unlock()
-	err := call.get(ctx, &response.query, response.readResponse)
+	var err error
+	if relay := p.read.Relay; relay.claimFor(call.Mirror, &response.query) {
+		err = relay.readResponse(ctx, call, response.readResponse)
+	} else {
+		err = call.get(ctx, &response.query, response.readResponse)
+	}
 	if err == nil {
 		return schedule.Result{}
 	}

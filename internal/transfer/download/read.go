@@ -39,6 +39,8 @@ type Request struct {
 	// Epoch is the epoch at which Path was resolved.
 	Epoch   uint64
 	Mirrors []Mirror
+	// Relay, if set, carries Object. Its mirror is asked first.
+	Relay *Relay
 	// Locator, if set, names further servers when Mirrors have all failed or are all late.
 	Locator Locator
 	// StopsAtRetirement ends the read, without a search or a wait for late mirrors, if one mirror

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/httpwire"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/schedule"
 )
 
@@ -18,6 +19,8 @@ type responseHeader struct {
 	status int
 	// contentLength is negative if it is unknown.
 	contentLength int64
+	// answerLength is 0 unless an object follows the answer to a lookup.
+	answerLength int64
 	// isLast is set if the mirror closes the connection after this response.
 	isLast     bool
 	epoch      uint64
@@ -35,6 +38,7 @@ func (h *responseHeader) parseFields(getField func(name string) string) {
 	}
 	h.epoch, h.CopyCount = parseNumber(EpochHeader, 64), int(parseNumber(SpreadHeader, 16))
 	h.retryAfter = time.Duration(parseNumber("Retry-After", 31)) * time.Second
+	h.answerLength = int64(parseNumber(protocol.AnswerLengthHeader, 31))
 	loadText := getField(LoadHeader)
 	load := ParseLoad(loadText)
 	h.Load, h.hasLoad = schedule.Load{Wait: load.Wait, FreeRate: load.FreeBytesPerSecond}, loadText != ""

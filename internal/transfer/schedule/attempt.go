@@ -39,6 +39,8 @@ type Header struct {
 	Load Load
 	// IsFetching means that the server has yet to fetch the bytes from a holder.
 	IsFetching bool
+	// IsRelayed means that the response began before the attempt, as the answer to a lookup.
+	IsRelayed bool
 	// CopyCount is the number of caches in the reader's region that should share the piece.
 	CopyCount int
 }
@@ -103,7 +105,7 @@ func (a *Attempt) RecordHeader(now time.Time, header Header) {
 		return
 	}
 	j, s, source := a.job, a.job.scheduler, a.server
-	if j.task.ServiceTime == 0 {
+	if j.task.ServiceTime == 0 && !header.IsRelayed {
 		s.distances.recordLatency(source, a.sentAt, now)
 	}
 	s.link.addStreams(now, 1)
@@ -181,7 +183,10 @@ func (a *Attempt) Finish(now time.Time, result Result) {
 	j.task.Wake()
 	target.err, target.isExhausted = result.Err, true
 	if result.Outcome == Delivered {
-		source.failure, source.failureCount, source.incompleteCount = nil, 0, 0
+		source.failure = nil
+		if !j.task.MayRelay { // The rest of that response may still fail.
+			source.failureCount, source.incompleteCount = 0, 0
+		}
 		source.idleCount++
 		j.neededCount--
 		for _, rival := range j.running {

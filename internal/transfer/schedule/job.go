@@ -43,6 +43,8 @@ type Task struct {
 	Deadline time.Time
 	// Waits makes the job wait for servers that are busy, starting or down. Otherwise it asks each once.
 	Waits bool
+	// MayRelay marks a lookup whose answer may be followed by the file's bytes, which another job reads.
+	MayRelay bool
 	// CanLocate means that the caller answers [Step.Locate].
 	CanLocate bool
 	// PreferredURL, if it is among the mirrors, is asked first.

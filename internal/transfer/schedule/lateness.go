@@ -75,7 +75,7 @@ func (a *Attempt) recordOvertaking(now time.Time, winner *Attempt) {
 // own link limits never is.
 func (a *Attempt) computeTransferDeadline(now time.Time) time.Time {
 	timeout := a.job.scheduler.computeResponseTimeout(a.server, false)
-	if a.job.isLookup() {
+	if a.job.isLookup() && !a.job.task.MayRelay {
 		timeout = max(timeout, minAnswerTime)
 	}
 	deadline := a.respondedAt.Add(max(a.transferTime, a.server.predictSlowStart(a.receivedBytes, smallestWindowBytes)) + timeout)

@@ -1,0 +1,58 @@
+package client
+
+import (
+	"context"
+	"crypto/sha256"
+	"os"
+	"strconv"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/schedule"
+)
+
+var relayMode = os.Getenv("MIRRORMESH_RELAY_MODE")
+
+var maxRelayFetchBytes, _ = strconv.ParseInt(os.Getenv("MIRRORMESH_RELAY_FETCH_BYTES"), 10, 64)
+
+// relayPlan makes the lookup of a read ask for the file's bytes too.
+type relayPlan struct {
+	// lifetime ends with the read, which closes the responses that it has not used.
+	lifetime context.Context
+	// cache, if set, is asked first. All readers of a region choose the same one for a path.
+	cache *Mirror
+}
+
+// planRelay returns nil unless options select the whole live file. ctx must end with the read.
+func (c *Client) planRelay(ctx context.Context, target target, options ReadOptions) *relayPlan {
+	if options.Epoch != 0 || options.Range != (Range{}) || relayMode == "" {
+		return nil
+	}
+	plan := &relayPlan{lifetime: ctx}
+	if relayMode != "nearest" {
+		key := sha256.Sum256([]byte(target.String()))
+		c.downloader.UseScheduler(func(scheduler *schedule.Scheduler) {
+			plan.cache = scheduler.FindRelay(time.Now(), key, relayMode == "connected")
+		})
+	}
+	return plan
+}
+
+// mayRelay reports whether mirror may be asked for bytes. The archive file does not say whether a
+// seed is verified, so one is asked only while its answer is also the only source of the holders.
+func (c *Client) mayRelay(mirror *Mirror) bool {
+	return mirror.Verified && (mirror.ID != signing.PublicKey{} || c.holders.Load() == nil)
+}
+
+// acceptRelay sets v.relay if relay, which may be nil, carries the file that v proves.
+func (v *view) acceptRelay(relay *download.Relay, offer *protocol.RelayOffer) {
+	if relay == nil || offer == nil || offer.ObjectID != v.firstEntry().Object.ID {
+		return
+	}
+	if relay.Mirror.ID == (signing.PublicKey{}) {
+		relay.Mirror.ID = offer.ServerID
+	}
+	v.relay = relay
+}
