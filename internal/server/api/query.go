@@ -38,7 +38,10 @@ func (h *Handler) buildAnswer(request *http.Request, encodedQuery []byte) (*prot
 	if err != nil {
 		return nil, &statusError{http.StatusBadRequest, err}
 	}
-	if query.Refresh || h.config.Ledger.Current().Header.Epoch < query.Epoch {
+	if err := h.catchUpWithClient(ctx, query.Epoch); err != nil {
+		return nil, err
+	}
+	if query.Refresh {
 		if err := h.refreshLedger(ctx, catchup.ScopeSample); err != nil {
 			return nil, err
 		}
