@@ -3,8 +3,6 @@ package client
 import (
 	"context"
 	"crypto/sha256"
-	"os"
-	"strconv"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
@@ -13,9 +11,9 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/schedule"
 )
 
-var relayMode = os.Getenv("MIRRORMESH_RELAY_MODE")
-
-var maxRelayFetchBytes, _ = strconv.ParseInt(os.Getenv("MIRRORMESH_RELAY_FETCH_BYTES"), 10, 64)
+// maxRelayFetchBytes bounds the unpopular files that a relay fetches, since their bytes are then sent twice.
+// See journal/relayed-lookups.md.
+const maxRelayFetchBytes = 256 << 10
 
 // relayPlan makes the lookup of a read ask for the file's bytes too.
 type relayPlan struct {
@@ -27,16 +25,14 @@ type relayPlan struct {
 
 // planRelay returns nil unless options select the whole live file. ctx must end with the read.
 func (c *Client) planRelay(ctx context.Context, target target, options ReadOptions) *relayPlan {
-	if options.Epoch != 0 || options.Range != (Range{}) || relayMode == "" {
+	if options.Epoch != 0 || options.Range != (Range{}) {
 		return nil
 	}
 	plan := &relayPlan{lifetime: ctx}
-	if relayMode != "nearest" {
-		key := sha256.Sum256([]byte(target.String()))
-		c.downloader.UseScheduler(func(scheduler *schedule.Scheduler) {
-			plan.cache = scheduler.FindRelay(time.Now(), key, relayMode == "connected")
-		})
-	}
+	key := sha256.Sum256([]byte(target.String()))
+	c.downloader.UseScheduler(func(scheduler *schedule.Scheduler) {
+		plan.cache = scheduler.FindRelay(time.Now(), key)
+	})
 	return plan
 }
 

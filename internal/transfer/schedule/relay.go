@@ -7,14 +7,10 @@ import (
 )
 
 // FindRelay returns the usable cache of the reader's region that ranks first for key, or nil.
-func (s *Scheduler) FindRelay(now time.Time, key content.ID, needsIdle bool) *Mirror {
+func (s *Scheduler) FindRelay(now time.Time, key content.ID) *Mirror {
 	for cache := range RankCaches(s.spreads.caches[s.Region()], key, 0) {
 		source := s.findServer(cache)
-		switch {
-		case s.isBlocked(cache) || source.isDown() || now.Before(source.distrustedUntil):
-		case needsIdle && source.idleCount == 0:
-			return nil
-		default:
+		if !s.isBlocked(cache) && !source.isDown() && !now.Before(source.distrustedUntil) {
 			return cache
 		}
 	}
