@@ -63,9 +63,6 @@ func (c *connection) serveRequests() (needsHandover bool) {
 	if secured, ok := c.stream.(*tls.Conn); ok && secured.HandshakeContext(c.server.draining) != nil {
 		return false
 	}
-	if c.serveHTTP2() {
-		return false
-	}
 	for {
 		headerLength, err := c.readHeader()
 		if err != nil || !c.parsed.Parse(string(c.unread[:headerLength])) {

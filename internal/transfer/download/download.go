@@ -47,8 +47,6 @@ type Options struct {
 	ArchiveID signing.Hash
 	// TLS overrides the system's roots for https mirrors.
 	TLS *tls.Config
-	// UsesHTTP2 reads over HTTP/2, which every mirror must then offer.
-	UsesHTTP2 bool
 	// DialContext, if set, opens every TCP connection, for example from a chosen local address.
 	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
 	// Parallelism bounds the pieces of one read that are in memory. The default is 32.
@@ -104,9 +102,6 @@ func (d *Downloader) Close() {
 	d.mutex.Unlock()
 	d.probes.Wait()
 	d.pool.closeIdle(0)
-	if d.pool.http2 != nil {
-		d.pool.http2.CloseIdleConnections()
-	}
 }
 
 // UseScheduler calls use with exclusive access to the scheduler.

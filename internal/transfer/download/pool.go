@@ -34,7 +34,6 @@ type connectionPool struct {
 	tlsConfig    *tls.Config
 	dialer       dialFunc
 	stallTimeout time.Duration
-	http2        *http.Transport
 	findProxy    func(*http.Request) (*url.URL, error)
 
 	mutex      sync.Mutex
@@ -58,9 +57,6 @@ func newConnectionPool(options Options) *connectionPool {
 		pool.tlsConfig = new(tls.Config)
 	}
 	pool.tlsConfig.NextProtos = []string{"http/1.1"}
-	if options.UsesHTTP2 {
-		pool.http2 = newHTTP2Transport(pool)
-	}
 	return pool
 }
 

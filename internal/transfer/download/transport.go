@@ -47,9 +47,6 @@ func (q *ObjectQuery) maxBodyLength() int64 { return q.Span.Length + content.Max
 // goroutine. It never follows a redirect. onConnection, if set, is called when a new connection is
 // ready, and reports whether the request is still needed.
 func (p *connectionPool) get(ctx context.Context, baseURL string, query outgoingRequest, onConnection func() bool, consume consumer) error {
-	if p.http2 != nil {
-		return p.getOverHTTP2(ctx, baseURL, query, consume)
-	}
 	if idle := p.takeIdle(baseURL); idle != nil {
 		if err := p.exchange(ctx, idle, query, consume); !isClosedByMirror(err) {
 			return err
