@@ -17,7 +17,7 @@ const (
 	// startTimeout is how long an admitted response counts as backlog while its source has no bytes.
 	startTimeout = time.Second
 	// burstDuration is the idle link time that may be used later. It covers a late timer.
-	burstDuration = 20 * time.Millisecond
+	burstDuration = 10 * time.Millisecond
 	// quantumDuration bounds the link time of one grant, and so the wait of the next flow.
 	quantumDuration = 10 * time.Millisecond
 	minQuantumBytes = 4 << 10

@@ -250,6 +250,10 @@ func (q *readRequest) sendResult(outcome scheduling.Outcome) {
 
 func (q *readRequest) enterReaderLink(byteCount int64) {
 	r, w := q.job.reader, q.job.reader.world
+	if packetBytes := int64(r.linkRate / 100); byteCount > packetBytes {
+		defer q.enterReaderLink(byteCount - packetBytes)
+		byteCount = packetBytes
+	}
 	r.linkBusyUntil = max(r.linkBusyUntil, w.now) + computeLinkTime(byteCount, r.linkRate)
 	w.runAfter(r.linkBusyUntil-w.now, func() {
 		q.receivedBytes += byteCount

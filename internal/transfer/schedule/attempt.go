@@ -108,7 +108,6 @@ func (a *Attempt) RecordHeader(now time.Time, header Header) {
 	if j.task.ServiceTime == 0 && !header.IsRelayed {
 		s.distances.recordLatency(source, a.sentAt, now)
 	}
-	s.link.addStreams(now, 1)
 	source.respondedAt, source.failure = now, nil
 	source.load, source.loadAt, source.loadBytes = header.Load, now, max(a.pendingBytes, 1)
 	a.respondedAt, a.progressAt, a.load, a.isFetching, a.isRacing = now, now, header.Load, header.IsFetching, false
@@ -125,13 +124,19 @@ func (a *Attempt) RecordBytes(now time.Time, byteCount, verifiedBytes int64) {
 		return
 	}
 	j, s, source := a.job, a.job.scheduler, a.server
-	s.link.recordBytes(now, source, byteCount)
+	if a.receivedBytes+byteCount >= minStreamBytes {
+		if a.receivedBytes < minStreamBytes {
+			s.link.addStreams(now, 1)
+		}
+		s.link.recordBytes(now, source, byteCount)
+		a.progressAt, j.progressAt = now, now
+	}
 	expectedBytes := min(byteCount, a.pendingBytes)
 	a.pendingBytes -= expectedBytes
 	source.pendingBytes -= expectedBytes
 	a.receivedBytes += byteCount
 	source.receivedBytes += byteCount
-	a.progressAt, j.progressAt, source.respondedAt = now, now, now
+	source.respondedAt = now
 	newBytes := a.Offset + verifiedBytes - j.verifiedBytes
 	if newBytes <= 0 {
 		if verifiedBytes-a.usefulBytes > max(a.reservedBytes, maxBytesInTransit) && len(j.running) > 1 {
@@ -235,11 +240,13 @@ func (a *Attempt) cancel(now time.Time) {
 
 // abandon ends the attempt, and charges the bytes that the server has probably sent already.
 func (a *Attempt) abandon(now time.Time) {
-	if a.hasResponse() {
-		a.end(now, a.predictBytesInTransit(now))
-	} else {
-		a.end(now, max(a.reservedBytes-requestBytes, 0))
+	lostBytes := min(max(a.reservedBytes-requestBytes, 0), a.pendingBytes)
+	if a.hasResponse() && (a.reservedBytes == 0 || a.receivedBytes == 0) {
+		// The share of its time so far that one round trip makes up is the chance that the rest is on its way.
+		roundTrip := a.server.predictRoundTrip()
+		lostBytes = a.pendingBytes * int64(roundTrip) / int64(roundTrip+now.Sub(a.respondedAt)+a.load.Wait)
 	}
+	a.end(now, min(lostBytes, maxBytesInTransit))
 }
 
 // end removes the attempt from its job, learns its server's rate and settles its reservation.
@@ -249,8 +256,10 @@ func (a *Attempt) end(now time.Time, lostBytes int64) {
 	j.running = slices.DeleteFunc(j.running, func(other *Attempt) bool { return other == a })
 	j.setSearchState(a.candidate, unasked)
 	source.pendingBytes -= a.pendingBytes
-	if a.hasResponse() {
+	if a.receivedBytes >= minStreamBytes {
 		s.link.addStreams(now, -1)
+	}
+	if a.hasResponse() {
 		a.measureRate(now)
 	}
 	if !j.isLookup() {

@@ -6,12 +6,12 @@ const (
 	// requestBytes is the cost of a request apart from its body, and the assumed size of a lookup's answer.
 	requestBytes = 16 << 10
 	// maxBytesInTransit is what a server is assumed to send before a cancellation reaches it.
-	maxBytesInTransit = 256 << 10
+	maxBytesInTransit = 512 << 10
 	// initialBudgetBytes lets a new reader hedge one piece at a time.
 	initialBudgetBytes = maxBytesInTransit + 4*requestBytes
 	maxBudgetBytes     = 8 << 20
 	// A job earns one byte for each budgetDivisor bytes that it asks for, and one request for each requestsPerHedge jobs.
-	budgetDivisor    = 32
+	budgetDivisor    = 64
 	requestsPerHedge = 10
 	// budgetBytesPerSecond lets a reader without new jobs leave a server that trickles.
 	budgetBytesPerSecond = 4 << 10

@@ -3,6 +3,7 @@ package schedule
 import (
 	"container/heap"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
@@ -19,6 +20,8 @@ type Read struct {
 	// ByteCount is the size of the whole read.
 	ByteCount     int64
 	verifiedBytes int64
+	// refusal, if not nil, made one job give up before the read had begun. It ends the others too.
+	refusal *Failure
 	// progressAt is when any of its jobs last received bytes.
 	progressAt time.Time
 }
@@ -116,6 +119,8 @@ type Job struct {
 	search        *search
 	// copyCount is the number of caches among the candidates.
 	copyCount int
+	// hasBegun is the last value of Read.hasBegun that the job has seen.
+	hasBegun bool
 	// limitError says which of the reader's own limits stopped the job.
 	limitError error
 
@@ -174,6 +179,9 @@ func (j *Job) ListFailures() (failures []Failure, limitError error) {
 		if err != nil {
 			failures = append(failures, Failure{*next.mirror, err})
 		}
+	}
+	if refusal := j.task.Read.refusal; refusal != nil && !slices.Contains(failures, *refusal) {
+		failures = append(failures, *refusal)
 	}
 	return failures, j.limitError
 }

@@ -1,14 +1,15 @@
 package schedule
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // A server is silent when it has sent nothing for silenceFactor response timeouts, and at least
 // for minSilenceTime. A request beside a silent one wastes no bytes.
 const (
 	silenceFactor  = 4
 	minSilenceTime = time.Second
-	// transitFactor is the number of round trips for which a slow response continues beside its replacement.
-	transitFactor = 3
 	// minAnswerTime is the time that the body of a lookup may take.
 	minAnswerTime = 250 * time.Millisecond
 )
@@ -30,30 +31,39 @@ func (a *Attempt) assess(now time.Time, outlook *forecast, wakeAt *time.Time) {
 		*wakeAt = minTime(*wakeAt, due)
 		return
 	}
-	switch {
-	case a.hasResponse():
+	if a.hasResponse() {
 		outlook.remainingTime = min(outlook.remainingTime, a.predictRemainingTime(now))
-		outlook.hedgeBytes = max(outlook.hedgeBytes, requestBytes+transitFactor*a.predictBytesInTransit(now))
-	case a.isSilent(now, deadline):
+	}
+	switch {
+	case !a.isSilent(now, deadline):
+		outlook.hedgeBytes = max(outlook.hedgeBytes, a.computeHedgeCost())
+	case !a.hasResponse():
 		outlook.silentCount++
 		if !a.server.respondedAt.After(a.sentAt) {
 			a.server.markDown(now, errNoResponse)
 		}
-	case a.job.isLookup():
-		outlook.hedgeBytes = max(outlook.hedgeBytes, requestBytes)
-	default:
-		outlook.hedgeBytes = max(outlook.hedgeBytes, requestBytes+min(a.pendingBytes, maxBytesInTransit))
 	}
 }
 
-// isSilent reports whether an attempt that missed its deadline will probably send nothing. Other
-// requests can show that early, unless such conclusions have overdrawn the budget.
+// computeHedgeCost returns the bytes that a request beside this one may waste.
+func (a *Attempt) computeHedgeCost() int64 {
+	if a.job.isLookup() {
+		return requestBytes + min(a.receivedBytes, maxBytesInTransit) // A second answer starts at its first byte.
+	}
+	return requestBytes + min(a.pendingBytes, maxBytesInTransit)
+}
+
+// isSilent reports whether an attempt that missed its deadline will probably send next to nothing.
+// Other requests can show that early, unless such conclusions have overdrawn the budget.
 func (a *Attempt) isSilent(now, deadline time.Time) bool {
-	if a.server.isDown() && a.job.scheduler.budget.balance >= 0 {
+	s := a.job.scheduler
+	isDiscredited := a.server.isDown() || a.server.incompleteAt.After(a.startedAt)
+	if isDiscredited && a.receivedBytes < minStreamBytes && s.budget.balance >= 0 {
 		return true
 	}
-	timeout := deadline.Sub(a.sentAt) - a.job.task.ServiceTime
-	return now.Sub(deadline) >= max(minSilenceTime, silenceFactor*timeout)-timeout
+	timeout := s.computeResponseTimeout(a.server, a.needsConnection)
+	isOverdue := now.Sub(deadline) >= max(minSilenceTime, silenceFactor*timeout)-timeout
+	return isOverdue && (!a.hasResponse() || a.measureOwnRate(now)*timeout.Seconds() < requestBytes)
 }
 
 // recordOvertaking is called when winner has delivered bytes that a has not. If winner started later,
@@ -78,7 +88,9 @@ func (a *Attempt) computeTransferDeadline(now time.Time) time.Time {
 	if a.job.isLookup() && !a.job.task.MayRelay {
 		timeout = max(timeout, minAnswerTime)
 	}
-	deadline := a.respondedAt.Add(max(a.transferTime, a.server.predictSlowStart(a.receivedBytes, smallestWindowBytes)) + timeout)
+	// Smaller responses that arrive later prolong the announced wait.
+	wait := min(a.load.Wait, cmp.Or(a.MaxWait, maxNewReadWait)) * 3 / 2
+	deadline := a.respondedAt.Add(max(a.transferTime, a.server.predictSlowStart(a.receivedBytes, smallestWindowBytes)) + wait + timeout)
 	if !now.Before(deadline) && a.isLimitedByLink(now) {
 		return maxTime(deadline, a.progressAt.Add(timeout))
 	}
@@ -101,20 +113,6 @@ func (a *Attempt) predictRemainingTime(now time.Time) time.Duration {
 		return max(elapsed, a.load.Wait-elapsed)
 	}
 	return max(computeTransferTime(a.pendingBytes, a.measureOwnRate(now)), now.Sub(a.progressAt))
-}
-
-// predictBytesInTransit returns what the server sends in one round trip, or has sent into the queue
-// before the reader's link.
-func (a *Attempt) predictBytesInTransit(now time.Time) int64 {
-	if a.job.isLookup() {
-		return min(a.receivedBytes, maxBytesInTransit) / transitFactor // A second answer starts at its first byte.
-	}
-	queueDelay := a.job.scheduler.link.predictQueueDelay()
-	byteCount := a.measureOwnRate(now) * (a.server.predictRoundTrip() + queueDelay).Seconds()
-	if queueDelay > a.server.predictRoundTrip() {
-		byteCount = max(byteCount, 2*queuedBytesPerStream)
-	}
-	return int64(min(byteCount, float64(min(a.pendingBytes, maxBytesInTransit))))
 }
 
 // measureRate corrects the server's rate by all that it sent during this response, complete or not.

@@ -38,8 +38,8 @@ func TestNewReaderHedgesFewOfItsPieces(t *testing.T) {
 			job.Poll(f.now)
 		}
 	}
-	if actual := f.Statistics().HedgeCount; actual != 2 {
-		t.Errorf("hedgeCount=%d after 2 s without a response, expected the 2 that the budget covers", actual)
+	if actual := f.Statistics().HedgeCount; actual != 1 {
+		t.Errorf("hedgeCount=%d after 2 s without a response, expected the 1 that the budget covers", actual)
 	}
 }
 

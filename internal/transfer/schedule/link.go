@@ -8,6 +8,10 @@ const (
 	// A sample of the link's rate ends after linkSampleBytes, or after linkSampleTime of receiving.
 	linkSampleBytes = 2 << 20
 	linkSampleTime  = 250 * time.Millisecond
+	// maxBusyGap is the longest time between the packets of a saturated link.
+	maxBusyGap = 50 * time.Millisecond
+	// minStreamBytes make a response a stream. One that waits at its server, or trickles, does not load the link.
+	minStreamBytes = 1 << 10
 	// The admission window is what the link carries in windowTime, within these bounds.
 	windowTime     = 2 * time.Second
 	minWindowBytes = 4 * PieceSize
@@ -22,8 +26,8 @@ type link struct {
 	// capacity is the highest recent rate, in bytes a second.
 	capacity   float64
 	isMeasured bool
-	// busyTime is the total time with a stream.
-	busyTime time.Duration
+	// recentRate is that of the latest sample, complete or not.
+	recentRate float64
 	// streamCount is the number of responses whose body is being received.
 	streamCount int
 	counters    linkCounters
@@ -49,9 +53,8 @@ type linkSample struct {
 }
 
 func (l *link) advance(now time.Time) {
-	if l.streamCount > 0 {
-		l.busyTime += now.Sub(l.updatedAt)
-		l.sample.busyTime += now.Sub(l.updatedAt)
+	if gap := now.Sub(l.updatedAt); l.streamCount > 0 && gap <= maxBusyGap {
+		l.sample.busyTime += gap
 	} else {
 		l.sample.hasIdleTime = l.sample.byteCount > 0
 	}
@@ -75,10 +78,11 @@ func (l *link) recordBytes(now time.Time, source *server, byteCount int64) {
 		sample.firstServer = source
 	}
 	sample.hasSecondServer = sample.hasSecondServer || source != sample.firstServer
-	if sample.busyTime <= 0 || (sample.byteCount < linkSampleBytes && sample.busyTime < linkSampleTime) {
+	rate := float64(sample.byteCount) / max(sample.busyTime, time.Millisecond).Seconds()
+	l.recentRate = rate
+	if sample.byteCount < linkSampleBytes && sample.busyTime < linkSampleTime {
 		return
 	}
-	rate := float64(sample.byteCount) / sample.busyTime.Seconds()
 	isSaturated := sample.busyTime >= linkSampleTime && sample.hasSecondServer && !sample.hasIdleTime
 	if rate > l.capacity || (isSaturated && !l.isMeasured) {
 		l.capacity, l.isMeasured = rate, true
@@ -99,8 +103,8 @@ func (l *link) isBottleneck(start linkCounters, elapsed time.Duration, byteCount
 // link is measured, it may be as slow as the bytes so far suggest.
 func (l *link) predictQueueDelay() time.Duration {
 	rate := l.capacity
-	if !l.isMeasured && l.counters.receivedBytes >= queuedBytesPerStream && l.busyTime > 0 {
-		rate = min(rate, float64(l.counters.receivedBytes)/l.busyTime.Seconds())
+	if !l.isMeasured && l.recentRate > 0 {
+		rate = min(rate, l.recentRate)
 	}
 	return min(computeTransferTime(int64(l.streamCount)*queuedBytesPerStream, rate), maxQueueDelay)
 }

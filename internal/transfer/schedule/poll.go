@@ -35,6 +35,9 @@ func (j *Job) Poll(now time.Time) Step {
 	if j.neededCount <= 0 {
 		return Step{State: Complete}
 	}
+	if j.task.Read.refusal != nil {
+		return Step{State: Exhausted}
+	}
 	if j.isQueued() {
 		return j.pollQueued(now)
 	}
@@ -62,6 +65,7 @@ func (j *Job) Poll(now time.Time) Step {
 func (j *Job) startAttempts(now time.Time, outlook *forecast, step *Step) {
 	s := j.scheduler
 	j.addCaches(now)
+	j.reopenBusyCandidates()
 	targetCount := j.neededCount
 	if outlook.timelyCount == 0 && outlook.respondingCount == 0 {
 		targetCount = min(max(targetCount, j.fruitlessCount+outlook.silentCount-serialAttemptCount), maxBatchSize)
@@ -112,12 +116,14 @@ func isWorthMoving(remainingTime time.Duration, alternative choice) bool {
 func (j *Job) handleNoCandidate(now time.Time, outlook *forecast, step *Step) {
 	step.State = Waiting
 	pendingCount, busyCount := 0, 0
+	var lastBusy *candidate
 	for _, next := range j.candidates {
 		if j.isPending(now, next) {
 			pendingCount++
 		}
 		if next.isBusy {
 			busyCount++
+			lastBusy = next
 		}
 	}
 	// An overload or a slow transfer must not send a request to every server. One busy server may be lying.
@@ -132,6 +138,9 @@ func (j *Job) handleNoCandidate(now time.Time, outlook *forecast, step *Step) {
 		}
 	case pendingCount+len(j.running)+j.locatingCount == 0:
 		step.State = Exhausted
+		if lastBusy != nil && !j.task.Read.hasBegun() {
+			j.task.Read.refusal = &Failure{*lastBusy.mirror, lastBusy.err}
+		}
 	}
 }
 

@@ -72,3 +72,14 @@ func (j *Job) scheduleRetry(now time.Time, target *candidate, result Result) {
 	target.isExhausted = !j.task.Waits || now.Add(delay).After(deadline)
 	target.retryAt = now.Add(delay + time.Duration(config.Random.Int64N(int64(min(delay, time.Minute)/4))))
 }
+
+// reopenBusyCandidates returns to the busy servers that the job gave up before its read had begun.
+func (j *Job) reopenBusyCandidates() {
+	if j.hasBegun || !j.task.Read.hasBegun() {
+		return
+	}
+	j.hasBegun = true
+	for _, next := range j.candidates {
+		next.isExhausted = next.isExhausted && !next.isBusy
+	}
+}
