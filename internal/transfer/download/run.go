@@ -55,6 +55,7 @@ func (d *Downloader) runJob(ctx context.Context, plan jobPlan) error {
 		step := job.Poll(time.Now())
 		d.startProbes(step.Probes)
 		d.mutex.Unlock()
+		run.applyStep(ctx, step) // Before onStep, which may block on the output.
 		var err error
 		if plan.onStep != nil {
 			err = plan.onStep(step.State)
@@ -65,7 +66,6 @@ func (d *Downloader) runJob(ctx context.Context, plan jobPlan) error {
 		case err != nil || step.State == schedule.Complete:
 			return err
 		}
-		run.applyStep(ctx, step)
 		timer.Reset(time.Until(step.WakeAt))
 		select {
 		case <-woken:

@@ -21,8 +21,8 @@ type spanResponse struct {
 
 	proof, buffer *buffer
 	epoch         uint64
-	// verifiedBytes is the length of the verified prefix of buffer. The Downloader's mutex guards it,
-	// and once it is positive, the other fields no longer change.
+	// verifiedBytes is the length of the verified prefix of buffer. The Downloader's mutex guards it.
+	// Once it is positive, that mutex guards buffer too, and the other fields no longer change.
 	verifiedBytes int64
 }
 
@@ -57,7 +57,24 @@ func (s *spanResponse) readResponse(header responseHeader, body io.Reader) error
 	if err != nil {
 		return &wrongBytesError{span.Offset, err}
 	}
-	return s.readGroups(body, verifier)
+	err = s.readGroups(body, verifier)
+	if err != nil {
+		s.call.updateAttempt(func(time.Time) { s.trimBuffer() })
+	}
+	return err
+}
+
+// trimBuffer keeps only the verified bytes, so that the failed responses of a piece do not each retain its length.
+func (s *spanResponse) trimBuffer() {
+	if s.verifiedBytes == 0 {
+		s.buffer.release()
+		s.buffer = nil
+		return
+	}
+	// The output may still read the old buffer, so that does not return to its pool.
+	trimmed := acquireBuffer(int(s.verifiedBytes))
+	copy(trimmed.data, s.buffer.data)
+	s.buffer = trimmed
 }
 
 // readGroups verifies groups as they arrive, while they are in the CPU's cache.

@@ -5,7 +5,7 @@ import "time"
 const (
 	// tieBreakShare is the random part of a prediction, so that readers do not all choose one server.
 	tieBreakShare = 0.1
-	// minDownWait is how long a job waits for a server that was silent before the job began.
+	// minDownWait is how long a job waits in its last stage for a server that was silent before the job began.
 	minDownWait = 2 * time.Second
 )
 
@@ -135,7 +135,7 @@ func (j *Job) isPending(now time.Time, next *candidate) bool {
 	case !source.notReadyAt.Before(j.startedAt):
 		return now.Sub(j.admittedAt) < maxNotReadyWait
 	}
-	return now.Sub(source.downSince) < j.scheduler.config.StallTimeout || now.Sub(j.admittedAt) < minDownWait
+	return now.Sub(source.downSince) < j.scheduler.config.StallTimeout || now.Sub(maxTime(j.admittedAt, j.locatingSince)) < minDownWait
 }
 
 // reopenCandidates lets the job ask every exhausted candidate again, other than failed.

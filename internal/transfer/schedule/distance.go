@@ -61,6 +61,9 @@ func (t *distanceTable) findRegion(name string) *region {
 
 func (t *distanceTable) moveServer(moved *server, name string) {
 	moved.region.samples = slices.DeleteFunc(moved.region.samples, func(other *server) bool { return other == moved })
+	if moved.roundTrip > 0 && len(moved.region.samples) == 0 && moved.region.name != "" {
+		moved.region.roundTrip = 0 // No server may be in that region, and then no request would correct it.
+	}
 	moved.region = t.findRegion(name)
 	if moved.roundTrip > 0 {
 		moved.region.addSample(moved)
@@ -138,10 +141,14 @@ func (s *Scheduler) Distances() (distances []protocol.Distance) {
 
 // AssumeDistances takes the distances of a server in the region origin, for the regions of which nothing is known.
 func (s *Scheduler) AssumeDistances(origin string, distances []protocol.Distance) {
-	nearest := s.distances.findRegion(origin).roundTrip
+	// A reported region must not become the nearest, since it may not exist.
+	nearest := max(s.distances.findRegion(origin).roundTrip, s.distances.findRegion(s.Region()).roundTrip)
+	if nearest == 0 {
+		return
+	}
 	for _, distance := range distances[:min(len(distances), maxRegionCount)] {
 		if known := s.distances.findRegion(distance.Region); known.name != "" && known.roundTrip == 0 {
-			known.roundTrip = max(min(distance.RoundTrip, 2*maxPlausibleRoundTrip), 2*nearest, time.Microsecond)
+			known.roundTrip = max(min(distance.RoundTrip, 2*maxPlausibleRoundTrip), 2*nearest)
 		}
 	}
 }

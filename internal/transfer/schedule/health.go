@@ -8,6 +8,8 @@ const (
 	// probeSpacing bounds the probes of a reader that finds every server down to 500 a second.
 	probeSpacing    = 2 * time.Millisecond
 	minProbeTimeout = 2 * time.Second
+	// maxUrgentProbeInterval overrides probeSpacing, so that a probe precedes the end of minDownWait.
+	maxUrgentProbeInterval = minDownWait * 3 / 4
 	// maxFailureBackoff bounds the time before the first probe of a server that keeps failing requests.
 	maxFailureBackoff = time.Minute
 	// distrustDuration is how long a server that failed a verification is asked last.
@@ -50,7 +52,7 @@ type Probe struct {
 func (s *Scheduler) appendProbe(probes []Probe, now time.Time, target *server, isUrgent bool) []Probe {
 	due := target.nextProbeAt
 	if isUrgent {
-		due = target.probedAt.Add(max(minProbeInterval, time.Duration(len(s.servers))*probeSpacing))
+		due = target.probedAt.Add(min(max(minProbeInterval, time.Duration(len(s.servers))*probeSpacing), maxUrgentProbeInterval))
 	}
 	if target.isProbing || now.Before(due) {
 		return probes
