@@ -15,6 +15,9 @@ const (
 	drainGain, steadyGain, growthPerSecond = 0.5, 0.9, 1.1
 	// estimateLifetime ends an estimate that the link has not confirmed again.
 	estimateLifetime = 30 * time.Second
+	// A first estimate needs confirmationCount saturated samples in a row. A burst of inbound bytes, or a
+	// pause of the process, looks like saturation for a shorter time.
+	confirmationCount = 4
 	// minCapacity, in bytes per second, keeps an outage from stopping all responses afterwards.
 	minCapacity = 128 << 10
 )
@@ -32,9 +35,10 @@ type Sample struct {
 // readers on slow links cause only the first, and other traffic only the second. The delivery
 // rate of a saturated link is its capacity. The zero value has no estimate.
 type Estimator struct {
-	capacity    float64
-	saturatedAt time.Time
-	isDraining  bool
+	capacity       float64
+	saturatedAt    time.Time
+	isDraining     bool
+	saturatedCount int
 }
 
 // IsBacklogged reports whether sample suggests saturation, so that the peers have to be probed.
@@ -48,6 +52,11 @@ func (e *Estimator) IsBacklogged(now time.Time, sample Sample) bool {
 
 // Observe applies sample. isSaturated means that IsBacklogged held and most peers were delayed.
 func (e *Estimator) Observe(now time.Time, sample Sample, isSaturated bool) {
+	e.saturatedCount++
+	if !isSaturated {
+		e.saturatedCount = 0
+	}
+	isSaturated = isSaturated && (e.Rate(now) > 0 || e.saturatedCount >= confirmationCount)
 	if isSaturated {
 		capacity := max(sample.DeliveredBytesPerSecond, minCapacity)
 		if e.isDraining {

@@ -56,8 +56,21 @@ func TestSlowReadersOrDelayedPeersAloneDoNotLowerTheRate(t *testing.T) {
 func TestEstimateExpires(t *testing.T) {
 	var estimator Estimator
 	now := time.Unix(1000, 0)
-	estimator.Observe(now, Sample{BacklogBytes: 1 << 20}, true)
+	for range confirmationCount {
+		estimator.Observe(now, Sample{BacklogBytes: 1 << 20}, true)
+	}
 	if before, after := estimator.Rate(now), estimator.Rate(now.Add(estimateLifetime+1)); before == 0 || after != 0 {
 		t.Errorf("Rate = %d and then %d, expected an estimate and then 0", before, after)
+	}
+}
+
+func TestBriefSaturationSetsNoRate(t *testing.T) {
+	var estimator Estimator
+	now := time.Unix(1000, 0)
+	for index := range 100 {
+		estimator.Observe(now, Sample{BacklogBytes: 1 << 20}, index%3 != 0)
+	}
+	if actual := estimator.Rate(now); actual != 0 {
+		t.Errorf("Rate = %d, expected 0", actual)
 	}
 }

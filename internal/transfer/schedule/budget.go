@@ -8,10 +8,11 @@ const (
 	// maxBytesInTransit is what a server is assumed to send before a cancellation reaches it.
 	maxBytesInTransit = 512 << 10
 	// initialBudgetBytes lets a new reader hedge one piece at a time.
-	initialBudgetBytes = maxBytesInTransit + 4*requestBytes
-	maxBudgetBytes     = 8 << 20
+	initialBudgetBytes   = maxBytesInTransit + 4*requestBytes
+	maxSmallRequestBytes = maxBytesInTransit/2 + requestBytes
+	maxBudgetBytes       = 8 << 20
 	// A job earns one byte for each budgetDivisor bytes that it asks for, and one request for each requestsPerHedge jobs.
-	budgetDivisor    = 64
+	budgetDivisor    = 32
 	requestsPerHedge = 10
 	// budgetBytesPerSecond lets a reader without new jobs leave a server that trickles.
 	budgetBytesPerSecond = 4 << 10
@@ -30,13 +31,18 @@ func (b *budget) recordJob(byteCount int64) {
 	b.add(byteCount/budgetDivisor + requestBytes/requestsPerHedge)
 }
 
-// tryReserve takes byteCount if the balance covers it.
+// tryReserve takes byteCount if the balance covers it. A small request may overdraw it, so that
+// the hedges of large ones, which gain less for each byte, do not prevent its own.
 func (b *budget) tryReserve(now time.Time, byteCount int64) bool {
 	if !b.updatedAt.IsZero() && b.balance < initialBudgetBytes {
 		b.balance = min(b.balance+int64(now.Sub(b.updatedAt).Seconds()*budgetBytesPerSecond), initialBudgetBytes)
 	}
 	b.updatedAt = now
-	if b.balance < byteCount {
+	available := b.balance
+	if byteCount <= maxSmallRequestBytes {
+		available += initialBudgetBytes
+	}
+	if available < byteCount {
 		return false
 	}
 	b.balance -= byteCount
