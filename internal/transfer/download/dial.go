@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"sync/atomic"
 
 	"golang.org/x/net/proxy"
 )
@@ -22,6 +23,8 @@ type endpoint struct {
 	proxy *url.URL
 	// requestPrefix and requestSuffix surround a request's route. Further fields may follow.
 	requestPrefix, requestSuffix string
+	// pendingCount counts the pending connections within reservedPendingCount.
+	pendingCount atomic.Int32
 }
 
 func newEndpoint(baseURL string, findProxy func(*http.Request) (*url.URL, error)) (*endpoint, error) {
@@ -84,7 +87,7 @@ func (f dialFunc) Dial(network, address string) (net.Conn, error) {
 func (p *connectionPool) dial(ctx context.Context, target *endpoint) (*connection, error) {
 	ctx, cancel := context.WithTimeout(ctx, p.stallTimeout)
 	defer cancel()
-	direct := p.dialer
+	direct := target.limitPending(p.dialer)
 	var dialer proxy.ContextDialer = direct
 	firstHop := target.url
 	if target.proxy != nil && isSOCKS(target.proxy) {

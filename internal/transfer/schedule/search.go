@@ -15,6 +15,9 @@ const (
 	holderLifetime = 30 * time.Second
 	// maxSearchRequestCount bounds the requests of the unexpired searches.
 	maxSearchRequestCount = 4096
+	// A search reserves a request to every server once it has asked unreservedServerCount. Searches that
+	// begin together would otherwise all pass maxSearchRequestCount.
+	unreservedServerCount = 32
 )
 
 var errTooManySearches = fmt.Errorf("the other servers were not asked: recent searches have sent requestCount=%d", maxSearchRequestCount)
@@ -33,6 +36,8 @@ type search struct {
 	// holder is nil until a server has sent verified bytes.
 	holder    *Mirror
 	expiresAt time.Time
+	// reservedCount is 0 while the search may ask only unreservedServerCount servers.
+	reservedCount int
 }
 
 type searchTable map[content.ID]*search
@@ -79,7 +84,30 @@ func (j *Job) findSearchState(target *candidate) searchState {
 	if target.tier != searchedTier || (j.search.holder != nil && j.search.holder.URL == target.mirror.URL) {
 		return unasked
 	}
-	return j.search.states[target.server]
+	state, isKnown := j.search.states[target.server]
+	if !isKnown && len(j.search.states) >= unreservedServerCount && !j.tryReserveSearch() {
+		return absent
+	}
+	return state
+}
+
+// tryReserveSearch reports whether the job's search may ask every server.
+func (j *Job) tryReserveSearch() bool {
+	if j.search.reservedCount > 0 || j.limitError != nil {
+		return j.search.reservedCount > 0
+	}
+	reservedCount := 0
+	for _, other := range j.scheduler.searches {
+		if other.holder == nil {
+			reservedCount += other.reservedCount
+		}
+	}
+	if reservedCount >= maxSearchRequestCount {
+		j.limitError = errTooManySearches
+		return false
+	}
+	j.search.reservedCount = len(j.candidates)
+	return true
 }
 
 func (j *Job) setSearchState(target *candidate, state searchState) {
