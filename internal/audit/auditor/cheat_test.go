@@ -224,7 +224,7 @@ func TestOnlyMajorityIsInheritedAndMinorityCannotExtendIt(t *testing.T) {
 				time.Sleep(90 * time.Second) // One round for the accusation, one for the inherited verdict, and their delivery.
 				m.servers[2].rewriteAttestation.Store(nil)
 				m.checkThroughout(8*time.Minute, func() error { return m.checkState(honest, audit.Unverified, []int{0}) })
-				m.servers[0].holdings.edit(func(h *fakeHoldings) { h.fetches = true })
+				m.servers[0].holdings.edit(func(h *fakeHoldings) { h.fetches = outcome == attestation.OutcomeFalseProgress })
 				m.waitUntil(4*time.Minute, isVerified)
 				m.checkThroughout(time.Minute, isVerified)
 			})

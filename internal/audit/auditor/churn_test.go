@@ -108,7 +108,7 @@ func (m *testMesh) hasViolationMajority(observer, server int) bool {
 	for _, auditor := range auditors {
 		if latest, found := m.servers[observer].gossip.Latest(m.archive.ServerKeys[auditor].Public()); found {
 			verdict := latest.Statement().FindVerdict(server)
-			if verdict != nil && verdict.Outcome >= attestation.OutcomeFalseProgress {
+			if verdict != nil && verdict.Outcome >= attestation.OutcomeFalseProgress && verdict.Outcome <= attestation.OutcomeFalseReceipt {
 				failingCount++
 			}
 		}

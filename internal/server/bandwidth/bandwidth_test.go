@@ -46,8 +46,8 @@ func TestRateIsSharedAndABacklogIsRefused(t *testing.T) {
 			t.Errorf("Admit = %v, %v; expected 5s and ErrBusy", wait, err)
 		}
 		readers.Wait()
-		if actual := time.Since(start).Round(100 * time.Millisecond); actual != 5*time.Second {
-			t.Errorf("5 MB took %v, expected 5s", actual)
+		if actual := time.Since(start).Round(time.Millisecond); actual != 4980*time.Millisecond {
+			t.Errorf("the last 20 kB of 5 MB were granted after %v, expected 4.98s", actual)
 		}
 		if _, _, err := limiter.Admit(response); err != nil {
 			t.Errorf("Admit after the backlog: %v", err)

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"sync"
 	"testing"
@@ -82,7 +83,9 @@ func TestBusyLinkSendsHeadersAtOnceRefusesOnAnOpenConnectionAndAdmitsTokens(t *t
 	server := startServer(t, catalog, acceptTokensOf(member, publisher), func(config *Config) {
 		config.Bandwidth = bandwidth.New(bandwidth.Config{LinkMbit: func() int { return 1 }})
 	})
-	object := publish(catalog, "f", generateData(4<<20), server)
+	other := startServer(t, catalog)
+	other.Verified = false
+	object := publish(catalog, "f", generateData(4<<20), server, other)
 	whole := download.ObjectQuery{Object: object, Span: content.Span{Length: object.Size}}
 	target := string(whole.AppendTarget(nil))
 	header, _ := server.dialFrom("127.0.0.1").requestHeader(target, http.StatusOK) // It takes the link for 36 s.
@@ -118,6 +121,19 @@ func TestBusyLinkSendsHeadersAtOnceRefusesOnAnOpenConnectionAndAdmitsTokens(t *t
 			t.Errorf("GET %s has no load header", metadata)
 		}
 	}
+	if header := client.requestAll("/sha256/"+object.SHA256.String(), http.StatusServiceUnavailable); header.Get("Retry-After") == "" {
+		t.Error("the refusal of a plain read has no Retry-After")
+	}
+	if actual := server.fetch("HEAD", "/files/f"); actual.status != http.StatusOK {
+		t.Errorf("HEAD = %d, expected 200", actual.status)
+	}
+	request := download.Request{Object: object, Mirrors: []download.Mirror{server.Mirror, other.Mirror}}
+	if _, err := newDownloader(t, download.Options{}).Read(t.Context(), request, io.Discard); err != nil {
+		t.Errorf("Read with another holder: %v", err)
+	}
+	if err := newDownloader(t, download.Options{AuditKey: &member}).Probe(t.Context(), server.Mirror, group, true); err != nil {
+		t.Errorf("audit read: %v", err)
+	}
 	client.requestHeader(server.formatSignedTarget(whole, download.PurposeRepair, member), http.StatusOK)
 }
 
@@ -144,13 +160,26 @@ func TestUsedUpMonthStillServesRepairsAndSpotChecks(t *testing.T) {
 	server.expectStatus(server.formatSignedTarget(whole, download.PurposeRepair, member), http.StatusTooManyRequests)
 }
 
+func measureLiveBytes() int64 {
+	var statistics runtime.MemStats
+	runtime.GC()
+	runtime.GC() // The second cycle empties every sync.Pool.
+	runtime.ReadMemStats(&statistics)
+	return int64(statistics.HeapAlloc + statistics.StackInuse)
+}
+
 func TestStalledReadersCauseNoRefusal(t *testing.T) {
 	catalog, data := newFakeCatalog(), generateData(content.MaxSpanSize)
 	server := startServer(t, catalog)
 	query := download.ObjectQuery{Object: publish(catalog, "f", data, server), Span: content.Span{Length: content.MaxSpanSize}}
 	target := string(query.AppendTarget(nil))
-	for range 520 {
+	const readerCount, maxBytesPerReader = 520, 100_000
+	initialBytes := measureLiveBytes()
+	for range readerCount {
 		server.dialFrom("127.0.0.1").requestHeader(target, http.StatusOK)
+	}
+	if actual := (measureLiveBytes() - initialBytes) / readerCount; actual > maxBytesPerReader {
+		t.Errorf("a stalled reader retains %d bytes, expected at most %d", actual, maxBytesPerReader)
 	}
 	server.expectStatus(target, http.StatusOK)
 	server.expectBody("/files/f", data)

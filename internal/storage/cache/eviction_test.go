@@ -23,6 +23,24 @@ func TestScansDoNotEvictPopularPieces(t *testing.T) {
 	})
 }
 
+func TestScanThatReadsEachFileTwiceDoesNotEvictPopularPieces(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, popular := newTestCache(t, Config{CapacityBytes: 3<<20 + 100_000}), newTestObject(0, 2*PieceSize)
+		for range 50 {
+			readObject(t, c, popular)
+		}
+		for seed := range byte(200) {
+			scanned := newTestObject(seed, 30_000)
+			readObject(t, c, scanned)
+			readObject(t, c, scanned)
+		}
+		readObject(t, c, popular)
+		if actual := popular.fetchCount.Load(); actual != 2 {
+			t.Errorf("fetchCount=%d, expected 2", actual)
+		}
+	})
+}
+
 func TestFormerlyPopularPiecesGiveWayToNewOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newTestCache(t, Config{CapacityBytes: 3<<20 + 100_000})

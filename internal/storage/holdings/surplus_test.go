@@ -45,10 +45,17 @@ func TestReleaseRetractsFirstAndDeletesOnlyWhatIsSafe(t *testing.T) {
 	h, shards := startWithTwoShards(t, 20, 0, 10*time.Millisecond)
 	needed, pinned, surplus := shards[0][0], shards[0][1], shards[0][2:]
 	h.upload(pinned)
-	h.SetReleasableShards(h.getAllShards(), func(id content.ID) bool { return id != needed.ID })
+	releaseTime := time.Now()
+	isStillSafe := func(id content.ID) bool {
+		if actual, expected := time.Since(releaseTime), max(48*h.config.Policy.SurplusDelay, h.config.Policy.RetractionDelay); actual < expected {
+			t.Errorf("eviction after %v although no space is needed, expected at least %v", actual, expected)
+		}
+		return id != needed.ID
+	}
+	h.SetReleasableShards(h.getAllShards(), isStillSafe)
 	requireEqual(t, "covered", [2]int{h.countCovered(shards[0]...), h.countCovered(shards[1]...)}, [2]int{0, len(shards[1])})
 	waitUntil(t, "the surplus copies expire", func() bool {
-		h.SetReleasableShards(h.getAllShards(), func(id content.ID) bool { return id != needed.ID })
+		h.SetReleasableShards(h.getAllShards(), isStillSafe)
 		return len(h.listAbsent(surplus)) == len(surplus)
 	})
 	h.open()
