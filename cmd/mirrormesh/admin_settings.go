@@ -95,7 +95,7 @@ func bindPolicyFlags(settings *membership.PolicySettings) *pflag.FlagSet {
 	flags.IntVar(&settings.ConcurrentRepairCount, "concurrent-repair-count", settings.ConcurrentRepairCount, "the number of shards that a server repairs at a time")
 	flags.DurationVar(&settings.RoundTimeout, "round-timeout", settings.RoundTimeout, "the timeout of an epoch's first round")
 	flags.DurationVar(&settings.UnavailableDelay, "unavailable-delay", settings.UnavailableDelay, "how long a server is unverified before others take over its files")
-	flags.DurationVar(&settings.SurplusDelay, "surplus-delay", settings.SurplusDelay, "how long the ranked holders have a file before a surplus copy may go")
+	flags.DurationVar(&settings.SurplusDelay, "surplus-delay", settings.SurplusDelay, "how long an upload protects surplus copies from eviction; unneeded ones are deleted after 48 times this")
 	flags.DurationVar(&settings.RetentionPeriod, "retention-period", settings.RetentionPeriod, "how long the bytes of a retired file are kept, such as 2160h")
 	flags.DurationVar(&settings.TakeoverDelay, "takeover-delay", settings.TakeoverDelay, "how long a voter is unverified before a standby takes its vote")
 	return flags

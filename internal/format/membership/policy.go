@@ -55,7 +55,7 @@ type Policy struct {
 	ReceiptGracePeriod time.Duration `cbor:"22,keyasint"`
 	// StartGracePeriod is how long a node waits for verdicts after it starts.
 	StartGracePeriod time.Duration `cbor:"23,keyasint"`
-	// SurplusDelay is how long better-ranked operators hold a file before a surplus copy may go.
+	// SurplusDelay is how long an upload protects its shard from eviction, and the unit of a surplus copy's lifetime.
 	SurplusDelay time.Duration `cbor:"24,keyasint"`
 	// RetractionDelay is the time between retracting a claim and deleting its bytes.
 	RetractionDelay time.Duration `cbor:"25,keyasint"`
