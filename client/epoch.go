@@ -93,8 +93,8 @@ type epochTracker struct {
 	confirmedAt atomic.Pointer[time.Time]
 	// verifyMutex makes concurrent answers of one epoch share one verification.
 	verifyMutex sync.Mutex
-	// coldQuery is closed when the query that confirms the checkpoint ends. It is nil if none runs.
-	coldQuery atomic.Pointer[chan struct{}]
+	// coldQuery is the query that confirms the checkpoint.
+	coldQuery singleFlight
 	filePath  string
 	// savedDistances are those of the file when the client started.
 	savedDistances []protocol.Distance
@@ -149,18 +149,13 @@ func (t *epochTracker) adopt(next certificate.Checkpoint) {
 // first reads do not each download a certificate. If none runs, the caller's query is that one,
 // until it calls finish.
 func (t *epochTracker) waitForColdQuery(ctx context.Context) (finish func()) {
-	done := make(chan struct{})
-	if t.coldQuery.CompareAndSwap(nil, &done) {
-		return func() {
-			t.coldQuery.Store(nil)
-			close(done)
-		}
+	done, finish := t.coldQuery.join()
+	if finish != nil {
+		return finish
 	}
-	if running := t.coldQuery.Load(); running != nil {
-		select {
-		case <-*running:
-		case <-ctx.Done():
-		}
+	select {
+	case <-done:
+	case <-ctx.Done():
 	}
 	return func() {}
 }

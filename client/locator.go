@@ -24,8 +24,7 @@ type locator struct {
 	mutex     sync.Mutex
 	directory []Mirror
 	fetchedAt time.Time
-	// renewed is closed when the running fetch of the directory ends. It is nil if none runs.
-	renewed chan struct{}
+	renewal   singleFlight
 }
 
 // FindCandidates returns the mirrors that one server names now. Unlike the holder map, they
@@ -98,21 +97,27 @@ func (l *locator) loadDirectory() []Mirror {
 func (l *locator) renewDirectory() (renewed <-chan struct{}, hasDirectory bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.renewed == nil && time.Since(l.fetchedAt) > directoryLifetime {
-		l.renewed = make(chan struct{})
+	if time.Since(l.fetchedAt) <= directoryLifetime {
+		return nil, l.directory != nil
+	}
+	renewed, finish := l.renewal.join()
+	if finish != nil {
 		l.client.startBackground(func(ctx context.Context) {
-			directory, err := l.client.fetchDirectory(ctx)
-			if err == nil {
-				_, _ = l.client.fetchMembership(ctx) // After a failure, the search uses the last known one.
-			}
-			l.mutex.Lock()
-			defer l.mutex.Unlock()
-			if err == nil {
-				l.directory, l.fetchedAt = slices.Collect(maps.Values(directory)), time.Now()
-			}
-			close(l.renewed)
-			l.renewed = nil
+			defer finish()
+			l.updateDirectory(ctx)
 		})
 	}
-	return l.renewed, l.directory != nil
+	return renewed, l.directory != nil
+}
+
+// updateDirectory keeps the last known directory and membership after a failure.
+func (l *locator) updateDirectory(ctx context.Context) {
+	directory, err := l.client.fetchDirectory(ctx)
+	if err != nil {
+		return
+	}
+	_, _ = l.client.fetchMembership(ctx)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.directory, l.fetchedAt = slices.Collect(maps.Values(directory)), time.Now()
 }

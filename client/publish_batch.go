@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/backoff"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
@@ -68,7 +69,8 @@ func (p *publication) newOperation(file *plannedFile) changeset.Operation {
 // replicateItems offers saved items to their ranked holders again, and retries for timeout.
 func (p *publication) replicateItems(ctx context.Context, items []upload.Item, timeout time.Duration) error {
 	deadline := time.Now().Add(timeout)
-	for delay := firstRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
+	for retryCount := 0; ; retryCount++ {
+		delay := backoff.ComputeDelay(firstRetryDelay, maxRetryDelay, retryCount)
 		p.expireDirectory()
 		batch, err := p.prepareUpload(ctx, items)
 		if err == nil {
@@ -85,7 +87,8 @@ func (p *publication) replicateItems(ctx context.Context, items []upload.Item, t
 // kept, when receipts are too few or have expired.
 func (p *publication) saveItems(ctx context.Context, operations []changeset.Operation, items []upload.Item, substitution *upload.Substitution) error {
 	var deadline time.Time
-	for delay := firstRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
+	for retryCount := 0; ; retryCount++ {
+		delay := backoff.ComputeDelay(firstRetryDelay, maxRetryDelay, retryCount)
 		err := p.uploadAndCertify(ctx, operations, items, substitution)
 		rejection, isRejected := errors.AsType[*changeset.Rejection](err)
 		if !errors.Is(err, upload.ErrTooFewReceipts) && !errors.Is(err, errPartlyApplied) &&

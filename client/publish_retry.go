@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/backoff"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
 )
 
@@ -16,7 +17,11 @@ const maxQueryRetryDuration = 15 * time.Second
 func retryUnavailable[T any](ctx context.Context, timeout time.Duration, query func(context.Context) (T, error)) (T, error) {
 	result, err := query(ctx)
 	deadline := time.Now().Add(min(timeout, maxQueryRetryDuration))
-	for delay := firstRetryDelay; errors.Is(err, ErrUnavailable) && time.Until(deadline) > delay; delay = min(2*delay, maxRetryDelay) {
+	for retryCount := 0; errors.Is(err, ErrUnavailable); retryCount++ {
+		delay := backoff.ComputeDelay(firstRetryDelay, maxRetryDelay, retryCount)
+		if time.Until(deadline) <= delay {
+			break
+		}
 		if wakeup.Sleep(ctx, delay) != nil {
 			return result, context.Cause(ctx)
 		}

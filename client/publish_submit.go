@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/backoff"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
@@ -53,7 +54,8 @@ func (c *Client) certifyChange(ctx context.Context, change changeset.Change, tim
 		expectedDuration: c.genesis.Policy.RoundTimeout + time.Duration(len(body))*time.Second/expectedChangeBytesPerSecond,
 		isRandom:         len(body) > expectedChangeBytesPerSecond,
 	}
-	for delay := firstRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
+	for retryCount := 0; ; retryCount++ {
+		delay := backoff.ComputeDelay(firstRetryDelay, maxRetryDelay, retryCount)
 		s := &submission{client: c, body: body, paths: paths, isCertified: isCertified}
 		outcome, err := askFirst(submitContext, c, plan, s.submitTo)
 		if err != nil {

@@ -58,7 +58,7 @@ func RunChecks(ctx context.Context, settings config.Config, serverKey signing.Pu
 	if err != nil {
 		return append(results, newResult("server", Failed, "%v. Start it, or read its log.", err))
 	}
-	results = append(results, checkStanding(status), checkDisk(status), checkClock(status))
+	results = append(results, checkNodeStatus(status), checkDisk(status), checkClock(status))
 	results = append(results, checkPeerAddress(ctx, settings.Peer.Address), checkReachability(status))
 	return append(results, checkPublicURL(ctx, settings.Public.URL, serverKey)...)
 }
@@ -85,7 +85,7 @@ func checkFiles(settings config.Config) Result {
 	return newResult("files", Passed, "Archive %q, ID %s.", archive.Genesis.Name, archive.ArchiveID)
 }
 
-func checkStanding(status node.ControlStatus) Result {
+func checkNodeStatus(status node.ControlStatus) Result {
 	outcome := Failed
 	if status.State == string(audit.Verified) {
 		outcome = Passed

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/backoff"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
@@ -29,9 +30,9 @@ type hint struct {
 type operatorRecord struct {
 	hint             hint
 	hintFailureCount int
-	// backoff doubles with each failure and is cleared by a success.
-	backoff time.Duration
-	retryAt time.Time
+	// failureCount counts the failures since the last success.
+	failureCount int
+	retryAt      time.Time
 }
 
 type peerTable struct {
@@ -75,7 +76,7 @@ func (t *peerTable) pickHint(epoch uint64, busy map[int]time.Time) (picked hint,
 func (t *peerTable) recordSuccess(operator int) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.operators[operator].backoff, t.operators[operator].retryAt = 0, time.Time{}
+	t.operators[operator].failureCount, t.operators[operator].retryAt = 0, time.Time{}
 }
 
 // recordFailure delays the next attempt with operator, which has given a hint.
@@ -83,8 +84,8 @@ func (t *peerTable) recordFailure(operator int) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	record := t.operators[operator]
-	record.backoff = min(max(2*record.backoff, minBackoff), maxBackoff)
-	record.retryAt = time.Now().Add(record.backoff)
+	record.retryAt = time.Now().Add(backoff.ComputeDelay(minBackoff, maxBackoff, record.failureCount))
+	record.failureCount++
 	record.hintFailureCount++
 	if record.hintFailureCount >= maxHintFailureCount {
 		record.hint = hint{}

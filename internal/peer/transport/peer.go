@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/backoff"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
@@ -106,7 +107,7 @@ func (t *Transport) IsReachable(key signing.PublicKey) bool {
 		return true
 	case p.address == "":
 		return false
-	case p.failureCount > 0 && time.Since(p.failedAt) > min(minRedialDelay<<min(p.failureCount, 16), maxProbeDelay):
+	case p.failureCount > 0 && time.Since(p.failedAt) > backoff.ComputeDelay(minRedialDelay, maxProbeDelay, p.failureCount):
 		t.startDial(key, p)
 	}
 	return p.failureCount == 0

@@ -34,8 +34,8 @@ func (n *node) listenForAdmin() (func(context.Context) error, error) {
 		}
 		promhttp.HandlerFor(gatherers, promhttp.HandlerOpts{DisableCompression: true}).ServeHTTP(writer, request)
 	})
-	routes.HandleFunc("GET /healthz", n.handleProbe(func(standing Standing) bool { return standing.State != stateStopped }))
-	routes.HandleFunc("GET /readyz", n.handleProbe(Standing.isReady))
+	routes.HandleFunc("GET /healthz", n.handleProbe(func(nodeStatus Status) bool { return nodeStatus.State != stateStopped }))
+	routes.HandleFunc("GET /readyz", n.handleProbe(Status.isReady))
 	routes.HandleFunc("/debug/pprof/", pprof.Index)
 	routes.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	routes.HandleFunc("/debug/pprof/trace", pprof.Trace)
@@ -50,13 +50,13 @@ func (n *node) listenForAdmin() (func(context.Context) error, error) {
 	}, nil
 }
 
-func (n *node) handleProbe(isPassing func(Standing) bool) http.HandlerFunc {
+func (n *node) handleProbe(isPassing func(Status) bool) http.HandlerFunc {
 	return func(writer http.ResponseWriter, _ *http.Request) {
-		standing, status := n.describeStanding(), http.StatusOK
-		if !isPassing(standing) {
+		nodeStatus, status := n.describeNodeStatus(), http.StatusOK
+		if !isPassing(nodeStatus) {
 			status = http.StatusServiceUnavailable
 		}
-		writeJSON(writer, status, standing)
+		writeJSON(writer, status, nodeStatus)
 	}
 }
 
@@ -78,7 +78,7 @@ func (n *node) newProcessMetrics() *prometheus.Registry {
 		promauto.With(registry).NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "mirrormesh_server_state", Help: "1 for this server's own state, 0 for the others.", ConstLabels: prometheus.Labels{"state": state},
 		}, func() float64 {
-			if n.describeStanding().State == state {
+			if n.describeNodeStatus().State == state {
 				return 1
 			}
 			return 0

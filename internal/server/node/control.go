@@ -33,7 +33,7 @@ func DeriveControlToken(key signing.PrivateKey) string {
 
 // ControlStatus is the answer of [ControlStatusRoute].
 type ControlStatus struct {
-	Standing
+	Status
 	// Cause is the audit state's stable identifier.
 	Cause              string            `json:"cause"`
 	Epoch              uint64            `json:"epoch"`
@@ -54,7 +54,7 @@ func (n *node) registerControlRoutes(routes *http.ServeMux) {
 			if subtle.ConstantTimeCompare([]byte(request.Header.Get("Authorization")), expectedHeader) != 1 {
 				http.Error(writer, "the token is not derived from this server's key_file; if that file was replaced, restart the server", http.StatusForbidden)
 			} else if s == nil {
-				http.Error(writer, n.describeStanding().Reason, http.StatusServiceUnavailable)
+				http.Error(writer, n.describeNodeStatus().Reason, http.StatusServiceUnavailable)
 			} else if value, err := answer(request.Context(), s); err != nil {
 				http.Error(writer, err.Error(), http.StatusInternalServerError)
 			} else {
@@ -123,7 +123,7 @@ func (s *Services) runTask(ctx context.Context, task func(context.Context) error
 
 func (n *node) buildControlStatus(_ context.Context, s *Services) (any, error) {
 	result := ControlStatus{
-		Standing: n.describeStanding(), Epoch: s.Ledger.Current().Header.Epoch, ClockOffsetSeconds: s.Gossip.ClockOffset().Seconds(),
+		Status: n.describeNodeStatus(), Epoch: s.Ledger.Current().Header.Epoch, ClockOffsetSeconds: s.Gossip.ClockOffset().Seconds(),
 		Disk: s.Holdings.Usage(), IsFull: s.Holdings.IsFull(), IsDraining: s.Holdings.IsDraining(), AdoptDirectories: s.storage.AdoptDirectories,
 	}
 	if status := s.Auditor.Snapshot().Find(n.key.Public()); status != nil {

@@ -20,6 +20,7 @@ import (
 	"github.com/coreos/go-systemd/v22/daemon"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/backoff"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/durable"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/catchup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
@@ -154,7 +155,7 @@ func (n *node) reload() error {
 
 // supervise restarts the services after each failure, until ctx ends.
 func (n *node) supervise(ctx context.Context) error {
-	delay, previousMessage := firstRestartDelay, ""
+	restartCount, previousMessage := 0, ""
 	for isFirstStart := true; ; isFirstStart = false {
 		startTime := time.Now()
 		err := n.runOnVolume(ctx)
@@ -169,21 +170,21 @@ func (n *node) supervise(ctx context.Context) error {
 			return err
 		}
 		if time.Since(startTime) > stableRunDuration {
-			delay, previousMessage = firstRestartDelay, ""
+			restartCount, previousMessage = 0, ""
 		}
 		n.setStopCause(err)
 		if err.Error() != previousMessage {
 			previousMessage = err.Error()
 			n.logger.Error("the services stopped; signing nothing until they start again", "error", err)
-			n.hook.report(Standing{State: stateStopped, Reason: previousMessage})
+			n.hook.report(Status{State: stateStopped, Reason: previousMessage})
 		}
-		restart := time.After(delay)
+		restart := time.After(backoff.ComputeDelay(firstRestartDelay, maxRestartDelay, restartCount))
 		if errors.Is(err, errSuperseded) {
 			restart = nil // Restarting would supersede the other process in turn.
 		}
 		select {
 		case <-restart:
-			delay = min(2*delay, maxRestartDelay)
+			restartCount++
 		case <-ctx.Done():
 			return nil
 		}

@@ -142,7 +142,7 @@ func (n *node) watchServices(ctx context.Context, s *Services, dataVolume *volum
 			if err := dataVolume.Check(); err != nil {
 				return err
 			}
-			n.hook.report(n.describeStanding())
+			n.hook.report(n.describeNodeStatus())
 		case <-inventoryChanges:
 			s.Auditor.NotifyInventory()
 		case <-s.Repairer.Changes():

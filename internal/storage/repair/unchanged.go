@@ -10,10 +10,10 @@ import (
 // producing epochs and attestations, but not another basis.
 type planBasis struct {
 	table *placement.Table
-	// Epochs after lastAddedEpoch add no file, so settledEpoch is capped at it.
-	lastAddedEpoch, settledEpoch uint64
-	isStarting                   bool
-	servers                      []serverBasis
+	// Epochs after lastAddedEpoch add no file, so requiredEpoch is capped at it.
+	lastAddedEpoch, requiredEpoch uint64
+	isStarting                    bool
+	servers                       []serverBasis
 }
 
 type serverBasis struct {
@@ -23,23 +23,23 @@ type serverBasis struct {
 
 // update records the basis of v, and reports whether it differs from the previous one.
 func (b *planBasis) update(v *view, lastAddedEpoch uint64, isStarting bool) (isChanged bool) {
-	settledEpoch := min(v.settledEpoch, lastAddedEpoch)
-	isChanged = b.table != v.table || b.lastAddedEpoch != lastAddedEpoch || b.settledEpoch != settledEpoch || b.isStarting != isStarting
+	requiredEpoch := min(v.requiredEpoch, lastAddedEpoch)
+	isChanged = b.table != v.table || b.lastAddedEpoch != lastAddedEpoch || b.requiredEpoch != requiredEpoch || b.isStarting != isStarting
 	if b.table != v.table {
 		b.servers = make([]serverBasis, len(v.servers))
 	}
-	b.table, b.lastAddedEpoch, b.settledEpoch, b.isStarting = v.table, lastAddedEpoch, settledEpoch, isStarting
+	b.table, b.lastAddedEpoch, b.requiredEpoch, b.isStarting = v.table, lastAddedEpoch, requiredEpoch, isStarting
 	for index, status := range v.servers {
 		previous, current := b.servers[index], serverBasis{status, v.isLost(status)}
-		isChanged = isChanged || previous.isLost != current.isLost || previous.status != status && !isEquivalent(previous.status, status, settledEpoch)
+		isChanged = isChanged || previous.isLost != current.isLost || previous.status != status && !isEquivalent(previous.status, status, requiredEpoch)
 		b.servers[index] = current
 	}
 	return isChanged
 }
 
-func isEquivalent(a, b *audit.ServerStatus, settledEpoch uint64) bool {
+func isEquivalent(a, b *audit.ServerStatus, requiredEpoch uint64) bool {
 	isSameInventory := func(a, b *attestation.Inventory) bool {
-		return min(a.Epoch, settledEpoch) == min(b.Epoch, settledEpoch) && a.HasSameClaim(b)
+		return min(a.Epoch, requiredEpoch) == min(b.Epoch, requiredEpoch) && a.HasSameClaim(b)
 	}
 	return a.State == b.State && a.Full == b.Full && a.Draining == b.Draining && a.ShardFlags == b.ShardFlags &&
 		isSameInventory(&a.Claimed, &b.Claimed) && isSameInventory(&a.Audited, &b.Audited)

@@ -18,8 +18,8 @@ type view struct {
 	self    *audit.ServerStatus // Nil if the membership lacks this server.
 	// target is the number of holders of a shard. At threshold or fewer, repair starts at once.
 	target, threshold int
-	// settledEpoch is the newest epoch whose files are past the receipt grace period.
-	settledEpoch uint64
+	// requiredEpoch is the newest epoch whose files are past the receipt grace period.
+	requiredEpoch uint64
 }
 
 func (p *Planner) newView(input Input) *view {
@@ -30,7 +30,7 @@ func (p *Planner) newView(input Input) *view {
 	}
 	v.threshold = min(p.policy.RepairThreshold, v.target-1)
 	if len(p.epochs) > 0 && input.Now.Sub(p.epochs[0].at) >= p.policy.ReceiptGracePeriod {
-		v.settledEpoch = p.epochs[0].epoch
+		v.requiredEpoch = p.epochs[0].epoch
 	}
 	return v
 }
@@ -128,7 +128,7 @@ func (v *view) isAssigned(window shardWindow) bool {
 }
 
 func (v *view) getRequiredEpoch(shard uint32) uint64 {
-	return min(v.Summarize(shard).LastAddedEpoch, v.settledEpoch)
+	return min(v.Summarize(shard).LastAddedEpoch, v.requiredEpoch)
 }
 
 // holdsAll reports whether inventory covers every file of shard that is past the grace period.

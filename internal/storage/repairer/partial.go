@@ -11,7 +11,7 @@ import (
 const maxPartialClaimRetryCount = 6
 
 // listNeeded returns the objects that t fetches. Those of a partial task are the ones that a verified server
-// claims: each of the others would wait for a timeout, and a later, doubtful task asks for them.
+// claims: each of the others would wait for a timeout, and a later, sourceless task asks for them.
 func (s *Service) listNeeded(t task) ([]content.Object, error) {
 	missing, err := s.config.Holdings.MissingObjects(t.shard, maxShardObjectCount)
 	if err != nil || !t.IsPartial {

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/backoff"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/repair"
@@ -38,8 +39,8 @@ type task struct {
 	isRunning           bool
 }
 
-// isDoubtful reports whether the shard may have no reachable source. Each fetch then waits for timeouts.
-func (t *task) isDoubtful() bool { return t.isEmergency && t.HolderCount == 0 || t.failureCount > 0 }
+// mayLackSource reports whether the shard may have no reachable source. Each fetch then waits for timeouts.
+func (t *task) mayLackSource() bool { return t.isEmergency && t.HolderCount == 0 || t.failureCount > 0 }
 
 // compareNeed puts the more needed copy first.
 func (t *task) compareNeed(other *task) int {
@@ -52,7 +53,7 @@ func (t *task) compareNeed(other *task) int {
 	return 1
 }
 
-// job is a group of shards that one worker pulls. Either all of its tasks are urgent or none is, and likewise doubtful.
+// job is a group of shards that one worker pulls. Either all of its tasks are urgent or none is, and likewise sourceless.
 type job struct {
 	tasks []task
 	// progress describes the shard that is being stored. queue.mutex guards it.
@@ -62,7 +63,7 @@ type job struct {
 func (j *job) isUrgent() bool { return j.tasks[0].IsUrgent }
 
 // backlog holds due tasks that are not running, the most needed first.
-type backlog struct{ waiting, doubtful []*task }
+type backlog struct{ waiting, sourceless []*task }
 
 // queue orders the incomplete shards. It runs maxJobCount jobs, but an urgent job waits only for
 // other urgent ones: the others yield to it.
@@ -125,8 +126,8 @@ func (q *queue) update(incomplete []uint32, emergencies map[uint32]repair.Emerge
 		if t.IsUrgent {
 			b = &q.urgent
 		}
-		if t.isDoubtful() {
-			b.doubtful = append(b.doubtful, t)
+		if t.mayLackSource() {
+			b.sourceless = append(b.sourceless, t)
 		} else {
 			b.waiting = append(b.waiting, t)
 		}
@@ -135,18 +136,18 @@ func (q *queue) update(incomplete []uint32, emergencies map[uint32]repair.Emerge
 }
 
 // selectList returns the list that the next job comes from, and the number of workers that may share it,
-// given the running jobs. Doubtful tasks have jobs of their own on at most half of the workers.
+// given the running jobs. Sourceless tasks have jobs of their own on at most half of the workers.
 func (b *backlog) selectList(running []*job, workerCount int) (_ *[]*task, freeCount int) {
 	freeCount = workerCount - len(running)
-	doubtfulFreeCount := max(1, workerCount/2)
+	sourcelessFreeCount := max(1, workerCount/2)
 	for _, j := range running {
-		if j.tasks[0].isDoubtful() {
-			doubtfulFreeCount--
+		if j.tasks[0].mayLackSource() {
+			sourcelessFreeCount--
 		}
 	}
 	switch {
-	case len(b.doubtful) > 0 && doubtfulFreeCount > 0 && (len(b.waiting) == 0 || workerCount > 1 && b.doubtful[0].compareNeed(b.waiting[0]) <= 0):
-		return &b.doubtful, min(freeCount, doubtfulFreeCount)
+	case len(b.sourceless) > 0 && sourcelessFreeCount > 0 && (len(b.waiting) == 0 || workerCount > 1 && b.sourceless[0].compareNeed(b.waiting[0]) <= 0):
+		return &b.sourceless, min(freeCount, sourcelessFreeCount)
 	case len(b.waiting) > 0:
 		return &b.waiting, freeCount
 	}
@@ -201,7 +202,7 @@ func (q *queue) finish(j *job, failed map[uint32]bool, isInterrupted bool) {
 		} else {
 			t.failureCount, t.queuedAt = 0, time.Now()
 		}
-		t.notBefore = time.Now().Add(q.pollInterval * min(time.Duration(1)<<min(t.failureCount, 16), maxRetryPolls))
+		t.notBefore = time.Now().Add(backoff.ComputeDelay(q.pollInterval, maxRetryPolls*q.pollInterval, t.failureCount))
 	}
 }
 

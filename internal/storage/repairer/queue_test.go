@@ -92,7 +92,7 @@ func TestNewHolderEndsTheBackoffOfAShard(t *testing.T) {
 	setEmergencies(q, map[uint32]repair.Emergency{1: {}})
 	q.finish(q.take(), map[uint32]bool{1: true}, false)
 	setEmergencies(q, map[uint32]repair.Emergency{1: urgentCopy})
-	if j := q.take(); j == nil || !j.isUrgent() || j.tasks[0].isDoubtful() {
-		t.Errorf("job = %+v, expected an urgent one that is not doubtful", j)
+	if j := q.take(); j == nil || !j.isUrgent() || j.tasks[0].mayLackSource() {
+		t.Errorf("job = %+v, expected an urgent one that is not sourceless", j)
 	}
 }

@@ -17,16 +17,16 @@ func (w *storageWorld) checkSnapshot(observer *storageServer) {
 	}
 }
 
-// checkAuditors checks that no operator has two seats among a server's auditors, or audits itself.
+// checkAuditors checks that no operator has two slots among a server's auditors, or audits itself.
 func (w *storageWorld) checkAuditors(observer *storageServer) {
-	isSeated := map[[2]int]bool{}
+	isAssigned := map[[2]int]bool{}
 	for _, auditor := range w.servers {
 		for _, target := range observer.tracker.ListTargets(auditor.index) {
-			seat := [2]int{target, auditor.operatorIndex}
-			if isSeated[seat] || w.servers[target].operatorIndex == auditor.operatorIndex {
+			slot := [2]int{target, auditor.operatorIndex}
+			if isAssigned[slot] || w.servers[target].operatorIndex == auditor.operatorIndex {
 				w.reportViolation(OperatorCount, "operator %d audits server %d twice, or owns it", auditor.operatorIndex, target)
 			}
-			isSeated[seat] = true
+			isAssigned[slot] = true
 		}
 	}
 }

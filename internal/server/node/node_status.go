@@ -20,39 +20,39 @@ const (
 
 const hookTimeout = time.Minute
 
-// Standing is a server's own state, why it is in it, and what its operator can do.
-type Standing struct {
+// Status is a server's own state, why it is in it, and what its operator can do.
+type Status struct {
 	State  string `json:"state"`
 	Reason string `json:"reason"`
 	Remedy string `json:"remedy,omitempty"`
 }
 
 // isReady reports whether the server answers readers from a current manifest.
-func (s Standing) isReady() bool {
+func (s Status) isReady() bool {
 	return s.State != stateStopped && s.State != stateCatchingUp && s.State != stateNotAdmitted
 }
 
-func (n *node) describeStanding() Standing {
+func (n *node) describeNodeStatus() Status {
 	s := n.services.Load()
 	if s == nil {
-		return Standing{State: stateStopped, Reason: (*n.stopCause.Load()).Error()}
+		return Status{State: stateStopped, Reason: (*n.stopCause.Load()).Error()}
 	}
 	status := s.Auditor.Snapshot().Find(n.key.Public())
 	if status == nil {
-		return Standing{stateNotAdmitted, "The newest membership that this server knows does not have its key.",
+		return Status{stateNotAdmitted, "The newest membership that this server knows does not have its key.",
 			"Have request.json submitted. If it was, check that a server in the archive file is reachable."}
 	}
 	if epoch, requiredEpoch := s.Ledger.Current().Header.Epoch, n.anchor.RequiredEpoch(); epoch < requiredEpoch {
-		return Standing{stateCatchingUp,
+		return Status{stateCatchingUp,
 			fmt.Sprintf("The data directory is empty or old: it has epoch %d, and this server needs at least epoch %d.", epoch, requiredEpoch),
 			"Wait until another server is reachable. If no other server has the archive, restore the newest backup of the data directory and delete " +
 				trustfile.GetAnchorPath(n.config.KeyFile) + ". If the archive has never been started, run `mirrormesh init` again in a new directory."}
 	}
 	select {
 	case <-s.Catchup.Ready():
-		return Standing{string(status.State), status.Reason, status.Remedy}
+		return Status{string(status.State), status.Reason, status.Remedy}
 	default:
-		return Standing{stateCatchingUp, "This server is fetching the newest epoch from its peers.",
+		return Status{stateCatchingUp, "This server is fetching the newest epoch from its peers.",
 			"Wait. If it lasts, check that outgoing connections to other servers' peer ports are allowed."}
 	}
 }
@@ -61,30 +61,30 @@ func (n *node) describeStanding() Standing {
 type stateHook struct {
 	program string
 	logger  *slog.Logger
-	// latest holds the newest standing that run has not seen. Reports come from one goroutine at a time.
-	latest chan Standing
+	// latest holds the newest status that run has not seen. Reports come from one goroutine at a time.
+	latest chan Status
 }
 
 func newStateHook(program string, logger *slog.Logger) *stateHook {
-	return &stateHook{program: program, logger: logger, latest: make(chan Standing, 1)}
+	return &stateHook{program: program, logger: logger, latest: make(chan Status, 1)}
 }
 
 // report never blocks: a slow program skips intermediate states.
-func (h *stateHook) report(standing Standing) {
+func (h *stateHook) report(nodeStatus Status) {
 	select {
 	case <-h.latest:
 	default:
 	}
-	h.latest <- standing
+	h.latest <- nodeStatus
 }
 
 func (h *stateHook) run(ctx context.Context) error {
 	for previousState := ""; ; {
 		select {
-		case standing := <-h.latest:
-			if standing.State != previousState {
-				h.announce(ctx, previousState, standing)
-				previousState = standing.State
+		case nodeStatus := <-h.latest:
+			if nodeStatus.State != previousState {
+				h.announce(ctx, previousState, nodeStatus)
+				previousState = nodeStatus.State
 			}
 		case <-ctx.Done():
 			return nil
@@ -92,8 +92,8 @@ func (h *stateHook) run(ctx context.Context) error {
 	}
 }
 
-func (h *stateHook) announce(ctx context.Context, previousState string, standing Standing) {
-	h.logger.Info("this server's state changed", "state", standing.State, "reason", standing.Reason, "remedy", standing.Remedy)
+func (h *stateHook) announce(ctx context.Context, previousState string, nodeStatus Status) {
+	h.logger.Info("this server's state changed", "state", nodeStatus.State, "reason", nodeStatus.Reason, "remedy", nodeStatus.Remedy)
 	if h.program == "" {
 		return
 	}
@@ -101,8 +101,8 @@ func (h *stateHook) announce(ctx context.Context, previousState string, standing
 	defer cancel()
 	command := exec.CommandContext(ctx, h.program)
 	command.Stderr = os.Stderr
-	command.Env = append(os.Environ(), "MIRRORMESH_STATE="+standing.State, "MIRRORMESH_PREVIOUS_STATE="+previousState,
-		"MIRRORMESH_REASON="+standing.Reason, "MIRRORMESH_REMEDY="+standing.Remedy)
+	command.Env = append(os.Environ(), "MIRRORMESH_STATE="+nodeStatus.State, "MIRRORMESH_PREVIOUS_STATE="+previousState,
+		"MIRRORMESH_REASON="+nodeStatus.Reason, "MIRRORMESH_REMEDY="+nodeStatus.Remedy)
 	if err := command.Run(); err != nil {
 		h.logger.Warn("state_hook failed", "program", h.program, "error", err)
 	}
