@@ -76,7 +76,7 @@ Evidence to exclusion, from the servers' logs: from the first acceptance of the 
 For 14 cheats and 1,967 exclusions, the median is 0.08 s and the p99 1.8 s. The last server took 0.72 s in the median, and 4.66 s at worst, which misses the goal of 2 s.
 
 **The I2 violation is open.** A `receipt-without-claiming` cheat is verified again about 15 minutes after the writes end, and a second one after 17. It can cheat only in an upload, and
-[its failure lasts 20 minutes](../docs/design/audits.md#conduct), so the inferred cause is that expiry. The rule has no exception for it, and no earlier run had more than 12 minutes without writes.
+[its failure lasts 20 minutes](../docs/design/audits.md#protocol-violations), so the inferred cause is that expiry. The rule has no exception for it, and no earlier run had more than 12 minutes without writes.
 I did not change the rule. The proposal, for an independent review: judge the `receipt-` kinds until 20 minutes after their last receipt, as `false-repair` is judged for its penalty.
 Until then, `make soak` is expected to fail on this rule.
 

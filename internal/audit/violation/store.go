@@ -16,7 +16,7 @@ type Failure struct {
 	// Expiry is from [attestation.EncodeExpiry].
 	Expiry uint64 `cbor:"3,keyasint"`
 	// FileLists holds the unproven files of each verdict. The failure stands while MajorityCount of the lists
-	// have an unproven file. Incarnation is the server's when the failure was recorded.
+	// have an unproven file. Incarnation is part of the format, and unused.
 	FileLists     [][]content.ID      `cbor:"4,keyasint,omitempty"`
 	Incarnation   signing.Incarnation `cbor:"5,keyasint"`
 	MajorityCount int                 `cbor:"6,keyasint,omitempty"`
