@@ -48,3 +48,5 @@ seconds was 700 ms. Votes now get 400 ms and the rest 1 s. That alone did not he
 - SIGKILL ends the watchdog too. With a load average above 250, 4 of 8 killed servers in one sample kept a runnable `SCHED_IDLE` thread, one for over 60 s, and with it their ports.
   It costs time only, and is not fixed: nothing in the process runs after SIGKILL.
 - An exclusion takes effect in a demoted step. In the logs of 14 exclusions on 256 servers, it followed the evidence by at most 0.05 s at the median, and by up to 2.2 s at p99.
+
+The idle priority was later removed: see [report-delay.md](report-delay.md).

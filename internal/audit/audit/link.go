@@ -16,6 +16,8 @@ const (
 	minPairSampleCount = 3
 	// A round trip fits that of two regions within toleranceMillis plus a quarter.
 	toleranceMillis = 20
+	// A server is outside its region if most auditors measure remoteMillis more than it implies.
+	remoteMillis = 120
 )
 
 // regionalMeasurement is a measurement with the certified region of its auditor.
@@ -129,6 +131,7 @@ func (t roundTripTable) countFits(region string, measurements []regionalMeasurem
 }
 
 // estimateRegion returns claimed, unless several auditors contradict it and most agree on a region that fits better.
+// It returns "" for a server that is far from its region and fits no other.
 func (t roundTripTable) estimateRegion(claimed string, regions []string, measurements []regionalMeasurement, auditorCount int) string {
 	bestFitCount, misfitCount := t.countFits(claimed, measurements)
 	if !IsCorroborated(misfitCount, auditorCount) {
@@ -136,11 +139,25 @@ func (t roundTripTable) estimateRegion(claimed string, regions []string, measure
 	}
 	best := claimed
 	for _, region := range regions {
-		if fitCount, _ := t.countFits(region, measurements); fitCount > bestFitCount && 2*fitCount > auditorCount {
+		fitCount, misfitCount := t.countFits(region, measurements)
+		if fitCount > bestFitCount && 2*fitCount > auditorCount && !IsCorroborated(misfitCount, auditorCount) {
 			best, bestFitCount = region, fitCount
 		}
 	}
+	if best == claimed && 2*t.countRemote(claimed, measurements) > auditorCount {
+		return ""
+	}
 	return best
+}
+
+func (t roundTripTable) countRemote(region string, measurements []regionalMeasurement) (remoteCount int) {
+	for _, measurement := range measurements {
+		expected, isKnown := t[newRegionPair(region, measurement.region)]
+		if isKnown && int(measurement.RoundTripMillis) > expected+remoteMillis {
+			remoteCount++
+		}
+	}
+	return remoteCount
 }
 
 // estimateRate returns claimedMbit, unless several auditors measured far less and few confirm it. It then
