@@ -94,7 +94,7 @@ func TestCheckClassifiesChanges(t *testing.T) {
 		return change
 	}
 	var tooMany []changeset.Operation
-	for index := range changeset.MaxOperationCount + 1 {
+	for index := range changeset.GetMaxOperationCount(archive.Genesis.Members) + 1 {
 		tooMany = append(tooMany, add(fmt.Sprint(index)))
 	}
 	oversized, forged, resized := sign(add("new")), makeEvidence(getServerKey(0, 0)), changesettest.Add("b", []byte("a"))

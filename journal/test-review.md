@@ -1,0 +1,69 @@
+# Review of replaced tests, and of the read path
+
+**Problem.** A fault test may be replaced only by one as strict. Between db4feac and c1f4aa3 about 100 test and checker files were changed
+or deleted. A model that wrote none of those changes read each diff. The verdicts are model-labelled. Later commits are not covered.
+
+## Weaker, and restored
+
+| Test | What was lost | With the assertion restored |
+|---|---|---|
+| download: `PendingConnectionsOfAllDownloadersShareOneLimit` | Any bound on sockets to servers not yet found silent | **Failed**: 2,400 reads opened 2,400 sockets. The bound of 2,048 is back |
+| repairer: `LostFilesCostFewSearches` | Its port ran the searches one after another | **Failed**: 200 lost files sent 51,200 requests to 256 servers. A search now reserves its requests after 32 servers |
+| repairer: `RetryFindsEveryFileThatOnlyASearchFinds` | No port | Passes, in `schedule` |
+| download: `HedgesAreLimitedToOneInTenRequestsAfterABurst` | The port allowed one in seven | Passes |
+| download: `CancelledWaiterDoesNotBlockTheQueue`; client: `SlowAnswerOfTheOnlyServerIsNoOutage` | No port | Pass, in `schedule` |
+| gateway: `OnlyAFrequentlyReadObjectIsCalledPopular` | Decay, and rare objects beside a popular one | Passes, in `schedule` |
+| gateway: `RefusingServerShedsReadersAndPassesAudits/overload` | Failover, HEAD, `Retry-After` of plain reads, the auditor's own request | Passes |
+| gateway: `StalledLargeReadsAreBounded…` | The 503 was meant to go (issue 13, item 4), but no bound replaced it | Passes with 100 kB a reader |
+| gateway: `ScanDoesNotEvictPopularEntries` | The scan read each file once instead of twice | Passes |
+| bandwidth: `RateIsSharedAndABacklogIsRefused` | The duration was rounded to 100 ms instead of 1 ms | Passes. The last grant is at 4.98 s, one grant before the end |
+| repairer: `EmergencyCopyIsReported…`; holdings: `ReleaseRetractsFirst…` | That a copy stays while no space is needed | Passes, up to the new lifetime |
+| auditor: `OnlyMajorityIsInherited…`, `hasViolationMajority` | A flag had to expire without a fetch; outsourcing counted as a detection of other cheats | Pass |
+| localcopy: `DeleteExtraKeepsOnlyThePartialDownload…` | No port | Passes, through `get -r --delete` |
+| changeset: `apply_test.go` | Ran only on format 1, which new archives do not use | Passes on both |
+
+## Changed with the specification
+
+| Tests | Change | Source |
+|---|---|---|
+| repair: planner and emergency | Emergency repair ends at 5 holders, not 7. The sets of repairers are still exact, and the start and replacement times unchanged | Issue 15: "copy no more than P4 and safety need" |
+| repair, holdings, repairer: surplus | No uninterrupted hour before eviction. Seven better-ranked audited holders, retraction first and the check before the unlink remain | Issue 14, item 3. **DESIGN.md section 8 still states the hour, and deletion only for space** |
+| holdings: quota | A file that does not fit leaves the server not full | Issue 12 B |
+| auditor: receipts, churn, store fuzzing | A false receipt lasts until the file is proven. False progress follows the same rule, which is stricter for the cheat. A retired file cannot be proven | Issue 12 B and E |
+| audit: tracker | One auditor does not choose the cause | Issue 12 B |
+| client, catalog, ledger model, walkthrough, purge; checker: `explainsRead` | A replaced version stays readable. The checker accepts either outcome only if the format at the write is unknown | Issue 12 C |
+| gateway: `If-Range`, `Cache-Control`; wget and rclone | Dates validate a version; the commands are the manual's | Issue 12 D |
+| publish of keys and of purged bytes | More is refused | Issue 12 E |
+| bandwidth and gateway: monthly cap | A reserve for repair and audits | Issue 12 B |
+| gateway: entries in use, idle entries | The cache is on disk, and a stalled reader loses its entry | Issue 14, item 3 |
+| client: pacer, fallback map. download: newest-first queue, outage detection, remembered refusals, exploration, the smaller window of a starved process | The mechanisms are gone. The client's outage, cold-read and fault tests are unchanged | Issue 13, item 3 |
+| background, rawio, gossip in a large quorum | Removed, or one behavior for all sizes | Issue 13, item 5 |
+
+## As strict or stricter
+
+- Ported to `schedule`: admission, both backlog tests, the exhausted budget, hedge delay, a server that answers other requests, hedges that skip
+  silent servers, starvation, the cost of a large hedge, the search limit, silent servers in a search.
+- download: reads that wait for a silent mirror, the restarted mirror, slow output, a blocked location, token fuzzing.
+- placement: cached rankings equal computed ones after six kinds of change. Rankings are no longer inherited after an exclusion, which costs only time.
+- The checker's P1 now covers slow disks and wrong clocks. Its observer also counts outsourcing against honest servers.
+- The mesh, promise and soak tests grow from `init`; the last two replace the founder's disk. The number of cheats is unchanged.
+- holdings: `AssignmentCancelsARelease` is part of `SurplusThatIsNeededAgain…`. gateway: `LastModifiedIsNeverInTheFuture` has moved.
+- The epoch and certificate tests are pinned to format 1 for their golden files. Run once on format 2, only those files differed.
+- All other changes are renames, parentheses, fixtures or added cases.
+
+## Faults in the read path
+
+Each had a failing test. No path to wrong bytes or to a reused buffer was found.
+
+| Fault | Before |
+|---|---|
+| Failed responses each retained a whole piece | 44.7 MB for one piece, from two servers that send one group at a time |
+| One false routing answer set the reader's region | Permanently, so that it used no cache |
+| A blocked output delayed a request that was already being timed | For as long as the output blocked |
+| A job failed before it had probed a holder that was back | In a late stage, or with thousands of known servers |
+| Two busy or capped mirrors prevented the lookup of other holders | A reachable read failed |
+| The only verified mirror reported a long wait, and then trickled | No other server was asked for that time |
+| A broken response beside a blocked output kept its share of the window | 768 KiB for each such read |
+
+**Open.** A read fails if its only holder breaks off one response, as in 3b09a2e. Read, not reproduced: a server that answers lookups with two
+URLs of its own, which report an overload, prevents the search. The read then fails with a time to retry.
