@@ -61,15 +61,19 @@ func (c *Client) FetchArchiveFile(ctx context.Context) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	chain, err := c.fetchChain(ctx, certificate.GenesisCheckpoint(c.genesis))
-	if err != nil {
-		return nil, err
-	}
 	directory, err := c.fetchDirectory(ctx)
 	if err != nil {
 		return nil, err
 	}
+	return c.buildArchiveFile(ctx, members, func(index int) string { return directory[members.Servers[index].Key].URL })
+}
+
+func (c *Client) buildArchiveFile(ctx context.Context, members *Membership, findURL func(index int) string) ([]byte, error) {
+	chain, err := c.fetchChain(ctx, certificate.GenesisCheckpoint(c.genesis))
+	if err != nil {
+		return nil, err
+	}
 	file := trustfile.File{Genesis: c.genesis, Chain: chain}
-	file.AddServers(members, func(index int) string { return directory[members.Servers[index].Key].URL })
+	file.AddServers(members, findURL)
 	return file.Encode(), nil
 }

@@ -1,10 +1,6 @@
 package main
 
 import (
-	"fmt"
-	"io"
-	"log/slog"
-	"net"
 	"os"
 	"path/filepath"
 	"time"
@@ -13,58 +9,71 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/catalog"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/config"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/cache"
 )
 
 func init() { registerCommand(newGatewayCommand) }
 
+// redirectManifestCacheBytes holds the whole manifest of several million files.
+const redirectManifestCacheBytes = 1 << 30
+
+type gatewayOptions struct {
+	public                           config.Public
+	adminAddress                     string
+	cacheSize                        config.ByteSize
+	redirects                        bool
+	region, regionMapFile, geoIPFile string
+}
+
+func (o *gatewayOptions) validate() error {
+	if !o.redirects && (o.region != "" || o.regionMapFile != "" || o.geoIPFile != "") {
+		return newUsageError("--region, --region-map and --geoip require --redirect")
+	}
+	if (o.public.CertificateFile == "") != (o.public.KeyFile == "") {
+		return newUsageError("--tls-certificate and --tls-key require each other")
+	}
+	return nil
+}
+
 func newGatewayCommand(global *globalOptions) *cobra.Command {
-	var address string
-	cacheSize := config.ByteSize(256 << 20)
+	options := gatewayOptions{cacheSize: 256 << 20}
 	command := &cobra.Command{
 		Use:   "gateway",
-		Short: "Serve the archive over HTTP on this machine, verifying every byte",
-		Long: `gateway lets curl, wget, rclone, fsspec and browsers read the archive without trusting any mirror.
-It verifies each path against a certified epoch and each byte against the file's hash.`,
+		Short: "Serve the archive over HTTP and S3 on this machine, verifying every byte",
+		Long: `gateway lets curl, wget, rclone, S3 clients and browsers read the archive without trusting any mirror.
+It verifies each path against a certified epoch and each byte against the file's hash.
+
+With --redirect it is the archive's stable address instead: it sends each download to a near,
+verified mirror. A redirected client trusts that mirror, unless it checks the hash itself.`,
 		Example: `  mirrormesh gateway --listen 127.0.0.1:8080 &
-  curl -O http://127.0.0.1:8080/files/surveys/2026/results.csv`,
+  curl -O http://127.0.0.1:8080/files/surveys/2026/results.csv
+
+  mirrormesh gateway --redirect --listen :443 --tls-certificate chain.pem --tls-key key.pem`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			if err := options.validate(); err != nil {
+				return err
+			}
+			if options.redirects {
+				global.manifestCacheBytes = redirectManifestCacheBytes
+			}
 			return global.runWithClient(command.ErrOrStderr(), func(archive *client.Client) error {
-				serverURLs, err := listServerURLs(global)
-				if err != nil {
-					return err
-				}
-				server, err := gateway.New(gateway.Config{
-					Catalog:  catalog.NewClient(archive),
-					Cache:    configureGatewayCache(cacheSize),
-					Fallback: gateway.NewRelay(serverURLs),
-					Logger:   slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil)),
-				})
-				if err != nil {
-					return err
-				}
-				listener, err := net.Listen("tcp", address)
-				if err != nil {
-					return fmt.Errorf("--listen=%q: %w", address, err)
-				}
-				url := "http://" + listener.Addr().String()
-				err = global.printResult(command, map[string]string{"url": url}, func(output io.Writer) {
-					printLine(output, "serving %s at %s/files/", archive.ArchiveName(), url)
-				})
-				if err != nil {
-					_ = listener.Close()
-					return err
-				}
-				return server.Serve(command.Context(), listener)
+				return runGateway(command, global, &options, archive)
 			})
 		},
 	}
-	command.Flags().StringVar(&address, "listen", "127.0.0.1:8080", "`ADDRESS` to listen on, as HOST:PORT")
-	command.Flags().Var(&cacheSize, "cache", "disk space for verified pieces of recently read files")
+	flags := command.Flags()
+	flags.StringVar(&options.public.Listen, "listen", "127.0.0.1:8080", "`ADDRESS` to listen on, as HOST:PORT")
+	flags.StringVar(&options.adminAddress, "admin-listen", "", "private `ADDRESS` for /metrics and profiles, as HOST:PORT")
+	flags.Var(&options.cacheSize, "cache", "disk space for verified pieces of recently read files")
+	flags.StringVar(&options.public.CertificateFile, "tls-certificate", "", "PEM `FILE` with the certificate chain for HTTPS; reloaded when it changes")
+	flags.StringVar(&options.public.KeyFile, "tls-key", "", "PEM `FILE` with the key of that certificate")
+	flags.StringSliceVar(&options.public.TrustedProxies, "trusted-proxy", nil, "CIDR `PREFIX` of a proxy whose X-Forwarded-For names the reader")
+	flags.BoolVar(&options.redirects, "redirect", false, "redirect downloads to mirrors instead of verifying and relaying them")
+	flags.StringVar(&options.regionMapFile, "region-map", "", "`FILE` of rules such as '192.0.2.0/24 eu', 'country:JP asia' and 'continent:NA us'")
+	flags.StringVar(&options.geoIPFile, "geoip", "", "MaxMind-format database `FILE` for the country and continent rules")
+	flags.StringVar(&options.region, "region", "", "`REGION` of the readers that no rule matches (default: the nearest to this host)")
 	return command
 }
 

@@ -33,7 +33,7 @@ func (g *globalOptions) openClient() (*client.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	options := client.Options{ServerURL: g.serverURL, StateDirectory: findCacheDirectory(), BusyTimeout: busyTimeout}
+	options := client.Options{ServerURL: g.serverURL, StateDirectory: findCacheDirectory(), BusyTimeout: busyTimeout, CacheBytes: g.manifestCacheBytes}
 	return client.Open(archiveFile, options)
 }
 

@@ -35,6 +35,8 @@ type globalOptions struct {
 	archiveFile string
 	serverURL   string
 	json        bool
+	// manifestCacheBytes is client.Options.CacheBytes.
+	manifestCacheBytes int64
 }
 
 // requireArchiveFile returns the path of the trust file, or a usage error if none is named.

@@ -40,12 +40,22 @@ func TestBrowserAndGDALReadDirectlyAndBehindAProxy(t *testing.T) {
 	server := mesh.State().Servers[0]
 	proxy := mesh.startHTTPSProxy(server.PublicURL)
 	baseURLs := map[string]string{"gateway": mesh.startGateway(server), "proxy": proxy.URL + proxyPathPrefix}
+	baseURLs["stable address"] = mesh.startGateway(server, "--redirect")
 
 	t.Run("Chromium", func(t *testing.T) {
 		viewer := httptest.NewServer(http.FileServer(http.Dir("testdata")))
 		defer viewer.Close()
 		keyHash := sha256.Sum256(proxy.Certificate().RawSubjectPublicKeyInfo)
-		tab := testbrowser.Start(t, chromedp.Flag("ignore-certificate-errors-spki-list", base64.StdEncoding.EncodeToString(keyHash[:])))
+		resolverRules := "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"
+		for _, mirror := range mesh.State().Servers {
+			mirrorURL, err := url.Parse(mirror.PublicURL)
+			if err != nil {
+				t.Fatal(err)
+			}
+			resolverRules += ", EXCLUDE " + mirrorURL.Hostname()
+		}
+		tab := testbrowser.Start(t, chromedp.Flag("host-resolver-rules", resolverRules),
+			chromedp.Flag("ignore-certificate-errors-spki-list", base64.StdEncoding.EncodeToString(keyHash[:])))
 		for name, baseURL := range baseURLs {
 			testbrowser.Run(tab, t, chromedp.Navigate(viewer.URL+"/viewer.html?"+baseURL))
 			actual := testbrowser.Run(tab, t, chromedp.Text(chromedp.CSS("output")))

@@ -20,10 +20,11 @@ import (
 )
 
 // startGateway runs `mirrormesh gateway` with firstServer as its first contact, and returns its URL.
-func (m *testMesh) startGateway(firstServer testnet.Server) string {
+func (m *testMesh) startGateway(firstServer testnet.Server, flags ...string) string {
 	m.t.Helper()
 	command := exec.Command(filepath.Join(binaryDirectory, testnet.ProductBinaryName),
 		"--archive", m.State().ArchiveFile, "--server", firstServer.PublicURL, "--json", "gateway", "--listen", "127.0.0.1:0")
+	command.Args = append(command.Args, flags...)
 	command.Env = append(os.Environ(), "MIRRORMESH_CACHE="+m.t.TempDir())
 	output, err := command.StdoutPipe()
 	m.require(err)
@@ -34,6 +35,10 @@ func (m *testMesh) startGateway(firstServer testnet.Server) string {
 	})
 	var started struct{ URL string }
 	m.require(json.NewDecoder(output).Decode(&started))
+	m.require(testnet.WaitUntil(m.newContext(), func() error {
+		_, err := testnet.Fetch(m.t.Context(), started.URL+"/readyz")
+		return err
+	}))
 	return started.URL
 }
 

@@ -24,9 +24,9 @@ func TestS3ClientsListAndReadTheArchive(t *testing.T) {
 	mesh.require(json.Unmarshal(mesh.runCurl(server.PublicURL+"/v1/epoch"), &published))
 
 	endpoints := map[string]string{
-		"server":       server.PublicURL,
-		"gateway":      gatewayURL,
-		"pinned epoch": fmt.Sprint(gatewayURL, "/epochs/", published.Epoch),
+		"server":                server.PublicURL,
+		"gateway":               gatewayURL,
+		"pinned stable address": fmt.Sprint(mesh.startGateway(server, "--redirect"), "/epochs/", published.Epoch),
 	}
 	for name, endpoint := range endpoints {
 		t.Run("Python from the "+name, func(t *testing.T) {

@@ -31,10 +31,7 @@ func (h *Handler) addMirrors(answer *protocol.Answer, query protocol.Query, trac
 
 // DescribeMirror returns what readers are told about a server of snapshot.
 func DescribeMirror(snapshot *audit.Snapshot, status *audit.ServerStatus) protocol.Mirror {
-	return protocol.Mirror{
-		ID: status.Key, Server: status.Index, Operator: status.OperatorIndex, URL: status.PublicURL,
-		Verified: status.State == audit.Verified, Link: status.Link,
-	}
+	return status.DescribeMirror()
 }
 
 func (h *Handler) describeMirror(snapshot *audit.Snapshot, status *audit.ServerStatus) protocol.Mirror {

@@ -118,6 +118,10 @@ func (l *Limiter) Rate() int64 {
 
 // FreeRate returns the recently unused part of Rate: at least 1, or 0 without a rate.
 func (l *Limiter) FreeRate() int64 {
+	const typicalReadBytes = 1 << 20
+	if l.config.BytesPerMonth > 0 && l.month.check(pacing.Plain, typicalReadBytes) != nil {
+		return 1 // The monthly cap leaves nothing for readers, and 0 would mean unknown.
+	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return l.queue.FreeRate(time.Now())

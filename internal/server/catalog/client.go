@@ -20,7 +20,11 @@ import (
 )
 
 // Client is a gateway.Catalog and a gateway.HolderReader that trusts no server.
-type Client struct{ client *client.Client }
+type Client struct {
+	// MaxEpochAge is how long Resolve may answer from the cache without looking for a newer epoch.
+	MaxEpochAge time.Duration
+	client      *client.Client
+}
 
 // NewClient returns the catalog of archive.
 func NewClient(archive *client.Client) *Client { return &Client{client: archive} }
@@ -41,7 +45,7 @@ func (c *Client) Resolve(ctx context.Context, reference gateway.Reference) (gate
 	case epoch == gateway.LatestEpoch:
 		epoch = 0
 	}
-	file, err := c.client.Resolve(ctx, text, epoch)
+	file, err := c.client.ResolveCached(ctx, text, epoch, c.MaxEpochAge)
 	if err == nil && file.RetiredEpoch != 0 {
 		err = &client.RetiredError{File: file}
 	}
@@ -91,6 +95,15 @@ func (c *Client) List(ctx context.Context, query gateway.ListQuery, visit func(g
 		}
 	}
 	return nil
+}
+
+// FindAddress implements gateway.Catalog.
+func (c *Client) FindAddress(ctx context.Context) (string, error) {
+	members, err := c.client.FetchMembership(ctx)
+	if err != nil {
+		return "", err
+	}
+	return members.Address, nil
 }
 
 // Mirrors implements gateway.Catalog.

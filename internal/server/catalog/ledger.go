@@ -238,6 +238,11 @@ func (l *Ledger) FindOperator(key signing.PublicKey) (int, bool) {
 	return members.Servers[index].OperatorIndex, true
 }
 
+// FindAddress implements gateway.Catalog.
+func (l *Ledger) FindAddress(context.Context) (string, error) {
+	return l.Ledger.Current().Members.Address, nil
+}
+
 // Mirrors implements gateway.Catalog.
 func (l *Ledger) Mirrors(_ context.Context, file gateway.File) ([]download.Mirror, error) {
 	// The object may be older than this path, and audited since then.

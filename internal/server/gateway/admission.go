@@ -31,7 +31,7 @@ func (g *Gateway) admitObjectRead(r *request, query *download.ObjectQuery, file 
 			return err
 		}
 	}
-	if credential.class != pacing.Audit || credential.isPublisher {
+	if !credential.isAuditor {
 		if err := g.checkBlocked(file); err != nil {
 			return err
 		}

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/netip"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -37,10 +38,16 @@ func TestRefusingServerShedsReadersAndPassesAudits(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			catalog, data, member, stranger := newFakeCatalog(), generateData(70_000), signing.GenerateKey(), signing.GenerateKey()
+			unassigned := signing.GenerateKey()
 			usageFile := filepath.Join(t.TempDir(), "usage")
 			refusing := startServer(t, catalog, func(config *Config) {
 				config.Bandwidth = bandwidth.New(bandwidth.Config{BytesPerMonth: 100_000, UsageFile: usageFile})
-				config.Tokens = &Tokens{IsPublisher: func(signing.PublicKey) bool { return false }, AuditInterval: time.Hour, FindOperator: func(key signing.PublicKey) (int, bool) { return 0, key == member.Public() }}
+				config.Tokens = &Tokens{IsPublisher: func(signing.PublicKey) bool { return false }, AuditInterval: time.Hour}
+				config.Tokens.IsAuditor = func(key signing.PublicKey) bool { return key == member.Public() }
+				config.Tokens.FindOperator = func(key signing.PublicKey) (int, bool) {
+					index := slices.Index([]signing.PublicKey{member.Public(), unassigned.Public()}, key)
+					return index, index >= 0
+				}
 			})
 			other := startServer(t, catalog)
 			other.Verified = false
@@ -65,6 +72,10 @@ func TestRefusingServerShedsReadersAndPassesAudits(t *testing.T) {
 			group, auditor := content.Span{Length: content.GroupSize}, newDownloader(t, download.Options{AuditKey: &member})
 			if newDownloader(t, download.Options{AuditKey: &stranger}).ReadSpan(t.Context(), refusing.Mirror, object, group) == nil {
 				t.Error("a stranger's token was accepted")
+			}
+			err := newDownloader(t, download.Options{AuditKey: &unassigned}).ReadSpan(t.Context(), refusing.Mirror, object, group)
+			if isBlocked := test.status == http.StatusUnavailableForLegalReasons; (err != nil) != isBlocked {
+				t.Errorf("read by a member that is not an auditor: error = %v with isBlocked=%t", err, isBlocked)
 			}
 			if auditor.ReadSpan(t.Context(), download.Mirror{ID: other.ID, URL: refusing.URL}, object, group) == nil {
 				t.Error("a token for another server was accepted")
@@ -145,9 +156,8 @@ func TestForwardedAddressIsBelievedOnlyFromTrustedProxies(t *testing.T) {
 		{"10.0.0.1:5", "", "10.0.0.1:5"},
 		{"10.0.0.1:5", "203.0.113.9, 2001:db8::1, 10.0.0.2", "[2001:db8::1]:0"},
 	} {
-		request := &http.Request{RemoteAddr: test.remote, Header: http.Header{"X-Forwarded-For": {test.forwarded}}}
-		if actual := findClientAddress(request, trusted); actual != test.expected {
-			t.Errorf("findClientAddress(%+v) = %s", test, actual)
+		if actual := findForwardedClient(netip.MustParseAddrPort(test.remote), test.forwarded, trusted); actual.String() != test.expected {
+			t.Errorf("findForwardedClient(%+v) = %s", test, actual)
 		}
 	}
 }

@@ -92,6 +92,8 @@ type Catalog interface {
 	// ScanVersions visits the versions of file.Path that were added after afterEpoch, oldest first
 	// and retired ones included, up to file itself.
 	ScanVersions(ctx context.Context, file File, afterEpoch uint64, visit func(File)) error
+	// FindAddress returns the archive's certified address, or "" if it has none.
+	FindAddress(ctx context.Context) (string, error)
 	// Mirrors returns the servers that may hold file. The caller owns the result.
 	Mirrors(ctx context.Context, file File) ([]download.Mirror, error)
 }

@@ -22,7 +22,8 @@ type clientSocket struct {
 	paced *bandwidth.Socket
 	table *connectionTable
 	// client is the remote IPv4 address or IPv6 network.
-	client netip.Prefix
+	client        netip.Prefix
+	remoteAddress netip.AddrPort
 
 	// idleOrder is 0 during a request. Otherwise it is lower for a longer idle connection.
 	idleOrder atomic.Int64
@@ -36,7 +37,8 @@ func (g *Gateway) newClientSocket(connection net.Conn) *clientSocket {
 	tcp := tcpsocket.New(connection)
 	s := &clientSocket{Conn: connection, tcp: tcp, paced: g.config.Bandwidth.NewSocket(tcp), table: g.connections}
 	if remote, ok := connection.RemoteAddr().(*net.TCPAddr); ok {
-		address := remote.AddrPort().Addr().Unmap()
+		s.remoteAddress = remote.AddrPort()
+		address := s.remoteAddress.Addr().Unmap()
 		s.client = netip.PrefixFrom(address, min(address.BitLen(), ipv6ClientBits)).Masked()
 		if tcp != nil && address.IsLoopback() {
 			// A local proxy or reader shares no link with anyone, and BBR's pacing timers would

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/netip"
 	"os"
 	"strconv"
 	"strings"
@@ -63,6 +64,8 @@ type request struct {
 	ctx      context.Context
 	isHead   bool
 	rawQuery string
+	// remoteAddress is the other end of the connection, which may be a proxy.
+	remoteAddress netip.AddrPort
 	// paced is the storage of exchange, after startPacing.
 	paced pacedExchange
 }

@@ -28,6 +28,9 @@ func (g *Gateway) serveFile(r *request, file File, kind ReferenceKind) error {
 	case http.StatusPreconditionFailed:
 		return newStatusError(status, "precondition failed: the entity tag is %s", described.entityTag)
 	}
+	if g.shouldRedirect(r, file) {
+		return g.redirectToMirror(r, file, kind, &described)
+	}
 
 	var ranges []byteRange
 	if !r.isHead && evaluateIfRange(r, described.entityTag, date) {

@@ -26,7 +26,10 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
 
-const testModifiedUnix = 1_700_000_000
+const (
+	testModifiedUnix = 1_700_000_000
+	testAddress      = "https://archive.example"
+)
 
 // fakeCatalog keeps a copy of the file list for each epoch.
 type fakeCatalog struct {
@@ -279,5 +282,7 @@ func storeData(t testing.TB, store *objectstore.Store, data []byte) {
 		t.Fatal(err)
 	}
 }
+
+func (*fakeCatalog) FindAddress(context.Context) (string, error) { return testAddress, nil }
 
 func (*fakeCatalog) DescribeLink() protocol.Link { return protocol.Link{} }

@@ -1,20 +1,21 @@
 package gateway
 
 import (
-	"net/http"
 	"net/netip"
 	"slices"
 	"strings"
 )
 
-// findClientAddress returns the client's HOST:PORT, for rate limits. It reads
-// X-Forwarded-For from the right, and only as far as trusted proxies wrote it.
-func findClientAddress(request *http.Request, trustedProxies []netip.Prefix) string {
-	client, err := netip.ParseAddrPort(request.RemoteAddr)
-	if err != nil || len(trustedProxies) == 0 {
-		return request.RemoteAddr
+func (g *Gateway) findClientAddress(r *request) netip.AddrPort {
+	return findForwardedClient(r.remoteAddress, r.requestHeader("X-Forwarded-For"), g.config.TrustedProxies)
+}
+
+// findForwardedClient reads forwardedFor from the right, and only as far as trusted proxies wrote it.
+func findForwardedClient(client netip.AddrPort, forwardedFor string, trustedProxies []netip.Prefix) netip.AddrPort {
+	if len(trustedProxies) == 0 {
+		return client
 	}
-	chain := strings.Split(strings.Join(request.Header.Values("X-Forwarded-For"), ","), ",")
+	chain := strings.Split(forwardedFor, ",")
 	for _, text := range slices.Backward(chain) {
 		isTrusted := slices.ContainsFunc(trustedProxies, func(prefix netip.Prefix) bool { return prefix.Contains(client.Addr().Unmap()) })
 		address, err := netip.ParseAddr(strings.TrimSpace(text))
@@ -23,5 +24,5 @@ func findClientAddress(request *http.Request, trustedProxies []netip.Prefix) str
 		}
 		client = netip.AddrPortFrom(address, 0)
 	}
-	return client.String()
+	return client
 }

@@ -66,6 +66,8 @@ type Config struct {
 	// RedirectAtCap sends a plain client that Bandwidth refuses to another holder, instead of an error.
 	// It is off by default, because that client cannot verify the holder's bytes. See journal/review.md.
 	RedirectAtCap bool
+	// Selector, if set, makes the gateway redirect every plain read instead of relaying it.
+	Selector MirrorSelector
 	// Tokens, if set, gives audits, repairs and saves their reserved bandwidth.
 	Tokens *Tokens
 	// Deliveries, if set, records every span of a file that is sent, for the auditors of its other holders.
@@ -99,7 +101,7 @@ type Gateway struct {
 
 // New returns a Gateway.
 func New(config Config) (*Gateway, error) {
-	if _, readsItself := config.Catalog.(HolderReader); config.Catalog == nil || config.Downloader == nil && !readsItself {
+	if _, readsItself := config.Catalog.(HolderReader); config.Catalog == nil || (config.Downloader == nil && !readsItself) {
 		return nil, errors.New("new gateway: Catalog and Downloader are required")
 	}
 	publicURL, err := url.Parse(config.PublicURL)

@@ -109,7 +109,7 @@ func TestMetalinkHasPieceHashesAndOnlyVerifiedHolders(t *testing.T) {
 		}
 		expected := actual.File
 		expected.Name, expected.Size, expected.Hash, expected.Pieces = `a&"b`, size, object.SHA256.String(), nil
-		expected.URLs = []string{holder.URL + "/blake3/" + object.ID.String()}
+		expected.URLs = []string{holder.URL + "/blake3/" + object.ID.String(), testAddress + "/blake3/" + object.ID.String()}
 		for piece := range slices.Chunk(data, minPieceLength) {
 			expected.Pieces = append(expected.Pieces, fmt.Sprintf("%x", sha256.Sum256(piece)))
 		}

@@ -74,6 +74,14 @@ func (g *Gateway) serveMetalink(r *request, rawPath string) error {
 		return err
 	}
 	mirrors = slices.DeleteFunc(mirrors, func(mirror download.Mirror) bool { return !mirror.Verified })
+	rand.Shuffle(len(mirrors), func(a, b int) { mirrors[a], mirrors[b] = mirrors[b], mirrors[a] })
+	address, err := g.config.Catalog.FindAddress(r.ctx)
+	if err != nil {
+		return err
+	}
+	if address != "" {
+		mirrors = append(mirrors, download.Mirror{URL: address}) // It keeps a saved document usable after the holders change.
+	}
 	if len(mirrors) == 0 {
 		return fmt.Errorf("path=%q has no audited holder for now", filePath)
 	}
@@ -105,14 +113,13 @@ func (g *Gateway) serveMetalink(r *request, rawPath string) error {
 	return g.finishBody(body, err)
 }
 
-// formatMetalinkHeader lists hash URLs, which never return other bytes than the
-// file's, in random order, which spreads the readers.
+// formatMetalinkHeader lists hash URLs, which never return other bytes than the file's.
 func formatMetalinkHeader(file File, mirrors []download.Mirror, pieceLength int64) string {
 	var header strings.Builder
 	fmt.Fprintf(&header, "%s<metalink xmlns=\"urn:ietf:params:xml:ns:metalink\">\n  <file name=\"%s\">\n", xml.Header, escapeXML(path.Base(file.Path)))
 	fmt.Fprintf(&header, "    <size>%d</size>\n    <hash type=\"sha-256\">%s</hash>\n", file.Object.Size, file.Object.SHA256)
-	for rank, index := range rand.Perm(len(mirrors)) {
-		fmt.Fprintf(&header, "    <url priority=\"%d\">%s</url>\n", rank+1, escapeXML(formatHashURL(mirrors[index], file)))
+	for rank, mirror := range mirrors {
+		fmt.Fprintf(&header, "    <url priority=\"%d\">%s</url>\n", rank+1, escapeXML(formatHashURL(mirror, file)))
 	}
 	fmt.Fprintf(&header, "    <pieces length=\"%d\" type=\"sha-256\">\n", pieceLength)
 	return header.String()

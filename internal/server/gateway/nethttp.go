@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"net/http"
+	"net/netip"
 	"os"
 	"strconv"
 	"strings"
@@ -15,13 +16,17 @@ import (
 
 // ServeHTTP serves the gateway's routes and passes the others to Config.Fallback.
 func (g *Gateway) ServeHTTP(writer http.ResponseWriter, httpRequest *http.Request) {
-	httpRequest.RemoteAddr = findClientAddress(httpRequest, g.config.TrustedProxies)
+	remoteAddress, err := netip.ParseAddrPort(httpRequest.RemoteAddr)
 	path := g.trimPathPrefix(httpRequest.URL.Path)
 	r := &request{
-		exchange: &netHTTPExchange{writer: writer, request: httpRequest, memory: &g.memory},
-		ctx:      httpRequest.Context(),
-		isHead:   httpRequest.Method == http.MethodHead,
-		rawQuery: httpRequest.URL.RawQuery,
+		exchange:      &netHTTPExchange{writer: writer, request: httpRequest, memory: &g.memory},
+		ctx:           httpRequest.Context(),
+		isHead:        httpRequest.Method == http.MethodHead,
+		rawQuery:      httpRequest.URL.RawQuery,
+		remoteAddress: remoteAddress,
+	}
+	if err == nil {
+		httpRequest.RemoteAddr = g.findClientAddress(r).String()
 	}
 	switch matched := findRoute(path); {
 	case path != "" && path == g.pathPrefix:

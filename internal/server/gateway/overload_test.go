@@ -66,6 +66,7 @@ func (c *rawClient) requestAll(target string, expectedStatus int) http.Header {
 func acceptTokensOf(member, publisher signing.PrivateKey) func(*Config) {
 	return func(config *Config) {
 		config.Tokens = &Tokens{
+			IsAuditor:     func(signing.PublicKey) bool { return false },
 			AuditInterval: time.Hour,
 			FindOperator:  func(key signing.PublicKey) (int, bool) { return 0, key == member.Public() },
 			IsPublisher:   func(key signing.PublicKey) bool { return key == publisher.Public() },

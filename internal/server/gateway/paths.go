@@ -23,6 +23,9 @@ func (g *Gateway) serveHash(r *request, kind ReferenceKind, text string) error {
 	if err != nil {
 		return newStatusError(http.StatusBadRequest, "%v", err)
 	}
+	if file, isNamed := g.findNamedVersion(r, hash); isNamed && kind == ByBLAKE3 {
+		return g.serveNamedVersion(r, file)
+	}
 	return g.serveReference(r, Reference{Kind: kind, Hash: hash})
 }
 

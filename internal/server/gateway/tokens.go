@@ -22,6 +22,8 @@ type Tokens struct {
 	// FindOperator returns the index of an active server's operator.
 	FindOperator func(signing.PublicKey) (int, bool)
 	IsPublisher  func(signing.PublicKey) bool
+	// IsAuditor reports whether a server is assigned to audit this one.
+	IsAuditor func(signing.PublicKey) bool
 
 	// auditLimiters has a *rate.Limiter for each operator index and publisher key.
 	auditLimiters sync.Map
@@ -31,6 +33,8 @@ type Tokens struct {
 type credential struct {
 	class       pacing.Class
 	isPublisher bool
+	// isAuditor lifts the operator's block list.
+	isAuditor bool
 }
 
 // verify treats a read with an invalid token like one without.
@@ -48,7 +52,7 @@ func (t *Tokens) verify(query *download.ObjectQuery, server signing.PublicKey) c
 	case isMember && !isAudit:
 		return credential{class: pacing.Reserved}
 	case isMember && t.allowAudit(operator):
-		return credential{class: pacing.Audit}
+		return credential{class: pacing.Audit, isAuditor: t.IsAuditor(signer)}
 	case !isAudit || !t.IsPublisher(signer):
 		return credential{}
 	case t.allowAudit(signer):

@@ -16,6 +16,7 @@ func TestOnlyAPublisherReadsAnUncertifiedUpload(t *testing.T) {
 	publisher, member, stranger := signing.GenerateKey(), signing.GenerateKey(), signing.GenerateKey()
 	server := startServer(t, newFakeCatalog(), func(config *Config) {
 		config.Tokens = &Tokens{
+			IsAuditor:     func(signing.PublicKey) bool { return false },
 			AuditInterval: time.Hour,
 			IsPublisher:   func(key signing.PublicKey) bool { return key == publisher.Public() },
 			FindOperator:  func(key signing.PublicKey) (int, bool) { return 0, key == member.Public() },

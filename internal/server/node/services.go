@@ -226,7 +226,7 @@ func (n *node) buildGateway(s *Services) (err error) {
 		Fallback: routes, TLS: s.publicTLS.TLS, Logger: n.logger, Metrics: s.metrics,
 		Deliveries: s.Auditor.Deliveries(), TrustedProxies: trustedProxies, RedirectAtCap: n.config.Public.RedirectAtCap,
 		Tokens: &gateway.Tokens{
-			ArchiveID: s.ArchiveID, AuditInterval: s.policy.AuditInterval, FindOperator: ledgerCatalog.FindOperator,
+			ArchiveID: s.ArchiveID, AuditInterval: s.policy.AuditInterval, FindOperator: ledgerCatalog.FindOperator, IsAuditor: s.Auditor.IsAuditor,
 			IsPublisher: func(key signing.PublicKey) bool { return s.Ledger.Current().Members.IsPublisher(key) },
 		},
 		Bandwidth: bandwidth.New(bandwidth.Config{

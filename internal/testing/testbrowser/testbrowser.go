@@ -1,6 +1,6 @@
 // Package testbrowser runs headless Chromium for a test.
 //
-// Invariant: the browser reaches no host but 127.0.0.1.
+// Invariant: the browser reaches no host but 127.0.0.1, and those that the test names.
 package testbrowser
 
 import (

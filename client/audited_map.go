@@ -1,0 +1,60 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
+)
+
+// AuditedMap lists the verified servers and their files. Unlike the hints that reads use, it is derived
+// from signed statements, so no server can add itself to it. It is immutable.
+type AuditedMap struct {
+	// Mirrors are the verified servers, in the order of the membership.
+	Mirrors []Mirror
+	// Members is the certified membership.
+	Members *Membership
+	// RefreshInterval is the time after which servers may have signed new statements.
+	RefreshInterval time.Duration
+
+	snapshot *audit.Snapshot
+	// mirrorsByIndex has the indexes of Members.Servers. A server that Mirrors lacks has the zero value.
+	mirrorsByIndex []Mirror
+}
+
+// FetchAuditedMap returns the current map, for a caller whose readers cannot verify a mirror's bytes.
+func (c *Client) FetchAuditedMap(ctx context.Context) (*AuditedMap, error) {
+	mesh, err := c.fetchMeshView(ctx)
+	if err != nil {
+		return nil, err
+	}
+	members := mesh.snapshot.Members
+	audited := &AuditedMap{
+		Members: members, RefreshInterval: members.ResolvePolicy(c.genesis.Policy).AttestationMinInterval,
+		snapshot: mesh.snapshot, mirrorsByIndex: make([]Mirror, len(members.Servers)),
+	}
+	for index, status := range mesh.snapshot.Servers {
+		mirror, err := convertMirror(status.DescribeMirror())
+		if err == nil && mirror.Verified {
+			audited.mirrorsByIndex[index] = mirror
+			audited.Mirrors = append(audited.Mirrors, mirror)
+		}
+	}
+	return audited, nil
+}
+
+// FindHolders returns the verified servers that claim the shard of id and do not report the file as missing.
+func (m *AuditedMap) FindHolders(id Hash) []Mirror {
+	claimants := m.snapshot.Claimants(id)
+	holders := make([]Mirror, len(claimants))
+	for position, status := range claimants {
+		holders[position] = m.mirrorsByIndex[status.Index]
+	}
+	return slices.DeleteFunc(holders, func(mirror Mirror) bool { return !mirror.Verified })
+}
+
+// FetchAuditedArchiveFile is [Client.FetchArchiveFile] with the servers of audited.
+func (c *Client) FetchAuditedArchiveFile(ctx context.Context, audited *AuditedMap) ([]byte, error) {
+	return c.buildArchiveFile(ctx, audited.Members, func(index int) string { return audited.mirrorsByIndex[index].URL })
+}

@@ -1,0 +1,139 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/client"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/catalog"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/publictls"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/redirect"
+)
+
+const gatewayAdminHeaderTimeout = 10 * time.Second
+
+// gatewayProcess holds the parts of a running gateway.
+type gatewayProcess struct {
+	server *gateway.Gateway
+	// selector is nil without --redirect.
+	selector *redirect.Selector
+	metrics  *prometheus.Registry
+}
+
+func newGatewayProcess(command *cobra.Command, options *gatewayOptions, archive *client.Client, serverURLs []string) (*gatewayProcess, error) {
+	p := &gatewayProcess{metrics: prometheus.NewRegistry()}
+	p.metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	logger := slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
+	trustedProxies, err := options.public.ParseTrustedProxies()
+	if err != nil {
+		return nil, newUsageError("--trusted-proxy: %v", err)
+	}
+	certificates, err := publictls.New(command.Context(), options.public, "", logger)
+	if err != nil {
+		return nil, err
+	}
+	routes := p.newHealthRoutes()
+	routes.Handle("/", gateway.NewRelay(serverURLs))
+	archiveCatalog := catalog.NewClient(archive)
+	settings := gateway.Config{
+		Catalog: archiveCatalog, Cache: configureGatewayCache(options.cacheSize), Fallback: routes,
+		TLS: certificates.TLS, TrustedProxies: trustedProxies, Logger: logger, Metrics: p.metrics,
+	}
+	if options.redirects {
+		regions, err := redirect.LoadRegionMap(options.regionMapFile, options.geoIPFile, options.region)
+		if err != nil {
+			return nil, err
+		}
+		p.selector = redirect.New(redirect.Config{Archive: archive, Regions: regions, Logger: logger, Metrics: p.metrics})
+		settings.Selector = p.selector
+		archiveCatalog.MaxEpochAge = redirect.MaxEpochAge
+		routes.HandleFunc("GET /archive.json", p.selector.ServeArchiveFile)
+	}
+	p.server, err = gateway.New(settings)
+	return p, err
+}
+
+func (p *gatewayProcess) newHealthRoutes() *http.ServeMux {
+	routes := http.NewServeMux()
+	routes.HandleFunc("GET /healthz", func(http.ResponseWriter, *http.Request) {})
+	routes.HandleFunc("GET /readyz", func(writer http.ResponseWriter, _ *http.Request) {
+		if p.selector == nil {
+			return
+		}
+		if err := p.selector.CheckReady(); err != nil {
+			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+		}
+	})
+	return routes
+}
+
+func (p *gatewayProcess) serveAdmin(ctx context.Context, listener net.Listener) error {
+	routes := p.newHealthRoutes()
+	routes.Handle("GET /metrics", promhttp.HandlerFor(p.metrics, promhttp.HandlerOpts{}))
+	routes.HandleFunc("/debug/pprof/", pprof.Index)
+	routes.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	server := &http.Server{Handler: routes, ReadHeaderTimeout: gatewayAdminHeaderTimeout}
+	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
+	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}
+
+func runGateway(command *cobra.Command, global *globalOptions, options *gatewayOptions, archive *client.Client) error {
+	serverURLs, err := listServerURLs(global)
+	if err != nil {
+		return err
+	}
+	process, err := newGatewayProcess(command, options, archive, serverURLs)
+	if err != nil {
+		return err
+	}
+	listener, err := net.Listen("tcp", options.public.Listen)
+	if err != nil {
+		return fmt.Errorf("--listen=%q: %w", options.public.Listen, err)
+	}
+	defer func() { _ = listener.Close() }()
+	urls := map[string]string{"url": "http://" + listener.Addr().String()}
+	if options.public.CertificateFile != "" {
+		urls["url"] = "https://" + listener.Addr().String()
+	}
+	var adminListener net.Listener
+	if options.adminAddress != "" {
+		adminListener, err = net.Listen("tcp", options.adminAddress)
+		if err != nil {
+			return fmt.Errorf("--admin-listen=%q: %w", options.adminAddress, err)
+		}
+		defer func() { _ = adminListener.Close() }()
+		urls["admin_url"] = "http://" + adminListener.Addr().String()
+	}
+	err = global.printResult(command, urls, func(output io.Writer) {
+		printLine(output, "serving %s at %s/files/", archive.ArchiveName(), urls["url"])
+	})
+	if err != nil {
+		return err
+	}
+	group, ctx := errgroup.WithContext(command.Context())
+	group.Go(func() error { return process.server.Serve(ctx, listener) })
+	if adminListener != nil {
+		group.Go(func() error { return process.serveAdmin(ctx, adminListener) })
+	}
+	if process.selector != nil {
+		group.Go(func() error { return process.selector.Run(ctx) })
+	}
+	return group.Wait()
+}

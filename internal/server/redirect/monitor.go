@@ -1,0 +1,82 @@
+package redirect
+
+import (
+	"context"
+	"math/rand/v2"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
+)
+
+const (
+	checkInterval = time.Second
+	// checkTimeout leaves time for a TLS handshake with a distant mirror.
+	checkTimeout = 5 * time.Second
+	// healthLifetime is how long after its last answer a silent mirror gets readers.
+	healthLifetime      = 2 * time.Second
+	maxCheckHeaderBytes = 16 << 10
+)
+
+// checkClient keeps a connection to every mirror.
+var checkClient = &http.Client{
+	Transport:     &http.Transport{Proxy: http.ProxyFromEnvironment, IdleConnTimeout: time.Minute, MaxResponseHeaderBytes: maxCheckHeaderBytes},
+	Timeout:       checkTimeout,
+	CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+}
+
+// monitor checks one mirror continuously, because no redirected reader reports a failure.
+type monitor struct {
+	// health is nil unless the last check succeeded.
+	health atomic.Pointer[health]
+	stop   context.CancelFunc
+}
+
+type health struct {
+	load      download.Load
+	roundTrip time.Duration
+	expiresAt time.Time
+}
+
+func startMonitor(ctx context.Context, workers *sync.WaitGroup, url string) *monitor {
+	ctx, stop := context.WithCancel(ctx)
+	m := &monitor{stop: stop}
+	workers.Go(func() {
+		for delay := time.Duration(0); wakeup.Sleep(ctx, delay) == nil; delay = checkInterval - rand.N(checkInterval/8) {
+			m.health.Store(checkHealth(ctx, url))
+		}
+	})
+	return m
+}
+
+// checkHealth returns nil for a mirror that is down or starting.
+func checkHealth(ctx context.Context, url string) *health {
+	request, err := http.NewRequestWithContext(ctx, http.MethodHead, url+protocol.EpochRoute, nil)
+	if err != nil {
+		return nil
+	}
+	startedAt := time.Now()
+	response, err := checkClient.Do(request)
+	if err != nil {
+		return nil
+	}
+	if response.Body.Close() != nil || response.StatusCode != http.StatusOK {
+		return nil
+	}
+	return &health{
+		load:      download.ParseLoad(response.Header.Get(download.LoadHeader)),
+		roundTrip: time.Since(startedAt), expiresAt: time.Now().Add(healthLifetime),
+	}
+}
+
+// loadHealth returns nil unless the mirror is known to be up.
+func (m *monitor) loadHealth(now time.Time) *health {
+	if last := m.health.Load(); last != nil && now.Before(last.expiresAt) {
+		return last
+	}
+	return nil
+}

@@ -1,0 +1,177 @@
+// Package redirect chooses mirrors for the archive's stable address.
+//
+// Invariant: a reader is sent only to a server that recent signed audits show as verified, and
+// that has answered a recent health check. See journal/stable-address.md.
+package redirect
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/client"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/schedule"
+)
+
+const (
+	epochRefreshInterval = 500 * time.Millisecond
+	// MaxEpochAge is how long cached paths may be used after the last search for a newer epoch.
+	MaxEpochAge = 2 * time.Second
+	// viewLifetime ends the redirects of a host that cannot learn of exclusions.
+	viewLifetime        = time.Minute
+	archiveFileLifetime = 5 * time.Minute
+	refreshTimeout      = 20 * time.Second
+	retryDelay          = time.Second
+)
+
+var errNoView = errors.New("the states of the mirrors are unknown for now")
+
+// Config configures a Selector. Every field is required.
+type Config struct {
+	Archive *client.Client
+	Regions *RegionMap
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer
+}
+
+// Selector is a gateway.MirrorSelector. It stores nothing, and is safe for concurrent use.
+type Selector struct {
+	config      Config
+	view        atomic.Pointer[view]
+	archiveFile atomic.Pointer[[]byte]
+	ownRegion   atomic.Pointer[ownRegion]
+	demand      schedule.Demand
+	redirects   *prometheus.CounterVec
+}
+
+// view is an immutable description of the verified servers.
+type view struct {
+	mirrors     []client.Mirror
+	findHolders func(content.ID) []client.Mirror
+	// caches is keyed by region, and monitors by URL.
+	caches   map[string][]client.Mirror
+	monitors map[string]*monitor
+	// requiresHTTPS is set if the archive's certified address uses it.
+	requiresHTTPS bool
+	expiresAt     time.Time
+}
+
+// New returns a Selector, which refuses every reader until Run has found mirrors.
+func New(config Config) *Selector {
+	s := &Selector{config: config}
+	s.registerMetrics()
+	return s
+}
+
+// Run follows the archive's epochs and the mirrors' states until ctx ends. It fails only if
+// Config.Regions names a region that the archive lacks at the start.
+func (s *Selector) Run(ctx context.Context) error {
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	workers.Go(func() {
+		for wakeup.Sleep(ctx, epochRefreshInterval) == nil {
+			_, _ = s.config.Archive.Refresh(ctx) // After MaxEpochAge, each request asks a server and reports the error.
+		}
+	})
+	var archiveFileAt time.Time
+	for delay := time.Duration(0); wakeup.Sleep(ctx, delay) == nil; {
+		audited, err := fetchWithTimeout(ctx, s.config.Logger, s.config.Archive.FetchAuditedMap)
+		if err != nil {
+			delay = retryDelay
+			continue
+		}
+		delay = min(audited.RefreshInterval, viewLifetime/4)
+		if err := s.config.Regions.validate(audited.Members.Regions); err != nil && s.view.Load() == nil {
+			return err
+		}
+		s.replaceView(ctx, &workers, audited)
+		if time.Since(archiveFileAt) > archiveFileLifetime && s.refreshArchiveFile(ctx, audited) == nil {
+			archiveFileAt = time.Now()
+		}
+	}
+	return nil
+}
+
+func fetchWithTimeout[T any](ctx context.Context, logger *slog.Logger, fetch func(context.Context) (T, error)) (T, error) {
+	bounded, cancel := context.WithTimeout(ctx, refreshTimeout)
+	defer cancel()
+	result, err := fetch(bounded)
+	if err != nil && ctx.Err() == nil {
+		logger.Warn("refresh failed", "error", err)
+	}
+	return result, err
+}
+
+// replaceView starts a monitor for each new mirror, and stops those of the mirrors that are gone.
+func (s *Selector) replaceView(ctx context.Context, workers *sync.WaitGroup, audited *client.AuditedMap) {
+	next := &view{
+		mirrors: audited.Mirrors, findHolders: audited.FindHolders, caches: schedule.SelectCaches(audited.Mirrors), monitors: map[string]*monitor{},
+		requiresHTTPS: isHTTPS(audited.Members.Address), expiresAt: time.Now().Add(viewLifetime),
+	}
+	var previousMonitors map[string]*monitor
+	if previous := s.view.Load(); previous != nil {
+		previousMonitors = previous.monitors
+	}
+	for _, mirror := range audited.Mirrors {
+		if known := previousMonitors[mirror.URL]; known != nil {
+			next.monitors[mirror.URL] = known
+		} else if next.monitors[mirror.URL] == nil {
+			next.monitors[mirror.URL] = startMonitor(ctx, workers, mirror.URL)
+		}
+	}
+	s.view.Store(next)
+	for url, known := range previousMonitors {
+		if next.monitors[url] == nil {
+			known.stop()
+		}
+	}
+}
+
+func (s *Selector) refreshArchiveFile(ctx context.Context, audited *client.AuditedMap) error {
+	if len(audited.Mirrors) == 0 {
+		return errNoMirror
+	}
+	data, err := fetchWithTimeout(ctx, s.config.Logger, func(ctx context.Context) ([]byte, error) {
+		return s.config.Archive.FetchAuditedArchiveFile(ctx, audited)
+	})
+	if err != nil {
+		return fmt.Errorf("fetch the archive file: %w", err)
+	}
+	s.archiveFile.Store(&data)
+	return nil
+}
+
+// ServeArchiveFile sends an archive file that names verified servers.
+func (s *Selector) ServeArchiveFile(writer http.ResponseWriter, _ *http.Request) {
+	writer.Header().Set("Access-Control-Allow-Origin", "*")
+	writer.Header().Set("Cache-Control", "no-store")
+	data := s.archiveFile.Load()
+	if data == nil {
+		http.Error(writer, errNoView.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	writer.Header().Set("Content-Type", "application/json")
+	_, _ = writer.Write(*data) // A failure means that the client has gone.
+}
+
+func (s *Selector) loadView(now time.Time) (*view, error) {
+	current := s.view.Load()
+	if current == nil || now.After(current.expiresAt) {
+		return nil, errNoView
+	}
+	return current, nil
+}
+
+func isHTTPS(url string) bool { return strings.HasPrefix(url, "https://") }
