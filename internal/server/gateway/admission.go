@@ -36,6 +36,9 @@ func (g *Gateway) admitObjectRead(r *request, query *download.ObjectQuery, file 
 			return err
 		}
 	}
+	if credential.class == pacing.Verifying && query.IsBulk {
+		credential.class = pacing.Bulk
+	}
 	return g.admit(r, credential.class, int64(content.ProofSize(query.Object.Size, query.Span))+query.Span.Length)
 }
 

@@ -17,11 +17,14 @@ const (
 	Reserved
 	// Audit is a small read with a signed token. It never waits, so the caller limits its rate.
 	Audit
+	// Bulk is a verifying reader that has said that its read is large. It yields to other reads for bulkDelay.
+	Bulk
 )
 
 const (
 	// agingHalfLife is the age at which a response ranks like a new one of half its remaining size.
 	agingHalfLife = time.Second
+	bulkDelay     = 2 * time.Second
 
 	// A grant is what the flow's reader is expected to accept within grantHorizon, so a slow
 	// reader cannot reserve link time that it does not use.
@@ -65,6 +68,9 @@ func (f *Flow[T]) Resize(sizeBytes int64) {
 func (f *Flow[T]) computeRank(now time.Time) time.Time {
 	if f.laneIndex == streamLane {
 		return now
+	}
+	if f.class == Bulk {
+		now = now.Add(bulkDelay)
 	}
 	return now.Add(time.Duration(math.Log2(float64(f.remainingBytes)+1)*float64(agingHalfLife)) - f.age)
 }

@@ -80,7 +80,7 @@ func (m *readMirror) receiveRequest(request *readRequest) {
 		request.sendResult(scheduling.Failed)
 		return
 	}
-	wait, isAdmitted := m.queue.Admit(now, pacing.Verifying, request.size, attempt.MaxWait)
+	wait, isAdmitted := m.queue.Admit(now, request.getClass(), request.size, attempt.MaxWait)
 	header := scheduling.Header{Load: scheduling.Load{Wait: wait, FreeRate: m.queue.FreeRate(now)}}
 	if task.ByteCount > 0 {
 		header.CopyCount = m.demand.RecordRead(now, scheduling.PieceRead{
@@ -145,7 +145,7 @@ func (m *readMirror) sendBody(request *readRequest, incomplete *cachedPiece) {
 			request.sendResult(scheduling.Failed)
 			return
 		}
-		request.flow = m.queue.NewFlow(m.world.getTime(), pacing.Verifying, request.size, request)
+		request.flow = m.queue.NewFlow(m.world.getTime(), request.getClass(), request.size, request)
 		m.requestGrant(request)
 	}
 	if incomplete == nil {

@@ -278,3 +278,10 @@ func (q *readRequest) finish(outcome scheduling.Outcome) {
 	}
 	q.attempt.Finish(q.job.reader.world.getTime(), result)
 }
+
+func (q *readRequest) getClass() pacing.Class {
+	if q.attempt.IsBulk {
+		return pacing.Bulk
+	}
+	return pacing.Verifying
+}

@@ -37,6 +37,8 @@ type ObjectQuery struct {
 	SpreadWidth int
 	// Region is the reader's region, if it knows that.
 	Region string
+	// IsBulk lets the server send the responses of smaller reads first.
+	IsBulk bool
 	// MaxWait, if not 0, is the longest predicted wait that the reader prefers to a refusal.
 	MaxWait time.Duration
 	// Token is zero, or the result of SignToken.
@@ -55,6 +57,9 @@ func (q *ObjectQuery) AppendTarget(target []byte) []byte {
 	}
 	if q.Region != "" {
 		target = append(append(target, "&region="...), url.QueryEscape(q.Region)...)
+	}
+	if q.IsBulk {
+		target = append(target, "&bulk=1"...)
 	}
 	if q.SpreadWidth != 0 {
 		target = strconv.AppendInt(append(target, "&spread="...), int64(q.SpreadWidth), 10)
@@ -91,6 +96,8 @@ func ParseObjectQuery(idText, rawQuery string) (query ObjectQuery, err error) {
 		case "spread":
 			query.SpreadWidth, err = strconv.Atoi(value)
 			query.SpreadWidth = min(max(query.SpreadWidth, 0), schedule.MaxCopyCount)
+		case "bulk":
+			query.IsBulk = value == "1"
 		case "region":
 			query.Region, err = url.QueryUnescape(value)
 		case string(PurposeAudit), string(PurposeRepair):

@@ -5,6 +5,9 @@ import (
 	"time"
 )
 
+// minBulkBytes is the size from which a read takes so long anyway that it can yield to others.
+const minBulkBytes = 32 * PieceSize
+
 // Outcome classifies the end of a request.
 type Outcome int
 
@@ -55,6 +58,8 @@ type Attempt struct {
 	MaxWait time.Duration
 	// CopyCount, if not 0, asks the server to fetch the piece, as one of that many caches.
 	CopyCount int
+	// IsBulk lets the server send the responses of smaller reads first.
+	IsBulk bool
 	// Region is the reader's region.
 	Region string
 
@@ -78,7 +83,7 @@ type Attempt struct {
 func (j *Job) startAttempt(now time.Time, target *candidate, step *Step) *Attempt {
 	s, source := j.scheduler, target.server
 	started := &Attempt{
-		Mirror: target.mirror, Offset: j.verifiedBytes, Region: s.Region(),
+		Mirror: target.mirror, Offset: j.verifiedBytes, Region: s.Region(), IsBulk: j.task.Read.ByteCount > minBulkBytes,
 		job: j, candidate: target, server: source, startedAt: now, sentAt: now,
 		needsConnection: source.idleCount == 0, pendingBytes: j.countRemainingBytes(),
 	}
