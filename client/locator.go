@@ -32,8 +32,10 @@ type locator struct {
 func (l *locator) FindCandidates(ctx context.Context, object content.Object) []Mirror {
 	query := newLookupQuery(target{digest: protocol.Digest{Hash: object.ID}}, 0)
 	pending := l.client.prepareQuery(query, l.client.checkpoint(), nil)
-	pending.waits = true
-	result, err := l.client.askPending(ctx, pending)
+	// The nearest server may be the one whose list has just failed.
+	result, err := askFirst(ctx, l.client, askPlan{isSmall: true, isRandom: true, waits: true}, func(ctx context.Context, target *server) (*view, error) {
+		return l.client.sendQuery(ctx, target, pending)
+	})
 	if err != nil {
 		return nil // The search follows.
 	}

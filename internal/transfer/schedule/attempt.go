@@ -87,7 +87,7 @@ func (j *Job) startAttempt(now time.Time, target *candidate, step *Step) *Attemp
 		job: j, candidate: target, server: source, startedAt: now, sentAt: now,
 		needsConnection: source.idleCount == 0, pendingBytes: j.countRemainingBytes(),
 	}
-	started.transferTime = source.predictTransferTime(now, started.pendingBytes)
+	started.transferTime = min(source.predictTransferTime(now, started.pendingBytes), maxUncheckedTime)
 	if target.isCache {
 		started.CopyCount = j.copyCount
 	}
@@ -205,6 +205,9 @@ func (a *Attempt) Finish(now time.Time, result Result) {
 		return
 	}
 	j.scheduler.statistics.FailureCount++
+	if j.verifiedBytes > 0 && len(j.running) == 0 {
+		j.scheduler.releaseWindow(now, j, j.windowShare) // A blocked output may prevent the next poll.
+	}
 	if a.usefulBytes > 0 && result.Outcome != TimedOut {
 		// The server is up, and its copy may be damaged here. Those that failed earlier may have the rest.
 		result.Outcome = Absent

@@ -7,8 +7,8 @@ const (
 	requestBytes = 16 << 10
 	// maxBytesInTransit is what a server is assumed to send before a cancellation reaches it.
 	maxBytesInTransit = 512 << 10
-	// initialBudgetBytes lets a new reader hedge one piece at a time.
-	initialBudgetBytes   = maxBytesInTransit + 4*requestBytes
+	// initialBudgetBytes lets a new reader hedge one piece and one small request at a time.
+	initialBudgetBytes   = maxBytesInTransit + requestBytes + maxSmallRequestBytes
 	maxSmallRequestBytes = maxBytesInTransit/2 + requestBytes
 	maxBudgetBytes       = 8 << 20
 	// A job earns one byte for each budgetDivisor bytes that it asks for, and one request for each requestsPerHedge jobs.
@@ -31,16 +31,16 @@ func (b *budget) recordJob(byteCount int64) {
 	b.add(byteCount/budgetDivisor + requestBytes/requestsPerHedge)
 }
 
-// tryReserve takes byteCount if the balance covers it. A small request may overdraw it, so that
-// the hedges of large ones, which gain less for each byte, do not prevent its own.
+// tryReserve takes byteCount if the balance covers it. A large request, which gains less for each
+// byte, must leave enough for a small one.
 func (b *budget) tryReserve(now time.Time, byteCount int64) bool {
 	if !b.updatedAt.IsZero() && b.balance < initialBudgetBytes {
 		b.balance = min(b.balance+int64(now.Sub(b.updatedAt).Seconds()*budgetBytesPerSecond), initialBudgetBytes)
 	}
 	b.updatedAt = now
 	available := b.balance
-	if byteCount <= maxSmallRequestBytes {
-		available += initialBudgetBytes
+	if byteCount > maxSmallRequestBytes {
+		available -= maxSmallRequestBytes
 	}
 	if available < byteCount {
 		return false

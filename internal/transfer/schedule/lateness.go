@@ -10,6 +10,8 @@ import (
 const (
 	silenceFactor  = 4
 	minSilenceTime = time.Second
+	// maxUncheckedTime bounds how long a server's own slow prediction keeps its response from being compared with other servers.
+	maxUncheckedTime = 8 * time.Second
 	// minAnswerTime is the time that the body of a lookup may take.
 	minAnswerTime = 250 * time.Millisecond
 )

@@ -128,8 +128,10 @@ func (j *Job) handleNoCandidate(now time.Time, outlook *forecast, step *Step) {
 	}
 	// An overload or a slow transfer must not send a request to every server. One busy server may be lying.
 	mayLocate := j.task.CanLocate && (busyCount < 2 || j.isLookup())
+	// The list may be outdated, so one lookup precedes a failure or a long wait.
+	isWaitOver := len(j.running) == 0 && (pendingCount == 0 || (!j.task.Read.hasBegun() && now.Sub(j.admittedAt) >= j.scheduler.config.BusyTimeout))
 	switch {
-	case mayLocate && j.stage == Listed:
+	case j.task.CanLocate && j.stage == Listed && (mayLocate || isWaitOver):
 		j.advanceStage(now, step)
 	case mayLocate && j.stage == Located && !j.isLookup():
 		isSilent := outlook.silentCount == len(j.running) && now.Sub(j.locatingSince) >= minSilenceTime/2

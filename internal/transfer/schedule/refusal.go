@@ -68,7 +68,7 @@ func (j *Job) scheduleRetry(now time.Time, target *candidate, result Result) {
 		deadline = maxTime(j.admittedAt, read.progressAt).Add(max(config.BusyTimeout, minStartedReadWait))
 	}
 	delay := max(result.RetryAfter, minProbeInterval)
-	target.err, target.isBusy = result.Err, result.Outcome != NotReady
+	target.err, target.isBusy = result.Err, result.Outcome == Busy || (result.Outcome == Capped && delay <= maxCappedWait)
 	target.isExhausted = !j.task.Waits || now.Add(delay).After(deadline)
 	target.retryAt = now.Add(delay + time.Duration(config.Random.Int64N(int64(min(delay, time.Minute)/4))))
 }

@@ -1,0 +1,75 @@
+package schedule
+
+import (
+	"testing"
+	"time"
+)
+
+// pollUntilAsked runs a job whose listed mirrors refuse, and reports whether it asks holder, which only holderStage names.
+func (f *fixture) pollUntilAsked(refusals []Result, holderStage Stage) (isAsked bool, elapsed time.Duration) {
+	task, listed, holder := newPieceTask(100), newMirrors("eu", len(refusals)), newMirrors("us", 1)
+	task.CanLocate, task.Wake = true, func() {}
+	job := f.StartJob(f.now, task, listed)
+	elapsed = f.pollUntil(job, func(step Step) bool {
+		for _, started := range step.Start {
+			if started.Mirror.URL == holder[0].URL {
+				isAsked = true
+				break
+			}
+			started.RecordHeader(f.now, Header{Load: Load{Wait: 5 * time.Second}})
+			started.Finish(f.now, refusals[started.Mirror.Operator])
+		}
+		if step.Locate == holderStage {
+			job.AddMirrors(step.Locate, holder)
+		} else if step.Locate != Listed {
+			job.AddMirrors(step.Locate, nil)
+		}
+		return isAsked || step.State == Exhausted
+	})
+	return isAsked, elapsed
+}
+
+func TestTwoRefusingMirrorsDoNotHideAHolder(t *testing.T) {
+	busy, absent := Result{Busy, time.Second, errTest}, Result{Absent, 0, errTest}
+	rateCap, monthlyCap := Result{Capped, time.Minute, errTest}, Result{Capped, 100 * time.Hour, errTest}
+	for name, test := range map[string]struct {
+		refusals    []Result
+		holderStage Stage
+	}{
+		"outdated list":  {[]Result{busy, busy, absent, absent, absent, absent, absent}, Located},
+		"short list":     {[]Result{busy, busy}, Located},
+		"rate caps":      {[]Result{rateCap, rateCap}, Located},
+		"used-up months": {[]Result{monthlyCap, monthlyCap}, Searched},
+	} {
+		isAsked, elapsed := newFixture().pollUntilAsked(test.refusals, test.holderStage)
+		if !isAsked || elapsed > 5*time.Second {
+			t.Errorf("%s: isAsked=%v after %v, expected a request to the holder within 5 s", name, isAsked, elapsed)
+		}
+	}
+}
+
+func TestReportedWaitDoesNotKeepAReadAtATricklingMirror(t *testing.T) {
+	f, mirrors := newFixture(), newMirrors("eu", 2)
+	mirrors[1].Verified = false
+	_, step := f.startJob(newPieceTask(1), mirrors)
+	step.Start[0].RecordHeader(f.now, Header{Load: Load{Wait: time.Hour}})
+	f.deliver(step.Start[0])
+	job, step := f.startJob(newPieceTask(PieceSize), mirrors)
+	step.Start[0].RecordHeader(f.now, Header{})
+	step.Start[0].RecordBytes(f.now, 16<<10, 16<<10)
+	if actual := f.pollUntil(job, hasStart); actual > 10*time.Second {
+		t.Errorf("the unverified mirror was asked after %v, expected at most 10 s", actual)
+	}
+}
+
+// The caller does not poll a job while it writes the job's bytes to a blocked output.
+func TestUnpolledJobWhoseResponseBrokeOffLeavesTheWindow(t *testing.T) {
+	f := newFixture()
+	_, step := f.startJob(newPieceTask(PieceSize), newMirrors("eu", 2))
+	step.Start[0].RecordHeader(f.now, Header{})
+	step.Start[0].RecordBytes(f.now, PieceSize/4, PieceSize/4)
+	step.Start[0].Finish(f.now, Result{Outcome: Failed, Err: errTest})
+	if f.queue.admittedBytes != 0 {
+		t.Errorf("admittedBytes=%d, expected 0", f.queue.admittedBytes)
+	}
+}
