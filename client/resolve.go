@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -55,7 +56,7 @@ func (f File) object() content.Object {
 // A hash names the same bytes in every epoch, so it ignores epoch.
 //
 // The error wraps [ErrNotFound] or is a [*RetiredError] only after servers of several operators
-// have been asked. Neither result is cached.
+// have been asked. Only the absence from an epoch other than 0 may come from the cache.
 func (c *Client) Resolve(ctx context.Context, reference string, epoch uint64) (File, error) {
 	target, err := parseReference(reference)
 	if err != nil {
@@ -103,6 +104,7 @@ func (c *Client) resolveForRead(ctx context.Context, target target, options Read
 }
 
 // resolveRemotely asks one server, and several operators unless its answer is a live, fresh file.
+// If the cache already proves the path absent, it starts with the operators.
 // A read waits for servers that are starting, and gets mirrors unless the holder map has them.
 func (c *Client) resolveRemotely(ctx context.Context, target target, epoch uint64, isRead bool, relay *relayPlan) (resolution, error) {
 	if !c.isConfirmed() {
@@ -119,7 +121,15 @@ func (c *Client) resolveRemotely(ctx context.Context, target target, epoch uint6
 	}
 	pending := c.prepareQuery(query, c.checkpoint(), nil)
 	pending.waits, pending.relay = isRead, relay
-	result, err := c.askPending(ctx, pending)
+	result := pending.local
+	isCachedMiss := result != nil && getAvailability(target, result.firstEntry(), cmp.Or(query.AsOf, manifest.NewestEpoch)) == manifest.Absent
+	if isCachedMiss && isFound(result) {
+		return c.interpretLookup(target, query.AsOf, result) // No later epoch changes an absence from a past one.
+	}
+	var err error
+	if !isCachedMiss {
+		result, err = c.askPending(ctx, pending)
+	}
 	if err == nil && (!isFound(result) || !c.isConfirmed()) {
 		result, err = c.pollOperators(ctx, query, isFound)
 	}

@@ -141,8 +141,6 @@ func (s *Service) demoteClaimants(r *refresher, answers []peerStatus) {
 		return
 	}
 	for _, operator := range claimants {
-		if index := slices.Index(r.order, operator); index >= 0 {
-			r.order = append(slices.Delete(r.order, index, index+1), operator)
-		}
+		r.demoteOperator(operator)
 	}
 }

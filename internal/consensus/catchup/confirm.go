@@ -92,7 +92,7 @@ func (s *Service) pollForRefresh(ctx context.Context, r *refresher) (answers []p
 	isMajorityReachable := func() bool { return len(s.pickPeers(requiredCount)) == requiredCount }
 	peerCount := min(max(len(state.Voters)/votersPerPolledPeer, refreshPeerCount), maxRefreshPeerCount)
 	hasEnoughVoters, order := func([]peerStatus) bool { return true }, drawOperatorOrder(state.Members)
-	if r.scope == ScopeQuorum {
+	if r.scope != ScopeSample {
 		voterCount := s.countIntersectingVoters(state)
 		hasEnoughVoters = func(answers []peerStatus) bool { return countReadyVoters(state, answers) >= voterCount }
 		if spareCount := voterCount / 4; voterCount+spareCount > peerCount {
@@ -109,7 +109,14 @@ func (s *Service) pollForRefresh(ctx context.Context, r *refresher) (answers []p
 		isUntried := func(key signing.PublicKey) bool { return !slices.Contains(candidates, key) }
 		candidates = append(candidates, s.pickMatchingPeers(state.Members, order, refreshPeerCount, isUntried)...)
 	}
-	answers = s.pollUntil(ctx, candidates, peerCount, hasEnoughVoters)
+	request := statusRequest{}
+	if r.scope == scopeLease {
+		request = leaseRequest
+	}
+	answers = s.pollUntil(ctx, request, candidates, peerCount, hasEnoughVoters)
+	if len(r.order) == len(state.Members.Operators) {
+		r.preferNearRegions(state.Members, answers)
+	}
 	readyCount := 0
 	for _, answer := range answers {
 		if answer.IsReady {

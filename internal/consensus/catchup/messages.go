@@ -3,10 +3,12 @@ package catchup
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/lease"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
@@ -18,7 +20,7 @@ import (
 
 // The peer methods. docs/design/formats/manifest.md describes their use.
 const (
-	statusMethod      = "catchup.status/1"      // empty array -> status
+	statusMethod      = "catchup.status/1"      // statusRequest -> status
 	epochMethod       = "catchup.epoch/1"       // epoch -> epochResponse
 	snapshotMethod    = "catchup.snapshot/1"    // snapshotRequest -> snapshotResponse
 	pagesMethod       = "catchup.pages/1"       // array of hashes -> array of pages
@@ -37,7 +39,17 @@ type status struct {
 	IsReady bool `cbor:"2,keyasint,omitempty"`
 	// HasProposal means that the server recently accepted a proposal that changes files in the next epoch.
 	HasProposal bool `cbor:"3,keyasint,omitempty"`
+	// Lease is present only in the answer to leaseRequest.
+	Lease *lease.Grant `cbor:"8,keyasint,omitempty"`
+
+	// latency is the time that the call took. It is not transmitted.
+	latency time.Duration
 }
+
+// statusRequest is empty, or leaseRequest. A server of the first release ignores its elements.
+type statusRequest []bool
+
+var leaseRequest = statusRequest{true}
 
 // epochResponse is sent with a raw Set, which saves the server from decoding it.
 type epochResponse[Set changeset.Set | cbor.RawMessage] struct {
@@ -59,7 +71,7 @@ type snapshotResponse struct {
 }
 
 func (s *Service) registerHandlers() {
-	registerHandler(s.network, statusMethod, transport.PriorityHigh, func([]bool) (status, error) { return s.getStatus(), nil })
+	registerHandler(s.network, statusMethod, transport.PriorityHigh, func(request statusRequest) (status, error) { return s.answerStatus(request), nil })
 	registerHandler(s.network, epochMethod, transport.PriorityBulk, s.serveEpoch)
 	registerHandler(s.network, snapshotMethod, transport.PriorityBulk, s.serveSnapshot)
 	registerHandler(s.network, pagesMethod, transport.PriorityBulk, s.servePages)
@@ -97,6 +109,14 @@ func callPeer[Response any](ctx context.Context, s *Service, peer signing.Public
 func (s *Service) getStatus() status {
 	hasProposal := s.ledger.HasRecentProposal(maxProposalAge)
 	return status{Epoch: s.getEpoch(), IsReady: s.isReady(), HasProposal: hasProposal}
+}
+
+func (s *Service) answerStatus(request statusRequest) status {
+	answer := s.getStatus()
+	if answer.IsReady && slices.Equal(request, leaseRequest) {
+		answer.Lease = s.ledger.Leases().IssueGrant(time.Now(), answer.Epoch)
+	}
+	return answer
 }
 
 func (s *Service) serveEpoch(epoch uint64) (response epochResponse[cbor.RawMessage], err error) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
@@ -51,6 +52,8 @@ const (
 	// ScopeQuorum asks more than a third of the voters, so one of them has signed every certificate.
 	// It costs a call to each: use it only before an answer of "not found".
 	ScopeQuorum
+	// scopeLease asks as many voters for leases, and waits for no epoch.
+	scopeLease
 	scopeCount
 )
 
@@ -68,12 +71,16 @@ type refresher struct {
 	requested chan struct{}
 	mutex     sync.Mutex
 	next      *refresh
+	running   atomic.Pointer[refresh]
 
 	// The remaining fields belong to its goroutine.
 	voterShortage isolationTimer
 	minInterval   time.Duration
 	// order lists the operator indexes of a poll of many voters. It rarely changes, so that polls reuse their links.
 	order []int
+	// latencies has the shortest call to each region.
+	latencies map[string]time.Duration
+	pollCount int
 }
 
 // FindNewestEpoch asks voters for their epoch, after the call starts, and returns the newest certified
@@ -93,6 +100,9 @@ func (s *Service) ConfirmEpoch(ctx context.Context) (epoch uint64, isConfirmed b
 }
 
 func (s *Service) findEpoch(ctx context.Context, scope Scope) (epoch uint64, hasVoters bool, err error) {
+	if scope == ScopeQuorum {
+		s.leases.recordPolledMiss(time.Now())
+	}
 	hasVoters, err = s.joinRefresh(ctx, scope)
 	if err != nil && !errors.Is(err, ErrNoPeer) {
 		return 0, false, err
@@ -111,14 +121,21 @@ func (s *Service) Refresh(ctx context.Context) error {
 }
 
 func (s *Service) joinRefresh(ctx context.Context, scope Scope) (hasVoters bool, err error) {
-	r := s.refreshers[scope]
+	return s.waitForRefresh(ctx, s.refreshers[scope].requestRefresh())
+}
+
+// requestRefresh returns a refresh that has not started yet.
+func (r *refresher) requestRefresh() *refresh {
 	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	if r.next == nil {
 		r.next = &refresh{done: make(chan struct{})}
 		wakeup.Signal(r.requested)
 	}
-	pending := r.next
-	r.mutex.Unlock()
+	return r.next
+}
+
+func (s *Service) waitForRefresh(ctx context.Context, pending *refresh) (hasVoters bool, err error) {
 	select {
 	case <-pending.done:
 		return pending.hasVoters, pending.err
@@ -153,9 +170,15 @@ func (s *Service) runRefresher(ctx context.Context, r *refresher) {
 		r.mutex.Lock()
 		pending := r.next
 		r.next = nil
+		r.running.Store(pending)
 		r.mutex.Unlock()
 		startedAt := time.Now()
-		pending.hasVoters, pending.err = s.refreshUntilConfirmed(ctx, r)
+		if r.scope == scopeLease {
+			s.renewLease(ctx, r)
+		} else {
+			pending.hasVoters, pending.err = s.refreshUntilConfirmed(ctx, r)
+		}
+		r.running.Store(nil)
 		close(pending.done)
 		_ = wakeup.Sleep(ctx, r.minInterval-time.Since(startedAt))
 	}
@@ -170,11 +193,11 @@ type peerStatus struct {
 // poll asks the first peerCount candidates for their status, the rest if those are slow, and turns
 // each later epoch into a hint.
 func (s *Service) poll(ctx context.Context, candidates []signing.PublicKey, peerCount int) []peerStatus {
-	return s.pollUntil(ctx, candidates, peerCount, func([]peerStatus) bool { return true })
+	return s.pollUntil(ctx, statusRequest{}, candidates, peerCount, func([]peerStatus) bool { return true })
 }
 
 // pollUntil is poll, and also waits for answers that isEnough accepts.
-func (s *Service) pollUntil(ctx context.Context, candidates []signing.PublicKey, peerCount int, isEnough func([]peerStatus) bool) []peerStatus {
+func (s *Service) pollUntil(ctx context.Context, request statusRequest, candidates []signing.PublicKey, peerCount int, isEnough func([]peerStatus) bool) []peerStatus {
 	var calls sync.WaitGroup
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer calls.Wait()
@@ -184,7 +207,7 @@ func (s *Service) pollUntil(ctx context.Context, candidates []signing.PublicKey,
 	askPeers := func(peers []signing.PublicKey) {
 		for _, peer := range peers {
 			runningCount++
-			calls.Go(func() { results <- s.fetchStatus(ctx, peer) })
+			calls.Go(func() { results <- s.fetchStatus(ctx, peer, request) })
 		}
 	}
 	askPeers(peers)
@@ -211,11 +234,13 @@ func (s *Service) pollUntil(ctx context.Context, candidates []signing.PublicKey,
 	return answers
 }
 
-func (s *Service) fetchStatus(ctx context.Context, peer signing.PublicKey) *peerStatus {
-	answer, err := callPeer[status](ctx, s, peer, statusMethod, []bool{})
+func (s *Service) fetchStatus(ctx context.Context, peer signing.PublicKey, request statusRequest) *peerStatus {
+	startedAt := time.Now()
+	answer, err := callPeer[status](ctx, s, peer, statusMethod, request)
 	if err != nil {
 		return nil
 	}
+	answer.latency = time.Since(startedAt)
 	s.Notify(peer, answer.Epoch)
 	return &peerStatus{answer, peer}
 }

@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -65,6 +66,7 @@ type Service struct {
 
 	refreshers [scopeCount]*refresher
 	isolation  isolationTimer
+	leases     leaseHolder
 
 	newer newerEpochTracker
 	// lookups and locationLimiter bound the peer calls for reads of a [NewerEpoch].
@@ -105,8 +107,9 @@ func New(config Config) (*Service, error) {
 		s.addresses = emptyAddressBook{}
 	}
 	for scope := range scopeCount {
-		s.refreshers[scope] = &refresher{scope: scope, requested: make(chan struct{}, 1), minInterval: minRefreshInterval}
+		s.refreshers[scope] = &refresher{scope: scope, requested: make(chan struct{}, 1), minInterval: minRefreshInterval, latencies: map[string]time.Duration{}}
 	}
+	s.leases.missLimiter = rate.NewLimiter(rate.Every(missInterval), missBurstCount)
 	s.registerHandlers()
 	return s, nil
 }

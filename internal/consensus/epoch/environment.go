@@ -23,6 +23,8 @@ type Config struct {
 	RoundTimeout time.Duration
 	// EpochInterval is the longest time between epochs.
 	EpochInterval time.Duration
+	// CommitDelay, if set, returns how long this voter must still wait before it signs a commit.
+	CommitDelay func() time.Duration
 }
 
 // Application supplies the contents of epochs. Change sets are opaque, non-empty byte strings.

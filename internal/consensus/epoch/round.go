@@ -64,6 +64,9 @@ func (m *Machine) commit() {
 	if m.round.hasCommitted || m.lock.Rank() != m.round.number+1 || !m.mayVote() {
 		return
 	}
+	if m.config.CommitDelay != nil && !m.hasElapsed(m.now+m.config.CommitDelay()) {
+		return
+	}
 	m.round.hasCommitted, m.round.timerStartedAt = true, m.now
 	m.sendToVoter(&Message{Kind: KindVote, Vote: m.signVote(certificate.Commit, m.lockedBody.hash)}, m.getProposer(m.round.number))
 }

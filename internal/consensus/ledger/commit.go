@@ -77,6 +77,7 @@ func (l *Ledger) commit(state *State, next certificate.Certificate, set changese
 		return err
 	}
 	l.pages.add(result.Delta.NewPages...)
+	l.leases.RecordCommit(header, result.Entries)
 	l.finishUpdate(update, next, result.Members, areAllLive(result.Entries))
 	return nil
 }

@@ -18,6 +18,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/lease"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
@@ -111,6 +112,7 @@ type Ledger struct {
 	state       atomic.Pointer[State]
 	lastAdvance atomic.Pointer[verifiedAdvance]
 	proposals   proposalCache
+	leases      *lease.Grantor
 
 	recentCertificateCount uint64
 	changeCertificateCount int
@@ -133,6 +135,7 @@ func Open(directory string, genesis membership.Genesis, options Options) (*Ledge
 	}
 	l := &Ledger{genesis: genesis, archiveID: genesis.ArchiveID(), options: options, database: db, pages: newPageCache(db, options.CacheBytes/2)}
 	l.maxIncrementalEntryCount, l.recentCertificateCount = defaultMaxIncrementalEntryCount, RecentCertificateCount
+	l.leases = lease.NewGrantor(time.Now(), genesis.Policy.RoundTimeout)
 	l.changeCertificateCount = ChangeCertificateCount
 	if err := l.loadState(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open ledger %s: %w", directory, err), db.close())

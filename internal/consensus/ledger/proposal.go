@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/lease"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
@@ -79,7 +80,7 @@ func (l *Ledger) BuildProposal(pending []changeset.Change, now time.Time) (Propo
 	if err != nil {
 		return Proposal{}, fmt.Errorf("build a proposal for epoch=%d: %w", state.Header.Epoch+1, l.checkMissingPage(state, err))
 	}
-	l.proposals.add(result, l.options.Now())
+	l.recordProposal(result)
 	return Proposal{result.Header, result.Set, rejections}, nil
 }
 
@@ -97,7 +98,7 @@ func (l *Ledger) CheckProposal(header certificate.Header, set changeset.Set) err
 	if err != nil {
 		return fmt.Errorf("check the proposal for epoch=%d: %w", header.Epoch, l.checkMissingPage(state, err))
 	}
-	l.proposals.add(result, l.options.Now())
+	l.recordProposal(result)
 	return nil
 }
 
@@ -108,3 +109,11 @@ func (l *Ledger) HasRecentProposal(maxAge time.Duration) bool {
 	defer l.proposals.mutex.Unlock()
 	return l.options.Now().Sub(l.proposals.addedAt) < maxAge
 }
+
+func (l *Ledger) recordProposal(result *changeset.Result) {
+	l.leases.RecordProposal(result.Header, result.Entries)
+	l.proposals.add(result, l.options.Now())
+}
+
+// Leases returns the grantor to which the ledger reports every proposal and commit.
+func (l *Ledger) Leases() *lease.Grantor { return l.leases }

@@ -161,6 +161,7 @@ func New(config Config) (*Service, error) {
 		Key: s.key, Incarnation: config.Incarnation, Application: application{s}, RequiredEpoch: config.RequiredEpoch,
 		Signatures:   epoch.Ed25519Signatures{ArchiveID: config.ArchiveID, Key: config.Key},
 		RoundTimeout: config.Policy.RoundTimeout, EpochInterval: config.Policy.EpochInterval,
+		CommitDelay: func() time.Duration { return config.Ledger.Leases().ComputeCommitDelay(time.Now()) },
 	}, loaded)
 	s.registerHandlers()
 	return s, nil

@@ -24,6 +24,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/catchup"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/lease"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
@@ -51,6 +52,10 @@ type Catchup interface {
 	Ready() <-chan struct{}
 	// FindNewestEpoch asks peers, for a bounded time. The ledger may not have that epoch yet.
 	FindNewestEpoch(ctx context.Context, scope catchup.Scope) (uint64, error)
+	// ConfirmEpoch asks a member of every quorum. isConfirmed is false if too few answered.
+	ConfirmEpoch(ctx context.Context) (epoch uint64, isConfirmed bool, err error)
+	// IsUnchangedSince reports whether no certified epoch after epoch changes key. False proves nothing.
+	IsUnchangedSince(ctx context.Context, key lease.Key, epoch uint64) bool
 	// Certificate returns the certificate of a past epoch.
 	Certificate(ctx context.Context, epoch uint64) (certificate.Certificate, error)
 }
@@ -264,6 +269,10 @@ func (h *Handler) refreshLedger(ctx context.Context, scope catchup.Scope) error 
 	if err != nil {
 		return &statusError{http.StatusServiceUnavailable, err}
 	}
+	return h.waitForImport(ctx, epoch)
+}
+
+func (h *Handler) waitForImport(ctx context.Context, epoch uint64) error {
 	ctx, cancel := context.WithTimeout(ctx, importTimeout)
 	defer cancel()
 	if h.config.Ledger.WaitForEpoch(ctx, epoch) != nil {

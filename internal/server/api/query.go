@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strconv"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/catchup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
@@ -42,12 +41,7 @@ func (h *Handler) buildAnswer(request *http.Request, encodedQuery []byte) (*prot
 		return nil, err
 	}
 	if query.Refresh {
-		if err := h.refreshLedger(ctx, catchup.ScopeSample); err != nil {
-			return nil, err
-		}
-	}
-	if query.Refresh && h.isMiss(query) {
-		if err := h.refreshLedger(ctx, catchup.ScopeQuorum); err != nil {
+		if err := h.refreshForQuery(ctx, query); err != nil {
 			return nil, err
 		}
 	}
@@ -96,23 +90,6 @@ func (h *Handler) buildAnswer(request *http.Request, encodedQuery []byte) (*prot
 		answer.Routing.Relay = h.offerRelay(trace)
 	}
 	return answer, nil
-}
-
-// isMiss reports whether query looks for one file and the ledger has no live one. It ignores a read
-// error, which the walk reports.
-func (h *Handler) isMiss(query protocol.Query) bool {
-	state := h.config.Ledger.Current()
-	switch {
-	case query.AsOf != 0:
-		return query.AsOf > state.Header.Epoch
-	case query.Digest != nil:
-		record, exists, _ := h.config.Ledger.LookupHash(query.Digest.Hash, query.Digest.IsSHA256)
-		return !exists || !record.IsLive()
-	case len(query.Paths) == 1:
-		entry, exists, _ := state.Tree.Latest(query.Paths[0])
-		return !exists || !entry.IsLive()
-	}
-	return false
 }
 
 // buildChain returns the chain from afterEpoch towards state. A long one counts as a large request,

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/catchup"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/lease"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
@@ -29,6 +30,7 @@ type Catchup interface {
 	// FindNewestEpoch returns within a bounded time. The epoch is the ledger's, or else NewerEpoch's.
 	FindNewestEpoch(ctx context.Context, scope catchup.Scope) (uint64, error)
 	ConfirmEpoch(ctx context.Context) (epoch uint64, isConfirmed bool, err error)
+	IsUnchangedSince(ctx context.Context, key lease.Key, epoch uint64) bool
 	NewerEpoch() *catchup.NewerEpoch
 }
 
@@ -74,15 +76,14 @@ func (l *Ledger) checkCurrent() error {
 func (l *Ledger) Resolve(ctx context.Context, reference gateway.Reference) (gateway.File, error) {
 	var result resolution
 	result.file, result.epoch, result.err = l.ResolveLocally(reference)
-	var err error
-	var knownEpoch uint64
-	isConfirmed := true
-	if result.isMiss() {
-		knownEpoch, err = l.Catchup.FindNewestEpoch(ctx, catchup.ScopeSample)
-		if knownEpoch > result.epoch {
-			result = l.resolveNewest(ctx, reference)
-		}
+	if !result.isMiss() || l.isMissFinal(ctx, reference, result) {
+		return result.file, result.err
 	}
+	knownEpoch, err := l.Catchup.FindNewestEpoch(ctx, catchup.ScopeSample)
+	if knownEpoch > result.epoch {
+		result = l.resolveNewest(ctx, reference)
+	}
+	isConfirmed := true
 	if err == nil && result.isMiss() {
 		knownEpoch, isConfirmed, err = l.Catchup.ConfirmEpoch(ctx)
 		if knownEpoch > result.epoch {
@@ -99,6 +100,17 @@ func (l *Ledger) Resolve(ctx context.Context, reference gateway.Reference) (gate
 	default:
 		return result.file, gateway.ConvertUnconfirmedNotFound(result.err, reference.Epoch, result.epoch)
 	}
+}
+
+// isMissFinal reports whether no certified epoch after that of miss can change it.
+func (l *Ledger) isMissFinal(ctx context.Context, reference gateway.Reference, miss resolution) bool {
+	if reference.Kind != gateway.ByPath {
+		return l.Catchup.IsUnchangedSince(ctx, lease.ComputeHashKey(reference.Hash), miss.epoch)
+	}
+	if reference.Epoch == gateway.LatestEpoch {
+		return l.Catchup.IsUnchangedSince(ctx, lease.ComputePathKey(reference.Path), miss.epoch)
+	}
+	return reference.Epoch <= miss.epoch && errors.Is(miss.err, gateway.ErrNotFound)
 }
 
 // ResolveLocally implements gateway.Replica. While the ledger is known to be behind, it checks a

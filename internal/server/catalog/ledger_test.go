@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/catchup"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/lease"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger/ledgertest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset/changesettest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
@@ -26,6 +27,8 @@ type fakeCatchup struct {
 func (c *fakeCatchup) Ready() <-chan struct{} { return c.ready }
 
 func (c *fakeCatchup) NewerEpoch() *catchup.NewerEpoch { return nil }
+
+func (c *fakeCatchup) IsUnchangedSince(context.Context, lease.Key, uint64) bool { return false }
 
 func (c *fakeCatchup) FindNewestEpoch(context.Context, catchup.Scope) (uint64, error) {
 	if c.onRefresh != nil {

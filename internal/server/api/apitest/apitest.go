@@ -18,6 +18,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/catchup"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/lease"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger/ledgertest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
@@ -67,6 +68,8 @@ type Server struct {
 	IsStarting atomic.Bool
 	// IsImporting makes it act as one that is still fetching a newer epoch.
 	IsImporting atomic.Bool
+	// IsIsolated makes it act as one that reaches too few voters to rule out a newer epoch.
+	IsIsolated atomic.Bool
 
 	mesh     *Mesh
 	ledger   *ledger.Ledger
@@ -249,6 +252,13 @@ func (p peers) FindNewestEpoch(context.Context, catchup.Scope) (uint64, error) {
 	}
 	return 0, nil
 }
+
+func (p peers) ConfirmEpoch(ctx context.Context) (epoch uint64, isConfirmed bool, err error) {
+	epoch, err = p.FindNewestEpoch(ctx, catchup.ScopeQuorum)
+	return epoch, !p.server.IsIsolated.Load(), err
+}
+
+func (peers) IsUnchangedSince(context.Context, lease.Key, uint64) bool { return false }
 
 func (p peers) Ready() <-chan struct{} {
 	ready := make(chan struct{})
