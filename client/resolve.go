@@ -96,8 +96,10 @@ func (c *Client) resolveLocally(target target) (resolution, bool) {
 
 // resolveForRead returns the file of target from the cache if it can, and otherwise from a server.
 func (c *Client) resolveForRead(ctx context.Context, target target, options ReadOptions) (resolution, error) {
+	resolved, ok := c.resolveLocally(target)
+	isSelected := options.Epoch == 0 || (resolved.file.AddedEpoch <= options.Epoch && options.Epoch <= resolved.epoch)
 	// No holder confirms a read of no bytes, or a refusal of its range.
-	if resolved, ok := c.resolveLocally(target); ok && options.Epoch == 0 && options.Range.Offset < resolved.file.Size {
+	if ok && isSelected && options.Range.Offset < resolved.file.Size {
 		return resolved, nil
 	}
 	return c.resolveRemotely(ctx, target, options.Epoch, true, c.planRelay(ctx, target, options))
