@@ -8,7 +8,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
-// RoutingParameter, as the query string of a request for a [Query], asks for [Answer.Routing]. It is
+// RoutingParameter is the query string with which a request for a [Query] asks for [Answer.Routing]. It is
 // not a field of the query, which a server of the first release would reject.
 const RoutingParameter = "routing=1"
 
