@@ -26,3 +26,30 @@ told readers to compare the archive ID on the page, which proves nothing about t
 
 **The test can fail.** With an image from another origin added to the layout, the browser test reports both the request
 and the policy violation. `-screenshots DIRECTORY` writes each page at both widths.
+
+## Health and progress
+
+"No repair is in progress" came from the copies that attestations report, and a short copy ends before any attestation. Progress now comes from
+the holder counts: at risk, claimed by enough servers, audited. Each server measures them every 15 s while they change, to remember the peak and the end.
+With 4 of 14 servers killed and intervals divided by 3, it ran from 151 files at risk to "Finished" in 18 s.
+
+A starting server left its files at risk out of the count. It now counts them, and calls the health unknown.
+
+Two faults showed only in pictures of that run. "14 of 14 voters available" stood beside 4 dead servers, which fail audits before they count as
+offline. A cheat fails audits and still votes, so the margin stays and the card names them. And a generous definition of "new" contradicted the overview.
+
+## Name search
+
+`BenchmarkLargeManifest`, 2 million entries, an absent name, on a heavily loaded machine:
+
+| Option | First search | Later ones | Memory |
+|---|---|---|---|
+| Scan the manifest | 4.1 to 4.5 s | The same | None |
+| A trigram Bloom filter of 2 KiB for each subtree of about 220 entries | 4.7 s | 27 ms | 18 MB |
+| **The same with 1 KiB** | 6.9 s | 35 ms | 9 MB |
+
+Four fifths of a scan is reading and hashing pages, so faster matching gains little. Filters are keyed by the subtree's hash and built by searches, so they
+need no invalidation, no disk format and no memory on a server that nobody searches. A word of one or two bytes, or one whose trigrams are
+everywhere, still scans. A time limit and a CPU budget bound that.
+
+Recent changes bisect the epochs with bounded scans, which takes 1.6 ms at that size.

@@ -61,3 +61,33 @@ that name again, and the second then renamed the third's incomplete file and rep
 The second rename has a price. 10,000 files of 4 KiB on 4 loaded cores, alternating, four runs each: 0.85 to 0.89 s before and after on tmpfs, with 9% more CPU; 0.97 to 1.05 s
 before and 0.95 to 1.17 s after on ext4, with 14% more.
 On an idle 32-vCPU machine with 14 servers, alternating, the medians of seven were 436, 463 and 455 ms before (92a8563) and 447, 463 and 502 ms after (fd5c050).
+
+## A distant reader
+
+16 files and 32 MiB at once were enough on loopback, but each file costs a round trip. The client's scheduler now bounds the bytes in
+flight, so `get -r` starts up to 1,024 files, until they offer it 128 MiB. `BenchmarkGetTree` reads 2 GB through an emulated link of
+1,000 Mbit/s, without TCP windows or loss. These are shares of that link, start included, on a heavily loaded machine:
+
+| Files | Round trip | 16 files, 32 MiB | 1,024 files, 128 MiB |
+|---|---|---|---|
+| Log-normal, median 256 KiB | 20 ms | 98% | 99% |
+| The same | 200 ms | 49% | 92% |
+| 64 KiB | 20 ms | not run | 98% |
+| 64 KiB | 200 ms | not run; at most 4% | 84, 92 and 85% |
+
+The two slower runs stayed near 113 MB/s after their start. The cause was not found. On an emulated wide-area mesh of 10 processes,
+4,096 files of 32 KiB took 6.6, 6.2 and 6.4 s with `-j 16`, and 1.9, 1.6 and 1.3 s with the default. The cost is memory: 260 MB for a mixed tree.
+
+## An existing directory
+
+`--delete` ran first, to free the name of a file that became a directory. A failed download then left less than before. Deleting only the
+conflicting entries first has the same fault on a smaller scale. So a conflicting file is downloaded to a staging directory, and every deletion
+waits for the last download. The price is that a failed run no longer withdraws retired files.
+
+A link is replaced even if it leads to the right bytes, since the same run may replace or delete its target.
+
+Refusing to touch any private key would stop the mirroring of source trees, which have test keys. File modes do not tell them apart under
+`umask 077`. So a key is protected unless the archive has a file with its hash.
+
+On exFAT, `README` and `readme` gave one file and exit code 0. Inode numbers are unreliable on such mounts, so `get` asks the file system: it creates one
+name in a temporary directory and looks for the other. rclone's case-insensitive mount keeps both spellings after a rename, so the old one outlives that run.

@@ -42,10 +42,9 @@ func countHolders(snapshot *audit.Snapshot, entry manifest.Entry) int {
 	return audit.CountOperators(snapshot.Holders(entry.Object.ID, entry.StoredEpoch()))
 }
 
-// isNew allows for the receipts' grace period, and for the attestations that report the first audits.
+// isNew reports whether receipts still stand in for the audits of entry.
 func (d *dashboard) isNew(now time.Time, entry manifest.Entry) bool {
-	policy := d.resolvePolicy()
-	return now.Sub(d.dateEpoch(entry.StoredEpoch()).Time) < policy.ReceiptGracePeriod+policy.AttestationInterval
+	return now.Sub(d.dateEpoch(entry.StoredEpoch()).Time) < d.resolvePolicy().ReceiptGracePeriod
 }
 
 func (d *dashboard) buildFileDetail(current *page, tree manifest.Tree, entry manifest.Entry) (fileDetail, error) {

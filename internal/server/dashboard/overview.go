@@ -9,6 +9,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 )
@@ -68,9 +69,11 @@ type overview struct {
 	// RecoveredCount of IncidentCount files are safe again.
 	RecoveredCount, IncidentCount          int64
 	AvailableVoterCount, LackingVoterCount int
-	Bars                                   []bar
-	ChartWidth, Baseline                   int
-	Repairs                                []repairRow
+	// UnverifiedVoterCount of the available voters fail their audits, which is the first sign of an outage.
+	UnverifiedVoterCount int
+	Bars                 []bar
+	ChartWidth, Baseline int
+	Repairs              []repairRow
 }
 
 func (d *dashboard) buildOverview(current *page, _ url.Values) error {
@@ -87,6 +90,11 @@ func (d *dashboard) buildOverview(current *page, _ url.Values) error {
 		ChartWidth:       max(len(counts), 8) * barPitch, Baseline: chartBaseline,
 	}
 	for _, status := range snapshot.Servers {
+		isVoter := snapshot.Members.Operators[status.OperatorIndex].Voter == status.Key
+		isSameServer := func(missing protocol.ServerReport) bool { return missing.ID == status.Key }
+		if isVoter && status.State == audit.Unverified && !slices.ContainsFunc(consensus.MissingVoters, isSameServer) {
+			data.UnverifiedVoterCount++
+		}
 		for _, running := range status.Repairs[:min(len(status.Repairs), maxShownRepairCount-len(data.Repairs))] {
 			data.Repairs = append(data.Repairs, repairRow{running, newServerRow(current, status), time.UnixMilli(running.StartUnixMilli)})
 		}

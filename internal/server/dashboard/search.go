@@ -21,18 +21,19 @@ const (
 	searchPageSize     = 100
 	maxSearchTextBytes = 256
 	// One request scans for at most maxSearchDuration, and then links to the rest of the search.
-	maxSearchDuration = 3 * time.Second
+	maxSearchDuration = 5 * time.Second
 	// All searches together get searchMillisPerSecond, a tenth of a core, after a burst.
 	searchMillisPerSecond = 100
 	searchBurstMillis     = 30_000
-	entriesPerClockCheck  = 256
 )
 
-// searcher scans the manifest for names. It keeps no index: see journal/dashboard-health-and-search.md.
+// searcher scans the manifest for names, and skips the subtrees that an earlier scan has ruled out.
 type searcher struct {
 	// mutex lets one search run at a time, so that other pages keep their render slots.
 	mutex  sync.Mutex
 	budget *rate.Limiter
+	// filters is keyed by the hash of the subtree, so no filter is ever stale.
+	filters map[signing.Hash]*nameFilter
 }
 
 // uncachedPages reads pages without evicting those that readers use from the ledger's cache.
@@ -81,37 +82,78 @@ func (s *searcher) runSearch(data *search, tree manifest.Tree) error {
 		return errBusy
 	}
 	start := time.Now()
-	err := data.scanNames(tree, start.Add(maxSearchDuration))
+	err := s.scanNames(data, tree, start.Add(maxSearchDuration))
 	s.budget.ReserveN(time.Now(), int(min(time.Since(start).Milliseconds(), searchBurstMillis)))
 	return err
 }
 
-// scanNames sets Matches to the live paths that contain every word of Text, in any letter case.
-// It stops, and sets NextFrom, at a full page or at deadline.
-func (s *search) scanNames(tree manifest.Tree, deadline time.Time) (err error) {
-	words, prefix, entryCount := strings.Fields(strings.ToLower(s.Text)), formatPrefix(s.Directory), 0
-	for from, mustScan := s.From, true; mustScan && err == nil; {
-		mustScan = false
-		err = tree.Scan(prefix, manifest.Key{Path: from}, func(entry manifest.Entry) bool {
-			entryCount++
-			isMatch := entry.IsLive() && containsWords(entry.Path[len(prefix):], words)
-			isLate := entryCount%entriesPerClockCheck == 0 && entry.Path != s.From && time.Now().After(deadline)
-			if isLate || (isMatch && len(s.Matches) == searchPageSize) {
-				s.NextFrom = entry.Path
-				return false
-			}
-			if !isMatch {
-				return true
-			}
-			path := prefix + findShortestMatch(entry.Path[len(prefix):], words)
-			s.Matches = append(s.Matches, searchMatch{path, entry.Object.Size})
-			if directory, isDirectory := strings.CutSuffix(path, "/"); isDirectory {
-				from, mustScan = directory+"0", true // "0" follows "/", so this skips the directory.
-			}
-			return !mustScan
-		})
+// scanNames sets data.Matches to the live paths that contain every word of data.Text, in any letter
+// case. It stops, and sets data.NextFrom, at a full page or at deadline.
+func (s *searcher) scanNames(data *search, tree manifest.Tree, deadline time.Time) error {
+	subtrees, err := listSubtrees(tree)
+	if err != nil {
+		return err
 	}
-	return err
+	s.pruneFilters(subtrees)
+	words, prefix := strings.Fields(strings.ToLower(data.Text)), formatPrefix(data.Directory)
+	from := max(data.From, prefix)
+	for index, subtree := range subtrees {
+		firstPath, filter := subtree.FirstKey.Path, s.filters[subtree.Hash]
+		switch {
+		case data.NextFrom != "" || (firstPath > prefix && !strings.HasPrefix(firstPath, prefix)):
+			return nil
+		case index+1 < len(subtrees) && subtrees[index+1].FirstKey.Path < from:
+			continue
+		case filter != nil && !filter.mayContain(words):
+			continue
+		case firstPath > from && time.Now().After(deadline):
+			data.NextFrom = firstPath
+			return nil
+		}
+		var entries []manifest.Entry
+		err := manifest.Tree{Root: subtree.Hash, Source: tree.Source}.ScanLive("", manifest.Key{}, manifest.NewestEpoch, func(entry manifest.Entry) bool {
+			entries = append(entries, entry)
+			return true
+		})
+		if err != nil {
+			return err
+		}
+		if filter == nil {
+			s.filters[subtree.Hash] = newNameFilter(entries)
+		}
+		from = data.addMatches(entries, from, words)
+	}
+	return nil
+}
+
+// pruneFilters keeps only the filters of subtrees.
+func (s *searcher) pruneFilters(subtrees []manifest.Reference) {
+	kept := make(map[signing.Hash]*nameFilter, len(subtrees))
+	for _, subtree := range subtrees {
+		kept[subtree.Hash] = s.filters[subtree.Hash]
+	}
+	s.filters = kept
+}
+
+// addMatches ignores the entries before from, and returns from after the directories that it added.
+func (s *search) addMatches(entries []manifest.Entry, from string, lowercaseWords []string) string {
+	prefix := formatPrefix(s.Directory)
+	for _, entry := range entries {
+		relativePath, hasPrefix := strings.CutPrefix(entry.Path, prefix)
+		if entry.Path < from || !hasPrefix || !containsWords(relativePath, lowercaseWords) {
+			continue
+		}
+		if len(s.Matches) == searchPageSize {
+			s.NextFrom = entry.Path
+			break
+		}
+		path := prefix + findShortestMatch(relativePath, lowercaseWords)
+		s.Matches = append(s.Matches, searchMatch{path, entry.Object.Size})
+		if directory, isDirectory := strings.CutSuffix(path, "/"); isDirectory {
+			from = directory + "0" // "0" follows "/", so this skips the directory.
+		}
+	}
+	return from
 }
 
 func containsWords(path string, lowercaseWords []string) bool {

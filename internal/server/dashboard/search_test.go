@@ -24,15 +24,20 @@ func TestSearchFindsPartsOfLiveNames(t *testing.T) {
 	f.checkPage(t, searchPage+"csv+ocean", ">surveys/ocean-2026.csv<", "!results", "!zarr")
 	f.checkPage(t, searchPage+"ocean&path=surveys", ">surveys/ocean-2026.csv<", "!zarr")
 	f.checkPage(t, searchPage+"withdrawn", "No path contains")
+	f.ledger.Publish(map[string][]byte{"withdrawn": nil})
+	f.checkPage(t, searchPage+"withdrawn", ">withdrawn<")
 	f.fetchPage(t, searchPage+strings.Repeat("a", maxSearchTextBytes+1), http.StatusBadRequest)
 }
 
 func TestAContinuedSearchFindsEveryMatchOnce(t *testing.T) {
 	f := newFixture(t, 9, 9)
-	f.publishDirectory(1000)
-	for text, deadline := range map[string]time.Time{"7": time.Now().Add(time.Hour), "77": {}} {
+	f.publishDirectory(20_000)
+	var shared searcher
+	// The first search builds the filters. A zero deadline ends each page after one subtree.
+	for index, text := range []string{"77", "77", "e/019", "123", "123"} {
+		deadline := []time.Time{time.Now().Add(time.Hour), {}}[index%2]
 		var actual, expected []string
-		for index := range 1000 {
+		for index := range 20_000 {
 			if path := fmt.Sprintf("large/%06d", index); strings.Contains(path, text) {
 				expected = append(expected, path)
 			}
@@ -40,7 +45,7 @@ func TestAContinuedSearchFindsEveryMatchOnce(t *testing.T) {
 		pageCount := 0
 		for from := ""; pageCount == 0 || from != ""; pageCount++ {
 			data := search{Text: text, From: from}
-			if err := data.scanNames(f.ledger.Tree(), deadline); err != nil {
+			if err := shared.scanNames(&data, f.ledger.Tree(), deadline); err != nil {
 				t.Fatal(err)
 			}
 			for _, match := range data.Matches {
@@ -48,8 +53,8 @@ func TestAContinuedSearchFindsEveryMatchOnce(t *testing.T) {
 			}
 			from = data.NextFrom
 		}
-		if !slices.Equal(actual, expected) || pageCount < 3 {
-			t.Errorf("text=%q: %d pages list %q, expected %q on 3 or more", text, pageCount, actual, expected)
+		if !slices.Equal(actual, expected) || (deadline.IsZero() && pageCount < 3) {
+			t.Errorf("text=%q: %d pages list %q, expected %q", text, pageCount, actual, expected)
 		}
 	}
 }
@@ -83,14 +88,21 @@ func BenchmarkLargeManifest(b *testing.B) {
 		large.Publish(files)
 	}
 	state := large.Current()
-	b.Run("search", func(b *testing.B) {
-		for b.Loop() {
-			data := search{Text: "salinity"}
-			if err := data.scanNames(manifest.Tree{Root: state.Tree.Root, Source: uncachedPages{large.Ledger}}, time.Now().Add(time.Hour)); err != nil {
-				b.Fatal(err)
+	var shared searcher
+	for _, name := range []string{"first-search", "later-search"} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				if name == "first-search" {
+					shared.filters = nil
+				}
+				tree := manifest.Tree{Root: state.Tree.Root, Source: uncachedPages{large.Ledger}}
+				if err := shared.scanNames(&search{Text: "salinity"}, tree, time.Now().Add(time.Hour)); err != nil {
+					b.Fatal(err)
+				}
 			}
-		}
-	})
+			b.ReportMetric(float64(len(shared.filters)*len(nameFilter{})), "filter-bytes")
+		})
+	}
 	b.Run("changes", func(b *testing.B) {
 		for b.Loop() {
 			if _, _, err := listLatestEntries(state.Header.Epoch, state.Tree, ""); err != nil {

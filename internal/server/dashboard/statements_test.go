@@ -99,3 +99,10 @@ func TestAMirrorPageComparesStatedAndMeasuredLinks(t *testing.T) {
 	status.State, status.UnverifiedSince = audit.Unverified, f.snapshot.Time
 	f.checkPage(t, formatMirrorPage(2), "https://other.example.org", `!href="https://other`, "or earlier")
 }
+
+func TestUnverifiedVotersAreNotSimplyCalledAvailable(t *testing.T) {
+	f := newFixture(t, 9, 9)
+	f.checkPage(t, overviewPage, "!may already be offline")
+	f.snapshot.Servers[3].State, f.snapshot.Servers[3].Cause = audit.Unverified, audit.CauseOpenChallenge
+	f.checkPage(t, overviewPage, "1 unverified may already be offline")
+}
