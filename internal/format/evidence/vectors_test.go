@@ -96,6 +96,10 @@ func listVectors() map[string]vector {
 	setType := func(voteType certificate.VoteType) func(*vote) { return func(v *vote) { v.Type = voteType } }
 	flipChunk, dropShard := func(a *answer) { a.Proof.Chunk[9] ^= 1 }, func(s *statement) { s.Inventory.Shards = attestation.NewShardSet(1) }
 	honest, wrongRoot := signStatement(accusedKey, keep), signStatement(accusedKey, func(s *statement) { s.ManifestRoot[0]++ })
+	wrongRootWithEveryField := signStatement(accusedKey, func(s *statement) {
+		setOptionalFields(s)
+		s.ManifestRoot[0]++
+	})
 	pairWith := func(edit func(*statement)) Evidence {
 		return NewDoubleAttestation(testArchive, honest, signStatement(accusedKey, edit))
 	}
@@ -135,6 +139,8 @@ func listVectors() map[string]vector {
 		"invalid-vote-single":            {editEvidence(pairVotes(keep, keep), func(e *Evidence) { e.Votes = e.Votes[:1] }), "not a known combination"},
 
 		"valid-attestation-inventories":         {pairWith(dropShard), ""},
+		"valid-attestation-every-field":         {pairWith(setOptionalFields), ""},
+		"valid-attestation-one-shard-flag":      {pairWith(func(s *statement) { s.ShardFlags.Linked = attestation.NewShardSet(1) }), ""},
 		"invalid-attestation-identical":         {pairWith(keep), "identical"},
 		"invalid-attestation-other-sequence":    {pairWith(func(s *statement) { dropShard(s); s.Sequence++ }), "expected equal values"},
 		"invalid-attestation-other-incarnation": {pairWith(func(s *statement) { dropShard(s); s.Incarnation[0]++ }), "expected equal values"},
@@ -142,6 +148,7 @@ func listVectors() map[string]vector {
 		"invalid-attestation-altered":           {editEvidence(pairWith(dropShard), func(e *Evidence) { e.Attestations[1].Signature = honest.Signature }), "invalid signature"},
 
 		"valid-root":                {NewWrongRoot(testArchive, wrongRoot, testHeader), ""},
+		"valid-root-every-field":    {NewWrongRoot(testArchive, wrongRootWithEveryField, testHeader), ""},
 		"invalid-root-honest":       {NewWrongRoot(testArchive, honest, testHeader), "same manifest root"},
 		"invalid-root-other-header": {NewWrongRoot(testArchive, honest, certificate.Header{Epoch: 9, ManifestRoot: signing.Hash{1}}), "names headerHash"},
 		"invalid-root-altered":      {editEvidence(NewWrongRoot(testArchive, wrongRoot, testHeader), func(e *Evidence) { e.Attestations[0].Signature = honest.Signature }), "invalid signature"},

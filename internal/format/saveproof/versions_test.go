@@ -7,15 +7,16 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/textfile"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger/ledgertest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset/changesettest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/golden"
 )
 
-func TestVerifyReadsPagesWithSupersededAndPurgedVersions(t *testing.T) {
-	var file File
+// buildVersionedFile replaces savedClaim's path in epoch 2, calls applyChanges, and proves the result.
+func buildVersionedFile(t *testing.T, archive membershiptest.Archive, applyChanges func(*ledgertest.Ledger)) (file File) {
 	synctest.Test(t, func(t *testing.T) {
-		archive := membershiptest.New(4, 4)
 		ledger := ledgertest.Open(t, archive)
 		files := map[string][]byte{savedClaim.Path: []byte("first"), retiredClaim.Path: []byte("retired")}
 		for index := range 100 { // Enough for a tree of several levels.
@@ -23,9 +24,7 @@ func TestVerifyReadsPagesWithSupersededAndPurgedVersions(t *testing.T) {
 		}
 		ledger.Publish(files)
 		ledger.Publish(map[string][]byte{savedClaim.Path: []byte("saved")})
-		ledger.Apply(changesettest.Delete(ledger.Tree(), retiredClaim.Path))
-		ledger.RetireVersion("test", savedClaim.Path, 1)
-		ledger.Purge(savedClaim.Path, 1)
+		applyChanges(ledger)
 		chain, err := ledger.Chain(0)
 		if err == nil {
 			file, err = New(archive.Genesis, chain, []Claim{savedClaim, otherClaim}, ledger.Pages())
@@ -33,6 +32,32 @@ func TestVerifyReadsPagesWithSupersededAndPurgedVersions(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
+	})
+	return file
+}
+
+func TestVerifyReadsARestoredVersionOfAnUpgradedArchive(t *testing.T) {
+	file := buildVersionedFile(t, membershiptest.NewFormat1(4, 4), func(ledger *ledgertest.Ledger) {
+		upgrade := membership.Change{Kind: membership.UpgradeFormat, Format: 2, LastValidEpoch: changesettest.NeverExpires}
+		signed := membership.SignedChange{Change: upgrade}.Endorse(ledger.Archive.ID, ledger.Archive.AdminKey)
+		ledger.Advance(changeset.Change{Membership: &signed})
+		replaced, _, err := ledger.Tree().Lookup(savedClaim.Path, 1)
+		if err != nil {
+			t.Error(err)
+		}
+		ledger.Apply(changesettest.Restore(replaced))
+	})
+	golden.Check(t, "../../../testdata/vectors/certificate/valid-restored-version.json", textfile.EncodeJSON(file))
+	if _, err := file.Verify(); err != nil {
+		t.Errorf("Verify = %v, expected nil", err)
+	}
+}
+
+func TestVerifyReadsPagesWithSupersededAndPurgedVersions(t *testing.T) {
+	file := buildVersionedFile(t, membershiptest.New(4, 4), func(ledger *ledgertest.Ledger) {
+		ledger.Apply(changesettest.Delete(ledger.Tree(), retiredClaim.Path))
+		ledger.RetireVersion("test", savedClaim.Path, 1)
+		ledger.Purge(savedClaim.Path, 1)
 	})
 	golden.Check(t, "../../../testdata/vectors/certificate/valid-old-versions.json", textfile.EncodeJSON(file))
 	if _, err := file.Verify(); err != nil {
