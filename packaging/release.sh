@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Builds static binaries and Debian packages into OUTPUT_DIRECTORY, with their checksums.
+# Builds static binaries, Debian packages and Python wheels into OUTPUT_DIRECTORY, with their checksums.
 # Usage: release.sh VERSION OUTPUT_DIRECTORY [OS/ARCHITECTURE...]
 set -euo pipefail
 umask 022
@@ -36,6 +36,7 @@ build_platform() {
 	[ "$system" != windows ] || binary+=.exe
 	CGO_ENABLED=0 GOOS=$system GOARCH=$architecture go build -trimpath -ldflags "-s -w -X main.version=$version" -o "$binary" ./cmd/mirrormesh
 	[ "$system" != linux ] || build_package "$binary" "$architecture"
+	python3 packaging/wheel/build_wheel.py "$version" "$1" "$binary" "$output_directory"
 }
 
 pids=()

@@ -1,0 +1,135 @@
+package bridge
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"path"
+	"regexp"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/client"
+)
+
+type request struct {
+	Operation string `json:"operation"`
+	Epoch     uint64 `json:"epoch"`
+	Path      string `json:"path"`
+	// Offset and Length are those of [client.Range].
+	Offset int64 `json:"offset"`
+	Length int64 `json:"length"`
+}
+
+// hashReferencePattern matches a path that the client would parse as a hash without a leading slash.
+var hashReferencePattern = regexp.MustCompile(`^(blake3|sha256):[^/]*$`)
+
+func (r request) formatReference() string {
+	return hashReferencePattern.ReplaceAllString(r.Path, "/$0")
+}
+
+// entry describes a file or a directory, with the keys that fsspec defines.
+type entry struct {
+	Name         string      `json:"name"`
+	Type         string      `json:"type"`
+	Size         int64       `json:"size"`
+	ModifiedUnix *int64      `json:"mtime,omitempty"`
+	BLAKE3       client.Hash `json:"blake3,omitzero"`
+	SHA256       client.Hash `json:"sha256,omitzero"`
+}
+
+func newFileEntry(file client.File) entry {
+	return entry{file.Path, "file", file.Size, new(file.Modified.Unix()), file.BLAKE3, file.SHA256}
+}
+
+func newDirectoryEntry(name string) entry { return entry{Name: name, Type: "directory"} }
+
+func (s Server) runRequest(ctx context.Context, r request, output responseWriter) error {
+	encoder := json.NewEncoder(output)
+	if r.Operation == "refresh" {
+		epoch, err := s.Archive.Refresh(ctx)
+		if err != nil {
+			return err
+		}
+		return encoder.Encode(epoch)
+	}
+	if err := s.requireEpoch(ctx, r.Epoch); err != nil {
+		return err
+	}
+	switch r.Operation {
+	case "read":
+		return s.readFile(ctx, r, output)
+	case "stat":
+		return s.describePath(ctx, r, encoder)
+	case "list", "walk":
+		return s.listDirectory(ctx, r, encoder)
+	default:
+		return fmt.Errorf("%w: unknown operation=%q", client.ErrInvalidArgument, r.Operation)
+	}
+}
+
+// requireEpoch returns nil once the client has verified epoch. The client reports a later epoch as
+// not found, so servers that are behind would otherwise make every path look absent.
+func (s Server) requireEpoch(ctx context.Context, epoch uint64) error {
+	if epoch == 0 {
+		return fmt.Errorf("%w: epoch=0 must be at least 1", client.ErrInvalidArgument)
+	}
+	if epoch <= s.Archive.Epoch().Number {
+		return nil
+	}
+	newest, err := s.Archive.Refresh(ctx)
+	if err == nil && epoch > newest.Number {
+		return fmt.Errorf("epoch=%d: %w: the newest epoch found is %d", epoch, client.ErrUnavailable, newest.Number)
+	}
+	return err
+}
+
+func (s Server) readFile(ctx context.Context, r request, output responseWriter) error {
+	options := client.ReadOptions{Epoch: r.Epoch, Range: client.Range{Offset: r.Offset, Length: r.Length}}
+	options.Prepare = func(file client.File) (int64, error) {
+		_, length, err := options.Range.Clamp(file.Size)
+		return 0, errors.Join(err, output.writeSize(length))
+	}
+	result, err := s.Archive.Read(ctx, r.formatReference(), options, output)
+	if errors.Is(err, client.ErrInvalidArgument) && result.File.Path != "" && r.Offset >= result.File.Size {
+		return nil // As for a local file, a read past the end returns no bytes.
+	}
+	return err
+}
+
+func (s Server) describePath(ctx context.Context, r request, encoder *json.Encoder) error {
+	if r.Path == "" {
+		return encoder.Encode(newDirectoryEntry(""))
+	}
+	file, resolveErr := s.Archive.Resolve(ctx, r.formatReference(), r.Epoch)
+	if resolveErr == nil {
+		return encoder.Encode(newFileEntry(file))
+	}
+	if !errors.Is(resolveErr, client.ErrNotFound) && !errors.Is(resolveErr, client.ErrRetired) {
+		return resolveErr
+	}
+	for _, err := range s.Archive.List(ctx, r.Path, client.ListOptions{Epoch: r.Epoch}) {
+		if err == nil {
+			return encoder.Encode(newDirectoryEntry(r.Path))
+		}
+		if !errors.Is(err, client.ErrNotFound) {
+			return err
+		}
+	}
+	return resolveErr
+}
+
+func (s Server) listDirectory(ctx context.Context, r request, encoder *json.Encoder) error {
+	for child, err := range s.Archive.List(ctx, r.Path, client.ListOptions{Epoch: r.Epoch, Recursive: r.Operation == "walk"}) {
+		if err != nil {
+			return err
+		}
+		next := newFileEntry(child.File)
+		if child.IsDirectory() {
+			next = newDirectoryEntry(path.Join(r.Path, child.Name))
+		}
+		if err := encoder.Encode(next); err != nil {
+			return err
+		}
+	}
+	return nil
+}

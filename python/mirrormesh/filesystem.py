@@ -1,0 +1,212 @@
+"""The read-only fsspec file system of ``mirrormesh://PATH``."""
+
+import errno
+import operator
+import os
+import posixpath
+import warnings
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+from datetime import datetime, timezone
+from functools import partial
+from typing import Any, NoReturn
+
+from fsspec import AbstractFileSystem
+from fsspec.utils import tokenize
+
+from mirrormesh._bridge import send_request
+from mirrormesh._file import ArchiveFile
+from mirrormesh._response import Response
+
+MAX_CONCURRENT_READ_COUNT = 32
+
+Entry = dict[str, Any]
+Offsets = list[int | None] | int | None
+
+
+class MirrorMeshFileSystem(AbstractFileSystem):
+    """One epoch of an archive. Copies of it, in any process, read the same epoch.
+
+    archive is the path of the archive file, by default $MIRRORMESH_ARCHIVE. epoch is by default
+    the newest one at construction. server is the URL of the first server to contact.
+    """
+
+    protocol = "mirrormesh"
+    cachable = False  # A cached instance would hide every later publish from its thread.
+
+    def __init__(
+        self,
+        archive: str | os.PathLike[str] | None = None,
+        epoch: int | None = None,
+        server: str | None = None,
+        **kwargs: Any,
+    ) -> None:
+        super().__init__(**kwargs)
+        archive = archive or os.environ.get("MIRRORMESH_ARCHIVE")
+        if not archive:
+            raise ValueError("no archive file: pass the storage option archive=FILE or set MIRRORMESH_ARCHIVE")
+        self._archive = os.path.abspath(os.path.expanduser(archive))
+        self._server = server or ""
+        self._flags = (f"--archive={self._archive}", f"--server={self._server}")
+        self._epoch = self._find_newest_epoch() if epoch is None else int(epoch)
+        if self._epoch < 1:
+            raise ValueError(f"epoch={self._epoch} must be at least 1")
+
+    @property
+    def epoch(self) -> int:
+        """The epoch that every read and listing uses."""
+        return self._epoch
+
+    # fsspec assigns the constructor's arguments to these attributes, and builds pickles, JSON and
+    # Dask tokens from them. They must name the selected epoch instead.
+    storage_args = property(lambda self: (), lambda self, _: None)
+    storage_options = property(
+        lambda self: {"archive": self._archive, "epoch": self._epoch, "server": self._server}, lambda self, _: None
+    )
+    _fs_token = property(lambda self: tokenize(type(self), self.storage_options))
+
+    @classmethod
+    def _strip_protocol(cls, path: Any) -> Any:
+        stripped = super()._strip_protocol(path)
+        return stripped if isinstance(stripped, list) else stripped.lstrip("/")
+
+    def _find_newest_epoch(self) -> int:
+        with closing(send_request(self._flags, operation="refresh")) as response:
+            [newest] = response.read_records()
+        if newest["stale"]:
+            message = f"the newest epoch found, {newest['epoch']}, is from {newest['time']}; run 'mirrormesh status'"
+            warnings.warn(message, stacklevel=4)
+        return int(newest["epoch"])
+
+    def _send_request(self, operation: str, path: str, offset: int = 0, length: int = 0) -> Response:
+        return send_request(
+            self._flags,
+            operation=operation,
+            epoch=self._epoch,
+            path=self._strip_protocol(path),
+            offset=operator.index(offset),  # JSON cannot encode NumPy's integers.
+            length=operator.index(length),
+        )
+
+    def _fetch_entries(self, operation: str, path: str) -> list[Entry]:
+        with closing(self._send_request(operation, path)) as response:
+            return response.read_records()
+
+    def _list_entries(self, operation: str, path: str) -> list[Entry]:
+        try:
+            return self._fetch_entries(operation, path)
+        except FileNotFoundError:
+            return [self.info(path)]  # The listing of a file is that file.
+
+    def _get_type(self, path: str) -> str | None:
+        try:
+            return str(self.info(path)["type"])
+        except FileNotFoundError:
+            return None
+
+    def info(self, path: str, **kwargs: Any) -> Entry:
+        """Return name, type and size, and for a file also mtime, blake3 and sha256."""
+        return self._fetch_entries("stat", path)[0]
+
+    # fsspec's versions of these three methods return False after any exception.
+    def exists(self, path: str, **kwargs: Any) -> bool:
+        return self._get_type(path) is not None
+
+    def isfile(self, path: str) -> bool:
+        return self._get_type(path) == "file"
+
+    def isdir(self, path: str) -> bool:
+        return self._get_type(path) == "directory"
+
+    def modified(self, path: str) -> datetime:
+        entry = self.info(path)
+        if entry["type"] == "directory":
+            raise IsADirectoryError(errno.EISDIR, "a directory has no modification time", path)
+        return datetime.fromtimestamp(entry["mtime"], timezone.utc)
+
+    def ls(self, path: str, detail: bool = True, **kwargs: Any) -> list[Any]:
+        entries = self._list_entries("list", path)
+        return entries if detail else [entry["name"] for entry in entries]
+
+    def find(
+        self, path: str, maxdepth: int | None = None, withdirs: bool = False, detail: bool = False, **kwargs: Any
+    ) -> Any:
+        """List a tree. Without maxdepth this takes one request, instead of one for each directory."""
+        if maxdepth is not None:
+            return super().find(path, maxdepth, withdirs, detail, **kwargs)
+        root = self._strip_protocol(path)
+        try:
+            entries = {entry["name"]: entry for entry in self._list_entries("walk", root)}
+        except FileNotFoundError:
+            entries = {}
+        if withdirs:
+            for name in list(entries):
+                while name != root and (name := posixpath.dirname(name)) and name not in entries:
+                    entries[name] = {"name": name, "type": "directory", "size": 0}
+        return dict(sorted(entries.items())) if detail else sorted(entries)
+
+    def cat_file(self, path: str, start: int | None = None, end: int | None = None, **kwargs: Any) -> bytes:
+        """Return the verified bytes [start:end] of a file."""
+        start = start or 0
+        if end is not None and not 0 <= start < end:
+            start, end, _ = slice(start, end).indices(self.size(path))
+            if start >= end:
+                return b""
+        with closing(self._send_request("read", path, start, 0 if end is None else end - start)) as response:
+            return response.read_bytes()
+
+    def cat_ranges(
+        self,
+        paths: list[str],
+        starts: Offsets,
+        ends: Offsets,
+        max_gap: int | None = None,
+        on_error: str = "return",
+        **kwargs: Any,
+    ) -> list[bytes | FileNotFoundError]:
+        """Read ranges concurrently.
+
+        on_error applies only to absent files. Other errors are always raised, because callers such
+        as fsspec's mapper treat a returned or omitted error as an absent key.
+        """
+
+        def read_range(path: str, start: int | None, end: int | None) -> bytes | FileNotFoundError:
+            try:
+                return self.cat_file(path, start, end)
+            except FileNotFoundError as error:
+                if on_error == "raise":
+                    raise
+                return error
+
+        starts = starts if isinstance(starts, list) else [starts] * len(paths)
+        ends = ends if isinstance(ends, list) else [ends] * len(paths)
+        ranges = list(zip(paths, starts, ends, strict=True))
+        with ThreadPoolExecutor(MAX_CONCURRENT_READ_COUNT) as executor:
+            return list(executor.map(lambda arguments: read_range(*arguments), ranges))
+
+    def cat(self, path: str | list[str], recursive: bool = False, on_error: str = "raise", **kwargs: Any) -> Any:
+        """Read one file, or several concurrently. on_error is as in cat_ranges, or "omit"."""
+        paths = self.expand_path(path, recursive=recursive)
+        if not isinstance(path, list) and paths == [self._strip_protocol(path)]:
+            return self.cat_file(path, **kwargs)
+        results = self.cat_ranges(paths, kwargs.get("start"), kwargs.get("end"), on_error=on_error)
+        return {
+            name: result
+            for name, result in zip(paths, results, strict=True)
+            if on_error == "return" or isinstance(result, bytes)
+        }
+
+    def _open(self, path: str, mode: str = "rb", **kwargs: Any) -> ArchiveFile:
+        if mode != "rb":
+            self._reject_write()
+        if kwargs.get("size") is None:
+            entry = self.info(path)
+            if entry["type"] == "directory":
+                raise IsADirectoryError(errno.EISDIR, os.strerror(errno.EISDIR), path)
+            kwargs["size"] = entry["size"]
+        return ArchiveFile(partial(self._send_request, "read", path), self, path, **kwargs)
+
+    def _reject_write(self, *args: Any, **kwargs: Any) -> NoReturn:
+        raise OSError(errno.EROFS, "the file system is read-only; save files with 'mirrormesh publish'")
+
+    mkdir = makedirs = rmdir = rm_file = cp_file = _reject_write

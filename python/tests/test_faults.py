@@ -1,0 +1,37 @@
+"""A failure is never reported as an absent file. Each class needs the fault that it names."""
+
+import unittest
+
+import fsspec
+import pandas
+import xarray
+
+from mirrormesh import ArchiveError, UnavailableError, VerificationError
+
+
+class LostChunkTest(unittest.TestCase):
+    """No server stores data/lost.zarr/depth/c/0/0."""
+
+    def test_chunk_is_not_filled(self) -> None:
+        depth = xarray.open_zarr("mirrormesh://data/lost.zarr", consolidated=False)["depth"]
+        self.assertEqual(float(depth[39, 39]), 7)
+        self.assertRaisesRegex(ArchiveError, "depth/c/0/0", depth.load)
+
+
+class WrongBytesTest(unittest.TestCase):
+    """Every server sends wrong bytes."""
+
+    def test_read_fails_verification(self) -> None:
+        with fsspec.open("mirrormesh://data/table.csv.gz") as file:
+            self.assertRaises(VerificationError, file.read)
+
+
+class OutageTest(unittest.TestCase):
+    """Every server is down."""
+
+    def test_no_method_reports_absence(self) -> None:
+        fs = fsspec.filesystem("mirrormesh", epoch=1)
+        for method in (fs.cat_file, fs.exists, fs.isfile, fs.isdir, fs.find, lambda path: list(fs.walk(path))):
+            self.assertRaises(UnavailableError, method, "data")
+        self.assertRaises(UnavailableError, fs.glob, "data/*")
+        self.assertRaises(UnavailableError, pandas.read_parquet, "mirrormesh://data/table")

@@ -1,0 +1,111 @@
+"""Worker processes, and the lifetime of the bridge process."""
+
+import multiprocessing
+import os
+import pickle
+import socket
+import subprocess
+import sys
+import time
+import unittest
+from collections.abc import Callable
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from typing import Any
+
+import fsspec
+import numpy
+import xarray
+from fixtures import LARGE_CONTENT, SPARSE_VALUES, publish_files
+
+from mirrormesh import UnavailableError
+from mirrormesh._bridge import Bridge, get_bridge
+
+# Prints the process ID of its bridge, and forks a process that outlives it until standard input closes.
+FORKING_PROGRAM = """
+import os, sys, fsspec
+from mirrormesh._bridge import get_bridge
+bridge = get_bridge(fsspec.filesystem("mirrormesh")._flags)
+if os.fork() == 0:
+    print(bridge.process.pid, flush=True)
+sys.stdin.read()
+"""
+
+
+def wait_until(condition: Callable[[], bool]) -> None:
+    deadline = time.monotonic() + 60
+    while not condition():
+        if time.monotonic() > deadline:
+            raise TimeoutError("the condition is false after 60 s")
+        time.sleep(0.01)
+
+
+def is_running(pid: int) -> bool:
+    state = subprocess.run(["ps", "-o", "state=", "-p", str(pid)], capture_output=True, check=False).stdout
+    return state[:1] not in (b"", b"Z")
+
+
+def check_first_version(fs: Any, file: Any) -> None:
+    assert fs.cat("versions/*") == {"versions/replaced": b"first", "versions/deleted": b"deleted"}
+    assert file.read() == LARGE_CONTENT[400_000:]
+
+
+class ProcessTest(unittest.TestCase):
+    def test_copies_stay_on_the_epoch(self) -> None:
+        publish_files("versions", {"replaced": b"first", "deleted": b"deleted"})
+        fs = fsspec.filesystem("mirrormesh")
+        publish_files("versions", {"replaced": b"second", "added": b"added"})
+        newer = fsspec.filesystem("mirrormesh")
+        self.assertEqual(newer.cat("versions/*"), {"versions/replaced": b"second", "versions/added": b"added"})
+        self.assertNotEqual(newer.__dask_tokenize__(), fs.__dask_tokenize__())
+        self.assertEqual(fsspec.AbstractFileSystem.from_json(fs.to_json()).epoch, fs.epoch)
+        self.assertEqual(pickle.loads(pickle.dumps(fs)), fs)
+
+        with fs.open("data/large.bin") as file:
+            file.read(200_000)
+            file.read(200_000)  # The second sequential read leaves a download in progress.
+            for context in (multiprocessing.get_context("fork"), multiprocessing.get_context("spawn")):
+                worker = context.Process(target=check_first_version, args=(fs, file))
+                worker.start()
+                worker.join()
+                self.assertEqual(worker.exitcode, 0, context)
+            check_first_version(fs, file)
+
+    def test_dask_workers_read_zarr(self) -> None:
+        dataset = xarray.open_zarr("mirrormesh://data/sparse.zarr", consolidated=False)
+        with ProcessPoolExecutor(2, multiprocessing.get_context("spawn")) as pool:
+            actual = dataset["depth"].compute(scheduler="processes", pool=pool)
+        numpy.testing.assert_array_equal(actual.values, SPARSE_VALUES)
+
+    def test_bridge_ends_with_a_killed_parent(self) -> None:
+        arguments = [sys.executable, "-c", FORKING_PROGRAM]
+        with subprocess.Popen(arguments, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as parent:
+            assert parent.stdout is not None
+            bridge_pid = int(parent.stdout.readline())
+            self.assertTrue(is_running(bridge_pid))
+            self.assertNotEqual(os.getpgid(bridge_pid), os.getpgid(parent.pid), "Ctrl-C would reach the bridge")
+            parent.kill()
+            wait_until(lambda: not is_running(bridge_pid))
+
+    def test_killed_bridge_is_replaced(self) -> None:
+        fs = fsspec.filesystem("mirrormesh")
+        process = get_bridge(fs._flags).process
+        process.kill()
+        process.wait()
+        self.assertEqual(fs.cat_file("data/large.bin", 0, 10), LARGE_CONTENT[:10])
+
+    def test_listener_without_the_secret_receives_no_request(self) -> None:
+        bridge = Bridge(())
+        self.addCleanup(bridge.close)
+        with socket.create_server(("127.0.0.1", 0)) as mock_listener, ThreadPoolExecutor() as executor:
+            bridge.endpoint["port"] = mock_listener.getsockname()[1]
+            response = executor.submit(bridge.send_request, {"operation": "refresh"})
+            with mock_listener.accept()[0] as connection:
+                connection.sendall(connection.recv(len(bridge.endpoint["client_secret"]), socket.MSG_WAITALL))
+                self.assertEqual(connection.recv(1), b"")
+            self.assertRaisesRegex(UnavailableError, "is not the mirrormesh process", response.result)
+
+    def test_client_without_the_secret_receives_nothing(self) -> None:
+        endpoint = get_bridge(()).endpoint
+        with socket.create_connection(("127.0.0.1", endpoint["port"])) as connection:
+            connection.sendall(b"A" * len(endpoint["client_secret"]))
+            self.assertEqual(connection.recv(1), b"")

@@ -1,0 +1,67 @@
+package mesh
+
+import (
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"testing"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/client"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testprogram"
+)
+
+// installWheel builds the wheel and installs it in a virtual environment outside the checkout, which
+// inherits the packages of basePython. The result runs that environment's Python in a copy of python/tests.
+func (m *testMesh) installWheel(basePython string) (runPython func(arguments ...string)) {
+	directory := m.t.TempDir()
+	for _, source := range []string{"python/mirrormesh", "python/tests", "packaging/wheel"} {
+		m.require(os.CopyFS(filepath.Join(directory, source), os.DirFS(filepath.Join("../..", source))))
+	}
+	environment := filepath.Join(directory, "virtual environment")
+	variables := append(testprogram.BuildClientVariables(m.t), "PATH="+environment+"/bin:/usr/bin:/bin",
+		"MIRRORMESH_ARCHIVE="+m.State().ArchiveFile, "PUBLISHER_KEY="+m.State().PublisherKey)
+	python := basePython
+	runPython = func(arguments ...string) {
+		m.t.Helper()
+		command := exec.CommandContext(m.newContext(), python, arguments...)
+		command.Dir = filepath.Join(directory, "python/tests")
+		command.Env = variables
+		output, err := command.CombinedOutput()
+		m.t.Logf("python %q:\n%s", arguments, output)
+		m.require(err)
+	}
+	runPython("../../packaging/wheel/build_wheel.py", "v1.2.3-4-gabcdef0-dirty", runtime.GOOS+"/"+runtime.GOARCH,
+		filepath.Join(binaryDirectory, "mirrormesh"), directory)
+	runPython("-m", "venv", "--system-site-packages", "--without-pip", environment)
+	python = filepath.Join(environment, "bin/python")
+	runPython("-m", "pip", "install", "--quiet", "--no-index", "--find-links", directory, "mirrormesh")
+	return runPython
+}
+
+func TestPythonReadsVerifiedBytesOrRaises(t *testing.T) {
+	basePython := testprogram.FindInEnvironment(t, "python")
+	testprogram.Require(t, "ps")
+	mesh := startMesh(t, testnet.Topology{OperatorCount: 4})
+	runPython := mesh.installWheel(basePython)
+	runPython("fixtures.py")
+	runPython("-m", "unittest", "test_processes")
+
+	mesh.require(mesh.SetByzantine("wrong-bytes", mesh.selectNames(0)...))
+	runPython("-m", "unittest", "test_reads")
+
+	var listing struct{ Entries []client.File }
+	mesh.require(json.Unmarshal(mesh.run("ls", "--json", "data/lost.zarr/depth/c/0/0"), &listing))
+	for _, server := range mesh.State().Servers {
+		mesh.require(os.RemoveAll(server.ObjectPath(listing.Entries[0].BLAKE3)))
+	}
+	runPython("-m", "unittest", "test_faults.LostChunkTest")
+
+	mesh.require(mesh.SetByzantine("wrong-bytes", mesh.selectNames(1, 2, 3)...))
+	runPython("-m", "unittest", "test_faults.WrongBytesTest")
+
+	mesh.require(mesh.Kill(mesh.selectNames(0, 1, 2, 3)...))
+	runPython("-m", "unittest", "test_faults.OutageTest")
+}
