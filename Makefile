@@ -11,7 +11,7 @@ SOAK_DIRECTORY ?= /var/tmp/mirrormesh-soak
 UNRACED_PACKAGES = $(sort $(dir $(shell grep -rlE --include='*_test.go' '^//go:build .*!race' .)))
 GOLANGCI_LINT := .tools/golangci-lint
 
-.PHONY: test-environment benchmark soak verifier simulate simulate-mutations install release update-golden build format lint test fuzz demo check clean
+.PHONY: lint-python test-environment benchmark soak verifier simulate simulate-mutations install release update-golden build format lint test fuzz demo check clean
 
 build:
 	CGO_ENABLED=0 go build -trimpath -ldflags '-X main.version=$(VERSION)' -o bin/ ./cmd/...
@@ -60,6 +60,11 @@ test-environment: .tools/environment/conda-meta/history
 
 .tools/environment/conda-meta/history: test/environment.yml
 	micromamba create --yes --quiet --prefix $(CURDIR)/.tools/environment --file $<
+
+lint-python: test-environment
+	.tools/environment/bin/ruff format --check --config python/pyproject.toml python packaging/wheel
+	.tools/environment/bin/ruff check --config python/pyproject.toml python packaging/wheel
+	.tools/environment/bin/mypy --config-file python/pyproject.toml python packaging/wheel
 
 $(GOLANGCI_LINT): tools/go.mod
 	go build -C tools -o ../$@ github.com/golangci/golangci-lint/v2/cmd/golangci-lint
