@@ -93,6 +93,10 @@ func TestCheckClassifiesChanges(t *testing.T) {
 		change.Files.Publication = signing.Sign(key, archiveID, changeset.Publication{LastValidEpoch: lastValidEpoch, Operations: []changeset.Operation{add("new")}})
 		return change
 	}
+	retiredCode := changeset.CodeInvalid
+	if archive.Genesis.Members.HasFormat(2) {
+		retiredCode = changeset.CodeStale // A retire may name an ended version, so only the manifest rejects it.
+	}
 	var tooMany []changeset.Operation
 	for index := range changeset.GetMaxOperationCount(archive.Genesis.Members) + 1 {
 		tooMany = append(tooMany, add(fmt.Sprint(index)))
@@ -122,7 +126,7 @@ func TestCheckClassifiesChanges(t *testing.T) {
 		{"invalid path", sign(add("a/../b")), changeset.CodeInvalid},
 		{"unknown kind", modify(add("new"), func(o *changeset.Operation) { o.Kind = 4 }), changeset.CodeInvalid},
 		{"long reason", sign(changesettest.Retire(state.Tree, "file", strings.Repeat("r", 1025))), changeset.CodeInvalid},
-		{"retire a retired path", sign(changesettest.Retire(state.Tree, "retired", "")), changeset.CodeInvalid},
+		{"retire a retired path", sign(changesettest.Retire(state.Tree, "retired", "")), retiredCode},
 		{"repeated path", sign(add("new"), add("new")), changeset.CodeInvalid},
 		{"repeated change", sign(add("file"), add("directory/file")), changeset.CodeApplied},
 		{"partly repeated change", sign(add("file"), add("new")), changeset.CodeStale},

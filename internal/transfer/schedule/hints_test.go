@@ -41,7 +41,7 @@ func TestJobWaitsForAProbeOfAServerThatWasDownBeforeItBegan(t *testing.T) {
 			step = next
 			if step.Locate == Searched {
 				job.AddMirrors(Searched, holder)
-			} else if step.Locate == Located {
+			} else if step.Locate != Listed {
 				job.AddMirrors(Located, nil)
 			}
 			for _, probe := range step.Probes {
