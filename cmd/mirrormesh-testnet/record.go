@@ -39,6 +39,7 @@ cheats that testnet.json shows are recorded. Name any others here or in check.`,
 	flags.IntVar(&options.FileCount, "files", 256, "files to publish first, whose holders the observers poll")
 	flags.IntVar(&options.ObserverCount, "observers", 8, "servers whose states, evidence and holders are polled")
 	flags.BoolVar(&options.HasExternalFaults, "external-faults", false, "testnet.json may lack faults (implied if a server is on another host)")
+	flags.BoolVar(&options.RecordsRedirects, "redirects", false, "also run gateway --redirect on this machine, and record where it sends readers")
 	parseFaults := addFaultFlags(command)
 	requireFlags(command, "duration", "output")
 	return setNetworkRunner(command, func(network *testnet.Network, _ []string) (err error) {

@@ -21,7 +21,7 @@ func newRunCommand() *cobra.Command {
 	}
 	scenario := widearea.DefaultScenario()
 	addScenarioFlags(command.Flags(), &scenario)
-	outputDirectory := command.Flags().String("output", "", "`DIRECTORY` for results.gob and record.jsonl")
+	outputDirectory := command.Flags().String("output", "", "`DIRECTORY` for results.gob and record.jsonl; its faults.txt declares external faults")
 	profilePath := command.Flags().String("cpu-profile", "", "`FILE` for a CPU profile of this machine's readers")
 	requireFlags(command, "seed", "output")
 	return setMeshRunner(command, func(mesh *widearea.Mesh) error {
@@ -80,6 +80,7 @@ func addScenarioFlags(flags *pflag.FlagSet, s *widearea.Scenario) {
 	flags.StringVar(&s.UpgradeDirectory, "upgrade-bin", "", "`DIRECTORY` with the programs that an upgrade starts")
 	flags.BoolVar(&s.IsPeer, "peer", false, "read from nginx mirrors behind a redirector instead; nginx must be on PATH")
 	flags.BoolVar(&s.IsRecorded, "record", false, "run the recorder beside the load, and check its record")
+	flags.IntVar(&s.RecordedFileCount, "record-files", s.RecordedFileCount, "number of files that the recorder saves first and reads again at the end")
 	flags.BoolVar(&s.IsReadersOnly, "readers-only", false, "leave the servers' machines out, so that they can lose power")
 	flags.DurationVar(&s.SettleTimeout, "settle-timeout", s.SettleTimeout, "longest wait, before the run, until every server is verified")
 }

@@ -12,6 +12,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -58,6 +59,7 @@ func startRecording(t *testing.T, network *testnet.Network, fileName string, opt
 	requireSuccess(t, err)
 	ctx, cancel := context.WithCancel(t.Context())
 	ready, done := make(chan struct{}), make(chan struct{})
+	options.RecordsRedirects = true
 	options.OnReady = func() { close(ready) }
 	var recordErr error
 	go func() {
@@ -93,7 +95,9 @@ func (r recording) stopAndCheck(t *testing.T) history.Record {
 	if violated := report.ListViolated(); len(violated) > 0 {
 		t.Errorf("violated promises: %q", violated)
 	}
-	if unexercised := report.ListUnexercised(); len(unexercised) > 0 {
+	// Loopback has no link to overload. `wide-area run --event burst --record` exercises that promise.
+	unexercised := slices.DeleteFunc(report.ListUnexercised(), func(name string) bool { return name == history.PromiseOverload })
+	if len(unexercised) > 0 {
 		t.Errorf("the schedule did not exercise %q", unexercised)
 	}
 	return record

@@ -70,6 +70,8 @@ func Check(records []Record, faults []Event) (*Report, error) {
 	c.checkRepairs()
 	c.checkServerStates()
 	c.checkConduct()
+	c.checkRedirects()
+	c.checkOverload()
 	c.checkWriteProgress()
 	c.report.Seconds = float64(c.end-c.start) / float64(second)
 	return c.report, nil

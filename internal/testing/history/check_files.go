@@ -5,8 +5,14 @@ import (
 	"strings"
 )
 
-// reconnectTime is how long after a partition a server or client may still be behind.
-const reconnectTime = 30 * second
+const (
+	// reconnectTime is how long after a partition a server or client may still be behind.
+	reconnectTime = 30 * second
+	// maxStaleTime is the documented three epoch intervals for which a connected source may serve old bytes.
+	maxStaleTime = 3 * minute
+	// certificateDelay is how long after a write its signers may lack the certificate, plus the error of a declared time.
+	certificateDelay = 5 * second
+)
 
 // file holds the writes of one path. Its state n is the result of its first n writes.
 type file struct {
@@ -22,7 +28,22 @@ func (f *file) getContent(state int) []byte {
 	return f.contents[state]
 }
 
-func (f *file) isLive(state int) bool { return state > 0 && !f.writes[state-1].Write.IsRetirement }
+func (f *file) isLive(state int) bool {
+	return state > 0 && !f.writes[state-1].Write.IsRetirement && !f.isDeleted(state)
+}
+
+func (f *file) isDeleted(state int) bool { return state > 0 && f.writes[state-1].Write.IsDeletion }
+
+// isRetired reports whether an explicit retirement has ended version, which is below state.
+func (f *file) isRetired(state, version int) bool {
+	return f.writes[version].Write.IsRetirement ||
+		slices.ContainsFunc(f.writes[version:state], func(event *Event) bool { return event.Write.RetiresAll })
+}
+
+// isSuperseded reports whether version is an old version in state that must stay readable.
+func (f *file) isSuperseded(state, version int) bool {
+	return version > 0 && version < state && f.writes[version].Write.Supersedes && !f.isRetired(state, version)
+}
 
 // countWrites returns the state after the last write that satisfies isSelected.
 func (f *file) countWrites(isSelected func(*Event) bool) int {
@@ -36,7 +57,7 @@ func (f *file) countWrites(isSelected func(*Event) bool) int {
 
 // checkFiles checks each read and listing against the writes of its path.
 func (c *checker) checkFiles() {
-	files, reads := map[string]*file{}, map[string][]*Event{}
+	files, reads, pieces := map[string]*file{}, map[string][]*Event{}, map[string][]*Event{}
 	var listings []*Event
 	for _, event := range c.events {
 		switch {
@@ -47,6 +68,8 @@ func (c *checker) checkFiles() {
 			files[event.Write.Path].writes = append(files[event.Write.Path].writes, event)
 		case event.Read != nil && (event.Read.Client != "" || c.isHonest(event.Read.Server, event.End)):
 			reads[event.Read.Path] = append(reads[event.Read.Path], event)
+		case event.Piece != nil && c.isHonest(event.Piece.Server, event.End):
+			pieces[event.Piece.Path] = append(pieces[event.Piece.Path], event)
 		case event.Listing != nil:
 			listings = append(listings, event)
 		}
@@ -80,6 +103,7 @@ func (c *checker) checkFiles() {
 		for _, event := range reads[path] {
 			c.checkRead(event, f)
 		}
+		c.checkPieces(pieces[path], f)
 		f.contents = nil
 	}
 }
@@ -102,13 +126,13 @@ func (c *checker) checkListing(event *Event, path string, f *file, digests []str
 // explainsRead reports whether a file in state gives the outcome and the bytes of read.
 func (f *file) explainsRead(state int, read *Read) bool {
 	mayBeReadable, mayBeRetired, version := f.isLive(state), !f.isLive(state), state
-	if read.Hash != "" && state > read.Version {
-		ending := f.writes[read.Version].Write
-		mayBeReadable = f.isLive(read.Version) && !ending.IsRetirement && (ending.Supersedes || ending.MaySupersede)
-		mayBeRetired = ending.IsRetirement || !ending.Supersedes
+	if read.Version != 0 && state > read.Version {
+		ending, isRetired := f.writes[read.Version].Write, f.isRetired(state, read.Version)
+		mayBeReadable = f.isLive(read.Version) && !isRetired && (ending.Supersedes || ending.MaySupersede)
+		mayBeRetired = isRetired || !ending.Supersedes
 		version = read.Version
 	}
-	isUnknown := state == 0 || (read.Hash != "" && state < read.Version)
+	isUnknown := state == 0 || state < read.Version || (read.Version == 0 && f.isDeleted(state))
 	switch {
 	case read.Outcome == OutcomeNotFound:
 		return isUnknown && read.ByteCount == 0
@@ -140,6 +164,10 @@ func (c *checker) checkRead(event *Event, f *file) {
 	if read.IsFinal {
 		c.checkFinalRead(event)
 	}
+	acknowledged := f.countWrites(func(write *Event) bool { return write.Write.Epoch != 0 && write.End < event.Start })
+	if read.Outcome != OutcomeNotFound && f.isLive(acknowledged) && c.mustConfirmMiss(event, f.writes[acknowledged-1]) {
+		c.report.addCase(PromiseNoFalseMiss)
+	}
 	if read.Outcome == OutcomeError {
 		if c.mustSucceed(event) {
 			c.reportViolation(ProgressReads, event, "%s failed to read %s after %d ms: %s", source, read.Path, event.End-event.Start, read.Error)
@@ -150,20 +178,23 @@ func (c *checker) checkRead(event *Event, f *file) {
 	} else if c.report.addCase(ProgressReads); read.Outcome == OutcomeOK {
 		c.report.addSample(FigureRead, event.End-event.Start)
 	}
-	state := f.countWrites(func(write *Event) bool { return write.Start <= event.End })
+	started := f.countWrites(func(write *Event) bool { return write.Start <= event.End })
+	state := started
 	for state >= 0 && !f.explainsRead(state, read) {
 		state--
 	}
-	acknowledged := f.countWrites(func(write *Event) bool { return write.Write.Epoch != 0 && write.End < event.Start })
 	switch {
 	case state < 0 && read.ByteCount == 0 && read.Outcome != OutcomeOK:
-		c.reportViolation(PromiseSaved, event, "%s reports %s as %s, which no write explains", source, read.Path, read.Outcome)
+		c.reportViolation(f.selectPromise(started, read), event, "%s reports %s as %s, which no write explains", source, read.Path, read.Outcome)
 		return
 	case state < 0:
 		c.reportViolation(PromiseRightBytes, event, "%s delivered bytes that match no version: %+v", source, *read)
 		return
 	case read.ByteCount > 0:
 		c.report.addCase(PromiseRightBytes)
+	}
+	if promise := f.selectPromise(state, read); promise != PromiseSaved && read.Outcome != OutcomeError {
+		c.report.addCase(promise)
 	}
 	if state < acknowledged {
 		c.checkStaleRead(event, source, f.writes[state])
@@ -172,6 +203,36 @@ func (c *checker) checkRead(event *Event, f *file) {
 	} else {
 		c.report.addCase(PromiseReadAfterSave)
 	}
+}
+
+// selectPromise returns the promise that decides whether read finds its file in state.
+func (f *file) selectPromise(state int, read *Read) string {
+	switch {
+	case f.isSuperseded(state, read.Version):
+		return PromiseOldVersions
+	case read.Version == 0 && f.isDeleted(state):
+		return PromiseDeletion
+	default:
+		return PromiseSaved
+	}
+}
+
+// mustConfirmMiss reports whether event is a plain read during or just after a declared partition that
+// cannot have kept the certificate of write from its signers. A server that lacks write must answer 503.
+func (c *checker) mustConfirmMiss(event, write *Event) bool {
+	return event.Read.Client == "" &&
+		slices.ContainsFunc(c.partitions, func(partition *Event) bool { return overlapsInterval(partition, event.Start-reconnectTime, event.End) }) &&
+		!slices.ContainsFunc(c.partitions, func(partition *Event) bool {
+			return max(partition.Start-write.End, write.End-partition.Start) < certificateDelay
+		})
+}
+
+// findShownEpoch returns the epoch that server showed last before event, or 0 if it may have restarted since.
+func (c *checker) findShownEpoch(server int, event *Event) uint64 {
+	if previous := c.findAnswer(server, event.Start-c.clockSkew-1); previous != nil && c.isUp(server, previous.End, event.End) {
+		return previous.Status.Epoch
+	}
+	return 0
 }
 
 // checkFinalRead checks that a saved file survived. An error is undecided while an honest server,
@@ -198,12 +259,12 @@ func (c *checker) checkStaleRead(event *Event, source string, missed *Event) {
 	read, age := event.Read, event.Start-missed.End
 	server, knownEpoch := -1, read.EpochBefore
 	if read.Client == "" {
-		server = read.Server
-		if previous := c.findAnswer(server, event.Start-c.clockSkew-1); previous != nil && c.isUp(server, previous.End, event.End) {
-			knownEpoch = previous.Status.Epoch
-		}
+		server, knownEpoch = read.Server, c.findShownEpoch(read.Server, event)
 	}
-	promise, maxAge := PromiseRetirement, c.scaleInterval(3*minute)
+	if read.Outcome == OutcomeNotFound && c.mustConfirmMiss(event, missed) {
+		c.reportViolation(PromiseNoFalseMiss, event, "%s answered 404 for %s %d ms after epoch %d saved it", source, read.Path, age, missed.Write.Epoch)
+	}
+	promise, maxAge := PromiseRetirement, c.scaleInterval(maxStaleTime)
 	if read.ByteCount == 0 {
 		promise, maxAge = PromiseReadAfterSave, 0
 	}

@@ -70,6 +70,15 @@ func addFlooder(from, to int) func(*fixture) {
 	}
 }
 
+// addReadFromMinority cuts server 1 off before d/a is saved, and reads d/a from it.
+func addReadFromMinority(outcome string) func(*fixture) {
+	return func(f *fixture) {
+		f.addFault(FaultPartition, "2", 22, 38, 1)
+		f.editStatus(22, 38, 1, func(status *Status) { status.Epoch = computeEpoch(22) })
+		f.addRead(35, "", "d/a", outcome, 0)
+	}
+}
+
 // doctoredHistories each break exactly one promise.
 var doctoredHistories = []struct {
 	name, expected string
@@ -136,6 +145,23 @@ var doctoredHistories = []struct {
 	{"bytes after replace", PromiseRetirement, func(f *fixture) { f.addRead(52, "0", "d/b", OutcomeOK, 1) }},
 	{"server returns to an older epoch", PromiseNoOlderEpoch, func(f *fixture) { f.editStatus(301, 302, offlineServer, func(status *Status) { status.Epoch = 2 }) }},
 	{"client returns to an older epoch", PromiseNoOlderEpoch, editPayload(60, getRead, func(read *Read) { read.EpochAfter-- })},
+	{"old version reported as retired", PromiseOldVersions, editPayload(44, getRead, func(read *Read) { read.Outcome, read.ByteCount = OutcomeRetired, 0 })},
+	{"old version not found", PromiseReadAfterSave, editPayload(44, getRead, func(read *Read) { read.Outcome, read.ByteCount = OutcomeNotFound, 0 })},
+	{"other version for an epoch", PromiseRightBytes, editPayload(60, getRead, func(read *Read) { read.Epoch, read.Version = 4, 1 })},
+	{"old version after all are retired", PromiseRetirement, func(f *fixture) {
+		f.addEvent(43, Event{Write: &Write{Path: "e/deleted", Version: 3, IsRetirement: true, RetiresAll: true, Epoch: 5}})
+	}},
+	{"410 for a deleted path", PromiseDeletion, editPayload(43, getRead, func(read *Read) { read.Outcome = OutcomeRetired })},
+	{"bytes of a deleted path", PromiseRetirement, func(f *fixture) { f.addRead(45, "", "e/deleted", OutcomeOK, 1) }},
+	{"404 from a server that is cut off", PromiseNoFalseMiss, addReadFromMinority(OutcomeNotFound)},
+	{"cached piece after retire", PromiseCaches, func(f *fixture) { f.addEvent(72, Event{Piece: &Piece{Server: 5, Path: "d/b", ByteCount: 1}}) }},
+	{"redirect to an unverified server", PromiseRedirects, func(f *fixture) { f.addEvent(168, Event{Redirect: &Redirect{Server: offlineServer}}) }},
+	{"redirect to an excluded server", PromiseRedirects, func(f *fixture) { f.addEvent(82, Event{Redirect: &Redirect{Server: cheatServer}}) }},
+	{"redirect to no member", PromiseRedirects, func(f *fixture) { f.addEvent(82, Event{Redirect: &Redirect{Server: -1}}) }},
+	{"overloaded server unverified", PromiseOverload, func(f *fixture) { f.setState(overloadStart+20, overloadStart+21, 4, StateFailedAudit) }},
+	{"repair during an overload", PromiseOverload, func(f *fixture) {
+		f.addEvent(overloadStart+20, Event{Holders: &Holders{Subject: "e/full", Count: 7, ClaimedCount: 8}})
+	}},
 	{"stalled epochs", ProgressEpochs, func(f *fixture) {
 		f.editStatus(400, 540, -1, func(status *Status) { status.Epoch = computeEpoch(400) })
 	}},
@@ -166,12 +192,14 @@ func TestDoctoredHistoryBreaksItsPromise(t *testing.T) {
 	}
 }
 
-// With no declared fault except the cheat, reachability comes from the answers alone.
+// With no declared fault except the cheat and the overload, reachability comes from the answers alone.
 func TestExternalFaultsAreDerivedFromTheRecord(t *testing.T) {
 	checkExternal := func(edit func(*fixture)) *Report {
 		f := newFixture()
 		f.Header.HasExternalFaults = true
-		f.deleteEvents(func(event Event) bool { return event.Fault != nil && event.Fault.Kind != FaultCheat })
+		f.deleteEvents(func(event Event) bool {
+			return event.Fault != nil && event.Fault.Kind != FaultCheat && event.Fault.Kind != FaultOverload
+		})
 		edit(f)
 		return checkFixture(t, f)
 	}
@@ -196,6 +224,11 @@ func TestPermittedBehaviorIsAccepted(t *testing.T) {
 	for name, edit := range map[string]func(*fixture){
 		"exclusion just within its deadline": delayExclusion(80),
 		"repair just within its deadline":    delayRepair(158, 116),
+		"503 from a server that is cut off":  addReadFromMinority(OutcomeError),
+		"server that is down during an overload": func(f *fixture) {
+			f.addFault(FaultDown, "", overloadStart+10, overloadStart+20, 4)
+			f.setState(overloadStart+15, overloadStart+25, 4, StateUnverified)
+		},
 		"late exclusion in a partition": func(f *fixture) {
 			delayExclusion(150)(f)
 			f.addFault(FaultPartition, "2", 15, 100, 3)

@@ -13,7 +13,7 @@ func TestReplacedVersionIsReadableByHashExactlyIfItIsSuperseded(t *testing.T) {
 		expected         []string
 	}{
 		"superseded bytes":         {true, 52, 1, "blake3", OutcomeOK, nil},
-		"410 for superseded bytes": {true, 52, 1, "blake3", OutcomeRetired, []string{PromiseSaved}},
+		"410 for superseded bytes": {true, 52, 1, "blake3", OutcomeRetired, []string{PromiseOldVersions}},
 		"superseded bytes by path": {true, 52, 1, "", OutcomeOK, []string{PromiseRetirement}},
 		"retired bytes":            {true, 72, 2, "blake3", OutcomeOK, []string{PromiseRetirement}},
 		"410 in format 1":          {false, 52, 1, "blake3", OutcomeRetired, nil},
@@ -28,7 +28,9 @@ func TestReplacedVersionIsReadableByHashExactlyIfItIsSuperseded(t *testing.T) {
 				deliveredVersion = test.version
 			}
 			f.addRead(test.seconds, "0", "d/b", test.outcome, deliveredVersion)
-			editPayload(test.seconds, getRead, func(read *Read) { read.Hash, read.Version = test.hash, test.version })(f)
+			if test.hash != "" {
+				editPayload(test.seconds, getRead, func(read *Read) { read.Hash, read.Version = test.hash, test.version })(f)
+			}
 			if report := checkFixture(t, f); !slices.Equal(report.ListViolated(), test.expected) {
 				t.Errorf("expected the violations %q:\n%s", test.expected, report)
 			}

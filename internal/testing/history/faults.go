@@ -11,8 +11,8 @@ import (
 // endOfTime is later than every event, and leaves room to add a deadline.
 const endOfTime Millis = math.MaxInt64 / 2
 
-// ParseCheats returns a fault that makes servers cheats for the whole record. text lists names,
-// indexes or ranges of indexes, separated by commas.
+// ParseCheats returns a fault that makes servers cheats for the whole record. text lists "all", names,
+// regions, indexes or ranges of indexes, separated by commas.
 func ParseCheats(text string, servers []Server) (Event, error) {
 	indexes, err := parseServers(text, servers)
 	return Event{End: endOfTime, Fault: &Fault{Kind: FaultCheat, Servers: indexes}}, err
@@ -47,8 +47,13 @@ func ParseFault(text string, servers []Server) (Event, error) {
 func parseServers(text string, servers []Server) ([]int, error) {
 	var indexes []int
 	for item := range strings.SplitSeq(text, ",") {
-		if index := slices.IndexFunc(servers, func(server Server) bool { return server.Name == item }); index >= 0 {
-			indexes = append(indexes, index)
+		previousCount := len(indexes)
+		for index, server := range servers {
+			if item != "" && (item == "all" || item == server.Name || item == server.Region) {
+				indexes = append(indexes, index)
+			}
+		}
+		if len(indexes) > previousCount {
 			continue
 		}
 		firstText, lastText, isRange := strings.Cut(item, "-")
@@ -58,7 +63,7 @@ func parseServers(text string, servers []Server) ([]int, error) {
 		first, firstErr := strconv.Atoi(firstText)
 		last, lastErr := strconv.Atoi(lastText)
 		if firstErr != nil || lastErr != nil || first > last || last < 0 || last >= len(servers) {
-			return nil, fmt.Errorf("server=%q must be a name, an index or a range FIRST-LAST, from 0 to %d", item, len(servers)-1)
+			return nil, fmt.Errorf("server=%q must be all, a name, a region, an index or a range FIRST-LAST, from 0 to %d", item, len(servers)-1)
 		}
 		for index := first; index <= last; index++ {
 			indexes = append(indexes, index)

@@ -14,6 +14,7 @@ const (
 	offlineServer  = 8 // It is down from 100 s to 300 s, and leaves d/a with 3 holders at 155 s.
 	// Three operators are cut off, which leaves no quorum.
 	partitionStart, partitionEnd = 900, 960
+	overloadStart                = 600
 )
 
 type fixture struct{ Record }
@@ -118,6 +119,19 @@ func newFixture() *fixture {
 	f.addRead(fixtureSeconds-1, "0", "d/a", OutcomeOK, 1)
 	f.Events[len(f.Events)-1].Read.IsFinal = true
 	f.addEvent(90, Event{Listing: &Listing{Directory: "d", Epoch: 10, Digests: map[string]string{"a": computeVersionDigest("d/a", 1)}}})
+
+	f.addEvent(30, Event{Write: &Write{Path: "e/deleted", Version: 1, Size: fixtureSize, Epoch: 4}})
+	f.addEvent(41, Event{Write: &Write{Path: "e/deleted", Version: 2, IsDeletion: true, Supersedes: true, Epoch: 5}})
+	f.addRead(43, "", "e/deleted", OutcomeNotFound, 0)
+	f.addRead(44, "", "e/deleted", OutcomeOK, 1)
+	editPayload(44, getRead, func(read *Read) { read.Epoch, read.Version = 4, 1 })(f)
+	for seconds, byteCount := range map[int]int64{61: 0, 62: fixtureSize, 73: 0} {
+		f.addEvent(seconds, Event{Piece: &Piece{Server: 5, Path: "d/b", ByteCount: byteCount}})
+	}
+	f.addRead(partitionStart+20, "", "d/a", OutcomeOK, 1)
+	f.addEvent(160, Event{Redirect: &Redirect{Server: offlineServer}})
+	f.addFault(FaultOverload, "", overloadStart, overloadStart+50)
+	f.addEvent(overloadStart-10, Event{Holders: &Holders{Subject: "e/full", Count: 7, ClaimedCount: 7, Servers: []int{0, 1, 2, 3, 4, 5, 6}}})
 
 	f.addEvent(40, Event{Holders: &Holders{Subject: "d/a", Count: 4, ClaimedCount: 4, Servers: []int{2, 3, 4, offlineServer}}})
 	f.addEvent(155, Event{Holders: &Holders{Subject: "d/a", Count: 3, ClaimedCount: 4, Servers: []int{2, 3, 4}}})

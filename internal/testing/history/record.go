@@ -41,6 +41,7 @@ type Server struct {
 	Name     string `json:"name"`
 	Operator string `json:"operator"`
 	IsVoter  bool   `json:"voter,omitempty"`
+	Region   string `json:"region,omitempty"`
 }
 
 // Event is every later line of a record. It has one payload, observed between Start and End.
@@ -49,6 +50,8 @@ type Event struct {
 	End      Millis    `json:"end"`
 	Write    *Write    `json:"write,omitempty"`
 	Read     *Read     `json:"read,omitempty"`
+	Piece    *Piece    `json:"piece,omitempty"`
+	Redirect *Redirect `json:"redirect,omitempty"`
 	Listing  *Listing  `json:"listing,omitempty"`
 	Status   *Status   `json:"status,omitempty"`
 	Epoch    *Epoch    `json:"epoch,omitempty"`
@@ -58,13 +61,16 @@ type Event struct {
 	Fault    *Fault    `json:"fault,omitempty"`
 }
 
-// Write is a publish, replace or retirement, with all its retries. The versions of a path count
+// Write is a publish, replace, deletion or retirement, with all its retries. The versions of a path count
 // from 1, and each starts after the previous one was acknowledged.
 type Write struct {
 	Path         string `json:"path"`
 	Version      int    `json:"version"`
 	Size         int64  `json:"size,omitempty"`
 	IsRetirement bool   `json:"retirement,omitempty"`
+	// RetiresAll extends a retirement to every earlier version of the path.
+	RetiresAll bool `json:"retires_all,omitempty"`
+	IsDeletion bool `json:"deletion,omitempty"`
 	// Supersedes is set if the archive had format 2 before the write began, so that a version that
 	// it replaces stays readable by hash. MaySupersede is set if it may have gained it during the write.
 	Supersedes   bool `json:"supersedes,omitempty"`
@@ -91,8 +97,10 @@ type Read struct {
 	Client string `json:"client,omitempty"`
 	Server int    `json:"server,omitempty"`
 	Path   string `json:"path"`
-	// Hash is "blake3" or "sha256" for a read of Version by that hash, and empty for one by path.
+	// A read of Version names its Hash, "blake3" or "sha256", or an Epoch in which it was live.
+	// Version is 0 for a read of the live file.
 	Hash    string `json:"hash,omitempty"`
+	Epoch   uint64 `json:"epoch,omitempty"`
 	Version int    `json:"version,omitempty"`
 	Offset  int64  `json:"offset,omitempty"`
 	// Length is 0 for the rest of the file.
@@ -107,6 +115,22 @@ type Read struct {
 	// EpochBefore and EpochAfter are the library client's newest epoch.
 	EpochBefore uint64 `json:"epoch_before,omitempty"`
 	EpochAfter  uint64 `json:"epoch_after,omitempty"`
+}
+
+// Piece is Server's answer of /v1/objects for one piece of the only version of Path.
+type Piece struct {
+	Server int    `json:"server"`
+	Path   string `json:"path"`
+	// MayFetch is set if the request let the server fetch the piece into its cache.
+	MayFetch bool `json:"may_fetch,omitempty"`
+	// ByteCount is 0 for the statuses 404 and 410.
+	ByteCount int64 `json:"bytes,omitempty"`
+}
+
+// Redirect is an answer of the stable address. Server is -1 if Location is not the file's hash URL on any server.
+type Redirect struct {
+	Server   int    `json:"server"`
+	Location string `json:"location,omitempty"`
 }
 
 // Listing is the content of Directory in Epoch, as a new client walked it.
@@ -183,6 +207,7 @@ const (
 	FaultPartition = "partition"
 	FaultImpaired  = "impaired"
 	FaultCheat     = "cheat"
+	FaultOverload  = "overload" // Demand above the capacity of the links. It names no server.
 )
 
 // Fault is an injected fault that lasts from the event's Start to its End.
@@ -250,7 +275,16 @@ func (e Event) validate(serverCount int) error {
 		if min(e.Read.Offset, e.Read.Length, e.Read.ByteCount) < 0 || max(e.Read.Offset, e.Read.Length) > MaxFileBytes {
 			return fmt.Errorf("offset=%d, length=%d and bytes=%d must be from 0 to %d", e.Read.Offset, e.Read.Length, e.Read.ByteCount, MaxFileBytes)
 		}
+		if e.Read.Version < 0 {
+			return fmt.Errorf("version=%d must not be negative", e.Read.Version)
+		}
 		indexes = append(indexes, e.Read.Server)
+	}
+	if e.Piece != nil {
+		indexes = append(indexes, e.Piece.Server)
+	}
+	if e.Redirect != nil && e.Redirect.Server != -1 {
+		indexes = append(indexes, e.Redirect.Server)
 	}
 	if e.View != nil {
 		if e.View.States != "" && len(e.View.States) != serverCount {

@@ -40,6 +40,12 @@ func TestParseFault(t *testing.T) {
 	if actual, err := ParseFault("cheat=drop-files:1.5:3:s8,2-3,0", servers); err != nil || !reflect.DeepEqual(actual, expected) {
 		t.Errorf("ParseFault = %+v, %v, expected %+v", actual.Fault, err, expected.Fault)
 	}
+	servers[2].Region, servers[5].Region = "eu", "eu"
+	for text, expected := range map[string][]int{"down:1:2:eu,0": {2, 5, 0}, "down:1:2:all": {0, 1, 2, 3, 4, 5, 6, 7, 8}} {
+		if actual, err := ParseFault(text, servers); err != nil || !reflect.DeepEqual(actual.Fault.Servers, expected) {
+			t.Errorf("ParseFault(%q) = %+v, %v, expected servers=%v", text, actual.Fault, err, expected)
+		}
+	}
 	for _, text := range []string{"down:1:2", "crash:1:2:0", "down:2:1:0", "down:1:2:9", "down:1:2:", "down:NaN:2:0"} {
 		if _, err := ParseFault(text, servers); err == nil {
 			t.Errorf("ParseFault(%q) succeeded", text)

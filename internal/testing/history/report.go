@@ -25,6 +25,12 @@ const (
 	PromiseReadAfterSave = "read after publish"
 	PromiseRetirement    = "no read after retire or replace"
 	PromiseNoOlderEpoch  = "no older epoch"
+	PromiseOldVersions   = "old versions stay readable"
+	PromiseDeletion      = "a deleted path is not found"
+	PromiseNoFalseMiss   = "no false 404 in a partition"
+	PromiseCaches        = "retirement reaches caches"
+	PromiseRedirects     = "redirects name verified mirrors"
+	PromiseOverload      = "overload unverifies and repairs nothing"
 	ProgressEpochs       = "progress: epochs advance"
 	ProgressWrites       = "progress: writes finish"
 	ProgressReads        = "progress: reads succeed"
@@ -35,6 +41,7 @@ const (
 var promiseNames = []string{
 	PromiseEvidence, PromiseExclusion, PromiseOffline, PromiseOneRoot, PromiseNoQuorum, PromiseSaved, PromiseDurable, PromiseRepairStart,
 	PromiseRightBytes, PromiseSampling, PromiseCheats, PromiseConduct, PromiseHolderCredit, PromiseReadAfterSave, PromiseRetirement, PromiseNoOlderEpoch,
+	PromiseOldVersions, PromiseDeletion, PromiseNoFalseMiss, PromiseCaches, PromiseRedirects, PromiseOverload,
 	ProgressEpochs, ProgressWrites, ProgressReads, ProgressRepairs, ProgressVerified,
 }
 

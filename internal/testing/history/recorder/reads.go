@@ -41,20 +41,23 @@ func (r *recorder) runReads(ctx context.Context) {
 		file, readRandom := r.files.selectVersion(random), rand.New(rand.NewPCG(random.Uint64(), 0))
 		slots <- struct{}{}
 		group.Go(func() {
-			r.readVersion(ctx, readRandom, file)
+			r.readVersion(ctx, readRandom, file, r.selectHonestServer(readRandom))
 			<-slots
 		})
 	}
 }
 
-// readVersion records one read of file, by a random route, reference and range.
-func (r *recorder) readVersion(ctx context.Context, random *rand.Rand, file version) {
+// readVersion records one read of file, by a random route, reference and range. A plain read goes to server.
+func (r *recorder) readVersion(ctx context.Context, random *rand.Rand, file version, server int) {
 	read := history.Read{Path: file.path}
 	reference, route := file.path, "/files/"+file.path
-	if choice := random.IntN(4); choice < 2 && !file.isRetired() {
+	if choice := random.IntN(5); choice < 2 && file.hasContent() {
 		digest := []string{file.blake3, file.sha256}[choice]
 		read.Hash, read.Version = []string{"blake3", "sha256"}[choice], file.number
 		reference, route = read.Hash+":"+digest, "/"+read.Hash+"/"+digest
+	} else if choice == 2 && file.hasContent() {
+		read.Epoch, read.Version = file.epoch, file.number
+		route = fmt.Sprint("/epochs/", file.epoch, route)
 	}
 	if random.IntN(3) == 0 {
 		read.Offset = random.Int64N(file.baseSize)
@@ -67,7 +70,7 @@ func (r *recorder) readVersion(ctx context.Context, random *rand.Rand, file vers
 	if random.IntN(2) == 0 {
 		err = r.readByLibrary(readCtx, random, reference, &read, output)
 	} else {
-		read.Server = r.selectHonestServer(random)
+		read.Server = server
 		err = r.readByHTTP(readCtx, route, read, output)
 	}
 	if classifyError(err) != history.OutcomeError || ctx.Err() == nil { // Otherwise the record has ended.
@@ -75,19 +78,20 @@ func (r *recorder) readVersion(ctx context.Context, random *rand.Rand, file vers
 	}
 }
 
-// readLiveFiles reads every live file in full, and records the last attempt of each.
-func (r *recorder) readLiveFiles(ctx context.Context) {
+// readSavedFiles reads every live file and every old version in full, and records the last attempt of each.
+func (r *recorder) readSavedFiles(ctx context.Context) {
 	var group errgroup.Group
 	group.SetLimit(finalReadConcurrency)
-	for _, file := range r.files.listLive() {
+	for _, read := range r.files.listFinalReads() {
 		group.Go(func() error {
 			for attempt := range finalAttemptCount {
 				start, output := readClock(), &digestWriter{Hash: sha256.New()}
 				readCtx, cancel := context.WithTimeout(ctx, pollTimeout)
-				_, err := r.readers[attempt].Read(readCtx, file.path, client.ReadOptions{}, output)
+				_, err := r.readers[attempt].Read(readCtx, read.Path, client.ReadOptions{Epoch: read.Epoch}, output)
 				cancel()
 				if classifyError(err) != history.OutcomeError || attempt == finalAttemptCount-1 {
-					r.emitRead(start, history.Read{Client: fmt.Sprint(attempt), Path: file.path, IsFinal: true}, output, err)
+					read.Client = fmt.Sprint(attempt)
+					r.emitRead(start, read, output, err)
 					break
 				}
 			}
@@ -122,22 +126,19 @@ func (r *recorder) readByLibrary(ctx context.Context, random *rand.Rand, referen
 		defer closeClient(reader)
 	}
 	read.EpochBefore = reader.Epoch().Number
-	_, err = reader.Read(ctx, reference, client.ReadOptions{Range: client.Range{Offset: read.Offset, Length: read.Length}}, output)
+	_, err = reader.Read(ctx, reference, client.ReadOptions{Epoch: read.Epoch, Range: client.Range{Offset: read.Offset, Length: read.Length}}, output)
 	read.EpochAfter = reader.Epoch().Number
 	return err
 }
 
 func (r *recorder) readByHTTP(ctx context.Context, route string, read history.Read, output io.Writer) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, r.state.Servers[read.Server].PublicURL+route, nil)
-	if err != nil {
-		return err
-	}
+	header := http.Header{}
 	if read.Length > 0 {
-		request.Header.Set("Range", fmt.Sprintf("bytes=%d-%d", read.Offset, read.Offset+read.Length-1))
+		header.Set("Range", fmt.Sprintf("bytes=%d-%d", read.Offset, read.Offset+read.Length-1))
 	} else if read.Offset > 0 {
-		request.Header.Set("Range", fmt.Sprintf("bytes=%d-", read.Offset))
+		header.Set("Range", fmt.Sprintf("bytes=%d-", read.Offset))
 	}
-	response, err := r.httpClient.Do(request)
+	response, err := r.sendRequest(ctx, r.state.Servers[read.Server].PublicURL+route, header)
 	if err != nil {
 		return err
 	}

@@ -1,7 +1,7 @@
 // Package recorder reads, writes and polls a test network as its clients do, and writes the record
 // that package history checks. The product never links it.
 //
-// Invariant: it contacts only the public URLs of the network's servers, and judges nothing.
+// Invariant: it contacts only the public URLs of the network's servers and its own gateway, and judges nothing.
 package recorder
 
 import (
@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -43,6 +44,8 @@ type Options struct {
 	ObserverCount int
 	// HasExternalFaults says that testnet.json may lack faults. It is implied by a remote server.
 	HasExternalFaults bool
+	// RecordsRedirects runs the archive's stable address on this machine. Programs of format 1 have none.
+	RecordsRedirects bool
 	// Faults are copied to the record. A cheat among them is no observer and gets no plain read.
 	Faults []history.Event
 	// OnReady, if set, is called when the first files are saved.
@@ -65,8 +68,8 @@ type recorder struct {
 	indexes map[client.ServerID]int
 	archive *client.Archive
 	// readers are long-lived library clients.
-	readers    []*client.Client
-	httpClient *http.Client
+	readers   []*client.Client
+	transport *http.Transport
 	// directory is the archive directory of this recorder's files.
 	directory string
 	files     catalog
@@ -85,7 +88,7 @@ type recorder struct {
 func ListServers(state testnet.State) []history.Server {
 	var servers []history.Server
 	for _, server := range state.Servers {
-		servers = append(servers, history.Server{Name: server.Name, Operator: server.Operator, IsVoter: server.Voter})
+		servers = append(servers, history.Server{Name: server.Name, Operator: server.Operator, IsVoter: server.Voter, Region: server.Region})
 	}
 	return servers
 }
@@ -99,9 +102,9 @@ func Run(ctx context.Context, network *testnet.Network, options Options, output 
 	r := &recorder{
 		options: options, state: state, indexes: map[client.ServerID]int{}, output: json.NewEncoder(buffer),
 		isCheat: make([]atomic.Bool, len(state.Servers)), directory: fmt.Sprintf("check/%08x", rand.Uint32()),
-		httpClient: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 16, IdleConnTimeout: 30 * time.Second}},
+		transport: &http.Transport{MaxIdleConnsPerHost: 16, IdleConnTimeout: 30 * time.Second},
 	}
-	defer r.httpClient.CloseIdleConnections()
+	defer r.transport.CloseIdleConnections()
 	key, err := client.LoadKey(state.PublisherKey)
 	if err != nil {
 		return err
@@ -137,7 +140,10 @@ func Run(ctx context.Context, network *testnet.Network, options Options, output 
 		}
 	}
 	var group sync.WaitGroup
-	var faultsErr error
+	var faultsErr, redirectsErr error
+	if options.RecordsRedirects {
+		group.Go(func() { redirectsErr = r.runRedirects(ctx) })
+	}
 	group.Go(func() { faultsErr = r.watchFaults(ctx, network.Directory()) })
 	group.Go(func() { r.runSweeps(ctx, sweepInterval) })
 	observers := slices.DeleteFunc(random.Perm(len(state.Servers)), func(server int) bool { return r.isCheat[server].Load() || state.Servers[server].Sybil })
@@ -152,7 +158,7 @@ func Run(ctx context.Context, network *testnet.Network, options Options, output 
 	}
 	group.Go(func() { r.runWorkload(ctx, key) })
 	group.Wait()
-	return errors.Join(faultsErr, r.outputErr, buffer.Flush())
+	return errors.Join(faultsErr, redirectsErr, r.outputErr, buffer.Flush())
 }
 
 func (r *recorder) emit(line any) {
@@ -184,15 +190,26 @@ func (r *recorder) selectHonestServer(random *rand.Rand) int {
 	return server
 }
 
+// sendRequest sends a GET with header, which may be nil. It follows no redirect.
+func (r *recorder) sendRequest(ctx context.Context, url string, header http.Header) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return nil, err
+	}
+	maps.Copy(request.Header, header)
+	return r.transport.RoundTrip(request)
+}
+
+// scaleInterval converts an interval of the default policy to the network's.
+func (r *recorder) scaleInterval(interval time.Duration) time.Duration {
+	return interval / time.Duration(max(1, r.state.Topology.Acceleration))
+}
+
 // fetchBody returns the body of a route of server. Any status except 200 is an error.
 func (r *recorder) fetchBody(ctx context.Context, server int, route string) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, r.state.Servers[server].PublicURL+route, nil)
-	if err != nil {
-		return nil, err
-	}
-	response, err := r.httpClient.Do(request)
+	response, err := r.sendRequest(ctx, r.state.Servers[server].PublicURL+route, nil)
 	if err != nil {
 		return nil, err
 	}

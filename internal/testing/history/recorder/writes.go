@@ -7,7 +7,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -31,18 +30,27 @@ const (
 	certificateInterval = 5
 )
 
-// version is one state of a path. A retirement has no hashes.
+// version is one state of a path. A retirement or a deletion has no hashes.
 type version struct {
 	path           string
 	number         int
 	baseSize       int64
 	blake3, sha256 string
+	// epoch acknowledged the version.
+	epoch uint64
 }
 
 // getSize makes each version longer than the previous one, so that a range fits all of them.
 func (v version) getSize() int64 { return v.baseSize + int64(v.number) }
 
-func (v version) isRetired() bool { return v.sha256 == "" }
+func (v version) hasContent() bool { return v.sha256 != "" }
+
+func (v version) newSuccessor() version {
+	return version{path: v.path, number: v.number + 1, baseSize: v.baseSize}
+}
+
+// changeKinds are taken in turn for live paths. The empty one is a replacement.
+var changeKinds = []history.Write{{}, {IsDeletion: true}, {IsRetirement: true}, {}, {IsRetirement: true, RetiresAll: true}}
 
 // catalog holds the acknowledged versions. The first permanentCount are never replaced.
 type catalog struct {
@@ -66,15 +74,22 @@ func (c *catalog) listPermanent() []version {
 	return c.versions[:c.permanentCount]
 }
 
-// listLive returns the newest version of each path that is not retired.
-func (c *catalog) listLive() []version {
+// listFinalReads returns a read of each live path, and one by epoch of every other version with content.
+func (c *catalog) listFinalReads() (reads []history.Read) {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
-	newest := map[string]version{}
-	for _, file := range c.versions {
-		newest[file.path] = file
+	hasSuccessor := map[string]bool{}
+	for _, file := range slices.Backward(c.versions) {
+		read := history.Read{Path: file.path, IsFinal: true}
+		if hasSuccessor[file.path] {
+			read.Epoch, read.Version = file.epoch, file.number
+		}
+		hasSuccessor[file.path] = true
+		if file.hasContent() {
+			reads = append(reads, read)
+		}
 	}
-	return slices.DeleteFunc(slices.Collect(maps.Values(newest)), version.isRetired)
+	return reads
 }
 
 // selectVersion draws a permanent file, a recent version or any version, a third of the time each.
@@ -93,7 +108,7 @@ func (r *recorder) runWorkload(ctx context.Context, key client.Key) {
 		permanent[index] = r.newFile(random, fmt.Sprint("p", index))
 	}
 	// The last client only writes, so that the readers must find each new epoch themselves.
-	if !r.writeVersions(ctx, key, permanent, false) {
+	if !r.writeVersions(ctx, key, permanent, history.Write{}) {
 		return
 	}
 	if r.options.OnReady != nil {
@@ -104,11 +119,12 @@ func (r *recorder) runWorkload(ctx context.Context, key client.Key) {
 		group.Go(func() { r.runWriter(ctx, key, writer) })
 	}
 	group.Go(func() { r.runReads(ctx) })
-	for testnet.Sleep(ctx, listingInterval/time.Duration(max(1, r.state.Topology.Acceleration))) == nil {
+	group.Go(func() { r.runCacheProbes(ctx, key) })
+	for testnet.Sleep(ctx, r.scaleInterval(listingInterval)) == nil {
 		r.listFiles(ctx, random)
 	}
 	group.Wait()
-	r.readLiveFiles(context.WithoutCancel(ctx))
+	r.readSavedFiles(context.WithoutCancel(ctx))
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), pollTimeout)
 	defer cancel()
 	r.listFiles(ctx, random)
@@ -120,41 +136,49 @@ func (r *recorder) newFile(random *rand.Rand, name string) version {
 	return version{path: r.directory + "/" + name, number: 1, baseSize: int64(size)}
 }
 
-// runWriter adds, replaces, retires and adds again its own paths, and reads each at once.
+func (r *recorder) mayWrite(startTime time.Time) bool {
+	return r.options.WriteDuration == 0 || time.Since(startTime) <= r.options.WriteDuration
+}
+
+// runWriter adds, replaces, deletes, retires and adds again its own paths, and reads each at once.
 func (r *recorder) runWriter(ctx context.Context, key client.Key, writer int) {
 	random := r.newRandom(uint64(10 + writer))
 	var latest []version
-	startTime := time.Now()
+	startTime, changeCount := time.Now(), writer
 	var probes sync.WaitGroup
 	defer probes.Wait()
 	for testnet.Sleep(ctx, time.Duration(random.ExpFloat64()*writerCount/r.options.WritesPerSecond*float64(time.Second))) == nil {
-		if limit := r.options.WriteDuration; limit != 0 && time.Since(startTime) > limit {
+		if !r.mayWrite(startTime) {
 			return
 		}
-		index, isRetirement := len(latest), false
+		index, write := len(latest), history.Write{}
 		if index > 0 && random.IntN(2) == 0 {
 			index = random.IntN(index)
-			isRetirement = !latest[index].isRetired() && random.IntN(2) == 0
-			latest[index] = version{path: latest[index].path, number: latest[index].number + 1, baseSize: latest[index].baseSize}
+			if latest[index].hasContent() {
+				write = changeKinds[changeCount%len(changeKinds)]
+				write.IsDeletion = write.IsDeletion && r.hasFormat2.Load()
+				changeCount++
+			}
+			latest[index] = latest[index].newSuccessor()
 		} else {
 			latest = append(latest, r.newFile(random, fmt.Sprintf("w%d-%d", writer, index)))
 		}
-		if !r.writeVersions(ctx, key, latest[index:index+1], isRetirement) {
+		if !r.writeVersions(ctx, key, latest[index:index+1], write) {
 			return
 		}
 		for range 3 {
 			file, probeRandom := latest[index], rand.New(rand.NewPCG(random.Uint64(), 0))
-			probes.Go(func() { r.readVersion(ctx, probeRandom, file) })
+			probes.Go(func() { r.readVersion(ctx, probeRandom, file, r.selectHonestServer(probeRandom)) })
 		}
 	}
 }
 
 // writeVersions fills in the hashes of versions, and repeats their write until it is acknowledged
 // or ctx ends. It reports whether it was acknowledged.
-func (r *recorder) writeVersions(ctx context.Context, key client.Key, versions []version, isRetirement bool) bool {
+func (r *recorder) writeVersions(ctx context.Context, key client.Key, versions []version, write history.Write) bool {
 	var sources []client.SourceFile
 	for index := range versions {
-		if file := &versions[index]; !isRetirement {
+		if file := &versions[index]; !write.IsRetirement && !write.IsDeletion {
 			content := history.GenerateContent(file.path, file.number, file.getSize())
 			file.blake3, file.sha256 = fmt.Sprintf("%x", blake3.Sum256(content)), fmt.Sprintf("%x", sha256.Sum256(content))
 			sources = append(sources, client.SourceFile{
@@ -163,11 +187,12 @@ func (r *recorder) writeVersions(ctx context.Context, key client.Key, versions [
 			})
 		}
 	}
-	start, write := readClock(), history.Write{IsRetirement: isRetirement, Supersedes: r.hasFormat2.Load()}
+	start := readClock()
+	write.Path, write.Supersedes = versions[0].path, r.hasFormat2.Load()
 	var result client.PublishResult
 	for ; ctx.Err() == nil; _ = testnet.Sleep(ctx, time.Second) {
 		var err error
-		result, err = r.attemptWrite(ctx, key, versions[0].path, sources)
+		result, err = r.attemptWrite(ctx, key, write, sources)
 		if err == nil {
 			write.Epoch = result.Epoch.Number
 			break
@@ -178,6 +203,9 @@ func (r *recorder) writeVersions(ctx context.Context, key client.Key, versions [
 	end := readClock()
 	write.MaySupersede = !write.Supersedes && r.mayHaveFormat2(ctx)
 	if write.Epoch != 0 {
+		for index := range versions {
+			versions[index].epoch = write.Epoch
+		}
 		r.files.addVersions(versions)
 		r.emitEpoch(start, result.Epoch)
 		if len(result.Files) == 1 && rand.IntN(certificateInterval) == 0 {
@@ -202,15 +230,19 @@ func (r *recorder) mayHaveFormat2(ctx context.Context) bool {
 	return err != nil || members.HasFormat(2)
 }
 
-// attemptWrite publishes sources or, if there are none, retires path.
-func (r *recorder) attemptWrite(ctx context.Context, key client.Key, path string, sources []client.SourceFile) (result client.PublishResult, err error) {
+// attemptWrite publishes sources or, if there are none, deletes or retires the path of write.
+func (r *recorder) attemptWrite(ctx context.Context, key client.Key, write history.Write, sources []client.SourceFile) (result client.PublishResult, err error) {
 	ctx, cancel := context.WithTimeout(ctx, writeAttemptTimeout)
 	defer cancel()
 	publisher := r.readers[readerCount].NewPublisher(key)
 	if len(sources) > 0 {
 		return publisher.Publish(ctx, sources, client.PublishOptions{Replace: true})
 	}
-	files, err := publisher.PlanRetirement(ctx, path, client.RetireOptions{})
+	if write.IsDeletion {
+		isExcluded := func(path string) bool { return path != write.Path }
+		return publisher.Publish(ctx, nil, client.PublishOptions{Replace: true, Directory: r.directory, Delete: true, IsExcluded: isExcluded})
+	}
+	files, err := publisher.PlanRetirement(ctx, write.Path, client.RetireOptions{AllVersions: write.RetiresAll})
 	result.Epoch = r.readers[readerCount].Epoch()
 	if err == nil && len(files) > 0 {
 		result.Epoch, err = publisher.Retire(ctx, files, "promise check")

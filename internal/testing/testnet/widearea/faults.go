@@ -31,6 +31,7 @@ const (
 	faultNone faultKind = iota
 	faultCheat
 	faultUpgrade
+	faultWipe
 	faultPause
 	faultKill
 )
@@ -71,6 +72,7 @@ func (s Scenario) drawFaults(servers []testnet.Server) (plan faultPlan) {
 		case server.Sybil && s.SybilKind != "":
 			plan = append(plan, fault{index, faultCheat, s.SybilKind, -faultLeadTime, untilLastRead})
 		case server.Sybil:
+		case s.Event == eventWipeFounder && server.Name == testnet.FounderName: // It stays honest and online, so that the recorder judges it.
 		case server.Voter:
 			voters = append(voters, index)
 		default:
@@ -134,6 +136,9 @@ func (s Scenario) drawEventFaults(servers []testnet.Server) (plan faultPlan) {
 			next.Kind = faultPause
 		case s.Event == eventKillAll:
 			next.Kind = faultKill
+		case s.Event == eventWipeFounder && servers[index].Name == testnet.FounderName:
+			next.Kind = faultWipe
+			next.End = next.Start + restartDuration
 		case s.Event == eventUpgrade:
 			next.Kind = faultUpgrade
 			next.Start += (s.getEventEnd() - s.EventStart) * time.Duration(position) / time.Duration(honestCount)
@@ -177,6 +182,8 @@ func (r *run) injectServerFaults(ctx context.Context, index int) (err error) {
 				err = errors.Join(err, r.network.Stop(name), r.network.SetByzantine(fault.CheatKind, name))
 			case fault.Start == offset && fault.Kind == faultUpgrade:
 				err = errors.Join(err, r.network.SetBinaryDirectory(r.UpgradeDirectory), r.network.Stop(name))
+			case fault.Start == offset && fault.Kind == faultWipe:
+				err = errors.Join(err, r.network.Wipe(name))
 			}
 		}
 		err = errors.Join(err, r.setProcessState(name, own.findKind(index, offset, offset)))

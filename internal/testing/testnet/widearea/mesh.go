@@ -47,6 +47,7 @@ type Mesh struct {
 }
 
 // Up creates this machine's servers with their files, and starts them when all machines have done so.
+// Under FromInit the servers start empty, and the coordinator publishes the files.
 func Up(ctx context.Context, options Options, progress io.Writer) (*Mesh, error) {
 	m := &Mesh{Files: options.Files, Machines: []Machine{{Host: "localhost", Role: roleCoordinator}}, progress: progress}
 	if len(options.Hosts) > 0 {
@@ -64,12 +65,14 @@ func Up(ctx context.Context, options Options, progress io.Writer) (*Mesh, error)
 	if err == nil {
 		err = durable.WriteFile(filepath.Join(m.network.Directory(), meshFileName), textfile.EncodeJSON(m), 0o644)
 	}
-	if err == nil {
+	if err == nil && !options.FromInit {
 		err = m.populateServers(ctx, options.CatalogPath, publishTime)
 		m.logProgress("populated this machine in %.1f s", time.Since(publishTime).Seconds())
 	}
 	_, _, err = m.waitAtBarrier(ctx, "populated", populateTimeout, nil, err)
-	if err == nil {
+	if err == nil && options.FromInit {
+		err = m.growArchive(ctx)
+	} else if err == nil {
 		err = m.startServers(ctx)
 	}
 	if err != nil && m.network != nil {

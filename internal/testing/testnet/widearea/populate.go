@@ -36,9 +36,6 @@ const (
 // Every machine computes the same epoch. Servers on one machine share their files by hard links.
 func (m *Mesh) populateServers(ctx context.Context, catalogPath string, publishTime time.Time) (err error) {
 	state := m.network.State()
-	if state.Topology.FromInit {
-		return errors.New("the measured archive is written as epoch 1, so it needs every server in its genesis: omit --from-init")
-	}
 	if len(state.Select(isLocal)) == 0 {
 		return nil
 	}

@@ -5,28 +5,35 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
+	"io/fs"
 	"os"
+	"path/filepath"
+	"strings"
 	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/textfile"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/history"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/history/recorder"
 )
 
+const maxFaultFileBytes = 1 << 20
+
 // recording is a running recorder.
 type recording struct {
-	path   string
-	output bytes.Buffer
-	cancel context.CancelFunc
-	done   chan error
+	directory string
+	output    bytes.Buffer
+	cancel    context.CancelFunc
+	done      chan error
 }
 
 // startRecording returns once the recorder has saved its first files. The caller cancels the recording, after an error too.
-func (r *run) startRecording(ctx context.Context, path string) (*recording, error) {
-	record, ready := &recording{path: path, done: make(chan error, 1)}, make(chan struct{})
+func (r *run) startRecording(ctx context.Context, directory string) (*recording, error) {
+	record, ready := &recording{directory: directory, done: make(chan error, 1)}, make(chan struct{})
 	ctx, record.cancel = context.WithCancel(ctx)
 	options := recorder.Options{
-		Seed: r.Seed, ReadsPerSecond: 20, WritesPerSecond: 0.5, FileCount: 64, ObserverCount: 4,
-		HasExternalFaults: true, OnReady: func() { close(ready) },
+		Seed: r.Seed, ReadsPerSecond: 20, WritesPerSecond: 1, FileCount: r.RecordedFileCount, ObserverCount: 4,
+		HasExternalFaults: true, RecordsRedirects: r.state.Topology.Format != 1, OnReady: func() { close(ready) },
 	}
 	// The recorder must know the cheats before the start time is chosen, so that it does not trust them.
 	for index, isCheat := range r.isCheat {
@@ -47,20 +54,54 @@ func (r *run) startRecording(ctx context.Context, path string) (*recording, erro
 	}
 }
 
-// checkRecording ends record, adds the planned outages, writes it and checks it against every promise.
-func (r *run) checkRecording(record *recording) (verdict string, isViolated bool) {
-	record.cancel()
-	err := <-record.done
+// listPlannedFaults returns the faults of the scenario as the checker describes them.
+func (r *run) listPlannedFaults() (events []history.Event) {
 	convertOffset := func(offset time.Duration) history.Millis { return history.Millis(r.startTime.Add(offset).UnixMilli()) }
+	addFault := func(start, end time.Duration, fault history.Fault) {
+		events = append(events, history.Event{Start: convertOffset(start), End: convertOffset(end), Fault: &fault})
+	}
 	for _, fault := range r.faults {
+		servers := []int{fault.Server}
 		if fault.Kind == faultCheat {
+			if r.state.Servers[fault.Server].Remote { // The recorder sees the kind of a local cheat itself.
+				addFault(fault.Start, fault.End, history.Fault{Kind: history.FaultCheat, Servers: servers, Detail: fault.CheatKind})
+			}
 			fault.End = fault.Start + restartDuration // It restarts to become a cheat.
 		}
-		outage := &history.Fault{Kind: history.FaultDown, Servers: []int{fault.Server}}
-		event := history.Event{Start: convertOffset(fault.Start), End: convertOffset(fault.End), Fault: outage}
+		addFault(fault.Start, fault.End, history.Fault{Kind: history.FaultDown, Servers: servers})
+	}
+	if r.Event == eventBurst || r.Event == eventCrowd {
+		addFault(r.EventStart, r.getEventEnd(), history.Fault{Kind: history.FaultOverload})
+	}
+	return events
+}
+
+// readExternalFaults returns the faults that the file at path declares, one a line. It may be absent.
+func (r *run) readExternalFaults(path string) (events []history.Event, err error) {
+	text, err := textfile.Read(path, maxFaultFileBytes)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	for line := range strings.FieldsSeq(string(text)) {
+		event, err := history.ParseFault(line, recorder.ListServers(r.state))
+		if err != nil {
+			return events, fmt.Errorf("%s: %w", path, err)
+		}
+		events = append(events, event)
+	}
+	return events, err
+}
+
+// checkRecording ends record, adds the planned and the external faults, writes it and checks it against every promise.
+func (r *run) checkRecording(record *recording) (verdict string, isViolated bool) {
+	record.cancel()
+	recordErr := <-record.done
+	faults, err := r.readExternalFaults(filepath.Join(record.directory, "faults.txt"))
+	for _, event := range append(faults, r.listPlannedFaults()...) {
 		err = errors.Join(err, json.NewEncoder(&record.output).Encode(event))
 	}
-	if err := errors.Join(err, os.WriteFile(record.path, record.output.Bytes(), 0o644)); err != nil {
+	err = errors.Join(recordErr, err, os.WriteFile(filepath.Join(record.directory, "record.jsonl"), record.output.Bytes(), 0o644))
+	if err != nil {
 		return "the recorder failed: " + err.Error(), true
 	}
 	parsed, err := history.Parse(&record.output)

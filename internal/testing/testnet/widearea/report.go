@@ -195,7 +195,7 @@ func (r *Report) describeMirror(s *sample) string {
 	}
 	server := &r.coordinator.Members[s.ServerNumber-1]
 	kind := r.coordinator.Faults.findKind(s.ServerNumber-1, s.Offset, s.Offset+s.Latency)
-	suffix := [...]string{faultCheat: "/cheat", faultUpgrade: "/upgraded", faultPause: "/paused", faultKill: "/killed"}[kind]
+	suffix := [...]string{faultCheat: "/cheat", faultUpgrade: "/upgraded", faultWipe: "/wiped", faultPause: "/paused", faultKill: "/killed"}[kind]
 	return fmt.Sprintf("%s/%s/%s/%d%s", server.Name, server.Listeners.Host, server.Region, server.LinkMbit, suffix)
 }
 

@@ -71,7 +71,7 @@ func (m *Mesh) Run(ctx context.Context, scenario Scenario, outputDirectory strin
 	}
 	var record *recording
 	if err == nil && r.IsRecorded && r.IsCoordinator() {
-		record, err = r.startRecording(ctx, filepath.Join(outputDirectory, "record.jsonl"))
+		record, err = r.startRecording(ctx, outputDirectory)
 		defer record.cancel()
 	}
 	releaseTime, _, err := r.waitAtBarrier(ctx, fmt.Sprint("start ", scenario), prepareTimeout, nil, err)
@@ -177,12 +177,16 @@ func (r *run) prepareArchive(ctx context.Context) (err error) {
 	return err
 }
 
-func (r *run) newPublisher(archiveClient *client.Client) *client.Publisher {
-	return archiveClient.NewPublisher(r.state.Topology.DeriveKey("publisher"))
+func (m *Mesh) newPublisher(archiveClient *client.Client) *client.Publisher {
+	return archiveClient.NewPublisher(m.network.State().Topology.DeriveKey("publisher"))
+}
+
+func newSourceFile(file dataset.File) client.SourceFile {
+	return client.SourceFile{Path: file.Path, Size: file.Size, Open: file.Open}
 }
 
 func saveFile(ctx context.Context, publisher *client.Publisher, file dataset.File) error {
-	_, err := publisher.Publish(ctx, []client.SourceFile{{Path: file.Path, Size: file.Size, Open: file.Open}}, client.PublishOptions{})
+	_, err := publisher.Publish(ctx, []client.SourceFile{newSourceFile(file)}, client.PublishOptions{})
 	return err
 }
 

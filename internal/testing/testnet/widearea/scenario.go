@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/history/recorder"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet"
 )
 
@@ -25,10 +26,12 @@ const (
 	eventKillAll = "kill-all"
 	// eventUpgrade restarts one server after another with other programs.
 	eventUpgrade = "upgrade"
+	// eventWipeFounder restarts the first server with an empty data directory.
+	eventWipeFounder = "wipe-founder"
 )
 
 // EventNames lists the values of [Scenario.Event].
-var EventNames = []string{eventCrowd, eventBurst, eventLoseFastest, eventLoseRegion, eventKillAll, eventUpgrade}
+var EventNames = []string{eventCrowd, eventBurst, eventLoseFastest, eventLoseRegion, eventKillAll, eventUpgrade, eventWipeFounder}
 
 const (
 	readsPerServerSecond = 100.0 / 3
@@ -72,6 +75,8 @@ type Scenario struct {
 	IsPeer bool
 	// IsRecorded runs the recorder and the checker beside the load.
 	IsRecorded bool
+	// RecordedFileCount files are saved by the recorder before the load, and all read again after it.
+	RecordedFileCount int
 	// IsReadersOnly leaves the servers' machines out of the run, so that they can lose power during it.
 	IsReadersOnly bool
 	// SettleTimeout bounds the wait, before the run, until every honest server is verified.
@@ -86,7 +91,7 @@ func DefaultScenario() Scenario {
 		OfflineFraction: 0.1, CheatFraction: 0.05, SybilKind: "withhold-gossip", SavesPerSecond: 2,
 		CheatKinds: []string{"wrong-bytes-selective", "trickled-bytes-readers", "wrong-bytes-readers", "drop-files-silent", "truncated-bytes-readers"},
 		EventStart: 45 * time.Second, CrowdFileBytes: 64 << 20, BurstMultiple: 3, LostRegion: "asia",
-		SettleTimeout: 2 * time.Minute,
+		RecordedFileCount: 64, SettleTimeout: 2 * time.Minute,
 	}
 }
 
@@ -106,6 +111,7 @@ func (s Scenario) Validate() error {
 		{"range-bytes", float64(s.RangeBytes), 0, mediumFileBytes},
 		{"offline", s.OfflineFraction, 0, 0.3},
 		{"cheating", s.CheatFraction, 0, 0.3},
+		{"record-files", float64(s.RecordedFileCount), 1, recorder.MaxFileCount},
 		{"saves", s.SavesPerSecond, 0, 100},
 		{"event-duration, in seconds,", s.EventDuration.Seconds(), 0, s.Duration.Seconds()},
 		{"crowd-bytes", float64(s.CrowdFileBytes), meanFileBytes, maxCrowdFileBytes},
