@@ -90,7 +90,7 @@ func TestSoak(t *testing.T) {
 	group.Wait()
 	for _, recording := range recordings {
 		for _, event := range recording.stopAndCheck(t).Events {
-			if write := event.Write; write != nil && !write.IsRetirement {
+			if write := event.Write; write != nil && !write.IsRetirement && !write.IsDeletion {
 				savedIDs[fmt.Sprintf("%x", blake3.Sum256(history.GenerateContent(write.Path, write.Version, write.Size)))] = true
 			}
 		}
