@@ -133,8 +133,8 @@ func (c *Client) walkDirectory(ctx context.Context, directory string, options Li
 	return err
 }
 
-// HasRetiredFiles reports whether any file under directory had been retired by epoch, and not deleted before.
-// It tells a directory that was retired from one that never existed. Epoch 0 selects the newest.
+// HasRetiredFiles reports whether any file under directory had been retired, deleted or replaced by epoch.
+// It tells a directory that was retired or deleted from one that never existed. Epoch 0 selects the newest.
 func (c *Client) HasRetiredFiles(ctx context.Context, directory string, epoch uint64) (isFound bool, err error) {
 	directory, err = parseDirectory(directory)
 	if err != nil {
@@ -146,7 +146,7 @@ func (c *Client) HasRetiredFiles(ctx context.Context, directory string, epoch ui
 	}
 	query := protocol.Query{Scan: &protocol.Scan{Prefix: formatPrefix(directory), ChangedOnly: true}}
 	err = c.scanManifest(ctx, query, func(entry manifest.Entry) bool {
-		isFound = entry.AvailabilityAt(epoch) == manifest.Retired && entry.RetiredEpoch <= epoch
+		isFound = !entry.IsLive() && entry.EndedEpoch() <= epoch
 		return !isFound
 	})
 	return isFound, err

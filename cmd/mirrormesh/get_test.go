@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset/changesettest"
 )
 
 func TestGetWithDeleteMirrorsOneDirectory(t *testing.T) {
@@ -56,4 +58,20 @@ func TestGetWithDeleteEmptiesTheCopyOfARetiredDirectory(t *testing.T) {
 	checkFiles("other", "a")
 	f.run(exitSuccess, "get", "-r", "file", "-o", "other", "--delete")
 	checkFiles("other", "a", "file")
+}
+
+func TestGetWithDeleteEmptiesTheCopyOfADeletedDirectory(t *testing.T) {
+	f := newReaderFixture(t, 1)
+	f.Publish(map[string][]byte{"other": {0}})
+	f.Publish(map[string][]byte{"a/first": {1}})
+	f.run(exitSuccess, "get", "-r", "a", "-o", "copy")
+	f.Source.Apply(changesettest.Delete(f.Source.Tree(), "a/first"))
+	f.run(exitNotFound, "get", "-r", "a", "-o", "copy", "--delete", "--epoch", "1")
+	if actual := f.readTree("copy"); len(actual) != 1 {
+		t.Errorf("files=%q after an epoch that precedes the directory, expected no deletion", actual)
+	}
+	f.run(exitNotFound, "get", "-r", "a", "-o", "copy", "--delete")
+	if actual := f.readTree("copy"); len(actual) != 0 {
+		t.Errorf("files=%q after the directory was deleted, expected none", actual)
+	}
 }

@@ -30,7 +30,7 @@ func (o *getOptions) downloadTree(command *cobra.Command, archive *client.Client
 			return lookupErr
 		case wasRetired && isAbsent:
 			summary, deleteErr := o.saveTree(command, archive, localcopy.Tree{Files: func(func(client.File, error) bool) {}})
-			printLine(o.selectDiagnostics(command), "Deleted %d files of the retired directory", summary.DeletedCount)
+			printLine(o.selectDiagnostics(command), "Deleted %d files of the retired or deleted directory", summary.DeletedCount)
 			return cmp.Or(deleteErr, err)
 		case wasRetired:
 			files := func(yield func(client.File, error) bool) { yield(*file, nil) }
