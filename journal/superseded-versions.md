@@ -44,5 +44,6 @@ Holders, not voters, refuse purged bytes, so that they are not written to disk a
 
 ## Private keys
 
-Refusing every PEM private key would refuse ordinary source trees, which carry test keys. Refusing only members' keys misses a rotated admin
-key and an SSH key. So a member's key is always refused, any other if only its owner may read the file, and the rest cause a warning.
+Refusing only members' keys misses a rotated admin key and an SSH key. Refusing every PEM private key also refuses source trees with test keys.
+The first rule (3bf5abf) therefore only warned of a key that other users may read. But a real key has that mode after a checkout, and on exFAT or SMB,
+and the warning came when the key was already on its way. Every key is now refused, and a source tree needs `--allow-private-keys`.

@@ -50,8 +50,9 @@ func TestPublishRefusesSecretKeysUnderAnyName(t *testing.T) {
 	f.checkNoError(trustfile.SaveKey("source/id_ed25519", signing.GenerateKey()))
 	f.checkContains(f.planPublication(exitFailure, "source", "--as", "new"), `"id_ed25519" holds a private key`)
 	f.planPublication(exitSuccess, "source", "--as", "new", "--allow-private-keys")
-	f.checkNoError(os.Chmod("source/id_ed25519", 0o644)) // As a test key of a source tree is.
-	f.planPublication(exitSuccess, "source", "--as", "new")
+	f.checkNoError(os.Chmod("source/id_ed25519", 0o644)) // As after a checkout, or on a file system without modes.
+	f.checkContains(f.planPublication(exitFailure, "source", "--as", "new"), `"id_ed25519" holds a private key`)
+	f.checkNoError(os.Remove("source/id_ed25519"))
 	f.checkContains(f.planPublication(exitFailure, ".", "--as", "new"), `"publisher.key" is a private key of this archive`)
 	archive := f.Source.Archive
 	for name, text := range map[string]string{

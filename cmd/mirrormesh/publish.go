@@ -149,7 +149,7 @@ func runPublish(command *cobra.Command, global *globalOptions, flags publishFlag
 	if err != nil {
 		return err
 	}
-	if err := flags.checkSourceKeys(ctx, archive, tree, command.ErrOrStderr()); err != nil {
+	if err := flags.checkSourceKeys(ctx, archive, tree); err != nil {
 		return err
 	}
 	meter := startProgress(command.ErrOrStderr(), "saved")

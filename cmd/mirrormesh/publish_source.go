@@ -68,9 +68,9 @@ func listSourceFiles(tree *source.Tree, sourcePath, archivePath string) []client
 	return files
 }
 
-// checkSourceKeys refuses a tree with a secret key, since nothing undoes a publication. It only warns
-// of a key that is not a member's and that other users may read: source trees have many test keys.
-func (f publishFlags) checkSourceKeys(ctx context.Context, archive *client.Client, tree *source.Tree, warnings io.Writer) error {
+// checkSourceKeys refuses a tree with a private key, since nothing undoes a publication.
+// allowPrivateKeys permits keys that are not a member's, such as the test keys of a source tree.
+func (f publishFlags) checkSourceKeys(ctx context.Context, archive *client.Client, tree *source.Tree) error {
 	keys, err := tree.FindPrivateKeys(ctx)
 	if err != nil || len(keys) == 0 {
 		return err
@@ -84,12 +84,9 @@ func (f publishFlags) checkSourceKeys(ctx context.Context, archive *client.Clien
 		key, err := signing.ParsePrivateKey(found.PEM)
 		if err == nil && isMemberKey(members, key.Public()) {
 			refusals = append(refusals, fmt.Errorf("%q is a private key of this archive; move it out of the source, or pass --exclude", found.Name))
-		} else if found.IsOwnerOnly && !f.allowPrivateKeys {
+		} else if !f.allowPrivateKeys {
 			refusals = append(refusals, fmt.Errorf("%q holds a private key; move it out of the source, or pass --exclude or --allow-private-keys", found.Name))
 		}
-	}
-	if len(refusals) == 0 && !f.allowPrivateKeys {
-		printLine(warnings, "warning: the source has %d private keys that other users can read, the first in %q; they will be public", len(keys), keys[0].Name)
 	}
 	return errors.Join(refusals[:min(len(refusals), maxPrintedFileCount)]...)
 }

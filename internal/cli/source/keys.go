@@ -30,8 +30,6 @@ var lineBreakPattern = regexp.MustCompile(`\s*[\r\n]\s*`)
 type PrivateKey struct {
 	Name string
 	PEM  []byte
-	// IsOwnerOnly is set if no other user may read the file, as is usual for a secret and not for a test key.
-	IsOwnerOnly bool
 }
 
 // FindPrivateKeys returns the private keys in the first 64 KiB of each file, in the order of the files.
@@ -67,7 +65,7 @@ func (t *Tree) scanFile(file File) ([]PrivateKey, error) {
 	}
 	var keys []PrivateKey
 	for _, block := range blocks {
-		keys = append(keys, PrivateKey{Name: file.Name, PEM: block, IsOwnerOnly: file.mode&0o044 == 0})
+		keys = append(keys, PrivateKey{Name: file.Name, PEM: block})
 	}
 	return keys, nil
 }

@@ -27,7 +27,6 @@ type File struct {
 	ModifiedTime time.Time
 	// SHA256 is the hash that the file had when it was checked, or zero if nothing was checked.
 	SHA256 signing.Hash
-	mode   fs.FileMode
 }
 
 // Tree is an open directory and the files to publish from it.
@@ -108,6 +107,6 @@ func (t *Tree) addRegularFile(name string, info fs.FileInfo) error {
 	if !info.Mode().IsRegular() {
 		return fmt.Errorf("%q is not a regular file or a link to one: mode=%s", name, info.Mode())
 	}
-	t.Files = append(t.Files, File{Name: name, Size: info.Size(), ModifiedTime: info.ModTime(), mode: info.Mode()})
+	t.Files = append(t.Files, File{Name: name, Size: info.Size(), ModifiedTime: info.ModTime()})
 	return nil
 }

@@ -78,7 +78,8 @@ func (r *runner) selectHonestServers() []testnet.Server {
 func (r *runner) publish(ctx context.Context, source string, fileCount int) error {
 	r.printEvent("publish", "%d files from %s", fileCount, source)
 	certificatePath := filepath.Join(r.network.Directory(), "save-certificate")
-	output, err := r.network.Publish(ctx, source, archivePath, "--certificate", certificatePath)
+	// The default source, Go's standard library, has test keys.
+	output, err := r.network.Publish(ctx, source, archivePath, "--certificate", certificatePath, "--allow-private-keys")
 	if err != nil {
 		return err
 	}
