@@ -9,15 +9,50 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testprogram"
 )
 
-// getClientCommand returns the command of one task in the table of clients, with its placeholders filled in.
-func getClientCommand(t *testing.T, page *manual, task string) string {
-	t.Helper()
-	match := regexp.MustCompile(`(?m)^\| ` + task + " \\| `(.*)` \\|$").FindStringSubmatch(page.sections["Clients"])
-	if match == nil {
-		t.Fatalf("the table of clients has no task %q", task)
+const defineGetEpoch = `getEpoch() { mirrormesh status | awk '$1 == "Epoch" { print $2 + 0 }'; }`
+
+var clientRowPattern = regexp.MustCompile("(?m)^\\| (.*) \\| `(.*)` \\|$")
+
+// runClientCommands runs every row of the table of clients, with its placeholders filled in.
+func runClientCommands(reader *machine, page *manual) {
+	const (
+		// rclone 1.60 cannot create an S3 client while AWS_CA_BUNDLE is set.
+		isolateClient     = `cd "$(mktemp -d -p .)" && export HOME=$PWD LANG=C.UTF-8 && unset "${!AWS_@}"`
+		writeOutdatedFile = "echo outdated > large.bin && touch -d 2001-01-01 large.bin"
+		writeOutdatedTree = "mkdir -p surveys/2026 && (cd surveys/2026 && " + writeOutdatedFile + ")"
+		compareFile       = "cmp large.bin ../survey/large.bin"
+		compareTree       = "diff -r surveys/2026 ../survey"
+	)
+	tests := map[string]struct{ prepare, check string }{
+		"Update a file":                          {writeOutdatedFile, compareFile},
+		"Resume a file":                          {"head -c 1234567 ../survey/large.bin > large.bin", compareFile},
+		"Copy or update a tree with wget":        {writeOutdatedTree, compareTree},
+		"Copy or update a tree with rclone":      {writeOutdatedTree, compareTree},
+		"Copy a tree with rclone over S3":        {"", compareTree},
+		"Compare a copy":                         {"mkdir surveys && cp -r ../survey surveys/2026", ""},
+		"Update a tree and delete removed files": {writeOutdatedTree + " && touch surveys/2026/obsolete", compareTree},
+		"Read from the holders directly":         {"", compareFile},
 	}
-	testprogram.Require(t, strings.Fields(match[1])[0])
-	return strings.NewReplacer("URL", "$OTHER_URL", "PATH", "surveys/2026/large.bin", "DIRECTORY", "surveys/2026", "OUTPUT", "synced").Replace(match[1]) + "\n"
+	placeholders := strings.NewReplacer("URL", "$OTHER_URL", "/N/", "/$(getEpoch)/", "FILE", "large.bin",
+		"PATH", "surveys/2026/large.bin", "DIRECTORY", "surveys/2026", "OUTPUT", "surveys/2026")
+	rows := clientRowPattern.FindAllStringSubmatch(page.sections["Clients"], -1)
+	if len(rows) != len(tests) {
+		reader.t.Errorf("the table of clients has rowCount=%d, expected %d", len(rows), len(tests))
+	}
+	for _, row := range rows {
+		task, command := row[1], row[2]
+		reader.t.Run(task, func(t *testing.T) {
+			test, isKnown := tests[task]
+			if !isKnown {
+				t.Fatalf("the table of clients has task=%q, which has no test", task)
+			}
+			if program := strings.Fields(command)[0]; program != "mirrormesh" {
+				testprogram.Require(t, program)
+			}
+			lines := []string{defineGetEpoch, isolateClient, test.prepare, placeholders.Replace(command), test.check}
+			reader.forSubtest(t).runScript(strings.Join(lines, "\n"))
+		})
+	}
 }
 
 func TestResearcherFollowsTheManualDespiteALiar(t *testing.T) {
@@ -40,17 +75,7 @@ mirrormesh publish survey --as surveys/2026 --key "$KEY"`)
 	m.runScript(`curl() { command curl --retry 200 --retry-delay 1 --retry-connrefused "$@"; }
 ` + overHTTP.getBlocks(t, "Reading over HTTP", "sh") + "cmp results.csv survey/results.csv")
 
-	for _, test := range []struct{ task, prepare, check string }{
-		{"Resume a file", "head -c 1234567 survey/large.bin > large.bin", "cmp large.bin survey/large.bin && rm large.bin"},
-		{"Copy a tree", "", "diff -r surveys/2026 survey"},
-		{"Keep a copy current", "mkdir synced && touch synced/obsolete", "diff -r synced survey"},
-		{"Compare a copy", "", ""},
-		{"Read from the holders directly", "", "cmp large.bin survey/large.bin"},
-	} {
-		t.Run(test.task, func(t *testing.T) {
-			m.forSubtest(t).runScript("export HOME=$PWD LANG=C.UTF-8\n" + test.prepare + "\n" + getClientCommand(t, overHTTP, test.task) + test.check)
-		})
-	}
+	runClientCommands(m.machine, overHTTP)
 	t.Run("exports", func(t *testing.T) { checkExports(m.forSubtest(t)) })
 	t.Run("evidence", func(t *testing.T) {
 		reader := m.forSubtest(t)
@@ -63,7 +88,7 @@ mirrormesh publish survey --as surveys/2026 --key "$KEY"`)
 	// A bad day: the local copy is damaged, and the cited version is replaced.
 	m.runScript(`echo damage >> copy/results.csv; mirrormesh verify copy --as surveys/2026 || echo "code $?"`, "modified", "code 6")
 	m.runScript(`mirrormesh get -r surveys/2026 -o copy && mirrormesh verify copy --as surveys/2026`)
-	m.runScript(`getEpoch() { mirrormesh status | awk '$1 == "Epoch" { print $2 + 0 }'; }
+	m.runScript(defineGetEpoch + `
 cited=$(getEpoch)
 echo corrected >> survey/results.csv
 mirrormesh publish survey --as surveys/2026 --key "$KEY" --replace > /dev/null
