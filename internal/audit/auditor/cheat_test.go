@@ -195,17 +195,6 @@ func TestSecondIncarnationIsDetectedWhenGossipRelaysOnlyIt(t *testing.T) {
 	})
 }
 
-// accuseFirstServer makes s fail server 0 with outcome, an expiry that is always an hour ahead, and absentFile.
-func (s *testServer) accuseFirstServer(outcome attestation.Outcome, absentFile testFile) {
-	s.rewriteAttestation.Store(new(func(statement *attestation.Statement) {
-		statement.Verdicts = slices.DeleteFunc(statement.Verdicts, func(verdict attestation.Verdict) bool { return verdict.Server == 0 })
-		statement.Verdicts = slices.Insert(statement.Verdicts, 0, attestation.Verdict{
-			Outcome: outcome, Samples: []challenge.Sample{{ID: absentFile.object.ID}},
-		})
-		statement.FlagExpiries = []attestation.FlagExpiry{{UnixSeconds: attestation.EncodeExpiry(time.Now().Add(time.Hour))}}
-	}))
-}
-
 func TestOnlyMajorityIsInheritedAndMinorityCannotExtendIt(t *testing.T) {
 	for _, outcome := range []attestation.Outcome{attestation.OutcomeMisconduct, attestation.OutcomeFalseProgress} {
 		t.Run(outcome.String(), func(t *testing.T) {

@@ -341,3 +341,14 @@ func (g *fakeGossip) OnEvidence(callback func(evidence.Evidence, evidence.Findin
 }
 func (g *fakeGossip) OnLoss(callback func(challenge.Loss)) { g.onLoss = callback }
 func (*fakeGossip) OnConflict(func(evidence.VoteConflict)) {}
+
+// accuseFirstServer makes s fail server 0 with outcome, an expiry that is always an hour ahead, and absentFile.
+func (s *testServer) accuseFirstServer(outcome attestation.Outcome, absentFile testFile) {
+	s.rewriteAttestation.Store(new(func(statement *attestation.Statement) {
+		statement.Verdicts = slices.DeleteFunc(statement.Verdicts, func(verdict attestation.Verdict) bool { return verdict.Server == 0 })
+		statement.Verdicts = slices.Insert(statement.Verdicts, 0, attestation.Verdict{
+			Outcome: outcome, Samples: []challenge.Sample{{ID: absentFile.object.ID}},
+		})
+		statement.FlagExpiries = []attestation.FlagExpiry{{UnixSeconds: attestation.EncodeExpiry(time.Now().Add(time.Hour))}}
+	}))
+}

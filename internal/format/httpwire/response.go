@@ -1,7 +1,6 @@
 package httpwire
 
 import (
-	"net/http"
 	"strconv"
 	"strings"
 )
@@ -24,6 +23,6 @@ func (r *Response) Parse(header string) bool {
 	status, statusError := strconv.ParseUint(statusText, 10, 16)
 	length, lengthError := strconv.ParseUint(r.Get("Content-Length"), 10, 63)
 	r.Status, r.ContentLength = int(status), int64(length)
-	hasBody := r.Status >= http.StatusOK && r.Status != http.StatusNoContent && r.Status != http.StatusNotModified
+	hasBody := r.Status >= 200 && r.Status != 204 && r.Status != 304 // RFC 9112, section 6.3.
 	return statusError == nil && lengthError == nil && hasBody
 }

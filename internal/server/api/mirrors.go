@@ -30,7 +30,7 @@ func (h *Handler) addMirrors(answer *protocol.Answer, query protocol.Query, trac
 }
 
 // DescribeMirror returns what readers are told about a server of snapshot.
-func DescribeMirror(snapshot *audit.Snapshot, status *audit.ServerStatus) protocol.Mirror {
+func DescribeMirror(_ *audit.Snapshot, status *audit.ServerStatus) protocol.Mirror {
 	return status.DescribeMirror()
 }
 

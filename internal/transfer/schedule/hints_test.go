@@ -39,9 +39,11 @@ func TestJobWaitsForAProbeOfAServerThatWasDownBeforeItBegan(t *testing.T) {
 		f.refuse(step.Start[0], Header{}, Absent)
 		f.pollUntil(job, func(next Step) bool {
 			step = next
-			if step.Locate == Searched {
+			switch step.Locate {
+			case Searched:
 				job.AddMirrors(Searched, holder)
-			} else if step.Locate != Listed {
+			case Listed:
+			default:
 				job.AddMirrors(Located, nil)
 			}
 			for _, probe := range step.Probes {
