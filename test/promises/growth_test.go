@@ -9,7 +9,7 @@ import (
 	"time"
 )
 
-// The sizes of docs/manual/storage.md, for 150 voters.
+// The sizes of docs/design/storage.md, for 150 voters.
 const (
 	// entryBytes is 0.3 KB and twice a path of 60 bytes.
 	entryBytes       = 420

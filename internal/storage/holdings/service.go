@@ -1,5 +1,5 @@
 // Package holdings keeps a server's inventory true: it receives uploads and repairs, follows the
-// ledger, finds damage, and deletes what is no longer needed. docs/manual/storage.md describes it.
+// ledger, finds damage, and deletes what is no longer needed. docs/design/storage.md describes it.
 //
 // Invariants: a chunk proof leaves this package only after it was verified, and a failure to make
 // one is returned only after the inventory has stopped covering the object. A receipt is signed only

@@ -1,5 +1,5 @@
 // Package objectstore keeps objects as plain files named by their BLAKE3 hash, with their
-// outboard trees, the pins that protect them, and a quota. docs/manual/storage.md has the layout.
+// outboard trees, the pins that protect them, and a quota. docs/design/storage.md has the layout.
 //
 // Invariant: a file gets its final name only after its bytes were checked and synced, so a crash
 // never leaves a partial object. Bytes may still rot afterwards: [Reader] verifies nothing, and
