@@ -6,6 +6,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -50,7 +51,8 @@ func (c *Client) Resolve(ctx context.Context, reference gateway.Reference) (gate
 		err = &client.RetiredError{File: file}
 	}
 	if reference.Kind == gateway.ByPath && (errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrRetired)) {
-		for _, listError := range c.client.List(ctx, reference.Path, client.ListOptions{Epoch: epoch}) {
+		// The miss has confirmed the checkpoint for a directory of that name too.
+		for _, listError := range c.client.List(ctx, reference.Path, client.ListOptions{Epoch: cmp.Or(epoch, c.client.Epoch().Number)}) {
 			if listError == nil {
 				return gateway.File{}, fmt.Errorf("path=%q %w", reference.Path, gateway.ErrIsDirectory)
 			} else if !errors.Is(listError, client.ErrNotFound) {
