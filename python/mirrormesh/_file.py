@@ -1,6 +1,7 @@
 """The seekable file object of the file system."""
 
 from collections.abc import Callable
+from functools import cached_property
 from typing import Any, cast
 
 from fsspec.spec import AbstractBufferedFile
@@ -11,6 +12,8 @@ from mirrormesh.errors import ArchiveError
 # A request asks for this multiple of the bytes read in sequence so far. A scan then needs few
 # requests, and random access downloads little that it does not use.
 READ_AHEAD_FACTOR = 16
+# Downloading a file of this size takes less time than the round trip of one seek.
+MAX_WHOLE_FILE_BYTES = 256 << 10
 
 
 class ArchiveFile(AbstractBufferedFile):
@@ -44,7 +47,14 @@ class ArchiveFile(AbstractBufferedFile):
         if self._response is not None:
             self._response.close()
 
+    @cached_property
+    def _content(self) -> bytes:
+        return self._download_range(0, self.size)
+
     def _fetch_range(self, start: int, end: int) -> bytes:
+        return self._content[start:end] if self.size <= MAX_WHOLE_FILE_BYTES else self._download_range(start, end)
+
+    def _download_range(self, start: int, end: int) -> bytes:
         if start != self._next_offset:
             self._cancel_download()
             self._sequence_start = self._next_offset = start

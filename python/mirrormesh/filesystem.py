@@ -19,6 +19,7 @@ from mirrormesh._file import ArchiveFile
 from mirrormesh._response import Response
 
 MAX_CONCURRENT_READ_COUNT = 32
+MAX_CACHED_ENTRY_COUNT = 50_000
 
 Entry = dict[str, Any]
 Offsets = list[int | None] | int | None
@@ -48,6 +49,7 @@ class MirrorMeshFileSystem(AbstractFileSystem):
         self._archive = os.path.abspath(os.path.expanduser(archive))
         self._server = server or ""
         self._flags = (f"--archive={self._archive}", f"--server={self._server}")
+        self._entries: dict[str, Entry] = {}  # An epoch never changes, so no entry expires.
         self._epoch = self._find_newest_epoch() if epoch is None else int(epoch)
         if self._epoch < 1:
             raise ValueError(f"epoch={self._epoch} must be at least 1")
@@ -90,7 +92,12 @@ class MirrorMeshFileSystem(AbstractFileSystem):
 
     def _fetch_entries(self, operation: str, path: str) -> list[Entry]:
         with closing(self._send_request(operation, path)) as response:
-            return response.read_records()
+            entries = response.read_records()
+        for entry in entries:
+            if len(self._entries) >= MAX_CACHED_ENTRY_COUNT:
+                self._entries.clear()
+            self._entries[entry["name"]] = entry.copy()
+        return entries
 
     def _list_entries(self, operation: str, path: str) -> list[Entry]:
         try:
@@ -106,7 +113,8 @@ class MirrorMeshFileSystem(AbstractFileSystem):
 
     def info(self, path: str, **kwargs: Any) -> Entry:
         """Return name, type and size, and for a file also mtime, blake3 and sha256."""
-        return self._fetch_entries("stat", path)[0]
+        entry = self._entries.get(self._strip_protocol(path))
+        return entry.copy() if entry else self._fetch_entries("stat", path)[0]
 
     # fsspec's versions of these three methods return False after any exception.
     def exists(self, path: str, **kwargs: Any) -> bool:

@@ -3,9 +3,12 @@
 import hashlib
 import itertools
 import random
+import re
 import tempfile
 import unittest
 from pathlib import Path
+from typing import Any
+from unittest import mock
 
 import fsspec
 import numpy
@@ -29,6 +32,18 @@ class ReadTest(unittest.TestCase):
         filtered = pandas.read_parquet("mirrormesh://data/table/", filters=[("year", "=", 2025)])
         self.assertEqual(list(filtered["value"]), list(range(1000, 2000)))
         pandas.testing.assert_frame_equal(pandas.read_csv("mirrormesh://data/table.csv.gz"), TABLE)
+
+    def test_manual_examples_run(self) -> None:
+        variables: dict[str, Any] = {}
+        for example in re.findall("```python(.*?)```", Path("../../docs/manual/python.md").read_text(), re.DOTALL):
+            exec(example, variables)
+        pandas.testing.assert_frame_equal(variables["table"], TABLE)
+
+    def test_small_parquet_file_takes_one_request(self) -> None:
+        with mock.patch.object(self.fs, "_send_request", wraps=self.fs._send_request) as send_request:
+            pandas.read_parquet("data/table", filesystem=self.fs)
+        operations = [call.args[0] for call in send_request.call_args_list if call.args[1] == PARTITION_FILES[-1]]
+        self.assertEqual(operations, ["read"])
 
     def test_xarray_fills_only_absent_chunks(self) -> None:
         for offset, name in enumerate(["sparse", "version2", "sharded"]):

@@ -17,7 +17,7 @@ import (
 // inherits the packages of basePython. The result runs that environment's Python in a copy of python/tests.
 func (m *testMesh) installWheel(basePython string) (runPython func(arguments ...string)) {
 	directory := m.t.TempDir()
-	for _, source := range []string{"python/mirrormesh", "python/tests", "packaging/wheel"} {
+	for _, source := range []string{"python/mirrormesh", "python/tests", "packaging/wheel", "docs/manual"} {
 		m.require(os.CopyFS(filepath.Join(directory, source), os.DirFS(filepath.Join("../..", source))))
 	}
 	environment := filepath.Join(directory, "virtual environment")
