@@ -23,6 +23,8 @@ from mirrormesh.errors import ArchiveError, UnavailableError
 MAX_IDLE_CONNECTION_COUNT = 64
 MAX_REQUEST_BYTES = 64 << 10
 
+_connections: weakref.WeakSet[socket.socket] = weakref.WeakSet()
+
 
 class Bridge:
     """One child process. Its methods are thread-safe."""
@@ -38,7 +40,6 @@ class Bridge:
             start_new_session=True,
             creationflags=getattr(subprocess, "CREATE_NO_WINDOW", 0),
         )
-        self._connections: weakref.WeakSet[socket.socket] = weakref.WeakSet()
         self._idle_connections: list[socket.socket] = []
         assert self.process.stdout is not None
         line = self.process.stdout.readline()
@@ -63,14 +64,14 @@ class Bridge:
         return Response(connection, self._release_connection)
 
     def close(self) -> None:
-        """Close this process's pipes and connections to the bridge, and wait for it to exit."""
-        for descriptor in (self.process.stdin, self.process.stdout, *self._connections):
+        """Close this process's pipes and idle connections to the bridge, and wait for it to exit."""
+        for descriptor in (self.process.stdin, self.process.stdout, *self._idle_connections):
             if descriptor is not None:
                 descriptor.close()
         self.process.wait()  # Returns at once in a forked process, which is not the bridge's parent.
 
     def _connect_socket(self, connection: socket.socket) -> None:
-        self._connections.add(connection)
+        _connections.add(connection)
         port, expected_secret = self.endpoint["port"], self.endpoint["server_secret"].encode()
         connection.settimeout(None)  # The bridge applies the timeouts.
         connection.connect(("127.0.0.1", port))
@@ -116,6 +117,8 @@ def _close_bridges() -> None:
 
 def _reset_after_fork() -> None:
     _bridges_lock.release()
+    for connection in _connections:
+        connection.close()  # Reading it would take bytes from the parent's response.
     _close_bridges()
 
 
