@@ -59,7 +59,7 @@ func TestAuditLoadIsEvenAndFewAvailableOperatorsAreFound(t *testing.T) {
 func TestAdmissionMovesKeysOnlyToTheNewBucket(t *testing.T) {
 	for key := range uint64(1000) {
 		for bucketCount := 1; bucketCount < 200; bucketCount++ {
-			if before, after := selectBucket(key, bucketCount), selectBucket(key, bucketCount+1); before >= bucketCount || after != before && after != bucketCount {
+			if before, after := selectBucket(key, bucketCount), selectBucket(key, bucketCount+1); before >= bucketCount || (after != before && after != bucketCount) {
 				t.Fatalf("key=%d moves from bucket %d to %d at bucketCount=%d", key, before, after, bucketCount+1)
 			}
 		}
@@ -76,7 +76,7 @@ func TestOperatorsOfOnePrefixAuditAndHoldAsOne(t *testing.T) {
 		policy := membership.DefaultPolicy()
 		auditors := NewRoster(members, policy, func(int) bool { return true }).AppendAuditors(nil, 0, 1)
 		sharingCount := len(slices.DeleteFunc(slices.Clone(auditors), func(server int) bool { return server < test.prefixCount-1 }))
-		if len(auditors) != test.expectedAuditorCount || test.prefixCount > 1 && sharingCount > 1 {
+		if len(auditors) != test.expectedAuditorCount || (test.prefixCount > 1 && sharingCount > 1) {
 			t.Errorf("%+v: auditors=%v, expected at most one of the shared prefix", test, auditors)
 		}
 		if actual := CountOperators(Evaluate(members, policy, nil, nil, time.Now()).Servers); actual != test.expectedOperatorCount {

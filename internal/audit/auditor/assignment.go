@@ -220,7 +220,7 @@ func (s *Service) observeClaim(d *auditAssignment, target *audit.Target, now tim
 func (s *Service) forwardChallenge(server int, d *auditAssignment, auditor int, samples []challenge.Sample, now time.Time) {
 	policy := &s.config.Policy
 	previous, isKnown := d.forwarded[auditor]
-	if isKnown && (slices.Equal(previous.samples, samples) || now.Sub(previous.at) < policy.AttestationMinInterval && len(previous.samples) > 0) {
+	if isKnown && (slices.Equal(previous.samples, samples) || (now.Sub(previous.at) < policy.AttestationMinInterval && len(previous.samples) > 0)) {
 		return
 	}
 	d.forwarded[auditor] = forwardedChallenge{samples: samples, at: now}

@@ -140,7 +140,7 @@ func TestViolatingCheatsStayUnverifiedUnderChurnAndRecoverAfterTheyStop(t *testi
 			for position, cheat := range violationCheats {
 				cheat.step(m, m.servers[cheats[position]], elapsed)
 				status := m.getStatus(observer, cheats[position])
-				if pollCounts[position] > 0 || status.Cause.IsViolation() && m.hasViolationMajority(observer, cheats[position]) {
+				if pollCounts[position] > 0 || (status.Cause.IsViolation() && m.hasViolationMajority(observer, cheats[position])) {
 					pollCounts[position]++
 					if status.State == audit.Verified {
 						verifiedCounts[position]++

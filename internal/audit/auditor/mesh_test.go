@@ -253,7 +253,7 @@ func (s *testServer) readPublic(ctx context.Context, mirror download.Mirror, que
 	}
 	// An absent file is served too, as a gateway does from another holder.
 	target.holdings.edit(func(h *fakeHoldings) {
-		if h.isPrivate || h.liesOnPlainRoutes && isPlain {
+		if h.isPrivate || (h.liesOnPlainRoutes && isPlain) {
 			err = errors.New("no bytes, or wrong ones")
 		}
 	})

@@ -80,7 +80,7 @@ func (e *auditRun) readPublicURL(ctx context.Context, reads []publicRead) (*publ
 		// errChangedLater gives no pass, so a server gains nothing by claiming a later epoch.
 		current, isLive := s.lookUpSample(challenge.Sample{ID: read.id})
 		switch {
-		case !isLive || read.hasPath && current.Path != record.Path || errors.Is(err, download.ErrRetired) && e.target.Statement.Epoch > e.epoch:
+		case !isLive || (read.hasPath && current.Path != record.Path) || (errors.Is(err, download.ErrRetired) && e.target.Statement.Epoch > e.epoch):
 			return nil, errChangedLater
 		case errors.Is(err, download.ErrStale):
 			return &read, errChangedLater

@@ -52,7 +52,7 @@ func (s *Service) findReceiptAuditor(own, server *audit.ServerStatus) *audit.Ser
 	snapshot := s.Snapshot()
 	isVoter := snapshot.Members.Operators[own.OperatorIndex].Voter == s.key
 	for _, index := range auditors {
-		if auditor := snapshot.Servers[index]; index == own.Index || isVoter && auditor.OperatorIndex == own.OperatorIndex {
+		if auditor := snapshot.Servers[index]; index == own.Index || (isVoter && auditor.OperatorIndex == own.OperatorIndex) {
 			return auditor
 		}
 	}

@@ -74,7 +74,7 @@ func (s *Service) startAudits(ctx context.Context, now time.Time) {
 	for server, d := range c.assignments {
 		d.isDue = d.isDue || (isNewRound && !d.isRunning)
 		isEarly := !d.nextAt.IsZero() && !now.Before(d.nextAt) && now.Sub(d.finishedAt) >= s.tick
-		if !d.isDue && !isEarly || d.isRunning || !d.releasedAt.IsZero() || !d.isOnline {
+		if (!d.isDue && !isEarly) || d.isRunning || !d.releasedAt.IsZero() || !d.isOnline {
 			continue
 		}
 		target := s.tracker.getTarget(server)

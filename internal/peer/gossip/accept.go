@@ -33,7 +33,7 @@ func (s *Service) listRefused(members *membership.Membership) []bool {
 	}
 	for index := range members.Servers {
 		server := &members.Servers[index]
-		refused[index] = server.State != membership.ServerActive || exhausted[server.OperatorIndex] && server.Key != s.self
+		refused[index] = server.State != membership.ServerActive || (exhausted[server.OperatorIndex] && server.Key != s.self)
 	}
 	ids, _ := s.reports.summarize()
 	for _, id := range ids {
@@ -48,7 +48,7 @@ func (s *Service) listRefused(members *membership.Membership) []bool {
 func (s *Service) isRefused(members *membership.Membership, index int, now time.Time) bool {
 	server := &members.Servers[index]
 	return server.State != membership.ServerActive || s.reports.isExcluded(index) ||
-		s.budgets.signedBytes.isExhausted(server.OperatorIndex, now) && server.Key != s.self
+		(s.budgets.signedBytes.isExhausted(server.OperatorIndex, now) && server.Key != s.self)
 }
 
 // acceptance summarizes what a list of updates changed.
@@ -125,7 +125,7 @@ func (s *Service) decodeUpdate(members *membership.Membership, update Update, sk
 	}
 	versions := s.store.get(index).listVersions()
 	for _, held := range versions {
-		if skipsLate && update.Sequence <= held.sequence || held.signed.Signature == update.Signature && (update.BaseTag != 0 || bytes.Equal(held.signed.Payload, update.Data)) {
+		if (skipsLate && update.Sequence <= held.sequence) || (held.signed.Signature == update.Signature && (update.BaseTag != 0 || bytes.Equal(held.signed.Payload, update.Data))) {
 			s.metrics.duplicateAttestations.Inc()
 			return attestation.Signed{}, false
 		}

@@ -43,7 +43,7 @@ func TestReportReachesTheOnlyPeerThatDoesNotWithholdIt(t *testing.T) {
 		key := origin.peers.sample(1)[0]
 		index := slices.IndexFunc(m.nodes, func(node *testNode) bool { return node.self == key })
 		m.SetFilter(func(from, to signing.PublicKey, method string) bool {
-			return method != MethodExchange && (from == origin.self && to == key || from == key && to == origin.self)
+			return method != MethodExchange && ((from == origin.self && to == key) || (from == key && to == origin.self))
 		})
 		// The first announcement of each report misses that peer more often than not.
 		for accused := 1; accused < len(m.nodes); accused++ {

@@ -63,7 +63,7 @@ func (s *Service) exchange(ctx context.Context, peer signing.PublicKey, finish f
 		s.config.Network.Send(peer, MethodPush, signing.Encode(Push{Updates: updates}))
 	}
 	accepted := s.acceptUpdates(peer, response.Updates)
-	finish(exchangeResult{peer: peer, isBehind: accepted.hasNewServer || response.Truncated && len(accepted.indexes) > 0})
+	finish(exchangeResult{peer: peer, isBehind: accepted.hasNewServer || (response.Truncated && len(accepted.indexes) > 0)})
 	if response.ReportsDiffer {
 		s.offerReports(peer, response.Reports)
 		s.fetchReports(ctx, peer, response.Reports)

@@ -128,7 +128,7 @@ func (d *scheduler) checkSynced() {
 	}
 	elapsed, peerCount := time.Since(d.startedAt), len(d.service.config.Ledger.Current().Members.Servers)-1
 	isAlone := peerCount == 0 && len(d.service.config.BootstrapURLs) == 0
-	if isAlone || len(d.answered) >= syncPeerCount || (len(d.answered) > 0 || peerCount == 0) && elapsed > partialSyncTimeout || elapsed > syncTimeout {
+	if isAlone || len(d.answered) >= syncPeerCount || ((len(d.answered) > 0 || peerCount == 0) && elapsed > partialSyncTimeout) || elapsed > syncTimeout {
 		d.service.config.Logger.Info("gossip synced", "peer_count", len(d.answered), "elapsed", elapsed)
 		d.answered = nil
 		close(d.service.synced)
