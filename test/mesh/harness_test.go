@@ -168,9 +168,9 @@ func (m *testMesh) newContextWithin(timeout time.Duration) context.Context {
 	return ctx
 }
 
-// conductFailure matches the log line of a verdict that no accident explains. A false receipt is not
+// violationVerdict matches the log line of a verdict that no accident explains. A false receipt is not
 // among them, since an accident can destroy a file just after its receipt.
-var conductFailure = regexp.MustCompile(`msg="audit failed" .* outcome=(misconduct|withholding|false_verdicts) .*`)
+var violationVerdict = regexp.MustCompile(`msg="audit failed" .* outcome=(misconduct|withholding|false_verdicts|public_read .* the plain route differs) .*`)
 
 func (m *testMesh) checkHonestServers() error {
 	ctx, state := context.Background(), m.State()
@@ -184,8 +184,8 @@ func (m *testMesh) checkHonestServers() error {
 			errs = append(errs, err) // A server that never started has no log.
 		} else if bytes.Contains(log, []byte("goroutine ")) {
 			errs = append(errs, fmt.Errorf("%s holds a stack trace", server.LogFile))
-		} else if line := conductFailure.Find(log); line != nil && !hadCheats {
-			errs = append(errs, fmt.Errorf("%s failed an honest server for its conduct: %s", server.Name, line))
+		} else if line := violationVerdict.Find(log); line != nil && !hadCheats {
+			errs = append(errs, fmt.Errorf("%s failed an honest server for a protocol violation: %s", server.Name, line))
 		}
 	}
 	errs = append(errs, testnet.WaitForEach(m.newContext(), m.selectObservers(), func(observer testnet.Server) error {

@@ -70,7 +70,7 @@ func (e *auditRun) readPublicURL(ctx context.Context, reads []publicRead) (*publ
 			continue
 		}
 		query := download.ObjectQuery{Object: record.Object, Span: read.span}
-		if read.hasPath {
+		if read.hasPath && record.LookupEpoch() == 0 { // The path of a superseded version names other bytes, or none.
 			query.Path, query.Epoch = record.Path, e.epoch
 		}
 		err := e.readSpan(ctx, mirror, query, read.isPlain)
