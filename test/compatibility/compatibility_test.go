@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -94,6 +95,11 @@ func TestStoredDataOpensWhole(t *testing.T) {
 			defer func() { requireSuccess(t, archive.Close()) }()
 			checkSavedFiles(ctx, t, archive, directory)
 			checkEvidence(ctx, t, archive, directory, settings.Public.URL)
+			if !slices.Contains(format1Fixtures, filepath.Base(fixture)) {
+				checkSettings(ctx, t, archive)
+				checkOldVersions(ctx, t, archive)
+				checkAnchor(t, archive, fixture)
+			}
 			checkKeys(ctx, t, archive, directory)
 		})
 	}
