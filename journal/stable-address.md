@@ -30,6 +30,7 @@ Two cores, 10 servers, 10,000 files drawn uniformly, plain HTTP on loopback. The
 | Load | Redirects/s | CPU for each |
 |---|---|---|
 | wrk, 64 open connections, three runs of 6 s | 36,100, 34,100, 33,100 | 41 to 51 µs |
+| A new connection for each request, two runs of 5 s; the process got 1.3 to 1.5 cores | 19,400, 17,600 | 67 to 85 µs |
 | wrk with `Connection: close`, which goes through net/http | 11,000 | |
 
 TLS handshakes and a mesh of 600 servers were not measured.

@@ -8,9 +8,12 @@ import (
 	"os"
 	"os/signal"
 	"syscall"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/gctuning"
 )
 
 func main() {
+	gctuning.Start()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // A second signal terminates the process at once.
 	exitCode := runCommandLine(ctx, os.Args[1:], os.Stdout, os.Stderr)

@@ -69,9 +69,16 @@ func (w *responseWriter) finishResponse() bool {
 	if w.remainingBytes >= 0 {
 		w.flush()
 	}
-	outputPool.Put(w.storage)
-	w.storage, w.pending = nil, nil
+	w.releasePending()
 	return w.err == nil && w.remainingBytes == 0
+}
+
+// releasePending keeps a long response from holding the buffer of its header.
+func (w *responseWriter) releasePending() {
+	if w.storage != nil {
+		outputPool.Put(w.storage)
+	}
+	w.storage, w.pending = nil, nil
 }
 
 func (w *responseWriter) getDate() time.Time { return w.startedAt }
@@ -133,7 +140,7 @@ func (w *responseWriter) Write(data []byte) (int, error) {
 	default:
 		w.err = w.writeWithPending(data)
 	}
-	w.pending = w.storage[:0]
+	w.releasePending()
 	if w.err != nil {
 		return 0, w.err
 	}
@@ -159,7 +166,7 @@ func (w *responseWriter) writeFile(file *os.File, offset, length int64) error {
 	if w.prepareWrite(length) {
 		w.err = w.fileSender.sendFile(w.pending, file, offset, length)
 	}
-	w.pending = w.storage[:0]
+	w.releasePending()
 	return w.err
 }
 
