@@ -17,7 +17,7 @@ var (
 	// citationPattern matches a page that a comment names by its path from the repository's root.
 	citationPattern     = regexp.MustCompile(`\b(?:docs|journal)/[\w/-]+\.md`)
 	nonAnchorPattern    = regexp.MustCompile(`[^\pL\pN_ -]`)
-	ignoredDirectories  = []string{".git", "node_modules", "testdata", "dist"}
+	ignoredDirectories  = []string{".git", ".tools", "node_modules", "testdata", "dist"}
 	repositoryDirectory = os.DirFS(repositoryRoot)
 )
 
