@@ -18,10 +18,12 @@ inflates every figure.
 |---|---|---|---|---|
 | Polls, 400 misses a second | 2,249; 5,877 | 1,732; 4,217 | 1,567; 4,119 | 1,370 |
 | Leases, 400 misses a second | 243; 2,607 | 297; 2,464 | 89; 2,263 | 1,757 |
+| The same, at a load average of about 50 | 46; 758 | 88; 608 | 43; 1,135 | 1,216 |
 | Leases, 100 misses a second | 77; 865 | 97; 983 | 45; 1,495 | 1,151 |
 | Hits of up to 256 KiB, at 100 reads a second | 65; 208 | 77; 250 | 70; 238 | 730 |
 
-The median is within twice that of a hit, and the p99 is not: each server polls for its first four misses. Warm readers in Oceania had a median of 420 ms.
+The median is within twice that of a hit, and the p99 is not: each server polls for its first four misses. Library readers in Oceania had medians of 315 to 606 ms,
+against 44 for plain ones, probably because its four servers do not include three operators.
 
 **The test.** My first two versions of `TestSavedFileIsReadableEverywhereDuringARunOfMisses` passed with the commit delay removed. They had no server that lags.
 With one whose disk is full, that mutation gives a wrong 404 for 8 of 13 saves.

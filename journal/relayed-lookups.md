@@ -29,7 +29,14 @@ approaches run 6 as connections become rarer. The price is a connection set-up, 
 
 The median of all warm reads stayed at 47 ms, because a run had only 1.3 reads for each file and most relays had to fetch. The gain needs caches that a region has used for longer.
 
-| With 10% offline, cheats and saves; one seed for both | Names | Relays |
-|---|---|---|
-| Warm to 256 KiB: p50; p99 | 51; 187 | 38; 464 |
-| The generator's own delay, p99 | 14 | 87 |
+## With faults
+
+10% offline, cheats and saves. Each cell has naming first and relaying second, with one seed for both.
+
+| Reads a second | Warm to 256 KiB, p50 | One-shot to 256 KiB, p50 | All warm, p99 | The generator's own delay, p99 | Sent for each byte |
+|---|---|---|---|---|---|
+| 400 | 51; 38 | 116; 93 | 538; 633 | 14; 87 | 1.020; 1.046 |
+| 400, soon after a restart | 44; 45 | 106; 86 | 268; 348 | 1; 4 | 1.025; 1.055 |
+| 900 | 51; 32 | 120; 89 | 802; 578 | 194; 19 | 1.029; 1.030 |
+
+In each pair the run on the busier machine had the worse p99, so the effect on the p99 is unknown. The run after the restart exceeded 1.05.
