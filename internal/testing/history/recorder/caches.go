@@ -33,10 +33,7 @@ func (r *recorder) runCacheProbes(ctx context.Context, key client.Key) {
 		if !r.writeVersions(ctx, key, saved, history.Write{}) {
 			return
 		}
-		file, servers := saved[0], make([]int, cacheServerCount)
-		for position := range servers {
-			servers[position] = r.selectHonestServer(random)
-		}
+		file, servers := saved[0], r.selectHonestServers(random, cacheServerCount)
 		r.probeCaches(ctx, random, file, servers)
 		if !r.writeVersions(ctx, key, []version{file.newSuccessor()}, history.Write{IsRetirement: true}) {
 			return
@@ -53,23 +50,20 @@ func (r *recorder) runCacheProbes(ctx context.Context, key client.Key) {
 // probeCaches asks each of servers for every piece of file: from its disk, as a cache, and from its
 // disk again. Only a cache has the piece at the third request and not at the first.
 func (r *recorder) probeCaches(ctx context.Context, random *rand.Rand, file version, servers []int) {
-	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	pieceContext, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
 	var group sync.WaitGroup
-	defer group.Wait()
 	for _, server := range servers {
-		readRandom := rand.New(rand.NewPCG(random.Uint64(), 0))
 		group.Go(func() {
 			for offset := int64(0); offset < file.getSize(); offset += pieceBytes {
 				for _, mayFetch := range []bool{false, true, false} {
-					r.readPiece(ctx, file, offset, history.Piece{Server: server, Path: file.path, MayFetch: mayFetch})
+					r.readPiece(pieceContext, file, offset, history.Piece{Server: server, Path: file.path, MayFetch: mayFetch})
 				}
-			}
-			for range 4 {
-				r.readVersion(ctx, readRandom, file, server)
 			}
 		})
 	}
+	group.Wait()
+	r.readFromEach(ctx, random, file, servers)
 }
 
 // readPiece records nothing if the server does not answer, or refuses because of its load.

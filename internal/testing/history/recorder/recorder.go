@@ -190,6 +190,13 @@ func (r *recorder) selectHonestServer(random *rand.Rand) int {
 	return server
 }
 
+func (r *recorder) selectHonestServers(random *rand.Rand, count int) (servers []int) {
+	for range count {
+		servers = append(servers, r.selectHonestServer(random))
+	}
+	return servers
+}
+
 // sendRequest sends a GET with header, which may be nil. It follows no redirect.
 func (r *recorder) sendRequest(ctx context.Context, url string, header http.Header) (*http.Response, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)

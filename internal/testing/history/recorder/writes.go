@@ -120,6 +120,7 @@ func (r *recorder) runWorkload(ctx context.Context, key client.Key) {
 	}
 	group.Go(func() { r.runReads(ctx) })
 	group.Go(func() { r.runCacheProbes(ctx, key) })
+	group.Go(func() { r.runLeaseProbes(ctx, key) })
 	for testnet.Sleep(ctx, r.scaleInterval(listingInterval)) == nil {
 		r.listFiles(ctx, random)
 	}

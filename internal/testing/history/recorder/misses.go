@@ -1,0 +1,56 @@
+package recorder
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/client"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/history"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet"
+)
+
+const (
+	missRunInterval = 5 * time.Second
+	missInterval    = 20 * time.Millisecond
+	missServerCount = 3
+	// leaseSetupTime lets a distant server poll for the misses after which it asks for a lease.
+	leaseSetupTime = 3 * time.Second
+)
+
+// runLeaseProbes repeatedly saves a file while some servers answer a run of misses from a lease, and reads it from them at once.
+func (r *recorder) runLeaseProbes(ctx context.Context, key client.Key) {
+	random, startTime := r.newRandom(6), time.Now()
+	for index := 0; testnet.Sleep(ctx, r.scaleInterval(missRunInterval)) == nil && r.mayWrite(startTime); index++ {
+		missContext, endMisses := context.WithCancel(ctx)
+		var misses sync.WaitGroup
+		servers := r.selectHonestServers(random, missServerCount)
+		for _, server := range servers {
+			misses.Go(func() { r.requestAbsentPaths(missContext, server) })
+		}
+		saved := []version{r.newFile(random, fmt.Sprint("leased-", index))}
+		if testnet.Sleep(ctx, leaseSetupTime) == nil && r.writeVersions(ctx, key, saved, history.Write{}) {
+			r.readFromEach(ctx, random, saved[0], servers)
+		}
+		endMisses()
+		misses.Wait()
+	}
+}
+
+func (r *recorder) requestAbsentPaths(ctx context.Context, server int) {
+	for index := 0; testnet.Sleep(ctx, missInterval) == nil; index++ {
+		_, _ = r.fetchBody(ctx, server, fmt.Sprint("/files/", r.directory, "/absent-", index)) // It only keeps the lease alive.
+	}
+}
+
+// readFromEach records 4 concurrent reads of file for each of servers.
+func (r *recorder) readFromEach(ctx context.Context, random *rand.Rand, file version, servers []int) {
+	var reads sync.WaitGroup
+	for index := range 4 * len(servers) {
+		readRandom := rand.New(rand.NewPCG(random.Uint64(), 0))
+		reads.Go(func() { r.readVersion(ctx, readRandom, file, servers[index%len(servers)]) })
+	}
+	reads.Wait()
+}
