@@ -394,3 +394,42 @@ A wrong guess: times of up to 298 s from fault to repair came from the checker, 
 | `restartServer` waits 13 s between kill and start (7eb1c8e) | Yes. The wait replaces one that hid a real defect, which that commit fixes and tests in the tracker |
 | The pacer's test follows CPU pressure (82b6404) | Not comparable: the signal that it tested was removed |
 | The object store's crash test (2a56871), the minority of false verdicts (b2b8d06), the mesh harness (ec06740) | Stricter: each only adds assertions about honest servers or errors, and the liars must now be unverified |
+
+## Old versions, caches, redirects, leases and overload
+
+Comparing the documents with the record showed promises that no run could have broken.
+
+| Promise | What was missing | Change |
+|---|---|---|
+| Old versions, deleted paths | No deletion, no read by epoch, no final read of an old version | All three, and retirement of all versions |
+| Retirement reaches caches | Retired files were rarely cached, and nothing asked `/v1/objects` | Three requests prove that a piece is cached before it is retired |
+| No false 404 | Any partition excused a 404. No run of misses started a lease | A plain 404 is judged in a partition too. Files are saved during runs of misses |
+| Redirects, overload | No rule | One rule each |
+| P6 and I2 across machines | The record did not name a remote cheat's kind, so neither was judged | The run declares it |
+| No fork | The wide-area archive had every server in its genesis | `up --from-init` and `--event wipe-founder` |
+
+Other rules excuse a server that misses sweeps. The overload rule cannot, since overload is what would make it miss them. It accepts only declared faults.
+
+Each new rule has a doctored history that breaks it. Two altered servers tested the rule on 404 on the emulated network, with 28 servers:
+
+| Server | Result |
+|---|---|
+| Answers every miss without a poll or a lease; 6 servers cut off for 35 s | 40 violations of the new rule, and 1 of the earlier ones |
+| Unaltered, same partition | Kept in 787 cases |
+| Ignores the keys that its lease lists; no partition, 45 s | **Not detected** |
+
+We expected the last to be detected. The likely cause is that a certificate reaches the servers before the publisher's acknowledgment and its read do.
+So the record does not replace the tests of the lease itself.
+
+### A short soak
+
+99 servers ran for 280 s under `-accelerate 5`, on a machine that other work saturated, before the rules above existed. 139,866 generated reads had no wrong answer. Two rules failed, and neither was changed:
+
+- Other files grew by 9% between the last two windows, against a limit of 5%. Almost all of them were the piece cache, which is now on disk and was at 6 of its 256 MiB.
+- An `omit-file` cheat stayed verified. It lies only after its turn as proposer, and 23 epochs with 23 voters followed its start. It probably never lied, but the record does not show proposals.
+
+### Not covered
+
+- Bytes that a relay appends to a lookup are seen only through the library.
+- The rule on redirects judges the server's state, and not whether it is alive or near.
+- Purges and `/v1/challenge` are not recorded.
