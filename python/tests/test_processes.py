@@ -1,4 +1,4 @@
-"""Worker processes, and the lifetime of the bridge process."""
+"""Later epochs, worker processes, and the lifetime of the bridge process."""
 
 import multiprocessing
 import os
@@ -15,9 +15,9 @@ from typing import Any
 import fsspec
 import numpy
 import xarray
-from fixtures import LARGE_CONTENT, SPARSE_VALUES, publish_files
+from fixtures import LARGE_CONTENT, SPARSE_VALUES, publish_files, run_publisher_command
 
-from mirrormesh import UnavailableError
+from mirrormesh import RetiredError, UnavailableError
 from mirrormesh._bridge import Bridge, get_bridge
 
 # Prints the process ID of its bridge, and forks a process that outlives it until standard input closes.
@@ -69,6 +69,19 @@ class ProcessTest(unittest.TestCase):
                 worker.join()
                 self.assertEqual(worker.exitcode, 0, context)
             check_first_version(fs, file)
+
+    def test_later_change_never_makes_a_file_absent(self) -> None:
+        publish_files("later", {"deleted": b"deleted later", "retired": b"retired later"})
+        fs = fsspec.filesystem("mirrormesh")
+        self.assertEqual(len(fs.cat("later/*")), 2)  # Fills the caches.
+        publish_files("later", {"retired": b"retired later"})
+        run_publisher_command("retire", "later/retired", "--reason", "withdrawn")
+        self.assertEqual(fs.cat_file("later/deleted"), b"deleted later")
+        self.assertRaisesRegex(RetiredError, "withdrawn", fs.cat_file, "later/retired")
+
+    def test_name_like_a_hash_is_a_path(self) -> None:
+        run_publisher_command("publish", __file__, "--as", "/blake3:name")
+        self.assertEqual(len(fsspec.filesystem("mirrormesh").cat_file("blake3:name")), os.path.getsize(__file__))
 
     def test_dask_workers_read_zarr(self) -> None:
         dataset = xarray.open_zarr("mirrormesh://data/sparse.zarr", consolidated=False)
