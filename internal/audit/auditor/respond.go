@@ -197,7 +197,8 @@ func (s *Service) submitLoss(loss challenge.Loss) {
 // auditors report. A minority of auditors cannot cause a scrub.
 func (s *Service) startScrub(ctx context.Context, own *audit.ServerStatus) {
 	isNeeded := s.needsScrub.Swap(false)
-	if own.State == audit.Verified {
+	// own may predate the loss that started a running scrub.
+	if own.State == audit.Verified && !s.isScrubbing.Load() {
 		s.attester.hasScrubbed = false
 	} else if own.Cause == audit.CauseLoss && !s.attester.hasScrubbed {
 		reportCount, verdictCount := 0, 0
