@@ -433,3 +433,4 @@ So the record does not replace the tests of the lease itself.
 - Bytes that a relay appends to a lookup are seen only through the library.
 - The rule on redirects judges the server's state, and not whether it is alive or near.
 - Purges and `/v1/challenge` are not recorded.
+- Outside an overload, an honest server may be unverified for 11 minutes before a rule fails, which is longer than a wide-area run. These runs missed the defect that ecf7352 fixes, in which auditors failed honest holders of a replaced file.
