@@ -160,13 +160,12 @@ func (c *Client) refreshHolderMap(ctx context.Context) {
 		return
 	}
 	c.holders.Store(holders)
-	caches, region := schedule.SelectCaches(holders.mirrors), ""
+	caches := schedule.SelectCaches(holders.mirrors)
 	c.downloader.UseScheduler(func(scheduler *schedule.Scheduler) {
 		scheduler.SetCaches(caches)
-		region = scheduler.Region()
 	})
 	c.downloader.MeasureDistances(caches)
-	c.servers.setLearned(holders.mirrors, caches[region], region)
+	c.servers.setLearned(holders.mirrors, caches)
 }
 
 // FindMirrors returns servers that probably hold file. The list is a routing hint without proof.

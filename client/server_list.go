@@ -10,6 +10,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/schedule"
 )
 
 // nearServerCount is the number of servers among which the scheduler chooses for a lookup at first.
@@ -28,10 +29,15 @@ type serverList struct {
 }
 
 type learnedServers struct {
-	// near has servers of the reader's region, of distinct operators, and nearSeed is one of the seeds.
-	near     []download.Mirror
-	nearSeed download.Mirror
+	// byRegion has every region and "", because probes that end later may find a nearer one.
+	byRegion map[string]nearServers
 	all      []download.Mirror
+}
+
+// nearServers has servers of one region, of distinct operators, followed by seed.
+type nearServers struct {
+	mirrors []download.Mirror
+	seed    download.Mirror
 }
 
 func newServerList(downloader *download.Downloader, firstURL string, archive *trustfile.File) (*serverList, error) {
@@ -50,24 +56,44 @@ func newServerList(downloader *download.Downloader, firstURL string, archive *tr
 	return list, nil
 }
 
-// setLearned takes the servers of a holder map, and the caches among them in the reader's region.
-func (l *serverList) setLearned(mirrors, regionCaches []download.Mirror, region string) {
+// setLearned takes the servers of a holder map, and the caches among them by region.
+func (l *serverList) setLearned(mirrors []download.Mirror, caches map[string][]download.Mirror) {
+	learned := &learnedServers{all: slices.Concat(l.seeds, mirrors)}
+	learned.byRegion = map[string]nearServers{"": l.selectNearServers(caches[""], "")}
+	for _, mirror := range learned.all {
+		if _, ok := learned.byRegion[mirror.Region]; !ok {
+			learned.byRegion[mirror.Region] = l.selectNearServers(caches[mirror.Region], mirror.Region)
+		}
+	}
+	l.learned.Store(learned)
+}
+
+func (l *serverList) findNearServers(learned *learnedServers) nearServers {
+	var region string
+	l.downloader.UseScheduler(func(scheduler *schedule.Scheduler) { region = scheduler.Region() })
+	if near, ok := learned.byRegion[region]; ok {
+		return near
+	}
+	return learned.byRegion[""]
+}
+
+func (l *serverList) selectNearServers(regionCaches []download.Mirror, region string) nearServers {
 	compareByOrder := func(a, b download.Mirror) int {
 		return cmp.Compare(maphash.String(l.order, a.URL), maphash.String(l.order, b.URL))
 	}
-	learned := &learnedServers{all: slices.Concat(l.seeds, mirrors), nearSeed: l.seeds[0]}
+	near := nearServers{seed: l.seeds[0]}
 	if l.preferredURL == "" {
 		seeds := slices.SortedFunc(slices.Values(l.seeds), compareByOrder)
-		learned.nearSeed = seeds[max(0, slices.IndexFunc(seeds, func(seed download.Mirror) bool { return seed.Region == region }))]
+		near.seed = seeds[max(0, slices.IndexFunc(seeds, func(seed download.Mirror) bool { return seed.Region == region }))]
 	}
 	for _, cache := range slices.SortedFunc(slices.Values(regionCaches), compareByOrder) {
-		isOperatorListed := slices.ContainsFunc(learned.near, func(other download.Mirror) bool { return other.Operator == cache.Operator })
-		if !isOperatorListed && len(learned.near) < nearServerCount {
-			learned.near = append(learned.near, cache)
+		isOperatorListed := slices.ContainsFunc(near.mirrors, func(other download.Mirror) bool { return other.Operator == cache.Operator })
+		if !isOperatorListed && len(near.mirrors) < nearServerCount {
+			near.mirrors = append(near.mirrors, cache)
 		}
 	}
-	learned.near = append(learned.near, learned.nearSeed)
-	l.learned.Store(learned)
+	near.mirrors = append(near.mirrors, near.seed)
+	return near
 }
 
 func (l *serverList) planLookup(plan askPlan) download.Lookup {
@@ -77,9 +103,10 @@ func (l *serverList) planLookup(plan askPlan) download.Lookup {
 	}
 	all := l.seeds
 	if learned := l.learned.Load(); learned != nil {
-		lookup.Mirrors, all = learned.near, learned.all
+		near := l.findNearServers(learned)
+		lookup.Mirrors, all = near.mirrors, learned.all
 		if plan.answerCount > 1 {
-			lookup.PreferredURL = learned.nearSeed.URL // One map must not choose every server of a poll.
+			lookup.PreferredURL = near.seed.URL // One map must not choose every server of a poll.
 		}
 	}
 	lookup.MayRelay = plan.relay != nil
