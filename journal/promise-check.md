@@ -423,10 +423,16 @@ So the record does not replace the tests of the lease itself.
 
 ### A short soak
 
-99 servers ran for 280 s under `-accelerate 5`, on a machine that other work saturated, before the rules above existed. 139,866 generated reads had no wrong answer. Two rules failed, and neither was changed:
+99 servers ran for 280 s under `-accelerate 5`, on a machine that other work saturated, before the rules above existed. 139,866 generated reads had no wrong answer. Two rules failed:
 
 - Other files grew by 9% between the last two windows, against a limit of 5%. Almost all of them were the piece cache, which is now on disk and was at 6 of its 256 MiB.
 - An `omit-file` cheat stayed verified. It lies only after its turn as proposer, and 23 epochs with 23 voters followed its start. It probably never lied, but the record does not show proposals.
+
+| Change after that run | As strict as before? |
+|---|---|
+| The cache no longer counts among other files, and must stay within `cache.size` | Not for the cache: it may now grow up to that bound, which an hour probably does not reach. Stricter for the other files, whose growth it hid |
+| `omit-file` also lies after two epoch intervals without a turn | The rule is unchanged. A test whose cheat gets no turn in that time now passes without a forged proposal |
+| The new cheat `outsource` has its target of 15 minutes for detection, not 10 | Looser for this kind only. It was set from the [simulated](outsourcing.md) 12 to 14 minutes; that run had no such cheat |
 
 ### Not covered
 

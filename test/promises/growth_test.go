@@ -19,6 +19,8 @@ const (
 	fixedLedgerBytes = 18 << 20
 	// liveLedgerShare is the share of the ledger that is not deleted values.
 	liveLedgerShare = 0.7
+	// maxCacheBytes is the default of cache.size, which the soak keeps.
+	maxCacheBytes = 256 << 20
 )
 
 // growthRule limits the growth of a resource from one window to a later one. Each server counts
@@ -81,6 +83,11 @@ func judgeResources(samples []resourceSample, firstOffset, windowDuration time.D
 			}
 		}
 		violations = append(violations, medians.listViolations(server, func(rule growthRule) float64 { return rule.serverPercent })...)
+		for window, values := range series[server] {
+			if peak := slices.Max(values[cacheBytes]); peak > maxCacheBytes {
+				violations = append(violations, fmt.Sprintf("%s: cache_bytes=%.0f in window %d exceeds cache.size=%d", server, peak, window, maxCacheBytes))
+			}
+		}
 		last := medians[windowCount-1]
 		if bound := (last[entryCount]*entryBytes + last[epochNumber]*certificateBytes + fixedLedgerBytes) / liveLedgerShare; last[ledgerBytes] > bound {
 			violations = append(violations, fmt.Sprintf("%s: ledger_bytes=%.0f exceeds the documented bound of %.0f", server, last[ledgerBytes], bound))
@@ -131,5 +138,11 @@ func TestJudgeResourcesReportsTheGrowthOfEachResource(t *testing.T) {
 	}
 	if actual := judgeSeries(func(_ int, values *[resourceCount]float64) { values[ledgerBytes] *= 2 }); !strings.Contains(actual, "documented bound") {
 		t.Errorf("a ledger of 100 MB has the violations %q, expected the documented bound", actual)
+	}
+	if actual := judgeSeries(func(minute int, values *[resourceCount]float64) { values[cacheBytes] = float64(minute) * 5e6 }); actual != "" {
+		t.Errorf("a cache that grows to 245 MB has the violations %q, expected none", actual)
+	}
+	if actual := judgeSeries(func(minute int, values *[resourceCount]float64) { values[cacheBytes] = float64(minute) * 5.5e6 }); !strings.Contains(actual, "cache.size") {
+		t.Errorf("a cache that grows to 270 MB has the violations %q, expected cache.size", actual)
 	}
 }

@@ -28,12 +28,13 @@ const (
 	otherBytes
 	epochNumber
 	entryCount
+	cacheBytes
 	resourceCount
 )
 
 var (
 	resourceSeries = []string{"process_resident_memory_bytes", "go_goroutines", "process_open_fds"}
-	resourceNames  = [resourceCount]string{"resident_bytes", "goroutines", "descriptors", "object_bytes", "ledger_bytes", "other_bytes", "epoch", "files"}
+	resourceNames  = [resourceCount]string{"resident_bytes", "goroutines", "descriptors", "object_bytes", "ledger_bytes", "other_bytes", "epoch", "files", "cache_bytes"}
 )
 
 // resourceSample describes one server at an offset from the start of the load.
@@ -92,6 +93,8 @@ func measureServer(ctx context.Context, server testnet.Server, values *[resource
 			values[objectBytes] += float64(byteCount)
 		case "ledger":
 			values[ledgerBytes] += float64(byteCount)
+		case "cache":
+			values[cacheBytes] += float64(byteCount)
 		default:
 			values[otherBytes] += float64(byteCount)
 		}

@@ -3,6 +3,7 @@ package byzantine
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/epoch"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/voter"
@@ -53,14 +54,16 @@ func splitProposals(c *cheat) {
 }
 
 // omitSavedFiles keeps presenting the first manifest that the cheat saw, as if later saves had not
-// happened. Its attestations lie only after it has proposed, so that the proposal is tested first.
+// happened. Its attestations lie after it has proposed, so that the proposal is tested first, or after
+// two epoch intervals without a turn.
 func omitSavedFiles(c *cheat) {
 	var first atomic.Pointer[certificate.Header]
 	var hasProposed atomic.Bool
 	var forgedHashes sync.Map // Genuine header hash -> forged header hash.
+	proposalDeadline := time.Now().Add(2 * c.policy.EpochInterval)
 	c.editStatement = func(statement *attestation.Statement) {
 		first.CompareAndSwap(nil, &c.getLedgerState().Header)
-		if hasProposed.Load() {
+		if hasProposed.Load() || time.Now().After(proposalDeadline) {
 			statement.ManifestRoot = first.Load().ManifestRoot
 		}
 	}

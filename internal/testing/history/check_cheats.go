@@ -9,6 +9,9 @@ const (
 	// cheatDetectionTime is over twice the slowest documented rule: 2.5 minutes of false verdicts,
 	// and then the 90 s for which a pass counts.
 	cheatDetectionTime = 10 * minute
+	// outsourceKind is detected statistically, with the target outsourceDetectionTime.
+	outsourceKind          = "outsource"
+	outsourceDetectionTime = 15 * minute
 	// maxVerifiedPercent is the documented share of auditor groups with a Byzantine majority, if a
 	// fifth of the operators are Byzantine.
 	maxVerifiedPercent = 3
@@ -48,9 +51,13 @@ func (c *checker) checkCheat(server int, fault *Event) {
 	if kind == unclaimedReceiptKind {
 		countingTime += c.scaleInterval(unclaimedReceiptDelay)
 	}
+	detectionDeadline := cheatDetectionTime
+	if kind == outsourceKind {
+		detectionDeadline = outsourceDetectionTime
+	}
 	// P6 sets the deadline for a cheat that drops files.
 	if !strings.HasPrefix(kind, "drop-") && !slices.Contains(opportunisticKinds, kind) {
-		countingTime = min(countingTime, fault.Start+c.scaleInterval(cheatDetectionTime)+exclusionDeadline)
+		countingTime = min(countingTime, fault.Start+c.scaleInterval(detectionDeadline)+exclusionDeadline)
 	}
 	var firstVerified *Event
 	viewCount, verifiedCount := 0, 0

@@ -31,6 +31,9 @@ func TestOnlyARealDetectionObligesACheatToStayUnverified(t *testing.T) {
 		{"late second detection", unclaimedReceiptKind, nil, [][2]int{{420, 430}, {530, fixtureSeconds}}, true},
 		{"no second detection", unclaimedReceiptKind, nil, [][2]int{{420, 430}}, true},
 		{"second return", unclaimedReceiptKind, nil, [][2]int{{420, 430}, {450, 800}}, true},
+		{"outsourcing detected within its deadline", outsourceKind, nil, [][2]int{{550, fixtureSeconds}}, false},
+		{"outsourcing detected late", outsourceKind, nil, [][2]int{{570, fixtureSeconds}}, true},
+		{"other cheat detected at that deadline", "wrong-bytes-readers", nil, [][2]int{{550, fixtureSeconds}}, true},
 		{"return of a dropper after a loss", "drop-files-admit", nil, [][2]int{{420, 430}, {510, fixtureSeconds}}, true},
 	} {
 		f := newFixture()
