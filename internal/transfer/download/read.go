@@ -96,7 +96,7 @@ func (d *Downloader) startRead(ctx context.Context, request Request, output io.W
 		request.Length = size - request.Offset
 	}
 	ctx, cancel := context.WithCancel(ctx)
-	r = &read{Request: request, downloader: d, shared: schedule.Read{ByteCount: request.Length}, output: output, ctx: ctx}
+	r = &read{Request: request, downloader: d, shared: schedule.Read{ByteCount: request.Length, FirstPieceIndex: request.Offset / PieceSize}, output: output, ctx: ctx}
 	return r, func() {
 		cancel()
 		r.tasks.Wait()

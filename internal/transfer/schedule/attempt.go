@@ -151,7 +151,7 @@ func (a *Attempt) RecordBytes(now time.Time, byteCount, verifiedBytes int64) {
 	}
 	a.usefulBytes += newBytes
 	j.verifiedBytes += newBytes
-	j.task.Read.verifiedBytes += newBytes
+	j.task.Read.hasBegun = j.task.Read.hasBegun || j.isFirstOfRead()
 	j.task.Read.progressAt = now
 	s.statistics.VerifiedBytes += newBytes
 	s.releaseWindow(now, j, newBytes)

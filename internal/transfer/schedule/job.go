@@ -18,17 +18,16 @@ var (
 // Read is what the jobs of one read share.
 type Read struct {
 	// ByteCount is the size of the whole read.
-	ByteCount     int64
-	verifiedBytes int64
+	ByteCount int64
+	// FirstPieceIndex is that of its first job, and hasBegun means that this job has received bytes. Under
+	// overload such reads go before new ones, so that the bytes that are sent complete reads.
+	FirstPieceIndex int64
+	hasBegun        bool
 	// refusal, if not nil, made one job give up before the read had begun. It ends the others too.
 	refusal *Failure
 	// progressAt is when any of its jobs last received bytes.
 	progressAt time.Time
 }
-
-// hasBegun reports whether the read has received too much to give up. Under overload such reads go
-// before new ones, so that the bytes that are sent complete reads.
-func (r *Read) hasBegun() bool { return r.verifiedBytes > min(r.ByteCount/4, 4*PieceSize) }
 
 // Task describes a job: a lookup, or a part of one piece of an object.
 type Task struct {
@@ -132,7 +131,7 @@ type Job struct {
 // StartJob returns a job that asks mirrors, which it retains. The caller polls it at once.
 func (s *Scheduler) StartJob(now time.Time, task Task, mirrors []Mirror) *Job {
 	if task.Read == nil {
-		task.Read = &Read{ByteCount: task.ByteCount}
+		task.Read = &Read{ByteCount: task.ByteCount, FirstPieceIndex: task.PieceIndex}
 	}
 	job := &Job{scheduler: s, task: task, neededCount: max(task.AnswerCount, 1), startedAt: now}
 	job.addFoundHolder(now)
@@ -143,6 +142,8 @@ func (s *Scheduler) StartJob(now time.Time, task Task, mirrors []Mirror) *Job {
 }
 
 func (j *Job) isLookup() bool { return j.task.Object == content.ID{} }
+
+func (j *Job) isFirstOfRead() bool { return j.task.PieceIndex == j.task.Read.FirstPieceIndex }
 
 // AddMirrors answers [Step.Locate]. The job retains mirrors, which may be empty.
 func (j *Job) AddMirrors(stage Stage, mirrors []Mirror) {

@@ -136,7 +136,7 @@ func TestOverloadFailsANewReadSoonAndCausesNoSearch(t *testing.T) {
 		f, task := newFixture(), newPieceTask(PieceSize)
 		task.CanLocate, task.Read = true, new(Read)
 		if hasBegun {
-			task.Read.verifiedBytes, task.Read.progressAt = 1, f.now
+			task.Read.hasBegun, task.Read.progressAt = true, f.now
 		}
 		refuseAll := func(step Step) bool {
 			for _, started := range step.Start {
@@ -168,5 +168,20 @@ func TestMirrorThatSendsOnlyHeadersIsAskedLast(t *testing.T) {
 	}
 	if stallCount != 2 {
 		t.Errorf("stallCount=%d of 20 reads, expected 2", stallCount)
+	}
+}
+
+func TestUnderOverloadOnlyTheFirstPieceOfANewReadIsRequested(t *testing.T) {
+	f, mirrors, task := newFixture(), newMirrors("eu", 2), newPieceTask(PieceSize)
+	f.overloadedAt, task.Read = f.now, &Read{ByteCount: 2 * PieceSize}
+	_, firstStep := f.startJob(task, mirrors)
+	task.PieceIndex = 1
+	second, secondStep := f.startJob(task, mirrors)
+	if !hasStart(firstStep) || hasStart(secondStep) {
+		t.Fatalf("the pieces started %d and %d requests, expected 1 and 0", len(firstStep.Start), len(secondStep.Start))
+	}
+	f.deliver(firstStep.Start[0])
+	if !hasStart(second.Poll(f.now)) {
+		t.Error("the second piece was not requested after the first had arrived")
 	}
 }

@@ -49,7 +49,7 @@ func (j *Job) Poll(now time.Time) Step {
 		running.assess(now, &outlook, &step.WakeAt)
 	}
 	isFinishing := j.verifiedBytes > 0 && j.verifiedBytes == j.task.ByteCount
-	if outlook.timelyCount < j.neededCount && !isFinishing {
+	if outlook.timelyCount < j.neededCount && !isFinishing && !j.waitsForFirstPiece(now) {
 		j.startAttempts(now, &outlook, &step)
 	}
 	if outlook.timelyCount < j.neededCount {
@@ -126,10 +126,13 @@ func (j *Job) handleNoCandidate(now time.Time, outlook *forecast, step *Step) {
 			lastBusy = next
 		}
 	}
+	if busyCount >= 2 {
+		j.scheduler.overloadedAt = now
+	}
 	// An overload or a slow transfer must not send a request to every server. One busy server may be lying.
 	mayLocate := j.task.CanLocate && (busyCount < 2 || j.isLookup())
 	// The list may be outdated, so one lookup precedes a failure or a long wait.
-	isWaitOver := len(j.running) == 0 && (pendingCount == 0 || (!j.task.Read.hasBegun() && now.Sub(j.admittedAt) >= j.scheduler.config.BusyTimeout))
+	isWaitOver := len(j.running) == 0 && (pendingCount == 0 || (!j.task.Read.hasBegun && now.Sub(j.admittedAt) >= j.scheduler.config.BusyTimeout))
 	switch {
 	case j.task.CanLocate && j.stage == Listed && (mayLocate || isWaitOver):
 		j.advanceStage(now, step)
@@ -140,7 +143,7 @@ func (j *Job) handleNoCandidate(now time.Time, outlook *forecast, step *Step) {
 		}
 	case pendingCount+len(j.running)+j.locatingCount == 0:
 		step.State = Exhausted
-		if lastBusy != nil && !j.task.Read.hasBegun() {
+		if lastBusy != nil && !j.task.Read.hasBegun {
 			j.task.Read.refusal = &Failure{*lastBusy.mirror, lastBusy.err}
 		}
 	}

@@ -7,6 +7,8 @@ const (
 	selectiveAttemptCount = 3
 	// maxNewReadWait is the longest wait at a server that a read accepts before it has begun.
 	maxNewReadWait = time.Second
+	// overloadLifetime is how long a job that found all its servers busy affects new reads.
+	overloadLifetime = time.Second
 	// These bound a job's wait for a server that is starting, for one at its operator's cap, and for
 	// busy ones once its read has begun.
 	maxNotReadyWait    = 10 * time.Second
@@ -26,13 +28,13 @@ type refusal struct {
 
 // appliesTo reports whether the server would refuse the next request of job as well.
 func (r *refusal) appliesTo(now time.Time, job *Job) bool {
-	return now.Before(r.expiresAt) && job.countRemainingBytes() >= r.byteCount && (r.maxWait == 0 || !job.task.Read.hasBegun())
+	return now.Before(r.expiresAt) && job.countRemainingBytes() >= r.byteCount && (r.maxWait == 0 || !job.task.Read.hasBegun)
 }
 
 // computeMaxWait returns the wait at the chosen server from which the job prefers a refusal, or 0
 // for the server's own limit.
 func (j *Job) computeMaxWait(now time.Time, chosen, alternative choice) (limit time.Duration) {
-	if !j.task.Read.hasBegun() {
+	if !j.task.Read.hasBegun {
 		limit = maxNewReadWait + now.Sub(j.admittedAt)/8
 	}
 	isSelective := alternative.candidate != nil && alternative.tier == chosen.tier &&
@@ -47,7 +49,7 @@ func (j *Job) computeMaxWait(now time.Time, chosen, alternative choice) (limit t
 func (a *Attempt) recordBusy(now time.Time, result Result) {
 	j := a.job
 	isSelective := !j.isLookup() && a.MaxWait > 0 && a.MaxWait < maxNewReadWait
-	if isSelective && (a.load.Wait < maxNewReadWait || j.task.Read.hasBegun()) {
+	if isSelective && (a.load.Wait < maxNewReadWait || j.task.Read.hasBegun) {
 		a.candidate.isBusy, a.candidate.isExhausted = true, false
 		return
 	}
@@ -64,7 +66,7 @@ func (j *Job) scheduleRetry(now time.Time, target *candidate, result Result) {
 		deadline = maxTime(j.admittedAt, read.progressAt).Add(maxCappedWait)
 	case result.Outcome == NotReady:
 		deadline = j.admittedAt.Add(maxNotReadyWait)
-	case read.hasBegun():
+	case read.hasBegun:
 		deadline = maxTime(j.admittedAt, read.progressAt).Add(max(config.BusyTimeout, minStartedReadWait))
 	}
 	delay := max(result.RetryAfter, minProbeInterval)
@@ -75,11 +77,17 @@ func (j *Job) scheduleRetry(now time.Time, target *candidate, result Result) {
 
 // reopenBusyCandidates returns to the busy servers that the job gave up before its read had begun.
 func (j *Job) reopenBusyCandidates() {
-	if j.hasBegun || !j.task.Read.hasBegun() {
+	if j.hasBegun || !j.task.Read.hasBegun {
 		return
 	}
 	j.hasBegun = true
 	for _, next := range j.candidates {
 		next.isExhausted = next.isExhausted && !next.isBusy
 	}
+}
+
+// waitsForFirstPiece reports whether the job must not ask yet. Under overload, the first piece alone
+// decides whether a read is served, since the other pieces of a read that fails are sent in vain.
+func (j *Job) waitsForFirstPiece(now time.Time) bool {
+	return !j.task.Read.hasBegun && !j.isFirstOfRead() && now.Sub(j.scheduler.overloadedAt) < overloadLifetime
 }

@@ -87,6 +87,8 @@ type Scheduler struct {
 	statistics Statistics
 	// starvedUntil is the time before which no request counts as late, because this process is.
 	starvedUntil time.Time
+	// overloadedAt is when a job last found all its servers busy.
+	overloadedAt time.Time
 }
 
 // New returns a scheduler that knows no server.
