@@ -1,6 +1,7 @@
 package holdings
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -65,19 +66,20 @@ func (s *Service) MissingObjects(shard uint32, limit int) ([]content.Object, err
 func (s *Service) Store(ctx context.Context, objects iter.Seq[content.Object], open func(content.Object) (io.ReadCloser, error)) error {
 	writer := s.newWriter(nil)
 	var firstErr error
+	stopErr := ctx.Err() // It is an error only if an object remains.
 	for object := range objects {
-		err := ctx.Err()
-		if err == nil {
-			err = s.storeObject(writer, object, open)
+		if stopErr != nil {
+			firstErr = cmp.Or(firstErr, stopErr)
+			break
 		}
-		if firstErr == nil {
-			firstErr = err
-		}
+		err := s.storeObject(writer, object, open)
+		firstErr = cmp.Or(firstErr, err)
 		if errors.Is(err, objectstore.ErrFull) {
 			s.recordAllocationFailure(objectstore.Footprint(object.Size), err)
 		}
-		if ctx.Err() != nil || s.IsFull() {
-			break
+		stopErr = ctx.Err()
+		if s.IsFull() {
+			stopErr = objectstore.ErrFull
 		}
 	}
 	commitErr := writer.commit()
