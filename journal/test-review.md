@@ -1,7 +1,7 @@
 # Review of replaced tests, and of the read path
 
 **Problem.** A fault test may be replaced only by one as strict. Between db4feac and c1f4aa3 about 100 test and checker files were changed
-or deleted. A model that wrote none of those changes read each diff. The verdicts are model-labelled. Later commits are not covered.
+or deleted. A model that wrote none of those changes read each diff. The verdicts are model-labelled. A [second review](#second-review) covers later commits.
 
 ## Weaker, and restored
 
@@ -67,3 +67,18 @@ Each had a failing test. No path to wrong bytes or to a reused buffer was found.
 
 **Open.** A read fails if its only holder breaks off one response, as in 3b09a2e. Read, not reproduced: a server that answers lookups with two
 URLs of its own, which report an overload, prevents the search. The read then fails with a time to retry.
+
+## Second review
+
+Another model, which wrote none of these changes, read the diffs of the audit and gossip tests, the promise tests and the cheats
+from c1f4aa3 to b7e4272. The verdicts are model-labelled.
+
+| Change | Verdict |
+|---|---|
+| Audit and gossip tests | As strict: parentheses that keep each condition's meaning, and added tests |
+| `RulesHoldInFormat2` expects `stale` for the retirement of a retired version | As strict. Both formats reject the change with one exact code, and format 1 still expects `invalid` |
+| Soak: the cache is bounded by `cache.size`, not by the growth of other files | Accepted. The old rule predates a cache on disk, and the other files keep their limits. The cache was at 6 of 256 MiB after 280 s, so the soak may never test that bound, and misses a slow leak in the cache directory |
+| Checker: 15 minutes to detect `outsource` | Accepted. It is that kind's specified target, and a new case shows that other kinds keep 10. As for them, the checker adds the deadline for the verdict to spread |
+| `omit-file` lies after two epoch intervals without a turn | Stricter for the soak, where the cheat now always lies. **Weaker** for `ACheatingVoterIsExcluded…/omit-file`: if the cheat, one of 5 voters, gets no turn in 12 s of continuous publishing, it passes with no forged proposal |
+| The promise tests need not exercise the overload rule | No older rule is exempt. The rule is new, and CI runs it only on synthetic records |
+| Soak: a deletion accounts for no content | Stricter: one ID fewer may remain on disk |
