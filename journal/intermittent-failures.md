@@ -1,7 +1,7 @@
 # Intermittent test failures
 
-**Problem.** Three tests failed in some runs only. Each was repeated until it failed often enough to show its cause.
-All three were faults in the product, and none of the tests was changed.
+**Problem.** Four tests failed in some runs only. Each was repeated until it failed often enough to show its cause.
+All four were faults in the product, and none of the tests was changed.
 
 | Test | Failures | Cause | After the fix |
 |---|---|---|---|
@@ -14,3 +14,19 @@ suppress the next scrub. Letting `Store` continue until a write fails: it would 
 
 **Wrong guess.** The tests that sleep in real time were the first suspects. Those that were read inject a delay, poll, or assert that
 nothing happens, and none of them failed in two runs with the race detector on 2 shared cores.
+
+## Repair on nearly full disks
+
+In `PartitionsLeaveNoExtraHoldersAndBlockNoSave`, one shard sometimes stayed at 3 holders on one side of a partition.
+Every other server of that side was full. One had spent 34 of its 73 new files on incomplete shards, which count for nothing.
+
+| Option | Runs that stalled | In the stalled run |
+|---|---|---|
+| None | 1 of 5 | |
+| A fifth copy leaves space for shards that other servers may fail to repair. A wrong guess, not kept | 1 of 6 | 33 of 73 files in incomplete shards |
+| The queue starts only shards that fit together, and always one | 1 of 16 | 10 of 73. A server stopped one file short, with space for 6 in its margin |
+| That, and a copy that has begun may use the margin (chosen) | 0 of 30 | |
+
+These counts do not prove that the stall is gone. Repairers are chosen by rank, and no copy moves to make space for another,
+so a shard can still lack a holder while servers that already have it have space. On a server that has space for only one of
+two shards, an urgent copy now waits for the running one.

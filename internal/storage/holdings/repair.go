@@ -78,7 +78,8 @@ func (s *Service) Store(ctx context.Context, objects iter.Seq[content.Object], o
 			s.recordAllocationFailure(objectstore.Footprint(object.Size), err)
 		}
 		stopErr = ctx.Err()
-		if s.IsFull() {
+		// A copy that has begun may use the margin of a full server, since an incomplete one counts for nothing.
+		if err != nil && s.IsFull() {
 			stopErr = objectstore.ErrFull
 		}
 	}

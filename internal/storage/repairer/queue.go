@@ -71,6 +71,8 @@ type queue struct {
 	maxJobCount  int
 	pollInterval time.Duration
 	summarize    func(uint32) repair.ShardSummary
+	// getAvailableBytes returns the free space of the storage.
+	getAvailableBytes func() int64
 	// ready has a value when a backlog may hold a task.
 	ready chan struct{}
 
@@ -80,8 +82,8 @@ type queue struct {
 	jobs             []*job
 }
 
-func newQueue(maxJobCount int, pollInterval time.Duration, summarize func(uint32) repair.ShardSummary) *queue {
-	return &queue{maxJobCount: maxJobCount, pollInterval: pollInterval, summarize: summarize, ready: make(chan struct{}, 1)}
+func newQueue(maxJobCount int, pollInterval time.Duration, summarize func(uint32) repair.ShardSummary, getAvailableBytes func() int64) *queue {
+	return &queue{maxJobCount: maxJobCount, pollInterval: pollInterval, summarize: summarize, getAvailableBytes: getAvailableBytes, ready: make(chan struct{}, 1)}
 }
 
 // update replaces the set of incomplete shards. A routine task waits for one poll, since the
@@ -168,15 +170,35 @@ func (q *queue) take() *job {
 	j := &job{}
 	shardLimit := min(maxJobShardCount, 1+(len(*list)-1)/freeCount)
 	var objectCount, byteCount int64
+	runningBytes, availableBytes := q.sumRunningBytes(), q.getAvailableBytes()
 	for len(j.tasks) < shardLimit && objectCount < maxJobObjectCount && byteCount < maxJobBytes {
 		t := (*list)[0]
 		summary := q.summarize(t.shard)
+		// Shards that may not fit together are copied in turn, since an incomplete copy counts for nothing.
+		if startedBytes := runningBytes + byteCount; startedBytes > 0 && startedBytes+summary.ByteCount > availableBytes {
+			break
+		}
 		t.isRunning, *list, j.tasks = true, (*list)[1:], append(j.tasks, *t)
 		objectCount, byteCount = objectCount+summary.FileCount, byteCount+summary.ByteCount
+	}
+	if len(j.tasks) == 0 {
+		return nil
 	}
 	q.jobs = append(q.jobs, j)
 	wakeup.Signal(q.ready)
 	return j
+}
+
+// sumRunningBytes totals the shards of the running jobs that have a source. The caller holds q.mutex.
+func (q *queue) sumRunningBytes() (byteCount int64) {
+	for _, j := range q.jobs {
+		for _, t := range j.tasks {
+			if !t.mayLackSource() {
+				byteCount += q.summarize(t.shard).ByteCount
+			}
+		}
+	}
+	return byteCount
 }
 
 // mustYield reports whether j should start no further fetch, because an urgent job has taken its worker.

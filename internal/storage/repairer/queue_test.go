@@ -15,7 +15,7 @@ var urgentCopy = repair.Emergency{HolderCount: 3, AwaitsFirstCopy: true, IsUrgen
 
 // newTestQueue returns a queue of 4 jobs, each of which takes one shard.
 func newTestQueue() *queue {
-	return newQueue(4, time.Second, func(uint32) repair.ShardSummary { return repair.ShardSummary{ByteCount: maxJobBytes} })
+	return newQueue(4, time.Second, func(uint32) repair.ShardSummary { return repair.ShardSummary{ByteCount: maxJobBytes} }, func() int64 { return 1 << 40 })
 }
 
 func takeAll(q *queue) (shards []uint32) {
@@ -94,5 +94,16 @@ func TestNewHolderEndsTheBackoffOfAShard(t *testing.T) {
 	setEmergencies(q, map[uint32]repair.Emergency{1: urgentCopy})
 	if j := q.take(); j == nil || !j.isUrgent() || j.tasks[0].mayLackSource() {
 		t.Errorf("job = %+v, expected an urgent one that is not sourceless", j)
+	}
+}
+
+func TestQueueStartsOnlyShardsThatFitTogether(t *testing.T) {
+	for availableBytes, expected := range map[int64]int{maxJobBytes / 2: 1, maxJobBytes * 5 / 2: 2, maxJobBytes * 4: 4} {
+		q := newTestQueue()
+		q.getAvailableBytes = func() int64 { return availableBytes }
+		setEmergencies(q, map[uint32]repair.Emergency{1: urgentCopy, 2: urgentCopy, 3: urgentCopy, 4: urgentCopy})
+		if actual := len(takeAll(q)); actual != expected {
+			t.Errorf("availableBytes=%d: jobCount=%d, expected %d", availableBytes, actual, expected)
+		}
 	}
 }

@@ -129,7 +129,7 @@ func New(config Config) (*Service, error) {
 		stallTimeout: config.Policy.RepairStartTimeout / stallsPerStartTimeout,
 		changes:      make(chan struct{}, 1), pacer: newPacer(readCPUWaitTime), planner: repair.NewPlanner(config.Policy, config.Server, time.Now()),
 	}
-	s.queue = newQueue(config.Policy.ConcurrentRepairCount, s.pollInterval, s.summarize)
+	s.queue = newQueue(config.Policy.ConcurrentRepairCount, s.pollInterval, s.summarize, config.Holdings.SpareBytes)
 	s.metrics = newMetrics(config.Metrics, s)
 	return s, nil
 }
