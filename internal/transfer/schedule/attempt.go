@@ -97,6 +97,7 @@ func (j *Job) startAttempt(now time.Time, target *candidate, step *Step) *Attemp
 	j.setSearchState(target, asking)
 	j.attemptCount++
 	j.running = append(j.running, started)
+	started.reduceShare(now)
 	step.Start = append(step.Start, started)
 	step.WakeAt = minTime(step.WakeAt, started.computeResponseDeadline())
 	return started
@@ -116,6 +117,7 @@ func (a *Attempt) RecordHeader(now time.Time, header Header) {
 	source.respondedAt, source.failure = now, nil
 	source.load, source.loadAt, source.loadBytes = header.Load, now, max(a.pendingBytes, 1)
 	a.respondedAt, a.progressAt, a.load, a.isFetching, a.isRacing = now, now, header.Load, header.IsFetching, false
+	a.reduceShare(now)
 	a.linkCounters, a.serverBytes = s.link.counters, source.receivedBytes
 	if !j.isLookup() {
 		s.SetCopyCount(now, j.task.Object, header.CopyCount)
@@ -154,7 +156,7 @@ func (a *Attempt) RecordBytes(now time.Time, byteCount, verifiedBytes int64) {
 	j.task.Read.hasBegun = j.task.Read.hasBegun || j.isFirstOfRead()
 	j.task.Read.progressAt = now
 	s.statistics.VerifiedBytes += newBytes
-	s.releaseWindow(now, j, newBytes)
+	a.reduceShare(now)
 	j.recordFind(now, a.candidate)
 	if len(j.running) > 1 {
 		a.cancelRivals(now)

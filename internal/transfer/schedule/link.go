@@ -1,6 +1,9 @@
 package schedule
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 const (
 	// assumedLinkCapacity, in bytes a second, holds until the link has been measured.
@@ -12,10 +15,15 @@ const (
 	maxBusyGap = 50 * time.Millisecond
 	// minStreamBytes make a response a stream. One that waits at its server, or trickles, does not load the link.
 	minStreamBytes = 1 << 10
-	// The admission window is what the link carries in windowTime, within these bounds.
-	windowTime     = 2 * time.Second
+	// The admission window bounds the bytes that are due within one nearRoundTrip. More at once overflow the
+	// buffer before the reader's link. It is windowShare of the last second's bytes, within these bounds.
+	// See journal/receive-window.md.
+	nearRoundTrip  = 25 * time.Millisecond
+	windowShare    = 0.05
 	minWindowBytes = 4 * PieceSize
 	maxWindowBytes = 128 * PieceSize
+	// Later bytes count in proportion, but all together are at most what the link carries in maxBacklogTime.
+	maxBacklogTime = 2 * time.Second
 	// queuedBytesPerStream is what one response is assumed to keep in the buffer before the link.
 	queuedBytesPerStream = 32 << 10
 	maxQueueDelay        = 2 * time.Second
@@ -32,8 +40,10 @@ type link struct {
 	streamCount int
 	counters    linkCounters
 
-	sample    linkSample
-	updatedAt time.Time
+	// recentBytes is the exponentially decayed sum of the last second, as of updatedAt.
+	recentBytes float64
+	sample      linkSample
+	updatedAt   time.Time
 }
 
 // linkCounters only grow. A response compares them with their values at its header.
@@ -58,6 +68,7 @@ func (l *link) advance(now time.Time) {
 	} else {
 		l.sample.hasIdleTime = l.sample.byteCount > 0
 	}
+	l.recentBytes *= math.Exp(-now.Sub(l.updatedAt).Seconds())
 	l.updatedAt = now
 }
 
@@ -70,6 +81,7 @@ func (l *link) addStreams(now time.Time, count int) {
 // together, since one alone may be slow itself.
 func (l *link) recordBytes(now time.Time, source *server, byteCount int64) {
 	l.advance(now)
+	l.recentBytes += float64(byteCount)
 	l.counters.receivedBytes += byteCount
 	l.counters.fairBytes += float64(byteCount) / float64(max(l.streamCount, 1))
 	sample := &l.sample
@@ -109,7 +121,14 @@ func (l *link) predictQueueDelay() time.Duration {
 	return min(computeTransferTime(int64(l.streamCount)*queuedBytesPerStream, rate), maxQueueDelay)
 }
 
-// computeWindow returns the bytes that may be requested and not yet received.
+// computeWindow returns the limit of the shares of all jobs.
 func (l *link) computeWindow() int64 {
-	return int64(min(max(l.capacity*windowTime.Seconds(), minWindowBytes), maxWindowBytes))
+	return int64(min(max(l.recentBytes*windowShare, minWindowBytes), maxWindowBytes))
+}
+
+// computeShare returns the part of the window that byteCount takes if it is due after delay.
+func (l *link) computeShare(byteCount int64, delay time.Duration) int64 {
+	backlogBytes := min(l.capacity*maxBacklogTime.Seconds(), maxWindowBytes)
+	weight := max(nearRoundTrip.Seconds()/max(delay, nearRoundTrip).Seconds(), float64(l.computeWindow())/backlogBytes)
+	return int64(float64(byteCount) * min(weight, 1))
 }

@@ -54,6 +54,13 @@ func (s *Scheduler) releaseWindow(now time.Time, job *Job, byteCount int64) {
 	s.admitJobs(now, nil)
 }
 
+// reduceShare lowers the job's share of the window to that of the bytes that a still expects.
+func (a *Attempt) reduceShare(now time.Time) {
+	j, s := a.job, a.job.scheduler
+	share := s.link.computeShare(max(j.task.ByteCount, requestBytes)-j.verifiedBytes, a.server.predictRoundTrip()+a.load.Wait)
+	s.releaseWindow(now, j, max(j.windowShare-share, 0))
+}
+
 func (j *Job) isQueued() bool { return j.queueIndex >= 0 }
 
 // pollQueued is [Job.Poll] for a job that has not been admitted.

@@ -8,6 +8,7 @@ import (
 
 func TestJobsBeyondTheWindowWaitAndAStalledMirrorDoesNotStopTheQueue(t *testing.T) {
 	f, mirrors := newFixture(), newMirrors("eu", 1)
+	f.AssumeRoundTrip("eu", testRoundTrip) // Bytes from a near server count in full.
 	var jobs []*Job
 	for range f.link.computeWindow() / PieceSize {
 		job, _ := f.startJob(newPieceTask(PieceSize), mirrors)
@@ -36,6 +37,7 @@ func TestJobsBeyondTheWindowWaitAndAStalledMirrorDoesNotStopTheQueue(t *testing.
 func countExpiredJobs(stallTime time.Duration, ratePerSecond int) (waitingCount, runningCount int) {
 	const slotCount = 100
 	f, mirrors := newFixture(), newMirrors("eu", 1)
+	f.AssumeRoundTrip("eu", testRoundTrip) // Bytes from a near server count in full.
 	start, task := f.now, newPieceTask(f.link.computeWindow())
 	blocker, _ := f.startJob(task, mirrors)
 	task.ByteCount /= slotCount
@@ -83,5 +85,19 @@ func TestOverloadedQueueWastesLittleOnReadsThatExpire(t *testing.T) {
 	// Without a refusal, every job from the 20th second on would expire while running.
 	if waitingCount, runningCount := countExpiredJobs(0, 500); waitingCount == 0 || runningCount > 200 {
 		t.Errorf("waitingCount=%d and runningCount=%d jobs expired, expected at most 200 of the latter", waitingCount, runningCount)
+	}
+}
+
+func TestWindowAdmitsMorePiecesFromADistantServer(t *testing.T) {
+	for roundTrip, expected := range map[time.Duration]int{testRoundTrip: 4, 2 * nearRoundTrip: 7} {
+		f, actual := newFixture(), 0
+		f.AssumeRoundTrip("eu", roundTrip)
+		for range 32 {
+			_, step := f.startJob(newPieceTask(PieceSize), newMirrors("eu", 1))
+			actual += len(step.Start)
+		}
+		if actual != expected {
+			t.Errorf("roundTrip=%v: %d pieces started, expected %d", roundTrip, actual, expected)
+		}
 	}
 }
