@@ -105,7 +105,7 @@ func (p *connectionPool) dial(ctx context.Context, target *endpoint) (*connectio
 	}
 	c := &connection{socket: socket, stream: socket, endpoint: target, stallTimeout: p.stallTimeout}
 	openConnectionCount.Add(1)
-	defer context.AfterFunc(ctx, c.close)()
+	stopWatching := context.AfterFunc(ctx, c.close)
 	err = p.secure(c, firstHop)
 	if err == nil && firstHop != target.url && target.url.Scheme == "https" {
 		err = openTunnel(c.stream, target)
@@ -113,11 +113,11 @@ func (p *connectionPool) dial(ctx context.Context, target *endpoint) (*connectio
 			err = p.secure(c, target.url)
 		}
 	}
+	if !stopWatching() {
+		err = fmt.Errorf("connect: %w", ctx.Err())
+	}
 	if err != nil {
 		c.close()
-		if ctx.Err() != nil {
-			err = fmt.Errorf("connect: %w", ctx.Err())
-		}
 		return nil, err
 	}
 	return c, nil

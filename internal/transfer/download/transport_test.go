@@ -1,8 +1,12 @@
 package download
 
 import (
+	"context"
 	"errors"
+	"io"
 	"net"
+	"net/http"
+	"net/http/httptest"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -24,4 +28,24 @@ func TestPauseOfTheReaderIsNotAStallOfTheMirror(t *testing.T) {
 			t.Errorf("Read from a silent mirror: error = %v, expected errStalled", err)
 		}
 	})
+}
+
+func TestConnectionCancelledDuringDialIsNotPooled(t *testing.T) {
+	t.Parallel()
+	server := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	defer server.Close()
+	ctx, cancel := context.WithCancel(t.Context())
+	pool := newConnectionPool(Options{StallTimeout: time.Minute, DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+		defer cancel()
+		return new(net.Dialer).DialContext(ctx, network, address)
+	}})
+	defer pool.closeIdle(0)
+	consume := func(responseHeader, io.Reader) error { return nil }
+	err := pool.get(ctx, server.URL, routeRequest{route: "/"}, func() bool { return false }, consume)
+	if !errors.Is(err, context.Canceled) {
+		t.Errorf("get: err=%v, expected context.Canceled", err)
+	}
+	if pool.takeIdle(server.URL) != nil {
+		t.Error("the pool has a connection that the cancellation closes")
+	}
 }
