@@ -65,7 +65,9 @@ Each had a failing test. No path to wrong bytes or to a reused buffer was found.
 | The only verified mirror reported a long wait, and then trickled | No other server was asked for that time |
 | A broken response beside a blocked output kept its share of the window | 768 KiB for each such read |
 
-**Open.** A read fails if its only holder breaks off one response, as in 3b09a2e. Read, not reproduced: a server that answers lookups with two
+A read failed if its only holder broke off one response, as in 3b09a2e. That holder is now asked again last.
+
+**Open.** Read, not reproduced: a server that answers lookups with two
 URLs of its own, which report an overload, prevents the search. The read then fails with a time to retry.
 
 ## Second review

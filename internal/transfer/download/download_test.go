@@ -56,6 +56,22 @@ func TestReadReturnsExactlyTheRequestedRange(t *testing.T) {
 	}
 }
 
+func TestOnlyHolderIsAskedAgainWhileItsResponsesMakeProgress(t *testing.T) {
+	object := newTestObject(PieceSize)
+	var responseCount atomic.Int64
+	holder := object.startMirror(t, func(writer http.ResponseWriter, request *http.Request, body []byte) {
+		if responseCount.Add(1) <= 2 {
+			truncateBody(writer, request, body)
+			return
+		}
+		sendBody(writer, request, body)
+	})
+	expectWholeRead(t, newTestDownloader(t, Options{}), object, holder.Mirror)
+	if actual := holder.requestCount.Load(); actual != 3 {
+		t.Errorf("requestCount=%d, expected 3", actual)
+	}
+}
+
 var faults = map[string]struct {
 	respond  behavior
 	expected error

@@ -212,6 +212,10 @@ func (a *Attempt) Finish(now time.Time, result Result) {
 	}
 	if a.usefulBytes > 0 && result.Outcome != TimedOut {
 		// The server is up, and its copy may be damaged here. Those that failed earlier may have the rest.
+		j.interrupted = nil
+		if result.Outcome != Invalid {
+			j.interrupted = target
+		}
 		result.Outcome = Absent
 		j.reopenCandidates(target)
 		source.recordIncomplete(now, a.startedAt)

@@ -105,6 +105,8 @@ type Job struct {
 	candidates []*candidate
 	// cancelled holds the attempts that have ended and that the next Step reports.
 	running, cancelled []*Attempt
+	// interrupted, if set, cut a response short after verified bytes. It is the last candidate.
+	interrupted *candidate
 	// neededCount is the number of complete responses that are still missing.
 	neededCount int
 	// verifiedBytes is the length of the prefix that some attempt has verified.
