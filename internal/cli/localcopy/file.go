@@ -1,6 +1,6 @@
 // Package localcopy writes files of an archive to the local disk, and compares local files with it.
 //
-// Invariants: a file receives its final name only when every byte has been verified; no archive
+// Invariants: a file receives its final name only when every byte is verified and synced; no archive
 // path or symbolic link makes a write reach another path; nothing is deleted until every file is
 // downloaded; and an unpublished private key is never replaced or deleted.
 package localcopy
@@ -177,7 +177,7 @@ func (p *partialFile) commit(modified time.Time) error {
 	if err == nil && written.Size() != p.offset {
 		err = p.file.Truncate(p.offset)
 	}
-	err = errors.Join(err, p.file.Close())
+	err = errors.Join(err, syncFile(p.file), p.file.Close())
 	p.file = nil
 	if err != nil {
 		_ = p.directory.Remove(p.name) // err already reports the failure.
@@ -198,6 +198,15 @@ func (p *partialFile) commit(modified time.Time) error {
 		_ = p.directory.Rename(privateName, p.name) // A later run resumes from it.
 	}
 	return convertNotExist(err)
+}
+
+// syncFile succeeds on a file system that does not implement fsync.
+func syncFile(file *os.File) error {
+	err := file.Sync()
+	if errors.Is(err, syscall.EINVAL) || errors.Is(err, errors.ErrUnsupported) {
+		return nil
+	}
+	return err
 }
 
 // abandon closes the partial file, and removes it unless a later run can continue it.

@@ -53,7 +53,7 @@ func saveUntil(t *testing.T, directory *os.Root, writeCount int) error {
 }
 
 // FuzzInterruptedDownloadKeepsTheOldFileAndThenResumes stops a download at each write. Nothing is
-// synced, so after a power loss the partial file may hold any bytes.
+// synced yet, so after a power loss the partial file may hold any bytes.
 func FuzzInterruptedDownloadKeepsTheOldFileAndThenResumes(f *testing.F) {
 	const totalWriteCount = 10
 	for writeCount := range uint8(totalWriteCount) {
