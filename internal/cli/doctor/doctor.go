@@ -97,6 +97,9 @@ func checkNodeStatus(status node.ControlStatus) Result {
 
 func checkDisk(status node.ControlStatus) Result {
 	usage := fmt.Sprintf("%s used, %s available.", humanize.IBytes(uint64(status.Disk.UsedBytes)), humanize.IBytes(uint64(max(0, status.Disk.AvailableBytes))))
+	if status.AnchorError != "" {
+		return newResult("disk", Failed, "%s The server cannot write its anchor file, which detects an old data directory: %s. Give it write access.", usage, status.AnchorError)
+	}
 	if status.IsDraining {
 		return newResult("disk", Warning, "%s The server is draining and takes no new files. 'mirrormesh drain --cancel' ends that.", usage)
 	}

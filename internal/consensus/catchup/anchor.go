@@ -29,9 +29,9 @@ type AnchorStore struct {
 	isGenesisCurrent bool
 	current          atomic.Pointer[trustfile.Anchor]
 
-	// mutex serializes the writers of current, and guards hasSaveFailed.
-	mutex         sync.Mutex
-	hasSaveFailed bool
+	// mutex serializes the writers of current, and guards saveErr.
+	mutex   sync.Mutex
+	saveErr error
 }
 
 func newAnchorStore(path string, anchor trustfile.Anchor, logger *slog.Logger) *AnchorStore {
@@ -86,11 +86,18 @@ func (a *AnchorStore) save(ctx context.Context, checkpoint certificate.Checkpoin
 		return
 	}
 	err := anchor.Save(a.path)
-	if err != nil && !a.hasSaveFailed {
+	if err != nil && a.saveErr == nil {
 		a.logger.Error("cannot write the anchor file, which detects an old data directory; give the server write access to its directory",
 			"path", a.path, "error", err)
 	}
-	a.hasSaveFailed = err != nil
+	a.saveErr = err
+}
+
+// GetSaveError returns the result of the latest write of the anchor file.
+func (a *AnchorStore) GetSaveError() error {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.saveErr
 }
 
 // maintainAnchor saves the ledger's epoch once in each epoch interval. It saves at once a new

@@ -96,6 +96,27 @@ func TestEmptyLedgerImportsOnlyTheBranchOfItsAnchor(t *testing.T) {
 	}
 }
 
+func TestSaveErrorLastsUntilTheAnchorIsWritten(t *testing.T) {
+	t.Parallel()
+	path := filepath.Join(t.TempDir(), "anchor.json")
+	if err := os.Mkdir(path, 0o700); err != nil {
+		t.Fatal(err)
+	}
+	checkpoint := ledgertest.Open(t, membershiptest.New(1, 1)).Current().Checkpoint()
+	store := newAnchorStore(path, trustfile.Anchor{}, slog.New(slog.DiscardHandler))
+	store.save(t.Context(), checkpoint, nil)
+	if store.GetSaveError() == nil {
+		t.Error("GetSaveError = nil, although a directory has the anchor's path")
+	}
+	if err := os.Remove(path); err != nil {
+		t.Fatal(err)
+	}
+	store.save(t.Context(), checkpoint, nil)
+	if err := store.GetSaveError(); err != nil {
+		t.Errorf("GetSaveError = %v after a successful write", err)
+	}
+}
+
 func TestRequiredEpochFollowsTheAnchorFileAndTheArchiveFile(t *testing.T) {
 	t.Parallel()
 	founded := membershiptest.New(1, 1)

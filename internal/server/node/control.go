@@ -44,6 +44,8 @@ type ControlStatus struct {
 	IsFull             bool              `json:"full"`
 	IsDraining         bool              `json:"draining"`
 	AdoptDirectories   []string          `json:"adopt_directories"`
+	// AnchorError is empty unless the latest write of the anchor file failed.
+	AnchorError string `json:"anchor_error,omitempty"`
 }
 
 func (n *node) registerControlRoutes(routes *http.ServeMux) {
@@ -125,6 +127,9 @@ func (n *node) buildControlStatus(_ context.Context, s *Services) (any, error) {
 	result := ControlStatus{
 		Status: n.describeNodeStatus(), Epoch: s.Ledger.Current().Header.Epoch, ClockOffsetSeconds: s.Gossip.ClockOffset().Seconds(),
 		Disk: s.Holdings.Usage(), IsFull: s.Holdings.IsFull(), IsDraining: s.Holdings.IsDraining(), AdoptDirectories: s.storage.AdoptDirectories,
+	}
+	if err := n.anchor.GetSaveError(); err != nil {
+		result.AnchorError = err.Error()
 	}
 	if status := s.Auditor.Snapshot().Find(n.key.Public()); status != nil {
 		result.Cause, result.PassCount, result.AuditorCount = string(status.Cause), status.PassCount, status.AuditorCount
