@@ -126,18 +126,17 @@ func compareServers(ctx context.Context, s *settings, data *dataset) error {
 			{name: "redirect, then nginx", buildRead: buildRedirectedRead, files: local},
 		}},
 		{"http", startServer(hotCacheBytes, false), []*row{
-			{name: "mirrormesh verifying client, hot", buildRead: buildVerifiedRead, files: local},
-			{name: "mirrormesh gateway, hot", buildRead: gateway, files: local},
+			{name: "mirrormesh verifying client", buildRead: buildVerifiedRead, files: local, hasRanges: true},
+			{name: "mirrormesh gateway", buildRead: gateway, files: local, hasRanges: true},
+			{name: "mirrormesh gateway, cached", buildRead: gateway, files: remote},
 		}},
 		{"http", startServer(0, false), []*row{
-			{name: "mirrormesh verifying client, no cache", buildRead: buildVerifiedRead, files: local, hasRanges: true},
-			{name: "mirrormesh gateway, no cache", buildRead: gateway, files: local, hasRanges: true},
 			{name: "mirrormesh gateway, proxied, no cache", buildRead: gateway, files: remote},
 		}},
 		{"http", func() (*process, error) { return startCaddy(ctx, s, data, false) }, []*row{{name: "Caddy", buildRead: static, files: local}}},
 		{"http", startKubo, []*row{{name: "Kubo", buildRead: buildKuboRead, files: local}}},
 		{"https", func() (*process, error) { return startNginx(ctx, s, data, true) }, []*row{{name: "HTTPS nginx", buildRead: static, files: local}}},
-		{"https", startServer(hotCacheBytes, true), []*row{{name: "HTTPS mirrormesh gateway, hot", buildRead: gateway, files: local}}},
+		{"https", startServer(hotCacheBytes, true), []*row{{name: "HTTPS mirrormesh gateway", buildRead: gateway, files: local}}},
 		{"https", func() (*process, error) { return startCaddy(ctx, s, data, true) }, []*row{{name: "HTTPS Caddy", buildRead: static, files: local}}},
 	})
 }

@@ -8,12 +8,12 @@ import (
 
 // ratioTargets are the goals for the ratio of two rows' medians.
 var ratioTargets = []struct{ subject, peer, target string }{
-	{"mirrormesh verifying client, hot", "nginx", "1.0"},
-	{"mirrormesh verifying client, hot", "Caddy", "2"},
-	{"mirrormesh verifying client, hot", "Kubo", "8"},
-	{"mirrormesh verifying client, hot", "redirect, then nginx", "2 up to 64 KiB"},
-	{"mirrormesh gateway, hot", "nginx", "0.8"},
-	{"HTTPS mirrormesh gateway, hot", "HTTPS nginx", "none"},
+	{"mirrormesh verifying client", "nginx", "1.0"},
+	{"mirrormesh verifying client", "Caddy", "2"},
+	{"mirrormesh verifying client", "Kubo", "8"},
+	{"mirrormesh verifying client", "redirect, then nginx", "2 up to 64 KiB"},
+	{"mirrormesh gateway", "nginx", "0.8"},
+	{"HTTPS mirrormesh gateway", "HTTPS nginx", "none"},
 }
 
 func computeMedian(samples []float64) float64 {
