@@ -143,8 +143,14 @@ func (s *Socket) recordProgress() (backlogBytes int64) {
 		s.set.setSending(s, false)
 	}
 	s.hasWritten = false
-	if s.progress.ReceiverLimited > previous.ReceiverLimited {
+	return computeStandingBacklog(previous, s.progress)
+}
+
+// computeStandingBacklog returns the bytes that the path has kept waiting from one sample to the next.
+// A socket that delivers nothing, or waits for its receive window, shows nothing about the path's rate.
+func computeStandingBacklog(previous, current tcpsocket.Progress) int64 {
+	if current.AcknowledgedBytes == previous.AcknowledgedBytes || current.ReceiverLimited > previous.ReceiverLimited {
 		return 0
 	}
-	return s.progress.QueuedBytes
+	return min(previous.QueuedBytes, current.QueuedBytes)
 }

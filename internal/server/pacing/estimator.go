@@ -13,8 +13,9 @@ const (
 	pacingTolerance = 0.15
 	// These multiply the capacity: while the link's queue drains, afterwards, and for each further second.
 	drainGain, steadyGain, growthPerSecond = 0.5, 0.9, 1.1
-	// estimateLifetime ends an estimate that the link has not confirmed again.
-	estimateLifetime = 30 * time.Second
+	// A right estimate saturates a busy link again within confirmationTime. After that the rate
+	// doubles every second until estimateLifetime, which bounds the harm of a wrong one.
+	confirmationTime, estimateLifetime = 4 * time.Second, 12 * time.Second
 	// A first estimate needs confirmationCount saturated samples in a row. A burst of inbound bytes, or a
 	// pause of the process, looks like saturation for a shorter time.
 	confirmationCount = 4
@@ -26,7 +27,7 @@ const (
 type Sample struct {
 	// DeliveredBytesPerSecond counts the bytes that readers acknowledged.
 	DeliveredBytesPerSecond float64
-	// BacklogBytes is written and unacknowledged, apart from what waits for a reader's receive window.
+	// BacklogBytes was unacknowledged at both ends of the interval, on sockets that only their path limits.
 	BacklogBytes int64
 }
 
@@ -78,6 +79,6 @@ func (e *Estimator) Rate(now time.Time) int64 {
 	case e.isDraining:
 		return int64(e.capacity * drainGain)
 	default:
-		return int64(e.capacity * steadyGain * math.Pow(growthPerSecond, age.Seconds()))
+		return int64(e.capacity * steadyGain * math.Pow(growthPerSecond, min(age, confirmationTime).Seconds()) * math.Exp2(max(age-confirmationTime, 0).Seconds()))
 	}
 }
