@@ -1,5 +1,7 @@
 # Hedging before the first latency sample
 
+Superseded by [scheduler.md](scheduler.md).
+
 **Problem.** A new client hedges after 50 ms. On a slow link, a read of 8 segments requested each one several times.
 
 **Method.** 7 mock mirrors on loopback that wait before each response, one lookup with the same wait, and then an 8 MiB read by a new `Downloader`.

@@ -43,8 +43,9 @@ A cold `get` of one file takes 11 ms with 7 voters, and one of 1 GiB takes 0.57 
   so neither can leave a hole in that file. I took that to be enough, and it was not: see below.
 - All access goes through `os.Root`.
 
-Files are not synced: at the baseline figure of 5,000 durable files a second that alone would take 2 s. Repeating
-the command, or `verify`, finds what a power loss damaged.
+Files were not synced at first, for speed. A power loss could then leave wrong bytes under a final name, so each file is now synced before its rename.
+On a disk, the tree took 2,227 and 1,705 ms with that, against 501 and 576 ms for 3b09a2e, alternating. `rclone`, which does not sync, took 1,470 to 1,700 ms, and 940 to 1,090 tuned.
+Those versions differ in more than the sync. Not tried: one `syncfs` for each run of files, which would also wait for other programs' writes.
 
 ## Several runs for one output
 

@@ -1,5 +1,7 @@
 # Choosing a mirror, and when to ask a second one
 
+Superseded by [scheduler.md](scheduler.md).
+
 **Problem.** A paused server accepts a connection and never answers, and a cheat can trickle. With failover on errors
 only, each costs the whole stall timeout. Asking a second mirror early fixes that, and adds load.
 

@@ -1,5 +1,7 @@
 # Spreading a popular file
 
+Superseded by [scheduler.md](scheduler.md) and [piece-cache.md](piece-cache.md).
+
 **Problem.** Half of 20,000 reads/s on one file puts 7% of all reads, and 14% of that file's, on each of its 7 holders.
 The target is 5%.
 

@@ -1,5 +1,7 @@
 # Recovering from an outage of all servers
 
+Superseded by [scheduler.md](scheduler.md).
+
 **Problem.** After a 5 s power loss of all servers, load generators that were 65 to 80% busy kept failing reads for 15 to 65 s
 ([promise-check.md](promise-check.md)).
 

@@ -75,3 +75,19 @@ ranked just ahead of its equals. With both corrected, 19 are admitted in the fir
 `rawio` made socket calls, and reads of cached pages, without telling Go's scheduler. It saved CPU on an idle loopback mesh. But
 its test for cached pages did not rule out a wait. With a stored file linked into a paused `bindfs` mount, reads of it made 3b09a2e stop
 answering `/healthz`. Now only those reads wait. The linter forbids raw calls.
+
+## False estimates
+
+A soak on a machine with no idle CPU failed 17 reads in its first 8 minutes. Two holders of a small file had answered "retry after" 10 and 26 s, on loopback, where only the
+estimate can set a rate. On separate machines, a 2,000 Mbit/s server that had just been resumed refused plain readers, and delayed others by 14 s.
+
+Requiring four samples in a row had been the first patch for this. The fault was in the definition: any unacknowledged byte was a backlog, whether it had just been written
+or its reader was gone. With pings delayed by the CPU, the small demand was then taken for the capacity, and 10% a second needs 30 s to undo that.
+
+A backlog is now what a socket has queued in two samples in a row while it delivers. An estimate that the link does not confirm within 4 s doubles every second.
+The two were not measured apart. The burst above, with these servers and the final `get`:
+
+| Link buffer | Finished of 90 | Mean, longest | Audits not passed | Sent for 900 MB |
+|---|---|---|---|---|
+| 400 ms | 90 | 6.8 s, 18 s | 0 | 988 MB |
+| 20 ms | 90 | 6.5 s, 16 s | 0 | 991 MB, with 19% of the packets dropped |

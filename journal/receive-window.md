@@ -27,3 +27,18 @@ kernel grants the size. Where `net.core.rmem_max` is lower they leave the defaul
 slower on an idle one, and a reader's connections are mostly idle. Servers keep the system's choice.
 
 At an MTU of 1,500 the congestion window starts at 14 KB and is the tighter limit, so expect much less from this there.
+
+## The bytes of one round trip
+
+With open windows, every piece of a large read arrives at once. At quarter scale, on a seed whose 44 MiB file was 34% of the bytes, servers retransmitted 6 to 12%
+of their segments, and the warm p99 was 1,177 ms. Runs of 30 s on that seed, without cheats, one each:
+
+| A reader's admission window | p50; p99, ms | Sent for each byte delivered |
+|---|---|---|
+| 128 MiB | 46; 818 | 1.088 |
+| 12 MiB, with cold caches | 57; 797 | |
+| 6 MiB | 40; 633 | 1.042 |
+| 6 MiB, with a request's share lowered by its round trip | 39; 645 | 1.045 |
+| 4 MiB, likewise (chosen) | 37; 644 | 1.032 |
+
+A fixed 6 MiB would limit a reader 200 ms from its servers to 250 Mbit/s, which the weighting avoids.

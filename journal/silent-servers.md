@@ -1,5 +1,7 @@
 # Reading past silent servers
 
+Superseded by [scheduler.md](scheduler.md).
+
 **Problem.** A paused or partitioned server neither answers nor refuses. The [independent check](promise-check.md) found
 reads that timed out although a holder was reachable, a file on unlisted servers that nobody could read, and, in a later
 run, clients that stayed down for 40 to 60 s after a 5 s power loss of all servers.

@@ -1,0 +1,73 @@
+# One scheduler for all reads
+
+**Problem.** On the reference network, 3b09a2e had a warm p99 of 11 s. It chose holders without regard to distance or link rate, and had
+separate mechanisms for hedging, silent servers, outages and popular files, each with its own state and budget.
+[docs/design/reads.md](../docs/design/reads.md) describes the state machine that replaced them. The simulator runs the same code.
+
+**The limit** is one round trip of 20 ms plus the size at 1 Gbit/s: p50 22 ms, and p99 125 to 190 ms by seed.
+
+## Each part alone, in the simulator
+
+Quarter scale, with faults and cheats, the mean of 3 seeds. "Sent" is bytes sent for each byte delivered.
+
+| Removed | Warm p99, ms | Sent | Note |
+|---|---|---|---|
+| Nothing | 317 | 1.036 | |
+| Moving a slow transfer to another server | 3,638 | 1.012 | |
+| Caches (regional placement only) | 740 | 1.022 | 492 reads failed |
+| Regional placement (caches only) | 568 | 1.050 | |
+| Correcting the certified rate by observation | 371 | 1.032 | |
+| Splitting a read across servers | 338 | 1.059 | |
+| The load report in each response | 330 | 1.037 | |
+| Refusals when another server would be faster | 330 | 1.047 | |
+| Reading small files through a near cache | 319 | 1.035 | p99 up to 256 KiB rises from 163 to 177 ms |
+
+Later changes, each against the version before it:
+
+| Change | Effect | Kept |
+|---|---|---|
+| Probing the distance to every region after first contact | One-shot p99 from about 900 to 650 ms | Yes |
+| Charging a move to the hedge budget | p99 from 317 to 365 ms, sent from 1.036 to 1.013. Machines gained, since waste costs them more | Yes |
+| Reads above 32 MiB yield at the server | Steady p99 from 365 to 338 ms; beside a crowd from 651 to 365 ms | Yes |
+| Under overload, the first piece decides whether a read starts | Completed bytes from 69 to 72, of a capacity of 73 | Yes |
+| One refusal answers for the reader's other reads | Far fewer refused requests in an overload | Yes |
+| Preferring holders to caches | No gain | No |
+| Paying for retries from the budget | 10 and 9 failures after the loss of the fastest tenth | No |
+
+## On separate machines
+
+A tenth scale, seed 12, 90 s, one run each. Milliseconds, p50; p99. Rows add up, and the last one also had readers with more cores.
+
+| Version | Warm | One-shot | Sent |
+|---|---|---|---|
+| 3b09a2e | 229; 6,775, and 172 failed | 941; 4,714 | |
+| The peer | 125; 1,281, and 9 failed | 300; 2,178 | |
+| First scheduler | 50; 672 | 176; 1,665 | |
+| [Receive buffer](receive-window.md), and slow start in the prediction | 53; 562 | 124; 789 | 1.093 |
+| Charged moves, and bursts of 10 ms at the server | 49; 521 | | 1.075 |
+| Relayed lookups, large reads yield, confirmed capacity estimates (db9d55c) | 38; 457 | 86; 632 | 1.075 |
+
+A crowd on one 64 MiB file failed 1,392 other reads at first, then 2, then none. The first run at quarter scale gave 59; 1,177, which led to the
+[bound on bytes in one round trip](receive-window.md#the-bytes-of-one-round-trip). [docs/development/performance.md](../docs/development/performance.md) has the result.
+
+## What separates it from the limit
+
+- The simulator says 340 ms and the machines 545 to 638. The simulator has no packet loss, no CPU and no reader link that drops a burst.
+- The 2,000 Mbit/s servers average 60% of their links, and up to 92%, at the reference load. The 500 Mbit/s ones average 33%. At 1.5 times that
+  load they average 84 and 66%, and the p99 is 4.2 s; the simulator had 99.83% on time. Its event figures are too optimistic in the same way.
+- `oc` has two fast servers at quarter scale. In the run of seed 7202 its p99 was 778 ms and that of `eu` 388 ms. Its plain readers were the slowest reads.
+- About 2% of the reads come from another region, which is above the 99th percentile's share. That sets the small files' p99 near one long round trip.
+- Plain readers take turns in the stream lane, and 1.2% of new connections repeated their SYN. That the second explains their p99 is inferred.
+- The scheduler predicts links, not disks. With 150 operations a second and empty page caches, the fast servers used 42% of their links.
+
+Not tried: caching for cold files on mid-rate servers before the fast ones fill, and a disk term in the load report.
+
+## Price
+
+On loopback, a read costs the client 400 to 475 µs of CPU instead of 270 to 310. The profile is flat.
+
+## A rare failed read
+
+One run of the tests failed `TestReadsInALargeMesh`: all 40 servers failed, the only healthy one too. 8 copies on 3 cores for 25 s did not repeat it. Reading the code showed
+that a request cancelled just as its dial completed put the connection, which the cancellation then closed, into the pool. The next request to that server failed on it.
+A test reproduces that without timing. The failed run's message omitted the healthy server's error, so that this was its cause is inferred.
