@@ -167,7 +167,7 @@ func cloneDataDirectory(source, target string, objects []content.Object, indexes
 		}
 	}
 	for _, name := range names {
-		isMutable := filepath.Dir(name) == ledgerDirectory && filepath.Ext(name) != ".sst"
+		isMutable := filepath.Dir(name) == ledgerDirectory && filepath.Ext(name) != ".sst" && filepath.Ext(name) != ".blob"
 		if err := cloneFile(filepath.Join(source, name), filepath.Join(target, name), isMutable); err != nil {
 			return err
 		}
