@@ -81,6 +81,18 @@ from c1f4aa3 to b7e4272. The verdicts are model-labelled.
 | `RulesHoldInFormat2` expects `stale` for the retirement of a retired version | As strict. Both formats reject the change with one exact code, and format 1 still expects `invalid` |
 | Soak: the cache is bounded by `cache.size`, not by the growth of other files | Accepted. The old rule predates a cache on disk, and the other files keep their limits. The cache was at 6 of 256 MiB after 280 s, so the soak may never test that bound, and misses a slow leak in the cache directory |
 | Checker: 15 minutes to detect `outsource` | Accepted. It is that kind's specified target, and a new case shows that other kinds keep 10. As for them, the checker adds the deadline for the verdict to spread |
-| `omit-file` lies after two epoch intervals without a turn | Stricter for the soak, where the cheat now always lies. **Weaker** for `ACheatingVoterIsExcluded…/omit-file`: if the cheat, one of 5 voters, gets no turn in 12 s of continuous publishing, it passes with no forged proposal |
+| `omit-file` lies after two epoch intervals without a turn | Stricter for the soak, where the cheat now always lies. **Weaker** for `ACheatingVoterIsExcluded…/omit-file`: if the cheat, one of 5 voters, gets no turn in 12 s of continuous publishing, it passes with no forged proposal. Restored: the wait is now 2 minutes at any acceleration |
 | The promise tests need not exercise the overload rule | No older rule is exempt. The rule is new, and CI runs it only on synthetic records |
 | Soak: a deletion accounts for no content | Stricter: one ID fewer may remain on disk |
+
+## Third review
+
+A reviewer read a335216 to 82d3858.
+
+| Finding | Result |
+|---|---|
+| `TestPiecesAreSplitByRate` had wider bounds, to fit the smaller window | Restored |
+| The doubling of an unconfirmed estimate had no test | Added |
+| A busy server delayed the retry of an interrupted holder | Fixed |
+| A stalled anchor write blocked `doctor`, and a failed one was not repeated until the next epoch | Fixed |
+| Each interrupted response lets a job ask a server that sent wrong bytes again | Kept. Its copy may be damaged in one group only, and every byte is verified |

@@ -29,9 +29,10 @@ type AnchorStore struct {
 	isGenesisCurrent bool
 	current          atomic.Pointer[trustfile.Anchor]
 
-	// mutex serializes the writers of current, and guards saveErr.
-	mutex   sync.Mutex
-	saveErr error
+	// saveErr is nil before the first write.
+	saveErr atomic.Pointer[error]
+	// mutex serializes the writers of current and saveErr.
+	mutex sync.Mutex
 }
 
 func newAnchorStore(path string, anchor trustfile.Anchor, logger *slog.Logger) *AnchorStore {
@@ -86,18 +87,19 @@ func (a *AnchorStore) save(ctx context.Context, checkpoint certificate.Checkpoin
 		return
 	}
 	err := anchor.Save(a.path)
-	if err != nil && a.saveErr == nil {
+	if err != nil && a.GetSaveError() == nil {
 		a.logger.Error("cannot write the anchor file, which detects an old data directory; give the server write access to its directory",
 			"path", a.path, "error", err)
 	}
-	a.saveErr = err
+	a.saveErr.Store(&err)
 }
 
 // GetSaveError returns the result of the latest write of the anchor file.
 func (a *AnchorStore) GetSaveError() error {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	return a.saveErr
+	if err := a.saveErr.Load(); err != nil {
+		return *err
+	}
+	return nil
 }
 
 // maintainAnchor saves the ledger's epoch once in each epoch interval. It saves at once a new
@@ -112,7 +114,7 @@ func (s *Service) maintainAnchor(ctx context.Context) {
 		if header, saved := state.Header, anchor.Checkpoint.Header; header.Epoch >= max(1, saved.Epoch) {
 			isDue := header.MembershipRoot != saved.MembershipRoot || len(state.Voters) == 1 || time.Since(savedAt) >= policy.EpochInterval
 			addresses := s.listPeerAddresses(state)
-			if (isDue && header.Epoch > saved.Epoch) || !maps.Equal(addresses, anchor.PeerAddresses) {
+			if (isDue && header.Epoch > saved.Epoch) || !maps.Equal(addresses, anchor.PeerAddresses) || s.anchor.GetSaveError() != nil {
 				s.anchor.save(ctx, state.Checkpoint(), addresses)
 				savedAt = time.Now()
 			}

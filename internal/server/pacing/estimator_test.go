@@ -64,6 +64,19 @@ func TestEstimateExpires(t *testing.T) {
 	}
 }
 
+func TestUnconfirmedEstimateRisesQuickly(t *testing.T) {
+	var estimator Estimator
+	now := time.Unix(1000, 0)
+	for range confirmationCount {
+		estimator.Observe(now, Sample{DeliveredBytesPerSecond: 1e6}, true)
+	}
+	estimator.Observe(now, Sample{}, false)
+	early, late := estimator.Rate(now.Add(3*time.Second)), estimator.Rate(now.Add(8*time.Second))
+	if early > 1.5e6 || late < 20e6 {
+		t.Errorf("Rate = %d after 3 s and %d after 8 s, expected at most 1.5 and at least 20 times the capacity", early, late)
+	}
+}
+
 func TestBriefSaturationSetsNoRate(t *testing.T) {
 	var estimator Estimator
 	now := time.Unix(1000, 0)

@@ -59,8 +59,8 @@ func splitProposals(c *cheat) {
 func omitSavedFiles(c *cheat) {
 	var first atomic.Pointer[certificate.Header]
 	var hasProposed atomic.Bool
-	var forgedHashes sync.Map // Genuine header hash -> forged header hash.
-	proposalDeadline := time.Now().Add(2 * c.policy.EpochInterval)
+	var forgedHashes sync.Map                           // Genuine header hash -> forged header hash.
+	proposalDeadline := time.Now().Add(2 * time.Minute) // Not accelerated, so a short test needs a forged proposal.
 	c.editStatement = func(statement *attestation.Statement) {
 		first.CompareAndSwap(nil, &c.getLedgerState().Header)
 		if hasProposed.Load() || time.Now().After(proposalDeadline) {

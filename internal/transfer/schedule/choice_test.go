@@ -11,13 +11,14 @@ import (
 func TestPiecesAreSplitByRate(t *testing.T) {
 	f, mirrors := newFixture(), newMirrors("eu", 2)
 	mirrors[0].LinkMbit, mirrors[1].LinkMbit = 300, 100
+	f.link.recentBytes = 32 * PieceSize / windowShare
 	counts := map[string]int{}
-	for range 8 {
+	for range 16 {
 		_, step := f.startJob(newPieceTask(PieceSize), mirrors)
 		counts[step.Start[0].Mirror.URL]++
 	}
-	if actual := counts[mirrors[0].URL]; actual < 5 || actual > 7 {
-		t.Errorf("the mirror with three quarters of the rate got %d of 8 pieces", actual)
+	if actual := counts[mirrors[0].URL]; actual < 11 || actual > 13 {
+		t.Errorf("the mirror with three quarters of the rate got %d of 16 pieces", actual)
 	}
 }
 

@@ -141,12 +141,12 @@ func (j *Job) handleNoCandidate(now time.Time, outlook *forecast, step *Step) {
 		if isSilent || len(j.running)+j.locatingCount == 0 {
 			j.joinSearch(now, step)
 		}
-	case pendingCount+len(j.running)+j.locatingCount > 0:
+	case len(j.running)+j.locatingCount > 0:
 	case j.interrupted != nil:
 		j.interrupted.isExhausted = false
 		j.setSearchState(j.interrupted, unasked)
 		j.interrupted, step.WakeAt = nil, now
-	default:
+	case pendingCount == 0:
 		step.State = Exhausted
 		if lastBusy != nil && !j.task.Read.hasBegun {
 			j.task.Read.refusal = &Failure{*lastBusy.mirror, lastBusy.err}
