@@ -55,7 +55,7 @@ func splitProposals(c *cheat) {
 
 // omitSavedFiles keeps presenting the first manifest that the cheat saw, as if later saves had not
 // happened. Its attestations lie after it has proposed, so that the proposal is tested first, or after
-// two epoch intervals without a turn.
+// two minutes without a turn.
 func omitSavedFiles(c *cheat) {
 	var first atomic.Pointer[certificate.Header]
 	var hasProposed atomic.Bool
