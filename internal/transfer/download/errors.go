@@ -94,7 +94,7 @@ func formatFailures(failures []Failure, limitError error) string {
 	}
 	if omittedCount := len(failures) - len(causes); omittedCount > 0 {
 		causes = append(causes, fmt.Sprintf("%d more mirrors failed", omittedCount))
-	} else if len(causes) == 0 {
+	} else if len(causes) == 0 && limitError == nil {
 		causes = append(causes, "no mirror is known")
 	}
 	if limitError != nil {
