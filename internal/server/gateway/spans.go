@@ -83,6 +83,7 @@ func (g *Gateway) sendLocalSpan(r *request, response spanResponse) error {
 		return errNotHeld
 	}
 	defer func() { _ = local.Close() }() // It is read-only.
+	local.Prefetch(span)
 	proof, err := content.AppendProof(nil, local.Tree(), object.Size, span)
 	if err != nil {
 		_ = g.reportDamage(object.ID, err)

@@ -1,0 +1,8 @@
+//go:build !linux
+
+package objectstore
+
+import "github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+
+// Prefetch does nothing on this system.
+func (r *Reader) Prefetch(content.Span) {}
