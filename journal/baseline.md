@@ -173,3 +173,23 @@ excluded an honest server. Each run excluded 1 of the 3 cheats by its end.
 - The median p99 is lower by a factor of 2.4, and server CPU per read by 2.6. Every baseline run had more steal time than
   every run of the later commit, so the latency ratio may overstate the gain.
 - Idle memory is 14 MB higher, outside the baseline's range. Save p99 and idle peer traffic are inside its range.
+
+## 3b09a2e against the scheduler
+
+60 servers on loopback at 20,000 reads/s, alternating. No read failed. [scheduler.md](scheduler.md) has the one comparison on separate machines, which was not alternated.
+
+| Candidate | 3b09a2e: p99, ms | Candidate: p99, ms | CPU for a read, server + client, µs |
+|---|---|---|---|
+| d026dfe | 3.30, 3.10, 3.57 | 4.15, 4.92, 4.33 | From 190-200 + 268-288 to 355-396 + 446-475 |
+| 2eb6561, with runs of 10 s | 8.81, 3.14, 1,162 | 14.34, 6.07, no result | From 189-225 + 289-308 to 395-399 + 402-464, in the first two pairs |
+
+In the last pair the vCPUs waited 600 to 750 s for the host, and both runs reached their time limit. Their `get -r` took 2.5 and 3.8 s.
+
+| Reads per server CPU-second, first two pairs | 4 KiB | 64 KiB | 1 MiB |
+|---|---|---|---|
+| Verifying, 3b09a2e | 46,883, 36,925 | 25,272, 22,237 | 4,362, 4,255 |
+| Verifying, 2eb6561 | 21,735, 12,489 | 11,546, 7,223 | 3,402, 2,038 |
+| Plain, 3b09a2e | 40,597, 40,368 | 20,974, 23,316 | 4,859, 5,412 |
+| Plain, 2eb6561 | 17,483 | 7,737 | 1,130 |
+
+That is the price of removing the memory copies, the open descriptors and the raw system calls ([piece-cache.md](piece-cache.md), [pacing.md](pacing.md)).

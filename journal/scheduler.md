@@ -71,3 +71,11 @@ On loopback, a read costs the client 400 to 475 µs of CPU instead of 270 to 310
 One run of the tests failed `TestReadsInALargeMesh`: all 40 servers failed, the only healthy one too. 8 copies on 3 cores for 25 s did not repeat it. Reading the code showed
 that a request cancelled just as its dial completed put the connection, which the cancellation then closed, into the pool. The next request to that server failed on it.
 A test reproduces that without timing. The failed run's message omitted the healthy server's error, so that this was its cause is inferred.
+
+## Quarter and full scale
+
+The runs on 150 servers used a335216, one after another on one mesh. They precede the [fix of false estimates](pacing.md#false-estimates), which probably caused
+the 30 and 24 refusals of plain readers before the events of two runs. The run on 600 servers used 82d3858.
+
+Its set-up failed on the 5 machines of the Sybils: the harness copied the ledger's blob files for each of 140 servers, which filled the disks. The run went ahead with the
+Sybils admitted and down. The harness now links those files, which is untested at that size. The peer's run had not reported when the machines were returned.
