@@ -440,3 +440,17 @@ So the record does not replace the tests of the lease itself.
 - The rule on redirects judges the server's state, and not whether it is alive or near.
 - Purges and `/v1/challenge` are not recorded.
 - Outside an overload, an honest server may be unverified for 11 minutes before a rule fails, which is longer than a wide-area run. These runs missed the defect that ecf7352 fixes, in which auditors failed honest holders of a replaced file.
+
+## The fourth check, on the reference network
+
+60 servers on 77 machines, grown from `init`, with 2,000 published files. The checker's author planned the runs, and the scheduler's author ran them.
+
+| Run | Commit | Faults | Result |
+|---|---|---|---|
+| 9101 | 82d3858 | `eu` cut off for 35 s, `asia` for 55 s, then a power loss of every server | No violation. No read failed in the partitions. 2,147 saved versions were read at the end |
+| 9102 | 1e6c79b | Demand of 137% of the links for 60 s | **"Reads succeed" was violated 5 times**, by immediate 503s to plain readers. No other violation |
+| 9103 | 1e6c79b | 10% offline, 3 cheats, the founder's disk replaced | No violation and no failed read. Exclusion took at most 1.7 s after the evidence |
+
+An overloaded server is meant to refuse, so that rule and the design disagree. An exemption would weaken the rule, and it is unchanged. A replacement could require
+a refusal to be fast, to carry a time to retry, and to fall inside a declared overload. P4 was exercised only in [the soak](soak.md#with-the-scheduler).
+The prefetch of 82e3015 came later, and has one recorded run of 30 s, with no violation.

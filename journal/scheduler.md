@@ -79,3 +79,19 @@ the 30 and 24 refusals of plain readers before the events of two runs. The run o
 
 Its set-up failed on the 5 machines of the Sybils: the harness copied the ledger's blob files for each of 140 servers, which filled the disks. The run went ahead with the
 Sybils admitted and down. The harness now links those files, which is untested at that size. The peer's run had not reported when the machines were returned.
+
+## Slow disks
+
+At quarter scale, 150 operations a second and empty page caches gave 380; 10,911 ms, with 74 failed reads. That was the worst variant. `sendfile` leaves the disk
+reads to the kernel's read-ahead, which starts small. `POSIX_FADV_WILLNEED` now requests the whole span first. A tenth scale, 25 s, no faults, one run each in this order:
+
+| | Warm | First 10 s: completed, of 49% offered | Honest servers unverified at once |
+|---|---|---|---|
+| Without | 140; 6,407 | 23% | 10 |
+| With | 60; 2,669 | 43% | 2 |
+
+## Ordinary packets
+
+At an MTU of 1,500 over HTTPS and 5% of the links, the warm p99 was 2,033 ms and the peer's 949 ms. It fell from 2,257 to 1,230 ms over the 30 s, for all readers together.
+The 50 Mbit/s servers used 18% of their links and up to 68%, and the 500 Mbit/s ones 3%. A guess, not tested: rates measured during slow start make fast servers look slow.
+Nothing was tried. It is the largest gap on a real network.

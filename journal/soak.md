@@ -114,3 +114,18 @@ The tmpfs, both priorities, the end of an outage and two changes of rules were r
 In derived mode the checker infers "offline" from the silence of a server's planned URL. If a second process with that key takes over at another URL, the key is
 rightly verified, and the checker reports a violation. The soak declares its faults and has no such key, so this stays open. The proposal: the observers already fetch each server's
 `public_url`. Record it when it differs from the plan, poll that URL too, and count a key as offline only if all of its URLs are silent. That keeps the rule as strict, whereas an exemption for the key would not.
+
+## With the scheduler
+
+Seed 9104, 306 servers, 32 vCPUs. Neither run lasted the hour, and both failed. Builds and tests ran beside both at times, and a profile of 10 s beside the second.
+
+| Commit | Length | Result |
+|---|---|---|
+| a335216 | Stopped after 18 minutes | 17 reads were refused or failed in the first partition, by [false capacity estimates](pacing.md#false-estimates) |
+| 82d3858 | 26 minutes | No wrong answer in 31 million reads. P1 to P6 and the resource limits were kept. Two rules failed, below |
+
+- 8,143 reads failed between minutes 4 and 6, in the first partition. The one that the log shows was a timeout. The median was 12 ms instead of 0.7, so the machine
+  was probably out of CPU: a read costs it about 1.7 times what it did. That the first run had fewer failures there is unexplained, so the fix may have contributed.
+  A later profile of 40 servers was flat, apart from 17% for `/v1/status`.
+- I2: both `outsource` cheats were verified in about 71% of the views, after 20 and 22 minutes of cheating. Partitions filled about half of that time. The cause was not investigated.
+  No honest server was failed for its conduct, in 96 server-hours.
