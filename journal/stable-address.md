@@ -34,3 +34,16 @@ Two cores, 10 servers, 10,000 files drawn uniformly, plain HTTP on loopback. The
 | wrk with `Connection: close`, which goes through net/http | 11,000 | |
 
 TLS handshakes and a mesh of 600 servers were not measured.
+
+## Each interface on the emulated reference network
+
+60 idle servers, a reader in `eu`, a new process for each read. Medians of 5 files in ms, with the interfaces in rotating order. All returned the same bytes.
+
+| | 40 to 56 KB | 20 to 66 MB |
+|---|---|---|
+| `get` | 164 | 416 |
+| curl from a fast mirror | 58 | 456 |
+| curl through the redirector | 82 | 459 |
+| rclone over S3 from that mirror | 378 | 694 |
+
+One redirected read of 34 MB took 6.0 s, which fits a mirror with 50 Mbit/s. That is the worst gap, and it is open.
