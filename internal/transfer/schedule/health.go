@@ -16,6 +16,11 @@ const (
 	distrustDuration = 10 * time.Minute
 )
 
+// isHealthy reports whether the server is neither down nor distrusted.
+func (s *server) isHealthy(now time.Time) bool {
+	return !s.isDown() && !now.Before(s.distrustedUntil)
+}
+
 // markDown stops requests to the server until a response or a probe shows that it is back.
 // Requests that fail together count once.
 func (s *server) markDown(now time.Time, cause error) {

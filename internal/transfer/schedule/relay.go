@@ -10,7 +10,7 @@ import (
 func (s *Scheduler) FindRelay(now time.Time, key content.ID) *Mirror {
 	for cache := range RankCaches(s.spreads.caches[s.Region()], key, 0) {
 		source := s.findServer(cache)
-		if !s.isBlocked(cache) && !source.isDown() && !now.Before(source.distrustedUntil) {
+		if !s.isBlocked(cache) && source.isHealthy(now) {
 			return cache
 		}
 	}

@@ -127,7 +127,7 @@ func (j *Job) addCaches(now time.Time) {
 			j.candidates = append(j.candidates, &candidate{mirror: cache, server: source, tier: verifiedTier})
 		}
 		j.candidates[index].isCache = true
-		if !source.isDown() && !now.Before(source.distrustedUntil) {
+		if source.isHealthy(now) {
 			usableCount++
 		}
 	}
@@ -143,7 +143,7 @@ func (j *Job) findCopyCount(now time.Time, region string) int {
 		return 0
 	}
 	for _, next := range j.candidates {
-		isUsable := !next.isExhausted && !next.isRunning && !next.server.isDown() && !now.Before(next.server.distrustedUntil)
+		isUsable := !next.isExhausted && !next.isRunning && next.server.isHealthy(now)
 		if isUsable && next.tier <= verifiedTier && next.server.region.name == region {
 			return 0
 		}
