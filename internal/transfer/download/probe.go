@@ -8,7 +8,6 @@ import (
 	"io"
 	"net/http"
 	"net/url"
-	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
@@ -60,7 +59,7 @@ func (d *Downloader) probe(ctx context.Context, key *signing.PrivateKey, mirror 
 // probeObject returns a response to release, with an error too.
 func (d *Downloader) probeObject(ctx context.Context, key *signing.PrivateKey, mirror Mirror, query ObjectQuery) (*spanResponse, error) {
 	// With these parameters, the request cannot be told from a reader's.
-	query.MaxWait = time.Second
+	query.MaxWait = schedule.MaxNewReadWait
 	d.UseScheduler(func(scheduler *schedule.Scheduler) { query.Region = scheduler.Region() })
 	single := &spanResponse{call: &Call{Mirror: &mirror, downloader: d}, query: query}
 	if d.isBlocked(mirror) {

@@ -91,7 +91,7 @@ func (a *Attempt) computeTransferDeadline(now time.Time) time.Time {
 		timeout = max(timeout, minAnswerTime)
 	}
 	// Smaller responses that arrive later prolong the announced wait.
-	wait := min(a.load.Wait, cmp.Or(a.MaxWait, maxNewReadWait)) * 3 / 2
+	wait := min(a.load.Wait, cmp.Or(a.MaxWait, MaxNewReadWait)) * 3 / 2
 	deadline := a.respondedAt.Add(max(a.transferTime, a.server.predictSlowStart(a.receivedBytes, smallestWindowBytes)) + wait + timeout)
 	if !now.Before(deadline) && a.isLimitedByLink(now) {
 		return maxTime(deadline, a.progressAt.Add(timeout))

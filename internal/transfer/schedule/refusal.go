@@ -5,8 +5,8 @@ import "time"
 const (
 	// selectiveAttemptCount requests of a job let a server refuse if another would be faster.
 	selectiveAttemptCount = 3
-	// maxNewReadWait is the longest wait at a server that a read accepts before it has begun.
-	maxNewReadWait = time.Second
+	// MaxNewReadWait is the longest wait at a server that a read accepts before it has begun.
+	MaxNewReadWait = time.Second
 	// overloadLifetime is how long a job that found all its servers busy affects new reads.
 	overloadLifetime = time.Second
 	// These bound a job's wait for a server that is starting, for one at its operator's cap, and for
@@ -35,11 +35,11 @@ func (r *refusal) appliesTo(now time.Time, job *Job) bool {
 // for the server's own limit.
 func (j *Job) computeMaxWait(now time.Time, chosen, alternative choice) (limit time.Duration) {
 	if !j.task.Read.hasBegun {
-		limit = maxNewReadWait + now.Sub(j.admittedAt)/8
+		limit = MaxNewReadWait + now.Sub(j.admittedAt)/8
 	}
 	isSelective := alternative.candidate != nil && alternative.tier == chosen.tier &&
 		j.attemptCount <= selectiveAttemptCount && !chosen.candidate.isBusy
-	if wait := alternative.finishTime + minPollInterval; isSelective && wait < maxNewReadWait {
+	if wait := alternative.finishTime + minPollInterval; isSelective && wait < MaxNewReadWait {
 		return wait
 	}
 	return limit
@@ -48,8 +48,8 @@ func (j *Job) computeMaxWait(now time.Time, chosen, alternative choice) (limit t
 // recordBusy takes a refusal because of load. If only the job's alternative caused it, the server may still be the best one.
 func (a *Attempt) recordBusy(now time.Time, result Result) {
 	j := a.job
-	isSelective := !j.isLookup() && a.MaxWait > 0 && a.MaxWait < maxNewReadWait
-	if isSelective && (a.load.Wait < maxNewReadWait || j.task.Read.hasBegun) {
+	isSelective := !j.isLookup() && a.MaxWait > 0 && a.MaxWait < MaxNewReadWait
+	if isSelective && (a.load.Wait < MaxNewReadWait || j.task.Read.hasBegun) {
 		a.candidate.isBusy, a.candidate.isExhausted = true, false
 		return
 	}
