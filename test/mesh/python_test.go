@@ -59,7 +59,9 @@ func TestPythonReadsVerifiedBytesOrRaises(t *testing.T) {
 	}
 	runPython("-m", "unittest", "test_faults.LostChunkTest")
 
-	mesh.require(mesh.SetByzantine("wrong-bytes", mesh.selectNames(1, 2, 3)...))
+	// These sign no wrong bytes. Otherwise all servers would be excluded within seconds, and no read would reach one.
+	mesh.require(mesh.SetByzantine("wrong-bytes-readers", mesh.selectNames(1, 2, 3)...))
+	mesh.require(testnet.WaitUntilReady(mesh.newContext(), mesh.selectServers(1, 2, 3)))
 	runPython("-m", "unittest", "test_faults.WrongBytesTest")
 
 	mesh.require(mesh.Kill(mesh.selectNames(0, 1, 2, 3)...))
