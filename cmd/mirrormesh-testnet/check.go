@@ -3,7 +3,6 @@ package main
 import (
 	"fmt"
 	"os"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -41,10 +40,7 @@ func newCheckCommand() *cobra.Command {
 			return err
 		}
 		printResult(command, *printJSON, report)
-		if violated := report.ListViolated(); len(violated) > 0 {
-			return fmt.Errorf("violated: %s", strings.Join(violated, "; "))
-		}
-		return nil
+		return report.Err()
 	}
 	return command
 }

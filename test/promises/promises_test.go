@@ -92,8 +92,8 @@ func (r recording) stopAndCheck(t *testing.T) history.Record {
 	report, err := history.Check([]history.Record{record}, nil)
 	requireSuccess(t, err)
 	t.Logf("%s\n%s", r.path, report)
-	if violated := report.ListViolated(); len(violated) > 0 {
-		t.Errorf("violated promises: %q", violated)
+	if err := report.Err(); err != nil {
+		t.Error(err)
 	}
 	// Loopback has no link to overload. `wide-area run --event burst --record` exercises that promise.
 	unexercised := slices.DeleteFunc(report.ListUnexercised(), func(name string) bool { return name == history.PromiseOverload })

@@ -162,7 +162,7 @@ func (c *checker) checkRead(event *Event, f *file) {
 		c.reportViolation(PromiseNoOlderEpoch, event, "%s went from epoch %d to %d", source, read.EpochBefore, read.EpochAfter)
 	}
 	if read.IsFinal {
-		c.checkFinalRead(event)
+		c.checkFinalRead(event, f)
 	}
 	acknowledged := f.countWrites(func(write *Event) bool { return write.Write.Epoch != 0 && write.End < event.Start })
 	if read.Outcome != OutcomeNotFound && f.isLive(acknowledged) && c.mustConfirmMiss(event, f.writes[acknowledged-1]) {
@@ -237,7 +237,10 @@ func (c *checker) findShownEpoch(server int, event *Event) uint64 {
 
 // checkFinalRead checks that a saved file survived. An error is undecided while an honest server,
 // which may hold the only copy, is absent from the last sweeps.
-func (c *checker) checkFinalRead(event *Event) {
+func (c *checker) checkFinalRead(event *Event, f *file) {
+	if event.Read.Outcome == OutcomeNotFound && event.Read.Version == 0 && f.isDeleted(len(f.writes)) {
+		return // An unacknowledged deletion has taken effect. Another final read names the version by its epoch.
+	}
 	if event.Read.Outcome == OutcomeOK || event.Read.Outcome == OutcomeRetired { // checkRead matches both with the writes.
 		c.report.addCase(PromiseDurable)
 		return

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -108,6 +109,15 @@ func (r *Report) addViolation(promise, description string) {
 // ListViolated returns the promises that the record breaks.
 func (r *Report) ListViolated() []string {
 	return slices.DeleteFunc(slices.Clone(promiseNames), func(name string) bool { return r.Verdicts[name].ViolationCount == 0 })
+}
+
+// Err returns nil, or an error with one line for each violated promise that holds its first example.
+func (r *Report) Err() error {
+	var errs []error
+	for _, name := range r.ListViolated() {
+		errs = append(errs, fmt.Errorf("violated: %s, violationCount=%d: %s", name, r.Verdicts[name].ViolationCount, r.Verdicts[name].Examples[0]))
+	}
+	return errors.Join(errs...)
 }
 
 // ListUnexercised returns the promises for which the record holds no case.

@@ -57,6 +57,14 @@ type catalog struct {
 	mutex          sync.RWMutex
 	versions       []version
 	permanentCount int
+	// unacknowledgedPaths have a write that the end of the record interrupted. It may still take effect.
+	unacknowledgedPaths []string
+}
+
+func (c *catalog) addUnacknowledged(path string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.unacknowledgedPaths = append(c.unacknowledgedPaths, path)
 }
 
 func (c *catalog) addVersions(versions []version) {
@@ -74,20 +82,19 @@ func (c *catalog) listPermanent() []version {
 	return c.versions[:c.permanentCount]
 }
 
-// listFinalReads returns a read of each live path, and one by epoch of every other version with content.
+// listFinalReads returns a read of each live path, and one by epoch of every version that has or may have a successor.
 func (c *catalog) listFinalReads() (reads []history.Read) {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
 	hasSuccessor := map[string]bool{}
 	for _, file := range slices.Backward(c.versions) {
-		read := history.Read{Path: file.path, IsFinal: true}
-		if hasSuccessor[file.path] {
-			read.Epoch, read.Version = file.epoch, file.number
+		if file.hasContent() && !hasSuccessor[file.path] {
+			reads = append(reads, history.Read{Path: file.path, IsFinal: true})
+		}
+		if file.hasContent() && (hasSuccessor[file.path] || slices.Contains(c.unacknowledgedPaths, file.path)) {
+			reads = append(reads, history.Read{Path: file.path, Epoch: file.epoch, Version: file.number, IsFinal: true})
 		}
 		hasSuccessor[file.path] = true
-		if file.hasContent() {
-			reads = append(reads, read)
-		}
 	}
 	return reads
 }
@@ -212,6 +219,8 @@ func (r *recorder) writeVersions(ctx context.Context, key client.Key, versions [
 		if len(result.Files) == 1 && rand.IntN(certificateInterval) == 0 {
 			write.CertifiedDigest = r.verifyCertificate(ctx, result.Files)
 		}
+	} else {
+		r.files.addUnacknowledged(write.Path)
 	}
 	for _, file := range versions {
 		write.Path, write.Version, write.Size = file.path, file.number, file.getSize()
