@@ -75,6 +75,8 @@ type Client struct {
 	members    atomic.Pointer[membership.Membership]
 	refresher  refresher
 	locator    locator
+	// readLookups has one element for each lookup of a read that awaits its first answer.
+	readLookups chan struct{}
 	// falseClaims holds the time of each mirror's last false claim that a path had changed.
 	falseClaims sync.Map
 
@@ -106,7 +108,7 @@ func New(archive *Archive, options Options) (*Client, error) {
 		archiveID: archive.file.ArchiveID, genesis: archive.file.Genesis,
 		httpClient: newHTTPClient(options),
 		epochs:     newEpochTracker(archive.file.ArchiveID, archive.file.Checkpoint, options.StateDirectory),
-		pages:      newPageCache(options.CacheBytes),
+		pages:      newPageCache(options.CacheBytes), readLookups: make(chan struct{}, maxReadLookupCount),
 	}
 	c.members.Store(c.genesis.Members)
 	c.downloader = download.New(download.Options{

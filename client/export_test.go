@@ -22,3 +22,6 @@ func (c *Client) ListSearchedServers(ctx context.Context, id Hash) []Mirror {
 
 // RefreshHolderMap runs the refresh that reads otherwise start in the background.
 func (c *Client) RefreshHolderMap(ctx context.Context) { c.refreshHolderMap(ctx) }
+
+// MaxReadLookupCount is the limit on the concurrent lookups of reads.
+const MaxReadLookupCount = maxReadLookupCount

@@ -30,6 +30,15 @@ type locator struct {
 // FindCandidates returns the mirrors that one server names now. Unlike the holder map, they
 // include unverified servers and those that placement ranks.
 func (l *locator) FindCandidates(ctx context.Context, object content.Object) []Mirror {
+	hadHolderMap := l.client.holders.Load() != nil
+	release, err := l.client.acquireLookupSlot(ctx)
+	if err != nil {
+		return nil
+	}
+	defer release()
+	if mirrors := l.client.findCachedMirrors(object.ID); !hadHolderMap && len(mirrors) > 0 {
+		return mirrors // The first map arrived during the wait.
+	}
 	query := newLookupQuery(target{digest: protocol.Digest{Hash: object.ID}}, 0)
 	pending := l.client.prepareQuery(query, l.client.checkpoint(), nil)
 	// The nearest server may be the one whose list has just failed.

@@ -1,10 +1,13 @@
 package client_test
 
 import (
+	"io"
 	"net/http"
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
@@ -29,5 +32,34 @@ func TestColdReadOnASlowLinkDoesNotHedgeEachSegment(t *testing.T) {
 	// A busy machine may delay each segment enough for one hedge.
 	if actual := requestCount.Load(); actual > 2*segmentCount {
 		t.Errorf("requestCount=%d for segmentCount=%d, expected at most %d", actual, segmentCount, 2*segmentCount)
+	}
+}
+
+func TestBacklogOfColdReadsSendsABoundedNumberOfLookups(t *testing.T) {
+	t.Parallel()
+	const readCount, path = 4 * client.MaxReadLookupCount, "tree/000/file-00000"
+	mesh := apitest.Start(t, 1)
+	mesh.Publish(generateFiles("tree", 1000))
+	reader := openReader(t, mesh, client.Options{})
+	reader.DisableReadHedging()
+	warmUp(t, mesh, reader, "tree/009/file-00999")
+	setFaults(mesh.Servers, func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+		if apitest.IsObjectRequest(request) || wakeup.Sleep(request.Context(), 500*time.Millisecond) == nil {
+			honest.ServeHTTP(writer, request)
+		}
+	})
+	var reads errgroup.Group
+	for range readCount {
+		reads.Go(func() error {
+			_, err := reader.Read(t.Context(), path, client.ReadOptions{}, io.Discard)
+			return err
+		})
+	}
+	if err := reads.Wait(); err != nil {
+		t.Fatal(err)
+	}
+	// The margin is for the holder map, and for reads that ask for further mirrors on a busy machine.
+	if actual := mesh.QueryCount.Load(); actual > 2*client.MaxReadLookupCount {
+		t.Errorf("queryCount=%d for readCount=%d, expected at most %d", actual, readCount, 2*client.MaxReadLookupCount)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
@@ -11,6 +12,10 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
+
+// maxReadLookupCount bounds the concurrent lookups of one client's reads. Further reads wait, and often find their
+// pages cached by then. Without a bound, slow answers make a cold client send one lookup for every read.
+const maxReadLookupCount = 128
 
 // File is one version of a path, as the certified manifest describes it.
 type File struct {
@@ -96,19 +101,47 @@ func (c *Client) resolveLocally(target target) (resolution, bool) {
 
 // resolveForRead returns the file of target from the cache if it can, and otherwise from a server.
 func (c *Client) resolveForRead(ctx context.Context, target target, options ReadOptions) (resolution, error) {
+	if resolved, ok := c.resolveReadLocally(target, options); ok {
+		return resolved, nil
+	}
+	release, err := c.acquireLookupSlot(ctx)
+	if err != nil {
+		return resolution{}, fmt.Errorf("resolve %s: wait for earlier lookups: %w", target, err)
+	}
+	defer release()
+	if resolved, ok := c.resolveReadLocally(target, options); ok {
+		return resolved, nil
+	}
+	return c.lookUpTarget(ctx, target, options.Epoch, true, c.planRelay(ctx, target, options), release)
+}
+
+// acquireLookupSlot waits until a read may send a lookup. release may be called more than once.
+func (c *Client) acquireLookupSlot(ctx context.Context) (release func(), err error) {
+	select {
+	case c.readLookups <- struct{}{}:
+		return sync.OnceFunc(func() { <-c.readLookups }), nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// resolveReadLocally is resolveLocally for the version and the range that options select.
+func (c *Client) resolveReadLocally(target target, options ReadOptions) (resolution, bool) {
 	resolved, ok := c.resolveLocally(target)
 	isSelected := options.Epoch == 0 || (resolved.file.AddedEpoch <= options.Epoch && options.Epoch <= resolved.epoch)
 	// No holder confirms a read of no bytes, or a refusal of its range.
-	if ok && isSelected && options.Range.Offset < resolved.file.Size {
-		return resolved, nil
-	}
-	return c.resolveRemotely(ctx, target, options.Epoch, true, c.planRelay(ctx, target, options))
+	return resolved, ok && isSelected && options.Range.Offset < resolved.file.Size
 }
 
 // resolveRemotely asks one server, and several operators unless its answer is a live, fresh file.
 // If the cache already proves the path absent, it starts with the operators.
 // A read waits for servers that are starting, and gets mirrors unless the holder map has them.
 func (c *Client) resolveRemotely(ctx context.Context, target target, epoch uint64, isRead bool, relay *relayPlan) (resolution, error) {
+	return c.lookUpTarget(ctx, target, epoch, isRead, relay, func() {})
+}
+
+// lookUpTarget is resolveRemotely. It calls afterAnswer before it asks several operators, which can take seconds.
+func (c *Client) lookUpTarget(ctx context.Context, target target, epoch uint64, isRead bool, relay *relayPlan, afterAnswer func()) (resolution, error) {
 	if !c.isConfirmed() {
 		defer c.epochs.waitForColdQuery(ctx)()
 	}
@@ -132,6 +165,7 @@ func (c *Client) resolveRemotely(ctx context.Context, target target, epoch uint6
 	if !isCachedMiss {
 		result, err = c.askPending(ctx, pending)
 	}
+	afterAnswer()
 	if err == nil && (!isFound(result) || !c.isConfirmed()) {
 		result, err = c.pollOperators(ctx, query, isFound)
 	}
