@@ -95,6 +95,7 @@ type Config struct {
 type Handler struct {
 	demand        schedule.Demand
 	caches        atomic.Pointer[regionCaches]
+	shardPaths    atomic.Pointer[shardPaths]
 	config        Config
 	mux           *http.ServeMux
 	largeRequests *semaphore.Weighted

@@ -8,6 +8,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/voter"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
 const (
@@ -81,12 +82,26 @@ func (h *Handler) describeConsensus(state *ledger.State, snapshot *audit.Snapsho
 	}
 }
 
+// shardPaths holds the paths that the last status named for each shard that is at risk as a whole, under manifestRoot.
+type shardPaths struct {
+	manifestRoot signing.Hash
+	paths        map[uint32][]string
+}
+
 // addPaths returns a copy of the first shards of repair, with some of their paths at risk.
 func (h *Handler) addPaths(snapshot *audit.Snapshot, repair protocol.RepairReport) ([]protocol.ShardReport, error) {
 	shards := append([]protocol.ShardReport{}, repair.Shards[:min(len(repair.Shards), protocol.MaxReportedShardCount)]...)
+	previous, current := h.shardPaths.Load(), &shardPaths{h.config.Ledger.Current().Header.ManifestRoot, map[uint32][]string{}}
+	if previous == nil || previous.manifestRoot != current.manifestRoot {
+		previous = current
+	}
 	for index, shard := range shards {
 		paths, scannedCount := []string{}, 0
 		isWholeShard := shard.FileCount >= h.config.Ledger.ShardSummary(shard.Shard).FileCount
+		if known, isKnown := previous.paths[shard.Shard]; isKnown && isWholeShard {
+			shards[index].Paths, current.paths[shard.Shard] = known, known
+			continue
+		}
 		isAtRisk := func(record ledger.ObjectRecord) bool {
 			return isWholeShard || audit.CountOperators(snapshot.Holders(record.Object.ID, record.AddedEpoch)) < repair.SafeHolderCount
 		}
@@ -101,6 +116,10 @@ func (h *Handler) addPaths(snapshot *audit.Snapshot, repair protocol.RepairRepor
 			return nil, err
 		}
 		shards[index].Paths = paths
+		if isWholeShard {
+			current.paths[shard.Shard] = paths
+		}
 	}
+	h.shardPaths.Store(current)
 	return shards, nil
 }

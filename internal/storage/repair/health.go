@@ -12,6 +12,8 @@ import (
 type Health struct {
 	// IsStarting means that the server still waits for verdicts, so that holder counts may be too low.
 	IsStarting bool
+	// ShardCount is the number of shards with files.
+	ShardCount int
 	// Target is the number of holders that a file should have. At Threshold or fewer it is at risk.
 	Target, Threshold int
 	// FileCountByHolders counts distinct files by their audited, ranked holders in distinct
@@ -47,6 +49,7 @@ func (p *Planner) MeasureHealth(input Input) Health {
 		if summary.FileCount == 0 {
 			continue
 		}
+		health.ShardCount++
 		window, epoch := shardWindow{shard, v.findWindow(shard, usable)}, v.getRequiredEpoch(shard)
 		holders, missingCounts := v.appendHolders(buffer[:0], window, epoch, selectAudited)
 		earlierNoHolderCount := health.FileCountByHolders[0]

@@ -59,6 +59,9 @@ func (v *view) appendHolders(holders []*audit.ServerStatus, window shardWindow, 
 	}
 	// After the ranking has changed, an operator's copy may be on another of its servers.
 	for _, server := range v.Snapshot.ShardClaimants(window.shard) {
+		if server.State != audit.Verified || slices.Contains(window.servers, placement.ServerIndex(server.Index)) {
+			continue
+		}
 		if slices.ContainsFunc(window.servers, func(index placement.ServerIndex) bool { return v.servers[index].OperatorIndex == server.OperatorIndex }) {
 			addHolder(server)
 		}

@@ -27,6 +27,8 @@ func (s *Service) measureHealth(input repair.Input, maxAge time.Duration) health
 	defer s.plannerMutex.Unlock()
 	cache := &s.health
 	isUnchanged := s.planRevision > 0 && cache.planRevision == s.planRevision && cache.manifestRoot == root
+	// The time of a scan grows with the shards that have files, and so does the interval between scans.
+	maxAge = max(maxAge, s.config.Policy.RepairStartTimeout/time.Duration(s.config.Policy.ShardCount())*time.Duration(cache.ShardCount))
 	if !isUnchanged && input.Now.Sub(cache.measuredAt) >= maxAge {
 		*cache = healthCache{s.planner.MeasureHealth(input), input.Now, s.planRevision, root, cache.incident}
 		if !cache.IsStarting {
@@ -37,7 +39,7 @@ func (s *Service) measureHealth(input repair.Input, maxAge time.Duration) health
 }
 
 // Status describes the replication of the whole archive, as this server sees it. It is
-// at most one polling interval old, and leaves the paths of shards empty. The
+// at most Policy.RepairStartTimeout old, and leaves the paths of shards empty. The
 // estimate assumes that the files at risk need one more copy, at the rate that verified
 // servers report. The caller must not modify the result.
 func (s *Service) Status() protocol.RepairReport {
