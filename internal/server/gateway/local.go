@@ -56,7 +56,7 @@ func (c *rangeCopier) copyLocalSpan(local *objectstore.Reader) error {
 	object := c.file.Object
 	span := content.AlignSpan(object.Size, c.offset, min(c.end, cache.FindPiece(object.Size, c.offset).End())-c.offset)
 	local.Prefetch(span)
-	proof, err := content.AppendProof(nil, local.Tree(), object.Size, span)
+	proof, err := content.AppendProof(nil, local.CachedTree(), object.Size, span)
 	if err != nil {
 		return c.gateway.reportDamage(object.ID, err)
 	}

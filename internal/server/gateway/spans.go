@@ -25,7 +25,7 @@ func isInsideOnePiece(size int64, span content.Span) bool {
 	return span.Length > 0 && span.End() <= cache.FindPiece(size, span.Offset).End()
 }
 
-// hasSpan reports whether sendSpan needs no fetch. It costs at most one open system call.
+// hasSpan reports whether sendSpan needs no fetch. A small object that it opens stays open for sendSpan.
 func (g *Gateway) hasSpan(object content.Object, span content.Span) bool {
 	return (isInsideOnePiece(object.Size, span) && g.cache.Contains(object, span.Offset)) || g.hasLocalCopy(object)
 }
@@ -83,8 +83,10 @@ func (g *Gateway) sendLocalSpan(r *request, response spanResponse) error {
 		return errNotHeld
 	}
 	defer func() { _ = local.Close() }() // It is read-only.
-	local.Prefetch(span)
-	proof, err := content.AppendProof(nil, local.Tree(), object.Size, span)
+	if !r.isHead {
+		local.Prefetch(span)
+	}
+	proof, err := content.AppendProof(nil, local.CachedTree(), object.Size, span)
 	if err != nil {
 		_ = g.reportDamage(object.ID, err)
 		return errNotHeld

@@ -15,6 +15,7 @@ import (
 // where it stays until an intact copy arrives, and returns an error that wraps [ErrDamaged].
 // An error from observer stops the check and is returned; that is how a caller throttles or cancels.
 func (s *Store) Check(id content.ID, observer io.Writer) (size int64, err error) {
+	s.openFiles.remove(id) // The cached descriptor may be what has failed.
 	file, info, err := s.openObject(id)
 	if err != nil {
 		if errors.Is(err, ErrDamaged) {
@@ -120,6 +121,7 @@ func (s *Store) quarantine(id content.ID, checked fs.FileInfo) {
 	if err == nil && checked != nil && !isUnchanged(current, checked) {
 		return
 	}
+	s.openFiles.remove(id)
 	replacedBytes, _ := s.measureFile(quarantinePath) // Usually absent.
 	if err := s.rename(path, quarantinePath); err == nil {
 		s.space.add(id[0], -replacedBytes)

@@ -28,7 +28,7 @@ func (s *Store) OpenDamaged(object content.Object) (*DamagedCopy, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open damaged object %s: %w", object.ID, s.classifyReadError(err))
 	}
-	return &DamagedCopy{reader: &Reader{store: s, object: object, file: file}}, nil
+	return &DamagedCopy{reader: &Reader{store: s, object: object, file: newSharedFile(file, nil)}}, nil
 }
 
 // HasStoredTree reports whether the groups of a damaged object of this size can be verified singly.

@@ -20,7 +20,9 @@ var smallBufferPool = sync.Pool{New: func() any { return new([maxTreelessSize]by
 type Reader struct {
 	store  *Store
 	object content.Object
-	file   File
+	file   *sharedFile
+	// wasOpen means that file was read recently.
+	wasOpen bool
 
 	treeMutex sync.Mutex
 	tree      io.ReaderAt // Nil until first use.
@@ -29,15 +31,20 @@ type Reader struct {
 
 // Open opens an object. The error wraps [ErrNotFound] if there is no file of that ID and size.
 func (s *Store) Open(object content.Object) (*Reader, error) {
-	file, info, err := s.openObject(object.ID)
-	if err != nil {
-		return nil, err
+	file := s.acquireOpenFile(object.ID)
+	wasOpen := file != nil
+	if !wasOpen {
+		var err error
+		file, err = s.openSharedFile(object.ID)
+		if err != nil {
+			return nil, err
+		}
 	}
-	if _, isUnmovable := s.unmovable.Load(object.ID); isUnmovable || info.Size() != object.Size {
+	if _, isUnmovable := s.unmovable.Load(object.ID); isUnmovable || file.info.Size() != object.Size {
 		_ = file.Close() // Read-only.
 		return nil, fmt.Errorf("open object %s: no intact file of size=%d: %w", object.ID, object.Size, ErrNotFound)
 	}
-	return &Reader{store: s, object: object, file: file}, nil
+	return &Reader{store: s, object: object, file: file, wasOpen: wasOpen}, nil
 }
 
 func (s *Store) openObject(id content.ID) (File, fs.FileInfo, error) {
@@ -62,7 +69,7 @@ func (r *Reader) ReadAt(buffer []byte, offset int64) (int, error) {
 
 // File returns the descriptor, for sendfile. It is nil under a test's [FileSystem].
 func (r *Reader) File() *os.File {
-	file, _ := r.file.(*os.File)
+	file, _ := r.file.File.(*os.File)
 	return file
 }
 
@@ -70,10 +77,22 @@ func (r *Reader) File() *os.File {
 // computes it; that read fails with [content.ErrMismatch] if the object's bytes are damaged.
 func (r *Reader) Tree() io.ReaderAt { return (*treeReader)(r) }
 
+// CachedTree is [Reader.Tree], but may return the tree that an earlier reader computed from the same
+// unmodified file. It then does not detect damage.
+func (r *Reader) CachedTree() io.ReaderAt {
+	if tree := r.file.computedTree.Load(); tree != nil {
+		return *tree
+	}
+	return r.Tree()
+}
+
 // Close releases the object's descriptors.
 func (r *Reader) Close() error {
 	r.treeMutex.Lock()
 	defer r.treeMutex.Unlock()
+	if r.isClosed {
+		return fs.ErrClosed
+	}
 	r.isClosed = true
 	if treeFile, ok := r.tree.(io.Closer); ok {
 		return errors.Join(treeFile.Close(), r.file.Close())
@@ -121,5 +140,7 @@ func (r *treeReader) compute() (io.ReaderAt, error) {
 	if id != r.object.ID {
 		return nil, content.ErrMismatch
 	}
-	return bytes.NewReader(tree), nil
+	computed := io.ReaderAt(bytes.NewReader(tree))
+	r.file.computedTree.Store(&computed)
+	return computed, nil
 }

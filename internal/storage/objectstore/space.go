@@ -152,6 +152,7 @@ func (s *Store) measureFile(path string) (byteCount int64, err error) {
 
 // replace renames a file of this size over newPath. The caller holds the prefix lock of id.
 func (s *Store) replace(id content.ID, oldPath, newPath string, size int64) error {
+	s.openFiles.remove(id)
 	replacedBytes, _ := s.measureFile(newPath) // Usually absent.
 	if err := s.rename(oldPath, newPath); err != nil {
 		return err
@@ -162,6 +163,7 @@ func (s *Store) replace(id content.ID, oldPath, newPath string, size int64) erro
 
 // unlink removes one file of id, if it exists. The caller holds the prefix lock of id.
 func (s *Store) unlink(kind string, id content.ID) error {
+	s.openFiles.remove(id) // An open descriptor would retain the disk space.
 	path := s.formatPath(kind, id)
 	byteCount, err := s.measureFile(path)
 	if errors.Is(err, fs.ErrNotExist) {

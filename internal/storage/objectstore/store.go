@@ -65,6 +65,7 @@ type Store struct {
 	directory  string
 	fileSystem FileSystem
 	space      space
+	openFiles  *openFileCache
 
 	// prefixLocks order the renames and removals in one prefix with its usage counter.
 	prefixLocks [PrefixCount]sync.Mutex
@@ -80,7 +81,7 @@ type Store struct {
 // Open opens the store in an existing directory, and deletes the temporary files of an earlier
 // process. It does not read the object directories and writes nothing, so it works on a full disk.
 func Open(directory string, options Options) (*Store, error) {
-	store := &Store{directory: filepath.Clean(directory), fileSystem: options.FileSystem}
+	store := &Store{directory: filepath.Clean(directory), fileSystem: options.FileSystem, openFiles: newOpenFileCache()}
 	if store.fileSystem == nil {
 		store.fileSystem = OS
 	}

@@ -1,0 +1,118 @@
+package objectstore
+
+import (
+	"io"
+	"io/fs"
+	"os"
+	"sync"
+	"sync/atomic"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+)
+
+const (
+	// maxOpenFileCount bounds the descriptors that stay open between reads.
+	maxOpenFileCount = 256
+	// maxOpenFileSize bounds the disk space that each of them retains if another program deletes its file.
+	maxOpenFileSize = 1 << 20
+)
+
+// sharedFile is an object's descriptor, with one reference for each [Reader] and one for [openFileCache].
+type sharedFile struct {
+	File
+	info           fs.FileInfo
+	referenceCount atomic.Int64
+	// computedTree is the last tree that a reader has computed from the file, or nil.
+	computedTree atomic.Pointer[io.ReaderAt]
+}
+
+func newSharedFile(file File, info fs.FileInfo) *sharedFile {
+	shared := &sharedFile{File: file, info: info}
+	shared.referenceCount.Store(1)
+	return shared
+}
+
+// Close releases one reference. The last one closes the descriptor.
+func (f *sharedFile) Close() error {
+	if f.referenceCount.Add(-1) > 0 {
+		return nil
+	}
+	return f.File.Close()
+}
+
+// openFileCache keeps the most recently read small objects open. It does no I/O while it holds its mutex.
+type openFileCache struct {
+	mutex sync.Mutex
+	files *simplelru.LRU[content.ID, *sharedFile]
+}
+
+func newOpenFileCache() *openFileCache {
+	files, _ := simplelru.NewLRU[content.ID, *sharedFile](maxOpenFileCount, nil) // It fails only for a size below 1.
+	return &openFileCache{files: files}
+}
+
+// acquire returns a new reference to the file of id, or nil.
+func (c *openFileCache) acquire(id content.ID) *sharedFile {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	file, ok := c.files.Get(id)
+	if ok {
+		file.referenceCount.Add(1)
+	}
+	return file
+}
+
+func (c *openFileCache) add(id content.ID, file *sharedFile) {
+	file.referenceCount.Add(1)
+	c.mutex.Lock()
+	evicted, isReplaced := c.files.Peek(id)
+	if !isReplaced && c.files.Len() == maxOpenFileCount {
+		_, evicted, _ = c.files.RemoveOldest()
+	}
+	c.files.Add(id, file)
+	c.mutex.Unlock()
+	if evicted != nil {
+		_ = evicted.Close() // Read-only.
+	}
+}
+
+func (c *openFileCache) remove(id content.ID) {
+	c.mutex.Lock()
+	file, ok := c.files.Peek(id)
+	c.files.Remove(id)
+	c.mutex.Unlock()
+	if ok {
+		_ = file.Close() // Read-only.
+	}
+}
+
+// acquireOpenFile returns the cached descriptor of id if its path still names that file, unmodified.
+// Otherwise it returns nil. So a deletion or replacement by any program takes effect at once.
+func (s *Store) acquireOpenFile(id content.ID) *sharedFile {
+	file := s.openFiles.acquire(id)
+	if file == nil {
+		return nil
+	}
+	current, err := s.fileSystem.Stat(s.formatPath(objectsName, id))
+	if err == nil && os.SameFile(current, file.info) && isUnchanged(current, file.info) && current.Mode() == file.info.Mode() {
+		return file
+	}
+	s.openFiles.remove(id)
+	_ = file.Close() // Read-only.
+	return nil
+}
+
+// openSharedFile opens the file of id, and caches the descriptor of a small one on the real disk.
+func (s *Store) openSharedFile(id content.ID) (*sharedFile, error) {
+	file, info, err := s.openObject(id)
+	if err != nil {
+		return nil, err
+	}
+	shared := newSharedFile(file, info)
+	if _, isReal := file.(*os.File); isReal && info.Size() <= maxOpenFileSize {
+		s.openFiles.add(id, shared)
+	}
+	return shared, nil
+}
