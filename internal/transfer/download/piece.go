@@ -39,6 +39,7 @@ func (p *piece) fetch(ctx context.Context) error {
 	plan := jobPlan{
 		task:    schedule.Task{Object: r.Object.ID, PieceIndex: p.span.Offset / PieceSize, ByteCount: p.span.Length, Read: &r.shared, Waits: true},
 		mirrors: r.Mirrors, send: p.sendRequest, onStep: p.handleStep,
+		mayRunInline: p.span.Length < p.outputBytes, // handleStep then never calls the output.
 	}
 	if r.Relay != nil && p.span.Length == r.Object.Size && !r.Relay.isClaimed.Load() {
 		plan.task.PreferredURL, plan.mirrors = r.Relay.Mirror.URL, append([]Mirror{r.Relay.Mirror}, r.Mirrors...)

@@ -6,9 +6,9 @@ import (
 	"io"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/schedule"
 )
@@ -22,68 +22,93 @@ type jobPlan struct {
 	mirrors []Mirror
 	// locate, if set, returns the mirrors of a later stage. It must return when ctx ends.
 	locate func(ctx context.Context, stage schedule.Stage) []Mirror
-	// send makes one request, in a goroutine of its own.
+	// send makes one request. Calls may be concurrent.
 	send func(ctx context.Context, call *Call) schedule.Result
 	// onFinish, if set, is called with the mutex held after the scheduler has taken a result of send.
 	onFinish func(job *schedule.Job)
-	// onStep, if set, is called by runJob's goroutine after each poll. An error ends the job.
+	// onStep, if set, is called after each poll. An error ends the job.
 	onStep func(state schedule.State) error
+	// mayRunInline lets runJob's goroutine make the first request. Another goroutine may then call onStep.
+	mayRunInline bool
 }
 
 // runJob returns when the job and all its requests have ended.
 func (d *Downloader) runJob(ctx context.Context, plan jobPlan) error {
-	woken := make(chan struct{}, 1)
-	plan.task.Wake, plan.task.CanLocate = func() { wakeup.Signal(woken) }, plan.locate != nil
+	run := &jobRun{Downloader: d, plan: &plan, woken: make(chan struct{}, 1)}
+	plan.task.Wake, plan.task.CanLocate = run.wakeLoop, plan.locate != nil
 	plan.task.Deadline, _ = ctx.Deadline()
 	d.mutex.Lock()
-	job := d.scheduler.StartJob(time.Now(), plan.task, plan.mirrors)
+	run.job = d.scheduler.StartJob(time.Now(), plan.task, plan.mirrors)
 	d.mutex.Unlock()
 
-	run := &jobRun{Downloader: d, plan: &plan, job: job}
-	ctx, cancel := context.WithCancel(ctx)
-	timer := time.NewTimer(time.Hour)
-	defer func() {
-		timer.Stop()
-		d.mutex.Lock()
-		job.Close(time.Now())
-		d.mutex.Unlock()
-		cancel()
-		run.requests.Wait()
-	}()
-	for ctx.Err() == nil {
-		d.mutex.Lock()
-		step := job.Poll(time.Now())
-		d.startProbes(step.Probes)
-		d.mutex.Unlock()
-		run.applyStep(ctx, step) // Before onStep, which may block on the output.
-		var err error
-		if plan.onStep != nil {
-			err = plan.onStep(step.State)
-		}
-		switch {
-		case errors.Is(err, errStopped) || (err == nil && step.State == schedule.Exhausted):
-			return run.describeFailures()
-		case err != nil || step.State == schedule.Complete:
-			return err
-		}
-		timer.Reset(time.Until(step.WakeAt))
-		select {
-		case <-woken:
-		case <-ctx.Done():
-		case dueAt := <-timer.C:
-			d.UseScheduler(func(s *schedule.Scheduler) { s.RecordTimer(time.Now(), dueAt) })
-		}
+	ctx, run.cancelRequests = context.WithCancel(ctx)
+	defer run.requests.Wait()
+	if plan.mayRunInline && ctx.Err() == nil {
+		return run.runInline(ctx)
 	}
-	return describeInterruption(ctx, run.describeFailures())
+	return run.runLoop(ctx, nil)
 }
 
 // jobRun holds the goroutines of one job.
 type jobRun struct {
 	*Downloader
-	plan     *jobPlan
-	job      *schedule.Job
-	calls    []*Call
-	requests sync.WaitGroup
+	plan           *jobPlan
+	job            *schedule.Job
+	calls          []*Call
+	requests       sync.WaitGroup
+	cancelRequests context.CancelFunc
+	woken          chan struct{}
+	// loopTimer, if set, starts runLoop beside an inline request.
+	loopTimer atomic.Pointer[time.Timer]
+}
+
+func (r *jobRun) pollJob() schedule.Step {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	step := r.job.Poll(time.Now())
+	r.startProbes(step.Probes)
+	return step
+}
+
+// runLoop applies the job's steps, beginning with firstStep if that is set, and then closes the job.
+func (r *jobRun) runLoop(ctx context.Context, firstStep *schedule.Step) error {
+	timer := time.NewTimer(time.Hour)
+	defer func() {
+		timer.Stop()
+		r.UseScheduler(func(*schedule.Scheduler) { r.job.Close(time.Now()) })
+		r.cancelRequests()
+	}()
+	for ctx.Err() == nil {
+		var step schedule.Step
+		if firstStep != nil {
+			step, firstStep = *firstStep, nil
+		} else {
+			step = r.pollJob()
+		}
+		r.applyStep(ctx, step) // Before onStep, which may block on the output.
+		var err error
+		if r.plan.onStep != nil {
+			err = r.plan.onStep(step.State)
+		}
+		switch {
+		case errors.Is(err, errStopped) || (err == nil && step.State == schedule.Exhausted):
+			return r.describeFailures()
+		case err != nil || step.State == schedule.Complete:
+			return err
+		}
+		timer.Reset(time.Until(step.WakeAt))
+		select {
+		case <-r.woken:
+		case <-ctx.Done():
+		case dueAt := <-timer.C:
+			r.recordTimer(dueAt)
+		}
+	}
+	return describeInterruption(ctx, r.describeFailures())
+}
+
+func (r *jobRun) recordTimer(dueAt time.Time) {
+	r.UseScheduler(func(s *schedule.Scheduler) { s.RecordTimer(time.Now(), dueAt) })
 }
 
 func (r *jobRun) applyStep(ctx context.Context, step schedule.Step) {
@@ -95,10 +120,8 @@ func (r *jobRun) applyStep(ctx context.Context, step schedule.Step) {
 		}
 	}
 	for _, started := range step.Start {
-		callContext, cancel := context.WithCancel(ctx)
-		call := &Call{downloader: r.Downloader, attempt: started, Mirror: started.Mirror, cancel: cancel, wake: r.plan.task.Wake}
-		r.calls = append(r.calls, call)
-		r.requests.Go(func() { r.runCall(callContext, call) })
+		callContext, call := r.addCall(ctx, started)
+		r.requests.Go(func() { r.finishCall(callContext, call, r.plan.send(callContext, call)) })
 	}
 	if step.Locate != schedule.Listed {
 		r.requests.Go(func() {
@@ -108,8 +131,14 @@ func (r *jobRun) applyStep(ctx context.Context, step schedule.Step) {
 	}
 }
 
-func (r *jobRun) runCall(ctx context.Context, call *Call) {
-	result := r.plan.send(ctx, call)
+func (r *jobRun) addCall(ctx context.Context, attempt *schedule.Attempt) (context.Context, *Call) {
+	ctx, cancel := context.WithCancel(ctx)
+	call := &Call{downloader: r.Downloader, attempt: attempt, Mirror: attempt.Mirror, cancel: cancel, wake: r.plan.task.Wake}
+	r.calls = append(r.calls, call)
+	return ctx, call
+}
+
+func (r *jobRun) finishCall(ctx context.Context, call *Call, result schedule.Result) {
 	if result.Err != nil && result.Outcome != schedule.Invalid && ctx.Err() != nil {
 		return // A cancellation is not the server's failure.
 	}
