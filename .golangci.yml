@@ -21,6 +21,8 @@ linters:
           list-mode: lax
           files:
             - "**/internal/format/**"
+            - "**/client/identity/*.go"
+            - "**/client/report/*.go"
             - "**/internal/transfer/schedule/*.go"
             - "**/internal/server/pacing/*.go"
             - "**/internal/consensus/epoch/*.go"
@@ -54,6 +56,8 @@ linters:
           deny: [{ pkg: github.com/auditable-mirror-mesh/mirrormesh/, desc: see internal/format/doc.go }]
           allow:
             - github.com/auditable-mirror-mesh/mirrormesh/internal/format
+            - github.com/auditable-mirror-mesh/mirrormesh/client/identity
+            - github.com/auditable-mirror-mesh/mirrormesh/client/report
         peer:
           list-mode: lax
           files: ["**/internal/peer/**", "!$test", "!**/*test/*.go"]

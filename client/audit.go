@@ -102,11 +102,11 @@ func (c *Client) Audit(ctx context.Context, server string, options AuditOptions)
 		return AuditResult{}, err
 	}
 	result.SampleCount = len(samples)
-	c.examineServer(ctx, Mirror{ID: status.Key, Operator: status.OperatorIndex, URL: url}, statement, samples, &result)
+	c.examineServer(ctx, download.Mirror{ID: status.Key, Operator: status.OperatorIndex, URL: url}, statement, samples, &result)
 	return result, ctx.Err()
 }
 
-func (c *Client) examineServer(ctx context.Context, mirror Mirror, statement *attestation.Statement, samples []chunkSample, result *AuditResult) {
+func (c *Client) examineServer(ctx context.Context, mirror download.Mirror, statement *attestation.Statement, samples []chunkSample, result *AuditResult) {
 	for isFirst := true; isFirst || result.ProvenCount < len(samples); isFirst = false {
 		batch := samples[result.ProvenCount:min(result.ProvenCount+challenge.MaxSampleCount, len(samples))]
 		assessment := c.sendChallenge(ctx, mirror, statement, batch)
@@ -138,7 +138,7 @@ func (c *Client) examineServer(ctx context.Context, mirror Mirror, statement *at
 }
 
 // sendChallenge posts one challenge, and waits out the server's rate limit.
-func (c *Client) sendChallenge(ctx context.Context, mirror Mirror, statement *attestation.Statement, batch []chunkSample) audit.Assessment {
+func (c *Client) sendChallenge(ctx context.Context, mirror download.Mirror, statement *attestation.Statement, batch []chunkSample) audit.Assessment {
 	samples, sizes := make([]challenge.Sample, len(batch)), make([]int64, len(batch))
 	for position, sample := range batch {
 		samples[position], sizes[position] = challenge.Sample{ID: sample.object.ID, Index: sample.index}, sample.object.Size

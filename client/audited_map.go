@@ -31,14 +31,14 @@ func (c *Client) FetchAuditedMap(ctx context.Context) (*AuditedMap, error) {
 	}
 	members := mesh.snapshot.Members
 	audited := &AuditedMap{
-		Members: members, RefreshInterval: members.ResolvePolicy(c.genesis.Policy).AttestationMinInterval,
+		Members: newMembership(members), RefreshInterval: members.ResolvePolicy(c.genesis.Policy).AttestationMinInterval,
 		snapshot: mesh.snapshot, mirrorsByIndex: make([]Mirror, len(members.Servers)),
 	}
 	for index, status := range mesh.snapshot.Servers {
 		mirror, err := convertMirror(status.DescribeMirror())
 		if err == nil && mirror.Verified {
-			audited.mirrorsByIndex[index] = mirror
-			audited.Mirrors = append(audited.Mirrors, mirror)
+			audited.mirrorsByIndex[index] = newMirror(mirror)
+			audited.Mirrors = append(audited.Mirrors, newMirror(mirror))
 		}
 	}
 	return audited, nil
@@ -56,5 +56,5 @@ func (m *AuditedMap) FindHolders(id Hash) []Mirror {
 
 // FetchAuditedArchiveFile is [Client.FetchArchiveFile] with the servers of audited.
 func (c *Client) FetchAuditedArchiveFile(ctx context.Context, audited *AuditedMap) ([]byte, error) {
-	return c.buildArchiveFile(ctx, audited.Members, func(index int) string { return audited.mirrorsByIndex[index].URL })
+	return c.buildArchiveFile(ctx, audited.snapshot.Members, func(index int) string { return audited.mirrorsByIndex[index].URL })
 }

@@ -3,6 +3,9 @@
 // Invariants: no server is trusted. Every file description comes from manifest pages under a
 // certified root, every byte is verified before it reaches the caller, and a [Client] never
 // answers from an epoch older than one it has seen.
+//
+// Hashes and keys are defined in package [identity], and reports on the mesh in package
+// [github.com/auditable-mirror-mesh/mirrormesh/client/report].
 package client
 
 import (
@@ -15,6 +18,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/client/identity"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
@@ -26,10 +30,10 @@ import (
 const defaultCacheBytes = 32 << 20
 
 // Hash is a 256-bit digest. Its text form is hexadecimal.
-type Hash = signing.Hash
+type Hash = identity.Hash
 
 // ServerID is a server's public key. Its text form is hexadecimal.
-type ServerID = signing.PublicKey
+type ServerID = identity.PublicKey
 
 // Archive is a verified archive file. It is immutable, and many clients may share one.
 type Archive struct{ file trustfile.File }

@@ -16,7 +16,7 @@ func (c *Client) DisableReadHedging() {
 }
 
 // ListSearchedServers returns the servers of a search for id, in their order.
-func (c *Client) ListSearchedServers(ctx context.Context, id Hash) []Mirror {
+func (c *Client) ListSearchedServers(ctx context.Context, id Hash) []download.Mirror {
 	return c.locator.ListServers(ctx, content.Object{ID: id})
 }
 

@@ -25,9 +25,6 @@ const (
 	maxFormerHolderCount   = 1024
 )
 
-// Mirror is a server that may hold a file, with the fields ID, Operator, URL, Verified, Region and LinkMbit.
-type Mirror = download.Mirror
-
 // holderMap lists the servers of each shard. It is an immutable routing hint. Servers that only
 // earlier maps listed follow the others, as unverified: the small side of a partition, and a mesh
 // that has just restarted, report few verified servers.
@@ -35,7 +32,7 @@ type holderMap struct {
 	// reports, listedAt and mirrors have one element for each server.
 	reports  []protocol.MirrorShards
 	listedAt []time.Time
-	mirrors  []Mirror
+	mirrors  []download.Mirror
 	index    *protocol.HolderIndex
 }
 
@@ -71,15 +68,15 @@ type refresher struct {
 	dueAt     atomic.Pointer[time.Time]
 }
 
-func convertMirror(mirror protocol.Mirror) (_ Mirror, err error) {
+func convertMirror(mirror protocol.Mirror) (_ download.Mirror, err error) {
 	mirror.URL, err = trustfile.ParseServerURL(mirror.URL)
 	return schedule.ConvertMirror(mirror), err
 }
 
 // convertMirrors returns the first maxCount mirrors, without those that have a malformed URL.
-func convertMirrors(reported []protocol.Mirror, maxCount int) []Mirror {
+func convertMirrors(reported []protocol.Mirror, maxCount int) []download.Mirror {
 	reported = reported[:min(len(reported), maxCount)]
-	mirrors := make([]Mirror, 0, len(reported))
+	mirrors := make([]download.Mirror, 0, len(reported))
 	for _, item := range reported {
 		if mirror, err := convertMirror(item); err == nil {
 			mirrors = append(mirrors, mirror)
@@ -90,21 +87,21 @@ func convertMirrors(reported []protocol.Mirror, maxCount int) []Mirror {
 
 // applyRouting passes the hints of the server at url about entry to the scheduler.
 func (c *Client) applyRouting(url string, routing *protocol.Routing, id Hash) {
-	var caches []Mirror
+	var caches []download.Mirror
 	if c.holders.Load() == nil {
 		caches = convertMirrors(routing.Caches, schedule.MaxCacheCount)
 	}
 	c.downloader.UseScheduler(func(scheduler *schedule.Scheduler) {
-		scheduler.UpdateMirror(Mirror{URL: url, Region: routing.Region})
+		scheduler.UpdateMirror(download.Mirror{URL: url, Region: routing.Region})
 		scheduler.AssumeDistances(routing.Region, routing.Distances)
 		if len(caches) > 0 && scheduler.Region() == routing.Region {
-			scheduler.SetCaches(map[string][]Mirror{routing.Region: caches})
+			scheduler.SetCaches(map[string][]download.Mirror{routing.Region: caches})
 			scheduler.SetCopyCount(time.Now(), id, routing.CopyCount)
 		}
 	})
 }
 
-func (c *Client) listMappedMirrors() []Mirror {
+func (c *Client) listMappedMirrors() []download.Mirror {
 	if holders := c.holders.Load(); holders != nil {
 		return holders.mirrors
 	}
@@ -112,16 +109,16 @@ func (c *Client) listMappedMirrors() []Mirror {
 }
 
 // findCachedMirrors returns one holder of the shard of id for each operator.
-func (c *Client) findCachedMirrors(id Hash) []Mirror {
+func (c *Client) findCachedMirrors(id Hash) []download.Mirror {
 	holders := c.holders.Load()
 	if holders == nil {
 		return nil
 	}
 	positions := holders.index.Holders(content.Shard(id, c.genesis.Policy.ShardBits))
-	mirrors := make([]Mirror, 0, len(positions))
+	mirrors := make([]download.Mirror, 0, len(positions))
 	for _, position := range positions {
 		mirror := holders.mirrors[position]
-		index := slices.IndexFunc(mirrors, func(other Mirror) bool { return other.Operator == mirror.Operator })
+		index := slices.IndexFunc(mirrors, func(other download.Mirror) bool { return other.Operator == mirror.Operator })
 		if index < 0 {
 			mirrors = append(mirrors, mirror)
 		} else if other := mirrors[index]; !other.Verified || (mirror.Verified && mirror.LinkMbit > other.LinkMbit) {
@@ -166,14 +163,4 @@ func (c *Client) refreshHolderMap(ctx context.Context) {
 	})
 	c.downloader.MeasureDistances(caches)
 	c.servers.setLearned(holders.mirrors, caches)
-}
-
-// FindMirrors returns servers that probably hold file. The list is a routing hint without proof.
-func (c *Client) FindMirrors(ctx context.Context, file File) ([]Mirror, error) {
-	c.scheduleRefresh()
-	if mirrors := c.findCachedMirrors(file.BLAKE3); len(mirrors) > 0 {
-		return mirrors, nil
-	}
-	resolved, err := c.resolveRemotely(ctx, target{digest: protocol.Digest{Hash: file.BLAKE3}}, 0, true, nil)
-	return resolved.mirrors, err
 }

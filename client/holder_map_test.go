@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
 
 func TestHolderMapKeepsFormerHoldersAsUnverifiedUntilTheyExpire(t *testing.T) {
@@ -17,7 +18,7 @@ func TestHolderMapKeepsFormerHoldersAsUnverifiedUntilTheyExpire(t *testing.T) {
 		t.Fatal(err)
 	}
 	previous.listedAt[0] = time.Now().Add(-time.Hour)
-	for maxAge, expected := range map[time.Duration][]Mirror{
+	for maxAge, expected := range map[time.Duration][]download.Mirror{
 		2 * time.Hour: {{URL: "http://current", Verified: true}, {URL: "http://former"}},
 		time.Minute:   {{URL: "http://current", Verified: true}},
 	} {

@@ -11,6 +11,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/placement"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
 
 // directoryRenewalTimeout bounds a search's wait for a new directory if it has an expired one.
@@ -22,14 +23,14 @@ type locator struct {
 	client *Client
 
 	mutex     sync.Mutex
-	directory []Mirror
+	directory []download.Mirror
 	fetchedAt time.Time
 	renewal   singleFlight
 }
 
 // FindCandidates returns the mirrors that one server names now. Unlike the holder map, they
 // include unverified servers and those that placement ranks.
-func (l *locator) FindCandidates(ctx context.Context, object content.Object) []Mirror {
+func (l *locator) FindCandidates(ctx context.Context, object content.Object) []download.Mirror {
 	hadHolderMap := l.client.holders.Load() != nil
 	release, err := l.client.acquireLookupSlot(ctx)
 	if err != nil {
@@ -54,7 +55,7 @@ func (l *locator) FindCandidates(ctx context.Context, object content.Object) []M
 // ListServers returns the active members at the URLs of the directory and of the holder map. Both
 // are unsigned, so each may name only one URL for a member. The servers that placement ranks come first,
 // so that a search finds a holder in its first batch without any other server's view of the audits.
-func (l *locator) ListServers(ctx context.Context, object content.Object) []Mirror {
+func (l *locator) ListServers(ctx context.Context, object content.Object) []download.Mirror {
 	if renewed, hasDirectory := l.renewDirectory(); renewed != nil {
 		var timeout <-chan time.Time
 		if hasDirectory {
@@ -68,8 +69,8 @@ func (l *locator) ListServers(ctx context.Context, object content.Object) []Mirr
 		}
 	}
 	members, isURLListed := l.client.members.Load(), map[string]bool{}
-	var servers []Mirror
-	for _, reported := range [][]Mirror{l.loadDirectory(), l.client.listMappedMirrors()} {
+	var servers []download.Mirror
+	for _, reported := range [][]download.Mirror{l.loadDirectory(), l.client.listMappedMirrors()} {
 		isIDListed := make([]bool, len(members.Servers))
 		for _, server := range reported {
 			index, isMember := members.FindServer(server.ID)
@@ -87,17 +88,17 @@ func (l *locator) ListServers(ctx context.Context, object content.Object) []Mirr
 }
 
 // sortByRank moves the best server of each operator to the front, in the order of placement for id.
-func sortByRank(servers []Mirror, members *membership.Membership, shardBits int, id Hash) {
+func sortByRank(servers []download.Mirror, members *membership.Membership, shardBits int, id Hash) {
 	priorities := map[ServerID]int{}
 	ranking := placement.New(members, shardBits).RankAll(content.Shard(id, shardBits))
 	for rank, index := range ranking {
 		priorities[members.Servers[index].Key] = len(ranking) - rank
 	}
-	slices.SortStableFunc(servers, func(a, b Mirror) int { return priorities[b.ID] - priorities[a.ID] })
+	slices.SortStableFunc(servers, func(a, b download.Mirror) int { return priorities[b.ID] - priorities[a.ID] })
 }
 
 // loadDirectory returns the last directory, which the caller must not modify.
-func (l *locator) loadDirectory() []Mirror {
+func (l *locator) loadDirectory() []download.Mirror {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return l.directory

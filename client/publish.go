@@ -8,12 +8,13 @@ import (
 	"sync"
 	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/client/identity"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/textfile"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/saveproof"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
 
 // ErrConflict means that a path exists with other content, or would be both a file and a directory.
@@ -23,7 +24,7 @@ var ErrConflict = errors.New("conflict")
 var ErrPurged = errors.New("purged content")
 
 // Key is a private key.
-type Key = signing.PrivateKey
+type Key = identity.PrivateKey
 
 // LoadKey reads a private key file.
 func LoadKey(keyFile string) (Key, error) { return trustfile.LoadKey(keyFile) }
@@ -114,7 +115,7 @@ type Publisher struct {
 	key    Key
 
 	directoryMutex sync.Mutex
-	directory      map[ServerID]Mirror
+	directory      map[ServerID]download.Mirror
 	directoryTime  time.Time
 
 	refreshMutex sync.Mutex

@@ -10,6 +10,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/upload"
 )
@@ -134,7 +135,7 @@ func (p *publication) prepareUpload(ctx context.Context, items []upload.Item) (u
 	return p.newBatch(members, directory, items), err
 }
 
-func (p *publication) newBatch(members *Membership, directory map[ServerID]Mirror, items []upload.Item) upload.Batch {
+func (p *publication) newBatch(members *membership.Membership, directory map[ServerID]download.Mirror, items []upload.Item) upload.Batch {
 	c := p.client
 	return upload.Batch{
 		ArchiveID: c.archiveID, Key: p.key, Policy: members.ResolvePolicy(c.genesis.Policy), Members: members,
@@ -164,7 +165,7 @@ func (p *publication) uploadAndCertify(ctx context.Context, operations []changes
 
 // spotCheckSpan reads a span back from a holder. Content that the manifest proves retired is not
 // served until it is live again, so only then does a refusal pass.
-func (p *Publisher) spotCheckSpan(ctx context.Context, mirror Mirror, object content.Object, span content.Span) error {
+func (p *Publisher) spotCheckSpan(ctx context.Context, mirror download.Mirror, object content.Object, span content.Span) error {
 	err := p.client.downloader.SpotCheck(ctx, p.key, mirror, object, span)
 	if errors.Is(err, download.ErrRetired) {
 		if _, resolveErr := p.client.Resolve(ctx, "blake3:"+object.ID.String(), 0); errors.Is(resolveErr, ErrRetired) {

@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
 
 const (
@@ -16,9 +18,9 @@ const (
 
 // fetchDirectory returns each server's URL and audit state by majority of several servers' lists. The lists are
 // unsigned, and a single false one could hide every honest holder from the upload.
-func (c *Client) fetchDirectory(ctx context.Context) (map[ServerID]Mirror, error) {
+func (c *Client) fetchDirectory(ctx context.Context) (map[ServerID]download.Mirror, error) {
 	pending := c.prepareQuery(protocol.Query{WithDirectory: true}, c.checkpoint(), nil)
-	directory, reportCounts, neededCount := map[ServerID]Mirror{}, map[Mirror]int{}, directoryAnswerCount
+	directory, reportCounts, neededCount := map[ServerID]download.Mirror{}, map[download.Mirror]int{}, directoryAnswerCount
 	verifiedMargins := map[ServerID]int{}
 	err := collectAnswers(ctx, c.servers, askPlan{answerCount: neededCount, isSmall: true, waits: true},
 		func(ctx context.Context, target *server) (*view, error) { return c.sendQuery(ctx, target, pending) },
@@ -54,7 +56,7 @@ func (c *Client) fetchDirectory(ctx context.Context) (map[ServerID]Mirror, error
 }
 
 // getDirectory returns a recent result of fetchDirectory.
-func (p *Publisher) getDirectory(ctx context.Context) (map[ServerID]Mirror, error) {
+func (p *Publisher) getDirectory(ctx context.Context) (map[ServerID]download.Mirror, error) {
 	p.directoryMutex.Lock()
 	defer p.directoryMutex.Unlock()
 	if time.Since(p.directoryTime) > directoryLifetime {
@@ -80,7 +82,7 @@ func (p *Publisher) expireDirectory() {
 }
 
 // selectAddress returns the archive's address or else the URL of its oldest active server, a verified one if possible.
-func (p *Publisher) selectAddress(ctx context.Context, members *Membership) string {
+func (p *Publisher) selectAddress(ctx context.Context, members *membership.Membership) string {
 	directory, _ := p.getDirectory(ctx) // The files are saved, so a failure only leaves the URL without a host.
 	address, _ := selectAddress(members, directory)
 	return address

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 )
 
 // maxNamedPathCount bounds the paths in the text of an [ExtraPathsError].
@@ -65,7 +66,7 @@ func (p *publication) listExtraFiles(ctx context.Context, isSource map[string]bo
 	return extra, nil
 }
 
-func requireFormat2(members *Membership, action string) error {
+func requireFormat2(members *membership.Membership, action string) error {
 	if !members.HasFormat(2) {
 		return fmt.Errorf("%s needs archive format 2; the admins must run `mirrormesh admin upgrade` first", action)
 	}

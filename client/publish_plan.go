@@ -14,6 +14,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/upload"
 )
 
@@ -35,7 +36,7 @@ type publication struct {
 	*Publisher
 	options PublishOptions
 	// members is the membership of startEpoch, the newest epoch when the call began, or of a later one.
-	members          *Membership
+	members          *membership.Membership
 	startEpoch       uint64
 	files, deletions []plannedFile
 	// speculation is nil unless the plan rests on the answer of one server.
@@ -43,14 +44,14 @@ type publication struct {
 }
 
 // checkAuthority refreshes the epoch and returns its membership, if the key may publish in it.
-func (p *Publisher) checkAuthority(ctx context.Context) (*Membership, error) {
+func (p *Publisher) checkAuthority(ctx context.Context) (*membership.Membership, error) {
 	if _, err := retryUnavailable(ctx, p.Timeout, p.client.Refresh); err != nil {
 		return nil, err
 	}
 	return p.fetchAuthorizedMembership(ctx)
 }
 
-func (p *Publisher) fetchAuthorizedMembership(ctx context.Context) (*Membership, error) {
+func (p *Publisher) fetchAuthorizedMembership(ctx context.Context) (*membership.Membership, error) {
 	members, err := retryUnavailable(ctx, p.Timeout, p.client.fetchMembership)
 	if err == nil && !members.IsPublisher(p.key.Public()) {
 		err = fmt.Errorf("key %s is not a publisher of archive %q", p.key.Public(), p.client.genesis.Name)

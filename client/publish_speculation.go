@@ -10,6 +10,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/upload"
 )
 
@@ -24,7 +25,7 @@ type speculation struct {
 	findStartEpoch func() (Epoch, error)
 	needsDirectory bool
 	// directory holds the first server's addresses until an upload takes them.
-	directory atomic.Pointer[map[ServerID]Mirror]
+	directory atomic.Pointer[map[ServerID]download.Mirror]
 }
 
 // maxSpeculativeBytes bounds the uploads that a false answer can waste.
@@ -76,7 +77,7 @@ func (s *speculation) askNearestServer(ctx context.Context, c *Client, sources s
 		c.members.CompareAndSwap(c.genesis.Members, result.answer.Membership)
 	}
 	if s.needsDirectory {
-		directory := map[ServerID]Mirror{}
+		directory := map[ServerID]download.Mirror{}
 		for _, reported := range result.answer.Directory {
 			mirror, err := convertMirror(protocol.Mirror{ID: reported.ID, URL: reported.URL})
 			if err == nil {
@@ -109,7 +110,7 @@ func (p *publication) uploadSpeculatively(ctx context.Context, items []upload.It
 	defer cancel()
 	isConfirmed := sync.OnceValue(func() bool {
 		confirmed, err := p.getDirectory(ctx)
-		isEqual := err == nil && maps.EqualFunc(confirmed, *directory, func(left, right Mirror) bool { return left.URL == right.URL })
+		isEqual := err == nil && maps.EqualFunc(confirmed, *directory, func(left, right download.Mirror) bool { return left.URL == right.URL })
 		if !isEqual {
 			cancel()
 		}

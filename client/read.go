@@ -127,7 +127,7 @@ func (c *Client) checkStaleClaim(ctx context.Context, target target, epoch uint6
 	if len(next.mirrors) == 0 {
 		next.mirrors = c.findCachedMirrors(next.file.BLAKE3)
 	}
-	next.mirrors = slices.DeleteFunc(next.mirrors, func(mirror Mirror) bool { return mirror.ID == claim.Mirror.ID })
+	next.mirrors = slices.DeleteFunc(next.mirrors, func(mirror download.Mirror) bool { return mirror.ID == claim.Mirror.ID })
 	return next, nil
 }
 

@@ -20,7 +20,7 @@ type relayPlan struct {
 	// lifetime ends with the read, which closes the responses that it has not used.
 	lifetime context.Context
 	// cache, if set, is asked first. All readers of a region choose the same one for a path.
-	cache *Mirror
+	cache *download.Mirror
 }
 
 // planRelay returns nil unless options select the whole live file. ctx must end with the read.
@@ -38,7 +38,7 @@ func (c *Client) planRelay(ctx context.Context, target target, options ReadOptio
 
 // mayRelay reports whether mirror may be asked for bytes. The archive file does not say whether a
 // seed is verified, so one is asked only while its answer is also the only source of the holders.
-func (c *Client) mayRelay(mirror *Mirror) bool {
+func (c *Client) mayRelay(mirror *download.Mirror) bool {
 	return mirror.Verified && (mirror.ID != signing.PublicKey{} || c.holders.Load() == nil)
 }
 

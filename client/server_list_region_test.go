@@ -10,7 +10,7 @@ import (
 )
 
 func TestLookupsUseARegionThatIsMeasuredAfterTheHolderMap(t *testing.T) {
-	near, far := Mirror{URL: "http://eu.invalid", Region: "eu"}, Mirror{URL: "http://oc.invalid", Region: "oc", Operator: 1}
+	near, far := download.Mirror{URL: "http://eu.invalid", Region: "eu"}, download.Mirror{URL: "http://oc.invalid", Region: "oc", Operator: 1}
 	downloader := download.New(download.Options{})
 	defer downloader.Close()
 	list, err := newServerList(downloader, "", &trustfile.File{
@@ -20,7 +20,7 @@ func TestLookupsUseARegionThatIsMeasuredAfterTheHolderMap(t *testing.T) {
 		t.Fatal(err)
 	}
 	downloader.UseScheduler(func(scheduler *schedule.Scheduler) { scheduler.AssumeRoundTrip("oc", 280*time.Millisecond) })
-	list.setLearned([]Mirror{near, far}, map[string][]Mirror{"eu": {near}, "oc": {far}})
+	list.setLearned([]download.Mirror{near, far}, map[string][]download.Mirror{"eu": {near}, "oc": {far}})
 	downloader.UseScheduler(func(scheduler *schedule.Scheduler) { scheduler.AssumeRoundTrip("eu", 20*time.Millisecond) })
 	if actual := list.planLookup(askPlan{answerCount: 3}); actual.Mirrors[0].URL != near.URL || actual.PreferredURL != near.URL {
 		t.Errorf("planLookup: firstURL=%s preferredURL=%s, expected %s", actual.Mirrors[0].URL, actual.PreferredURL, near.URL)

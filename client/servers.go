@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/client/report"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
@@ -19,11 +20,11 @@ import (
 // server cannot hide evidence or an auditor's failing verdict.
 const attestationSourceCount = 3
 
-// ServerReport describes one server, with the fields of /v1/servers in docs/manual/api.md.
-type ServerReport = protocol.ServerReport
+// ServerReport describes one server. See [report.Server].
+type ServerReport = report.Server
 
-// HoldersReport lists a file's audited holders, with the fields of /v1/holders in docs/manual/api.md.
-type HoldersReport = protocol.HoldersReport
+// HoldersReport lists a file's audited holders. See [report.Holders].
+type HoldersReport = report.Holders
 
 // meshView is the state of every server, derived locally from signed statements.
 type meshView struct {

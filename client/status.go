@@ -7,14 +7,15 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/client/report"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 )
 
 const maxStatusBytes = 8 << 20
 
-// Status is one server's report on the mesh, with the fields of /v1/status in docs/manual/api.md.
-type Status = protocol.StatusReport
+// Status is one server's report on the mesh. See [report.Status].
+type Status = report.Status
 
 // FetchStatus returns the report of a server that has the newest epoch that [Client.Refresh] finds.
 // The archive's name, and the epoch's number, time, hashes and totals, are those that c has

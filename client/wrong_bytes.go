@@ -10,6 +10,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/evidence"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
 
 // wrongBytesTimeout bounds a challenge after wrong bytes, and so the wait of [Client.Close] for it.
@@ -20,7 +21,7 @@ var wrongBytesLimiter = rate.NewLimiter(1, 8)
 
 // handleWrongBytes runs when a mirror's bytes fail verification. It must not block.
 // The bytes were unsigned, so it asks the mirror to sign them, and submits any evidence.
-func (c *Client) handleWrongBytes(mirror Mirror, object content.Object, offset int64) {
+func (c *Client) handleWrongBytes(mirror download.Mirror, object content.Object, offset int64) {
 	c.scheduleRefresh()
 	if !wrongBytesLimiter.Allow() {
 		return

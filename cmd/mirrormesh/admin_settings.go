@@ -39,7 +39,7 @@ func newShowSettingsCommand(global *globalOptions) *cobra.Command {
 		RunE: func(command *cobra.Command, _ []string) error {
 			return global.runWithMembership(command, func(state changeContext) error {
 				members, format := state.members, max(1, state.members.Format)
-				policy := state.archive.GetPolicySettings(members)
+				policy := membership.PolicySettings(state.archive.GetPolicySettings(state.fetched))
 				result := map[string]any{"format": format, "address": members.Address, "regions": append([]string{}, members.Regions...), "policy": policy}
 				return global.printResult(command, result, func(output io.Writer) {
 					printLine(output, "format\t%d", format)
@@ -116,7 +116,7 @@ func newPolicyCommand(global *globalOptions) *cobra.Command {
 }
 
 func draftPolicy(state changeContext, _ []string) (membership.Change, error) {
-	settings := state.archive.GetPolicySettings(state.members)
+	settings := membership.PolicySettings(state.archive.GetPolicySettings(state.fetched))
 	var err error
 	bindPolicyFlags(&settings).VisitAll(func(target *pflag.Flag) {
 		if given := state.command.Flag(target.Name); given.Changed && err == nil {

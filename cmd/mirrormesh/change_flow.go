@@ -30,6 +30,8 @@ type changeFlags struct {
 type changeContext struct {
 	command *cobra.Command
 	archive *client.Client
+	// fetched is the library's form of members.
+	fetched *client.Membership
 	members *membership.Membership
 }
 
@@ -84,11 +86,15 @@ func addForceFlag(command *cobra.Command) *cobra.Command {
 
 func (g *globalOptions) runWithMembership(command *cobra.Command, run func(changeContext) error) error {
 	return g.runWithClient(command.ErrOrStderr(), func(archive *client.Client) error {
-		members, err := archive.FetchMembership(command.Context())
+		fetched, err := archive.FetchMembership(command.Context())
 		if err != nil {
 			return err
 		}
-		return run(changeContext{command, archive, members})
+		members, err := signing.Decode[*membership.Membership](fetched.Encode())
+		if err != nil {
+			return err
+		}
+		return run(changeContext{command, archive, fetched, members})
 	})
 }
 
@@ -149,7 +155,7 @@ func (f changeFlags) run(global *globalOptions, state changeContext, file govern
 	newEditor := func() *membership.Editor {
 		return membership.NewEditor(archiveID, state.archive.Epoch().Number+1, state.members)
 	}
-	isCertified, err := state.archive.HasEffect(command.Context(), state.members, file.SignedChange)
+	isCertified, err := state.archive.HasEffect(command.Context(), state.fetched, file.ConvertChange())
 	if err != nil {
 		return err
 	}
@@ -181,7 +187,7 @@ func (f changeFlags) run(global *globalOptions, state changeContext, file govern
 	default:
 		err = confirmOnTerminal(command, f.isConfirmed || global.json)
 		if err == nil {
-			_, err = state.archive.ChangeMembership(command.Context(), file.SignedChange)
+			_, err = state.archive.ChangeMembership(command.Context(), file.ConvertChange())
 			report.Certified = true
 		}
 	}

@@ -11,7 +11,6 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/cli/source"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
@@ -92,9 +91,9 @@ func (f publishFlags) checkSourceKeys(ctx context.Context, archive *client.Clien
 }
 
 // isMemberKey includes revoked publishers, and removed operators and servers.
-func isMemberKey(members *membership.Membership, key signing.PublicKey) bool {
+func isMemberKey(members *client.Membership, key signing.PublicKey) bool {
 	_, isServer := members.FindServer(key)
 	return isServer || slices.Contains(members.Admins, key) ||
-		slices.ContainsFunc(members.Publishers, func(publisher membership.Publisher) bool { return publisher.Key == key }) ||
-		slices.ContainsFunc(members.Operators, func(operator membership.Operator) bool { return operator.Key == key })
+		slices.ContainsFunc(members.Publishers, func(publisher client.PublisherKey) bool { return publisher.Key == key }) ||
+		slices.ContainsFunc(members.Operators, func(operator client.Operator) bool { return operator.Key == key })
 }

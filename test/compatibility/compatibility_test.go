@@ -140,7 +140,7 @@ func checkEvidence(ctx context.Context, t *testing.T, archive *client.Client, di
 func checkKeys(ctx context.Context, t *testing.T, archive *client.Client, directory string) {
 	change, err := governance.LoadChangeFile(filepath.Join(directory, "change.json"))
 	requireSuccess(t, err)
-	_, err = archive.ChangeMembership(ctx, change.SignedChange)
+	_, err = archive.ChangeMembership(ctx, change.ConvertChange())
 	requireSuccess(t, err)
 	key, err := client.LoadKey(filepath.Join(directory, "publisher.key"))
 	requireSuccess(t, err)

@@ -14,24 +14,28 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/placement"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet/dataset"
 )
 
-func (m *testMesh) fetchMembership() *client.Membership {
+func (m *testMesh) fetchMembership() *membership.Membership {
 	m.t.Helper()
 	archive, err := client.Open(m.State().ArchiveFile, client.Options{})
 	m.require(err)
 	defer func() { m.require(archive.Close()) }()
-	members, err := archive.FetchMembership(m.newContext())
+	fetched, err := archive.FetchMembership(m.newContext())
+	m.require(err)
+	members, err := signing.Decode[*membership.Membership](fetched.Encode())
 	m.require(err)
 	return members
 }
 
 // waitForRankedHolders waits until the first holderCount servers of each file's ranking are its audited holders.
-func (m *testMesh) waitForRankedHolders(members *client.Membership, holderCount int) {
+func (m *testMesh) waitForRankedHolders(members *membership.Membership, holderCount int) {
 	m.t.Helper()
 	ctx, servers, table := m.newContext(), m.State().Servers, placement.New(members, m.policy.ShardBits)
 	for _, file := range m.files {

@@ -1,12 +1,8 @@
 package walkthrough
 
 import (
-	"encoding/json"
-	"errors"
-	"os"
+	"fmt"
 	"testing"
-
-	"github.com/auditable-mirror-mesh/mirrormesh/client"
 )
 
 func TestOwnerChangesTheSettings(t *testing.T) {
@@ -44,23 +40,14 @@ func TestOwnerChangesTheSettings(t *testing.T) {
 	owner.runSection(owning, "Sign offline", "Quorum, unchanged: 2 of 2", "stores only")
 }
 
-// admitWithLibrary submits request.json and a drafted change. This file imports no internal package,
-// so another module can do the same.
+// admitWithLibrary builds testdata/admit as another module, and runs it.
 func admitWithLibrary(owner *machine) {
-	t := owner.t
-	archive, err := client.Open(owner.archiveFile, client.Options{})
-	requireSuccess(t, err)
-	defer func() { requireSuccess(t, archive.Close()) }()
-	adminKey, adminErr := client.LoadKey(owner.joinPath("admin.key"))
-	operatorKey, operatorErr := client.LoadKey(owner.joinPath("operator.key"))
-	data, readErr := os.ReadFile(owner.joinPath("request.json"))
-	var request client.MembershipChange
-	requireSuccess(t, errors.Join(adminErr, operatorErr, readErr, json.Unmarshal(data, &request)))
-	drafted, err := archive.DraftMembershipChange(t.Context(), client.MembershipEdit{Kind: client.EditAddPublisher, Keys: []client.PublicKey{operatorKey.Public()}})
-	requireSuccess(t, err)
-	for _, change := range []client.MembershipChange{drafted, request} {
-		_, err := archive.ChangeMembership(t.Context(), archive.SignMembershipChange(change, adminKey, operatorKey))
-		requireSuccess(t, err)
-	}
-	owner.runScript("mirrormesh publisher list", operatorKey.Public().String())
+	owner.runBuild(fmt.Sprintf(`source=%q module=github.com/auditable-mirror-mesh/mirrormesh
+cp -r "$source/test/walkthrough/testdata/admit" .
+cd admit
+cp "$source/go.mod" "$source/go.sum" .
+go mod edit -module example.org/admit -require "$module@v0.0.0" -replace "$module=$source"
+go build -buildvcs=false .`, resolveRepositoryPath(owner.t, ".")))
+	publisherKey := owner.runScript("admit/admit")
+	owner.runScript("mirrormesh publisher list", publisherKey)
 }

@@ -5,8 +5,10 @@
 package governance
 
 import (
+	"encoding/json"
 	"fmt"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/client"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/durable"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/textfile"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
@@ -49,3 +51,15 @@ func (f ChangeFile) Save(path string) error {
 
 // Encode returns the contents of the file.
 func (f ChangeFile) Encode() []byte { return textfile.EncodeJSON(f) }
+
+// ConvertChange returns the change as the library's type, which has the same JSON form.
+func (f ChangeFile) ConvertChange() (change client.MembershipChange) {
+	data, err := json.Marshal(f.SignedChange)
+	if err == nil {
+		err = json.Unmarshal(data, &change)
+	}
+	if err != nil {
+		panic(err)
+	}
+	return change
+}

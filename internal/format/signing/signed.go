@@ -2,7 +2,6 @@ package signing
 
 import (
 	"crypto/ed25519"
-	"encoding/hex"
 	"errors"
 	"fmt"
 
@@ -11,9 +10,6 @@ import (
 
 // ErrInvalidSignature is wrapped by every error for a signature that does not verify.
 var ErrInvalidSignature = errors.New("invalid signature")
-
-// Signature is an Ed25519 signature.
-type Signature [64]byte
 
 // Message is a value that can be signed. MessageType has a value receiver and returns a
 // constant that names the format and its version, such as "attestation/1".
@@ -29,7 +25,7 @@ type Signed[T Message] struct {
 // Sign signs "mirrormesh/" || message type || 0x00 || archiveID || payload.
 func Sign[T Message](key PrivateKey, archiveID Hash, message T) Signed[T] {
 	signed := Assemble(key.Public(), message, Signature{})
-	signed.Signature = Signature(ed25519.Sign(key.key, signed.signedBytes(archiveID)))
+	signed.Signature = Signature(ed25519.Sign(key.Ed25519(), signed.signedBytes(archiveID)))
 	return signed
 }
 
@@ -81,9 +77,3 @@ func (b *Batch) Verify() error {
 	}
 	return nil
 }
-
-// MarshalText implements [encoding.TextMarshaler].
-func (s Signature) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, s[:]), nil }
-
-// UnmarshalText implements [encoding.TextUnmarshaler].
-func (s *Signature) UnmarshalText(text []byte) error { return decodeHex(s[:], text, "signature") }

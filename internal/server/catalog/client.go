@@ -111,7 +111,16 @@ func (c *Client) FindAddress(ctx context.Context) (string, error) {
 // Mirrors implements gateway.Catalog.
 func (c *Client) Mirrors(ctx context.Context, file gateway.File) ([]download.Mirror, error) {
 	mirrors, err := c.client.FindMirrors(ctx, convertFile(file))
-	return mirrors, translateError(err)
+	return ConvertMirrors(mirrors), translateError(err)
+}
+
+// ConvertMirrors returns the library's mirrors as the scheduler's type.
+func ConvertMirrors(mirrors []client.Mirror) []download.Mirror {
+	converted := make([]download.Mirror, len(mirrors))
+	for index, mirror := range mirrors {
+		converted[index] = download.Mirror{ID: mirror.ID, Operator: mirror.Operator, URL: mirror.URL, Verified: mirror.Verified, Region: mirror.Region, LinkMbit: mirror.LinkMbit}
+	}
+	return converted
 }
 
 // ReadRange implements gateway.HolderReader.

@@ -20,6 +20,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/catalog"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/schedule"
 )
 
@@ -56,10 +57,10 @@ type Selector struct {
 
 // view is an immutable description of the verified servers.
 type view struct {
-	mirrors     []client.Mirror
-	findHolders func(content.ID) []client.Mirror
+	mirrors     []schedule.Mirror
+	findHolders func(content.ID) []schedule.Mirror
 	// caches is keyed by region, and monitors by URL.
-	caches   map[string][]client.Mirror
+	caches   map[string][]schedule.Mirror
 	monitors map[string]*monitor
 	// requiresHTTPS is set if the archive's certified address uses it.
 	requiresHTTPS bool
@@ -116,8 +117,10 @@ func fetchWithTimeout[T any](ctx context.Context, logger *slog.Logger, fetch fun
 
 // replaceView starts a monitor for each new mirror, and stops those of the mirrors that are gone.
 func (s *Selector) replaceView(ctx context.Context, workers *sync.WaitGroup, audited *client.AuditedMap) {
+	mirrors := catalog.ConvertMirrors(audited.Mirrors)
+	findHolders := func(id content.ID) []schedule.Mirror { return catalog.ConvertMirrors(audited.FindHolders(id)) }
 	next := &view{
-		mirrors: audited.Mirrors, findHolders: audited.FindHolders, caches: schedule.SelectCaches(audited.Mirrors), monitors: map[string]*monitor{},
+		mirrors: mirrors, findHolders: findHolders, caches: schedule.SelectCaches(mirrors), monitors: map[string]*monitor{},
 		requiresHTTPS: isHTTPS(audited.Members.Address), expiresAt: time.Now().Add(viewLifetime),
 	}
 	var previousMonitors map[string]*monitor

@@ -9,7 +9,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/client"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/schedule"
 )
@@ -40,7 +39,7 @@ type selection struct {
 }
 
 type candidate struct {
-	mirror   *client.Mirror
+	mirror   *schedule.Mirror
 	freeRate int64
 }
 
@@ -73,7 +72,7 @@ func (s *Selector) countCopies(now time.Time, object content.Object, region stri
 }
 
 // selectMirror returns nil if no mirror is usable.
-func (s *selection) selectMirror(id content.ID, region string, copyCount int) *client.Mirror {
+func (s *selection) selectMirror(id content.ID, region string, copyCount int) *schedule.Mirror {
 	holders := s.view.findHolders(id)
 	for index := range holders {
 		if holders[index].Region == region {
@@ -108,7 +107,7 @@ func (s *selection) offerCaches(id content.ID, region string, copyCount int) {
 }
 
 // offerFallback offers mirrors if there is no candidate yet.
-func (s *selection) offerFallback(mirrors []client.Mirror) {
+func (s *selection) offerFallback(mirrors []schedule.Mirror) {
 	if len(s.candidates) > 0 {
 		return
 	}
@@ -118,7 +117,7 @@ func (s *selection) offerFallback(mirrors []client.Mirror) {
 }
 
 // offerMirror reports whether mirror is usable.
-func (s *selection) offerMirror(mirror *client.Mirror) bool {
+func (s *selection) offerMirror(mirror *schedule.Mirror) bool {
 	health := s.view.monitors[mirror.URL].loadHealth(s.now)
 	if health == nil || (s.requiresHTTPS && !isHTTPS(mirror.URL)) {
 		return false
@@ -137,7 +136,7 @@ func (s *selection) offerMirror(mirror *client.Mirror) bool {
 	return true
 }
 
-func (s *selection) drawMirror() (drawn *client.Mirror) {
+func (s *selection) drawMirror() (drawn *schedule.Mirror) {
 	var totalRate int64
 	for _, next := range s.candidates {
 		totalRate += next.freeRate

@@ -11,7 +11,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/client"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/schedule"
@@ -21,7 +20,7 @@ import (
 func newTestSelector(region string) (*Selector, *view) {
 	current := &view{monitors: map[string]*monitor{}, expiresAt: time.Now().Add(time.Hour)}
 	for index, region := range []string{"eu", "eu", "eu", "eu", "us", "asia"} {
-		mirror := client.Mirror{
+		mirror := schedule.Mirror{
 			ID: signing.GenerateKey().Public(), Operator: index, URL: fmt.Sprintf("https://%d.invalid", index), Verified: true, Region: region, LinkMbit: 500,
 		}
 		if index == 0 {
@@ -32,7 +31,7 @@ func newTestSelector(region string) (*Selector, *view) {
 		current.monitors[mirror.URL].health.Store(&health{roundTrip: time.Second, expiresAt: current.expiresAt})
 	}
 	current.caches = schedule.SelectCaches(current.mirrors)
-	current.findHolders = func(content.ID) []client.Mirror { return slices.Concat(current.mirrors[:2], current.mirrors[4:5]) }
+	current.findHolders = func(content.ID) []schedule.Mirror { return slices.Concat(current.mirrors[:2], current.mirrors[4:5]) }
 	selector := New(Config{Regions: &RegionMap{defaultRegion: region}, Metrics: prometheus.NewRegistry()})
 	selector.view.Store(current)
 	return selector, current
@@ -60,7 +59,7 @@ func countSelections(selector *Selector, sizeBytes int64) (map[int]int, error) {
 		if err != nil {
 			return nil, err
 		}
-		counts[slices.IndexFunc(selector.view.Load().mirrors, func(mirror client.Mirror) bool { return mirror.URL == url })]++
+		counts[slices.IndexFunc(selector.view.Load().mirrors, func(mirror schedule.Mirror) bool { return mirror.URL == url })]++
 	}
 	return counts, nil
 }

@@ -1,4 +1,4 @@
-package protocol
+package report
 
 import (
 	"fmt"
@@ -8,7 +8,7 @@ import (
 	"github.com/dustin/go-humanize/english"
 )
 
-// Health classifies a [RepairReport] by its worst files.
+// Health classifies a [Repair] by its worst files.
 type Health string
 
 // The values of [Health].
@@ -40,7 +40,7 @@ func (i *Incident) Observe(now time.Time, atRiskFileCount int64) {
 	}
 }
 
-func (r RepairReport) countBelowTarget() (fileCount int64) {
+func (r Repair) countBelowTarget() (fileCount int64) {
 	for holderCount, count := range r.FilesByHolderCount {
 		if holderCount >= r.SafeHolderCount && holderCount < r.HolderTarget {
 			fileCount += count
@@ -50,7 +50,7 @@ func (r RepairReport) countBelowTarget() (fileCount int64) {
 }
 
 // ClassifyHealth returns the [Health] that the counts of r imply.
-func (r RepairReport) ClassifyHealth() Health {
+func (r Repair) ClassifyHealth() Health {
 	switch {
 	case r.IsStarting:
 		return HealthUnknown
@@ -67,7 +67,7 @@ func formatQuantity(count int64, singular, plural string) string {
 }
 
 // SummarizeHealth answers in one sentence whether the archive is safe.
-func (r RepairReport) SummarizeHealth() string {
+func (r Repair) SummarizeHealth() string {
 	switch {
 	case r.IsStarting:
 		return "The archive's health is not known yet."
@@ -77,8 +77,8 @@ func (r RepairReport) SummarizeHealth() string {
 	return "Every file is safe."
 }
 
-// ExplainHealth returns the sentences that follow [RepairReport.SummarizeHealth].
-func (r RepairReport) ExplainHealth() (sentences []string) {
+// ExplainHealth returns the sentences that follow [Repair.SummarizeHealth].
+func (r Repair) ExplainHealth() (sentences []string) {
 	if r.IsStarting {
 		return []string{"This mirror has just started and is still collecting audit results, so its holder counts may be too low."}
 	}
@@ -96,7 +96,7 @@ func (r RepairReport) ExplainHealth() (sentences []string) {
 
 // DescribeProgress states how far the files at risk are from being safe. It does not rely on
 // RepairCount, since a short copy ends before an attestation reports it.
-func (r RepairReport) DescribeProgress() string {
+func (r Repair) DescribeProgress() string {
 	switch incident := r.Incident; {
 	case r.IsStarting:
 		return "Not known yet."

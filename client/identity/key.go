@@ -1,4 +1,4 @@
-package signing
+package identity
 
 import (
 	"crypto/ed25519"
@@ -10,6 +10,8 @@ import (
 	"fmt"
 
 	"filippo.io/edwards25519"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/hextext"
 )
 
 const privateKeyPEMType = "PRIVATE KEY"
@@ -24,13 +26,14 @@ func ParsePublicKey(text string) (PublicKey, error) {
 	return key, err
 }
 
+// String returns 64 hexadecimal digits.
 func (k PublicKey) String() string { return hex.EncodeToString(k[:]) }
 
 // MarshalText implements [encoding.TextMarshaler].
 func (k PublicKey) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, k[:]), nil }
 
 // UnmarshalText implements [encoding.TextUnmarshaler].
-func (k *PublicKey) UnmarshalText(text []byte) error { return decodeHex(k[:], text, "public key") }
+func (k *PublicKey) UnmarshalText(text []byte) error { return hextext.Decode(k[:], text, "public key") }
 
 // Validate rejects a key that is not a curve point, or that has small order:
 // one fixed signature is valid for any message under such a key.

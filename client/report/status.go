@@ -1,34 +1,36 @@
-package protocol
+// Package report defines the reports on a mesh that the client library and a server's JSON API return.
+// docs/manual/api.md describes their JSON form.
+package report
 
 import (
 	"time"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/client/identity"
 )
 
-// MaxReportedShardCount bounds RepairReport.Shards.
+// MaxReportedShardCount bounds Repair.Shards.
 const MaxReportedShardCount = 100
 
-// StatusReport is the answer of [StatusRoute].
-type StatusReport struct {
-	Archive   string       `json:"archive"`
-	ArchiveID signing.Hash `json:"archive_id"`
+// Status is one server's report on the mesh: the answer of /v1/status.
+type Status struct {
+	Archive   string        `json:"archive"`
+	ArchiveID identity.Hash `json:"archive_id"`
 	// Server is the server that reports.
-	Server ServerReport `json:"server"`
+	Server Server `json:"server"`
 	EpochReport
-	AgeSeconds   float64         `json:"age_seconds"`
-	Consensus    ConsensusReport `json:"consensus"`
-	ServerCounts map[string]int  `json:"server_counts"`
+	AgeSeconds   float64        `json:"age_seconds"`
+	Consensus    Consensus      `json:"consensus"`
+	ServerCounts map[string]int `json:"server_counts"`
 	// OperatorCount is the number of operators with an active server. A sole operator audits itself.
-	OperatorCount int          `json:"operator_count"`
-	Repair        RepairReport `json:"repair"`
+	OperatorCount int    `json:"operator_count"`
+	Repair        Repair `json:"repair"`
 	// SupersededFileCount and SupersededByteCount total the distinct contents that only superseded versions have.
 	SupersededFileCount int64 `json:"superseded_file_count"`
 	SupersededByteCount int64 `json:"superseded_byte_count"`
 }
 
-// ConsensusReport describes the work on the next epoch.
-type ConsensusReport struct {
+// Consensus describes the work on the next epoch.
+type Consensus struct {
 	// Phase is this server's own part: "not-voting", "restarting", "idle", "voting" or "stalled".
 	Phase              string `json:"phase"`
 	Round              uint64 `json:"round"`
@@ -38,13 +40,13 @@ type ConsensusReport struct {
 	VoterCount         int    `json:"voter_count"`
 	QuorumSize         int    `json:"quorum_size"`
 	// QuorumMargin is the number of further voters that may fail. It is negative without a quorum.
-	QuorumMargin  int            `json:"quorum_margin"`
-	MissingVoters []ServerReport `json:"missing_voters"`
+	QuorumMargin  int      `json:"quorum_margin"`
+	MissingVoters []Server `json:"missing_voters"`
 }
 
-// RepairReport describes the replication of the archive. Holders are audited, distinct operators.
-type RepairReport struct {
-	// Health is the result of [RepairReport.ClassifyHealth].
+// Repair describes the replication of the archive. Holders are audited, distinct operators.
+type Repair struct {
+	// Health is the result of [Repair.ClassifyHealth].
 	Health Health `json:"health"`
 	// IsStarting is set while the server waits for audit verdicts, so that holder counts may be too low.
 	IsStarting   bool `json:"starting"`
@@ -64,7 +66,7 @@ type RepairReport struct {
 	// Incident is the current or latest one since the server started.
 	Incident Incident `json:"incident,omitzero"`
 	// Shards lists the shards at risk, fewest holders first.
-	Shards []ShardReport `json:"shards_at_risk"`
+	Shards []Shard `json:"shards_at_risk"`
 	// RepairCount is the number of shard copies in progress in the mesh.
 	RepairCount    int   `json:"repair_count"`
 	RemainingBytes int64 `json:"remaining_bytes"`
@@ -72,12 +74,29 @@ type RepairReport struct {
 	EstimatedFinish time.Time `json:"estimated_finish,omitzero"`
 }
 
-// ShardReport describes a shard at risk.
-type ShardReport struct {
+// Shard describes a shard at risk.
+type Shard struct {
 	Shard         uint32 `json:"shard"`
 	HolderCount   int    `json:"holder_count"`
 	FileCount     int64  `json:"file_count"`
 	RepairerCount int    `json:"repairer_count"`
 	// Paths names some of the shard's files at risk.
 	Paths []string `json:"paths"`
+}
+
+// EpochReport describes a certified epoch: the answer of /v1/epoch and /v1/epochs/NUMBER.
+type EpochReport struct {
+	Epoch          uint64        `json:"epoch"`
+	Time           time.Time     `json:"time"`
+	HeaderHash     identity.Hash `json:"header_hash"`
+	ParentHash     identity.Hash `json:"parent_hash"`
+	ManifestRoot   identity.Hash `json:"manifest_root"`
+	MembershipRoot identity.Hash `json:"membership_root"`
+	FileCount      uint64        `json:"file_count"`
+	ByteCount      uint64        `json:"byte_count"`
+	Round          uint64        `json:"round"`
+	SignerCount    int           `json:"signer_count"`
+	// VoterCount is the size of the voter set that certified this epoch.
+	VoterCount int `json:"voter_count"`
+	QuorumSize int `json:"quorum_size"`
 }
