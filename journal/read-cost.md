@@ -54,3 +54,46 @@ The floor is about 370 us of hashing (2.9 GB/s when every core is busy), 200 us 
 - **Hedges** caused the remaining tail. I had taken it for the host's noise. A budget of one in ten let hedges, and the connections that replace
   their losers, take a tenth of the clients' CPU when the machine was busiest. Whole segments now get one in a hundred.
 - With cheats and 10,000 further files just published, one run of fdddc3e gave 34 ms. The target of 25 ms has little margin.
+
+## After the scheduler and the piece cache
+
+A read cost about 1.7 times what it did in 3b09a2e. This profile is of 39e945f: 30 servers and one generator on 4 cores, 2,000 reads/s of 43 KiB, 337 us in the servers and 392 in the client.
+
+| Server | Share | Client | Share |
+|---|---|---|---|
+| Go's monitor thread, which a system call wakes in an idle process | 26% | Go's scheduler and poller | 27% |
+| Go's scheduler and poller | 15% | The monitor thread | 15% |
+| Sending | 13% | Socket calls | 12% |
+| Opening and closing the file, and computing a small file's tree | 13% | Starting the request's goroutine, growing stacks, and waking the caller | 9% |
+| Control plane | 10% | The lookup | 4% |
+| Resolving the path | 5% | Starting and polling the job | 4% |
+| Counting demand | 4% | Hashing | 3% |
+| Admission and pacing | 3% | | |
+| Lookups, with the relay | 1% | | |
+
+So most of the cost is waking threads. 3b09a2e avoided the monitor thread with raw system calls, which stop the whole process when they block. They stay out.
+
+The builds below ran at the same time on the same 4 cores of a heavily loaded machine, each with 15 servers and 1,000 reads/s, three times. Microseconds for each read:
+
+| Change, cumulative | Server | Client |
+|---|---|---|
+| None | 353, 295, 345 | 418, 253, 327 |
+| 256 objects of up to 1 MiB stay open with their computed trees, checked by one `stat`; no read-ahead advice for them | 345, 287, 345 | 417, 254, 344 |
+| A read below 256 KiB makes its first request on the calling goroutine | 340, 276, 350 | 363, 230, 307 |
+
+The first saves 0 to 3% in the server, which is within the noise, and less than the profile suggested. The second saves 9 to 13% in the client.
+Timed one after the other instead, both changes together were lost in the noise: 335 + 361, 313 + 336 and 301 + 317 before; 300 + 303, 301 + 324 and 333 + 341 after.
+
+Open files matter more to a busy server. Reads per server CPU-second from `benchmarks/serving`, again with the builds at the same time:
+
+| Client | Build | 4 KiB | 64 KiB | 1 MiB |
+|---|---|---|---|---|
+| Verifying | Before | 35,028, 17,872, 10,165 | 16,023, 13,206, 3,725 | 2,991, 2,500, 830 |
+| Verifying | Open files (kept) | 40,086, 29,397, 9,227 | 25,830, 15,662, 5,437 | 3,105, 3,257, 751 |
+| Plain | Before | 8,039, 19,381, 23,009 | 8,452, 7,829, 9,576 | 1,190, 665, 1,424 |
+| Plain | Open files (kept) | 9,084, 25,047, 23,438 | 9,652, 10,116, 12,602 | 855, 1,264, 1,281 |
+| Plain | The same with GMAC tags (dropped) | 24,345, 22,509, 26,169 | 10,029, 9,619, 10,429 | 1,321, 768, 1,439 |
+
+**A wrong guess.** I took hashing for the main cost of a plain 1 MiB read, and checked each block that BLAKE3 had once verified against a secret GMAC tag.
+In a microbenchmark BLAKE3 ran at 5.9 to 6.9 GB/s and GMAC at 5.2 to 6.2, so hashing is about 160 us of 900. Only `sendfile` from a verified copy in memory
+has reached nginx's rate ([sendfile-and-cache.md](sendfile-and-cache.md)), and that was not restored.

@@ -1,6 +1,6 @@
 # sendfile or a verified cache
 
-The memory copies and open descriptors chosen here have been removed: see [piece-cache.md](piece-cache.md).
+The memory copies chosen here have been removed: see [piece-cache.md](piece-cache.md). Open descriptors are in [read-cost.md](read-cost.md).
 
 **Problem.** `sendfile` from the object's file is the cheapest way to send it, and the server never sees the bytes. A plain HTTP client must
 get only bytes that the server has verified, and a file can rot or be edited after a check.
