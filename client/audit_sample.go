@@ -53,7 +53,7 @@ func (c *Client) listClaimedObjects(ctx context.Context, inventory *attestation.
 	}
 	var objects []content.Object
 	scanFrom := func(after manifest.Key, limit int) (entryCount int, err error) {
-		scan := &protocol.Scan{Prefix: formatPrefix(directory), AfterPath: after.Path, AfterAddedEpoch: after.AddedEpoch}
+		scan := &protocol.Scan{Prefix: manifest.FormatPrefix(directory), AfterPath: after.Path, AfterAddedEpoch: after.AddedEpoch}
 		err = c.scanManifest(ctx, protocol.Query{Scan: scan, AsOf: epoch}, func(entry manifest.Entry) bool {
 			if inventory.Covers(entry.Object.ID, entry.AddedEpoch, c.genesis.Policy.ShardBits) {
 				objects = append(objects, entry.Object)

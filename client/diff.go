@@ -35,7 +35,7 @@ func (c *Client) Diff(ctx context.Context, directory string, fromEpoch, toEpoch 
 			current.Kind = classifyDifference(current.Before, current.After)
 			return current.Kind == "" || yield(current)
 		}
-		query := protocol.Query{AsOf: min(fromEpoch, toEpoch), Scan: &protocol.Scan{Prefix: formatPrefix(directory), ChangedOnly: true}}
+		query := protocol.Query{AsOf: min(fromEpoch, toEpoch), Scan: &protocol.Scan{Prefix: manifest.FormatPrefix(directory), ChangedOnly: true}}
 		err = c.scanManifest(ctx, query, func(entry manifest.Entry) bool {
 			if entry.Path != current.Path {
 				if !flush() {

@@ -111,7 +111,7 @@ func (c *Client) walkDirectory(ctx context.Context, directory string, options Li
 	if err != nil {
 		return err
 	}
-	prefix := formatPrefix(directory)
+	prefix := manifest.FormatPrefix(directory)
 	query := protocol.Query{Scan: &protocol.Scan{Prefix: prefix}}
 	if options.After != "" {
 		query.Scan.AfterPath, query.Scan.AfterAddedEpoch = prefix+options.After, manifest.NewestEpoch
@@ -144,7 +144,7 @@ func (c *Client) HasRetiredFiles(ctx context.Context, directory string, epoch ui
 	if err != nil {
 		return false, err
 	}
-	query := protocol.Query{Scan: &protocol.Scan{Prefix: formatPrefix(directory), ChangedOnly: true}}
+	query := protocol.Query{Scan: &protocol.Scan{Prefix: manifest.FormatPrefix(directory), ChangedOnly: true}}
 	err = c.scanManifest(ctx, query, func(entry manifest.Entry) bool {
 		isFound = !entry.IsLive() && entry.EndedEpoch() <= epoch
 		return !isFound
@@ -172,13 +172,6 @@ func (c *Client) scanManifest(ctx context.Context, query protocol.Query, visit f
 			query.Scan, part = &next, nil
 		}
 	}
-}
-
-func formatPrefix(directory string) string {
-	if directory == "" {
-		return ""
-	}
-	return directory + "/"
 }
 
 func newUnknownDirectoryError(directory string, epoch uint64) error {

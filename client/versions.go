@@ -64,7 +64,7 @@ func (c *Client) Versions(ctx context.Context, path string, recursive bool) iter
 			err = c.scanManifest(ctx, query, func(entry manifest.Entry) bool { return entry.Path == path && addEntry(entry) })
 		}
 		if err == nil && recursive {
-			err = c.scanManifest(ctx, protocol.Query{Scan: &protocol.Scan{Prefix: formatPrefix(path), ChangedOnly: true}}, addEntry)
+			err = c.scanManifest(ctx, protocol.Query{Scan: &protocol.Scan{Prefix: manifest.FormatPrefix(path), ChangedOnly: true}}, addEntry)
 		}
 		if err == nil {
 			addEntry(manifest.Entry{})
@@ -116,7 +116,7 @@ func (c *Client) FindDuplicates(ctx context.Context, files []File, excludedDirec
 	}
 	var duplicates []File
 	for part := range slices.Chunk(ids, protocol.MaxVersionsQueryIDCount) {
-		query := protocol.VersionsQuery{IDs: part, MinEpoch: c.Epoch().Number, ExcludedPrefix: formatPrefix(strings.TrimSuffix(excludedDirectory, "/"))}
+		query := protocol.VersionsQuery{IDs: part, MinEpoch: c.Epoch().Number, ExcludedPrefix: manifest.FormatPrefix(strings.TrimSuffix(excludedDirectory, "/"))}
 		entries, err := c.fetchVersions(ctx, query)
 		if err != nil {
 			return nil, fmt.Errorf("find other versions with the same content: %w", err)

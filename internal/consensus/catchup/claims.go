@@ -134,7 +134,7 @@ func (s *Service) demoteClaimants(r *refresher, answers []peerStatus) {
 	var claimants []int
 	for _, answer := range answers {
 		if answer.Epoch > knownEpoch || (answer.Epoch == knownEpoch && answer.HasProposal) {
-			claimants = append(claimants, findOperator(members, answer.peer))
+			claimants = append(claimants, members.FindServerOperator(answer.peer))
 		}
 	}
 	if len(claimants) == 0 || 2*len(claimants) > len(answers) {

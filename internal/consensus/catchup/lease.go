@@ -93,7 +93,7 @@ func (s *Service) renewLease(ctx context.Context, r *refresher) {
 	for _, answer := range answers {
 		grant := answer.Lease
 		if grant == nil || len(grant.ChangedKeys) > lease.MaxKeyCount || grant.Duration < s.ledger.Leases().Duration() {
-			r.demoteOperator(findOperator(state.Members, answer.peer))
+			r.demoteOperator(state.Members.FindServerOperator(answer.peer))
 			continue
 		}
 		if grant.BaseEpoch <= state.Header.Epoch && slices.Contains(state.Voters, answer.peer) {

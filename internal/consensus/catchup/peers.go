@@ -11,8 +11,6 @@ import (
 )
 
 const (
-	// unknownOperator groups the keys that the local, possibly old, membership lacks.
-	unknownOperator = -1
 	// maxHintFailureCount is the number of failed attempts after which a hint is dropped.
 	maxHintFailureCount = 3
 	minBackoff          = 100 * time.Millisecond
@@ -38,13 +36,6 @@ type operatorRecord struct {
 type peerTable struct {
 	mutex     sync.Mutex
 	operators map[int]*operatorRecord
-}
-
-func findOperator(members *membership.Membership, key signing.PublicKey) int {
-	if index, ok := members.FindServer(key); ok {
-		return members.Servers[index].OperatorIndex
-	}
-	return unknownOperator
 }
 
 func (t *peerTable) addHint(operator int, peer signing.PublicKey, epoch uint64) {

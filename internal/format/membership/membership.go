@@ -176,6 +176,17 @@ func (m *Membership) FindServer(key signing.PublicKey) (int, bool) {
 	return int(index), ok
 }
 
+// UnknownOperator is the result of [Membership.FindServerOperator] for a key of no server.
+const UnknownOperator = -1
+
+// FindServerOperator returns the operator index of the server with the given key, or [UnknownOperator].
+func (m *Membership) FindServerOperator(key signing.PublicKey) int {
+	if index, ok := m.FindServer(key); ok {
+		return m.Servers[index].OperatorIndex
+	}
+	return UnknownOperator
+}
+
 // FindOperator returns the index of the operator with the given name, in any state.
 func (m *Membership) FindOperator(name string) (int, bool) {
 	index := slices.IndexFunc(m.Operators, func(operator Operator) bool { return operator.Name == name })

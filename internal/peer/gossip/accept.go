@@ -14,16 +14,6 @@ import (
 // verifyBatchSize bounds the signatures that one invalid signature makes a node check twice.
 const verifyBatchSize = 64
 
-// unknownOperator is the budget index of a peer that the local membership lacks.
-const unknownOperator = -1
-
-func findOperator(members *membership.Membership, key signing.PublicKey) int {
-	if index, isMember := members.FindServer(key); isMember {
-		return members.Servers[index].OperatorIndex
-	}
-	return unknownOperator
-}
-
 // listRefused returns, by server index, whether that server's attestations are refused now.
 func (s *Service) listRefused(members *membership.Membership) []bool {
 	refused, now := make([]bool, len(members.Servers)), time.Now()
@@ -62,7 +52,7 @@ type acceptance struct {
 // acceptUpdates verifies and stores the updates from peer.
 func (s *Service) acceptUpdates(peer signing.PublicKey, updates []Update) acceptance {
 	members := s.config.Ledger.Current().Members
-	peerOperator := findOperator(members, peer)
+	peerOperator := members.FindServerOperator(peer)
 	var result acceptance
 	for batch := range slices.Chunk(updates, verifyBatchSize) {
 		if s.budgets.invalidCount.isExhausted(peerOperator, time.Now()) {

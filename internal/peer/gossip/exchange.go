@@ -87,12 +87,12 @@ func (s *Service) callExchange(ctx context.Context, peer signing.PublicKey, requ
 }
 
 func (s *Service) sampleClock(members *membership.Membership, peer signing.PublicKey, remote time.Time, roundTrip time.Duration) {
-	peerOperator, ownOperator := findOperator(members, peer), findOperator(members, s.self)
-	if peerOperator == unknownOperator {
+	peerOperator, ownOperator := members.FindServerOperator(peer), members.FindServerOperator(s.self)
+	if peerOperator == membership.UnknownOperator {
 		return
 	}
 	prefix := members.Operators[peerOperator].Prefix
-	if ownOperator == unknownOperator || prefix != members.Operators[ownOperator].Prefix {
+	if ownOperator == membership.UnknownOperator || prefix != members.Operators[ownOperator].Prefix {
 		s.clock.addSample(prefix, remote, roundTrip, placement.New(members, s.config.Policy.ShardBits).PrefixCount())
 	}
 }
@@ -105,8 +105,8 @@ func (s *Service) handleExchange(_ context.Context, from signing.PublicKey, requ
 		return nil, err
 	}
 	s.observeExchangedEpoch(from, request.Epoch)
-	operatorIndex, subscriberLimit, maxBytes := findOperator(members, from), maxSubscribersPerOperator, maxUpdateBytes
-	if operatorIndex == findOperator(members, s.self) {
+	operatorIndex, subscriberLimit, maxBytes := members.FindServerOperator(from), maxSubscribersPerOperator, maxUpdateBytes
+	if operatorIndex == members.FindServerOperator(s.self) {
 		subscriberLimit = maxSiblingSubscribers
 	} else if s.budgets.servedBytes.isExhausted(operatorIndex, time.Now()) {
 		maxBytes = minUpdateBytes

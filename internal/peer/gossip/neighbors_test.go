@@ -23,7 +23,7 @@ func TestSybilsGetAtMostOneNeighborSlot(t *testing.T) {
 		for index := range 120 {
 			prefixes := map[string]bool{members.Operators[members.Servers[index].OperatorIndex].Prefix: true}
 			for _, key := range newChooser(members, index).choose(members, uint64(index), isNeverExcluded) {
-				prefixes[members.Operators[findOperator(members, key)].Prefix] = true
+				prefixes[members.Operators[members.FindServerOperator(key)].Prefix] = true
 			}
 			if len(prefixes) != neighborCount+1 {
 				t.Fatalf("server %d has neighbors in %d other prefixes, expected %d", index, len(prefixes)-1, neighborCount)
@@ -36,7 +36,7 @@ func TestLargeOperatorMostlyGossipsWithItself(t *testing.T) {
 	members := newArchive(30, 120, 700).Genesis.Members
 	neighbors, externalCount := newChooser(members, 500).choose(members, 0, isNeverExcluded), 0
 	for _, key := range neighbors {
-		if findOperator(members, key) != 30 {
+		if members.FindServerOperator(key) != 30 {
 			externalCount++
 		}
 	}

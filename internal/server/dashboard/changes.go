@@ -46,12 +46,10 @@ type changes struct {
 	IsCut     bool
 }
 
-func formatPrefix(directory string) string { return strings.TrimPrefix(directory+"/", "/") }
-
 func (d *dashboard) buildChanges(current *page, query url.Values) error {
 	data := changes{Directory: strings.Trim(query.Get("path"), "/")}
 	state := d.config.Ledger.Current()
-	entries, firstEpoch, err := listLatestEntries(state.Header.Epoch, state.Tree, formatPrefix(data.Directory))
+	entries, firstEpoch, err := listLatestEntries(state.Header.Epoch, state.Tree, manifest.FormatPrefix(data.Directory))
 	rows := listChanges(entries)
 	slices.SortStableFunc(rows, func(a, b changeRow) int { return cmp.Compare(b.Epoch.Number, a.Epoch.Number) })
 	for _, row := range rows {

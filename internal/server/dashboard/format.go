@@ -3,7 +3,6 @@ package dashboard
 import (
 	"html/template"
 	"math"
-	"net/url"
 	"reflect"
 	"regexp"
 	"strings"
@@ -11,6 +10,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/httpwire"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 )
 
@@ -23,7 +23,7 @@ var templateFunctions = template.FuncMap{
 	"formatCommands":  formatCommands,
 	"hasSuffix":       strings.HasSuffix,
 	"classifyHolders": classifyHolders,
-	"escapePath":      escapePath,
+	"escapePath":      httpwire.EscapePath,
 	"quoteShell":      quoteShell,
 	"formatReference": formatReference,
 }
@@ -69,14 +69,6 @@ func formatAge(now, instant time.Time) string {
 		return "unknown"
 	}
 	return humanize.RelTime(instant, now, "ago", "from now")
-}
-
-func escapePath(path string) string {
-	segments := strings.Split(path, "/")
-	for index, segment := range segments {
-		segments[index] = url.PathEscape(segment)
-	}
-	return strings.Join(segments, "/")
 }
 
 // formatReference returns the argument of `get` for path, which could otherwise be read as a hash.

@@ -95,7 +95,7 @@ func (s *searcher) scanNames(data *search, tree manifest.Tree, deadline time.Tim
 		return err
 	}
 	s.pruneFilters(subtrees)
-	words, prefix := strings.Fields(strings.ToLower(data.Text)), formatPrefix(data.Directory)
+	words, prefix := strings.Fields(strings.ToLower(data.Text)), manifest.FormatPrefix(data.Directory)
 	from := max(data.From, prefix)
 	for index, subtree := range subtrees {
 		firstPath, filter := subtree.FirstKey.Path, s.filters[subtree.Hash]
@@ -137,7 +137,7 @@ func (s *searcher) pruneFilters(subtrees []manifest.Reference) {
 
 // addMatches ignores the entries before from, and returns from after the directories that it added.
 func (s *search) addMatches(entries []manifest.Entry, from string, lowercaseWords []string) string {
-	prefix := formatPrefix(s.Directory)
+	prefix := manifest.FormatPrefix(s.Directory)
 	for _, entry := range entries {
 		relativePath, hasPrefix := strings.CutPrefix(entry.Path, prefix)
 		if entry.Path < from || !hasPrefix || !containsWords(relativePath, lowercaseWords) {

@@ -11,6 +11,8 @@ import (
 	"net/http"
 	"strings"
 	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/httpwire"
 )
 
 // maxBufferedListing is the size above which a listing is rendered a second time
@@ -123,7 +125,7 @@ func formatLinkPrefix(rawPath string) string {
 		return ""
 	}
 	prefix := strings.Repeat("../", strings.Count(below, "/")) + "%2E/"
-	return prefix + escapePath(below)
+	return prefix + httpwire.EscapePath(below)
 }
 
 // GDAL reads a page as a listing if the text after the first ": " of its title is part of the URL. Unlike
@@ -146,7 +148,7 @@ func (p *listingPage) render(ctx context.Context, output io.Writer) (entryCount 
 	}
 	err = p.catalog.List(ctx, ListQuery{Directory: p.directory, Epoch: p.epoch}, func(entry ListEntry) (err error) {
 		entryCount++
-		link, name := p.linkPrefix+escapeSegment(entry.Name), html.EscapeString(entry.Name)
+		link, name := p.linkPrefix+httpwire.EscapeSegment(entry.Name), html.EscapeString(entry.Name)
 		if entry.IsDirectory {
 			_, err = fmt.Fprintf(writer, "<tr><td><a href=\"%s/%s\">%s/</a></td></tr>\n", link, p.linkSuffix, name)
 			return err

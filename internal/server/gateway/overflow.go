@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/httpwire"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
 
@@ -19,7 +20,7 @@ const redirectedQuery = "redirected"
 func (g *Gateway) offerOtherHolder(r *request, file File, refusal error) error {
 	mirrors, err := g.config.Catalog.Mirrors(r.ctx, file)
 	mirrors = slices.DeleteFunc(slices.Clone(mirrors), func(mirror download.Mirror) bool {
-		return !mirror.Verified || mirror.ID == g.config.ServerID || isHTTPS(g.config.PublicURL) && !isHTTPS(mirror.URL) ||
+		return !mirror.Verified || mirror.ID == g.config.ServerID || httpwire.IsHTTPS(g.config.PublicURL) && !httpwire.IsHTTPS(mirror.URL) ||
 			strings.ContainsAny(mirror.URL, "\r\n")
 	})
 	if err != nil || len(mirrors) == 0 {
@@ -33,8 +34,6 @@ func (g *Gateway) offerOtherHolder(r *request, file File, refusal error) error {
 	r.writeText(http.StatusTemporaryRedirect, location)
 	return nil
 }
-
-func isHTTPS(url string) bool { return strings.HasPrefix(url, "https://") }
 
 // formatHashURL returns the URL of file on mirror that can never return other content.
 func formatHashURL(mirror download.Mirror, file File) string {

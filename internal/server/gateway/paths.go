@@ -5,11 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"net/url"
 	"slices"
 	"strconv"
 	"strings"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/httpwire"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
@@ -119,7 +119,7 @@ func (g *Gateway) servePath(r *request, rawPath string, epoch uint64) error {
 // redirectToDirectory appends a slash. The Location is relative, so it keeps the
 // scheme, host and prefix that the client used in front of a proxy.
 func (r *request) redirectToDirectory(path string) {
-	location := escapeSegment(path[strings.LastIndexByte(path, '/')+1:]) + "/" + r.formatEpochQuery()
+	location := httpwire.EscapeSegment(path[strings.LastIndexByte(path, '/')+1:]) + "/" + r.formatEpochQuery()
 	r.addHeader("Location", location)
 	r.writeText(http.StatusMovedPermanently, location)
 }
@@ -148,14 +148,6 @@ func cleanPath(path string) (string, error) {
 	}
 	return strings.Join(slices.DeleteFunc(strings.Split(path, "/"), isRedundant), "/"), nil
 }
-
-// escapeSegment percent-encodes all but the unreserved characters of RFC 3986,
-// so that no client takes a name for a scheme, a query or the end of an attribute.
-func escapeSegment(segment string) string {
-	return strings.ReplaceAll(url.QueryEscape(segment), "+", "%20")
-}
-
-func escapePath(path string) string { return strings.ReplaceAll(escapeSegment(path), "%2F", "/") }
 
 func parseEpochQuery(rawQuery string) (uint64, error) {
 	for parameter := range strings.SplitSeq(rawQuery, "&") {

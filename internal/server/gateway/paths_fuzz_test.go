@@ -4,6 +4,8 @@ import (
 	"net/url"
 	"strings"
 	"testing"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/httpwire"
 )
 
 func FuzzPathAndEpochQuery(f *testing.F) {
@@ -12,7 +14,7 @@ func FuzzPathAndEpochQuery(f *testing.F) {
 	f.Fuzz(func(t *testing.T, rawPath, rawQuery string) {
 		if path, err := cleanPath(rawPath); err == nil && path != "" {
 			for segment := range strings.SplitSeq(path, "/") {
-				unescaped, err := url.PathUnescape(escapeSegment(segment))
+				unescaped, err := url.PathUnescape(httpwire.EscapeSegment(segment))
 				if segment == "" || segment == "." || segment == ".." || err != nil || unescaped != segment {
 					t.Errorf("cleanPath(%q) has segment=%q, which unescapes to %q, %v", rawPath, segment, unescaped, err)
 				}

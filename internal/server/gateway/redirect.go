@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/httpwire"
 )
 
 // MirrorSelector chooses the mirror to which a reader is redirected.
@@ -38,7 +39,7 @@ func (g *Gateway) redirectToMirror(r *request, file File, kind ReferenceKind, de
 		location += "/blake3/" + file.Object.ID.String()
 	}
 	if kind == ByPath {
-		location += "?epoch=" + strconv.FormatUint(file.AddedEpoch, 10) + "&path=" + escapePath(file.Path)
+		location += "?epoch=" + strconv.FormatUint(file.AddedEpoch, 10) + "&path=" + httpwire.EscapePath(file.Path)
 	}
 	r.addHeader("Location", location)
 	r.addHeader("Digest", described.legacyDigest) // aria2 checks the download against it.

@@ -14,6 +14,7 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/httpwire"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
 )
 
@@ -142,7 +143,7 @@ func (p *listBucketResult) encodeKey(key string) string {
 	if p.EncodingType == "" {
 		return key
 	}
-	return escapePath(key)
+	return httpwire.EscapePath(key)
 }
 
 // listKeys fills page as of page.epoch, or returns errNoKeys and leaves it unchanged.

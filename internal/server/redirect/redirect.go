@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,6 +19,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/httpwire"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/catalog"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/schedule"
 )
@@ -121,7 +121,7 @@ func (s *Selector) replaceView(ctx context.Context, workers *sync.WaitGroup, aud
 	findHolders := func(id content.ID) []schedule.Mirror { return catalog.ConvertMirrors(audited.FindHolders(id)) }
 	next := &view{
 		mirrors: mirrors, findHolders: findHolders, caches: schedule.SelectCaches(mirrors), monitors: map[string]*monitor{},
-		requiresHTTPS: isHTTPS(audited.Members.Address), expiresAt: time.Now().Add(viewLifetime),
+		requiresHTTPS: httpwire.IsHTTPS(audited.Members.Address), expiresAt: time.Now().Add(viewLifetime),
 	}
 	var previousMonitors map[string]*monitor
 	if previous := s.view.Load(); previous != nil {
@@ -176,5 +176,3 @@ func (s *Selector) loadView(now time.Time) (*view, error) {
 	}
 	return current, nil
 }
-
-func isHTTPS(url string) bool { return strings.HasPrefix(url, "https://") }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/httpwire"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/schedule"
 )
 
@@ -119,7 +120,7 @@ func (s *selection) offerFallback(mirrors []schedule.Mirror) {
 // offerMirror reports whether mirror is usable.
 func (s *selection) offerMirror(mirror *schedule.Mirror) bool {
 	health := s.view.monitors[mirror.URL].loadHealth(s.now)
-	if health == nil || (s.requiresHTTPS && !isHTTPS(mirror.URL)) {
+	if health == nil || (s.requiresHTTPS && !httpwire.IsHTTPS(mirror.URL)) {
 		return false
 	}
 	linkRate := int64(cmp.Or(mirror.LinkMbit, defaultLinkMbit)) * bytesPerMegabit
