@@ -74,12 +74,15 @@ func (c *Client) sendQuery(ctx context.Context, target *server, pending *pending
 		var result *view
 		if answer.IsPartial {
 			pending, err = c.advanceQuery(pending, answer.Chain)
-		} else if result, err = c.verifyAnswer(pending, answer); err == nil {
-			if answer.Routing != nil {
-				c.applyRouting(target.url, answer.Routing, result.firstEntry().Object.ID)
-				result.acceptRelay(relay, answer.Routing.Relay)
+		} else {
+			result, err = c.verifyAnswer(pending, answer)
+			if err == nil {
+				if answer.Routing != nil {
+					c.applyRouting(target.url, answer.Routing, result.firstEntry().Object.ID)
+					result.acceptRelay(relay, answer.Routing.Relay)
+				}
+				return result, nil
 			}
-			return result, nil
 		}
 		if errors.Is(err, certificate.ErrOlderEpoch) {
 			return nil, err

@@ -51,8 +51,11 @@ func main() {
 	var err error
 	if *congestion != "" && os.Getenv(namespaceVariable) == "" {
 		err = runInNamespace(*congestion)
-	} else if s.filter, err = regexp.Compile(*filter); err == nil {
-		err = runBenchmarks(ctx, &s, *parentDirectory)
+	} else {
+		s.filter, err = regexp.Compile(*filter)
+		if err == nil {
+			err = runBenchmarks(ctx, &s, *parentDirectory)
+		}
 	}
 	stop()
 	if err != nil {

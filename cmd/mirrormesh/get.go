@@ -111,8 +111,11 @@ func (o *getOptions) downloadFile(command *cobra.Command, archive *client.Client
 	var err error
 	if o.output == "-" {
 		_, err = read(ctx, o.read, command.OutOrStdout())
-	} else if outputPath, err = selectOutputPath(o.output, reference); err == nil {
-		result, err = o.saveFile(command, archive, read, outputPath)
+	} else {
+		outputPath, err = selectOutputPath(o.output, reference)
+		if err == nil {
+			result, err = o.saveFile(command, archive, read, outputPath)
+		}
 	}
 	if errors.Is(err, client.ErrNotFound) && isDirectory(ctx, archive, reference, o.read.Epoch) {
 		return newUsageError("%q is a directory; add -r to download it", reference)

@@ -102,8 +102,11 @@ func (f *setupFlags) complete(directory string) error {
 		settings.DataDirectory = systemDataDirectory
 	} else if settings.DataDirectory == "" {
 		settings.DataDirectory = "data"
-	} else if settings.DataDirectory, err = filepath.Abs(settings.DataDirectory); err != nil {
-		return err
+	} else {
+		settings.DataDirectory, err = filepath.Abs(settings.DataDirectory)
+		if err != nil {
+			return err
+		}
 	}
 	for index, directory := range settings.Storage.AdoptDirectories {
 		settings.Storage.AdoptDirectories[index], err = filepath.Abs(directory)

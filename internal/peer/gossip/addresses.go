@@ -18,6 +18,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/backoff"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/durable"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
@@ -112,11 +113,11 @@ func (s *Service) maintainAddresses(ctx context.Context) {
 	defer queries.Wait()
 	interval, urls := s.config.Policy.AttestationInterval, s.config.BootstrapURLs
 	isOpen := make([]atomic.Bool, len(urls))
-	retryDelay, startedAt := minBootstrapDelay, time.Now()
+	retryCount, startedAt := 0, time.Now()
 	for ctx.Err() == nil {
 		delay := interval
 		if time.Since(startedAt) > interval/3 && s.store.hasOperatorMajority(s.config.Ledger.Current().Members, 3*interval) {
-			retryDelay = minBootstrapDelay
+			retryCount = 0
 		} else {
 			for _, index := range rand.Perm(len(urls))[:min(len(urls), bootstrapBatchSize)] {
 				if isOpen[index].CompareAndSwap(false, true) {
@@ -128,7 +129,8 @@ func (s *Service) maintainAddresses(ctx context.Context) {
 					})
 				}
 			}
-			delay, retryDelay = retryDelay, min(2*retryDelay, interval)
+			delay = backoff.ComputeDelay(minBootstrapDelay, interval, retryCount)
+			retryCount++
 		}
 		if delay == interval {
 			s.syncPendingReports()

@@ -175,8 +175,11 @@ func (c *checker) checkRead(event *Event, f *file) {
 		if read.ByteCount == 0 {
 			return
 		}
-	} else if c.report.addCase(ProgressReads); read.Outcome == OutcomeOK {
-		c.report.addSample(FigureRead, event.End-event.Start)
+	} else {
+		c.report.addCase(ProgressReads)
+		if read.Outcome == OutcomeOK {
+			c.report.addSample(FigureRead, event.End-event.Start)
+		}
 	}
 	started := f.countWrites(func(write *Event) bool { return write.Start <= event.End })
 	state := started
