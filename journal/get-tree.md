@@ -45,7 +45,19 @@ A cold `get` of one file takes 11 ms with 7 voters, and one of 1 GiB takes 0.57 
 
 Files were not synced at first, for speed. A power loss could then leave wrong bytes under a final name, so each file is now synced before its rename.
 On a disk, the tree took 2,227 and 1,705 ms with that, against 501 and 576 ms for 3b09a2e, alternating. `rclone`, which does not sync, took 1,470 to 1,700 ms, and 940 to 1,090 tuned.
-Those versions differ in more than the sync. Not tried: one `syncfs` for each run of files, which would also wait for other programs' writes.
+Those versions differ in more than the sync.
+
+The files that are complete within 20 ms now share one `syncfs`, and each is renamed only after it. Seconds for 10,000 files of 4 KiB, on ext4 without a journal,
+with the client and 14 servers on 4 cores of a loaded machine, alternating:
+
+| Version | Wall time | System CPU |
+|---|---|---|
+| No sync | 1.13, 1.15, 1.17, 1.19 | 1.4 to 1.6 |
+| `fsync` of each file | 1.81, 2.03, 2.07, 2.78 | 2.6 to 2.9 |
+| Batches (chosen) | 1.12, 1.14, 1.27, 1.28 | 1.3 to 1.6 |
+
+`syncfs` also waits for other programs' writes, so after one that takes a second, or fails, each file is synced by itself. So are batches of fewer than 32 files,
+downloads with fewer than 256 workers, and files outside ext4, XFS and Btrfs on Linux. A unit test checks the order of writes and syncs; no real power loss was tested.
 
 ## Several runs for one output
 

@@ -15,7 +15,7 @@ with a slash, so that it does not depend on such a header.
 - An empty listing is an absence, so it needs the same confirmation as a 404.
 - Other delimiters than `/` are refused: the manifest can skip a subdirectory in one descent, but no other kind of group.
 
-DuckDB 1.5.1 refuses to load conda-forge's `httpfs`, which is unsigned. The test reads through s3fs, and `httpfs` is untested.
+DuckDB 1.5.1 refuses to load conda-forge's `httpfs`, which is unsigned, unless `allow_unsigned_extensions` turns its signature check off. The test reads through s3fs, and `httpfs` is untested.
 
 ## GDAL's title
 

@@ -42,6 +42,7 @@ type treeDownload struct {
 	archive      *client.Client
 	deletesExtra bool
 	startedBytes *semaphore.Weighted
+	syncer       *syncBatcher
 	// collisions belongs to the goroutine that reads the listing.
 	collisions []error
 
@@ -62,6 +63,12 @@ func (t Tree) Download(ctx context.Context, archive *client.Client, deletesExtra
 		extras, err = d.planDeletion(ctx)
 		if err != nil {
 			return Summary{}, err
+		}
+	}
+	if target := openVolume(t.Local); target != nil {
+		defer func() { _ = target.Close() }() // It is read-only.
+		if t.WorkerCount >= minBatchWorkerCount {
+			d.syncer = newSyncBatcher(target)
 		}
 	}
 	t.Files = d.listDistinctFiles
@@ -186,7 +193,7 @@ func (d *treeDownload) downloadFile(ctx context.Context, parent *parentDirectory
 	read := func(ctx context.Context, options client.ReadOptions, output io.Writer) (client.ReadResult, error) {
 		return d.archive.ReadFile(ctx, file, options, output)
 	}
-	saved, err := SaveFile(ctx, read, client.ReadOptions{}, directory, name, d.Observer)
+	saved, err := saveFile(ctx, read, client.ReadOptions{}, directory, name, d.Observer, d.syncer)
 	result.byteCount = saved.ByteCount
 	return result, err
 }

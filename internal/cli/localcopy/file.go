@@ -51,6 +51,7 @@ type partialFile struct {
 	// isPrivate selects a name that no other process uses, and that no later run continues.
 	isPrivate bool
 	observer  Observer
+	syncer    *syncBatcher
 
 	name string
 	file *os.File
@@ -61,10 +62,14 @@ type partialFile struct {
 // SaveFile downloads one file to name in directory, which it replaces. It continues an interrupted
 // download of the same bytes, unless options selects a range.
 func SaveFile(ctx context.Context, read ReadFunc, options client.ReadOptions, directory *os.Root, name string, observer Observer) (client.ReadResult, error) {
+	return saveFile(ctx, read, options, directory, name, observer, nil)
+}
+
+func saveFile(ctx context.Context, read ReadFunc, options client.ReadOptions, directory *os.Root, name string, observer Observer, syncer *syncBatcher) (client.ReadResult, error) {
 	if isPartialName(name) {
 		return client.ReadResult{}, newReservedNameError(name)
 	}
-	partial := &partialFile{directory: directory, finalName: name, selection: options.Range, canResume: options.Range == client.Range{}, observer: observer}
+	partial := &partialFile{directory: directory, finalName: name, selection: options.Range, canResume: options.Range == client.Range{}, observer: observer, syncer: syncer}
 	defer partial.abandon()
 	prepare := options.Prepare
 	options.Prepare = func(file client.File) (int64, error) {
@@ -177,7 +182,10 @@ func (p *partialFile) commit(modified time.Time) error {
 	if err == nil && written.Size() != p.offset {
 		err = p.file.Truncate(p.offset)
 	}
-	err = errors.Join(err, syncFile(p.file), p.file.Close())
+	if err == nil {
+		err = p.syncer.syncFile(p.file, written)
+	}
+	err = errors.Join(err, p.file.Close())
 	p.file = nil
 	if err != nil {
 		_ = p.directory.Remove(p.name) // err already reports the failure.
@@ -198,15 +206,6 @@ func (p *partialFile) commit(modified time.Time) error {
 		_ = p.directory.Rename(privateName, p.name) // A later run resumes from it.
 	}
 	return convertNotExist(err)
-}
-
-// syncFile succeeds on a file system that does not implement fsync.
-func syncFile(file *os.File) error {
-	err := file.Sync()
-	if errors.Is(err, syscall.EINVAL) || errors.Is(err, errors.ErrUnsupported) {
-		return nil
-	}
-	return err
 }
 
 // abandon closes the partial file, and removes it unless a later run can continue it.
