@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"testing"
+	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
@@ -12,6 +13,7 @@ import (
 func TestReplacementsAndDeletionsShareTheLastEpoch(t *testing.T) {
 	t.Parallel()
 	mesh, reader, publisher := startWritableMesh(t, certifyChange)
+	publisher.Timeout = 10 * time.Minute // Five ledgers apply each change in this process, under the race detector.
 	existing := map[string][]byte{"channel/a-index": []byte("old")}
 	files := []client.SourceFile{newSourceFile("channel/a-index", storedText)}
 	for index := range changeset.MaxOperationCount + 1 {
