@@ -106,6 +106,12 @@ func (e *emergencyState) recordHolders(v *view, shard uint32, holderCount int) {
 	if holderCount < e.holderCount {
 		e.lostAt, e.hasNewCopy = v.Now, false
 	}
+	if holderCount < v.threshold && e.holderCount >= v.threshold {
+		// Until now the copy was optional, so a server that has not started it has not stalled.
+		for index, repairer := range e.repairers {
+			e.repairers[index] = chosenRepairer{v.Now, repairer.hasClaim}
+		}
+	}
 	e.holderCount = holderCount
 	for index, repairer := range e.repairers {
 		if !repairer.hasClaim && e.hasClaim(v, v.servers[index], shard) {
@@ -151,11 +157,13 @@ func (e *emergencyState) chooseRepairers(v *view, window shardWindow, holders []
 	effectiveCount, isCovered := len(holders), false
 	for _, index := range window.servers {
 		server := v.servers[index]
-		if effectiveCount > v.threshold || !isUsable(server) || slices.Contains(holders, server) || !chosen.add(server) {
+		repairer, found := e.repairers[server.Index]
+		// A server that becomes full completes the copies that it has begun.
+		canRepair := isUsable(server) || (found && server.Full && server.State == audit.Verified && len(server.Repairs) > 0)
+		if effectiveCount > v.threshold || !canRepair || slices.Contains(holders, server) || !chosen.add(server) {
 			delete(e.repairers, server.Index)
 			continue
 		}
-		repairer, found := e.repairers[server.Index]
 		if !found {
 			repairer = chosenRepairer{v.Now, e.hasClaim(v, server, window.shard)}
 			e.repairers[server.Index] = repairer

@@ -86,3 +86,27 @@ func TestFilesThatBecomeDueDuringAnEmergencyAreCounted(t *testing.T) {
 		t.Errorf("emergency = %+v, expected a partial one", actual)
 	}
 }
+
+// A server with little space declines a fifth copy, and must not count as stalled when the fourth is needed.
+func TestLossBelowTheThresholdRestartsTheRepairersTimeouts(t *testing.T) {
+	s := newScenario(20, 20)
+	s.fail(0, 1, 2)
+	s.advance(time.Minute)
+	s.fail(3)
+	s.advance(0)
+	s.requireUrgent(t, 7)
+	s.requireRepairers(t, 7, 8)
+}
+
+func TestRepairerThatBecomesFullCountsWhileItsCopiesRun(t *testing.T) {
+	s := newScenario(20, 20)
+	s.fail(0, 1, 2)
+	s.advance(0)
+	s.reportRepair(7)
+	s.ranked[7].Full = true
+	s.advance(0)
+	s.requireRepairers(t, 7)
+	s.ranked[7].Repairs = nil
+	s.advance(0)
+	s.requireRepairers(t, 8)
+}

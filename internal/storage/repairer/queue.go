@@ -11,6 +11,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/backoff"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/repair"
 )
 
@@ -175,11 +176,11 @@ func (q *queue) take() *job {
 		t := (*list)[0]
 		summary := q.summarize(t.shard)
 		// Shards that may not fit together are copied in turn, since an incomplete copy counts for nothing.
-		if startedBytes := runningBytes + byteCount; startedBytes > 0 && startedBytes+summary.ByteCount > availableBytes {
+		if startedBytes := runningBytes + byteCount; startedBytes > 0 && startedBytes+estimateFootprint(summary) > availableBytes {
 			break
 		}
 		t.isRunning, *list, j.tasks = true, (*list)[1:], append(j.tasks, *t)
-		objectCount, byteCount = objectCount+summary.FileCount, byteCount+summary.ByteCount
+		objectCount, byteCount = objectCount+summary.FileCount, byteCount+estimateFootprint(summary)
 	}
 	if len(j.tasks) == 0 {
 		return nil
@@ -189,12 +190,17 @@ func (q *queue) take() *job {
 	return j
 }
 
+// estimateFootprint returns the space of a shard whose files all have the mean size.
+func estimateFootprint(summary repair.ShardSummary) int64 {
+	return max(summary.ByteCount, summary.FileCount*objectstore.Footprint(summary.ByteCount/max(1, summary.FileCount)))
+}
+
 // sumRunningBytes totals the shards of the running jobs that have a source. The caller holds q.mutex.
 func (q *queue) sumRunningBytes() (byteCount int64) {
 	for _, j := range q.jobs {
 		for _, t := range j.tasks {
 			if !t.mayLackSource() {
-				byteCount += q.summarize(t.shard).ByteCount
+				byteCount += estimateFootprint(q.summarize(t.shard))
 			}
 		}
 	}

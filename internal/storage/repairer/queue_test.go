@@ -107,3 +107,11 @@ func TestQueueStartsOnlyShardsThatFitTogether(t *testing.T) {
 		}
 	}
 }
+
+func TestQueueCountsWholeBlocksOfSmallFiles(t *testing.T) {
+	q := newQueue(4, time.Second, func(uint32) repair.ShardSummary { return repair.ShardSummary{FileCount: 10, ByteCount: 1000} }, func() int64 { return 25 * 4096 })
+	setEmergencies(q, map[uint32]repair.Emergency{1: urgentCopy, 2: urgentCopy, 3: urgentCopy, 4: urgentCopy})
+	if actual := len(takeAll(q)); actual != 2 {
+		t.Errorf("jobCount=%d for shards of 10 blocks in 25 blocks, expected 2", actual)
+	}
+}
