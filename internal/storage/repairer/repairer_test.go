@@ -69,6 +69,7 @@ func TestEmergencyCopyIsReportedAndReleasedOnlyAfterTheHoldersReturn(t *testing.
 				select {
 				case <-resume:
 				case <-ctx.Done():
+					return ctx.Err()
 				}
 			}
 			return nil
