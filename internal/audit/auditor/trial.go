@@ -10,6 +10,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/delivery"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/challenge"
@@ -201,8 +202,5 @@ func (e *auditRun) sendTrialChallenges(ctx context.Context, trial *audit.Witness
 
 // sleepUntil returns early if ctx ends.
 func sleepUntil(ctx context.Context, deadline time.Time) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(time.Until(deadline)):
-	}
+	_ = wakeup.Sleep(ctx, time.Until(deadline)) // The caller's next request fails with the same error.
 }

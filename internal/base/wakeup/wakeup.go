@@ -10,6 +10,9 @@ import (
 
 // Sleep returns after duration or when ctx ends, with the error of ctx.
 func Sleep(ctx context.Context, duration time.Duration) error {
+	if duration <= 0 {
+		return ctx.Err() // Timers that are already due crash the race detector under synctest (golang/go#78156).
+	}
 	select {
 	case <-ctx.Done():
 	case <-time.After(duration):

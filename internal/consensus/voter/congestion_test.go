@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset/changesettest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
@@ -56,10 +57,7 @@ func (n *congestedNetwork) Call(ctx context.Context, to signing.PublicKey, metho
 func (n *congestedNetwork) Handle(method string, options transport.Options, handler transport.Handler) {
 	n.Network.Handle(method, options, func(ctx context.Context, from signing.PublicKey, request []byte) ([]byte, error) {
 		if method == MethodProbe {
-			select {
-			case <-time.After(min(n.reserveUplink(0), time.Second)):
-			case <-ctx.Done():
-			}
+			_ = wakeup.Sleep(ctx, min(n.reserveUplink(0), time.Second)) // The handler sees the end of ctx.
 		}
 		return handler(ctx, from, request)
 	})

@@ -43,7 +43,7 @@ func (s *Service) runExchanges(ctx context.Context) {
 	minDelay := s.exchangeInterval / catchUpSpeedup
 	d := scheduler{service: s, startedAt: time.Now(), delay: minDelay, open: map[signing.PublicKey]time.Time{}, answered: map[signing.PublicKey]bool{}}
 	results := make(chan exchangeResult, maxOpenExchangeCount)
-	timer := time.NewTimer(0)
+	timer := time.NewTimer(time.Nanosecond) // Not 0, for the reason in wakeup.Sleep.
 	defer timer.Stop()
 	startExchange := func(peer signing.PublicKey) {
 		d.open[peer] = time.Now()
