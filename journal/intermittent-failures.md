@@ -30,3 +30,30 @@ Every other server of that side was full. One had spent 34 of its 73 new files o
 These counts do not prove that the stall is gone. Repairers are chosen by rank, and no copy moves to make space for another,
 so a shard can still lack a holder while servers that already have it have space. On a server that has space for only one of
 two shards, an urgent copy now waits for the running one.
+
+The stall returned in 2 of 3 runs of the whole suite on 12 loaded cores. The objects' modification times showed three causes, each now with a unit test.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| A server that had declined an optional fifth copy counted as stalled. After a further loss, every such server made the fourth copy at once | 146 of 400 files had 5 holders on the side where 21 had 3 | The repairers' timeouts restart when a shard falls below the threshold |
+| A repairer that became full was replaced while its copies still ran | Another server copied five of its shards again | It counts while it reports repairs |
+| The queue compared file sizes with the free space, but the quota counts blocks | In both runs a copy stopped at 9 of 10 files | The queue estimates blocks |
+
+They were measured only together, with both versions running at once on 12 cores. Each passed 9 of 9 runs. The first partition left
+8.43 to 8.66 copies of each file before, and 8.42 to 8.47 after. That shows less waste, and does not prove that the stall is gone.
+
+**Left.** With up to 16 copies of the test, builds and a real-time network emulator sharing the cores, 10 of 24 runs failed before the change and 18 of 24 after it.
+The second series started later, so the loads differed. Servers there reported their own attestations as overdue, and many runs stored 9.6 to 9.9 copies of each file,
+which filled every disk. Some also stalled at 3 holders. The test is not reliable once servers get too little CPU to meet the accelerated audit deadlines.
+
+## Failures outside the product
+
+| Test | Failures | Cause | Change |
+|---|---|---|---|
+| promises: `PromisesHoldUnderFaults`, "saved bytes are readable at the end" | Once in CI, with the example cut from the log. 0 of 82 under load, and 1 of 8 with 1 s added before the final reads | Seed 1 deletes two paths in the last seconds. The end of the record interrupted a deletion that was then certified, and the checker took "not found" for lost bytes. That CI failed for this reason is inferred | The checker allows for the deletion, and the recorder also reads that version by epoch. 0 of 8 with the delay. A failure ends with its first example |
+| mesh: `PythonReadsVerifiedBytesOrRaises`, "no mirror is known" | Once in CI, and 1 of 1 with 10 s added before the read | All four servers signed wrong bytes, and were all excluded 6 s after the restart. The read rightly found no mirror | Three of them now send wrong bytes only to readers |
+| gossip: `ThreadSanitizer: CHECK failed` | 1 of 3 runs of the suite | Under `synctest`, Go 1.26 runs a timer that is already due on the waiting goroutine, with one race context for the whole bubble. Two at once are the probable cause | An instrumented runtime found 392 such waits at four places in the tests of all packages with bubbles, 255 of them in gossip. None of the four creates such a timer now |
+| repairer: `EmergencyCopyIsReported…` | Once under load | The fake source delivered a file after its read was cancelled | It returns the context's error |
+| client: `ReplacementsAndDeletionsShareTheLastEpoch` | 1 of 3 runs of the suite | It needs 12 s of CPU, and a change has 45 s | It checks an order, so it allows 10 minutes |
+
+**Wrong guess.** The first two looked like one defect: a reader that gives up on servers that have just restarted.
