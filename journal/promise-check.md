@@ -454,3 +454,23 @@ So the record does not replace the tests of the lease itself.
 An overloaded server is meant to refuse, so that rule and the design disagree. An exemption would weaken the rule, and it is unchanged. A replacement could require
 a refusal to be fast, to carry a time to retry, and to fall inside a declared overload. P4 was exercised only in [the soak](soak.md#with-the-scheduler).
 The prefetch of 82e3015 came later, and has one recorded run of 30 s, with no violation.
+
+## Refusals in a burst
+
+A model that wrote none of the product judged run 9102 from the account above; it did not have the record. The rule was wrong: no server can deliver 137% of its link,
+and the requirement for that event is that excess reads fail fast with a time to retry.
+
+| Option | Result |
+|---|---|
+| Keep the rule | Only queueing until the timeout avoids a refusal, which is the collapse that admission prevents |
+| Excuse every failure in a declared overload | Rejected. It hides timeouts and truncated bodies, and crowds and bursts within the links are declared as overloads too |
+| Excuse a quick 503 with `Retry-After` | Not enough. The gateway puts that field on every 503, also when it is behind or finds no holder. A mesh that refused every read would pass |
+| Also require a busy server, a planned demand above all links, and a refused share within the excess | Chosen. [The limits](../docs/development/checking.md#refusals-in-a-burst) come from the requirement and from `BusyTimeout`, not from a run |
+
+The share counts the recorder's reads, not the load's bytes, so it does not prove the target of 85%. The rule has run only on synthetic records.
+Older records have no demand and no time to retry, so the verdict on run 9102 stands until it is repeated.
+
+At 5a44b4d, `client.RetryAfter` is positive if any mirror answered with `Retry-After`, also a starting one, although it promises 0 for other causes than load.
+This was read, not reproduced. The rule inherits it for library reads and for plain reads through a non-holder.
+
+A comparison of the documents with the rules gave [the list of promises without one](../docs/development/checking.md#what-has-no-rule). P1 to P6 each have a rule.

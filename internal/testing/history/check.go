@@ -24,6 +24,8 @@ type checker struct {
 	views []*Event
 	// holders holds the changes of each subject's count, for each observer.
 	holders map[holdersKey][]*Event
+	// bursts holds the declared overloads whose demand exceeds the links.
+	bursts []*Event
 }
 
 type holdersKey struct {
@@ -60,6 +62,8 @@ func Check(records []Record, faults []Event) (*Report, error) {
 		case event.Holders != nil && c.isHonest(event.Holders.Observer, event.End):
 			key := holdersKey{event.Holders.Subject, event.Holders.Observer}
 			c.holders[key] = append(c.holders[key], event)
+		case event.Fault != nil && event.Fault.Kind == FaultOverload && event.Fault.DemandPercent > 100:
+			c.bursts = append(c.bursts, event)
 		}
 	}
 	exclusionChecker := *c
@@ -72,6 +76,7 @@ func Check(records []Record, faults []Event) (*Report, error) {
 	c.checkConduct()
 	c.checkRedirects()
 	c.checkOverload()
+	c.checkRefusalShares()
 	c.checkWriteProgress()
 	c.report.Seconds = float64(c.end-c.start) / float64(second)
 	return c.report, nil

@@ -169,7 +169,9 @@ func (c *checker) checkRead(event *Event, f *file) {
 		c.report.addCase(PromiseNoFalseMiss)
 	}
 	if read.Outcome == OutcomeError {
-		if c.mustSucceed(event) {
+		if c.isPermittedRefusal(event) {
+			c.report.addSample(FigureRefusal, event.End-event.Start)
+		} else if c.mustSucceed(event) {
 			c.reportViolation(ProgressReads, event, "%s failed to read %s after %d ms: %s", source, read.Path, event.End-event.Start, read.Error)
 		}
 		if read.ByteCount == 0 {

@@ -107,6 +107,8 @@ type Read struct {
 	Length  int64  `json:"length,omitempty"`
 	Outcome string `json:"outcome"`
 	Error   string `json:"error,omitempty"`
+	// RetryAfter is the time to retry that came with an error because a server was busy.
+	RetryAfter Millis `json:"retry_after_ms,omitempty"`
 	// ByteCount and Digest describe the delivered bytes, after an error too.
 	ByteCount int64  `json:"bytes,omitempty"`
 	Digest    string `json:"digest,omitempty"`
@@ -207,7 +209,7 @@ const (
 	FaultPartition = "partition"
 	FaultImpaired  = "impaired"
 	FaultCheat     = "cheat"
-	FaultOverload  = "overload" // Demand above the capacity of the links. It names no server.
+	FaultOverload  = "overload" // A burst of reads or a crowd. It names no server.
 )
 
 // Fault is an injected fault that lasts from the event's Start to its End.
@@ -216,6 +218,8 @@ type Fault struct {
 	Servers []int  `json:"servers"`
 	// Detail names the side of a partition, the impairment or the kind of cheat.
 	Detail string `json:"detail,omitempty"`
+	// DemandPercent is the demand of a burst over the capacity of all links. It is 0 for a crowd.
+	DemandPercent int `json:"demand_percent,omitempty"`
 }
 
 // Record is the content of one recorder's file.

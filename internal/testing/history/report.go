@@ -56,6 +56,7 @@ const (
 	FigureStaleness     = "age of a stale answer without a partition"
 	FigureWrite         = "write, with retries"
 	FigureRead          = "successful read"
+	FigureRefusal       = "refusal of a read in a burst"
 )
 
 const maxExampleCount = 5

@@ -9,6 +9,8 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"regexp"
+	"strconv"
 	"sync"
 	"time"
 
@@ -104,7 +106,7 @@ func (r *recorder) readSavedFiles(ctx context.Context) {
 func (r *recorder) emitRead(start history.Millis, read history.Read, output *digestWriter, err error) {
 	read.Outcome = classifyError(err)
 	if read.Outcome == history.OutcomeError {
-		read.Error = describeError(err)
+		read.Error, read.RetryAfter = describeError(err), history.Millis(getRetryAfter(err).Milliseconds())
 	}
 	read.ByteCount = output.byteCount
 	if read.ByteCount > 0 {
@@ -154,8 +156,33 @@ func (r *recorder) readByHTTP(ctx context.Context, route string, read history.Re
 	case http.StatusGone:
 		return client.ErrRetired
 	default:
-		return fmt.Errorf("status %d: %s", response.StatusCode, message)
+		return &statusError{status: response.StatusCode, message: string(message), retryAfter: response.Header.Get("Retry-After")}
 	}
+}
+
+// statusError is a failed plain read's status, body and Retry-After field.
+type statusError struct {
+	status              int
+	message, retryAfter string
+}
+
+func (e *statusError) Error() string { return fmt.Sprintf("status %d: %s", e.status, e.message) }
+
+// busyPattern matches the body of a 503 from a busy server, or from one whose holders refused with a
+// time to retry. The header does not identify these, since every 503 has Retry-After.
+var busyPattern = regexp.MustCompile(`link is busy|HTTP 503 [^;]*, retry after `)
+
+// getRetryAfter returns the time to retry that err carries because a server was busy, or 0.
+func getRetryAfter(err error) time.Duration {
+	refusal, isPlain := errors.AsType[*statusError](err)
+	if !isPlain {
+		return client.RetryAfter(err)
+	}
+	seconds, parseErr := strconv.ParseUint(refusal.retryAfter, 10, 31)
+	if parseErr != nil || refusal.status != http.StatusServiceUnavailable || !busyPattern.MatchString(refusal.message) {
+		return 0
+	}
+	return time.Duration(seconds) * time.Second
 }
 
 func classifyError(err error) string {

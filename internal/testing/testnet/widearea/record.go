@@ -2,6 +2,7 @@ package widearea
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -55,7 +56,7 @@ func (r *run) startRecording(ctx context.Context, directory string) (*recording,
 }
 
 // listPlannedFaults returns the faults of the scenario as the checker describes them.
-func (r *run) listPlannedFaults() (events []history.Event) {
+func (r *run) listPlannedFaults() (events []history.Event, err error) {
 	convertOffset := func(offset time.Duration) history.Millis { return history.Millis(r.startTime.Add(offset).UnixMilli()) }
 	addFault := func(start, end time.Duration, fault history.Fault) {
 		events = append(events, history.Event{Start: convertOffset(start), End: convertOffset(end), Fault: &fault})
@@ -70,10 +71,29 @@ func (r *run) listPlannedFaults() (events []history.Event) {
 		}
 		addFault(fault.Start, fault.End, history.Fault{Kind: history.FaultDown, Servers: servers})
 	}
-	if r.Event == eventBurst || r.Event == eventCrowd {
-		addFault(r.EventStart, r.getEventEnd(), history.Fault{Kind: history.FaultOverload})
+	overload := history.Fault{Kind: history.FaultOverload}
+	if r.Event == eventBurst {
+		overload.DemandPercent, err = r.computeBurstDemandPercent()
 	}
-	return events
+	if r.Event == eventBurst || r.Event == eventCrowd {
+		addFault(r.EventStart, r.getEventEnd(), overload)
+	}
+	return events, err
+}
+
+// computeBurstDemandPercent returns the burst's planned byte rate over the links of all servers but
+// the Sybils. Offline servers count too, so it never exceeds the share of the live links.
+func (r *run) computeBurstDemandPercent() (int, error) {
+	ranks, err := r.drawPopularity(r.Files)
+	if err != nil {
+		return 0, err
+	}
+	servers, capacity := r.state.Select(isHonest), 0.0
+	for _, server := range servers {
+		capacity += float64(server.LinkMbit) * bytesPerMegabit
+	}
+	readsPerSecond := readsPerServerSecond * float64(len(servers)) * r.RateMultiple * r.BurstMultiple * (1 - r.MissFraction)
+	return int(100 * readsPerSecond * cmp.Or(float64(r.RangeBytes), ranks.computeMeanBytes()) / capacity), nil
 }
 
 // readExternalFaults returns the faults that the file at path declares, one a line. It may be absent.
@@ -97,10 +117,11 @@ func (r *run) checkRecording(record *recording) (verdict string, isViolated bool
 	record.cancel()
 	recordErr := <-record.done
 	faults, err := r.readExternalFaults(filepath.Join(record.directory, "faults.txt"))
-	for _, event := range append(faults, r.listPlannedFaults()...) {
+	plannedFaults, planErr := r.listPlannedFaults()
+	for _, event := range append(faults, plannedFaults...) {
 		err = errors.Join(err, json.NewEncoder(&record.output).Encode(event))
 	}
-	err = errors.Join(recordErr, err, os.WriteFile(filepath.Join(record.directory, "record.jsonl"), record.output.Bytes(), 0o644))
+	err = errors.Join(recordErr, planErr, err, os.WriteFile(filepath.Join(record.directory, "record.jsonl"), record.output.Bytes(), 0o644))
 	if err != nil {
 		return "the recorder failed: " + err.Error(), true
 	}
