@@ -6,6 +6,10 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
 )
 
+// AccusationRotationCount is the number of rotation intervals for which a verdict of outsourcing is
+// remembered, since a partition can replace all auditors before most of them agree.
+const AccusationRotationCount = 3
+
 // Target is what an auditor needs to know about a server, as of the last [Tracker.Update].
 type Target struct {
 	Status *ServerStatus
@@ -16,7 +20,9 @@ type Target struct {
 	// HasCurrentMajority is true if the server is verified without the passes of former auditors.
 	HasCurrentMajority bool
 	// These are true after a recent such verdict from any server, auditor or not.
-	IsAccusedOfWithholding, IsAccusedOfFalseVerdicts bool
+	IsAccusedOfWithholding, IsAccusedOfFalseVerdicts, IsAccusedOfOutsourcing bool
+	// HasOutsourcingVerdict is IsAccusedOfOutsourcing for a verdict of one of its auditors at the time.
+	HasOutsourcingVerdict bool
 	// Loss counts the losses that the server itself admitted.
 	Loss LossRecord
 }
@@ -24,10 +30,13 @@ type Target struct {
 // Target returns the state of the server with the given index. Call it after [Tracker.Update].
 func (t *Tracker) Target(server int) Target {
 	r := &t.records[server]
+	accusationLifetime := AccusationRotationCount * t.policy.AuditorRotationInterval
 	return Target{
 		Status: r.status, Statement: r.latest, IsOnline: t.isOnline(r, t.updatedAt), IsDuplicated: t.isDuplicated(r, t.updatedAt),
 		HasCurrentMajority: r.hasCurrentMajority, Loss: r.loss,
 		IsAccusedOfWithholding:   isWithin(t.updatedAt, r.withholdingReportedAt, t.policy.PassLifetime, &t.policy),
+		IsAccusedOfOutsourcing:   isWithin(t.updatedAt, r.outsourcingReportedAt, accusationLifetime, &t.policy),
+		HasOutsourcingVerdict:    isWithin(t.updatedAt, r.outsourcingVerdictAt, accusationLifetime, &t.policy),
 		IsAccusedOfFalseVerdicts: isWithin(t.updatedAt, r.falseVerdictsReportedAt, t.policy.PassLifetime, &t.policy),
 	}
 }

@@ -25,7 +25,9 @@ type record struct {
 	conflictEpoch uint64
 	conflictAt    time.Time
 	// These are the times of the latest such verdicts, from any server.
-	withholdingReportedAt, falseVerdictsReportedAt time.Time
+	withholdingReportedAt, falseVerdictsReportedAt, outsourcingReportedAt time.Time
+	// outsourcingVerdictAt is that of the latest from one of its auditors.
+	outsourcingVerdictAt time.Time
 
 	link     protocol.Link
 	measured MeasuredLink
@@ -127,7 +129,13 @@ func (t *Tracker) ObserveAttestation(verified attestation.Verified, now time.Tim
 		if verdict.Outcome == attestation.OutcomeFalseVerdicts {
 			target.falseVerdictsReportedAt = now
 		}
+		if verdict.Outcome == attestation.OutcomeOutsourcing {
+			target.outsourcingReportedAt = now
+		}
 		if position := target.findSlot(auditor); position >= 0 {
+			if verdict.Outcome == attestation.OutcomeOutsourcing {
+				target.outsourcingVerdictAt = now
+			}
 			s := &target.slots[position]
 			// Most verdicts only renew a pass that counts, which the target's next review picks up.
 			before := *s

@@ -167,8 +167,10 @@ func (s *Service) updateAssignment(self, server int, d *auditAssignment, now tim
 			d.requireRecovery(policy, now)
 		}
 	}
+	verdicts := s.tracker.listVerdicts(server)
+	s.followAccusations(d, &target, verdicts, now)
 	// Before its first attestation, this server reads its own verdicts from before a restart.
-	for _, verdict := range s.tracker.listVerdicts(server) {
+	for _, verdict := range verdicts {
 		if (verdict.auditor != self || s.attester.last == nil) && (verdict.Outcome == attestation.OutcomeOpen || verdict.Outcome == attestation.OutcomeLoss) {
 			s.forwardChallenge(server, d, verdict.auditor, verdict.Samples, now)
 		}
@@ -252,7 +254,8 @@ func (s *Service) setOutcome(d *auditAssignment, target *audit.Target, outcome a
 	d.outcome = outcome
 	switch {
 	case outcome == previous:
-	case outcome >= attestation.OutcomeMisconduct: // A verdict on a protocol violation waits for the attestation of the round.
+	case outcome >= attestation.OutcomeMisconduct && outcome != attestation.OutcomeOutsourcing:
+		// A verdict on a protocol violation waits for the attestation of the round.
 	case outcome == attestation.OutcomePass && !target.HasCurrentMajority:
 		s.requestAttestation(urgencyFlood, now)
 	case outcome != attestation.OutcomePass && target.Status.State == audit.Verified:

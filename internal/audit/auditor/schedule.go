@@ -150,7 +150,7 @@ func (s *Service) finishAudit(ctx context.Context, e *auditRun, now time.Time) {
 		e.outcome, e.err = s.violations.EvaluateAudit(&d.violations, proven, now)
 		d.failureCount, d.listed = 0, nil
 		d.trials.responseTime = max(d.trials.responseTime/2, e.responseTime)
-		s.followAccusations(&d.trials, server, now)
+		s.followAccusations(d, &target, s.tracker.listVerdicts(server.Index), now)
 		s.startTrialIfDue(ctx, server.Index, d, now)
 		s.startMeasurementIfDue(ctx, server.Index, d, now)
 		if e.outcome == attestation.OutcomePass {
@@ -160,7 +160,8 @@ func (s *Service) finishAudit(ctx context.Context, e *auditRun, now time.Time) {
 	} else {
 		d.auditAt(now.Add(min(s.tick<<min(d.failureCount, 8), policy.AttestationMinInterval)))
 		d.failureCount++
-		d.trials.test.RecordFailedAudit()
+		s.recordFailedAudit(d, e, now)
+		s.startTrialIfDue(ctx, server.Index, d, now)
 		d.violations.RequireDeniedRepairs(&e.repairProgress)
 	}
 	if e.outcome == attestation.OutcomePass {

@@ -19,11 +19,14 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
-// outsourceFiles makes server fetch every chunk that it proves from a random other server.
-func (m *testMesh) outsourceFiles(server *testServer) {
+// outsourceFiles makes server fetch every chunk that it proves from a random one of sources, or of all other servers.
+func (m *testMesh) outsourceFiles(server *testServer, sources ...int) {
+	if len(sources) == 0 {
+		sources = slices.DeleteFunc(m.listRunning(), func(index int) bool { return index == server.index })
+	}
 	server.holdings.edit(func(h *fakeHoldings) {
 		h.onProof = func(object content.Object) {
-			source := m.getServer((server.index + 1 + rand.IntN(len(m.archive.ServerKeys)-1)) % len(m.archive.ServerKeys))
+			source := m.getServer(sources[rand.IntN(len(sources))])
 			source.service.Deliveries().RecordSpan(object.ID, content.Span{Length: object.Size})
 		}
 	})
@@ -32,8 +35,7 @@ func (m *testMesh) outsourceFiles(server *testServer) {
 func TestOutsourcerIsUnverifiedAcrossRestartsUntilItStoresItsFiles(t *testing.T) {
 	runMesh(t, 7, func(m *testMesh) {
 		m.outsourceFiles(m.servers[0])
-		// Routine audits of so few files hide half of a trial's fetches, so a screening can miss.
-		m.t.Logf("detected after %v", m.waitForState(45*time.Minute, audit.Unverified, 0))
+		m.t.Logf("detected after %v", m.waitForState(15*time.Minute, audit.Unverified, 0))
 		m.keepState(10*time.Minute, audit.Unverified, 0)
 		m.requireCause(m.listRunning(), audit.CauseOutsourcing, 0)
 		all := m.listRunning()
@@ -45,6 +47,37 @@ func TestOutsourcerIsUnverifiedAcrossRestartsUntilItStoresItsFiles(t *testing.T)
 		m.keepState(5*time.Minute, audit.Unverified, 0)
 		m.servers[0].holdings.edit(func(h *fakeHoldings) { h.onProof = nil })
 		m.t.Logf("verified after %v", m.waitForState(30*time.Minute, audit.Verified, all...))
+	})
+}
+
+func TestOutsourcerIsTestedAtOnceAfterItsRestart(t *testing.T) {
+	runMesh(t, 8, func(m *testMesh) {
+		m.restartServer(0)
+		m.outsourceFiles(m.servers[0])
+		time.Sleep(2 * time.Minute)
+		m.requireCause(m.listRunning(), audit.CauseOutsourcing, 0)
+	})
+}
+
+func TestOutsourcerThatLacksSourcesInAPartitionIsNotVerifiedAfterIt(t *testing.T) {
+	runMesh(t, 12, func(m *testMesh) {
+		// Its auditors on this side are not those of the whole mesh.
+		cheat, auditors := m.servers[0], m.listAuditors(0)
+		side := slices.DeleteFunc(m.listRunning(), func(server int) bool { return slices.Contains(auditors, server) })
+		cheat.replaceHandler(func(ctx context.Context, from signing.PublicKey, request []byte) ([]byte, error) {
+			question, _ := challenge.Parse(request)
+			if slices.ContainsFunc(question.Samples, func(sample challenge.Sample) bool { return sample.ID[31]%4 == 0 }) {
+				return nil, errors.New("no source is reachable")
+			}
+			return cheat.service.handlePeerChallenge(ctx, from, request)
+		})
+		m.outsourceFiles(cheat, side[1:]...)
+		m.setPartition(side...)
+		time.Sleep(3 * time.Minute)
+		m.requireCause(side, audit.CauseOutsourcing, 0)
+		cheat.replaceHandler(cheat.service.handlePeerChallenge)
+		m.setPartition()
+		m.keepState(5*time.Minute, audit.Unverified, 0)
 	})
 }
 
@@ -88,7 +121,7 @@ func TestServerDoesNotTestifyOfChallengesByItsAuditors(t *testing.T) {
 			m.t.Fatal(err)
 		}
 		postChallenge(server, "192.0.2.1:1", encodeChallenge(server, byReader))
-		query := witnessQuery{Positions: []delivery.Position{delivery.NewPosition(byAuditor), delivery.NewPosition(byReader)}}
+		query := witnessQuery{Positions: []delivery.Position{delivery.NewPosition(byAuditor), delivery.NewPosition(byReader)}, WindowMillis: 60_000}
 		actual := m.servers[1].service.askWitness(m.t.Context(), server.service.key, query, time.Now())
 		if !slices.Equal(slices.Sorted(maps.Keys(actual)), []int{1}) {
 			m.t.Errorf("testimony=%v, expected only position 1", actual)
@@ -100,7 +133,7 @@ func FuzzWitnessAnswerStaysWithinLimit(f *testing.F) {
 	s, sample := newIdleServer(f).service, challenge.Sample{ID: testFiles()[1].object.ID}
 	s.Deliveries().RecordSpan(sample.ID, content.Span{Length: 1})
 	for _, count := range []int{delivery.MaxPositionCount, 1000} {
-		f.Add(signing.Encode(witnessQuery{Positions: slices.Repeat([]delivery.Position{delivery.NewPosition(sample)}, count)}))
+		f.Add(signing.Encode(witnessQuery{Positions: slices.Repeat([]delivery.Position{delivery.NewPosition(sample)}, count), WindowMillis: 60_000}))
 	}
 	f.Fuzz(func(t *testing.T, request []byte) {
 		s.limits = newLimits(s.config.Policy)

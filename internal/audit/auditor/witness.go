@@ -3,6 +3,7 @@ package auditor
 import (
 	"context"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
@@ -11,13 +12,15 @@ import (
 )
 
 // methodWitness asks a holder when it delivered some chunks. A release that lacks it gives no testimony.
-const methodWitness = "audit.witness/1"
+const methodWitness = "audit.witness/2"
 
 const maxWitnessQueryBytes = 1024
 
 // witnessQuery names neither the challenged server nor the time of a challenge. Its answer is a list of deliveryAge.
 type witnessQuery struct {
 	Positions []delivery.Position `cbor:"1,keyasint"`
+	// WindowMillis is the highest age of interest.
+	WindowMillis uint32 `cbor:"2,keyasint"`
 }
 
 // deliveryAge says how long ago the witness delivered one position of a query.
@@ -46,13 +49,33 @@ func (s *Service) handleWitnessQuery(_ context.Context, from signing.PublicKey, 
 	}
 	defer release()
 	ages := []deliveryAge{}
-	for index, age := range s.deliveries.FindAges(query.Positions, audit.ComputeTrialPeriod(&s.config.Policy)) {
-		ages = append(ages, deliveryAge{PositionIndex: uint8(index), AgeMillis: uint32(age.Milliseconds())})
+	for index, found := range s.deliveries.FindAges(query.Positions, time.Duration(query.WindowMillis)*time.Millisecond) {
+		for _, age := range found {
+			ages = append(ages, deliveryAge{PositionIndex: uint8(index), AgeMillis: uint32(age.Milliseconds())})
+		}
 	}
 	return signing.Encode(ages), nil
 }
 
-// askWitness returns what witness says of query, relative to startedAt. A witness that fails says nothing.
+// askWitnesses returns the testimony of each of witnesses that answers query.
+func (s *Service) askWitnesses(ctx context.Context, witnesses []int, query witnessQuery, startedAt time.Time) map[int]audit.Testimony {
+	testimonies := map[int]audit.Testimony{}
+	var mutex sync.Mutex
+	var queries sync.WaitGroup
+	for _, witness := range witnesses {
+		queries.Go(func() {
+			if testimony := s.askWitness(ctx, s.Snapshot().Servers[witness].Key, query, startedAt); testimony != nil {
+				mutex.Lock()
+				defer mutex.Unlock()
+				testimonies[witness] = testimony
+			}
+		})
+	}
+	queries.Wait()
+	return testimonies
+}
+
+// askWitness returns what witness says of query, relative to startedAt. It returns nil for a witness that fails.
 func (s *Service) askWitness(ctx context.Context, witness signing.PublicKey, query witnessQuery, startedAt time.Time) audit.Testimony {
 	ctx, cancel := context.WithTimeout(ctx, s.config.Policy.AuditTimeout)
 	defer cancel()
@@ -67,7 +90,8 @@ func (s *Service) askWitness(ctx context.Context, witness signing.PublicKey, que
 	}
 	testimony := audit.Testimony{}
 	for _, age := range ages {
-		testimony[int(age.PositionIndex)] = elapsed - time.Duration(age.AgeMillis)*time.Millisecond
+		index := int(age.PositionIndex)
+		testimony[index] = append(testimony[index], elapsed-time.Duration(age.AgeMillis)*time.Millisecond)
 	}
 	return testimony
 }

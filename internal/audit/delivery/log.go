@@ -6,6 +6,7 @@ package delivery
 
 import (
 	"encoding/binary"
+	"slices"
 	"sync"
 	"time"
 
@@ -15,6 +16,10 @@ import (
 
 // MaxPositionCount bounds the positions of one query.
 const MaxPositionCount = 32
+
+// A log keeps the first delivery of a span in each of BucketCount parts of its retention period, and reports
+// the earliest MaxAgeCount of a chunk. A cheat therefore cannot erase its fetch by repeating it.
+const BucketCount, MaxAgeCount = 64, 3
 
 // maxGenerationSize bounds a log at 2 MB. A server that sends more distinct spans in one retention period forgets sooner.
 const maxGenerationSize = 14_000
@@ -35,8 +40,8 @@ func NewPosition(sample challenge.Sample) Position {
 func computeFingerprint(id content.ID) uint32 { return binary.BigEndian.Uint32(id[len(id)-4:]) }
 
 type chunkRange struct {
-	fingerprint uint32
-	first, last int64
+	fingerprint, bucket uint32
+	first, last         int64
 }
 
 // Log is safe for concurrent use. A nil *Log records nothing.
@@ -60,27 +65,26 @@ func (l *Log) RecordSpan(id content.ID, span content.Span) {
 	if l == nil || span.Length == 0 {
 		return
 	}
-	delivered := chunkRange{computeFingerprint(id), span.Offset / content.ChunkSize, (span.End() - 1) / content.ChunkSize}
 	now := time.Since(l.createdAt)
+	delivered := chunkRange{computeFingerprint(id), uint32(now / (l.retention / BucketCount)), span.Offset / content.ChunkSize, (span.End() - 1) / content.ChunkSize}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if now-l.rotatedAt >= l.retention || len(l.current) >= maxGenerationSize {
 		clear(l.previous)
 		l.current, l.previous, l.rotatedAt = l.previous, l.current, now
 	}
-	// The first time is kept, so that a cheat cannot erase its fetch by repeating it.
 	if _, isKnown := l.current[delivered]; !isKnown {
 		l.current[delivered] = now
 	}
 }
 
-// FindAges returns, by index, the age of the earliest known delivery within the last window of each position that has one.
-func (l *Log) FindAges(positions []Position, window time.Duration) map[int]time.Duration {
+// FindAges returns, by index, the ages of the earliest known deliveries within the last window of each position that has any, in ascending order.
+func (l *Log) FindAges(positions []Position, window time.Duration) map[int][]time.Duration {
 	indexes := make(map[uint32][]int, len(positions))
 	for index, position := range positions {
 		indexes[position.Fingerprint] = append(indexes[position.Fingerprint], index)
 	}
-	now, ages := time.Since(l.createdAt), map[int]time.Duration{}
+	now, ages := time.Since(l.createdAt), map[int][]time.Duration{}
 	cutoff := now - min(window, l.retention)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -91,10 +95,17 @@ func (l *Log) FindAges(positions []Position, window time.Duration) map[int]time.
 			}
 			for _, index := range indexes[chunks.fingerprint] {
 				if chunk := positions[index].ChunkIndex; chunks.first <= chunk && chunk <= chunks.last {
-					ages[index] = max(ages[index], now-deliveredAt)
+					ages[index] = insertAge(ages[index], now-deliveredAt)
 				}
 			}
 		}
 	}
 	return ages
+}
+
+// insertAge keeps the highest MaxAgeCount of the sorted ages.
+func insertAge(ages []time.Duration, age time.Duration) []time.Duration {
+	position, _ := slices.BinarySearch(ages, age)
+	ages = slices.Insert(ages, position, age)
+	return slices.Delete(ages, 0, max(len(ages)-MaxAgeCount, 0))
 }

@@ -2,6 +2,7 @@ package delivery
 
 import (
 	"maps"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -23,17 +24,30 @@ func TestOnlyChunksDeliveredWithinTheWindowAreFound(t *testing.T) {
 		}
 		time.Sleep(time.Second)
 		log.RecordSpan(recent, content.Span{Offset: content.ChunkSize, Length: 2 * content.ChunkSize})
-		for window, expected := range map[time.Duration]map[int]time.Duration{
-			2 * time.Second: {2: time.Second, 3: time.Second},
-			time.Hour:       {0: 11 * time.Second, 2: time.Second, 3: time.Second},
+		for window, expected := range map[time.Duration]map[int][]time.Duration{
+			2 * time.Second: {2: {0, time.Second}, 3: {0, time.Second}},
+			time.Hour:       {0: {11 * time.Second}, 2: {0, time.Second}, 3: {0, time.Second}},
 		} {
-			if actual := log.FindAges(positions, window); !maps.Equal(actual, expected) {
+			if actual := log.FindAges(positions, window); !maps.EqualFunc(actual, expected, slices.Equal) {
 				t.Errorf("FindAges(window=%v) = %v, expected %v", window, actual, expected)
 			}
 		}
 		time.Sleep(time.Minute)
 		if actual := log.FindAges(positions, time.Hour); len(actual) != 0 {
 			t.Errorf("FindAges = %v after the retention period, expected none", actual)
+		}
+	})
+}
+
+func TestRepeatedDeliveriesDoNotHideTheFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		log := NewLog(time.Minute)
+		for range 100 {
+			log.RecordSpan(content.ID{}, content.Span{Length: 1})
+			time.Sleep(100 * time.Millisecond)
+		}
+		if actual := log.FindAges([]Position{{}}, time.Minute)[0]; len(actual) != MaxAgeCount || !slices.Contains(actual, 10*time.Second) {
+			t.Errorf("ages=%v, expected %d that include 10s", actual, MaxAgeCount)
 		}
 	})
 }

@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"cmp"
 	"encoding/binary"
 	"math"
 	"math/rand/v2"
@@ -9,6 +8,7 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/delivery"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 )
@@ -16,6 +16,10 @@ import (
 const (
 	// subjectResponseTime is the time from a challenge to its response, with a fetch.
 	subjectResponseTime = 250 * time.Millisecond
+	// maxWitnessLatency bounds the travel time of a testimony, by which its deliveries seem later.
+	maxWitnessLatency = 150 * time.Millisecond
+	// meanOutage is that of the soak's churn.
+	meanOutage = 150 * time.Second
 	// These are the bytes of a query over a new connection with TLS and TCP, of a challenge, and of one proof.
 	connectionBytes, challengeBytes, proofBytes = 3600, 500, 1400
 	// cachedFileShare is the share of the files, the most popular ones, that a cheat can read from caches.
@@ -31,6 +35,13 @@ type witnessNetwork struct {
 	liarShare float64
 	// slowness is added to the subject's response time.
 	slowness time.Duration
+	// surplusHolderCount further servers hold each shard, as after the repairs of a partition.
+	surplusHolderCount int
+	// offlineShare of the servers are offline at any time, each for meanOutage.
+	offlineShare float64
+	// During the first partitionDuration, the subject reaches only reachableShare of the servers.
+	partitionDuration time.Duration
+	reachableShare    float64
 }
 
 // outsourcer is the subject's strategy. The zero value is honest.
@@ -41,13 +52,14 @@ type outsourcer struct {
 	// It fetches whole files. With these it prefers sources that do not testify.
 	usesCaches, usesAccomplices bool
 	keepsFetchedFiles           bool
+	// isFalselyAccused means that a lying auditor always fails it.
+	isFalselyAccused bool
 }
 
 type witnessFile struct {
 	id    content.ID
 	shard uint32
-	// holders are the other holders, each of which delivers the file to readers at readRate.
-	holders                []int
+	// readRate is the rate at which each holder delivers the file to readers.
 	readRate               float64
 	isCached, isOutsourced bool
 }
@@ -64,6 +76,7 @@ type witnessWorld struct {
 	files     [][]*witnessFile
 	filesByID map[content.ID]*witnessFile
 
+	elapsed   time.Duration
 	byteCount int
 }
 
@@ -72,14 +85,14 @@ func newWitnessWorld(seed uint64, network witnessNetwork, cheat outsourcer) *wit
 	w.files = make([][]*witnessFile, w.policy.ShardCount()*w.policy.HolderCount/w.serverCount)
 	w.filesByID = map[content.ID]*witnessFile{}
 	for range w.files {
-		w.holders = append(w.holders, w.random.Perm(w.serverCount - 1)[:w.policy.HolderCount-1])
+		w.holders = append(w.holders, w.random.Perm(w.serverCount - 1)[:w.policy.HolderCount-1+w.surplusHolderCount])
 	}
 	zipfSum := 10*math.Pow(float64(w.fileCount), 0.1) - 9.43 // The sum of rank^-0.9.
 	for index := range w.fileCount * w.policy.HolderCount / w.serverCount {
 		shard, rank := w.random.IntN(len(w.files)), float64(1+w.random.IntN(w.fileCount))
 		rate := w.readRate*math.Pow(rank, -0.9)/zipfSum + w.crawlRate/float64(w.fileCount)
 		file := &witnessFile{
-			shard: uint32(shard), holders: w.holders[shard], readRate: rate / float64(w.policy.HolderCount),
+			shard: uint32(shard), readRate: rate / float64(w.policy.HolderCount+w.surplusHolderCount),
 			isCached: rank <= cachedFileShare*float64(w.fileCount), isOutsourced: w.random.Float64() < cheat.share,
 		}
 		if cheat.byShard {
@@ -99,127 +112,101 @@ func (w *witnessWorld) drawDuration(limit time.Duration) time.Duration {
 	return time.Duration(w.random.Int64N(int64(limit)))
 }
 
-// drawSource returns the holder from which the subject fetches file, or -1.
-func (w *witnessWorld) drawSource(file *witnessFile) int {
-	hasSilentSource := (w.cheat.usesCaches && file.isCached) || (w.cheat.usesAccomplices && slices.ContainsFunc(file.holders, w.isLiar))
+func (w *witnessWorld) isPartitioned() bool { return w.elapsed < w.partitionDuration }
+
+// isReachable reports whether server is online and on the subject's side.
+func (w *witnessWorld) isReachable(server int) bool {
+	_, side := math.Modf(float64(server) * math.Phi)
+	_, phase := math.Modf(float64(server)*math.Sqrt2 + w.offlineShare*float64(w.elapsed)/float64(meanOutage))
+	return phase >= w.offlineShare && (!w.isPartitioned() || side < w.reachableShare)
+}
+
+// drawSource returns the one of holders from which the subject fetches file, or -1.
+func (w *witnessWorld) drawSource(file *witnessFile, holders []int) int {
+	hasSilentSource := (w.cheat.usesCaches && file.isCached) || (w.cheat.usesAccomplices && slices.ContainsFunc(holders, w.isLiar))
 	if !file.isOutsourced || hasSilentSource {
 		return -1
 	}
 	file.isOutsourced = !w.cheat.keepsFetchedFiles
-	return file.holders[w.random.IntN(len(file.holders))]
+	return holders[w.random.IntN(len(holders))]
 }
 
-// testify returns the offset that witness reports for file, which was challenged at sentAt.
-func (w *witnessWorld) testify(witness, source int, file *witnessFile, sentAt time.Duration) (time.Duration, bool) {
-	period := audit.ComputeTrialPeriod(&w.policy)
+// testify returns the offsets that witness reports for file, which was challenged at sentAt.
+func (w *witnessWorld) testify(witness, source int, file *witnessFile, sentAt, period time.Duration) (offsets []time.Duration) {
 	if w.isLiar(witness) && w.cheat.share > 0 {
-		return (sentAt + period/2) % period, true
+		return []time.Duration{(sentAt + period/2) % period}
 	}
 	if w.isLiar(witness) {
-		return w.drawDuration(period), true
+		return []time.Duration{w.drawDuration(period)}
 	}
-	// The log keeps the first delivery of a generation, which may have started before the trial.
-	logStart := min(sentAt-w.drawDuration(period), 0)
-	offset := logStart + time.Duration(min(w.random.ExpFloat64()/file.readRate, 1000)*float64(time.Second))
+	// The log keeps the first delivery of each bucket. The first bucket starts before the trial.
+	bucket := audit.ComputeTrialPeriod(&w.policy) / delivery.BucketCount
+	logStart := -w.drawDuration(bucket)
+	for offset := logStart; offset < period && len(offsets) < 1000; offsets = append(offsets, offset) {
+		offset += time.Duration(min(w.random.ExpFloat64()/file.readRate, 1000) * float64(time.Second))
+	}
 	if witness == source {
-		offset = min(offset, sentAt+w.drawDuration(subjectResponseTime+w.slowness))
+		offsets = append(offsets, sentAt+w.drawDuration(subjectResponseTime+w.slowness))
 	}
-	return offset, offset >= 0 && offset < period
+	slices.Sort(offsets)
+	offsets = slices.CompactFunc(offsets, func(a, b time.Duration) bool { return (a-logStart)/bucket == (b-logStart)/bucket })
+	offsets = slices.DeleteFunc(offsets, func(offset time.Duration) bool { return offset < 0 || offset >= period })
+	latency := w.drawDuration(maxWitnessLatency)
+	for index := range offsets {
+		offsets[index] += latency
+	}
+	return offsets[:min(len(offsets), delivery.MaxAgeCount)]
 }
 
-func (w *witnessWorld) runTrial(suspect content.ID) audit.TrialResult {
-	var shards []uint32
-	for shard, files := range w.files {
-		if len(files) > 0 {
-			shards = append(shards, uint32(shard))
+// drawSamples returns the files and the challenges of a trial, with the same indexes, and its witnesses.
+func (w *witnessWorld) drawSamples(plan audit.TrialPlan) (files []*witnessFile, challenges []audit.TrialChallenge, witnesses []int) {
+	var shards []audit.TrialShard
+	suspect := w.filesByID[plan.Suspect]
+	for shard, holders := range w.holders {
+		if w.offlineShare > 0 || w.isPartitioned() {
+			holders = slices.DeleteFunc(slices.Clone(holders), func(server int) bool { return !w.isReachable(server) })
+		}
+		if len(holders) == 0 || len(w.files[shard]) == 0 {
+			continue
+		}
+		hasSuspect := suspect != nil && suspect.shard == uint32(shard)
+		shards = append(shards, audit.TrialShard{Shard: uint32(shard), FileCount: len(w.files[shard]), Holders: holders, HasSuspect: hasSuspect})
+		if hasSuspect {
+			files = slices.Repeat([]*witnessFile{suspect}, audit.SuspectSampleCount)
+			challenges = slices.Repeat([]audit.TrialChallenge{{Holders: holders, IsSuspect: true}}, audit.SuspectSampleCount)
 		}
 	}
-	var samples []*witnessFile
-	anchor := shards[w.random.IntN(len(shards))]
-	if file := w.filesByID[suspect]; file != nil {
-		samples, anchor = append(samples, file), file.shard
-	}
-	witnesses := audit.DrawWitnesses(w.random, anchor, shards, func(shard uint32) []int { return w.holders[shard] })
-	for index := 0; len(samples) < audit.TrialSampleCount; index++ {
-		files := w.files[shards[index]]
-		for _, fileIndex := range w.random.Perm(len(files)) {
-			if files[fileIndex].id != suspect {
-				samples = append(samples, files[fileIndex])
+	witnesses = plan.DrawWitnesses(w.random, shards)
+	for index := 0; len(files) < plan.CountSamples(); index++ {
+		for _, fileIndex := range w.random.Perm(shards[index].FileCount) {
+			if file := w.files[shards[index].Shard][fileIndex]; file != suspect && len(files) < plan.CountSamples() {
+				files, challenges = append(files, file), append(challenges, audit.TrialChallenge{Holders: shards[index].Holders})
 			}
 		}
 	}
-	trial := audit.NewWitnessTrial(w.random, audit.TrialSampleCount, subjectResponseTime+w.slowness, &w.policy)
-	testimonies := make([]audit.Testimony, len(witnesses))
-	for index := range testimonies {
-		testimonies[index] = audit.Testimony{}
+	return files, challenges, witnesses
+}
+
+func (w *witnessWorld) runTrial(plan audit.TrialPlan) audit.TrialResult {
+	files, challenges, witnesses := w.drawSamples(plan)
+	trial, testimonies := audit.NewWitnessTrial(w.random, challenges, plan.Period), map[int]audit.Testimony{}
+	for _, witness := range witnesses {
+		testimonies[witness] = audit.Testimony{}
 	}
-	for _, sent := range trial.Challenges {
-		for _, sampleIndex := range sent.SampleIndexes {
-			file := samples[sampleIndex]
-			source := w.drawSource(file)
-			for index, witness := range witnesses {
-				if offset, isReported := w.testify(witness, source, file, sent.Offset); isReported && slices.Contains(file.holders, witness) {
-					testimonies[index][sampleIndex] = offset
-				}
+	for index, sent := range trial.Challenges {
+		source := w.drawSource(files[index], sent.Holders)
+		for _, holder := range sent.Holders {
+			if testimony := testimonies[holder]; testimony != nil {
+				testimony[index] = w.testify(holder, source, files[index], sent.Offset, plan.Period)
 			}
 		}
 	}
 	// A server is auditor, subject and witness equally often, so it sends or receives each byte twice.
-	w.byteCount += 2 * (connectionBytes*len(witnesses) + challengeBytes*len(trial.Challenges) + proofBytes*audit.TrialSampleCount)
-	result := audit.TrialResult{LikelihoodRatio: trial.ComputeLikelihoodRatio(testimonies)}
-	if index, found := trial.FindCoincidentSample(testimonies); found {
-		result.Suspect = samples[index].id
-	}
-	return result
-}
-
-// outsourcingResult describes the subject's audits. detectedAt is the run's duration if most auditors never failed it.
-type outsourcingResult struct {
-	detectedAt, verifiedAfterDetection time.Duration
-	maxFailingCount                    int
-}
-
-// runAudits audits the subject for duration, and rotates its auditors. It starts just after a screening, which is the worst time.
-func (w *witnessWorld) runAudits(duration time.Duration) outsourcingResult {
-	result := outsourcingResult{detectedAt: duration}
-	tests, hasFollowed := make([]audit.OutsourcingTest, w.policy.AuditorCount), make([]bool, w.policy.AuditorCount)
-	isPassing := slices.Repeat([]bool{true}, len(tests))
-	failingCount, isUnverified := 0, false
-	var listedSuspect content.ID
-	testedAt, period := make([]time.Duration, len(tests)), audit.ComputeTrialPeriod(&w.policy)
-	for elapsed := period; elapsed < duration; elapsed += period {
-		isAccused, passCount, screeningIndex := failingCount > 0 || isUnverified, 0, -1
-		if elapsed%w.policy.AuditorRotationInterval == 0 {
-			index := int(elapsed/w.policy.AuditorRotationInterval) % len(tests)
-			tests[index], hasFollowed[index], isPassing[index] = audit.OutsourcingTest{}, false, false
-			screeningIndex = w.random.IntN(len(tests))
-		}
-		failingCount = 0
-		for index := range tests {
-			test := &tests[index]
-			if isAccused && !hasFollowed[index] {
-				hasFollowed[index], test.Suspect = true, cmp.Or(test.Suspect, listedSuspect)
-				test.StartInvestigation()
-			}
-			if (test.IsInvestigating() && elapsed-testedAt[index] > test.ComputeTrialDelay(&w.policy)) || index == screeningIndex {
-				test.RecordTrial(w.runTrial(test.Suspect))
-				testedAt[index] = elapsed
-			}
-			isPassing[index] = !test.IsFailed() && (isPassing[index] || !isUnverified || !test.IsInvestigating())
-			if test.IsFailed() {
-				failingCount++
-				listedSuspect = test.Suspect
-			} else if isPassing[index] {
-				passCount++
-			}
-		}
-		isUnverified = 2*passCount <= len(tests)
-		result.maxFailingCount = max(result.maxFailingCount, failingCount)
-		if isUnverified {
-			result.detectedAt = min(result.detectedAt, elapsed+period)
-		} else if result.detectedAt < elapsed {
-			result.verifiedAfterDetection += period
-		}
+	w.byteCount += 2 * (connectionBytes*len(witnesses) + (challengeBytes+proofBytes)*len(challenges))
+	ratio, suspectIndex := trial.Score(testimonies)
+	result := audit.TrialResult{Plan: plan, LikelihoodRatio: ratio, IsLate: subjectResponseTime+w.slowness > trial.ComputeMaxDelay()}
+	if suspectIndex >= 0 {
+		result.Suspect = files[suspectIndex].id
 	}
 	return result
 }

@@ -13,11 +13,17 @@ var (
 	// These have the same reads for each server on far fewer files, which hides a cheat's fetches better.
 	fullScale    = witnessNetwork{serverCount: 600, fileCount: 120_000, readRate: 20_000, crawlRate: 1000, liarShare: 0.1}
 	quarterScale = witnessNetwork{serverCount: 150, fileCount: 30_000, readRate: 5000, crawlRate: 250, liarShare: 0.1}
+	// soakScale has the load and the churn of the soak, and the surplus copies that its partitions leave.
+	soakScale = witnessNetwork{serverCount: 306, fileCount: 45_000, readRate: 20_000, liarShare: 0.1, surplusHolderCount: 12, offlineShare: 0.1}
+	// partitioned starts on a small side of the soak's first partition.
+	partitioned = witnessNetwork{
+		serverCount: 306, fileCount: 45_000, readRate: 20_000, liarShare: 0.1, offlineShare: 0.1, partitionDuration: 4 * time.Minute, reachableShare: 0.18,
+	}
 )
 
 // BenchmarkOutsourcing prints the table of journal/outsourcing.md. Each iteration is one server for 8 hours.
 func BenchmarkOutsourcing(b *testing.B) {
-	for _, network := range []witnessNetwork{fullArchive, fullScale, quarterScale} {
+	for _, network := range []witnessNetwork{fullArchive, fullScale, quarterScale, soakScale, partitioned} {
 		for _, strategy := range []struct {
 			name     string
 			cheat    outsourcer
@@ -25,6 +31,7 @@ func BenchmarkOutsourcing(b *testing.B) {
 		}{
 			{"honest", outsourcer{}, 0},
 			{"honest-slow-disk", outsourcer{}, 3 * time.Second},
+			{"honest-accused", outsourcer{isFalselyAccused: true}, 0},
 			{"all", outsourcer{share: 1}, 0},
 			{"all-delayed", outsourcer{share: 1}, 4 * time.Second},
 			{"all-keeping-fetched", outsourcer{share: 1, keepsFetchedFiles: true}, 0},
@@ -36,7 +43,7 @@ func BenchmarkOutsourcing(b *testing.B) {
 			{"caches-and-accomplices", outsourcer{share: 1, usesCaches: true, usesAccomplices: true}, 0},
 		} {
 			network.slowness = strategy.slowness
-			b.Run(fmt.Sprintf("files=%d/%s", network.fileCount, strategy.name), func(b *testing.B) {
+			b.Run(fmt.Sprintf("files=%d,partition=%v/%s", network.fileCount, network.partitionDuration, strategy.name), func(b *testing.B) {
 				const duration = 8 * time.Hour
 				var minutes []float64
 				var verified, detected time.Duration
@@ -45,7 +52,7 @@ func BenchmarkOutsourcing(b *testing.B) {
 					w := newWitnessWorld(1000+uint64(len(minutes)), network, strategy.cheat)
 					result := w.runAudits(duration)
 					minutes = append(minutes, result.detectedAt.Minutes())
-					verified, detected, byteCount = verified+result.verifiedAfterDetection, detected+duration-result.detectedAt, byteCount+w.byteCount
+					verified, detected, byteCount = verified+result.verifiedAfterDetection, detected+max(duration-result.detectedAt, result.verifiedAfterDetection), byteCount+w.byteCount
 				}
 				slices.Sort(minutes)
 				b.ReportMetric(0, "ns/op")
@@ -94,6 +101,16 @@ func TestOutsourcerBecomesAndStaysUnverified(t *testing.T) {
 			if actual.detectedAt > deadline || actual.verifiedAfterDetection > 0 {
 				t.Errorf("share=%v seed=%d: %+v, expected lasting detection within %v", share, seed, actual, deadline)
 			}
+		}
+	}
+}
+
+func TestOutsourcerStaysUnverifiedAfterAPartitionUnderChurn(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3) {
+		actual := newWitnessWorld(seed, partitioned, outsourcer{share: 1}).runAudits(20 * time.Minute)
+		if actual.detectedAt > partitioned.partitionDuration || actual.verifiedAfterDetection > 0 {
+			t.Errorf("seed=%d: %+v, expected lasting detection within the partition", seed, actual)
 		}
 	}
 }
