@@ -79,8 +79,8 @@ type Client struct {
 	members    atomic.Pointer[membership.Membership]
 	refresher  refresher
 	locator    locator
-	// readLookups has one element for each lookup of a read that awaits its first answer.
-	readLookups chan struct{}
+	// readLookups limits the lookups with which reads begin.
+	readLookups lookupLimiter
 	// falseClaims holds the time of each mirror's last false claim that a path had changed.
 	falseClaims sync.Map
 
@@ -112,7 +112,7 @@ func New(archive *Archive, options Options) (*Client, error) {
 		archiveID: archive.file.ArchiveID, genesis: archive.file.Genesis,
 		httpClient: newHTTPClient(options),
 		epochs:     newEpochTracker(archive.file.ArchiveID, archive.file.Checkpoint, options.StateDirectory),
-		pages:      newPageCache(options.CacheBytes), readLookups: make(chan struct{}, maxReadLookupCount),
+		pages:      newPageCache(options.CacheBytes), readLookups: newLookupLimiter(),
 	}
 	c.members.Store(c.genesis.Members)
 	c.downloader = download.New(download.Options{
@@ -125,7 +125,7 @@ func New(archive *Archive, options Options) (*Client, error) {
 	c.downloader.UseScheduler(func(scheduler *schedule.Scheduler) {
 		scheduler.AssumeDistances("", c.epochs.savedDistances)
 	})
-	c.servers, c.locator.client = servers, c
+	c.servers, c.locator.client, c.locator.lookups = servers, c, newLookupLimiter()
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	return c, nil
 }

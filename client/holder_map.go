@@ -23,6 +23,8 @@ const (
 	// formerHolderEpochCount is the time, in epoch intervals, for which a server stays in the map after the last one that listed it.
 	formerHolderEpochCount = 10
 	maxFormerHolderCount   = 1024
+	// maxFirstMapCount bounds the maps that a client merges in its first refresh.
+	maxFirstMapCount = 5
 )
 
 // holderMap lists the servers of each shard. It is an immutable routing hint. Servers that only
@@ -143,7 +145,18 @@ func (c *Client) scheduleRefresh() {
 
 // refreshHolderMap renews the checkpoint and the holder map. After a failure the old ones remain;
 // reads that they mislead ask a server.
+//
+// A first map that omits many seeds may come from one side of a partition, which lacks many files
+// and may be behind. The maps of further servers are then added at once.
 func (c *Client) refreshHolderMap(ctx context.Context) {
+	isFirst := c.holders.Load() == nil
+	c.fetchHolderMap(ctx)
+	for count := 1; isFirst && count < maxFirstMapCount && c.servers.areSeedsOmitted(c.listMappedMirrors()); count++ {
+		c.fetchHolderMap(ctx)
+	}
+}
+
+func (c *Client) fetchHolderMap(ctx context.Context) {
 	result, err := c.askQuery(ctx, protocol.Query{Newest: true, WithHolderMap: true})
 	if err != nil {
 		return

@@ -21,6 +21,8 @@ const directoryRenewalTimeout = time.Second
 // mirrors that it started with have failed or are late.
 type locator struct {
 	client *Client
+	// lookups is not that of client, so that a read that has begun does not wait behind new ones.
+	lookups lookupLimiter
 
 	mutex     sync.Mutex
 	directory []download.Mirror
@@ -32,7 +34,7 @@ type locator struct {
 // include unverified servers and those that placement ranks.
 func (l *locator) FindCandidates(ctx context.Context, object content.Object) []download.Mirror {
 	hadHolderMap := l.client.holders.Load() != nil
-	release, err := l.client.acquireLookupSlot(ctx)
+	release, err := l.lookups.acquireSlot(ctx)
 	if err != nil {
 		return nil
 	}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"sync"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
@@ -12,10 +11,6 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
-
-// maxReadLookupCount bounds the concurrent lookups of one client's reads. Further reads wait, and often find their
-// pages cached by then. Without a bound, slow answers make a cold client send one lookup for every read.
-const maxReadLookupCount = 128
 
 // File is one version of a path, as the certified manifest describes it.
 type File struct {
@@ -104,7 +99,7 @@ func (c *Client) resolveForRead(ctx context.Context, target target, options Read
 	if resolved, ok := c.resolveReadLocally(target, options); ok {
 		return resolved, nil
 	}
-	release, err := c.acquireLookupSlot(ctx)
+	release, err := c.readLookups.acquireSlot(ctx)
 	if err != nil {
 		return resolution{}, fmt.Errorf("resolve %s: wait for earlier lookups: %w", target, err)
 	}
@@ -113,16 +108,6 @@ func (c *Client) resolveForRead(ctx context.Context, target target, options Read
 		return resolved, nil
 	}
 	return c.lookUpTarget(ctx, target, options.Epoch, true, c.planRelay(ctx, target, options), release)
-}
-
-// acquireLookupSlot waits until a read may send a lookup. release may be called more than once.
-func (c *Client) acquireLookupSlot(ctx context.Context) (release func(), err error) {
-	select {
-	case c.readLookups <- struct{}{}:
-		return sync.OnceFunc(func() { <-c.readLookups }), nil
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
 }
 
 // resolveReadLocally is resolveLocally for the version and the range that options select.

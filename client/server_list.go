@@ -68,6 +68,17 @@ func (l *serverList) setLearned(mirrors []download.Mirror, caches map[string][]d
 	l.learned.Store(learned)
 }
 
+// areSeedsOmitted reports whether mirrors lacks more than a third of the seeds, and more than one.
+func (l *serverList) areSeedsOmitted(mirrors []download.Mirror) bool {
+	omittedCount := 0
+	for _, seed := range l.seeds {
+		if !slices.ContainsFunc(mirrors, func(mirror download.Mirror) bool { return mirror.URL == seed.URL }) {
+			omittedCount++
+		}
+	}
+	return omittedCount > max(len(l.seeds)/3, 1)
+}
+
 func (l *serverList) findNearServers(learned *learnedServers) nearServers {
 	var region string
 	l.downloader.UseScheduler(func(scheduler *schedule.Scheduler) { region = scheduler.Region() })

@@ -10,8 +10,9 @@ import (
 
 const (
 	minFetchWindow, maxFetchWindow = 2, 64
-	// atRiskFetchWindow is the least window for a shard below the repair threshold, which reads must not delay.
-	atRiskFetchWindow = 32
+	// atRiskFetchWindow is the least window for a shard below the repair threshold, and urgentFetchWindow that
+	// for its first new copy, which reads must not delay.
+	atRiskFetchWindow, urgentFetchWindow = 8, 32
 	// maxCPUPressure is the share of time in which some task of the machine may wait for a CPU.
 	maxCPUPressure = 0.4
 	// pressureInterval is the least time between two changes of the window.

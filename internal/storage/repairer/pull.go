@@ -196,7 +196,9 @@ func (p *puller) acquireSlot(object content.Object) (release func(), err error) 
 		return nil, err
 	}
 	minWindow := 0
-	if first := p.job.tasks[0]; first.HolderCount > 0 && first.HolderCount < p.service.config.Policy.RepairThreshold {
+	if first := p.job.tasks[0]; first.IsUrgent {
+		minWindow = urgentFetchWindow
+	} else if first.HolderCount > 0 && first.HolderCount < p.service.config.Policy.RepairThreshold {
 		minWindow = atRiskFetchWindow
 	}
 	return p.service.pacer.acquireSlot(p.prefetchCtx, minWindow)
