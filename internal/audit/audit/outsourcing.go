@@ -53,9 +53,8 @@ func FindScreeningAuditor(auditors []int, server int, now time.Time, policy *mem
 // OutsourcingTest is one auditor's sequential test of whether one server fetches the chunks that it is
 // challenged for. It is a cumulative sum (CUSUM) over witness trials. The zero value has seen none.
 type OutsourcingTest struct {
-	// Suspect is that of the next [TrialPlan].
-	Suspect content.ID
-
+	// suspect is that of the next [TrialPlan].
+	suspect         content.ID
 	score, lastStep float64
 	// investigationScore is positive during an investigation. It decides when to run trials, never the verdict.
 	investigationScore   float64
@@ -94,6 +93,15 @@ func (t *OutsourcingTest) IsFailed() bool {
 	return t.hasFailingScore || t.incompleteTrialCount >= maxIncompleteTrialCount
 }
 
+// GetFetchedFile returns a file for other auditors to test, or zero. It names no unproven file, so that
+// one unreadable file cannot fail an honest server with all of its auditors.
+func (t *OutsourcingTest) GetFetchedFile() content.ID {
+	if !t.hasFailingScore {
+		return content.ID{}
+	}
+	return t.suspect
+}
+
 // IsInvestigating reports whether further trials are needed.
 func (t *OutsourcingTest) IsInvestigating() bool {
 	return t.investigationScore > 0 || t.accusation != nil || t.mustRepeat || t.hasFailingScore
@@ -129,7 +137,7 @@ func (t *OutsourcingTest) RecordAccusation(accusation Accusation, now time.Time,
 	if t.hasFailingScore || now.Sub(t.accusedAt) < interval {
 		return false
 	}
-	t.accusation, t.accusedAt, t.Suspect = &accusation, now, cmp.Or(t.Suspect, accusation.Suspect)
+	t.accusation, t.accusedAt, t.suspect = &accusation, now, cmp.Or(t.suspect, accusation.Suspect)
 	t.investigationScore, t.openingCount = max(t.investigationScore, accusationScore), 0
 	return true
 }
@@ -140,7 +148,7 @@ func (t *OutsourcingTest) RecordFailedAudit() { t.incompleteTrialCount = 0 }
 // PlanTrial returns the next trial. A short one decides a clear case sooner, and a long one sees rare
 // or delayed fetches better. isUrgent asks for a short, large screening.
 func (t *OutsourcingTest) PlanTrial(isUrgent bool, policy *membership.Policy) TrialPlan {
-	plan := TrialPlan{Suspect: t.Suspect, Period: ComputeTrialPeriod(policy), isOpening: t.accusation != nil}
+	plan := TrialPlan{Suspect: t.suspect, Period: ComputeTrialPeriod(policy), isOpening: t.accusation != nil}
 	plan.IsLarge = isUrgent || plan.isOpening || t.IsUndecided() || (t.hasFailingScore && t.score < maxScore)
 	isClear := t.IsUndecided() && (t.lastStep >= escalationScore || (t.lastStep > 0 && !t.wasLate))
 	if isUrgent || isClear || (plan.isOpening && (t.openingCount < maxOpeningCount/2 || !t.wasLate)) {
@@ -173,8 +181,8 @@ func (t *OutsourcingTest) RecordTrial(result TrialResult) {
 	} else {
 		t.incompleteTrialCount = 0
 	}
-	t.Suspect, t.lastStep = content.ID{}, step
+	t.suspect, t.lastStep = content.ID{}, step
 	if step > 0 || result.IsIncomplete {
-		t.Suspect = result.Suspect
+		t.suspect = result.Suspect
 	}
 }

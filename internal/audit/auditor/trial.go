@@ -14,7 +14,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 )
 
-// runTrial takes plan.Period. It sets responseTime, and failed for an incomplete trial.
+// runTrial takes plan.Period. It sets responseTime.
 func (e *auditRun) runTrial(ctx context.Context, plan audit.TrialPlan) audit.TrialResult {
 	e.prepare()
 	s := e.service
@@ -41,7 +41,7 @@ func (e *auditRun) runTrial(ctx context.Context, plan audit.TrialPlan) audit.Tri
 			continue
 		}
 		if record, isLive := s.lookUpSample(p.sample); isLive && claimed.Covers(p.sample.ID, record.AddedEpoch, s.config.Policy.ShardBits) {
-			result.IsIncomplete, result.Suspect, e.failed = true, p.sample.ID, []challenge.Sample{p.sample}
+			result.IsIncomplete, result.Suspect = true, p.sample.ID
 			break
 		}
 	}

@@ -70,7 +70,7 @@ func (s *Service) recordFailedAudit(d *auditAssignment, e *auditRun, now time.Ti
 func (s *Service) evaluateTrials(e *auditRun) (attestation.Outcome, error) {
 	switch test := &e.assignment.trials.test; {
 	case test.IsFailed():
-		e.failed = []challenge.Sample{{ID: test.Suspect}}
+		e.failed = []challenge.Sample{{ID: test.GetFetchedFile()}}
 		return attestation.OutcomeOutsourcing, errors.New("other holders deliver the chunks that it is challenged for, or it refuses such challenges")
 	case !e.wasPassing && test.PostponesFirstPass(s.violations.HasOutsourced(e.target.Status.Key)):
 		return 0, errors.New("a server that is accused of outsourcing is tested before its first pass")
@@ -116,10 +116,6 @@ func (s *Service) finishTrial(d *auditAssignment, e *auditRun, result audit.Tria
 	s.metrics.witnessTrials.Inc()
 	s.logger.Debug("witness trial", "server", e.target.Status.Key, "likelihood_ratio", result.LikelihoodRatio,
 		"large", result.Plan.IsLarge, "period", result.Plan.Period, "incomplete", result.IsIncomplete, "late", result.IsLate)
-	if result.IsIncomplete && result.Suspect == result.Plan.Suspect && !d.isRunning {
-		// An honest server that cannot read this file then fails for an open challenge, and not for outsourcing.
-		d.addOpen(e.failed, &s.config.Policy, now)
-	}
 	if t.test.IsFailed() != wasFailed || (!wasFailed && d.outcome != attestation.OutcomePass) {
 		d.auditAt(now)
 	}

@@ -59,7 +59,7 @@ func TestOutsourcerIsTestedAtOnceAfterItsRestart(t *testing.T) {
 	})
 }
 
-func TestOutsourcerThatLacksSourcesInAPartitionIsNotVerifiedAfterIt(t *testing.T) {
+func TestOutsourcerThatLacksSourcesInAPartitionStaysUnverifiedAfterIt(t *testing.T) {
 	runMesh(t, 12, func(m *testMesh) {
 		// Its auditors on this side are not those of the whole mesh.
 		cheat, auditors := m.servers[0], m.listAuditors(0)
@@ -77,6 +77,8 @@ func TestOutsourcerThatLacksSourcesInAPartitionIsNotVerifiedAfterIt(t *testing.T
 		m.requireCause(side, audit.CauseOutsourcing, 0)
 		cheat.replaceHandler(cheat.service.handlePeerChallenge)
 		m.setPartition()
+		// Its own attestation may arrive before those of its accusers.
+		time.Sleep(time.Minute)
 		m.keepState(5*time.Minute, audit.Unverified, 0)
 	})
 }

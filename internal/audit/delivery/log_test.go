@@ -32,7 +32,7 @@ func TestOnlyChunksDeliveredWithinTheWindowAreFound(t *testing.T) {
 				t.Errorf("FindAges(window=%v) = %v, expected %v", window, actual, expected)
 			}
 		}
-		time.Sleep(time.Minute)
+		time.Sleep(time.Minute + time.Millisecond)
 		if actual := log.FindAges(positions, time.Hour); len(actual) != 0 {
 			t.Errorf("FindAges = %v after the retention period, expected none", actual)
 		}

@@ -47,7 +47,7 @@ func (w *witnessWorld) runAudits(duration time.Duration) outsourcingResult {
 			w.advanceAuditor(auditor, lacksSources, accusation.IsByMajority)
 			if auditor.test.IsFailed() {
 				failingCount++
-				accusation.Suspect, accusedUntil = auditor.test.Suspect, w.elapsed+audit.AccusationRotationCount*w.policy.AuditorRotationInterval
+				accusation.Suspect, accusedUntil = auditor.test.GetFetchedFile(), w.elapsed+audit.AccusationRotationCount*w.policy.AuditorRotationInterval
 			} else if auditor.isPassing {
 				passCount++
 			}
