@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/api/apitest"
 )
@@ -61,5 +62,21 @@ func TestBacklogOfColdReadsSendsABoundedNumberOfLookups(t *testing.T) {
 	// The margin is for slots that time out on a busy machine.
 	if actual := mesh.QueryCount.Load(); actual > readCount*3/4 {
 		t.Errorf("queryCount=%d for readCount=%d, expected at most %d", actual, readCount, readCount*3/4)
+	}
+}
+
+func TestFirstHolderMapThatOmitsMostSeedsIsMergedWithFurtherOnes(t *testing.T) {
+	t.Parallel()
+	mesh := apitest.Start(t, 7)
+	mesh.Publish(map[string][]byte{"file": {1}})
+	mesh.SetStatuses(func(status *audit.ServerStatus) {
+		if status.Index >= 2 {
+			status.State = audit.Unverified
+		}
+	})
+	reader := openReader(t, mesh, client.Options{})
+	reader.RefreshHolderMap(t.Context())
+	if actual := mesh.QueryCount.Load(); actual < 5 {
+		t.Errorf("queryCount=%d, expected at least 5", actual)
 	}
 }

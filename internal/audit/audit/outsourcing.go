@@ -74,8 +74,8 @@ type Accusation struct {
 	Suspect content.ID
 	// IsUnverified means that the server is unverified. It is then tested before its first pass.
 	IsUnverified bool
-	// IsByMajority means that most of the server's auditors have failed it for outsourcing.
-	IsByMajority bool
+	// IsCorroborated means that over a third of the server's auditors have failed it for outsourcing.
+	IsCorroborated bool
 }
 
 // TrialResult is what an auditor learns from one [WitnessTrial].
@@ -128,10 +128,11 @@ func (t *OutsourcingTest) ComputeTrialDelay(policy *membership.Policy) time.Dura
 }
 
 // RecordAccusation starts an investigation, and reports whether it did. It adds nothing to the score, since the
-// accuser may be lying. A minority starts one for each time that a rotation replaces all auditors, which bounds its cost.
+// accuser may be lying. Without corroboration it starts one in the time in which rotation replaces all auditors,
+// which bounds its cost.
 func (t *OutsourcingTest) RecordAccusation(accusation Accusation, now time.Time, policy *membership.Policy) bool {
 	interval := time.Duration(policy.AuditorCount) * policy.AuditorRotationInterval
-	if accusation.IsByMajority {
+	if accusation.IsCorroborated {
 		interval = ComputeTurnDuration(policy)
 	}
 	if t.hasFailingScore || now.Sub(t.accusedAt) < interval {

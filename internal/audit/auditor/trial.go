@@ -49,13 +49,15 @@ func (e *auditRun) runTrial(ctx context.Context, plan audit.TrialPlan) audit.Tri
 }
 
 // listTrialShards returns the claimed shards that have files and other holders.
-func (e *auditRun) listTrialShards() (shards []audit.TrialShard) {
+func (e *auditRun) listTrialShards(plan audit.TrialPlan) (shards []audit.TrialShard) {
 	s, snapshot := e.service, e.service.Snapshot()
 	for _, shard := range s.listShards(e.inventory.Shards, 0) {
 		listed := audit.TrialShard{Shard: shard, FileCount: int(s.config.Ledger.ShardSummary(shard).FileCount)}
 		// A copy is a source as soon as it is claimed, which during a repair is well before its audit.
 		for _, holder := range snapshot.ShardClaimants(shard) {
-			if holder.Index != e.target.Status.Index && (holder.State == audit.Verified || holder.Cause == audit.CauseAwaitingAudit) {
+			// Just after a partition, the holders on the server's side still have open challenges.
+			isPending := holder.Cause == audit.CauseAwaitingAudit || (plan.IsLarge && holder.Cause == audit.CauseOpenChallenge)
+			if holder.Index != e.target.Status.Index && (holder.State == audit.Verified || isPending) {
 				listed.Holders = append(listed.Holders, holder.Index)
 			}
 		}
@@ -69,7 +71,7 @@ func (e *auditRun) listTrialShards() (shards []audit.TrialShard) {
 // drawTrialProbes draws one chunk of plan.Suspect and of further claimed files that the witnesses hold too.
 // probes and challenges have the same indexes.
 func (e *auditRun) drawTrialProbes(plan audit.TrialPlan) (probes []probe, challenges []audit.TrialChallenge, witnesses []int) {
-	s, shardBits, shards := e.service, e.service.config.Policy.ShardBits, e.listTrialShards()
+	s, shardBits, shards := e.service, e.service.config.Policy.ShardBits, e.listTrialShards(plan)
 	if len(shards) == 0 {
 		return nil, nil, nil
 	}

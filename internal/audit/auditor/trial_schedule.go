@@ -32,18 +32,20 @@ type trialState struct {
 // followAccusations investigates a server that another one fails for outsourcing. While the server is verified,
 // only its own auditors can accuse it. Otherwise any server can: a partition gives it other auditors.
 func (s *Service) followAccusations(d *auditAssignment, target *audit.Target, verdicts []auditorVerdict, now time.Time) {
-	accusation := audit.Accusation{IsUnverified: target.Status.State != audit.Verified, IsByMajority: s.violations.HasOutsourced(target.Status.Key)}
-	isAccused := accusation.IsByMajority || target.HasOutsourcingVerdict || (accusation.IsUnverified && target.IsAccusedOfOutsourcing)
+	accusation := audit.Accusation{IsUnverified: target.Status.State != audit.Verified, IsCorroborated: s.violations.HasOutsourced(target.Status.Key)}
+	isAccused := accusation.IsCorroborated || target.HasOutsourcingVerdict || (accusation.IsUnverified && target.IsAccusedOfOutsourcing)
+	verdictCount := 0
 	for _, verdict := range verdicts {
 		if verdict.Outcome != attestation.OutcomeOutsourcing {
 			continue
 		}
-		isAccused = true
+		verdictCount++
 		if len(verdict.Samples) > 0 {
 			accusation.Suspect = verdict.Samples[0].ID
 		}
 	}
-	if isAccused && target.IsOnline && d.trials.test.RecordAccusation(accusation, now, &s.config.Policy) {
+	accusation.IsCorroborated = accusation.IsCorroborated || audit.IsCorroborated(verdictCount, s.config.Policy.AuditorCount)
+	if (isAccused || verdictCount > 0) && target.IsOnline && d.trials.test.RecordAccusation(accusation, now, &s.config.Policy) {
 		d.auditAt(now)
 	}
 }

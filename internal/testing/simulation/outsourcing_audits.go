@@ -37,14 +37,14 @@ func (w *witnessWorld) runAudits(duration time.Duration) outsourcingResult {
 		w.assignAuditors(auditors)
 		lacksSources := w.isPartitioned() && w.cheat.share > 0
 		hasFailedAudits = hasFailedAudits || lacksSources
-		isAccused := w.elapsed < accusedUntil || accusation.IsByMajority || w.cheat.isFalselyAccused || (lacksSources && w.elapsed > w.policy.AttestationInterval)
+		isAccused := w.elapsed < accusedUntil || accusation.IsCorroborated || w.cheat.isFalselyAccused || (lacksSources && w.elapsed > w.policy.AttestationInterval)
 		passCount, failingCount := 0, 0
 		for index := range auditors {
 			auditor := &auditors[index]
 			if isAccused {
 				auditor.test.RecordAccusation(accusation, time.Unix(0, 0).Add(w.elapsed), &w.policy)
 			}
-			w.advanceAuditor(auditor, lacksSources, accusation.IsByMajority)
+			w.advanceAuditor(auditor, lacksSources, accusation.IsCorroborated)
 			if auditor.test.IsFailed() {
 				failingCount++
 				accusation.Suspect, accusedUntil = auditor.test.GetFetchedFile(), w.elapsed+audit.AccusationRotationCount*w.policy.AuditorRotationInterval
@@ -53,15 +53,15 @@ func (w *witnessWorld) runAudits(duration time.Duration) outsourcingResult {
 			}
 		}
 		accusation.IsUnverified = 2*passCount <= len(auditors)
-		accusation.IsByMajority = 2*failingCount > len(auditors) || (accusation.IsByMajority && accusation.IsUnverified)
+		accusation.IsCorroborated = 2*failingCount > len(auditors) || (accusation.IsCorroborated && accusation.IsUnverified)
 		result.maxFailingCount = max(result.maxFailingCount, failingCount)
-		if accusation.IsByMajority {
+		if accusation.IsCorroborated {
 			result.detectedAt = min(result.detectedAt, w.elapsed+auditStep)
 		} else if !accusation.IsUnverified && (result.detectedAt < w.elapsed || hasFailedAudits) {
 			result.verifiedAfterDetection += auditStep
 		}
 		// The other sides of a partition do not learn of a majority.
-		accusation.IsByMajority = accusation.IsByMajority && !w.isPartitioned()
+		accusation.IsCorroborated = accusation.IsCorroborated && !w.isPartitioned()
 	}
 	return result
 }
