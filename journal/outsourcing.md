@@ -48,4 +48,32 @@ even if it was not answered. Otherwise a stall that delays both the server and i
 ## On real processes
 
 With 8 servers and a policy ten times as fast, the cheat ends as `outsourcing`. In two runs of 24 servers on the emulated reference network at full load, each 20 minutes
-of policy time, no auditor gave that verdict. Recording a delivery took 270 ns on a loaded machine. The soak has not run with this cheat.
+of policy time, no auditor gave that verdict. Recording a delivery took 270 ns on a loaded machine.
+
+## The second design
+
+**Problem.** In the soak, both cheats were verified in 71% of the views. By reading, the design above had four causes: no trial ran while audits failed, as they do in a partition;
+churn and partitions replaced auditors and their scores; 6 witnesses were few once repairs had multiplied the holders; and one fetch from a paused mirror widened the slots to 3 s.
+The checker also counts the failed audits in a partition as detection, so the cheat must stay unverified from then on.
+
+| Change | Result |
+|---|---|
+| One sample in each challenge, scored for 9 delays and by the share of its holders that answered. 8 samples every 5 minutes | Everything: 7 minutes. A tenth got worse: 267 and 345 minutes on the small archives, in 10 runs |
+| Any positive score investigates, and 4 samples repeat the suspect | A tenth: 38 and 32 minutes, for 0.9 MB a day |
+| A small trial after a restart, trials while audits fail, and verdicts remembered for 90 s | 153 real servers for 18 minutes: four cheats were verified in 0, 2, 2.5 and **13%** of the views. Small trials had a median log ratio of 0.1, and answered large ones 28 |
+| Those trials are large, an unanswered one ends no investigation, unaudited claimants testify, and verdicts are remembered for 30 minutes | 306 servers at full load for 15 minutes: three cheats were last verified at most about 120 s after their start. The fourth was also verified by some observers for under 10 s in the next partition. In 3,278 trials of honest servers the highest log ratio was 3.2, of 12.3 |
+| Large trials also ask claimants with an open challenge | Without it, 6 of 10 runs of the in-memory partition test cleared the cheat just after the partition. With it, none of 15 |
+
+The model now has rotation, churn, a partition and 10 s of gossip delay. Minutes until most auditors fail the cheat, as the median and the worst of 20 runs.
+It starts just after a screening, without a restart. The last two columns have the soak's load and churn.
+
+| Cheat | 2 million files | 120,000 | 30,000 | 45,000, with 19 holders | 45,000, starting in a partition |
+|---|---|---|---|---|---|
+| Everything | 6.5; 12 | 6.7; 7.5 | 6.7; 12 | 7.7; **22** | 1; 1 |
+| Everything, delayed by up to 4 s | 11; 19 | 22; 36 | 21; 51 | - | 2; 3, then verified 44% of the time |
+| A tenth | 23; 68 | 38; 163 | 28; 138 | 58; 288, then 22% | 59; 138, then 20% |
+| Honest: MB a day | 18.1 | 19.5 | 19.9 | **34** | **21.5** |
+| Honest, always accused by one auditor | 44 | 69 | 85 | 595 | 419 |
+
+The aim of 3 to 5 minutes is met only after a restart or in a partition. Otherwise the 20 MB allow one screening in 5 minutes.
+The threshold rose to e^12.3, since trials are twice as frequent. The queries now go out at a fixed time: waiting for the last answer would tell a liar when that challenge was sent.

@@ -129,3 +129,21 @@ Seed 9104, 306 servers, 32 vCPUs. Neither run lasted the hour, and both failed. 
   A later profile of 40 servers was flat, apart from 17% for `/v1/status`.
 - I2: both `outsource` cheats were verified in about 71% of the views, after 20 and 22 minutes of cheating. Partitions filled about half of that time. The cause was not investigated.
   No honest server was failed for its conduct, in 96 server-hours.
+
+### The failed reads
+
+Seed 9104 on rented machines with 32 vCPUs. The first was slower, and lost up to 9 vCPUs to its host at the start, so the two rows do not measure the changes alone.
+
+| Code | Length | Failed reads outside the kill | Peak memory |
+|---|---|---|---|
+| 39e945f | 6 minutes | 59,674 in the first 20 s, and 39,531 from second 240 | 49 GB |
+| With the changes below, and a cheaper small read | 14 minutes | None. The slowest took 8.6 s of the allowed 10, at second 240 | 55 GB |
+
+At second 240 all clients are replaced by cold ones, just as the first partition's repairs begin.
+
+| Cause | Change |
+|---|---|
+| The sweeps made every server scan all shards every 2 s: 1.7 to 3 cores | The interval grows with the shards that have files, to 15 s. The checker sees the shards at risk that much later |
+| A cold client sent a lookup for every read until its pages arrived. The generators' CPU time rose from 7 to 11 cores | 128 lookups at a time |
+| That limit alone failed 2,671 reads at second 600 of a half-size run, where lookups waited for servers on the side that was behind | A slot times out after 0.4 s, and a first holder map that omits many seeds is merged with further ones |
+| Every server ran 32 repair fetches, whatever the CPU pressure | 8, unless a shard depends on this server for its first new copy |
