@@ -19,7 +19,10 @@ const MaxPositionCount = 32
 
 // A log keeps the first delivery of a span in each of BucketCount parts of its retention period, and reports
 // the earliest MaxAgeCount of a chunk. A cheat therefore cannot erase its fetch by repeating it.
-const BucketCount, MaxAgeCount = 64, 3
+const (
+	BucketCount = 64
+	MaxAgeCount = 3
+)
 
 // maxGenerationSize bounds a log at 2 MB. A server that sends more distinct spans in one retention period forgets sooner.
 const maxGenerationSize = 14_000
