@@ -77,3 +77,7 @@ It starts just after a screening, without a restart. The last two columns have t
 
 The aim of 3 to 5 minutes is met only after a restart or in a partition. Otherwise the 20 MB allow one screening in 5 minutes.
 The threshold rose to e^12.3, since trials are twice as frequent. The queries now go out at a fixed time: waiting for the last answer would tell a liar when that challenge was sent.
+
+On 10 real servers under the default policy, a cheat was `outsourcing` 24 s after its restart. With a policy ten times as fast that took 3 s,
+repair had replaced its copies 179 s later, and it was verified 33 s after it became honest.
+Under the default policy that return took about 5 minutes.
