@@ -96,3 +96,18 @@ A reviewer read a335216 to 82d3858.
 | A busy server delayed the retry of an interrupted holder | Fixed |
 | A stalled anchor write blocked `doctor`, and a failed one was not repeated until the next epoch | Fixed |
 | Each interrupted response lets a job ask a server that sent wrong bytes again | Kept. Its copy may be damaged in one group only, and every byte is verified |
+
+## Fourth review
+
+A model that wrote none of these changes read the changed tests and checker rules from 39e945f to 0d59f59, except its own 5d77124.
+The verdicts are model-labelled. They come from the diffs; the original failures were not reproduced.
+
+| Change | Was the test wrong? | Verdict |
+|---|---|---|
+| 1c2d193: a final read after an unacknowledged deletion | Yes. Such a deletion may be certified | As strict. Only "not found" by path is excused, and the bytes are read by epoch. The checker relies on the recorder for that read |
+| 2b08d6c: the Python test's cheats sign nothing wrong | Yes. It raced with their correct exclusion | As strict. It still requires `VerificationError`, and one server still signs wrong bytes |
+| 5a44b4d: the publish order test's timeout is 10 minutes, not 45 s | Yes. It injects no fault, and asserts only the order | As strict on the order. It no longer fails on a stall of 45 s. It took 10 s on 4 cores with the race detector |
+| 48f9521: the repairer's fake source fails a cancelled read | Yes. It delivered a file that the test withheld | As strict |
+| e4973c4, 9f4cfce, eaf7132, bba0d1e | Refactoring | No assertion is looser. The library's walkthrough is stricter: it builds as another module |
+| 0a57633: `TestBacklogOfColdReadsSendsABoundedNumberOfLookups` | No. The product changed: a lookup's slot is freed after 400 ms | **Weaker.** The limit rose from 256 lookups for 512 reads to 768 for 1,024. The server's delay fell from 500 to 200 ms, below that timeout, so the bound on slow lookups has no test |
+| 2e39c83 to 4210e9b: the outsourcing tests | They follow the new design | Stricter: detection in 15 minutes, not 45, and new tests for restarts and partitions. No limit is looser. **Narrower** in one test: the mean ratio of at most 1 is enumerated for one challenge, not two, so it no longer covers how `Score` combines challenges |
