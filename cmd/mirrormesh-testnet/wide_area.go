@@ -31,7 +31,7 @@ func newWideAreaCommand() *cobra.Command {
   mirrormesh-testnet wide-area run --dir /tmp/mesh --seed 1 --rate 0.2 --output run-1
   mirrormesh-testnet down --dir /tmp/mesh`,
 	}
-	group.AddCommand(newPlanCommand(), newCatalogCommand(), newWideAreaUpCommand(), newRestartCommand(), newRunCommand(), newWideAreaReportCommand())
+	group.AddCommand(newPlanCommand(), newNamespacesCommand(), newCatalogCommand(), newWideAreaUpCommand(), newRestartCommand(), newRunCommand(), newWideAreaReportCommand())
 	return group
 }
 
@@ -80,6 +80,27 @@ func newPlanCommand() *cobra.Command {
 	return command
 }
 
+func newNamespacesCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "namespaces -- COMMAND...", Short: "Run a command on every machine of the plan, as network namespaces of this one; it needs root", Args: cobra.MinimumNArgs(1),
+		Example: `  mirrormesh-testnet wide-area namespaces --servers 60 -- sh -c 'echo "$HOST of $HOSTS"'`,
+	}
+	var options widearea.Options
+	completeOptions := addMeshFlags(command.Flags(), &options)
+	mtu := command.Flags().Int("mtu", 1500, "largest packet in bytes")
+	command.RunE = func(_ *cobra.Command, arguments []string) error {
+		if err := completeOptions(); err != nil {
+			return err
+		}
+		machines, err := options.PlanMachines(options.Topology)
+		if err != nil {
+			return usageError{err}
+		}
+		return widearea.RunInNamespaces(command.Context(), machines, *mtu, arguments, command.OutOrStdout(), command.ErrOrStderr())
+	}
+	return command
+}
+
 func completeFiles(files *widearea.Files) error {
 	files.EntryCount = cmp.Or(files.EntryCount, files.FileCount)
 	if err := files.Validate(); err != nil {
@@ -120,6 +141,7 @@ func newWideAreaUpCommand() *cobra.Command {
 	flags.IntVar(&options.Files.FileCount, "files", 0, "number of files that are read; 0 is 200 for each server")
 	flags.IntVar(&options.Files.EntryCount, "entries", 0, "number of manifest entries, if tiny files are to fill it up")
 	flags.StringVar(&options.CatalogPath, "catalog", "", "`FILE` that catalog wrote; without it this machine hashes every file")
+	flags.StringVar(&options.SharedObjectDirectory, "shared-objects", "", "`DIRECTORY` that keeps the generated files for machines on one file system")
 	replace := flags.Bool("replace", false, "first stop and delete the mesh that this command created in the directory")
 	requireFlags(command, "dir")
 	command.MarkFlagsRequiredTogether("hosts", "host")

@@ -31,6 +31,8 @@ type Options struct {
 	Files Files
 	// CatalogPath is the output of [Files.WriteCatalog], or empty.
 	CatalogPath string
+	// SharedObjectDirectory, if set, keeps the generated objects for machines that share a file system.
+	SharedObjectDirectory string
 }
 
 // Mesh is this machine's part of a populated wide-area mesh.
@@ -66,7 +68,7 @@ func Up(ctx context.Context, options Options, progress io.Writer) (*Mesh, error)
 		err = durable.WriteFile(filepath.Join(m.network.Directory(), meshFileName), textfile.EncodeJSON(m), 0o644)
 	}
 	if err == nil && !options.FromInit {
-		err = m.populateServers(ctx, options.CatalogPath, publishTime)
+		err = m.populateServers(ctx, options, publishTime)
 		m.logProgress("populated this machine in %.1f s", time.Since(publishTime).Seconds())
 	}
 	_, _, err = m.waitAtBarrier(ctx, "populated", populateTimeout, nil, err)

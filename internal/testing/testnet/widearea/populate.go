@@ -1,6 +1,7 @@
 package widearea
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,8 @@ import (
 	"path/filepath"
 	"slices"
 	"time"
+
+	"github.com/gofrs/flock"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
@@ -34,7 +37,7 @@ const (
 // populateServers gives each stopped local server the state that a publish of all files at
 // publishTime would leave: a certified epoch 1, and the objects that placement assigns to it.
 // Every machine computes the same epoch. Servers on one machine share their files by hard links.
-func (m *Mesh) populateServers(ctx context.Context, catalogPath string, publishTime time.Time) (err error) {
+func (m *Mesh) populateServers(ctx context.Context, options Options, publishTime time.Time) (err error) {
 	state := m.network.State()
 	if len(state.Select(isLocal)) == 0 {
 		return nil
@@ -43,7 +46,7 @@ func (m *Mesh) populateServers(ctx context.Context, catalogPath string, publishT
 	if err != nil {
 		return err
 	}
-	objects, err := m.Files.describeObjects(catalogPath)
+	objects, err := m.Files.describeObjects(options.CatalogPath)
 	if err != nil {
 		return err
 	}
@@ -56,7 +59,8 @@ func (m *Mesh) populateServers(ctx context.Context, catalogPath string, publishT
 		return fmt.Errorf("write the ledger: %w", err)
 	}
 	assigned := assignObjects(state, archive, objects)
-	if err := m.writeObjects(source, objects, slices.Compact(slices.Sorted(slices.Values(slices.Concat(assigned...))))); err != nil {
+	objectSource := cmp.Or(options.SharedObjectDirectory, filepath.Join(source, "store"))
+	if err := m.writeObjects(objectSource, objects, slices.Compact(slices.Sorted(slices.Values(slices.Concat(assigned...))))); err != nil {
 		return fmt.Errorf("write the objects: %w", err)
 	}
 	return runOnAllCores(func(worker, workerCount int) (err error) {
@@ -64,7 +68,8 @@ func (m *Mesh) populateServers(ctx context.Context, catalogPath string, publishT
 			if server := state.Servers[index]; isLocal(server) {
 				err = errors.Join(
 					markVolume(server.DataDirectory, archive.ArchiveID),
-					cloneDataDirectory(source, server.DataDirectory, objects, assigned[index]))
+					cloneLedger(source, server.DataDirectory),
+					cloneObjects(objectSource, server.DataDirectory, objects, assigned[index]))
 			}
 		}
 		return err
@@ -126,7 +131,13 @@ func certifyFirstEpoch(state testnet.State, archive trustfile.File, delta manife
 	return certificatetest.Certify(keys, archive.Genesis.Members.VoterSet(), header)
 }
 
-func (m *Mesh) writeObjects(directory string, objects []content.Object, indexes []int) error {
+// writeObjects adds the missing objects at indexes to the store in directory, which other processes may share.
+func (m *Mesh) writeObjects(directory string, objects []content.Object, indexes []int) (err error) {
+	lock := flock.New(filepath.Clean(directory) + ".lock")
+	if err := errors.Join(os.MkdirAll(directory, 0o755), lock.Lock()); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, lock.Close()) }()
 	store, err := objectstore.Open(directory, objectstore.Options{})
 	if err != nil {
 		return err
@@ -134,6 +145,9 @@ func (m *Mesh) writeObjects(directory string, objects []content.Object, indexes 
 	return runOnAllCores(func(worker, workerCount int) error {
 		batch := store.NewBatch()
 		for position := worker; position < len(indexes); position += workerCount {
+			if isStored, _ := store.Has(objects[indexes[position]]); isStored { // After an error, Add reports its own.
+				continue
+			}
 			file := m.Files.describeFile(indexes[position])
 			if err := batch.Add(objects[indexes[position]], file.NewReader(0, file.Size)); err != nil {
 				return fmt.Errorf("path=%s: %w", file.Path, err)
@@ -152,12 +166,19 @@ func markVolume(directory string, archiveID signing.Hash) error {
 	return opened.Close()
 }
 
-// cloneDataDirectory gives target the ledger of source, and the objects at indexes.
-func cloneDataDirectory(source, target string, objects []content.Object, indexes []int) error {
+func cloneLedger(source, target string) error {
 	names, err := fs.Glob(os.DirFS(source), ledgerDirectory+"/*")
-	if err != nil {
-		return err
+	for _, name := range names {
+		isMutable := filepath.Ext(name) != ".sst" && filepath.Ext(name) != ".blob"
+		if err := cloneFile(filepath.Join(source, name), filepath.Join(target, name), isMutable); err != nil {
+			return err
+		}
 	}
+	return err
+}
+
+func cloneObjects(source, target string, objects []content.Object, indexes []int) error {
+	var names []string
 	for _, index := range indexes {
 		id := objects[index].ID.String()
 		names = append(names, filepath.Join(objectsDirectory, id[:2], id))
@@ -167,8 +188,7 @@ func cloneDataDirectory(source, target string, objects []content.Object, indexes
 		}
 	}
 	for _, name := range names {
-		isMutable := filepath.Dir(name) == ledgerDirectory && filepath.Ext(name) != ".sst" && filepath.Ext(name) != ".blob"
-		if err := cloneFile(filepath.Join(source, name), filepath.Join(target, name), isMutable); err != nil {
+		if err := cloneFile(filepath.Join(source, name), filepath.Join(target, name), false); err != nil {
 			return err
 		}
 	}

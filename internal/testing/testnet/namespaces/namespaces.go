@@ -1,0 +1,108 @@
+// Package namespaces runs a command on many emulated machines, each a Linux network namespace.
+//
+// Invariant: every packet between two machines passes the sender's link, the delay between their regions
+// and the receiver's link. TCP is the kernel's, so slow start, loss and retransmission are real.
+// Nothing reaches or changes the host's own network.
+package namespaces
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/netip"
+	"os"
+	"os/exec"
+	"runtime"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet"
+)
+
+// Machine is one namespace.
+type Machine struct {
+	// Address is in 10.0.0.0/8.
+	Address               netip.Addr
+	RegionIndex, LinkMbit int
+}
+
+// attachment connects a machine to the others.
+type attachment struct {
+	Machine
+	device   *os.File
+	downlink *link
+}
+
+// network does not change once packets are forwarded.
+type network struct {
+	attachments map[netip.Addr]*attachment
+	backbones   [testnet.RegionCount][testnet.RegionCount]*link
+}
+
+// Run runs the result of newCommand on each machine, and returns when all have ended. The first
+// failure cancels the context of the others. It needs the capabilities of root.
+func Run(ctx context.Context, machines []Machine, mtu int, newCommand func(ctx context.Context, machineIndex int) *exec.Cmd) error {
+	commands, ctx := errgroup.WithContext(ctx)
+	n := startNetwork(ctx, machines)
+	var attached sync.WaitGroup
+	attached.Add(len(machines))
+	attachErrors := make([]error, len(machines))
+	for index, machine := range machines {
+		commands.Go(func() error {
+			runtime.LockOSThread() // The thread stays in the namespace, and ends with the goroutine.
+			own := n.attachments[machine.Address]
+			own.device, attachErrors[index] = enterNamespace(machine.Address, mtu)
+			defer func() { _ = own.device.Close() }() // It has no buffered data.
+			attached.Done()
+			attached.Wait()
+			if err := errors.Join(attachErrors...); err != nil {
+				return attachErrors[index]
+			}
+			go n.forwardPackets(ctx, own)
+			if err := newCommand(ctx, index).Run(); err != nil {
+				return fmt.Errorf("machine %s: %w", machine.Address, err)
+			}
+			return nil
+		})
+	}
+	return commands.Wait()
+}
+
+func startNetwork(ctx context.Context, machines []Machine) *network {
+	n := &network{attachments: map[netip.Addr]*attachment{}}
+	for from := range testnet.RegionCount {
+		for to := range testnet.RegionCount {
+			n.backbones[from][to] = startLink(ctx, 0, testnet.GetRoundTrip(from, to)/2, func(arrived *packet) {
+				arrived.destination.downlink.sendPacket(arrived)
+			})
+		}
+	}
+	for _, machine := range machines {
+		n.attachments[machine.Address] = &attachment{Machine: machine, downlink: startLink(ctx, machine.LinkMbit, 0, func(arrived *packet) {
+			_, _ = arrived.destination.device.Write(arrived.data) // An error is a lost packet.
+			arrived.release()
+		})}
+	}
+	return n
+}
+
+// forwardPackets returns when the device of source is closed.
+func (n *network) forwardPackets(ctx context.Context, source *attachment) {
+	uplink := startLink(ctx, source.LinkMbit, 0, func(sent *packet) {
+		n.backbones[source.RegionIndex][sent.destination.RegionIndex].sendPacket(sent)
+	})
+	buffer := make([]byte, 1<<maxPacketBits)
+	for {
+		count, err := source.device.Read(buffer)
+		if err != nil {
+			return
+		}
+		if destination := n.attachments[parseDestination(buffer[:count])]; destination != nil {
+			sent := copyPacket(buffer[:count])
+			sent.destination, sent.dueAt = destination, time.Now()
+			uplink.sendPacket(sent)
+		}
+	}
+}
