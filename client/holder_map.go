@@ -96,8 +96,13 @@ func (c *Client) applyRouting(url string, routing *protocol.Routing, id Hash) {
 	c.downloader.UseScheduler(func(scheduler *schedule.Scheduler) {
 		scheduler.UpdateMirror(download.Mirror{URL: url, Region: routing.Region})
 		scheduler.AssumeDistances(routing.Region, routing.Distances)
-		if len(caches) > 0 && scheduler.Region() == routing.Region {
+		if scheduler.Region() != routing.Region {
+			return
+		}
+		if len(caches) > 0 {
 			scheduler.SetCaches(map[string][]download.Mirror{routing.Region: caches})
+		}
+		if routing.CopyCount > 0 { // Lookups are only a part of the reads, so 0 does not cancel a holder's count.
 			scheduler.SetCopyCount(time.Now(), id, routing.CopyCount)
 		}
 	})

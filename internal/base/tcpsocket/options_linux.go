@@ -2,6 +2,7 @@ package tcpsocket
 
 import (
 	"cmp"
+	"net"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -26,13 +27,17 @@ func (s *Socket) SetCongestionControl(algorithm string) error {
 	})
 }
 
-// ReadProgress fails once the socket is closed.
-func (s *Socket) ReadProgress() (Progress, error) {
-	var info *unix.TCPInfo
-	err := s.runControl(func(descriptor int) (err error) {
+func (s *Socket) readInfo() (info *unix.TCPInfo, err error) {
+	err = s.runControl(func(descriptor int) (err error) {
 		info, err = unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
 		return err
 	})
+	return info, err
+}
+
+// ReadProgress fails once the socket is closed.
+func (s *Socket) ReadProgress() (Progress, error) {
+	info, err := s.readInfo()
 	if err != nil {
 		return Progress{}, err
 	}
@@ -42,4 +47,18 @@ func (s *Socket) ReadProgress() (Progress, error) {
 		QueuedBytes:       inFlightBytes + int64(info.Notsent_bytes),
 		ReceiverLimited:   time.Duration(info.Rwnd_limited) * time.Microsecond,
 	}, nil
+}
+
+// ReadSegmentSize returns the largest TCP segment that connection accepts, or 0 if that is unknown.
+func ReadSegmentSize(connection net.Conn) int {
+	s := New(connection)
+	if s == nil {
+		return 0
+	}
+	info, err := s.readInfo()
+	if err != nil {
+		return 0
+	}
+	// The peer's first window limits Snd_mss to 32 KiB, and a jumbo frame interface overstates Advmss.
+	return int(min(info.Advmss, 2*info.Snd_mss))
 }

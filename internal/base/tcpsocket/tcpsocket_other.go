@@ -4,6 +4,7 @@ package tcpsocket
 
 import (
 	"errors"
+	"net"
 	"os"
 	"syscall"
 )
@@ -21,6 +22,9 @@ func (*Socket) SetCongestionControl(string) error { return errors.ErrUnsupported
 
 // ReadProgress is unreachable too.
 func (*Socket) ReadProgress() (Progress, error) { return Progress{}, errors.ErrUnsupported }
+
+// ReadSegmentSize returns 0, which means unknown.
+func ReadSegmentSize(net.Conn) int { return 0 }
 
 // EnlargeReceiveWindow does nothing.
 func EnlargeReceiveWindow(_, _ string, _ syscall.RawConn) error { return nil }

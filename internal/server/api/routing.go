@@ -26,7 +26,7 @@ func (h *Handler) DescribeLink() protocol.Link {
 	return protocol.Link{}
 }
 
-// addRouting completes answer. A reader without a holder map learns from it which caches to ask.
+// addRouting completes answer. A reader learns from it how many caches to ask and, without a holder map, which.
 func (h *Handler) addRouting(answer *protocol.Answer, trace *protocol.Trace) {
 	link := h.DescribeLink()
 	routing := protocol.Routing{Region: link.Region}
@@ -37,11 +37,9 @@ func (h *Handler) addRouting(answer *protocol.Answer, trace *protocol.Trace) {
 		if h.config.MeasureDistances != nil {
 			routing.Distances = h.config.MeasureDistances(caches)
 		}
-		cacheCount := 0
+		cacheCount := routing.CopyCount + spareCacheCount
 		if object.Size > schedule.PieceSize {
 			cacheCount = schedule.MaxCacheCount
-		} else if routing.CopyCount > 0 {
-			cacheCount = routing.CopyCount + spareCacheCount
 		}
 		for cache := range schedule.RankCaches(caches[link.Region], object.ID, 0) {
 			if len(routing.Caches) == cacheCount {
@@ -49,6 +47,9 @@ func (h *Handler) addRouting(answer *protocol.Answer, trace *protocol.Trace) {
 			}
 			routing.Caches = append(routing.Caches, h.describeMirror(snapshot, snapshot.Find(cache.ID)))
 		}
+	} else if len(trace.Entries) == 1 && trace.Entries[0].IsLive() {
+		object := trace.Entries[0].Object
+		routing.CopyCount = h.demand.RecordRead(time.Now(), schedule.NewLookupRead(object, link.Region), link.LinkMbit)
 	}
 	answer.SetRouting(routing)
 }

@@ -14,10 +14,16 @@ var errFlowExhausted = errors.New("the response exceeds its admitted size")
 type Response struct {
 	Class     pacing.Class
 	SizeBytes int64
+	// ReadBytes is that of [pacing.Response].
+	ReadBytes int64
 	// IsFile is false for metadata, which the monthly cap does not count.
 	IsFile bool
 	// MaxWait, if not 0, lowers pacing.MaxWait.
 	MaxWait time.Duration
+}
+
+func (r Response) convertForPacing() pacing.Response {
+	return pacing.Response{Class: r.Class, SizeBytes: r.SizeBytes, ReadBytes: r.ReadBytes}
 }
 
 // Flow is one response's use of the link, by one goroutine.
@@ -42,7 +48,7 @@ func (l *Limiter) Admit(response Response) (flow *Flow, wait time.Duration, err 
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	wait, isAdmitted := l.queue.Admit(time.Now(), response.Class, response.SizeBytes, response.MaxWait)
+	wait, isAdmitted := l.queue.Admit(time.Now(), response.convertForPacing(), response.MaxWait)
 	if !isAdmitted {
 		// A reader that returns only when the queue is empty would leave the link idle.
 		return nil, wait, &RefusalError{Cause: ErrBusy, RetryAfter: max(wait-pacing.MaxWait, time.Second)}
@@ -59,7 +65,7 @@ func (l *Limiter) NewFlow(response Response) *Flow {
 
 func (l *Limiter) newFlowLocked(response Response) *Flow {
 	flow := &Flow{limiter: l, class: response.Class, isCounted: l.isCounted(response), grants: make(chan int64, 1)}
-	flow.paced = l.queue.NewFlow(time.Now(), response.Class, response.SizeBytes, flow)
+	flow.paced = l.queue.NewFlow(time.Now(), response.convertForPacing(), flow)
 	return flow
 }
 

@@ -36,10 +36,8 @@ func (g *Gateway) admitObjectRead(r *request, query *download.ObjectQuery, file 
 			return err
 		}
 	}
-	if credential.class == pacing.Verifying && query.IsBulk {
-		credential.class = pacing.Bulk
-	}
-	return g.admit(r, credential.class, int64(content.ProofSize(query.Object.Size, query.Span))+query.Span.Length)
+	sizeBytes := int64(content.ProofSize(query.Object.Size, query.Span)) + query.Span.Length
+	return g.admitResponse(r, bandwidth.Response{Class: credential.class, SizeBytes: sizeBytes, ReadBytes: query.ReadBytes, IsFile: true})
 }
 
 // admit returns a refusal unless r may be answered with length bytes of a file.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/cache"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
 
 const (
@@ -109,7 +110,11 @@ func (c *rangeCopier) copyDirectly() error {
 		length = reservedBytes // Otherwise memory is ample, and the Downloader bounds its own read-ahead.
 	}
 	end := min(groupOffset+length, c.end)
-	count, err := g.copyFromHolders(c.ctx, c.file, byteRange{c.offset, end - c.offset}, &c.output)
+	ctx := c.ctx
+	if c.offset > c.start {
+		ctx = download.WithContinuation(ctx)
+	}
+	count, err := g.copyFromHolders(ctx, c.file, byteRange{c.offset, end - c.offset}, &c.output)
 	g.cache.CountMiss(c.file.Object, c.offset, count)
 	c.offset += count
 	return err

@@ -5,10 +5,10 @@ import (
 	"time"
 )
 
-// Admit predicts how long a response of sizeBytes waits behind others. It refuses the response if
+// Admit predicts how long response waits behind others. It refuses the response if
 // that exceeds MaxWait, or maxWait unless it is 0. Admit does not change q.
-func (q *Queue[T]) Admit(now time.Time, class Class, sizeBytes int64, maxWait time.Duration) (wait time.Duration, isAdmitted bool) {
-	flow := q.describeFlow(now, class, sizeBytes)
+func (q *Queue[T]) Admit(now time.Time, response Response, maxWait time.Duration) (wait time.Duration, isAdmitted bool) {
+	flow := q.describeFlow(now, response)
 	wait = q.predictWait(now, &flow)
 	return wait, wait <= MaxWait && (maxWait == 0 || wait <= maxWait)
 }

@@ -17,14 +17,22 @@ const (
 	Reserved
 	// Audit is a small read with a signed token. It never waits, so the caller limits its rate.
 	Audit
-	// Bulk is a verifying reader that has said that its read is large. It yields to other reads for bulkDelay.
-	Bulk
 )
+
+// Response describes a body that is about to be sent.
+type Response struct {
+	Class     Class
+	SizeBytes int64
+	// ReadBytes, if not 0, is the size of the read of which the response is one piece.
+	ReadBytes int64
+}
 
 const (
 	// agingHalfLife is the age at which a response ranks like a new one of half its remaining size.
 	agingHalfLife = time.Second
-	bulkDelay     = 2 * time.Second
+	// A piece yields to other responses for its read's size over yieldBytesPerSecond, up to maxYield.
+	yieldBytesPerSecond = 32 << 20
+	maxYield            = 2 * time.Second
 
 	// A grant is what the flow's reader is expected to accept within grantHorizon, so a slow
 	// reader cannot reserve link time that it does not use.
@@ -45,7 +53,7 @@ type Flow[T any] struct {
 	sizeBytes, remainingBytes int64
 	isStarting                bool
 	// age is the time spent behind other flows, which excludes that of the flow's own bytes.
-	age         time.Duration
+	age, yield  time.Duration
 	requestedAt time.Time
 	// rank orders the waiting flows of a lane. The earliest is served first.
 	rank time.Time
@@ -69,10 +77,7 @@ func (f *Flow[T]) computeRank(now time.Time) time.Time {
 	if f.laneIndex == streamLane {
 		return now
 	}
-	if f.class == Bulk {
-		now = now.Add(bulkDelay)
-	}
-	return now.Add(time.Duration(math.Log2(float64(f.remainingBytes)+1)*float64(agingHalfLife)) - f.age)
+	return now.Add(time.Duration(math.Log2(float64(f.remainingBytes)+1)*float64(agingHalfLife)) + f.yield - f.age)
 }
 
 func (f *Flow[T]) computeGrantBytes(now time.Time) int64 {

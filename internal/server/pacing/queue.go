@@ -85,21 +85,22 @@ func (q *Queue[T]) QuantumBytes() int64 {
 
 // NewFlow returns the flow of a response that has just been admitted. Later admissions count it,
 // so that simultaneous requests cannot all see an empty queue.
-func (q *Queue[T]) NewFlow(now time.Time, class Class, sizeBytes int64, owner T) *Flow[T] {
-	flow := q.describeFlow(now, class, sizeBytes)
+func (q *Queue[T]) NewFlow(now time.Time, response Response, owner T) *Flow[T] {
+	flow := q.describeFlow(now, response)
 	flow.Owner = owner
 	for len(q.starting) > 0 && now.Sub(q.starting[0].grantedAt) > startTimeout {
 		q.removeStarting(q.starting[0])
 	}
-	if q.computeLinkTime(float64(sizeBytes)) > 0 {
+	if q.computeLinkTime(float64(response.SizeBytes)) > 0 {
 		flow.isStarting = true
 		q.starting = append(q.starting, &flow)
 	}
 	return &flow
 }
 
-func (q *Queue[T]) describeFlow(now time.Time, class Class, sizeBytes int64) Flow[T] {
-	flow := Flow[T]{class: class, sizeBytes: sizeBytes, remainingBytes: sizeBytes, grantedAt: now}
+func (q *Queue[T]) describeFlow(now time.Time, response Response) Flow[T] {
+	flow := Flow[T]{class: response.Class, sizeBytes: response.SizeBytes, remainingBytes: response.SizeBytes, grantedAt: now}
+	flow.yield = time.Duration(min(float64(max(response.ReadBytes, 0))/yieldBytesPerSecond, maxYield.Seconds()) * float64(time.Second))
 	q.prepareRequest(now, &flow)
 	return flow
 }

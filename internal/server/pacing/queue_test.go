@@ -39,9 +39,9 @@ func newTestLink(bytesPerSecond int64) *testLink {
 func (l *testLink) admit(class Class, sizeBytes int64) *response {
 	r := &response{admittedAt: l.now}
 	var isAdmitted bool
-	r.predictedWait, isAdmitted = l.queue.Admit(l.now, class, sizeBytes, 0)
+	r.predictedWait, isAdmitted = l.queue.Admit(l.now, Response{Class: class, SizeBytes: sizeBytes}, 0)
 	if isAdmitted {
-		r.flow = l.queue.NewFlow(l.now, class, sizeBytes, r)
+		r.flow = l.queue.NewFlow(l.now, Response{Class: class, SizeBytes: sizeBytes}, r)
 		l.queue.Request(l.now, r.flow)
 	}
 	return r
@@ -108,7 +108,7 @@ func TestPredictedWaitMatchesTheActualWaitAndDecidesAdmission(t *testing.T) {
 		t.Error("a plain reader was admitted after a verifying one was refused")
 	}
 	link.advance(time.Second)
-	if wait, isAdmitted := link.queue.Admit(link.now, Verifying, pieceBytes, time.Second); isAdmitted || wait > MaxWait {
+	if wait, isAdmitted := link.queue.Admit(link.now, Response{Class: Verifying, SizeBytes: pieceBytes}, time.Second); isAdmitted || wait > MaxWait {
 		t.Errorf("Admit(maxWait=1s) = %v, %v, expected a refusal below MaxWait", wait, isAdmitted)
 	}
 	link.advance(MaxWait)
@@ -207,12 +207,12 @@ func TestAdmittedResponsesCountUntilTheyStartAreCanceledOrTimeOut(t *testing.T) 
 	link := newTestLink(testRate)
 	expectWait := func(expected time.Duration) {
 		t.Helper()
-		if actual, _ := link.queue.Admit(link.now, Verifying, testRate, 0); actual != expected {
+		if actual, _ := link.queue.Admit(link.now, Response{Class: Verifying, SizeBytes: testRate}, 0); actual != expected {
 			t.Errorf("predicted wait = %v, expected %v", actual, expected)
 		}
 	}
-	canceled := link.queue.NewFlow(link.now, Verifying, testRate, nil)
-	link.queue.NewFlow(link.now, Verifying, testRate, nil)
+	canceled := link.queue.NewFlow(link.now, Response{Class: Verifying, SizeBytes: testRate}, nil)
+	link.queue.NewFlow(link.now, Response{Class: Verifying, SizeBytes: testRate}, nil)
 	link.admit(Verifying, testRate)
 	expectWait(3 * time.Second)
 	link.queue.Cancel(canceled)
@@ -243,6 +243,16 @@ func TestOnlyWaitingAgesAResponse(t *testing.T) {
 		link.advance(2 * quantumDuration)
 		if !small.isComplete {
 			t.Errorf("firstGrantRate=%d: a small response waits behind an old one: %+v", firstGrantRate, small)
+		}
+	}
+}
+
+func TestPieceWaitsOnlyForThoseOfSmallerReads(t *testing.T) {
+	link := newTestLink(testRate)
+	link.queue.NewFlow(link.now, Response{SizeBytes: testRate, ReadBytes: 16 << 20}, nil)
+	for readBytes, expected := range map[int64]time.Duration{-1: 0, 0: 0, 8 << 20: 0, 32 << 20: time.Second, 1 << 62: time.Second} {
+		if actual, _ := link.queue.Admit(link.now, Response{SizeBytes: testRate, ReadBytes: readBytes}, 0); actual != expected {
+			t.Errorf("readBytes=%d: wait=%v behind a piece of a 16 MiB read, expected %v", readBytes, actual, expected)
 		}
 	}
 }

@@ -80,7 +80,7 @@ func (m *readMirror) receiveRequest(request *readRequest) {
 		request.sendResult(scheduling.Failed)
 		return
 	}
-	wait, isAdmitted := m.queue.Admit(now, request.getClass(), request.size, attempt.MaxWait)
+	wait, isAdmitted := m.queue.Admit(now, request.describeResponse(), attempt.MaxWait)
 	header := scheduling.Header{Load: scheduling.Load{Wait: wait, FreeRate: m.queue.FreeRate(now)}}
 	if task.ByteCount > 0 {
 		header.CopyCount = m.demand.RecordRead(now, scheduling.PieceRead{
@@ -145,7 +145,7 @@ func (m *readMirror) sendBody(request *readRequest, incomplete *cachedPiece) {
 			request.sendResult(scheduling.Failed)
 			return
 		}
-		request.flow = m.queue.NewFlow(m.world.getTime(), request.getClass(), request.size, request)
+		request.flow = m.queue.NewFlow(m.world.getTime(), request.describeResponse(), request)
 		m.requestGrant(request)
 	}
 	if incomplete == nil {
@@ -172,7 +172,7 @@ func (m *readMirror) sendGrants() {
 		request := flow.Owner
 		w.sentBytes += byteCount
 		m.linkBusyUntil = max(m.linkBusyUntil, w.now) + computeLinkTime(byteCount, float64(m.LinkMbit)*bytesPerMegabit)
-		w.runAfter(m.linkBusyUntil-w.now+request.roundTrip/2, func() { request.enterReaderLink(byteCount) })
+		w.runAfter(max(m.linkBusyUntil, request.computeWindowTime())-w.now+request.roundTrip/2, func() { request.enterReaderLink(byteCount) })
 		if flow.RemainingBytes() > 0 {
 			backlog := request.job.reader.linkBusyUntil - w.now - readerBufferTime
 			w.runAfter(max(backlog, 0)+computeLinkTime(byteCount, request.job.reader.linkRate)/2, func() { m.requestGrant(request) })

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -18,6 +19,13 @@ const (
 	readStallTimeout = 10 * time.Second
 	readBusyTimeout  = 3 * time.Second
 	lookupBytes      = 4 << 10
+)
+
+// The TCP window of a new connection is 10 segments.
+const (
+	segmentBytes    = 60_000
+	newWindowBytes  = 10 * segmentBytes
+	usedWindowBytes = 2 << 20
 )
 
 // reader runs one scheduler behind one link.
@@ -63,6 +71,8 @@ func (r *reader) readFile(object content.Object, lookupMirrors []scheduling.Mirr
 			r.scheduler.SetCaches(w.caches)
 			r.scheduler.AssumeDistances(source.Region, source.filler.measureDistances())
 			r.scheduler.SetCopyCount(w.getTime(), object.ID, source.demand.RecordLookup(w.getTime(), object, source.Region, source.LinkMbit))
+		} else if count := source.demand.RecordRead(w.getTime(), scheduling.NewLookupRead(object, source.Region), source.LinkMbit); count > 0 {
+			r.scheduler.SetCopyCount(w.getTime(), object.ID, count)
 		}
 		r.readPieces(object, finish)
 	})
@@ -183,13 +193,13 @@ func (r *reader) sendProbe(probe scheduling.Probe) {
 
 // readRequest is one attempt on its connection.
 type readRequest struct {
-	job                        *readJob
-	attempt                    *scheduling.Attempt
-	mirror                     *readMirror
-	flow                       *pacing.Flow[*readRequest]
-	roundTrip, retryAfter      time.Duration
-	size, receivedBytes        int64
-	isClosed, isClosedAtMirror bool
+	job                                 *readJob
+	attempt                             *scheduling.Attempt
+	mirror                              *readMirror
+	flow                                *pacing.Flow[*readRequest]
+	roundTrip, retryAfter, firstGrantAt time.Duration
+	size, receivedBytes, windowBytes    int64
+	isClosed, isClosedAtMirror          bool
 }
 
 func (j *readJob) sendRequest(attempt *scheduling.Attempt) {
@@ -200,15 +210,23 @@ func (j *readJob) sendRequest(attempt *scheduling.Attempt) {
 	send := func() { w.runAfter(request.roundTrip/2, func() { request.mirror.receiveRequest(request) }) }
 	if r.idleCounts[request.mirror] > 0 || request.mirror.fault == killedMirror {
 		r.idleCounts[request.mirror] = max(r.idleCounts[request.mirror]-1, 0)
+		request.windowBytes = usedWindowBytes
 		send()
 	} else {
+		request.windowBytes = newWindowBytes
 		w.runAfter(request.roundTrip, func() {
-			if attempt.RecordConnection(w.getTime()) {
+			if attempt.RecordConnection(w.getTime(), segmentBytes) {
 				send()
 			}
 		})
 	}
 	request.watchStall()
+}
+
+// computeWindowTime returns when slow start lets the granted bytes leave.
+func (q *readRequest) computeWindowTime() time.Duration {
+	q.firstGrantAt = cmp.Or(q.firstGrantAt, q.mirror.world.now)
+	return q.firstGrantAt + time.Duration(float64(q.roundTrip)*math.Log2(1+float64(q.size-q.flow.RemainingBytes())/float64(q.windowBytes)))
 }
 
 func (q *readRequest) watchStall() {
@@ -279,9 +297,6 @@ func (q *readRequest) finish(outcome scheduling.Outcome) {
 	q.attempt.Finish(q.job.reader.world.getTime(), result)
 }
 
-func (q *readRequest) getClass() pacing.Class {
-	if q.attempt.IsBulk {
-		return pacing.Bulk
-	}
-	return pacing.Verifying
+func (q *readRequest) describeResponse() pacing.Response {
+	return pacing.Response{Class: pacing.Verifying, SizeBytes: q.size, ReadBytes: q.attempt.ReadBytes}
 }

@@ -30,9 +30,9 @@ func (c *Call) updateAttempt(update func(now time.Time)) {
 }
 
 // recordConnection reports whether the request is still needed.
-func (c *Call) recordConnection() bool {
+func (c *Call) recordConnection(segmentBytes int) bool {
 	isNeeded := true
-	c.updateAttempt(func(now time.Time) { isNeeded = c.attempt.RecordConnection(now) })
+	c.updateAttempt(func(now time.Time) { isNeeded = c.attempt.RecordConnection(now, segmentBytes) })
 	return isNeeded
 }
 

@@ -203,6 +203,26 @@ func TestBusyMirrorIsAskedAgainAfterRetryAfter(t *testing.T) {
 	expectWholeRead(t, newTestDownloader(t, Options{}), object, mirror.Mirror)
 }
 
+func TestOnlyAContinuationWaitsForABusyMirrorPastTheBusyTimeout(t *testing.T) {
+	t.Parallel()
+	for ctx, expected := range map[context.Context]error{t.Context(): ErrUnavailable, WithContinuation(t.Context()): nil} {
+		object := newTestObject(5000)
+		var hasRefused atomic.Bool
+		mirror := object.startMirror(t, func(writer http.ResponseWriter, request *http.Request, body []byte) {
+			if hasRefused.Swap(true) {
+				sendBody(writer, request, body)
+				return
+			}
+			writer.Header().Set(LoadHeader, Load{Wait: 2 * time.Second, FreeBytesPerSecond: 1}.String())
+			sendStatus(http.StatusServiceUnavailable, "Retry-After", "1")(writer, request, body)
+		})
+		request := Request{Object: object.Object, Mirrors: []Mirror{mirror.Mirror}}
+		if _, err := newTestDownloader(t, Options{BusyTimeout: time.Millisecond}).Read(ctx, request, io.Discard); !errors.Is(err, expected) {
+			t.Errorf("err=%v, expected %v", err, expected)
+		}
+	}
+}
+
 func TestClosedIdleConnectionIsNotAFailure(t *testing.T) {
 	object := newTestObject(5000)
 	mirror, downloader := object.startMirror(t, sendBody), newTestDownloader(t, Options{})

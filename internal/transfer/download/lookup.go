@@ -81,7 +81,7 @@ func classifyLookupError(err error) schedule.Result {
 func (c *Call) TraceHTTP(ctx context.Context) context.Context {
 	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
 		GotConn: func(info httptrace.GotConnInfo) {
-			if !info.Reused && !c.recordConnection() {
+			if !info.Reused && !c.recordConnection(0) {
 				c.cancel()
 			}
 		},

@@ -61,7 +61,7 @@ func (p *piece) buildQuery(attempt *schedule.Attempt) ObjectQuery {
 	r := p.read
 	query := ObjectQuery{
 		Object: r.Object, Span: content.Span{Offset: p.span.Offset + attempt.Offset, Length: p.span.Length - attempt.Offset},
-		MaxWait: attempt.MaxWait, SpreadWidth: attempt.CopyCount, Region: attempt.Region, IsBulk: attempt.IsBulk,
+		MaxWait: attempt.MaxWait, SpreadWidth: attempt.CopyCount, Region: attempt.Region, ReadBytes: attempt.ReadBytes,
 	}
 	if query.Span.Offset <= r.Offset {
 		query.Path, query.Epoch = r.Path, r.Epoch

@@ -77,7 +77,7 @@ func (p *connectionPool) findEndpoint(baseURL string) (*endpoint, error) {
 	return created, nil
 }
 
-// takeIdle returns the connection that was used last, or nil.
+// takeIdle returns the connection with the largest TCP window, and of those the one that was used last, or nil.
 func (p *connectionPool) takeIdle(baseURL string) *connection {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -86,10 +86,16 @@ func (p *connectionPool) takeIdle(baseURL string) *connection {
 	if len(idle) == 0 {
 		return nil
 	}
-	last := idle[len(idle)-1]
-	p.idle[target] = slices.Delete(idle, len(idle)-1, len(idle))
+	bestIndex := 0
+	for index, next := range idle {
+		if min(next.maxResponseBytes, PieceSize) >= min(idle[bestIndex].maxResponseBytes, PieceSize) {
+			bestIndex = index
+		}
+	}
+	best := idle[bestIndex]
+	p.idle[target] = slices.Delete(idle, bestIndex, bestIndex+1)
 	p.idleCount--
-	return last
+	return best
 }
 
 // discardIdle closes the idle connections to one mirror.

@@ -86,6 +86,14 @@ type location struct {
 	mirrors   []Mirror
 }
 
+type continuationKey struct{}
+
+// WithContinuation returns a context whose reads continue one that has delivered bytes. They wait for
+// overloaded mirrors instead of failing at once.
+func WithContinuation(ctx context.Context) context.Context {
+	return context.WithValue(ctx, continuationKey{}, true)
+}
+
 // startRead returns a read, and a function that ends its goroutines.
 func (d *Downloader) startRead(ctx context.Context, request Request, output io.Writer) (r *read, finish func(), err error) {
 	size := request.Object.Size
@@ -97,6 +105,9 @@ func (d *Downloader) startRead(ctx context.Context, request Request, output io.W
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	r = &read{Request: request, downloader: d, shared: schedule.Read{ByteCount: request.Length, FirstPieceIndex: request.Offset / PieceSize}, output: output, ctx: ctx}
+	if ctx.Value(continuationKey{}) != nil {
+		r.shared.MarkBegun()
+	}
 	return r, func() {
 		cancel()
 		r.tasks.Wait()

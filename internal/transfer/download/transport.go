@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/tcpsocket"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 )
 
@@ -46,7 +47,7 @@ func (q *ObjectQuery) maxBodyLength() int64 { return q.Span.Length + content.Max
 // get sends query to the mirror at baseURL and passes the response to consume, all on the calling
 // goroutine. It never follows a redirect. onConnection, if set, is called when a new connection is
 // ready, and reports whether the request is still needed.
-func (p *connectionPool) get(ctx context.Context, baseURL string, query outgoingRequest, onConnection func() bool, consume consumer) error {
+func (p *connectionPool) get(ctx context.Context, baseURL string, query outgoingRequest, onConnection func(segmentBytes int) bool, consume consumer) error {
 	if idle := p.takeIdle(baseURL); idle != nil {
 		if err := p.exchange(ctx, idle, query, consume); !isClosedByMirror(err) {
 			return err
@@ -60,7 +61,7 @@ func (p *connectionPool) get(ctx context.Context, baseURL string, query outgoing
 	if err != nil {
 		return err
 	}
-	if onConnection != nil && !onConnection() {
+	if onConnection != nil && !onConnection(tcpsocket.ReadSegmentSize(fresh.socket)) {
 		p.putIdle(fresh)
 		return errNotNeeded
 	}
@@ -99,7 +100,9 @@ type connection struct {
 	hasUsedGrace       bool
 	// readLimit bounds the bytes that may still be read for the current response.
 	readLimit int64
-	idleSince time.Time
+	// maxResponseBytes is its longest response, to which its TCP window has grown.
+	maxResponseBytes int64
+	idleSince        time.Time
 }
 
 // close skips the TLS close notification, whose write could block.
@@ -157,6 +160,7 @@ func (c *connection) exchange(reader *responseReader, query outgoingRequest, con
 	}
 	// The factor leaves room for a proxy's chunk headers.
 	c.readLimit = 2*query.maxBodyLength() + maxDrainedBytes
+	c.maxResponseBytes = max(c.maxResponseBytes, header.contentLength)
 	err = consume(header, body)
 	if header.isLast || header.status < http.StatusOK || err != nil && header.status < http.StatusMultipleChoices {
 		return false, err

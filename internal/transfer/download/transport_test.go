@@ -41,7 +41,7 @@ func TestConnectionCancelledDuringDialIsNotPooled(t *testing.T) {
 	}})
 	defer pool.closeIdle(0)
 	consume := func(responseHeader, io.Reader) error { return nil }
-	err := pool.get(ctx, server.URL, routeRequest{route: "/"}, func() bool { return false }, consume)
+	err := pool.get(ctx, server.URL, routeRequest{route: "/"}, func(int) bool { return false }, consume)
 	if !errors.Is(err, context.Canceled) {
 		t.Errorf("get: err=%v, expected context.Canceled", err)
 	}

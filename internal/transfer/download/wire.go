@@ -37,8 +37,8 @@ type ObjectQuery struct {
 	SpreadWidth int
 	// Region is the reader's region, if it knows that.
 	Region string
-	// IsBulk lets the server send the responses of smaller reads first.
-	IsBulk bool
+	// ReadBytes, if not 0, is the size of a read of several pieces. The server sends smaller reads first.
+	ReadBytes int64
 	// MaxWait, if not 0, is the longest predicted wait that the reader prefers to a refusal.
 	MaxWait time.Duration
 	// Token is zero, or the result of SignToken.
@@ -58,8 +58,8 @@ func (q *ObjectQuery) AppendTarget(target []byte) []byte {
 	if q.Region != "" {
 		target = append(append(target, "&region="...), url.QueryEscape(q.Region)...)
 	}
-	if q.IsBulk {
-		target = append(target, "&bulk=1"...)
+	if q.ReadBytes != 0 {
+		target = strconv.AppendInt(append(target, "&total="...), q.ReadBytes, 10)
 	}
 	if q.SpreadWidth != 0 {
 		target = strconv.AppendInt(append(target, "&spread="...), int64(q.SpreadWidth), 10)
@@ -96,8 +96,8 @@ func ParseObjectQuery(idText, rawQuery string) (query ObjectQuery, err error) {
 		case "spread":
 			query.SpreadWidth, err = strconv.Atoi(value)
 			query.SpreadWidth = min(max(query.SpreadWidth, 0), schedule.MaxCopyCount)
-		case "bulk":
-			query.IsBulk = value == "1"
+		case "total":
+			query.ReadBytes, err = strconv.ParseInt(value, 10, 64)
 		case "region":
 			query.Region, err = url.QueryUnescape(value)
 		case string(PurposeAudit), string(PurposeRepair):

@@ -5,9 +5,6 @@ import (
 	"time"
 )
 
-// minBulkBytes is the size from which a read takes so long anyway that it can yield to others.
-const minBulkBytes = 32 * PieceSize
-
 // Outcome classifies the end of a request.
 type Outcome int
 
@@ -58,8 +55,8 @@ type Attempt struct {
 	MaxWait time.Duration
 	// CopyCount, if not 0, asks the server to fetch the piece, as one of that many caches.
 	CopyCount int
-	// IsBulk lets the server send the responses of smaller reads first.
-	IsBulk bool
+	// ReadBytes is the size of a read of several pieces, and otherwise 0.
+	ReadBytes int64
 	// Region is the reader's region.
 	Region string
 
@@ -71,27 +68,33 @@ type Attempt struct {
 	needsConnection, isRacing, isFetching      bool
 	hasEnded                                   bool
 	load                                       Load
-	// transferTime is the predicted time from the header to the last byte.
-	transferTime time.Duration
+	// transferTime is the predicted time from the header to the last byte, and slowStartTime the least that TCP needs.
+	transferTime, slowStartTime time.Duration
 	// usefulBytes is the part of receivedBytes that extended the job's verified prefix.
 	pendingBytes, receivedBytes, usefulBytes, reservedBytes int64
 	// linkCounters and serverBytes are the totals at the header.
 	linkCounters linkCounters
 	serverBytes  int64
+	// windowBytes is the predicted TCP window at the start of the response.
+	windowBytes int64
 }
 
 func (j *Job) startAttempt(now time.Time, target *candidate, step *Step) *Attempt {
 	s, source := j.scheduler, target.server
 	started := &Attempt{
-		Mirror: target.mirror, Offset: j.verifiedBytes, Region: s.Region(), IsBulk: j.task.Read.ByteCount > minBulkBytes,
+		Mirror: target.mirror, Offset: j.verifiedBytes, Region: s.Region(),
 		job: j, candidate: target, server: source, startedAt: now, sentAt: now,
-		needsConnection: source.idleCount == 0, pendingBytes: j.countRemainingBytes(),
+		needsConnection: len(source.idle) == 0, windowBytes: s.predictWindow(source), pendingBytes: j.countRemainingBytes(),
 	}
 	started.transferTime = min(source.predictTransferTime(now, started.pendingBytes), maxUncheckedTime)
-	if target.isCache {
-		started.CopyCount = j.copyCount
+	started.slowStartTime = source.predictSlowStart(started.pendingBytes, started.windowBytes)
+	if j.task.Read.ByteCount > PieceSize {
+		started.ReadBytes = j.task.Read.ByteCount
 	}
-	source.idleCount = max(source.idleCount-1, 0)
+	if target.isCache {
+		started.CopyCount = max(j.copyCount, 1)
+	}
+	source.idle.takeBest()
 	source.pendingBytes += started.pendingBytes
 	target.isRunning = true
 	j.setSearchState(target, asking)
@@ -135,7 +138,7 @@ func (a *Attempt) RecordBytes(now time.Time, byteCount, verifiedBytes int64) {
 		if a.receivedBytes < minStreamBytes {
 			s.link.addStreams(now, 1)
 		}
-		s.link.recordBytes(now, source, byteCount)
+		s.link.recordBytes(now, source, byteCount, a.load.Wait)
 		a.progressAt, j.progressAt = now, now
 	}
 	expectedBytes := min(byteCount, a.pendingBytes)
@@ -199,7 +202,7 @@ func (a *Attempt) Finish(now time.Time, result Result) {
 		if !j.task.MayRelay { // The rest of that response may still fail.
 			source.failureCount, source.incompleteCount = 0, 0
 		}
-		source.idleCount++
+		source.idle.addUsed(a.windowBytes, a.receivedBytes)
 		j.neededCount--
 		for _, rival := range j.running {
 			rival.recordOvertaking(now, a)
@@ -225,7 +228,7 @@ func (a *Attempt) Finish(now time.Time, result Result) {
 		source.load.Wait, source.loadBytes = min(result.RetryAfter, maxFailureBackoff), 1
 		j.scheduleRetry(now, target, result)
 	case Busy:
-		source.idleCount++
+		source.idle.addUsed(a.windowBytes, 0)
 		a.recordBusy(now, result)
 	case NotReady:
 		source.recordFailure(now, a.startedAt, result)

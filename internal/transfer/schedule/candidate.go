@@ -2,12 +2,8 @@ package schedule
 
 import "time"
 
-const (
-	// tieBreakShare is the random part of a prediction, so that readers do not all choose one server.
-	tieBreakShare = 0.1
-	// minDownWait is how long a job waits in its last stage for a server that was silent before the job began.
-	minDownWait = 2 * time.Second
-)
+// minDownWait is how long a job waits in its last stage for a server that was silent before the job began.
+const minDownWait = 2 * time.Second
 
 // tier orders candidates before any prediction does.
 type tier int
@@ -26,8 +22,8 @@ type candidate struct {
 	mirror *Mirror
 	server *server
 	tier   tier
-	// isCache means that the server is asked to fetch the piece if it lacks it.
-	isCache bool
+	// isCache means that the server is asked to fetch the piece if it lacks it. One that isListed is a probable holder.
+	isCache, isListed bool
 	// isBusy means that its last response was a refusal because of its load.
 	isRunning, isExhausted, isBusy bool
 	retryAt                        time.Time
@@ -35,13 +31,14 @@ type candidate struct {
 }
 
 type choice struct {
-	candidate  *candidate
-	tier       tier
-	finishTime time.Duration
+	candidate *candidate
+	tier      tier
+	// cost adds the delay of other readers to finishTime.
+	finishTime, cost time.Duration
 }
 
 func (c choice) precedes(other choice) bool {
-	return other.candidate == nil || c.tier < other.tier || (c.tier == other.tier && c.finishTime < other.finishTime)
+	return other.candidate == nil || c.tier < other.tier || (c.tier == other.tier && c.cost < other.cost)
 }
 
 func (j *Job) addCandidates(stage Stage, mirrors []Mirror) {
@@ -65,7 +62,7 @@ func (j *Job) addCandidates(stage Stage, mirrors []Mirror) {
 		default:
 			next.tier = unverifiedTier
 		}
-		listed[next.server] = true
+		listed[next.server], next.isListed = true, stage != Searched
 		j.candidates = append(j.candidates, next)
 	}
 }
@@ -78,7 +75,7 @@ func (j *Job) countRemainingBytes() int64 {
 	return j.task.ByteCount - j.verifiedBytes
 }
 
-// chooseCandidates returns the two candidates of the best tiers with the earliest predicted finish.
+// chooseCandidates returns the two candidates of the best tiers with the lowest cost.
 // Those of a search keep their order.
 func (j *Job) chooseCandidates(now time.Time) (best, second choice) {
 	if j.isLookup() && j.deniedCount >= maxDeniedCount {
@@ -97,6 +94,7 @@ func (j *Job) chooseCandidates(now time.Time) (best, second choice) {
 		}
 		if option.tier != searchedTier {
 			option.finishTime = j.predictFinishTime(now, next)
+			option.cost = option.finishTime + next.server.predictDelayOfOthers(now, j.countRemainingBytes())/otherReadersDivisor
 		}
 		if option.precedes(best) {
 			best, second = option, best
@@ -105,21 +103,6 @@ func (j *Job) chooseCandidates(now time.Time) (best, second choice) {
 		}
 	}
 	return best, second
-}
-
-// predictFinishTime returns the time that target needs for the remaining bytes: set-up, round trip and transfer.
-func (j *Job) predictFinishTime(now time.Time, target *candidate) time.Duration {
-	source, byteCount := target.server, j.countRemainingBytes()
-	total := source.predictTransferTime(now, byteCount)
-	roundTrip := source.predictRoundTrip()
-	total += roundTrip
-	// A connection to a cache serves later pieces too, and without it the reader would stay at the holder.
-	if source.idleCount == 0 && !target.isCache {
-		total += source.countSetupRoundTrips()*roundTrip + source.predictSlowStart(byteCount, newWindowBytes)
-	} else {
-		total += source.predictSlowStart(byteCount, usedWindowBytes)
-	}
-	return time.Duration(float64(total) * (1 + tieBreakShare*j.scheduler.config.Random.Float64()))
 }
 
 // isPending reports whether a candidate that cannot be asked now is worth waiting for.

@@ -60,7 +60,7 @@ func TestFirstLookupIsSentOnlyOverTheFirstConnection(t *testing.T) {
 		t.Fatalf("the race has %d members, expected %d with every region", len(step.Start), 2*raceWidth+1)
 	}
 	f.advance(testRoundTrip)
-	if !step.Start[index].RecordConnection(f.now) || step.Start[(index+1)%len(step.Start)].RecordConnection(f.now) || f.Region() != "oc" {
+	if !step.Start[index].RecordConnection(f.now, 0) || step.Start[(index+1)%len(step.Start)].RecordConnection(f.now, 0) || f.Region() != "oc" {
 		t.Errorf("region=%q, expected that only the first connection is used, and sets the region oc", f.Region())
 	}
 }

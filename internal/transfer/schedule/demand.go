@@ -70,9 +70,15 @@ func (d *Demand) RecordRead(now time.Time, read PieceRead, linkMbit int) int {
 	return d.computeCopyCount(now, read, linkMbit, minLocalReadCount)
 }
 
+// NewLookupRead describes a lookup of object at a server of region.
+func NewLookupRead(object content.Object, region string) PieceRead {
+	return PieceRead{Object: object.ID, PieceIndex: -1, ByteCount: min(object.Size, PieceSize), Region: region}
+}
+
 // RecordLookup is [Demand.RecordRead] for a new reader's lookup of object at a server of region.
 func (d *Demand) RecordLookup(now time.Time, object content.Object, region string, linkMbit int) int {
-	read := PieceRead{Object: object.ID, PieceIndex: -1, ByteCount: min(object.Size, PieceSize), Region: region, CopyCount: seedCount}
+	read := NewLookupRead(object, region)
+	read.CopyCount = seedCount
 	return d.computeCopyCount(now, read, linkMbit, minRemoteReadCount)
 }
 

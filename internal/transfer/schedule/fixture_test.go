@@ -19,8 +19,11 @@ type fixture struct {
 	now time.Time
 }
 
+// newFixture assumes connections without slow start.
 func newFixture() *fixture {
-	return &fixture{New(Config{StallTimeout: time.Hour, BusyTimeout: 3 * time.Second, Random: rand.New(rand.NewPCG(1, 1))}), time.Unix(1e9, 0)}
+	f := &fixture{New(Config{StallTimeout: time.Hour, BusyTimeout: 3 * time.Second, Random: rand.New(rand.NewPCG(1, 1))}), time.Unix(1e9, 0)}
+	f.initialWindowBytes = largestWindowBytes
+	return f
 }
 
 func newMirrors(name string, count int) (mirrors []Mirror) {

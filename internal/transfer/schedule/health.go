@@ -25,7 +25,7 @@ func (s *server) isHealthy(now time.Time) bool {
 // Requests that fail together count once.
 func (s *server) markDown(now time.Time, cause error) {
 	if !s.isDown() {
-		s.downSince, s.idleCount = now, 0
+		s.downSince, s.idle = now, nil
 		s.nextProbeAt = now.Add(min(minProbeInterval*(1<<min(s.failureCount, 10)-1), maxFailureBackoff))
 		s.failureCount++
 	}

@@ -29,6 +29,9 @@ type Read struct {
 	progressAt time.Time
 }
 
+// MarkBegun makes r the continuation of a read that has delivered bytes.
+func (r *Read) MarkBegun() { r.hasBegun = true }
+
 // Task describes a job: a lookup, or a part of one piece of an object.
 type Task struct {
 	// Object, PieceIndex and ByteCount are zero for a lookup.
@@ -118,8 +121,8 @@ type Job struct {
 	locatingCount int
 	locatingSince time.Time
 	search        *search
-	// copyCount is the number of caches among the candidates.
-	copyCount int
+	// cacheCount caches are among the candidates, and a server has reported copyCount of them.
+	cacheCount, copyCount int
 	// hasBegun is the last value of Read.hasBegun that the job has seen.
 	hasBegun bool
 	// limitError says which of the reader's own limits stopped the job.

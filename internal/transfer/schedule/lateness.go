@@ -12,6 +12,8 @@ const (
 	minSilenceTime = time.Second
 	// maxUncheckedTime bounds how long a server's own slow prediction keeps its response from being compared with other servers.
 	maxUncheckedTime = 8 * time.Second
+	// A real TCP window may be windowErrorFactor times smaller than the predicted one.
+	windowErrorFactor = 4
 	// minAnswerTime is the time that the body of a lookup may take.
 	minAnswerTime = 250 * time.Millisecond
 )
@@ -38,7 +40,7 @@ func (a *Attempt) assess(now time.Time, outlook *forecast, wakeAt *time.Time) {
 	}
 	switch {
 	case !a.isSilent(now, deadline):
-		outlook.hedgeBytes = max(outlook.hedgeBytes, a.computeHedgeCost())
+		outlook.hedgeBytes = max(outlook.hedgeBytes, a.computeHedgeCost(now))
 	case !a.hasResponse():
 		outlook.silentCount++
 		if !a.server.respondedAt.After(a.sentAt) {
@@ -48,11 +50,17 @@ func (a *Attempt) assess(now time.Time, outlook *forecast, wakeAt *time.Time) {
 }
 
 // computeHedgeCost returns the bytes that a request beside this one may waste.
-func (a *Attempt) computeHedgeCost() int64 {
+func (a *Attempt) computeHedgeCost(now time.Time) int64 {
 	if a.job.isLookup() {
 		return requestBytes + min(a.receivedBytes, maxBytesInTransit) // A second answer starts at its first byte.
 	}
-	return requestBytes + min(a.pendingBytes, maxBytesInTransit)
+	// The longer a server at a known distance has sent nothing at all, the less likely it is to send these bytes.
+	probability := 1.0
+	if !a.server.respondedAt.After(a.sentAt) && a.server.region.roundTrip > 0 {
+		lateness := max(now.Sub(a.sentAt).Seconds()/a.computeResponseDeadline().Sub(a.sentAt).Seconds(), 1)
+		probability /= lateness * lateness
+	}
+	return requestBytes + int64(probability*float64(min(a.pendingBytes, maxBytesInTransit)))
 }
 
 // isSilent reports whether an attempt that missed its deadline will probably send next to nothing.
@@ -124,6 +132,6 @@ func (a *Attempt) measureRate(now time.Time) {
 	if a.job.isLookup() || a.isFetching || elapsed <= 0 || (a.receivedBytes < minRateSampleBytes && !isStalled) {
 		return
 	}
-	isLowerBound := a.isLimitedByLink(now) || elapsed < a.server.predictSlowStart(a.receivedBytes, newWindowBytes)
+	isLowerBound := a.isLimitedByLink(now) || elapsed < a.server.predictSlowStart(a.receivedBytes, a.windowBytes/windowErrorFactor)
 	a.server.recordRate(now, float64(max(byteCount, requestBytes))/elapsed.Seconds(), isLowerBound)
 }

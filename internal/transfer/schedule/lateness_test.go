@@ -116,7 +116,8 @@ func TestMirrorThatIsDownGetsOneProbeAndNoRead(t *testing.T) {
 		t.Fatalf("probeCount=%d, expected 1", len(probes))
 	}
 	probes[0].Finish(f.now, Result{})
-	if _, step = f.startJob(newPieceTask(1), mirrors); !step.Start[0].Mirror.Verified {
+	_, step = f.startJob(newPieceTask(1), mirrors)
+	if !step.Start[0].Mirror.Verified {
 		t.Error("the verified mirror got no read after a successful probe")
 	}
 }

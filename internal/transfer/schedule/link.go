@@ -78,14 +78,15 @@ func (l *link) addStreams(now time.Time, count int) {
 }
 
 // recordBytes raises the capacity with any sample. It lowers it only if several servers were slow
-// together, since one alone may be slow itself.
-func (l *link) recordBytes(now time.Time, source *server, byteCount int64) {
+// together, since one alone may be slow itself, and none announced a serverWait that explains it.
+func (l *link) recordBytes(now time.Time, source *server, byteCount int64, serverWait time.Duration) {
 	l.advance(now)
 	l.recentBytes += float64(byteCount)
 	l.counters.receivedBytes += byteCount
 	l.counters.fairBytes += float64(byteCount) / float64(max(l.streamCount, 1))
 	sample := &l.sample
 	sample.byteCount += byteCount
+	sample.hasIdleTime = sample.hasIdleTime || serverWait > maxBusyGap
 	if sample.firstServer == nil {
 		sample.firstServer = source
 	}

@@ -41,7 +41,6 @@ func (j *Job) Poll(now time.Time) Step {
 	if j.isQueued() {
 		return j.pollQueued(now)
 	}
-	s := j.scheduler
 	step := Step{Cancel: j.cancelled, WakeAt: now.Add(maxPollInterval)}
 	j.cancelled = nil
 	outlook := forecast{remainingTime: never}
@@ -55,9 +54,7 @@ func (j *Job) Poll(now time.Time) Step {
 	if outlook.timelyCount < j.neededCount {
 		step.WakeAt = minTime(step.WakeAt, now.Add(max(now.Sub(j.admittedAt)/8, minPollInterval)))
 	}
-	if now.Sub(j.progressAt) >= maxIdleAdmission+2*s.link.predictQueueDelay() && !now.Before(s.starvedUntil) {
-		s.releaseWindow(now, j, j.windowShare)
-	}
+	j.expireShare(now, &step)
 	return step
 }
 

@@ -6,10 +6,10 @@ import (
 )
 
 const (
-	// priorityRate converts the size of a read into a delay of its jobs' turn, so that small reads go
-	// first and no read starves.
+	// priorityRate converts the size of a read, and a job's offset in it, into delays of the job's turn,
+	// so that small reads go first, pieces stay in order and no read starves.
 	priorityRate = 64 << 20
-	maxTurnDelay = time.Second
+	maxTurnDelay = time.Second / 2
 	// A waiting job is refused once it has less than minRemainingTime, and less than it has waited,
 	// until its deadline. It would be cancelled in progress, and the backlog would never end.
 	minRemainingTime = 2 * time.Second
@@ -24,7 +24,11 @@ type queue struct {
 }
 
 func (s *Scheduler) enqueueJob(now time.Time, job *Job) {
-	job.turn = now.Add(min(computeTransferTime(job.task.Read.ByteCount, priorityRate), maxTurnDelay))
+	read := job.task.Read
+	job.turn = now
+	for _, byteCount := range []int64{read.ByteCount, (job.task.PieceIndex - read.FirstPieceIndex) * PieceSize} {
+		job.turn = job.turn.Add(min(computeTransferTime(byteCount, priorityRate), maxTurnDelay))
+	}
 	heap.Push(&s.queue.waiting, job)
 	s.admitJobs(now, job)
 }
@@ -57,8 +61,28 @@ func (s *Scheduler) releaseWindow(now time.Time, job *Job, byteCount int64) {
 // reduceShare lowers the job's share of the window to that of the bytes that a still expects.
 func (a *Attempt) reduceShare(now time.Time) {
 	j, s := a.job, a.job.scheduler
-	share := s.link.computeShare(max(j.task.ByteCount, requestBytes)-j.verifiedBytes, a.server.predictRoundTrip()+a.load.Wait)
+	delay := max(a.server.predictRoundTrip()+a.load.Wait, a.slowStartTime)
+	share := s.link.computeShare(max(j.task.ByteCount, requestBytes)-j.verifiedBytes, delay)
 	s.releaseWindow(now, j, max(j.windowShare-share, 0))
+}
+
+// expireShare leaves the job only its share of the backlog once its bytes cannot arrive together with
+// those of a new job. The window thus paces requests, and a slow response delays no other. A job
+// that waits for stalled or overloaded servers keeps no share.
+func (j *Job) expireShare(now time.Time, step *Step) {
+	s := j.scheduler
+	isStalled := now.Sub(j.progressAt) >= maxIdleAdmission+2*s.link.predictQueueDelay() && !now.Before(s.starvedUntil)
+	isRefused := len(j.running) == 0 && now.Sub(s.overloadedAt) < overloadLifetime
+	excessBytes := j.windowShare - s.link.computeShare(j.countRemainingBytes(), never)
+	switch expiry := j.admittedAt.Add(nearRoundTrip); {
+	case isStalled || isRefused:
+		s.releaseWindow(now, j, j.windowShare)
+	case excessBytes <= requestBytes || !s.link.isMeasured:
+	case now.Before(expiry):
+		step.WakeAt = minTime(step.WakeAt, expiry)
+	default:
+		s.releaseWindow(now, j, excessBytes)
+	}
 }
 
 func (j *Job) isQueued() bool { return j.queueIndex >= 0 }

@@ -101,3 +101,52 @@ func TestWindowAdmitsMorePiecesFromADistantServer(t *testing.T) {
 		}
 	}
 }
+
+func TestSlowResponsesDoNotDelayLaterPiecesOnAFastLink(t *testing.T) {
+	for capacity, isStartExpected := range map[float64]bool{500e6: true, 1e6: false} {
+		f, mirrors := newFixture(), newMirrors("eu", 1)
+		f.AssumeRoundTrip("eu", testRoundTrip)
+		f.link.capacity, f.link.isMeasured = capacity, true
+		var jobs []*Job
+		for range f.link.computeWindow() / PieceSize {
+			job, _ := f.startJob(newPieceTask(PieceSize), mirrors)
+			jobs = append(jobs, job)
+		}
+		next, step := f.startJob(newPieceTask(PieceSize), mirrors)
+		f.advance(nearRoundTrip)
+		for _, job := range jobs {
+			job.Poll(f.now)
+		}
+		if actual := hasStart(next.Poll(f.now)); hasStart(step) || actual != isStartExpected {
+			t.Errorf("capacity=%g: started at once=%t and after a round trip=%t, expected false and %t", capacity, hasStart(step), actual, isStartExpected)
+		}
+	}
+}
+
+func TestRefusedJobsDoNotDelayTheRefusalOfLaterOnes(t *testing.T) {
+	f, mirrors := newFixture(), newMirrors("eu", 2)
+	f.AssumeRoundTrip("eu", testRoundTrip)
+	for index := range 100 {
+		job, step := f.startJob(newPieceTask(PieceSize), mirrors)
+		if job.isQueued() {
+			t.Fatalf("job %d waits behind refused ones", index)
+		}
+		for ; hasStart(step); step = job.Poll(f.now) {
+			f.refuse(step.Start[0], Header{Load: Load{Wait: 2 * time.Second}}, Busy)
+		}
+	}
+}
+
+func TestQueuesAtServersDoNotLowerTheReadersCapacity(t *testing.T) {
+	for serverWait, isLowerExpected := range map[time.Duration]bool{0: true, time.Second: false} {
+		f, sources := newFixture(), []*server{{}, {}}
+		f.link.addStreams(f.now, len(sources))
+		for index := range 100 {
+			f.advance(10 * time.Millisecond)
+			f.link.recordBytes(f.now, sources[index%2], 1000, serverWait)
+		}
+		if (f.link.capacity < assumedLinkCapacity) != isLowerExpected {
+			t.Errorf("serverWait=%v: capacity=%g, expected lower=%t", serverWait, f.link.capacity, isLowerExpected)
+		}
+	}
+}

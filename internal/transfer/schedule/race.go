@@ -35,15 +35,18 @@ func (j *Job) startRace(now time.Time, step *Step) {
 }
 
 // RecordConnection is called when a new connection is ready for the request. It reports whether
-// the request is still needed.
-func (a *Attempt) RecordConnection(now time.Time) bool {
+// the request is still needed. segmentBytes is the connection's maximum segment size, or 0 if it is unknown.
+func (a *Attempt) RecordConnection(now time.Time, segmentBytes int) bool {
 	if a.hasEnded || a.hasResponse() {
 		return !a.hasEnded
 	}
 	j, source := a.job, a.server
 	roundTrip := max(now.Sub(a.startedAt)/source.countSetupRoundTrips(), time.Microsecond)
 	a.sentAt, a.needsConnection, a.isRacing = now, false, false
-	source.idleCount = 0
+	if segmentBytes > 0 {
+		j.scheduler.initialWindowBytes = initialSegmentCount * int64(segmentBytes)
+	}
+	source.idle, a.windowBytes = nil, j.scheduler.initialWindowBytes
 	j.scheduler.distances.hasContact = true
 	if len(source.region.samples) == 0 {
 		source.region.roundTrip = roundTrip

@@ -85,6 +85,8 @@ type Scheduler struct {
 	searches   searchTable
 	spreads    spreadTable
 	statistics Statistics
+	// initialWindowBytes is the TCP window of the last new connection.
+	initialWindowBytes int64
 	// starvedUntil is the time before which no request counts as late, because this process is.
 	starvedUntil time.Time
 	// overloadedAt is when a job last found all its servers busy.
@@ -94,7 +96,7 @@ type Scheduler struct {
 // New returns a scheduler that knows no server.
 func New(config Config) *Scheduler {
 	return &Scheduler{
-		config: config, servers: map[string]*server{},
+		config: config, servers: map[string]*server{}, initialWindowBytes: smallestWindowBytes,
 		link: link{capacity: assumedLinkCapacity}, budget: budget{balance: initialBudgetBytes},
 	}
 }

@@ -2,7 +2,6 @@ package schedule
 
 import (
 	"math"
-	"strings"
 	"time"
 )
 
@@ -17,12 +16,10 @@ const (
 	// correctionLifetime is the time over which a measured rate gives way to the stated one.
 	correctionLifetime = time.Minute
 	correctionWeight   = 0.25
+	// maxDelayOfOthers lets the reported waits decide between saturated servers.
+	maxDelayOfOthers = 500 * time.Millisecond
 	// minRateSampleBytes is the smallest response that measures a rate.
 	minRateSampleBytes = 128 << 10
-	// The TCP window of a used and of a new connection, for predictions, and the smallest one, for deadlines.
-	usedWindowBytes     = 2 << 20
-	newWindowBytes      = 512 << 10
-	smallestWindowBytes = 14 << 10
 )
 
 // server is one entry of the health table.
@@ -35,8 +32,7 @@ type server struct {
 	roundTrip time.Duration
 	// lateAt is the time of the last header that took much longer.
 	lateAt time.Time
-	// idleCount estimates the open connections that carry no request.
-	idleCount int
+	idle   connectionSet
 	// pendingBytes have been requested and not received. receivedBytes only grows.
 	pendingBytes, receivedBytes int64
 	respondedAt                 time.Time
@@ -122,19 +118,6 @@ func (s *server) recordRate(now time.Time, rate float64, isLowerBound bool) {
 	}
 }
 
-// countSetupRoundTrips returns the round trips before a new connection can carry a request.
-func (s *server) countSetupRoundTrips() time.Duration {
-	if strings.HasPrefix(s.url, "https:") {
-		return 2
-	}
-	return 1
-}
-
-// predictSlowStart returns the time in which a window that doubles from initialBytes passes byteCount.
-func (s *server) predictSlowStart(byteCount, initialBytes int64) time.Duration {
-	return time.Duration(float64(s.predictRoundTrip()) * math.Log2(1+float64(byteCount)/float64(initialBytes)))
-}
-
 // predictTransferTime returns the time from the header of a new response to its last byte. Servers
 // send small responses first, so a reported wait applies in proportion to the size.
 func (s *server) predictTransferTime(now time.Time, byteCount int64) time.Duration {
@@ -145,4 +128,11 @@ func (s *server) predictTransferTime(now time.Time, byteCount int64) time.Durati
 		wait = max(wait, time.Duration(float64(reported)*min(1, float64(byteCount)/float64(s.loadBytes))))
 	}
 	return wait + computeTransferTime(byteCount, rate)
+}
+
+// predictDelayOfOthers returns the total time by which byteCount delays the server's other responses.
+// On a shared link with utilization u, that is u/(1-u) times their own transfer time.
+func (s *server) predictDelayOfOthers(now time.Time, byteCount int64) time.Duration {
+	freeRate := s.computeStatedRate(now)
+	return min(time.Duration(max(s.linkRate/freeRate-1, 0)*float64(computeTransferTime(byteCount, freeRate))), maxDelayOfOthers)
 }

@@ -24,9 +24,7 @@ const (
 	// copyCountHoldTime is how long a count stands against lower ones, since a new cache has seen few readers.
 	copyCountHoldTime = 10 * time.Second
 	copyCountLifetime = 10 * time.Minute
-	// maxRelayedBytes bounds the reads that go through a cache on speculation. A miss sends their bytes twice.
-	maxRelayedBytes = PieceSize / 2
-	maxSpreadCount  = 4096
+	maxSpreadCount    = 4096
 )
 
 // spreadTable holds the caches of each region, and the objects whose readers should use them.
@@ -103,18 +101,23 @@ func (s *Scheduler) SetCopyCount(now time.Time, id content.ID, copyCount int) {
 }
 
 // addCaches adds the caches of the job's piece to its candidates. They are the best-ranked that are not down.
+// Without a report it adds one, since most readers read a file once and a report would come too late for each of them.
 func (j *Job) addCaches(now time.Time) {
 	s := j.scheduler
 	region := s.Region()
 	caches := s.spreads.caches[region]
-	copyCount := min(j.findCopyCount(now, region), len(caches))
-	if copyCount <= j.copyCount {
+	j.copyCount = max(j.copyCount, min(j.findCopyCount(now), len(caches)))
+	cacheCount := j.copyCount
+	if region != "" {
+		cacheCount = max(cacheCount, 1)
+	}
+	if j.isLookup() || cacheCount <= j.cacheCount {
 		return
 	}
-	j.copyCount = copyCount
+	j.cacheCount = cacheCount
 	usableCount := 0
 	for cache := range RankCaches(caches, j.task.Object, j.task.PieceIndex) {
-		if usableCount == j.copyCount {
+		if usableCount == cacheCount {
 			return
 		}
 		if s.isBlocked(cache) {
@@ -133,20 +136,10 @@ func (j *Job) addCaches(now time.Time) {
 	}
 }
 
-// findCopyCount returns the reported count. Without one, a small read that would leave its region goes
-// through one cache. Most readers read a file once, so a report would come too late for each of them.
-func (j *Job) findCopyCount(now time.Time, region string) int {
+// findCopyCount returns the reported count, or 0.
+func (j *Job) findCopyCount(now time.Time) int {
 	if known := j.scheduler.spreads.objects[j.task.Object]; now.Sub(known.reportedAt) < copyCountLifetime {
 		return known.copyCount
 	}
-	if j.isLookup() || region == "" || j.task.Read.ByteCount > maxRelayedBytes {
-		return 0
-	}
-	for _, next := range j.candidates {
-		isUsable := !next.isExhausted && !next.isRunning && next.server.isHealthy(now)
-		if isUsable && next.tier <= verifiedTier && next.server.region.name == region {
-			return 0
-		}
-	}
-	return 1
+	return 0
 }

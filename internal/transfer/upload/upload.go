@@ -16,6 +16,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/backoff"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
@@ -202,7 +203,7 @@ func (c *collector) waitForStragglers(ctx context.Context, timeout <-chan time.T
 func (c *collector) collectQuorum(ctx context.Context, awaitedCount *int) error {
 	substitutionTimer := c.assignHolders(ctx)
 	var reassignment <-chan time.Time
-	for delay := firstReassignmentDelay; ; {
+	for reassignmentCount := 0; ; {
 		lackingIndex := slices.IndexFunc(c.states, func(state itemState) bool { return !c.rule.IsMetBy(state.signers) })
 		if lackingIndex < 0 {
 			return nil
@@ -217,7 +218,8 @@ func (c *collector) collectQuorum(ctx context.Context, awaitedCount *int) error 
 			}
 			c.record(next)
 			if (next.isStalled || next.err != nil) && reassignment == nil {
-				reassignment, delay = time.After(delay), min(2*delay, maxReassignmentDelay)
+				reassignment = time.After(backoff.ComputeDelay(firstReassignmentDelay, maxReassignmentDelay, reassignmentCount))
+				reassignmentCount++
 			}
 		case <-reassignment:
 			reassignment, substitutionTimer = nil, c.assignHolders(ctx)

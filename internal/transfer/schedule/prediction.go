@@ -1,0 +1,50 @@
+package schedule
+
+import "time"
+
+const (
+	// tieBreakShare is the random part of a prediction, so that readers do not all choose one server.
+	tieBreakShare = 0.1
+	// A reader's own time counts otherReadersDivisor times as much as that of other readers.
+	otherReadersDivisor = 2
+	// fetchWindowBytes is the assumed TCP window between a cache and a holder, which many readers share.
+	fetchWindowBytes = PieceSize / 2
+	// A cache is assumed to have half of the files up to maxRelayedBytes, since a wrong guess wastes few bytes.
+	maxRelayedBytes = PieceSize / 2
+)
+
+// predictFinishTime returns the time that target needs for the remaining bytes: set-up, round trip, any fetch, and transfer.
+func (j *Job) predictFinishTime(now time.Time, target *candidate) time.Duration {
+	s, source := j.scheduler, target.server
+	total := j.predictRequestTime(now, source, s.predictWindow(source))
+	isReportedCache := target.isCache && j.copyCount > 0
+	if target.isCache && !isReportedCache && !target.isListed {
+		total += j.predictFetchTime(now, source) + source.predictDelayOfOthers(now, j.countRemainingBytes())
+	}
+	// A connection to a reported cache serves later pieces too, and without it the reader would stay at the holder.
+	if len(source.idle) == 0 && !isReportedCache {
+		total += source.predictSetupTime()
+	}
+	return time.Duration(float64(total) * (1 + tieBreakShare*s.config.Random.Float64()))
+}
+
+// predictRequestTime returns the time that source needs for the remaining bytes over an open connection.
+func (j *Job) predictRequestTime(now time.Time, source *server, windowBytes int64) time.Duration {
+	byteCount := j.countRemainingBytes()
+	return source.predictRoundTrip() + source.predictTransferTime(now, byteCount) + source.predictSlowStart(byteCount, windowBytes)
+}
+
+// predictFetchTime returns the expected time in which cache gets the bytes from the best holder of
+// another region. A detour to a holder of its own region would only load a second link there.
+func (j *Job) predictFetchTime(now time.Time, cache *server) time.Duration {
+	fetchTime := maxUncheckedTime
+	for _, next := range j.candidates {
+		if holder := next.server; next.isListed && !next.isExhausted && holder.isHealthy(now) && holder.region != cache.region {
+			fetchTime = min(fetchTime, holder.predictSetupTime()+j.predictRequestTime(now, holder, fetchWindowBytes))
+		}
+	}
+	if j.task.Read.ByteCount <= maxRelayedBytes {
+		return fetchTime / 2
+	}
+	return fetchTime
+}
