@@ -80,7 +80,7 @@ type Client struct {
 	refresher  refresher
 	locator    locator
 	// readLookups limits the lookups with which reads begin.
-	readLookups lookupLimiter
+	readLookups *lookupLimiter
 	// falseClaims holds the time of each mirror's last false claim that a path had changed.
 	falseClaims sync.Map
 

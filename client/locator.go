@@ -22,7 +22,7 @@ const directoryRenewalTimeout = time.Second
 type locator struct {
 	client *Client
 	// lookups is not that of client, so that a read that has begun does not wait behind new ones.
-	lookups lookupLimiter
+	lookups *lookupLimiter
 
 	mutex     sync.Mutex
 	directory []download.Mirror

@@ -38,14 +38,14 @@ func TestColdReadOnASlowLinkDoesNotHedgeEachSegment(t *testing.T) {
 
 func TestBacklogOfColdReadsSendsABoundedNumberOfLookups(t *testing.T) {
 	t.Parallel()
-	const readCount, path = 8 * client.MaxReadLookupCount, "tree/000/file-00000"
+	const readCount, path = 4 * client.MaxReadLookupCount, "tree/000/file-00000"
 	mesh := apitest.Start(t, 1)
 	mesh.Publish(generateFiles("tree", 1000))
 	reader := openReader(t, mesh, client.Options{})
 	reader.DisableReadHedging()
 	warmUp(t, mesh, reader, "tree/009/file-00999")
 	setFaults(mesh.Servers, func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
-		if apitest.IsObjectRequest(request) || wakeup.Sleep(request.Context(), 200*time.Millisecond) == nil {
+		if apitest.IsObjectRequest(request) || wakeup.Sleep(request.Context(), 500*time.Millisecond) == nil {
 			honest.ServeHTTP(writer, request)
 		}
 	})
@@ -59,9 +59,9 @@ func TestBacklogOfColdReadsSendsABoundedNumberOfLookups(t *testing.T) {
 	if err := reads.Wait(); err != nil {
 		t.Fatal(err)
 	}
-	// The margin is for slots that time out on a busy machine.
-	if actual := mesh.QueryCount.Load(); actual > readCount*3/4 {
-		t.Errorf("queryCount=%d for readCount=%d, expected at most %d", actual, readCount, readCount*3/4)
+	// The margin is for the holder map, and for reads that ask for further mirrors on a busy machine.
+	if actual := mesh.QueryCount.Load(); actual > 2*client.MaxReadLookupCount {
+		t.Errorf("queryCount=%d for readCount=%d, expected at most %d", actual, readCount, 2*client.MaxReadLookupCount)
 	}
 }
 

@@ -146,4 +146,5 @@ At second 240 all clients are replaced by cold ones, just as the first partition
 | The sweeps made every server scan all shards every 2 s: 1.7 to 3 cores | The interval grows with the shards that have files, to 15 s. The checker sees the shards at risk that much later |
 | A cold client sent a lookup for every read until its pages arrived. The generators' CPU time rose from 7 to 11 cores | 128 lookups at a time |
 | That limit alone failed 2,671 reads at second 600 of a half-size run, where lookups waited for servers on the side that was behind | A slot times out after 0.4 s, and a first holder map that omits many seeds is merged with further ones |
+| That timeout removed the bound when every answer took over 0.4 s | It applies only once another read has been faster, and to 16 probe slots. The others time out after 2 s. No soak has run with this rule |
 | Every server ran 32 repair fetches, whatever the CPU pressure | 8, unless a shard depends on this server for its first new copy |
