@@ -8,29 +8,68 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 )
 
-// The bound on false failures follows from this: the mean over all times of a challenge is at most 1.
+// The bound on false failures follows from this: the mean over all times of the challenges is at most 1.
 func TestNoTestimonyIsExpectedToRaiseTheScore(t *testing.T) {
 	// With this period, the shortest delay limit is 1 ns, so the test can try every offset.
 	const period = periodsPerMaxDelay << (delayCount - 1) * time.Nanosecond
-	random := rand.New(rand.NewPCG(1, 0))
-	for range 200 {
-		testimonies := map[int]Testimony{}
-		for witness := range random.IntN(7) {
-			testimonies[witness] = Testimony{}
-			for range random.IntN(4) {
-				testimonies[witness][0] = append(testimonies[witness][0], time.Duration(random.Int64N(int64(2*period)))-period/2)
+	for _, challengeCount := range []int{1, 2} {
+		random := rand.New(rand.NewPCG(1, 0))
+		for range 200 {
+			testimonies := map[int]Testimony{}
+			for witness := range random.IntN(7) {
+				testimonies[witness] = Testimony{}
+				for index := range challengeCount {
+					for range random.IntN(4) {
+						testimonies[witness][index] = append(testimonies[witness][index], time.Duration(random.Int64N(int64(2*period)))-period/2)
+					}
+				}
+			}
+			challenges := make([]TrialChallenge, challengeCount)
+			for index := range challenges {
+				challenges[index] = TrialChallenge{Holders: random.Perm(6)[:1+random.IntN(6)], IsSuspect: random.IntN(2) == 0}
+			}
+			if actual := computeMeanRatio(NewWitnessTrial(random, challenges, period), testimonies); actual > 1+1e-9 {
+				t.Fatalf("challengeCount=%d testimonies=%v: meanRatio=%v, expected at most 1", challengeCount, testimonies, actual)
 			}
 		}
-		trial := NewWitnessTrial(random, []TrialChallenge{{Holders: random.Perm(6)[:1+random.IntN(6)], IsSuspect: random.IntN(2) == 0}}, period)
-		offsetCount, total := period-trial.ComputeMaxDelay(), 0.0
-		for trial.Challenges[0].Offset = range offsetCount {
-			ratio, _ := trial.Score(testimonies)
-			total += ratio
-		}
-		if actual := total / float64(offsetCount); actual > 1+1e-9 {
-			t.Fatalf("testimonies=%v: meanRatio=%v, expected at most 1", testimonies, actual)
-		}
 	}
+}
+
+// computeMeanRatio returns the mean of Score over every combination of offsets.
+func computeMeanRatio(trial *WitnessTrial, testimonies map[int]Testimony) float64 {
+	shares := make([]map[time.Duration]float64, len(trial.Challenges))
+	for index := range shares {
+		shares[index] = groupOffsets(trial, index, testimonies)
+	}
+	var computeMean func(index int) float64
+	computeMean = func(index int) (mean float64) {
+		if index == len(shares) {
+			mean, _ = trial.Score(testimonies)
+			return mean
+		}
+		for offset, share := range shares[index] {
+			trial.Challenges[index].Offset = offset
+			mean += share * computeMean(index+1)
+		}
+		return mean
+	}
+	return computeMean(0)
+}
+
+// groupOffsets returns offsets of challenge index, and the share of all offsets that each represents. Two challenges
+// have a million combinations, so in such a trial one offset represents all that have the same coincidences.
+func groupOffsets(trial *WitnessTrial, index int, testimonies map[int]Testimony) map[time.Duration]float64 {
+	shares, representatives := map[time.Duration]float64{}, map[[delayCount]float64]time.Duration{}
+	offsetCount := trial.Period - trial.ComputeMaxDelay()
+	for offset := range offsetCount {
+		trial.Challenges[index].Offset = offset
+		_, coincidences := trial.computeCoincidences(index, testimonies)
+		if _, isKnown := representatives[coincidences]; !isKnown || len(trial.Challenges) == 1 {
+			representatives[coincidences] = offset
+		}
+		shares[representatives[coincidences]] += 1 / float64(offsetCount)
+	}
+	return shares
 }
 
 func TestFetchAfterAnUnprovenChallengeIsNoCoincidence(t *testing.T) {
