@@ -35,8 +35,8 @@ func (e *RetiredError) Error() string {
 // Unwrap returns [ErrRetired].
 func (e *RetiredError) Unwrap() error { return ErrRetired }
 
-// RetryAfter returns the time after which the busy mirrors that caused err expect to have room,
-// or 0 if err has another cause.
+// RetryAfter returns the time after which the busy or capped mirrors that caused err expect to have room,
+// or 0 if err has another cause, such as mirrors that are starting.
 func RetryAfter(err error) time.Duration {
 	if failed, ok := errors.AsType[*download.Error](err); ok {
 		return failed.RetryAfter()

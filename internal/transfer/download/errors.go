@@ -66,11 +66,11 @@ func (e *Error) formatSubject() string {
 	return fmt.Sprintf("read %s: ", e.ID)
 }
 
-// RetryAfter returns the shortest time after which a busy mirror expects to have room, or 0 if none was busy.
+// RetryAfter returns the shortest time after which a busy or capped mirror expects to have room, or 0 if there was none.
 func (e *Error) RetryAfter() (delay time.Duration) {
 	for _, failure := range e.Failures {
 		refusal, ok := errors.AsType[*StatusError](failure.Err)
-		if ok && refusal.retryAfter > 0 && (delay == 0 || refusal.retryAfter < delay) {
+		if ok && refusal.isBusyOrCapped() && (delay == 0 || refusal.retryAfter < delay) {
 			delay = refusal.retryAfter
 		}
 	}
@@ -143,7 +143,7 @@ func (e *StatusError) Error() string {
 	if e.Text != "" {
 		text += fmt.Sprintf(": %q", e.Text)
 	}
-	if e.retryAfter > 0 {
+	if e.isBusyOrCapped() {
 		text += fmt.Sprintf(", retry after %v", e.retryAfter)
 	}
 	return text
@@ -152,6 +152,11 @@ func (e *StatusError) Error() string {
 // Is reports whether target is ErrRetired and the status is 410.
 func (e *StatusError) Is(target error) bool {
 	return target == ErrRetired && e.Status == http.StatusGone
+}
+
+func (e *StatusError) isBusyOrCapped() bool {
+	outcome := e.classify()
+	return outcome == schedule.Busy || outcome == schedule.Capped
 }
 
 func (e *StatusError) classify() schedule.Outcome {
