@@ -72,7 +72,10 @@ func (r *record) countVerdicts(buffer []*auditorSlot, now time.Time, policy *mem
 		operators = append(operators, s.operator)
 		if outcome == attestation.OutcomePass {
 			result.passes = append(result.passes, s)
-		} else if failureCounts[outcome]++; failureCounts[outcome] > failureCounts[result.failure] {
+			return
+		}
+		failureCounts[outcome]++
+		if failureCounts[outcome] > failureCounts[result.failure] {
 			result.failure = outcome
 		}
 	}

@@ -291,9 +291,9 @@ func (s *Service) listVerdicts(now time.Time) []attestation.Verdict {
 		}
 		if d.outcome == attestation.OutcomePass {
 			verdict.AgeMillis, verdict.Epoch, verdict.Claim = uint32(age.Milliseconds()), d.passed.epoch, d.passed.digest
-		} else if verdict.Samples = slices.Concat(d.listed, d.violations.ListUnprovenFiles(d.outcome)); !d.isOnline || len(verdict.Samples) > sampleBudget {
+		} else if samples := slices.Concat(d.listed, d.violations.ListUnprovenFiles(d.outcome)); d.isOnline && len(samples) <= sampleBudget {
 			// An offline server's samples are left out: they would double the gossip of an idle mesh.
-			verdict.Samples = nil
+			verdict.Samples = samples
 		}
 		sampleBudget -= len(verdict.Samples)
 		verdicts = append(verdicts, verdict)

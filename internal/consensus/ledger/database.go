@@ -134,9 +134,13 @@ func (d *database) getAll(prefix string, hashes []signing.Hash, parse func(index
 		for _, index := range order {
 			var value []byte
 			key = append(key[:len(prefix)], hashes[index][:]...)
-			if !iterator.SeekPrefixGE(key) {
+			isFound := iterator.SeekPrefixGE(key)
+			if isFound {
+				value, err = iterator.ValueAndErr()
+			} else {
 				err = iterator.Error()
-			} else if value, err = iterator.ValueAndErr(); err == nil {
+			}
+			if isFound && err == nil {
 				err = parse(index, value)
 			}
 			if err != nil {

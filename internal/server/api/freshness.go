@@ -74,7 +74,8 @@ func (h *Handler) refreshForQuery(ctx context.Context, query protocol.Query) err
 	if err := h.waitForImport(ctx, epoch); err != nil {
 		return err
 	}
-	if found = h.findMiss(query); found != nil && !found.isRetired && !isConfirmed {
+	found = h.findMiss(query)
+	if found != nil && !found.isRetired && !isConfirmed {
 		return newStatusError(http.StatusServiceUnavailable, "this server reaches too few voters to know of epochs after %d", found.epoch)
 	}
 	return nil

@@ -95,7 +95,10 @@ func Run(ctx context.Context, configFile string, options Options) (err error) {
 	var hooks node.Options
 	if options.Kind == "" {
 		hooks = c.installImpairments()
-	} else if hooks, err = c.installKind(); err != nil {
+	} else {
+		hooks, err = c.installKind()
+	}
+	if err != nil {
 		return err
 	}
 	if len(c.publicWrappers) > 0 {
