@@ -471,6 +471,6 @@ The share counts the recorder's reads, not the load's bytes, so it does not prov
 Older records have no demand and no time to retry, so the verdict on run 9102 stands until it is repeated.
 
 At 5a44b4d, `client.RetryAfter` is positive if any mirror answered with `Retry-After`, also a starting one, although it promises 0 for other causes than load.
-This was read, not reproduced. The rule inherits it for library reads and for plain reads through a non-holder.
+The rule inherited that for library reads and for plain reads through a non-holder. It is [fixed](test-review.md#fifth-review).
 
 A comparison of the documents with the rules gave [the list of promises without one](../docs/development/checking.md#what-has-no-rule). P1 to P6 each have a rule.

@@ -111,3 +111,23 @@ The verdicts are model-labelled. They come from the diffs; the original failures
 | e4973c4, 9f4cfce, eaf7132, bba0d1e | Refactoring | No assertion is looser. The library's walkthrough is stricter: it builds as another module |
 | 0a57633: `TestBacklogOfColdReadsSendsABoundedNumberOfLookups` | No. The product changed: a lookup's slot is freed after 400 ms | **Weaker.** The limit rose from 256 lookups for 512 reads to 768 for 1,024. The server's delay fell from 500 to 200 ms, below that timeout, so the bound on slow lookups has no test |
 | 2e39c83 to 4210e9b: the outsourcing tests | They follow the new design | Stricter: detection in 15 minutes, not 45, and new tests for restarts and partitions. No limit is looser. **Narrower** in one test: the mean ratio of at most 1 is enumerated for one challenge, not two, so it no longer covers how `Score` combines challenges |
+
+## Fifth review
+
+A model that wrote neither commit read 5d77124 and 98bc54b. The verdicts are model-labelled, and come from the diffs.
+
+| Change | Verdict |
+|---|---|
+| 5d77124: refusals in a burst | The old rule was wrong: it counted the refusals that the design requires above the links' capacity. The new one is identical outside such a burst and the 10 s after it. Inside, timeouts, truncated bodies and final reads are judged as before |
+| The same: cause of a refusal | **Too lenient**: a starting holder's `Retry-After` counted as load. Fixed in `download.Error`, in both `RetryAfter` and the text that the recorder matches |
+| The same: gaps that remain | The refused share has no bound in the 10 s after a burst. One busy mirror excuses a read whose other mirrors failed otherwise. A library read is also excused by a 429 with at most 60 s to retry |
+| 98bc54b: `pacing`, `download`, `choice_test.go`, `lateness_test.go` | As strict: new signatures and added tests |
+| 98bc54b: the `schedule` fixture starts connections at the largest window | No assertion changed, but **narrower**: the older tests of choice no longer run with the product's initial window. Two new tests use it |
+| 98bc54b: product code | No clear fault. Servers now ignore `bulk=1`, so the large reads of a reader that sends it no longer yield |
+
+Both findings of the fourth review are closed:
+
+| Test | Restored |
+|---|---|
+| `TestBacklogOfColdReadsSendsABoundedNumberOfLookups` | As in 3a8ba66. It **failed**. A slot's timeout now [depends on a faster read](soak.md), and has its own test |
+| `TestNoTestimonyIsExpectedToRaiseTheScore` | Enumerates one challenge and two. For two, offsets with equal coincidences are scored once and weighted. It passes with `Score` unchanged |
