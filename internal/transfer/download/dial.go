@@ -14,6 +14,8 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/net/proxy"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/tcpsocket"
 )
 
 // endpoint is a parsed mirror URL and the way to reach it.
@@ -87,7 +89,12 @@ func (f dialFunc) Dial(network, address string) (net.Conn, error) {
 func (p *connectionPool) dial(ctx context.Context, target *endpoint) (*connection, error) {
 	ctx, cancel := context.WithTimeout(ctx, p.stallTimeout)
 	defer cancel()
-	direct := target.limitPending(p.dialer)
+	segmentBytes := 0
+	direct := target.limitPending(func(ctx context.Context, network, address string) (net.Conn, error) {
+		socket, err := p.dialer(ctx, network, address)
+		segmentBytes = tcpsocket.ReadSegmentSize(socket) // The result of limitPending hides the socket's type.
+		return socket, err
+	})
 	var dialer proxy.ContextDialer = direct
 	firstHop := target.url
 	if target.proxy != nil && isSOCKS(target.proxy) {
@@ -103,7 +110,7 @@ func (p *connectionPool) dial(ctx context.Context, target *endpoint) (*connectio
 	if err != nil {
 		return nil, err
 	}
-	c := &connection{socket: socket, stream: socket, endpoint: target, stallTimeout: p.stallTimeout}
+	c := &connection{socket: socket, stream: socket, endpoint: target, stallTimeout: p.stallTimeout, segmentBytes: segmentBytes}
 	openConnectionCount.Add(1)
 	stopWatching := context.AfterFunc(ctx, c.close)
 	err = p.secure(c, firstHop)

@@ -12,7 +12,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/tcpsocket"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 )
 
@@ -61,7 +60,7 @@ func (p *connectionPool) get(ctx context.Context, baseURL string, query outgoing
 	if err != nil {
 		return err
 	}
-	if onConnection != nil && !onConnection(tcpsocket.ReadSegmentSize(fresh.socket)) {
+	if onConnection != nil && !onConnection(fresh.segmentBytes) {
 		p.putIdle(fresh)
 		return errNotNeeded
 	}
@@ -100,6 +99,8 @@ type connection struct {
 	hasUsedGrace       bool
 	// readLimit bounds the bytes that may still be read for the current response.
 	readLimit int64
+	// segmentBytes is the maximum segment size, or 0 if it is unknown.
+	segmentBytes int
 	// maxResponseBytes is its longest response, to which its TCP window has grown.
 	maxResponseBytes int64
 	idleSince        time.Time

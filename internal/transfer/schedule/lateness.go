@@ -40,7 +40,7 @@ func (a *Attempt) assess(now time.Time, outlook *forecast, wakeAt *time.Time) {
 	}
 	switch {
 	case !a.isSilent(now, deadline):
-		outlook.hedgeBytes = max(outlook.hedgeBytes, a.computeHedgeCost(now))
+		outlook.hedgeBytes = max(outlook.hedgeBytes, a.computeHedgeCost())
 	case !a.hasResponse():
 		outlook.silentCount++
 		if !a.server.respondedAt.After(a.sentAt) {
@@ -50,17 +50,11 @@ func (a *Attempt) assess(now time.Time, outlook *forecast, wakeAt *time.Time) {
 }
 
 // computeHedgeCost returns the bytes that a request beside this one may waste.
-func (a *Attempt) computeHedgeCost(now time.Time) int64 {
+func (a *Attempt) computeHedgeCost() int64 {
 	if a.job.isLookup() {
 		return requestBytes + min(a.receivedBytes, maxBytesInTransit) // A second answer starts at its first byte.
 	}
-	// The longer a server at a known distance has sent nothing at all, the less likely it is to send these bytes.
-	probability := 1.0
-	if !a.server.respondedAt.After(a.sentAt) && a.server.region.roundTrip > 0 {
-		lateness := max(now.Sub(a.sentAt).Seconds()/a.computeResponseDeadline().Sub(a.sentAt).Seconds(), 1)
-		probability /= lateness * lateness
-	}
-	return requestBytes + int64(probability*float64(min(a.pendingBytes, maxBytesInTransit)))
+	return requestBytes + min(a.pendingBytes, maxBytesInTransit)
 }
 
 // isSilent reports whether an attempt that missed its deadline will probably send next to nothing.

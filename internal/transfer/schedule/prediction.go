@@ -16,15 +16,18 @@ const (
 // predictFinishTime returns the time that target needs for the remaining bytes: set-up, round trip, any fetch, and transfer.
 func (j *Job) predictFinishTime(now time.Time, target *candidate) time.Duration {
 	s, source := j.scheduler, target.server
-	total := j.predictRequestTime(now, source, s.predictWindow(source))
-	isReportedCache := target.isCache && j.copyCount > 0
-	if target.isCache && !isReportedCache && !target.isListed {
+	var total time.Duration
+	windowBytes := s.predictWindow(source)
+	if target.isCache && j.copyCount > 0 {
+		// A connection to a reported cache serves later pieces too, and its cost would keep the reader at the holder.
+		windowBytes = max(windowBytes, fetchWindowBytes)
+	} else if len(source.idle) == 0 {
+		total = source.predictSetupTime()
+	}
+	if target.isCache && j.copyCount == 0 && !target.isListed {
 		total += j.predictFetchTime(now, source) + source.predictDelayOfOthers(now, j.countRemainingBytes())
 	}
-	// A connection to a reported cache serves later pieces too, and without it the reader would stay at the holder.
-	if len(source.idle) == 0 && !isReportedCache {
-		total += source.predictSetupTime()
-	}
+	total += j.predictRequestTime(now, source, windowBytes)
 	return time.Duration(float64(total) * (1 + tieBreakShare*s.config.Random.Float64()))
 }
 

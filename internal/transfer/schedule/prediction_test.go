@@ -59,13 +59,3 @@ func TestPieceAvoidsABusyLinkThatIsOnlySlightlyFaster(t *testing.T) {
 		t.Errorf("the piece went to linkMbit=%d, expected the idle 500", actual)
 	}
 }
-
-func TestLowBudgetDelaysAHedgeOnlyByAFewRoundTripsOfSilence(t *testing.T) {
-	f := newFixture()
-	f.AssumeRoundTrip("eu", testRoundTrip)
-	f.budget.balance = maxBytesInTransit / 8
-	job, _ := f.startJob(newPieceTask(PieceSize), newMirrors("eu", 2))
-	if actual := f.pollUntil(job, hasStart); actual < 5*testRoundTrip || actual > 15*testRoundTrip {
-		t.Errorf("the hedge started after %v, expected 5 to 15 round trips", actual)
-	}
-}

@@ -13,6 +13,9 @@ const (
 	// A waiting job is refused once it has less than minRemainingTime, and less than it has waited,
 	// until its deadline. It would be cancelled in progress, and the backlog would never end.
 	minRemainingTime = 2 * time.Second
+	// expiredShareDivisor windows of bytes from near servers may be outstanding. More could congest a
+	// shared link whose capacity the reader overestimates.
+	expiredShareDivisor = 3
 	// maxIdleAdmission is how long a job that receives nothing keeps its share of the window.
 	maxIdleAdmission = 500 * time.Millisecond
 )
@@ -66,14 +69,14 @@ func (a *Attempt) reduceShare(now time.Time) {
 	s.releaseWindow(now, j, max(j.windowShare-share, 0))
 }
 
-// expireShare leaves the job only its share of the backlog once its bytes cannot arrive together with
-// those of a new job. The window thus paces requests, and a slow response delays no other. A job
+// expireShare leaves the job only a part of its share once its bytes cannot arrive together with
+// those of a new job. The window thus paces requests, and one slow response delays no other. A job
 // that waits for stalled or overloaded servers keeps no share.
 func (j *Job) expireShare(now time.Time, step *Step) {
 	s := j.scheduler
 	isStalled := now.Sub(j.progressAt) >= maxIdleAdmission+2*s.link.predictQueueDelay() && !now.Before(s.starvedUntil)
 	isRefused := len(j.running) == 0 && now.Sub(s.overloadedAt) < overloadLifetime
-	excessBytes := j.windowShare - s.link.computeShare(j.countRemainingBytes(), never)
+	excessBytes := j.windowShare - s.link.computeShare(j.countRemainingBytes(), expiredShareDivisor*nearRoundTrip)
 	switch expiry := j.admittedAt.Add(nearRoundTrip); {
 	case isStalled || isRefused:
 		s.releaseWindow(now, j, j.windowShare)
