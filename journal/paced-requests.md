@@ -57,3 +57,10 @@ Readers requested a dozen pieces at once, up to 128 MiB in all, and used the det
 | 137% of the links: completed; p99 up to 256 KiB | 40 to 51%; 27,188 | 74 to 81%; 391 |
 | The fastest tenth lost: worst 10 s, failures | 1,197, 1 | 1,352, 0 |
 | `eu` cut off for 110 s | Not run | 31; 328, no failed read, 24 GB repaired |
+
+## After it
+
+[docs/development/performance.md](../docs/development/performance.md) has 91df6af in namespaces. On seed 12 the fix took the p99 from about 400 to 342 ms, and the bytes sent from 1.08 to 1.054.
+
+Its first run at an MTU of 1,500, directly after a run of all tests, failed 37% of the reads at 5% of the links. Handshakes inside a region rose from 43 to 600 ms, more than the links' buffers hold,
+so the emulation itself lagged. Servers then answered "link is busy" on idle links. That fits the capacity estimate taking a slow path for a slow link, and is not confirmed. Both runs are reported.

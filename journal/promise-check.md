@@ -474,3 +474,13 @@ At 5a44b4d, `client.RetryAfter` is positive if any mirror answered with `Retry-A
 The rule inherited that for library reads and for plain reads through a non-holder. It is [fixed](test-review.md#fifth-review).
 
 A comparison of the documents with the rules gave [the list of promises without one](../docs/development/checking.md#what-has-no-rule). P1 to P6 each have a rule.
+
+## The check of 91df6af
+
+The checker and its rules are independent of the product's author, who started these runs. No rule was violated. None exercised P4 or "repairs finish", and no soak ran.
+
+| Run | Faults | Answers checked |
+|---|---|---|
+| 24 separate servers grown from `init`, seed 9201, a tenth of the rate, 90 ms between two sites, no link limits | `eu` cut off for 35 s; power loss of every server for 20 s | 3,175 |
+| The same mesh, seed 9202 | The founder's disk emptied, 10% offline, 3 cheats. Evidence reached every server in 1.03 s | 3,347 |
+| 60 servers in namespaces, seed 12 | 137% of the links for 30 s | 1,559 |

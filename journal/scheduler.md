@@ -95,3 +95,42 @@ reads to the kernel's read-ahead, which starts small. `POSIX_FADV_WILLNEED` now 
 At an MTU of 1,500 over HTTPS and 5% of the links, the warm p99 was 2,033 ms and the peer's 949 ms. It fell from 2,257 to 1,230 ms over the 30 s, for all readers together.
 The 50 Mbit/s servers used 18% of their links and up to 68%, and the 500 Mbit/s ones 3%. A guess, not tested: rates measured during slow start make fast servers look slow.
 Nothing was tried. It is the largest gap on a real network.
+
+## Figures before paced requests
+
+a335216 on 150 servers, seeds 7201 to 7203, 90 s: warm 43; 626, 42; 545 and 49; 638, one-shot 96; 741, 102; 702 and 113; 775, plain 149; 1,356, 153; 1,672 and 172; 1,400. None failed.
+
+### Other loads and events
+
+One run each, of 30 to 110 s, on 150 servers with the same faults.
+
+| Case | Warm | Note |
+|---|---|---|
+| Uniform popularity | 55; 626 | |
+| Ranges of 1 MiB | 63; 470 | |
+| Every reader one-shot | One-shot 159; 1,755 | Some machines had no idle CPU |
+| 1.5 times the rate, or 70% of the live links | 113; 4,185 | **87.2%** on time, against 99.9% |
+| A crowd on a new 64 MiB file | **113; 4,155** | **4** other reads failed, and none of the crowd's. Its p99 from 15 s on is **19.6 s**, against 5 s |
+| The fastest tenth is paused | **328; 7,003** | **110** failed. The demand is then 74% of the live links |
+| The servers of `asia` are paused | 63; 1,171 | None failed after the pause |
+| `eu` is cut off for 65 s | 47; 1,030 over the run | 523 of 550,000 failed, unreachable files included. Repair copied 48 GB. The p99 was still **1.4 s** 20 s after the heal |
+| Every server is killed for 20 s | | The p99 is steady **35 s** after the restart, against 30 s |
+
+Plan for a demand of at most half of the live links' capacity.
+
+### 60 servers
+
+One run each, on 77 machines.
+
+| Case | Warm | Note |
+|---|---|---|
+| 2,000 files, grown from `init`, with faults and the founder's disk replaced | 30; 344 | None failed. The caches hold much of so small an archive |
+| The same files without faults, at 137% of the links for 60 s | | **63 to 71%** of the capacity completes, against 85%. Many reads wait **over 20 s** before they fail. The p99 is still **12 s** 20 s later. No server became unverified, no repair started and no save failed |
+| 150 disk operations a second, for 25 s from empty page caches, without faults | 60; 2,669 | None failed. The p99 of the last 5 s is 891 ms. Readers do not predict a disk's queue |
+
+At an MTU of 1,500 over HTTPS, the median is half the peer's, but **the p99 is worse than the peer's**. This is the first 30 s of a new mesh, with faults, at a tenth of the rate.
+
+| | Warm | One-shot | Plain |
+|---|---|---|---|
+| mirrormesh | 112; 2,033 | 186; 1,876 | 169; 1,222 |
+| The peer | 212; 949 | 412; 1,163 | 416; 1,191 |
