@@ -13,9 +13,6 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
-// maxChainPartCount bounds the chain of a save certificate or an archive file to about 256 MiB.
-const maxChainPartCount = 64
-
 // fetchMembership returns the membership of the checkpoint or of a later epoch.
 func (c *Client) fetchMembership(ctx context.Context) (*membership.Membership, error) {
 	if !c.isConfirmed() {
@@ -38,43 +35,44 @@ func (c *Client) fetchMembership(ctx context.Context) (*membership.Membership, e
 func (c *Client) fetchChain(ctx context.Context, base certificate.Checkpoint) (certificate.Chain, error) {
 	known := c.checkpoint()
 	return askServers(ctx, c, func(ctx context.Context, target *server) (certificate.Chain, error) {
-		chain, err := c.fetchChainParts(ctx, target, base.Header.Epoch)
+		// From base, every signature is checked, also of an epoch that c has already verified.
+		verified, err := c.fetchChainParts(ctx, target, base)
 		if err != nil {
-			return chain, err
+			return certificate.Chain{}, err
 		}
-		if epoch := chain.Latest.Header.Epoch; epoch < known.Header.Epoch {
-			return chain, fmt.Errorf("epoch=%d is before the known epoch=%d", epoch, known.Header.Epoch)
+		if epoch := verified.Checkpoint.Header.Epoch; epoch < known.Header.Epoch {
+			return certificate.Chain{}, fmt.Errorf("epoch=%d is before the known epoch=%d", epoch, known.Header.Epoch)
 		}
-		// Advance from base checks every signature, also of an epoch that c has already verified.
-		next, err := base.Advance(c.archiveID, chain)
-		if err != nil {
-			return chain, fmt.Errorf("%w: %w", ErrVerification, err)
-		}
-		c.epochs.adopt(next)
-		return chain, nil
+		c.epochs.adopt(verified.Checkpoint)
+		return verified.Chain, nil
 	})
 }
 
-// fetchChainParts returns the unverified chain of target from afterEpoch. A part that ends at a
-// transition may be partial, so the next one is requested.
-func (c *Client) fetchChainParts(ctx context.Context, target *server, afterEpoch uint64) (chain certificate.Chain, err error) {
-	for range maxChainPartCount {
+// fetchChainParts returns the chain of target from base. A part that ends at a transition may be
+// partial, so the next one is requested once it is verified.
+func (c *Client) fetchChainParts(ctx context.Context, target *server, base certificate.Checkpoint) (certificate.VerifiedChain, error) {
+	verified := base.StartChain()
+	for range certificate.MaxChainPartCount {
+		afterEpoch := verified.Checkpoint.Header.Epoch
 		route := protocol.ChainRoute + "?after=" + strconv.FormatUint(afterEpoch, 10)
 		data, err := c.callTarget(ctx, target, http.MethodGet, route, nil, 2*certificate.MaxChainPartBytes)
 		if err != nil {
-			return chain, err
+			return verified, err
 		}
-		part, err := signing.Decode[certificate.Chain](data)
+		received, err := signing.Decode[certificate.Chain](data)
 		if err != nil {
-			return chain, err
+			return verified, err
 		}
-		chain = certificate.Chain{Transitions: append(chain.Transitions, part.Transitions...), Latest: part.Latest}
-		if part.Latest.Header.Epoch <= afterEpoch || !part.Latest.Header.ChangesVoters() {
-			return chain, nil
+		part, err := verified.Checkpoint.VerifyChain(c.archiveID, received)
+		if err != nil {
+			return verified, fmt.Errorf("%w: %w", ErrVerification, err)
 		}
-		afterEpoch = part.Latest.Header.Epoch
+		verified.AppendPart(part)
+		if header := part.Checkpoint.Header; header.Epoch == afterEpoch || !header.ChangesVoters() {
+			return verified, nil
+		}
 	}
-	return chain, fmt.Errorf("the chain exceeds partCount=%d", maxChainPartCount)
+	return verified, fmt.Errorf("the chain exceeds partCount=%d", certificate.MaxChainPartCount)
 }
 
 // pathProof is the result of lookups under one certified header.

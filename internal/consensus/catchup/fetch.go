@@ -30,8 +30,9 @@ const (
 	maxPageTimeout   = 2 * time.Minute
 	// maxPageSourceCount is the number of peers that an import tries for one batch before it fails.
 	maxPageSourceCount = 8
-	// maxTransitionCount bounds a chain that arrives in parts.
+	// maxTransitionCount bounds the transitions of a chain that arrives in parts, and maxChainBytes their size.
 	maxTransitionCount = 1 << 15
+	maxChainBytes      = certificate.MaxChainPartCount * certificate.MaxChainPartBytes
 
 	maxCertificateFetchCount = 4
 	certificatePeerCount     = 6
@@ -101,30 +102,33 @@ func (s *Service) importSnapshot(ctx context.Context, state *ledger.State, peer 
 // fetchSnapshot returns a verified chain from base, an epoch of the ledger at state, to a later epoch,
 // with that epoch's membership. While the ledger is behind the anchor, the chain must extend the anchor.
 func (s *Service) fetchSnapshot(ctx context.Context, state *ledger.State, base certificate.Checkpoint, peer signing.PublicKey) (snapshotResponse, error) {
-	var transitions []certificate.Transition
-	for checkpoint := base; ; {
-		afterEpoch := checkpoint.Header.Epoch
+	verified, byteCount := base.StartChain(), 0
+	for range certificate.MaxChainPartCount {
+		afterEpoch := verified.Checkpoint.Header.Epoch
 		callCtx, cancel := context.WithTimeout(ctx, callTimeout)
 		response, err := callPeer[snapshotResponse](callCtx, s, peer, snapshotMethod, snapshotRequest{afterEpoch, state.Header.MembershipRoot})
 		cancel()
 		if err != nil {
 			return snapshotResponse{}, err
 		}
-		s.verifyAnswer(func() { checkpoint, err = s.ledger.AdvanceCheckpoint(checkpoint, response.Chain) })
+		var part certificate.VerifiedChain
+		s.verifyAnswer(func() { part, err = s.ledger.VerifyChain(verified.Checkpoint, response.Chain) })
 		if err != nil {
 			return snapshotResponse{}, fmt.Errorf("%w: %w", errNoProof, err)
 		}
+		verified.AppendPart(part)
+		checkpoint := verified.Checkpoint
 		if checkpoint.Header.Epoch == base.Header.Epoch || (response.IsPartial && checkpoint.Header.Epoch == afterEpoch) {
 			return snapshotResponse{}, fmt.Errorf("%w after epoch=%d", errNoProof, afterEpoch)
 		}
-		transitions = append(transitions, response.Chain.Transitions...)
 		if response.IsPartial {
-			if len(transitions) > maxTransitionCount {
-				return snapshotResponse{}, fmt.Errorf("transitionCount=%d exceeds the limit of %d", len(transitions), maxTransitionCount)
+			byteCount += len(signing.Encode(part.Chain))
+			if count := len(verified.Chain.Transitions); count > maxTransitionCount || byteCount > maxChainBytes {
+				return snapshotResponse{}, fmt.Errorf("transitionCount=%d or byteCount=%d exceeds the limit of %d or %d", count, byteCount, maxTransitionCount, maxChainBytes)
 			}
 			continue
 		}
-		response.Chain.Transitions = transitions
+		response.Chain = verified.Chain
 		if response.Members == nil {
 			response.Members = state.Members
 		}
@@ -135,8 +139,9 @@ func (s *Service) fetchSnapshot(ctx context.Context, state *ledger.State, base c
 			s.verifyAnswer(func() { _, err = anchor.Advance(s.ledger.ArchiveID(), response.Chain) })
 			return response, err
 		}
-		return response, s.checkBranch(base, checkpoint, response.Chain)
+		return response, s.checkBranch(verified)
 	}
+	return snapshotResponse{}, fmt.Errorf("the chain exceeds partCount=%d", certificate.MaxChainPartCount)
 }
 
 // pageFetcher fetches the pages of one import. It stays with a peer until that peer fails.

@@ -52,27 +52,28 @@ func detectObsoleteLedger(state *ledger.State, self signing.PublicKey, first cer
 	return nil
 }
 
-// checkBranch stops the service if chain, which was verified from base and leads to proven, shows
-// that the ledger is obsolete.
-func (s *Service) checkBranch(base, proven certificate.Checkpoint, chain certificate.Chain) error {
-	first := chain.Latest
-	for _, transition := range chain.Transitions {
-		// Checkpoint.Advance verifies no transition outside this range.
-		if epoch := transition.Certificate.Header.Epoch; base.Header.Epoch < epoch && epoch < proven.Header.Epoch {
-			first = transition.Certificate
-			break
-		}
+// checkBranch stops the service if verified, a chain from an epoch of the ledger, shows that the ledger is obsolete.
+func (s *Service) checkBranch(verified certificate.VerifiedChain) error {
+	// The ledger may have changed its voters, and changed them back, since the base was read or in
+	// epochs that an import omitted. The certified membership has the last such epoch.
+	state, lastChangeEpoch := s.ledger.Current(), uint64(0)
+	for _, operator := range state.Members.Operators {
+		lastChangeEpoch = max(lastChangeEpoch, operator.VoterEpoch)
 	}
-	// The ledger may have changed its voters, and changed them back, since base was read.
-	state := s.ledger.Current()
-	lastChange, err := s.ledger.FindLastVoterChange(state)
-	if err != nil || first.Header.Epoch <= lastChange.Header.Epoch {
-		return err
+	first, transitions := verified.Chain.Latest, verified.Chain.Transitions
+	isLater := func(transition certificate.Transition) bool {
+		return transition.Certificate.Header.Epoch > lastChangeEpoch
 	}
-	err = detectObsoleteLedger(state, s.self, first)
+	if index := slices.IndexFunc(transitions, isLater); index >= 0 {
+		first = transitions[index].Certificate
+	}
+	if first.Header.Epoch <= lastChangeEpoch {
+		return nil
+	}
+	err := detectObsoleteLedger(state, s.self, first)
 	if err != nil {
 		select {
-		case s.obsolete <- obsoleteLedger{proven, err}:
+		case s.obsolete <- obsoleteLedger{verified.Checkpoint, err}:
 		default:
 		}
 	}

@@ -36,9 +36,12 @@ func (l *Ledger) Import(ctx context.Context, chain certificate.Chain, members *m
 	if target.Epoch <= base.Header.Epoch {
 		return nil
 	}
-	verified, err := l.verifyChain(base.Checkpoint(), chain)
+	verified, err := l.VerifyChain(base.Checkpoint(), chain)
 	if err == nil && members.Root() != target.MembershipRoot {
 		err = fmt.Errorf("the membership has root=%s, expected %s", members.Root(), target.MembershipRoot)
+	}
+	if err == nil {
+		err = checkTransitionsComplete(verified.Chain, base.Header.Epoch, members)
 	}
 	download := &pageDownload{ledger: l, base: base.Tree, fetch: fetch}
 	if err == nil {
@@ -53,49 +56,32 @@ func (l *Ledger) Import(ctx context.Context, chain certificate.Chain, members *m
 	return nil
 }
 
-// verifiedAdvance is a result of [Ledger.AdvanceCheckpoint], with the hash of its arguments.
+// verifiedAdvance is a result of [Ledger.VerifyChain], with the hash of its arguments.
 type verifiedAdvance struct {
 	argumentsHash signing.Hash
-	result        certificate.Checkpoint
+	result        certificate.VerifiedChain
 }
 
-// AdvanceCheckpoint is [certificate.Checkpoint.Advance], and remembers its last success, so that
-// [Ledger.Import] does not verify again a chain that its caller has just verified.
-func (l *Ledger) AdvanceCheckpoint(checkpoint certificate.Checkpoint, chain certificate.Chain) (certificate.Checkpoint, error) {
+// VerifyChain is [certificate.Checkpoint.VerifyChain], and remembers its last success, so that
+// [Ledger.Import] does not verify again a chain that its caller has just verified. The result is shared.
+func (l *Ledger) VerifyChain(checkpoint certificate.Checkpoint, chain certificate.Chain) (certificate.VerifiedChain, error) {
 	argumentsHash := signing.HashValue("advance/1", []any{checkpoint, chain})
 	if last := l.lastAdvance.Load(); last != nil && last.argumentsHash == argumentsHash {
 		return last.result, nil
 	}
-	result, err := checkpoint.Advance(l.archiveID, chain)
+	result, err := checkpoint.VerifyChain(l.archiveID, chain)
 	if err == nil {
 		l.lastAdvance.Store(&verifiedAdvance{argumentsHash, result})
 	}
 	return result, err
 }
 
-// verifyChain returns the certificates of chain whose signatures it verified, in ascending order.
-// [certificate.Checkpoint.Advance] skips the others, so they must not be stored.
-func (l *Ledger) verifyChain(checkpoint certificate.Checkpoint, chain certificate.Chain) ([]certificate.Transition, error) {
-	final, err := l.AdvanceCheckpoint(checkpoint, chain)
-	if err != nil {
-		return nil, err
-	}
-	var verified []certificate.Transition
-	epoch := checkpoint.Header.Epoch
-	for _, transition := range chain.Transitions {
-		if next := transition.Certificate.Header.Epoch; epoch < next && next < final.Header.Epoch {
-			verified, epoch = append(verified, transition), next
-		}
-	}
-	return append(verified, certificate.Transition{Certificate: chain.Latest, NextVoters: final.Voters}), nil
-}
-
-// install makes the last of verified current. Every page of its manifest is stored. stagedKeys are
+// install makes the last epoch of verified current. Every page of its manifest is stored. stagedKeys are
 // garbage lists of pages that belong to that manifest.
-func (l *Ledger) install(ctx context.Context, verified []certificate.Transition, members *membership.Membership, stagedKeys [][]byte) error {
+func (l *Ledger) install(ctx context.Context, verified certificate.VerifiedChain, members *membership.Membership, stagedKeys [][]byte) error {
 	l.writeMutex.Lock()
 	defer l.writeMutex.Unlock()
-	state, latest := l.Current(), verified[len(verified)-1].Certificate
+	state, latest := l.Current(), verified.Chain.Latest
 	if latest.Header.Epoch <= state.Header.Epoch {
 		return nil // Commits overtook the download.
 	}
@@ -116,9 +102,10 @@ func (l *Ledger) install(ctx context.Context, verified []certificate.Transition,
 	update, isIncremental := l.newIndexUpdate(state.Header, latest.Header), len(changed) <= maxChangedCount
 	// Everything but the index is harmless without the new head, so a rebuild can follow separately.
 	err = l.database.write(pebble.Sync, func(writes batch) error {
-		for _, transition := range verified {
+		for _, transition := range verified.Chain.Transitions {
 			writeCertificate(writes, transition)
 		}
+		writeCertificate(writes, certificate.Transition{Certificate: latest, NextVoters: verified.Checkpoint.Voters})
 		if err := l.pruneCertificates(writes, state.Header.Epoch, latest.Header.Epoch); err != nil {
 			return err
 		}

@@ -87,13 +87,15 @@ func (d document) verify() (File, error) {
 		return File{}, fmt.Errorf("archive_id=%s does not match the genesis, whose hash is %s", d.ArchiveID, file.ArchiveID)
 	}
 	if len(d.Checkpoint) > 0 {
-		file.Chain, err = signing.Decode[certificate.Chain](d.Checkpoint)
+		var verified certificate.VerifiedChain
+		chain, err := signing.Decode[certificate.Chain](d.Checkpoint)
 		if err == nil {
-			file.Checkpoint, err = file.Checkpoint.Advance(file.ArchiveID, file.Chain)
+			verified, err = file.Checkpoint.VerifyChain(file.ArchiveID, chain)
 		}
 		if err != nil {
 			return File{}, fmt.Errorf("checkpoint: %w", err)
 		}
+		file.Chain, file.Checkpoint = verified.Chain, verified.Checkpoint
 	}
 	if len(d.Servers) > maxURLCount {
 		return File{}, fmt.Errorf("serverCount=%d exceeds %d", len(d.Servers), maxURLCount)

@@ -1,0 +1,112 @@
+package catchup
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger/ledgertest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+)
+
+// answerSnapshots makes a server answer successive snapshot requests with parts, and then repeat the last.
+func answerSnapshots(parts ...snapshotResponse) tamperer {
+	var requestCount atomic.Int64
+	return func(_ context.Context, method string, response []byte) ([]byte, error) {
+		if method != snapshotMethod {
+			return response, nil
+		}
+		return signing.Encode(parts[min(int(requestCount.Add(1)), len(parts))-1]), nil
+	}
+}
+
+func TestUnsignedTransitionDoesNotMakeTheLedgerObsolete(t *testing.T) {
+	t.Parallel()
+	mesh, source := newMesh(t), ledgertest.Open(t, archive)
+	earlier, later := source.Advance().Certificate, source.Advance().Certificate
+	forged := certificate.Certificate{Header: earlier.Header}
+	forged.Header.NextVoterSetHash[0]++
+	peer := joinServer(t, mesh, 1, source, answerSnapshots(
+		snapshotResponse{Chain: certificate.Chain{Transitions: []certificate.Transition{{Certificate: forged}}, Latest: earlier}, IsPartial: true},
+		snapshotResponse{Chain: certificate.Chain{Latest: later}},
+	))
+	s := joinServer(t, mesh, 0, source, nil)
+	snapshot, err := s.fetchSnapshot(t.Context(), source.Current(), certificate.GenesisCheckpoint(archive.Genesis), peer.self)
+	if err != nil || len(s.obsolete) > 0 || len(snapshot.Chain.Transitions) > 0 {
+		t.Errorf("fetchSnapshot = %v with transitionCount=%d obsoleteCount=%d, expected nil, 0 and 0", err, len(snapshot.Chain.Transitions), len(s.obsolete))
+	}
+}
+
+func TestUnverifiedCommitsOfTheLastPartAreDropped(t *testing.T) {
+	t.Parallel()
+	threeVoters := membershiptest.New(3, 3)
+	mesh, source := newMesh(t), ledgertest.Open(t, threeVoters)
+	source.Advance()
+	latest := source.Advance().Certificate
+	forged := certificate.Certificate{Header: latest.Header, Commits: certificate.Quorum{Signatures: []certificate.VoteSignature{{VoterIndex: 99}}}}
+	peer := joinServer(t, mesh, 1, source, answerSnapshots(
+		snapshotResponse{Chain: certificate.Chain{Latest: latest}, IsPartial: true},
+		snapshotResponse{Chain: certificate.Chain{Latest: forged}},
+	))
+	s := joinServer(t, mesh, 0, ledgertest.Open(t, threeVoters), nil)
+	s.self = threeVoters.AdminKey.Public() // A key that has signed no epoch.
+	state := s.ledger.Current()
+	snapshot, err := s.fetchSnapshot(t.Context(), state, state.Checkpoint(), peer.self)
+	if err != nil || snapshot.Chain.Latest.Verify(threeVoters.ID, state.Voters) != nil {
+		t.Errorf("fetchSnapshot = %+v, %v, expected the verified certificate", snapshot.Chain.Latest.Commits, err)
+	}
+}
+
+func TestChainWithoutAChangeOfVotersAndItsReversalIsNotImported(t *testing.T) {
+	t.Parallel()
+	mesh, source := newMesh(t), ledgertest.Open(t, archive)
+	source.Advance()
+	replaceVoter(source, 3)
+	operator := archive.Genesis.Members.Operators[3]
+	claim := membership.NewVoteClaim(archive.ID, archive.FindServerKey(operator.Voter), operator.Name, source.Current().Header.Epoch)
+	source.Advance(changeset.Change{Membership: &claim})
+	state := source.Advance()
+	peer := joinServer(t, mesh, 1, source, answerSnapshots(snapshotResponse{Chain: certificate.Chain{Latest: state.Certificate}, Members: state.Members}))
+	s := joinServer(t, mesh, 0, ledgertest.Open(t, archive), nil)
+	if err := s.importSnapshot(t.Context(), s.ledger.Current(), peer.self); err == nil || s.getEpoch() != 0 {
+		t.Fatalf("importSnapshot = %v at epoch=%d, expected an error at epoch 0", err, s.getEpoch())
+	}
+	if err := s.importSnapshot(t.Context(), s.ledger.Current(), joinServer(t, mesh, 2, source, nil).self); err != nil {
+		t.Fatalf("importSnapshot of the complete chain = %v", err)
+	}
+}
+
+// The membership does not prove that an operator without a vote has had one, so such a chain is imported.
+func TestOmittedChangeOfVotersIsNoFork(t *testing.T) {
+	t.Parallel()
+	mesh, source, imported := newMesh(t), ledgertest.Open(t, archive), ledgertest.Open(t, archive)
+	operator := archive.Genesis.Members.Operators[3]
+	setVoting := func(isVoting bool) {
+		change := membership.SignedChange{Change: membership.Change{
+			Kind: membership.SetVoting, LastValidEpoch: 100, Operator: operator.Name,
+			Revision: source.Current().Members.Operators[3].Revision, NonVoting: !isVoting,
+		}}.Endorse(archive.ID, archive.AdminKey).Endorse(archive.ID, archive.OperatorKeys[3])
+		source.Advance(changeset.Change{Membership: &change})
+	}
+	source.Followers = []*ledger.Ledger{imported.Ledger}
+	setVoting(false)
+	source.Followers = nil
+	setVoting(true)
+	replaceVoter(source, 3)
+	setVoting(false)
+	state := source.Advance()
+	omitting := joinServer(t, mesh, 1, source, answerSnapshots(snapshotResponse{Chain: certificate.Chain{Latest: state.Certificate}, Members: state.Members}))
+	s := joinServer(t, mesh, 3, imported, nil)
+	if err := s.importSnapshot(t.Context(), imported.Current(), omitting.self); err != nil {
+		t.Fatal(err)
+	}
+	s.ComparePeer(t.Context(), joinServer(t, mesh, 2, source, nil).self)
+	if len(s.obsolete) > 0 {
+		t.Errorf("the ledger is reported as obsolete: %v", (<-s.obsolete).err)
+	}
+}
