@@ -20,6 +20,9 @@ import (
 // Never is the deadline of a machine that waits for nothing.
 const Never = time.Duration(math.MaxInt64)
 
+// distrustTimeoutCount is the duration of [Machine.Distrust], in multiples of [Config.RoundTimeout].
+const distrustTimeoutCount = 8
+
 // Machine is one server's part in the protocol, whether or not it votes. Every method takes
 // now from one monotonic clock. It is not safe for concurrent use.
 type Machine struct {
@@ -66,7 +69,8 @@ type epochState struct {
 	nextFetchAt      map[int]time.Duration
 	nextLargeFetchAt time.Duration
 	votes            voteLog
-	distrusted       []signing.PublicKey
+	// distrustedUntil holds, by peer, the time before which its messages are ignored.
+	distrustedUntil map[signing.PublicKey]time.Duration
 }
 
 // New returns a machine that resumes from loaded, which is the zero value for an empty disk.
@@ -143,11 +147,13 @@ func (m *Machine) Wake(now time.Duration) Effects {
 // Deadline returns the time of the next Tick, or [Never].
 func (m *Machine) Deadline() time.Duration { return m.deadline }
 
-// Distrust ignores peer for the rest of the epoch. It bounds the cost of invalid signatures.
+// Distrust ignores peer for distrustTimeoutCount round timeouts, or until the next epoch. It bounds
+// the cost of invalid signatures. It expires so that distrust of an honest peer cannot stop an epoch.
 func (m *Machine) Distrust(peer signing.PublicKey) {
-	if !slices.Contains(m.distrusted, peer) {
-		m.distrusted = append(m.distrusted, peer)
+	if m.distrustedUntil == nil {
+		m.distrustedUntil = map[signing.PublicKey]time.Duration{}
 	}
+	m.distrustedUntil[peer] = m.now + distrustTimeoutCount*m.config.RoundTimeout
 }
 
 // finishStep applies every rule whose condition holds, and returns the effects of the step.

@@ -142,9 +142,13 @@ func (m *Machine) relayProposal(message *Message) {
 			receivers = append(receivers, m.voters[index])
 		}
 	}
-	relayed := *message
-	relayed.RelayTo = nil
-	m.send(&relayed, receivers...)
+	// A receiver blames the sender for an invalid field, so the copy has only fields that this voter has
+	// verified. An invalid change set costs its sender one round, which is the proposer's own.
+	accepted := m.round.proposal
+	m.send(&Message{
+		Kind: KindProposal, Entry: m.round.entry, Vote: &accepted.vote, Header: &accepted.header,
+		ChangeSet: message.ChangeSet, ChangeSetBytes: message.ChangeSetBytes,
+	}, receivers...)
 	m.round.relayed, m.round.relayedCheckAt = message, m.now+1
 }
 

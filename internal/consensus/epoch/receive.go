@@ -8,7 +8,7 @@ import (
 )
 
 func (m *Machine) receive(from signing.PublicKey, message *Message) error {
-	if from == m.config.Key || slices.Contains(m.distrusted, from) {
+	if from == m.config.Key || m.now < m.distrustedUntil[from] {
 		return nil
 	}
 	var err error

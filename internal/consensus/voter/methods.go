@@ -76,7 +76,7 @@ func (s *Service) handleMessage(ctx context.Context, from signing.PublicKey, req
 		effects, err := s.machine.Receive(s.getElapsed(), from, message)
 		if err != nil {
 			s.metrics.invalidMessages.Inc()
-			s.config.Logger.Warn("ignoring a peer for this epoch", "peer", from, "error", err)
+			s.config.Logger.Warn("ignoring a peer that sent an invalid message", "peer", from, "error", err)
 		}
 		s.perform(effects)
 	})

@@ -19,6 +19,8 @@ type adversary struct {
 	cooperationRate float64
 	// doubleVoteRate is the probability that it sends a conflicting or an invalid vote as well.
 	doubleVoteRate float64
+	// corruptionRate is the probability that it corrupts a message, in a corruption schedule.
+	corruptionRate float64
 	// isExcludable is set if evidence against it is certified. Otherwise it stays for the whole schedule.
 	isExcludable bool
 
@@ -43,6 +45,9 @@ func newAdversary(w *world) *adversary {
 	}
 	for _, operatorIndex := range w.random.Perm(w.scenario.operatorCount)[:w.scenario.byzantineCount] {
 		a.operators |= 1 << operatorIndex
+	}
+	if w.scenario.hasCorruption {
+		a.corruptionRate = chooseOption(w.random, 0.1, 0.5, 1)
 	}
 	return a
 }
@@ -78,7 +83,7 @@ func (a *adversary) send(fromIndex, toIndex int, message *epoch.Message) {
 	message.Epoch = a.epoch
 	indexes, voters := a.world.archive.serverIndexes, a.getVoters()
 	if to := indexes[voters[toIndex]]; !a.ownsServer(to) {
-		a.world.send(indexes[voters[fromIndex]], to, message)
+		a.transmit(indexes[voters[fromIndex]], to, message)
 	}
 }
 
@@ -94,9 +99,9 @@ func (a *adversary) reveal(fromIndex int, message *epoch.Message, withheldName s
 		switch to := w.archive.serverIndexes[voter]; {
 		case a.ownsServer(to):
 		case !isWithheld || w.drawChance(0.4):
-			w.send(from, to, message)
+			a.transmit(from, to, message)
 		case w.drawChance(0.4):
-			w.runAfter(w.drawDuration(4*roundTimeout), func() { w.send(from, to, message) })
+			w.runAfter(w.drawDuration(4*roundTimeout), func() { a.transmit(from, to, message) })
 		}
 	}
 }
@@ -117,6 +122,9 @@ func (a *adversary) observe(message *epoch.Message) {
 	}
 	if message.Kind == epoch.KindProposal && len(message.ChangeSet) > 0 {
 		a.proposals = append(a.proposals, knownProposal{*message.Header, message.Vote.Vote.HeaderHash, message.ChangeSet})
+	}
+	if a.world.scenario.hasCorruption {
+		a.replayCorrupted(message)
 	}
 }
 

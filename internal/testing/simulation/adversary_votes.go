@@ -18,7 +18,7 @@ func (a *adversary) receive(from, to int, message *epoch.Message) {
 		if message.Epoch == a.epoch {
 			answer.Lock = a.drawLock(message.Round + 1)
 		}
-		w.send(to, from, answer)
+		a.transmit(to, from, answer)
 	}
 	if message.Epoch != a.epoch {
 		return

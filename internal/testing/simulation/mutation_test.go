@@ -35,6 +35,7 @@ var mutations = []mutation{
 	{"lock not saved", "consensus/epoch/machine.go", "	if state.Lock != nil {", "	if false {", randomEpochTest, Agreement},
 	{"one vote per server", "format/membership/membership.go", "d.voters = append(d.voters, operator.Voter)", "for _, server := range d.activeServers[index] { d.voters = append(d.voters, m.Servers[server].Key) }", randomEpochTest, OperatorQuorum},
 	{"repeated signers count", "format/certificate/vote.go", "share.VoterIndex <= q.Signatures[position-1].VoterIndex", "share.VoterIndex < q.Signatures[position-1].VoterIndex", randomEpochTest, OperatorQuorum},
+	{"unverified lock relayed", "consensus/epoch/proposal.go", "Entry: m.round.entry, Vote: &accepted.vote,", "Entry: m.round.entry, Lock: message.Lock, Vote: &accepted.vote,", "TestCorruptionSchedulesAreSafeAndLive", NoFalseAccusation},
 	{"roots not recomputed", "format/changeset/apply.go", "	if header != result.Header {", "	if result.Header = header; false {", randomEpochTest, Durability},
 	{"no verification before signing", "format/challenge/response.go", "private.FindInvalidProof(); err != nil {", "private.FindInvalidProof(); false {", randomStorageTest, NoSelfEvidence},
 	{"no emergency repair", "storage/repair/planner.go", "p.checkEmergency(v, window); mustRepair {", "p.checkEmergency(v, window); mustRepair && false {", randomStorageTest, RepairDeadline},

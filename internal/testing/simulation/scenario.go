@@ -30,6 +30,8 @@ type scenario struct {
 	hasLargeChangeSets bool
 	// hasWrongSuspicion makes each process suspect live voters for the whole schedule.
 	hasWrongSuspicion bool
+	// hasCorruption makes the Byzantine operators change random fields of their messages.
+	hasCorruption bool
 }
 
 func drawScenario(seed uint64) scenario {

@@ -70,7 +70,11 @@ func NewSimulator(memo *Memo) *Simulator { return &Simulator{Counters: Counters{
 
 // RunEpochSchedule runs the schedule of seed, and returns a *[Violation] or nil.
 func (s *Simulator) RunEpochSchedule(seed uint64) error {
-	w := s.newWorld(seed, drawScenario(seed))
+	return s.runEpochScenario(seed, drawScenario(seed))
+}
+
+func (s *Simulator) runEpochScenario(seed uint64, scenario scenario) error {
+	w := s.newWorld(seed, scenario)
 	w.runGossip()
 	w.injectFaults()
 	w.runUntil(w.scenario.faultDuration, nil)

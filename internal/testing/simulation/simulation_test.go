@@ -7,12 +7,15 @@ import (
 	"errors"
 	"maps"
 	"os"
+	"reflect"
 	"runtime"
 	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/epoch"
 )
 
 func getEnvironmentNumber(t *testing.T, name string, fallback uint64) uint64 {
@@ -91,6 +94,16 @@ func TestEpochSchedulesAreSafeAndLive(t *testing.T) {
 		"one-way partition", "clock jump", "empty disk", "old disk", "ledger discarded", "second copy of a key",
 		"file saved", "vote claimed", "operator admitted", "operator removed", "server excluded",
 		"split vote", "saved file omitted", "lock hidden", "certificate withheld", "forged certificate refused", "invalid signature")
+}
+
+func TestCorruptionSchedulesAreSafeAndLive(t *testing.T) {
+	var expectedCounters []string
+	for kind := epoch.KindProposal; kind <= epoch.KindWitness; kind++ {
+		for _, field := range reflect.VisibleFields(reflect.TypeFor[epoch.Message]()) {
+			expectedCounters = append(expectedCounters, formatCorruptionCounter(kind, field.Name))
+		}
+	}
+	runSchedules(t, 1000, (*Simulator).RunCorruptionSchedule, expectedCounters...)
 }
 
 func TestGrowthSchedulesAreSafeAndLive(t *testing.T) {

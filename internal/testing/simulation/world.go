@@ -196,7 +196,7 @@ func (w *world) buildProposal(parent block, serverIndex int, unixMilli int64, al
 }
 
 func (w *world) verifyProposal(parent block, header certificate.Header, changeSet []byte) (*archiveState, error) {
-	if header.ParentHash != parent.hash {
+	if header.ParentHash != parent.hash || changeSet[0] == malformedChangeSetByte {
 		return nil, errInvalidProposal
 	}
 	return w.archive.verify(parent.state, header, decodeChanges(changeSet))
