@@ -1,20 +1,24 @@
 """Starts ``mirrormesh bridge``, which downloads and verifies, and keeps connections to it.
 
-Each Python process has one bridge for each archive. The bridge exits when its standard input
+Each Python process has one bridge for each archive file. The bridge exits when its standard input
 closes, so no other process may hold that pipe.
+
+An interrupt inside Popen.poll or Popen.wait can leave a lock held, so no request calls them.
 """
 
-import atexit
+import hashlib
 import hmac
 import json
 import os
+import secrets
 import socket
 import subprocess
 import sys
 import threading
 import weakref
 from collections.abc import Mapping
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
+from pathlib import Path
 
 from mirrormesh._command import BINARY_PATH
 from mirrormesh._response import Response, receive_bytes
@@ -22,14 +26,27 @@ from mirrormesh.errors import ArchiveError, UnavailableError
 
 MAX_IDLE_CONNECTION_COUNT = 64
 MAX_REQUEST_BYTES = 64 << 10
+EXIT_TIMEOUT_SECONDS = 10
 
 _connections: weakref.WeakSet[socket.socket] = weakref.WeakSet()
 
 
-class Bridge:
-    """One child process. Its methods are thread-safe."""
+def _stop_process(process: "subprocess.Popen[bytes]", connections: list[socket.socket], parent_pid: int) -> None:
+    for descriptor in (process.stdin, process.stdout, *connections):
+        if descriptor is not None:
+            descriptor.close()
+    if os.getpid() != parent_pid:
+        process.returncode = 0  # A forked process is not the bridge's parent.
+    with suppress(subprocess.TimeoutExpired):
+        process.wait(EXIT_TIMEOUT_SECONDS)
 
-    def __init__(self, flags: tuple[str, ...]) -> None:
+
+class Bridge:
+    """One child process, which ends when nothing refers to this object. Its methods are thread-safe."""
+
+    def __init__(self, flags: tuple[str, ...], archive_digest: bytes = b"") -> None:
+        self.archive_digest = archive_digest
+        self.is_usable = True
         # In its own process group, the child survives a Ctrl-C that only interrupts a statement.
         self.process = subprocess.Popen(
             [BINARY_PATH, "bridge", *flags],
@@ -41,6 +58,8 @@ class Bridge:
             creationflags=getattr(subprocess, "CREATE_NO_WINDOW", 0),
         )
         self._idle_connections: list[socket.socket] = []
+        self._finalizer = weakref.finalize(self, _stop_process, self.process, self._idle_connections, os.getpid())
+        _started_bridges.add(self)
         assert self.process.stdout is not None
         line = self.process.stdout.readline()
         if not line.startswith(b"{"):
@@ -49,8 +68,9 @@ class Bridge:
         self.endpoint = json.loads(line)
 
     def send_request(self, request: Mapping[str, object]) -> Response:
-        """Send request on an idle or new connection."""
-        line = json.dumps(request, ensure_ascii=False).encode() + b"\n"
+        """Send request on an idle or new connection, and wait until its response begins."""
+        request_id = secrets.randbits(63)
+        line = json.dumps({**request, "id": request_id}, ensure_ascii=False).encode() + b"\n"
         if len(line) > MAX_REQUEST_BYTES:
             raise ValueError(f"the path is too long: request_bytes={len(line)} exceeds limit={MAX_REQUEST_BYTES}")
         with ExitStack() as on_failure:
@@ -60,15 +80,15 @@ class Bridge:
                 connection = on_failure.enter_context(socket.socket())
                 self._connect_socket(connection)
             connection.sendall(line)
+            if not connection.recv(1, socket.MSG_PEEK):
+                raise UnavailableError("the mirrormesh process closed the connection")
             on_failure.pop_all()
-        return Response(connection, self._release_connection)
+        return Response(connection, request_id, self._release_connection)
 
     def close(self) -> None:
         """Close this process's pipes and idle connections to the bridge, and wait for it to exit."""
-        for descriptor in (self.process.stdin, self.process.stdout, *self._idle_connections):
-            if descriptor is not None:
-                descriptor.close()
-        self.process.wait()  # Returns at once in a forked process, which is not the bridge's parent.
+        self.is_usable = False
+        self._finalizer()
 
     def _connect_socket(self, connection: socket.socket) -> None:
         _connections.add(connection)
@@ -86,40 +106,65 @@ class Bridge:
             connection.close()
 
 
+_started_bridges: weakref.WeakSet[Bridge] = weakref.WeakSet()
 _bridges: dict[tuple[str, ...], Bridge] = {}
 _bridges_lock = threading.Lock()
 
 
-def get_bridge(flags: tuple[str, ...]) -> Bridge:
-    """Return the running bridge that has these command line flags, starting one if necessary."""
-    with _bridges_lock:
-        if flags in _bridges and _bridges[flags].process.poll() is not None:
-            _bridges.pop(flags).close()
-        if flags not in _bridges:
-            _bridges[flags] = Bridge(flags)
-        return _bridges[flags]
-
-
-def send_request(flags: tuple[str, ...], **request: object) -> Response:
-    """Send request to the bridge that has flags. The caller closes the response."""
+def _hash_archive_file(flags: tuple[str, ...]) -> bytes:
+    paths = [flag.removeprefix("--archive=") for flag in flags if flag.startswith("--archive=")]
     try:
-        return get_bridge(flags).send_request(request)
+        return b"".join(hashlib.sha256(Path(path).read_bytes()).digest() for path in paths)
     except OSError as error:
-        raise UnavailableError(f"contact the mirrormesh process: {error}") from error
+        raise ArchiveError(f"read the archive file: {error}") from error
 
 
-@atexit.register
-def _close_bridges() -> None:
-    while _bridges:
-        _, bridge = _bridges.popitem()
-        bridge.close()
+def get_bridge(flags: tuple[str, ...]) -> Bridge:
+    """Return a bridge that has these command line flags and has read the archive file's current content."""
+    with _bridges_lock:
+        while True:  # The second iteration detects a change of the file during the start.
+            digest, bridge = _hash_archive_file(flags), _bridges.get(flags)
+            if bridge is not None and bridge.is_usable and bridge.archive_digest == digest:
+                return bridge
+            try:
+                _bridges[flags] = Bridge(flags, digest)
+            except OSError as error:
+                raise UnavailableError(f"start the mirrormesh process: {error}") from error
+
+
+class Session:
+    """Sends requests for one archive, and replaces its bridge after a failure or a fork."""
+
+    def __init__(self, flags: tuple[str, ...], archive_id: str | None) -> None:
+        """The default archive_id is that of the archive file. Otherwise the first request reads the file."""
+        self._flags = flags
+        self._bridge: Bridge | None = None
+        self.archive_id: str = archive_id or self._get_bridge().endpoint["archive_id"]
+
+    def send_request(self, **request: object) -> Response:
+        """The caller closes the response."""
+        for _ in range(2):
+            bridge = self._get_bridge()
+            try:
+                return bridge.send_request({**request, "archive_id": self.archive_id})
+            except (OSError, UnavailableError) as error:
+                bridge.is_usable = False
+                failure = error
+        raise UnavailableError(f"contact the mirrormesh process: {failure}") from failure
+
+    def _get_bridge(self) -> Bridge:
+        bridge = self._bridge
+        if bridge is None or not bridge.is_usable:
+            bridge = self._bridge = get_bridge(self._flags)
+        return bridge
 
 
 def _reset_after_fork() -> None:
     _bridges_lock.release()
     for connection in _connections:
         connection.close()  # Reading it would take bytes from the parent's response.
-    _close_bridges()
+    for bridge in list(_started_bridges):
+        bridge.close()
 
 
 if sys.platform != "win32":

@@ -1,7 +1,8 @@
 """The seekable file object of the file system."""
 
 from collections.abc import Callable
-from functools import cached_property
+from contextlib import suppress
+from dataclasses import dataclass
 from typing import Any, cast
 
 from fsspec.spec import AbstractBufferedFile
@@ -16,17 +17,33 @@ READ_AHEAD_FACTOR = 16
 MAX_WHOLE_FILE_BYTES = 256 << 10
 
 
+@dataclass
+class _Download:
+    """A sequence of adjacent reads. One thread at a time owns it."""
+
+    start_offset: int
+    next_offset: int
+    response: Response | None = None
+
+    def cancel(self) -> None:
+        if self.response is not None:
+            self.response.close()
+
+
 class ArchiveFile(AbstractBufferedFile):
-    """One version of a file. Sequential reads share a download that runs ahead of them."""
+    """One version of a file. Sequential reads share a download that runs ahead of them.
+
+    fsspec's prefetching caches call _fetch_range from their own threads.
+    """
 
     DEFAULT_BLOCK_SIZE = 64 << 10
 
     def __init__(self, request_range: Callable[[int, int], Response], *args: Any, **kwargs: Any) -> None:
         """request_range(offset, length) starts a download. The other arguments are fsspec's."""
         self._request_range = request_range
-        self._response: Response | None = None
-        self._sequence_start = 0
-        self._next_offset = 0
+        # list.pop is atomic and transfers ownership. A lock could stay held after a fork or an interrupt.
+        self._idle_downloads: list[_Download] = []
+        self._content: bytes | None = None
         super().__init__(*args, **kwargs)
 
     def read(self, length: int | None = -1) -> bytes:
@@ -40,35 +57,43 @@ class ArchiveFile(AbstractBufferedFile):
 
     def close(self) -> None:
         """Close the file and cancel its download."""
-        self._cancel_download()
         super().close()
+        self._cancel_downloads(kept_count=0)
 
-    def _cancel_download(self) -> None:
-        if self._response is not None:
-            self._response.close()
+    def _cancel_downloads(self, kept_count: int) -> None:
+        with suppress(IndexError):
+            while len(self._idle_downloads) > kept_count:
+                self._idle_downloads.pop(0).cancel()
 
-    @cached_property
-    def _content(self) -> bytes:
-        return self._download_range(0, self.size)
+    def _take_download(self, offset: int) -> _Download:
+        with suppress(IndexError):
+            download = self._idle_downloads.pop()
+            if download.next_offset == offset:
+                return download
+            download.cancel()
+        return _Download(offset, offset)
 
     def _fetch_range(self, start: int, end: int) -> bytes:
-        return self._content[start:end] if self.size <= MAX_WHOLE_FILE_BYTES else self._download_range(start, end)
+        if self.size > MAX_WHOLE_FILE_BYTES:
+            return self._download_range(start, end)
+        if self._content is None:
+            self._content = self._download_range(0, self.size)
+        return self._content[start:end]
 
     def _download_range(self, start: int, end: int) -> bytes:
-        if start != self._next_offset:
-            self._cancel_download()
-            self._sequence_start = self._next_offset = start
-        parts = []
+        download, parts = self._take_download(start), []
         try:
-            while (length := min(end, self.size) - self._next_offset) > 0:
-                if self._response is None or not self._response.has_data():
-                    read_ahead_bytes = READ_AHEAD_FACTOR * (self._next_offset - self._sequence_start)
-                    self._response = self._request_range(self._next_offset, max(length, read_ahead_bytes))
-                parts.append(self._response.read_bytes(length))
+            while (length := min(end, self.size) - download.next_offset) > 0:
+                if download.response is None or not download.response.has_data():
+                    read_ahead_bytes = READ_AHEAD_FACTOR * (download.next_offset - download.start_offset)
+                    download.response = self._request_range(download.next_offset, max(length, read_ahead_bytes))
+                parts.append(download.response.read_bytes(length))
                 if not parts[-1]:
                     raise ArchiveError(f"path={self.path!r} ends before size={self.size}")
-                self._next_offset += len(parts[-1])
+                download.next_offset += len(parts[-1])
         except BaseException:
-            self._cancel_download()  # After an interrupt, the position in the response is unknown.
+            download.cancel()  # After an interrupt, the position in the response is unknown.
             raise
+        self._idle_downloads.append(download)
+        self._cancel_downloads(kept_count=0 if self.closed else 1)
         return b"".join(parts)

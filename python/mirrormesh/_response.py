@@ -9,7 +9,7 @@ from typing import Any
 
 from mirrormesh.errors import ERROR_TYPES_BY_EXIT_CODE, ArchiveError, UnavailableError
 
-FRAME_HEADER = struct.Struct(">cQ")
+FRAME_HEADER = struct.Struct(">cQQ")
 SIZE_FRAME = b"S"
 DATA_FRAME = b"D"
 
@@ -35,10 +35,13 @@ def receive_bytes(connection: socket.socket, length: int) -> bytearray:
 
 
 class Response:
-    """Owns a connection until the status frame, and then passes it to release_connection."""
+    """Owns a connection until the status frame, and then passes it to release_connection. Not thread-safe."""
 
-    def __init__(self, connection: socket.socket, release_connection: Callable[[socket.socket], None]) -> None:
+    def __init__(
+        self, connection: socket.socket, request_id: int, release_connection: Callable[[socket.socket], None]
+    ) -> None:
         self._connection = connection
+        self._request_id = request_id
         self._release_connection = release_connection
         self._is_complete = False
         self._remaining_bytes = 0
@@ -85,7 +88,9 @@ class Response:
     def _wait_for_data(self) -> bool:
         """Advance to a data frame. Return False after a successful status, and raise any other."""
         while self._remaining_frame_bytes == 0 and not self._is_complete:
-            kind, length = FRAME_HEADER.unpack(receive_bytes(self._connection, FRAME_HEADER.size))
+            kind, request_id, length = FRAME_HEADER.unpack(receive_bytes(self._connection, FRAME_HEADER.size))
+            if request_id != self._request_id:
+                raise ArchiveError(f"a frame has request_id={request_id}, expected {self._request_id}")
             if kind == SIZE_FRAME:
                 self._remaining_bytes = length
             elif kind == DATA_FRAME:

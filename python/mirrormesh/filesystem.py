@@ -7,15 +7,17 @@ import posixpath
 import warnings
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
-from datetime import datetime, timezone
+from datetime import datetime, timedelta, timezone
 from functools import partial
 from typing import Any, NoReturn
 
 from fsspec import AbstractFileSystem
-from fsspec.utils import tokenize
+from fsspec.callbacks import DEFAULT_CALLBACK
+from fsspec.utils import isfilelike, tokenize
 
-from mirrormesh._bridge import send_request
+from mirrormesh._bridge import Session
 from mirrormesh._file import ArchiveFile
+from mirrormesh._output import open_output
 from mirrormesh._response import Response
 
 MAX_CONCURRENT_READ_COUNT = 32
@@ -30,6 +32,7 @@ class MirrorMeshFileSystem(AbstractFileSystem):
 
     archive is the path of the archive file, by default $MIRRORMESH_ARCHIVE. epoch is by default
     the newest one at construction. server is the URL of the first server to contact.
+    _selection is internal: it receives the archive ID and the epoch, and supplies them to copies.
     """
 
     protocol = "mirrormesh"
@@ -40,6 +43,7 @@ class MirrorMeshFileSystem(AbstractFileSystem):
         archive: str | os.PathLike[str] | None = None,
         epoch: int | None = None,
         server: str | None = None,
+        _selection: dict[str, Any] | None = None,
         **kwargs: Any,
     ) -> None:
         super().__init__(**kwargs)
@@ -50,9 +54,14 @@ class MirrorMeshFileSystem(AbstractFileSystem):
         self._server = server or ""
         self._flags = (f"--archive={self._archive}", f"--server={self._server}")
         self._entries: dict[str, Entry] = {}  # An epoch never changes, so no entry expires.
+        selection = {} if _selection is None else _selection
+        self._session = Session(self._flags, selection.get("archive_id"))
+        epoch = selection.get("epoch") if epoch is None else epoch
         self._epoch = self._find_newest_epoch() if epoch is None else int(epoch)
         if self._epoch < 1:
             raise ValueError(f"epoch={self._epoch} must be at least 1")
+        if not selection:
+            selection.update(archive_id=self._session.archive_id, epoch=self._epoch)
 
     @property
     def epoch(self) -> int:
@@ -63,9 +72,20 @@ class MirrorMeshFileSystem(AbstractFileSystem):
     # Dask tokens from them. They must name the selected epoch instead.
     storage_args = property(lambda self: (), lambda self, _: None)
     storage_options = property(
-        lambda self: {"archive": self._archive, "epoch": self._epoch, "server": self._server}, lambda self, _: None
+        lambda self: {
+            "archive": self._archive,
+            "epoch": self._epoch,
+            "server": self._server,
+            "_selection": {"archive_id": self._session.archive_id},
+        },
+        lambda self, _: None,
     )
     _fs_token = property(lambda self: tokenize(type(self), self.storage_options))
+
+    @staticmethod
+    def _get_kwargs_from_urls(path: str) -> dict[str, Any]:
+        """The outer file system of a chained URL keeps this dictionary, and serializes it after __init__ filled it."""
+        return {"_selection": {}}
 
     @classmethod
     def _strip_protocol(cls, path: Any) -> Any:
@@ -73,7 +93,7 @@ class MirrorMeshFileSystem(AbstractFileSystem):
         return stripped if isinstance(stripped, list) else stripped.lstrip("/")
 
     def _find_newest_epoch(self) -> int:
-        with closing(send_request(self._flags, operation="refresh")) as response:
+        with closing(self._session.send_request(operation="refresh")) as response:
             [newest] = response.read_records()
         if newest["stale"]:
             message = f"the newest epoch found, {newest['epoch']}, is from {newest['time']}; run 'mirrormesh status'"
@@ -81,8 +101,7 @@ class MirrorMeshFileSystem(AbstractFileSystem):
         return int(newest["epoch"])
 
     def _send_request(self, operation: str, path: str, offset: int = 0, length: int = 0) -> Response:
-        return send_request(
-            self._flags,
+        return self._session.send_request(
             operation=operation,
             epoch=self._epoch,
             path=self._strip_protocol(path),
@@ -127,10 +146,12 @@ class MirrorMeshFileSystem(AbstractFileSystem):
         return self._get_type(path) == "directory"
 
     def modified(self, path: str) -> datetime:
-        entry = self.info(path)
-        if entry["type"] == "directory":
+        """Return mtime, or 2 s after the previous version's date if that is not earlier. Caches compare it."""
+        if self.info(path)["type"] == "directory":
             raise IsADirectoryError(errno.EISDIR, "a directory has no modification time", path)
-        return datetime.fromtimestamp(entry["mtime"], timezone.utc)
+        with closing(self._send_request("date", path)) as response:
+            [version] = response.read_records()
+        return datetime.fromtimestamp(0, timezone.utc) + timedelta(seconds=version["date"])
 
     def ls(self, path: str, detail: bool = True, **kwargs: Any) -> list[Any]:
         entries = self._list_entries("list", path)
@@ -203,6 +224,17 @@ class MirrorMeshFileSystem(AbstractFileSystem):
             for name, result in zip(paths, results, strict=True)
             if on_error == "return" or isinstance(result, bytes)
         }
+
+    def get_file(
+        self, rpath: str, lpath: Any = None, callback: Any = DEFAULT_CALLBACK, outfile: Any = None, **kwargs: Any
+    ) -> None:
+        """Download one file. lpath never holds a part of it, which fsspec's caches would take for the whole."""
+        if outfile is not None or isfilelike(lpath) or self.isdir(rpath):
+            super().get_file(rpath, lpath, callback, outfile, **kwargs)
+            return
+        self.info(rpath)  # An absent file creates no local directory.
+        with open_output(lpath) as output:
+            super().get_file(rpath, output, callback, **kwargs)
 
     def _open(self, path: str, mode: str = "rb", **kwargs: Any) -> ArchiveFile:
         if mode != "rb":

@@ -99,6 +99,19 @@ class ProcessTest(unittest.TestCase):
             parent.kill()
             wait_until(lambda: not is_running(bridge_pid))
 
+    def test_fork_and_replacement_need_no_lock_of_popen(self) -> None:
+        fs = fsspec.filesystem("mirrormesh")
+        process: Any = get_bridge(fs._flags).process
+        with process._waitpid_lock:  # An interrupt inside Popen.poll leaves this lock held.
+            worker = multiprocessing.get_context("fork").Process(target=fs.cat_file, args=("data/empty",))
+            worker.start()
+            self.addCleanup(worker.kill)
+            worker.join(60)
+            self.assertEqual(worker.exitcode, 0)
+            process.kill()
+            wait_until(lambda: not is_running(process.pid))
+            self.assertEqual(fs.cat_file("data/large.bin", 0, 10), LARGE_CONTENT[:10])
+
     def test_killed_bridge_is_replaced(self) -> None:
         fs = fsspec.filesystem("mirrormesh")
         process = get_bridge(fs._flags).process

@@ -47,7 +47,7 @@ func TestPythonReadsVerifiedBytesOrRaises(t *testing.T) {
 	mesh := startMesh(t, testnet.Topology{OperatorCount: 4})
 	runPython := mesh.installWheel(basePython)
 	runPython("fixtures.py")
-	runPython("-m", "unittest", "test_processes")
+	runPython("-m", "unittest", "test_processes", "test_caches", "test_versions")
 
 	mesh.require(mesh.SetByzantine("wrong-bytes", mesh.selectNames(0)...))
 	runPython("-m", "unittest", "test_reads")

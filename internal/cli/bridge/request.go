@@ -9,12 +9,15 @@ import (
 	"regexp"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
 )
 
 type request struct {
-	Operation string `json:"operation"`
-	Epoch     uint64 `json:"epoch"`
-	Path      string `json:"path"`
+	ID        uint64      `json:"id"`
+	ArchiveID client.Hash `json:"archive_id"`
+	Operation string      `json:"operation"`
+	Epoch     uint64      `json:"epoch"`
+	Path      string      `json:"path"`
 	// Offset and Length are those of [client.Range].
 	Offset int64 `json:"offset"`
 	Length int64 `json:"length"`
@@ -44,6 +47,9 @@ func newFileEntry(file client.File) entry {
 func newDirectoryEntry(name string) entry { return entry{Name: name, Type: "directory"} }
 
 func (s Server) runRequest(ctx context.Context, r request, output responseWriter) error {
+	if r.ArchiveID != s.Archive.ArchiveID() {
+		return fmt.Errorf("the file system was opened for archive_id=%s, but its archive file has archive_id=%s", r.ArchiveID, s.Archive.ArchiveID())
+	}
 	encoder := json.NewEncoder(output)
 	if r.Operation == "refresh" {
 		epoch, err := s.Archive.Refresh(ctx)
@@ -60,6 +66,8 @@ func (s Server) runRequest(ctx context.Context, r request, output responseWriter
 		return s.readFile(ctx, r, output)
 	case "stat":
 		return s.describePath(ctx, r, encoder)
+	case "date":
+		return s.describeDate(ctx, r, encoder)
 	case "list", "walk":
 		return s.listDirectory(ctx, r, encoder)
 	default:
@@ -116,6 +124,26 @@ func (s Server) describePath(ctx context.Context, r request, encoder *json.Encod
 		}
 	}
 	return resolveErr
+}
+
+func (s Server) describeDate(ctx context.Context, r request, encoder *json.Encoder) error {
+	file, err := s.Archive.Resolve(ctx, r.formatReference(), r.Epoch)
+	if err != nil {
+		return err
+	}
+	var dateUnix int64
+	isReplacement := false
+	for version, err := range s.Archive.ListVersionsUpTo(ctx, file, 0) {
+		if err != nil {
+			return err
+		}
+		dateUnix = manifest.ComputeVersionDate(version.Modified.Unix(), dateUnix, isReplacement)
+		if version.AddedEpoch == file.AddedEpoch {
+			return encoder.Encode(map[string]int64{"date": dateUnix})
+		}
+		isReplacement = true
+	}
+	return fmt.Errorf("%w: the versions of path=%q up to epoch=%d are not known yet", client.ErrUnavailable, file.Path, file.AddedEpoch)
 }
 
 func (s Server) listDirectory(ctx context.Context, r request, encoder *json.Encoder) error {

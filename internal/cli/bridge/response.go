@@ -8,7 +8,7 @@ import (
 	"net"
 )
 
-// A frame is one of these kinds, a big-endian 64-bit length, and a payload of that length.
+// A frame is one of these kinds, the request's ID and a length, both big-endian 64-bit, and a payload of that length.
 const (
 	// sizeFrame has no payload. Its length is that of all the data that follows.
 	sizeFrame   = 'S'
@@ -23,7 +23,10 @@ type status struct {
 }
 
 // frameWriter sends each write as one data frame.
-type frameWriter struct{ connection io.Writer }
+type frameWriter struct {
+	connection io.Writer
+	requestID  uint64
+}
 
 func (w frameWriter) Write(data []byte) (int, error) {
 	if err := w.writeFrame(dataFrame, int64(len(data)), data); err != nil {
@@ -33,7 +36,8 @@ func (w frameWriter) Write(data []byte) (int, error) {
 }
 
 func (w frameWriter) writeFrame(kind byte, length int64, payload []byte) error {
-	frame := net.Buffers{binary.BigEndian.AppendUint64([]byte{kind}, uint64(length)), payload}
+	header := binary.BigEndian.AppendUint64([]byte{kind}, w.requestID)
+	frame := net.Buffers{binary.BigEndian.AppendUint64(header, uint64(length)), payload}
 	_, err := frame.WriteTo(w.connection)
 	return err
 }
@@ -41,11 +45,11 @@ func (w frameWriter) writeFrame(kind byte, length int64, payload []byte) error {
 // responseWriter joins small writes, because each frame costs the peer two system calls.
 type responseWriter struct {
 	*bufio.Writer
-	frames frameWriter
+	frames *frameWriter
 }
 
 func newResponseWriter(connection io.Writer) responseWriter {
-	frames := frameWriter{connection}
+	frames := &frameWriter{connection: connection}
 	return responseWriter{bufio.NewWriterSize(frames, minFrameBytes), frames}
 }
 

@@ -28,9 +28,10 @@ const (
 
 // endpoint is the line that tells the parent process how to connect.
 type endpoint struct {
-	Port         int    `json:"port"`
-	ClientSecret string `json:"client_secret"`
-	ServerSecret string `json:"server_secret"`
+	Port         int         `json:"port"`
+	ClientSecret string      `json:"client_secret"`
+	ServerSecret string      `json:"server_secret"`
+	ArchiveID    client.Hash `json:"archive_id"`
 }
 
 // Server answers requests from one archive.
@@ -52,7 +53,7 @@ func (s Server) Serve(ctx context.Context, parent io.Writer) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
-	local := endpoint{listener.Addr().(*net.TCPAddr).Port, rand.Text(), rand.Text()}
+	local := endpoint{listener.Addr().(*net.TCPAddr).Port, rand.Text(), rand.Text(), s.Archive.ArchiveID()}
 	if err := json.NewEncoder(parent).Encode(local); err != nil {
 		return fmt.Errorf("write the endpoint: %w", err)
 	}
@@ -100,6 +101,7 @@ func (s Server) serveConnection(ctx context.Context, connection net.Conn, local 
 			return
 		}
 		response.Wait()
+		output.frames.requestID = next.ID
 		response.Go(func() {
 			var result status
 			if err := s.runRequest(ctx, next, output); err != nil {

@@ -6,17 +6,12 @@ import (
 	"net/http"
 	"strings"
 	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
 )
 
-const (
-	// replacementStepSeconds is the resolution of FAT, the coarsest that a reader's copy may have.
-	replacementStepSeconds = 2
-	// minDateUnix and maxDateUnix bound the published times to the years 1 to 9999 of an HTTP date.
-	minDateUnix = -62_135_596_800
-	maxDateUnix = 253_402_300_799
-	// maxRememberedDates bounds the replaced paths whose versions need not be scanned again.
-	maxRememberedDates = 1024
-)
+// maxRememberedDates bounds the replaced paths whose versions need not be scanned again.
+const maxRememberedDates = 1024
 
 // versionDate is the Last-Modified of one version of a path: its published modification time, or just
 // after the date of the version before it if that is not earlier. Dates therefore increase with each
@@ -30,15 +25,12 @@ type versionDate struct {
 
 // computeNext returns the date of the version that follows d, which is zero before the first.
 func (d versionDate) computeNext(version File) versionDate {
-	next := versionDate{
+	isReplacement := d.addedEpoch != 0
+	return versionDate{
 		addedEpoch:    version.AddedEpoch,
-		unixSeconds:   min(max(version.ModifiedUnix, minDateUnix), maxDateUnix),
-		isReplacement: d.addedEpoch != 0,
+		unixSeconds:   manifest.ComputeVersionDate(version.ModifiedUnix, d.unixSeconds, isReplacement),
+		isReplacement: isReplacement,
 	}
-	if next.isReplacement && next.unixSeconds <= d.unixSeconds {
-		next.unixSeconds = d.unixSeconds + replacementStepSeconds
-	}
-	return next
 }
 
 // findDate returns the zero value for a hash, which names no version.

@@ -1,0 +1,92 @@
+"""fsspec's caches, threads and interrupts never produce wrong bytes."""
+
+import os
+import random
+import stat
+import tempfile
+import unittest
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+from unittest import mock
+
+import fsspec
+from fixtures import LARGE_CONTENT
+
+from mirrormesh import ArchiveError, UnavailableError
+from mirrormesh._response import Response
+
+
+def inject_outage(after_read_count: int) -> Any:
+    """Return a context in which each read of a response fails after the first after_read_count."""
+    read_bytes, call_count = Response.read_bytes, 0
+
+    def read_or_fail(response: Response, max_length: int | None = None) -> bytes:
+        nonlocal call_count
+        call_count += 1
+        if call_count > after_read_count:
+            raise UnavailableError("injected outage")
+        return read_bytes(response, max_length)
+
+    return mock.patch.object(Response, "read_bytes", read_or_fail)
+
+
+class CacheTest(unittest.TestCase):
+    def setUp(self) -> None:
+        self.fs = fsspec.filesystem("mirrormesh")
+        directory = tempfile.TemporaryDirectory()
+        self.addCleanup(directory.cleanup)
+        self.directory = Path(directory.name)
+
+    def test_every_cache_type_returns_the_bytes(self) -> None:
+        generator = random.Random(3)
+        cache_types = [name for name in fsspec.caching.caches if name not in (None, "parts")]
+        self.assertIn("background", cache_types)
+        for cache_type in cache_types:
+            with self.subTest(cache_type=cache_type), self.fs.open("data/large.bin", cache_type=cache_type) as file:
+                for _ in range(10):
+                    offset = file.seek(generator.randrange(len(LARGE_CONTENT)))
+                    for length in generator.choices([1, 5000, 70_000, 200_000], k=6):
+                        self.assertTrue(file.read(length) == LARGE_CONTENT[offset:][:length], f"{offset=} {length=}")
+                        offset = file.seek(min(offset + length + generator.choice([0, 65_536]), len(LARGE_CONTENT)))
+
+    def test_concurrent_fetches_of_one_file(self) -> None:
+        offsets = range(0, len(LARGE_CONTENT), 100_000)
+        with self.fs.open("data/large.bin") as file, ThreadPoolExecutor(8) as executor:
+            parts = executor.map(lambda offset: file._fetch_range(offset, offset + 100_000), offsets, timeout=120)
+            self.assertTrue(b"".join(parts) == LARGE_CONTENT)
+
+    def test_response_of_another_request_is_rejected(self) -> None:
+        response = self.fs._send_request("read", "data/large.bin", 0, 10)
+        self.addCleanup(response.close)
+        response._request_id += 1
+        self.assertRaisesRegex(ArchiveError, "request_id", response.read_bytes)
+
+    def test_file_cache_keeps_no_partial_download(self) -> None:
+        for protocol in ("simplecache", "filecache"):
+            with self.subTest(protocol=protocol):
+                storage = str(self.directory / protocol)
+                cache = fsspec.filesystem(protocol, fs=self.fs, cache_storage=storage)
+                with inject_outage(after_read_count=1):
+                    self.assertRaises(UnavailableError, cache.open, "data/large.bin")
+                with cache.open("data/large.bin") as file:
+                    self.assertTrue(file.read() == LARGE_CONTENT)
+
+    def test_failed_get_keeps_the_destination(self) -> None:
+        destination = self.directory / "copy"
+        destination.write_bytes(b"earlier")
+        with inject_outage(after_read_count=1):
+            self.assertRaises(UnavailableError, self.fs.get, "data/large.bin", str(destination))
+        self.assertEqual({path.name: path.read_bytes() for path in self.directory.iterdir()}, {"copy": b"earlier"})
+
+    def test_get_keeps_links_pipes_and_permissions(self) -> None:
+        target, link, pipe = (self.directory / name for name in ("target", "link", "pipe"))
+        target.touch(0o600)
+        link.symlink_to(target)
+        self.fs.get_file("data/names/100%.txt", link)
+        self.assertEqual((link.is_symlink(), target.read_bytes()), (True, b"100%.txt"))
+        self.assertEqual(stat.S_IMODE(target.stat().st_mode), 0o600)
+        os.mkfifo(pipe)
+        with open(os.open(pipe, os.O_RDONLY | os.O_NONBLOCK), "rb") as reader:
+            self.fs.get_file("data/names/100%.txt", pipe)
+            self.assertEqual(reader.read(), b"100%.txt")

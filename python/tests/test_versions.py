@@ -1,0 +1,87 @@
+"""A reader stays on its archive and its epoch, and other libraries can tell versions apart."""
+
+import os
+import pickle
+import re
+import shutil
+import socket
+import subprocess
+import tempfile
+import unittest
+from pathlib import Path
+from typing import Any
+
+import fsspec
+import numpy
+import xarray
+from fixtures import publish_files, run_publisher_command
+
+from mirrormesh import ArchiveError, UnavailableError
+
+
+def publish_store(directory: Path, path: str, value: int) -> None:
+    xarray.Dataset({"value": ("x", numpy.full(4, value))}).to_zarr(directory / "store", mode="w", consolidated=False)
+    run_publisher_command("publish", str(directory / "store"), "--as", path, "--replace", "--delete")
+
+
+class VersionTest(unittest.TestCase):
+    def setUp(self) -> None:
+        directory = tempfile.TemporaryDirectory()
+        self.addCleanup(directory.cleanup)
+        self.directory = Path(directory.name)
+
+    def test_overwritten_archive_file(self) -> None:
+        archive_file = self.directory / "archive.json"
+        shutil.copy(os.environ["MIRRORMESH_ARCHIVE"], archive_file)
+        first = fsspec.filesystem("mirrormesh", archive=archive_file)
+        serialized = pickle.dumps(first)
+        with socket.socket() as closed_port:  # The other archive's server is offline.
+            closed_port.bind(("127.0.0.1", 0))
+            url = f"http://127.0.0.1:{closed_port.getsockname()[1]}"
+            flags = ["--name=other", "--operator=other", f"--url={url}", "--capacity=1GB"]
+            subprocess.run(["mirrormesh", "init", self.directory / "other", *flags], check=True, capture_output=True)
+            shutil.copy(self.directory / "other/archive.json", archive_file)
+            second = fsspec.filesystem("mirrormesh", archive=archive_file, epoch=first.epoch)
+            self.assertRaises(UnavailableError, second.cat_file, "data/empty")
+        self.assertEqual(first.cat_file("data/empty"), b"")
+        self.assertRaisesRegex(ArchiveError, "archive_id", pickle.loads(serialized).cat_file, "data/empty")
+
+    def test_chained_url_keeps_its_epoch(self) -> None:
+        publish_files("chained", {"file": b"first"})
+        options: list[dict[str, Any]] = [{}, {"mirrormesh": {"archive": os.environ["MIRRORMESH_ARCHIVE"]}}]
+        file_systems = [fsspec.url_to_fs("dir::mirrormesh://chained", **option)[0] for option in options]
+        first_epoch = file_systems[0].fs.epoch
+        publish_files("chained", {"file": b"second"})
+        for fs in file_systems:
+            fs.clear_instance_cache()  # As in a new process.
+            self.assertEqual(pickle.loads(pickle.dumps(fs)).cat_file("file"), b"first")
+            self.assertEqual(fsspec.AbstractFileSystem.from_json(fs.to_json()).cat_file("file"), b"first")
+        fs, _ = fsspec.url_to_fs("dir::mirrormesh://chained", mirrormesh={"epoch": first_epoch})
+        self.assertEqual(fs.cat_file("file"), b"first")
+
+    def test_each_version_has_a_later_modification_time(self) -> None:
+        source, times = self.directory / "file", []
+        for content in (b"1", b"2", b"3"):
+            source.write_bytes(content)
+            os.utime(source, (1_700_000_000, 1_700_000_000))
+            run_publisher_command("publish", str(source), "--as", "same-time", "--replace")
+            times.append(fsspec.filesystem("mirrormesh").modified("same-time").timestamp())
+        self.assertEqual(times, [1_700_000_000, 1_700_000_002, 1_700_000_004])
+
+    def test_manual_opens_each_epoch_as_a_distinct_dataset(self) -> None:
+        example = re.findall("```python(.*?)```", Path("../../docs/manual/python.md").read_text(), re.DOTALL)[0]
+        datasets = []
+        for value in (1, 2):
+            publish_store(self.directory, "manual.zarr", value)
+            variables: dict[str, Any] = {}
+            exec(example.replace("data/sparse.zarr", "manual.zarr"), variables)
+            datasets.append(variables["ocean"])
+        self.assertEqual((datasets[1] - datasets[0])["value"].values.tolist(), [1] * 4)
+
+    @unittest.expectedFailure  # xarray-mixes-two-epochs: xarray derives Dask keys from the URL and the options alone.
+    def test_url_opens_each_epoch_as_a_distinct_dataset(self) -> None:
+        datasets = []
+        for value in (1, 2):
+            publish_store(self.directory, "url.zarr", value)
+            datasets.append(xarray.open_zarr("mirrormesh://url.zarr", consolidated=False))
+        self.assertEqual((datasets[1] - datasets[0])["value"].values.tolist(), [1] * 4)
