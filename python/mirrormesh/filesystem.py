@@ -27,6 +27,13 @@ Entry = dict[str, Any]
 Offsets = list[int | None] | int | None
 
 
+class _DefaultSelection(dict[str, Any]):
+    """fsspec rejects an option from a URL that differs from the caller's. This one yields to the caller's."""
+
+    def __ne__(self, other: object) -> bool:
+        return False
+
+
 class MirrorMeshFileSystem(AbstractFileSystem):
     """One epoch of an archive. Copies of it, in any process, read the same epoch.
 
@@ -85,7 +92,7 @@ class MirrorMeshFileSystem(AbstractFileSystem):
     @staticmethod
     def _get_kwargs_from_urls(path: str) -> dict[str, Any]:
         """The outer file system of a chained URL keeps this dictionary, and serializes it after __init__ filled it."""
-        return {"_selection": {}}
+        return {"_selection": _DefaultSelection()}
 
     @classmethod
     def _strip_protocol(cls, path: Any) -> Any:

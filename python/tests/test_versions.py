@@ -8,6 +8,7 @@ import socket
 import subprocess
 import tempfile
 import unittest
+import zipfile
 from pathlib import Path
 from typing import Any
 
@@ -58,6 +59,20 @@ class VersionTest(unittest.TestCase):
             self.assertEqual(fsspec.AbstractFileSystem.from_json(fs.to_json()).cat_file("file"), b"first")
         fs, _ = fsspec.url_to_fs("dir::mirrormesh://chained", mirrormesh={"epoch": first_epoch})
         self.assertEqual(fs.cat_file("file"), b"first")
+
+    def test_zip_file_and_copied_options_keep_their_epoch(self) -> None:
+        def publish_zip_file(content: bytes) -> None:
+            with zipfile.ZipFile(self.directory / "file.zip", "w") as output:
+                output.writestr("member", content)
+            run_publisher_command("publish", str(self.directory / "file.zip"), "--as", "file.zip", "--replace")
+
+        publish_zip_file(b"first")
+        fs, _ = fsspec.url_to_fs("zip::mirrormesh://file.zip")
+        options = fsspec.filesystem("mirrormesh").storage_options
+        publish_zip_file(b"second")
+        self.assertEqual(pickle.loads(pickle.dumps(fs)).cat_file("member"), b"first")
+        with fsspec.open("zip://member::mirrormesh://file.zip", mirrormesh=options) as file:
+            self.assertEqual(file.read(), b"first")
 
     def test_each_version_has_a_later_modification_time(self) -> None:
         source, times = self.directory / "file", []
