@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"regexp"
 	"runtime"
 	"slices"
 
@@ -19,12 +18,6 @@ const (
 	// minKeyBytes is below the length of any private key in PEM form.
 	minKeyBytes = 100
 )
-
-// privateKeyPattern matches a PEM block, even if it is indented or does not start a line.
-var privateKeyPattern = regexp.MustCompile(`-----BEGIN [A-Z0-9 ]*PRIVATE KEY[A-Z ]*-----[\w\s+/=:,.()-]{40,}?-----END [A-Z0-9 ]*-----`)
-
-// lineBreakPattern matches a line break of any system, with the white space around it.
-var lineBreakPattern = regexp.MustCompile(`\s*[\r\n]\s*`)
 
 // PrivateKey is a private key in a file of a [Tree].
 type PrivateKey struct {
@@ -76,9 +69,5 @@ func ReadPrivateKeys(reader io.Reader) ([][]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	var blocks [][]byte
-	for _, block := range privateKeyPattern.FindAll(text, -1) {
-		blocks = append(blocks, lineBreakPattern.ReplaceAll(block, []byte{'\n'}))
-	}
-	return blocks, nil
+	return extractPrivateKeys(string(text)), nil
 }
