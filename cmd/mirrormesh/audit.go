@@ -49,7 +49,7 @@ the mesh excludes the server. Exit code 0 is a pass, 5 no answer, 6 a failure.`,
 					if evidencePath == "" {
 						evidencePath = fmt.Sprintf("evidence-%.16s.json", result.Server.ID)
 					}
-					saveErr = durable.WriteFile(evidencePath, result.EvidenceFile, 0o644)
+					saveErr = durable.WriteOutput(evidencePath, result.EvidenceFile)
 					if saveErr == nil {
 						report.EvidencePath = evidencePath
 					}

@@ -102,5 +102,5 @@ func (f exportFlags) run(command *cobra.Command, archive *client.Client, format,
 	if err := listWriters[format](listing, &list); err != nil {
 		return err
 	}
-	return durable.WriteFile(f.output, list.Bytes(), 0o644)
+	return durable.WriteOutput(f.output, list.Bytes())
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/durable"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/cli/localcopy"
 )
 
@@ -159,8 +160,8 @@ func selectOutputPath(output, reference string) (string, error) {
 }
 
 func (o *getOptions) saveFile(command *cobra.Command, archive *client.Client, read localcopy.ReadFunc, outputPath string) (client.ReadResult, error) {
-	if isStream(outputPath) && outputPath == o.output {
-		stream, err := os.OpenFile(outputPath, os.O_WRONLY|os.O_APPEND, 0)
+	if durable.IsStream(outputPath) && outputPath == o.output {
+		stream, err := durable.OpenStream(outputPath)
 		if err != nil {
 			return client.ReadResult{}, err
 		}
@@ -185,13 +186,6 @@ func (o *getOptions) saveFile(command *cobra.Command, archive *client.Client, re
 		return 0, err
 	}
 	return localcopy.SaveFile(command.Context(), read, options, directory, filepath.Base(outputPath), progress)
-}
-
-// isStream reports whether outputPath must be written in place: renaming a file over a device, a
-// pipe or a link such as /dev/stdout would destroy it.
-func isStream(outputPath string) bool {
-	info, err := os.Stat(outputPath)
-	return err == nil && (!info.Mode().IsRegular() || outputPath == "/dev/stdout" || strings.HasPrefix(outputPath, "/dev/fd/"))
 }
 
 func openOutputDirectory(path string) (*os.Root, error) {

@@ -125,7 +125,7 @@ Send it to a new operator, who runs 'mirrormesh join' and returns a request, or 
 			return global.runWithClient(command.ErrOrStderr(), func(archive *client.Client) error {
 				data, err := archive.FetchArchiveFile(command.Context())
 				if err == nil {
-					err = durable.WriteFile(arguments[0], data, 0o644)
+					err = durable.WriteOutput(arguments[0], data)
 				}
 				if err != nil {
 					return err

@@ -46,7 +46,7 @@ func LoadChangeFile(path string) (ChangeFile, error) {
 
 // Save atomically writes f to path.
 func (f ChangeFile) Save(path string) error {
-	return durable.WriteFile(path, f.Encode(), 0o644)
+	return durable.WriteOutput(path, f.Encode())
 }
 
 // Encode returns the contents of the file.
