@@ -1,9 +1,7 @@
 package main
 
 import (
-	"bytes"
 	"cmp"
-	"encoding/json"
 	"io"
 	"path/filepath"
 	"strings"
@@ -87,9 +85,7 @@ func (f *initFlags) loadPolicy() (membership.Policy, error) {
 	if err != nil {
 		return policy, err
 	}
-	decoder := json.NewDecoder(bytes.NewReader(data))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(&policy); err != nil {
+	if err := textfile.DecodeJSON(data, &policy, true); err != nil {
 		return policy, newUsageError("--policy %s: %w", f.policyFile, err)
 	}
 	return policy, nil

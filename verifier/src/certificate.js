@@ -13,6 +13,7 @@ import { hashInDomain, parseBase64, parseFile, parseHash } from "./signing.js";
 // The longest string that Node.js can parse as JSON is just below 512 MiB.
 export const MAX_CERTIFICATE_SIZE = 500 * 2 ** 20;
 const MEMBERS = ["format", "archive_id", "genesis", "files", "chain", "pages"];
+const FILE_MEMBERS = ["path", "blake3", "sha256", "size"];
 const MAX_EPOCH = 2n ** 64n - 1n;
 
 /** @type {(total: Summary, record: Summary) => Summary} */
@@ -79,6 +80,7 @@ export function verifyCertificate(data, archiveID) {
   const pages = new Map(encodedPages.map((page) => [bytesToHex(hashInDomain("manifest-page/1", page)), parsePage(page)]));
   for (const stated of file.files) {
     check(typeof stated?.path === "string", "a file has no path");
+    for (const member of Object.keys(stated)) check(FILE_MEMBERS.includes(member), `unknown member ${JSON.stringify(member)}`);
     const name = JSON.stringify(stated.path);
     const entry = findNewestEntry(pages, header.manifestRoot, stated.path);
     check(entry, `${name} is not in the manifest`);

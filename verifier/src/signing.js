@@ -39,17 +39,26 @@ export function parseBase64(value, name) {
 }
 
 /**
+ * Counts the colons outside the strings of valid JSON.
+ * @type {(text: string) => number}
+ */
+const countMembers = (text) => text.replace(/\\./g, "").replace(/"[^"]*"|[^:"]+/g, "").length;
+
+/**
  * Parses a JSON file that declares format. TextDecoder drops a byte order mark.
  * @type {(data: Uint8Array, format: string, maxSize: number) => Record<string, unknown>}
  */
 export function parseFile(data, format, maxSize) {
   check(data.length <= maxSize, `the file has ${data.length} bytes, and the limit is ${maxSize}`);
-  let file;
+  let text, file;
   try {
-    file = JSON.parse(new TextDecoder("utf-8", { fatal: true }).decode(data));
+    text = new TextDecoder("utf-8", { fatal: true }).decode(data);
+    file = JSON.parse(text);
   } catch (error) {
     throw new InvalidError(`parse JSON: ${/** @type {Error} */ (error).message}`, { cause: error });
   }
+  // JSON.parse keeps only the last of the members that share a name.
+  check(countMembers(text) === countMembers(JSON.stringify(file)), "an object has a duplicate member");
   check(file?.format === format, `format=${JSON.stringify(file?.format)}, expected ${format}`);
   return file;
 }

@@ -10,6 +10,9 @@ import (
 	"io"
 	"os"
 
+	jsonv2 "github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+	jsonv1 "github.com/go-json-experiment/json/v1"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 )
@@ -59,12 +62,17 @@ func ReadJSON(path string, maxBytes int64, format string, destination any) error
 	if envelope.Format != format {
 		return fmt.Errorf("%s: format=%.60q, expected %q", path, envelope.Format, format)
 	}
-	decoder := json.NewDecoder(bytes.NewReader(data))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(destination); err != nil {
+	if err := DecodeJSON(data, destination, true); err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	return nil
+}
+
+// DecodeJSON is [json.Unmarshal], except that a member's name must match exactly and occur once, so
+// that the document means the same to every reader. isClosed makes an unknown member an error.
+func DecodeJSON(data []byte, destination any, isClosed bool) error {
+	return jsonv2.Unmarshal(data, destination, jsonv1.DefaultOptionsV1(),
+		jsonv2.MatchCaseInsensitiveNames(false), jsontext.AllowDuplicateNames(false), jsonv2.RejectUnknownMembers(isClosed))
 }
 
 // EncodeJSON returns document as indented JSON with a final newline. It panics on a type that

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/textfile"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
@@ -39,7 +40,7 @@ func ParseFile(data []byte) (Evidence, error) {
 		return Evidence{}, fmt.Errorf("%w: the file exceeds the limit of %d bytes", ErrInvalid, MaxFileBytes)
 	}
 	var parsed file
-	if err := json.Unmarshal(bytes.TrimPrefix(data, []byte("\ufeff")), &parsed); err != nil {
+	if err := textfile.DecodeJSON(bytes.TrimPrefix(data, []byte("\ufeff")), &parsed, false); err != nil {
 		return Evidence{}, fmt.Errorf("%w: parse the file as JSON: %w", ErrInvalid, err)
 	}
 	if parsed.Format != fileFormat {

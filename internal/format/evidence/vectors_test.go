@@ -177,6 +177,10 @@ func TestVectorsAreCurrentAndVerifyAsListed(t *testing.T) {
 	vectors["invalid-file-label"], vectors["invalid-file-truncated"] = vector{rejection: "labels differ"}, vector{rejection: "as JSON"}
 	files["invalid-file-label"] = bytes.Replace(valid, []byte(accusedKey.Public().String()), []byte(otherKey.Public().String()), 1)
 	files["invalid-file-truncated"] = valid[:len(valid)/2]
+	vectors["invalid-member-case"], vectors["invalid-member-duplicate"] = vector{rejection: "labels differ"}, vector{rejection: "duplicate"}
+	falseLabel := `"server": "` + otherKey.Public().String() + `", `
+	files["invalid-member-case"] = bytes.Replace(valid, []byte(`"server":`), []byte(falseLabel+`"SERVER":`), 1)
+	files["invalid-member-duplicate"] = bytes.Replace(valid, []byte(`"server":`), []byte(falseLabel+`"server":`), 1)
 
 	var entries []indexEntry
 	for _, name := range slices.Sorted(maps.Keys(files)) {
