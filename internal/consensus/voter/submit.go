@@ -19,6 +19,8 @@ const (
 	// largeRecheckInterval is the number of epochs between checks of a large change that waits.
 	// Each costs thousands of index reads, and it rarely becomes invalid meanwhile.
 	largeRecheckInterval = 16
+	// largeRecheckDelay is the time without a new epoch after which a skipped check is made.
+	largeRecheckDelay = time.Second
 	// maxRetryShift caps the interval between a submitter's retries at 2^4 quarters of the round timeout.
 	maxRetryShift = 4
 	// submitBytesPerSecond is the transfer rate that retries assume: one cold, distant, shared link.
@@ -81,6 +83,8 @@ type submission struct {
 	checkedEpoch uint64
 	request      []byte
 	checkCount   int
+	// isCheckSkipped is set if the change was not checked in the newest epoch, and isCheckDue if it must be.
+	isCheckSkipped, isCheckDue bool
 	// sentEpochs holds the certified epoch at which each voter was last sent the change.
 	sentEpochs map[signing.PublicKey]uint64
 	// failedVoters lists those that refused the change or could not be reached in this epoch.
@@ -103,7 +107,8 @@ func (u *submission) findOutcome(ctx context.Context) (uint64, error) {
 			return appliedEpoch, nil
 		}
 		u.checkCount++
-		if len(u.request) > epoch.MaxInlineBytes && u.checkCount%largeRecheckInterval != 0 && !isRefreshed {
+		u.isCheckSkipped = len(u.request) > epoch.MaxInlineBytes && u.checkCount%largeRecheckInterval != 0 && !isRefreshed && !u.isCheckDue
+		if u.isCheckSkipped {
 			return 0, nil
 		}
 		err := source.CheckChange(u.change)
@@ -123,7 +128,9 @@ func (u *submission) findOutcome(ctx context.Context) (uint64, error) {
 			return 0, rejection
 		default:
 			// The change may depend on an epoch that this server has not seen.
-			_ = u.service.config.Refresh(ctx) // On failure, the local epoch is the best known.
+			if err := u.service.config.Refresh(ctx); err != nil {
+				return 0, fmt.Errorf("the change is invalid in epoch=%d, which may not be the newest: %w", u.checkedEpoch, err)
+			}
 			isRefreshed = true
 		}
 	}
@@ -144,7 +151,7 @@ func (u *submission) searchNewEpochs() uint64 {
 	return 0
 }
 
-// forwardUntil sends the change to more and more upcoming proposers until the next epoch.
+// forwardUntil sends the change to more and more upcoming proposers until the next epoch, or until a check is due.
 // The first one proposes it. The others wake the voters if it does not, and replace it.
 func (u *submission) forwardUntil(ctx context.Context, ledgerChanged <-chan struct{}) error {
 	s := u.service
@@ -157,6 +164,10 @@ func (u *submission) forwardUntil(ctx context.Context, ledgerChanged <-chan stru
 	firstDelay := s.config.Policy.RoundTimeout/4 + getSubmitTime(len(u.request))
 	retry := time.NewTimer(firstDelay)
 	defer retry.Stop()
+	var recheck <-chan time.Time
+	if u.isCheckDue = false; u.isCheckSkipped {
+		recheck = time.After(largeRecheckDelay)
+	}
 	for retryCount := 0; ; {
 		u.sendToProposers(ctx, state, start, u.getTargetCount(retryCount))
 		select {
@@ -165,6 +176,9 @@ func (u *submission) forwardUntil(ctx context.Context, ledgerChanged <-chan stru
 		case <-s.stopped:
 			return ErrStopped
 		case <-ledgerChanged:
+			return nil
+		case <-recheck:
+			u.isCheckDue = true
 			return nil
 		case <-retry.C:
 			retryCount++

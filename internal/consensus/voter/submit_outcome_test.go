@@ -1,0 +1,46 @@
+package voter
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset/changesettest"
+)
+
+func TestServerThatCannotRefreshReturnsNoRejection(t *testing.T) {
+	errBehind := errors.New("behind")
+	configure := func(_ int, config *Config) { config.Refresh = func(context.Context) error { return errBehind } }
+	runCluster(t, 2, 2, configure, func(c *cluster) {
+		operation := changeset.Operation{Kind: changeset.Delete, Path: "table", Prior: changeset.Version{AddedEpoch: 100}}
+		if _, err := c.servers[0].Submit(context.Background(), changesettest.Sign(c.archive, operation)); !errors.Is(err, errBehind) {
+			t.Errorf("Submit = %v, expected the error of Refresh", err)
+		}
+	})
+}
+
+func TestRedundantLargeChangeIsAnsweredOnAQuietMesh(t *testing.T) {
+	runCluster(t, 4, 4, nil, func(c *cluster) {
+		var submitters sync.WaitGroup
+		for serverIndex := range 2 {
+			operations := make([]changeset.Operation, 500)
+			for index := range operations {
+				operations[index] = changesettest.Add(fmt.Sprint("files/", index), fmt.Append(nil, index))
+				operations[index].ModifiedUnix = int64(serverIndex)
+			}
+			change := changesettest.Sign(c.archive, operations...)
+			submitters.Go(func() {
+				ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)
+				defer cancel()
+				if _, err := c.servers[serverIndex].Submit(ctx, change); err != nil {
+					t.Errorf("Submit(serverIndex=%d) = %v", serverIndex, err)
+				}
+			})
+		}
+		submitters.Wait()
+	})
+}
