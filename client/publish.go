@@ -38,7 +38,8 @@ type SourceFile struct {
 	ModifiedTime time.Time
 	// SHA256, if not zero, is the hash that the contents must have.
 	SHA256 Hash
-	// Open returns the contents. It is called several times, concurrently.
+	// Open returns the contents. It is called several times, concurrently, and again after the upload.
+	// An error ends the publication, so Open can report a source that has changed.
 	Open func() (io.ReadCloser, error)
 }
 
@@ -92,7 +93,8 @@ type PublishOptions struct {
 
 // PublishResult describes a publication.
 type PublishResult struct {
-	// Epoch is a certified epoch that has every file, except after a dry run.
+	// Epoch is a certified epoch that has every file and no extra path, except after a dry run. If another
+	// publisher has changed them again before the client has seen that epoch, only its Number is set.
 	Epoch Epoch
 	// Files are in the order of the source files.
 	Files []PublishedFile
@@ -128,7 +130,7 @@ func (c *Client) NewPublisher(key Key) *Publisher {
 }
 
 // Publish saves files, and succeeds only when it has verified that a certified manifest holds
-// every one. Paths are checked before anything is sent. A large set is certified in batches, so
+// every one in one epoch. Paths are checked before anything is sent. A large set is certified in batches, so
 // after an error some files may be saved: calling Publish again is harmless, and resumes.
 // Additions are certified first. Replacements and deletions are certified last, in one epoch if
 // one change set can hold them.
@@ -171,7 +173,13 @@ func (p *publication) run(ctx context.Context) (PublishResult, error) {
 		if err := p.execute(ctx); err != nil {
 			return PublishResult{}, err
 		}
-		result.Epoch = p.client.Epoch()
+		if err := checkSourceSizes(ctx, p.listItems()); err != nil {
+			return PublishResult{}, err
+		}
+		var err error
+		if result.Epoch, err = p.findSavedEpoch(ctx); err != nil {
+			return PublishResult{}, err
+		}
 		result.BaseURL = fmt.Sprintf("%s/epochs/%d/files/", p.selectAddress(ctx, p.members), result.Epoch.Number)
 	}
 	result.Files, result.Deleted = listOutcomes(p.files), listOutcomes(p.deletions)

@@ -114,6 +114,9 @@ func (p *publication) saveItems(ctx context.Context, operations []changeset.Oper
 		if _, err := retryUnavailable(ctx, p.Timeout, p.client.Refresh); err != nil {
 			return err
 		}
+		if err := p.confirmPlan(); err != nil {
+			return err
+		}
 		states, err := p.findOperationStates(ctx, operations)
 		if err != nil {
 			return err
@@ -150,6 +153,9 @@ func (p *publication) uploadAndCertify(ctx context.Context, operations []changes
 		return p.certifyOperations(ctx, operations, nil)
 	}
 	certify := func(receipts []changeset.AttachedReceipt) error {
+		if err := checkSourceSizes(ctx, items); err != nil {
+			return err
+		}
 		return p.certifyOperations(ctx, operations, receipts)
 	}
 	if err := p.uploadSpeculatively(ctx, items, certify); !errors.Is(err, errSpeculationFailed) {

@@ -32,11 +32,8 @@ func (e *ExtraPathsError) Unwrap() error { return ErrConflict }
 
 // planDeletions finds the extra paths of the directory, in byte order. isSource holds the paths to publish.
 func (p *publication) planDeletions(ctx context.Context, isSource map[string]bool) error {
-	if p.options.Directory == "" {
-		return nil
-	}
 	var err error
-	p.deletions, err = retryUnavailable(ctx, p.Timeout, func(ctx context.Context) ([]plannedFile, error) { return p.listExtraFiles(ctx, isSource) })
+	p.deletions, err = p.findExtraFiles(ctx, isSource, p.startEpoch)
 	switch {
 	case err != nil || len(p.deletions) == 0:
 		return err
@@ -50,8 +47,16 @@ func (p *publication) planDeletions(ctx context.Context, isSource map[string]boo
 	return extra
 }
 
-func (p *publication) listExtraFiles(ctx context.Context, isSource map[string]bool) (extra []plannedFile, _ error) {
-	for file, err := range p.client.Walk(ctx, p.options.Directory, p.startEpoch) {
+// findExtraFiles returns the extra paths in epoch, and retries while no server answers.
+func (p *publication) findExtraFiles(ctx context.Context, isSource map[string]bool, epoch uint64) ([]plannedFile, error) {
+	if p.options.Directory == "" || epoch == 0 {
+		return nil, nil
+	}
+	return retryUnavailable(ctx, p.Timeout, func(ctx context.Context) ([]plannedFile, error) { return p.listExtraFiles(ctx, isSource, epoch) })
+}
+
+func (p *publication) listExtraFiles(ctx context.Context, isSource map[string]bool, epoch uint64) (extra []plannedFile, _ error) {
+	for file, err := range p.client.Walk(ctx, p.options.Directory, epoch) {
 		switch {
 		case errors.Is(err, ErrNotFound):
 		case err != nil:

@@ -8,6 +8,7 @@ import (
 	"path"
 	"runtime"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -41,6 +42,10 @@ type publication struct {
 	files, deletions []plannedFile
 	// speculation is nil unless the plan rests on the answer of one server.
 	speculation *speculation
+
+	appliedMutex sync.Mutex
+	// lastAppliedEpoch is the latest epoch in which an operation took effect.
+	lastAppliedEpoch uint64
 }
 
 // checkAuthority refreshes the epoch and returns its membership, if the key may publish in it.

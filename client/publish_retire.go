@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
+	"slices"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
@@ -22,7 +24,17 @@ type RetireOptions struct {
 	OldVersions bool
 }
 
-func (o RetireOptions) isSelected(version Version) bool {
+// selectVersions takes every version of one path, oldest first.
+func (o RetireOptions) selectVersions(history []Version) (selected []Version) {
+	for index, version := range history {
+		if o.isSelected(version, index == len(history)-1) {
+			selected = append(selected, version)
+		}
+	}
+	return selected
+}
+
+func (o RetireOptions) isSelected(version Version, isLatest bool) bool {
 	switch {
 	case o.AllVersions:
 		return true
@@ -31,8 +43,31 @@ func (o RetireOptions) isSelected(version Version) bool {
 	case o.Epoch != 0:
 		return version.AddedEpoch <= o.Epoch && o.Epoch < cmp.Or(version.endedEpoch(), manifest.NewestEpoch)
 	default:
-		return version.SupersededEpoch == 0 && version.State != StateRestorable
+		return isLatest && version.SupersededEpoch == 0
 	}
+}
+
+// groupByPath returns the versions of each path of a result of [Client.Versions].
+func groupByPath(versions iter.Seq2[Version, error]) iter.Seq2[[]Version, error] {
+	return newSequence(func(yield func([]Version) bool) error {
+		var history []Version
+		for version, err := range versions {
+			if err != nil {
+				return err
+			}
+			if len(history) > 0 && version.Path != history[0].Path {
+				if !yield(history) {
+					return nil
+				}
+				history = nil
+			}
+			history = append(history, version)
+		}
+		if len(history) > 0 {
+			yield(history)
+		}
+		return nil
+	})
 }
 
 func (f File) endedEpoch() uint64 { return cmp.Or(f.SupersededEpoch, f.RetiredEpoch) }
@@ -57,17 +92,21 @@ func (p *Publisher) PlanRetirement(ctx context.Context, path string, options Ret
 	}
 	var files []File
 	var isKnown, hasSelection bool
-	for version, err := range p.client.Versions(ctx, path, options.Recursive) {
+	for history, err := range groupByPath(p.client.Versions(ctx, path, options.Recursive)) {
 		if err != nil {
 			return nil, err
 		}
-		isKnown = true
-		if !options.isSelected(version) {
-			continue
-		}
-		hasSelection = true
-		if version.RetiredEpoch == 0 || (version.State == StateRestorable && members.HasFormat(2)) {
-			files = append(files, version.File)
+		selected := options.selectVersions(history)
+		isKnown, hasSelection = true, hasSelection || len(selected) > 0
+		// In format 1 only the retirement of the live version keeps earlier ones from being restored.
+		retiresLive := slices.ContainsFunc(selected, func(version Version) bool { return version.State == StateLive })
+		for _, version := range selected {
+			isRestorable := version.State == StateRestorable
+			if version.RetiredEpoch == 0 || (isRestorable && members.HasFormat(2)) {
+				files = append(files, version.File)
+			} else if isRestorable && !retiresLive {
+				return nil, requireFormat2(members, fmt.Sprintf("retiring the replaced version of %q from epoch %d", version.Path, version.AddedEpoch))
+			}
 		}
 	}
 	if len(files) == 0 && !options.Recursive {
@@ -118,4 +157,38 @@ func (p *Publisher) Retire(ctx context.Context, files []File, reason string) (Ep
 		}
 	}
 	return p.client.Epoch(), nil
+}
+
+// CheckRetirement follows [Publisher.Retire], with the arguments and the result of the plan. It returns
+// an [ErrConflict] if options select a readable version that was published between the plan and the retirement.
+func (p *Publisher) CheckRetirement(ctx context.Context, path string, options RetireOptions, files []File) error {
+	if options.OldVersions || options.Epoch != 0 {
+		return nil
+	}
+	isPlanned := make(map[manifest.Key]bool, len(files))
+	for _, file := range files {
+		isPlanned[file.key()] = true
+	}
+	_, err := retryUnavailable(ctx, p.Timeout, func(ctx context.Context) (none struct{}, _ error) {
+		var retiredEpoch uint64
+		var oldest *Version
+		for history, err := range groupByPath(p.client.Versions(ctx, path, options.Recursive)) {
+			if err != nil {
+				return none, err
+			}
+			for _, version := range options.selectVersions(history) {
+				if isPlanned[version.key()] {
+					retiredEpoch = max(retiredEpoch, version.RetiredEpoch)
+				} else if version.RetiredEpoch == 0 && (oldest == nil || version.AddedEpoch < oldest.AddedEpoch) {
+					oldest = &version
+				}
+			}
+		}
+		if oldest != nil && oldest.AddedEpoch <= retiredEpoch {
+			return none, fmt.Errorf("%w: the listed files are retired, but another publisher saved path %q in epoch %d, and it stays readable; repeat the command",
+				ErrConflict, oldest.Path, oldest.AddedEpoch)
+		}
+		return none, nil
+	})
+	return err
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/backoff"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
 )
 
 // maxQueryRetryDuration covers a restart of the whole mesh, and keeps the error for a mesh that is down prompt.
@@ -39,4 +40,9 @@ func (p *Publisher) lookupNewestPaths(ctx context.Context, paths []string) (path
 		}
 		return p.client.lookupPaths(ctx, header, paths, 0)
 	})
+}
+
+// lookupVersionsWithRetry is [Client.lookupVersions], and retries while no server answers.
+func (p *Publisher) lookupVersionsWithRetry(ctx context.Context, keys []manifest.Key) ([]manifest.Entry, error) {
+	return retryUnavailable(ctx, p.Timeout, func(ctx context.Context) ([]manifest.Entry, error) { return p.client.lookupVersions(ctx, keys) })
 }

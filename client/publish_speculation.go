@@ -17,12 +17,17 @@ import (
 // errSpeculationFailed means that the work must be done on what several operators have confirmed.
 var errSpeculationFailed = errors.New("the first server's answer does not suffice")
 
+// errPlanOutdated means that a path differs from the plan in the confirmed epoch. No change has been submitted.
+var errPlanOutdated = errors.New("the plan is older than the confirmed epoch")
+
 // speculation starts a small save on the answer of the nearest server, while several operators are
 // polled for the newest epoch and the directory. No receipt is used before the directory is
-// confirmed, and no success is reported before the epoch is.
+// confirmed, and no change is submitted before the epoch is.
 type speculation struct {
 	// findStartEpoch waits for the poll of the newest epoch.
 	findStartEpoch func() (Epoch, error)
+	// checkPriors returns the one result of [publication.comparePriors].
+	checkPriors    func() error
 	needsDirectory bool
 	// directory holds the first server's addresses until an upload takes them.
 	directory atomic.Pointer[map[ServerID]download.Mirror]
@@ -49,14 +54,39 @@ func (s *speculation) publish(ctx context.Context, p *Publisher, sources sourceS
 		return PublishResult{}, errSpeculationFailed
 	}
 	plan.speculation = s
+	s.checkPriors = sync.OnceValue(func() error { return plan.comparePriors(ctx) })
 	result, err := plan.run(ctx)
-	if changed, ok := errors.AsType[*changedPathError](err); ok {
-		start, _ := s.findStartEpoch() // After an error the conflict stands.
-		if changed.epoch <= start.Number {
-			err = errSpeculationFailed
-		}
+	if errors.Is(err, errPlanOutdated) {
+		err = errSpeculationFailed
 	}
 	return result, err
+}
+
+// confirmPlan returns nil once each prior is known to have matched in a confirmed epoch.
+func (p *publication) confirmPlan() error {
+	if p.speculation == nil {
+		return nil
+	}
+	return p.speculation.checkPriors()
+}
+
+// comparePriors waits for the poll, and returns errPlanOutdated if a path has changed since the plan.
+func (p *publication) comparePriors(ctx context.Context) error {
+	start, err := p.speculation.findStartEpoch()
+	if err != nil || start.Number <= p.startEpoch {
+		return err
+	}
+	paths := make([]string, len(p.files))
+	for index := range p.files {
+		paths[index] = p.files[index].Path
+	}
+	proof, err := p.lookupNewestPaths(ctx, paths)
+	for index, entry := range proof.entries {
+		if changeset.VersionOf(entry) != p.files[index].prior {
+			return errPlanOutdated
+		}
+	}
+	return err
 }
 
 // askNearestServer caches, in one round trip, everything that the plan and the upload need. It reports

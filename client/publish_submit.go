@@ -2,10 +2,12 @@ package client
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/backoff"
@@ -26,6 +28,7 @@ const (
 	// rejectionConfirmationCount is the number of servers that must reject a change before the
 	// client stops asking. A rejection is unsigned.
 	rejectionConfirmationCount = 3
+	maxEpochReportBytes        = 16 << 10
 )
 
 // submission is one attempt to have a change certified, through several servers.
@@ -36,6 +39,10 @@ type submission struct {
 	paths []string
 	// isCertified reports whether the client's newest verified epoch has the change's effect.
 	isCertified func(context.Context) (bool, error)
+	// hasPriors is set if isCertified proves whether the change is stale.
+	hasPriors bool
+	// rejectionEpoch, once set, is a confirmed epoch that a server must have for its rejection to count.
+	rejectionEpoch *atomic.Pointer[uint64]
 
 	mutex          sync.Mutex
 	rejection      *changeset.Rejection
@@ -54,15 +61,16 @@ func (c *Client) certifyChange(ctx context.Context, change changeset.Change, tim
 		expectedDuration: c.genesis.Policy.RoundTimeout + time.Duration(len(body))*time.Second/expectedChangeBytesPerSecond,
 		isRandom:         len(body) > expectedChangeBytesPerSecond,
 	}
+	var rejectionEpoch atomic.Pointer[uint64]
 	for retryCount := 0; ; retryCount++ {
 		delay := backoff.ComputeDelay(firstRetryDelay, maxRetryDelay, retryCount)
-		s := &submission{client: c, body: body, paths: paths, isCertified: isCertified}
+		s := &submission{client: c, body: body, paths: paths, isCertified: isCertified, hasPriors: change.Files != nil, rejectionEpoch: &rejectionEpoch}
 		outcome, err := askFirst(submitContext, c, plan, s.submitTo)
 		if err != nil {
 			outcome = s.getFinalRejection()
 		}
 		if _, isRejected := errors.AsType[*changeset.Rejection](outcome); isRejected {
-			return s.explainRejection(ctx, outcome)
+			return explainRejection(outcome)
 		} else if err == nil {
 			return outcome
 		}
@@ -91,13 +99,7 @@ func (s *submission) submitTo(ctx context.Context, target *server) (outcome, err
 		return nil, err
 	}
 	if result.Rejection != nil {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		s.rejection, s.rejectionCount = result.Rejection, s.rejectionCount+1
-		if s.rejectionCount >= rejectionConfirmationCount {
-			return result.Rejection, nil
-		}
-		return nil, result.Rejection
+		return s.checkRejection(ctx, target, result.Rejection)
 	}
 	if len(s.paths) <= protocol.MaxQueryPathCount {
 		// This server has the epoch, so one round trip caches its certificate and the proof. The calls below report a failure.
@@ -118,6 +120,48 @@ func (s *submission) submitTo(ctx context.Context, target *server) (outcome, err
 	}
 }
 
+// checkRejection has the results of submitTo. It prefers what the manifest proves to what the server
+// said, and ignores a server that is behind, whose verdict is about an old epoch.
+func (s *submission) checkRejection(ctx context.Context, target *server, rejection *changeset.Rejection) (outcome, err error) {
+	confirmed, err := s.client.Refresh(ctx)
+	if err != nil {
+		return nil, err
+	}
+	switch isCertified, err := s.isCertified(ctx); {
+	case errors.Is(err, ErrConflict), errors.Is(err, errPartlyApplied):
+		return err, nil
+	case isCertified || err != nil:
+		return nil, err
+	case s.hasPriors && rejection.Code == changeset.CodeStale:
+		return nil, fmt.Errorf("epoch=%d refutes the server's answer: %w", confirmed.Number, rejection)
+	}
+	s.rejectionEpoch.CompareAndSwap(nil, &confirmed.Number)
+	serverEpoch, err := s.client.fetchServerEpoch(ctx, target)
+	if err != nil {
+		return nil, err
+	}
+	if minEpoch := *s.rejectionEpoch.Load(); serverEpoch < minEpoch {
+		return nil, fmt.Errorf("the server's epoch=%d is before epoch=%d: %w", serverEpoch, minEpoch, rejection)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.rejection, s.rejectionCount = rejection, s.rejectionCount+1
+	if s.rejectionCount >= rejectionConfirmationCount {
+		return rejection, nil
+	}
+	return nil, rejection
+}
+
+// fetchServerEpoch returns the unverified number of the newest epoch in the ledger of target.
+func (c *Client) fetchServerEpoch(ctx context.Context, target *server) (uint64, error) {
+	data, err := c.callServer(ctx, target.url, http.MethodGet, protocol.EpochRoute, nil, maxEpochReportBytes)
+	var report protocol.EpochReport
+	if err == nil {
+		err = json.Unmarshal(data, &report)
+	}
+	return report.Epoch, err
+}
+
 // getFinalRejection returns the rejection of a mesh too small to confirm it, if no server disagreed.
 func (s *submission) getFinalRejection() error {
 	s.mutex.Lock()
@@ -128,14 +172,7 @@ func (s *submission) getFinalRejection() error {
 	return s.rejection
 }
 
-// explainRejection prefers what the manifest proves to what the servers said.
-func (s *submission) explainRejection(ctx context.Context, rejection error) error {
-	if _, err := retryUnavailable(ctx, defaultCertifyTimeout, s.client.Refresh); err != nil {
-		return errors.Join(rejection, err)
-	}
-	if isCertified, err := s.isCertified(ctx); isCertified || err != nil {
-		return err
-	}
+func explainRejection(rejection error) error {
 	if typed, ok := errors.AsType[*changeset.Rejection](rejection); ok && typed.Code == changeset.CodePathConflict {
 		return fmt.Errorf("%w: %w", ErrConflict, rejection)
 	}

@@ -29,7 +29,10 @@ func newSourceFile(path, text string) client.SourceFile {
 // startWritableMesh returns a mesh with the file "directory/file", whose servers sign a receipt
 // for every upload and pass each change to answerChange, one at a time.
 func startWritableMesh(t *testing.T, answerChange func(mesh *apitest.Mesh, serverIndex int, change changeset.Change) protocol.ChangeResult) (*apitest.Mesh, *client.Client, *client.Publisher) {
-	mesh := apitest.Start(t, 4)
+	return makeMeshWritable(t, apitest.Start(t, 4), answerChange)
+}
+
+func makeMeshWritable(t *testing.T, mesh *apitest.Mesh, answerChange func(*apitest.Mesh, int, changeset.Change) protocol.ChangeResult) (*apitest.Mesh, *client.Client, *client.Publisher) {
 	mesh.Publish(map[string][]byte{"directory/file": []byte(storedText)})
 	archive := mesh.Source.Archive
 	var mutex sync.Mutex

@@ -120,7 +120,7 @@ func (f publishFlags) newOptions(tree *source.Tree) (client.PublishOptions, erro
 				return true
 			}
 		}
-		return f.filter.MatchesPattern(name, false)
+		return f.filter.MatchesPattern(name, false) || tree.HasOmittedFile(name)
 	}
 	return options, nil
 }
@@ -169,7 +169,7 @@ func runPublish(command *cobra.Command, global *globalOptions, flags publishFlag
 	if flags.certificateFile != "" && !flags.dryRun {
 		data, err := archive.FetchSaveCertificate(ctx, result.Files)
 		if err == nil {
-			err = durable.WriteFile(flags.certificateFile, data, 0o644)
+			err = durable.WriteOutput(flags.certificateFile, data)
 		}
 		if err != nil {
 			return fmt.Errorf("the files are saved, but the certificate was not written; repeat the command: %w", err)
@@ -201,6 +201,11 @@ func printPublication(command *cobra.Command, global *globalOptions, result clie
 		"added_count": counts[client.ActionAdd], "replaced_count": counts[client.ActionReplace], "unchanged_count": counts[client.ActionUnchanged],
 		"deleted_count": len(result.Deleted), "deleted": result.Deleted,
 	}
+	epochLine := fmt.Sprintf("Epoch %d, manifest root %s", result.Epoch.Number, result.Epoch.ManifestRoot)
+	if result.Epoch.Time.IsZero() {
+		epochLine = fmt.Sprintf("Epoch %d; another publisher has changed these paths since", result.Epoch.Number)
+		delete(summary, "manifest_root")
+	}
 	if !isDryRun {
 		summary["url"] = result.BaseURL + (&url.URL{Path: publishedPath}).EscapedPath()
 	}
@@ -217,7 +222,7 @@ func printPublication(command *cobra.Command, global *globalOptions, result clie
 			totals += fmt.Sprintf("; %d unchanged offered to the holders again", restoredCount)
 		}
 		if !isDryRun {
-			printLine(output, "Saved: %s\nEpoch %d, manifest root %s\nThis version: %s", totals, result.Epoch.Number, result.Epoch.ManifestRoot, summary["url"])
+			printLine(output, "Saved: %s\n%s\nThis version: %s", totals, epochLine, summary["url"])
 			return
 		}
 		printLine(output, "Dry run: %s", totals)

@@ -32,9 +32,9 @@ func (f publishFlags) openSource(ctx context.Context, path string) (tree *source
 	if err != nil {
 		return nil, err
 	}
-	for _, name := range tree.ApplyFilter(f.filter) {
-		if f.isBag && strings.HasPrefix(name, "data/") {
-			return nil, errors.Join(fmt.Errorf("the bag's payload has the version-control file %q; remove it from the bag, or pass --include-vcs", name), tree.Close())
+	for _, file := range tree.ApplyFilter(f.filter) {
+		if f.isBag && file.IsListed {
+			return nil, errors.Join(fmt.Errorf("the bag lists the version-control file %q; remove it from the bag, or pass --include-vcs", file.Name), tree.Close())
 		}
 	}
 	return tree, nil
@@ -54,7 +54,7 @@ func listSourceFiles(tree *source.Tree, sourcePath, archivePath string) []client
 	for index, file := range tree.Files {
 		files[index] = client.SourceFile{
 			Path: prefix + file.Name, Size: file.Size, ModifiedTime: file.ModifiedTime, SHA256: file.SHA256,
-			Open: func() (io.ReadCloser, error) { return tree.Open(file.Name) },
+			Open: func() (io.ReadCloser, error) { return tree.OpenUnchanged(file) },
 		}
 	}
 	if tree.IsSingleFile {

@@ -81,6 +81,9 @@ func runRetire(command *cobra.Command, global *globalOptions, flags retireFlags,
 		if _, err := publisher.Retire(ctx, files, flags.reason); err != nil {
 			return err
 		}
+		if err := publisher.CheckRetirement(ctx, path, flags.options, files); err != nil {
+			return err
+		}
 	}
 	report.Epoch = archive.Epoch().Number
 	return global.printResult(command, report, func(output io.Writer) {

@@ -12,7 +12,6 @@ import (
 	"golang.org/x/text/encoding/ianaindex"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
-	"golang.org/x/text/unicode/norm"
 )
 
 const payloadPrefix = "data/"
@@ -31,11 +30,10 @@ var (
 // bag holds the state of one validation.
 type bag struct {
 	*Tree
-	version   string
-	encoding  encoding.Encoding
-	isPresent map[string]bool
-	// namesByNFC lists the files under the NFC form of their names.
-	namesByNFC map[string][]string
+	version    string
+	encoding   encoding.Encoding
+	isPresent  map[string]bool
+	namesByNFC nameIndex
 	checksums  map[string][]checksum
 }
 
@@ -47,10 +45,10 @@ func OpenBag(ctx context.Context, directory string) (*Tree, error) {
 		if err := tree.walk(Options{Filter: Filter{IncludesVersionControl: true}}); err != nil {
 			return err
 		}
-		b := &bag{Tree: tree, isPresent: map[string]bool{}, namesByNFC: map[string][]string{}, checksums: map[string][]checksum{}}
+		b := &bag{Tree: tree, isPresent: map[string]bool{}, namesByNFC: nameIndex{}, checksums: map[string][]checksum{}}
 		for _, file := range tree.Files {
-			normalized := norm.NFC.String(file.Name)
-			b.isPresent[file.Name], b.namesByNFC[normalized] = true, append(b.namesByNFC[normalized], file.Name)
+			b.isPresent[file.Name] = true
+			b.namesByNFC.addName(file.Name)
 		}
 		for _, check := range []func() error{b.readDeclaration, b.checkFetchList, b.readManifests} {
 			if err := check(); err != nil {
@@ -113,8 +111,7 @@ func (b *bag) readDeclaration() error {
 }
 
 // resolveName returns the file that a manifest line names. Common tools do not encode "%",
-// so the literal name is used when the decoded one is absent. A copy between systems may change
-// the Unicode normalization of a name, so the only file with an equivalent name matches too.
+// so the literal name is used when the decoded one is absent. The only file with an equivalent name matches too.
 func (b *bag) resolveName(listed string, isPayload bool) (string, error) {
 	literal, err := cleanListedName(listed)
 	if err != nil {
@@ -130,8 +127,8 @@ func (b *bag) resolveName(listed string, isPayload bool) (string, error) {
 		}
 	}
 	for _, name := range candidates {
-		if equivalent := b.namesByNFC[norm.NFC.String(name)]; len(equivalent) == 1 {
-			return equivalent[0], nil
+		if equivalent, isFound := b.namesByNFC.findEquivalent(name); isFound {
+			return equivalent, nil
 		}
 	}
 	return "", fmt.Errorf("%q is listed, but is not in the bag", listed)

@@ -76,7 +76,7 @@ func (t *Tree) checkFile(file *File, checksums []checksum) error {
 			return fmt.Errorf("%w: %q has %s=%x, but %s lists %x", ErrInvalid, file.Name, expected.algorithm, actual, expected.listName, expected.digest)
 		}
 	}
-	file.SHA256 = signing.Hash(hashers["sha256"].Sum(nil))
+	file.SHA256, file.IsListed = signing.Hash(hashers["sha256"].Sum(nil)), len(checksums) > 0
 	return nil
 }
 

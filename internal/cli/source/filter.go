@@ -72,12 +72,12 @@ func (t *Tree) exclude(filter Filter, name string, isDirectory bool) bool {
 	return found != ""
 }
 
-// ApplyFilter removes the files that filter leaves out, and returns their names.
-func (t *Tree) ApplyFilter(filter Filter) (removed []string) {
+// ApplyFilter removes the files that filter leaves out, and returns them.
+func (t *Tree) ApplyFilter(filter Filter) (removed []File) {
 	t.Files = slices.DeleteFunc(t.Files, func(file File) bool {
 		isExcluded := t.exclude(filter, file.Name, false)
 		if isExcluded {
-			removed = append(removed, file.Name)
+			removed = append(removed, file)
 		}
 		return isExcluded
 	})

@@ -9,6 +9,7 @@ import (
 	"path"
 	"regexp"
 	"strings"
+	"sync"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/textfile"
 )
@@ -28,14 +29,23 @@ func OpenChecksumList(ctx context.Context, directory, listPath string) (*Tree, e
 	}
 	defer func() { _ = list.Close() }()
 	return openTree(directory, func(tree *Tree) error {
-		checksums := map[string][]checksum{}
+		tree.omitsUnlisted = true
+		checksums, getNameIndex := map[string][]checksum{}, sync.OnceValue(tree.indexNames)
 		err := scanLines(listPath, textfile.NewReader(list), func(line string) error {
 			line = strings.TrimLeft(line, " \t")
 			if strings.HasPrefix(line, "#") {
 				return nil
 			}
 			name, expected, err := parseListLine(listPath, line)
-			if err == nil && checksums[name] == nil {
+			if err != nil {
+				return err
+			}
+			if _, err := tree.statFile(name); errors.Is(err, fs.ErrNotExist) {
+				if equivalent, isFound := getNameIndex().findEquivalent(name); isFound {
+					name = equivalent
+				}
+			}
+			if checksums[name] == nil {
 				err = tree.addFile(name)
 				if err != nil && strings.TrimSpace(name) != name {
 					err = fmt.Errorf("%w; white space around a name is part of it", err)

@@ -11,6 +11,9 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
@@ -27,6 +30,8 @@ type File struct {
 	ModifiedTime time.Time
 	// SHA256 is the hash that the file had when it was checked, or zero if nothing was checked.
 	SHA256 signing.Hash
+	// IsListed is set if a checksum list or a bag's manifest names the file.
+	IsListed bool
 }
 
 // Tree is an open directory and the files to publish from it.
@@ -38,11 +43,43 @@ type Tree struct {
 	Skipped []string
 	// VersionControl names the version-control data that was left out.
 	VersionControl []string
-	root           *os.Root
+	// omitsUnlisted is set if Files has only the files that a checksum list names.
+	omitsUnlisted bool
+	root          *os.Root
 }
 
 // Open opens the file with the given Name.
 func (t *Tree) Open(name string) (*os.File, error) { return t.root.Open(filepath.FromSlash(name)) }
+
+// OpenUnchanged opens file, and fails if its size or its modification time differs from the listed one.
+func (t *Tree) OpenUnchanged(file File) (*os.File, error) {
+	opened, err := t.Open(file.Name)
+	if err != nil {
+		return nil, err
+	}
+	info, err := opened.Stat()
+	if err == nil && (info.Size() != file.Size || !info.ModTime().Equal(file.ModifiedTime)) {
+		err = fmt.Errorf("%q changed after it was listed: it has size=%d and modifiedTime=%s", file.Name, info.Size(), info.ModTime().Format(time.RFC3339Nano))
+	}
+	if err != nil {
+		return nil, errors.Join(err, opened.Close())
+	}
+	return opened, nil
+}
+
+// HasOmittedFile reports whether the directory may have a file called name that was left out,
+// because no checksum list names it or because it is version-control data. name must not be in Files.
+func (t *Tree) HasOmittedFile(name string) bool {
+	isUnder := func(omitted string) bool { return name == omitted || strings.HasPrefix(name, omitted+"/") }
+	if !t.omitsUnlisted && !slices.ContainsFunc(t.VersionControl, isUnder) {
+		return false
+	}
+	info, err := t.statFile(name)
+	if err != nil {
+		return !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.ENOTDIR)
+	}
+	return !info.IsDir()
+}
 
 // Close releases the directory.
 func (t *Tree) Close() error { return t.root.Close() }

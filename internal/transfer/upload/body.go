@@ -86,6 +86,9 @@ func (r *bodyReader) readItem(buffer []byte) (int, error) {
 	}
 	r.remainingSize -= int64(count)
 	if r.remainingSize == 0 && err == nil {
+		if extraCount, _ := io.CopyN(io.Discard, r.file, 1); extraCount > 0 {
+			return 0, fmt.Errorf("the file became longer than size=%d while it was being published", r.item.Object.Size)
+		}
 		err, r.file = r.file.Close(), nil
 	}
 	return count, err

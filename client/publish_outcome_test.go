@@ -1,0 +1,221 @@
+package client_test
+
+import (
+	"encoding/base64"
+	"errors"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/client"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset/changesettest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/api/apitest"
+)
+
+// startContendedMesh is startWritableMesh with another publisher, who acts before and after the first change.
+func startContendedMesh(t *testing.T, runBefore, runAfter func(*apitest.Mesh)) (*apitest.Mesh, *client.Client, *client.Publisher) {
+	return startWritableMesh(t, func(mesh *apitest.Mesh, serverIndex int, change changeset.Change) protocol.ChangeResult {
+		if runBefore != nil {
+			runBefore(mesh)
+		}
+		result := certifyChange(mesh, serverIndex, change)
+		if runAfter != nil {
+			runAfter(mesh)
+		}
+		runBefore, runAfter = nil, nil
+		return result
+	})
+}
+
+func newPublishStep(path, text string) func(*apitest.Mesh) {
+	return func(mesh *apitest.Mesh) { mesh.Publish(map[string][]byte{path: []byte(text)}) }
+}
+
+func TestPublishSucceedsOnceIfItsVersionEndsBeforeItIsSeen(t *testing.T) {
+	t.Parallel()
+	for name, runAfter := range map[string]func(*apitest.Mesh){
+		"replaced": newPublishStep("table", "other"),
+		"retired":  func(mesh *apitest.Mesh) { mesh.Source.Retire("withdrawn", "table") },
+	} {
+		mesh, _, publisher := startContendedMesh(t, nil, runAfter)
+		result, err := publisher.Publish(t.Context(), []client.SourceFile{newSourceFile("table", storedText)}, client.PublishOptions{Replace: true})
+		if err != nil || result.Epoch.Number != 2 || !strings.HasSuffix(result.BaseURL, "/epochs/2/files/") {
+			t.Errorf("%s: Publish = %+v, %v; expected epoch 2", name, result, err)
+		}
+		if actual := mesh.Source.Current().Header.Epoch; actual != 3 {
+			t.Errorf("%s: epoch=%d, expected 3", name, actual)
+		}
+	}
+}
+
+func TestLatePollDoesNotRepeatARetiredPublication(t *testing.T) {
+	t.Parallel()
+	retired := make(chan struct{})
+	mesh, _, publisher := startContendedMesh(t, nil, func(mesh *apitest.Mesh) {
+		mesh.Source.Retire("withdrawn", "table")
+		close(retired)
+	})
+	// No poll is complete before the retirement, or before its timeout if the client submits only afterwards.
+	for _, server := range mesh.Servers[2:] {
+		honestFault := server.GetFault()
+		server.SetFault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+			if isRefreshQuery(request) {
+				select {
+				case <-retired:
+				case <-time.After(2 * time.Second):
+				}
+			}
+			honestFault(writer, request, honest)
+		})
+	}
+	_, err := publisher.Publish(t.Context(), []client.SourceFile{newSourceFile("table", storedText)}, client.PublishOptions{})
+	if actual := mesh.Source.Current().Header.Epoch; err != nil || actual != 3 {
+		t.Errorf("Publish = %v with epoch=%d, expected one publication and its retirement in epoch 3", err, actual)
+	}
+}
+
+func TestPublishReportsAConflictUnlessOneEpochEqualsTheSource(t *testing.T) {
+	t.Parallel()
+	for path, runBefore := range map[string]func(*apitest.Mesh){
+		"directory/file":  newPublishStep("directory/file", "other"),
+		"directory/extra": newPublishStep("directory/extra", "other"),
+	} {
+		_, _, publisher := startContendedMesh(t, runBefore, nil)
+		files := []client.SourceFile{newSourceFile("directory/file", storedText), newSourceFile("directory/new", storedText)}
+		_, err := publisher.Publish(t.Context(), files, client.PublishOptions{Replace: true, Directory: "directory", Delete: true})
+		if !errors.Is(err, client.ErrConflict) || !strings.Contains(err.Error(), path) {
+			t.Errorf("Publish = %v, expected a conflict in path=%q", err, path)
+		}
+	}
+}
+
+func TestRejectionsOfServersThatAreBehindAreNotFinal(t *testing.T) {
+	t.Parallel()
+	for _, code := range []changeset.Code{changeset.CodeStale, changeset.CodePathConflict} {
+		var staleCount int
+		mesh, _, publisher := makeMeshWritable(t, apitest.Start(t, 10), func(mesh *apitest.Mesh, serverIndex int, change changeset.Change) protocol.ChangeResult {
+			// No current server certifies the change before each stale one has answered.
+			if serverIndex < 3 {
+				staleCount++
+				return protocol.ChangeResult{Rejection: &changeset.Rejection{Code: code}}
+			} else if staleCount < 3 {
+				return protocol.ChangeResult{Epoch: 1}
+			}
+			return certifyChange(mesh, serverIndex, change)
+		})
+		for _, server := range mesh.Servers[:3] {
+			server.CutOff()
+			server.IsIsolated.Store(true)
+		}
+		mesh.Publish(map[string][]byte{"table": []byte("old")})
+		result, err := publisher.Publish(t.Context(), []client.SourceFile{newSourceFile("table", storedText)}, client.PublishOptions{Replace: true})
+		if err != nil || result.Epoch.Number != 3 {
+			t.Errorf("code=%s: Publish = %+v, %v; expected epoch 3", code, result, err)
+		}
+	}
+}
+
+func TestRejectionOfCurrentServersIsFinal(t *testing.T) {
+	t.Parallel()
+	_, _, publisher := startContendedMesh(t, newPublishStep("table/part", "other"), nil)
+	if _, err := publisher.Publish(t.Context(), []client.SourceFile{newSourceFile("table", storedText)}, client.PublishOptions{}); !errors.Is(err, client.ErrConflict) {
+		t.Errorf("Publish = %v, expected ErrConflict", err)
+	}
+}
+
+func TestPublishFailsIfTheSourceGrowsAfterItWasHashed(t *testing.T) {
+	t.Parallel()
+	for _, canSeek := range []bool{false, true} {
+		mesh, _, publisher := startWritableMesh(t, certifyChange)
+		path := filepath.Join(t.TempDir(), "log")
+		var mutex sync.Mutex
+		openCount := 0
+		file := newSourceFile("log", storedText)
+		file.Open = func() (io.ReadCloser, error) {
+			mutex.Lock()
+			defer mutex.Unlock()
+			openCount++
+			text := storedText
+			if !canSeek && openCount > 1 {
+				return newSourceFile("", text+"more").Open()
+			} else if openCount > 1+len(mesh.Servers) { // Every holder has read the file.
+				text, path = text+"more", path+".new"
+			} else if openCount > 1 {
+				return os.Open(path)
+			}
+			if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+				return nil, err
+			}
+			return os.Open(path)
+		}
+		_, err := publisher.Publish(t.Context(), []client.SourceFile{file}, client.PublishOptions{})
+		if epoch := mesh.Source.Current().Header.Epoch; err == nil || !strings.Contains(err.Error(), `"log"`) || epoch != 1 {
+			t.Errorf("canSeek=%t: Publish = %v with epoch=%d, expected an error that names the source in epoch 1", canSeek, err, epoch)
+		}
+	}
+}
+
+func TestRetireReportsAConflictIfThePathStaysReadable(t *testing.T) {
+	t.Parallel()
+	for name, runBefore := range map[string]func(*apitest.Mesh){
+		"replaced and retired": func(mesh *apitest.Mesh) {
+			newPublishStep("directory/file", "other")(mesh)
+			mesh.Source.RetireVersion("routine", "directory/file", 1)
+		},
+		"added": newPublishStep("directory/new", "other"),
+	} {
+		_, _, publisher := startContendedMesh(t, runBefore, nil)
+		options := client.RetireOptions{Recursive: true, AllVersions: true}
+		files, err := publisher.PlanRetirement(t.Context(), "directory", options)
+		if err == nil {
+			_, err = publisher.Retire(t.Context(), files, "withdrawn")
+		}
+		if err == nil && name == "added" {
+			err = publisher.CheckRetirement(t.Context(), "directory", options, files)
+		}
+		if !errors.Is(err, client.ErrConflict) {
+			t.Errorf("%s: err=%v, expected ErrConflict", name, err)
+		}
+	}
+}
+
+func TestRetireSucceedsIfThePathIsPublishedAfterwards(t *testing.T) {
+	t.Parallel()
+	_, _, publisher := startContendedMesh(t, nil, newPublishStep("directory/file", "other"))
+	options := client.RetireOptions{AllVersions: true}
+	files, err := publisher.PlanRetirement(t.Context(), "directory/file", options)
+	if err == nil {
+		_, err = publisher.Retire(t.Context(), files, "withdrawn")
+	}
+	if err == nil {
+		err = publisher.CheckRetirement(t.Context(), "directory/file", options, files)
+	}
+	if err != nil {
+		t.Error(err)
+	}
+}
+
+func TestRetireOfADeletedPathIgnoresAnEarlierRetirement(t *testing.T) {
+	t.Parallel()
+	mesh, _, publisher := startWritableMesh(t, certifyChange)
+	mesh.Source.Retire("withdrawn", "directory/file")
+	newPublishStep("directory/file", "other")(mesh)
+	mesh.Source.Apply(changesettest.Delete(mesh.Source.Tree(), "directory/file"))
+	if _, err := publisher.PlanRetirement(t.Context(), "directory/file", client.RetireOptions{}); !errors.Is(err, client.ErrNotFound) {
+		t.Errorf("PlanRetirement = %v, expected ErrNotFound", err)
+	}
+}
+
+func isRefreshQuery(request *http.Request) bool {
+	encoded, _ := base64.RawURLEncoding.DecodeString(strings.TrimPrefix(request.URL.Path, protocol.SmallQueryRoute))
+	query, err := signing.Decode[protocol.Query](encoded)
+	return err == nil && query.Refresh
+}

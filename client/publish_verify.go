@@ -1,0 +1,91 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"runtime"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/upload"
+)
+
+// findSavedEpoch returns an epoch that is proven to equal the source: the newest verified one, or
+// else that of the last operation. The voters check only the paths that change.
+func (p *publication) findSavedEpoch(ctx context.Context) (Epoch, error) {
+	newest := p.client.Epoch()
+	err := p.compareEpoch(ctx, newest.Number)
+	if lastEpoch := max(p.startEpoch, p.lastAppliedEpoch); errors.Is(err, ErrConflict) && lastEpoch < newest.Number {
+		return Epoch{Number: lastEpoch}, p.compareEpoch(ctx, lastEpoch)
+	}
+	return newest, err
+}
+
+// compareEpoch returns an [ErrConflict] unless epoch has every source file and no extra path.
+func (p *publication) compareEpoch(ctx context.Context, epoch uint64) error {
+	newConflict := func(path string) error {
+		return fmt.Errorf("%w: the changes are saved, but another publisher changed path %q meanwhile, so epoch %d differs from the source", ErrConflict, path, epoch)
+	}
+	keys, isSource := make([]manifest.Key, len(p.files)), make(map[string]bool, len(p.files))
+	for index, file := range p.files {
+		keys[index], isSource[file.Path] = manifest.Key{Path: file.Path, AddedEpoch: epoch}, true
+	}
+	entries, err := p.lookupVersionsWithRetry(ctx, keys)
+	if err != nil {
+		return err
+	}
+	for index, entry := range entries {
+		if file := p.files[index]; entry.AddedEpoch == 0 || !entry.IsLiveAt(epoch) || entry.Object.ID != file.BLAKE3 {
+			return newConflict(file.Path)
+		}
+	}
+	extra, err := p.findExtraFiles(ctx, isSource, epoch)
+	if len(extra) > 0 {
+		return newConflict(extra[0].Path)
+	}
+	return err
+}
+
+// checkSourceSizes opens the source of each item again, and checks its size if it can seek.
+func checkSourceSizes(ctx context.Context, items []upload.Item) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for _, item := range items {
+		group.Go(func() error {
+			if err := context.Cause(ctx); err != nil {
+				return err
+			}
+			return checkSourceSize(item)
+		})
+	}
+	return group.Wait()
+}
+
+func checkSourceSize(item upload.Item) error {
+	reader, err := item.Open()
+	if err != nil {
+		return err
+	}
+	defer func() { _ = reader.Close() }()
+	seeker, canSeek := reader.(io.Seeker)
+	if !canSeek {
+		return nil
+	}
+	start, startErr := seeker.Seek(0, io.SeekCurrent)
+	end, endErr := seeker.Seek(0, io.SeekEnd)
+	if startErr == nil && endErr == nil && end-start != item.Object.Size { // A pipe has a Seek method that fails.
+		return fmt.Errorf("the source of %q changed after it was listed: it has size=%d, expected %d", item.Name, end-start, item.Object.Size)
+	}
+	return nil
+}
+
+func (p *publication) listItems() []upload.Item {
+	items := make([]upload.Item, len(p.files))
+	for index := range p.files {
+		items[index] = p.files[index].newItem()
+	}
+	return items
+}

@@ -1,0 +1,66 @@
+package main
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/cli/source"
+)
+
+func (f readerFixture) writeSourceFiles(files map[string]string) {
+	f.t.Helper()
+	for name, text := range files {
+		f.checkNoError(os.MkdirAll(filepath.Dir(name), 0o755))
+		f.checkNoError(os.WriteFile(name, []byte(text), 0o644))
+	}
+}
+
+func formatChecksumLine(name, text string) string {
+	return fmt.Sprintf("%x  %s\n", sha256.Sum256([]byte(text)), name)
+}
+
+func TestDeleteKeepsFilesThatTheSourceHasButLeavesOut(t *testing.T) {
+	f := newOwnerFixture(t)
+	f.Publish(map[string][]byte{"survey/LICENSE": {1}, "survey/.git/HEAD": {1}, "survey/gone": {1}, "survey/data/old": {1}})
+	f.writeSourceFiles(map[string]string{"source/LICENSE": "x", "source/.git/HEAD": "x", "SUMS": formatChecksumLine("data", "data")})
+	for _, flags := range [][]string{{"--checksums", "SUMS"}, nil} {
+		output := f.planPublication(exitSuccess, append([]string{"source", "--as", "survey", "--replace", "--delete"}, flags...)...)
+		for _, expected := range []string{"; 2 deleted", " survey/gone\n", " survey/data/old\n"} {
+			f.checkContains(output, expected)
+		}
+	}
+}
+
+func TestBagWithAListedVersionControlTagFileIsRefused(t *testing.T) {
+	f := newOwnerFixture(t)
+	f.writeSourceFiles(map[string]string{
+		"bag/bagit.txt": "BagIt-Version: 1.0\nTag-File-Character-Encoding: UTF-8\n", "bag/metadata/.git/HEAD": "x",
+		"bag/data/file": "x", "bag/manifest-sha256.txt": formatChecksumLine("data/file", "x"),
+	})
+	f.planPublication(exitSuccess, "bag", "--bag", "--as", "bag")
+	f.writeSourceFiles(map[string]string{"bag/tagmanifest-sha256.txt": formatChecksumLine("metadata/.git/HEAD", "x")})
+	f.checkContains(f.planPublication(exitFailure, "bag", "--bag", "--as", "bag"), `"metadata/.git/HEAD"`)
+}
+
+func TestChecksumListMatchesNamesInAnotherUnicodeNormalization(t *testing.T) {
+	f := newOwnerFixture(t)
+	f.writeSourceFiles(map[string]string{"source/e\u0301/e\u0301": "x", "SUMS": formatChecksumLine("\u00e9/\u00e9", "x")})
+	f.checkContains(f.planPublication(exitSuccess, "source", "--as", "new", "--checksums", "SUMS"), "1 added")
+}
+
+func TestSourceThatIsRewrittenAfterTheListingCannotBeOpened(t *testing.T) {
+	f := newOwnerFixture(t)
+	tree, err := source.OpenPath("source", source.Options{})
+	f.checkNoError(err)
+	defer func() { f.checkNoError(tree.Close()) }()
+	f.writeSourceFiles(map[string]string{"source/data": "DATA"})
+	f.checkNoError(os.Chtimes("source/data", time.Time{}, tree.Files[0].ModifiedTime.Add(time.Minute)))
+	if _, err := listSourceFiles(tree, "source", "new")[0].Open(); err == nil || !strings.Contains(err.Error(), `"data" changed`) {
+		t.Errorf("Open = %v, expected an error that names the changed file", err)
+	}
+}
