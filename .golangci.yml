@@ -58,6 +58,7 @@ linters:
             - github.com/auditable-mirror-mesh/mirrormesh/internal/format
             - github.com/auditable-mirror-mesh/mirrormesh/client/identity
             - github.com/auditable-mirror-mesh/mirrormesh/client/report
+            - github.com/auditable-mirror-mesh/mirrormesh/internal/base/textfile
         peer:
           list-mode: lax
           files: ["**/internal/peer/**", "!$test", "!**/*test/*.go"]
