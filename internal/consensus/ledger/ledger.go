@@ -112,6 +112,7 @@ type Ledger struct {
 	state       atomic.Pointer[State]
 	lastAdvance atomic.Pointer[verifiedAdvance]
 	proposals   proposalCache
+	restorable  restorableIndex
 	leases      *lease.Grantor
 
 	recentCertificateCount uint64

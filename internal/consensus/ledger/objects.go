@@ -46,24 +46,6 @@ func (r ObjectRecord) LookupEpoch() uint64 {
 
 func (r ObjectRecord) location() location { return location{r.Path, r.VersionEpoch} }
 
-// IsRestorable reports whether a format 1 replacement retired the object, and its path has not been
-// retired since. Its bytes must be kept.
-func (l *Ledger) IsRestorable(record ObjectRecord) (bool, error) {
-	if record.IsLive() {
-		return false, nil
-	}
-	tree := l.Tree()
-	latest, _, err := tree.Latest(record.Path)
-	if err != nil || latest.IsRetired() {
-		return false, err
-	}
-	entry, _, err := tree.Lookup(record.Path, record.LookupEpoch())
-	if err != nil {
-		return false, err
-	}
-	return tree.IsRestorable(entry)
-}
-
 // scanBatchEntryCount is the number of records that ScanAdded reads at a time.
 const scanBatchEntryCount = 4096
 

@@ -152,3 +152,28 @@ func TestVersionReplacedInFormat1OutlastsTheRetentionPeriod(t *testing.T) {
 	})
 	requireEqual(t, "isStored", h.isStored(replaced), true)
 }
+
+func TestFormat1VersionIsKeptExactlyWhileSomePathCanRestoreIt(t *testing.T) {
+	h := newHarness(t, func(policy *membership.Policy) { policy.RetentionPeriod, policy.ValidEpochCount = time.Second, 10 })
+	h.archive = membershiptest.NewCustom(1, 1, h.config.Policy, func(founding *membership.Founding) { founding.Format = 1 })
+	h.ledger = ledgertest.Open(t, h.archive)
+	h.config.ArchiveID, h.config.Ledger = h.archive.ID, h.ledger
+	objects := h.start().publish(3, 100)
+	duplicated, withdrawn, retiredLast := objects[0], objects[1], objects[2]
+	h.ledger.Publish(map[string][]byte{"staging": h.contents[duplicated.ID]})
+	h.ledger.Publish(map[string][]byte{duplicated.ID.String(): {1}, withdrawn.ID.String(): {2}})
+	h.ledger.Retire("test", "staging", withdrawn.ID.String())
+	h.ledger.Publish(map[string][]byte{withdrawn.ID.String(): {3}})
+	h.ledger.Retire("test", retiredLast.ID.String())
+	waitUntil(t, "the versions that nobody can restore are deleted", func() bool {
+		h.ledger.Advance()
+		return !h.isStored(retiredLast) && !h.isStored(withdrawn)
+	})
+	requireEqual(t, "the duplicated version is stored", h.isStored(duplicated), true)
+
+	h.ledger.Retire("test", duplicated.ID.String())
+	record, _, err := h.ledger.LookupID(duplicated.ID)
+	isRestorable, restorableErr := h.ledger.IsRestorable(record)
+	requireError(t, errors.Join(err, restorableErr), nil)
+	requireEqual(t, "restorable after its path is retired", isRestorable, false)
+}
