@@ -122,6 +122,27 @@ func TestMissingAdoptedDirectoryDoesNotStopTheOthers(t *testing.T) {
 	requireEqual(t, paths[0]+" is stored", h.isStored(objects[0]), true)
 }
 
+func TestRemovedDirectoryLosesItsLinksWhileAnotherIsMissing(t *testing.T) {
+	h, objects, _ := newAdoptingHarness(t)
+	mountPoint, link := t.TempDir(), filepath.Join(t.TempDir(), "link")
+	missingRoot, missingObject := filepath.Join(mountPoint, "tree"), h.newObjects(1, 5000)[0]
+	requireError(t, errors.Join(os.Mkdir(missingRoot, 0o755), os.Symlink(missingRoot, link),
+		os.WriteFile(filepath.Join(missingRoot, "file"), h.contents[missingObject.ID], 0o644)), nil)
+	h.stop()
+	h.certify(missingObject)
+	h.config.AdoptDirectories = append(h.config.AdoptDirectories, link)
+	h.open()
+	requireError(t, errors.Join(h.Adopt(t.Context()), os.Rename(missingRoot, missingRoot+"-unmounted")), nil)
+
+	h.config.AdoptDirectories = []string{link}
+	h.open()
+	requireError(t, h.Adopt(t.Context()), fs.ErrNotExist)
+	_, err := os.Lstat(h.formatPath("objects", objects[0]))
+	requireError(t, err, fs.ErrNotExist)
+	requireError(t, errors.Join(os.Rename(missingRoot+"-unmounted", missingRoot), h.Adopt(t.Context())), nil)
+	requireEqual(t, "hashedCount", h.AdoptStatus().HashedCount, 0)
+}
+
 // cancellingFileSystem cancels a context when the first link is created.
 type cancellingFileSystem struct {
 	objectstore.FileSystem

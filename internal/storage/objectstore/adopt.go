@@ -57,7 +57,7 @@ func (s *Store) Adopt(ctx context.Context, directories []string, hooks AdoptHook
 		return fmt.Errorf("adopt: %w", err)
 	}
 	roots, rootsErr := resolveRoots(directories)
-	walk := &adoptWalk{ctx: ctx, store: s, hooks: hooks, index: index, roots: roots, isRootMissing: rootsErr != nil}
+	walk := &adoptWalk{ctx: ctx, store: s, hooks: hooks, index: index, roots: roots, missingRoots: locateMissingRoots(directories)}
 	walk.storeInfo, err = os.Stat(s.directory)
 	for _, root := range roots {
 		if err == nil {
@@ -67,10 +67,10 @@ func (s *Store) Adopt(ctx context.Context, directories []string, hooks AdoptHook
 	for err == nil && index.head != nil {
 		err = walk.discardEntry(index.advance())
 	}
-	err = errors.Join(err, rootsErr)
 	if err == nil && isNewList {
 		err = walk.withdrawOutsideRoots()
 	}
+	err = errors.Join(err, rootsErr)
 	hooks.OnProgress(walk.counts)
 	err = errors.Join(err, index.finish(walk.isChanged))
 	if err == nil && isNewList {
@@ -91,8 +91,9 @@ type adoptWalk struct {
 	counts    AdoptCounts
 	isChanged bool
 	// roots are the resolved directories, without the missing ones.
-	roots         []string
-	isRootMissing bool
+	roots []string
+	// missingRoots are the paths at which the missing directories would reappear.
+	missingRoots []string
 }
 
 func (w *adoptWalk) visit(path string, entry fs.DirEntry, err error) error {
@@ -208,7 +209,7 @@ func (s *Store) installLink(file *adoptedFile, treePath string) error {
 
 // discardEntry withdraws an indexed file that the walk did not find unchanged, unless it may be in a missing directory.
 func (w *adoptWalk) discardEntry(file *adoptedFile) error {
-	if w.isRootMissing && !isInsideRoots(string(file.Path), w.roots) {
+	if isInsideRoots(string(file.Path), w.missingRoots) && !isInsideRoots(string(file.Path), w.roots) {
 		w.index.add(file)
 		return nil
 	}

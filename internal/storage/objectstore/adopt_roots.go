@@ -14,6 +14,8 @@ const (
 	adoptedRootsName = "adopted.roots"
 	// unfinishedRoots is that record during the first walk of another list. It encodes no list of directories.
 	unfinishedRoots = "\x00"
+	// maxLinkCount ends the resolution of a cycle of links.
+	maxLinkCount = 40
 )
 
 func encodeRoots(directories []string) []byte { return []byte(strings.Join(directories, "\x00")) }
@@ -47,6 +49,36 @@ func resolveRoots(directories []string) (outermost []string, unresolvedErr error
 	return outermost, unresolvedErr
 }
 
+// locateMissingRoots returns the directories that cannot be resolved, with the links that remain in their paths followed.
+func locateMissingRoots(directories []string) (missingRoots []string) {
+	for _, directory := range directories {
+		root, err := filepath.Abs(directory)
+		if _, resolveErr := filepath.EvalSymlinks(root); err == nil && resolveErr != nil {
+			missingRoots = append(missingRoots, resolveExistingLinks(root, new(maxLinkCount)))
+		}
+	}
+	return missingRoots
+}
+
+// resolveExistingLinks is [filepath.EvalSymlinks] for an absolute path that need not exist.
+func resolveExistingLinks(path string, remainingLinkCount *int) string {
+	parent := filepath.Dir(path)
+	if parent == path {
+		return path
+	}
+	parent = resolveExistingLinks(parent, remainingLinkCount)
+	path = filepath.Join(parent, filepath.Base(path))
+	target, err := os.Readlink(path)
+	if err != nil || *remainingLinkCount == 0 {
+		return path
+	}
+	*remainingLinkCount--
+	if !filepath.IsAbs(target) {
+		target = filepath.Join(parent, target)
+	}
+	return resolveExistingLinks(filepath.Clean(target), remainingLinkCount)
+}
+
 func isInsideRoots(path string, roots []string) bool {
 	return slices.ContainsFunc(roots, func(root string) bool {
 		return strings.HasPrefix(path+separator, strings.TrimSuffix(root, separator)+separator)
@@ -64,7 +96,7 @@ func (w *adoptWalk) withdrawOutsideRoots() error {
 		}
 		for _, id := range ids {
 			target, err := w.store.fileSystem.Readlink(w.store.formatPath(objectsName, id))
-			if err != nil || isInsideRoots(target, w.roots) {
+			if err != nil || isInsideRoots(target, w.roots) || isInsideRoots(target, w.missingRoots) {
 				continue
 			}
 			if err := w.withdraw(&adoptedFile{Path: []byte(target), ID: id}); err != nil {
