@@ -78,7 +78,7 @@ func (d *purgeDraft) build(state changeContext, references []string) (membership
 }
 
 // addReference adds the retired versions of reference whose content no readable version has, and warns of
-// the others. It fails if that leaves none, and some are not purged yet.
+// the others. It fails if that leaves none, and some bytes are kept.
 func (d *purgeDraft) addReference(reference string) error {
 	retired, kept, err := d.listVersions(reference)
 	if err != nil {
@@ -90,11 +90,15 @@ func (d *purgeDraft) addReference(reference string) error {
 	}
 	hasPurgeable := false
 	for index, file := range retired {
-		if located[index].RetiredEpoch == 0 {
-			kept = append(kept, located[index])
-		} else {
+		switch newest := located[index]; {
+		case newest.RetiredEpoch == 0:
+			kept = append(kept, newest)
+		case !d.isPurged(file):
 			hasPurgeable = true
-			d.addVersions(file, located[index]) // A lookup by hash then proves the purge.
+			d.addVersions(file, newest) // A lookup by hash then proves the purge.
+		case !d.isPurged(newest): // The bytes were published again after their purge.
+			hasPurgeable = true
+			d.addVersions(newest)
 		}
 	}
 	if len(kept) > 0 && !hasPurgeable {
@@ -106,7 +110,11 @@ func (d *purgeDraft) addReference(reference string) error {
 	return nil
 }
 
-// listVersions returns the versions of reference that have bytes and are not purged.
+func (d *purgeDraft) isPurged(file client.File) bool {
+	return d.members.FindPurgeEpoch(file.BLAKE3, file.RetiredEpoch, file.PurgedEpoch) != 0
+}
+
+// listVersions returns the versions of reference, without the retired ones that are empty.
 func (d *purgeDraft) listVersions(reference string) (retired, readable []client.File, _ error) {
 	ctx := d.command.Context()
 	versions := d.archive.Versions(ctx, unescapePath(reference), true)
@@ -123,7 +131,7 @@ func (d *purgeDraft) listVersions(reference string) (retired, readable []client.
 			return nil, nil, err
 		case version.RetiredEpoch == 0:
 			readable = append(readable, version.File)
-		case version.Size > 0 && d.members.FindPurgeEpoch(version.BLAKE3, version.RetiredEpoch, version.PurgedEpoch) == 0:
+		case version.Size > 0:
 			retired = append(retired, version.File)
 		}
 		notFoundErr = nil

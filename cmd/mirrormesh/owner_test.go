@@ -96,6 +96,19 @@ func TestArgumentThatWouldGiveAMisleadingResultIsRefused(t *testing.T) {
 	f.checkContains(f.planPublication(exitUsage, "source", "--as", "new", "--timeout", "0"), "must be positive")
 }
 
+func TestRepeatedPurgeCoversBytesThatWerePublishedAgain(t *testing.T) {
+	f := newOwnerFixture(t)
+	f.Publish(map[string][]byte{"patients": {10}})
+	epoch := f.Source.Current().Header.Epoch
+	f.Source.Retire("personal data", "patients")
+	f.Source.Purge("patients", epoch)
+	f.checkContains(f.run(exitSuccess, "admin", "purge", "patients", "--dry-run"), "Already purged")
+	f.Publish(map[string][]byte{"backup": {10}})
+	f.checkContains(f.run(exitFailure, "admin", "purge", "patients", "--dry-run"), "readable at backup")
+	f.Source.Retire("personal data", "backup")
+	f.checkContains(f.run(exitSuccess, "admin", "purge", "patients", "--dry-run"), "backup")
+}
+
 func TestPurgeOfAPathCoversEveryVersionWhoseContentIsNotLive(t *testing.T) {
 	f := newOwnerFixture(t)
 	formatID := func(value byte) string { return "blake3:" + content.DescribeBytes([]byte{value}).ID.String() }
