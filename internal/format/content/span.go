@@ -1,6 +1,7 @@
 package content
 
 import (
+	"encoding/binary"
 	"fmt"
 	"io"
 	"slices"
@@ -108,6 +109,18 @@ func AppendProof(destination []byte, tree io.ReaderAt, size int64, span Span) ([
 		runs = runs[runCount:]
 	}
 	return proof, nil
+}
+
+// WriteProof writes the nodes of a verified proof of span, and the header, to their offsets in an outboard tree.
+func WriteProof(tree io.WriterAt, size int64, span Span, proof []byte) error {
+	_, err := tree.WriteAt(binary.LittleEndian.AppendUint64(nil, uint64(size)), 0)
+	for _, run := range appendRuns(nil, rootSubtree(size), span) {
+		if err == nil {
+			_, err = tree.WriteAt(proof[:run.end-run.start], run.start)
+		}
+		proof = proof[run.end-run.start:]
+	}
+	return err
 }
 
 // readRuns appends runs to proof, which has the capacity for them, with one read.

@@ -2,6 +2,7 @@ package repairer
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -24,7 +25,11 @@ const (
 // restoreDamaged writes object to output, although every holder's copy may have some damage.
 func (p *puller) restoreDamaged(ctx context.Context, object content.Object, damaged *objectstore.DamagedCopy, output io.Writer) error {
 	if objectstore.HasStoredTree(object.Size) {
-		return p.downloadDamagedRanges(ctx, object, damaged, output)
+		err := p.downloadDamagedRanges(ctx, object, damaged, output)
+		if err != nil { // The next attempt uses the tree. A stall has ended ctx.
+			err = errors.Join(err, p.service.recoverTree(p.ctx, object, damaged))
+		}
+		return err
 	}
 	byteCount, err := p.downloadRange(ctx, object, 0, object.Size, output)
 	if err == nil {
@@ -86,17 +91,26 @@ func (s *Service) HandleReadDamaged(_ context.Context, _ signing.PublicKey, requ
 	if len(request) != len(content.ID{}) {
 		return nil, fmt.Errorf("request has %d bytes, expected an ID", len(request))
 	}
-	record, found, err := s.config.Ledger.LookupID(content.ID(request))
-	if err != nil {
-		return nil, err
-	}
-	if !found || !record.IsLive() || objectstore.HasStoredTree(record.Object.Size) || s.blocked.Load().Contains(record.Object.ID, record.Path) {
-		return nil, objectstore.ErrNotFound
-	}
-	damaged, err := s.config.Holdings.OpenDamaged(record.Object)
+	damaged, object, err := s.openServableDamaged(content.ID(request))
 	if err != nil {
 		return nil, err
 	}
 	defer damaged.Close()
+	if objectstore.HasStoredTree(object.Size) {
+		return nil, objectstore.ErrNotFound
+	}
 	return damaged.ReadUnverified(), nil
+}
+
+// openServableDamaged opens the quarantined copy of id if it is live and not blocked.
+func (s *Service) openServableDamaged(id content.ID) (*objectstore.DamagedCopy, content.Object, error) {
+	record, found, err := s.config.Ledger.LookupID(id)
+	if err != nil {
+		return nil, content.Object{}, err
+	}
+	if !found || !record.IsLive() || s.blocked.Load().Contains(record.Object.ID, record.Path) {
+		return nil, content.Object{}, objectstore.ErrNotFound
+	}
+	damaged, err := s.config.Holdings.OpenDamaged(record.Object)
+	return damaged, record.Object, err
 }
