@@ -1,0 +1,16 @@
+# Python: a file cache kept a truncated download
+
+**Found by** the connectors tester, a model: `connectors/python-cache-keeps-truncated-download`. After an outage, `simplecache::` and
+`filecache::` returned 131,071 of 1,500,000 rows with no error.
+
+**Cause.** fsspec's `get_file` writes to the final name, and both caches take any existing file for a complete one.
+
+**Fix.** `get_file` writes a temporary file beside the destination, syncs it and renames it. A link's target is replaced, not the link, and a pipe
+or a device is written in place.
+
+**Tests.** `test_file_cache_keeps_no_partial_download` and `test_failed_get_keeps_the_destination` failed before the fix. The script and its control pass.
+
+**Left.** A cache that is given `compression` opens the file and writes its own copy, without `get_file`. That is read from fsspec's source, and the manual
+says not to use it.
+
+**Cost.** One `fsync` for each downloaded file, not measured. The destination's directory must be writable.
