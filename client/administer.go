@@ -19,6 +19,10 @@ func (c *Client) ChangeMembership(ctx context.Context, change MembershipChange) 
 	if err := signed.Validate(c.archiveID); err != nil {
 		return Epoch{}, fmt.Errorf("%w: %w", ErrInvalidArgument, err)
 	}
+	// An outdated membership may show an effect that a later change has undone.
+	if _, err := c.Refresh(ctx); err != nil {
+		return Epoch{}, err
+	}
 	err := c.certifyChange(ctx, changeset.Change{Membership: &signed}, defaultCertifyTimeout, nil, func(ctx context.Context) (bool, error) {
 		members, err := c.fetchMembership(ctx)
 		if err != nil {

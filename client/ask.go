@@ -21,6 +21,8 @@ var errNoServer = fmt.Errorf("%w: the archive file lists no server; name one wit
 type askPlan struct {
 	// answerCount is the number of servers that are asked at once.
 	answerCount int
+	// isSettled is set for a poll. While it reports true, the poll asks only seeds and near servers.
+	isSettled func() bool
 	// isSmall marks a request whose time is about one round trip.
 	isSmall bool
 	// expectedDuration postpones the hedge of a request that makes the server wait for something.

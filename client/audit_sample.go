@@ -47,14 +47,14 @@ func (c *Client) listClaimedObjects(ctx context.Context, inventory *attestation.
 	if err != nil {
 		return nil, err
 	}
-	epoch, err := c.selectEpoch(ctx, 0)
-	if err != nil || epoch == 0 {
+	epoch, err := c.SelectEpoch(ctx, 0)
+	if err != nil || epoch.Number == 0 {
 		return nil, err
 	}
 	var objects []content.Object
 	scanFrom := func(after manifest.Key, limit int) (entryCount int, err error) {
 		scan := &protocol.Scan{Prefix: manifest.FormatPrefix(directory), AfterPath: after.Path, AfterAddedEpoch: after.AddedEpoch}
-		err = c.scanManifest(ctx, protocol.Query{Scan: scan, AsOf: epoch}, func(entry manifest.Entry) bool {
+		err = c.scanManifest(ctx, protocol.Query{Scan: scan, AsOf: epoch.Number}, func(entry manifest.Entry) bool {
 			if inventory.Covers(entry.Object.ID, entry.AddedEpoch, c.genesis.Policy.ShardBits) {
 				objects = append(objects, entry.Object)
 			}
@@ -67,7 +67,7 @@ func (c *Client) listClaimedObjects(ctx context.Context, inventory *attestation.
 	if directory != "" || header.FileCount <= auditScanCount*auditScanEntryCount {
 		entryCount, err := scanFrom(manifest.Key{}, -1)
 		if err == nil && entryCount == 0 && directory != "" {
-			err = newUnknownDirectoryError(directory, epoch)
+			err = checkEmptyDirectory(directory, epoch)
 		}
 		return objects, err
 	}

@@ -32,11 +32,17 @@ func newHTTPClient(options Options) *http.Client {
 // callServer sends one request that is safe to repeat, and returns a body of at most maxBytes.
 // A status other than 200 is a *download.StatusError. The error does not name the server.
 func (c *Client) callServer(ctx context.Context, baseURL, method, route string, body []byte, maxBytes int64) ([]byte, error) {
+	data, _, err := c.sendRequest(ctx, method, baseURL+route, body, maxBytes)
+	return data, err
+}
+
+// sendRequest is callServer, and also returns the header of the response.
+func (c *Client) sendRequest(ctx context.Context, method, requestURL string, body []byte, maxBytes int64) ([]byte, http.Header, error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, callTimeout, errCallTimeout)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, method, baseURL+route, bytes.NewReader(body))
+	request, err := http.NewRequestWithContext(ctx, method, requestURL, bytes.NewReader(body))
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if len(body) > 0 {
 		request.Header.Set("Content-Type", protocol.ContentType)
@@ -44,26 +50,33 @@ func (c *Client) callServer(ctx context.Context, baseURL, method, route string, 
 	}
 	response, err := c.httpClient.Do(request)
 	if urlError, ok := errors.AsType[*url.Error](err); ok {
-		return nil, urlError.Err
+		return nil, nil, urlError.Err
 	} else if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	defer func() { _ = response.Body.Close() }()
-	return download.ReadResponse(response, maxBytes)
+	data, err := download.ReadResponse(response, maxBytes)
+	return data, response.Header, err
 }
 
 // callQuery sends an encoded query and returns the encoded answer. A small one travels over the
 // downloader's connections, on the calling goroutine: net/http would wake three more.
-func (c *Client) callQuery(ctx context.Context, target *server, query []byte, plan *relayPlan) (answer []byte, relay *download.Relay, err error) {
+func (c *Client) callQuery(ctx context.Context, target *server, query []byte, pending *pendingQuery) (answer []byte, relay *download.Relay, err error) {
+	parameters := protocol.RoutingParameter
+	if pending.nonce != nil {
+		parameters = protocol.FormatNonceParameters(*pending.nonce)
+	}
 	if len(query) > protocol.MaxSmallQueryBytes {
-		answer, err = c.callTarget(ctx, target, http.MethodPost, protocol.QueryRoute+"?"+protocol.RoutingParameter, query, protocol.MaxAnswerBytes)
+		var header http.Header
+		answer, header, err = c.sendRequest(target.call.TraceHTTP(ctx), http.MethodPost, target.url+protocol.QueryRoute+"?"+parameters, query, protocol.MaxAnswerBytes)
+		target.call.IsUnconfirmed = header.Get(protocol.UnconfirmedHeader) != ""
 		return answer, nil, err
 	}
 	route := protocol.SmallQueryRoute + base64.RawURLEncoding.EncodeToString(query) + "?"
-	if plan != nil && c.mayRelay(target.call.Mirror) {
-		return target.call.GetWithRelay(ctx, plan.lifetime, route+protocol.FormatRelayParameters(maxRelayFetchBytes), protocol.MaxAnswerBytes)
+	if pending.relay != nil && c.mayRelay(target.call.Mirror) {
+		return target.call.GetWithRelay(ctx, pending.relay.lifetime, route+protocol.FormatRelayParameters(maxRelayFetchBytes), protocol.MaxAnswerBytes)
 	}
-	answer, err = target.call.Get(ctx, route+protocol.RoutingParameter, protocol.MaxAnswerBytes)
+	answer, err = target.call.Get(ctx, route+parameters, protocol.MaxAnswerBytes)
 	return answer, nil, err
 }
 

@@ -59,6 +59,9 @@ type Options struct {
 	// BusyTimeout is how long a read that has received nothing waits while every mirror is overloaded,
 	// before it fails with an error for which [RetryAfter] is positive. The default is 3 s.
 	BusyTimeout time.Duration
+	// OnUnconfirmed, if set, is called when reads begin to use an epoch that no server could confirm
+	// as the newest. It must not block.
+	OnUnconfirmed func(Epoch)
 	// TLS overrides the system's roots for https servers.
 	TLS *tls.Config
 	// DialContext, if set, opens every TCP connection, for example from a chosen local address.
@@ -68,17 +71,18 @@ type Options struct {
 // Client reads one archive. It is safe for concurrent use. An idle client runs no goroutine
 // and sends nothing. It honors HTTP_PROXY, HTTPS_PROXY and NO_PROXY.
 type Client struct {
-	archiveID  signing.Hash
-	genesis    membership.Genesis
-	httpClient *http.Client
-	downloader *download.Downloader
-	servers    *serverList
-	epochs     *epochTracker
-	pages      *pageCache
-	holders    atomic.Pointer[holderMap]
-	members    atomic.Pointer[membership.Membership]
-	refresher  refresher
-	locator    locator
+	archiveID     signing.Hash
+	genesis       membership.Genesis
+	httpClient    *http.Client
+	downloader    *download.Downloader
+	servers       *serverList
+	epochs        *epochTracker
+	pages         *pageCache
+	holders       atomic.Pointer[holderMap]
+	members       atomic.Pointer[membership.Membership]
+	refresher     refresher
+	onUnconfirmed func(Epoch)
+	locator       locator
 	// readLookups limits the lookups with which reads begin.
 	readLookups *lookupLimiter
 	// falseClaims holds the time of each mirror's last false claim that a path had changed.
@@ -112,7 +116,7 @@ func New(archive *Archive, options Options) (*Client, error) {
 		archiveID: archive.file.ArchiveID, genesis: archive.file.Genesis,
 		httpClient: newHTTPClient(options),
 		epochs:     newEpochTracker(archive.file.ArchiveID, archive.file.Checkpoint, options.StateDirectory),
-		pages:      newPageCache(options.CacheBytes), readLookups: newLookupLimiter(),
+		pages:      newPageCache(options.CacheBytes), readLookups: newLookupLimiter(), onUnconfirmed: options.OnUnconfirmed,
 	}
 	c.members.Store(c.genesis.Members)
 	c.downloader = download.New(download.Options{
@@ -136,8 +140,8 @@ func (c *Client) ArchiveID() Hash { return c.archiveID }
 // ArchiveName returns the name in the archive's genesis.
 func (c *Client) ArchiveName() string { return c.genesis.Name }
 
-// Close stops background work, closes idle connections and writes the newest epoch to
-// Options.StateDirectory. The error is that of the write.
+// Close stops background work, closes idle connections and completes the file in
+// Options.StateDirectory. The error is that of its write.
 func (c *Client) Close() error {
 	c.closeMutex.Lock()
 	c.cancel()

@@ -27,7 +27,7 @@ func (c *Client) Diff(ctx context.Context, directory string, fromEpoch, toEpoch 
 		if err != nil {
 			return err
 		}
-		if _, err := c.selectEpoch(ctx, max(fromEpoch, toEpoch)); err != nil {
+		if _, err := c.SelectEpoch(ctx, max(fromEpoch, toEpoch)); err != nil {
 			return err
 		}
 		var current Difference

@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/gofrs/flock"
+
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
@@ -22,6 +24,8 @@ const (
 	// staleEpochCount is the age of a header, in epoch intervals, from which it is stale.
 	staleEpochCount   = 3
 	epochPollInterval = 100 * time.Millisecond
+	// saveLockTimeout bounds the wait for a suspended process that holds the lock of the checkpoint file.
+	saveLockTimeout = time.Second
 )
 
 // Epoch describes a certified epoch.
@@ -34,6 +38,9 @@ type Epoch struct {
 	// IsStale is set if the epoch is much older than the archive's epoch interval: the mesh has
 	// no quorum, every server asked is behind, or the local clock is wrong.
 	IsStale bool `json:"stale"`
+	// IsUnconfirmed is set if the last search for the newest epoch reached only servers that are cut
+	// off from the voters. A later epoch may then exist.
+	IsUnconfirmed bool `json:"unconfirmed,omitempty"`
 }
 
 // Epoch returns the newest epoch that c has verified. It contacts no server.
@@ -42,15 +49,8 @@ func (c *Client) Epoch() Epoch {
 	return Epoch{
 		Number: header.Epoch, Time: header.Time().UTC(), ManifestRoot: header.ManifestRoot,
 		FileCount: header.FileCount, ByteCount: header.ByteCount, IsStale: c.isStale(header),
+		IsUnconfirmed: c.epochs.unconfirmedAt.Load() != nil,
 	}
-}
-
-// Refresh asks servers of several operators for the newest epoch, and returns it.
-func (c *Client) Refresh(ctx context.Context) (Epoch, error) {
-	if _, err := c.pollOperators(ctx, protocol.Query{}, func(*view) bool { return false }); err != nil {
-		return Epoch{}, fmt.Errorf("find the newest epoch: %w", err)
-	}
-	return c.Epoch(), nil
 }
 
 // waitForEpoch returns once c has verified epoch or a later one.
@@ -79,18 +79,17 @@ func (c *Client) isStale(header certificate.Header) bool {
 	return time.Since(header.Time()) > staleEpochCount*c.genesis.Policy.EpochInterval
 }
 
-// isConfirmed reports whether a server said, within the last epoch interval, that the checkpoint
-// was its newest. Only then is a path resolved from the cache.
-func (c *Client) isConfirmed() bool {
-	confirmedAt := c.epochs.confirmedAt.Load()
-	return confirmedAt != nil && time.Since(*confirmedAt) < c.genesis.Policy.EpochInterval
-}
-
 // epochTracker holds the newest verified checkpoint. It only moves forward.
 type epochTracker struct {
-	archiveID   signing.Hash
-	newest      atomic.Pointer[certificate.Checkpoint]
-	confirmedAt atomic.Pointer[time.Time]
+	archiveID signing.Hash
+	newest    atomic.Pointer[certificate.Checkpoint]
+	// At most one of confirmedAt and unconfirmedAt is set, by the last search for the newest epoch.
+	confirmedAt, unconfirmedAt atomic.Pointer[time.Time]
+	// isRetrying is set while a search runs in the background.
+	isRetrying atomic.Bool
+	// savedEpoch is the newest epoch that adopt has tried to save. saveMutex serializes those attempts.
+	savedEpoch atomic.Uint64
+	saveMutex  sync.Mutex
 	// verifyMutex makes concurrent answers of one epoch share one verification.
 	verifyMutex sync.Mutex
 	// coldQuery is the query that confirms the checkpoint.
@@ -138,10 +137,17 @@ func (t *epochTracker) verify(base certificate.Checkpoint, chain certificate.Cha
 	return next.Header, err
 }
 
-// adopt makes a verified checkpoint the newest, unless a newer one is known.
+// adopt makes a verified checkpoint the newest, unless a newer one is known. It saves the checkpoint
+// before any result depends on it, since the process may end by a signal.
 func (t *epochTracker) adopt(next certificate.Checkpoint) {
 	for newest := t.newest.Load(); next.Header.Epoch > newest.Header.Epoch; newest = t.newest.Load() {
 		t.newest.CompareAndSwap(newest, &next)
+	}
+	if t.savedEpoch.Load() < next.Header.Epoch {
+		t.saveMutex.Lock()
+		defer t.saveMutex.Unlock()
+		_ = t.save(nil) // Close repeats a failed write, and reports it.
+		t.savedEpoch.Store(max(t.savedEpoch.Load(), next.Header.Epoch))
 	}
 }
 
@@ -158,11 +164,6 @@ func (t *epochTracker) waitForColdQuery(ctx context.Context) (finish func()) {
 	case <-ctx.Done():
 	}
 	return func() {}
-}
-
-func (t *epochTracker) markConfirmed() {
-	now := time.Now()
-	t.confirmedAt.Store(&now)
 }
 
 // load returns the saved checkpoint. The file is a cache: if it is absent or damaged, the result
@@ -185,13 +186,29 @@ func (t *epochTracker) save(distances []protocol.Distance) error {
 	if t.filePath == "" {
 		return nil
 	}
-	newest, saved := t.newest.Load(), t.load()
-	if saved.Header.Epoch > newest.Header.Epoch || (saved.Header.Epoch == newest.Header.Epoch && len(saved.Distances) >= len(distances)) {
+	newest := t.newest.Load()
+	isSaved := func(saved checkpointFile) bool {
+		return saved.Header.Epoch > newest.Header.Epoch || (saved.Header.Epoch == newest.Header.Epoch && len(saved.Distances) >= len(distances))
+	}
+	if isSaved(t.load()) {
 		return nil
 	}
 	directory := filepath.Dir(t.filePath)
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return fmt.Errorf("save the newest epoch: %w", err)
+	}
+	// Without the lock, as on a file system that has none, a concurrent process can only store an older epoch.
+	lock := flock.New(t.filePath + ".lock")
+	ctx, cancel := context.WithTimeout(context.Background(), saveLockTimeout)
+	defer cancel()
+	_, _ = lock.TryLockContext(ctx, time.Millisecond)
+	defer func() { _ = lock.Close() }()
+	saved := t.load()
+	if isSaved(saved) {
+		return nil
+	}
+	if distances == nil {
+		distances = saved.Distances
 	}
 	file, err := os.CreateTemp(directory, ".tmp-*")
 	if err != nil {

@@ -6,18 +6,24 @@ import (
 	"strings"
 	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
 
 // Errors that callers branch on. Test for them with [errors.Is].
 var (
-	// ErrNotFound means that the archive has no such file, directory or epoch.
+	// ErrNotFound means that the archive has no such file or directory.
 	ErrNotFound = errors.New("not found")
+	// ErrUnknownEpoch means that an epoch has not been certified yet. It says nothing about any path.
+	ErrUnknownEpoch = errors.New("unknown epoch")
 	// ErrRetired means that the file was in the archive and has been retired.
 	// It is matched by every [*RetiredError].
 	ErrRetired = errors.New("retired")
 	// ErrUnavailable means that no server gave an answer. A later attempt may succeed.
 	ErrUnavailable = download.ErrUnavailable
+	// ErrUnconfirmed means that the answer depends on which epoch is the newest, and that no server
+	// asked could rule out a later one. It wraps [ErrUnavailable].
+	ErrUnconfirmed = fmt.Errorf("%w: every server that answers %s to confirm the newest epoch", ErrUnavailable, protocol.UnconfirmedText)
 	// ErrVerification means that no server gave a valid answer, and at least one gave a false one.
 	ErrVerification = download.ErrVerification
 	// ErrInvalidArgument means that a reference, path or range is malformed.

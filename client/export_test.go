@@ -25,3 +25,11 @@ func (c *Client) RefreshHolderMap(ctx context.Context) { c.refreshHolderMap(ctx)
 
 // MaxReadLookupCount is the limit on the concurrent lookups of reads.
 const MaxReadLookupCount = maxReadLookupCount
+
+// CountDistrustedMirrors returns the number of mirrors that c has seen make a false claim.
+func (c *Client) CountDistrustedMirrors() (mirrorCount int) {
+	for range c.falseClaims.Range {
+		mirrorCount++
+	}
+	return mirrorCount
+}

@@ -162,12 +162,12 @@ func (c *Client) refreshHolderMap(ctx context.Context) {
 }
 
 func (c *Client) fetchHolderMap(ctx context.Context) {
-	result, err := c.askQuery(ctx, protocol.Query{Newest: true, WithHolderMap: true})
+	result, err := c.askQuery(ctx, requireConfirmation(protocol.Query{WithHolderMap: true}))
 	if err != nil {
 		return
 	}
-	if c.isStale(result.header) {
-		_, _ = c.Refresh(ctx) // If it fails, the checkpoint expires and a read reports the cause.
+	if !result.isConfirmed || c.isStale(result.header) {
+		_, _ = c.FindNewestEpoch(ctx) // If it fails, the checkpoint expires and a read reports the cause.
 	}
 	policy := &c.genesis.Policy
 	holders, err := newHolderMap(result.answer.HolderMap, policy.ShardCount(), c.holders.Load(), formerHolderEpochCount*policy.EpochInterval)

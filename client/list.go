@@ -35,23 +35,9 @@ type ListOptions struct {
 	Recursive bool
 }
 
-// selectEpoch returns epoch once c has verified it, or the newest epoch if it is 0.
-func (c *Client) selectEpoch(ctx context.Context, epoch uint64) (uint64, error) {
-	if epoch != 0 && epoch <= c.checkpoint().Header.Epoch {
-		return epoch, nil
-	}
-	newest, err := c.Refresh(ctx)
-	if err == nil && epoch > newest.Number {
-		err = newUnknownEpochError(epoch, newest.Number)
-	}
-	if epoch == 0 {
-		epoch = newest.Number
-	}
-	return epoch, err
-}
-
 // List returns the proven, complete contents of directory in one epoch, in the byte order of their
-// names. "" is the root. A directory without a file is [ErrNotFound]. An error ends the sequence.
+// names. "" is the root. A directory without a file is [ErrNotFound], or [ErrUnconfirmed] if a later epoch
+// may have one. An error ends the sequence.
 func (c *Client) List(ctx context.Context, directory string, options ListOptions) iter.Seq2[Child, error] {
 	return newSequence(func(yield func(Child) bool) error {
 		if options.Recursive {
@@ -62,10 +48,11 @@ func (c *Client) List(ctx context.Context, directory string, options ListOptions
 			return err
 		}
 		query := protocol.Query{List: &protocol.List{Directory: directory, After: options.After, Limit: listBatchCount}}
-		query.AsOf, err = c.selectEpoch(ctx, options.Epoch)
+		selected, err := c.SelectEpoch(ctx, options.Epoch)
 		if err != nil {
 			return err
 		}
+		query.AsOf = selected.Number
 		for part, isComplete := (*view)(nil), query.AsOf == 0; !isComplete; {
 			part, err = c.continueWalk(ctx, query, part)
 			if err != nil {
@@ -90,8 +77,8 @@ func (c *Client) List(ctx context.Context, directory string, options ListOptions
 				query.List, part = &protocol.List{Directory: directory, After: children[len(children)-1].Name, Limit: listBatchCount}, nil
 			}
 		}
-		if query.List.After == "" && directory != "" {
-			return newUnknownDirectoryError(directory, query.AsOf)
+		if query.List.After == "" {
+			return checkEmptyDirectory(directory, selected)
 		}
 		return nil
 	})
@@ -116,10 +103,11 @@ func (c *Client) walkDirectory(ctx context.Context, directory string, options Li
 	if options.After != "" {
 		query.Scan.AfterPath, query.Scan.AfterAddedEpoch = prefix+options.After, manifest.NewestEpoch
 	}
-	query.AsOf, err = c.selectEpoch(ctx, options.Epoch)
+	selected, err := c.SelectEpoch(ctx, options.Epoch)
 	if err != nil {
 		return err
 	}
+	query.AsOf = selected.Number
 	isEmpty := options.After == ""
 	if query.AsOf > 0 {
 		err = c.scanManifest(ctx, query, func(entry manifest.Entry) bool {
@@ -127,8 +115,8 @@ func (c *Client) walkDirectory(ctx context.Context, directory string, options Li
 			return yield(Child{Name: entry.Path[len(prefix):], File: newFile(entry)})
 		})
 	}
-	if err == nil && isEmpty && directory != "" {
-		return newUnknownDirectoryError(directory, query.AsOf)
+	if err == nil && isEmpty {
+		return checkEmptyDirectory(directory, selected)
 	}
 	return err
 }
@@ -140,13 +128,13 @@ func (c *Client) HasRetiredFiles(ctx context.Context, directory string, epoch ui
 	if err != nil {
 		return false, err
 	}
-	epoch, err = c.selectEpoch(ctx, epoch)
+	selected, err := c.SelectEpoch(ctx, epoch)
 	if err != nil {
 		return false, err
 	}
 	query := protocol.Query{Scan: &protocol.Scan{Prefix: manifest.FormatPrefix(directory), ChangedOnly: true}}
 	err = c.scanManifest(ctx, query, func(entry manifest.Entry) bool {
-		isFound = !entry.IsLive() && entry.EndedEpoch() <= epoch
+		isFound = !entry.IsLive() && entry.EndedEpoch() <= selected.Number
 		return !isFound
 	})
 	return isFound, err
@@ -174,8 +162,12 @@ func (c *Client) scanManifest(ctx context.Context, query protocol.Query, visit f
 	}
 }
 
-func newUnknownDirectoryError(directory string, epoch uint64) error {
-	return fmt.Errorf("directory %q: %w in epoch %d", directory, ErrNotFound, epoch)
+// checkEmptyDirectory returns the error of a directory without a file in epoch. Only the root of a confirmed epoch has none.
+func checkEmptyDirectory(directory string, epoch Epoch) error {
+	if directory == "" && !epoch.IsUnconfirmed {
+		return nil
+	}
+	return epoch.ConvertMiss(fmt.Errorf("directory %q: %w in epoch %d", directory, ErrNotFound, epoch.Number))
 }
 
 // newSequence returns the values that produce yields, followed by its error if there is one.

@@ -46,8 +46,8 @@ func TestListingsSpanSeveralAnswersAndEpochs(t *testing.T) {
 	if err := findError(reader.List(t.Context(), "wid", client.ListOptions{})); !errors.Is(err, client.ErrNotFound) {
 		t.Errorf("List of a name prefix: err=%v, expected ErrNotFound", err)
 	}
-	if err := findError(reader.Walk(t.Context(), "", 99)); !errors.Is(err, client.ErrNotFound) {
-		t.Errorf("Walk of a future epoch: err=%v, expected ErrNotFound", err)
+	if err := findError(reader.Walk(t.Context(), "", 99)); !errors.Is(err, client.ErrUnknownEpoch) || errors.Is(err, client.ErrNotFound) {
+		t.Errorf("Walk of a future epoch: err=%v, expected only ErrUnknownEpoch", err)
 	}
 }
 

@@ -127,7 +127,7 @@ func (m *Membership) Root() Hash { return m.certified.Root() }
 // Encode returns the canonical encoding of docs/design/formats/membership.md.
 func (m *Membership) Encode() []byte { return signing.Encode(m.certified) }
 
-// FetchMembership returns the verified membership of the newest epoch.
+// FetchMembership returns the verified membership of the epoch that [Client.FindNewestEpoch] finds.
 func (c *Client) FetchMembership(ctx context.Context) (*Membership, error) {
 	members, err := c.fetchNewestMembership(ctx)
 	if err != nil {
@@ -137,7 +137,7 @@ func (c *Client) FetchMembership(ctx context.Context) (*Membership, error) {
 }
 
 func (c *Client) fetchNewestMembership(ctx context.Context) (*membership.Membership, error) {
-	if _, err := c.Refresh(ctx); err != nil {
+	if _, err := c.FindNewestEpoch(ctx); err != nil {
 		return nil, err
 	}
 	return c.fetchMembership(ctx)

@@ -15,8 +15,8 @@ import (
 
 // fetchMembership returns the membership of the checkpoint or of a later epoch.
 func (c *Client) fetchMembership(ctx context.Context) (*membership.Membership, error) {
-	if !c.isConfirmed() {
-		if _, err := c.Refresh(ctx); err != nil {
+	if !c.isConfirmed() && !c.isConfirmationFailing() {
+		if _, err := c.FindNewestEpoch(ctx); err != nil {
 			return nil, err
 		}
 	}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,16 +15,16 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
 
-// polledOperatorCount is the number of operators that must agree on what no proof can show:
-// that no newer epoch exists, or that no file has a given hash.
-const polledOperatorCount = 3
-
 // view is a verified answer: a certified header, and the trace of the query's walk under it.
 type view struct {
 	header certificate.Header
 	trace  *protocol.Trace
 	// answer has the unverified parts. It is zero if the cache answered.
 	answer protocol.Answer
+	// isConfirmed means that the voters confirmed to the server, after the query was sent, that no later epoch changes the result.
+	isConfirmed bool
+	// signer is the server whose statement covers the answer, or zero.
+	signer ServerID
 	// relay, if set, has the bytes of the first entry.
 	relay *download.Relay
 }
@@ -38,6 +39,8 @@ type pendingQuery struct {
 	// waits and relay are those of askPlan.
 	waits bool
 	relay *relayPlan
+	// nonce, if set, asks for the server's signed statement.
+	nonce *protocol.Nonce
 }
 
 // prepareQuery walks as far as the cache and heldPages allow, and lists those pages as known.
@@ -62,8 +65,13 @@ func (c *Client) prepareQuery(query protocol.Query, base certificate.Checkpoint,
 
 // sendQuery sends pending to one server and verifies the answer.
 func (c *Client) sendQuery(ctx context.Context, target *server, pending *pendingQuery) (*view, error) {
-	for {
-		data, relay, err := c.callQuery(ctx, target, signing.Encode(pending.query), pending.relay)
+	for isRefused := false; ; {
+		encodedQuery := signing.Encode(pending.query)
+		data, relay, err := c.callQuery(ctx, target, encodedQuery, pending)
+		if pending.query.Refresh && download.IsUnconfirmedRefusal(err) {
+			pending, isRefused = pending.omitConfirmation(), true // Reads need no quorum.
+			continue
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -71,11 +79,15 @@ func (c *Client) sendQuery(ctx context.Context, target *server, pending *pending
 		if err != nil {
 			return nil, err
 		}
+		answer.IsUnconfirmed = isRefused || target.call.IsUnconfirmed
 		var result *view
 		if answer.IsPartial {
 			pending, err = c.advanceQuery(pending, answer.Chain)
 		} else {
 			result, err = c.verifyAnswer(pending, answer)
+			if err == nil && pending.nonce != nil && answer.Statement != nil {
+				result.signer, err = c.verifyStatement(result, *pending.nonce, encodedQuery)
+			}
 			if err == nil {
 				if answer.Routing != nil {
 					c.applyRouting(target.url, answer.Routing, result.firstEntry().Object.ID)
@@ -100,11 +112,31 @@ func (c *Client) advanceQuery(pending *pendingQuery, chain *certificate.Chain) (
 	if _, err := c.epochs.verify(pending.base, *chain); err != nil {
 		return nil, err
 	}
-	return c.prepareQuery(pending.query, c.checkpoint(), pending.knownPages), nil
+	next := c.prepareQuery(pending.query, c.checkpoint(), pending.knownPages)
+	next.nonce = pending.nonce
+	return next, nil
+}
+
+// requireConfirmation makes a server confirm with the voters that query, which selects no epoch, has the
+// result of the newest one. Selecting a later epoch than any has that effect on earlier releases too.
+func requireConfirmation(query protocol.Query) protocol.Query {
+	query.Refresh = true
+	query.AsOf = cmp.Or(query.AsOf, manifest.NewestEpoch)
+	return query
+}
+
+// omitConfirmation returns p as a query for the newest epoch that a server knows.
+func (p *pendingQuery) omitConfirmation() *pendingQuery {
+	next := *p
+	next.query.Refresh, next.query.Newest, next.nonce, next.relay = false, true, nil, nil
+	return &next
 }
 
 func (c *Client) verifyAnswer(pending *pendingQuery, answer protocol.Answer) (*view, error) {
 	query, result := pending.query, &view{header: pending.base.Header, answer: answer}
+	if answer.Location != nil && query.Digest == nil {
+		return nil, errors.New("the answer has a location, but the query has no digest")
+	}
 	pages, err := manifest.NewPageSet(answer.Pages)
 	if err != nil {
 		return nil, err
@@ -120,12 +152,13 @@ func (c *Client) verifyAnswer(pending *pendingQuery, answer protocol.Answer) (*v
 	if err != nil {
 		return nil, err
 	}
-	if query.Digest != nil && answer.Location != nil && (len(result.trace.Entries) == 0 || !query.Digest.Matches(result.trace.Entries[0])) {
+	if answer.Location != nil && (len(result.trace.Entries) == 0 || !query.Digest.Matches(result.trace.Entries[0])) {
 		return nil, fmt.Errorf("path %.200q does not have hash=%s", answer.Location.Path, query.Digest.Hash)
 	}
 	if query.WithMembership && (answer.Membership == nil || answer.Membership.Root() != result.header.MembershipRoot) {
 		return nil, fmt.Errorf("the membership does not have root=%s of epoch=%d", result.header.MembershipRoot, result.header.Epoch)
 	}
+	result.isConfirmed = query.Refresh && query.AsOf > result.header.Epoch
 	c.pages.addPages(result.trace.Pages)
 	return result, nil
 }
@@ -139,55 +172,14 @@ func (c *Client) askPending(ctx context.Context, pending *pendingQuery) (*view, 
 	query := pending.query
 	isLookup := len(query.Paths) == 1 || query.Digest != nil
 	// A renewed map comes from a random server, so that no server can keep a client on a false one.
-	plan := askPlan{isSmall: isLookup, isRandom: query.WithHolderMap && c.holders.Load() != nil, waits: pending.waits, relay: pending.relay}
+	plan := askPlan{isSmall: isLookup && !query.Refresh, isRandom: query.WithHolderMap && c.holders.Load() != nil, waits: pending.waits, relay: pending.relay}
 	result, err := askFirst(ctx, c, plan, func(ctx context.Context, target *server) (*view, error) {
 		return c.sendQuery(ctx, target, pending)
 	})
-	if err == nil && query.Newest && !c.isStale(result.header) {
+	if err == nil && result.isConfirmed && !c.isStale(result.header) {
 		c.epochs.markConfirmed()
 	}
 	return result, err
-}
-
-// pollOperators sends query to servers of several operators, each of which first checks with its
-// peers. It returns the answer of the highest epoch, as soon as isFinal accepts that one.
-func (c *Client) pollOperators(ctx context.Context, query protocol.Query, isFinal func(*view) bool) (*view, error) {
-	query.Refresh = true
-	pending := c.prepareQuery(query, c.checkpoint(), nil)
-	plan := askPlan{answerCount: min(polledOperatorCount, len(pending.base.Voters))}
-	var best *view
-	var operators []int
-	call := func(ctx context.Context, target *server) (*view, error) { return c.sendQuery(ctx, target, pending) }
-	err := collectAnswers(ctx, c.servers, plan, call, func(next *view) int {
-		if best == nil || next.supersedes(best) {
-			best = next
-		}
-		if !slices.Contains(operators, next.answer.Operator) {
-			operators = append(operators, next.answer.Operator)
-		}
-		if isFinal(best) && !c.isStale(best.header) {
-			return 0
-		}
-		return plan.answerCount - len(operators)
-	})
-	if err != nil {
-		return nil, err
-	}
-	c.epochs.markConfirmed()
-	return best, nil
-}
-
-// supersedes reports whether v is a better answer than other. A newer epoch wins, except that a
-// proven location of a digest outranks the unproven claim that there is none, and a live one
-// outranks a retired one, since another path may have the same bytes.
-func (v *view) supersedes(other *view) bool {
-	if (v.answer.Location == nil) != (other.answer.Location == nil) {
-		return v.answer.Location != nil
-	}
-	if v.answer.Location != nil && v.hasReadableEntry() != other.hasReadableEntry() {
-		return v.hasReadableEntry()
-	}
-	return v.header.Epoch > other.header.Epoch
 }
 
 // firstEntry returns the result of the first lookup, or the zero entry.

@@ -74,12 +74,18 @@ func (c *Client) readTarget(ctx context.Context, target target, options ReadOpti
 		return ReadResult{}, err
 	}
 	for resolutionCount := 1; ; resolutionCount++ {
-		confirmPath := target.path != "" && resolutionCount < maxResolutionCount
+		confirmPath := target.path != "" && resolved.file.SupersededEpoch == 0 && resolutionCount < maxResolutionCount
 		result, err := c.readResolved(ctx, resolved, options, confirmPath, output)
 		claim, isStale := errors.AsType[*download.StaleError](err)
 		switch {
+		case resolved.isCached && (isStale && claim.IsUnconfirmed || err == nil && result.ByteCount == 0):
+			// No holder has confirmed the cached resolution.
+			resolved, err = c.resolveRemotely(ctx, target, options.Epoch, true, nil)
 		case isStale:
 			resolved, err = c.checkStaleClaim(ctx, target, options.Epoch, resolved, claim)
+			if err == nil && resolved.isCached && resolutionCount == maxResolutionCount-1 {
+				resolved, err = c.resolveRemotely(ctx, target, options.Epoch, true, nil) // No holder confirms the last attempt.
+			}
 		case errors.Is(err, ErrRetired) && target.path != "" && options.Epoch == 0:
 			// The bytes are retired, but the path may have been replaced and still be live.
 			resolved, err = c.resolveRemotely(ctx, target, 0, true, nil)
@@ -113,8 +119,7 @@ func (c *Client) ReadFile(ctx context.Context, file File, options ReadOptions, o
 func (c *Client) checkStaleClaim(ctx context.Context, target target, epoch uint64, previous resolution, claim *download.StaleError) (resolution, error) {
 	next := previous
 	if claimedAt, ok := c.falseClaims.Load(claim.Mirror.ID); !ok || time.Since(claimedAt.(time.Time)) > falseClaimLifetime {
-		hasEpoch := func(result *view) bool { return result.header.Epoch >= claim.Epoch }
-		result, err := c.pollOperators(ctx, newLookupQuery(target, epoch), hasEpoch)
+		result, err := c.lookUpClaimedChange(ctx, target, epoch, claim.Epoch)
 		if err != nil {
 			return resolution{}, fmt.Errorf("resolve %s: %w", target, err)
 		}
@@ -131,6 +136,19 @@ func (c *Client) checkStaleClaim(ctx context.Context, target target, epoch uint6
 	return next, nil
 }
 
+// lookUpClaimedChange looks up the path of target as of epoch, in claimedEpoch or later if that exists.
+func (c *Client) lookUpClaimedChange(ctx context.Context, target target, epoch, claimedEpoch uint64) (*view, error) {
+	query := newLookupQuery(target, epoch)
+	hasEpoch := func(result *view) bool { return result.header.Epoch >= claimedEpoch }
+	if epoch == 0 {
+		return c.pollOperators(ctx, query, func(result *view) bool { return hasEpoch(result) && result.isConfirmed && isReadable(target, result) })
+	}
+	if _, err := c.pollOperators(ctx, protocol.Query{}, hasEpoch); err != nil {
+		return nil, err
+	}
+	return c.askQuery(ctx, query)
+}
+
 // readResolved downloads a resolved file. If that fails, it asks servers of several operators
 // whether the file is retired. It continues if a mirror has claimed that falsely.
 func (c *Client) readResolved(ctx context.Context, resolved resolution, options ReadOptions, confirmPath bool, output io.Writer) (ReadResult, error) {
@@ -143,7 +161,7 @@ func (c *Client) readResolved(ctx context.Context, resolved resolution, options 
 		request.Path, request.Epoch = resolved.file.Path, resolved.epoch
 	}
 	request.Mirrors, request.Locator, request.StopsAtRetirement = resolved.mirrors, &c.locator, true
-	request.Relay = resolved.relay
+	request.Relay, request.RequiresConfirmation = resolved.relay, resolved.isCached
 	if len(request.Mirrors) == 0 {
 		c.scheduleRefresh()
 		request.Mirrors = c.findCachedMirrors(resolved.file.BLAKE3)
@@ -158,7 +176,7 @@ func (c *Client) readResolved(ctx context.Context, resolved resolution, options 
 	}
 	isCalledRetired := errors.Is(err, download.ErrRetired)
 	if isCalledRetired || RetryAfter(err) == 0 {
-		if pollError := c.checkRetirement(ctx, resolved.file); errors.Is(pollError, ErrRetired) {
+		if pollError := c.checkRetirement(ctx, resolved.file); pollError != nil {
 			return result, pollError
 		}
 	}
@@ -166,7 +184,7 @@ func (c *Client) readResolved(ctx context.Context, resolved resolution, options 
 		request.Offset, request.Length = request.Offset+part.ByteCount, request.Length-part.ByteCount
 		request.StopsAtRetirement = false
 		if part.ByteCount > 0 {
-			request.Path = ""
+			request.Path, request.RequiresConfirmation = "", false
 		}
 		part, err = c.downloader.Read(ctx, request, output)
 		result.ByteCount, result.MirrorURL = result.ByteCount+part.ByteCount, cmp.Or(result.MirrorURL, part.Mirror.URL)
@@ -201,12 +219,13 @@ func wrapDownloadError(file File, err error) error {
 	return fmt.Errorf("%q: %w", file.Path, err)
 }
 
-// checkRetirement asks servers of several operators for the bytes of file, and returns the error of that lookup.
-func (c *Client) checkRetirement(ctx context.Context, file File) error {
+// checkRetirement asks servers of several operators for the bytes of file. It returns the error of that
+// lookup if it shows them as retired, and otherwise nil.
+func (c *Client) checkRetirement(ctx context.Context, file File) (retiredErr error) {
 	target := target{digest: protocol.Digest{Hash: file.BLAKE3}}
 	result, err := c.pollOperators(ctx, newLookupQuery(target, 0), func(*view) bool { return false })
-	if err == nil {
-		_, err = c.interpretLookup(target, 0, result)
+	if err == nil && result.firstEntry().IsRetired() {
+		_, retiredErr = c.interpretLookup(target, 0, result)
 	}
-	return err
+	return retiredErr
 }

@@ -127,7 +127,7 @@ func TestClientNeverReturnsToOlderEpoch(t *testing.T) {
 	_ = checkReadError(t, openReader(t, mesh, options), "file", client.ErrUnavailable)
 
 	// A damaged state file is a lost cache, not an error.
-	paths, _ := filepath.Glob(filepath.Join(options.StateDirectory, "*"))
+	paths, _ := filepath.Glob(filepath.Join(options.StateDirectory, "*.checkpoint"))
 	if len(paths) != 1 || os.WriteFile(paths[0], []byte("damaged"), 0o600) != nil {
 		t.Fatalf("state files = %v, expected one writable file", paths)
 	}

@@ -115,8 +115,8 @@ func TestWarmReadFollowsPublishReplaceAndRetire(t *testing.T) {
 		if _, err := reader.Read(t.Context(), "file", client.ReadOptions{Epoch: firstEpoch}, io.Discard); !errors.Is(err, client.ErrRetired) {
 			t.Errorf("read of a retired version: err=%v, expected ErrRetired", err)
 		}
-		if _, err := reader.Resolve(t.Context(), "file", 99); !errors.Is(err, client.ErrNotFound) {
-			t.Errorf("Resolve(epoch=99): err=%v, expected ErrNotFound", err)
+		if _, err := reader.Resolve(t.Context(), "file", 99); !errors.Is(err, client.ErrUnknownEpoch) || errors.Is(err, client.ErrNotFound) {
+			t.Errorf("Resolve(epoch=99): err=%v, expected only ErrUnknownEpoch", err)
 		}
 
 		mesh.Source.Retire("withdrawn", "file")

@@ -56,7 +56,7 @@ func (f File) object() content.Object {
 // A hash names the same bytes in every epoch, so it ignores epoch.
 //
 // The error wraps [ErrNotFound] or is a [*RetiredError] only after servers of several operators
-// have been asked. Only the absence from an epoch other than 0 may come from the cache.
+// have confirmed the newest epoch, and otherwise wraps [ErrUnconfirmed]. Only the absence from an epoch other than 0 may come from the cache.
 func (c *Client) Resolve(ctx context.Context, reference string, epoch uint64) (File, error) {
 	target, err := parseReference(reference)
 	if err != nil {
@@ -71,6 +71,8 @@ type resolution struct {
 	file File
 	// epoch is that of the header that proves file.
 	epoch uint64
+	// isCached means that no server was asked, so a holder must confirm file.
+	isCached bool
 	// mirrors is empty unless a server listed them.
 	mirrors []download.Mirror
 	// relay, if set, has the bytes of file.
@@ -91,7 +93,7 @@ func (c *Client) resolveLocally(target target) (resolution, bool) {
 	if err != nil || !ok || !entry.IsLive() || target.path == "" && !target.digest.Matches(entry) {
 		return resolution{}, false
 	}
-	return resolution{file: newFile(entry), epoch: header.Epoch}, true
+	return resolution{file: newFile(entry), epoch: header.Epoch, isCached: true}, true
 }
 
 // resolveForRead returns the file of target from the cache if it can, and otherwise from a server.
@@ -115,7 +117,8 @@ func (c *Client) resolveReadLocally(target target, options ReadOptions) (resolut
 	resolved, ok := c.resolveLocally(target)
 	isSelected := options.Epoch == 0 || (resolved.file.AddedEpoch <= options.Epoch && options.Epoch <= resolved.epoch)
 	// No holder confirms a read of no bytes, or a refusal of its range.
-	return resolved, ok && isSelected && options.Range.Offset < resolved.file.Size
+	_, length, err := options.Range.Clamp(resolved.file.Size)
+	return resolved, ok && isSelected && err == nil && length > 0
 }
 
 // resolveRemotely asks one server, and several operators unless its answer is a live, fresh file.
@@ -127,37 +130,78 @@ func (c *Client) resolveRemotely(ctx context.Context, target target, epoch uint6
 
 // lookUpTarget is resolveRemotely. It calls afterAnswer before it asks several operators, which can take seconds.
 func (c *Client) lookUpTarget(ctx context.Context, target target, epoch uint64, isRead bool, relay *relayPlan, afterAnswer func()) (resolution, error) {
-	if !c.isConfirmed() {
-		defer c.epochs.waitForColdQuery(ctx)()
-	}
 	query := newLookupQuery(target, epoch)
 	query.WithMirrors = isRead && (c.holders.Load() == nil || target.path == "")
-	query.Newest = !c.isConfirmed() || query.AsOf > c.checkpoint().Header.Epoch
-	isFound := func(result *view) bool {
-		if query.AsOf != 0 {
-			return result.header.Epoch >= query.AsOf
+	cached := c.prepareQuery(query, c.checkpoint(), nil).local
+	isCachedMiss := cached != nil && getAvailability(target, cached.firstEntry(), cmp.Or(query.AsOf, manifest.NewestEpoch)) == manifest.Absent
+	if isCachedMiss && query.AsOf != 0 && query.AsOf <= cached.header.Epoch {
+		return c.interpretLookup(target, query.AsOf, cached) // No later epoch changes an absence from a past one.
+	}
+	isFailing := c.isConfirmationFailing()
+	if !c.isConfirmed() && !isFailing {
+		defer c.epochs.waitForColdQuery(ctx)()
+		isFailing = c.isConfirmationFailing()
+	}
+	askServer := func(query protocol.Query) (*view, error) {
+		pending := c.prepareQuery(query, c.checkpoint(), nil)
+		pending.waits = isRead
+		if query.Digest != nil || len(query.Paths) > 0 {
+			pending.relay = relay
 		}
-		return getAvailability(target, result.firstEntry(), manifest.NewestEpoch) == manifest.Readable
+		return c.askPending(ctx, pending)
 	}
-	pending := c.prepareQuery(query, c.checkpoint(), nil)
-	pending.waits, pending.relay = isRead, relay
-	result := pending.local
-	isCachedMiss := result != nil && getAvailability(target, result.firstEntry(), cmp.Or(query.AsOf, manifest.NewestEpoch)) == manifest.Absent
-	if isCachedMiss && isFound(result) {
-		return c.interpretLookup(target, query.AsOf, result) // No later epoch changes an absence from a past one.
-	}
+	var result *view
 	var err error
-	if !isCachedMiss {
-		result, err = c.askPending(ctx, pending)
-	}
-	afterAnswer()
-	if err == nil && (!isFound(result) || !c.isConfirmed()) {
-		result, err = c.pollOperators(ctx, query, isFound)
+	query.Newest = isFailing
+	if query.AsOf != 0 {
+		result, err = c.lookUpVersion(ctx, query, isFailing, askServer, afterAnswer)
+	} else {
+		switch {
+		case isCachedMiss:
+		case c.isConfirmed() || isFailing:
+			result, err = askServer(query)
+		default:
+			result, err = askServer(requireConfirmation(query))
+		}
+		afterAnswer()
+		if err == nil && (isCachedMiss || !isReadable(target, result) || (!isFailing && (result.answer.IsUnconfirmed || !c.isConfirmed()))) {
+			result, err = c.pollOperators(ctx, query, func(answer *view) bool { return answer.isConfirmed && isReadable(target, answer) })
+		}
 	}
 	if err != nil {
 		return resolution{}, fmt.Errorf("resolve %s: %w", target, err)
 	}
 	return c.interpretLookup(target, query.AsOf, result)
+}
+
+// lookUpVersion answers query, which selects an epoch. Whether that version has been retired depends on
+// the newest epoch, and such a query cannot ask for a confirmation, so a separate one precedes it.
+func (c *Client) lookUpVersion(ctx context.Context, query protocol.Query, isFailing bool, askServer func(protocol.Query) (*view, error), beforePoll func()) (*view, error) {
+	if query.AsOf > c.checkpoint().Header.Epoch || (!c.isConfirmed() && !isFailing) {
+		if _, err := askServer(requireConfirmation(protocol.Query{})); err != nil {
+			return nil, err
+		}
+	}
+	if query.AsOf <= c.checkpoint().Header.Epoch && (c.isConfirmed() || isFailing) {
+		result, err := askServer(query)
+		if err != nil || !result.answer.IsUnconfirmed || isFailing {
+			return result, err
+		}
+	}
+	beforePoll()
+	newest, err := c.FindNewestEpoch(ctx)
+	if err == nil {
+		err = newest.checkEpoch(query.AsOf)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return askServer(query)
+}
+
+// isReadable reports whether result, a lookup of target in the newest epoch, has found a readable file.
+func isReadable(target target, result *view) bool {
+	return getAvailability(target, result.firstEntry(), manifest.NewestEpoch) == manifest.Readable
 }
 
 func newLookupQuery(target target, epoch uint64) protocol.Query {
@@ -167,22 +211,22 @@ func newLookupQuery(target target, epoch uint64) protocol.Query {
 	return protocol.Query{Paths: []string{target.path}, AsOf: epoch, WithMirrors: true}
 }
 
+// interpretLookup returns the file in result, a lookup of target as of epoch, which is 0 or at most that of result.
 func (c *Client) interpretLookup(target target, epoch uint64, result *view) (resolution, error) {
-	entry := result.firstEntry()
-	if epoch > result.header.Epoch {
-		return resolution{}, newUnknownEpochError(epoch, result.header.Epoch)
+	entry, selected := result.firstEntry(), Epoch{Number: epoch}
+	if epoch == 0 || target.path == "" {
+		selected = Epoch{Number: result.header.Epoch, IsUnconfirmed: !result.isConfirmed}
 	}
-	if epoch == 0 {
-		epoch = result.header.Epoch
-	}
-	availability := getAvailability(target, entry, epoch)
+	availability := getAvailability(target, entry, selected.Number)
 	if availability == manifest.Absent {
-		return resolution{}, fmt.Errorf("%s: %w in epoch %d", target, ErrNotFound, epoch)
+		return resolution{}, selected.ConvertMiss(fmt.Errorf("%s: %w in epoch %d", target, ErrNotFound, selected.Number))
 	}
-	if availability == manifest.Retired && !entry.IsLiveAt(epoch) {
-		return resolution{}, &RetiredError{newFile(entry)}
+	if availability == manifest.Retired && !entry.IsLiveAt(selected.Number) {
+		return resolution{}, selected.ConvertMiss(&RetiredError{newFile(entry)})
 	}
-	return resolution{file: newFile(entry), epoch: result.header.Epoch, mirrors: convertMirrors(result.answer.Mirrors, protocol.MaxMirrorCount), relay: result.relay}, nil
+	return resolution{
+		file: newFile(entry), epoch: result.header.Epoch, mirrors: convertMirrors(result.answer.Mirrors, protocol.MaxMirrorCount), relay: result.relay,
+	}, nil
 }
 
 // getAvailability interprets entry, the result of looking up target as of epoch. A hash names its
@@ -192,8 +236,4 @@ func getAvailability(target target, entry manifest.Entry, epoch uint64) manifest
 		epoch = entry.AddedEpoch
 	}
 	return entry.AvailabilityAt(epoch)
-}
-
-func newUnknownEpochError(epoch, newestEpoch uint64) error {
-	return fmt.Errorf("epoch %d: %w: the newest epoch is %d", epoch, ErrNotFound, newestEpoch)
 }

@@ -119,6 +119,9 @@ func (l *serverList) planLookup(plan askPlan) download.Lookup {
 		if plan.answerCount > 1 {
 			lookup.PreferredURL = near.seed.URL // One map must not choose every server of a poll.
 		}
+		if plan.isSettled != nil {
+			lookup.Mirrors = slices.Concat(near.mirrors, l.seeds)
+		}
 	}
 	lookup.MayRelay = plan.relay != nil
 	if lookup.MayRelay && plan.relay.cache != nil && l.preferredURL == "" {
@@ -133,6 +136,15 @@ func (l *serverList) planLookup(plan askPlan) download.Lookup {
 			lookup.Mirrors = all
 		}
 	}
-	lookup.ListOthers = func() []download.Mirror { return all }
+	lookup.ListOthers = func() []download.Mirror {
+		if plan.isSettled != nil && plan.isSettled() {
+			return nil
+		}
+		return all
+	}
 	return lookup
+}
+
+func (l *serverList) isSeed(url string) bool {
+	return slices.ContainsFunc(l.seeds, func(seed download.Mirror) bool { return seed.URL == url })
 }

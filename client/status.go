@@ -17,11 +17,11 @@ const maxStatusBytes = 8 << 20
 // Status is one server's report on the mesh. See [report.Status].
 type Status = report.Status
 
-// FetchStatus returns the report of a server that has the newest epoch that [Client.Refresh] finds.
+// FetchStatus returns the report of a server that has the newest epoch that [Client.FindNewestEpoch] finds.
 // The archive's name, and the epoch's number, time, hashes and totals, are those that c has
 // verified. The rest of the report carries no proof.
 func (c *Client) FetchStatus(ctx context.Context) (Status, error) {
-	newest, err := c.Refresh(ctx)
+	newest, err := c.FindNewestEpoch(ctx)
 	if err != nil {
 		return Status{}, err
 	}

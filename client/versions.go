@@ -36,14 +36,15 @@ type Version struct {
 
 // Versions returns every version that path has ever had, oldest first, with proof that none is
 // omitted. With recursive it continues with the paths under it, in byte order; "" is the root.
-// The sequence is empty for an unknown path. An error ends it.
+// The sequence is empty for a path that a confirmed newest epoch does not know. An error ends it.
 func (c *Client) Versions(ctx context.Context, path string, recursive bool) iter.Seq2[Version, error] {
 	return newSequence(func(yield func(Version) bool) error {
 		path, err := parseDirectory(path)
 		if err != nil {
 			return err
 		}
-		if _, err := c.Refresh(ctx); err != nil {
+		newest, err := c.FindNewestEpoch(ctx)
+		if err != nil {
 			return err
 		}
 		var history []manifest.Entry
@@ -65,6 +66,9 @@ func (c *Client) Versions(ctx context.Context, path string, recursive bool) iter
 		}
 		if err == nil && recursive {
 			err = c.scanManifest(ctx, protocol.Query{Scan: &protocol.Scan{Prefix: manifest.FormatPrefix(path), ChangedOnly: true}}, addEntry)
+		}
+		if err == nil && len(history) == 0 && isOpen && newest.IsUnconfirmed {
+			return fmt.Errorf("path %q: %w", path, newUnconfirmedError(newest.Number))
 		}
 		if err == nil {
 			addEntry(manifest.Entry{})

@@ -85,17 +85,29 @@ func addForceFlag(command *cobra.Command) *cobra.Command {
 }
 
 func (g *globalOptions) runWithMembership(command *cobra.Command, run func(changeContext) error) error {
+	return g.runWithClient(command.ErrOrStderr(), func(archive *client.Client) error { return runChangeContext(command, archive, run) })
+}
+
+// runWithConfirmedMembership is runWithMembership for a command whose result rests on the newest epoch.
+func (g *globalOptions) runWithConfirmedMembership(command *cobra.Command, run func(changeContext) error) error {
 	return g.runWithClient(command.ErrOrStderr(), func(archive *client.Client) error {
-		fetched, err := archive.FetchMembership(command.Context())
-		if err != nil {
+		if _, err := archive.Refresh(command.Context()); err != nil {
 			return err
 		}
-		members, err := signing.Decode[*membership.Membership](fetched.Encode())
-		if err != nil {
-			return err
-		}
-		return run(changeContext{command, archive, fetched, members})
+		return runChangeContext(command, archive, run)
 	})
+}
+
+func runChangeContext(command *cobra.Command, archive *client.Client, run func(changeContext) error) error {
+	fetched, err := archive.FetchMembership(command.Context())
+	if err != nil {
+		return err
+	}
+	members, err := signing.Decode[*membership.Membership](fetched.Encode())
+	if err != nil {
+		return err
+	}
+	return run(changeContext{command, archive, fetched, members})
 }
 
 // attachChangeFlow makes command show, sign and submit the change file that build returns.
@@ -110,7 +122,7 @@ func attachChangeFlow(global *globalOptions, command *cobra.Command, build func(
 		if err := checkOutputFile(flags.outputFile); err != nil {
 			return err
 		}
-		return global.runWithMembership(command, func(state changeContext) error {
+		return global.runWithConfirmedMembership(command, func(state changeContext) error {
 			file, err := build(state, arguments)
 			if err != nil {
 				return err

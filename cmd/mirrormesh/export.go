@@ -2,7 +2,6 @@ package main
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -79,15 +78,18 @@ func (f exportFlags) run(command *cobra.Command, archive *client.Client, format,
 	if err != nil {
 		return err
 	}
-	newest, err := archive.Refresh(command.Context())
+	selected, err := archive.SelectEpoch(command.Context(), f.epoch)
+	if err == nil && selected.FileCount == 0 {
+		err = checkEmptyRoot(selected)
+	}
 	if err != nil {
 		return err
 	}
-	epoch := cmp.Or(f.epoch, newest.Number)
+	epoch := selected.Number
 	listing := export.Listing{BaseURL: baseURL, Files: func(yield func(client.File, error) bool) {
 		for file, err := range archive.Walk(command.Context(), directory, epoch) {
 			file.Path = strings.TrimPrefix(file.Path, directory+"/")
-			if !yield(file, err) {
+			if !yield(file, selected.ConvertMiss(err)) {
 				return
 			}
 		}

@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"path"
 	"path/filepath"
 	"runtime"
@@ -20,7 +21,15 @@ const maxDownloadThreadCount = 8
 func (o *getOptions) downloadTree(command *cobra.Command, archive *client.Client, directory string) error {
 	ctx := command.Context()
 	directory = strings.TrimSuffix(directory, "/")
-	epoch, file, err := locatePath(ctx, archive, directory, o.read.Epoch)
+	epoch := o.read.Epoch
+	if o.deletesExtra {
+		newest, err := archive.Refresh(ctx)
+		if err != nil {
+			return fmt.Errorf("--delete needs a confirmed epoch, so nothing was changed: %w", err)
+		}
+		epoch = cmp.Or(epoch, newest.Number)
+	}
+	epoch, file, err := locatePath(ctx, archive, directory, epoch)
 	isAbsent := errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrRetired)
 	if o.deletesExtra && file != nil && (err == nil || isAbsent) {
 		// --delete applies to a path that is no directory only if it once was one, so a misspelled name deletes nothing.

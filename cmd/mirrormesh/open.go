@@ -27,20 +27,23 @@ func findCacheDirectory() string {
 }
 
 // openClient opens the archive that the global flags name. The client remembers the newest epoch
-// in the user's cache directory when it is closed.
-func (g *globalOptions) openClient() (*client.Client, error) {
+// in the user's cache directory, and warns on diagnostics when it cannot confirm that epoch.
+func (g *globalOptions) openClient(diagnostics io.Writer) (*client.Client, error) {
 	archiveFile, err := g.requireArchiveFile()
 	if err != nil {
 		return nil, err
 	}
 	options := client.Options{ServerURL: g.serverURL, StateDirectory: findCacheDirectory(), BusyTimeout: busyTimeout, CacheBytes: g.manifestCacheBytes}
+	options.OnUnconfirmed = func(epoch client.Epoch) {
+		printLine(diagnostics, "warning: epoch %d is unconfirmed: every server that answers is cut off from the voters, so a later epoch may exist", epoch.Number)
+	}
 	return client.Open(archiveFile, options)
 }
 
 // runWithClient calls run with an open client. It warns on diagnostics if the result is from a
 // stale epoch, or if the epoch could not be remembered; neither fails the command.
 func (g *globalOptions) runWithClient(diagnostics io.Writer, run func(*client.Client) error) error {
-	archive, err := g.openClient()
+	archive, err := g.openClient(diagnostics)
 	if err != nil {
 		return err
 	}

@@ -91,7 +91,7 @@ func selectExitCode(err error) int {
 		return exitVerification
 	case errors.Is(err, client.ErrRetired):
 		return exitRetired
-	case errors.Is(err, client.ErrNotFound):
+	case errors.Is(err, client.ErrNotFound), errors.Is(err, client.ErrUnknownEpoch):
 		return exitNotFound
 	case errors.Is(err, client.ErrUnavailable):
 		return exitUnavailable

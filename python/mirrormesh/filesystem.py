@@ -63,12 +63,13 @@ class MirrorMeshFileSystem(AbstractFileSystem):
         self._entries: dict[str, Entry] = {}  # An epoch never changes, so no entry expires.
         selection = {} if _selection is None else _selection
         self._session = Session(self._flags, selection.get("archive_id"))
+        self._is_unconfirmed = bool(selection.get("unconfirmed"))  # If set, a missing path is "unavailable".
         epoch = selection.get("epoch") if epoch is None else epoch
         self._epoch = self._find_newest_epoch() if epoch is None else int(epoch)
         if self._epoch < 1:
             raise ValueError(f"epoch={self._epoch} must be at least 1")
         if not selection:
-            selection.update(archive_id=self._session.archive_id, epoch=self._epoch)
+            selection.update(archive_id=self._session.archive_id, epoch=self._epoch, unconfirmed=self._is_unconfirmed)
 
     @property
     def epoch(self) -> int:
@@ -83,7 +84,7 @@ class MirrorMeshFileSystem(AbstractFileSystem):
             "archive": self._archive,
             "epoch": self._epoch,
             "server": self._server,
-            "_selection": {"archive_id": self._session.archive_id},
+            "_selection": {"archive_id": self._session.archive_id, "unconfirmed": self._is_unconfirmed},
         },
         lambda self, _: None,
     )
@@ -102,7 +103,11 @@ class MirrorMeshFileSystem(AbstractFileSystem):
     def _find_newest_epoch(self) -> int:
         with closing(self._session.send_request(operation="refresh")) as response:
             [newest] = response.read_records()
-        if newest["stale"]:
+        self._is_unconfirmed = newest.get("unconfirmed", False)
+        if self._is_unconfirmed:
+            message = f"epoch {newest['epoch']} is unconfirmed: every server that answers is cut off from the voters"
+            warnings.warn(message, stacklevel=4)
+        elif newest["stale"]:
             message = f"the newest epoch found, {newest['epoch']}, is from {newest['time']}; run 'mirrormesh status'"
             warnings.warn(message, stacklevel=4)
         return int(newest["epoch"])
@@ -111,6 +116,7 @@ class MirrorMeshFileSystem(AbstractFileSystem):
         return self._session.send_request(
             operation=operation,
             epoch=self._epoch,
+            unconfirmed=self._is_unconfirmed,
             path=self._strip_protocol(path),
             offset=operator.index(offset),  # JSON cannot encode NumPy's integers.
             length=operator.index(length),

@@ -18,6 +18,8 @@ type request struct {
 	Operation string      `json:"operation"`
 	Epoch     uint64      `json:"epoch"`
 	Path      string      `json:"path"`
+	// IsUnconfirmed means that Epoch stands for the newest epoch, and that no server could confirm it.
+	IsUnconfirmed bool `json:"unconfirmed"`
 	// Offset and Length are those of [client.Range].
 	Offset int64 `json:"offset"`
 	Length int64 `json:"length"`
@@ -52,7 +54,10 @@ func (s Server) runRequest(ctx context.Context, r request, output responseWriter
 	}
 	encoder := json.NewEncoder(output)
 	if r.Operation == "refresh" {
-		epoch, err := s.Archive.Refresh(ctx)
+		epoch, err := s.Archive.FindNewestEpoch(ctx)
+		if err == nil && epoch.IsUnconfirmed && epoch.FileCount == 0 {
+			err = fmt.Errorf("%w; epoch=%d has no file", client.ErrUnconfirmed, epoch.Number)
+		}
 		if err != nil {
 			return err
 		}
@@ -61,6 +66,10 @@ func (s Server) runRequest(ctx context.Context, r request, output responseWriter
 	if err := s.requireEpoch(ctx, r.Epoch); err != nil {
 		return err
 	}
+	return client.Epoch{Number: r.Epoch, IsUnconfirmed: r.IsUnconfirmed}.ConvertMiss(s.runOperation(ctx, r, output, encoder))
+}
+
+func (s Server) runOperation(ctx context.Context, r request, output responseWriter, encoder *json.Encoder) error {
 	switch r.Operation {
 	case "read":
 		return s.readFile(ctx, r, output)
@@ -75,8 +84,7 @@ func (s Server) runRequest(ctx context.Context, r request, output responseWriter
 	}
 }
 
-// requireEpoch returns nil once the client has verified epoch. The client reports a later epoch as
-// not found, so servers that are behind would otherwise make every path look absent.
+// requireEpoch returns nil once the client has verified epoch.
 func (s Server) requireEpoch(ctx context.Context, epoch uint64) error {
 	if epoch == 0 {
 		return fmt.Errorf("%w: epoch=0 must be at least 1", client.ErrInvalidArgument)
@@ -84,7 +92,7 @@ func (s Server) requireEpoch(ctx context.Context, epoch uint64) error {
 	if epoch <= s.Archive.Epoch().Number {
 		return nil
 	}
-	newest, err := s.Archive.Refresh(ctx)
+	newest, err := s.Archive.FindNewestEpoch(ctx)
 	if err == nil && epoch > newest.Number {
 		return fmt.Errorf("epoch=%d: %w: the newest epoch found is %d", epoch, client.ErrUnavailable, newest.Number)
 	}

@@ -52,34 +52,82 @@ func (t *isolationTimer) recordInconclusivePoll(now time.Time) bool {
 // refreshUntilConfirmed polls until a poll is conclusive or the server is isolated. One failed poll
 // does not show isolation: after a pause, every call fails on a link that the peer has closed.
 func (s *Service) refreshUntilConfirmed(ctx context.Context, r *refresher) (hasVoters bool, err error) {
-	if voters := s.ledger.Current().Voters; len(voters) == 1 && voters[0] == s.self {
-		return true, nil
-	}
 	for {
-		local := peerStatus{s.getStatus(), s.self}
-		answers, isConnected, hasVoters := s.pollForRefresh(ctx, r)
-		isFinal := s.isolation.recordPoll(isConnected)
-		if isConnected {
-			isFinal = r.voterShortage.recordPoll(hasVoters)
+		state, local := s.ledger.Current(), peerStatus{s.getStatus(), s.self}
+		isSoleVoter := len(state.Voters) == 1 && state.Voters[0] == s.self
+		var answers []peerStatus
+		isFinal, hasVoters := true, true
+		if !isSoleVoter {
+			var isConnected bool
+			answers, isConnected, hasVoters = s.pollForRefresh(ctx, r)
+			isFinal = s.isolation.recordPoll(isConnected)
+			if isConnected {
+				isFinal = r.voterShortage.recordPoll(hasVoters)
+			}
 		}
 		if isFinal {
 			err := s.confirmClaims(ctx, answers)
-			if err == nil {
+			if err == nil && r.scope == ScopeQuorum && hasVoters {
+				hasVoters, err = s.ruleOutNextEpoch(ctx, state, append(answers, local))
+			} else if err == nil {
 				err = s.waitForProposedEpoch(ctx, append(answers, local))
 			}
 			s.demoteClaimants(r, answers)
 			switch {
 			case ctx.Err() != nil:
 				return false, errStopped
-			case err == nil && len(answers) == 0:
+			case err == nil && r.scope == ScopeQuorum && !s.hasSameVoters(state):
+				// The polled voters need not have a member in every quorum of their successors.
+				if s.waitForEpoch(ctx, s.getKnownEpoch(), claimTimeout) {
+					continue
+				}
+				return false, nil
+			case err == nil && len(answers) == 0 && !isSoleVoter:
 				return hasVoters, ErrNoPeer
 			}
-			return hasVoters, err
+			return hasVoters && err == nil, err
 		}
 		if wakeup.Sleep(ctx, max(pollRetryInterval, r.minInterval)) != nil {
 			return false, errStopped
 		}
 	}
+}
+
+// ruleOutNextEpoch reports whether every quorum of the voters of state has a member that had not signed
+// the epoch after the known one when it answered. If answers do not show that, it waits for the epoch
+// that they are signing, and then asks every voter, so that one liar cannot prevent a confirmation.
+func (s *Service) ruleOutNextEpoch(ctx context.Context, state *ledger.State, answers []peerStatus) (bool, error) {
+	isRuledOut := func(further []peerStatus) bool {
+		nonSigners, knownEpoch := map[signing.PublicKey]bool{}, s.getKnownEpoch()
+		for _, answer := range slices.Concat(answers, further) {
+			hasNotSigned := answer.Epoch < knownEpoch || (answer.Epoch == knownEpoch && !answer.HasProposal)
+			if hasNotSigned && answer.IsReady && slices.Contains(state.Voters, answer.peer) {
+				nonSigners[answer.peer] = true
+			}
+		}
+		return len(nonSigners) > len(state.Voters)-state.Voters.QuorumSize()
+	}
+	if isRuledOut(nil) {
+		return true, nil
+	}
+	if err := s.waitForProposedEpoch(ctx, answers); err != nil || isRuledOut(nil) {
+		return err == nil, err
+	}
+	voters := slices.DeleteFunc(slices.Clone(state.Voters), func(key signing.PublicKey) bool { return key == s.self })
+	further := s.pollUntil(ctx, statusRequest{}, voters, len(voters), isRuledOut)
+	if isRuledOut(further) {
+		return true, nil
+	}
+	err := s.confirmClaims(ctx, further)
+	return err == nil && isRuledOut(further), err
+}
+
+// hasSameVoters reports whether the voters of state also certify the epoch after the known one.
+func (s *Service) hasSameVoters(state *ledger.State) bool {
+	if newer := s.NewerEpoch(); newer != nil {
+		return newer.nextVoterSetHash == state.Header.NextVoterSetHash
+	}
+	return s.ledger.Current().Header.NextVoterSetHash == state.Header.NextVoterSetHash
 }
 
 // pollForRefresh reports isConnected if two ready operators answer (one in a mesh of three or fewer) while

@@ -28,16 +28,11 @@ const (
 	locateMethod      = "catchup.locate/1"      // protocol.Digest -> a live path, or the empty string
 )
 
-const (
-	// maxProposalAge is how long a checked proposal suggests that its certificate may exist.
-	maxProposalAge = 10 * time.Second
-)
-
 type status struct {
 	Epoch uint64 `cbor:"1,keyasint"`
 	// IsReady is false while the server is itself catching up after a start.
 	IsReady bool `cbor:"2,keyasint,omitempty"`
-	// HasProposal means that the server recently accepted a proposal that changes files in the next epoch.
+	// HasProposal means that the server may have signed a commit for the next epoch.
 	HasProposal bool `cbor:"3,keyasint,omitempty"`
 	// Lease is present only in the answer to leaseRequest.
 	Lease *lease.Grant `cbor:"8,keyasint,omitempty"`
@@ -107,8 +102,8 @@ func callPeer[Response any](ctx context.Context, s *Service, peer signing.Public
 }
 
 func (s *Service) getStatus() status {
-	hasProposal := s.ledger.HasRecentProposal(maxProposalAge)
-	return status{Epoch: s.getEpoch(), IsReady: s.isReady(), HasProposal: hasProposal}
+	epoch := s.getEpoch()
+	return status{Epoch: epoch, IsReady: s.isReady(), HasProposal: s.ledger.HasLock(epoch + 1)}
 }
 
 func (s *Service) answerStatus(request statusRequest) status {

@@ -50,7 +50,7 @@ const (
 	// ScopeSample asks a few voters. It misses an epoch whose proposal none of them has seen yet.
 	ScopeSample Scope = iota
 	// ScopeQuorum asks more than a third of the voters, so one of them has signed every certificate.
-	// It costs a call to each: use it only before an answer of "not found".
+	// It costs a call to each.
 	ScopeQuorum
 	// scopeLease asks as many voters for leases, and waits for no epoch.
 	scopeLease
@@ -60,7 +60,9 @@ const (
 // refresh is one poll, shared by every caller that arrived before it started.
 type refresh struct {
 	done chan struct{}
-	// hasVoters means that as many voters answered as the scope requires.
+	// requestedAt is before the poll, and finishedAt is set before done is closed.
+	requestedAt, finishedAt time.Time
+	// hasVoters means that as many voters answered as the scope requires. For ScopeQuorum, they rule out a later epoch.
 	hasVoters bool
 	err       error
 }
@@ -72,6 +74,7 @@ type refresher struct {
 	mutex     sync.Mutex
 	next      *refresh
 	running   atomic.Pointer[refresh]
+	finished  atomic.Pointer[refresh]
 
 	// The remaining fields belong to its goroutine.
 	voterShortage isolationTimer
@@ -94,15 +97,24 @@ func (s *Service) FindNewestEpoch(ctx context.Context, scope Scope) (uint64, err
 }
 
 // ConfirmEpoch is [Service.FindNewestEpoch] with [ScopeQuorum]. isConfirmed is false if too few voters
-// answered, so that the others may have certified a later epoch.
+// answered that they had not signed a later epoch. It is for a miss, and a run of calls starts leases.
 func (s *Service) ConfirmEpoch(ctx context.Context) (epoch uint64, isConfirmed bool, err error) {
 	return s.findEpoch(ctx, ScopeQuorum)
+}
+
+// ConfirmEpochWithoutLease is [Service.ConfirmEpoch] for any other answer. Leases delay epochs, so it starts none.
+func (s *Service) ConfirmEpochWithoutLease(ctx context.Context) (epoch uint64, isConfirmed bool, err error) {
+	return s.waitForNewestEpoch(ctx, ScopeQuorum)
 }
 
 func (s *Service) findEpoch(ctx context.Context, scope Scope) (epoch uint64, hasVoters bool, err error) {
 	if scope == ScopeQuorum {
 		s.leases.recordPolledMiss(time.Now())
 	}
+	return s.waitForNewestEpoch(ctx, scope)
+}
+
+func (s *Service) waitForNewestEpoch(ctx context.Context, scope Scope) (epoch uint64, hasVoters bool, err error) {
 	hasVoters, err = s.joinRefresh(ctx, scope)
 	if err != nil && !errors.Is(err, ErrNoPeer) {
 		return 0, false, err
@@ -129,7 +141,7 @@ func (r *refresher) requestRefresh() *refresh {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.next == nil {
-		r.next = &refresh{done: make(chan struct{})}
+		r.next = &refresh{done: make(chan struct{}), requestedAt: time.Now()}
 		wakeup.Signal(r.requested)
 	}
 	return r.next
@@ -178,6 +190,8 @@ func (s *Service) runRefresher(ctx context.Context, r *refresher) {
 		} else {
 			pending.hasVoters, pending.err = s.refreshUntilConfirmed(ctx, r)
 		}
+		pending.finishedAt = time.Now()
+		r.finished.Store(pending)
 		r.running.Store(nil)
 		close(pending.done)
 		_ = wakeup.Sleep(ctx, r.minInterval-time.Since(startedAt))

@@ -100,7 +100,7 @@ func (l *Ledger) finishUpdate(update *indexUpdate, latest certificate.Certificat
 		addOnlyEpochCount = previous.AddOnlyEpochCount + latest.Header.Epoch - previous.Header.Epoch
 	}
 	l.publishState(latest, members, addOnlyEpochCount)
-	l.proposals.clear() // Last, so that a reader of HasRecentProposal and then Current misses neither.
+	l.proposals.clear()
 }
 
 func areAllLive(entries []manifest.Entry) bool {

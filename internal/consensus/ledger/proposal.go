@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/lease"
@@ -20,15 +21,13 @@ const maxCachedProposalCount = 2
 type proposalCache struct {
 	mutex   sync.Mutex
 	results []*changeset.Result
-	addedAt time.Time
+	// lockedEpoch is the epoch for which this server's voter holds a lock, or 0.
+	lockedEpoch atomic.Uint64
 }
 
-func (c *proposalCache) add(result *changeset.Result, now time.Time) {
+func (c *proposalCache) add(result *changeset.Result) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if len(result.Entries) > 0 {
-		c.addedAt = now
-	}
 	c.results = append(c.results, result)
 	if len(c.results) > maxCachedProposalCount {
 		c.results = slices.Delete(c.results, 0, 1)
@@ -47,7 +46,7 @@ func (c *proposalCache) find(header certificate.Header) *changeset.Result {
 func (c *proposalCache) clear() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.results, c.addedAt = nil, time.Time{}
+	c.results = nil
 }
 
 // CheckChange returns nil if change could be the only member of the next epoch. A fault of the
@@ -102,17 +101,15 @@ func (l *Ledger) CheckProposal(header certificate.Header, set changeset.Set) err
 	return nil
 }
 
-// HasRecentProposal reports whether a proposal that changes files was built or checked within
-// maxAge and is not committed yet. Another server may then already hold its certificate.
-func (l *Ledger) HasRecentProposal(maxAge time.Duration) bool {
-	l.proposals.mutex.Lock()
-	defer l.proposals.mutex.Unlock()
-	return l.options.Now().Sub(l.proposals.addedAt) < maxAge
-}
+// RecordLock is called before the voter sends a commit for epoch, and when it loads a saved lock.
+func (l *Ledger) RecordLock(epoch uint64) { l.proposals.lockedEpoch.Store(epoch) }
+
+// HasLock reports whether the voter may have signed a commit for epoch. Another server may then hold its certificate.
+func (l *Ledger) HasLock(epoch uint64) bool { return l.proposals.lockedEpoch.Load() == epoch }
 
 func (l *Ledger) recordProposal(result *changeset.Result) {
 	l.leases.RecordProposal(result.Header, result.Entries)
-	l.proposals.add(result, l.options.Now())
+	l.proposals.add(result)
 }
 
 // Leases returns the grantor to which the ledger reports every proposal and commit.

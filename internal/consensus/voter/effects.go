@@ -45,9 +45,17 @@ func (s *Service) saveState() bool {
 		s.config.Logger.Error("not voting until the voting state can be saved", "error", err)
 	}
 	if err == nil {
+		s.recordLock(*s.unsaved)
 		s.unsaved = nil
 	}
 	return err == nil
+}
+
+// recordLock reports the lock of a saved state to the ledger, whose readers must not rule out its epoch.
+func (s *Service) recordLock(state epoch.State) {
+	if state.Lock != nil {
+		s.config.Ledger.RecordLock(state.Epoch)
+	}
 }
 
 func (s *Service) sendAll(envelopes []epoch.Envelope) {

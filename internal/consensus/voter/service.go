@@ -157,6 +157,7 @@ func New(config Config) (*Service, error) {
 		return nil, fmt.Errorf("create voter: %w", err)
 	}
 	s.store = store
+	s.recordLock(loaded)
 	s.machine = epoch.New(epoch.Config{
 		Key: s.key, Incarnation: config.Incarnation, Application: application{s}, RequiredEpoch: config.RequiredEpoch,
 		Signatures:   epoch.Ed25519Signatures{ArchiveID: config.ArchiveID, Key: config.Key},

@@ -57,7 +57,8 @@ type Query struct {
 	Refresh bool `cbor:"4,keyasint,omitempty"`
 	// KnownPages lists pages that the server omits.
 	KnownPages []signing.Hash `cbor:"5,keyasint,omitempty"`
-	// AsOf is the epoch that the walk selects. Zero selects the epoch of the answer.
+	// AsOf is the epoch that the walk selects. Zero selects the epoch of the answer. With Refresh,
+	// a later epoch than the server's makes it answer 503 unless the voters confirm that its own is the newest.
 	AsOf uint64 `cbor:"6,keyasint,omitempty"`
 
 	Paths  []string `cbor:"7,keyasint,omitempty"`
@@ -124,6 +125,10 @@ type Answer struct {
 	IsPartial bool `cbor:"9,keyasint,omitempty"`
 	// Routing is present only if the request has [RoutingParameter].
 	Routing *Routing `cbor:"10,keyasint,omitempty"`
+	// Statement is present only if the query has Refresh, and the request the result of [FormatNonceParameters].
+	Statement *signing.Signed[Statement] `cbor:"11,keyasint,omitempty"`
+	// IsUnconfirmed travels as [UnconfirmedHeader], since a client of an earlier release refuses unknown keys.
+	IsUnconfirmed bool `cbor:"-"`
 }
 
 // Location names the lookup that proves a digest. AsOf is zero for a live file.

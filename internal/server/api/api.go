@@ -54,6 +54,10 @@ type Catchup interface {
 	FindNewestEpoch(ctx context.Context, scope catchup.Scope) (uint64, error)
 	// ConfirmEpoch asks a member of every quorum. isConfirmed is false if too few answered.
 	ConfirmEpoch(ctx context.Context) (epoch uint64, isConfirmed bool, err error)
+	// ConfirmEpochWithoutLease is ConfirmEpoch for an answer that is not a miss.
+	ConfirmEpochWithoutLease(ctx context.Context) (epoch uint64, isConfirmed bool, err error)
+	// FindRecentEpoch accepts a confirmation of the last seconds, and rarely waits.
+	FindRecentEpoch(ctx context.Context) (epoch uint64, isConfirmed bool)
 	// IsUnchangedSince reports whether no certified epoch after epoch changes key. False proves nothing.
 	IsUnchangedSince(ctx context.Context, key lease.Key, epoch uint64) bool
 	// Certificate returns the certificate of a past epoch.
@@ -68,11 +72,13 @@ type Gossip interface {
 	Now() time.Time
 }
 
-// Config holds the dependencies of a [Handler]. Only MeasureDistances, MaxChainBytes, Logger and Metrics are optional.
+// Config holds the dependencies of a [Handler]. Only SigningKey, MeasureDistances, MaxChainBytes, Logger and Metrics are optional.
 type Config struct {
 	// ServerKey, PublicURL and PeerAddress identify this server.
 	ServerKey              signing.PublicKey
 	PublicURL, PeerAddress string
+	// SigningKey is the private key of ServerKey. Without it, no answer has a statement.
+	SigningKey *signing.PrivateKey
 
 	Ledger   *ledger.Ledger
 	Catchup  Catchup
@@ -192,6 +198,9 @@ func (h *Handler) handleCBOR(pattern string, serve endpoint) {
 			status, text := h.classifyError(pattern, err)
 			h.writeResponse(writer, pattern, status, "text/plain; charset=utf-8", []byte(text+"\n"))
 		} else {
+			if answer, ok := value.(*protocol.Answer); ok && answer.IsUnconfirmed {
+				writer.Header().Set(protocol.UnconfirmedHeader, "1")
+			}
 			h.writeResponse(writer, pattern, http.StatusOK, protocol.ContentType, signing.Encode(value))
 		}
 	})
@@ -265,8 +274,8 @@ func readBody(request *http.Request, maxBytes int64) ([]byte, error) {
 
 // refreshLedger fetches a newer epoch if a peer has one. It fails while a certified epoch is still
 // being fetched, since "not found" could then be false. The client library asks another server.
-func (h *Handler) refreshLedger(ctx context.Context, scope catchup.Scope) error {
-	epoch, err := h.config.Catchup.FindNewestEpoch(ctx, scope)
+func (h *Handler) refreshLedger(ctx context.Context) error {
+	epoch, err := h.config.Catchup.FindNewestEpoch(ctx, catchup.ScopeSample)
 	if err != nil {
 		return &statusError{http.StatusServiceUnavailable, err}
 	}

@@ -196,3 +196,22 @@ func TestUnknownRouteAndWrongMethodHaveAJSONError(t *testing.T) {
 		}
 	}
 }
+
+func TestIsolatedServerDeniesNothingAndMarksItsLookups(t *testing.T) {
+	mesh := apitest.Start(t, 1)
+	mesh.Publish(map[string][]byte{"live": {1}, "retired": {2}})
+	mesh.Source.Retire("obsolete", "retired")
+	mesh.Servers[0].IsIsolated.Store(true)
+	formatQuery := func(query protocol.Query) string {
+		return protocol.SmallQueryRoute + base64.RawURLEncoding.EncodeToString(signing.Encode(query))
+	}
+	for _, target := range []string{"/v1/epochs/3", "/v1/holders/" + (signing.Hash{1}).String(), formatQuery(protocol.Query{Refresh: true, Paths: []string{"retired"}})} {
+		if actual := sendRequest(mesh, http.MethodGet, target, nil); actual.Code != http.StatusServiceUnavailable {
+			t.Errorf("GET %s: status=%d, expected 503", target, actual.Code)
+		}
+	}
+	actual := sendRequest(mesh, http.MethodGet, formatQuery(protocol.Query{Newest: true, Paths: []string{"live"}}), nil)
+	if actual.Code != http.StatusOK || actual.Header().Get(protocol.UnconfirmedHeader) == "" {
+		t.Errorf("lookup of a live path: status=%d header=%v, expected 200 with %s", actual.Code, actual.Header(), protocol.UnconfirmedHeader)
+	}
+}

@@ -13,6 +13,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
 func (h *Handler) answerQuery(request *http.Request) (any, error) {
@@ -40,10 +41,14 @@ func (h *Handler) buildAnswer(request *http.Request, encodedQuery []byte) (*prot
 	if err := h.catchUpWithClient(ctx, query.Epoch); err != nil {
 		return nil, err
 	}
+	answer := &protocol.Answer{Operator: -1}
 	if query.Refresh {
-		if err := h.refreshForQuery(ctx, query); err != nil {
-			return nil, err
-		}
+		err = h.refreshForQuery(ctx, query)
+	} else {
+		answer.IsUnconfirmed, err = h.checkRecentEpoch(ctx, query)
+	}
+	if err != nil {
+		return nil, err
 	}
 	isLarge := query.List != nil || query.Scan != nil || len(query.Paths) > 1 || query.WithHolderMap || query.WithDirectory || query.WithMembership
 	if isLarge {
@@ -52,7 +57,6 @@ func (h *Handler) buildAnswer(request *http.Request, encodedQuery []byte) (*prot
 		}
 		defer h.largeRequests.Release(1)
 	}
-	answer := &protocol.Answer{Operator: -1}
 	location, state, err := h.locateDigest(ctx, query.Digest)
 	if err != nil {
 		return nil, err
@@ -83,10 +87,15 @@ func (h *Handler) buildAnswer(request *http.Request, encodedQuery []byte) (*prot
 	}
 	h.addMirrors(answer, query, trace)
 	_, isRelayRequested := protocol.ParseRelayParameters(request.URL.RawQuery)
-	if isRelayRequested || request.URL.RawQuery == protocol.RoutingParameter {
+	nonce, hasNonce := protocol.ParseNonceParameters(request.URL.RawQuery)
+	if hasNonce && query.Refresh && !query.Pinned && h.config.SigningKey != nil {
+		statement := protocol.NewStatement(nonce, encodedQuery, state.Header.Epoch, location)
+		answer.Statement = new(signing.Sign(*h.config.SigningKey, h.config.Ledger.ArchiveID(), statement))
+	}
+	if isRelayRequested || hasNonce || request.URL.RawQuery == protocol.RoutingParameter {
 		h.addRouting(answer, trace)
 	}
-	if isRelayRequested {
+	if isRelayRequested && !answer.IsUnconfirmed {
 		answer.Routing.Relay = h.offerRelay(trace)
 	}
 	return answer, nil

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/catchup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/evidence"
@@ -38,7 +37,7 @@ func (h *Handler) getEpoch(request *http.Request) (any, error) {
 		return nil, newStatusError(http.StatusBadRequest, "epoch=%.40q must be a whole number", request.PathValue("epoch"))
 	}
 	if epoch > h.config.Ledger.Current().Header.Epoch {
-		if err := h.refreshLedger(request.Context(), catchup.ScopeQuorum); err != nil {
+		if err := h.refreshForQuery(request.Context(), protocol.Query{AsOf: epoch}); err != nil {
 			return nil, err
 		}
 	}
@@ -89,7 +88,7 @@ func (h *Handler) getHolders(request *http.Request) (any, error) {
 	}
 	record, ok, err := h.config.Ledger.LookupID(id)
 	if err == nil && (!ok || !record.IsLive()) {
-		if err := h.refreshLedger(request.Context(), catchup.ScopeQuorum); err != nil {
+		if err := h.refreshForQuery(request.Context(), protocol.Query{Digest: &protocol.Digest{Hash: id}}); err != nil {
 			return nil, err
 		}
 		record, ok, err = h.config.Ledger.LookupID(id)

@@ -2,7 +2,7 @@
 // over the client library for a gateway on a reader's machine.
 //
 // Invariant: every answer comes from a certified manifest, and "not found" is
-// reported only after a search for a newer epoch.
+// reported only after the voters have confirmed the newest epoch.
 package catalog
 
 import (
@@ -70,9 +70,18 @@ func convertClientFile(file client.File) gateway.File {
 
 // RefreshEpoch implements gateway.Catalog.
 func (c *Client) RefreshEpoch(ctx context.Context) (uint64, error) {
-	epoch, err := c.client.Refresh(ctx)
-	return epoch.Number, err
+	epoch, _, err := c.ConfirmEpoch(ctx)
+	return epoch, err
 }
+
+// ConfirmEpoch implements gateway.Catalog.
+func (c *Client) ConfirmEpoch(ctx context.Context) (epoch uint64, isConfirmed bool, err error) {
+	newest, err := c.client.FindNewestEpoch(ctx)
+	return newest.Number, err == nil && !newest.IsUnconfirmed, err
+}
+
+// IsRecentlyConfirmed implements gateway.Catalog.
+func (c *Client) IsRecentlyConfirmed(context.Context) bool { return !c.client.Epoch().IsUnconfirmed }
 
 // List implements gateway.Catalog.
 func (c *Client) List(ctx context.Context, query gateway.ListQuery, visit func(gateway.ListEntry) error) error {
@@ -81,7 +90,7 @@ func (c *Client) List(ctx context.Context, query gateway.ListQuery, visit func(g
 	}
 	options := client.ListOptions{Epoch: query.Epoch, After: query.AfterName, Recursive: query.IsRecursive}
 	for child, err := range c.client.List(ctx, query.Directory, options) {
-		if errors.Is(err, client.ErrNotFound) && query.Epoch <= c.client.Epoch().Number {
+		if errors.Is(err, client.ErrNotFound) {
 			return nil
 		}
 		if err != nil {
@@ -152,7 +161,7 @@ func translateError(err error) error {
 		return newRetiredError(retired.File.Path, retired.File.RetiredEpoch, retired.File.Reason, retired.File.BLAKE3)
 	case errors.Is(err, client.ErrRetired):
 		return translatedError{err, gateway.ErrRetired}
-	case errors.Is(err, client.ErrNotFound), errors.Is(err, client.ErrInvalidArgument):
+	case errors.Is(err, client.ErrNotFound), errors.Is(err, client.ErrUnknownEpoch), errors.Is(err, client.ErrInvalidArgument):
 		return translatedError{err, gateway.ErrNotFound}
 	}
 	return err

@@ -30,6 +30,8 @@ type Catchup interface {
 	// FindNewestEpoch returns within a bounded time. The epoch is the ledger's, or else NewerEpoch's.
 	FindNewestEpoch(ctx context.Context, scope catchup.Scope) (uint64, error)
 	ConfirmEpoch(ctx context.Context) (epoch uint64, isConfirmed bool, err error)
+	ConfirmEpochWithoutLease(ctx context.Context) (epoch uint64, isConfirmed bool, err error)
+	FindRecentEpoch(ctx context.Context) (epoch uint64, isConfirmed bool)
 	IsUnchangedSince(ctx context.Context, key lease.Key, epoch uint64) bool
 	NewerEpoch() *catchup.NewerEpoch
 }
@@ -76,6 +78,11 @@ func (l *Ledger) checkCurrent() error {
 func (l *Ledger) Resolve(ctx context.Context, reference gateway.Reference) (gateway.File, error) {
 	var result resolution
 	result.file, result.epoch, result.err = l.ResolveLocally(reference)
+	if result.err == nil {
+		if knownEpoch, _ := l.Catchup.FindRecentEpoch(ctx); knownEpoch > result.epoch {
+			result.file, result.epoch, result.err = l.ResolveLocally(reference)
+		}
+	}
 	if !result.isMiss() || l.isMissFinal(ctx, reference, result) {
 		return result.file, result.err
 	}
@@ -110,7 +117,7 @@ func (l *Ledger) isMissFinal(ctx context.Context, reference gateway.Reference, m
 	if reference.Epoch == gateway.LatestEpoch {
 		return l.Catchup.IsUnchangedSince(ctx, lease.ComputePathKey(reference.Path), miss.epoch)
 	}
-	return reference.Epoch <= miss.epoch && errors.Is(miss.err, gateway.ErrNotFound)
+	return reference.Epoch <= miss.epoch && !errors.Is(miss.err, gateway.ErrRetired)
 }
 
 // ResolveLocally implements gateway.Replica. While the ledger is known to be behind, it checks a
@@ -209,9 +216,21 @@ func (l *Ledger) RefreshEpoch(ctx context.Context) (uint64, error) {
 	return l.Catchup.FindNewestEpoch(ctx, catchup.ScopeSample)
 }
 
-// ConfirmEpoch implements gateway.Replica.
+// ConfirmEpoch implements gateway.Catalog.
 func (l *Ledger) ConfirmEpoch(ctx context.Context) (epoch uint64, isConfirmed bool, err error) {
-	return l.Catchup.ConfirmEpoch(ctx)
+	if err := l.checkReady(); err != nil {
+		return 0, false, err
+	}
+	return l.Catchup.ConfirmEpochWithoutLease(ctx)
+}
+
+// IsRecentlyConfirmed implements gateway.Catalog.
+func (l *Ledger) IsRecentlyConfirmed(ctx context.Context) bool {
+	if l.checkReady() != nil {
+		return false
+	}
+	_, isConfirmed := l.Catchup.FindRecentEpoch(ctx)
+	return isConfirmed
 }
 
 // List implements gateway.Catalog. Each batch uses the newest tree, which answers

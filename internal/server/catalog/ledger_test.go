@@ -42,6 +42,14 @@ func (c *fakeCatchup) ConfirmEpoch(ctx context.Context) (uint64, bool, error) {
 	return epoch, !c.isIsolated, err
 }
 
+func (c *fakeCatchup) ConfirmEpochWithoutLease(ctx context.Context) (uint64, bool, error) {
+	return c.ConfirmEpoch(ctx)
+}
+
+func (c *fakeCatchup) FindRecentEpoch(context.Context) (uint64, bool) {
+	return c.store.Current().Header.Epoch, !c.isIsolated
+}
+
 func newTestCatalog(t *testing.T) (*Ledger, *ledgertest.Ledger, *fakeCatchup) {
 	store, catchup := ledgertest.Open(t, membershiptest.New(1, 1)), &fakeCatchup{ready: make(chan struct{})}
 	close(catchup.ready)
@@ -158,19 +166,24 @@ func TestServerThatKnowsThatItIsBehindIsUnavailable(t *testing.T) {
 
 func TestIsolatedServerReportsOnlyTheAbsenceThatItKnows(t *testing.T) {
 	catalog, store, catchup := newTestCatalog(t)
-	store.Publish(map[string][]byte{"live": {1}, "retired": {2}})
+	store.Publish(map[string][]byte{"live": {1}, "retired": {2}, "directory/file": {3}})
 	store.Retire("obsolete", "retired")
 	catchup.isIsolated = true
 	for reference, expected := range map[gateway.Reference]error{
-		byPath("live", gateway.LatestEpoch): nil, byPath("retired", gateway.LatestEpoch): gateway.ErrRetired, byPath("absent", 2): gateway.ErrNotFound,
+		byPath("live", gateway.LatestEpoch): nil, byPath("retired", 2): gateway.ErrRetired, byPath("absent", 2): gateway.ErrNotFound,
+		byPath("directory", 2): gateway.ErrIsDirectory,
 	} {
 		if _, err := catalog.Resolve(t.Context(), reference); !errors.Is(err, expected) {
 			t.Errorf("Resolve(%+v) = %v, expected %v", reference, err, expected)
 		}
 	}
-	for _, reference := range []gateway.Reference{byPath("absent", gateway.LatestEpoch), byPath("live", 3), byContent("absent")} {
-		if _, err := catalog.Resolve(t.Context(), reference); err == nil || errors.Is(err, gateway.ErrNotFound) {
-			t.Errorf("Resolve(%+v) = %v, expected an error other than ErrNotFound", reference, err)
+	for _, reference := range []gateway.Reference{
+		byPath("absent", gateway.LatestEpoch), byPath("live", 3), byContent("absent"),
+		byPath("retired", gateway.LatestEpoch), byContent("\x02"), byPath("directory", gateway.LatestEpoch),
+	} {
+		_, err := catalog.Resolve(t.Context(), reference)
+		if err == nil || errors.Is(err, gateway.ErrNotFound) || errors.Is(err, gateway.ErrRetired) || errors.Is(err, gateway.ErrIsDirectory) {
+			t.Errorf("Resolve(%+v) = %v, expected an error that means unavailable", reference, err)
 		}
 	}
 }

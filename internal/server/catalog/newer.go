@@ -23,9 +23,7 @@ type resolution struct {
 	err   error
 }
 
-func (r resolution) isMiss() bool {
-	return errors.Is(r.err, gateway.ErrNotFound) || errors.Is(r.err, gateway.ErrRetired)
-}
+func (r resolution) isMiss() bool { return gateway.IsMiss(r.err) }
 
 // resolveNewest resolves reference in the newest known epoch, which the ledger may lack.
 func (l *Ledger) resolveNewest(ctx context.Context, reference gateway.Reference) resolution {

@@ -188,7 +188,9 @@ func TestServerThatIsCutOffDuringAnImportDoesNotGoBack(t *testing.T) {
 	server.expect(t, byPath("old/0001", gateway.LatestEpoch), "", gateway.ErrRetired)
 	server.network.isCutOff.Store(true)
 	server.expect(t, byPath("old/0599", gateway.LatestEpoch), "old/0599", nil)
-	server.expect(t, byPath("old/0001", gateway.LatestEpoch), "", gateway.ErrRetired)
+	if file, err := server.Resolve(t.Context(), byPath("old/0001", gateway.LatestEpoch)); err == nil || gateway.IsMiss(err) || !strings.Contains(err.Error(), "was retired") {
+		t.Errorf("Resolve of a retired path = %+v, %v; expected an unconfirmed retirement", file, err)
+	}
 	server.expect(t, byPath("new/0300", gateway.LatestEpoch), "", catchup.ErrNoPage)
 	entryCount := 0
 	err := server.List(t.Context(), gateway.ListQuery{Directory: "old", Epoch: 1}, func(gateway.ListEntry) error {

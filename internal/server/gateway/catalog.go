@@ -22,13 +22,18 @@ var (
 	ErrIsDirectory = errors.New("is a directory")
 )
 
-// ConvertUnconfirmedNotFound turns an [ErrNotFound] into an error that means "unavailable for now", unless epoch
+// IsMiss reports whether err says that a reference names no readable file.
+func IsMiss(err error) bool {
+	return errors.Is(err, ErrNotFound) || errors.Is(err, ErrRetired) || errors.Is(err, ErrIsDirectory)
+}
+
+// ConvertUnconfirmedNotFound turns a miss into an error that means "unavailable for now", unless epoch
 // was requested and is at most knownEpoch. It is for a server that cannot rule out a later epoch.
 func ConvertUnconfirmedNotFound(err error, epoch, knownEpoch uint64) error {
-	if !errors.Is(err, ErrNotFound) || epoch <= knownEpoch {
+	if !IsMiss(err) || epoch <= knownEpoch {
 		return err
 	}
-	return fmt.Errorf("this server reaches too few voters to know of epochs after %d: %s", knownEpoch, err.Error())
+	return fmt.Errorf("this server %s to know of epochs after %d: %s", protocol.UnconfirmedText, knownEpoch, err.Error())
 }
 
 // LatestEpoch selects the newest manifest.
@@ -83,10 +88,14 @@ type ListQuery struct {
 // Catalog is the verified manifest and the holder map. An error that wraps none
 // of this package's sentinels means that the answer is unavailable for now.
 type Catalog interface {
-	// Resolve reports ErrNotFound only after it has looked for a newer epoch.
+	// Resolve reports a miss in the newest epoch only after the voters have confirmed that epoch.
 	Resolve(ctx context.Context, reference Reference) (File, error)
 	// RefreshEpoch returns the newest epoch that can be found.
 	RefreshEpoch(ctx context.Context) (uint64, error)
+	// ConfirmEpoch is RefreshEpoch, and asks more servers. isConfirmed is false if they do not rule out a later epoch.
+	ConfirmEpoch(ctx context.Context) (epoch uint64, isConfirmed bool, err error)
+	// IsRecentlyConfirmed reports whether the voters have confirmed the newest epoch in the last seconds. It rarely waits.
+	IsRecentlyConfirmed(ctx context.Context) bool
 	// List visits entries in byte order until visit returns an error. An unknown directory has none.
 	List(ctx context.Context, query ListQuery, visit func(ListEntry) error) error
 	// ScanVersions visits the versions of file.Path that were added after afterEpoch, oldest first
@@ -107,9 +116,6 @@ type Replica interface {
 	// ResolveLocally is Resolve without the search for a newer epoch. It also
 	// returns the epoch of its answer.
 	ResolveLocally(reference Reference) (File, uint64, error)
-	// ConfirmEpoch follows RefreshEpoch before an answer of "not found". It asks more servers.
-	// isConfirmed is false if too few answered to rule out a later epoch.
-	ConfirmEpoch(ctx context.Context) (epoch uint64, isConfirmed bool, err error)
 }
 
 // HolderReader is a Catalog that reads from the holders itself. A Gateway with

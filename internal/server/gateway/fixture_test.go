@@ -104,6 +104,8 @@ func (c *fakeCatalog) RefreshEpoch(context.Context) (uint64, error) {
 	return uint64(len(c.epochs) - 1), nil
 }
 
+func (c *fakeCatalog) IsRecentlyConfirmed(context.Context) bool { return !c.isIsolated.Load() }
+
 func (c *fakeCatalog) ConfirmEpoch(ctx context.Context) (uint64, bool, error) {
 	if c.onConfirm != nil {
 		c.onConfirm()

@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"html"
 	"io"
@@ -13,56 +12,64 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/httpwire"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 )
 
 // maxBufferedListing is the size above which a listing is rendered a second time
 // instead of being kept in memory.
 const maxBufferedListing = 512 << 10
 
-// runListing calls list with epoch, or with the newest one for LatestEpoch. It reports
-// ErrNotFound only after a wider search for a newer epoch, which may repeat the call.
-func (g *Gateway) runListing(ctx context.Context, epoch uint64, list func(epoch uint64) error) error {
-	if g.replica == nil && epoch != LatestEpoch {
-		return list(epoch) // Such a Catalog looks for an unknown epoch itself.
-	}
-	listUpTo := func(newestEpoch uint64) error {
-		if epoch != LatestEpoch && epoch > newestEpoch {
-			return fmt.Errorf("epoch=%d: %w: the newest is %d", epoch, ErrNotFound, newestEpoch)
+// runListing calls list with epoch, or with the newest one for LatestEpoch. It reports ErrNotFound for
+// the newest epoch, or an unknown one, only if the voters have confirmed which epoch is the newest.
+func (g *Gateway) runListing(r *request, epoch uint64, list func(epoch uint64, isConfirmed bool) error) error {
+	if epoch != LatestEpoch {
+		if g.replica == nil {
+			return list(epoch, true) // Such a Catalog looks for an unknown epoch itself.
 		}
-		return list(min(epoch, newestEpoch))
+		knownEpoch, err := g.config.Catalog.RefreshEpoch(r.ctx)
+		if err != nil {
+			return err
+		}
+		if epoch <= knownEpoch {
+			return list(epoch, true)
+		}
 	}
-	latestEpoch, err := g.config.Catalog.RefreshEpoch(ctx)
-	if err != nil {
+	knownEpoch, isConfirmed, err := g.config.Catalog.ConfirmEpoch(r.ctx)
+	switch {
+	case err != nil:
 		return err
-	}
-	listError := listUpTo(latestEpoch)
-	if g.replica == nil || !errors.Is(listError, ErrNotFound) {
-		return listError
-	}
-	knownEpoch, isConfirmed, err := g.replica.ConfirmEpoch(ctx)
-	if err != nil {
-		return err
-	}
-	if knownEpoch != latestEpoch {
-		listError = listUpTo(knownEpoch)
+	case epoch == LatestEpoch:
+		r.addConfirmation(isConfirmed)
+		err = list(knownEpoch, isConfirmed)
+	case epoch <= knownEpoch:
+		return list(epoch, true)
+	default:
+		err = fmt.Errorf("epoch=%d: %w: the newest is %d", epoch, ErrNotFound, knownEpoch)
 	}
 	if !isConfirmed {
-		return ConvertUnconfirmedNotFound(listError, epoch, knownEpoch)
+		return ConvertUnconfirmedNotFound(err, epoch, knownEpoch)
 	}
-	return listError
+	return err
+}
+
+// addConfirmation marks a response whose epoch may not be the newest.
+func (r *request) addConfirmation(isConfirmed bool) {
+	if !isConfirmed {
+		r.addHeader(protocol.UnconfirmedHeader, "1")
+	}
 }
 
 func (g *Gateway) serveListing(r *request, page listingPage) error {
-	return g.runListing(r.ctx, page.epoch, func(epoch uint64) error {
+	return g.runListing(r, page.epoch, func(epoch uint64, isConfirmed bool) error {
 		page.epoch = epoch
-		return g.sendListing(r, page)
+		return g.sendListing(r, page, isConfirmed)
 	})
 }
 
 // sendListing sends a directory as one page, which rclone, wget and fsspec need.
 // The page is measured first: rclone sync deletes the files that a truncated
 // listing lacks, and only Content-Length reveals truncation through every proxy.
-func (g *Gateway) sendListing(r *request, page listingPage) error {
+func (g *Gateway) sendListing(r *request, page listingPage, isConfirmed bool) error {
 	page.catalog = g.config.Catalog
 	page.linkSuffix = r.formatEpochQuery()
 	var measured measuringBuffer
@@ -70,7 +77,7 @@ func (g *Gateway) sendListing(r *request, page listingPage) error {
 	if err != nil {
 		return err
 	}
-	if entryCount == 0 && page.directory != "" {
+	if entryCount == 0 && (page.directory != "" || !isConfirmed) {
 		return fmt.Errorf("directory=%q: %w in epoch=%d", page.directory, ErrNotFound, page.epoch)
 	}
 	if r.answerPreconditions() {

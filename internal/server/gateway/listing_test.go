@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/xml"
 	"fmt"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"io"
 	"maps"
 	"net/http"
@@ -119,7 +120,7 @@ func TestMetalinkHasPieceHashesAndOnlyVerifiedHolders(t *testing.T) {
 	}
 }
 
-func TestOnlyAMissingDirectoryConfirmsTheEpoch(t *testing.T) {
+func TestEveryListingOfTheNewestEpochConfirmsIt(t *testing.T) {
 	catalog := newFakeCatalog()
 	var confirmationCount atomic.Int32
 	catalog.onConfirm = func() {
@@ -131,8 +132,9 @@ func TestOnlyAMissingDirectoryConfirmsTheEpoch(t *testing.T) {
 	server.expectStatus("/files/new/", http.StatusOK)
 	server.expectStatus("/files/new/", http.StatusOK)
 	server.expectStatus("/files/absent/", http.StatusNotFound)
-	if actual := confirmationCount.Load(); actual != 2 {
-		t.Errorf("confirmationCount=%d, expected 2", actual)
+	server.expectStatus("/epochs/1/files/new/", http.StatusOK)
+	if actual := confirmationCount.Load(); actual != 3 {
+		t.Errorf("confirmationCount=%d, expected 3", actual)
 	}
 }
 
@@ -145,4 +147,25 @@ func TestIsolatedServerDoesNotReportADirectoryAsAbsent(t *testing.T) {
 	server.expectStatus("/files/absent/", http.StatusServiceUnavailable)
 	server.expectStatus("/epochs/1/files/absent/", http.StatusNotFound)
 	server.expectStatus("/epochs/2/files/present/", http.StatusServiceUnavailable)
+}
+
+func TestIsolatedServerMarksItsAnswersAndListsNoEmptyRoot(t *testing.T) {
+	catalog := newFakeCatalog()
+	server := startServer(t, catalog)
+	server.expectStatus("/files/", http.StatusOK)
+	catalog.isIsolated.Store(true)
+	server.expectStatus("/files/", http.StatusServiceUnavailable)
+	object := publish(catalog, "data/file", []byte("x"), server)
+	for _, isIsolated := range []bool{true, false} {
+		catalog.isIsolated.Store(isIsolated)
+		for _, target := range []string{
+			"/files/data/", "/files/data/file", "/files?list-type=2", "/metalink/data/file", "/blake3/" + object.ID.String(),
+			"/v1/objects/" + object.ID.String() + "?size=1&offset=0&length=1",
+		} {
+			actual := server.fetch(http.MethodGet, target)
+			if isMarked := actual.header.Get(protocol.UnconfirmedHeader) != ""; actual.status != http.StatusOK || isMarked != isIsolated {
+				t.Errorf("GET %s: status=%d isMarked=%t, expected 200 and %t", target, actual.status, isMarked, isIsolated)
+			}
+		}
+	}
 }

@@ -33,6 +33,9 @@ func (g *Gateway) checkObjectQuery(r *request, query *download.ObjectQuery) (fil
 	if g.replica == nil {
 		return file, errNotHeld
 	}
+	if query.Token.Text == "" {
+		r.addConfirmation(g.replica.IsRecentlyConfirmed(r.ctx))
+	}
 	var epoch uint64
 	if query.Path != "" {
 		file, epoch, err = g.replica.ResolveLocally(Reference{Path: query.Path, Epoch: LatestEpoch})

@@ -37,6 +37,7 @@ func (g *Gateway) serveReference(r *request, reference Reference) error {
 	if err != nil {
 		return err
 	}
+	r.addConfirmation(g.config.Catalog.IsRecentlyConfirmed(r.ctx))
 	readError := g.serveFile(r, file, reference.Kind)
 	if !errors.Is(readError, download.ErrRetired) {
 		return readError

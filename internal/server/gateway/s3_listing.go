@@ -109,7 +109,7 @@ func (g *Gateway) serveS3Listing(r *request, parameters url.Values, epoch uint64
 		Name: bucketName, Delimiter: parameters.Get("delimiter"), EncodingType: parameters.Get("encoding-type"), MaxKeys: query.maxKeyCount,
 	}
 	if query.maxKeyCount > 0 {
-		err = g.runListing(r.ctx, query.epoch, func(epoch uint64) error {
+		err = g.runListing(r, query.epoch, func(epoch uint64, _ bool) error {
 			page.epoch = epoch
 			return g.listKeys(r.ctx, query, page)
 		})

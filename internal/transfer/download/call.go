@@ -12,6 +12,8 @@ import (
 // Call is one request to one mirror. It reports its progress to the scheduler.
 type Call struct {
 	Mirror *Mirror
+	// IsUnconfirmed means that the last answer had the header protocol.UnconfirmedHeader.
+	IsUnconfirmed bool
 
 	downloader *Downloader
 	// attempt is nil for a request that the scheduler has not chosen.
@@ -69,6 +71,7 @@ func (c *Call) readAnswer(header responseHeader, body io.Reader, maxBytes int64)
 		refusal.Text = readErrorText(body)
 		return nil, refusal
 	}
+	c.IsUnconfirmed = header.isUnconfirmed
 	return readBody(&countedBody{body, c}, header.contentLength, maxBytes)
 }
 

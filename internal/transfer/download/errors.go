@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/schedule"
 )
@@ -119,9 +120,14 @@ func (e *Error) Unwrap() error {
 type StaleError struct {
 	Mirror Mirror
 	Epoch  uint64
+	// IsUnconfirmed means that the mirror claims only that it cannot rule out such a change.
+	IsUnconfirmed bool
 }
 
 func (e *StaleError) Error() string {
+	if e.IsUnconfirmed {
+		return fmt.Sprintf("%v: mirror %s cannot confirm that epoch=%d is the newest", ErrStale, e.Mirror.URL, e.Epoch)
+	}
 	return fmt.Sprintf("%v: mirror %s reports that the path changed by epoch=%d", ErrStale, e.Mirror.URL, e.Epoch)
 }
 
@@ -211,3 +217,9 @@ func (e *wrongBytesError) Error() string {
 }
 
 func (e *wrongBytesError) Unwrap() error { return ErrVerification }
+
+// IsUnconfirmedRefusal reports whether err is the 503 of a server that cannot rule out a later epoch than its own.
+func IsUnconfirmedRefusal(err error) bool {
+	refusal, ok := errors.AsType[*StatusError](err)
+	return ok && refusal.Status == http.StatusServiceUnavailable && strings.Contains(refusal.Text, protocol.UnconfirmedText)
+}

@@ -64,7 +64,7 @@ func (p *piece) buildQuery(attempt *schedule.Attempt) ObjectQuery {
 		MaxWait: attempt.MaxWait, SpreadWidth: attempt.CopyCount, Region: attempt.Region, ReadBytes: attempt.ReadBytes,
 	}
 	if query.Span.Offset <= r.Offset {
-		query.Path, query.Epoch = r.Path, r.Epoch
+		query.Path, query.Epoch, query.RequiresConfirmation = r.Path, r.Epoch, r.RequiresConfirmation
 	}
 	if options := &r.downloader.options; r.IsRepair && options.AuditKey != nil {
 		query.MaxWait = 0

@@ -36,6 +36,8 @@ type Request struct {
 	// Path, if set, asks the mirror to confirm that the path still names Object.
 	// A mirror with an epoch above Epoch that disagrees causes a *StaleError.
 	Path string
+	// RequiresConfirmation makes a mirror that cannot rule out a later epoch than its own cause a *StaleError.
+	RequiresConfirmation bool
 	// Epoch is the epoch at which Path was resolved.
 	Epoch   uint64
 	Mirrors []Mirror

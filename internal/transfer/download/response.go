@@ -22,10 +22,11 @@ type responseHeader struct {
 	// answerLength is 0 unless an object follows the answer to a lookup.
 	answerLength int64
 	// isLast is set if the mirror closes the connection after this response.
-	isLast     bool
-	epoch      uint64
-	retryAfter time.Duration
-	hasLoad    bool
+	isLast        bool
+	epoch         uint64
+	retryAfter    time.Duration
+	hasLoad       bool
+	isUnconfirmed bool
 }
 
 // parseFields sets the values that come from fields. One that is absent or malformed counts as zero.
@@ -42,6 +43,7 @@ func (h *responseHeader) parseFields(getField func(name string) string) {
 	loadText := getField(LoadHeader)
 	load := ParseLoad(loadText)
 	h.Load, h.hasLoad = schedule.Load{Wait: load.Wait, FreeRate: load.FreeBytesPerSecond}, loadText != ""
+	h.isUnconfirmed = getField(protocol.UnconfirmedHeader) != ""
 	h.IsFetching = getField(FetchingHeader) != ""
 }
 

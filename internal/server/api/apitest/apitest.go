@@ -90,7 +90,7 @@ func Start(t testing.TB, serverCount int) *Mesh {
 		server.listener = httptest.NewUnstartedServer(http.StripPrefix(pathPrefix, http.HandlerFunc(server.serveWithFault)))
 		server.URL = "http://" + server.listener.Listener.Addr().String() + pathPrefix
 		server.Handler = api.New(api.Config{
-			ServerKey: key.Public(), PublicURL: server.URL, Ledger: server.ledger, Catchup: peers{server}, Gossip: peers{server},
+			ServerKey: key.Public(), SigningKey: &key, PublicURL: server.URL, Ledger: server.ledger, Catchup: peers{server}, Gossip: peers{server},
 			Snapshot: mesh.snapshot.Load, MaxChainBytes: 1, // Every transition ends a part.
 			VoterStatus: func() api.VoterStatus { return mesh.VoterStatus }, RepairStatus: func() protocol.RepairReport { return mesh.RepairStatus },
 		})
@@ -212,6 +212,9 @@ func (s *Server) serveObject(writer http.ResponseWriter, request *http.Request) 
 	query, err := download.ParseObjectQuery(strings.TrimPrefix(request.URL.Path, download.ObjectsRoute), request.URL.RawQuery)
 	state := s.ledger.Current()
 	writer.Header().Set(download.EpochHeader, strconv.FormatUint(state.Header.Epoch, 10))
+	if s.IsIsolated.Load() {
+		writer.Header().Set(protocol.UnconfirmedHeader, "1")
+	}
 	entry, _, _ := state.Tree.Latest(query.Path)
 	record, isKnown, _ := s.ledger.LookupID(query.Object.ID)
 	stored, isStored := s.mesh.objects.Load(query.Object.ID)
@@ -256,6 +259,14 @@ func (p peers) FindNewestEpoch(context.Context, catchup.Scope) (uint64, error) {
 func (p peers) ConfirmEpoch(ctx context.Context) (epoch uint64, isConfirmed bool, err error) {
 	epoch, err = p.FindNewestEpoch(ctx, catchup.ScopeQuorum)
 	return epoch, !p.server.IsIsolated.Load(), err
+}
+
+func (p peers) ConfirmEpochWithoutLease(ctx context.Context) (epoch uint64, isConfirmed bool, err error) {
+	return p.ConfirmEpoch(ctx)
+}
+
+func (p peers) FindRecentEpoch(context.Context) (epoch uint64, isConfirmed bool) {
+	return 0, !p.server.IsIsolated.Load()
 }
 
 func (peers) IsUnchangedSince(context.Context, lease.Key, uint64) bool { return false }

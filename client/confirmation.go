@@ -1,0 +1,116 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
+)
+
+const (
+	// unconfirmedLifetime is how long after a failed confirmation reads do not wait for another one.
+	unconfirmedLifetime = 10 * time.Second
+	// confirmationRetryInterval is the delay before they start one in the background.
+	confirmationRetryInterval = time.Second
+)
+
+// Refresh returns the newest epoch, after the voters have confirmed that no later one was certified
+// before the call. It asks servers of several operators. If none of them can obtain that
+// confirmation, the error wraps [ErrUnconfirmed].
+func (c *Client) Refresh(ctx context.Context) (Epoch, error) {
+	newest, err := c.FindNewestEpoch(ctx)
+	if err == nil && newest.IsUnconfirmed {
+		return Epoch{}, newUnconfirmedError(newest.Number)
+	}
+	return newest, err
+}
+
+// FindNewestEpoch is [Client.Refresh] for a reader, who needs no quorum: without a confirmation it returns the
+// newest epoch found, with IsUnconfirmed set. Pass the errors of reads in that epoch to [Epoch.ConvertMiss].
+func (c *Client) FindNewestEpoch(ctx context.Context) (Epoch, error) {
+	result, err := c.pollOperators(ctx, protocol.Query{}, func(*view) bool { return false })
+	if err != nil {
+		return Epoch{}, fmt.Errorf("find the newest epoch: %w", err)
+	}
+	newest := c.Epoch()
+	newest.IsUnconfirmed = !result.isConfirmed
+	return newest, nil
+}
+
+// ConvertMiss returns err, the error of a lookup or a listing in e, as a statement about the newest epoch.
+// If e is unconfirmed, that turns [ErrNotFound] and [ErrRetired] into [ErrUnconfirmed].
+func (e Epoch) ConvertMiss(err error) error {
+	if e.IsUnconfirmed && (errors.Is(err, ErrNotFound) || errors.Is(err, ErrRetired)) {
+		return fmt.Errorf("%w; a later one may differ from this: %s", ErrUnconfirmed, err.Error())
+	}
+	return err
+}
+
+func newUnconfirmedError(epoch uint64) error {
+	return fmt.Errorf("%w; the newest found is %d", ErrUnconfirmed, epoch)
+}
+
+// SelectEpoch returns the result of [Client.FindNewestEpoch] if epoch is 0. Otherwise it returns an Epoch with only
+// that Number, once c has verified it. For a later epoch the error wraps [ErrUnknownEpoch] or [ErrUnconfirmed].
+func (c *Client) SelectEpoch(ctx context.Context, epoch uint64) (Epoch, error) {
+	if epoch != 0 && epoch <= c.checkpoint().Header.Epoch {
+		return Epoch{Number: epoch}, nil
+	}
+	newest, err := c.FindNewestEpoch(ctx)
+	if err != nil || epoch == 0 {
+		return newest, err
+	}
+	return Epoch{Number: epoch}, newest.checkEpoch(epoch)
+}
+
+// checkEpoch returns nil if epoch is at most e, the newest epoch found.
+func (e Epoch) checkEpoch(epoch uint64) error {
+	switch {
+	case epoch <= e.Number:
+		return nil
+	case e.IsUnconfirmed:
+		return fmt.Errorf("epoch %d: %w", epoch, newUnconfirmedError(e.Number))
+	}
+	return newUnknownEpochError(epoch, e.Number)
+}
+
+func newUnknownEpochError(epoch, newestEpoch uint64) error {
+	return fmt.Errorf("%w %d: the newest epoch is %d", ErrUnknownEpoch, epoch, newestEpoch)
+}
+
+// isConfirmed reports whether a server confirmed, within the last epoch interval, that the checkpoint
+// was the newest. Only then is a path resolved from the cache. It does not replace [Client.Refresh].
+func (c *Client) isConfirmed() bool {
+	confirmedAt := c.epochs.confirmedAt.Load()
+	return confirmedAt != nil && time.Since(*confirmedAt) < c.genesis.Policy.EpochInterval
+}
+
+// isConfirmationFailing reports whether a confirmation has just failed, so that the read of a live file
+// goes on without one. It then repeats the attempt in the background.
+func (c *Client) isConfirmationFailing() bool {
+	failedAt := c.epochs.unconfirmedAt.Load()
+	if failedAt == nil || time.Since(*failedAt) > unconfirmedLifetime {
+		return false
+	}
+	if time.Since(*failedAt) > confirmationRetryInterval && c.epochs.isRetrying.CompareAndSwap(false, true) {
+		c.startBackground(func(ctx context.Context) {
+			defer c.epochs.isRetrying.Store(false)
+			_, _ = c.FindNewestEpoch(ctx) // After a failure, reads wait for their own attempt.
+		})
+	}
+	return true
+}
+
+func (t *epochTracker) markConfirmed() {
+	t.confirmedAt.Store(new(time.Now()))
+	t.unconfirmedAt.Store(nil)
+}
+
+func (c *Client) markUnconfirmed() {
+	c.epochs.confirmedAt.Store(nil)
+	if c.epochs.unconfirmedAt.Swap(new(time.Now())) == nil && c.onUnconfirmed != nil {
+		c.onUnconfirmed(c.Epoch())
+	}
+}

@@ -1,0 +1,241 @@
+package client_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/client"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/api/apitest"
+)
+
+func isolateServers(servers ...*apitest.Server) {
+	for _, server := range servers {
+		server.CutOff()
+		server.IsIsolated.Store(true)
+	}
+}
+
+// delayAnswers makes servers the last to answer, well within the time that a poll waits.
+func delayAnswers(servers ...*apitest.Server) {
+	for _, server := range servers {
+		server.SetFault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+			time.Sleep(100 * time.Millisecond)
+			honest.ServeHTTP(writer, request)
+		})
+	}
+}
+
+func TestIsolatedServersConfirmNoAbsence(t *testing.T) {
+	t.Parallel()
+	mesh := apitest.Start(t, 4)
+	mesh.Publish(map[string][]byte{"known/file": {1}, "retired": {2}})
+	mesh.Source.Retire("obsolete", "retired")
+	isolateServers(mesh.Servers...)
+	savedEpoch := mesh.Publish(map[string][]byte{"saved/file": {3}, "retired": {4}})
+	var warningCount atomic.Int32
+	reader, ctx := openReader(t, mesh, client.Options{OnUnconfirmed: func(client.Epoch) { warningCount.Add(1) }}), t.Context()
+	_, refreshErr := reader.Refresh(ctx)
+	_, retiredErr := reader.Resolve(ctx, "retired", 0)
+	_, epochErr := reader.Resolve(ctx, "known/file", savedEpoch)
+	for name, err := range map[string]error{
+		"Refresh": refreshErr, "Resolve of a retired path": retiredErr, "Resolve in a later epoch": epochErr,
+		"List":                  findError(reader.List(ctx, "saved", client.ListOptions{})),
+		"Walk":                  findError(reader.Walk(ctx, "saved", 0)),
+		"Walk of a later epoch": findError(reader.Walk(ctx, "known", savedEpoch)),
+		"Versions":              findError(reader.Versions(ctx, "saved/file", false)),
+		"Diff":                  findError(reader.Diff(ctx, "", 1, savedEpoch)),
+	} {
+		if !errors.Is(err, client.ErrUnconfirmed) || !errors.Is(err, client.ErrUnavailable) || errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrRetired) {
+			t.Errorf("%s: err=%v, expected only ErrUnconfirmed", name, err)
+		}
+	}
+	checkRead(t, reader, "known/file", []byte{1})
+	if files := collectValues(t, reader.Walk(ctx, "known", 0)); len(files) != 1 || !reader.Epoch().IsUnconfirmed || warningCount.Load() != 1 {
+		t.Errorf("files=%v epoch=%+v warningCount=%d, expected 1 file of an unconfirmed epoch and 1 warning", files, reader.Epoch(), warningCount.Load())
+	}
+}
+
+func TestNewReaderPrefersAConfirmedAnswerToAnIsolatedServer(t *testing.T) {
+	t.Parallel()
+	mesh := apitest.Start(t, 4)
+	firstEpoch := mesh.Publish(map[string][]byte{"replaced": []byte("old"), "retired": []byte("withdrawn")})
+	isolateServers(mesh.Servers[0])
+	mesh.Publish(map[string][]byte{"replaced": []byte("new")})
+	mesh.Source.Retire("obsolete", "retired")
+	open := func() *client.Client { return openReader(t, mesh, client.Options{ServerURL: mesh.Servers[0].URL}) }
+	delayAnswers(mesh.Servers[1:]...)
+	checkRead(t, open(), "replaced", []byte("new"))
+	_ = checkReadError(t, open(), "retired", client.ErrRetired)
+	_ = checkReadError(t, open(), "blake3:"+content.DescribeBytes([]byte("withdrawn")).ID.String(), client.ErrRetired)
+	if _, err := open().Read(t.Context(), "retired", client.ReadOptions{Epoch: firstEpoch}, io.Discard); !errors.Is(err, client.ErrRetired) {
+		t.Errorf("Read in epoch=%d: err=%v, expected ErrRetired", firstEpoch, err)
+	}
+}
+
+func TestIsolatedHolderDoesNotConfirmACachedPath(t *testing.T) {
+	t.Parallel()
+	mesh := apitest.Start(t, 4)
+	mesh.Publish(map[string][]byte{"file": []byte("old")})
+	reader := openReader(t, mesh, client.Options{})
+	warmUp(t, mesh, reader, "file")
+	isolateServers(mesh.Servers[:3]...)
+	mesh.Publish(map[string][]byte{"file": []byte("new")})
+	mesh.Servers[3].SetFault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+		if apitest.IsObjectRequest(request) {
+			writer.WriteHeader(http.StatusNotFound)
+			return
+		}
+		honest.ServeHTTP(writer, request)
+	})
+	checkRead(t, reader, "file", []byte("new"))
+}
+
+func TestPollCountsOnlyAuthenticatedOperators(t *testing.T) {
+	t.Parallel()
+	for name, edit := range map[string]func(answer *protocol.Answer, index int){
+		"unsigned indexes": func(answer *protocol.Answer, index int) { answer.Operator, answer.Statement = index, nil },
+		"one signer":       func(answer *protocol.Answer, index int) { answer.Operator = index },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			mesh := apitest.Start(t, 4)
+			mesh.Publish(map[string][]byte{"known": {1}})
+			liar := mesh.Servers[0]
+			liar.CutOff()
+			mesh.Publish(map[string][]byte{"saved": {2}})
+			for index, alias := range mesh.Servers[:3] {
+				fault := rewriteAnswer(func(answer *protocol.Answer) { edit(answer, index) })
+				alias.SetFault(func(writer http.ResponseWriter, request *http.Request, _ http.Handler) {
+					fault(writer, request, liar.Handler)
+				})
+			}
+			delayAnswers(mesh.Servers[3])
+			for range 5 {
+				if _, err := openReader(t, mesh, client.Options{ServerURL: liar.URL}).Resolve(t.Context(), "saved", 0); err != nil {
+					t.Fatal(err)
+				}
+			}
+		})
+	}
+}
+
+func TestPollOfAnArchiveWithOneVoterAsksOtherServers(t *testing.T) {
+	t.Parallel()
+	current, stale := apitest.Start(t, 1), apitest.Start(t, 1)
+	expected := current.Publish(map[string][]byte{"saved": {1}})
+	delayAnswers(current.Servers...)
+	actual, err := openReader(t, current, client.Options{ServerURL: stale.Servers[0].URL}).Refresh(t.Context())
+	if err != nil || actual.Number != expected {
+		t.Errorf("Refresh = %+v, %v; expected epoch=%d", actual, err, expected)
+	}
+}
+
+func TestUnrequestedLocationDoesNotWinAPoll(t *testing.T) {
+	t.Parallel()
+	mesh := apitest.Start(t, 4)
+	mesh.Publish(map[string][]byte{"known": {1}})
+	liar := mesh.Servers[0]
+	liar.CutOff()
+	liar.SetFault(rewriteAnswer(func(answer *protocol.Answer) { answer.Location, answer.Statement = &protocol.Location{Path: "x"}, nil }))
+	mesh.Publish(map[string][]byte{"saved": {2}})
+	delayAnswers(mesh.Servers[1:]...)
+	checkRead(t, openReader(t, mesh, client.Options{ServerURL: liar.URL}), "saved", []byte{2})
+}
+
+func TestHolderMapCannotFillAPoll(t *testing.T) {
+	t.Parallel()
+	mesh := apitest.Start(t, 4)
+	mesh.Publish(map[string][]byte{"known": {1}})
+	liar := mesh.Servers[0]
+	liar.CutOff()
+	liar.SetFault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+		alias, route, _ := strings.Cut(request.URL.Path, "/v1/")
+		request.URL.Path = "/v1/" + route
+		rewriteAnswer(func(answer *protocol.Answer) {
+			answer.Operator, answer.Routing = len(alias), nil
+			for index := range answer.HolderMap {
+				answer.HolderMap[index].Mirror.Verified = false
+			}
+			for index := 0; index < 6 && len(answer.HolderMap) > 0; index++ {
+				mirror := protocol.Mirror{ID: client.ServerID{byte(1 + index)}, Operator: index, URL: liar.URL + "/" + strings.Repeat("a", 1+index), Verified: true}
+				answer.HolderMap = append(answer.HolderMap, protocol.MirrorShards{Mirror: mirror, Shards: answer.HolderMap[0].Shards})
+			}
+		})(writer, request, honest)
+	})
+	delayAnswers(mesh.Servers[1:]...)
+	reader := openReader(t, mesh, client.Options{ServerURL: liar.URL})
+	reader.RefreshHolderMap(t.Context())
+	expected := mesh.Publish(map[string][]byte{"saved": {2}})
+	if actual, err := reader.Refresh(t.Context()); err != nil || actual.Number != expected {
+		t.Errorf("Refresh = %+v, %v; expected epoch=%d", actual, err, expected)
+	}
+}
+
+func TestReadsByEpochDoNotDisableThePathConfirmation(t *testing.T) {
+	t.Parallel()
+	mesh := apitest.Start(t, 4)
+	citedEpoch := mesh.Publish(map[string][]byte{"cited": []byte("first"), "latest": []byte("0")})
+	mesh.Publish(map[string][]byte{"cited": []byte("second")})
+	reader := openReader(t, mesh, client.Options{})
+	warmUp(t, mesh, reader, "latest")
+	for version := range 10 {
+		expected := fmt.Append(nil, 1+version)
+		mesh.Publish(map[string][]byte{"latest": expected})
+		if _, err := reader.Read(t.Context(), "cited", client.ReadOptions{Epoch: citedEpoch}, io.Discard); err != nil {
+			t.Fatal(err)
+		}
+		checkRead(t, reader, "latest", expected)
+	}
+	if actual := reader.CountDistrustedMirrors(); actual != 0 {
+		t.Errorf("distrustedMirrorCount=%d in an honest mesh, expected 0", actual)
+	}
+}
+
+func TestReadOfNoBytesDoesNotTrustTheCache(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		old     string
+		options client.ReadOptions
+	}{
+		"suffix of an empty file": {"", client.ReadOptions{Range: client.Range{Offset: -100}}},
+		"resumed at the end": {"x", client.ReadOptions{Prepare: func(file client.File) (int64, error) {
+			if file.Size == 1 {
+				return 1, nil
+			}
+			return 0, nil
+		}}},
+	} {
+		mesh := apitest.Start(t, 3)
+		mesh.Publish(map[string][]byte{"file": []byte(test.old)})
+		reader := openReader(t, mesh, client.Options{})
+		checkRead(t, reader, "file", []byte(test.old))
+		mesh.Publish(map[string][]byte{"file": []byte("new")})
+		var actual bytes.Buffer
+		if _, err := reader.Read(t.Context(), "file", test.options, &actual); err != nil || actual.String() != "new" {
+			t.Errorf("%s: Read = %q, %v; expected the new version", name, &actual, err)
+		}
+	}
+}
+
+func TestNewestEpochIsSavedBeforeClose(t *testing.T) {
+	t.Parallel()
+	mesh := apitest.Start(t, 3)
+	options := client.Options{StateDirectory: filepath.Join(t.TempDir(), "state")}
+	expected := mesh.Publish(map[string][]byte{"file": {1}})
+	checkRead(t, openReader(t, mesh, options), "file", []byte{1})
+	if actual := openReader(t, mesh, options).Epoch().Number; actual != expected {
+		entries, err := os.ReadDir(options.StateDirectory)
+		t.Errorf("a second client starts at epoch=%d, expected %d; the state directory has %v, %v", actual, expected, entries, err)
+	}
+}

@@ -1,0 +1,52 @@
+package catchup
+
+import (
+	"context"
+	"time"
+)
+
+const (
+	// A confirmation vouches for reads for baseConfirmationAge, and confirmationAgePerVoter more for
+	// each voter, since a poll calls a third of them. It is renewed after half of that time.
+	baseConfirmationAge     = 2 * time.Second
+	confirmationAgePerVoter = 10 * time.Millisecond
+	// confirmationTimeout is how long reads wait for one poll. They need no quorum, so they then go on.
+	confirmationTimeout = 500 * time.Millisecond
+	// confirmationRetryInterval follows a poll that has confirmed nothing.
+	confirmationRetryInterval = 250 * time.Millisecond
+)
+
+// measureAge also compares wall clocks, since the monotonic one stops on a suspended machine.
+func measureAge(now, then time.Time) time.Duration {
+	return max(now.Sub(then), now.Round(0).Sub(then.Round(0)))
+}
+
+// FindRecentEpoch is [Service.ConfirmEpochWithoutLease] for the read of a live file: it accepts a poll
+// of the last seconds. Calls renew that poll in the background, so only one after an idle period
+// waits, for at most confirmationTimeout.
+func (s *Service) FindRecentEpoch(ctx context.Context) (epoch uint64, isConfirmed bool) {
+	r, now := s.refreshers[ScopeQuorum], time.Now()
+	maxAge := baseConfirmationAge + time.Duration(len(s.ledger.Current().Voters))*confirmationAgePerVoter
+	running := r.running.Load()
+	last := r.finished.Load()
+	switch {
+	case last == nil:
+	case last.hasVoters && measureAge(now, last.requestedAt) < maxAge:
+		if running == nil && now.Sub(last.requestedAt) > maxAge/2 {
+			r.requestRefresh()
+		}
+		return s.getKnownEpoch(), true
+	case !last.hasVoters && measureAge(now, last.finishedAt) < maxAge:
+		if running == nil && now.Sub(last.finishedAt) > confirmationRetryInterval {
+			r.requestRefresh()
+		}
+		return s.getKnownEpoch(), false
+	}
+	if running == nil {
+		running = r.requestRefresh()
+	}
+	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout-measureAge(now, running.requestedAt))
+	defer cancel()
+	isConfirmed, _ = s.waitForRefresh(ctx, running) // After a failure or a timeout it is false.
+	return s.getKnownEpoch(), isConfirmed && measureAge(now, running.requestedAt) < maxAge
+}
