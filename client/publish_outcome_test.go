@@ -101,7 +101,7 @@ func TestRejectionsOfServersThatAreBehindAreNotFinal(t *testing.T) {
 	t.Parallel()
 	for _, code := range []changeset.Code{changeset.CodeStale, changeset.CodePathConflict} {
 		var staleCount int
-		mesh, _, publisher := makeMeshWritable(t, apitest.Start(t, 10), func(mesh *apitest.Mesh, serverIndex int, change changeset.Change) protocol.ChangeResult {
+		mesh, _, _ := makeMeshWritable(t, apitest.Start(t, 10), func(mesh *apitest.Mesh, serverIndex int, change changeset.Change) protocol.ChangeResult {
 			// No current server certifies the change before each stale one has answered.
 			if serverIndex < 3 {
 				staleCount++
@@ -116,6 +116,13 @@ func TestRejectionsOfServersThatAreBehindAreNotFinal(t *testing.T) {
 			server.IsIsolated.Store(true)
 		}
 		mesh.Publish(map[string][]byte{"table": []byte("old")})
+		reader := openReader(t, mesh, client.Options{ServerURL: mesh.Servers[3].URL})
+		for reader.Epoch().Number < 2 { // The plan must not rest on a stale server.
+			if _, err := reader.Refresh(t.Context()); err != nil {
+				t.Fatal(err)
+			}
+		}
+		publisher := reader.NewPublisher(mesh.Source.Archive.PublisherKey)
 		result, err := publisher.Publish(t.Context(), []client.SourceFile{newSourceFile("table", storedText)}, client.PublishOptions{Replace: true})
 		if err != nil || result.Epoch.Number != 3 {
 			t.Errorf("code=%s: Publish = %+v, %v; expected epoch 3", code, result, err)
