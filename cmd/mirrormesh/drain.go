@@ -19,6 +19,7 @@ func newDrainCommand(global *globalOptions) *cobra.Command {
 		Use:   "drain",
 		Short: "Have other mirrors take over this server's files, and wait until they have",
 		Long: `Have other mirrors take over this server's files, and wait until audits show that they hold them.
+It succeeds only if the archive also keeps its quorum without this server.
 The server keeps serving and deletes nothing. Interrupting this command does not end the drain,
 and neither does a restart; --cancel does.`,
 		Example: "  mirrormesh drain --config /etc/mirrormesh/config.toml\n  mirrormesh drain --cancel",
@@ -51,16 +52,17 @@ and neither does a restart; --cancel does.`,
 func waitForDrain(command *cobra.Command, server *localServer) (status holdings.DrainStatus, err error) {
 	reportedLine := ""
 	err = pollUntil(command.Context(), func() (bool, error) {
+		status = holdings.DrainStatus{} // The answer omits zero fields.
 		if err := server.call(command.Context(), http.MethodGet, node.ControlDrainRoute, &status); err != nil {
 			return false, err
 		}
 		if !status.IsDraining {
 			return false, fmt.Errorf("the drain was cancelled with neededCount=%d", status.NeededCount)
 		}
-		line := fmt.Sprintf("%d of %d objects (%s) still need other holders", status.NeededCount, status.ObjectCount, formatBytes(status.NeededBytes))
-		if status.IsCatchingUp {
-			line = "The server is fetching the newest epoch from its peers"
+		if err := checkDrainCanFinish(status); err != nil {
+			return false, err
 		}
+		line := describeDrain(status)
 		if line != reportedLine && !status.IsSafeToStop() {
 			reportedLine = line
 			printLine(command.ErrOrStderr(), "%s", line)
@@ -68,4 +70,37 @@ func waitForDrain(command *cobra.Command, server *localServer) (status holdings.
 		return status.IsSafeToStop(), nil
 	})
 	return status, err
+}
+
+// checkDrainCanFinish returns an error if the other servers have taken over all that they can, and the rest needs a command.
+func checkDrainCanFinish(status holdings.DrainStatus) error {
+	switch {
+	case status.IsCatchingUp || status.NeededCount > status.RestorableCount:
+		return nil
+	case status.RestorableCount > 0:
+		return fmt.Errorf("do not switch this server off: it stores %d replaced versions of format 1, which repair does not copy; "+
+			"ask the owner to run 'mirrormesh admin upgrade' and 'mirrormesh restore-versions', and repeat this command", status.RestorableCount)
+	case status.IsVoteRequired:
+		return fmt.Errorf("do not switch this server off: other servers hold all %d objects, but the archive has no quorum without its vote; "+
+			"while it runs, give up the vote with 'mirrormesh operator voting NAME off' or leave with 'mirrormesh server remove'", status.ObjectCount)
+	}
+	return nil
+}
+
+// describeDrain says what an unfinished drain waits for.
+func describeDrain(status holdings.DrainStatus) string {
+	if status.IsCatchingUp {
+		return "The server is fetching the newest epoch from its peers"
+	}
+	line := fmt.Sprintf("%d of %d objects (%s) still need other holders", status.NeededCount, status.ObjectCount, formatBytes(status.NeededBytes))
+	if status.UncertifiedCount > 0 {
+		line += fmt.Sprintf("; %d belong to a publish that is running or was interrupted, and wait until it is saved or its receipts expire", status.UncertifiedCount)
+	}
+	if status.AwaitedServerCount > 0 {
+		return line + "; some servers have not attested since the drain began"
+	}
+	if status.MissingVoterCount > 0 && !status.IsVoteRequired {
+		line += fmt.Sprintf("; without this server, a quorum needs %d more voters that are verified and not draining", status.MissingVoterCount)
+	}
+	return line
 }

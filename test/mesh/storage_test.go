@@ -105,9 +105,7 @@ func TestADrainDoesNotRelyOnAdoptedLinks(t *testing.T) {
 	// The first attestation that covers this file also describes the links.
 	mesh.publishAndWait("later", 1, dataset.FixedSize(2000))
 	mesh.waitForHolders(files, 4)
-	if _, err := os.Readlink(adopters[0].ObjectPath(files[0].ID)); err != nil {
-		t.Fatalf("the file is not an adopted link: %v", err)
-	}
+	mesh.requireAdoption(adopters, files[0])
 
 	mesh.run("drain", "--config", leaving.ConfigFile)
 	mesh.require(mesh.Stop(leaving.Name))

@@ -169,7 +169,7 @@ func (s *Service) compareStatements(next *attestation.Statement, now time.Time) 
 		return urgencyFlood
 	case len(last.Repairs) == 0 && len(next.Repairs) > 0:
 		return urgencyDelayedFlood
-	case !isSameClaim, !slices.EqualFunc(last.Repairs, next.Repairs, func(a, b attestation.Repair) bool { return a.Shard == b.Shard }):
+	case !isSameClaim, next.ShardFlags != last.ShardFlags, !slices.EqualFunc(last.Repairs, next.Repairs, func(a, b attestation.Repair) bool { return a.Shard == b.Shard }):
 		return urgencyEarly
 	case next.Inventory.Epoch > max(last.Inventory.Epoch, a.checkedEpoch):
 		a.checkedEpoch = next.Inventory.Epoch

@@ -22,7 +22,7 @@ type Inventory struct {
 }
 
 // ShardFlags names the shards for which other servers must rely less on the signer. A false flag
-// only causes further copies.
+// only causes further copies. A shard in both sets is one that the signer may refuse to send.
 type ShardFlags struct {
 	// Linked shards have files that are links into an adopted tree, whose owner may delete them.
 	Linked ShardSet `cbor:"1,keyasint"`

@@ -68,12 +68,24 @@ func (m *monthlyCap) load() error {
 
 // fitsLocked reports whether class may send byteCount more bytes.
 func (m *monthlyCap) fitsLocked(class pacing.Class, byteCount int64) bool {
+	return byteCount <= m.getRemainingLocked(class)
+}
+
+// getRemainingLocked returns the bytes that class may still send, which is negative past its limit.
+func (m *monthlyCap) getRemainingLocked(class pacing.Class) int64 {
 	m.startMonthLocked()
 	limit := m.config.BytesPerMonth
 	if class != pacing.Reserved {
 		limit -= limit / reservedMonthDivisor
 	}
-	return byteCount <= limit-m.usage.ByteCount
+	return limit - m.usage.ByteCount
+}
+
+// GetMonthlyBudget returns the file bytes that readers may still get this month, if there is a monthly cap.
+func (l *Limiter) GetMonthlyBudget() (remainingBytes int64, isCapped bool) {
+	l.month.mutex.Lock()
+	defer l.month.mutex.Unlock()
+	return max(0, l.month.getRemainingLocked(pacing.Plain)), l.config.BytesPerMonth > 0
 }
 
 // check returns a *RefusalError unless class may send byteCount more bytes.

@@ -5,9 +5,7 @@ import (
 	"crypto/subtle"
 	"errors"
 	"net/http"
-	"slices"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/holdings"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
@@ -67,10 +65,11 @@ func (n *node) registerControlRoutes(routes *http.ServeMux) {
 	handle("GET "+ControlStatusRoute, n.buildControlStatus)
 	handle("POST "+ControlReloadRoute, func(context.Context, *Services) (any, error) { return struct{}{}, n.reload() })
 	handle("GET "+ControlDrainRoute, func(ctx context.Context, s *Services) (any, error) {
-		return s.measureDrain(ctx, n.key.Public())
+		return s.measureDrain(ctx)
 	})
 	for method, isDraining := range map[string]bool{http.MethodPost: true, http.MethodDelete: false} {
 		handle(method+" "+ControlDrainRoute, func(_ context.Context, s *Services) (any, error) {
+			defer s.Repairer.RecordDrainStart()
 			return holdings.DrainStatus{IsDraining: isDraining}, s.Holdings.SetDraining(isDraining)
 		})
 	}
@@ -88,18 +87,17 @@ func (n *node) registerControlRoutes(routes *http.ServeMux) {
 
 // measureDrain reports no drain as finished while the ledger may lack files that are stored here:
 // before the server has caught up, and while it knows of no other verified server to learn from.
-func (s *Services) measureDrain(ctx context.Context, self signing.PublicKey) (holdings.DrainStatus, error) {
+func (s *Services) measureDrain(ctx context.Context) (holdings.DrainStatus, error) {
 	catchingUp := holdings.DrainStatus{IsDraining: s.Holdings.IsDraining(), IsCatchingUp: true}
 	select {
 	case <-s.Catchup.Ready():
 	default:
 		return catchingUp, nil
 	}
-	snapshot := s.Auditor.Snapshot()
-	own := snapshot.Find(self)
-	hasVerifiedPeer := slices.ContainsFunc(snapshot.Servers, func(server *audit.ServerStatus) bool { return server != own && server.State == audit.Verified })
-	status, err := s.Holdings.MeasureDrain(ctx, s.Repairer.IsHeldElsewhere)
-	if status.IsSafeToStop() && !hasVerifiedPeer {
+	check := s.Repairer.CheckDrain()
+	status, err := s.Holdings.MeasureDrain(ctx, check.IsHeldElsewhere)
+	status.AwaitedServerCount, status.MissingVoterCount, status.IsVoteRequired = check.AwaitedServerCount, check.MissingVoterCount, check.IsVoteRequired
+	if status.IsDraining && status.NeededCount == status.UncertifiedCount && !check.HasVerifiedPeer {
 		return catchingUp, nil
 	}
 	return status, err

@@ -60,6 +60,7 @@ type Services struct {
 	inbound    *inbound.Limiter
 	locator    *catalog.Locator
 	gateway    *gateway.Gateway
+	bandwidth  *bandwidth.Limiter
 	metrics    *prometheus.Registry
 	publicTLS  publictls.Source
 	storage    config.Storage
@@ -143,7 +144,7 @@ func (n *node) buildStorage(s *Services) (err error) {
 		Ledger: s.Ledger, Network: s.Network, Monitor: s.violations, ReadPublic: s.downloader.Probe, Ready: s.Catchup.Ready(),
 		Gossip:        applyWrapper[auditor.Gossip](n.options.WrapAuditorGossip, s.Gossip),
 		Holdings:      applyWrapper[auditor.Holdings](n.options.WrapAuditedHoldings, s.Holdings),
-		ShardFlags:    s.Holdings.ShardFlags,
+		ShardFlags:    func() attestation.ShardFlags { return s.Repairer.MarkRefusedShards(s.Holdings.ShardFlags()) },
 		Repairs:       func() []attestation.Repair { return s.Repairer.Repairs() },
 		FetchObject:   func(ctx context.Context, object content.Object) error { return s.Repairer.FetchObject(ctx, object) },
 		DataDirectory: n.config.DataDirectory, Logger: n.logger, Metrics: s.metrics,
@@ -154,8 +155,9 @@ func (n *node) buildStorage(s *Services) (err error) {
 	s.locator = &catalog.Locator{Self: n.key.Public(), ShardBits: policy.ShardBits, Snapshot: s.Auditor.Snapshot}
 	s.Repairer, err = repairer.New(repairer.Config{
 		Server: n.key.Public(), Policy: policy, Ledger: s.Ledger, Downloader: s.downloader, Locator: s.locator, Snapshot: s.Auditor.Snapshot,
-		Inbound: s.inbound, Network: s.Network,
-		Holdings: applyWrapper[repairer.Holdings](n.options.WrapRepairedHoldings, s.Holdings), Logger: n.logger, Metrics: s.metrics,
+		Inbound: s.inbound, Network: s.Network, Now: s.Gossip.Now,
+		GetMonthlyBudget: func() (int64, bool) { return s.bandwidth.GetMonthlyBudget() },
+		Holdings:         applyWrapper[repairer.Holdings](n.options.WrapRepairedHoldings, s.Holdings), Logger: n.logger, Metrics: s.metrics,
 	})
 	if err != nil {
 		return err
@@ -215,6 +217,11 @@ func (n *node) buildGateway(s *Services) (err error) {
 		return err
 	}
 	ledgerCatalog := &catalog.Ledger{Ledger: s.Ledger, Catchup: s.Catchup, Directory: apiHandler}
+	s.bandwidth = bandwidth.New(bandwidth.Config{
+		BytesPerSecond: int64(n.config.Public.BytesPerSecond), BytesPerMonth: int64(n.config.Public.BytesPerMonth),
+		LinkMbit: func() int { return findLinkMbit(s.Ledger.Current().Members, n.key.Public()) }, ProbeDelay: s.transport.ProbeDelay,
+		UsageFile: filepath.Join(n.config.DataDirectory, "bandwidth.json"), Logger: n.logger, Metrics: s.metrics,
+	})
 	s.gateway, err = gateway.New(gateway.Config{
 		Catalog: ledgerCatalog, Locator: s.locator,
 		Downloader: s.downloader, Local: s.Holdings, ServerID: n.key.Public(), PublicURL: n.config.Public.URL,
@@ -229,11 +236,7 @@ func (n *node) buildGateway(s *Services) (err error) {
 			ArchiveID: s.ArchiveID, AuditInterval: s.policy.AuditInterval, FindOperator: ledgerCatalog.FindOperator, IsAuditor: s.Auditor.IsAuditor,
 			IsPublisher: func(key signing.PublicKey) bool { return s.Ledger.Current().Members.IsPublisher(key) },
 		},
-		Bandwidth: bandwidth.New(bandwidth.Config{
-			BytesPerSecond: int64(n.config.Public.BytesPerSecond), BytesPerMonth: int64(n.config.Public.BytesPerMonth),
-			LinkMbit: func() int { return findLinkMbit(s.Ledger.Current().Members, n.key.Public()) }, ProbeDelay: s.transport.ProbeDelay,
-			UsageFile: filepath.Join(n.config.DataDirectory, "bandwidth.json"), Logger: n.logger, Metrics: s.metrics,
-		}),
+		Bandwidth: s.bandwidth,
 	})
 	if err != nil {
 		return err

@@ -4,10 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
-	"slices"
+	"time"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
 )
@@ -30,13 +29,23 @@ func (s *Service) SetDraining(isDraining bool) error {
 	return s.saveState()
 }
 
-// DrainStatus counts the live objects that are stored here.
+// DrainStatus counts the objects that are stored here and that the archive needs, or may need.
 type DrainStatus struct {
 	IsDraining  bool  `json:"draining"`
 	ObjectCount int64 `json:"object_count"`
-	// NeededCount and NeededBytes total those that do not yet have enough other holders.
+	// NeededCount and NeededBytes total those that do not yet have enough other holders. The bytes omit those that the ledger lacks.
 	NeededCount int64 `json:"needed_count"`
 	NeededBytes int64 `json:"needed_bytes"`
+	// Of those, UncertifiedCount belong to uploads that may still be certified on this server's receipt, and
+	// RestorableCount are versions that a replacement at format 1 ended. Repair copies neither.
+	UncertifiedCount int64 `json:"uncertified_count,omitempty"`
+	RestorableCount  int64 `json:"restorable_count,omitempty"`
+	// AwaitedServerCount verified servers have not attested since the drain began, so their copies do not count yet.
+	AwaitedServerCount int `json:"awaited_server_count,omitempty"`
+	// MissingVoterCount is the number of voters that a quorum would lack without this server. IsVoteRequired
+	// means that it would lack some even with every other voter online.
+	MissingVoterCount int  `json:"missing_voter_count,omitempty"`
+	IsVoteRequired    bool `json:"vote_required,omitempty"`
 	// IsCatchingUp means that nothing was counted, because the ledger may not know the stored objects yet.
 	IsCatchingUp bool `json:"catching_up,omitempty"`
 	// AreLinksUnknown means that the archive is at format 1, in which other holders cannot report adopted links.
@@ -45,53 +54,69 @@ type DrainStatus struct {
 
 // IsSafeToStop reports whether a drain has finished.
 func (d DrainStatus) IsSafeToStop() bool {
-	return d.IsDraining && !d.IsCatchingUp && d.NeededCount == 0
+	return d.IsDraining && !d.IsCatchingUp && d.NeededCount == 0 && d.MissingVoterCount == 0
 }
 
 // MeasureDrain asks isHeldElsewhere about every live object that is stored here, claimed or not.
 // That includes a quarantined one, which may have the last intact copy of some groups.
+// It reads the directories, since the isOccupied flags are lost with the state file.
 func (s *Service) MeasureDrain(ctx context.Context, isHeldElsewhere func(id content.ID, addedEpoch uint64) bool) (DrainStatus, error) {
-	status := DrainStatus{IsDraining: s.IsDraining(), AreLinksUnknown: !s.config.Ledger.Current().Members.HasFormat(2)}
-	shards, isQuarantined, err := s.listStoredShards()
+	state := s.config.Ledger.Current()
+	status := DrainStatus{IsDraining: s.IsDraining(), AreLinksUnknown: !state.Members.HasFormat(2)}
+	uploadTimes, err := s.findUncertified(state.Header.Epoch)
+	for prefix := 0; err == nil && prefix < objectstore.PrefixCount; prefix++ {
+		stored, listErr := s.store.List(byte(prefix))
+		quarantined, quarantineErr := s.store.ListQuarantined(byte(prefix))
+		err = errors.Join(listErr, quarantineErr, ctx.Err())
+		for _, id := range attestation.SortIDs(append(stored, quarantined...)) {
+			if err == nil {
+				err = s.measureDrainObject(&status, id, uploadTimes[id], isHeldElsewhere)
+			}
+		}
+	}
 	if err != nil {
 		return DrainStatus{}, fmt.Errorf("measure drain: %w", err)
-	}
-	for _, shard := range shards {
-		err := s.visitLive(shard, func(record ledger.ObjectRecord, isPresent bool) {
-			if !isPresent && !isQuarantined[record.Object.ID] {
-				return
-			}
-			status.ObjectCount++
-			if !isHeldElsewhere(record.Object.ID, record.AddedEpoch) {
-				status.NeededCount++
-				status.NeededBytes += record.Object.Size
-			}
-		})
-		if err == nil {
-			err = ctx.Err()
-		}
-		if err != nil {
-			return DrainStatus{}, fmt.Errorf("measure drain: %w", err)
-		}
 	}
 	return status, nil
 }
 
-// listStoredShards reads the directories, since the isOccupied flags are lost with the state file.
-func (s *Service) listStoredShards() (shards []uint32, isQuarantined map[content.ID]bool, err error) {
-	isStored, isQuarantined := map[uint32]bool{}, map[content.ID]bool{}
-	for prefix := range objectstore.PrefixCount {
-		ids, listErr := s.store.List(byte(prefix))
-		quarantined, quarantineErr := s.store.ListQuarantined(byte(prefix))
-		if err := errors.Join(listErr, quarantineErr); err != nil {
-			return nil, nil, err
+// findUncertified returns the time of the last upload of each object that is pinned at epoch and is not live.
+func (s *Service) findUncertified(epoch uint64) (map[content.ID]time.Time, error) {
+	uploadTimes := map[content.ID]time.Time{}
+	return uploadTimes, s.store.VisitPinned(epoch, func(id content.ID, pinnedAt time.Time) error {
+		record, isKnown, err := s.config.Ledger.LookupID(id)
+		if (!isKnown || !record.IsLive()) && pinnedAt.After(uploadTimes[id]) {
+			uploadTimes[id] = pinnedAt
 		}
-		for _, id := range quarantined {
-			isQuarantined[id] = true
-		}
-		for _, id := range append(ids, quarantined...) {
-			isStored[s.getShard(id)] = true
-		}
+		return err
+	})
+}
+
+// measureDrainObject adds one stored object to status. uploadedAt is its value in findUncertified.
+func (s *Service) measureDrainObject(status *DrainStatus, id content.ID, uploadedAt time.Time, isHeldElsewhere func(content.ID, uint64) bool) error {
+	record, isKnown, err := s.config.Ledger.LookupID(id)
+	isRestorable := false
+	if err == nil && isKnown && s.config.Ledger.Current().FindPurgeEpoch(record) == 0 {
+		isRestorable, err = s.config.Ledger.IsRestorable(record)
 	}
-	return slices.Sorted(maps.Keys(isStored)), isQuarantined, nil
+	switch {
+	case err != nil:
+		return err
+	case isKnown && record.IsLive():
+		if isHeldElsewhere(id, record.AddedEpoch) {
+			status.ObjectCount++
+			return nil
+		}
+	case isRestorable:
+		status.RestorableCount++
+	case !uploadedAt.IsZero() && (!isKnown || uploadedAt.Unix() >= record.RetiredUnix):
+		// An object that was retired after its upload has been certified.
+		status.UncertifiedCount++
+	default:
+		return nil
+	}
+	status.ObjectCount++
+	status.NeededCount++
+	status.NeededBytes += record.Object.Size
+	return nil
 }

@@ -30,6 +30,8 @@ const (
 	uploadBufferSize = 64 << 10
 )
 
+var errDraining = newUploadError(http.StatusInsufficientStorage, "server is draining")
+
 // uploadError is a refusal with its HTTP status.
 type uploadError struct {
 	status int
@@ -156,6 +158,9 @@ func (s *Service) storeOffer(offer protocol.UploadOffer, header protocol.UploadH
 		}
 		return result, err
 	}
+	if s.IsDraining() { // A drain that began during the upload may have finished without these objects.
+		return result, errDraining
+	}
 	s.receipted.add(receipt.ObjectsHash, offer.Objects)
 	signature := signing.Sign(s.config.Key, s.config.ArchiveID, receipt).Signature
 	s.metrics.receipts.Inc()
@@ -180,7 +185,7 @@ func (s *Service) admitUpload(header protocol.UploadHeader) (protocol.UploadOffe
 	case offer.LastValidEpoch <= epoch || offer.LastValidEpoch > maxEpoch:
 		err = newUploadError(http.StatusConflict, "lastValidEpoch=%d must be from %d to %d", offer.LastValidEpoch, epoch+1, maxEpoch)
 	case s.IsDraining():
-		err = newUploadError(http.StatusInsufficientStorage, "server is draining")
+		err = errDraining
 	case s.store.Usage().AvailableBytes == 0:
 		err = fmt.Errorf("%w: availableBytes=0", objectstore.ErrFull)
 	case s.store.PinCount() >= maxPinCount:

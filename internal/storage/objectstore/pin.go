@@ -227,6 +227,28 @@ func (s *Store) readPin(name string) ([]content.ID, error) {
 	return ids, nil
 }
 
+// VisitPinned calls visit with each ID of the pins that have not expired at epoch, and the time at which that pin was
+// written. It stops at the first error.
+func (s *Store) VisitPinned(epoch uint64, visit func(id content.ID, pinnedAt time.Time) error) error {
+	s.pins.deletion.Lock() // It waits for the pins that are being written.
+	_, current := s.listPins(epoch)
+	s.pins.deletion.Unlock()
+	for _, name := range current {
+		info, err := s.fileSystem.Stat(s.join(pinsName, name))
+		if err != nil {
+			return fmt.Errorf("read pin %s: %w", name, err)
+		}
+		ids, err := s.readPin(name)
+		for index := 0; err == nil && index < len(ids); index++ {
+			err = visit(ids[index], info.ModTime())
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // ExpirePins releases the pins whose last valid epoch is at most epoch, the number of a
 // certificate that the caller holds. It deletes their objects for which isOrphan is true and
 // that no other pin names, and returns those.

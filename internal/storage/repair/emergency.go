@@ -54,6 +54,8 @@ type emergencyState struct {
 	// lostAt is when holderCount last fell. hasNewCopy means that a repairer has finished since.
 	lostAt     time.Time
 	hasNewCopy bool
+	// lacksRepairers means that the window has too few servers to lift the shard above the threshold.
+	lacksRepairers bool
 }
 
 type chosenRepairer struct {
@@ -160,6 +162,11 @@ func (e *emergencyState) chooseRepairers(v *view, window shardWindow, holders []
 		repairer, found := e.repairers[server.Index]
 		// A server that becomes full completes the copies that it has begun.
 		canRepair := isUsable(server) || (found && server.Full && server.State == audit.Verified && len(server.Repairs) > 0)
+		if canRepair && isRefusing(server, window.shard) {
+			// Its copy would not count, so it is only a last resort.
+			claimants, _ := v.appendHolders(nil, window, 0, selectClaimed)
+			canRepair = len(claimants) <= v.threshold
+		}
 		if effectiveCount > v.threshold || !canRepair || slices.Contains(holders, server) || !chosen.add(server) {
 			delete(e.repairers, server.Index)
 			continue
@@ -180,7 +187,14 @@ func (e *emergencyState) chooseRepairers(v *view, window shardWindow, holders []
 			isCovered = isCovered || v.Now.Sub(e.lostAt) < v.getStartTimeout() || server.IsRepairing(window.shard)
 		}
 	}
+	e.lacksRepairers = effectiveCount <= v.threshold
 	return own, includesSelf
+}
+
+// requiresEveryCopy reports whether the shard is below the threshold of the policy, and no further server can
+// copy it. The holder that counts for those with links must then replace its own too.
+func (e *emergencyState) requiresEveryCopy(v *view) bool {
+	return e != nil && e.lacksRepairers && e.holderCount < v.policy.RepairThreshold
 }
 
 // getStartTimeout returns the time in which a repairer must report that it has started.

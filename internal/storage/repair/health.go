@@ -2,7 +2,6 @@ package repair
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
@@ -17,7 +16,8 @@ type Health struct {
 	// Target is the number of holders that a file should have. At Threshold or fewer it is at risk.
 	Target, Threshold int
 	// FileCountByHolders counts distinct files by their audited, ranked holders in distinct
-	// operators. A holder that lags behind a shard's files counts for none of them.
+	// operators. A holder that lags behind a shard's files counts for none of them. Those without
+	// an own copy count as one while too few others have one.
 	FileCountByHolders []int64
 	// The files at risk exclude those whose audits are not due yet. The bytes of single missing
 	// files are estimated. AtRiskShards has the fewest holders first.
@@ -51,9 +51,10 @@ func (p *Planner) MeasureHealth(input Input) Health {
 		}
 		health.ShardCount++
 		window, epoch := shardWindow{shard, v.findWindow(shard, usable)}, v.getRequiredEpoch(shard)
-		holders, missingCounts := v.appendHolders(buffer[:0], window, epoch, selectAudited)
+		holders, missingIDs := v.appendHolders(buffer[:0], window, epoch, selectAudited)
 		earlierNoHolderCount := health.FileCountByHolders[0]
-		atRisk := ShardHealth{Shard: shard, HolderCount: len(holders)}
+		atRisk := ShardHealth{Shard: shard, HolderCount: v.countCopies(holders, shard, nil)}
+		completeHolderCount := atRisk.HolderCount
 		record := func(holderCount int, fileCount int64) {
 			for len(health.FileCountByHolders) <= holderCount {
 				health.FileCountByHolders = append(health.FileCountByHolders, 0)
@@ -64,15 +65,17 @@ func (p *Planner) MeasureHealth(input Input) Health {
 			}
 		}
 		completeCount := summary.FileCount
-		if len(missingCounts) > 0 {
-			// A missing list may name files that do not exist, so the rarest are counted first.
-			counts := slices.Sorted(maps.Values(missingCounts))
-			for _, count := range counts[max(0, int64(len(counts))-summary.FileCount):] {
-				record(len(holders)-count, 1)
-				completeCount--
-			}
+		// A missing list may name files that do not exist, so the rarest are counted first.
+		var counts []int
+		for id := range missingIDs {
+			counts = append(counts, v.countFileCopies(holders, id, selectAudited))
 		}
-		record(len(holders), completeCount)
+		slices.Sort(counts)
+		for _, count := range counts[:min(int64(len(counts)), summary.FileCount)] {
+			record(count, 1)
+			completeCount--
+		}
+		record(completeHolderCount, completeCount)
 		if _, isNew := p.filledAt[shard]; isNew {
 			health.NewFileCount += atRisk.FileCount
 		} else if atRisk.FileCount > 0 {

@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"math"
 	"slices"
 	"sort"
 
@@ -34,9 +35,8 @@ func (v *view) listMissing(inventory *attestation.Inventory, shard uint32) []con
 }
 
 // appendHolders appends the independent verified servers of the window's operators that hold its shard
-// through epoch, missing files aside. It also returns, for each file that some of them lack,
-// how many do.
-func (v *view) appendHolders(holders []*audit.ServerStatus, window shardWindow, epoch uint64, selectInventory inventorySelector) (_ []*audit.ServerStatus, missingCounts map[content.ID]int) {
+// through epoch, missing files aside. It also returns the files that some of them lack.
+func (v *view) appendHolders(holders []*audit.ServerStatus, window shardWindow, epoch uint64, selectInventory inventorySelector) (_ []*audit.ServerStatus, missingIDs map[content.ID]bool) {
 	set := holderSet{view: v}
 	addHolder := func(server *audit.ServerStatus) {
 		inventory := selectInventory(server)
@@ -45,17 +45,17 @@ func (v *view) appendHolders(holders []*audit.ServerStatus, window shardWindow, 
 		}
 		holders = append(holders, server)
 		for _, id := range v.listMissing(inventory, window.shard) {
-			if missingCounts == nil {
-				missingCounts = map[content.ID]int{}
+			if missingIDs == nil {
+				missingIDs = map[content.ID]bool{}
 			}
-			missingCounts[id]++
+			missingIDs[id] = true
 		}
 	}
 	for _, index := range window.servers {
 		addHolder(v.servers[index])
 	}
 	if set.count() >= v.target {
-		return holders, missingCounts
+		return holders, missingIDs
 	}
 	// After the ranking has changed, an operator's copy may be on another of its servers.
 	for _, server := range v.Snapshot.ShardClaimants(window.shard) {
@@ -66,7 +66,7 @@ func (v *view) appendHolders(holders []*audit.ServerStatus, window shardWindow, 
 			addHolder(server)
 		}
 	}
-	return holders, missingCounts
+	return holders, missingIDs
 }
 
 // hasOverloadedHolder reports whether a server of window claims its shard and still attests, but has
@@ -81,13 +81,13 @@ func (v *view) hasOverloadedHolder(window shardWindow) bool {
 	})
 }
 
-// isAboveThreshold reports whether more than the threshold of the window's servers are audited
-// holders of the whole shard. It reads only as many as it needs, which settles most shards.
+// isAboveThreshold reports whether more than the threshold of the window's servers are audited holders
+// of the whole shard, with own copies. It reads only as many as it needs, which settles most shards.
 func (v *view) isAboveThreshold(window shardWindow) bool {
 	holders, epoch := holderSet{view: v}, v.getRequiredEpoch(window.shard)
 	for _, index := range window.servers {
 		server := v.servers[index]
-		isHolder := server.State == audit.Verified && v.holdsThrough(&server.Audited, window.shard, epoch)
+		isHolder := server.State == audit.Verified && v.holdsThrough(&server.Audited, window.shard, epoch) && hasOwnCopy(server, window.shard)
 		if isHolder && holders.add(server) && holders.count() > v.threshold {
 			return true
 		}
@@ -95,18 +95,24 @@ func (v *view) isAboveThreshold(window shardWindow) bool {
 	return false
 }
 
-// appendFewestHolders appends the holders of the shard's file that has the fewest.
+// appendFewestHolders appends the holders that count for the shard's file that has the fewest.
 func (v *view) appendFewestHolders(holders []*audit.ServerStatus, window shardWindow, epoch uint64, selectInventory inventorySelector) []*audit.ServerStatus {
-	holders, missingCounts := v.appendHolders(holders, window, epoch, selectInventory)
+	holders, missingIDs := v.appendHolders(holders, window, epoch, selectInventory)
 	var rarest content.ID
-	highestCount := 0
-	for id, count := range missingCounts {
-		if count > highestCount || count == highestCount && slices.Compare(id[:], rarest[:]) < 0 {
-			rarest, highestCount = id, count
+	lowestCount := math.MaxInt
+	for id := range missingIDs {
+		count := v.countFileCopies(holders, id, selectInventory)
+		if count < lowestCount || count == lowestCount && slices.Compare(id[:], rarest[:]) < 0 {
+			rarest, lowestCount = id, count
 		}
 	}
-	if highestCount == 0 {
-		return holders
+	if len(missingIDs) > 0 {
+		holders = slices.DeleteFunc(holders, func(server *audit.ServerStatus) bool { return selectInventory(server).IsMissing(rarest) })
 	}
-	return slices.DeleteFunc(holders, func(server *audit.ServerStatus) bool { return selectInventory(server).IsMissing(rarest) })
+	return v.deleteUncounted(holders, window.shard)
+}
+
+// countFileCopies is countCopies for the file id, which some of holders list as missing.
+func (v *view) countFileCopies(holders []*audit.ServerStatus, id content.ID, selectInventory inventorySelector) int {
+	return v.countCopies(holders, content.Shard(id, v.policy.ShardBits), func(server *audit.ServerStatus) bool { return selectInventory(server).IsMissing(id) })
 }

@@ -7,8 +7,59 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/placement"
 )
 
-// copyCounter counts the holders of a shard, and those with copies of their own. The others have links
-// into adopted trees, which one deletion at a common rsync source can empty together.
+// hasOwnCopy reports whether server, a holder of shard, can restore it whatever happens to the others. It cannot
+// if it has links into an adopted tree, which one deletion at a common rsync source empties, or if it refuses reads.
+func hasOwnCopy(server *audit.ServerStatus, shard uint32) bool {
+	return !server.ShardFlags.Linked.Contains(shard)
+}
+
+// isRefusing reports whether server has both flags of shard. It then has no own copy, and cannot make one.
+func isRefusing(server *audit.ServerStatus, shard uint32) bool {
+	return !hasOwnCopy(server, shard) && server.ShardFlags.Oversized.Contains(shard)
+}
+
+// getOwnCopyTarget returns the number of own copies from which every holder of a shard counts.
+func (v *view) getOwnCopyTarget() int { return max(1, v.threshold) }
+
+// countCopies returns how many of holders count for the files of shard, apart from those for which isAbsent is true.
+// Below the target of own copies, the holders without one count as one together.
+func (v *view) countCopies(holders []*audit.ServerStatus, shard uint32, isAbsent func(*audit.ServerStatus) bool) int {
+	var holderCount, ownCount int
+	for _, server := range holders {
+		if isAbsent != nil && isAbsent(server) {
+			continue
+		}
+		holderCount++
+		if hasOwnCopy(server, shard) {
+			ownCount++
+		}
+	}
+	if ownCount < v.getOwnCopyTarget() {
+		return min(holderCount, ownCount+1)
+	}
+	return holderCount
+}
+
+// deleteUncounted reduces holders to the number of countCopies. Of those without an own copy, it
+// keeps the one that is least suited to make one.
+func (v *view) deleteUncounted(holders []*audit.ServerStatus, shard uint32) []*audit.ServerStatus {
+	if v.countCopies(holders, shard, nil) == len(holders) {
+		return holders
+	}
+	var kept *audit.ServerStatus
+	for _, server := range holders {
+		if !hasOwnCopy(server, shard) && (kept == nil || canReplaceLinks(kept, shard)) {
+			kept = server
+		}
+	}
+	return slices.DeleteFunc(holders, func(server *audit.ServerStatus) bool { return server != kept && !hasOwnCopy(server, shard) })
+}
+
+func canReplaceLinks(server *audit.ServerStatus, shard uint32) bool {
+	return isUsable(server) && !isRefusing(server, shard)
+}
+
+// copyCounter counts the holders of a shard, and those with copies of their own.
 type copyCounter struct {
 	shard        uint32
 	holders, own holderSet
@@ -20,7 +71,7 @@ func (v *view) newCopyCounter(shard uint32) copyCounter {
 
 func (c *copyCounter) add(server *audit.ServerStatus) {
 	c.holders.add(server)
-	if !server.ShardFlags.Linked.Contains(c.shard) {
+	if hasOwnCopy(server, c.shard) {
 		c.own.add(server)
 	}
 }
@@ -31,10 +82,11 @@ func (c *copyCounter) isSufficient(holderCount int) bool {
 }
 
 // needsOwnCopy reports whether this server, which is assigned the shard, must replace its links with
-// copies. The best-ranked adopters do so until one own copy exists, or enough for a drain to finish.
+// copies. The best-ranked adopters do so until the assigned servers meet the target of own copies, or
+// have enough for a drain to finish. At format 1 no server reports its links, so each may have some.
 func (v *view) needsOwnCopy(window shardWindow) bool {
-	shard := window.shard
-	if !v.self.ShardFlags.Linked.Contains(shard) {
+	shard, areLinksKnown := window.shard, v.Snapshot.Members.HasFormat(2)
+	if areLinksKnown && hasOwnCopy(v.self, shard) {
 		return false
 	}
 	hasDrain := slices.ContainsFunc(window.servers, func(index placement.ServerIndex) bool { return v.isDraining(v.servers[index]) })
@@ -46,17 +98,14 @@ func (v *view) needsOwnCopy(window shardWindow) bool {
 		if !v.isAvailable(server, shard) || assigned.count() == v.target || !assigned.add(server) {
 			continue
 		}
-		if !server.ShardFlags.Linked.Contains(shard) || (isBetterRanked && isUsable(server)) {
+		if (areLinksKnown && hasOwnCopy(server, shard)) || (isBetterRanked && canReplaceLinks(server, shard)) {
 			own.add(server)
 		}
 	}
-	claimants := v.Snapshot.ShardClaimants(shard)
-	if hasDrain || slices.ContainsFunc(claimants, v.isDraining) {
-		return own.count() < v.policy.ReceiptCount
+	if hasDrain || slices.ContainsFunc(v.Snapshot.ShardClaimants(shard), v.isDraining) {
+		return own.count() < max(v.policy.ReceiptCount, v.getOwnCopyTarget())
 	}
-	return own.count() == 0 && !slices.ContainsFunc(claimants, func(server *audit.ServerStatus) bool {
-		return !server.ShardFlags.Linked.Contains(shard) && v.isAvailable(server, shard)
-	})
+	return own.count() < v.getOwnCopyTarget()
 }
 
 func (v *view) isDraining(server *audit.ServerStatus) bool {

@@ -46,7 +46,7 @@ type Plan struct {
 	Emergencies map[uint32]Emergency
 	// AtRisk holds the shards at or below the threshold for which a copy on this server would count.
 	AtRisk attestation.ShardSet
-	// OwnCopies holds the assigned shards whose adopted links the server must replace with copies.
+	// OwnCopies holds the shards whose adopted links the server must replace with copies.
 	OwnCopies attestation.ShardSet
 	// Revision stays the same only while no holder count can have changed.
 	Revision uint64
@@ -118,10 +118,12 @@ func (p *Planner) Plan(input Input) Plan {
 	var emergencyBytes int64
 	for _, window := range p.windows {
 		isAssigned := v.isAssigned(window)
-		if isAssigned && !p.isStarting(v.Now) && v.needsOwnCopy(window) {
+		emergency, mustRepair := p.checkEmergency(v, window)
+		isLinkInsufficient := !hasOwnCopy(v.self, window.shard) && canReplaceLinks(v.self, window.shard) && (mustRepair || p.emergencies[window.shard].requiresEveryCopy(v))
+		if isLinkInsufficient || (isAssigned && !p.isStarting(v.Now) && v.needsOwnCopy(window)) {
 			ownCopies = append(ownCopies, window.shard)
 		}
-		if emergency, mustRepair := p.checkEmergency(v, window); mustRepair {
+		if mustRepair {
 			if byteCount := v.Summarize(window.shard).ByteCount; byteCount <= v.AvailableBytes { // An oversized file takes no space.
 				emergencyBytes += byteCount
 			}

@@ -55,13 +55,21 @@ func (v *view) hasBetterRankedHolders(shard uint32, isHolder func(*audit.ServerS
 type Checker struct {
 	view   *view
 	usable []bool
+	// isCurrent selects the servers whose statements [Checker.IsHeldElsewhere] relies on.
+	isCurrent func(*audit.ServerStatus) bool
 }
 
 // NewChecker returns the checker for the server with key self.
 func NewChecker(policy membership.Policy, snapshot *audit.Snapshot, self signing.PublicKey) *Checker {
 	planner := Planner{policy: policy, self: self}
 	v := planner.newView(Input{Snapshot: snapshot, Summarize: func(uint32) ShardSummary { return ShardSummary{} }})
-	return &Checker{v, v.listUsable()}
+	return &Checker{v, v.listUsable(), func(*audit.ServerStatus) bool { return true }}
+}
+
+// RequireStatements returns a checker whose [Checker.IsHeldElsewhere] counts only the copies of the servers for
+// which isCurrent is true. The others still raise the number of copies that it requires.
+func (c *Checker) RequireStatements(isCurrent func(*audit.ServerStatus) bool) *Checker {
+	return &Checker{c.view, c.usable, isCurrent}
 }
 
 // IsReleasable reports whether enough operators that rank above the server are audited holders
@@ -95,7 +103,9 @@ func (c *Checker) IsHeldElsewhere(id content.ID, addedEpoch uint64) bool {
 		}
 		if server.Audited.Covers(id, addedEpoch, v.policy.ShardBits) {
 			available.add(server)
-			copies.add(server)
+			if c.isCurrent(server) {
+				copies.add(server)
+			}
 		}
 	}
 	return copies.isSufficient(max(1, min(v.target, available.count())))

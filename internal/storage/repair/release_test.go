@@ -52,7 +52,7 @@ func TestAdoptersMakeTheCopiesThatADrainNeeds(t *testing.T) {
 	s := newScenario(20, 20)
 	s.hold(7)
 	s.setFlags(linkedFlags, 1, 2, 3, 4, 5, 7)
-	s.requireOwnCopies(t)
+	s.requireOwnCopies(t, 1, 2)
 	s.ranked[0].Draining = true
 	s.requireOwnCopies(t, 1, 2, 3)
 	for rank := 1; rank <= 4; rank++ {
@@ -61,16 +61,6 @@ func TestAdoptersMakeTheCopiesThatADrainNeeds(t *testing.T) {
 		}
 		s.setFlags(attestation.ShardFlags{}, rank)
 	}
-}
-
-func TestAnAdopterReplacesTheLastOwnCopyWhenThatIsLost(t *testing.T) {
-	s := newScenario(20, 20)
-	s.hold(19)
-	s.setFlags(linkedFlags, 0, 1, 2, 3, 4, 5, 6)
-	s.fail(19)
-	s.requireOwnCopies(t)
-	s.advance(31 * time.Minute)
-	s.requireOwnCopies(t, 0)
 }
 
 func TestOversizedFileMovesOnToServersWithSpace(t *testing.T) {

@@ -85,7 +85,7 @@ func (s *holderSet) count() int { return s.size }
 // isAvailable reports whether server keeps its rank for shard.
 func (v *view) isAvailable(server *audit.ServerStatus, shard uint32) bool {
 	switch {
-	case !server.IsActive() || server.Draining || server.ShardFlags.Oversized.Contains(shard):
+	case !server.IsActive() || server.Draining || v.lacksSpace(server, shard):
 		return false
 	case server.Full:
 		// Otherwise filling up would hand over every shard, and free the space again.
@@ -94,6 +94,11 @@ func (v *view) isAvailable(server *audit.ServerStatus, shard uint32) bool {
 		// An unverified server may be the one that is cut off, so it takes over nothing.
 		return !v.isLost(server) || v.self.State != audit.Verified
 	}
+}
+
+// lacksSpace reports whether a file of shard does not fit on server. One that only refuses reads lists no missing file.
+func (v *view) lacksSpace(server *audit.ServerStatus, shard uint32) bool {
+	return server.ShardFlags.Oversized.Contains(shard) && (!isRefusing(server, shard) || len(v.listMissing(&server.Claimed, shard)) > 0)
 }
 
 // isLost reports whether server has been unverified for Policy.UnavailableDelay.

@@ -46,6 +46,7 @@ type Ledger interface {
 	Current() *ledger.State
 	ShardSummary(shard uint32) ledger.ShardSummary
 	LookupID(id content.ID) (ledger.ObjectRecord, bool, error)
+	ScanShard(shard uint32, visit func(ledger.ObjectRecord) bool) error
 }
 
 // Holdings is the part of holdings.Service that repair uses.
@@ -76,7 +77,7 @@ type Network interface {
 	Call(ctx context.Context, to signing.PublicKey, method string, request []byte) ([]byte, error)
 }
 
-// Config configures a [Service]. Inbound, Logger and Metrics may be nil.
+// Config configures a [Service]. Inbound, Now, GetMonthlyBudget, Logger and Metrics may be nil.
 type Config struct {
 	// Server is the local server's key.
 	Server     signing.PublicKey
@@ -91,20 +92,26 @@ type Config struct {
 	Network Network
 	// Snapshot returns the newest audit snapshot. It is polled, and may return nil at first.
 	Snapshot func() *audit.Snapshot
-	Logger   *slog.Logger
-	Metrics  prometheus.Registerer
+	// Now returns the mesh time, which dates snapshots and attestations.
+	Now func() time.Time
+	// GetMonthlyBudget returns the bytes that readers may still get under the monthly cap, if there is one.
+	GetMonthlyBudget func() (remainingBytes int64, isCapped bool)
+	Logger           *slog.Logger
+	Metrics          prometheus.Registerer
 }
 
 // Service is one server's repair. Its methods are safe for concurrent use.
 type Service struct {
-	config       Config
-	pollInterval time.Duration
-	stallTimeout time.Duration
-	metrics      *metrics
-	queue        *queue
-	pacer        *pacer
-	changes      chan struct{}
-	blocked      atomic.Pointer[blocklist.List]
+	config        Config
+	pollInterval  time.Duration
+	stallTimeout  time.Duration
+	metrics       *metrics
+	queue         *queue
+	pacer         *pacer
+	changes       chan struct{}
+	blocked       atomic.Pointer[blocklist.List]
+	refusedShards atomic.Pointer[[]uint32]
+	drainStart    atomic.Pointer[drainStart]
 
 	plannerMutex sync.Mutex
 	planner      *repair.Planner
@@ -124,6 +131,12 @@ func New(config Config) (*Service, error) {
 		return nil, errors.New("create repairer: Ledger, Holdings, Downloader, Locator, Snapshot and Network are required")
 	}
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	if config.Now == nil {
+		config.Now = time.Now
+	}
+	if config.GetMonthlyBudget == nil {
+		config.GetMonthlyBudget = func() (int64, bool) { return 0, false }
+	}
 	s := &Service{
 		config: config, pollInterval: config.Policy.RepairStartTimeout / pollsPerStartTimeout,
 		stallTimeout: config.Policy.RepairStartTimeout / stallsPerStartTimeout,
@@ -131,6 +144,7 @@ func New(config Config) (*Service, error) {
 	}
 	s.queue = newQueue(config.Policy.ConcurrentRepairCount, s.pollInterval, s.summarize, config.Holdings.SpareBytes)
 	s.metrics = newMetrics(config.Metrics, s)
+	s.drainStart.Store(&drainStart{at: config.Now()})
 	return s, nil
 }
 
@@ -145,6 +159,7 @@ func (s *Service) Run(ctx context.Context) error {
 	for range 2 * s.config.Policy.ConcurrentRepairCount { // Urgent jobs start while those that yield to them end.
 		workers.Go(func() { s.runJobs(ctx) })
 	}
+	workers.Go(func() { s.trackRefusals(ctx) })
 	ticker := time.NewTicker(s.pollInterval)
 	defer ticker.Stop()
 	var state pollState

@@ -26,13 +26,6 @@ func (s *Service) isReleasable(id content.ID) bool {
 	return err == nil && found && checker != nil && checker.IsReleasable(id, record.AddedEpoch)
 }
 
-// IsHeldElsewhere reports whether a draining server may stop as far as the file id is concerned.
-// It is the argument of holdings.Service.MeasureDrain.
-func (s *Service) IsHeldElsewhere(id content.ID, addedEpoch uint64) bool {
-	checker := s.getChecker()
-	return checker != nil && checker.IsHeldElsewhere(id, addedEpoch)
-}
-
 // getChecker returns the checker of the newest snapshot. It returns nil if there is none yet, and
 // while attestations from before an upgrade, which report no adopted links, may still count.
 func (s *Service) getChecker() *repair.Checker {

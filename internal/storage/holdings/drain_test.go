@@ -1,0 +1,89 @@
+package holdings_test
+
+import (
+	"bytes"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger/ledgertest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/holdings"
+)
+
+// measureReplicatedDrain measures a drain in which other servers hold every live object.
+func (h *harness) measureReplicatedDrain() holdings.DrainStatus {
+	h.t.Helper()
+	requireError(h.t, h.SetDraining(true), nil)
+	status, err := h.MeasureDrain(h.t.Context(), func(content.ID, uint64) bool { return true })
+	requireError(h.t, err, nil)
+	return status
+}
+
+func TestDrainWaitsForReceiptedUploads(t *testing.T) {
+	h := newHarness(t)
+	h.open()
+	objects := h.newObjects(2, 100)
+	h.upload(objects...)
+	h.open()
+	requireEqual(t, "neededCount of the upload", h.measureReplicatedDrain().NeededCount, 2)
+	h.certify(objects[0])
+	requireEqual(t, "neededCount after one is certified", h.measureReplicatedDrain().NeededCount, 1)
+	h.ledger.Advance()
+	h.ledger.Advance()
+	requireEqual(t, "isSafe after the receipt has expired", h.measureReplicatedDrain().IsSafeToStop(), true)
+}
+
+func TestDrainWaitsForARetiredObjectOnlyIfItWasUploadedAgain(t *testing.T) {
+	h := newHarness(t)
+	h.open()
+	object := h.newObjects(1, 100)[0]
+	h.upload(object)
+	h.certify(object)
+	retiredAt := h.ledger.Retire("test", object.ID.String()).Header.Time()
+	pins, err := filepath.Glob(filepath.Join(h.config.DataDirectory, "pins", "*"))
+	requireError(t, err, nil)
+	for offset, expected := range map[time.Duration]bool{-time.Minute: true, time.Minute: false} {
+		requireError(t, os.Chtimes(pins[0], time.Time{}, retiredAt.Add(offset)), nil)
+		requireEqual(t, "isSafe at an upload offset of "+offset.String(), h.measureReplicatedDrain().IsSafeToStop(), expected)
+	}
+}
+
+// callbackReader is an empty reader that runs a function.
+type callbackReader func()
+
+func (r callbackReader) Read([]byte) (int, error) {
+	r()
+	return 0, io.EOF
+}
+
+func TestUploadThatOutlastsTheStartOfADrainGetsNoReceipt(t *testing.T) {
+	h := newHarness(t)
+	h.open()
+	body := h.encodeFullUpload(h.newObjects(1, 100)...)
+	startDrain := callbackReader(func() { requireError(t, h.SetDraining(true), nil) })
+	response := httptest.NewRecorder()
+	h.ServeHTTP(response, httptest.NewRequest(http.MethodPost, protocol.UploadRoute,
+		io.MultiReader(bytes.NewReader(body[:len(body)-50]), startDrain, bytes.NewReader(body[len(body)-50:]))))
+	requireEqual(t, "status", response.Code, http.StatusInsufficientStorage)
+}
+
+func TestDrainWaitsForRestorableVersions(t *testing.T) {
+	h := newHarness(t)
+	h.archive = membershiptest.NewCustom(1, 1, h.config.Policy, func(founding *membership.Founding) { founding.Format = 1 })
+	h.ledger = ledgertest.Open(t, h.archive)
+	h.config.ArchiveID, h.config.Ledger = h.archive.ID, h.ledger
+	replaced := h.start().publish(1, 100)[0]
+	h.ledger.Publish(map[string][]byte{replaced.ID.String(): {1}})
+	h.ledger.Advance() // The receipt expires.
+	requireEqual(t, "isSafe", h.measureReplicatedDrain().IsSafeToStop(), false)
+	h.ledger.Retire("test", replaced.ID.String())
+	requireEqual(t, "isSafe after the retirement", h.measureReplicatedDrain().IsSafeToStop(), true)
+}

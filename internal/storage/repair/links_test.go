@@ -1,0 +1,95 @@
+package repair
+
+import (
+	"testing"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
+)
+
+var refusingFlags = attestation.ShardFlags{Linked: attestation.NewShardSet(testShard), Oversized: attestation.NewShardSet(testShard)}
+
+func (s *scenario) requireHolderCount(t *testing.T, expected int) {
+	t.Helper()
+	health := s.planners[0].MeasureHealth(s.getInput())
+	if len(health.FileCountByHolders) <= expected || health.FileCountByHolders[expected] != 100 || (health.AtRiskFileCount > 0) != (expected <= health.Threshold) {
+		t.Fatalf("health = %+v, expected 100 files with holderCount=%d", health, expected)
+	}
+}
+
+func TestAdoptersKeepFourOwnCopies(t *testing.T) {
+	s := newScenario(20, 20)
+	s.setFlags(linkedFlags, 1, 2, 3, 4, 5, 6)
+	s.requireOwnCopies(t, 1, 2, 3)
+	s.requireHolderCount(t, 2)
+	s.setFlags(attestation.ShardFlags{}, 1, 2, 3)
+	s.requireOwnCopies(t)
+	s.requireHolderCount(t, 7)
+
+	s.fail(0)
+	s.requireOwnCopies(t, 4)
+	s.requireHolderCount(t, 4)
+}
+
+func TestFullAdoptersAreReplacedByServersWithSpace(t *testing.T) {
+	s := newScenario(20, 20)
+	s.setFlags(linkedFlags, 1, 2, 3, 4, 5, 6)
+	for _, server := range s.ranked[1:7] {
+		server.Full = true
+	}
+	s.advance(0)
+	s.requireRepairers(t, 7, 8, 9)
+}
+
+func TestLastAdopterCopiesItsLinksAtOnce(t *testing.T) {
+	s := newScenario(2, 2)
+	s.setFlags(linkedFlags, 1)
+	s.requireOwnCopies(t)
+	s.fail(0)
+	s.requireOwnCopies(t, 1)
+}
+
+func TestBestRankedServersKeepOwnCopiesAtFormat1(t *testing.T) {
+	s := newStartingScenario(membershiptest.NewFormat1(20, 20).Genesis.Members)
+	s.advance(2 * time.Minute)
+	s.requireOwnCopies(t, 0, 1, 2, 3)
+}
+
+func TestRefusingHoldersCountAsOneAndKeepTheirRank(t *testing.T) {
+	s := newScenario(20, 20)
+	s.setFlags(refusingFlags, 0, 1, 2)
+	s.advance(0)
+	s.requireAssigned(t, 0, 1, 2, 3, 4, 5, 6)
+	s.requireHolderCount(t, 7)
+
+	s.setFlags(refusingFlags, 3, 4, 7)
+	s.advance(0)
+	s.requireRepairers(t, 8, 9)
+	s.requireHolderCount(t, 3)
+}
+
+func TestRefusingServersRepairAShardThatTooFewStore(t *testing.T) {
+	s := newScenario(8, 8)
+	s.setFlags(refusingFlags, 0, 1, 2, 3, 4, 5, 6, 7)
+	s.advance(0)
+	s.requireRepairers(t)
+	s.fail(0, 1, 2, 3)
+	s.advance(0)
+	if plan := s.plans[s.ranked[7].Index]; len(plan.Emergencies) == 0 {
+		t.Error("the only server without the shard does not repair it")
+	}
+}
+
+func TestDrainCountsOnlyCurrentStatements(t *testing.T) {
+	s := newScenario(4, 4)
+	s.ranked[0].Draining = true
+	checker := NewChecker(s.policy, s.getInput().Snapshot, s.ranked[0].Key)
+	for _, isCurrent := range []bool{false, true} {
+		required := checker.RequireStatements(func(server *audit.ServerStatus) bool { return isCurrent || server.Index != s.ranked[1].Index })
+		if actual := required.IsHeldElsewhere(testFile, 1); actual != isCurrent {
+			t.Errorf("IsHeldElsewhere = %v with isCurrent=%v", actual, isCurrent)
+		}
+	}
+}

@@ -1,0 +1,81 @@
+package repairer
+
+import (
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+)
+
+// drainStart is what this server knew when its drain was last requested, or when its process started.
+type drainStart struct {
+	at       time.Time
+	snapshot *audit.Snapshot // It may be nil.
+}
+
+// RecordDrainStart makes [Service.CheckDrain] ignore every attestation so far. Call it after the server has begun to drain.
+func (s *Service) RecordDrainStart() {
+	s.drainStart.Store(&drainStart{s.config.Now(), s.config.Snapshot()})
+}
+
+// DrainCheck judges a drain by the servers that have attested since it began, and are not draining.
+// Of several servers that drain at once, the last to begin therefore relies on none of the others.
+type DrainCheck struct {
+	// IsHeldElsewhere is the argument of holdings.Service.MeasureDrain.
+	IsHeldElsewhere func(id content.ID, addedEpoch uint64) bool
+	// HasVerifiedPeer means that another server is verified, whenever it attested.
+	HasVerifiedPeer bool
+	// AwaitedServerCount is the number of other verified servers that have not attested since the drain began.
+	AwaitedServerCount int
+	// MissingVoterCount is the number of voters that a quorum would lack without this server, if it votes.
+	MissingVoterCount int
+	// IsVoteRequired means that the other voters are fewer than a quorum, even if all are online.
+	IsVoteRequired bool
+}
+
+// CheckDrain evaluates the newest snapshot.
+func (s *Service) CheckDrain() DrainCheck {
+	check := DrainCheck{IsHeldElsewhere: func(content.ID, uint64) bool { return false }}
+	start, snapshot := s.drainStart.Load(), s.config.Snapshot()
+	if snapshot == nil {
+		return check
+	}
+	isCurrent := func(server *audit.ServerStatus) bool {
+		return start.precedes(server, s.config.Policy.AttestationMinInterval)
+	}
+	if checker := s.getChecker(); checker != nil {
+		check.IsHeldElsewhere = checker.RequireStatements(isCurrent).IsHeldElsewhere
+	}
+	var isVoter bool
+	var onlineVoterCount int
+	for _, server := range snapshot.Servers {
+		votes := snapshot.Members.Operators[server.OperatorIndex].Voter == server.Key
+		if server.Key == s.config.Server {
+			isVoter = votes
+			continue
+		}
+		if server.State != audit.Verified {
+			continue
+		}
+		check.HasVerifiedPeer = true
+		if !isCurrent(server) {
+			check.AwaitedServerCount++
+		} else if votes && !server.Draining {
+			onlineVoterCount++
+		}
+	}
+	if voters := snapshot.Members.VoterSet(); isVoter {
+		check.MissingVoterCount = max(0, voters.QuorumSize()-onlineVoterCount)
+		check.IsVoteRequired = len(voters)-1 < voters.QuorumSize()
+	}
+	return check
+}
+
+// precedes reports whether the latest attestation of server was signed after d, by clocks that differ by at most
+// tolerance. A clock that is further ahead does not make an attestation count that was already known.
+func (d *drainStart) precedes(server *audit.ServerStatus, tolerance time.Duration) bool {
+	if d.snapshot != nil && server.Index < len(d.snapshot.Servers) && d.snapshot.Servers[server.Index].AttestedAt.Equal(server.AttestedAt) {
+		return false
+	}
+	return server.AttestedAt.After(d.at.Add(tolerance))
+}

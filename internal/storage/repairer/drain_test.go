@@ -1,0 +1,92 @@
+package repairer
+
+import (
+	"testing"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
+)
+
+// drainFixture is server 0 of a mesh in which every server votes and is an audited holder of shard 0.
+type drainFixture struct {
+	*Service
+	now     time.Time
+	servers []audit.ServerStatus
+}
+
+func newDrainFixture(operatorCount int) *drainFixture {
+	genesis := membershiptest.New(operatorCount, operatorCount).Genesis
+	f := &drainFixture{now: time.Unix(1e9, 0)}
+	inventory := attestation.Inventory{Shards: attestation.NewShardSet(0)}
+	for index, server := range genesis.Members.Servers {
+		f.servers = append(f.servers, audit.ServerStatus{
+			Index: index, Key: server.Key, OperatorIndex: index, State: audit.Verified, AttestedAt: f.now, Claimed: inventory, Audited: inventory,
+		})
+	}
+	f.Service = &Service{config: Config{Server: f.servers[0].Key, Policy: genesis.Policy, Now: func() time.Time { return f.now }, Snapshot: func() *audit.Snapshot {
+		var servers []*audit.ServerStatus
+		for _, server := range f.servers {
+			servers = append(servers, &server)
+		}
+		return audit.NewSnapshot(f.now, genesis.Members, genesis.Policy.ShardBits, servers)
+	}}}
+	f.RecordDrainStart()
+	return f
+}
+
+func (f *drainFixture) attestAfter(delay time.Duration, indexes ...int) {
+	f.now = f.now.Add(delay)
+	for _, index := range indexes {
+		f.servers[index].AttestedAt = f.now
+	}
+}
+
+func (f *drainFixture) requireHeld(t *testing.T, expected bool, description string) {
+	t.Helper()
+	if actual := f.CheckDrain().IsHeldElsewhere(content.ID{}, 0); actual != expected {
+		t.Errorf("%s: IsHeldElsewhere = %v, expected %v", description, actual, expected)
+	}
+}
+
+func TestDrainReliesOnlyOnLaterAttestations(t *testing.T) {
+	f := newDrainFixture(3)
+	f.requireHeld(t, false, "attestations from before the drain")
+	f.attestAfter(time.Second, 1, 2)
+	f.requireHeld(t, false, "attestations within the tolerance of the clocks")
+	f.attestAfter(30*time.Second, 1)
+	f.requireHeld(t, false, "one holder has stopped")
+	f.attestAfter(0, 2)
+	f.requireHeld(t, true, "both holders have attested")
+
+	f.servers[2].AttestedAt = f.now.Add(time.Minute)
+	f.RecordDrainStart()
+	f.attestAfter(30*time.Second, 1)
+	f.requireHeld(t, false, "an earlier attestation of a clock that is ahead")
+
+	f.servers[1].Draining, f.servers[2].Draining = true, true
+	f.attestAfter(time.Minute, 1, 2)
+	f.requireHeld(t, false, "every other holder drains")
+}
+
+func TestDrainCountsTheQuorumWithoutThisServer(t *testing.T) {
+	requireCheck := func(f *drainFixture, missingVoterCount int, isVoteRequired bool) {
+		t.Helper()
+		if actual := f.CheckDrain(); actual.MissingVoterCount != missingVoterCount || actual.IsVoteRequired != isVoteRequired {
+			t.Errorf("check = %+v, expected missingVoterCount=%d isVoteRequired=%v", actual, missingVoterCount, isVoteRequired)
+		}
+	}
+	f := newDrainFixture(3)
+	f.attestAfter(time.Minute, 1, 2)
+	requireCheck(f, 1, true)
+
+	f = newDrainFixture(4)
+	f.attestAfter(time.Minute, 1, 2)
+	requireCheck(f, 1, false)
+	f.attestAfter(0, 3)
+	requireCheck(f, 0, false)
+	f.servers[3].Draining = true
+	requireCheck(f, 1, false)
+}

@@ -1,0 +1,84 @@
+package repairer
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/blocklist"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+)
+
+// blockScanPauseFactor times the duration of a scan for blocked files is the pause before a new manifest is scanned.
+const blockScanPauseFactor = 100
+
+// blockScan holds the shards in which list names a live file of the manifest with root.
+type blockScan struct {
+	list   *blocklist.List
+	root   signing.Hash
+	shards []uint32
+	nextAt time.Time
+}
+
+// MarkRefusedShards sets both flags of each shard that this server does not send in full: its operator blocks a file
+// of it, or it exceeds what the monthly cap leaves to readers. Other servers then do not rely on this copy. It does no I/O.
+func (s *Service) MarkRefusedShards(flags attestation.ShardFlags) attestation.ShardFlags {
+	refused := s.refusedShards.Load()
+	if refused == nil || len(*refused) == 0 || !s.config.Ledger.Current().Members.HasFormat(2) {
+		return flags
+	}
+	return attestation.ShardFlags{Linked: flags.Linked.With(*refused...), Oversized: flags.Oversized.With(*refused...)}
+}
+
+// trackRefusals keeps the shards of [Service.MarkRefusedShards] current until ctx ends.
+func (s *Service) trackRefusals(ctx context.Context) {
+	var scan blockScan
+	for {
+		if err := s.updateBlockScan(ctx, &scan); err != nil && ctx.Err() == nil {
+			s.config.Logger.Warn("cannot find the blocked files", "error", err)
+		}
+		refused := slices.Clone(scan.shards)
+		if remainingBytes, isCapped := s.config.GetMonthlyBudget(); isCapped {
+			for shard := range uint32(s.config.Policy.ShardCount()) {
+				if s.config.Ledger.ShardSummary(shard).ByteCount > remainingBytes {
+					refused = append(refused, shard)
+				}
+			}
+		}
+		s.refusedShards.Store(&refused)
+		if wakeup.Sleep(ctx, s.pollInterval) != nil {
+			return
+		}
+	}
+}
+
+// updateBlockScan leaves scan unchanged after an error.
+func (s *Service) updateBlockScan(ctx context.Context, scan *blockScan) error {
+	startedAt := time.Now()
+	next := blockScan{list: s.blocked.Load(), root: s.config.Ledger.Current().Header.ManifestRoot}
+	if next.list == scan.list && (next.list == nil || next.root == scan.root || startedAt.Before(scan.nextAt)) {
+		return nil
+	}
+	for shard := uint32(0); next.list != nil && int(shard) < s.config.Policy.ShardCount(); shard++ {
+		if s.config.Ledger.ShardSummary(shard).FileCount == 0 {
+			continue
+		}
+		err := s.config.Ledger.ScanShard(shard, func(record ledger.ObjectRecord) bool {
+			isBlocked := record.IsLive() && next.list.Contains(record.Object.ID, record.Path)
+			if isBlocked {
+				next.shards = append(next.shards, shard)
+			}
+			return !isBlocked
+		})
+		if err := errors.Join(err, ctx.Err()); err != nil {
+			return err
+		}
+	}
+	next.nextAt = time.Now().Add(blockScanPauseFactor * time.Since(startedAt))
+	*scan = next
+	return nil
+}
