@@ -63,6 +63,13 @@ func (c *Client) List(ctx context.Context, directory string, options ListOptions
 				return err
 			}
 			isComplete = err == nil && len(children) < listBatchCount
+			if interrupted, ok := errors.AsType[*manifest.InterruptedScanError](err); ok && len(children) == 0 {
+				children, err = c.findNextChild(ctx, directory, interrupted.After, query.AsOf)
+				if err != nil {
+					return err
+				}
+				isComplete = len(children) == 0
+			}
 			for _, child := range children {
 				item := Child{Name: child.Name}
 				if !child.IsDirectory() {
@@ -82,6 +89,17 @@ func (c *Client) List(ctx context.Context, directory string, options ListOptions
 		}
 		return nil
 	})
+}
+
+// findNextChild returns the child of directory, if any, with the first entry of epoch after the given key. A listing
+// can resume only after a child, so it cannot pass a long run of entries that were not live in epoch.
+func (c *Client) findNextChild(ctx context.Context, directory string, after manifest.Key, epoch uint64) (children []manifest.Child, err error) {
+	scan := &protocol.Scan{Prefix: manifest.FormatPrefix(directory), AfterPath: after.Path, AfterAddedEpoch: after.AddedEpoch}
+	err = c.scanManifest(ctx, protocol.Query{Scan: scan, AsOf: epoch}, func(entry manifest.Entry) bool {
+		children = append(children, manifest.NewChild(scan.Prefix, entry))
+		return false
+	})
+	return children, err
 }
 
 // Walk returns every file under directory in one epoch, in the byte order of their paths, with
@@ -155,6 +173,9 @@ func (c *Client) scanManifest(ctx context.Context, query protocol.Query, visit f
 		})
 		if !errors.Is(err, manifest.ErrMissingPage) {
 			return err
+		}
+		if interrupted, ok := errors.AsType[*manifest.InterruptedScanError](err); ok {
+			next.AfterPath, next.AfterAddedEpoch = interrupted.After.Path, interrupted.After.AddedEpoch
 		}
 		if next != *query.Scan {
 			query.Scan, part = &next, nil

@@ -201,7 +201,7 @@ func (c *Client) continueWalk(ctx context.Context, query protocol.Query, previou
 	if previous != nil {
 		heldPages = previous.trace.Pages
 		if len(heldPages) >= protocol.MaxKnownPageCount {
-			return nil, fmt.Errorf("the walk reads more than pageCount=%d pages between two results; name a subdirectory", protocol.MaxKnownPageCount)
+			return nil, fmt.Errorf("the walk reads more than pageCount=%d pages before its next leaf", protocol.MaxKnownPageCount)
 		}
 	}
 	pending := c.prepareQuery(query, c.checkpoint(), heldPages)

@@ -12,7 +12,21 @@ type scanner struct {
 	after, end Key
 	matches    func(Summary) bool
 	visit      func(Entry) bool
+	// lastLeaf is the last leaf page whose entries have all been examined, if hasLeaf is set.
+	lastLeaf node
+	hasLeaf  bool
 }
+
+// InterruptedScanError is the error of a scan or a listing that had examined every entry up to After.
+type InterruptedScanError struct {
+	After Key
+	Err   error
+}
+
+func (e *InterruptedScanError) Error() string { return e.Err.Error() }
+
+// Unwrap returns e.Err.
+func (e *InterruptedScanError) Unwrap() error { return e.Err }
 
 func (t Tree) newScanner(prefix string, after Key, matches func(Summary) bool) *scanner {
 	if start := (Key{Path: prefix}); after.Compare(start) < 0 {
@@ -29,6 +43,11 @@ func (s *scanner) run(visit func(Entry) bool) error {
 	if err == nil {
 		s.visit = visit
 		_, err = s.scanPage(root)
+	}
+	if err != nil && s.hasLeaf {
+		if last := s.lastLeaf.entry(s.lastLeaf.count() - 1).Key(); last.Compare(s.after) > 0 {
+			return &InterruptedScanError{last, err}
+		}
 	}
 	return err
 }
@@ -56,6 +75,9 @@ func (s *scanner) scanPage(current node) (bool, error) {
 			return false, err
 		}
 	}
+	if current.level == 0 {
+		s.lastLeaf, s.hasLeaf = current, true
+	}
 	return true, nil
 }
 
@@ -75,7 +97,7 @@ func (s *scanner) isSkipped(current node, index int) bool {
 
 // Scan calls visit, in key order and until it returns false, for every entry whose path starts
 // with prefix and whose key is after the given one. Tombstones are included. To resume a scan,
-// also after an error, pass the key of the last visited entry.
+// also after an error, pass the key of the last visited entry, or that of an [InterruptedScanError].
 func (t Tree) Scan(prefix string, after Key, visit func(Entry) bool) error {
 	return t.newScanner(prefix, after, func(Summary) bool { return true }).run(visit)
 }
@@ -114,6 +136,15 @@ type Child struct {
 	Entry Entry
 }
 
+// NewChild returns the child that is or contains entry, of the directory whose paths start with prefix.
+func NewChild(prefix string, entry Entry) Child {
+	name := entry.Path[len(prefix):]
+	if slash := strings.IndexByte(name, '/'); slash >= 0 {
+		return Child{Name: name[:slash+1]}
+	}
+	return Child{Name: name, Entry: entry}
+}
+
 // IsDirectory reports whether c is a subdirectory.
 func (c Child) IsDirectory() bool { return strings.HasSuffix(c.Name, "/") }
 
@@ -132,9 +163,8 @@ func (t Tree) List(directory, after string, epoch uint64, limit int) ([]Child, e
 	var children []Child
 	scan := t.newScanner(prefix, findKeyAfterChild(prefix, after), func(s Summary) bool { return s.mayBeLiveAt(epoch) })
 	err := scan.runLive(epoch, func(entry Entry) bool {
-		child := Child{Name: entry.Path[len(prefix):], Entry: entry}
-		if slash := strings.IndexByte(child.Name, '/'); slash >= 0 {
-			child = Child{Name: child.Name[:slash+1]}
+		child := NewChild(prefix, entry)
+		if child.IsDirectory() {
 			scan.after = findKeyAfterChild(prefix, child.Name)
 		}
 		children = append(children, child)
