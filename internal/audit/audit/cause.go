@@ -12,6 +12,7 @@ const (
 	CauseNeverAttested Cause = "never_attested"
 	CauseOffline       Cause = "offline"
 	CauseClockAhead    Cause = "clock_ahead"
+	CauseBehind        Cause = "behind"
 	CauseNoAuditors    Cause = "no_auditors"
 	CauseAwaitingAudit Cause = "awaiting_audit"
 	CauseOpenChallenge Cause = "open_challenge"
@@ -57,6 +58,10 @@ var explanations = map[Cause]struct {
 	CauseClockAhead: {
 		Unverified, "Its latest attestation is dated in the future.",
 		"Set the server's clock. It also corrects its time by itself once it hears from other operators.",
+	},
+	CauseBehind: {
+		Unverified, "It is connected, but does not reach the epoch that its auditors have.",
+		"Install the newest release, and check its log and the free space of its data directory. It is verified again when it has caught up.",
 	},
 	CauseNoAuditors: {
 		Unverified, "No server of another operator is online to audit it.",

@@ -30,6 +30,7 @@ func (t *Tracker) reviewServer(index int, buffer []*auditorSlot, now time.Time) 
 		return !s.isCurrent() && now.Sub(s.leftAt).Abs() >= t.policy.PassLifetime
 	})
 	votes := r.countVerdicts(buffer, now, &t.policy)
+	t.advanceRequiredEpoch(r, now)
 	cause := t.findCause(r, server, &votes, now)
 	explanation := explanations[cause]
 	status := &ServerStatus{
@@ -69,6 +70,27 @@ func (t *Tracker) isOnline(r *record, now time.Time) bool {
 	return r.latest != nil && isWithin(now, r.latest.Time(), computeOfflineAge(&t.policy), &t.policy)
 }
 
+// advanceRequiredEpoch sets the next epoch that an online server must attest within one pass lifetime,
+// once it has attested the previous one. That is never above the epoch of most of its auditors.
+func (t *Tracker) advanceRequiredEpoch(r *record, now time.Time) {
+	epochs := make([]uint64, 0, maxSlotCount)
+	for index := range r.countCurrentSlots() {
+		if latest := t.records[r.slots[index].auditor].latest; latest != nil {
+			epochs = append(epochs, latest.Epoch)
+		}
+	}
+	if !t.isOnline(r, now) || len(epochs) == 0 {
+		r.requiredEpoch = 0
+		return
+	}
+	slices.Sort(epochs)
+	majorityEpoch := epochs[(len(epochs)-1)/2]
+	if r.latest.Epoch >= r.requiredEpoch {
+		r.requiredEpoch, r.requiredAt = majorityEpoch, now
+	}
+	r.requiredEpoch = min(r.requiredEpoch, majorityEpoch)
+}
+
 func (t *Tracker) findCause(r *record, server *membership.Server, votes *tally, now time.Time) Cause {
 	switch {
 	case r.hasEvidence || server.State == membership.ServerExcluded:
@@ -85,6 +107,8 @@ func (t *Tracker) findCause(r *record, server *membership.Server, votes *tally, 
 		return CauseDuplicate
 	case isWithin(now, r.conflictAt, t.policy.PassLifetime, &t.policy):
 		return CauseVoteConflict
+	case r.latest.Epoch < r.requiredEpoch && r.latest.Time().Sub(r.requiredAt) > t.policy.PassLifetime:
+		return CauseBehind
 	case r.loss.IsDelaying(now) || r.latest.Scrubbing:
 		return CauseLoss
 	case r.countCurrentSlots() == 0:

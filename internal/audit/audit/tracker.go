@@ -24,6 +24,9 @@ type record struct {
 	lossUnixMilli int64
 	conflictEpoch uint64
 	conflictAt    time.Time
+	// requiredEpoch is the epoch that most of its auditors had attested at requiredAt.
+	requiredEpoch uint64
+	requiredAt    time.Time
 	// These are the times of the latest such verdicts, from any server.
 	withholdingReportedAt, falseVerdictsReportedAt, outsourcingReportedAt time.Time
 	// outsourcingVerdictAt is that of the latest from one of its auditors.

@@ -283,6 +283,9 @@ func (s *Service) listVerdicts(now time.Time) []attestation.Verdict {
 		if d.outcome == attestation.OutcomeOutsourcing && !s.Snapshot().Members.HasFormat(2) {
 			continue // An omitted verdict is no pass.
 		}
+		if d.outcome == attestation.OutcomePass && s.Snapshot().Servers[server].Cause == audit.CauseBehind {
+			continue // Clients and earlier releases do not derive that cause.
+		}
 		if !d.releasedAt.IsZero() {
 			formerBudget--
 			if formerBudget < 0 {
