@@ -11,7 +11,7 @@ SOAK_DIRECTORY ?= /var/tmp/mirrormesh-soak
 UNRACED_PACKAGES = $(sort $(dir $(shell grep -rlE --include='*_test.go' '^//go:build .*!race' .)))
 GOLANGCI_LINT := .tools/golangci-lint
 
-.PHONY: lint-python test-environment benchmark soak verifier simulate simulate-mutations install release update-golden build format lint test fuzz demo check clean
+.PHONY: test-upgrades lint-python test-environment benchmark soak verifier simulate simulate-mutations install release update-golden build format lint test fuzz demo check clean
 
 build:
 	CGO_ENABLED=0 go build -trimpath -ldflags '-X main.version=$(VERSION)' -o bin/ ./cmd/...
@@ -30,6 +30,11 @@ demo: build
 test: build
 	go test -race -shuffle=on -timeout 80m $(PACKAGES)
 	$(if $(UNRACED_PACKAGES),go test -shuffle=on -timeout 80m $(UNRACED_PACKAGES))
+
+# Upgrades a running mesh from each release, with the latest format of that release. It needs the Git history.
+test-upgrades:
+	go test ./test/compatibility -count=1 -timeout 30m -run Upgrade -release 3b09a2e -format 1
+	go test ./test/compatibility -count=1 -timeout 30m -run Upgrade -release 420af68 -format 2
 
 # Measures the table of docs/development/performance.md with its peers. benchmarks/run.sh lists the variables.
 benchmark: build

@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strconv"
 	"syscall"
 	"testing"
@@ -21,9 +22,15 @@ import (
 
 var (
 	releaseRevision = flag.String("release", "", "Git `revision` to upgrade from (default: skip the rolling upgrade)")
+	releaseFormat   = flag.Int("format", 1, "`format` of the archive in the rolling upgrade; the release must support it")
 	acceleration    = flag.Int("accelerate", 5, "divide the policy's intervals by this factor")
 	seed            = flag.Uint64("seed", 1, "seed of the keys and the workload")
 )
+
+// maxInterruptedWriteAge separates a write that was in progress from one that had stalled.
+const maxInterruptedWriteAge = 10 * time.Second
+
+var cancellationPattern = regexp.MustCompile(`context canceled|terminated signal received`)
 
 // mixedMesh starts each server from the programs that a symbolic link names at that moment.
 type mixedMesh struct {
@@ -43,7 +50,7 @@ func runShell(t *testing.T, script string, arguments ...string) {
 }
 
 // startReleasedMesh builds both versions, and starts every server from the release.
-func startReleasedMesh(t *testing.T) *mixedMesh {
+func startReleasedMesh(t *testing.T, format int) *mixedMesh {
 	if *releaseRevision == "" {
 		t.Skip("needs -release REVISION and the Git history, and takes minutes")
 	}
@@ -62,7 +69,7 @@ func startReleasedMesh(t *testing.T) *mixedMesh {
 	runShell(t, `git archive "$1" | tar -x -C "$2"; go build -C "$2" -trimpath -buildvcs=false -o "$3/" ./cmd/...`, *releaseRevision, t.TempDir(), m.releaseDirectory)
 	requireSuccess(t, os.Symlink(m.releaseDirectory, m.linkPath))
 	m.Network, err = testnet.Up(m.newContext(), testnet.Options{
-		Topology:  testnet.Topology{Seed: *seed, OperatorCount: 10, ServerCount: 14, Acceleration: *acceleration, Format: 1},
+		Topology:  testnet.Topology{Seed: *seed, OperatorCount: 10, ServerCount: 14, Acceleration: *acceleration, Format: format},
 		Directory: filepath.Join(directory, "mesh"), BinaryDirectory: m.linkPath, Attached: true, Environment: []string{"GOMAXPROCS=2"},
 	})
 	requireSuccess(t, err)
@@ -134,7 +141,7 @@ func (m *mixedMesh) startRecorder(binaryDirectory string, recorderSeed uint64) (
 }
 
 func TestRollingUpgradeKeepsEveryPromise(t *testing.T) {
-	m := startReleasedMesh(t)
+	m := startReleasedMesh(t, *releaseFormat)
 	stopReleaseRecorder, stopCurrentRecorder := m.startRecorder(m.releaseDirectory, *seed), m.startRecorder(m.currentDirectory, *seed+1)
 	// Each half has 5 voters and 2 other servers, so every quorum needs both versions.
 	var halves [2][]testnet.Server
@@ -177,24 +184,34 @@ func (m *mixedMesh) checkRecords(paths ...string) {
 }
 
 func TestUpgradeOfServersAndFormatFailsNoReadOrSave(t *testing.T) {
-	m := startReleasedMesh(t)
+	m := startReleasedMesh(t, 1)
 	stopReleaseRecorder, stopCurrentRecorder := m.startRecorder(m.releaseDirectory, *seed), m.startRecorder(m.currentDirectory, *seed+1)
 	m.requireAllStayVerified("released")
 	m.restartWith(m.currentDirectory, m.State().Servers)
 	m.requireAllStayVerified("upgraded")
+	releaseStopTime := time.Now()
 	releaseRecord := stopReleaseRecorder() // The release's publisher does not support the new format.
 	_, err := m.RunProduct(m.newContext(), "admin", "upgrade", "--key", m.State().AdminKey, "--yes")
 	requireSuccess(t, err)
 	m.requireAllStayVerified("new format")
+	currentStopTime := time.Now()
 	currentRecord := stopCurrentRecorder()
 	m.checkRecords(releaseRecord, currentRecord)
-	requireNoFailure(t, releaseRecord)
-	requireNoFailure(t, currentRecord)
+	requireNoFailure(t, releaseRecord, releaseStopTime)
+	requireNoFailure(t, currentRecord, currentStopTime)
+}
+
+// isInterruptedWrite reports whether the only error of a recent write is that its recorder was stopped at stopTime.
+// A write that had failed before keeps that earlier error.
+func isInterruptedWrite(event history.Event, stopTime time.Time) bool {
+	stop := history.Millis(stopTime.UnixMilli())
+	return event.Write.Epoch == 0 && event.End >= stop && event.Start >= stop-history.Millis(maxInterruptedWriteAge.Milliseconds()) &&
+		cancellationPattern.MatchString(event.Write.Error)
 }
 
 // requireNoFailure is stricter than the checker, which allows retries. A plain HTTP read fails
 // while its own server restarts, so the checker alone judges those.
-func requireNoFailure(t *testing.T, recordPath string) {
+func requireNoFailure(t *testing.T, recordPath string, stopTime time.Time) {
 	data, err := os.ReadFile(recordPath)
 	requireSuccess(t, err)
 	record, err := history.Parse(bytes.NewReader(data))
@@ -209,7 +226,7 @@ func requireNoFailure(t *testing.T, recordPath string) {
 		}
 		if write := event.Write; write != nil {
 			writeCount++
-			if write.Error != "" {
+			if write.Error != "" && !isInterruptedWrite(event, stopTime) {
 				t.Errorf("%s: write at time=%d: %+v", recordPath, event.Start, *write)
 			}
 		}
