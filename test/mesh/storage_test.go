@@ -71,6 +71,15 @@ func TestAFileThatDoesNotFitBlocksNoOther(t *testing.T) {
 }
 
 func TestAFileWithADifferentDamagedBlockOnEachHolderIsRepaired(t *testing.T) {
+	checkRepairOfDamagedBlocks(t, 5)
+}
+
+func TestDamagedCopiesAreRepairedWithOneIntactTree(t *testing.T) {
+	checkRepairOfDamagedBlocks(t, 1)
+}
+
+// checkRepairOfDamagedBlocks damages another block on each of 5 holders, of which treeCount keep their trees.
+func checkRepairOfDamagedBlocks(t *testing.T, treeCount int) {
 	mesh := startMesh(t, testnet.Topology{OperatorCount: 5, ShardBits: 3})
 	for _, size := range []int64{3_000_000, 100_000, 6000} { // With a stored tree, without one, and one group.
 		mesh.publish(fmt.Sprint(size), 1, dataset.FixedSize(size))
@@ -87,6 +96,9 @@ func TestAFileWithADifferentDamagedBlockOnEachHolderIsRepaired(t *testing.T) {
 		}
 		// This is the state after every holder has scrubbed.
 		mesh.require(os.Rename(filepath.Join(server.DataDirectory, "objects"), filepath.Join(server.DataDirectory, "quarantine")))
+		if index >= treeCount {
+			mesh.require(os.RemoveAll(filepath.Join(server.DataDirectory, "trees")))
+		}
 	}
 	mesh.require(mesh.Start(testnet.Names(servers)...))
 	mesh.waitForCopies(servers, mesh.files)

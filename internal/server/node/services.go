@@ -163,6 +163,7 @@ func (n *node) buildStorage(s *Services) (err error) {
 		return err
 	}
 	s.Network.Handle(repairer.MethodReadDamaged, transport.Options{MaxBytes: len(content.ID{})}, s.Repairer.HandleReadDamaged)
+	s.Network.Handle(repairer.MethodReadProof, transport.Options{MaxBytes: repairer.ReadProofRequestBytes}, s.Repairer.HandleReadProof)
 	return nil
 }
 
@@ -197,7 +198,7 @@ func (n *node) buildVoter(s *Services) (err error) {
 
 func (n *node) buildGateway(s *Services) (err error) {
 	apiHandler := api.New(api.Config{
-		ServerKey: n.key.Public(), PublicURL: n.config.Public.URL, PeerAddress: n.config.Peer.Address,
+		ServerKey: n.key.Public(), SigningKey: &n.key, PublicURL: n.config.Public.URL, PeerAddress: n.config.Peer.Address,
 		Ledger: s.Ledger, Catchup: s.Catchup, Gossip: s.Gossip, Snapshot: s.Auditor.Snapshot,
 		VoterStatus: s.Voter.Status, RepairStatus: s.Repairer.Status, MeasureDistances: s.downloader.MeasureDistances,
 		Logger: n.logger, Metrics: s.metrics,
