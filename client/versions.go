@@ -80,9 +80,8 @@ func (c *Client) Versions(ctx context.Context, path string, recursive bool) iter
 // classifyVersions converts every entry of one path, in ascending order.
 func classifyVersions(history []manifest.Entry) []Version {
 	versions := make([]Version, len(history))
-	var next manifest.Entry
-	hasLaterRetirement := false
-	for index, entry := range slices.Backward(history) {
+	isRestorable := manifest.MarkRestorable(history)
+	for index, entry := range history {
 		state := StateRetired
 		switch {
 		case entry.IsLive():
@@ -91,14 +90,10 @@ func classifyVersions(history []manifest.Entry) []Version {
 			state = StateSuperseded
 		case entry.PurgedEpoch != 0:
 			state = StatePurged
-		case entry.IsRestorable(next) && !hasLaterRetirement:
+		case isRestorable[index]:
 			state = StateRestorable
 		}
-		if entry.IsRetired() && entry.SupersededEpoch == 0 && entry.RetiredEpoch != next.AddedEpoch {
-			hasLaterRetirement = true
-		}
 		versions[index] = Version{newFile(entry), state}
-		next = entry
 	}
 	return versions
 }
