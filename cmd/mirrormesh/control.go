@@ -57,12 +57,22 @@ func (s *localServer) call(ctx context.Context, method, route string, result any
 	if host == "" || net.ParseIP(host).IsUnspecified() {
 		host = "localhost"
 	}
-	request, err := http.NewRequestWithContext(ctx, method, "http://"+net.JoinHostPort(host, port)+route, nil)
-	if err != nil {
-		return err
+	send := func(method, route, token string, result any) error {
+		request, err := http.NewRequestWithContext(ctx, method, "http://"+net.JoinHostPort(host, port)+route, nil)
+		if err != nil {
+			return err
+		}
+		if token != "" {
+			request.Header.Set("Authorization", "Bearer "+token)
+		}
+		return fetchJSON(controlClient, request, result)
 	}
-	request.Header.Set("Authorization", "Bearer "+node.DeriveControlToken(s.key))
-	if err := fetchJSON(controlClient, request, result); err != nil {
+	var nonce string
+	err := send(http.MethodGet, node.ControlNonceRoute, "", &nonce)
+	if err == nil {
+		err = send(method, route, node.DeriveControlToken(s.key, nonce), result)
+	}
+	if err != nil {
 		return fmt.Errorf("the server at admin.listen=%s is %w: %w", s.config.Admin.Listen, client.ErrUnavailable, err)
 	}
 	return nil

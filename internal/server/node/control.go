@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"crypto/rand"
 	"crypto/subtle"
 	"errors"
 	"net/http"
@@ -21,12 +22,16 @@ const (
 	ControlReloadRoute = "/control/reload"
 )
 
+// ControlNonceRoute needs no token. It returns the random string that this process's token is derived from.
+const ControlNonceRoute = "/control/nonce"
+
 var errServicesStopping = errors.New("the server is stopping or restarting its services; repeat the command when it runs")
 
 // DeriveControlToken returns the token that proves read access to the server's key file, so that
-// other users of the machine cannot drain the server.
-func DeriveControlToken(key signing.PrivateKey) string {
-	return signing.HashBytes("control-token/1", key.Ed25519().Seed()).String()
+// other users of the machine cannot drain the server. It is valid only for the process that drew nonce,
+// so a program that listens on the admin port while the server is stopped gains nothing.
+func DeriveControlToken(key signing.PrivateKey, nonce string) string {
+	return signing.HashBytes("control-token/2", append(key.Ed25519().Seed(), nonce...)).String()
 }
 
 // ControlStatus is the answer of [ControlStatusRoute].
@@ -47,7 +52,9 @@ type ControlStatus struct {
 }
 
 func (n *node) registerControlRoutes(routes *http.ServeMux) {
-	expectedHeader := []byte("Bearer " + DeriveControlToken(n.key))
+	nonce := rand.Text()
+	routes.HandleFunc("GET "+ControlNonceRoute, func(writer http.ResponseWriter, _ *http.Request) { writeJSON(writer, http.StatusOK, nonce) })
+	expectedHeader := []byte("Bearer " + DeriveControlToken(n.key, nonce))
 	handle := func(pattern string, answer func(context.Context, *Services) (any, error)) {
 		routes.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
 			s := n.services.Load()

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"net/http"
 	"net/http/httptest"
@@ -15,10 +16,21 @@ func TestControlRoutesNeedTheTokenOfThisServer(t *testing.T) {
 	n, routes := &node{key: membershiptest.DeriveKey("server")}, http.NewServeMux()
 	n.setStopCause(errors.New("the server is starting"))
 	n.registerControlRoutes(routes)
+	fetchNonce := func(routes *http.ServeMux) (nonce string) {
+		response := httptest.NewRecorder()
+		routes.ServeHTTP(response, httptest.NewRequest(http.MethodGet, ControlNonceRoute, nil))
+		if err := json.Unmarshal(response.Body.Bytes(), &nonce); err != nil {
+			t.Fatal(err)
+		}
+		return nonce
+	}
+	earlierProcess := http.NewServeMux()
+	n.registerControlRoutes(earlierProcess)
 	for authorization, expected := range map[string]int{
 		"": http.StatusForbidden,
-		"Bearer " + DeriveControlToken(membershiptest.DeriveKey("other")): http.StatusForbidden,
-		"Bearer " + DeriveControlToken(n.key):                             http.StatusServiceUnavailable,
+		"Bearer " + DeriveControlToken(membershiptest.DeriveKey("other"), fetchNonce(routes)): http.StatusForbidden,
+		"Bearer " + DeriveControlToken(n.key, fetchNonce(earlierProcess)):                     http.StatusForbidden,
+		"Bearer " + DeriveControlToken(n.key, fetchNonce(routes)):                             http.StatusServiceUnavailable,
 	} {
 		for _, route := range []string{ControlDrainRoute, ControlScrubRoute, ControlAdoptRoute, ControlReloadRoute} {
 			request, response := httptest.NewRequest(http.MethodPost, route, nil), httptest.NewRecorder()
