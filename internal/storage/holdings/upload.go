@@ -14,6 +14,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/inbound"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
 )
 
@@ -119,6 +120,7 @@ func (s *Service) receiveUpload(ctx context.Context, parameters url.Values, body
 		return protocol.UploadResult{}, fmt.Errorf("server is busy with %d uploads", maxUploadCount)
 	}
 	defer func() { <-s.uploadSlots }()
+	inbound.ReportAdmission(ctx)
 
 	if !offer.AllowsPurged {
 		purged, err := s.findPurged(offer.Objects)
