@@ -40,6 +40,7 @@ cheats that testnet.json shows are recorded. Name any others here or in check.`,
 	flags.IntVar(&options.ObserverCount, "observers", 8, "servers whose states, evidence and holders are polled")
 	flags.BoolVar(&options.HasExternalFaults, "external-faults", false, "testnet.json may lack faults (implied if a server is on another host)")
 	flags.BoolVar(&options.RecordsRedirects, "redirects", false, "also run gateway --redirect on this machine, and record where it sends readers")
+	flags.BoolVar(&options.SharesPaths, "shared-paths", false, "also let several writers and readers use the same paths")
 	parseFaults := addFaultFlags(command)
 	requireFlags(command, "duration", "output")
 	return setNetworkRunner(command, func(network *testnet.Network, _ []string) (err error) {

@@ -59,7 +59,7 @@ func startRecording(t *testing.T, network *testnet.Network, fileName string, opt
 	requireSuccess(t, err)
 	ctx, cancel := context.WithCancel(t.Context())
 	ready, done := make(chan struct{}), make(chan struct{})
-	options.RecordsRedirects = true
+	options.RecordsRedirects, options.SharesPaths = true, true
 	options.OnReady = func() { close(ready) }
 	var recordErr error
 	go func() {

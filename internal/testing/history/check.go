@@ -71,6 +71,7 @@ func Check(records []Record, faults []Event) (*Report, error) {
 	exclusionChecker.checkExclusions()
 	c.checkEpochs()
 	c.checkFiles()
+	c.checkSharedPaths()
 	c.checkRepairs()
 	c.checkServerStates()
 	c.checkConduct()

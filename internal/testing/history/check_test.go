@@ -165,6 +165,9 @@ var doctoredHistories = []struct {
 	{"stalled epochs", ProgressEpochs, func(f *fixture) {
 		f.editStatus(400, 540, -1, func(status *Status) { status.Epoch = computeEpoch(400) })
 	}},
+	{"publish of replaced bytes is unchanged", PromiseTrueSuccess, addSharedOperation(440, SharedOperation{Kind: SharedPublish, Digest: "old", Epoch: 41})},
+	{"republished path is absent", PromiseTrueAbsence, addSharedOperation(421, SharedOperation{Kind: SharedPlainRead})},
+	{"retired version is unmarked", PromiseCurrentOrMarked, addSharedOperation(411, SharedOperation{Kind: SharedRead, Digest: "old"})},
 	{"stalled write", ProgressWrites, func(f *fixture) {
 		f.Events = append(f.Events, Event{Start: toMillis(400), End: toMillis(530), Write: &Write{Path: "d/c", Version: 1}})
 	}},

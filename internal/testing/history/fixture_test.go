@@ -128,6 +128,12 @@ func newFixture() *fixture {
 	for seconds, byteCount := range map[int]int64{61: 0, 62: fixtureSize, 73: 0} {
 		f.addEvent(seconds, Event{Piece: &Piece{Server: 5, Path: "d/b", ByteCount: byteCount}})
 	}
+	f.addEvent(400, Event{Shared: &SharedOperation{Path: "s/file", Kind: SharedPublish, Digest: "old", Epoch: 41}})
+	f.addEvent(410, Event{Shared: &SharedOperation{Path: "s/file", Kind: SharedRetire, Epoch: 42}})
+	f.addEvent(415, Event{Shared: &SharedOperation{Path: "s/file", Kind: SharedList}})
+	f.addEvent(420, Event{Shared: &SharedOperation{Path: "s/file", Kind: SharedPublish, Digest: "new", Epoch: 43}})
+	f.addEvent(430, Event{Shared: &SharedOperation{Path: "s/file", Kind: SharedRead, Digest: "new"}})
+	f.addEvent(fixtureSeconds-1, Event{Versions: &SharedVersions{"s/file", []SharedVersion{{"old", 41, 42}, {"new", 43, 0}}}})
 	f.addRead(partitionStart+20, "", "d/a", OutcomeOK, 1)
 	f.addEvent(160, Event{Redirect: &Redirect{Server: offlineServer}})
 	f.addFault(FaultOverload, "", overloadStart, overloadStart+50)

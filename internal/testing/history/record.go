@@ -46,19 +46,21 @@ type Server struct {
 
 // Event is every later line of a record. It has one payload, observed between Start and End.
 type Event struct {
-	Start    Millis    `json:"start"`
-	End      Millis    `json:"end"`
-	Write    *Write    `json:"write,omitempty"`
-	Read     *Read     `json:"read,omitempty"`
-	Piece    *Piece    `json:"piece,omitempty"`
-	Redirect *Redirect `json:"redirect,omitempty"`
-	Listing  *Listing  `json:"listing,omitempty"`
-	Status   *Status   `json:"status,omitempty"`
-	Epoch    *Epoch    `json:"epoch,omitempty"`
-	View     *View     `json:"view,omitempty"`
-	Evidence *Evidence `json:"evidence,omitempty"`
-	Holders  *Holders  `json:"holders,omitempty"`
-	Fault    *Fault    `json:"fault,omitempty"`
+	Start    Millis           `json:"start"`
+	End      Millis           `json:"end"`
+	Write    *Write           `json:"write,omitempty"`
+	Read     *Read            `json:"read,omitempty"`
+	Piece    *Piece           `json:"piece,omitempty"`
+	Redirect *Redirect        `json:"redirect,omitempty"`
+	Listing  *Listing         `json:"listing,omitempty"`
+	Shared   *SharedOperation `json:"shared,omitempty"`
+	Versions *SharedVersions  `json:"versions,omitempty"`
+	Status   *Status          `json:"status,omitempty"`
+	Epoch    *Epoch           `json:"epoch,omitempty"`
+	View     *View            `json:"view,omitempty"`
+	Evidence *Evidence        `json:"evidence,omitempty"`
+	Holders  *Holders         `json:"holders,omitempty"`
+	Fault    *Fault           `json:"fault,omitempty"`
 }
 
 // Write is a publish, replace, deletion or retirement, with all its retries. The versions of a path count

@@ -10,39 +10,43 @@ import (
 
 // The promises that [Check] judges. docs/development/checking.md defines each.
 const (
-	PromiseEvidence      = "P1 exclusion only on evidence"
-	PromiseExclusion     = "P1 exclusion within 60 s"
-	PromiseOffline       = "P1 offline is unverified"
-	PromiseOneRoot       = "P2 one root per epoch"
-	PromiseNoQuorum      = "P2 no epoch without a quorum"
-	PromiseSaved         = "P3 saved until retired"
-	PromiseRepairStart   = "P4 repair within 120 s"
-	PromiseRightBytes    = "P5 right bytes or an error"
-	PromiseSampling      = "P6 dropped files are caught"
-	PromiseHolderCredit  = "I2, I3 holder credit"
-	PromiseDurable       = "P3 saved bytes are readable at the end"
-	PromiseConduct       = "I2 no honest server fails for conduct"
-	PromiseCheats        = "I2 cheats stay excluded or unverified"
-	PromiseReadAfterSave = "read after publish"
-	PromiseRetirement    = "no read after retire or replace"
-	PromiseNoOlderEpoch  = "no older epoch"
-	PromiseOldVersions   = "old versions stay readable"
-	PromiseDeletion      = "a deleted path is not found"
-	PromiseNoFalseMiss   = "no false 404 in a partition"
-	PromiseCaches        = "retirement reaches caches"
-	PromiseRedirects     = "redirects name verified mirrors"
-	PromiseOverload      = "overload unverifies and repairs nothing"
-	ProgressEpochs       = "progress: epochs advance"
-	ProgressWrites       = "progress: writes finish"
-	ProgressReads        = "progress: reads succeed"
-	ProgressRepairs      = "progress: repairs finish"
-	ProgressVerified     = "progress: honest servers are verified"
+	PromiseEvidence        = "P1 exclusion only on evidence"
+	PromiseExclusion       = "P1 exclusion within 60 s"
+	PromiseOffline         = "P1 offline is unverified"
+	PromiseOneRoot         = "P2 one root per epoch"
+	PromiseNoQuorum        = "P2 no epoch without a quorum"
+	PromiseSaved           = "P3 saved until retired"
+	PromiseRepairStart     = "P4 repair within 120 s"
+	PromiseRightBytes      = "P5 right bytes or an error"
+	PromiseSampling        = "P6 dropped files are caught"
+	PromiseHolderCredit    = "I2, I3 holder credit"
+	PromiseDurable         = "P3 saved bytes are readable at the end"
+	PromiseConduct         = "I2 no honest server fails for conduct"
+	PromiseCheats          = "I2 cheats stay excluded or unverified"
+	PromiseReadAfterSave   = "read after publish"
+	PromiseRetirement      = "no read after retire or replace"
+	PromiseNoOlderEpoch    = "no older epoch"
+	PromiseOldVersions     = "old versions stay readable"
+	PromiseDeletion        = "a deleted path is not found"
+	PromiseNoFalseMiss     = "no false 404 in a partition"
+	PromiseTrueSuccess     = "a successful write is in effect"
+	PromiseTrueAbsence     = "an absence is confirmed"
+	PromiseCurrentOrMarked = "an old answer is marked unconfirmed"
+	PromiseCaches          = "retirement reaches caches"
+	PromiseRedirects       = "redirects name verified mirrors"
+	PromiseOverload        = "overload unverifies and repairs nothing"
+	ProgressEpochs         = "progress: epochs advance"
+	ProgressWrites         = "progress: writes finish"
+	ProgressReads          = "progress: reads succeed"
+	ProgressRepairs        = "progress: repairs finish"
+	ProgressVerified       = "progress: honest servers are verified"
 )
 
 var promiseNames = []string{
 	PromiseEvidence, PromiseExclusion, PromiseOffline, PromiseOneRoot, PromiseNoQuorum, PromiseSaved, PromiseDurable, PromiseRepairStart,
 	PromiseRightBytes, PromiseSampling, PromiseCheats, PromiseConduct, PromiseHolderCredit, PromiseReadAfterSave, PromiseRetirement, PromiseNoOlderEpoch,
 	PromiseOldVersions, PromiseDeletion, PromiseNoFalseMiss, PromiseCaches, PromiseRedirects, PromiseOverload,
+	PromiseTrueSuccess, PromiseTrueAbsence, PromiseCurrentOrMarked,
 	ProgressEpochs, ProgressWrites, ProgressReads, ProgressRepairs, ProgressVerified,
 }
 

@@ -46,6 +46,8 @@ type Options struct {
 	HasExternalFaults bool
 	// RecordsRedirects runs the archive's stable address on this machine. Programs of format 1 have none.
 	RecordsRedirects bool
+	// SharesPaths adds writers and readers that use the same paths concurrently.
+	SharesPaths bool
 	// Faults are copied to the record. A cheat among them is no observer and gets no plain read.
 	Faults []history.Event
 	// OnReady, if set, is called when the first files are saved.

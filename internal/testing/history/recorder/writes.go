@@ -125,6 +125,9 @@ func (r *recorder) runWorkload(ctx context.Context, key client.Key) {
 	for writer := range writerCount {
 		group.Go(func() { r.runWriter(ctx, key, writer) })
 	}
+	if r.options.SharesPaths {
+		group.Go(func() { r.runSharedPaths(ctx, key) })
+	}
 	group.Go(func() { r.runReads(ctx) })
 	group.Go(func() { r.runCacheProbes(ctx, key) })
 	group.Go(func() { r.runLeaseProbes(ctx, key) })
@@ -297,7 +300,7 @@ func (r *recorder) listFiles(ctx context.Context, random *rand.Rand) {
 		return
 	}
 	defer closeClient(reader)
-	epoch, err := reader.Refresh(ctx)
+	epoch, err := reader.FindNewestEpoch(ctx)
 	if err != nil || epoch.Number == 0 {
 		return
 	}
