@@ -70,7 +70,7 @@ func (t Tree) Compare(ctx context.Context, findExtra bool) (Comparison, error) {
 	})
 	if err == nil && findExtra {
 		var extras []extraEntry
-		extras, err = listExtra(ctx, t.Local.FS(), expectedPaths)
+		extras, err = listExtra(ctx, rootFS{t.Local}, expectedPaths)
 		for _, extra := range extras {
 			if extra.err != nil || !extra.isDirectory {
 				comparison.Record(extra.path, Extra, extra.err)

@@ -48,3 +48,24 @@ func TestDownloadNeverCommitsThePartialFileOfAnother(t *testing.T) {
 		})
 	}
 }
+
+// A run with --delete that has finished removes every partial file that its plan listed, private ones too.
+func TestDownloadSurvivesRepeatedDeletionsOfItsPartialFile(t *testing.T) {
+	directory, err := os.OpenRoot(t.TempDir())
+	requireSuccess(t, err)
+	defer func() { requireSuccess(t, directory.Close()) }()
+	deletionCount := 0
+	_, err = SaveFile(t.Context(), func(_ context.Context, options client.ReadOptions, output io.Writer) (client.ReadResult, error) {
+		_, err := options.Prepare(savedFile)
+		requireSuccess(t, err)
+		_, err = output.Write(savedData)
+		if deletionCount < 3 {
+			deletionCount++
+			requireSuccess(t, directory.Remove(output.(*partialFile).name))
+		}
+		return client.ReadResult{File: savedFile}, err
+	}, client.ReadOptions{}, directory, savedFile.Path, silentObserver{})
+	if actual, readErr := directory.ReadFile(savedFile.Path); err != nil || readErr != nil || !bytes.Equal(actual, savedData) {
+		t.Errorf("SaveFile = %v, and the final name holds %q, %v", err, actual, readErr)
+	}
+}

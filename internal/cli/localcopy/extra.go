@@ -45,7 +45,7 @@ func listExtra(ctx context.Context, local fs.FS, expected pathSet) ([]extraEntry
 
 func (f *extraFinder) walkDirectory(ctx context.Context, directory string) {
 	entries, err := fs.ReadDir(f.local, directory)
-	if err != nil {
+	if ignoreNotExist(err) != nil { // Another run may have removed the directory.
 		f.extras = append(f.extras, extraEntry{path: directory, isDirectory: true, err: err})
 	}
 	for _, entry := range entries {
@@ -99,7 +99,7 @@ func (d *treeDownload) planDeletion(ctx context.Context) ([]extraEntry, error) {
 		}
 		expected.addFile(d.trimDirectory(file.Path))
 	}
-	extras, err := listExtra(ctx, d.Local.FS(), expected)
+	extras, err := listExtra(ctx, rootFS{d.Local}, expected)
 	if err != nil {
 		return nil, err
 	}

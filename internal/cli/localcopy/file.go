@@ -28,6 +28,9 @@ const (
 	partialSuffix = ".part"
 )
 
+// maxPartialLossCount bounds the repetitions of a download whose partial file other runs remove.
+const maxPartialLossCount = 8
+
 // errPartialLost means that another process has renamed or removed the partial file.
 var errPartialLost = errors.New("the partial download has disappeared")
 
@@ -81,12 +84,12 @@ func saveFile(ctx context.Context, read ReadFunc, options client.ReadOptions, di
 		return partial.open(file)
 	}
 	result, err := partial.download(ctx, read, options)
-	if errors.Is(err, errPartialLost) {
+	for retryCount := 0; errors.Is(err, errPartialLost) && retryCount < maxPartialLossCount; retryCount++ {
 		if state, _ := CompareFile(directory, name, result.File); state == Equal && options.Range == (client.Range{}) {
 			return result, nil
 		}
 		partial.isPrivate = true
-		return partial.download(ctx, read, options)
+		result, err = partial.download(ctx, read, options)
 	}
 	return result, err
 }
