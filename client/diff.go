@@ -23,54 +23,80 @@ type Difference struct {
 // manifest pages that changed after the earlier epoch. An error ends the sequence.
 func (c *Client) Diff(ctx context.Context, directory string, fromEpoch, toEpoch uint64) iter.Seq2[Difference, error] {
 	return newSequence(func(yield func(Difference) bool) error {
-		directory, err := parseDirectory(directory)
-		if err != nil {
-			return err
-		}
-		if _, err := c.SelectEpoch(ctx, max(fromEpoch, toEpoch)); err != nil {
-			return err
-		}
-		var current Difference
-		flush := func() bool {
-			current.Kind = classifyDifference(current.Before, current.After)
-			return current.Kind == "" || yield(current)
-		}
-		query := protocol.Query{AsOf: min(fromEpoch, toEpoch), Scan: &protocol.Scan{Prefix: manifest.FormatPrefix(directory), ChangedOnly: true}}
-		err = c.scanManifest(ctx, query, func(entry manifest.Entry) bool {
-			if entry.Path != current.Path {
-				if !flush() {
-					return false
-				}
-				current = Difference{Path: entry.Path}
-			}
-			file := newFile(entry)
-			if entry.IsLiveAt(fromEpoch) {
-				current.Before = &file
-			}
-			if entry.IsLiveAt(toEpoch) {
-				current.After = &file
-			}
-			return true
+		return c.scanChangedPaths(ctx, directory, fromEpoch, toEpoch, func(history []manifest.Entry) bool {
+			difference := findDifference(history, fromEpoch, toEpoch)
+			return difference.Kind == "" || yield(difference)
 		})
-		if err == nil {
-			flush()
-		}
-		return err
 	})
 }
 
-// classifyDifference returns a [Difference.Kind], or "" if the content is the same.
-func classifyDifference(before, after *File) string {
-	switch {
-	case before == nil && after != nil:
-		return "added"
-	case before != nil && after == nil && before.SupersededEpoch != 0 && before.RetiredEpoch == 0:
-		return "deleted"
-	case before != nil && after == nil:
-		return "retired"
-	case before != nil && before.BLAKE3 != after.BLAKE3:
-		return "replaced"
-	default:
-		return ""
+// ListRetiredVersions returns the versions under directory that a decision retired after fromEpoch and up to
+// toEpoch, except those that [Client.Diff] gives as Before of a retired path. An error ends the sequence.
+func (c *Client) ListRetiredVersions(ctx context.Context, directory string, fromEpoch, toEpoch uint64) iter.Seq2[File, error] {
+	return newSequence(func(yield func(File) bool) error {
+		return c.scanChangedPaths(ctx, directory, fromEpoch, toEpoch, func(history []manifest.Entry) bool {
+			isPathRetired := findDifference(history, fromEpoch, toEpoch).Kind == "retired"
+			for index, entry := range history {
+				isReplacement := entry.SupersededEpoch == 0 && index+1 < len(history) && history[index+1].AddedEpoch == entry.RetiredEpoch
+				isReported := isReplacement || isPathRetired && entry.IsLiveAt(fromEpoch) && entry.SupersededEpoch == 0
+				if fromEpoch < entry.RetiredEpoch && entry.RetiredEpoch <= toEpoch && !isReported && !yield(newFile(entry)) {
+					return false
+				}
+			}
+			return true
+		})
+	})
+}
+
+// scanChangedPaths calls visit, until it returns false, with the entries of each path that changed after the earlier epoch.
+func (c *Client) scanChangedPaths(ctx context.Context, directory string, fromEpoch, toEpoch uint64, visit func([]manifest.Entry) bool) error {
+	directory, err := parseDirectory(directory)
+	if err != nil {
+		return err
 	}
+	if _, err := c.SelectEpoch(ctx, max(fromEpoch, toEpoch)); err != nil {
+		return err
+	}
+	var history []manifest.Entry
+	isOpen := true
+	query := protocol.Query{AsOf: min(fromEpoch, toEpoch), Scan: &protocol.Scan{Prefix: manifest.FormatPrefix(directory), ChangedOnly: true}}
+	err = c.scanManifest(ctx, query, func(entry manifest.Entry) bool {
+		if len(history) > 0 && entry.Path != history[0].Path {
+			isOpen, history = visit(history), history[:0]
+		}
+		history = append(history, entry)
+		return isOpen
+	})
+	if err == nil && isOpen && len(history) > 0 {
+		visit(history)
+	}
+	return err
+}
+
+// findDifference has no Kind if the content is the same. No event after both epochs changes the Kind.
+func findDifference(history []manifest.Entry, fromEpoch, toEpoch uint64) Difference {
+	difference := Difference{Path: history[0].Path}
+	var last manifest.Entry
+	for _, entry := range history {
+		if entry.IsLiveAt(fromEpoch) {
+			difference.Before = new(newFile(entry))
+		}
+		if entry.IsLiveAt(toEpoch) {
+			difference.After = new(newFile(entry))
+		}
+		if entry.AddedEpoch <= toEpoch {
+			last = entry
+		}
+	}
+	switch before, after := difference.Before, difference.After; {
+	case before == nil && after != nil:
+		difference.Kind = "added"
+	case before != nil && after == nil && fromEpoch < toEpoch && last.SupersededEpoch == 0:
+		difference.Kind = "retired"
+	case before != nil && after == nil:
+		difference.Kind = "deleted"
+	case before != nil && before.BLAKE3 != after.BLAKE3:
+		difference.Kind = "replaced"
+	}
+	return difference
 }

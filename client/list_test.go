@@ -77,7 +77,7 @@ func TestDiffReadsOnlyChangedPages(t *testing.T) {
 	if actual, expected := describe(from, to), []string{"added added", "replaced " + replaced, "retired " + retired}; !slices.Equal(actual, expected) {
 		t.Errorf("Diff = %q, expected %q", actual, expected)
 	}
-	if actual, expected := describe(to, from), []string{"retired added", "replaced " + replaced, "added " + retired}; !slices.Equal(actual, expected) {
+	if actual, expected := describe(to, from), []string{"deleted added", "replaced " + replaced, "added " + retired}; !slices.Equal(actual, expected) {
 		t.Errorf("reverse Diff = %q, expected %q", actual, expected)
 	}
 	diffBytes := mesh.QueryBytes.Load()

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"strconv"
 	"strings"
@@ -19,7 +20,8 @@ func newDiffCommand(global *globalOptions) *cobra.Command {
 		Short: "List the files that differ between two epochs",
 		Long: `List the files that differ between epochs N and M, with proof that none is omitted.
 
-Each line starts with "added", "retired" or "replaced". Epoch 0 is the empty archive.`,
+Each line starts with "added", "deleted", "retired" or "replaced". Lines with "retired-version" follow
+for the other versions that were retired after N and up to M. Epoch 0 is the empty archive.`,
 		Example: `  mirrormesh diff 1200 1450
   mirrormesh diff 1200 1450 surveys --json`,
 		Args: cobra.RangeArgs(2, 3),
@@ -37,14 +39,35 @@ Each line starts with "added", "retired" or "replaced". Epoch 0 is the empty arc
 				if directory != "" && isOnlyFile(command.Context(), archive, directory, epochs) {
 					return newUsageError("%q is a file, but diff compares a directory; name its parent", directory)
 				}
-				differences := archive.Diff(command.Context(), directory, epochs[0], epochs[1])
-				fields := fmt.Sprintf(`"from_epoch": %d, "to_epoch": %d`, epochs[0], epochs[1])
-				return printListing(global, command.OutOrStdout(), fields, "changes", differences, func(difference client.Difference) string {
-					return fmt.Sprintf("%-8s  %s", difference.Kind, difference.Path)
-				})
+				return printDiff(command, global, archive, directory, epochs[0], epochs[1])
 			})
 		},
 	}
+}
+
+func printDiff(command *cobra.Command, global *globalOptions, archive *client.Client, directory string, fromEpoch, toEpoch uint64) error {
+	retired := []client.File{}
+	for file, err := range archive.ListRetiredVersions(command.Context(), directory, fromEpoch, toEpoch) {
+		if err != nil {
+			return err
+		}
+		retired = append(retired, file)
+	}
+	encoded, err := json.Marshal(retired)
+	if err != nil {
+		return err
+	}
+	fields := fmt.Sprintf(`"from_epoch": %d, "to_epoch": %d, "retired_versions": %s`, fromEpoch, toEpoch, encoded)
+	differences := archive.Diff(command.Context(), directory, fromEpoch, toEpoch)
+	err = printListing(global, command.OutOrStdout(), fields, "changes", differences, func(difference client.Difference) string {
+		return fmt.Sprintf("%-8s  %s", difference.Kind, difference.Path)
+	})
+	for _, file := range retired {
+		if err == nil && !global.json {
+			_, err = fmt.Fprintln(command.OutOrStdout(), "retired-version ", formatVersion(file))
+		}
+	}
+	return err
 }
 
 // isOnlyFile reports whether path is a file in one of epochs and a directory in none. The diff of

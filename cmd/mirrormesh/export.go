@@ -40,7 +40,11 @@ name the content, so they never return other bytes. A bag lists its payload in f
 		ValidArgs: []string{"sha256sum", "pooch", "datalad", "bag"},
 		Args:      cobra.RangeArgs(1, 2),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			format, directory := arguments[0], strings.TrimSuffix(append(arguments, "")[1], "/")
+			format := arguments[0]
+			directory, err := parseDirectoryArgument(append(arguments, "")[1])
+			if err != nil {
+				return err
+			}
 			if listWriters[format] == nil && (format != "bag" || flags.output == "") {
 				return newUsageError("format %q must be sha256sum, pooch or datalad, or bag with --output", format)
 			}

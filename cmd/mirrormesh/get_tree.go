@@ -7,7 +7,6 @@ import (
 	"path"
 	"path/filepath"
 	"runtime"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -20,7 +19,10 @@ const maxDownloadThreadCount = 8
 
 func (o *getOptions) downloadTree(command *cobra.Command, archive *client.Client, directory string) error {
 	ctx := command.Context()
-	directory = strings.TrimSuffix(directory, "/")
+	directory, err := parseDirectoryArgument(directory)
+	if err != nil {
+		return err
+	}
 	epoch := o.read.Epoch
 	if o.deletesExtra {
 		newest, err := archive.Refresh(ctx)

@@ -35,7 +35,11 @@ func newListCommand(global *globalOptions) *cobra.Command {
 		Args:              cobra.MaximumNArgs(1),
 		ValidArgsFunction: global.completeArchivePath,
 		RunE: func(command *cobra.Command, arguments []string) error {
-			ctx, directory := command.Context(), strings.TrimSuffix(strings.Join(arguments, ""), "/")
+			ctx := command.Context()
+			directory, err := parseDirectoryArgument(strings.Join(arguments, ""))
+			if err != nil {
+				return err
+			}
 			return global.runWithClient(command.ErrOrStderr(), func(archive *client.Client) error {
 				epoch, file, err := locatePath(ctx, archive, directory, epoch)
 				if err != nil {

@@ -26,6 +26,15 @@ var escapedPathPattern = regexp.MustCompile(`^/((?:blake3|sha256):[^/]*)$`)
 // unescapePath returns the archive path of an argument that cannot be a hash reference.
 func unescapePath(argument string) string { return escapedPathPattern.ReplaceAllString(argument, "$1") }
 
+// parseDirectoryArgument removes one trailing slash. The library would remove a second one, and then list
+// paths that do not start with the result.
+func parseDirectoryArgument(argument string) (string, error) {
+	if strings.HasSuffix(argument, "//") {
+		return "", newUsageError("path %q must not have an empty segment", argument)
+	}
+	return strings.TrimSuffix(argument, "/"), nil
+}
+
 // addEpochFlag adds --epoch. It rejects 0, which in the library selects the newest epoch.
 func addEpochFlag(command *cobra.Command, epoch *uint64) {
 	command.Flags().Func("epoch", "use the archive as it was in epoch `N` (default: the newest)", func(text string) (err error) {

@@ -55,9 +55,13 @@ unreadable, and then exits with code 6.`,
 
 // compare also sets o.epoch to the epoch that it used.
 func (o *verifyOptions) compare(command *cobra.Command, archive *client.Client, localPath string) (localcopy.Comparison, error) {
-	ctx, directory := command.Context(), strings.TrimSuffix(o.archivePath, "/")
+	ctx := command.Context()
 	comparison := localcopy.Comparison{Mismatches: []localcopy.Mismatch{}}
-	localPath, err := filepath.EvalSymlinks(localPath)
+	directory, err := parseDirectoryArgument(o.archivePath)
+	if err != nil {
+		return comparison, err
+	}
+	localPath, err = filepath.EvalSymlinks(localPath)
 	if err != nil {
 		return comparison, err
 	}
