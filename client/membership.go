@@ -63,6 +63,10 @@ type Operator struct {
 	VoteBarred bool
 	// NonVoting is set for an operator that stores, serves and audits, but does not vote.
 	NonVoting bool
+	// GovernanceRevision is, from format 3, the Revision after the last change that the admins signed.
+	GovernanceRevision uint64
+	// FormerKeys lists the keys that were replaced in format 3.
+	FormerKeys []PublicKey
 }
 
 // HasVoter reports whether a server casts the operator's vote.
@@ -91,6 +95,8 @@ type Server struct {
 	Region        string
 	LinkMbit      int
 	CapacityBytes int64
+	// DoubleVoteApplied is set, from format 3, once a double vote of the server can have no further effect.
+	DoubleVoteApplied bool
 }
 
 // Purge orders the deletion of the content with the BLAKE3 hash ID, if it was retired at or before Epoch.

@@ -68,10 +68,9 @@ func (s State) Check(change Change) error {
 }
 
 // Build selects the next epoch's set from pending. Where changes conflict or do not fit, the
-// earlier one wins, except among membership changes, where the canonical order decides. The map
-// has the reason for each change that was left out, by [Change.Hash].
+// earlier one wins. The map has the reason for each change that was left out, by [Change.Hash].
 func (s State) Build(pending []Change, unixMilli int64) (*Result, map[signing.Hash]*Rejection, error) {
-	return s.build(newCandidates(pending), unixMilli)
+	return s.build(newCandidates(pending), unixMilli, s.newMemberEditor())
 }
 
 // Verify checks every signature and rule of set, and that header is exactly its result.
@@ -81,7 +80,7 @@ func (s State) Verify(header certificate.Header, set Set) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	result, rejections, err := s.build(candidates, header.UnixMilli)
+	result, rejections, err := s.build(candidates, header.UnixMilli, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -159,6 +158,9 @@ type selection struct {
 	accepted  []candidate
 	entries   []manifest.Entry
 	byteCount int
+	// pendingEditor, if not nil, applies the membership changes in the order of their selection. The
+	// canonical order would let a signer win every conflict by choosing its change's hash.
+	pendingEditor *memberEditor
 }
 
 func (s State) newSelection() *selection { return &selection{state: s, footprint: newFootprint(0)} }
@@ -190,13 +192,18 @@ func (s *selection) add(member candidate) error {
 		}
 	} else if err := s.addMembership(member.Change); err != nil {
 		return err
+	} else if s.pendingEditor != nil {
+		if err := s.pendingEditor.apply(member.Change); err != nil {
+			return err
+		}
 	}
 	s.accepted, s.byteCount = append(s.accepted, member), s.byteCount+member.byteCount
 	return nil
 }
 
-func (s State) build(candidates []candidate, unixMilli int64) (*Result, map[signing.Hash]*Rejection, error) {
+func (s State) build(candidates []candidate, unixMilli int64, pendingEditor *memberEditor) (*Result, map[signing.Hash]*Rejection, error) {
 	rejections, seen, selected := map[signing.Hash]*Rejection{}, map[signing.Hash]bool{}, s.newSelection()
+	selected.pendingEditor = pendingEditor
 	for _, member := range candidates {
 		if seen[member.hash] {
 			continue

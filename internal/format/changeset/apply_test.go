@@ -82,6 +82,11 @@ func claimVote(operator int) changeset.Change {
 	return changeset.Change{Membership: new(membership.NewVoteClaim(archive.ID, getServerKey(operator, 1), archive.Genesis.Members.Operators[operator].Name, 2))}
 }
 
+func signCandidateList(operator int) changeset.Change {
+	change := membership.Change{Kind: membership.SetVoterCandidates, LastValidEpoch: changesettest.NeverExpires, Operator: archive.Genesis.Members.Operators[operator].Name}
+	return changeset.Change{Membership: new(membership.SignedChange{Change: change}.Endorse(archive.ID, archive.OperatorKeys[operator]))}
+}
+
 func TestCheckClassifiesChanges(t *testing.T) {
 	state := newState(t)
 	modify := func(operation changeset.Operation, edit func(*changeset.Operation)) changeset.Change {
@@ -238,13 +243,14 @@ func TestConflictingChangesNeverShareASet(t *testing.T) {
 		"two descriptions":   {sign(add("a")), sign(resized)},
 		"same server":        {makeEvidence(getServerKey(1, 1)), {Conflict: &evidence.VoteConflict{First: first, Second: second}}},
 		"two voters":         {claimVote(0), claimVote(1)},
+		"two voters swapped": {claimVote(1), claimVote(0)},
 	} {
 		result, rejections, err := state.Build(pair, 0)
 		if err != nil || len(result.Set) != 1 || len(rejections) != 1 {
 			t.Fatalf("%s: rejections=%v err=%v, expected one of each", name, rejections, err)
 		}
 		for hash, rejection := range rejections {
-			if rejection.Code != changeset.CodeDeferred || (pair[0].Files != nil && hash != pair[1].Hash()) {
+			if rejection.Code != changeset.CodeDeferred || hash != pair[1].Hash() {
 				t.Errorf("%s: rejection=%v, expected the later change to be deferred", name, rejection)
 			}
 		}
@@ -257,12 +263,12 @@ func TestConflictingChangesNeverShareASet(t *testing.T) {
 
 func TestResultIsIndependentOfSubmissionOrder(t *testing.T) {
 	state := newState(t)
-	changes := []changeset.Change{sign(add("a")), sign(add("b")), sign(add("b")), sign(changesettest.Retire(state.Tree, "file", "")), claimVote(0), claimVote(1)}
+	changes := []changeset.Change{sign(add("a")), sign(add("b")), sign(add("b")), sign(changesettest.Retire(state.Tree, "file", "")), claimVote(0), signCandidateList(1)}
 	expected, _, _ := state.Build(changes, 0)
 	for seed := range uint64(10) {
 		rand.New(rand.NewPCG(seed, 0)).Shuffle(len(changes), func(i, j int) { changes[i], changes[j] = changes[j], changes[i] })
-		if actual, _, err := state.Build(changes, 0); err != nil || actual.Header != expected.Header || len(actual.Set) != 4 {
-			t.Fatalf("seed=%d: header=%+v err=%v, expected %+v with 4 changes", seed, actual.Header, err, expected.Header)
+		if actual, _, err := state.Build(changes, 0); err != nil || actual.Header != expected.Header || len(actual.Set) != 5 {
+			t.Fatalf("seed=%d: header=%+v err=%v, expected %+v with 5 changes", seed, actual.Header, err, expected.Header)
 		}
 	}
 	reversed := slices.Clone(expected.Set)

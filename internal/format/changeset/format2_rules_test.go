@@ -6,11 +6,15 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
 )
 
-// The other tests use format 1, for their golden files. New archives have format 2.
-func TestRulesHoldInFormat2(t *testing.T) {
+// The other tests use format 1, for their golden files. New archives have format 3.
+func TestRulesHoldInFormat2(t *testing.T) { checkRules(t, membershiptest.NewFormat2(7, 14)) }
+
+func TestRulesHoldInFormat3(t *testing.T) { checkRules(t, membershiptest.New(7, 14)) }
+
+func checkRules(t *testing.T, tested membershiptest.Archive) {
 	previous := archive
 	t.Cleanup(func() { archive = previous })
-	archive = membershiptest.New(7, 14)
+	archive = tested
 	t.Run("CheckClassifiesChanges", TestCheckClassifiesChanges)
 	t.Run("AddNeedsValidReceiptsFromDistinctOperators", TestAddNeedsValidReceiptsFromDistinctOperators)
 	t.Run("OperatorsOfOnePrefixCannotSaveAFileAmongThemselves", TestOperatorsOfOnePrefixCannotSaveAFileAmongThemselves)

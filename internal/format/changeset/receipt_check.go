@@ -14,23 +14,50 @@ type ReceiptRule struct {
 	// that must sign. Operators that share a prefix therefore cannot save a file among themselves.
 	OperatorCount, PrefixCount int
 
-	members *membership.Membership
+	// votingOperatorCount and votingPrefixCount are those counts among the operators that are not
+	// non-voting. They are 0 before format 3.
+	votingOperatorCount, votingPrefixCount int
+	members                                *membership.Membership
 }
 
 // NewReceiptRule returns the rule for the epoch after that of members.
 func NewReceiptRule(policy membership.Policy, members *membership.Membership) ReceiptRule {
-	prefixes := map[string]bool{}
-	for index, operator := range members.Operators {
-		if len(members.ActiveServers(index)) > 0 {
-			prefixes[operator.Prefix] = true
+	countRequired := func(includesNonVoting bool) (operatorCount, prefixCount int) {
+		prefixes := map[string]bool{}
+		for index, operator := range members.Operators {
+			if len(members.ActiveServers(index)) > 0 && (includesNonVoting || !operator.NonVoting) {
+				operatorCount++
+				prefixes[operator.Prefix] = true
+			}
 		}
+		return policy.ReceiptQuorum(operatorCount), policy.ReceiptQuorum(len(prefixes))
 	}
-	return ReceiptRule{policy.ReceiptQuorum(members.StoringOperatorCount()), policy.ReceiptQuorum(len(prefixes)), members}
+	rule := ReceiptRule{members: members}
+	rule.OperatorCount, rule.PrefixCount = countRequired(true)
+	if members.HasFormat(3) {
+		rule.votingOperatorCount, rule.votingPrefixCount = countRequired(false)
+	}
+	return rule
 }
 
-// IsMetBy reports whether receipts from the operators with the given distinct indexes suffice.
+// IsMetBy reports whether the operators with the given distinct indexes are a quorum of all storing operators.
 func (r ReceiptRule) IsMetBy(operatorIndexes []int) bool {
-	if len(operatorIndexes) < r.OperatorCount {
+	return r.hasCounts(operatorIndexes, r.OperatorCount, r.PrefixCount)
+}
+
+// Accepts reports whether receipts from the operators with the given distinct indexes suffice: if they
+// meet the rule or, from format 3, include a quorum of the operators that may vote. No non-voting
+// operator counts for that smaller quorum, which a few of them could otherwise form alone.
+func (r ReceiptRule) Accepts(operatorIndexes []int) bool {
+	if isMet := r.IsMetBy(operatorIndexes); isMet || r.votingOperatorCount == 0 {
+		return isMet
+	}
+	voting := slices.DeleteFunc(slices.Clone(operatorIndexes), func(index int) bool { return r.members.Operators[index].NonVoting })
+	return r.hasCounts(voting, r.votingOperatorCount, r.votingPrefixCount)
+}
+
+func (r ReceiptRule) hasCounts(operatorIndexes []int, operatorCount, prefixCount int) bool {
+	if len(operatorIndexes) < operatorCount {
 		return false
 	}
 	prefixes := make([]string, 0, 8)
@@ -39,7 +66,7 @@ func (r ReceiptRule) IsMetBy(operatorIndexes []int) bool {
 			prefixes = append(prefixes, prefix)
 		}
 	}
-	return len(prefixes) >= r.PrefixCount
+	return len(prefixes) >= prefixCount
 }
 
 // isAdvancedBy reports whether a receipt from operatorIndex brings signers closer to the rule.
@@ -47,8 +74,12 @@ func (r ReceiptRule) isAdvancedBy(signers []int, operatorIndex int) bool {
 	if len(signers) < r.OperatorCount {
 		return !slices.Contains(signers, operatorIndex)
 	}
-	prefix := r.members.Operators[operatorIndex].Prefix
-	return !r.IsMetBy(signers) && !slices.ContainsFunc(signers, func(index int) bool { return r.members.Operators[index].Prefix == prefix })
+	if r.IsMetBy(signers) || slices.Contains(signers, operatorIndex) {
+		return false
+	}
+	operator := r.members.Operators[operatorIndex]
+	isNewPrefix := !slices.ContainsFunc(signers, func(index int) bool { return r.members.Operators[index].Prefix == operator.Prefix })
+	return isNewPrefix || (r.votingOperatorCount > 0 && r.votingPrefixCount < r.PrefixCount && !operator.NonVoting && !r.Accepts(signers))
 }
 
 // countReceipts checks that each added object has receipts from enough operators, and returns the
@@ -86,7 +117,7 @@ func (s State) countReceipts(receipts []AttachedReceipt, operations []Operation,
 		if operation.Kind == Restore && len(signers) > 0 {
 			continue // No server hands out the retired bytes, so only repair can add copies.
 		}
-		if operation.Kind.HasObject() && !rule.IsMetBy(signers) {
+		if operation.Kind.HasObject() && !rule.Accepts(signers) {
 			return nil, newRejection(CodeReceipts, operation.Path, "%d operators have an active server with a receipt valid in epoch=%d, expected at least %d in %d network prefixes",
 				len(signers), s.nextEpoch(), rule.OperatorCount, rule.PrefixCount)
 		}

@@ -20,6 +20,20 @@ const (
 	// included, without the admins. Indexes are never reused, so it could otherwise take all of them.
 	serverKeysPerQuota  = 4
 	spareServerKeyCount = 16
+	// maxOwnRotationCount bounds the former keys that an operator adds to the membership without governance.
+	maxOwnRotationCount = 16
+)
+
+// authority says who has signed a valid change of an operator.
+type authority uint8
+
+const (
+	// operatorAuthority is the operator or one of its servers, without the admins.
+	operatorAuthority authority = iota
+	// jointAuthority is the operator with the admins.
+	jointAuthority
+	// governanceAuthority is a set of signers that suffices without the operator.
+	governanceAuthority
 )
 
 // signerSet holds the keys whose signatures of a change are valid.
@@ -121,6 +135,9 @@ func (s signerSet) authorize(m *Membership, change Change, operator Operator) er
 	case SetOperatorLimits:
 		return s.requireOperatorAndAdmins(m, operator)
 	case RotateOperatorKey:
+		if len(operator.FormerKeys) >= maxOwnRotationCount {
+			return errors.Join(s.requireGovernance(m, operator.Name), s.requireKey("the new operator", change.Keys[0]))
+		}
 		return errors.Join(s.requireOperatorOrGovernance(m, operator), s.requireKey("the new operator", change.Keys[0]))
 	case EditServers:
 		if len(change.Servers) == 0 {
@@ -151,6 +168,26 @@ func (s signerSet) authorize(m *Membership, change Change, operator Operator) er
 	default:
 		return fmt.Errorf("kind=%q is unknown", change.Kind)
 	}
+}
+
+// findAuthority is authorize, and also classifies the signers.
+func (s signerSet) findAuthority(m *Membership, change Change, operator Operator) (authority, error) {
+	if err := s.authorize(m, change, operator); err != nil || s.requireAdmins(m) != nil {
+		return operatorAuthority, err
+	}
+	if change.Kind == ReinstateOperator || (change.isGovernable() && s.requireGovernance(m, operator.Name) == nil) {
+		return governanceAuthority, nil
+	}
+	return jointAuthority, nil
+}
+
+// HasAdminEndorsements reports whether signed names the admin threshold among its signers. It verifies no signature.
+func (m *Membership) HasAdminEndorsements(signed SignedChange) bool {
+	signers := signerSet{}
+	for _, endorsement := range signed.Endorsements {
+		signers[endorsement.Signer] = true
+	}
+	return signers.requireAdmins(m) == nil
 }
 
 // Validate checks the shape of the change and each signature that s has. Whether the signers

@@ -102,7 +102,7 @@ type Change struct {
 	Operator string `cbor:"3,keyasint,omitempty" json:"operator,omitempty"`
 	// Revision is that operator's Revision or, for a change of the admins, the purges or the
 	// archive's settings, the AdminRevision.
-	// RemoveOperator may name an earlier one.
+	// RemoveOperator may name an earlier one, and so may a decision of governance: see [Operator.GovernanceRevision].
 	Revision      uint64              `cbor:"4,keyasint,omitempty" json:"revision,omitempty"`
 	Admission     *Admission          `cbor:"5,keyasint,omitempty" json:"admission,omitempty"`
 	Servers       []NewServer         `cbor:"6,keyasint,omitempty" json:"servers,omitempty"`
@@ -123,6 +123,12 @@ type Change struct {
 
 // MessageType implements [signing.Message].
 func (Change) MessageType() string { return "membership-change/1" }
+
+// isGovernable reports whether governance may make c, a change of an operator, without that operator's key.
+func (c Change) isGovernable() bool {
+	return slices.Contains([]ChangeKind{RemoveOperator, RotateOperatorKey, ReinstateOperator, SetOperatorPrefix}, c.Kind) ||
+		(c.Kind == EditServers && len(c.Servers) == 0) || (c.Kind == SetVoting && c.NonVoting)
+}
 
 // Subject identifies what the change edits. Changes with equal subjects conflict.
 func (c Change) Subject() string {

@@ -39,7 +39,7 @@ func (e *Editor) Apply(signed SignedChange) error {
 	change := signed.Change
 	signers, err := verifyEndorsements(e.archiveID, signed)
 	if err == nil {
-		err = e.apply(change, func(operator Operator) error { return signers.authorize(e.parent, change, operator) })
+		err = e.apply(change, func(operator Operator) (authority, error) { return signers.findAuthority(e.parent, change, operator) })
 	}
 	if err != nil {
 		return fmt.Errorf("%.40s (%.200s): %w", change.Kind, change.Subject(), err)
@@ -49,10 +49,15 @@ func (e *Editor) Apply(signed SignedChange) error {
 
 // Preview applies change without checking any signature, to show its effect before it is signed.
 func (e *Editor) Preview(change Change) error {
-	return e.apply(change, func(Operator) error { return nil })
+	return e.apply(change, func(Operator) (authority, error) {
+		if change.isGovernable() {
+			return governanceAuthority, nil
+		}
+		return operatorAuthority, nil
+	})
 }
 
-func (e *Editor) apply(change Change, authorize func(Operator) error) error {
+func (e *Editor) apply(change Change, authorize func(Operator) (authority, error)) error {
 	if change.LastValidEpoch < e.epoch {
 		return fmt.Errorf("lastValidEpoch=%d is before epoch=%d: %w", change.LastValidEpoch, e.epoch, ErrExpired)
 	}
@@ -63,7 +68,7 @@ func (e *Editor) apply(change Change, authorize func(Operator) error) error {
 		return fmt.Errorf("the change requires archive format %d; the admins must run `mirrormesh admin upgrade` first", format)
 	}
 	if change.Operator == "" {
-		if err := authorize(Operator{}); err != nil {
+		if _, err := authorize(Operator{}); err != nil {
 			return err
 		}
 		return e.edit(func(m *Membership) error { return m.applyToArchive(change, e.epoch) })
@@ -72,19 +77,23 @@ func (e *Editor) apply(change Change, authorize func(Operator) error) error {
 	if !ok || e.current.Operators[index].Removed {
 		return fmt.Errorf("operator %.100q is not a member", change.Operator)
 	}
-	if err := authorize(e.current.Operators[index]); err != nil {
+	signedBy, err := authorize(e.current.Operators[index])
+	if err != nil {
 		return err
 	}
-	return e.edit(func(m *Membership) error { return m.applyToOperator(index, change, e.epoch) })
+	return e.edit(func(m *Membership) error { return m.applyToOperator(index, change, signedBy, e.epoch) })
 }
 
 // Exclude marks a server as excluded by evidence, which the caller has verified.
-// doubleVote also bars its operator from voting.
+// doubleVote also bars its operator from voting. From format 3 it does so once for a server that
+// other evidence has excluded, which the server can create against itself.
 func (e *Editor) Exclude(key signing.PublicKey, doubleVote bool) error {
 	return e.editServer(key, func(server *Server, operator *Operator) error {
-		if server.State == ServerExcluded {
+		isNewDoubleVote := doubleVote && e.current.HasFormat(3) && !server.DoubleVoteApplied
+		if server.State == ServerExcluded && !isNewDoubleVote {
 			return ErrNoEffect
 		}
+		server.DoubleVoteApplied = isNewDoubleVote
 		server.State, operator.NeedsApproval = ServerExcluded, true
 		operator.VoteBarred = operator.VoteBarred || doubleVote
 		operator.removeCandidate(key)

@@ -6,8 +6,8 @@ import (
 )
 
 // LatestFormat is the format of a new archive, and the highest that this release reads.
-// A format only adds optional fields and kinds, so the encodings of earlier ones stay valid.
-const LatestFormat = 2
+// A format adds only optional fields, kinds and rules, so the encodings of earlier ones stay valid.
+const LatestFormat = 3
 
 // HasFormat reports whether the archive is at format or a later one. It gates everything
 // certified or signed that a release without that format would reject or compute differently.
@@ -20,8 +20,22 @@ func (m *Membership) upgradeFormat(format int) error {
 	if format > LatestFormat {
 		return fmt.Errorf("format=%d is not supported, expected at most %d; upgrade mirrormesh", format, LatestFormat)
 	}
+	if format >= 3 && !m.HasFormat(3) {
+		m.closeEarlierDecisions()
+	}
 	m.Format = format
 	return nil
+}
+
+// closeEarlierDecisions keeps the rules of format 3 from applying a change or a double vote of an
+// earlier format a second time.
+func (m *Membership) closeEarlierDecisions() {
+	for index := range m.Operators {
+		m.Operators[index].GovernanceRevision = m.Operators[index].Revision
+	}
+	for index := range m.Servers {
+		m.Servers[index].DoubleVoteApplied = m.Servers[index].State == ServerExcluded
+	}
 }
 
 // requiredFormat returns the earliest format that has the kind of c and every field that it sets.

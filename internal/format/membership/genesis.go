@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -65,8 +66,8 @@ func NewGenesis(name string, policy Policy, founding Founding) (Genesis, error) 
 // newEmptyMembership returns a membership with only the format, regions and address of founding.
 func newEmptyMembership(founding Founding) (*Membership, error) {
 	switch founding.Format {
-	case 0, LatestFormat:
-		members := &Membership{Format: LatestFormat}
+	case 0, 2, LatestFormat:
+		members := &Membership{Format: cmp.Or(founding.Format, LatestFormat)}
 		return members, errors.Join(members.setRegions(founding.Regions), members.setAddress(founding.Address))
 	case 1:
 		if len(founding.Regions) > 0 || founding.Address != "" || slices.ContainsFunc(founding.Operators, Admission.usesFormat2) {

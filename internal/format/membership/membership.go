@@ -48,6 +48,8 @@ type Server struct {
 	LinkMbit int `cbor:"7,keyasint,omitempty"`
 	// CapacityBytes sets the server's part of its operator's share. It is 0 if it is unknown.
 	CapacityBytes int64 `cbor:"8,keyasint,omitempty"`
+	// DoubleVoteApplied is set, from format 3, once a double vote of this key can have no further effect.
+	DoubleVoteApplied bool `cbor:"9,keyasint,omitempty"`
 }
 
 // Operator is one admitted institution: the unit of every count.
@@ -74,6 +76,11 @@ type Operator struct {
 	VoteBarred bool `cbor:"12,keyasint,omitempty"`
 	// NonVoting is set for an operator that stores, serves and audits, but does not vote.
 	NonVoting bool `cbor:"13,keyasint,omitempty"`
+	// GovernanceRevision is, from format 3, the Revision after the last change that the admins signed.
+	// A decision of governance may name any revision from it on, so the operator's key cannot invalidate one.
+	GovernanceRevision uint64 `cbor:"14,keyasint,omitempty"`
+	// FormerKeys lists the keys that were replaced in format 3. No operator may have one of them again.
+	FormerKeys []signing.PublicKey `cbor:"15,keyasint,omitempty"`
 }
 
 // HasVoter reports whether one of the operator's servers votes.
@@ -182,6 +189,15 @@ const UnknownOperator = -1
 // FindServerOperator returns the operator index of the server with the given key, or [UnknownOperator].
 func (m *Membership) FindServerOperator(key signing.PublicKey) int {
 	if index, ok := m.FindServer(key); ok {
+		return m.Servers[index].OperatorIndex
+	}
+	return UnknownOperator
+}
+
+// FindAccount returns the operator whose budgets a message from key is charged to. A removed or
+// excluded key may be stolen, so all such keys share [UnknownOperator] with the keys of no server.
+func (m *Membership) FindAccount(key signing.PublicKey) int {
+	if index, ok := m.FindServer(key); ok && m.Servers[index].State == ServerActive {
 		return m.Servers[index].OperatorIndex
 	}
 	return UnknownOperator

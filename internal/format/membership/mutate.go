@@ -55,17 +55,12 @@ func (m *Membership) applyToArchive(change Change, epoch uint64) error {
 	return nil
 }
 
-func (m *Membership) applyToOperator(index int, change Change, epoch uint64) error {
+func (m *Membership) applyToOperator(index int, change Change, signedBy authority, epoch uint64) error {
 	operator := &m.Operators[index]
 	if change.Kind == ClaimVote {
 		return m.claimVote(index, change, epoch)
 	}
-	// A removal is final, so it cannot be replayed. If it needed the current revision, the operator
-	// could invalidate every removal by submitting another change while the signatures are collected.
-	if change.Kind == RemoveOperator {
-		change.Revision = max(change.Revision, operator.Revision)
-	}
-	if err := advanceRevision(&operator.Revision, change.Revision); err != nil {
+	if err := m.advanceOperatorRevision(operator, change, signedBy); err != nil {
 		return err
 	}
 	switch change.Kind {
@@ -79,11 +74,20 @@ func (m *Membership) applyToOperator(index int, change Change, epoch uint64) err
 		if err := m.validateOperatorKey(change.Keys[0]); err != nil {
 			return err
 		}
+		if m.HasFormat(3) {
+			operator.FormerKeys = append(slices.Clip(operator.FormerKeys), operator.Key)
+		}
 		operator.Key = change.Keys[0]
 	case ReinstateOperator:
 		operator.NeedsApproval, operator.VoteBarred = false, false
 	case EditServers:
-		return m.editServers(index, change.Keys, change.Servers)
+		hadVoter := operator.HasVoter()
+		if err := m.editServers(index, change.Keys, change.Servers); err != nil {
+			return err
+		}
+		if hadVoter && !operator.HasVoter() && m.HasFormat(3) {
+			m.transferVote(operator, change.Servers)
+		}
 	case UpdateServers:
 		return m.updateServers(change)
 	case SetVoting:
@@ -103,6 +107,43 @@ func (m *Membership) applyToOperator(index int, change Change, epoch uint64) err
 		operator.VoterCandidates = change.Keys
 	}
 	return nil
+}
+
+// advanceOperatorRevision lets a change apply once. If a decision of governance needed the current
+// revision, the operator's key could invalidate it with another change while its signatures are collected.
+func (m *Membership) advanceOperatorRevision(operator *Operator, change Change, signedBy authority) error {
+	isOpenDecision := m.HasFormat(3) && signedBy == governanceAuthority && change.Revision >= operator.GovernanceRevision
+	// A removal is final, so it cannot be replayed.
+	if isOpenDecision || change.Kind == RemoveOperator {
+		change.Revision = max(change.Revision, operator.Revision)
+	}
+	if err := advanceRevision(&operator.Revision, change.Revision); err != nil {
+		return err
+	}
+	if m.HasFormat(3) && signedBy != operatorAuthority {
+		operator.GovernanceRevision = operator.Revision
+	}
+	return nil
+}
+
+// transferVote gives the vote of a server that was just removed to an added one, or else to the first
+// standby, if the remaining voters would need an unchanged quorum. They could then be unable to certify
+// its claim. In any other case the successor claims the vote, so that the quorum never depends on a
+// server that may not run.
+func (m *Membership) transferVote(operator *Operator, added []NewServer) {
+	voterCount := 0
+	for _, other := range m.Operators {
+		if other.HasVoter() {
+			voterCount++
+		}
+	}
+	if voterCount == 0 || QuorumSize(voterCount) < QuorumSize(voterCount+1) || len(operator.VoterCandidates) == 0 {
+		return
+	}
+	operator.Voter = operator.VoterCandidates[0]
+	if len(added) > 0 && slices.Contains(operator.VoterCandidates, added[0].Key) {
+		operator.Voter = added[0].Key
+	}
 }
 
 func advanceRevision(current *uint64, named uint64) error {
@@ -246,8 +287,8 @@ func (m *Membership) validateLimits(index int) error {
 }
 
 func (m *Membership) validateOperatorKey(key signing.PublicKey) error {
-	if slices.ContainsFunc(m.Operators, func(operator Operator) bool { return operator.Key == key }) {
-		return fmt.Errorf("key %s belongs to an operator; use a new key", key)
+	if slices.ContainsFunc(m.Operators, func(operator Operator) bool { return operator.Key == key || slices.Contains(operator.FormerKeys, key) }) {
+		return fmt.Errorf("key %s belongs or belonged to an operator; use a new key", key)
 	}
 	return key.Validate()
 }

@@ -18,7 +18,7 @@ import (
 // newRegionalFixture returns 4 operators of 2 servers. server-0 has 500 Mbit/s in region eu.
 func newRegionalFixture() *fixture {
 	archive := membershiptest.NewCustom(4, 8, membership.DefaultPolicy(), func(founding *membership.Founding) {
-		founding.Regions, founding.Address = []string{"eu", "us"}, "https://data.example.org"
+		founding.Format, founding.Regions, founding.Address = 2, []string{"eu", "us"}, "https://data.example.org"
 		founding.Operators[0].Servers[0] = newProfile("server-0", "eu", 500)[0]
 		founding.Operators[0].Servers[0].CapacityBytes = 1000
 	})
@@ -135,7 +135,7 @@ func TestInvalidSettingsAreRejected(t *testing.T) {
 		expected string
 		change   membership.Change
 	}{
-		{"format=3", membership.Change{Kind: membership.UpgradeFormat, Format: 3}},
+		{"format=4", membership.Change{Kind: membership.UpgradeFormat, Format: 4}},
 		{"format=1", membership.Change{Kind: membership.UpgradeFormat, Format: 1}},
 		{"lowercase", membership.Change{Kind: membership.SetRegions, Regions: []string{"<EU>"}}},
 		{"twice", membership.Change{Kind: membership.SetRegions, Regions: []string{"eu", "eu"}}},

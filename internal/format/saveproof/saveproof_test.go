@@ -75,7 +75,7 @@ func TestVerifyAcceptsOnlyWhatIsCertified(t *testing.T) {
 
 func TestVerifyAcceptsAGenesisWithEveryFieldOfFormat2(t *testing.T) {
 	archive := membershiptest.NewCustom(5, 5, membership.DefaultPolicy(), func(founding *membership.Founding) {
-		founding.Regions, founding.Address = []string{"eu", "us"}, "https://data.example.org"
+		founding.Format, founding.Regions, founding.Address = 2, []string{"eu", "us"}, "https://data.example.org"
 		founding.Operators[4].NonVoting = true
 		server := &founding.Operators[0].Servers[0]
 		server.Region, server.LinkMbit, server.CapacityBytes = "eu", 2000, 1<<40

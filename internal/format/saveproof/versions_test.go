@@ -54,7 +54,7 @@ func TestVerifyReadsARestoredVersionOfAnUpgradedArchive(t *testing.T) {
 }
 
 func TestVerifyReadsPagesWithSupersededAndPurgedVersions(t *testing.T) {
-	file := buildVersionedFile(t, membershiptest.New(4, 4), func(ledger *ledgertest.Ledger) {
+	file := buildVersionedFile(t, membershiptest.NewFormat2(4, 4), func(ledger *ledgertest.Ledger) {
 		ledger.Apply(changesettest.Delete(ledger.Tree(), retiredClaim.Path))
 		ledger.RetireVersion("test", savedClaim.Path, 1)
 		ledger.Purge(savedClaim.Path, 1)

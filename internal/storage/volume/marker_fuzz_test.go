@@ -25,11 +25,13 @@ func FuzzMarkerIsRewrittenOrLeftUnchanged(f *testing.F) {
 			t.Fatal(err)
 		}
 		expected := data
-		if claimMarker(path, archiveID) == nil {
+		if claimed, err := claimMarker(path, archiveID); err == nil {
 			if bytes.Equal(data, otherMarker) {
 				t.Error("the marker of another archive was accepted")
 			}
-			expected = encodeMarker(archiveID)
+			if expected = encodeMarker(archiveID); claimed.Format == upgradedFormat {
+				expected = textfile.EncodeJSON(newMarker(upgradedFormat, archiveID))
+			}
 		}
 		// A byte order mark before an intact marker is kept.
 		if actual, err := os.ReadFile(path); err != nil || !bytes.HasSuffix(actual, expected) {

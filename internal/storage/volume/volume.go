@@ -22,7 +22,10 @@ import (
 )
 
 const (
-	format         = "mirrormesh-data/1"
+	format = "mirrormesh-data/1"
+	// upgradedFormat marks a directory whose ledger has archive format 3. A release without that format
+	// refuses such a directory. It would otherwise take the ledger for corrupt, and delete it.
+	upgradedFormat = "mirrormesh-data/2"
 	markerName     = "volume.json"
 	lockName       = "volume.lock"
 	maxMarkerBytes = 4096
@@ -41,10 +44,21 @@ type marker struct {
 
 func (m marker) computeChecksum() signing.Hash { return signing.HashBytes(m.Format, m.ArchiveID[:]) }
 
+func newMarker(format string, archiveID signing.Hash) marker {
+	created := marker{Format: format, ArchiveID: archiveID}
+	created.Checksum = created.computeChecksum()
+	return created
+}
+
+func (m marker) save(path string) error {
+	return durable.WriteFile(path, textfile.EncodeJSON(m), 0o644)
+}
+
 // Volume is an open, locked data directory.
 type Volume struct {
 	lock     *flock.Flock
 	lockInfo fs.FileInfo
+	marker   marker
 }
 
 // Open locks directory and marks it as belonging to archiveID. It never creates directory.
@@ -64,7 +78,7 @@ func Open(directory string, archiveID signing.Hash) (*Volume, error) {
 		volume.lockInfo, err = volume.lock.Stat()
 	}
 	if err == nil {
-		err = claimMarker(filepath.Join(directory, markerName), archiveID)
+		volume.marker, err = claimMarker(filepath.Join(directory, markerName), archiveID)
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("data_directory=%s: %w", directory, err), volume.Close())
@@ -99,18 +113,38 @@ func CheckOwnership(directory string) error {
 }
 
 // claimMarker refuses an intact marker of another archive or version, and rewrites a damaged one.
-func claimMarker(path string, archiveID signing.Hash) error {
-	expected := marker{Format: format, ArchiveID: archiveID}
-	expected.Checksum = expected.computeChecksum()
+func claimMarker(path string, archiveID signing.Hash) (marker, error) {
+	expected := newMarker(format, archiveID)
 	data, _ := textfile.Read(path, maxMarkerBytes) // An unreadable marker is rewritten.
-	if bytes.Equal(data, textfile.EncodeJSON(expected)) {
+	var actual marker
+	isIntact := json.Unmarshal(data, &actual) == nil && actual.Checksum == actual.computeChecksum()
+	if isIntact && actual.Format == upgradedFormat {
+		expected = newMarker(upgradedFormat, archiveID)
+	}
+	switch {
+	case isIntact && actual != expected:
+		return expected, fmt.Errorf("it has format=%q and archive=%s, expected format=%q and archive=%s", actual.Format, actual.ArchiveID, expected.Format, archiveID)
+	case bytes.Equal(data, textfile.EncodeJSON(expected)):
+		return expected, nil
+	default:
+		return expected, expected.save(path)
+	}
+}
+
+// MarkUpgraded makes releases without archive format 3 refuse the directory. It is not safe for concurrent use.
+func (v *Volume) MarkUpgraded() error {
+	upgraded := newMarker(upgradedFormat, v.marker.ArchiveID)
+	if v.marker == upgraded {
 		return nil
 	}
-	var actual marker
-	if json.Unmarshal(data, &actual) == nil && actual.Checksum == actual.computeChecksum() && actual != expected {
-		return fmt.Errorf("it has format=%q and archive=%s, expected format=%q and archive=%s", actual.Format, actual.ArchiveID, format, archiveID)
+	if err := v.Check(); err != nil {
+		return err
 	}
-	return durable.WriteFile(path, textfile.EncodeJSON(expected), 0o644)
+	if err := upgraded.save(filepath.Join(filepath.Dir(v.lock.Path()), markerName)); err != nil {
+		return err
+	}
+	v.marker = upgraded
+	return nil
 }
 
 // Check returns an error that wraps [ErrMissing] if the directory is no longer the one that was opened.

@@ -78,3 +78,21 @@ func TestRestoredObjectsAndALostMarkerAreAccepted(t *testing.T) {
 		}
 	}
 }
+
+func TestUpgradedMarkerPersistsAndDiffersFromTheReleasedOne(t *testing.T) {
+	directory := t.TempDir()
+	for _, isUpgrading := range []bool{true, false} {
+		volume, err := Open(directory, signing.Hash{1})
+		if err == nil && isUpgrading {
+			err = volume.MarkUpgraded()
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		data, err := os.ReadFile(filepath.Join(directory, markerName))
+		if err := errors.Join(err, volume.Close()); err != nil || !strings.Contains(string(data), `"mirrormesh-data/2"`) {
+			t.Fatalf("isUpgrading=%v: marker=%s error=%v, expected mirrormesh-data/2", isUpgrading, data, err)
+		}
+	}
+	requireOpenError(t, directory, signing.Hash{2}, "expected format=")
+}
