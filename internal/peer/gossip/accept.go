@@ -52,7 +52,7 @@ type acceptance struct {
 // acceptUpdates verifies and stores the updates from peer.
 func (s *Service) acceptUpdates(peer signing.PublicKey, updates []Update) acceptance {
 	members := s.config.Ledger.Current().Members
-	peerOperator := members.FindServerOperator(peer)
+	peerOperator := s.findAccount(members, peer)
 	var result acceptance
 	for batch := range slices.Chunk(updates, verifyBatchSize) {
 		if s.budgets.invalidCount.isExhausted(peerOperator, time.Now()) {

@@ -5,6 +5,9 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
 // operatorLimiter holds one token bucket per operator index.
@@ -36,6 +39,14 @@ func (l *operatorLimiter) isExhausted(operatorIndex int, now time.Time) bool {
 	defer l.mutex.Unlock()
 	bucket := l.buckets[operatorIndex]
 	return bucket != nil && bucket.TokensAt(now) < 1
+}
+
+// findAccount is [membership.Membership.FindAccount], and also counts evidence that is not certified yet.
+func (s *Service) findAccount(members *membership.Membership, sender signing.PublicKey) int {
+	if index, isMember := members.FindServer(sender); isMember && s.reports.isExcluded(index) {
+		return membership.UnknownOperator
+	}
+	return members.FindAccount(sender)
 }
 
 // signatureCostBytes is the size whose transfer counts as much as one signature check.

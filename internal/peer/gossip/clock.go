@@ -1,10 +1,14 @@
 package gossip
 
 import (
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
 const (
@@ -17,16 +21,25 @@ const (
 	sampleLifetime     = time.Hour
 	// clockStepThreshold is the jump of the local clock that invalidates the samples.
 	clockStepThreshold = 2 * time.Second
+	// maxRequiredClockCount bounds the voters' clocks that a server waits for, and keeps sampling.
+	maxRequiredClockCount = 7
+	// minOutvotingClockCount is the fewest clocks whose median one wrong clock cannot move.
+	minOutvotingClockCount = 3
 )
 
-// meshClock corrects the local clock by the median offset of the network prefixes, its own
-// included. It samples only peers that this node chose, so contacting it gains no influence.
+// meshClock corrects the local clock by the median offset of the voters, since only their faults
+// are bounded. It samples only peers that this node chose, so contacting it gains no influence.
 type meshClock struct {
 	readLocal func() time.Time
-	offset    atomic.Int64
+	self      signing.PublicKey
+	// samplingTimeout is how long after a start or a step a missing sample is waited for.
+	samplingTimeout time.Duration
+	// offset gives mesh time, and voterOffset the time of headers. They differ only with fewer than three voters.
+	offset, voterOffset atomic.Int64
 
-	mutex   sync.Mutex
-	samples map[string]clockSample // By prefix.
+	mutex             sync.Mutex
+	samples           map[signing.PublicKey]clockSample
+	samplingStartedAt time.Time
 	// A step shows as a difference between the local and the monotonic time since the last check.
 	checkedLocal, checkedMonotonic time.Time
 }
@@ -36,8 +49,11 @@ type clockSample struct {
 	takenAt time.Time
 }
 
-func newMeshClock(readLocal func() time.Time) *meshClock {
-	return &meshClock{readLocal: readLocal, samples: map[string]clockSample{}, checkedLocal: readLocal().Round(0), checkedMonotonic: time.Now()}
+func newMeshClock(readLocal func() time.Time, self signing.PublicKey, samplingTimeout time.Duration) *meshClock {
+	return &meshClock{
+		readLocal: readLocal, self: self, samplingTimeout: samplingTimeout, samples: map[signing.PublicKey]clockSample{},
+		samplingStartedAt: time.Now(), checkedLocal: readLocal().Round(0), checkedMonotonic: time.Now(),
+	}
 }
 
 // detectStep reports whether the local clock jumped, and then discards the samples. The
@@ -57,14 +73,15 @@ func (c *meshClock) detectStepLocked() bool {
 	}
 	if len(c.samples) > 0 {
 		c.offset.Add(-int64(step))
+		c.voterOffset.Add(-int64(step))
 	}
 	clear(c.samples)
+	c.samplingStartedAt = monotonic
 	return true
 }
 
-// addSample records a peer's time from a response that just arrived. prefixCount is the
-// number of prefixes in the mesh.
-func (c *meshClock) addSample(prefix string, remote time.Time, roundTrip time.Duration, prefixCount int) {
+// addSample records a peer's time from a response that just arrived, and updates the offset.
+func (c *meshClock) addSample(members *membership.Membership, peer signing.PublicKey, remote time.Time, roundTrip time.Duration) {
 	if roundTrip > maxSampleRoundTrip {
 		return
 	}
@@ -72,35 +89,104 @@ func (c *meshClock) addSample(prefix string, remote time.Time, roundTrip time.Du
 	defer c.mutex.Unlock()
 	c.detectStepLocked()
 	offset := max(-maxClockOffset, min(maxClockOffset, remote.Sub(c.checkedLocal))) + roundTrip/2
-	c.samples[prefix] = clockSample{offset, time.Now()}
-	offsets := []time.Duration{0}
-	for prefix, sample := range c.samples {
-		if time.Since(sample.takenAt) > sampleLifetime {
-			delete(c.samples, prefix)
-		} else {
-			offsets = append(offsets, sample.offset)
+	c.samples[peer] = clockSample{offset, time.Now()}
+	maps.DeleteFunc(c.samples, func(_ signing.PublicKey, sample clockSample) bool { return time.Since(sample.takenAt) > sampleLifetime })
+	offsets := c.selectVoterOffsets(members)
+	storeMedian(&c.voterOffset, offsets)
+	// Two voters cannot outvote a wrong clock, and audits go on without any. Readers compare
+	// attestations with their own clocks, so mesh time then follows the other operators too.
+	if voters := members.VoterSet(); len(voters) < minOutvotingClockCount || (offsets == nil && c.hasSamplingTimedOut() && !slices.Contains(voters, c.self)) {
+		isAwaited := members.StoringOperatorCount() >= minOutvotingClockCount && !c.hasSamplingTimedOut()
+		if prefixOffsets := c.selectPrefixOffsets(members); prefixOffsets != nil || isAwaited {
+			offsets = prefixOffsets
 		}
 	}
-	if len(offsets) < min(3, prefixCount) {
+	storeMedian(&c.offset, offsets)
+}
+
+// removeSample discards the sample of a peer that does not answer, since a server that starts now cannot take one.
+func (c *meshClock) removeSample(peer signing.PublicKey) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	delete(c.samples, peer)
+}
+
+func (c *meshClock) hasSamplingTimedOut() bool {
+	return time.Since(c.samplingStartedAt) >= c.samplingTimeout
+}
+
+// storeMedian leaves target as it is if offsets is empty.
+func storeMedian(target *atomic.Int64, offsets []time.Duration) {
+	if len(offsets) == 0 {
 		return
 	}
 	slices.Sort(offsets)
-	lower, upper := offsets[(len(offsets)-1)/2], offsets[len(offsets)/2]
-	median := max(lower, min(upper, 0)) // Of an even count, the value nearest the local clock.
-	if prefixCount == 2 {
-		median = (lower + upper) / 2 // Neither can outvote the other, so both meet halfway.
-	}
+	// Of an even count it is the midpoint, so that two equal groups of clocks agree on one time.
+	median := (offsets[(len(offsets)-1)/2] + offsets[len(offsets)/2]) / 2
 	if median.Abs() < minClockOffset {
 		median = 0
 	}
-	if (median-time.Duration(c.offset.Load())).Abs() >= minClockOffset || median == 0 {
-		c.offset.Store(int64(median))
+	if (median-time.Duration(target.Load())).Abs() >= minClockOffset || median == 0 {
+		target.Store(int64(median))
 	}
+}
+
+// selectVoterOffsets returns the offsets of the voters' clocks, or nil while too few are known.
+func (c *meshClock) selectVoterOffsets(members *membership.Membership) []time.Duration {
+	voters := members.VoterSet()
+	var offsets []time.Duration
+	for _, voter := range voters {
+		if sample, isSampled := c.samples[voter]; isSampled || voter == c.self {
+			offsets = append(offsets, sample.offset)
+		}
+	}
+	requiredCount, minCount := min(voters.QuorumSize(), maxRequiredClockCount), minOutvotingClockCount
+	if len(voters) <= minOutvotingClockCount {
+		minCount = 1 // So few voters tolerate no fault.
+	}
+	if len(offsets) < requiredCount && (len(offsets) < minCount || !c.hasSamplingTimedOut()) {
+		return nil
+	}
+	return offsets
+}
+
+// selectPrefixOffsets returns the latest offset of each network prefix, or nil while too few are known.
+func (c *meshClock) selectPrefixOffsets(members *membership.Membership) (offsets []time.Duration) {
+	latest := map[string]clockSample{}
+	for peer, sample := range c.samples {
+		if index := members.FindAccount(peer); index != membership.UnknownOperator && sample.takenAt.After(latest[members.Operators[index].Prefix].takenAt) {
+			latest[members.Operators[index].Prefix] = sample
+		}
+	}
+	if index := members.FindServerOperator(c.self); index != membership.UnknownOperator {
+		latest[members.Operators[index].Prefix] = clockSample{}
+	}
+	if len(latest) < minOutvotingClockCount {
+		return nil
+	}
+	for _, sample := range latest {
+		offsets = append(offsets, sample.offset)
+	}
+	return offsets
+}
+
+// listUnsampled returns the voters other than this server without a sample from the last maxAge.
+func (c *meshClock) listUnsampled(voters membership.VoterSet, maxAge time.Duration) []signing.PublicKey {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return slices.DeleteFunc(slices.Clone(voters), func(voter signing.PublicKey) bool {
+		return voter == c.self || time.Since(c.samples[voter].takenAt) < maxAge
+	})
 }
 
 // Now returns mesh time: the local clock plus [Service.ClockOffset]. It has no monotonic reading.
 func (s *Service) Now() time.Time { return s.clock.readLocal().Round(0).Add(s.ClockOffset()) }
 
-// ClockOffset returns the median of the other operators' clocks minus the local one, or zero
+// GetVoterTime returns the median of the voters' clocks, which no other operator can move. It is the time of headers.
+func (s *Service) GetVoterTime() time.Time {
+	return s.clock.readLocal().Round(0).Add(time.Duration(s.clock.voterOffset.Load()))
+}
+
+// ClockOffset returns mesh time minus the local clock, or zero
 // if that is below half a second.
 func (s *Service) ClockOffset() time.Duration { return time.Duration(s.clock.offset.Load()) }

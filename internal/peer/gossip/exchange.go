@@ -10,7 +10,6 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/placement"
 )
 
 const (
@@ -52,12 +51,13 @@ func (s *Service) exchange(ctx context.Context, peer signing.PublicKey, finish f
 	response, needed, err := s.callExchange(ctx, peer, request, len(records))
 	if err != nil {
 		s.metrics.failedExchanges.Inc()
+		s.clock.removeSample(peer)
 		s.config.Logger.Debug("gossip exchange failed", "server", peer, "error", err)
 		finish(exchangeResult{peer: peer, err: err})
 		return
 	}
 	s.metrics.exchanges.Inc()
-	s.sampleClock(members, peer, time.UnixMilli(response.UnixMilli), time.Since(startedAt))
+	s.sampleClock(peer, response, time.Since(startedAt))
 	s.observeExchangedEpoch(peer, response.Epoch)
 	if updates, _ := selectUpdates(records, needed, request.Salt, maxUpdateBytes); len(updates) > 0 {
 		s.config.Network.Send(peer, MethodPush, signing.Encode(Push{Updates: updates}))
@@ -86,17 +86,6 @@ func (s *Service) callExchange(ctx context.Context, peer signing.PublicKey, requ
 	return response, needed, err
 }
 
-func (s *Service) sampleClock(members *membership.Membership, peer signing.PublicKey, remote time.Time, roundTrip time.Duration) {
-	peerOperator, ownOperator := members.FindServerOperator(peer), members.FindServerOperator(s.self)
-	if peerOperator == membership.UnknownOperator {
-		return
-	}
-	prefix := members.Operators[peerOperator].Prefix
-	if ownOperator == membership.UnknownOperator || prefix != members.Operators[ownOperator].Prefix {
-		s.clock.addSample(prefix, remote, roundTrip, placement.New(members, s.config.Policy.ShardBits).PrefixCount())
-	}
-}
-
 func (s *Service) handleExchange(_ context.Context, from signing.PublicKey, request ExchangeRequest) ([]byte, error) {
 	state := s.config.Ledger.Current()
 	members := state.Members
@@ -105,8 +94,8 @@ func (s *Service) handleExchange(_ context.Context, from signing.PublicKey, requ
 		return nil, err
 	}
 	s.observeExchangedEpoch(from, request.Epoch)
-	operatorIndex, subscriberLimit, maxBytes := members.FindServerOperator(from), maxSubscribersPerOperator, maxUpdateBytes
-	if operatorIndex == members.FindServerOperator(s.self) {
+	operatorIndex, subscriberLimit, maxBytes := s.findAccount(members, from), maxSubscribersPerOperator, maxUpdateBytes
+	if operatorIndex != membership.UnknownOperator && operatorIndex == members.FindServerOperator(s.self) {
 		subscriberLimit = maxSiblingSubscribers
 	} else if s.budgets.servedBytes.isExhausted(operatorIndex, time.Now()) {
 		maxBytes = minUpdateBytes

@@ -91,7 +91,7 @@ func (s *Service) handleAnnouncement(ctx context.Context, from signing.PublicKey
 // fetchReports fetches the reports in ids that this node lacks, until peer fails to deliver one.
 func (s *Service) fetchReports(ctx context.Context, peer signing.PublicKey, ids []ReportID) {
 	members := s.config.Ledger.Current().Members
-	peerOperator := members.FindServerOperator(peer)
+	peerOperator := s.findAccount(members, peer)
 	for _, id := range ids {
 		if id.Kind >= reportKindCount || int(id.ServerIndex) >= len(members.Servers) || !s.reports.lacks(id) || s.isPostdated(id) {
 			continue

@@ -112,7 +112,7 @@ func New(config Config) (*Service, error) {
 	s := &Service{
 		config: config, self: config.Key.Public(), directory: filepath.Join(config.DataDirectory, "gossip"),
 		exchangeInterval: config.Policy.AttestationInterval / exchangesPerAttestation,
-		store:            &attestationStore{}, reports: newReportStore(), clock: newMeshClock(config.Clock),
+		store:            &attestationStore{}, reports: newReportStore(), clock: newMeshClock(config.Clock, config.Key.Public(), config.Policy.AttestationInterval),
 		chooser:       neighborChooser{config.Key.Public(), maphash.MakeSeed(), config.Network.IsReachable},
 		peers:         peerSet{subscribers: map[int][]subscriber{}},
 		addresses:     addressBook{signed: map[signing.PublicKey]string{}, bootstrapPeers: map[string]signing.PublicKey{}},
@@ -156,7 +156,7 @@ func decodeRequest[T any](handle func(context.Context, signing.PublicKey, T) ([]
 // Run gossips until ctx ends.
 func (s *Service) Run(ctx context.Context) error {
 	var loops sync.WaitGroup
-	for _, loop := range []func(context.Context){s.maintainAddresses, s.runExchanges, s.runPushes, s.runAnnouncements, s.announceEpochs} {
+	for _, loop := range []func(context.Context){s.maintainAddresses, s.runExchanges, s.runPushes, s.runAnnouncements, s.announceEpochs, s.runClockProbes} {
 		loops.Go(func() { loop(ctx) })
 	}
 	loops.Wait()

@@ -22,7 +22,7 @@ const (
 	maxInFlightCount  = 512
 	maxInFlightBytes  = 4 * MaxMessageBytes
 	maxThrottleDelay  = 2 * time.Second
-	inactiveAccountID = -1
+	inactiveAccountID = membership.UnknownOperator
 )
 
 var tokensPerSecond = [priorityCount]rate.Limit{PriorityNormal: 500, PriorityHigh: 2000, PriorityBulk: 2000}
@@ -41,19 +41,13 @@ type budget struct {
 }
 
 // findAccount returns nil for a key outside the membership. The caller holds t.mutex.
-// Excluded and removed keys may still learn their state, but from one account for all of
-// them: such a key may be stolen, and must not spend its operator's budget.
+// Excluded and removed keys may still learn their state, from the account that they share.
 func (t *Transport) findAccount(key signing.PublicKey) *account {
 	members := t.config.Members()
-	index, isMember := members.FindServer(key)
-	switch {
-	case !isMember:
+	if _, isMember := members.FindServer(key); !isMember {
 		return nil
-	case members.Servers[index].State != membership.ServerActive:
-		return t.getAccount(inactiveAccountID)
-	default:
-		return t.getAccount(members.Servers[index].OperatorIndex)
 	}
+	return t.getAccount(members.FindAccount(key))
 }
 
 func (t *Transport) getAccount(id int) *account {

@@ -96,7 +96,7 @@ func (n *node) registerMetrics(s *Services) {
 	registerGauge("mirrormesh_files", "Live paths in the manifest.", func() float64 { return float64(s.Ledger.Current().Header.FileCount) })
 	registerGauge("mirrormesh_epoch_age_seconds", "Mesh time since the newest certified epoch; 0 before the first.", func() float64 {
 		if header := s.Ledger.Current().Header; header.Epoch > 0 {
-			return s.Gossip.Now().Sub(header.Time()).Seconds()
+			return s.Gossip.GetVoterTime().Sub(header.Time()).Seconds()
 		}
 		return 0
 	})

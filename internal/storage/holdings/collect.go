@@ -57,14 +57,15 @@ func (s *Service) isExpired(id content.ID) (bool, error) {
 	return s.isPastRetention(record)
 }
 
-// isPastRetention compares two certified times, so the local clock cannot cause a deletion.
+// isPastRetention needs both the certified time and the local clock to have passed the period, so neither alone causes a deletion.
 // Nobody decided to retire a version that a format 1 replacement ended, so only a purge deletes it.
 func (s *Service) isPastRetention(record ledger.ObjectRecord) (bool, error) {
 	state := s.config.Ledger.Current()
 	if state.FindPurgeEpoch(record) != 0 {
 		return true, nil
 	}
-	if record.IsLive() || state.Header.Time().Sub(time.Unix(record.RetiredUnix, 0)) <= state.Members.ResolvePolicy(s.config.Policy).RetentionPeriod {
+	retiredAt := time.Unix(record.RetiredUnix, 0)
+	if record.IsLive() || min(state.Header.Time().Sub(retiredAt), time.Since(retiredAt)) <= state.Members.ResolvePolicy(s.config.Policy).RetentionPeriod {
 		return false, nil
 	}
 	isRestorable, err := s.config.Ledger.IsRestorable(record)
