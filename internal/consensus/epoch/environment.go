@@ -37,6 +37,8 @@ type Application interface {
 	CheckProposal(header certificate.Header, changeSet []byte) error
 	// IsTimely reports whether the time of a header that is proposed for the first time is plausible.
 	IsTimely(header certificate.Header) bool
+	// IsRefused reports whether local policy declines a valid change set that is proposed for the first time.
+	IsRefused(changeSet []byte) bool
 	// IsSuspected reports whether voter is believed to be down. It affects latency only.
 	IsSuspected(voter signing.PublicKey) bool
 }

@@ -26,12 +26,16 @@ var (
 // proposers are voters 1, 0 and 3, and the machine under test is voter 2.
 const testEpoch, testVoter = 3, 2
 
+// refusedVariant is the change set that testApplication finds valid and declines.
+const refusedVariant = 9
+
 type testApplication struct{}
 
 func (testApplication) BuildProposal(bool, int) (certificate.Header, []byte, bool) {
 	return certificate.Header{}, nil, false
 }
 func (testApplication) IsTimely(certificate.Header) bool   { return true }
+func (testApplication) IsRefused(changeSet []byte) bool    { return changeSet[0] == refusedVariant }
 func (testApplication) IsSuspected(signing.PublicKey) bool { return false }
 func (testApplication) CheckProposal(header certificate.Header, changeSet []byte) error {
 	if !bytes.Equal(changeSet, header.ChangeSetHash[:1]) {
@@ -262,4 +266,14 @@ func FuzzReceive(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestRefusalAppliesOnlyToANewHeader(t *testing.T) {
+	m := newReadyMachine(t)
+	if effects := propose(t, m, refusedVariant, 0, nil); hasVote(effects.Messages, certificate.Prepare) || !hasVote(effects.Messages, certificate.Timeout) {
+		t.Errorf("effects=%+v, expected a timeout and no prepare", effects)
+	}
+	if effects := propose(t, m, refusedVariant, 2, newLock(refusedVariant, 0)); !hasVote(effects.MessagesAfterSave, certificate.Prepare) {
+		t.Errorf("effects=%+v, expected a prepare of the locked header", effects)
+	}
 }

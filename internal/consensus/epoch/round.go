@@ -25,6 +25,8 @@ type roundState struct {
 	hasPrepared, hasCommitted                   bool
 	hasAggregatedPrepares, hasAggregatedCommits bool
 	hasRelayed, hasWitnessed                    bool
+	// isRefused is set once [Application.IsRefused] has declined the proposal.
+	isRefused bool
 	// relayed is a forwarded proposal whose change set is checked at relayedCheckAt.
 	relayed        *Message
 	relayedCheckAt time.Duration
@@ -52,11 +54,22 @@ func (m *Machine) prepare() {
 	if m.lock != nil && m.lockedBody.hash != hash {
 		return
 	}
-	if m.findBody(hash) == nil || (m.lock == nil && !m.config.Application.IsTimely(proposal.header)) {
+	proposed := m.findBody(hash)
+	if proposed == nil || (m.lock == nil && !m.acceptsNewHeader(proposal.header, proposed.changeSet)) {
 		return
 	}
 	m.round.hasPrepared = true
 	m.sendToVoter(&Message{Kind: KindVote, Vote: m.signVote(certificate.Prepare, hash)}, m.getProposer(m.round.number))
+}
+
+// acceptsNewHeader applies the rules on which honest voters may disagree. They do not apply to a
+// locked header, which may be the only one that can be certified.
+func (m *Machine) acceptsNewHeader(header certificate.Header, changeSet []byte) bool {
+	if m.round.isRefused || !m.config.Application.IsTimely(header) {
+		return false
+	}
+	m.round.isRefused = !m.isProposer() && m.config.Application.IsRefused(changeSet)
+	return !m.round.isRefused
 }
 
 // commit signs the locked header if its prepare certificate is from the current round.

@@ -122,7 +122,7 @@ func (m *Machine) timeOut() {
 // shouldSkipRound reports whether waiting for the round's timer would gain nothing.
 func (m *Machine) shouldSkipRound() bool {
 	proposerIndex := m.getProposer(m.round.number)
-	if !m.mayVote() || m.round.timeout.isDeclined || slices.Contains(m.round.checkedSenders, proposerIndex) {
+	if !m.mayVote() || m.round.timeout.isDeclined || m.round.isRefused || slices.Contains(m.round.checkedSenders, proposerIndex) {
 		return true
 	}
 	// Suspicion may be wrong, and usually is while the proposer's links carry a large change set.

@@ -9,16 +9,17 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
-// maxHeaderTimeOffset bounds the difference between a new header's time and local mesh time.
+// maxHeaderTimeOffset bounds the difference between a new header's time and [Config.Now].
 const maxHeaderTimeOffset = 2 * time.Minute
 
 // application implements epoch.Application over the ledger and the pool, on the event loop.
 type application struct{ *Service }
 
 func (a application) BuildProposal(allowEmpty bool, targetBytes int) (certificate.Header, []byte, bool) {
+	a.pool.removeIf(func(entry *poolEntry) bool { return a.refusals.checkChange(a.parent.Members, entry.change) != nil })
 	for len(a.pool.entries) > 0 || allowEmpty {
-		entryCount := len(a.pool.entries)
-		proposal, err := a.config.Ledger.BuildProposal(a.pool.listOldestChanges(targetBytes), a.config.Now())
+		entryCount, changes := len(a.pool.entries), a.pool.listOldestChanges(targetBytes)
+		proposal, err := a.config.Ledger.BuildProposal(changes, a.config.Now())
 		if err != nil {
 			a.config.Logger.Error("could not build a proposal", "error", err)
 			break
@@ -27,8 +28,8 @@ func (a application) BuildProposal(allowEmpty bool, targetBytes int) (certificat
 			rejection := proposal.Rejections[entry.hash]
 			return rejection != nil && rejection.Code != changeset.CodeDeferred
 		})
-		if len(proposal.Set) == 0 && len(a.pool.entries) < entryCount {
-			continue // The oldest changes were certified already, and others may wait behind them.
+		if len(a.pool.entries) < entryCount && (len(proposal.Set) == 0 || len(changes) < entryCount) {
+			continue // Some changes were invalid or certified already, and others may wait behind them.
 		}
 		// The ledger may have caught up since the machine last advanced.
 		if proposal.Header.ParentHash != a.parent.HeaderHash || (len(proposal.Set) == 0 && !allowEmpty) {
@@ -48,6 +49,17 @@ func (a application) CheckProposal(header certificate.Header, changeSet []byte) 
 		a.config.Logger.Warn("refusing a proposal", "epoch", header.Epoch, "error", err)
 	}
 	return err
+}
+
+func (a application) IsRefused(changeSet []byte) bool {
+	set, err := signing.Decode[changeset.Set](changeSet)
+	for index := 0; index < len(set) && err == nil; index++ {
+		err = a.refusals.checkChange(a.parent.Members, set[index])
+	}
+	if err != nil {
+		a.config.Logger.Warn("refusing a proposal", "epoch", a.parent.Header.Epoch+1, "error", err)
+	}
+	return err != nil
 }
 
 func (a application) IsTimely(header certificate.Header) bool {

@@ -2,7 +2,6 @@ package voter
 
 import (
 	"context"
-	"fmt"
 
 	"golang.org/x/time/rate"
 
@@ -83,15 +82,6 @@ func (s *Service) handleMessage(ctx context.Context, from signing.PublicKey, req
 }
 
 func (s *Service) handleSubmit(ctx context.Context, from signing.PublicKey, data []byte) ([]byte, error) {
-	// Large changes are checked one at a time, which leaves a core to answer probes and votes.
-	if len(data) > epoch.MaxInlineBytes {
-		select {
-		case s.bulkCheckSlot <- struct{}{}:
-			defer func() { <-s.bulkCheckSlot }()
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		}
-	}
 	request, err := signing.Decode[SubmitRequest](data)
 	if err != nil {
 		return nil, err
@@ -102,16 +92,12 @@ func (s *Service) handleSubmit(ctx context.Context, from signing.PublicKey, data
 		defer cancel()
 		_ = s.config.Ledger.WaitForEpoch(waitCtx, request.Epoch) // The check below decides.
 	}
-	lastValidEpoch, err := s.checkSubmittedChange(request.Change, len(data))
+	account := s.config.Ledger.Current().Members.FindAccount(from)
+	lastValidEpoch, err := s.checkSubmittedChange(ctx, account, request.Change, len(data))
 	if err != nil {
 		return nil, err
 	}
-	members := s.config.Ledger.Current().Members
-	serverIndex, ok := members.FindServer(from)
-	if !ok {
-		return nil, fmt.Errorf("submit change: sender=%s: %w", from, transport.ErrNotMember)
-	}
-	position, err := s.admitChange(ctx, newPoolEntry(request.Change, lastValidEpoch, len(data), from, members.Servers[serverIndex].OperatorIndex))
+	position, err := s.admitChange(ctx, newPoolEntry(request.Change, lastValidEpoch, len(data), from, account))
 	if err != nil {
 		return nil, err
 	}
@@ -120,11 +106,24 @@ func (s *Service) handleSubmit(ctx context.Context, from signing.PublicKey, data
 
 // checkSubmittedChange returns the last valid epoch of a publication, and 0 for any other change.
 // Every proposer receives every waiting change, and checks in full only the large ones that it proposes.
-func (s *Service) checkSubmittedChange(change changeset.Change, byteCount int) (lastValidEpoch uint64, err error) {
+func (s *Service) checkSubmittedChange(ctx context.Context, account int, change changeset.Change, byteCount int) (lastValidEpoch uint64, err error) {
 	if byteCount > epoch.MaxInlineBytes {
-		return s.config.Ledger.ScreenChange(change)
+		// Large changes are checked one at a time, which leaves a core to answer probes and votes.
+		// Each account has one waiter for that slot, so its backlog delays only its own changes.
+		accountSlot, _ := s.accountSlots.LoadOrStore(account, make(chan struct{}, 1))
+		for _, slot := range []chan struct{}{accountSlot.(chan struct{}), s.bulkCheckSlot} {
+			select {
+			case slot <- struct{}{}:
+				defer func() { <-slot }()
+			case <-ctx.Done():
+				return 0, ctx.Err()
+			}
+		}
+		if change.Files != nil {
+			return s.config.Ledger.ScreenChange(change)
+		}
 	}
-	if err := s.config.Ledger.CheckChange(change); err != nil || change.Files == nil {
+	if err := s.checkChange(change); err != nil || change.Files == nil {
 		return 0, err
 	}
 	return change.Files.GetLastValidEpoch(), nil

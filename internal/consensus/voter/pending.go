@@ -3,6 +3,7 @@ package voter
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/epoch"
@@ -30,23 +31,51 @@ type watchdog struct {
 }
 
 // Enqueue offers a change that every voter receives by gossip, such as evidence, to this
-// server's own proposals until it is certified or rejected. It never blocks, and drops the
-// change if too many wait.
+// server's own proposals until it is certified or rejected. It never blocks. If too many wait it
+// drops the change, and loads dropped evidence again once the others are decided.
 func (s *Service) Enqueue(change changeset.Change) {
 	entry := &poolEntry{change: change, hash: change.Hash(), byteCount: len(signing.Encode(change)), operatorIndex: localOperatorIndex, isLocal: true}
 	select {
 	case s.enqueued <- entry:
 	default:
-		s.config.Logger.Warn("dropping a change: too many are queued", "limit", maxLocalEntryCount)
+		s.dropLocalEntry(entry, fmt.Errorf("%w: %d are queued", ErrBusy, maxLocalEntryCount))
 	}
+}
+
+func (s *Service) dropLocalEntry(entry *poolEntry, cause error) {
+	s.config.Logger.Warn("dropping a change", "error", cause)
+	if entry.change.Evidence != nil {
+		s.droppedEvidence.Store(entry.change.Evidence.Server(), true)
+	}
+}
+
+func (s *Service) reloadDroppedEvidence() {
+	var servers []signing.PublicKey
+	for server := range s.droppedEvidence.Range {
+		s.droppedEvidence.Delete(server)
+		if servers = append(servers, server.(signing.PublicKey)); len(servers) == maxLocalEntryCount {
+			break
+		}
+	}
+	if len(servers) == 0 {
+		return
+	}
+	s.workers.Go(func() {
+		for _, server := range servers {
+			if found, isStored := s.config.LoadEvidence(server); isStored {
+				s.Enqueue(changeset.Change{Evidence: &found})
+			}
+		}
+	})
 }
 
 func (s *Service) addLocalEntry(entry *poolEntry) {
 	if s.isRejected(entry) {
 		return
 	}
+	entry.classify(s.parent.Members)
 	if err := s.pool.add(entry, s.parent.Header.Epoch); err != nil {
-		s.config.Logger.Warn("dropping a change", "error", err)
+		s.dropLocalEntry(entry, err)
 		return
 	}
 	s.wake()
@@ -59,6 +88,7 @@ func (s *Service) admitChange(ctx context.Context, entry *poolEntry) (epoch.Posi
 	err := s.post(ctx, func() {
 		s.followLedger()
 		position = s.machine.Position()
+		entry.classify(s.parent.Members)
 		err := s.pool.add(entry, s.parent.Header.Epoch)
 		done <- err
 		if err == nil {
@@ -89,7 +119,7 @@ func (s *Service) removeCertifiedChanges(newestEpoch uint64) {
 }
 
 func (s *Service) isRejected(entry *poolEntry) bool {
-	rejection, ok := errors.AsType[*changeset.Rejection](s.config.Ledger.CheckChange(entry.change))
+	rejection, ok := errors.AsType[*changeset.Rejection](s.checkChange(entry.change))
 	return ok && rejection.Code != changeset.CodeDeferred
 }
 

@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -17,6 +18,8 @@ const (
 	maxOperatorPoolBytes  = 2 * changeset.MaxSetBytes
 	maxOperatorEntryCount = changeset.MaxChangeCount
 	maxLocalEntryCount    = 256
+	// maxSubjectEntryCount bounds the submitted changes of one subject and priority. They conflict with each other.
+	maxSubjectEntryCount = 8
 	// maxSubmitterCount bounds the servers that are told when one change is decided.
 	maxSubmitterCount = 4
 	// entryEpochCount is the number of epochs for which a submitted change is kept. Its
@@ -33,9 +36,12 @@ type poolEntry struct {
 	hash       signing.Hash
 	byteCount  int
 	submitters []signing.PublicKey
-	// operatorIndex is charged for the entry.
+	// operatorIndex is the account of the submitter, which is charged for a publication or a local entry.
 	operatorIndex int
-	addedEpoch    uint64
+	priority      priority
+	// subject is what the change edits in the membership. It is empty for a publication.
+	subject    string
+	addedEpoch uint64
 	// lastValidEpoch is that of a publication, and 0 for any other change. The publisher signs it
 	// when it drafts the change, so it gives the change's age at every proposer.
 	lastValidEpoch uint64
@@ -52,7 +58,7 @@ func newPoolEntry(change changeset.Change, lastValidEpoch uint64, byteCount int,
 
 type poolUsage struct{ entryCount, byteCount int }
 
-// pool holds pending changes: local ones first, then by last valid epoch, then in order of arrival.
+// pool holds pending changes: local ones first, then by priority, then by last valid epoch, then in order of arrival.
 // By arrival alone, the most distant submitter would be last at every proposer. The zero value is empty.
 type pool struct {
 	entries []*poolEntry
@@ -64,8 +70,11 @@ type pool struct {
 
 // add inserts entry at the certified epoch, or renews an entry for the same change.
 func (p *pool) add(entry *poolEntry, epoch uint64) error {
-	if existing := p.byHash[entry.hash]; existing != nil {
-		existing.addedEpoch, existing.isLocal = epoch, existing.isLocal || entry.isLocal
+	if existing := p.byHash[entry.hash]; existing != nil && entry.isLocal && !existing.isLocal {
+		entry.submitters = existing.submitters
+		p.removeIf(func(other *poolEntry) bool { return other == existing })
+	} else if existing != nil {
+		existing.addedEpoch = epoch
 		for _, submitter := range entry.submitters {
 			if len(existing.submitters) < maxSubmitterCount && !slices.Contains(existing.submitters, submitter) {
 				existing.submitters = append(existing.submitters, submitter)
@@ -74,9 +83,9 @@ func (p *pool) add(entry *poolEntry, epoch uint64) error {
 		return nil
 	}
 	usage := p.usages[entry.operatorIndex]
+	isAccountFull := entry.isCharged() && (usage.entryCount >= maxOperatorEntryCount || usage.byteCount+entry.byteCount > maxOperatorPoolBytes)
 	// Local entries have their own budget, so that no flood keeps evidence out of an epoch.
-	isPoolFull := !entry.isLocal && (p.total.entryCount >= maxPoolEntryCount || p.total.byteCount+entry.byteCount > maxPoolBytes)
-	if isPoolFull || usage.entryCount >= maxOperatorEntryCount || usage.byteCount+entry.byteCount > maxOperatorPoolBytes {
+	if isAccountFull || (!entry.isLocal && !p.evictFor(entry)) {
 		return fmt.Errorf("%w: the pool has %d changes of %d bytes, %d of %d bytes from this operator", ErrBusy,
 			p.total.entryCount, p.total.byteCount, usage.entryCount, usage.byteCount)
 	}
@@ -86,16 +95,45 @@ func (p *pool) add(entry *poolEntry, epoch uint64) error {
 	entry.addedEpoch, p.byHash[entry.hash] = epoch, entry
 	position := 0
 	if !entry.isLocal {
-		position = sort.Search(len(p.entries), func(index int) bool { return p.entries[index].lastValidEpoch > entry.lastValidEpoch })
+		position = sort.Search(len(p.entries), func(index int) bool {
+			other := p.entries[index]
+			return cmp.Or(cmp.Compare(other.priority, entry.priority), cmp.Compare(other.lastValidEpoch, entry.lastValidEpoch)) > 0
+		})
 	}
 	p.entries = slices.Insert(p.entries, position, entry)
 	p.charge(entry, 1)
 	return nil
 }
 
+// isCharged is false for a submitted change of the membership. Any server forwards those for anyone,
+// so their signer could otherwise use up the budget of an honest operator.
+func (e *poolEntry) isCharged() bool { return e.isLocal || e.subject == "" }
+
+// evictFor removes the entries that added displaces, and reports whether it then fits the pool: the
+// oldest of too many with its subject and priority, and large edits if its own priority is higher.
+func (p *pool) evictFor(added *poolEntry) bool {
+	isRival := func(entry *poolEntry) bool {
+		return !entry.isLocal && entry.subject == added.subject && entry.priority == added.priority
+	}
+	if added.subject != "" {
+		if rivals := slices.DeleteFunc(slices.Clone(p.entries), func(entry *poolEntry) bool { return !isRival(entry) }); len(rivals) >= maxSubjectEntryCount {
+			p.removeIf(func(entry *poolEntry) bool { return entry == rivals[0] })
+		}
+	}
+	for p.total.entryCount >= maxPoolEntryCount || p.total.byteCount+added.byteCount > maxPoolBytes {
+		last := p.entries[len(p.entries)-1]
+		if last.priority != priorityLargeEdit || added.priority == priorityLargeEdit {
+			return false
+		}
+		p.removeIf(func(entry *poolEntry) bool { return entry == last })
+	}
+	return true
+}
+
 func (p *pool) charge(entry *poolEntry, sign int) {
-	usage := p.usages[entry.operatorIndex]
-	p.usages[entry.operatorIndex] = poolUsage{usage.entryCount + sign, usage.byteCount + sign*entry.byteCount}
+	if usage := p.usages[entry.operatorIndex]; entry.isCharged() {
+		p.usages[entry.operatorIndex] = poolUsage{usage.entryCount + sign, usage.byteCount + sign*entry.byteCount}
+	}
 	p.total = poolUsage{p.total.entryCount + sign, p.total.byteCount + sign*entry.byteCount}
 }
 
@@ -112,16 +150,6 @@ func (p *pool) removeIf(isRemoved func(*poolEntry) bool) {
 
 func (p *pool) removeExpired(epoch uint64) {
 	p.removeIf(func(entry *poolEntry) bool { return !entry.isLocal && entry.addedEpoch+entryEpochCount <= epoch })
-}
-
-// listOldestChanges returns the first change, and each later one that still fits targetBytes.
-func (p *pool) listOldestChanges(targetBytes int) (changes []changeset.Change) {
-	for _, entry := range p.entries {
-		if len(changes) == 0 || entry.byteCount <= targetBytes {
-			changes, targetBytes = append(changes, entry.change), targetBytes-entry.byteCount
-		}
-	}
-	return changes
 }
 
 func (p *pool) hasLocalEntry() bool {

@@ -45,7 +45,7 @@ type Config struct {
 	Ledger      *ledger.Ledger
 	Network     transport.Network
 
-	// Now returns mesh time.
+	// Now returns the median of the voters' clocks.
 	Now func() time.Time
 	// Ready is closed once the ledger has the newest epoch that peers can prove. Until then the
 	// service neither votes nor judges a change.
@@ -60,6 +60,8 @@ type Config struct {
 	// SubmitEvidence and SubmitConflict receive double votes of one incarnation and of two. They may block.
 	SubmitEvidence func(evidence.Evidence) error
 	SubmitConflict func(evidence.VoteConflict) error
+	// LoadEvidence returns the stored evidence against a server. It may block.
+	LoadEvidence func(server signing.PublicKey) (evidence.Evidence, bool)
 	// IsAvailable returns false for a server that is excluded locally.
 	IsAvailable func(serverIndex int) bool
 	// UnverifiedFor returns how long a server has been unverified, or 0 if it is verified.
@@ -93,6 +95,9 @@ func (c Config) withDefaults() Config {
 	if c.SubmitConflict == nil {
 		c.SubmitConflict = func(evidence.VoteConflict) error { return nil }
 	}
+	if c.LoadEvidence == nil {
+		c.LoadEvidence = func(signing.PublicKey) (evidence.Evidence, bool) { return evidence.Evidence{}, false }
+	}
 	if c.IsAvailable == nil {
 		c.IsAvailable = func(int) bool { return true }
 	}
@@ -124,7 +129,12 @@ type Service struct {
 	stopped       chan struct{}
 	requestSlots  requestLimiter
 	bulkCheckSlot chan struct{}
-	workers       sync.WaitGroup
+	// accountSlots holds, by account, the channel that admits one waiter for bulkCheckSlot.
+	accountSlots sync.Map
+	refusals     *refusalPolicy
+	// droppedEvidence has the key of each server whose evidence did not fit the pool.
+	droppedEvidence sync.Map
+	workers         sync.WaitGroup
 
 	// The remaining fields belong to the event loop.
 	machine *epoch.Machine
@@ -150,6 +160,7 @@ func New(config Config) (*Service, error) {
 		events: make(chan func()), enqueued: make(chan *poolEntry, maxLocalEntryCount), stopped: make(chan struct{}),
 		requestSlots: newRequestLimiter(), bulkCheckSlot: make(chan struct{}, 1), wakeLimiters: map[signing.PublicKey]*rate.Limiter{},
 	}
+	s.refusals = newRefusalPolicy(config.Policy.TakeoverDelay)
 	s.detector = newDetector(config.Network, config.Policy.RoundTimeout/5)
 	s.metrics = newMetrics(config.Metrics, s)
 	store, loaded, err := openStateStore(config.FileSystem, filepath.Join(config.DataDirectory, StateDirectoryName), config.ArchiveID, s.key, config.Logger)
@@ -232,6 +243,7 @@ func (s *Service) followLedger() {
 		if s.parent == nil {
 			age = s.config.Now().Sub(current.Header.Time())
 		}
+		s.refusals.recordMembership(current.Members)
 		s.removeCertifiedChanges(current.Header.Epoch)
 		s.parent, s.watchdog = current, watchdog{deadline: epoch.Never, followsWake: s.watchdog.wakeCount > 0}
 		s.pool.removeExpired(current.Header.Epoch)
@@ -239,6 +251,8 @@ func (s *Service) followLedger() {
 		s.perform(s.machine.Advance(s.getElapsed(), current.Header.Epoch, current.Voters, age))
 		if s.pool.hasLocalEntry() {
 			s.wake()
+		} else {
+			s.reloadDroppedEvidence()
 		}
 	}
 }

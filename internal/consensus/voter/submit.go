@@ -65,6 +65,9 @@ func (s *Service) submit(ctx context.Context, change changeset.Change, mayDelega
 			return appliedEpoch, err
 		}
 		if mayDelegate {
+			if err := s.checkRemainingQuorum(ctx, change); err != nil {
+				return 0, err
+			}
 			mayDelegate = false
 			submission.calls.Go(func() { s.delegate(ctx, change) })
 		}
@@ -111,7 +114,7 @@ func (u *submission) findOutcome(ctx context.Context) (uint64, error) {
 		if u.isCheckSkipped {
 			return 0, nil
 		}
-		err := source.CheckChange(u.change)
+		err := u.service.checkChange(u.change)
 		rejection, isRejection := errors.AsType[*changeset.Rejection](err)
 		switch {
 		case !isRejection:

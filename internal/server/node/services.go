@@ -172,8 +172,8 @@ func (n *node) buildVoter(s *Services) (err error) {
 		DataDirectory: n.config.DataDirectory, ArchiveID: s.ArchiveID, Key: n.key, Incarnation: signing.NewIncarnation(),
 		Policy: s.policy, Ledger: s.Ledger, Network: s.Network,
 		Ready: s.Catchup.Ready(), RequiredEpoch: n.anchor.RequiredEpoch(),
-		Now: s.Gossip.Now, NotifyEpoch: s.Catchup.Notify, Refresh: s.Catchup.Refresh,
-		SubmitEvidence: s.Gossip.SubmitEvidence, SubmitConflict: s.Gossip.SubmitConflict,
+		Now: s.Gossip.GetVoterTime, NotifyEpoch: s.Catchup.Notify, Refresh: s.Catchup.Refresh,
+		SubmitEvidence: s.Gossip.SubmitEvidence, SubmitConflict: s.Gossip.SubmitConflict, LoadEvidence: s.Gossip.Evidence,
 		CheckInbound: func(ctx context.Context) error { return s.transport.CheckInbound(ctx, n.config.Peer.Address) },
 		IsAvailable: func(index int) bool {
 			servers := s.Auditor.Snapshot().Servers

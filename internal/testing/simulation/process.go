@@ -243,6 +243,9 @@ func (p *process) IsTimely(header certificate.Header) bool {
 	return (time.Duration(header.UnixMilli)*time.Millisecond - p.world.now - p.wallOffset).Abs() <= maxTimeOffset
 }
 
+// IsRefused implements [epoch.Application]. A refusal has the effect of a header that is not timely.
+func (p *process) IsRefused([]byte) bool { return false }
+
 // IsSuspected implements [epoch.Application].
 func (p *process) IsSuspected(voter signing.PublicKey) bool {
 	serverIndex := p.world.archive.serverIndexes[voter]
