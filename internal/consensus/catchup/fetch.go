@@ -30,9 +30,6 @@ const (
 	maxPageTimeout   = 2 * time.Minute
 	// maxPageSourceCount is the number of peers that an import tries for one batch before it fails.
 	maxPageSourceCount = 8
-	// maxTransitionCount bounds the transitions of a chain that arrives in parts, and maxChainBytes their size.
-	maxTransitionCount = 1 << 15
-	maxChainBytes      = certificate.MaxChainPartCount * certificate.MaxChainPartBytes
 
 	maxCertificateFetchCount = 4
 	certificatePeerCount     = 6
@@ -102,8 +99,10 @@ func (s *Service) importSnapshot(ctx context.Context, state *ledger.State, peer 
 // fetchSnapshot returns a verified chain from base, an epoch of the ledger at state, to a later epoch,
 // with that epoch's membership. While the ledger is behind the anchor, the chain must extend the anchor.
 func (s *Service) fetchSnapshot(ctx context.Context, state *ledger.State, base certificate.Checkpoint, peer signing.PublicKey) (snapshotResponse, error) {
-	verified, byteCount := base.StartChain(), 0
-	for range certificate.MaxChainPartCount {
+	// A limit on the whole chain would end catch-up for good once an archive reached it. An honest peer
+	// fills each part, so the limit on short ones only keeps a faulty peer from prolonging the transfer.
+	verified := base.StartChain()
+	for shortPartCount := 0; shortPartCount < certificate.MaxChainPartCount; {
 		afterEpoch := verified.Checkpoint.Header.Epoch
 		callCtx, cancel := context.WithTimeout(ctx, callTimeout)
 		response, err := callPeer[snapshotResponse](callCtx, s, peer, snapshotMethod, snapshotRequest{afterEpoch, state.Header.MembershipRoot})
@@ -121,10 +120,15 @@ func (s *Service) fetchSnapshot(ctx context.Context, state *ledger.State, base c
 		if checkpoint.Header.Epoch == base.Header.Epoch || (response.IsPartial && checkpoint.Header.Epoch == afterEpoch) {
 			return snapshotResponse{}, fmt.Errorf("%w after epoch=%d", errNoProof, afterEpoch)
 		}
+		// The anchor is compared as soon as a part reaches it, so former voters cannot send a longer chain.
+		if anchor := s.anchor.getCheckpoint(); response.IsPartial && afterEpoch < anchor.Header.Epoch && anchor.Header.Epoch <= checkpoint.Header.Epoch && s.getEpoch() < anchor.Header.Epoch {
+			if s.verifyAnswer(func() { _, err = anchor.Advance(s.ledger.ArchiveID(), part.Chain) }); err != nil {
+				return snapshotResponse{}, err
+			}
+		}
 		if response.IsPartial {
-			byteCount += len(signing.Encode(part.Chain))
-			if count := len(verified.Chain.Transitions); count > maxTransitionCount || byteCount > maxChainBytes {
-				return snapshotResponse{}, fmt.Errorf("transitionCount=%d or byteCount=%d exceeds the limit of %d or %d", count, byteCount, maxTransitionCount, maxChainBytes)
+			if len(signing.Encode(part.Chain)) < certificate.MaxChainPartBytes/2 {
+				shortPartCount++
 			}
 			continue
 		}
@@ -141,7 +145,7 @@ func (s *Service) fetchSnapshot(ctx context.Context, state *ledger.State, base c
 		}
 		return response, s.checkBranch(verified)
 	}
-	return snapshotResponse{}, fmt.Errorf("the chain exceeds partCount=%d", certificate.MaxChainPartCount)
+	return snapshotResponse{}, fmt.Errorf("the chain has more than %d short parts", certificate.MaxChainPartCount)
 }
 
 // pageFetcher fetches the pages of one import. It stays with a peer until that peer fails.

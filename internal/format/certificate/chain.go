@@ -15,7 +15,8 @@ var ErrOlderEpoch = errors.New("older epoch")
 // last of them. The verifier asks again from that epoch.
 const MaxChainPartBytes = 4 << 20
 
-// MaxChainPartCount times [MaxChainPartBytes] bounds a chain that arrives in parts.
+// MaxChainPartCount times [MaxChainPartBytes] bounds a chain that a client writes to a file.
+// A server accepts any number of full parts, and this many short ones.
 const MaxChainPartCount = 64
 
 // Transition is the certificate of an epoch that changed the voter set, with the new set.
