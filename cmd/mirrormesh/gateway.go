@@ -55,6 +55,7 @@ verified mirror. A redirected client trusts that mirror, unless it checks the ha
 			if err := options.validate(); err != nil {
 				return err
 			}
+			surviveClosedLog()
 			if options.redirects {
 				global.manifestCacheBytes = redirectManifestCacheBytes
 			}

@@ -3,7 +3,10 @@ package main
 import (
 	"cmp"
 	"io"
+	"math/rand/v2"
+	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -20,6 +23,9 @@ func init() { registerCommand(newInitCommand) }
 const (
 	publisherKeyFileName = "publisher.key"
 	maxPolicyFileBytes   = 64 << 10
+	// maxFirstRevision keeps every revision exact in a JSON number.
+	maxFirstRevision      = 1 << 52
+	firstRevisionVariable = "MIRRORMESH_TEST_FIRST_REVISION"
 )
 
 type initFlags struct {
@@ -91,6 +97,20 @@ func (f *initFlags) loadPolicy() (membership.Policy, error) {
 	return policy, nil
 }
 
+// drawFirstRevision returns the first admin revision of a genesis without a new key. It makes the archive's
+// ID unique, in a field that every release reads. The test network, which derives the ID, sets the variable.
+func drawFirstRevision() (uint64, error) {
+	text, isSet := os.LookupEnv(firstRevisionVariable)
+	if !isSet {
+		return 1 + rand.Uint64N(maxFirstRevision), nil
+	}
+	revision, err := strconv.ParseUint(text, 10, 64)
+	if err != nil || revision > maxFirstRevision {
+		return 0, newUsageError("%s=%q must be a whole number up to %d", firstRevisionVariable, text, uint64(maxFirstRevision))
+	}
+	return revision, nil
+}
+
 func runInit(command *cobra.Command, global *globalOptions, flags *initFlags, directory string) error {
 	if err := flags.complete(directory); err != nil {
 		return err
@@ -127,6 +147,11 @@ func runInit(command *cobra.Command, global *globalOptions, flags *initFlags, di
 	})
 	if err != nil {
 		return withExitCode(exitUsage, err)
+	}
+	if flags.keyDirectory != "" && len(flags.admins) > 0 {
+		if genesis.Members.AdminRevision, err = drawFirstRevision(); err != nil {
+			return err
+		}
 	}
 	archive := trustfile.File{Genesis: genesis, ServerURLs: []string{flags.config.Public.URL}}
 	// Nothing else writes an anchor of epoch 0, so a founder that loses its data never begins the archive again.

@@ -27,6 +27,7 @@ func newServeCommand(*globalOptions) *cobra.Command {
 		Example: "  mirrormesh serve --config /etc/mirrormesh/config.toml",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			surviveClosedLog()
 			return node.Run(command.Context(), configFile, node.Options{LogOutput: command.ErrOrStderr()})
 		},
 	}

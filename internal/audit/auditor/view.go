@@ -21,6 +21,9 @@ type view struct {
 // sharedTracker lets the audit loop query the tracker that runTracker updates. A snapshot that is
 // loaded after a query has every server that the result names.
 type sharedTracker struct {
+	// updateMutex is held from the taking of queued gossip until its snapshot is published.
+	updateMutex sync.Mutex
+
 	mutex   sync.Mutex
 	tracker *audit.Tracker
 }
@@ -88,7 +91,7 @@ func (s *Service) runTracker(ctx context.Context) {
 	ticker := time.NewTicker(s.tick)
 	defer ticker.Stop()
 	for {
-		s.updateSnapshot()
+		s.RefreshSnapshot()
 		s.inbox.wakeLoop()
 		select {
 		case <-ctx.Done():
@@ -97,6 +100,13 @@ func (s *Service) runTracker(ctx context.Context) {
 		case <-s.gossipInbox.wake:
 		}
 	}
+}
+
+// RefreshSnapshot returns once [Service.Snapshot] has the ledger's membership and every accepted report.
+func (s *Service) RefreshSnapshot() {
+	s.tracker.updateMutex.Lock()
+	defer s.tracker.updateMutex.Unlock()
+	s.updateSnapshot()
 }
 
 // updateSnapshot feeds the queued gossip to the tracker, and publishes the result.

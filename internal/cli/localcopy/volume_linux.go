@@ -1,17 +1,14 @@
 package localcopy
 
 import (
-	"errors"
 	"io/fs"
 	"os"
-	"slices"
 	"syscall"
 
 	"golang.org/x/sys/unix"
-)
 
-// syncfsTypes lists the file systems whose syncfs is as durable as fsync. That of FUSE, for one, may do nothing.
-var syncfsTypes = []uint32{unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC}
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/durable"
+)
 
 type linuxVolume struct {
 	// directory is opened before any write, so that syncfs reports every failure.
@@ -26,9 +23,7 @@ func openVolume(root *os.Root) volume {
 		return nil
 	}
 	opened := &linuxVolume{directory: directory}
-	var fileSystem syscall.Statfs_t
-	err = errors.Join(syscall.Fstat(int(directory.Fd()), &opened.status), syscall.Fstatfs(int(directory.Fd()), &fileSystem))
-	if err != nil || !slices.Contains(syncfsTypes, uint32(fileSystem.Type)) {
+	if syscall.Fstat(int(directory.Fd()), &opened.status) != nil || !durable.HasDurableSyncfs(directory) {
 		_ = directory.Close() // It is read-only.
 		return nil
 	}
@@ -42,10 +37,7 @@ func (v *linuxVolume) containsFile(info fs.FileInfo) bool {
 	return ok && status.Dev == v.status.Dev
 }
 
-func (v *linuxVolume) syncAll() error {
-	// The fsync flushes the device's cache after the last metadata write, on ext4 without a journal too.
-	return errors.Join(unix.Syncfs(int(v.directory.Fd())), v.directory.Sync())
-}
+func (v *linuxVolume) syncAll() error { return durable.SyncVolume(v.directory) }
 
 // checkWriteback is needed before Linux 5.8, whose syncfs reports no write errors.
 func (v *linuxVolume) checkWriteback(file *os.File) error {

@@ -10,8 +10,10 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/durable"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
@@ -28,6 +30,10 @@ type AnchorStore struct {
 	// isGenesisCurrent is false if nothing shows that the sole genesis voter has yet to certify an epoch.
 	isGenesisCurrent bool
 	current          atomic.Pointer[trustfile.Anchor]
+	// isLost is set if the process started without an anchor file, and isAbsent if that was not damaged either.
+	isLost, isAbsent bool
+	// archiveHeader is the header of the archive file's checkpoint.
+	archiveHeader certificate.Header
 
 	// saveErr is nil before the first write.
 	saveErr atomic.Pointer[error]
@@ -41,11 +47,16 @@ func newAnchorStore(path string, anchor trustfile.Anchor, logger *slog.Logger) *
 	return store
 }
 
-// OpenAnchorStore loads the anchor file at path. A missing or damaged file counts as lost.
+// OpenAnchorStore loads the anchor file at path. A missing or damaged file counts as lost. One that
+// cannot be read is an error, since it may name an epoch that the data directory lacks.
 func OpenAnchorStore(path string, archive trustfile.File, logger *slog.Logger) (*AnchorStore, error) {
-	anchor, err := trustfile.LoadAnchor(path, archive.ArchiveID)
-	isLoaded := err == nil
-	if !isLoaded && !errors.Is(err, fs.ErrNotExist) {
+	var anchor trustfile.Anchor
+	err := durable.RetryRead(func() (err error) { anchor, err = trustfile.LoadAnchor(path, archive.ArchiveID); return err })
+	isLoaded, isAbsent := err == nil, errors.Is(err, fs.ErrNotExist)
+	if !isLoaded && !isAbsent {
+		if durable.ClassifyReadError(err) != durable.ReadDamaged && !errors.Is(err, syscall.EISDIR) && !errors.Is(err, syscall.ENOTDIR) {
+			return nil, fmt.Errorf("%w; give the server access to the file", err)
+		}
 		logger.Warn("ignoring the anchor file", "error", err)
 	}
 	// An anchor that stayed at epoch 0 would authorize another first epoch after every loss of the data.
@@ -54,10 +65,11 @@ func OpenAnchorStore(path string, archive trustfile.File, logger *slog.Logger) (
 			return nil, fmt.Errorf("the first server of an archive needs write access to the directory of %s: %w", path, err)
 		}
 	}
-	if !isLoaded || archive.Checkpoint.Header.Epoch > anchor.Checkpoint.Header.Epoch {
+	if header := archive.Checkpoint.Header; !isLoaded || (header.Epoch > anchor.Checkpoint.Header.Epoch && header.Hash() != anchor.LostHeaderHash) {
 		anchor.ArchiveID, anchor.Checkpoint = archive.ArchiveID, archive.Checkpoint
 	}
 	store := newAnchorStore(path, anchor, logger)
+	store.isLost, store.isAbsent, store.archiveHeader = !isLoaded, isAbsent, archive.Checkpoint.Header
 	store.isGenesisCurrent = isLoaded || len(archive.Genesis.Members.VoterSet()) > 1
 	return store, nil
 }
@@ -81,7 +93,8 @@ func (a *AnchorStore) save(ctx context.Context, checkpoint certificate.Checkpoin
 	if ctx.Err() != nil {
 		return
 	}
-	anchor := trustfile.Anchor{ArchiveID: a.current.Load().ArchiveID, Checkpoint: checkpoint, PeerAddresses: peerAddresses}
+	anchor := *a.current.Load()
+	anchor.Checkpoint, anchor.PeerAddresses = checkpoint, peerAddresses
 	a.current.Store(&anchor)
 	if a.path == "" {
 		return
@@ -92,6 +105,34 @@ func (a *AnchorStore) save(ctx context.Context, checkpoint certificate.Checkpoin
 			"path", a.path, "error", err)
 	}
 	a.saveErr.Store(&err)
+}
+
+// IsFromArchiveFile reports whether the required epoch is that of the archive file's checkpoint.
+func (a *AnchorStore) IsFromArchiveFile() bool {
+	return a.archiveHeader.Epoch > 0 && a.getCheckpoint().Header == a.archiveHeader
+}
+
+// AcceptRestoredLedger reports whether the operator has chosen the ledger at state over any later
+// epoch, by deleting the anchor file of self, the sole voter. The anchor then moves to state, even
+// from a later checkpoint of the archive file, unless that shows another voter. Call it while no [Service] runs.
+func (a *AnchorStore) AcceptRestoredLedger(state *ledger.State, self signing.PublicKey) (bool, error) {
+	anchor, soleVoter := *a.current.Load(), membership.VoterSet{self}
+	if !a.isAbsent || a.saveErr.Load() != nil || state.Header.Epoch == 0 ||
+		!slices.Equal(state.Voters, soleVoter) || !slices.Equal(anchor.Checkpoint.Voters, soleVoter) {
+		return false, nil
+	}
+	lost := anchor.Checkpoint.Header
+	if lost.Epoch <= state.Header.Epoch {
+		return true, nil
+	}
+	anchor.Checkpoint, anchor.LostHeaderHash = state.Checkpoint(), lost.Hash()
+	if err := anchor.Save(a.path); err != nil {
+		return false, err
+	}
+	a.current.Store(&anchor)
+	a.logger.Warn("the anchor file was deleted, so this server continues from its restored ledger; unless a peer has the later epochs, they are lost",
+		"epoch", state.Header.Epoch, "archive_file_epoch", lost.Epoch)
+	return true, nil
 }
 
 // GetSaveError returns the result of the latest write of the anchor file.

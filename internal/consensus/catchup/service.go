@@ -27,7 +27,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/peer/transport"
 )
 
-// Config holds the dependencies of a [Service]. Every field from Anchor on may be nil.
+// Config holds the dependencies of a [Service]. Every field from Anchor on may be zero.
 type Config struct {
 	// Self is the local server's key.
 	Self      signing.PublicKey
@@ -37,6 +37,11 @@ type Config struct {
 	Addresses AddressBook
 	Logger    *slog.Logger
 	Metrics   prometheus.Registerer
+	// Prepare runs once the ledger has caught up, and restores whatever else answers depend on.
+	// [Service.Ready] is closed after it.
+	Prepare func(context.Context)
+	// Downtime is how long ago the data directory was last in use.
+	Downtime time.Duration
 }
 
 // Service is safe for concurrent use.
@@ -59,6 +64,11 @@ type Service struct {
 	// hinted wakes a goroutine of Run.
 	hinted         chan struct{}
 	ready, stopped chan struct{}
+	readyToVote    chan struct{}
+	downtime       time.Duration
+	prepare        func(context.Context)
+	// hasReadyPeer is set if a peer was ready before this server.
+	hasReadyPeer atomic.Bool
 	// importCount is the number of running imports, each of an epoch with a verified certificate.
 	importCount atomic.Int32
 	// verificationCount is the number of answers whose certificates are being verified.
@@ -90,6 +100,7 @@ func New(config Config) (*Service, error) {
 		anchor: config.Anchor, addresses: config.Addresses, obsolete: make(chan obsoleteLedger, 1), conflictingPeers: make(chan signing.PublicKey, 1),
 		peers:  peerTable{operators: map[int]*operatorRecord{}},
 		hinted: make(chan struct{}, 1), ready: make(chan struct{}), stopped: make(chan struct{}),
+		readyToVote: make(chan struct{}), downtime: config.Downtime, prepare: config.Prepare,
 		newer: newerEpochTracker{changed: make(chan struct{})}, lookups: make(chan struct{}, maxLookupCount),
 		locationLimiter:    rate.NewLimiter(maxLocationsPerSecond, maxLocationsPerSecond),
 		certificateFetches: make(chan struct{}, maxCertificateFetchCount),
@@ -130,18 +141,38 @@ func (s *Service) Run(ctx context.Context) error {
 	}
 	select {
 	case <-ctx.Done():
+		// The ledger may have failed, and no earlier epoch may replace it.
+		if state, anchor := s.ledger.Current(), s.anchor.current.Load(); state.Header.Epoch > anchor.Checkpoint.Header.Epoch {
+			s.anchor.save(context.WithoutCancel(ctx), state.Checkpoint(), anchor.PeerAddresses)
+		}
 		return nil
 	case obsolete := <-s.obsolete:
 		cancel() // maintainAnchor must not overwrite the proven checkpoint.
+		// That is before the anchor only if the ledger's own voters have certified that the anchor is on a fork.
 		s.anchor.save(context.WithoutCancel(ctx), obsolete.proven, s.listPeerAddresses(s.ledger.Current()))
 		return obsolete.err
 	}
 }
 
 func (s *Service) becomeReady(ctx context.Context) {
-	if s.waitUntilCurrent(ctx) {
-		s.logger.Info("caught up", "epoch", s.getEpoch())
-		close(s.ready)
+	// An operator who deletes the anchor asks for the data directory to be served, but may be wrong to.
+	startedAt, answerDelay := time.Now(), s.computeRestoreDelay()
+	if s.anchor.isLost {
+		answerDelay = 0
+	}
+	if !s.waitUntilCurrent(ctx, answerDelay) {
+		return
+	}
+	if s.prepare != nil {
+		s.prepare(ctx)
+	}
+	if ctx.Err() != nil {
+		return
+	}
+	s.logger.Info("caught up", "epoch", s.getEpoch())
+	close(s.ready)
+	if !s.anchor.isLost || s.waitForReadyPeer(ctx, startedAt.Add(s.computeRestoreDelay())) {
+		close(s.readyToVote)
 	}
 }
 
@@ -156,6 +187,12 @@ func (s *Service) Notify(peer signing.PublicKey, epoch uint64) {
 // Ready is closed once the ledger has the newest epoch that the reachable peers can prove. If no
 // peer answers, it is closed after a few seconds, unless the ledger is empty or behind the anchor.
 func (s *Service) Ready() <-chan struct{} { return s.ready }
+
+// ReadyToVote is closed with Ready, or later if the server has lost its anchor and reaches no running peer.
+func (s *Service) ReadyToVote() <-chan struct{} { return s.readyToVote }
+
+// IsImporting reports whether the manifest of a verified later epoch is being fetched.
+func (s *Service) IsImporting() bool { return s.importCount.Load() > 0 }
 
 func (s *Service) isReady() bool {
 	select {

@@ -21,8 +21,30 @@ const (
 	maxStartFetchCount = 3
 )
 
-// waitUntilCurrent implements the condition of [Service.Ready]. It is false if ctx ended first.
-func (s *Service) waitUntilCurrent(ctx context.Context) bool {
+// computeRestoreDelay returns how long a voter that reaches no running peer waits to be dialed. If its
+// whole machine was restored, the archive can have gained other voters only during its downtime.
+// The delay applies to voters that tolerate no fault, since so few machines are restored together.
+func (s *Service) computeRestoreDelay() time.Duration {
+	state := s.ledger.Current()
+	if state.Header.Epoch == 0 || state.Voters.QuorumSize() < len(state.Voters) || !slices.Contains(state.Voters, s.self) {
+		return 0
+	}
+	return min(s.downtime, s.ledger.Genesis().Policy.EpochInterval/2)
+}
+
+// waitForReadyPeer returns at deadline, or at once if a peer was ready before this server. It is false if ctx ended first.
+func (s *Service) waitForReadyPeer(ctx context.Context, deadline time.Time) bool {
+	for time.Now().Before(deadline) && !s.hasReadyPeer.Load() && s.computeRestoreDelay() > 0 {
+		if wakeup.Sleep(ctx, startRetryInterval) != nil {
+			return false
+		}
+	}
+	return true
+}
+
+// waitUntilCurrent implements the condition of [Service.Ready]. Until restoreDelay has passed, it
+// needs a ready peer. It is false if ctx ended first.
+func (s *Service) waitUntilCurrent(ctx context.Context, restoreDelay time.Duration) bool {
 	for startedAt, fetchCount := time.Now(), 0; ctx.Err() == nil; {
 		state, claimedEpoch, readyCount := s.ledger.Current(), uint64(0), 0
 		candidates := s.pickPeers(2 * startPeerCount)
@@ -38,6 +60,9 @@ func (s *Service) waitUntilCurrent(ctx context.Context) bool {
 				readyCount++
 			}
 		}
+		if readyCount > 0 {
+			s.hasReadyPeer.Store(true)
+		}
 		s.awaitClaim(ctx, claimedEpoch)
 		if s.ledger.Current() != state && fetchCount < maxStartFetchCount {
 			fetchCount++
@@ -46,6 +71,7 @@ func (s *Service) waitUntilCurrent(ctx context.Context) bool {
 		elapsed, epoch := time.Since(startedAt), s.getEpoch()
 		switch {
 		case epoch < s.anchor.RequiredEpoch():
+		case readyCount == 0 && elapsed < min(restoreDelay, s.computeRestoreDelay()):
 		case s.comparisonCount.Load() > 0 && (elapsed < isolatedStartDelay || (readyCount == 0 && s.importCount.Load() > 0)):
 		case epoch == 0 && claimedEpoch > 0 && elapsed < isolatedStartDelay:
 		case readyCount >= min(2, max(1, state.Members.StoringOperatorCount()-1)),

@@ -86,7 +86,7 @@ func (l *Ledger) commit(state *State, next certificate.Certificate, set changese
 // membership that is already stored.
 func (l *Ledger) writeHead(writer keyWriter, update *indexUpdate, members *membership.Membership, storedRoot signing.Hash) {
 	writeShards(writer, update.shards)
-	writer.set(headKey, signing.Encode(head{formatVersion, l.archiveID, update.target.Epoch}))
+	writer.set(headKey, signing.Encode(l.buildHead(update.target.Epoch, members)))
 	if members.Root() != storedRoot {
 		writer.set(membersKey, signing.Encode(members))
 	}

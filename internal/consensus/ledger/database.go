@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"io/fs"
 	"slices"
 	"strings"
 	"sync"
@@ -12,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/durable"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
@@ -31,15 +31,21 @@ type database struct {
 	closeOnce sync.Once
 }
 
-// classifyReadError wraps ErrCorrupt unless the operating system names a cause that leaves the
-// stored data intact, such as a permission, a lock or a descriptor limit.
+// classifyReadError wraps ErrCorrupt if bytes were read and are invalid, and ErrUnreadable if the
+// system refused a file. A lack of resources, a full or read-only disk and a lock are neither.
 func classifyReadError(err error) error {
-	errno, isSystemError := errors.AsType[syscall.Errno](err)
-	if (!pebble.IsCorruptionError(err) && isSystemError && errno != syscall.EIO && !errors.Is(err, fs.ErrNotExist)) ||
+	if errors.Is(err, ErrClosed) || NeedsRecovery(err) || durable.IsDiskFull(err) || errors.Is(err, syscall.EROFS) ||
 		strings.Contains(err.Error(), "lock held by current process") {
 		return err
 	}
-	return fmt.Errorf("%w: %w", ErrCorrupt, err)
+	switch durable.ClassifyReadError(err) {
+	case durable.ReadDamaged:
+		return fmt.Errorf("%w: %w", ErrCorrupt, err)
+	case durable.ReadRefused:
+		return fmt.Errorf("%w: %w", ErrUnreadable, err)
+	default:
+		return err
+	}
 }
 
 // use runs operation unless the database is closed or has failed. Calls may nest.
@@ -77,13 +83,13 @@ func (d *database) close() (err error) {
 	return err
 }
 
-// checkRead fails the database if err, an error of Pebble, shows that it is damaged.
+// checkRead fails the database if err, an error of Pebble, shows that it is damaged or unreadable.
 func (d *database) checkRead(err error) error {
 	if err == nil {
 		return nil
 	}
 	err = classifyReadError(err)
-	if errors.Is(err, ErrCorrupt) {
+	if NeedsRecovery(err) {
 		return d.failure.set(err)
 	}
 	return err
@@ -105,10 +111,14 @@ func (d *database) get(key []byte, parse func(value []byte) error) (found bool, 
 			return d.checkRead(err)
 		}
 		found, err = true, parse(value)
-		if err != nil {
-			err = d.reportCorruption("key %x: %w", key, err)
+		// If it cannot read a value from a blob file, Get returns an empty one, and Close the error.
+		if closeErr := closer.Close(); closeErr != nil {
+			return d.checkRead(closeErr)
 		}
-		return errors.Join(err, closer.Close())
+		if err != nil {
+			return d.reportCorruption("key %x: %w", key, err)
+		}
+		return nil
 	})
 	return found && err == nil, err
 }

@@ -8,7 +8,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-var pebbleFileName = regexp.MustCompile(`^(\d{6,}\.(sst|log|blob)|(MANIFEST|OPTIONS)-\d+|marker\..+|.+\.dbtmp|CURRENT|LOCK)$`)
+var (
+	pebbleFileName = regexp.MustCompile(`^(\d{6,}\.(sst|log|blob)|(MANIFEST|OPTIONS)-\d+|marker\..+|.+\.dbtmp|CURRENT|LOCK)$`)
+	dataFileName   = regexp.MustCompile(`^\d{6,}\.(sst|log|blob)$`)
+)
 
 // Discard deletes the closed ledger in directory, and keeps the files of other programs there. If it
 // is interrupted, the next [Open] finds either the old ledger or none.

@@ -3,7 +3,7 @@
 //
 // Invariants: the state changes only to an epoch whose certificate and roots were verified; that
 // change is atomic and synced before anything can observe it; and damaged storage gives
-// [ErrCorrupt], never a wrong answer. Everything here can be fetched again from peers.
+// [ErrCorrupt], never a wrong answer. Opening modifies no ledger that is damaged or of a later release.
 package ledger
 
 import (
@@ -11,11 +11,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/lease"
@@ -28,8 +31,10 @@ import (
 
 // Errors that callers branch on.
 var (
-	// ErrCorrupt marks damaged storage. The remedy is [Ledger.Close], [Discard] and [Open].
+	// ErrCorrupt marks stored bytes that were read and are invalid.
 	ErrCorrupt = errors.New("the ledger is corrupt")
+	// ErrUnreadable marks a file that the system did not deliver. Its bytes may be intact.
+	ErrUnreadable = errors.New("the ledger is unreadable")
 	// ErrClosed is returned by every method that reads or writes after [Ledger.Close].
 	ErrClosed = errors.New("the ledger is closed")
 	// ErrNotStored marks a certificate or a change set that this server does not have.
@@ -38,10 +43,13 @@ var (
 	ErrWrongEpoch = errors.New("not the next epoch")
 )
 
-const (
-	formatVersion     = 1
-	defaultCacheBytes = 8 << 20
-)
+// NeedsRecovery reports whether err wraps [ErrCorrupt] or [ErrUnreadable]. If such an error
+// recurs, the remedy is [Ledger.Close], [Directory.SetAside] and [Open].
+func NeedsRecovery(err error) bool {
+	return errors.Is(err, ErrCorrupt) || errors.Is(err, ErrUnreadable)
+}
+
+const defaultCacheBytes = 8 << 20
 
 // Options configures a ledger. The zero value is right for a server.
 type Options struct {
@@ -96,9 +104,15 @@ func (s *State) Superseded() <-chan struct{} { return s.superseded }
 
 // head is the record that names the current epoch.
 type head struct {
+	// Version is the archive's format, so that a release that cannot decode the other records refuses
+	// the ledger and does not take it for damaged. Release 420af68 writes 1 for format 2 too.
 	Version   int          `cbor:"1,keyasint"`
 	ArchiveID signing.Hash `cbor:"2,keyasint"`
 	Epoch     uint64       `cbor:"3,keyasint"`
+}
+
+func (l *Ledger) buildHead(epoch uint64, members *membership.Membership) head {
+	return head{max(1, members.Format), l.archiveID, epoch}
 }
 
 // Ledger is safe for concurrent use. Reads never wait for a commit.
@@ -130,35 +144,91 @@ type Ledger struct {
 // parent, which may be an unmounted disk. It reads no part of the manifest but the root.
 func Open(directory string, genesis membership.Genesis, options Options) (*Ledger, error) {
 	options = options.withDefaults()
+	if _, err := options.FileSystem.Stat(options.FileSystem.PathDir(directory)); err != nil {
+		return nil, fmt.Errorf("open ledger %s: %w", directory, err)
+	}
+	// Opening for writing deletes the log and every table that Pebble's own manifest does not name.
+	switch inspected, err := OpenReadOnly(directory, genesis, options); {
+	case err == nil:
+		if err := inspected.Close(); err != nil {
+			return nil, fmt.Errorf("open ledger %s: %w", directory, err)
+		}
+	case !errors.Is(err, errNoLedger):
+		return nil, err
+	}
 	db, err := openDatabase(directory, options)
 	if err != nil {
 		return nil, fmt.Errorf("open ledger %s: %w", directory, err)
 	}
-	l := &Ledger{genesis: genesis, archiveID: genesis.ArchiveID(), options: options, database: db, pages: newPageCache(db, options.CacheBytes/2)}
-	l.maxIncrementalEntryCount, l.recentCertificateCount = defaultMaxIncrementalEntryCount, RecentCertificateCount
-	l.leases = lease.NewGrantor(time.Now(), genesis.Policy.RoundTimeout)
-	l.changeCertificateCount = ChangeCertificateCount
-	if err := l.loadState(); err != nil {
+	l, err := loadLedger(db, genesis, options)
+	if err != nil {
+		return nil, err
+	}
+	if err := l.updateHeadVersion(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open ledger %s: %w", directory, err), db.close())
 	}
 	return l, nil
 }
 
-func (l *Ledger) loadState() error {
-	if err := l.shards.load(l.database, l.genesis.Policy.ShardCount()); err != nil {
+// errNoLedger marks a directory without a table or a log.
+var errNoLedger = errors.New("the directory holds no ledger")
+
+// OpenReadOnly opens an existing ledger, and changes none of its data.
+func OpenReadOnly(directory string, genesis membership.Genesis, options Options) (*Ledger, error) {
+	options = options.withDefaults()
+	names, err := options.FileSystem.List(directory)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("open ledger %s: %w", directory, classifyReadError(err))
+	}
+	if !slices.ContainsFunc(names, dataFileName.MatchString) {
+		return nil, fmt.Errorf("open ledger %s: %w", directory, errNoLedger)
+	}
+	db, err := openPebble(directory, options, true)
+	if err != nil {
+		return nil, fmt.Errorf("open ledger %s: %w", directory, err)
+	}
+	return loadLedger(db, genesis, options)
+}
+
+// updateHeadVersion raises the version of a head that release 420af68 wrote.
+func (l *Ledger) updateHeadVersion() error {
+	state := l.Current()
+	stored, ok, err := getDecoded[head](l.database, headKey)
+	expected := l.buildHead(state.Header.Epoch, state.Members)
+	if !ok || stored == expected || l.database.options.ReadOnly {
 		return err
 	}
+	return l.database.write(pebble.Sync, func(writes batch) error { writes.set(headKey, signing.Encode(expected)); return nil })
+}
+
+// loadLedger closes db if it fails.
+func loadLedger(db *database, genesis membership.Genesis, options Options) (*Ledger, error) {
+	l := &Ledger{genesis: genesis, archiveID: genesis.ArchiveID(), options: options, database: db, pages: newPageCache(db, options.CacheBytes/2)}
+	l.maxIncrementalEntryCount, l.recentCertificateCount = defaultMaxIncrementalEntryCount, RecentCertificateCount
+	l.leases = lease.NewGrantor(time.Now(), genesis.Policy.RoundTimeout)
+	l.changeCertificateCount = ChangeCertificateCount
+	if err := l.loadState(); err != nil {
+		return nil, errors.Join(fmt.Errorf("open ledger %s: %w", db.directory, err), db.close())
+	}
+	return l, nil
+}
+
+func (l *Ledger) loadState() error {
 	current, ok, err := getDecoded[head](l.database, headKey)
 	switch {
 	case err != nil:
 		return err
-	case !ok:
+	case ok && current.Version > membership.LatestFormat:
+		return fmt.Errorf("format version=%d, expected at most %d; it was written by a later release", current.Version, membership.LatestFormat)
+	case ok && current.ArchiveID != l.archiveID:
+		return fmt.Errorf("it belongs to archive %s, and the archive file names %s", current.ArchiveID, l.archiveID)
+	}
+	if err := l.shards.load(l.database, l.genesis.Policy.ShardCount()); err != nil {
+		return err
+	}
+	if !ok {
 		l.publishState(certificate.Certificate{Header: certificate.GenesisHeader(l.genesis)}, l.genesis.Members, 0)
 		return nil
-	case current.Version != formatVersion:
-		return fmt.Errorf("format version=%d, expected %d; it was written by another release", current.Version, formatVersion)
-	case current.ArchiveID != l.archiveID:
-		return fmt.Errorf("it belongs to archive %s, and the archive file names %s", current.ArchiveID, l.archiveID)
 	}
 	latest, hasCertificate, err := l.readCertificate(current.Epoch)
 	if err != nil {
@@ -192,7 +262,7 @@ func (l *Ledger) publishState(latest certificate.Certificate, members *membershi
 // Close waits for running reads and writes, and releases the database. It is idempotent.
 func (l *Ledger) Close() error { return l.database.close() }
 
-// Failed delivers one error when the ledger becomes unusable: [ErrCorrupt] or an I/O error. The
+// Failed delivers one error when the ledger becomes unusable: [ErrCorrupt], [ErrUnreadable] or a failed write. The
 // owner then closes it and opens it again. A full disk is not a failure: commits wait for space.
 func (l *Ledger) Failed() <-chan error { return l.database.failure.notification }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/descriptors"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/durable"
 )
 
@@ -30,6 +31,7 @@ func (l pebbleLogger) Errorf(format string, arguments ...any) {
 }
 
 // Fatalf reports corruption: write errors never reach Pebble, so what remains is a broken invariant.
+// Pebble continues after it, but [failStopFS] drops every later modification.
 func (l pebbleLogger) Fatalf(format string, arguments ...any) {
 	_ = l.failure.set(fmt.Errorf("%w: %s", ErrCorrupt, fmt.Sprintf(format, arguments...)))
 }
@@ -45,7 +47,7 @@ func newPebbleOptions(fileSystem *failStopFS, cache *blockCache) *pebble.Options
 		L0CompactionThreshold: 4,
 		L0StopWritesThreshold: 64,
 		MaxManifestFileSize:   1 << 20,
-		MaxOpenFiles:          1024,
+		MaxOpenFiles:          descriptors.GetBudget().LedgerFileCount,
 		LBaseMaxBytes:         16 << 20,
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) { _ = fileSystem.failure.set(classifyReadError(err)) },
@@ -72,9 +74,6 @@ func newPebbleOptions(fileSystem *failStopFS, cache *blockCache) *pebble.Options
 
 // openDatabase falls back to read-only mode on a full disk, since opening for writing needs space.
 func openDatabase(directory string, options Options) (*database, error) {
-	if _, err := options.FileSystem.Stat(options.FileSystem.PathDir(directory)); err != nil {
-		return nil, err
-	}
 	db, err := openPebble(directory, options, false)
 	if durable.IsDiskFull(err) {
 		if readOnly, readOnlyErr := openPebble(directory, options, true); readOnlyErr == nil {
@@ -88,8 +87,10 @@ func openDatabase(directory string, options Options) (*database, error) {
 func openPebble(directory string, options Options, isReadOnly bool) (*database, error) {
 	db := &database{directory: directory, failure: &failure{notification: make(chan error, 1)}}
 	db.fileSystem = &failStopFS{FS: options.FileSystem, failure: db.failure, logger: options.Logger}
-	_ = db.fileSystem.RemoveAll(db.fileSystem.PathJoin(directory, rebuildDirectoryName)) // A rebuild overwrites what remains.
-	db.cache = newBlockCache(options.CacheBytes/2 + 2*memtableBytes)                     // Pebble reserves its memtables from the cache.
+	if !isReadOnly {
+		_ = db.fileSystem.RemoveAll(db.fileSystem.PathJoin(directory, rebuildDirectoryName)) // A rebuild overwrites what remains.
+	}
+	db.cache = newBlockCache(options.CacheBytes/2 + 2*memtableBytes) // Pebble reserves its memtables from the cache.
 	db.options = newPebbleOptions(db.fileSystem, db.cache)
 	db.options.ReadOnly = isReadOnly
 	var err error
@@ -98,7 +99,13 @@ func openPebble(directory string, options Options, isReadOnly bool) (*database, 
 		db.cache.close()
 		return nil, cmp.Or(db.failure.get(), classifyReadError(err))
 	}
-	if err := db.sequence.load(db); err != nil {
+	if isReadOnly {
+		err = db.checkBlobFiles()
+	}
+	if err == nil {
+		err = db.sequence.load(db)
+	}
+	if err != nil {
 		return nil, errors.Join(err, db.close())
 	}
 	db.fileSystem.waitsForSpace.Store(true)

@@ -23,15 +23,19 @@ type Anchor struct {
 	Checkpoint certificate.Checkpoint
 	// PeerAddresses holds the HOST:PORT of some other servers.
 	PeerAddresses map[signing.PublicKey]string
+	// LostHeaderHash is that of a checkpoint of the archive file that the server disregards, since
+	// it was restored from an earlier backup. It is usually zero.
+	LostHeaderHash signing.Hash
 }
 
 type anchorDocument struct {
-	Format     string                       `json:"format"`
-	ArchiveID  signing.Hash                 `json:"archive_id"`
-	Epoch      uint64                       `json:"epoch"`
-	HeaderHash signing.Hash                 `json:"header_hash"`
-	Peers      map[signing.PublicKey]string `json:"peers,omitempty"`
-	Checkpoint []byte                       `json:"checkpoint"`
+	Format         string                       `json:"format"`
+	ArchiveID      signing.Hash                 `json:"archive_id"`
+	Epoch          uint64                       `json:"epoch"`
+	HeaderHash     signing.Hash                 `json:"header_hash"`
+	Peers          map[signing.PublicKey]string `json:"peers,omitempty"`
+	Checkpoint     []byte                       `json:"checkpoint"`
+	LostHeaderHash signing.Hash                 `json:"lost_header_hash,omitzero"`
 }
 
 // GetAnchorPath returns the anchor file of the server whose key is in keyFile. Its directory holds
@@ -46,7 +50,7 @@ func (a Anchor) Encode() []byte {
 	checkpoint := certificate.Transition{Certificate: certificate.Certificate{Header: header}, NextVoters: a.Checkpoint.Voters}
 	return textfile.EncodeJSON(anchorDocument{
 		Format: anchorFormat, ArchiveID: a.ArchiveID, Epoch: header.Epoch, HeaderHash: header.Hash(),
-		Peers: a.PeerAddresses, Checkpoint: signing.Encode(checkpoint),
+		Peers: a.PeerAddresses, Checkpoint: signing.Encode(checkpoint), LostHeaderHash: a.LostHeaderHash,
 	})
 }
 
@@ -76,5 +80,5 @@ func LoadAnchor(path string, archiveID signing.Hash) (Anchor, error) {
 		return Anchor{}, fmt.Errorf("load anchor %s: the checkpoint does not match epoch=%d and header_hash=%s", path, document.Epoch, document.HeaderHash)
 	}
 	checkpoint := certificate.Checkpoint{Header: header, Voters: stored.NextVoters}
-	return Anchor{ArchiveID: archiveID, Checkpoint: checkpoint, PeerAddresses: document.Peers}, nil
+	return Anchor{ArchiveID: archiveID, Checkpoint: checkpoint, PeerAddresses: document.Peers, LostHeaderHash: document.LostHeaderHash}, nil
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/durable"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/epoch"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
@@ -49,17 +50,21 @@ type stateStore struct {
 }
 
 // openStateStore returns the newest intact state of this key and archive, or else the zero
-// state. Losing the state is a fault that Restart tolerates, so damage is not an error.
+// state. Losing the state is a fault that Restart tolerates, so damage is not an error. A file that
+// may be intact but cannot be read is one.
 func openStateStore(fileSystem vfs.FS, directory string, archiveID signing.Hash, key signing.PublicKey, logger *slog.Logger) (*stateStore, epoch.State, error) {
 	store := &stateStore{fileSystem: fileSystem, directory: directory, latest: stateRecord{ArchiveID: archiveID, Key: key}}
 	var state epoch.State
 	for _, name := range slotNames {
 		path := fileSystem.PathJoin(directory, name)
-		record, err := readStateFile(fileSystem, path)
+		var record stateRecord
+		err := durable.RetryRead(func() (err error) { record, err = readStateFile(fileSystem, path); return err })
 		switch {
 		case errors.Is(err, errUnknownVersion):
 			return nil, epoch.State{}, fmt.Errorf("read %s: %w", path, err)
 		case errors.Is(err, fs.ErrNotExist):
+		case err != nil && durable.ClassifyReadError(err) != durable.ReadDamaged:
+			return nil, epoch.State{}, fmt.Errorf("read %s: %w", path, err)
 		case err != nil:
 			logger.Warn("ignoring a voting state file", "path", path, "error", err)
 		case record.ArchiveID == archiveID && record.Key == key && record.Sequence > store.latest.Sequence:

@@ -2,13 +2,16 @@ package gossip
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
 	"sync"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/durable"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
@@ -30,6 +33,9 @@ type storedReport struct {
 // reportStore indexes the reports on disk.
 type reportStore struct {
 	writeMutex sync.Mutex // Orders the writes of files.
+	// loadReports sets these: the membership at that time, and whether every file verified.
+	loadedMembers *membership.Membership
+	isComplete    bool
 
 	mutex   sync.Mutex
 	reports map[reportSlot]*storedReport
@@ -88,7 +94,8 @@ func (s *Service) getReportPath(kind ReportKind, server signing.PublicKey) strin
 }
 
 func (s *Service) readReportFile(kind ReportKind, path string) (report, error) {
-	encoded, err := os.ReadFile(path)
+	var encoded []byte
+	err := durable.RetryRead(func() (err error) { encoded, err = os.ReadFile(path); return err })
 	if err != nil {
 		return report{}, err
 	}
@@ -96,23 +103,35 @@ func (s *Service) readReportFile(kind ReportKind, path string) (report, error) {
 }
 
 // loadReports skips a file that does not verify, or whose server the ledger no longer knows.
-// Peers offer it again.
+// [Service.RestoreReports] reads it again, and peers offer it again.
 func (s *Service) loadReports() {
 	members := s.config.Ledger.Current().Members
-	entries, _ := os.ReadDir(s.directory) // New has logged a missing directory.
+	s.reports.loadedMembers = members
+	s.reports.isComplete = s.visitReportFiles(func(r report) {
+		if index, isMember := members.FindServer(r.server); isMember {
+			s.reports.add(reportSlot{r.kind, uint32(index)}, &storedReport{server: r.server, rank: r.rank})
+		}
+	})
+}
+
+// visitReportFiles calls visit for each stored report that verifies, and reports whether all do.
+func (s *Service) visitReportFiles(visit func(report)) (isComplete bool) {
+	entries, err := os.ReadDir(s.directory) // New has logged a missing directory.
+	isComplete = err == nil
 	for _, entry := range entries {
 		for kind := range reportKindCount {
 			if matches, _ := filepath.Match(kind.String()+"-v1-*.cbor", entry.Name()); !matches {
 				continue
 			}
-			r, err := s.readReportFile(kind, filepath.Join(s.directory, entry.Name()))
-			if err != nil {
+			if r, err := s.readReportFile(kind, filepath.Join(s.directory, entry.Name())); err != nil {
 				s.config.Logger.Warn("ignoring a damaged report", "file", entry.Name(), "error", err)
-			} else if index, isMember := members.FindServer(r.server); isMember {
-				s.reports.add(reportSlot{kind, uint32(index)}, &storedReport{server: r.server, rank: r.rank})
+				isComplete = false
+			} else {
+				visit(r)
 			}
 		}
 	}
+	return isComplete
 }
 
 // readReport forgets a report whose file is damaged, so that an exchange fetches it again.
@@ -135,6 +154,8 @@ func (s *Service) readReport(slot reportSlot) (report, bool) {
 	}
 	if err != nil {
 		s.config.Logger.Warn("cannot read a stored report", "server", held.server, "error", err)
+	}
+	if err != nil && (errors.Is(err, fs.ErrNotExist) || durable.ClassifyReadError(err) == durable.ReadDamaged) {
 		store.mutex.Lock()
 		defer store.mutex.Unlock()
 		if store.reports[slot] == held {

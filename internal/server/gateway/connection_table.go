@@ -6,11 +6,11 @@ import (
 	"net/netip"
 	"sync"
 	"sync/atomic"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/descriptors"
 )
 
 const (
-	// maxConnections leaves descriptors for the disk and for peers.
-	maxConnections = 16_000
 	// evictionSampleCount is the number of connections that are compared to choose one to close.
 	evictionSampleCount = 128
 	// A client with at most this fraction of the connections never loses a request in progress.
@@ -26,6 +26,7 @@ type connectionTable struct {
 
 	mutex            sync.Mutex
 	connectionLimit  int
+	readBudget       func() descriptors.Budget
 	sockets          map[*clientSocket]struct{}
 	connectionCounts map[netip.Prefix]int
 	largeRequests    map[*clientSocket]largeRequest
@@ -42,7 +43,7 @@ type largeRequest struct {
 
 func newConnectionTable() *connectionTable {
 	return &connectionTable{
-		connectionLimit: maxConnections, sockets: map[*clientSocket]struct{}{},
+		connectionLimit: descriptors.MaxConnectionCount, readBudget: descriptors.ReadBudget, sockets: map[*clientSocket]struct{}{},
 		connectionCounts: map[netip.Prefix]int{}, largeRequests: map[*clientSocket]largeRequest{},
 	}
 }
@@ -51,9 +52,10 @@ func newConnectionTable() *connectionTable {
 func (t *connectionTable) add(socket *clientSocket) bool {
 	var evicted *clientSocket
 	t.mutex.Lock()
-	hasRoom := len(t.sockets) < t.connectionLimit
+	limit := min(t.connectionLimit, t.readBudget().ConnectionCount)
+	hasRoom := len(t.sockets) < limit
 	if !hasRoom {
-		evicted = t.selectConnectionToClose(socket.client)
+		evicted = t.selectConnectionToClose(socket.client, limit)
 		hasRoom = evicted != nil
 	}
 	if hasRoom {
@@ -69,8 +71,8 @@ func (t *connectionTable) add(socket *clientSocket) bool {
 
 // selectConnectionToClose prefers the client with the most connections, and then the longest idle
 // one. Map iteration starts at a random position, which gives the sample.
-func (t *connectionTable) selectConnectionToClose(newClient netip.Prefix) (selected *clientSocket) {
-	protectedCount := max(t.connectionLimit/protectedShareDivisor, t.connectionCounts[newClient]+1)
+func (t *connectionTable) selectConnectionToClose(newClient netip.Prefix, limit int) (selected *clientSocket) {
+	protectedCount := max(limit/protectedShareDivisor, t.connectionCounts[newClient]+1)
 	var sampleCount, selectedCount int
 	var selectedOrder int64
 	for socket := range t.sockets {

@@ -7,11 +7,9 @@ package node
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"os"
 	"os/signal"
-	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -25,7 +23,6 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/catchup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/voter"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/config"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/publictls"
@@ -40,7 +37,7 @@ const (
 	ledgerDirectory   = "ledger"
 )
 
-var errSuperseded = errors.New("a newer process runs with this server's key; this one has stopped signing. Stop one of the two, then restart the other")
+var errSuperseded = errors.New("a newer process runs with this server's key; this one has stopped signing. Stop one of the two; this one starts again once the other is silent")
 
 var errReconfigured = errors.New("the storage configuration or the archive's policy changed")
 
@@ -63,6 +60,10 @@ type node struct {
 	hook        *stateHook
 	// publicTLS is that of the last start of the services. Only supervise uses it.
 	publicTLS publictls.Source
+	// observerURLs are the public URLs of the other servers when this process was superseded. Only supervise uses it.
+	observerURLs []string
+	// recovery is used by supervise, and by the services while supervise waits for them.
+	recovery recoveryState
 
 	// services is nil while they are stopped, and stopCause then says why.
 	services  atomic.Pointer[Services]
@@ -163,7 +164,7 @@ func (n *node) supervise(ctx context.Context) error {
 			n.logger.Info("stopped")
 			return nil
 		}
-		if errors.Is(err, errReconfigured) {
+		if errors.Is(err, errReconfigured) || errors.Is(err, errRetryDamagedLedger) {
 			continue
 		}
 		if _, isStartError := errors.AsType[startError](err); isStartError && isFirstStart {
@@ -178,12 +179,11 @@ func (n *node) supervise(ctx context.Context) error {
 			n.logger.Error("the services stopped; signing nothing until they start again", "error", err)
 			n.hook.report(Status{State: stateStopped, Reason: previousMessage})
 		}
-		restart := time.After(backoff.ComputeDelay(firstRestartDelay, maxRestartDelay, restartCount))
 		if errors.Is(err, errSuperseded) {
-			restart = nil // Restarting would supersede the other process in turn.
+			n.waitForSilentKey(ctx) // Restarting at once would supersede the other process in turn.
 		}
 		select {
-		case <-restart:
+		case <-time.After(backoff.ComputeDelay(firstRestartDelay, maxRestartDelay, restartCount)):
 			restartCount++
 		case <-ctx.Done():
 			return nil
@@ -200,18 +200,14 @@ func (n *node) runOnVolume(ctx context.Context) error {
 		return startError{err}
 	}
 	defer func() { _ = dataVolume.Close() }()
-	directory := filepath.Join(n.config.DataDirectory, ledgerDirectory)
-	store, err := ledger.Open(directory, n.archive.Genesis, ledger.Options{FileSystem: n.options.LedgerFileSystem, Logger: n.logger})
+	store, err := n.openLedger(ctx)
+	var state *ledger.State
 	if err == nil {
 		err = n.runServices(ctx, dataVolume, store)
+		state = store.Current()
 	}
-	isObsolete := errors.Is(err, catchup.ErrObsoleteLedger)
-	if isObsolete && dataVolume.Check() == nil {
-		// The voting state belongs to the same branch. Restart tolerates its loss.
-		err = errors.Join(err, os.RemoveAll(filepath.Join(n.config.DataDirectory, voter.StateDirectoryName)))
+	if dataVolume.Check() != nil {
+		return err
 	}
-	if (isObsolete || errors.Is(err, ledger.ErrCorrupt)) && dataVolume.Check() == nil {
-		err = errors.Join(fmt.Errorf("fetching the ledger again from peers: %w", err), ledger.Discard(directory))
-	}
-	return err
+	return n.recoverLedger(ctx, state, err)
 }

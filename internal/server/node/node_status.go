@@ -43,17 +43,22 @@ func (n *node) describeNodeStatus() Status {
 			"Have request.json submitted. If it was, check that a server in the archive file is reachable."}
 	}
 	if epoch, requiredEpoch := s.Ledger.Current().Header.Epoch, n.anchor.RequiredEpoch(); epoch < requiredEpoch {
+		remedy := "restore the newest backup of the data directory and delete " + trustfile.GetAnchorPath(n.config.KeyFile)
+		if n.anchor.IsFromArchiveFile() {
+			remedy += `, and remove "checkpoint" from ` + n.config.ArchiveFile + ", which requires that epoch"
+		}
 		return Status{stateCatchingUp,
 			fmt.Sprintf("The data directory is empty or old: it has epoch %d, and this server needs at least epoch %d.", epoch, requiredEpoch),
-			"Wait until another server is reachable. If no other server has the archive, restore the newest backup of the data directory and delete " +
-				trustfile.GetAnchorPath(n.config.KeyFile) + ". If the archive has never been started, run `mirrormesh init` again in a new directory."}
+			"Wait until another server is reachable. If no other server has the archive, " + remedy +
+				". If the archive has never been started, run `mirrormesh init` again in a new directory."}
 	}
 	select {
 	case <-s.Catchup.Ready():
 		return Status{string(status.State), status.Reason, status.Remedy}
 	default:
 		return Status{stateCatchingUp, "This server is fetching the newest epoch from its peers.",
-			"Wait. If it lasts, check that outgoing connections to other servers' peer ports are allowed."}
+			"Wait. One of up to three voters that reaches no running server waits for as long as it was stopped, up to half an epoch interval. " +
+				"If it lasts longer, check that outgoing connections to other servers' peer ports are allowed."}
 	}
 }
 

@@ -64,9 +64,11 @@ func (n *node) runServices(ctx context.Context, dataVolume *volume.Volume, store
 	for name, run := range map[string]func(context.Context) error{
 		"transport": s.transport.Run, "gossip": s.Gossip.Run, "catchup": s.Catchup.Run, "voter": s.Voter.Run,
 		"holdings": s.Holdings.Run, "auditor": s.Auditor.Run, "repairer": s.runRepairer,
-		"gateway": func(ctx context.Context) error { return s.gateway.Serve(ctx, publicListener) },
-		"policy":  func(ctx context.Context) error { return n.watchPolicy(ctx, s) },
-		"node":    func(ctx context.Context) error { return n.watchServices(ctx, s, dataVolume, &running) },
+		"gateway":  func(ctx context.Context) error { return s.gateway.Serve(ctx, publicListener) },
+		"policy":   func(ctx context.Context) error { return n.watchPolicy(ctx, s) },
+		"backup":   func(ctx context.Context) error { return n.maintainBackup(ctx, s) },
+		"recovery": func(ctx context.Context) error { return n.finishRecovery(ctx, s) },
+		"node":     func(ctx context.Context) error { return n.watchServices(ctx, s, dataVolume, &running) },
 	} {
 		running.Go(func() {
 			err := run(ctx)
@@ -80,6 +82,7 @@ func (n *node) runServices(ctx context.Context, dataVolume *volume.Volume, store
 	select {
 	case <-ctx.Done():
 	case <-s.Auditor.Superseded():
+		n.observerURLs = listObserverURLs(s.Auditor.Snapshot(), n.key.Public())
 		stop(errSuperseded)
 	case ledgerErr = <-store.Failed():
 		stop(errors.New("the ledger failed"))
@@ -143,6 +146,7 @@ func (n *node) watchServices(ctx context.Context, s *Services, dataVolume *volum
 				return err
 			}
 			n.hook.report(n.describeNodeStatus())
+			n.recordUse(s)
 		case <-inventoryChanges:
 			s.Auditor.NotifyInventory()
 		case <-s.Repairer.Changes():

@@ -100,6 +100,7 @@ func (n *node) buildNetwork(s *Services, peerListener net.Listener) (err error) 
 	s.Network = applyWrapper(n.options.WrapNetwork, s.violations.WatchNetwork(s.transport, gossip.MethodExchange, gossip.MethodPush, auditor.MethodChallenge))
 	s.Catchup, err = catchup.New(catchup.Config{
 		Self: n.key.Public(), Ledger: s.Ledger, Network: s.Network, Anchor: n.anchor, Addresses: s.transport, Logger: n.logger, Metrics: s.metrics,
+		Prepare: s.restoreEvidence, Downtime: n.measureDowntime(s.Ledger.Current()),
 	})
 	if err != nil {
 		return err
@@ -171,7 +172,7 @@ func (n *node) buildVoter(s *Services) (err error) {
 	s.Voter, err = voter.New(voter.Config{
 		DataDirectory: n.config.DataDirectory, ArchiveID: s.ArchiveID, Key: n.key, Incarnation: signing.NewIncarnation(),
 		Policy: s.policy, Ledger: s.Ledger, Network: s.Network,
-		Ready: s.Catchup.Ready(), RequiredEpoch: n.anchor.RequiredEpoch(),
+		Ready: s.Catchup.ReadyToVote(), RequiredEpoch: n.anchor.RequiredEpoch(),
 		Now: s.Gossip.GetVoterTime, NotifyEpoch: s.Catchup.Notify, Refresh: s.Catchup.Refresh,
 		SubmitEvidence: s.Gossip.SubmitEvidence, SubmitConflict: s.Gossip.SubmitConflict, LoadEvidence: s.Gossip.Evidence,
 		CheckInbound: func(ctx context.Context) error { return s.transport.CheckInbound(ctx, n.config.Peer.Address) },
@@ -207,7 +208,7 @@ func (n *node) buildGateway(s *Services) (err error) {
 	routes.Handle("POST "+protocol.UploadRoute, s.Holdings)
 	routes.Handle("POST "+protocol.ChangesRoute, s.Voter)
 	routes.Handle("POST "+challenge.Route, s.Auditor)
-	routes.Handle("/", apiHandler)
+	routes.Handle(apiPattern, apiHandler)
 	if err := dashboard.Register(routes, dashboard.Config{
 		PublicURL: n.config.Public.URL, Ledger: s.Ledger, Status: apiHandler.BuildStatus, Snapshot: s.Auditor.Snapshot, Evidence: s.Gossip.Evidence,
 	}); err != nil {
@@ -231,7 +232,7 @@ func (n *node) buildGateway(s *Services) (err error) {
 			GetSpareBytes: s.Holdings.SpareBytes,
 		},
 		Inbound: s.inbound, AllowsUnsignedSpotChecks: func() bool { return !s.Ledger.Current().Members.HasFormat(2) },
-		Fallback: routes, TLS: s.publicTLS.TLS, Logger: n.logger, Metrics: s.metrics,
+		Fallback: refuseUntilReady(routes, s.Catchup.Ready()), TLS: s.publicTLS.TLS, Logger: n.logger, Metrics: s.metrics,
 		Deliveries: s.Auditor.Deliveries(), TrustedProxies: trustedProxies, RedirectAtCap: n.config.Public.RedirectAtCap,
 		Tokens: &gateway.Tokens{
 			ArchiveID: s.ArchiveID, AuditInterval: s.policy.AuditInterval, FindOperator: ledgerCatalog.FindOperator, IsAuditor: s.Auditor.IsAuditor,

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/durable"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
@@ -74,7 +75,8 @@ func (b *Batch) AddStored(object content.Object) error {
 	if err := compareObjects(actual, object); err != nil {
 		return fmt.Errorf("store object %s: %w", object.ID, err)
 	}
-	// A process that crashed, or a commit that failed, may have left these names unsynced.
+	// A process that crashed, or a commit that failed, may have left these names unsynced, and an
+	// operator who copied the file here its bytes too.
 	b.existingPaths = append(b.existingPaths, path)
 	if size > maxTreelessSize {
 		b.existingPaths = append(b.existingPaths, b.store.formatPath(treesName, object.ID))
@@ -144,7 +146,7 @@ func (o stagedObject) listPaths() []string {
 // error, each object is either absent or complete, and no temporary file remains.
 // pin may be nil; otherwise it is durable before any name is, so a crash leaves no unpinned orphan.
 func (b *Batch) Commit(pin *Pin) error {
-	entries, finalPaths := b.entries, b.existingPaths
+	entries, existingPaths, finalPaths := b.entries, slices.Clone(b.existingPaths), b.existingPaths
 	b.entries, b.existingPaths = nil, nil
 	defer b.writes.close()
 	err := b.writes.sync()
@@ -160,10 +162,13 @@ func (b *Batch) Commit(pin *Pin) error {
 		}
 	}
 	if err == nil {
-		err = b.writes.syncNames(finalPaths)
+		err = b.writes.syncNames(finalPaths, existingPaths...)
 	}
 	if err != nil {
 		return fmt.Errorf("commit %d objects: %w", len(entries), markFull(err))
+	}
+	for _, staged := range entries {
+		b.store.deleteQuarantined(staged.object.ID)
 	}
 	return nil
 }
@@ -185,7 +190,19 @@ func (s *Store) install(staged stagedObject, finalPaths []string) ([]string, err
 		return nil, err
 	}
 	s.unmovable.Delete(id)
-	_ = s.unlink(quarantineName, id) // A damaged copy has no value beside an intact one.
 	s.space.reservedBytes.Add(-Footprint(staged.object.Size))
 	return append(finalPaths, path), nil
+}
+
+// deleteQuarantined deletes the damaged copy of id, once an intact one is durable.
+func (s *Store) deleteQuarantined(id content.ID) {
+	s.prefixLocks[id[0]].Lock()
+	defer s.prefixLocks[id[0]].Unlock()
+	// Since the commit, a failed read may have quarantined the intact copy.
+	if _, err := s.fileSystem.Lstat(s.formatPath(quarantineName, id)); err != nil {
+		return
+	}
+	if _, err := s.fileSystem.Lstat(s.formatPath(objectsName, id)); err == nil {
+		_ = s.unlink(quarantineName, id) // A copy that remains only takes space.
+	}
 }

@@ -9,15 +9,15 @@ import (
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/descriptors"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 )
 
-const (
-	// maxOpenFileCount bounds the descriptors that stay open between reads.
-	maxOpenFileCount = 256
-	// maxOpenFileSize bounds the disk space that each of them retains if another program deletes its file.
-	maxOpenFileSize = 1 << 20
-)
+// maxOpenFileSize bounds the disk space that a cached descriptor retains if another program deletes its file.
+const maxOpenFileSize = 1 << 20
+
+// maxOpenFileCount bounds the descriptors that stay open between reads.
+var maxOpenFileCount = descriptors.GetBudget().CachedObjectCount
 
 // sharedFile is an object's descriptor, with one reference for each [Reader] and one for [openFileCache].
 type sharedFile struct {

@@ -17,10 +17,10 @@ import (
 	"strconv"
 	"sync"
 	"sync/atomic"
-	"syscall"
 
 	"golang.org/x/sync/singleflight"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/durable"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
@@ -160,9 +160,10 @@ func (s *Store) rename(oldPath, newPath string) error {
 }
 
 // classifyReadError tells a fault of the file from a condition that passes by itself. The
-// result wraps [ErrNotFound] or [ErrDamaged] only in the first case.
+// result wraps [ErrNotFound] or [ErrDamaged] only in the first case. A file that the system refuses
+// is as unusable as a damaged one, and quarantine keeps it for [Store.Restore].
 func (s *Store) classifyReadError(err error) error {
-	if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM) {
+	if durable.ClassifyReadError(err) == durable.ReadPostponed {
 		return err
 	}
 	if mountErr := s.checkMounted(); mountErr != nil {

@@ -105,7 +105,9 @@ func runInit(state *State, expected membership.Genesis) error {
 	if server := admission.Servers[0]; server.Region != "" {
 		arguments = append(arguments, "--regions", strings.Join(expected.Members.Regions, ","), "--region", server.Region, "--link-mbit", strconv.Itoa(server.LinkMbit))
 	}
-	output, err := exec.Command(filepath.Join(state.BinaryDirectory, ProductBinaryName), arguments...).CombinedOutput()
+	command := exec.Command(filepath.Join(state.BinaryDirectory, ProductBinaryName), arguments...)
+	command.Env = append(os.Environ(), "MIRRORMESH_TEST_FIRST_REVISION=0")
+	output, err := command.CombinedOutput()
 	if err != nil {
 		return fmt.Errorf("mirrormesh init: %w: %s", err, output)
 	}

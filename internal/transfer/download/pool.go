@@ -10,13 +10,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/descriptors"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/tcpsocket"
 )
 
 const (
 	maxEndpointCount            = 1 << 14
 	maxIdleConnectionsPerMirror = 64
-	maxIdleConnections          = 2048
 	// A process with connectionSoftLimit, however many Downloaders it has, keeps only one idle
 	// connection to a mirror.
 	connectionSoftLimit = 10_000
@@ -109,7 +109,7 @@ func (p *connectionPool) putIdle(c *connection) {
 	c.idleSince = time.Now()
 	p.mutex.Lock()
 	// Past connectionSoftLimit or half the total limit, only a mirror without an idle connection gets one.
-	count := len(p.idle[c.endpoint])
+	count, maxIdleConnections := len(p.idle[c.endpoint]), descriptors.GetBudget().IdleConnectionCount
 	hasSpareRoom := p.idleCount < maxIdleConnections/2 && openConnectionCount.Load() < connectionSoftLimit
 	hasRoom := count < maxIdleConnectionsPerMirror && hasSpareRoom || count == 0 && p.idleCount < maxIdleConnections
 	if hasRoom {

@@ -1,0 +1,67 @@
+package catchup
+
+import (
+	"context"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger/ledgertest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
+)
+
+func TestIsolatedSoleVoterWaitsForAsLongAsItWasStopped(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		downtime                     time.Duration
+		isAnchorLost                 bool
+		expectedAnswer, expectedVote time.Duration
+	}{
+		"restart":     {0, false, partialStartDelay, partialStartDelay},
+		"short stop":  {20 * time.Second, false, 20 * time.Second, 20 * time.Second},
+		"snapshot":    {time.Hour, false, 30 * time.Second, 30 * time.Second},
+		"lost anchor": {time.Hour, true, partialStartDelay, 30 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := ledgertest.Open(t, membershiptest.New(1, 1))
+			l.Advance()
+			synctest.Test(t, func(t *testing.T) {
+				s, startedAt := joinServer(t, newMesh(t), 0, l, nil), time.Now()
+				s.downtime, s.anchor.isLost = testCase.downtime, testCase.isAnchorLost
+				go s.becomeReady(t.Context())
+				<-s.Ready()
+				answerDelay := time.Since(startedAt)
+				<-s.ReadyToVote()
+				for actual, expected := range map[time.Duration]time.Duration{answerDelay: testCase.expectedAnswer, time.Since(startedAt): testCase.expectedVote} {
+					if actual < expected || actual > expected*12/10 {
+						t.Errorf("delay=%v, expected %v", actual, expected)
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestReadyFollowsThePreparation(t *testing.T) {
+	t.Parallel()
+	s, wasReady := joinServer(t, newMesh(t), 0, ledgertest.Open(t, membershiptest.New(1, 1)), nil), true
+	s.prepare = func(context.Context) { wasReady = s.isReady() }
+	s.start(t).waitUntilReady(t)
+	if wasReady {
+		t.Error("Prepare did not run before Ready was closed")
+	}
+}
+
+func TestUnreadableAnchorIsNotTakenForLost(t *testing.T) {
+	t.Parallel()
+	path := filepath.Join(t.TempDir(), "anchor.json")
+	if err := os.Symlink(path, path); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := OpenAnchorStore(path, trustfile.File{Genesis: archive.Genesis, ArchiveID: archive.ID}, slog.New(slog.DiscardHandler)); err == nil {
+		t.Error("OpenAnchorStore = nil for a file that fails with ELOOP")
+	}
+}

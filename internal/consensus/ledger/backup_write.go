@@ -1,0 +1,150 @@
+package ledger
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"errors"
+	"io/fs"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/durable"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+)
+
+// A backup file is a second form of a ledger. It is only appended to or replaced by a rename, so
+// every copy of it, also one that is taken while it grows, holds a whole epoch.
+// docs/design/storage.md specifies it.
+const (
+	backupMagic = "mirrormesh-ledger-backup/1\n"
+	// pagesRecord holds pages, each after its length. epochRecord holds a backupEpoch.
+	pagesRecord, epochRecord = 'p', 'e'
+	lengthBytes              = 4
+	recordHeaderBytes        = 1 + lengthBytes
+
+	// minBackupGrowthBytes is appended, at least, before the file is written anew.
+	minBackupGrowthBytes = 1 << 20
+	backupRetryInterval  = 10 * time.Second
+)
+
+// backupEpoch follows the pages of its epoch.
+type backupEpoch struct {
+	// Chain leads from the epoch of the previous record, or from the genesis.
+	Chain certificate.Chain `cbor:"1,keyasint"`
+	// Members is absent if it equals that of the previous record.
+	Members *membership.Membership `cbor:"2,keyasint,omitempty"`
+}
+
+// backupWriter appends the epochs of a ledger to one file.
+type backupWriter struct {
+	ledger *Ledger
+	file   *os.File
+	// written is the last epoch in file. It starts as the zero State, with an empty manifest.
+	written   *State
+	byteCount int64
+}
+
+// MaintainBackup keeps the file at path at the ledger's epoch until ctx ends, for as long as the
+// archive is so small that one server may hold its only copy. Otherwise it deletes the file.
+func (l *Ledger) MaintainBackup(ctx context.Context, path string) {
+	for hasWarned := false; ctx.Err() == nil; {
+		state, err := l.Current(), error(nil)
+		switch {
+		case !l.needsBackup(state):
+			if err = os.Remove(path); errors.Is(err, fs.ErrNotExist) {
+				err = nil
+			}
+		case state.Header.Epoch > 0 && state.Header.Epoch >= readBackupEpoch(path):
+			err = l.writeBackup(ctx, path)
+		}
+		if err != nil && ctx.Err() == nil {
+			if !hasWarned {
+				l.options.Logger.Warn("cannot update the backup of the ledger", "path", path, "error", err)
+			}
+			hasWarned = true
+			_ = wakeup.Sleep(ctx, backupRetryInterval)
+			continue
+		}
+		_ = l.WaitForEpoch(ctx, state.Header.Epoch+1)
+	}
+}
+
+func (l *Ledger) needsBackup(state *State) bool {
+	return state.Members.StoringOperatorCount() <= l.genesis.Policy.HolderCount
+}
+
+// writeBackup replaces the file at path, and appends each epoch until the file has doubled.
+func (l *Ledger) writeBackup(ctx context.Context, path string) error {
+	file, err := os.Create(path + ".new")
+	if err != nil {
+		return err
+	}
+	defer func() { _, _ = file.Close(), os.Remove(file.Name()) }() // The name is absent after the rename.
+	writer := &backupWriter{ledger: l, file: file, written: &State{}}
+	if _, err := file.WriteString(backupMagic); err != nil {
+		return err
+	}
+	if err := errors.Join(writer.appendEpoch(ctx), file.Sync()); err != nil {
+		return err
+	}
+	if err := errors.Join(os.Rename(file.Name(), path), durable.SyncDirectory(filepath.Dir(path))); err != nil {
+		return err
+	}
+	for maxByteCount := 2*writer.byteCount + minBackupGrowthBytes; writer.byteCount < maxByteCount && l.needsBackup(writer.written); {
+		if err := l.WaitForEpoch(ctx, writer.written.Header.Epoch+1); err != nil && l.Current() == writer.written {
+			return err
+		}
+		if err := writer.appendEpoch(context.WithoutCancel(ctx)); err != nil { // A stop leaves no epoch out.
+			return err
+		}
+		if _, err := os.Stat(path); err != nil {
+			return nil // Another program has deleted it, so the caller writes it anew.
+		}
+	}
+	return nil
+}
+
+// appendEpoch appends what the ledger's current epoch adds to w.written.
+func (w *backupWriter) appendEpoch(ctx context.Context) error {
+	state, output := w.ledger.Current(), bufio.NewWriter(w.file)
+	writeRecord := func(kind byte, payload []byte) {
+		// output keeps the first error for Flush.
+		_, _ = output.Write(binary.BigEndian.AppendUint32([]byte{kind}, uint32(len(payload))))
+		_, _ = output.Write(payload)
+		w.byteCount += int64(recordHeaderBytes + len(payload))
+	}
+	hashes, err := state.Tree.FindPagesNotIn(manifest.Tree{Root: w.written.Header.ManifestRoot, Source: w.ledger.pages})
+	if err != nil {
+		return err
+	}
+	for chunk := range slices.Chunk(hashes, MaxFetchedPageCount) {
+		var payload []byte
+		for _, hash := range chunk {
+			page, err := w.ledger.pages.stored.Page(hash)
+			if err := errors.Join(err, ctx.Err()); err != nil {
+				return err
+			}
+			payload = append(binary.BigEndian.AppendUint32(payload, uint32(len(page.Bytes()))), page.Bytes()...)
+		}
+		writeRecord(pagesRecord, payload)
+	}
+	var record backupEpoch
+	record.Chain, err = w.ledger.ChainTo(state, w.written.Header.Epoch, math.MaxInt)
+	if err != nil {
+		return err
+	}
+	if state.Header.MembershipRoot != w.written.Header.MembershipRoot {
+		record.Members = state.Members
+	}
+	writeRecord(epochRecord, signing.Encode(record))
+	w.written = state
+	return output.Flush()
+}

@@ -1,0 +1,127 @@
+package ledger_test
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger/ledgertest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+)
+
+func TestFailedOpeningOfABlobFileIsNotCorruption(t *testing.T) {
+	t.Parallel()
+	for errno, expected := range map[syscall.Errno]error{syscall.EMFILE: syscall.EMFILE, syscall.EIO: ledger.ErrUnreadable, syscall.ENOENT: ledger.ErrUnreadable} {
+		var isFailing atomic.Bool
+		fileSystem := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if isFailing.Load() && operation.Kind == errorfs.OpOpen && strings.HasSuffix(operation.Path, ".blob") {
+				return errno
+			}
+			return nil
+		}))
+		l := ledgertest.OpenDirectory(t, archive, directory, ledger.Options{FileSystem: fileSystem})
+		// Only a page of 512 bytes or more is in a blob file.
+		root := l.Publish(map[string][]byte{strings.Repeat("a", 600): nil}).Header.ManifestRoot
+		requireNoError(t, l.Flush())
+		isFailing.Store(true)
+		if page, err := l.EncodedPage(root); !errors.Is(err, expected) || errors.Is(err, ledger.ErrCorrupt) {
+			t.Errorf("errno=%v: EncodedPage = %d bytes, %v, expected %v", errno, len(page), err, expected)
+		}
+		isFailing.Store(false)
+		if _, err := l.EncodedPage(root); errno == syscall.EMFILE && err != nil {
+			t.Errorf("EncodedPage after EMFILE = %v", err)
+		}
+	}
+}
+
+// storedHead is the record that the released programs check before they decode any other.
+type storedHead struct {
+	Version   int          `cbor:"1,keyasint"`
+	ArchiveID signing.Hash `cbor:"2,keyasint"`
+	Epoch     uint64       `cbor:"3,keyasint"`
+}
+
+type quietLogger struct{ pebble.Logger }
+
+func (quietLogger) Infof(string, ...any) {}
+
+// swapHeadVersion sets the version in the head of the closed ledger at path, and returns the previous one.
+func swapHeadVersion(t *testing.T, path string, version int) (previous int) {
+	t.Helper()
+	db, err := pebble.Open(path, &pebble.Options{Logger: quietLogger{pebble.DefaultLogger}})
+	requireNoError(t, err)
+	value, closer, err := db.Get([]byte("it"))
+	requireNoError(t, err)
+	head, err := signing.Decode[storedHead](value)
+	previous, head.Version = head.Version, version
+	requireNoError(t, errors.Join(err, closer.Close(), db.Set([]byte("it"), signing.Encode(head), pebble.Sync), db.Close()))
+	return previous
+}
+
+// The released programs refuse any version but 1, and delete a ledger of version 1 that they cannot decode.
+func TestHeadHasTheArchiveFormatAsItsVersion(t *testing.T) {
+	t.Parallel()
+	for expected, founded := range map[int]membershiptest.Archive{1: membershiptest.NewFormat1(1, 1), membership.LatestFormat: membershiptest.New(1, 1)} {
+		path := filepath.Join(t.TempDir(), "ledger")
+		l := ledgertest.OpenDirectory(t, founded, path, ledger.Options{})
+		l.Advance()
+		requireNoError(t, l.Close())
+		afterCommit := swapHeadVersion(t, path, 1)
+		requireNoError(t, ledgertest.OpenDirectory(t, founded, path, ledger.Options{}).Close())
+		if afterOpening := swapHeadVersion(t, path, membership.LatestFormat+1); afterCommit != expected || afterOpening != expected {
+			t.Errorf("version=%d after a commit and %d after opening version 1, expected %d", afterCommit, afterOpening, expected)
+		}
+		before, _ := filepath.Glob(filepath.Join(path, "*"))
+		_, err := ledger.Open(path, founded.Genesis, ledger.Options{})
+		if after, _ := filepath.Glob(filepath.Join(path, "*")); err == nil || ledger.NeedsRecovery(err) || !slices.Equal(before, after) {
+			t.Errorf("Open of a later version = %v with files=%v, expected a refusal and %v", err, after, before)
+		}
+	}
+}
+
+func TestEveryPrefixOfABackupHoldsAWholeEpoch(t *testing.T) {
+	t.Parallel()
+	source, path := ledgertest.Open(t, archive), filepath.Join(t.TempDir(), "backup")
+	importEpoch := func(path string) (uint64, error) {
+		restored := ledgertest.Open(t, archive)
+		err := errors.Join(restored.ImportBackup(t.Context(), path), verifyIndex(t, restored.Ledger))
+		return restored.Current().Header.Epoch, errors.Join(err, restored.Close())
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	stopped := make(chan struct{})
+	go func() { source.MaintainBackup(ctx, path); close(stopped) }()
+	defer func() { cancel(); <-stopped }()
+	var data []byte
+	for index, name := range []string{"a", "b", "c"} {
+		epoch, previousSize := source.Publish(makeFiles(name, 200)).Header.Epoch, len(data)
+		for actual, deadline := uint64(0), time.Now().Add(time.Minute); actual != epoch; time.Sleep(time.Millisecond) {
+			var err error
+			if actual, err = importEpoch(path); err != nil || time.Now().After(deadline) {
+				t.Fatalf("the backup has epoch=%d err=%v, expected %d", actual, err, epoch)
+			}
+		}
+		var err error
+		data, err = os.ReadFile(path)
+		requireNoError(t, err)
+		for size := len(data) - 1; index > 0 && size >= previousSize; size -= len(data) / 10 {
+			requireNoError(t, os.WriteFile(path+".copy", data[:size], 0o600))
+			if actual, err := importEpoch(path + ".copy"); err != nil || actual != epoch-1 {
+				t.Errorf("size=%d of %d: epoch=%d err=%v, expected %d", size, len(data), actual, err, epoch-1)
+			}
+		}
+	}
+}

@@ -1,0 +1,142 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/durable"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/textfile"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/voter"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
+)
+
+// The names that reportAbandonedLedger adds to the directory of an abandoned ledger.
+const (
+	lostChangesName = "lost-changes.json"
+	lostFilesName   = "files"
+	lostObjectsName = "objects"
+)
+
+// lostChange is a version that an abandoned branch has saved or retired, and the archive has not.
+type lostChange struct {
+	Path string `json:"path"`
+	// Change is "saved", "deleted" or "retired".
+	Change string       `json:"change"`
+	Epoch  uint64       `json:"epoch"`
+	ID     signing.Hash `json:"blake3"`
+	// File has the saved bytes, relative to the report. It is empty if this server lacks them.
+	File string `json:"file,omitempty"`
+}
+
+// abandonLedger sets the ledger aside. The backup and the voting state belong to the same branch, and go
+// first: after a crash, the anchor shows again that the ledger is obsolete. Restart tolerates a lost voting state.
+func (n *node) abandonLedger() error {
+	err := errors.Join(os.RemoveAll(n.getBackupPath()), os.RemoveAll(filepath.Join(n.config.DataDirectory, voter.StateDirectoryName)))
+	if err == nil {
+		_, err = n.getLedgerDirectory().SetAside(ledger.ReasonAbandoned)
+	}
+	return err
+}
+
+// reportAbandonedLedgers compares each abandoned ledger with the archive, once.
+func (n *node) reportAbandonedLedgers(ctx context.Context, s *Services) {
+	paths, err := n.getLedgerDirectory().ListSetAside(ledger.ReasonAbandoned)
+	for _, path := range paths {
+		if _, statErr := os.Stat(filepath.Join(path, lostChangesName)); statErr == nil {
+			n.logger.Warn("an abandoned history is kept until its directory is deleted", "report", filepath.Join(path, lostChangesName))
+		} else {
+			err = errors.Join(err, n.reportAbandonedLedger(ctx, s, path))
+		}
+	}
+	if err != nil && ctx.Err() == nil {
+		n.logger.Error("cannot compare an abandoned ledger with the archive; the next start tries again", "error", err)
+	}
+}
+
+// reportAbandonedLedger deletes the ledger at path if the archive has its last epoch. Otherwise it lists
+// the changes that the archive lacks, and links their bytes, which expiring pins would delete.
+func (n *node) reportAbandonedLedger(ctx context.Context, s *Services, path string) error {
+	abandoned, err := ledger.OpenReadOnly(path, n.archive.Genesis, n.getLedgerOptions())
+	if err != nil {
+		return err
+	}
+	defer func() { _ = abandoned.Close() }() // It is read-only.
+	last := abandoned.Current().Header
+	if certified, err := s.Catchup.Certificate(ctx, last.Epoch); err == nil && certified.Header == last {
+		return errors.Join(abandoned.Close(), n.getLedgerDirectory().DeleteSetAside(path))
+	}
+	changes := []lostChange{}
+	var entryErr error
+	err = abandoned.Tree().Scan("", manifest.Key{}, func(entry manifest.Entry) bool {
+		var change lostChange
+		change, entryErr = findLostChange(s.Ledger.Tree(), abandoned.Tree(), entry)
+		if change.Change == "saved" {
+			change.File = n.linkLostFile(path, entry)
+		}
+		if change.Change != "" {
+			changes = append(changes, change)
+		}
+		return entryErr == nil && ctx.Err() == nil
+	})
+	if err := errors.Join(err, entryErr, ctx.Err()); err != nil {
+		return fmt.Errorf("ledger %s: %w", path, err)
+	}
+	reportPath := filepath.Join(path, lostChangesName)
+	if err := durable.WriteFile(reportPath, textfile.EncodeJSON(changes), 0o644); err != nil {
+		return err
+	}
+	n.logger.Error("this server has confirmed epochs that the archive lacks; repeat the changes of files in the report, and any change of members or keys",
+		"last_epoch", last.Epoch, "change_count", len(changes), "report", reportPath, "files", filepath.Join(path, lostFilesName))
+	return nil
+}
+
+// findLostChange returns what the archive lacks of entry, a version in branch, or the zero change.
+func findLostChange(archive, branch manifest.Tree, entry manifest.Entry) (lostChange, error) {
+	change := lostChange{Path: entry.Path, ID: entry.Object.ID}
+	kept, exists, err := archive.Lookup(entry.Path, entry.AddedEpoch)
+	switch {
+	case err != nil:
+		return lostChange{}, err
+	case !exists || kept.AddedEpoch != entry.AddedEpoch || kept.Object != entry.Object:
+		if !entry.IsRetired() {
+			change.Change, change.Epoch = "saved", entry.AddedEpoch
+		}
+	case entry.IsRetired() && !kept.IsRetired():
+		change.Change, change.Epoch = "retired", entry.RetiredEpoch
+	case !entry.IsLive() && kept.IsLive():
+		// A replacement is reported with the version that it has added.
+		var latest manifest.Entry
+		if latest, _, err = branch.Latest(entry.Path); err == nil && latest.AddedEpoch == entry.AddedEpoch {
+			change.Change, change.Epoch = "deleted", entry.EndedEpoch()
+		}
+	}
+	return change, err
+}
+
+// linkLostFile links the bytes of entry under directory: by path if it is live, and otherwise by ID.
+// It returns the relative name, or the empty string if the bytes are not stored.
+func (n *node) linkLostFile(directory string, entry manifest.Entry) string {
+	names := []string{filepath.Join(lostObjectsName, entry.Object.ID.String())}
+	if entry.IsLive() {
+		// The file system may refuse a path that the manifest allows.
+		names = []string{filepath.Join(lostFilesName, filepath.FromSlash(entry.Path)), names[0]}
+	}
+	for _, name := range names {
+		target := filepath.Join(directory, name)
+		err := os.MkdirAll(filepath.Dir(target), 0o755)
+		if err == nil {
+			err = os.Link(objectstore.FormatObjectPath(n.config.DataDirectory, entry.Object.ID), target)
+		}
+		if err == nil || errors.Is(err, fs.ErrExist) {
+			return name
+		}
+	}
+	return ""
+}
