@@ -7,7 +7,6 @@ import (
 	"iter"
 	"net/http"
 	"slices"
-	"strings"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
@@ -100,36 +99,6 @@ func classifyVersions(history []manifest.Entry) []Version {
 
 func (f File) key() manifest.Key { return manifest.Key{Path: f.Path, AddedEpoch: f.AddedEpoch} }
 
-// FindDuplicates returns the readable versions, other than files, that have the content of one of
-// files: up to 8 for each content. It omits the live paths under excludedDirectory, unless that is "".
-// Each result is proven, but nothing proves that the list is complete.
-func (c *Client) FindDuplicates(ctx context.Context, files []File, excludedDirectory string) ([]File, error) {
-	isListed, isSought := map[manifest.Key]bool{}, map[Hash]bool{}
-	var ids []Hash
-	for _, file := range files {
-		isListed[file.key()] = true
-		if file.Size > 0 && !isSought[file.BLAKE3] {
-			isSought[file.BLAKE3] = true
-			ids = append(ids, file.BLAKE3)
-		}
-	}
-	var duplicates []File
-	for part := range slices.Chunk(ids, protocol.MaxVersionsQueryIDCount) {
-		query := protocol.VersionsQuery{IDs: part, MinEpoch: c.Epoch().Number, ExcludedPrefix: manifest.FormatPrefix(strings.TrimSuffix(excludedDirectory, "/"))}
-		entries, err := c.fetchVersions(ctx, query)
-		if err != nil {
-			return nil, fmt.Errorf("find other versions with the same content: %w", err)
-		}
-		for _, entry := range entries {
-			if isSought[entry.Object.ID] && !entry.IsRetired() && !isListed[entry.Key()] {
-				isListed[entry.Key()] = true
-				duplicates = append(duplicates, newFile(entry))
-			}
-		}
-	}
-	return duplicates, nil
-}
-
 // LocateContents returns, for each of files, the version that its hash resolves to: a readable one
 // if there is one, and otherwise one that was retired last. Each result is proven, but that choice is not.
 func (c *Client) LocateContents(ctx context.Context, files []File) ([]File, error) {
@@ -139,7 +108,7 @@ func (c *Client) LocateContents(ctx context.Context, files []File) ([]File, erro
 		for _, file := range part {
 			query.IDs = append(query.IDs, file.BLAKE3)
 		}
-		entries, err := c.fetchVersions(ctx, query)
+		entries, err := c.fetchVersions(ctx, query, protocol.MaxLocationsPerID)
 		if err != nil {
 			return nil, fmt.Errorf("find other versions with the same content: %w", err)
 		}
@@ -153,15 +122,16 @@ func (c *Client) LocateContents(ctx context.Context, files []File) ([]File, erro
 	return located, nil
 }
 
-// fetchVersions returns the proven entries at the locations that one server names for query.
-func (c *Client) fetchVersions(ctx context.Context, query protocol.VersionsQuery) ([]manifest.Entry, error) {
+// fetchVersions returns the proven entries at the locations that one server names for query, up to limitPerID for each ID.
+func (c *Client) fetchVersions(ctx context.Context, query protocol.VersionsQuery, limitPerID int) ([]manifest.Entry, error) {
+	route := fmt.Sprintf("%s?%s=%d", protocol.VersionsRoute, protocol.LocationLimitParameter, limitPerID)
 	keys, err := askServers(ctx, c, func(ctx context.Context, target *server) (keys []manifest.Key, _ error) {
-		data, err := c.callTarget(ctx, target, http.MethodPost, protocol.VersionsRoute, signing.Encode(query), protocol.MaxVersionsAnswerBytes)
+		data, err := c.callTarget(ctx, target, http.MethodPost, route, signing.Encode(query), protocol.MaxVersionsAnswerBytes)
 		if err != nil {
 			return nil, err
 		}
 		locations, err := signing.Decode[[]protocol.Location](data)
-		if limit := len(query.IDs) * protocol.MaxLocationsPerID; len(locations) > limit {
+		if limit := len(query.IDs) * limitPerID; len(locations) > limit {
 			return nil, fmt.Errorf("locationCount=%d exceeds the limit of %d", len(locations), limit)
 		}
 		for _, location := range locations {

@@ -58,14 +58,17 @@ func signChangeFile(command *cobra.Command, global *globalOptions, path string, 
 		return err
 	}
 	description := governance.Describe(file.Change)
-	if !global.json {
-		printLine(command.OutOrStdout(), "Archive %s, valid through epoch %d", file.ArchiveID, file.Change.LastValidEpoch)
+	printPreview := func(output io.Writer) {
+		printLine(output, "Archive %s, valid through epoch %d", file.ArchiveID, file.Change.LastValidEpoch)
 		for _, line := range description {
-			printLine(command.OutOrStdout(), "%s", line)
+			printLine(output, "%s", line)
 		}
 	}
+	if !global.json {
+		printPreview(command.OutOrStdout())
+	}
 	if len(keys) > 0 {
-		if err := confirmOnTerminal(command, isConfirmed || global.json); err != nil {
+		if err := global.confirmOnTerminal(command, isConfirmed, printPreview); err != nil {
 			return err
 		}
 		file.SignedChange = file.Endorse(file.ArchiveID, keys...)

@@ -197,7 +197,7 @@ func (f changeFlags) run(global *globalOptions, state changeContext, file govern
 	case signatureErr != nil:
 		err = errors.Join(signatureErr, errors.New("pass further keys with --key, or write the change with --output and have it signed offline"))
 	default:
-		err = confirmOnTerminal(command, f.isConfirmed || global.json)
+		err = global.confirmOnTerminal(command, f.isConfirmed, func(output io.Writer) { printChangePreview(output, report) })
 		if err == nil {
 			_, err = state.archive.ChangeMembership(command.Context(), file.ConvertChange())
 			report.Certified = true

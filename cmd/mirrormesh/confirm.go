@@ -11,11 +11,20 @@ import (
 	"golang.org/x/term"
 )
 
-// confirmOnTerminal asks before an irreversible step. A script is not asked.
-func confirmOnTerminal(command *cobra.Command, isConfirmed bool) error {
-	input, isFile := command.InOrStdin().(*os.File)
-	if isConfirmed || !isFile || !term.IsTerminal(int(input.Fd())) || !isTerminal(command.OutOrStdout()) {
+func isInteractive(stream any) bool {
+	file, isFile := stream.(*os.File)
+	return isFile && term.IsTerminal(int(file.Fd()))
+}
+
+// confirmOnTerminal asks before an irreversible step, whatever the output format. A script without a
+// terminal is not asked. It calls printPreview unless standard output has shown that text on the terminal.
+func (g *globalOptions) confirmOnTerminal(command *cobra.Command, isConfirmed bool, printPreview func(io.Writer)) error {
+	input, showsOutput := command.InOrStdin(), isInteractive(command.OutOrStdout())
+	if isConfirmed || !isInteractive(input) || (!showsOutput && !isInteractive(command.ErrOrStderr())) {
 		return nil
+	}
+	if g.json || !showsOutput {
+		printPreview(command.ErrOrStderr())
 	}
 	_, _ = io.WriteString(command.ErrOrStderr(), "Continue? [y/N] ")
 	answers := make(chan string, 1)

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"io"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -27,7 +28,8 @@ func newRetireCommand(global *globalOptions) *cobra.Command {
 		Long: `Retire a file or a tree: its live version, that of one epoch, or all. Each server stops serving it as
 soon as it has the new epoch. The manifest keeps the entry with the reason, and mirrors keep the bytes
 for the archive's retention period. The command names the old versions, and the other paths with the
-same bytes, that stay readable. On a terminal it asks before it signs.`,
+same bytes, that stay readable. On a terminal it asks before it signs, also with --json.
+To list every file and change nothing, pass --dry-run --json.`,
 		Example: `  mirrormesh retire surveys/2026/raw -r --all-versions --key publisher.key --reason "Contains personal data" --dry-run
   mirrormesh retire surveys/2026/results.csv --epoch 1200 --key publisher.key --reason "Wrong units"`,
 		Args: cobra.ExactArgs(1),
@@ -59,6 +61,9 @@ type retirementReport struct {
 	// OtherVersions and SameContent stay readable.
 	OtherVersions []client.File `json:"other_versions"`
 	SameContent   []client.File `json:"same_content"`
+
+	// isRetired is set once Files are retired. The servers then leave them out of a search by content.
+	isRetired bool
 }
 
 func runRetire(command *cobra.Command, global *globalOptions, flags retireFlags, path string, archive *client.Client, publisher *client.Publisher) error {
@@ -67,15 +72,19 @@ func runRetire(command *cobra.Command, global *globalOptions, flags retireFlags,
 	if err != nil {
 		return err
 	}
-	report := retirementReport{IsDryRun: flags.dryRun, FileCount: len(files), Files: append([]client.File{}, files...)}
-	if err := report.findReadableVersions(ctx, archive, path, flags.options); err != nil {
-		printLine(command.ErrOrStderr(), "warning: other paths may keep these bytes readable: %s", escapeText(err.Error()))
+	report := retirementReport{IsDryRun: flags.dryRun, FileCount: len(files), Files: append([]client.File{}, files...), OtherVersions: []client.File{}, SameContent: []client.File{}}
+	findReadableVersions := func() {
+		if err := report.findReadableVersions(ctx, archive, path, flags.options); err != nil {
+			printLine(command.ErrOrStderr(), "warning: other paths may keep these bytes readable: %s", escapeText(err.Error()))
+		}
 	}
+	findReadableVersions()
+	preview := report
 	if !global.json {
 		report.printPreview(command.OutOrStdout())
 	}
 	if !flags.dryRun && len(files) > 0 {
-		if err := confirmOnTerminal(command, flags.isConfirmed || global.json); err != nil {
+		if err := global.confirmOnTerminal(command, flags.isConfirmed, report.printPreview); err != nil {
 			return err
 		}
 		if _, err := publisher.Retire(ctx, files, flags.reason); err != nil {
@@ -84,9 +93,14 @@ func runRetire(command *cobra.Command, global *globalOptions, flags retireFlags,
 		if err := publisher.CheckRetirement(ctx, path, flags.options, files); err != nil {
 			return err
 		}
+		report.isRetired = true
+		findReadableVersions()
 	}
 	report.Epoch = archive.Epoch().Number
 	return global.printResult(command, report, func(output io.Writer) {
+		if !slices.Equal(preview.OtherVersions, report.OtherVersions) || !slices.Equal(preview.SameContent, report.SameContent) {
+			report.printReadableVersions(output)
+		}
 		if !flags.dryRun {
 			printLine(output, "Retired as of epoch %d", report.Epoch)
 		}
@@ -95,7 +109,7 @@ func runRetire(command *cobra.Command, global *globalOptions, flags retireFlags,
 
 // findReadableVersions sets OtherVersions and SameContent.
 func (r *retirementReport) findReadableVersions(ctx context.Context, archive *client.Client, path string, options client.RetireOptions) error {
-	r.OtherVersions, r.SameContent = []client.File{}, []client.File{}
+	otherVersions := []client.File{}
 	isRetired := map[manifest.Key]bool{}
 	for _, file := range r.Files {
 		isRetired[getVersionKey(file)] = true
@@ -105,20 +119,27 @@ func (r *retirementReport) findReadableVersions(ctx context.Context, archive *cl
 			return err
 		}
 		if version.State == client.StateSuperseded && !isRetired[getVersionKey(version.File)] {
-			r.OtherVersions = append(r.OtherVersions, version.File)
+			otherVersions = append(otherVersions, version.File)
 		}
 	}
+	r.OtherVersions = otherVersions
 	retiredDirectory := ""
-	if options.Recursive && options.Epoch == 0 && !options.OldVersions {
+	if !r.isRetired && options.Recursive && options.Epoch == 0 && !options.OldVersions {
 		retiredDirectory = path
 	}
 	duplicates, err := archive.FindDuplicates(ctx, r.Files, retiredDirectory)
-	r.SameContent = append(r.SameContent, duplicates...)
+	if err == nil || len(duplicates) > 0 {
+		r.SameContent = append([]client.File{}, duplicates...)
+	}
 	return err
 }
 
 func (r *retirementReport) printPreview(output io.Writer) {
 	printVersionSample(output, "Files to retire", r.Files)
+	r.printReadableVersions(output)
+}
+
+func (r *retirementReport) printReadableVersions(output io.Writer) {
 	if len(r.OtherVersions) > 0 {
 		printVersionSample(output, "Old versions that stay readable without --all-versions", r.OtherVersions)
 	}

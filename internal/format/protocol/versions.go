@@ -10,8 +10,13 @@ const (
 	MaxVersionsQueryIDCount = 256
 	// MaxVersionsQueryBytes bounds an encoded [VersionsQuery].
 	MaxVersionsQueryBytes = 16 << 10
-	// MaxLocationsPerID bounds the locations that an answer has for one ID.
+	// MaxLocationsPerID bounds the locations that an answer has for one ID, unless the URL has LocationLimitParameter.
 	MaxLocationsPerID = 8
+	// LocationLimitParameter raises that bound, up to MaxScannedVersionCount for one ID and MaxLocationCount for all.
+	LocationLimitParameter = "limit"
+	MaxLocationCount       = MaxVersionsQueryIDCount * MaxLocationsPerID
+	// MaxScannedVersionCount bounds the versions of one ID that a request reads, excluded ones included.
+	MaxScannedVersionCount = 1024
 	// MaxVersionsAnswerBytes bounds an encoded answer.
 	MaxVersionsAnswerBytes = 9 << 20
 )

@@ -2,14 +2,12 @@ package api
 
 import (
 	"net/http"
+	"strconv"
 	"strings"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
-
-// maxScannedVersionCount bounds the versions of one ID that a request reads, excluded ones included.
-const maxScannedVersionCount = 1024
 
 func (h *Handler) findVersions(request *http.Request) (any, error) {
 	body, err := readBody(request, protocol.MaxVersionsQueryBytes)
@@ -23,6 +21,13 @@ func (h *Handler) findVersions(request *http.Request) (any, error) {
 	if len(query.IDs) > protocol.MaxVersionsQueryIDCount {
 		return nil, newStatusError(http.StatusBadRequest, "idCount=%d exceeds the limit of %d", len(query.IDs), protocol.MaxVersionsQueryIDCount)
 	}
+	limit := protocol.MaxLocationsPerID
+	if text := request.URL.Query().Get(protocol.LocationLimitParameter); text != "" {
+		maxLimit := min(protocol.MaxScannedVersionCount, protocol.MaxLocationCount/max(1, len(query.IDs)))
+		if limit, err = strconv.Atoi(text); err != nil || limit < 1 || limit > maxLimit {
+			return nil, newStatusError(http.StatusBadRequest, "limit=%.40q must be from 1 to %d", text, maxLimit)
+		}
+	}
 	if epoch := h.config.Ledger.Current().Header.Epoch; epoch < query.MinEpoch {
 		return nil, newStatusError(http.StatusServiceUnavailable, "this server's epoch=%d is behind the client's epoch=%d", epoch, query.MinEpoch)
 	}
@@ -32,13 +37,13 @@ func (h *Handler) findVersions(request *http.Request) (any, error) {
 	defer h.largeRequests.Release(1)
 	locations := []protocol.Location{}
 	for _, id := range query.IDs {
-		scannedCount, maxLocationCount := 0, len(locations)+protocol.MaxLocationsPerID
+		scannedCount, maxLocationCount := 0, len(locations)+limit
 		err := h.config.Ledger.ScanLocations(id, func(path string, epoch uint64) bool {
 			scannedCount++
 			if epoch != 0 || query.ExcludedPrefix == "" || !strings.HasPrefix(path, query.ExcludedPrefix) {
 				locations = append(locations, protocol.Location{Path: path, AsOf: epoch})
 			}
-			return len(locations) < maxLocationCount && scannedCount < maxScannedVersionCount
+			return len(locations) < maxLocationCount && scannedCount < protocol.MaxScannedVersionCount
 		})
 		if err != nil {
 			return nil, err

@@ -82,7 +82,11 @@ type Server struct {
 func Start(t testing.TB, serverCount int) *Mesh {
 	policy := membership.DefaultPolicy()
 	policy.ShardBits = 4
-	archive := membershiptest.NewWithPolicy(serverCount, serverCount, policy)
+	return StartArchive(t, membershiptest.NewWithPolicy(serverCount, serverCount, policy))
+}
+
+// StartArchive is [Start] for an archive with one server per operator.
+func StartArchive(t testing.TB, archive membershiptest.Archive) *Mesh {
 	mesh := &Mesh{Source: ledgertest.Open(t, archive), ArchiveFile: filepath.Join(t.TempDir(), "archive.json")}
 	file := trustfile.File{Genesis: archive.Genesis}
 	for _, key := range archive.ServerKeys {
