@@ -15,6 +15,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/saveproof"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/upload"
 )
 
 // ErrConflict means that a path exists with other content, or would be both a file and a directory.
@@ -54,7 +55,7 @@ const (
 	ActionDelete    Action = "delete"
 )
 
-// PublishedFile is the outcome for one [SourceFile]. In a dry run the hashes of an added file are zero.
+// PublishedFile is the outcome for one [SourceFile]. In a dry run the hashes of an added file may be zero.
 type PublishedFile struct {
 	Path   string `json:"path"`
 	Action Action `json:"action"`
@@ -82,8 +83,8 @@ type PublishOptions struct {
 	IsExcluded func(path string) bool
 	// AllowPurged allows content that the admins have purged.
 	AllowPurged bool
-	// Restore uploads every unchanged file to the holders that lack it, not only those that no online server
-	// claims. It repairs a loss that the holders have not noticed, and is off by default because they check every file.
+	// Restore uploads every unchanged file to the ranked holders that lack it. Without it, only
+	// a file of which fewer than two operators confirm an intact copy is uploaded again.
 	Restore bool
 	// DryRun checks everything and changes nothing.
 	DryRun bool
@@ -115,6 +116,7 @@ type Publisher struct {
 
 	client *Client
 	key    Key
+	uplink upload.Link
 
 	directoryMutex sync.Mutex
 	directory      map[ServerID]download.Mirror
@@ -158,22 +160,28 @@ func (p *Publisher) Publish(ctx context.Context, files []SourceFile, options Pub
 	if _, err := findStartEpoch(); err != nil {
 		return PublishResult{}, err
 	}
-	plan, err := p.planPublication(ctx, sources, options)
+	plan, err := p.planConfirmedPublication(ctx, sources, options)
 	if err != nil {
 		return PublishResult{}, err
 	}
-	p.markRestoredFiles(ctx, plan.files, options.Restore)
+	if err := plan.markRestoredFiles(ctx); err != nil {
+		return PublishResult{}, err
+	}
 	return plan.run(ctx)
 }
 
 // run executes the plan, unless it is a dry run, and describes it.
 func (p *publication) run(ctx context.Context) (PublishResult, error) {
 	result := PublishResult{RetiresReplaced: !p.members.HasFormat(2), Epoch: p.client.Epoch()}
-	if !p.options.DryRun {
+	if p.options.DryRun {
+		if err := p.checkPlanForPurges(ctx); err != nil {
+			return PublishResult{}, err
+		}
+	} else {
 		if err := p.execute(ctx); err != nil {
 			return PublishResult{}, err
 		}
-		if err := checkSourceSizes(ctx, p.listItems()); err != nil {
+		if err := checkSourceSizes(ctx, listItems(p.selectFiles(func(*plannedFile) bool { return true }))); err != nil {
 			return PublishResult{}, err
 		}
 		var err error

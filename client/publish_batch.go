@@ -45,7 +45,7 @@ func (p *publication) saveBatch(ctx context.Context, files []*plannedFile) error
 	if substituted := substitution.ListItems(); len(substituted) > 0 {
 		// The ranked holders may have been down only while the mesh had no quorum, and readers and
 		// repairers ask them first. A failure leaves the items saved on the substitutes.
-		_ = p.replicateItems(ctx, substituted, substitution.Delay)
+		_ = p.replicateItems(ctx, substituted, substitution.Delay, upload.Batch.Replicate)
 	}
 	return nil
 }
@@ -68,14 +68,14 @@ func (p *publication) newOperation(file *plannedFile) changeset.Operation {
 }
 
 // replicateItems offers saved items to their ranked holders again, and retries for timeout.
-func (p *publication) replicateItems(ctx context.Context, items []upload.Item, timeout time.Duration) error {
+func (p *publication) replicateItems(ctx context.Context, items []upload.Item, timeout time.Duration, replicate func(upload.Batch, context.Context) error) error {
 	deadline := time.Now().Add(timeout)
 	for retryCount := 0; ; retryCount++ {
 		delay := backoff.ComputeDelay(firstRetryDelay, maxRetryDelay, retryCount)
 		p.expireDirectory()
 		batch, err := p.prepareUpload(ctx, items)
 		if err == nil {
-			err = batch.Replicate(ctx)
+			err = replicate(batch, ctx)
 		}
 		if !errors.Is(err, upload.ErrTooFewReceipts) || time.Until(deadline) < delay || wakeup.Sleep(ctx, delay) != nil {
 			return err
@@ -111,11 +111,12 @@ func (p *publication) saveItems(ctx context.Context, operations []changeset.Oper
 			return err
 		}
 		p.expireDirectory()
-		if _, err := retryUnavailable(ctx, p.Timeout, p.client.Refresh); err != nil {
+		// An upload needs no confirmed epoch, so it goes on while most voters are down.
+		if _, err := retryUnavailable(ctx, p.Timeout, p.client.FindNewestEpoch); err != nil {
 			return err
 		}
-		if err := p.confirmPlan(); err != nil {
-			return err
+		if p.speculation != nil && !p.speculation.isPlanConfirmed.Load() {
+			continue
 		}
 		states, err := p.findOperationStates(ctx, operations)
 		if err != nil {
@@ -145,6 +146,7 @@ func (p *publication) newBatch(members *membership.Membership, directory map[Ser
 		LastValidEpoch: p.computeReceiptEpoch(), RefreshLastValidEpoch: p.refreshReceiptEpoch,
 		AllowsPurged: p.options.AllowPurged, CheckPurged: p.checkPurged,
 		Mirrors: directory, Items: items, HTTPClient: c.httpClient, ReadSpan: p.spotCheckSpan, PrepareRead: c.downloader.Preconnect,
+		Link: &p.uplink, FetchProgress: upload.FetchProgress,
 	}
 }
 

@@ -18,7 +18,7 @@ func (p *publication) certifyOperations(ctx context.Context, operations []change
 	}
 	publication := changeset.Publication{LastValidEpoch: p.computeLastValidEpoch(), Operations: operations}
 	change := changeset.Change{Files: &changeset.FileChange{Publication: signing.Sign(p.key, p.client.archiveID, publication), Receipts: receipts}}
-	return p.client.certifyChange(ctx, change, p.Timeout, listPaths(operations), func(ctx context.Context) (bool, error) {
+	return p.client.certifyChangeOnLink(ctx, &p.uplink, change, p.Timeout, listPaths(operations), func(ctx context.Context) (bool, error) {
 		states, err := p.findOperationStates(ctx, operations)
 		if err != nil {
 			return false, err

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"encoding/base64"
 	"errors"
 	"io"
@@ -15,6 +16,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset/changesettest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/api/apitest"
@@ -219,6 +221,123 @@ func TestRetireOfADeletedPathIgnoresAnEarlierRetirement(t *testing.T) {
 	if _, err := publisher.PlanRetirement(t.Context(), "directory/file", client.RetireOptions{}); !errors.Is(err, client.ErrNotFound) {
 		t.Errorf("PlanRetirement = %v, expected ErrNotFound", err)
 	}
+}
+
+func TestRetireInFormat1NeverLeavesASelectedVersionRestorable(t *testing.T) {
+	t.Parallel()
+	mesh, _, publisher := makeMeshWritable(t, apitest.StartArchive(t, membershiptest.NewFormat1(4, 4)), certifyChange)
+	files, err := publisher.PlanRetirement(t.Context(), "directory/file", client.RetireOptions{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	newPublishStep("directory/file", "other")(mesh)
+	if _, err := publisher.Retire(t.Context(), files, "withdrawn"); !errors.Is(err, client.ErrConflict) {
+		t.Errorf("Retire of a replaced version = %v, expected ErrConflict", err)
+	}
+	for _, options := range []client.RetireOptions{{OldVersions: true}, {Epoch: 1}} {
+		if _, err := publisher.PlanRetirement(t.Context(), "directory/file", options); err == nil || !strings.Contains(err.Error(), "admin upgrade") {
+			t.Errorf("PlanRetirement(%+v) = %v, expected an error that names the upgrade", options, err)
+		}
+	}
+	files, err = publisher.PlanRetirement(t.Context(), "directory/file", client.RetireOptions{AllVersions: true})
+	if err != nil || len(files) != 1 {
+		t.Errorf("PlanRetirement of all versions = %v, %v; expected the live one", files, err)
+	}
+}
+
+func TestPublishThroughAnIsolatedServerConfirmsNoEpochForReads(t *testing.T) {
+	t.Parallel()
+	mesh, reader, publisher := startWritableMesh(t, certifyChange)
+	mesh.Servers[0].CutOff()
+	mesh.Servers[0].IsIsolated.Store(true)
+	mesh.Source.Retire("withdrawn", "directory/file")
+	for _, server := range mesh.Servers[1:] {
+		server.SetFault(pauseRequest)
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	file := newSourceFile("directory/file", "other bytes")
+	file.Open = func() (io.ReadCloser, error) { // The plan has the answer of the isolated server.
+		cancel()
+		return nil, context.Canceled
+	}
+	if _, err := publisher.Publish(ctx, []client.SourceFile{file}, client.PublishOptions{Replace: true}); err == nil {
+		t.Fatal("Publish succeeded without a current server")
+	}
+	if reader.HasConfirmedCache() {
+		t.Error("the answer of an isolated server lets reads use the cache")
+	}
+}
+
+func TestDryRunRefusesPurgedBytes(t *testing.T) {
+	t.Parallel()
+	mesh, _, publisher := startWritableMesh(t, certifyChange)
+	mesh.Source.Retire("withdrawn", "directory/file")
+	files := []client.SourceFile{newSourceFile("copy", storedText)}
+	if _, err := publisher.Publish(t.Context(), files, client.PublishOptions{DryRun: true}); err != nil {
+		t.Errorf("Publish of retired bytes = %v", err)
+	}
+	mesh.Source.Purge("directory/file", 1)
+	if _, err := publisher.Publish(t.Context(), files, client.PublishOptions{DryRun: true}); !errors.Is(err, client.ErrPurged) {
+		t.Errorf("Publish of purged bytes = %v, expected ErrPurged", err)
+	}
+}
+
+func TestOneHolderCannotVetoAllowPurged(t *testing.T) {
+	t.Parallel()
+	mesh, _, publisher := startWritableMesh(t, certifyChange)
+	mesh.Source.Retire("withdrawn", "directory/file")
+	mesh.Source.Purge("directory/file", 1)
+	// A save needs 3 of the 4 holders, and no third receipt precedes the false answer by much.
+	answered, markAnswered := context.WithCancel(t.Context())
+	defer markAnswered()
+	for index, server := range mesh.Servers {
+		serveWritable := server.GetFault()
+		server.SetFault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+			if request.URL.Path == protocol.UploadRoute && index == 0 {
+				_, _ = writer.Write(signing.Encode(protocol.UploadResult{Purged: []uint32{0}}))
+				time.AfterFunc(300*time.Millisecond, markAnswered)
+				return
+			} else if request.URL.Path == protocol.UploadRoute {
+				<-answered.Done()
+			}
+			serveWritable(writer, request, honest)
+		})
+	}
+	if _, err := publisher.Publish(t.Context(), []client.SourceFile{newSourceFile("copy", storedText)}, client.PublishOptions{AllowPurged: true}); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestUnchangedPublishWaitsForAPendingChange(t *testing.T) {
+	t.Parallel()
+	mesh, reader, publisher := startWritableMesh(t, certifyChange)
+	mesh.VoterStatus.PendingCount = 1
+	files, options := []client.SourceFile{newSourceFile("directory/file", storedText)}, client.PublishOptions{Replace: true}
+	defaultTimeout := publisher.Timeout
+	publisher.Timeout = 500 * time.Millisecond
+	if _, err := publisher.Publish(t.Context(), files, options); !errors.Is(err, client.ErrUnavailable) {
+		t.Errorf("Publish beside a change that stays pending = %v, expected ErrUnavailable", err)
+	}
+
+	certifyPending := sync.OnceFunc(func() {
+		newPublishStep("directory/file", "wrong")(mesh)
+		mesh.Source.Advance()
+		mesh.Source.Advance()
+	})
+	for _, server := range mesh.Servers {
+		serveWritable := server.GetFault()
+		server.SetFault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+			if request.URL.Path == protocol.StatusRoute {
+				certifyPending()
+			}
+			serveWritable(writer, request, honest)
+		})
+	}
+	publisher.Timeout = defaultTimeout
+	if result, err := publisher.Publish(t.Context(), files, options); err != nil || result.Files[0].Action != client.ActionReplace {
+		t.Errorf("Publish = %+v, %v; expected a replacement of the change that was pending", result.Files, err)
+	}
+	checkRead(t, reader, "directory/file", []byte(storedText))
 }
 
 func isRefreshQuery(request *http.Request) bool {

@@ -48,6 +48,15 @@ type publication struct {
 	lastAppliedEpoch uint64
 }
 
+func (p *publication) selectFiles(isSelected func(*plannedFile) bool) (files []*plannedFile) {
+	for index := range p.files {
+		if isSelected(&p.files[index]) {
+			files = append(files, &p.files[index])
+		}
+	}
+	return files
+}
+
 // checkAuthority refreshes the epoch and returns its membership, if the key may publish in it.
 func (p *Publisher) checkAuthority(ctx context.Context) (*membership.Membership, error) {
 	if _, err := retryUnavailable(ctx, p.Timeout, p.client.Refresh); err != nil {
@@ -71,14 +80,27 @@ type sourceSet struct {
 	directories []string
 }
 
-// planPublication decides each file's action in the newest verified epoch. It hashes only the files whose path exists.
-func (p *Publisher) planPublication(ctx context.Context, sources sourceSet, options PublishOptions) (*publication, error) {
-	members, err := p.fetchAuthorizedMembership(ctx)
-	if err != nil {
-		return nil, err
+// planConfirmedPublication is planPublication after a refresh. It plans once more if a pending change overtakes the first plan.
+func (p *Publisher) planConfirmedPublication(ctx context.Context, sources sourceSet, options PublishOptions) (*publication, error) {
+	for isFirst := true; ; isFirst = false {
+		members, err := p.fetchAuthorizedMembership(ctx)
+		if err != nil {
+			return nil, err
+		}
+		plan, err := p.planPublication(ctx, sources, options, members, nil)
+		if err != nil || !isFirst {
+			return plan, err
+		}
+		if isOvertaken, err := plan.isOvertaken(ctx); err != nil || !isOvertaken {
+			return plan, err
+		}
 	}
+}
+
+// planPublication decides each file's action in the newest verified epoch. It hashes only the files whose path exists.
+func (p *Publisher) planPublication(ctx context.Context, sources sourceSet, options PublishOptions, members *membership.Membership, attempt *speculation) (*publication, error) {
 	files := sources.files
-	plan := &publication{Publisher: p, options: options, members: members, startEpoch: p.client.Epoch().Number, files: make([]plannedFile, len(files))}
+	plan := &publication{Publisher: p, options: options, members: members, startEpoch: p.client.Epoch().Number, files: make([]plannedFile, len(files)), speculation: attempt}
 	plan.options.AllowPurged = options.AllowPurged && members.HasFormat(2)
 	if err := plan.planDeletions(ctx, sources.isFile); err != nil {
 		return nil, err

@@ -2,13 +2,28 @@ package client
 
 import (
 	"context"
+	"errors"
+	"fmt"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/upload"
 )
 
+// UnansweredError means that versions were not found, and that not every server could be asked for them.
+type UnansweredError struct{ Failures []error }
+
+// Error names the first servers.
+func (e *UnansweredError) Error() string {
+	return fmt.Sprintf("%v: %d servers gave no answer, and may store the missing versions; repeat the command when they are online: %v",
+		ErrUnavailable, len(e.Failures), errors.Join(e.Failures[:min(len(e.Failures), maxNamedPathCount)]...))
+}
+
+// Unwrap returns [ErrUnavailable].
+func (e *UnansweredError) Unwrap() error { return ErrUnavailable }
+
 // RestoreVersions makes versions in [StateRestorable] superseded, so that they are readable, audited
-// and repaired again. It returns those that no reachable holder stores, which it leaves as they are.
+// and repaired again. It returns those that no reachable server stores, which it leaves as they are.
+// If a server that might store them gave no answer, the error is an [*UnansweredError], and the others are restored.
 func (p *Publisher) RestoreVersions(ctx context.Context, files []File) (missing []File, err error) {
 	members, err := p.checkAuthority(ctx)
 	if err != nil {
@@ -19,26 +34,36 @@ func (p *Publisher) RestoreVersions(ctx context.Context, files []File) (missing 
 	}
 	restoration := &publication{Publisher: p, members: members}
 	measure := func(file File) (int, int64) { return maxOperationBytes + len(file.Path), file.Size }
+	var unanswered []error
 	for _, batch := range splitBatches(files, streamingLimits, measure) {
-		batchMissing, err := restoration.restoreVersionBatch(ctx, batch)
+		batchMissing, batchUnanswered, err := restoration.restoreVersionBatch(ctx, batch)
 		if err != nil {
 			return nil, err
 		}
 		missing = append(missing, batchMissing...)
+		if len(batchUnanswered) > len(unanswered) {
+			unanswered = batchUnanswered
+		}
+	}
+	if len(unanswered) > 0 {
+		return missing, &UnansweredError{unanswered}
 	}
 	return missing, nil
 }
 
-func (p *publication) restoreVersionBatch(ctx context.Context, files []File) (missing []File, err error) {
+func (p *publication) restoreVersionBatch(ctx context.Context, files []File) (missing []File, unanswered []error, err error) {
 	items := make([]upload.Item, len(files))
 	for index, file := range files {
 		items[index] = upload.Item{Name: file.Path, Object: file.object()}
 	}
 	batch, err := p.prepareUpload(ctx, items)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	receipts := batch.CollectStored(ctx)
+	receipts, unanswered, err := batch.CollectStored(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
 	var operations []changeset.Operation
 	operationIndexes := map[uint32]uint32{} // By index into files.
 	for _, receipt := range receipts {
@@ -57,7 +82,7 @@ func (p *publication) restoreVersionBatch(ctx context.Context, files []File) (mi
 		}
 	}
 	if len(operations) == 0 {
-		return missing, ctx.Err()
+		return missing, unanswered, nil
 	}
-	return missing, p.certifyOperations(ctx, operations, receipts)
+	return missing, unanswered, p.certifyOperations(ctx, operations, receipts)
 }

@@ -14,13 +14,14 @@ import (
 const maxQueryRetryDuration = 15 * time.Second
 
 // retryUnavailable calls query until its error is not [ErrUnavailable], with exponential backoff.
-// It starts no attempt later than timeout, or maxQueryRetryDuration, after the first failure.
+// It starts no attempt later than timeout after the first failure, or later than maxQueryRetryDuration
+// unless servers answer and only lack a quorum.
 func retryUnavailable[T any](ctx context.Context, timeout time.Duration, query func(context.Context) (T, error)) (T, error) {
 	result, err := query(ctx)
-	deadline := time.Now().Add(min(timeout, maxQueryRetryDuration))
+	failureTime := time.Now()
 	for retryCount := 0; errors.Is(err, ErrUnavailable); retryCount++ {
 		delay := backoff.ComputeDelay(firstRetryDelay, maxRetryDelay, retryCount)
-		if time.Until(deadline) <= delay {
+		if elapsed := time.Since(failureTime) + delay; elapsed >= timeout || (elapsed >= maxQueryRetryDuration && !errors.Is(err, ErrUnconfirmed)) {
 			break
 		}
 		if wakeup.Sleep(ctx, delay) != nil {
@@ -32,8 +33,11 @@ func retryUnavailable[T any](ctx context.Context, timeout time.Duration, query f
 }
 
 // lookupNewestPaths looks up paths in the newest verified epoch, and retries while no server answers.
-func (p *Publisher) lookupNewestPaths(ctx context.Context, paths []string) (pathProof, error) {
+func (p *publication) lookupNewestPaths(ctx context.Context, paths []string) (pathProof, error) {
 	return retryUnavailable(ctx, p.Timeout, func(ctx context.Context) (pathProof, error) {
+		if p.speculation != nil {
+			return p.client.lookupPaths(ctx, p.client.checkpoint().Header, paths, 0)
+		}
 		header, err := p.client.getConfirmedHeader(ctx)
 		if err != nil {
 			return pathProof{}, err

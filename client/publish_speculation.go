@@ -27,8 +27,9 @@ type speculation struct {
 	// findStartEpoch waits for the poll of the newest epoch.
 	findStartEpoch func() (Epoch, error)
 	// checkPriors returns the one result of [publication.comparePriors].
-	checkPriors    func() error
-	needsDirectory bool
+	checkPriors     func() error
+	isPlanConfirmed atomic.Bool
+	needsDirectory  bool
 	// directory holds the first server's addresses until an upload takes them.
 	directory atomic.Pointer[map[ServerID]download.Mirror]
 }
@@ -49,11 +50,14 @@ func (s *speculation) publish(ctx context.Context, p *Publisher, sources sourceS
 	if !sources.isSmall() || options.Directory != "" || options.DryRun || options.AllowPurged || !s.askNearestServer(ctx, p.client, sources) {
 		return PublishResult{}, errSpeculationFailed
 	}
-	plan, err := p.planPublication(ctx, sources, options)
+	members := p.client.members.Load()
+	if members.Root() != p.client.checkpoint().Header.MembershipRoot || !members.IsPublisher(p.key.Public()) {
+		return PublishResult{}, errSpeculationFailed
+	}
+	plan, err := p.planPublication(ctx, sources, options, members, s)
 	if err != nil || slices.ContainsFunc(plan.files, func(file plannedFile) bool { return file.Action == ActionUnchanged }) {
 		return PublishResult{}, errSpeculationFailed
 	}
-	plan.speculation = s
 	s.checkPriors = sync.OnceValue(func() error { return plan.comparePriors(ctx) })
 	result, err := plan.run(ctx)
 	if errors.Is(err, errPlanOutdated) {
@@ -67,7 +71,9 @@ func (p *publication) confirmPlan() error {
 	if p.speculation == nil {
 		return nil
 	}
-	return p.speculation.checkPriors()
+	err := p.speculation.checkPriors()
+	p.speculation.isPlanConfirmed.Store(err == nil)
+	return err
 }
 
 // comparePriors waits for the poll, and returns errPlanOutdated if a path has changed since the plan.
@@ -102,7 +108,6 @@ func (s *speculation) askNearestServer(ctx context.Context, c *Client, sources s
 	if err != nil || c.isStale(result.header) {
 		return false
 	}
-	c.epochs.markConfirmed()
 	if query.WithMembership {
 		c.members.CompareAndSwap(c.genesis.Members, result.answer.Membership)
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/upload"
 )
 
 const (
@@ -34,7 +35,7 @@ const (
 // submission is one attempt to have a change certified, through several servers.
 type submission struct {
 	client *Client
-	body   []byte
+	sender *changeSender
 	// paths are those that isCertified looks up.
 	paths []string
 	// isCertified reports whether the client's newest verified epoch has the change's effect.
@@ -52,19 +53,27 @@ type submission struct {
 
 // certifyChange submits change until isCertified confirms it. No server's word is accepted for that.
 func (c *Client) certifyChange(ctx context.Context, change changeset.Change, timeout time.Duration, paths []string, isCertified func(context.Context) (bool, error)) error {
-	submitContext, cancel := context.WithTimeout(ctx, timeout)
+	return c.certifyChangeOnLink(ctx, &upload.Link{}, change, timeout, paths, isCertified)
+}
+
+// certifyChangeOnLink is certifyChange beside the uploads on link. timeout starts when the change has been sent.
+func (c *Client) certifyChangeOnLink(ctx context.Context, link *upload.Link, change changeset.Change, timeout time.Duration, paths []string, isCertified func(context.Context) (bool, error)) error {
+	submitContext, cancel := context.WithCancel(ctx)
 	defer cancel()
+	timer := time.AfterFunc(timeout, cancel)
+	defer timer.Stop()
 	body := signing.Encode(change)
+	sender := &changeSender{client: c, link: link, body: body, restartTimeout: func() { timer.Reset(timeout) }}
 	// Every server that is asked forwards the change, so an early hedge slows the epoch that it waits for.
 	// Large changes go to different servers, which shares the work of checking and forwarding them.
 	plan := askPlan{
 		expectedDuration: c.genesis.Policy.RoundTimeout + time.Duration(len(body))*time.Second/expectedChangeBytesPerSecond,
-		isRandom:         len(body) > expectedChangeBytesPerSecond,
+		isRandom:         sender.isLarge(),
 	}
 	var rejectionEpoch atomic.Pointer[uint64]
 	for retryCount := 0; ; retryCount++ {
 		delay := backoff.ComputeDelay(firstRetryDelay, maxRetryDelay, retryCount)
-		s := &submission{client: c, body: body, paths: paths, isCertified: isCertified, hasPriors: change.Files != nil, rejectionEpoch: &rejectionEpoch}
+		s := &submission{client: c, sender: sender, paths: paths, isCertified: isCertified, hasPriors: change.Files != nil, rejectionEpoch: &rejectionEpoch}
 		outcome, err := askFirst(submitContext, c, plan, s.submitTo)
 		if err != nil {
 			outcome = s.getFinalRejection()
@@ -85,7 +94,7 @@ func (c *Client) certifyChange(ctx context.Context, change changeset.Change, tim
 
 // submitTo returns a final outcome (nil for success), or an error if another server should be asked.
 func (s *submission) submitTo(ctx context.Context, target *server) (outcome, err error) {
-	data, err := s.client.callTarget(ctx, target, http.MethodPost, protocol.ChangesRoute, s.body, protocol.MaxChangeResultSize)
+	data, err := s.sender.postChange(ctx, target)
 	if err != nil {
 		if status, ok := errors.AsType[*download.StatusError](err); ok && status.Status == http.StatusServiceUnavailable {
 			s.mutex.Lock()

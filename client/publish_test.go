@@ -153,6 +153,7 @@ func TestPublishRetriesWhileEveryServerIsUnavailable(t *testing.T) {
 	recoveryTime := time.Now().Add(time.Hour)
 	var mutex sync.Mutex
 	for _, server := range mesh.Servers {
+		serveWritable := server.GetFault()
 		server.SetFault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
 			mutex.Lock()
 			isDown := time.Now().Before(recoveryTime)
@@ -160,7 +161,7 @@ func TestPublishRetriesWhileEveryServerIsUnavailable(t *testing.T) {
 			if isDown {
 				panic(http.ErrAbortHandler)
 			}
-			honest.ServeHTTP(writer, request)
+			serveWritable(writer, request, honest)
 		})
 	}
 	files, defaultTimeout := []client.SourceFile{newSourceFile("directory/file", storedText)}, publisher.Timeout

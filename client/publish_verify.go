@@ -82,10 +82,26 @@ func checkSourceSize(item upload.Item) error {
 	return nil
 }
 
-func (p *publication) listItems() []upload.Item {
-	items := make([]upload.Item, len(p.files))
-	for index := range p.files {
-		items[index] = p.files[index].newItem()
+// checkPlanForPurges makes, for a dry run, the check that the holders make of an upload.
+func (p *publication) checkPlanForPurges(ctx context.Context) error {
+	if p.options.AllowPurged || !p.members.HasFormat(2) {
+		return nil
 	}
-	return items
+	changed := p.selectFiles(func(file *plannedFile) bool { return file.Action != ActionUnchanged })
+	if err := describeFiles(ctx, changed); err != nil {
+		return err
+	}
+	contents := make([]File, len(changed))
+	for index, file := range changed {
+		contents[index].BLAKE3 = file.BLAKE3
+	}
+	located, err := retryUnavailable(ctx, p.Timeout, func(ctx context.Context) ([]File, error) { return p.client.LocateContents(ctx, contents) })
+	for index, file := range located {
+		if file.RetiredEpoch != 0 && p.members.FindPurgeEpoch(file.BLAKE3, file.RetiredEpoch, file.PurgedEpoch) != 0 {
+			if err := p.checkPurged(ctx, changed[index].newItem()); err != nil {
+				return err
+			}
+		}
+	}
+	return err
 }

@@ -87,7 +87,7 @@ Version-control directories are left out, and a secret key is refused.`,
 	command.Flags().BoolVar(&flags.filter.IncludesVersionControl, "include-vcs", false, "publish version-control directories such as .git too")
 	command.Flags().BoolVar(&flags.allowPrivateKeys, "allow-private-keys", false, "publish private keys, except those of this archive")
 	command.Flags().BoolVar(&flags.allowPurged, "allow-purged", false, "publish content that the admins have purged")
-	command.Flags().BoolVar(&flags.restore, "restore", false, "have the holders check every unchanged file, and upload what they lack")
+	command.Flags().BoolVar(&flags.restore, "restore", false, "upload every unchanged file to each ranked holder that lacks it")
 	command.Flags().StringVar(&flags.certificateFile, "certificate", "", "write the save certificate to `FILE`")
 	command.Flags().StringVar(&flags.checksumList, "checksums", "", "publish the files that this sha256sum `LIST` names, after checking them")
 	command.Flags().BoolVar(&flags.isBag, "bag", false, "SOURCE is a BagIt bag: validate it first")

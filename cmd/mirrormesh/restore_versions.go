@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"io"
 	"strings"
 
@@ -19,7 +20,7 @@ func newRestoreVersionsCommand(global *globalOptions) *cobra.Command {
 		Short: "Make the versions that were replaced before admin upgrade readable again",
 		Long: `Make the versions that were replaced before 'mirrormesh admin upgrade' readable again, at PATH
 and under it. It leaves out a version whose path was retired later, and names each one whose bytes
-no reachable holder has. Repeating the command is harmless.`,
+no reachable server has. The exit code is then 5 if a server gave no answer. Repeating the command is harmless.`,
 		Example: "  mirrormesh restore-versions --key publisher.key --dry-run",
 		Args:    cobra.MaximumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -29,12 +30,12 @@ no reachable holder has. Repeating the command is harmless.`,
 				if err == nil && !flags.dryRun {
 					missing, err = publisher.RestoreVersions(command.Context(), files)
 				}
-				if err != nil {
+				if _, isPartial := errors.AsType[*client.UnansweredError](err); err != nil && !isPartial {
 					return err
 				}
 				epoch := archive.Epoch().Number
 				result := map[string]any{"epoch": epoch, "dry_run": flags.dryRun, "files": files, "missing": append([]client.File{}, missing...)}
-				return global.printResult(command, result, func(output io.Writer) {
+				return errors.Join(err, global.printResult(command, result, func(output io.Writer) {
 					printVersionSample(output, "Versions to restore", files)
 					if len(missing) > 0 {
 						printVersionSample(output, "Versions that no reachable holder stores", missing)
@@ -42,7 +43,7 @@ no reachable holder has. Repeating the command is harmless.`,
 					if !flags.dryRun {
 						printLine(output, "Restored %d as of epoch %d", len(files)-len(missing), epoch)
 					}
-				})
+				}))
 			})
 		},
 	}

@@ -20,6 +20,18 @@ const (
 	// RenewParameter in the query of an upload lets a server sign again for a list of objects
 	// that it has recently checked, without hashing them again.
 	RenewParameter = "renew"
+	// CheckParameter in the query of an upload without included objects only asks for UploadResult.Missing,
+	// which may be empty. The server hashes its copies, and pins and signs nothing. It may be full or draining.
+	CheckParameter = "check"
+	// StoredParameter in the query of an upload without included objects lets a server that is full or
+	// draining sign for the objects that it stores. The receipt is for a restoration.
+	StoredParameter = "stored"
+	// UploadIDParameter in the query of an upload has a random value of at most MaxUploadIDLength bytes.
+	UploadIDParameter = "id"
+	MaxUploadIDLength = 64
+	// ProgressParameter, with such a value, makes a POST without a body ask how many bytes of that upload's
+	// body the server has read. The answer is an encoded integer, which is 0 if the upload is not in progress.
+	ProgressParameter = "progress"
 	// MaxUploadObjects is the largest number of objects in one offer.
 	MaxUploadObjects = 5000
 	// MaxUploadHeaderSize bounds an encoded [UploadHeader], in bytes.

@@ -113,13 +113,14 @@ type Service struct {
 
 	isFull atomic.Bool
 	// isAdopting holds repairs back until the adopted trees were read, to avoid second copies.
-	isAdopting  atomic.Bool
-	scrubCount  atomic.Int32
-	scrubSlot   chan struct{}
-	adoptSlot   chan struct{}
-	uploadSlots chan struct{}
-	suspended   suspendedObjects
-	receipted   receiptedLists
+	isAdopting     atomic.Bool
+	scrubCount     atomic.Int32
+	scrubSlot      chan struct{}
+	adoptSlot      chan struct{}
+	uploadSlots    chan struct{}
+	runningUploads uploadRegistry
+	suspended      suspendedObjects
+	receipted      receiptedLists
 
 	scanTrigger, damageTrigger, claimScanTrigger, adoptTrigger, saveTrigger, evictTrigger, ownCopyTrigger trigger
 }

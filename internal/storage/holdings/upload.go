@@ -50,6 +50,11 @@ func (s *Service) ServeHTTP(response http.ResponseWriter, request *http.Request)
 		http.Error(response, "an upload requires POST", http.StatusMethodNotAllowed)
 		return
 	}
+	if parameters := request.URL.Query(); parameters.Has(protocol.ProgressParameter) {
+		response.Header().Set("Content-Type", "application/cbor")
+		_, _ = response.Write(signing.Encode(s.runningUploads.getByteCount(parameters.Get(protocol.ProgressParameter)))) // The publisher asks again.
+		return
+	}
 	controller := http.NewResponseController(response)
 	result, err := s.receiveUpload(request.Context(), request.URL.Query(), &uploadBody{source: request.Body, controller: controller})
 	_ = controller.SetWriteDeadline(time.Now().Add(uploadProgressTimeout)) // Not every server has deadlines.
@@ -105,12 +110,13 @@ func (b *uploadBody) Read(buffer []byte) (int, error) {
 	return byteCount, err
 }
 
-func (s *Service) receiveUpload(ctx context.Context, parameters url.Values, body io.Reader) (protocol.UploadResult, error) {
+func (s *Service) receiveUpload(ctx context.Context, parameters url.Values, source io.Reader) (protocol.UploadResult, error) {
+	body := &countingReader{source: source}
 	header, err := protocol.ReadUploadHeader(body)
 	if err != nil {
 		return protocol.UploadResult{}, uploadError{http.StatusBadRequest, err}
 	}
-	offer, err := s.admitUpload(header)
+	offer, err := s.admitUpload(header, addsNoCopy(header, parameters))
 	if err != nil {
 		return protocol.UploadResult{}, err
 	}
@@ -121,7 +127,11 @@ func (s *Service) receiveUpload(ctx context.Context, parameters url.Values, body
 	}
 	defer func() { <-s.uploadSlots }()
 	inbound.ReportAdmission(ctx)
+	defer s.runningUploads.addBody(parameters.Get(protocol.UploadIDParameter), body)()
 
+	if len(header.Included) == 0 && parameters.Has(protocol.CheckParameter) {
+		return s.checkObjects(ctx, offer.Objects)
+	}
 	if !offer.AllowsPurged {
 		purged, err := s.findPurged(offer.Objects)
 		if err != nil || len(purged) > 0 {
@@ -160,7 +170,7 @@ func (s *Service) storeOffer(offer protocol.UploadOffer, header protocol.UploadH
 		}
 		return result, err
 	}
-	if s.IsDraining() { // A drain that began during the upload may have finished without these objects.
+	if s.IsDraining() && !addsNoCopy(header, parameters) { // A drain that began during the upload may have finished without these objects.
 		return result, errDraining
 	}
 	s.receipted.add(receipt.ObjectsHash, offer.Objects)
@@ -170,7 +180,7 @@ func (s *Service) storeOffer(offer protocol.UploadOffer, header protocol.UploadH
 }
 
 // admitUpload checks everything that can be checked before the disk is touched.
-func (s *Service) admitUpload(header protocol.UploadHeader) (protocol.UploadOffer, error) {
+func (s *Service) admitUpload(header protocol.UploadHeader, needsNoSpace bool) (protocol.UploadOffer, error) {
 	state := s.config.Ledger.Current()
 	if !state.Members.IsPublisher(header.Offer.Signer) {
 		return protocol.UploadOffer{}, newUploadError(http.StatusForbidden, "key=%s is not a publisher at epoch=%d", header.Offer.Signer, state.Header.Epoch)
@@ -186,6 +196,7 @@ func (s *Service) admitUpload(header protocol.UploadHeader) (protocol.UploadOffe
 		err = newUploadError(http.StatusForbidden, "offer is for server=%s, and this is server=%s", offer.Server, s.config.Key.Public())
 	case offer.LastValidEpoch <= epoch || offer.LastValidEpoch > maxEpoch:
 		err = newUploadError(http.StatusConflict, "lastValidEpoch=%d must be from %d to %d", offer.LastValidEpoch, epoch+1, maxEpoch)
+	case needsNoSpace:
 	case s.IsDraining():
 		err = errDraining
 	case s.store.Usage().AvailableBytes == 0:

@@ -1,6 +1,7 @@
 package upload
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -13,7 +14,9 @@ import (
 // bodyReader streams an upload's header and then its objects, with one file open at a time.
 // net/http may call Close during a Read.
 type bodyReader struct {
+	ctx       context.Context
 	transfer  *transfer
+	flow      *Flow
 	header    []byte
 	positions []uint32
 	offsets   map[uint32]int64
@@ -23,20 +26,27 @@ type bodyReader struct {
 	item          Item
 	file          io.ReadCloser
 	remainingSize int64
+	writtenBytes  int64
 }
 
-func (t *transfer) newBodyReader(header protocol.UploadHeader) *bodyReader {
-	return &bodyReader{transfer: t, header: protocol.EncodeUploadHeader(header), positions: header.Included, offsets: header.Offsets}
+func (t *transfer) newBodyReader(ctx context.Context, header protocol.UploadHeader, flow *Flow) *bodyReader {
+	return &bodyReader{ctx: ctx, transfer: t, flow: flow, header: protocol.EncodeUploadHeader(header), positions: header.Included, offsets: header.Offsets}
 }
 
 // Read fills buffer across file boundaries, so that small files share a system call.
-func (r *bodyReader) Read(buffer []byte) (int, error) {
+func (r *bodyReader) Read(buffer []byte) (count int, _ error) {
+	r.flow.WaitForTurn(r.ctx, func() { r.transfer.waitedDuration.Add(int64(sampleInterval)) })
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.isClosed {
 		return 0, os.ErrClosed
 	}
-	count := copy(buffer, r.header)
+	defer func() {
+		r.writtenBytes += int64(count)
+		r.transfer.sentByteCount.Add(int64(count))
+		r.flow.RecordWritten(r.writtenBytes)
+	}()
+	count = copy(buffer, r.header)
 	r.header = r.header[count:]
 	for count < len(buffer) {
 		if r.file == nil && len(r.positions) == 0 {
@@ -48,7 +58,6 @@ func (r *bodyReader) Read(buffer []byte) (int, error) {
 		}
 		count += readCount
 	}
-	r.transfer.sentByteCount.Add(int64(count))
 	return count, nil
 }
 

@@ -50,7 +50,7 @@ func FuzzRepliesYieldOnlyTheHoldersReceipt(f *testing.F) {
 	f.Fuzz(func(t *testing.T, first, second []byte) {
 		holder := &scriptedHolder{replies: [][]byte{first, second}}
 		attempt := &transfer{mirror: download.Mirror{ID: key.Public(), URL: "http://holder.invalid"}, itemIndexes: []uint32{0}, batch: &collector{Batch: Batch{
-			ArchiveID: archive.ID, Key: archive.PublisherKey, LastValidEpoch: lastValidEpoch, HTTPClient: &http.Client{Transport: holder},
+			ArchiveID: archive.ID, Key: archive.PublisherKey, LastValidEpoch: lastValidEpoch, HTTPClient: &http.Client{Transport: holder}, Link: &Link{},
 			Items:    []Item{{Name: "file", Object: object, Open: func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(data)), nil }}},
 			ReadSpan: func(context.Context, download.Mirror, content.Object, content.Span) error { return nil },
 		}}}

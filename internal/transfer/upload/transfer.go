@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	cryptorand "crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -50,11 +51,17 @@ type transfer struct {
 	itemIndexes []uint32
 	// renewalEpoch, if not 0, is the last valid epoch of a new receipt for items that the holder has signed for.
 	renewalEpoch uint64
+	// mode, if not empty, is the query parameter of an offer that sends no bytes.
+	mode string
 	// isStalled and queuedAt belong to the collector's goroutine.
-	isStalled     bool
-	queuedAt      time.Time
-	sentByteCount atomic.Int64
-	hasResponse   atomic.Bool
+	isStalled bool
+	queuedAt  time.Time
+	// readByteCount is the part of sentByteCount that the holder has reported as read.
+	sentByteCount, readByteCount atomic.Int64
+	hasResponse                  atomic.Bool
+	// isQueued is set while the transfer waits for admission to the link. waitedDuration sums such waits and its pauses.
+	isQueued       atomic.Bool
+	waitedDuration atomic.Int64
 }
 
 func (t *transfer) measureItems() (byteCount int64) {
@@ -128,6 +135,9 @@ func (t *transfer) sendOffer(ctx context.Context, offer protocol.UploadOffer) (c
 
 // checkPurgeClaim returns the error for a holder that reports the object at position purged.
 func (t *transfer) checkPurgeClaim(ctx context.Context, position uint32) error {
+	if t.batch.AllowsPurged {
+		return errors.New("the holder reports a purged object, although the offer allows it")
+	}
 	if uint64(position) < uint64(len(t.itemIndexes)) && t.batch.CheckPurged != nil {
 		if err := t.batch.CheckPurged(ctx, t.batch.Items[t.itemIndexes[position]]); err != nil {
 			return &fatalError{err}
@@ -136,49 +146,50 @@ func (t *transfer) checkPurgeClaim(ctx context.Context, position uint32) error {
 	return errors.New("the holder reports a purged object, which the manifest does not confirm")
 }
 
-func (t *transfer) watchProgress(ctx context.Context, diskTime time.Duration, reportStall func(), cancel context.CancelCauseFunc) {
-	ticker := time.NewTicker(stallTimeout / 4)
-	defer ticker.Stop()
-	startTime := time.Now()
-	progressTime, progressByteCount := startTime, int64(0)
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
-		if t.batch.pace.isLagging(t.sentByteCount.Load(), time.Since(startTime)) {
-			reportStall()
-		}
-		switch idleTime := time.Since(progressTime); {
-		case t.sentByteCount.Load() >= progressByteCount+progressQuantum:
-			progressTime, progressByteCount = time.Now(), t.sentByteCount.Load()
-		case idleTime > failureTimeout+2*diskTime:
-			cancel(fmt.Errorf("no progress for %v", idleTime.Round(time.Second)))
-		case idleTime > t.batch.pace.computeStallTimeout(stallTimeout+diskTime):
-			reportStall()
-		}
+// post sends one request, as soon as the link has room for it.
+func (t *transfer) post(ctx context.Context, header protocol.UploadHeader) (result protocol.UploadResult, err error) {
+	size := int64(len(protocol.EncodeUploadHeader(header)))
+	for _, position := range header.Included {
+		size += t.batch.Items[t.itemIndexes[position]].Object.Size - header.Offsets[position]
 	}
+	t.isQueued.Store(true)
+	queueTime := time.Now()
+	flow, err := t.batch.Link.beginFlow(ctx, size)
+	t.waitedDuration.Add(int64(time.Since(queueTime)))
+	t.isQueued.Store(false)
+	if err != nil {
+		return protocol.UploadResult{}, err
+	}
+	defer func() { flow.Finish(err == nil) }()
+	id := cryptorand.Text()
+	if t.batch.FetchProgress != nil && size > progressQuantum {
+		pollContext, cancel := context.WithCancel(ctx)
+		var poller sync.WaitGroup
+		defer poller.Wait()
+		defer cancel()
+		poller.Go(func() { t.pollHolder(pollContext, flow, id) })
+	}
+	return t.sendRequest(ctx, header, flow, id)
 }
 
-func (t *transfer) post(ctx context.Context, header protocol.UploadHeader) (protocol.UploadResult, error) {
-	body := t.newBodyReader(header)
-	address := t.mirror.URL + protocol.UploadRoute + "?" + protocol.ResumeParameter
+func (t *transfer) sendRequest(ctx context.Context, header protocol.UploadHeader, flow *Flow, id string) (protocol.UploadResult, error) {
+	body := t.newBodyReader(ctx, header, flow)
+	address := t.mirror.URL + protocol.UploadRoute + "?" + protocol.ResumeParameter + "&" + protocol.UploadIDParameter + "=" + id
 	if t.renewalEpoch != 0 {
 		address += "&" + protocol.RenewParameter
+	}
+	if t.mode != "" {
+		address += "&" + t.mode
 	}
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, address, body)
 	if err != nil {
 		return protocol.UploadResult{}, err
 	}
-	request.ContentLength = int64(len(body.header))
-	for _, position := range header.Included {
-		request.ContentLength += t.batch.Items[t.itemIndexes[position]].Object.Size - header.Offsets[position]
-	}
+	request.ContentLength = flow.size
 	// An upload is idempotent, so net/http may repeat it when a reused connection was closed.
 	request.Header["Idempotency-Key"] = nil
 	request.GetBody = func() (io.ReadCloser, error) {
-		return t.newBodyReader(header), nil
+		return t.newBodyReader(ctx, header, flow), nil
 	}
 	response, err := t.batch.HTTPClient.Do(request)
 	if err != nil {

@@ -71,6 +71,10 @@ type Batch struct {
 	// Items are in the order of the publication's operations.
 	Items      []Item
 	HTTPClient *http.Client
+	// Link is shared by the batches of one publisher. If it is nil, the batch has its own.
+	Link *Link
+	// FetchProgress, if not nil, returns how many bytes of the running request with id a mirror has read.
+	FetchProgress func(ctx context.Context, httpClient *http.Client, mirror download.Mirror, id string) (int64, error)
 	// ReadSpan reads and verifies part of an object from one mirror.
 	ReadSpan func(context.Context, download.Mirror, content.Object, content.Span) error
 	// PrepareRead, if not nil, runs during the transfer to a mirror, and opens the connection for ReadSpan.
@@ -124,6 +128,9 @@ type collector struct {
 }
 
 func (b Batch) newCollector() *collector {
+	if b.Link == nil {
+		b.Link = &Link{}
+	}
 	return &collector{
 		Batch: b, table: placement.New(b.Members, b.Policy.ShardBits), rule: changeset.NewReceiptRule(b.Policy, b.Members),
 		states: make([]itemState, len(b.Items)), failures: map[signing.PublicKey]error{},
@@ -141,6 +148,12 @@ func (b Batch) Replicate(ctx context.Context) error {
 	defer c.transfers.Wait()
 	defer cancel()
 	return c.collectQuorum(ctx, &c.progressingCount)
+}
+
+// Restore is [Batch.Replicate] for objects that may have no copy, so it waits for slow servers too.
+func (b Batch) Restore(ctx context.Context) error {
+	b.Substitution = nil
+	return b.Run(ctx, func([]changeset.AttachedReceipt) error { return nil })
 }
 
 // Run uploads the batch to every ranked holder. As soon as each object has enough receipts it
@@ -272,7 +285,7 @@ func (c *collector) runTransfer(ctx context.Context, t *transfer) {
 		report(event{transfer: t, isStalled: true})
 	})
 	releaseSlot()
-	report(event{transfer: t, receipt: receipt, duration: time.Since(startTime), err: err})
+	report(event{transfer: t, receipt: receipt, duration: time.Since(startTime) - time.Duration(t.waitedDuration.Load()), err: err})
 }
 
 func (c *collector) record(next event) {

@@ -1,0 +1,84 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
+)
+
+const (
+	// drainEpochCount epochs certify a pending change, even if a proposer omits it.
+	drainEpochCount = 3
+	// minorityWaitTimeout bounds the wait on the word of a minority, since a status is unsigned.
+	minorityWaitTimeout = 5 * time.Second
+)
+
+// isOvertaken reports, for a plan without a change, whether a change that was pending has made it
+// wrong. Such a plan submits nothing, so no prior keeps an earlier command that failed from undoing it.
+func (p *publication) isOvertaken(ctx context.Context) (bool, error) {
+	if p.options.DryRun || len(p.deletions) > 0 || slices.ContainsFunc(p.files, func(file plannedFile) bool { return file.Action != ActionUnchanged }) {
+		return false, nil
+	}
+	for startTime := time.Now(); ; {
+		poll, err := retryUnavailable(ctx, p.Timeout, p.client.pollPendingChanges)
+		if err != nil {
+			return false, err
+		}
+		newest, err := retryUnavailable(ctx, p.Timeout, p.client.Refresh)
+		if err != nil {
+			return false, err
+		}
+		elapsed := time.Since(startTime)
+		if poll.waitingCount == 0 || newest.Number >= p.startEpoch+drainEpochCount ||
+			(2*poll.waitingCount <= poll.answerCount && elapsed >= min(minorityWaitTimeout, p.Timeout)) {
+			err := p.compareEpoch(ctx, newest.Number)
+			if errors.Is(err, ErrConflict) {
+				return true, nil
+			}
+			return false, err
+		}
+		if elapsed >= p.Timeout {
+			return false, fmt.Errorf("%w: the archive equals the source, but for timeout=%v the mesh had no quorum or an undecided change, which may alter that; "+
+				"`mirrormesh status` says which", ErrUnavailable, p.Timeout)
+		}
+		if err := wakeup.Sleep(ctx, firstRetryDelay); err != nil {
+			return false, err
+		}
+	}
+}
+
+// pendingPoll counts the servers that answered, and those that report a pending change or no quorum.
+type pendingPoll struct{ answerCount, waitingCount int }
+
+// pollPendingChanges asks a few servers that are not cut off.
+func (c *Client) pollPendingChanges(ctx context.Context) (poll pendingPoll, err error) {
+	pending := c.prepareQuery(requireConfirmation(protocol.Query{}), c.checkpoint(), nil)
+	call := func(ctx context.Context, target *server) (bool, error) {
+		answer, err := c.sendQuery(ctx, target, pending)
+		if err != nil {
+			return false, err
+		} else if !answer.isConfirmed {
+			return false, ErrUnconfirmed
+		}
+		data, err := c.callServer(ctx, target.url, http.MethodGet, protocol.StatusRoute, nil, maxStatusBytes)
+		if err != nil {
+			return false, err
+		}
+		status, err := parseStatus(data)
+		return status.Consensus.PendingChangeCount > 0 || status.Consensus.IsStalled || status.Consensus.QuorumMargin < 0, err
+	}
+	err = collectAnswers(ctx, c.servers, askPlan{answerCount: polledOperatorCount}, call, func(isWaiting bool) int {
+		poll.answerCount++
+		if isWaiting {
+			poll.waitingCount++
+		}
+		return polledOperatorCount - poll.answerCount
+	})
+	return poll, err
+}

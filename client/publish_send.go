@@ -1,0 +1,144 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/upload"
+)
+
+const (
+	// probeInterval separates the requests that show whether a server that has a large change is alive.
+	probeInterval = time.Second
+	// A server is given up after firstSilenceTimeout without an answer or a write. Each such server
+	// adds silenceTimeoutStep for the next, in case the path is slow.
+	firstSilenceTimeout = 3 * time.Second
+	silenceTimeoutStep  = time.Second
+)
+
+// changeSender sends one change, possibly to several servers. It is safe for concurrent use.
+type changeSender struct {
+	client *Client
+	link   *upload.Link
+	body   []byte
+	// restartTimeout is called while the change is still being sent for the first time.
+	restartTimeout func()
+
+	mutex sync.Mutex
+	// writtenBytes is the most that one request has written.
+	writtenBytes int64
+	silentCount  int
+}
+
+func (s *changeSender) isLarge() bool { return len(s.body) > expectedChangeBytesPerSecond }
+
+// postChange returns the answer of target. The time to send a large change counts toward no timeout,
+// and since its hedge is late, the request ends as soon as target is silent.
+func (s *changeSender) postChange(ctx context.Context, target *server) ([]byte, error) {
+	c := s.client
+	if !s.isLarge() {
+		return c.callTarget(ctx, target, http.MethodPost, protocol.ChangesRoute, s.body, protocol.MaxChangeResultSize)
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	defer cancel(nil)
+	call := &changeCall{changeSender: s, flow: s.link.BeginPriorityFlow(int64(len(s.body)))}
+	defer call.flow.Finish(false)
+	call.writeTime.Store(new(time.Now()))
+	call.aliveTime.Store(new(time.Now()))
+	tasks.Go(func() { call.probeServer(ctx, target) })
+	tasks.Go(func() { cancel(call.waitForTimeout(ctx)) })
+
+	openBody := func() (io.ReadCloser, error) {
+		return io.NopCloser(&changeBody{ctx: ctx, call: call, source: bytes.NewReader(s.body)}), nil
+	}
+	request, err := http.NewRequestWithContext(target.call.TraceHTTP(ctx), http.MethodPost, target.url+protocol.ChangesRoute, nil)
+	if err != nil {
+		return nil, err
+	}
+	request.Body, _ = openBody() // It returns no error.
+	request.GetBody, request.ContentLength = openBody, int64(len(s.body))
+	request.Header.Set("Content-Type", protocol.ContentType)
+	request.Header["Idempotency-Key"] = nil // Not sent; lets net/http retry on a closed idle connection.
+	response, err := c.httpClient.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = response.Body.Close() }()
+	return download.ReadResponse(response, protocol.MaxChangeResultSize)
+}
+
+// changeCall is one request with a large change.
+type changeCall struct {
+	*changeSender
+	flow *upload.Flow
+	// writeTime is that of the last write or pause, and aliveTime that of the last of these or of an answered probe.
+	writeTime, aliveTime atomic.Pointer[time.Time]
+}
+
+func (c *changeCall) probeServer(ctx context.Context, target *server) {
+	for wakeup.Sleep(ctx, probeInterval) == nil {
+		_, err := c.client.fetchServerEpoch(ctx, target)
+		if _, isRefusal := errors.AsType[*download.StatusError](err); err == nil || isRefusal {
+			c.aliveTime.Store(new(time.Now()))
+		}
+	}
+}
+
+// waitForTimeout returns the reason to end the request.
+func (c *changeCall) waitForTimeout(ctx context.Context) error {
+	c.mutex.Lock()
+	silenceTimeout := firstSilenceTimeout + time.Duration(c.silentCount)*silenceTimeoutStep
+	c.mutex.Unlock()
+	for wakeup.Sleep(ctx, probeInterval/4) == nil {
+		if c.link.MeasureIdleTime(*c.writeTime.Load()) > callTimeout {
+			return errCallTimeout
+		}
+		if c.link.MeasureIdleTime(*c.aliveTime.Load()) > silenceTimeout {
+			c.mutex.Lock()
+			c.silentCount++
+			c.mutex.Unlock()
+			return fmt.Errorf("the server was silent for timeout=%v", silenceTimeout)
+		}
+	}
+	return context.Cause(ctx)
+}
+
+// recordWrite notes that the request has written byteCount bytes, or is paused there.
+func (c *changeCall) recordWrite(byteCount int64) {
+	c.writeTime.Store(new(time.Now()))
+	c.aliveTime.Store(new(time.Now()))
+	c.flow.RecordWritten(byteCount)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if byteCount >= c.writtenBytes && c.writtenBytes < int64(len(c.body)) {
+		c.writtenBytes = byteCount
+		c.restartTimeout()
+	}
+}
+
+type changeBody struct {
+	ctx    context.Context
+	call   *changeCall
+	source *bytes.Reader
+}
+
+func (b *changeBody) Read(buffer []byte) (int, error) {
+	recordWrite := func() { b.call.recordWrite(b.source.Size() - int64(b.source.Len())) }
+	if b.source.Len() > 0 {
+		b.call.flow.WaitForTurn(b.ctx, recordWrite)
+		defer recordWrite()
+	}
+	return b.source.Read(buffer)
+}

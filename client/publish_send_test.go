@@ -1,0 +1,114 @@
+package client_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/client"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
+)
+
+// generateLargeChange returns files whose change has about 1.2 MB, so that its hedge follows after 37 s.
+func generateLargeChange() (files []client.SourceFile) {
+	for index := range 300 {
+		files = append(files, newSourceFile(fmt.Sprintf("%04000d", index), storedText))
+	}
+	return files
+}
+
+func TestLargeChangeLeavesAServerThatHangs(t *testing.T) {
+	t.Parallel()
+	mesh, _, publisher := startWritableMesh(t, certifyChange)
+	var hungURL atomic.Pointer[string]
+	for _, server := range mesh.Servers {
+		serveWritable := server.GetFault()
+		server.SetFault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+			if request.URL.Path == protocol.ChangesRoute {
+				hungURL.CompareAndSwap(nil, &server.URL)
+			}
+			if hungURL.Load() == &server.URL {
+				pauseRequest(writer, request, honest)
+				return
+			}
+			serveWritable(writer, request, honest)
+		})
+	}
+	publisher.Timeout = 29 * time.Second // Below the timeout of one request.
+	if _, err := publisher.Publish(t.Context(), generateLargeChange(), client.PublishOptions{}); err != nil {
+		t.Error(err)
+	}
+}
+
+// slowChangeConnection delays each write of a change.
+type slowChangeConnection struct {
+	net.Conn
+	isSlow atomic.Bool
+}
+
+func (c *slowChangeConnection) Write(data []byte) (int, error) {
+	if bytes.HasPrefix(data, []byte("POST ")) || bytes.HasPrefix(data, []byte("GET ")) {
+		requestLine, _, _ := bytes.Cut(data, []byte("\n"))
+		c.isSlow.Store(bytes.Contains(requestLine, []byte(protocol.ChangesRoute)))
+	}
+	if c.isSlow.Load() {
+		time.Sleep(time.Duration(len(data)) * time.Second / 60_000)
+	}
+	return c.Conn.Write(data)
+}
+
+func TestTimeoutStartsWhenTheChangeHasBeenSent(t *testing.T) {
+	t.Parallel()
+	mesh, _, _ := startWritableMesh(t, certifyChange)
+	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
+		connection, err := new(net.Dialer).DialContext(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		return &slowChangeConnection{Conn: connection}, nil
+	}
+	publisher := openReader(t, mesh, client.Options{DialContext: dial}).NewPublisher(mesh.Source.Archive.PublisherKey)
+	publisher.Timeout = 19 * time.Second // Sending takes more than 20 s.
+	if _, err := publisher.Publish(t.Context(), generateLargeChange(), client.PublishOptions{}); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestUnchangedFileIsUploadedUnlessTwoOperatorsHaveIt(t *testing.T) {
+	t.Parallel()
+	for holderCount, expected := range []bool{true, true, false} {
+		mesh, _, publisher := startWritableMesh(t, certifyChange)
+		var uploadCount atomic.Int32
+		for _, server := range mesh.Servers[holderCount:] {
+			serveWritable := server.GetFault()
+			server.SetFault(newEmptyHolderFault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+				if request.URL.Path == protocol.UploadRoute {
+					uploadCount.Add(1)
+				}
+				serveWritable(writer, request, honest)
+			}))
+		}
+		result, err := publisher.Publish(t.Context(), []client.SourceFile{newSourceFile("directory/file", storedText)}, client.PublishOptions{})
+		if err != nil || result.Files[0].Restored != expected || (uploadCount.Load() > 0) != expected {
+			t.Errorf("holderCount=%d: Publish = %+v, %v after uploadCount=%d; expected restored=%t", holderCount, result.Files, err, uploadCount.Load(), expected)
+		}
+	}
+}
+
+func TestUnchangedFileFailsIfNoHolderConfirmsOrTakesIt(t *testing.T) {
+	t.Parallel()
+	mesh, _, publisher := startWritableMesh(t, certifyChange)
+	for _, server := range mesh.Servers {
+		server.SetFault(nil) // The honest servers of apitest have no route for uploads.
+	}
+	publisher.Timeout = time.Second
+	if _, err := publisher.Publish(t.Context(), []client.SourceFile{newSourceFile("directory/file", storedText)}, client.PublishOptions{}); !errors.Is(err, client.ErrUnavailable) {
+		t.Errorf("Publish = %v, expected ErrUnavailable", err)
+	}
+}

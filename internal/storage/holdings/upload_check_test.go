@@ -1,0 +1,70 @@
+package holdings_test
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"slices"
+	"testing"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+)
+
+func (h *harness) postWithQuery(query string, body io.Reader) *httptest.ResponseRecorder {
+	response := httptest.NewRecorder()
+	h.ServeHTTP(response, httptest.NewRequest(http.MethodPost, protocol.UploadRoute+"?"+query, body))
+	return response
+}
+
+func TestDrainingServerAnswersOffersThatAddNoCopy(t *testing.T) {
+	h := newHarness(t).start()
+	objects := h.publish(3, 100)
+	requireError(t, h.SetDraining(true), nil)
+	requireError(t, os.Remove(h.formatPath("objects", objects[1])), nil)
+	requireError(t, os.Remove(h.formatPath("objects", objects[2])), nil)
+	requireError(t, os.WriteFile(h.formatPath("objects", objects[2]), make([]byte, 100), 0o600), nil)
+	postOffer := func(query string, objects ...content.Object) (int, protocol.UploadResult) {
+		response := h.postWithQuery(query, bytes.NewReader(h.encodeUpload(h.archive.PublisherKey, h.newOffer(objects...))))
+		result, _ := signing.Decode[protocol.UploadResult](response.Body.Bytes()) // A refusal is text.
+		return response.Code, result
+	}
+	if status, result := postOffer(protocol.CheckParameter, objects...); status != http.StatusOK || !slices.Equal(result.Missing, []uint32{1, 2}) {
+		t.Errorf("check: status=%d result=%+v, expected the indexes 1 and 2", status, result)
+	}
+	if status, result := postOffer(protocol.CheckParameter, objects[0]); status != http.StatusOK || len(result.Missing) > 0 || result.Receipt != nil {
+		t.Errorf("check of an intact object: status=%d result=%+v, expected an empty result", status, result)
+	}
+	if status, result := postOffer(protocol.StoredParameter, objects[0]); result.Receipt == nil {
+		t.Errorf("stored: status=%d result=%+v, expected a receipt", status, result)
+	}
+	status, _ := postOffer("", objects[0])
+	requireEqual(t, "status of a plain offer", status, http.StatusInsufficientStorage)
+	response := h.postWithQuery(protocol.StoredParameter, bytes.NewReader(h.encodeFullUpload(objects[1])))
+	requireEqual(t, "status of an offer with bytes", response.Code, http.StatusInsufficientStorage)
+}
+
+func TestProgressIsTheByteCountOfARunningUpload(t *testing.T) {
+	h := newHarness(t).start()
+	body := h.encodeFullUpload(h.newObjects(1, 1<<20)...)
+	fetchProgress := func() int64 {
+		byteCount, err := signing.Decode[int64](h.postWithQuery(protocol.ProgressParameter+"=first", nil).Body.Bytes())
+		requireError(t, err, nil)
+		return byteCount
+	}
+	reader, writer := io.Pipe()
+	responses := make(chan *httptest.ResponseRecorder, 1)
+	go func() { responses <- h.postWithQuery(protocol.UploadIDParameter+"=first", reader) }()
+	defer func() { _ = writer.Close() }()
+	_, err := writer.Write(body[:300_000])
+	requireError(t, err, nil)
+	waitUntil(t, "the progress is reported", func() bool { return fetchProgress() == 300_000 })
+	_, err = writer.Write(body[300_000:])
+	requireError(t, errors.Join(err, writer.Close()), nil)
+	requireEqual(t, "status", (<-responses).Code, http.StatusOK)
+	requireEqual(t, "progress after the upload", fetchProgress(), 0)
+}

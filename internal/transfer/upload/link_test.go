@@ -1,0 +1,140 @@
+package upload
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
+)
+
+const packetBytes = 1500
+
+// bufferedMesh plays empty holders behind socket buffers and rate limits, in virtual time.
+type bufferedMesh struct {
+	archive     membershiptest.Archive
+	bufferBytes int
+	// getLimiter returns the limit on the bytes that a server reads.
+	getLimiter func(serverIndex int) *rate.Limiter
+	// readCounts holds an *atomic.Int64 for each upload ID.
+	readCounts     sync.Map
+	totalReadBytes atomic.Int64
+}
+
+func (m *bufferedMesh) RoundTrip(request *http.Request) (*http.Response, error) {
+	defer func() { _ = request.Body.Close() }()
+	serverIndex, _ := strconv.Atoi(request.URL.Host)
+	limiter, readCount := m.getLimiter(serverIndex), new(atomic.Int64)
+	m.readCounts.Store(request.URL.Query().Get(protocol.UploadIDParameter), readCount)
+	header, err := protocol.ReadUploadHeader(request.Body)
+	if err != nil {
+		return nil, err
+	}
+	for writtenBytes := int64(len(protocol.EncodeUploadHeader(header))); readCount.Load() < request.ContentLength; {
+		if freeBytes := int64(m.bufferBytes) - (writtenBytes - readCount.Load()); freeBytes >= int64(m.bufferBytes/2) {
+			byteCount, _ := io.CopyN(io.Discard, request.Body, freeBytes) // The loop ends by ContentLength.
+			writtenBytes += byteCount
+		}
+		if err := limiter.WaitN(request.Context(), packetBytes); err != nil {
+			return nil, cmp.Or(context.Cause(request.Context()), err)
+		}
+		readCount.Add(packetBytes)
+		m.totalReadBytes.Add(packetBytes)
+	}
+	offer, err := header.Verify(m.archive.ID)
+	var result protocol.UploadResult
+	if len(header.Included) > 0 {
+		receipt := changeset.Receipt{LastValidEpoch: offer.LastValidEpoch, ObjectsHash: changeset.HashObjects(offer.Objects)}
+		result.Receipt = new(signing.Sign(m.archive.ServerKeys[serverIndex], m.archive.ID, receipt).Signature)
+	} else {
+		for position := range offer.Objects {
+			result.Missing = append(result.Missing, uint32(position))
+		}
+	}
+	recorder := httptest.NewRecorder()
+	_, writeErr := recorder.Write(signing.Encode(result))
+	return recorder.Result(), errors.Join(err, writeErr)
+}
+
+func (m *bufferedMesh) newBatch(itemCount int, size int64) Batch {
+	batch := (&linkMesh{archive: m.archive, getEpoch: func() uint64 { return 0 }}).newBatch(itemCount, size)
+	batch.HTTPClient = &http.Client{Transport: m}
+	batch.FetchProgress = func(_ context.Context, _ *http.Client, _ download.Mirror, id string) (int64, error) {
+		if readCount, isKnown := m.readCounts.Load(id); isKnown {
+			return readCount.(*atomic.Int64).Load(), nil
+		}
+		return 0, nil
+	}
+	return batch
+}
+
+func acceptReceipts([]changeset.AttachedReceipt) error { return nil }
+
+func TestHolderThatDrainsALargeBufferIsNotCancelled(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		mesh := &bufferedMesh{archive: membershiptest.New(4, 4), bufferBytes: 8 << 20}
+		mesh.getLimiter = func(int) *rate.Limiter { return rate.NewLimiter(50_000, packetBytes) }
+		if err := mesh.newBatch(1, 7_000_000).Run(t.Context(), acceptReceipts); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+func TestSlowUplinkSendsNoByteTwice(t *testing.T) {
+	const serverCount, itemCount, size = 100, 1000, 10_000
+	largeArchive := membershiptest.New(serverCount, serverCount)
+	for _, reportsProgress := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			uplink := rate.NewLimiter(125_000, packetBytes)
+			mesh := &bufferedMesh{archive: largeArchive, bufferBytes: 96 << 10, getLimiter: func(int) *rate.Limiter { return uplink }}
+			batch := mesh.newBatch(itemCount, size)
+			if !reportsProgress {
+				batch.FetchProgress = nil
+			}
+			err := batch.Run(t.Context(), acceptReceipts)
+			if actual, limit := mesh.totalReadBytes.Load(), int64(7.2*itemCount*size); err != nil || actual > limit {
+				t.Errorf("reportsProgress=%t: Run = %v after byteCount=%d, expected at most %d", reportsProgress, err, actual, limit)
+			}
+		})
+	}
+}
+
+func TestPriorityFlowGetsASlowUplink(t *testing.T) {
+	const changeBytes, bytesPerSecond = 2 << 20, 125_000
+	synctest.Test(t, func(t *testing.T) {
+		uplink := rate.NewLimiter(bytesPerSecond, packetBytes)
+		mesh := &bufferedMesh{archive: archive, bufferBytes: 96 << 10, getLimiter: func(int) *rate.Limiter { return uplink }}
+		batch := mesh.newBatch(1, 4<<20)
+		batch.Link = &Link{}
+		uploaded := make(chan error)
+		go func() { uploaded <- batch.Run(t.Context(), acceptReceipts) }()
+		time.Sleep(10 * time.Second)
+		startTime, flow := time.Now(), batch.Link.BeginPriorityFlow(changeBytes)
+		for writtenBytes := int64(0); writtenBytes < changeBytes && uplink.WaitN(t.Context(), packetBytes) == nil; {
+			writtenBytes += packetBytes
+			flow.RecordWritten(writtenBytes)
+		}
+		flow.Finish(true)
+		if elapsed, limit := time.Since(startTime), 2*time.Second*changeBytes/bytesPerSecond; elapsed > limit {
+			t.Errorf("the priority flow took %v, expected at most %v", elapsed, limit)
+		}
+		if err := <-uploaded; err != nil {
+			t.Error(err)
+		}
+	})
+}
