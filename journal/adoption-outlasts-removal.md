@@ -8,3 +8,5 @@
 later, which is safe. Recording each entry's root was rejected, since existing indexes lack it.
 
 **Test.** `TestRemovedDirectoryLosesItsLinksWhileAnotherIsMissing` failed before the fix.
+
+**Script.** It passes, and so does its control.

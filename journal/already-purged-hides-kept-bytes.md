@@ -7,3 +7,5 @@
 **Fix.** It locates the content of every retired version. Readable content is reported, and content that was retired again is purged again.
 
 **Test.** `TestRepeatedPurgeCoversBytesThatWerePublishedAgain` failed before the fix.
+
+**Script.** It passes, and so does its control.

@@ -12,3 +12,5 @@ and stores the tree. The next attempt uses it. Taking proofs from the public rou
 **Left.** One holder must have all nodes of a span. Trees that are each damaged within the same 8 MiB are not combined.
 
 **Cost.** A new peer method. A released server does not answer it, and nothing else changes for it.
+
+**Script.** It passes, and so does its control.

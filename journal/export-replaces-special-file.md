@@ -8,3 +8,5 @@
 use it. `get` shares its test, which had missed a link to a descriptor of a regular file under any name but `/dev/stdout`.
 
 **Test.** `TestOutputOptionsKeepPipesAndLinks` failed for `export`, `operator invite` and `get` before the fix.
+
+**Script.** It passes, and so does its control.

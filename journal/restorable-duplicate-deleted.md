@@ -11,3 +11,5 @@ current manifest. A stored index was rejected, since it would need a migration, 
 **Test.** `TestFormat1VersionIsKeptExactlyWhileSomePathCanRestoreIt` failed before the fix.
 
 **Cost.** At most one scan of the manifest for each start and each retention period, and only when an object has expired. Not measured.
+
+**Script.** It passes, and so does its control.

@@ -6,3 +6,5 @@
 mirrors kept a version that no command would restore or retire.
 
 **Fix and test.** Those of [restorable-duplicate-deleted](restorable-duplicate-deleted.md): both use one rule.
+
+**Script.** It passes, and so does its control.

@@ -23,7 +23,7 @@ func newServeCommand(*globalOptions) *cobra.Command {
 	command := &cobra.Command{
 		Use:     "serve --config FILE",
 		Short:   "Run a server",
-		Long:    "Run a server. SIGTERM or SIGINT stops it after the requests in progress; SIGHUP reloads its block lists and its storage section.",
+		Long:    "Run a server. SIGTERM or SIGINT stops it after the requests in progress, which get up to a minute, and a second signal at once; SIGHUP reloads its block lists and its storage section.",
 		Example: "  mirrormesh serve --config /etc/mirrormesh/config.toml",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {

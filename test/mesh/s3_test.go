@@ -17,6 +17,8 @@ func TestS3ClientsListAndReadTheArchive(t *testing.T) {
 	source := mesh.writeTree(buildAwkwardTree(t))
 	runClient(t, "testdata", python, "s3_clients.py", "write", source)
 	mesh.run("publish", source, "--as", "tree", "--key", mesh.State().PublisherKey)
+	mesh.run("publish", mesh.writeTree(map[string][]byte{"kept": {1}, "retired": {2}}), "--as", "chunks", "--key", mesh.State().PublisherKey)
+	mesh.run("retire", "chunks/retired", "--reason", "test", "--yes", "--key", mesh.State().PublisherKey)
 	server := mesh.State().Servers[0]
 	gatewayURL := mesh.startGateway(server)
 	mesh.runCurl("--fail", server.PublicURL+"/files/tree/empty")

@@ -10,11 +10,15 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/bandwidth"
 )
 
-// ipv6ClientBits is the length of the prefix that one IPv6 client controls.
-const ipv6ClientBits = 64
+const (
+	// ipv6ClientBits is the length of the prefix that one IPv6 client controls.
+	ipv6ClientBits = 64
+	// progressBytes is the unit in which a charged response reports its progress.
+	progressBytes = 64 << 10
+)
 
 // clientSocket is an accepted connection, below TLS. It reports its writes to the limiter, and
-// its reads to the connection table.
+// its memory to the connection table.
 type clientSocket struct {
 	net.Conn
 	// tcp is nil if the connection has no sendfile.
@@ -31,6 +35,9 @@ type clientSocket struct {
 	requestBytes atomic.Int64
 	// isStreaming is set during a request whose handler does not keep the body in memory.
 	isStreaming atomic.Bool
+	// responseBytes is the memory of the current response, or 0 if that is small.
+	responseBytes atomic.Int64
+	isClosed      atomic.Bool
 }
 
 func (g *Gateway) newClientSocket(connection net.Conn) *clientSocket {
@@ -55,27 +62,77 @@ func (s *clientSocket) markBusy() { s.idleOrder.Store(0) }
 func (s *clientSocket) markIdle() {
 	s.idleOrder.Store(s.table.idleCounter.Add(1))
 	s.isStreaming.Store(false)
+	s.releaseRequest()
+	_ = s.chargeResponse(0) // Only a positive charge matters on a closed connection.
+}
+
+func (s *clientSocket) releaseRequest() {
 	if s.requestBytes.Swap(0) > smallRequestBytes {
-		s.table.recordRequestBytes(s)
+		s.table.requests.setCharge(s, 0)
 	}
+}
+
+// markStreaming exempts the rest of the current request from the bound on open requests.
+func (s *clientSocket) markStreaming() {
+	s.isStreaming.Store(true)
+	s.releaseRequest()
+}
+
+// chargeResponse records that the current response holds byteCount of memory until it is sent. It
+// fails if the connection is closed, as by the bound on that memory. s is nil for an unowned connection.
+func (s *clientSocket) chargeResponse(byteCount int) error {
+	if s == nil {
+		return nil
+	}
+	if byteCount <= smallResponseBytes {
+		byteCount = 0
+	}
+	if s.responseBytes.Swap(int64(byteCount)) != int64(byteCount) {
+		s.table.responses.setCharge(s, int64(byteCount))
+	}
+	if s.isClosed.Load() {
+		return net.ErrClosed
+	}
+	return nil
 }
 
 func (s *clientSocket) Read(data []byte) (int, error) {
 	count, err := s.Conn.Read(data)
-	if !s.isStreaming.Load() && s.requestBytes.Add(int64(count)) > smallRequestBytes {
-		s.table.recordRequestBytes(s)
+	if !s.isStreaming.Load() {
+		if byteCount := s.requestBytes.Add(int64(count)); byteCount > smallRequestBytes {
+			s.table.requests.setCharge(s, byteCount)
+		}
 	}
 	return count, err
 }
 
-func (s *clientSocket) Write(data []byte) (int, error) {
-	s.paced.PrepareWrite()
-	return s.Conn.Write(data)
+func (s *clientSocket) Write(data []byte) (writtenBytes int, _ error) {
+	for {
+		part, chargedBytes := data[writtenBytes:], s.responseBytes.Load()
+		if chargedBytes > 0 {
+			part = part[:min(len(part), progressBytes)]
+			s.table.responses.setCharge(s, chargedBytes)
+		}
+		s.paced.PrepareWrite()
+		count, err := s.Conn.Write(part)
+		writtenBytes += count
+		if s.recordWrite(err) != nil || writtenBytes == len(data) {
+			return writtenBytes, err
+		}
+	}
+}
+
+// recordWrite returns err, which is the result of a write.
+func (s *clientSocket) recordWrite(err error) error {
+	if err == nil && !s.table.hasWritten.Load() {
+		s.table.hasWritten.Store(true)
+	}
+	return err
 }
 
 func (s *clientSocket) sendFile(prefix []byte, file *os.File, offset, length int64) error {
 	s.paced.PrepareWrite()
-	return s.tcp.SendFile(prefix, file, offset, length)
+	return s.recordWrite(s.tcp.SendFile(prefix, file, offset, length))
 }
 
 // CloseWrite shuts down the sending side.
@@ -83,7 +140,10 @@ func (s *clientSocket) CloseWrite() error { return closeWrite(s.Conn) }
 
 // Close may be called repeatedly, from any goroutine.
 func (s *clientSocket) Close() error {
+	s.isClosed.Store(true)
 	s.table.remove(s)
+	s.table.requests.setCharge(s, 0)
+	s.table.responses.setCharge(s, 0)
 	s.paced.PrepareClose()
 	return s.Conn.Close()
 }

@@ -18,7 +18,7 @@ func evaluatePreconditions(r *request, entityTag string, date versionDate) int {
 		if !containsEntityTag(tags, entityTag, false) {
 			return http.StatusPreconditionFailed
 		}
-	} else if limit, ok := parseDate(r.requestHeader("If-Unmodified-Since")); ok && date.unixSeconds != 0 && date.unixSeconds > limit {
+	} else if limit, ok := parseDate(r.requestHeader("If-Unmodified-Since")); ok && date.isKnown() && date.unixSeconds > limit {
 		return http.StatusPreconditionFailed
 	}
 	if tags := r.requestHeader("If-None-Match"); tags != "" {
@@ -35,7 +35,7 @@ func evaluatePreconditions(r *request, entityTag string, date versionDate) int {
 func evaluateIfRange(r *request, entityTag string, date versionDate) bool {
 	field := r.requestHeader("If-Range")
 	copyUnix, isDate := parseDate(field)
-	return field == "" || field == entityTag || (isDate && copyUnix != 0 && copyUnix == date.unixSeconds)
+	return field == "" || field == entityTag || (isDate && date.isKnown() && copyUnix == date.unixSeconds)
 }
 
 // answerPreconditions answers 304 or 412 for a generated document, which has no validator, and

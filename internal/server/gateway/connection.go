@@ -74,7 +74,7 @@ func (c *connection) serveRequests() (needsHandover bool) {
 			return true
 		}
 		c.unread = slices.Delete(c.unread, 0, headerLength)
-		c.request = request{exchange: c, ctx: c.server.running, isHead: c.parsed.IsHead, rawQuery: c.parsed.RawQuery, remoteAddress: c.socket.remoteAddress}
+		c.request = request{exchange: c, ctx: c.server.running, isHead: c.parsed.IsHead, rawQuery: c.parsed.RawQuery, remoteAddress: c.socket.remoteAddress, socket: c.socket}
 		c.socket.markBusy()
 		c.beginResponse(time.Now(), c.request.isHead)
 		g.dispatch(matched, &c.request, path)

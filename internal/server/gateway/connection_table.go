@@ -15,36 +15,32 @@ const (
 	evictionSampleCount = 128
 	// A client with at most this fraction of the connections never loses a request in progress.
 	protectedShareDivisor = 64
-	// maxLargeRequestBytes bounds the sum of the requests above smallRequestBytes, uploads excepted.
+	// maxLargeRequestBytes bounds the sum of the requests above smallRequestBytes, admitted uploads excepted.
 	maxLargeRequestBytes, smallRequestBytes = 32 << 20, 8 << 10
+	// maxLargeResponseBytes bounds the sum of the responses above smallResponseBytes that are built in memory.
+	maxLargeResponseBytes, smallResponseBytes = 32 << 20, 16 << 10
 )
 
-// connectionTable bounds the connections, and the memory in their requests. Below a bound, it
+// connectionTable bounds the connections, and the memory in their requests and responses. Below a bound, it
 // limits no client. At the bound, it closes a connection of the client that uses the most.
 type connectionTable struct {
 	idleCounter atomic.Int64
+	// hasWritten is set by each write that succeeds. A shutdown clears it to detect progress.
+	hasWritten          atomic.Bool
+	requests, responses *byteBudget
 
 	mutex            sync.Mutex
 	connectionLimit  int
 	readBudget       func() descriptors.Budget
 	sockets          map[*clientSocket]struct{}
 	connectionCounts map[netip.Prefix]int
-	largeRequests    map[*clientSocket]largeRequest
-	// largeRequestBytes is the sum over largeRequests.
-	largeRequestBytes int64
-	readCounter       int64
-}
-
-type largeRequest struct {
-	byteCount int64
-	// readOrder is lower for a request that has been stalled for longer.
-	readOrder int64
 }
 
 func newConnectionTable() *connectionTable {
 	return &connectionTable{
 		connectionLimit: descriptors.MaxConnectionCount, readBudget: descriptors.ReadBudget, sockets: map[*clientSocket]struct{}{},
-		connectionCounts: map[netip.Prefix]int{}, largeRequests: map[*clientSocket]largeRequest{},
+		connectionCounts: map[netip.Prefix]int{},
+		requests:         newByteBudget(maxLargeRequestBytes), responses: newByteBudget(maxLargeResponseBytes),
 	}
 }
 
@@ -103,52 +99,8 @@ func (t *connectionTable) removeLocked(socket *clientSocket) {
 		return
 	}
 	delete(t.sockets, socket)
-	t.forgetRequestLocked(socket)
 	t.connectionCounts[socket.client]--
 	if t.connectionCounts[socket.client] == 0 {
 		delete(t.connectionCounts, socket.client)
 	}
-}
-
-func (t *connectionTable) forgetRequestLocked(socket *clientSocket) {
-	t.largeRequestBytes -= t.largeRequests[socket].byteCount
-	delete(t.largeRequests, socket)
-}
-
-// recordRequestBytes applies a change of socket.requestBytes. It may close any connection with a large request.
-func (t *connectionTable) recordRequestBytes(socket *clientSocket) {
-	var evicted []*clientSocket
-	t.mutex.Lock()
-	t.forgetRequestLocked(socket)
-	_, isOpen := t.sockets[socket]
-	if byteCount := socket.requestBytes.Load(); isOpen && byteCount > smallRequestBytes {
-		t.readCounter++
-		t.largeRequests[socket] = largeRequest{byteCount: byteCount, readOrder: t.readCounter}
-		t.largeRequestBytes += byteCount
-	}
-	for t.largeRequestBytes > maxLargeRequestBytes {
-		selected := t.selectRequestToClose()
-		t.removeLocked(selected)
-		evicted = append(evicted, selected)
-	}
-	t.mutex.Unlock()
-	for _, selected := range evicted {
-		_ = selected.Close()
-	}
-}
-
-// selectRequestToClose returns the longest stalled request of the client with the most bytes.
-func (t *connectionTable) selectRequestToClose() (selected *clientSocket) {
-	clientBytes := map[netip.Prefix]int64{}
-	for socket, request := range t.largeRequests {
-		clientBytes[socket.client] += request.byteCount
-	}
-	var selectedBytes, selectedOrder int64
-	for socket, request := range t.largeRequests {
-		byteCount := clientBytes[socket.client]
-		if byteCount > selectedBytes || (byteCount == selectedBytes && request.readOrder < selectedOrder) {
-			selected, selectedBytes, selectedOrder = socket, byteCount, request.readOrder
-		}
-	}
-	return selected
 }

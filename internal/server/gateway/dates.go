@@ -17,11 +17,15 @@ const maxRememberedDates = 1024
 // after the date of the version before it if that is not earlier. Dates therefore increase with each
 // version and are equal on all servers, which makes them strong validators. See journal/http-dates.md.
 type versionDate struct {
-	addedEpoch uint64
-	// unixSeconds is 0 if the time is unknown.
+	// addedEpoch is 0 if there is no date.
+	addedEpoch    uint64
 	unixSeconds   int64
 	isReplacement bool
+	// isReplaced is set if a later version may exist. Only a conditional request finds that out.
+	isReplaced bool
 }
+
+func (d versionDate) isKnown() bool { return d.addedEpoch != 0 }
 
 // computeNext returns the date of the version that follows d, which is zero before the first.
 func (d versionDate) computeNext(version File) versionDate {
@@ -60,9 +64,9 @@ func (g *Gateway) findDate(ctx context.Context, file File, kind ReferenceKind) (
 }
 
 // isCurrentCopy reports whether a client's copy with this time can only be of d's version. A later
-// time is that of a download, which may have been of any earlier version.
+// time is that of a download, which may have been of any other version.
 func (d versionDate) isCurrentCopy(copyUnix int64) bool {
-	return d.unixSeconds != 0 && (copyUnix == d.unixSeconds || (copyUnix > d.unixSeconds && !d.isReplacement))
+	return d.isKnown() && (copyUnix == d.unixSeconds || (copyUnix > d.unixSeconds && !d.isReplacement && !d.isReplaced))
 }
 
 // formatLastModified returns the field for a response with a body, or "" to omit it.
@@ -71,7 +75,7 @@ func (d versionDate) formatLastModified(r *request) string {
 	unixSeconds := min(d.unixSeconds, r.getDate().Unix())
 	// curl -z and wget -N discard a response whose date is not after that of their copy.
 	copyUnix, hasCopy := parseDate(r.requestHeader("If-Modified-Since"))
-	if d.unixSeconds == 0 || (hasCopy && unixSeconds <= copyUnix) {
+	if !d.isKnown() || (hasCopy && unixSeconds <= copyUnix) {
 		return ""
 	}
 	return time.Unix(unixSeconds, 0).UTC().Format(http.TimeFormat)

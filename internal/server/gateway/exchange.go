@@ -64,8 +64,12 @@ type request struct {
 	ctx      context.Context
 	isHead   bool
 	rawQuery string
+	// isPinned is set if the request names an epoch, and isBySHA256 if its route promises that hash.
+	isPinned, isBySHA256 bool
 	// remoteAddress is the other end of the connection, which may be a proxy.
 	remoteAddress netip.AddrPort
+	// socket is nil if the gateway does not own the connection.
+	socket *clientSocket
 	// paced is the storage of exchange, after startPacing.
 	paced pacedExchange
 }
@@ -171,6 +175,17 @@ func (r *request) writeText(status int, message string) {
 		_, _ = io.WriteString(r, message+"\n") // The server closes a broken connection.
 	}
 }
+
+// writeBuffered sends a body that was built in memory, which counts toward the bound on such responses.
+func (r *request) writeBuffered(body []byte) (int, error) {
+	if err := r.socket.chargeResponse(len(body)); err != nil {
+		return 0, err
+	}
+	return r.Write(body)
+}
+
+// isRclone reports whether the client is rclone, which needs other answers for directories.
+func (r *request) isRclone() bool { return strings.HasPrefix(r.requestHeader("User-Agent"), "rclone/") }
 
 // addContentType also forbids a browser to guess another type.
 func (r *request) addContentType(contentType string) {

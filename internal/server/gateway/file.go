@@ -19,6 +19,10 @@ func (g *Gateway) serveFile(r *request, file File, kind ReferenceKind) error {
 	if err != nil {
 		return err
 	}
+	if r.isPinned && date.isKnown() && r.requestHeader("If-Modified-Since") != "" {
+		latest, err := g.config.Catalog.Resolve(r.ctx, Reference{Path: file.Path, Epoch: LatestEpoch})
+		date.isReplaced = err != nil || latest.AddedEpoch != file.AddedEpoch
+	}
 	described, size := describeFile(file, kind, date), file.Object.Size
 	switch status := evaluatePreconditions(r, described.entityTag, date); status {
 	case http.StatusNotModified:
@@ -63,7 +67,7 @@ func (g *Gateway) serveFile(r *request, file File, kind ReferenceKind) error {
 		}
 		r.writeHeader(status, selected.length)
 	}}
-	if kind == BySHA256 && selected.length == size && !r.isHead {
+	if r.isBySHA256 && selected.length == size && !r.isHead {
 		return g.finishBody(body, g.copyCheckingSHA256(r.ctx, file, body))
 	}
 	if r.isHead || size == 0 {
@@ -91,7 +95,11 @@ func (g *Gateway) serveMultipart(r *request, file File, described *representatio
 	}}
 	for _, selected := range ranges {
 		body.preamble = formatPartHeader(selected)
-		if err := g.copyVerified(r.ctx, file, selected, body); err != nil {
+		err := g.checkWithdrawn(file)
+		if err == nil {
+			err = g.copyVerified(r.ctx, file, selected, body)
+		}
+		if err != nil {
 			return g.finishBody(body, err)
 		}
 	}

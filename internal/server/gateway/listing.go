@@ -19,6 +19,9 @@ import (
 // instead of being kept in memory.
 const maxBufferedListing = 512 << 10
 
+// streamedListingBytes is about what the second rendering holds: one batch of entries and a write buffer.
+const streamedListingBytes = 512 << 10
+
 // runListing calls list with epoch, or with the newest one for LatestEpoch. It reports ErrNotFound for
 // the newest epoch, or an unknown one, only if the voters have confirmed which epoch is the newest.
 func (g *Gateway) runListing(r *request, epoch uint64, list func(epoch uint64, isConfirmed bool) error) error {
@@ -72,7 +75,7 @@ func (g *Gateway) serveListing(r *request, page listingPage) error {
 func (g *Gateway) sendListing(r *request, page listingPage, isConfirmed bool) error {
 	page.catalog = g.config.Catalog
 	page.linkSuffix = r.formatEpochQuery()
-	var measured measuringBuffer
+	measured := measuringBuffer{socket: r.socket}
 	entryCount, err := page.render(r.ctx, &measured)
 	if err != nil {
 		return err
@@ -100,27 +103,50 @@ func (g *Gateway) sendListing(r *request, page listingPage, isConfirmed bool) er
 	return g.finishBody(body, err)
 }
 
-// measuringBuffer counts bytes and keeps the first maxBufferedListing of them.
+// measuringBuffer counts bytes and keeps them while they are at most maxBufferedListing.
 type measuringBuffer struct {
+	socket *clientSocket
 	length int64
 	prefix bytes.Buffer
 }
 
 func (b *measuringBuffer) Write(data []byte) (int, error) {
 	b.length += int64(len(data))
-	if b.length <= maxBufferedListing {
-		b.prefix.Write(data)
+	if b.length > maxBufferedListing {
+		b.prefix = bytes.Buffer{}
+		return len(data), b.socket.chargeResponse(streamedListingBytes)
 	}
-	return len(data), nil
+	b.prefix.Write(data)
+	return len(data), b.socket.chargeResponse(b.prefix.Cap())
 }
 
 // listingPage is a directory in one epoch, so it renders the same every time.
 type listingPage struct {
-	catalog    Catalog
-	directory  string
-	epoch      uint64
-	linkPrefix string
-	linkSuffix string
+	catalog   Catalog
+	directory string
+	epoch     uint64
+	// linkPrefixes is not empty. Each entry has a link for each, of which the first is visible.
+	linkPrefixes []string
+	linkSuffix   string
+}
+
+// maxLinkPrefixCount bounds the links of one entry.
+const maxLinkPrefixCount = 8
+
+// listLinkPrefixes returns the prefix for rawPath. A proxy may have removed rclone's "." segment, so
+// rclone also gets the prefix for each position of it, and ignores all but one.
+func (r *request) listLinkPrefixes(rawPath string) []string {
+	prefixes := []string{formatLinkPrefix(rawPath)}
+	if prefixes[0] != "" || !r.isRclone() {
+		return prefixes
+	}
+	for segment := range strings.SplitAfterSeq(rawPath, "/") {
+		if strings.Contains(segment, ":") && len(prefixes) < maxLinkPrefixCount {
+			prefixes = append(prefixes, formatLinkPrefix("./"+rawPath))
+		}
+		rawPath = rawPath[len(segment):]
+	}
+	return prefixes
 }
 
 // formatLinkPrefix returns "" unless rawPath, which ends in a slash, has a "." segment. rclone requests
@@ -155,9 +181,16 @@ func (p *listingPage) render(ctx context.Context, output io.Writer) (entryCount 
 	}
 	err = p.catalog.List(ctx, ListQuery{Directory: p.directory, Epoch: p.epoch}, func(entry ListEntry) (err error) {
 		entryCount++
-		link, name := p.linkPrefix+httpwire.EscapeSegment(entry.Name), html.EscapeString(entry.Name)
+		link, name := httpwire.EscapeSegment(entry.Name), html.EscapeString(entry.Name)
 		if entry.IsDirectory {
-			_, err = fmt.Fprintf(writer, "<tr><td><a href=\"%s/%s\">%s/</a></td></tr>\n", link, p.linkSuffix, name)
+			link += "/"
+		}
+		for _, prefix := range p.linkPrefixes[1:] {
+			fmt.Fprintf(writer, "<tr hidden><td><a href=\"%s%s%s\"></a></td></tr>\n", prefix, link, p.linkSuffix)
+		}
+		link = p.linkPrefixes[0] + link
+		if entry.IsDirectory {
+			_, err = fmt.Fprintf(writer, "<tr><td><a href=\"%s%s\">%s/</a></td></tr>\n", link, p.linkSuffix, name)
 			return err
 		}
 		_, err = fmt.Fprintf(writer, "<tr><td><a href=\"%s%s\">%s</a></td><td>%d</td><td>%s</td></tr>\n",

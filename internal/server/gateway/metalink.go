@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/xml"
@@ -11,8 +12,10 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
@@ -24,6 +27,8 @@ const (
 	maxPieceCount  = 2048
 	// maxPieceJobs is the number of files whose pieces are hashed at one time.
 	maxPieceJobs = 4
+	// pieceJobTimeout bounds the wait for one of those slots.
+	pieceJobTimeout = 30 * time.Second
 	// pieceCacheEntries bounds the cached piece hashes to 8 MiB.
 	pieceCacheEntries = 128
 	pieceFormat       = "      <hash>%s</hash>\n"
@@ -147,20 +152,44 @@ func (g *Gateway) visitPieces(ctx context.Context, file File, pieceLength int64,
 	}
 	select {
 	case g.pieces.jobSlots <- struct{}{}:
-		defer func() { <-g.pieces.jobSlots }()
+	case <-time.After(pieceJobTimeout):
+		return fmt.Errorf("busy: the pieces of %d other files are being hashed", maxPieceJobs)
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+	// The channel has room for every piece, so a reader that stalls does not hold the slot.
+	pieces := make(chan signing.Hash, (file.Object.Size+pieceLength-1)/pieceLength)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var job errgroup.Group
+	job.Go(func() error {
+		defer close(pieces)
+		defer func() { <-g.pieces.jobSlots }()
+		return g.hashPieces(ctx, file, pieceLength, pieces)
+	})
+	for piece := range pieces {
+		if err := visit(piece); err != nil {
+			cancel()
+			_ = job.Wait() // It ends with the cancellation.
+			return err
+		}
+	}
+	return job.Wait()
+}
+
+// hashPieces sends the SHA-256 of each piece of file to output, and caches them all.
+func (g *Gateway) hashPieces(ctx context.Context, file File, pieceLength int64, output chan<- signing.Hash) error {
 	var pieces []signing.Hash
 	for offset := int64(0); offset < file.Object.Size; offset += pieceLength {
 		hasher := sha256.New()
+		if err := cmp.Or(ctx.Err(), g.checkWithdrawn(file)); err != nil {
+			return err
+		}
 		if err := g.copyVerified(ctx, file, byteRange{offset, min(pieceLength, file.Object.Size-offset)}, hasher); err != nil {
 			return err
 		}
 		pieces = append(pieces, signing.Hash(hasher.Sum(nil)))
-		if err := visit(pieces[len(pieces)-1]); err != nil {
-			return err
-		}
+		output <- pieces[len(pieces)-1]
 	}
 	g.pieces.cache.Add(file.Object.ID, pieces)
 	return nil

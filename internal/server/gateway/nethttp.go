@@ -6,12 +6,15 @@ import (
 	"net/http"
 	"net/netip"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/challenge"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/bandwidth"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/inbound"
 )
 
 // ServeHTTP serves the gateway's routes and passes the others to Config.Fallback.
@@ -25,6 +28,7 @@ func (g *Gateway) ServeHTTP(writer http.ResponseWriter, httpRequest *http.Reques
 		rawQuery:      httpRequest.URL.RawQuery,
 		remoteAddress: remoteAddress,
 	}
+	r.socket, _ = r.ctx.Value(socketKey{}).(*clientSocket)
 	if err == nil {
 		httpRequest.RemoteAddr = g.findClientAddress(r).String()
 	}
@@ -50,19 +54,21 @@ func (g *Gateway) serveOtherMethod(r *request, method string) {
 	g.writeError(r, newStatusError(http.StatusMethodNotAllowed, "method %q is not allowed: use GET or HEAD", method))
 }
 
+var unpacedRoutes = []string{protocol.UploadRoute, protocol.ChangesRoute, challenge.Route}
+
 // serveFallback paces the responses of Config.Fallback, apart from those to saves and challenges.
 func (g *Gateway) serveFallback(r *request, path string, writer http.ResponseWriter, httpRequest *http.Request) {
-	if httpRequest.Method != http.MethodPost || path == protocol.QueryRoute {
+	if httpRequest.Method != http.MethodPost || !slices.Contains(unpacedRoutes, path) {
 		g.startPacing(r, path)
 		if err := g.admitMetadata(r); err != nil {
 			r.allowOtherOrigins()
 			g.writeError(r, err)
 			return
 		}
-		writer = &pacedResponseWriter{ResponseWriter: writer, paced: &r.paced}
+		writer = &pacedResponseWriter{ResponseWriter: writer, request: r}
 	}
-	if socket, ok := r.ctx.Value(socketKey{}).(*clientSocket); ok && path == protocol.UploadRoute {
-		socket.isStreaming.Store(true)
+	if r.socket != nil && path == protocol.UploadRoute {
+		httpRequest = httpRequest.WithContext(inbound.WithAdmissionHook(r.ctx, r.socket.markStreaming))
 	}
 	if path != httpRequest.URL.Path {
 		http.StripPrefix(g.pathPrefix, g.config.Fallback).ServeHTTP(writer, httpRequest)

@@ -21,6 +21,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/bandwidth"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/pacing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/inbound"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
 
@@ -227,6 +228,7 @@ func TestStalledRequestBodiesYieldToANewRequestAndUploadsAreExempt(t *testing.T)
 	received := make(chan struct{}, 100)
 	server := startServer(t, newFakeCatalog(), func(config *Config) {
 		config.Fallback = http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			inbound.ReportAdmission(request.Context())
 			first, _ := io.CopyN(io.Discard, request.Body, bodyBytes-1)
 			received <- struct{}{}
 			rest, _ := io.Copy(io.Discard, request.Body)

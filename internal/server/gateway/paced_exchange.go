@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"os"
+	"strconv"
 	"strings"
 	"time"
 
@@ -41,6 +42,9 @@ func (g *Gateway) startPacing(r *request, path string) {
 func (e *pacedExchange) addLoadHeader(status int) {
 	if e.reportsLoad && (status != http.StatusServiceUnavailable || e.isRefused) {
 		e.addHeader(download.LoadHeader, download.Load{Wait: e.predictedWait, FreeBytesPerSecond: e.limiter.FreeRate()}.String())
+		if remainder, hasCap := e.limiter.GetMonthlyBudget(); hasCap {
+			e.addHeader(download.RemainderHeader, strconv.FormatInt(remainder, 10))
+		}
 	}
 	e.reportsLoad = false
 }
@@ -95,17 +99,17 @@ func (e *pacedExchange) writeFile(file *os.File, start, length int64) error {
 // pacedResponseWriter lets an [http.Handler] send through a pacedExchange on the same connection.
 type pacedResponseWriter struct {
 	http.ResponseWriter
-	paced *pacedExchange
+	request *request
 }
 
 func (w *pacedResponseWriter) WriteHeader(status int) {
-	w.paced.addLoadHeader(status)
+	w.request.paced.addLoadHeader(status)
 	w.ResponseWriter.WriteHeader(status)
 }
 
 func (w *pacedResponseWriter) Write(data []byte) (int, error) {
-	w.paced.addLoadHeader(http.StatusOK)
-	return w.paced.Write(data)
+	w.request.paced.addLoadHeader(http.StatusOK)
+	return w.request.writeBuffered(data)
 }
 
 // Unwrap is for [http.ResponseController].

@@ -23,7 +23,8 @@ func (g *Gateway) serveHash(r *request, kind ReferenceKind, text string) error {
 	if err != nil {
 		return newStatusError(http.StatusBadRequest, "%v", err)
 	}
-	if file, isNamed := g.findNamedVersion(r, hash); isNamed && kind == ByBLAKE3 {
+	r.isBySHA256 = kind == BySHA256
+	if file, isNamed := g.findNamedVersion(r, hash); isNamed {
 		return g.serveNamedVersion(r, file)
 	}
 	return g.serveReference(r, Reference{Kind: kind, Hash: hash})
@@ -33,6 +34,7 @@ func (g *Gateway) serveHash(r *request, kind ReferenceKind, text string) error {
 // retired, they may be an epoch ahead: it looks for that epoch and resolves again. Their
 // claim is unproven, so it changes the answer only if the manifest agrees.
 func (g *Gateway) serveReference(r *request, reference Reference) error {
+	r.isPinned = reference.Kind == ByPath && reference.Epoch != LatestEpoch
 	file, err := g.config.Catalog.Resolve(r.ctx, reference)
 	if err != nil {
 		return err
@@ -107,10 +109,11 @@ func (g *Gateway) servePath(r *request, rawPath string, epoch uint64) error {
 		return err
 	}
 	if path == "" || strings.HasSuffix(rawPath, "/") {
-		return g.serveListing(r, listingPage{directory: path, epoch: epoch, linkPrefix: formatLinkPrefix(rawPath)})
+		return g.serveListing(r, listingPage{directory: path, epoch: epoch, linkPrefixes: r.listLinkPrefixes(rawPath)})
 	}
 	err = g.serveReference(r, Reference{Path: path, Epoch: epoch})
-	if errors.Is(err, ErrIsDirectory) {
+	// Over S3, rclone follows a redirect and saves the listing as a file. After a 404, both its backends list the directory.
+	if errors.Is(err, ErrIsDirectory) && (!r.isHead || !r.isRclone()) {
 		r.redirectToDirectory(rawPath)
 		return nil
 	}

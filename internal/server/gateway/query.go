@@ -13,6 +13,9 @@ func (g *Gateway) serveQuery(r *request, encodedQuery string) error {
 	forwarded := &http.Request{Method: http.MethodGet, URL: &url.URL{Path: protocol.SmallQueryRoute + encodedQuery, RawQuery: r.rawQuery}, Header: http.Header{}, Body: http.NoBody}
 	response := &bufferedResponse{header: http.Header{}, status: http.StatusOK}
 	g.config.Fallback.ServeHTTP(response, forwarded.WithContext(r.ctx))
+	if err := r.socket.chargeResponse(len(response.body)); err != nil {
+		return err
+	}
 	if response.status == http.StatusOK && g.relayAfterAnswer(r, response.body) {
 		return nil
 	}

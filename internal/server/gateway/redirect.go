@@ -11,6 +11,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/httpwire"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
 // MirrorSelector chooses the mirror to which a reader is redirected.
@@ -33,7 +34,7 @@ func (g *Gateway) redirectToMirror(r *request, file File, kind ReferenceKind, de
 	if err != nil {
 		return err
 	}
-	if kind == BySHA256 {
+	if r.isBySHA256 {
 		location += "/sha256/" + file.Object.SHA256.String()
 	} else {
 		location += "/blake3/" + file.Object.ID.String()
@@ -49,8 +50,8 @@ func (g *Gateway) redirectToMirror(r *request, file File, kind ReferenceKind, de
 }
 
 // findNamedVersion returns the version that a redirect names in the query, if that has the requested hash.
-func (g *Gateway) findNamedVersion(r *request, id content.ID) (File, bool) {
-	if g.replica == nil || r.rawQuery == "" {
+func (g *Gateway) findNamedVersion(r *request, hash signing.Hash) (File, bool) {
+	if r.rawQuery == "" {
 		return File{}, false
 	}
 	parameters, _ := url.ParseQuery(r.rawQuery) // A malformed parameter is ignored.
@@ -58,8 +59,16 @@ func (g *Gateway) findNamedVersion(r *request, id content.ID) (File, bool) {
 	if err != nil {
 		return File{}, false
 	}
-	file, _, err := g.replica.ResolveLocally(Reference{Path: parameters.Get("path"), Epoch: epoch})
-	return file, err == nil && file.Object.ID == id
+	var file File
+	if reference := (Reference{Path: parameters.Get("path"), Epoch: epoch}); g.replica != nil {
+		file, _, err = g.replica.ResolveLocally(reference)
+	} else {
+		file, err = g.config.Catalog.Resolve(r.ctx, reference)
+	}
+	if r.isBySHA256 {
+		return file, err == nil && file.Object.SHA256 == hash
+	}
+	return file, err == nil && file.Object.ID == hash
 }
 
 // serveNamedVersion gives a redirected reader the file's name, type and date.

@@ -105,6 +105,6 @@ func (r *request) writeXML(status int, document any) {
 	r.addHeader("Cache-Control", "no-store")
 	r.writeHeader(status, int64(len(xml.Header)+len(body)))
 	if !r.isHead {
-		_, _ = r.Write(append([]byte(xml.Header), body...)) // The server closes a broken connection.
+		_, _ = r.writeBuffered(append([]byte(xml.Header), body...)) // The server closes a broken connection.
 	}
 }

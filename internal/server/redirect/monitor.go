@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"net/http"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -37,9 +38,11 @@ type monitor struct {
 }
 
 type health struct {
-	load      download.Load
-	roundTrip time.Duration
-	expiresAt time.Time
+	load download.Load
+	// remainingBytes is nil without a monthly cap.
+	remainingBytes *int64
+	roundTrip      time.Duration
+	expiresAt      time.Time
 }
 
 func startMonitor(ctx context.Context, workers *sync.WaitGroup, url string) *monitor {
@@ -67,10 +70,14 @@ func checkHealth(ctx context.Context, url string) *health {
 	if response.Body.Close() != nil || response.StatusCode != http.StatusOK {
 		return nil
 	}
-	return &health{
+	result := &health{
 		load:      download.ParseLoad(response.Header.Get(download.LoadHeader)),
 		roundTrip: time.Since(startedAt), expiresAt: time.Now().Add(healthLifetime),
 	}
+	if remainder, err := strconv.ParseInt(response.Header.Get(download.RemainderHeader), 10, 64); err == nil {
+		result.remainingBytes = &remainder
+	}
+	return result
 }
 
 // loadHealth returns nil unless the mirror is known to be up.

@@ -30,6 +30,7 @@ var errNoMirror = errors.New("no verified mirror is reachable")
 
 // selection draws one of the mirrors that it is offered, in proportion to their free rates.
 type selection struct {
+	objectSize    int64
 	view          *view
 	now           time.Time
 	requiresHTTPS bool
@@ -55,7 +56,7 @@ func (s *Selector) SelectMirror(object content.Object, reader netip.Addr, requir
 	if region == "" {
 		region = s.findOwnRegion(current, now)
 	}
-	choice := selection{view: current, now: now, requiresHTTPS: requiresHTTPS || current.requiresHTTPS}
+	choice := selection{objectSize: object.Size, view: current, now: now, requiresHTTPS: requiresHTTPS || current.requiresHTTPS}
 	mirror := choice.selectMirror(object.ID, region, s.countCopies(now, object, region))
 	if mirror == nil {
 		return "", fmt.Errorf("%w: requiresHTTPS=%t", errNoMirror, choice.requiresHTTPS)
@@ -125,7 +126,8 @@ func (s *selection) offerMirror(mirror *schedule.Mirror) bool {
 	}
 	linkRate := int64(cmp.Or(mirror.LinkMbit, defaultLinkMbit)) * bytesPerMegabit
 	offered := candidate{mirror: mirror, freeRate: min(cmp.Or(health.load.FreeBytesPerSecond, linkRate/2), linkRate)}
-	if offered.freeRate < linkRate/saturationDivisor && !s.acceptsSaturated {
+	isCapped := health.remainingBytes != nil && *health.remainingBytes < s.objectSize
+	if (isCapped || offered.freeRate < linkRate/saturationDivisor) && !s.acceptsSaturated {
 		return false
 	}
 	index := slices.IndexFunc(s.candidates, func(other candidate) bool { return other.mirror.Operator == mirror.Operator })

@@ -102,3 +102,13 @@ func TestPopularFileSpreadsByFreeRateUpToTheCertifiedLink(t *testing.T) {
 		t.Errorf("counts = %v, %v; expected 4 mirrors, and about 800 reads of mirror 0", counts, err)
 	}
 }
+
+func TestMirrorGetsNoFileAboveItsMonthlyRemainder(t *testing.T) {
+	selector, current := newTestSelector("eu")
+	current.getHealth(0).remainingBytes = new(int64(4 << 20))
+	for size, isExpected := range map[int64]bool{1 << 20: true, 8 << 20: false} {
+		if counts, err := countSelections(selector, size); err != nil || (counts[0] > 0) != isExpected {
+			t.Errorf("size=%d: counts = %v, %v; expected reads of mirror 0: %v", size, counts, err, isExpected)
+		}
+	}
+}

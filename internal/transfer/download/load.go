@@ -10,6 +10,9 @@ import (
 // LoadHeader carries the Load of the server that answers.
 const LoadHeader = "Mirrormesh-Load"
 
+// RemainderHeader carries the bytes that readers may still take this month, from a server with a monthly cap.
+const RemainderHeader = "Mirrormesh-Remainder"
+
 // Load is a server's unauthenticated report on its link.
 type Load struct {
 	// Wait is the predicted time that the response spends behind others.

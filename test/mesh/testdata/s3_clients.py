@@ -1,7 +1,8 @@
 """Checks S3 clients against a mesh.
 
 `s3_clients.py write DIRECTORY` adds a partitioned Parquet table and a sparse Zarr array to DIRECTORY.
-`s3_clients.py check DIRECTORY ENDPOINT` expects DIRECTORY to be published as `tree`.
+`s3_clients.py check DIRECTORY ENDPOINT` expects DIRECTORY to be published as `tree`,
+and the archive to have the file `chunks/kept` and the retired file `chunks/retired`.
 """
 
 import sys
@@ -37,7 +38,7 @@ class S3ClientTest(unittest.TestCase):
         self.files = {f"tree/{path.relative_to(directory)}": path.read_bytes() for path in paths}
         config = botocore.config.Config(signature_version=botocore.UNSIGNED)
         self.client = boto3.client("s3", endpoint_url=self.endpoint, region_name="us-east-1", config=config)
-        self.storage_options = {"anon": True, "endpoint_url": self.endpoint}
+        self.storage_options = {"anon": True, "endpoint_url": self.endpoint, "use_listings_cache": False}
 
     def test_boto3_lists_every_key_in_pages(self) -> None:
         self.client.head_bucket(Bucket="files")
@@ -80,6 +81,20 @@ class S3ClientTest(unittest.TestCase):
         self.assertNotIn("tree/grid.zarr/height/c/1", self.files)
         dataset = xarray.open_zarr("s3://files/tree/grid.zarr", storage_options=self.storage_options, consolidated=False)
         numpy.testing.assert_array_equal(dataset["height"], GRID)
+
+    def check_retired_file_after_a_listing(self, storage_options: dict[str, object]) -> None:
+        file_system = s3fs.S3FileSystem(**storage_options)
+        self.assertEqual(file_system.ls("files/chunks"), ["files/chunks/kept"])
+        with self.assertRaises(OSError) as raised:
+            file_system.cat_file("files/chunks/retired")
+        self.assertNotIsInstance(raised.exception, FileNotFoundError)  # Zarr would use the fill value.
+
+    def test_retired_file_is_not_absent(self) -> None:
+        self.check_retired_file_after_a_listing(self.storage_options)
+
+    @unittest.expectedFailure  # s3-zarr-fills-retired-chunk: s3fs answers from its cached listing, without a request.
+    def test_retired_file_is_not_absent_with_the_listings_cache(self) -> None:
+        self.check_retired_file_after_a_listing({"anon": True, "endpoint_url": self.endpoint})
 
     def test_pyarrow_keeps_partition_columns(self) -> None:
         file_system = pyarrow.fs.S3FileSystem(anonymous=True, endpoint_override=self.endpoint, region="us-east-1")

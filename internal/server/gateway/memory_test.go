@@ -1,0 +1,103 @@
+package gateway
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
+)
+
+// isClosedEarly reads the rest of a response, and reports whether the server cut it short.
+func isClosedEarly(t *testing.T, body io.Reader) bool {
+	_, err := io.Copy(io.Discard, body)
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Fatal(err)
+	}
+	return err != nil
+}
+
+func TestStalledReadersOfBufferedResponsesYieldToOthers(t *testing.T) {
+	const bodyBytes, readerCount = 8 << 20, 8 // A socket's buffers hold less than one body.
+	longName := strings.Repeat("n", 250)
+	catalog := newFakeCatalog()
+	for index := range 1000 {
+		catalog.epochs[0][fmt.Sprintf("%s%d", strings.Repeat(longName, 16), index)] = File{}
+	}
+	for target, readerCount := range map[string]int{
+		protocol.ChainRoute: readerCount, protocol.SmallQueryRoute + "query": readerCount,
+		"/files?list-type=2": 2 * readerCount, "/files/": (32<<20)/streamedListingBytes + 4,
+	} {
+		t.Run(target, func(t *testing.T) {
+			server := startServer(t, catalog, func(config *Config) {
+				config.Fallback = http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { _, _ = writer.Write(make([]byte, bodyBytes)) })
+			})
+			startReader := func(sourceAddress string) io.Reader {
+				client := server.dialFrom(sourceAddress)
+				_ = errors.Join(client.SetDeadline(time.Now().Add(5*time.Minute)), client.Conn.(*net.TCPConn).SetReadBuffer(128<<10))
+				_, body := client.requestHeader(target, http.StatusOK)
+				return body
+			}
+			otherClient, oldest, newest := startReader("127.0.0.1"), startReader("127.0.0.2"), io.Reader(nil)
+			for range readerCount {
+				newest = startReader("127.0.0.2")
+			}
+			if actual := [3]bool{isClosedEarly(t, otherClient), isClosedEarly(t, oldest), isClosedEarly(t, newest)}; actual != [3]bool{false, true, false} {
+				t.Errorf("closed (other client, oldest, newest) = %v, expected only the oldest of the client with the most bytes", actual)
+			}
+		})
+	}
+}
+
+func TestUploadCountsAsAnOpenRequestUntilItIsAdmitted(t *testing.T) {
+	const headerBytes = protocol.MaxUploadHeaderSize
+	received := make(chan struct{}, 100)
+	server := startServer(t, newFakeCatalog(), func(config *Config) {
+		config.Fallback = http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+			_, _ = io.CopyN(io.Discard, request.Body, headerBytes-1)
+			received <- struct{}{}
+			_, _ = io.Copy(io.Discard, request.Body)
+		})
+	})
+	var clients []*rawClient
+	for range maxLargeRequestBytes/headerBytes + 2 {
+		client := server.dialFrom("127.0.0.1")
+		fmt.Fprintf(client, "POST %s HTTP/1.1\r\nHost: h\r\nContent-Length: %d\r\n\r\n%s", protocol.UploadRoute, headerBytes, make([]byte, headerBytes-1))
+		<-received
+		clients = append(clients, client)
+	}
+	if _, err := clients[0].reader.ReadByte(); err == nil || errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Errorf("read error = %v, expected a closed connection", err)
+	}
+}
+
+func TestOnlySavesAndChallengesAreUnpaced(t *testing.T) {
+	var isPaced atomic.Bool
+	server := startServer(t, newFakeCatalog(), func(config *Config) {
+		config.Fallback = http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+			_, ok := writer.(*pacedResponseWriter)
+			isPaced.Store(ok)
+		})
+	})
+	for route, expected := range map[string]bool{
+		protocol.VersionsRoute: true, protocol.QueryRoute: true, protocol.EvidenceRoute: true, "/v1/unknown": true,
+		protocol.UploadRoute: false, "/v1/changes": false, "/v1/challenge": false,
+	} {
+		response, err := (&http.Client{Transport: server.transport}).Post(server.URL+route, binaryType, bytes.NewReader(nil))
+		if err != nil {
+			t.Fatal(err)
+		}
+		_ = response.Body.Close()
+		if isPaced.Load() != expected {
+			t.Errorf("POST %s: paced=%v, expected %v", route, isPaced.Load(), expected)
+		}
+	}
+}
