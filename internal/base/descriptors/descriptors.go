@@ -9,6 +9,9 @@ import "sync"
 // FullLimit is the limit from which every field of a [Budget] has its maximum.
 const FullLimit = 65536
 
+// MinAdvisedLimit leaves descriptors for the largest number of concurrent uploads, which no budget bounds.
+const MinAdvisedLimit = 16384
+
 // MaxConnectionCount bounds the connections of readers under any limit.
 const MaxConnectionCount = 16_000
 

@@ -16,6 +16,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/descriptors"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/config"
@@ -59,6 +60,9 @@ func RunChecks(ctx context.Context, settings config.Config, serverKey signing.Pu
 		return append(results, newResult("server", Failed, "%v. Start it, or read its log.", err))
 	}
 	results = append(results, checkNodeStatus(status), checkDisk(status), checkClock(status))
+	if limit := status.DescriptorLimit; limit > 0 && limit < descriptors.MinAdvisedLimit {
+		results = append(results, newResult("open files", Warning, "The server may open %d files, which limits its readers. Raise that to %d, as with LimitNOFILE.", limit, descriptors.FullLimit))
+	}
 	results = append(results, checkPeerAddress(ctx, settings.Peer.Address), checkReachability(status))
 	return append(results, checkPublicURL(ctx, settings.Public.URL, serverKey)...)
 }

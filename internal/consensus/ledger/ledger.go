@@ -104,15 +104,18 @@ func (s *State) Superseded() <-chan struct{} { return s.superseded }
 
 // head is the record that names the current epoch.
 type head struct {
-	// Version is the archive's format, so that a release that cannot decode the other records refuses
-	// the ledger and does not take it for damaged. Release 420af68 writes 1 for format 2 too.
+	// Version is the archive's format if that is later than the genesis's, and otherwise 1. A release
+	// that reads the genesis but not the other records then refuses the ledger, and does not take it for damaged.
 	Version   int          `cbor:"1,keyasint"`
 	ArchiveID signing.Hash `cbor:"2,keyasint"`
 	Epoch     uint64       `cbor:"3,keyasint"`
 }
 
 func (l *Ledger) buildHead(epoch uint64, members *membership.Membership) head {
-	return head{max(1, members.Format), l.archiveID, epoch}
+	if l.genesis.Members.HasFormat(members.Format) {
+		return head{1, l.archiveID, epoch}
+	}
+	return head{members.Format, l.archiveID, epoch}
 }
 
 // Ledger is safe for concurrent use. Reads never wait for a commit.
@@ -190,7 +193,7 @@ func OpenReadOnly(directory string, genesis membership.Genesis, options Options)
 	return loadLedger(db, genesis, options)
 }
 
-// updateHeadVersion raises the version of a head that release 420af68 wrote.
+// updateHeadVersion raises the version of a head from release 420af68, which always writes 1.
 func (l *Ledger) updateHeadVersion() error {
 	state := l.Current()
 	stored, ok, err := getDecoded[head](l.database, headKey)

@@ -18,6 +18,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger/ledgertest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
@@ -73,12 +74,17 @@ func swapHeadVersion(t *testing.T, path string, version int) (previous int) {
 }
 
 // The released programs refuse any version but 1, and delete a ledger of version 1 that they cannot decode.
-func TestHeadHasTheArchiveFormatAsItsVersion(t *testing.T) {
+func TestHeadOfAnUpgradedArchiveHasItsFormatAsTheVersion(t *testing.T) {
 	t.Parallel()
-	for expected, founded := range map[int]membershiptest.Archive{1: membershiptest.NewFormat1(1, 1), membership.LatestFormat: membershiptest.New(1, 1)} {
-		path := filepath.Join(t.TempDir(), "ledger")
+	for _, testCase := range []struct{ genesisFormat, format, expected int }{{1, 1, 1}, {1, 2, 2}, {2, 2, 1}, {2, 3, 3}} {
+		path, expected := filepath.Join(t.TempDir(), "ledger"), testCase.expected
+		founded := membershiptest.NewCustom(1, 1, membership.DefaultPolicy(), func(founding *membership.Founding) { founding.Format = testCase.genesisFormat })
 		l := ledgertest.OpenDirectory(t, founded, path, ledger.Options{})
 		l.Advance()
+		if testCase.format > testCase.genesisFormat {
+			change := membership.SignedChange{Change: membership.Change{Kind: membership.UpgradeFormat, LastValidEpoch: 100, Format: testCase.format}}
+			l.Advance(changeset.Change{Membership: new(change.Endorse(founded.ID, founded.AdminKey))})
+		}
 		requireNoError(t, l.Close())
 		afterCommit := swapHeadVersion(t, path, 1)
 		requireNoError(t, ledgertest.OpenDirectory(t, founded, path, ledger.Options{}).Close())

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/descriptors"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
@@ -103,11 +104,12 @@ func (b *budget) release(size int) {
 
 // The limits on connections whose key is not yet known, by source prefix (/24 or /48).
 const (
-	maxPendingHandshakeCount  = 1024
 	failedHandshakesPerSecond = 10
 	failedHandshakeBurst      = 100
 	maxTrackedPrefixCount     = 4096
 )
+
+var maxPendingHandshakeCount = descriptors.GetBudget().PendingHandshakeCount
 
 // handshakeLimiter bounds the work of connections that no member opened. The zero value is ready.
 type handshakeLimiter struct {

@@ -147,8 +147,8 @@ func (t *Transport) acceptLink(plain net.Conn) {
 	case t.IsBlocked(key):
 		admission = admissionBlocked
 	case isMember:
-	case t.config.OnUnknownPeer != nil && t.unknownLinks.tryAcquire():
-		defer t.unknownLinks.release()
+	case t.config.OnUnknownPeer != nil && t.unknownLinks.tryAcquire(findSourcePrefix(connection)):
+		defer t.unknownLinks.release(findSourcePrefix(connection))
 		serve = t.serveUnknownLink
 	default:
 		admission = admissionNotMember

@@ -158,7 +158,10 @@ func (l *link) serveRequest(m *inboundMessage) {
 	defer l.addHandlerCount(-1)
 	ctx, cancel := context.WithTimeout(l.ctx, callTimeout)
 	defer cancel()
-	body, err := m.method.handler(ctx, l.peer, m.body)
+	body, err := func() (body []byte, err error) {
+		defer l.transport.recoverPanic(l.peer, &err)
+		return m.method.handler(ctx, l.peer, m.body)
+	}()
 	m.budget.release(m.size)
 	if m.kind == kindOneWay {
 		return

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"runtime/debug"
 	"sync"
 	"time"
 
@@ -120,6 +121,14 @@ func (t *Transport) spawn(run func()) bool {
 	}
 	t.goroutines.Go(run)
 	return true
+}
+
+// recoverPanic is deferred around code that handles the input of peer, which must not end the process.
+func (t *Transport) recoverPanic(peer signing.PublicKey, result *error) {
+	if cause := recover(); cause != nil {
+		t.config.Logger.Error("a peer's message caused a panic", "server", peer, "panic", cause, "stack", string(debug.Stack()))
+		*result = errors.New("internal error; the server's log has the cause")
+	}
 }
 
 // Handle implements [Network].

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"net/http"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/descriptors"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/holdings"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
@@ -47,6 +48,8 @@ type ControlStatus struct {
 	IsFull             bool              `json:"full"`
 	IsDraining         bool              `json:"draining"`
 	AdoptDirectories   []string          `json:"adopt_directories"`
+	// DescriptorLimit is the limit on open files of the process.
+	DescriptorLimit int `json:"descriptor_limit"`
 	// AnchorError is empty unless the latest write of the anchor file failed.
 	AnchorError string `json:"anchor_error,omitempty"`
 }
@@ -133,6 +136,7 @@ func (n *node) buildControlStatus(_ context.Context, s *Services) (any, error) {
 		Status: n.describeNodeStatus(), Epoch: s.Ledger.Current().Header.Epoch, ClockOffsetSeconds: s.Gossip.ClockOffset().Seconds(),
 		Disk: s.Holdings.Usage(), IsFull: s.Holdings.IsFull(), IsDraining: s.Holdings.IsDraining(), AdoptDirectories: s.storage.AdoptDirectories,
 	}
+	result.DescriptorLimit = descriptors.ReadBudget().Limit
 	if err := n.anchor.GetSaveError(); err != nil {
 		result.AnchorError = err.Error()
 	}

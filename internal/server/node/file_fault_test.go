@@ -159,7 +159,7 @@ func TestSoleServerReplacesNoUnreadableState(t *testing.T) {
 			return n.services.Load() != nil || strings.Contains(m.readLog(), "level=ERROR") || strings.Contains(m.readLog(), "exited:")
 		})
 		n.stop()
-		if strings.HasPrefix(name, "voter/") && strings.Contains(m.readLog(), "msg=started") {
+		if (strings.HasPrefix(name, "voter/") || name == "volume.json") && strings.Contains(m.readLog(), "msg=started") {
 			m.t.Fatalf("the services started without %s\n%s", name, m.readLog())
 		}
 		m.require(errors.Join(os.RemoveAll(path), os.Rename(intactPath, path)))

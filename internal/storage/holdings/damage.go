@@ -19,7 +19,10 @@ var ErrNotHeld = errors.New("object is not held")
 func (s *Service) Open(object content.Object) (*objectstore.Reader, error) {
 	reader, err := s.store.Open(object)
 	if objectstore.IsLost(err) && s.hasFlags(s.getShard(object.ID), isClaimed) {
-		s.ReportDamage(object.ID)
+		// Any reader can name an unknown ID, which must not take the slot of a real report.
+		if _, isKnown, _ := s.config.Ledger.LookupID(object.ID); isKnown {
+			s.ReportDamage(object.ID)
+		}
 	}
 	if err == nil && s.mayHaveLinks() && !reader.IsOwnCopy() {
 		if err := s.checkAdopted(object.ID, reader); err != nil {

@@ -29,6 +29,8 @@ const (
 	markerName     = "volume.json"
 	lockName       = "volume.lock"
 	maxMarkerBytes = 4096
+	// These files show that a server has used a directory whose marker and lock were deleted.
+	holdingsStateName, ledgerBackupName = "holdings.state", "ledger.backup"
 )
 
 // ErrMissing is wrapped by the error for a directory that is absent or has been replaced,
@@ -59,6 +61,8 @@ type Volume struct {
 	lock     *flock.Flock
 	lockInfo fs.FileInfo
 	marker   marker
+	// directory is nil until the marker is written. While it is open, no other directory has its inode.
+	directory *os.File
 }
 
 // Open locks directory and marks it as belonging to archiveID. It never creates directory.
@@ -80,6 +84,9 @@ func Open(directory string, archiveID signing.Hash) (*Volume, error) {
 	if err == nil {
 		volume.marker, err = claimMarker(filepath.Join(directory, markerName), archiveID)
 	}
+	if err == nil {
+		volume.directory, err = os.Open(directory)
+	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("data_directory=%s: %w", directory, err), volume.Close())
 	}
@@ -96,7 +103,7 @@ func CheckOwnership(directory string) error {
 	var foreignName string
 	for _, entry := range entries {
 		switch name := entry.Name(); name {
-		case markerName, lockName:
+		case markerName, lockName, holdingsStateName, ledgerBackupName:
 			return nil
 		case "lost+found", "objects", "trees":
 		default:
@@ -115,7 +122,11 @@ func CheckOwnership(directory string) error {
 // claimMarker refuses an intact marker of another archive or version, and rewrites a damaged one.
 func claimMarker(path string, archiveID signing.Hash) (marker, error) {
 	expected := newMarker(format, archiveID)
-	data, _ := textfile.Read(path, maxMarkerBytes) // An unreadable marker is rewritten.
+	var data []byte
+	err := durable.RetryRead(func() (err error) { data, err = textfile.Read(path, maxMarkerBytes); return err })
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && durable.ClassifyReadError(err) != durable.ReadDamaged {
+		return expected, err // It may be of another archive or version.
+	}
 	var actual marker
 	isIntact := json.Unmarshal(data, &actual) == nil && actual.Checksum == actual.computeChecksum()
 	if isIntact && actual.Format == upgradedFormat {
@@ -155,5 +166,18 @@ func (v *Volume) Check() error {
 	return nil
 }
 
-// Close releases the lock.
-func (v *Volume) Close() error { return v.lock.Close() }
+// Close releases the lock. If the directory was emptied meanwhile, it marks it again, since the server
+// may have written further files before it noticed.
+func (v *Volume) Close() error {
+	if v.directory == nil {
+		return v.lock.Close()
+	}
+	path := filepath.Join(v.directory.Name(), markerName)
+	opened, err := v.directory.Stat()
+	if current, statErr := os.Stat(v.directory.Name()); err == nil && statErr == nil && os.SameFile(opened, current) {
+		if _, statErr := os.Lstat(path); errors.Is(statErr, fs.ErrNotExist) {
+			err = v.marker.save(path)
+		}
+	}
+	return errors.Join(err, v.directory.Close(), v.lock.Close())
+}

@@ -96,3 +96,23 @@ func TestUpgradedMarkerPersistsAndDiffersFromTheReleasedOne(t *testing.T) {
 	}
 	requireOpenError(t, directory, signing.Hash{2}, "expected format=")
 }
+
+func TestOwnDirectoryIsAcceptedAfterItsFilesWereDeleted(t *testing.T) {
+	for name, isOpen := range map[string]bool{"temporary": true, holdingsStateName: false} {
+		directory := t.TempDir()
+		volume, err := Open(directory, signing.Hash{1})
+		if err == nil && !isOpen {
+			err = volume.Close()
+		}
+		err = errors.Join(err, os.Remove(filepath.Join(directory, markerName)), os.Remove(filepath.Join(directory, lockName)), os.WriteFile(filepath.Join(directory, name), nil, 0o644))
+		if err == nil && isOpen {
+			err = volume.Close()
+		}
+		if err == nil {
+			volume, err = Open(directory, signing.Hash{1})
+		}
+		if err != nil || volume.Close() != nil {
+			t.Errorf("Open beside %s = %v, expected nil", name, err)
+		}
+	}
+}

@@ -1,0 +1,12 @@
+package holdings
+
+// ClaimShard claims shard without a scan.
+func (s *Service) ClaimShard(shard uint32) {
+	s.withLock(func() { s.claims.shards[shard] |= isClaimed })
+}
+
+// CountSuspects returns the number of queued damage checks.
+func (s *Service) CountSuspects() (count int) {
+	s.withLock(func() { count = len(s.suspects) })
+	return count
+}

@@ -1,0 +1,17 @@
+package holdings_test
+
+import (
+	"testing"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
+)
+
+func TestReadOfAnUnknownIDQueuesNoDamageCheck(t *testing.T) {
+	h := newHarness(t)
+	h.open()
+	object := h.newObjects(1, 100)[0]
+	h.ClaimShard(h.getShard(object))
+	_, err := h.Open(object)
+	requireError(t, err, objectstore.ErrNotFound)
+	requireEqual(t, "suspectCount", h.CountSuspects(), 0)
+}

@@ -1,0 +1,46 @@
+package walkthrough
+
+import (
+	"context"
+	"errors"
+	"os"
+	"testing"
+)
+
+func TestTheServerOutlivesTheReaderOfItsLog(t *testing.T) {
+	t.Parallel()
+	m := newSoleServer(t)
+	reader, writer, err := os.Pipe()
+	requireSuccess(t, err)
+	requireSuccess(t, reader.Close())
+	m.server = m.newCommand(context.Background(), "exec mirrormesh serve")
+	m.server.Stderr = writer
+	requireSuccess(t, errors.Join(m.server.Start(), writer.Close()))
+	m.waitForState("verified")
+}
+
+func TestASecondInitWithTheSameKeysCreatesAnotherArchive(t *testing.T) {
+	t.Parallel()
+	newSoleServer(t).runScript(`admin=$(mirrormesh keygen --show etc/admin.key)
+for name in first second; do
+	mirrormesh init $name --name Test --operator Me --url http://127.0.0.1:8470 --capacity 1GB --keys etc --admin "$admin"
+done
+test "$(grep archive_id first/archive.json)" != "$(grep archive_id second/archive.json)"`)
+}
+
+func TestTheOnlyServerIsRestoredFromABackupThatWasTakenWhileItRan(t *testing.T) {
+	t.Parallel()
+	m := newSoleServer(t)
+	m.startServer()
+	m.waitForState("verified")
+	// The backup program lists the ledger, and then misses the files that a compaction has replaced.
+	m.runScript(`echo before > before; mirrormesh publish before --as before --key etc/publisher.key
+echo later > later; mirrormesh publish later --as later --key etc/publisher.key
+tar -cf backup.tar -C etc/data --exclude './ledger/*.log' . || test $? = 1
+echo after > after; mirrormesh publish after --as after --key etc/publisher.key
+mirrormesh operator invite "$MIRRORMESH_ARCHIVE"`)
+	m.stopServer()
+	m.runScript("rm -rf etc/data/* etc/anchor/*; tar -xf backup.tar -C etc/data")
+	m.startServer()
+	m.waitUntil("curl --fail http://127.0.0.1:8470/files/before | grep before")
+}
