@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from datetime import datetime, timedelta, timezone
 from functools import partial
+from glob import has_magic
 from typing import Any, NoReturn
 
 from fsspec import AbstractFileSystem
@@ -187,6 +188,37 @@ class MirrorMeshFileSystem(AbstractFileSystem):
                     entries[name] = {"name": name, "type": "directory", "size": 0}
         return dict(sorted(entries.items())) if detail else sorted(entries)
 
+    def _is_literal_name(self, path: str) -> bool:
+        """Report whether path looks like a pattern, but names an entry of the epoch."""
+        try:
+            return has_magic(path) and self.exists(path)
+        except ValueError:
+            return False
+
+    def expand_path(self, path: Any, recursive: bool = False, maxdepth: int | None = None, **kwargs: Any) -> list[str]:
+        """Expand patterns and directories. A name that exists is not a pattern."""
+        paths = self._strip_protocol([path] if isinstance(path, str | os.PathLike) else list(path))
+        names = set(filter(self._is_literal_name, paths))
+        patterns = [pattern for pattern in paths if pattern not in names]
+        if recursive:
+            names = names.union(*(self.find(name, maxdepth, withdirs=True) for name in names))
+        try:
+            return sorted(names.union(super().expand_path(patterns, recursive, maxdepth, **kwargs)))
+        except FileNotFoundError:
+            if not names:
+                raise
+            return sorted(names)
+
+    def get(self, rpath: Any, lpath: Any, *args: Any, **kwargs: Any) -> None:
+        """Download files. fsspec would name the copy of a name like "run[1].csv" as that of a pattern."""
+        if isinstance(rpath, str) and isinstance(lpath, str | os.PathLike) and self._is_literal_name(rpath):
+            lpath = os.path.expanduser(lpath)
+            if (os.path.isdir(lpath) or lpath.endswith(("/", os.sep))) and not rpath.endswith("/"):
+                lpath = os.path.join(lpath, posixpath.basename(rpath))
+            if self.isfile(rpath):
+                rpath, lpath = [rpath], [lpath]
+        super().get(rpath, lpath, *args, **kwargs)
+
     def cat_file(self, path: str, start: int | None = None, end: int | None = None, **kwargs: Any) -> bytes:
         """Return the verified bytes [start:end] of a file."""
         start = start or 0
@@ -229,6 +261,8 @@ class MirrorMeshFileSystem(AbstractFileSystem):
     def cat(self, path: str | list[str], recursive: bool = False, on_error: str = "raise", **kwargs: Any) -> Any:
         """Read one file, or several concurrently. on_error is as in cat_ranges, or "omit"."""
         paths = self.expand_path(path, recursive=recursive)
+        if recursive:
+            paths = [name for name in paths if not self.isdir(name)]
         if not isinstance(path, list) and paths == [self._strip_protocol(path)]:
             return self.cat_file(path, **kwargs)
         results = self.cat_ranges(paths, kwargs.get("start"), kwargs.get("end"), on_error=on_error)

@@ -74,6 +74,21 @@ class VersionTest(unittest.TestCase):
         with fsspec.open("zip://member::mirrormesh://file.zip", mirrormesh=options) as file:
             self.assertEqual(file.read(), b"first")
 
+    def test_existing_name_is_not_a_pattern(self) -> None:
+        names = ["run[1].csv", "run1.csv", "temperature[K].csv", "raw[2]/a*"]
+        publish_files("brackets", {name: name.encode() for name in names})
+        fs, expected = fsspec.filesystem("mirrormesh"), {f"brackets/{name}": name.encode() for name in names}
+        self.assertEqual(fs.cat(fs.find("brackets")), expected)
+        self.assertEqual(fs.cat("brackets", recursive=True), expected)
+        self.assertEqual(fs.get_mapper("brackets")["run[1].csv"], b"run[1].csv")
+        self.assertEqual(list(fs.cat("brackets/run[0-9].csv")), ["brackets/run1.csv"])
+        fs.get("brackets/run[1].csv", f"{self.directory}/")
+        fs.get("brackets/run[1].csv", f"{self.directory}/renamed")
+        fs.get("brackets/raw[2]", str(self.directory), recursive=True)
+        files = [path for path in self.directory.rglob("*") if path.is_file()]
+        actual = {str(path.relative_to(self.directory)): path.read_text() for path in files}
+        self.assertEqual(actual, {"run[1].csv": "run[1].csv", "renamed": "run[1].csv", "raw[2]/a*": "raw[2]/a*"})
+
     def test_each_version_has_a_later_modification_time(self) -> None:
         source, times = self.directory / "file", []
         for content in (b"1", b"2", b"3"):
