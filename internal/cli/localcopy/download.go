@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 
 	"golang.org/x/sync/semaphore"
 
@@ -26,6 +27,8 @@ const (
 	// maxFailureCount is the number of failed files at which a download stops.
 	maxFailureCount = 20
 )
+
+var errInvalidName = errors.New("the name is not valid on this system")
 
 // Summary counts the files of a download.
 type Summary struct {
@@ -50,6 +53,9 @@ type treeDownload struct {
 	summary     Summary
 	failures    []error
 	stagedPaths []string
+	// permanentFailures holds the first of the permanentFailureCount failures that every repetition would have.
+	permanentFailures     []error
+	permanentFailureCount int
 }
 
 // Download makes the local copy hold every file, and keeps those that are already correct. It
@@ -73,7 +79,10 @@ func (t Tree) Download(ctx context.Context, archive *client.Client, deletesExtra
 	}
 	t.Files = d.listDistinctFiles
 	err = t.visitRuns(ctx, d.downloadRun)
-	err = errors.Join(slices.Concat(d.collisions, d.failures, []error{err})...)
+	if omittedCount := d.permanentFailureCount - len(d.permanentFailures); omittedCount > 0 {
+		d.permanentFailures = append(d.permanentFailures, fmt.Errorf("%d more files are retired or have an invalid name", omittedCount))
+	}
+	err = errors.Join(slices.Concat(d.collisions, d.permanentFailures, d.failures, []error{err})...)
 	if err != nil {
 		return d.summary, fmt.Errorf("%w\n%d files are complete, and nothing was deleted; repeat the command to resume", err, d.summary.FileCount)
 	}
@@ -134,11 +143,18 @@ type fileResult struct {
 	byteCount             int64
 }
 
-// recordResult returns an error once too many files have failed.
+// recordResult returns an error once too many files have failed, apart from those that no repetition would get past.
 func (d *treeDownload) recordResult(filePath string, result fileResult, err error) error {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.summary.DownloadedByteCount += result.byteCount
+	if errors.Is(err, client.ErrRetired) || errors.Is(err, errInvalidName) || errors.Is(err, syscall.ENAMETOOLONG) {
+		d.permanentFailureCount++
+		if d.permanentFailureCount <= maxFailureCount {
+			d.permanentFailures = append(d.permanentFailures, fmt.Errorf("save %q: %w", filePath, err))
+		}
+		return nil
+	}
 	if err != nil {
 		if len(d.failures) < maxFailureCount {
 			d.failures = append(d.failures, fmt.Errorf("save %q: %w", filePath, err))
@@ -162,7 +178,7 @@ func (d *treeDownload) recordResult(filePath string, result fileResult, err erro
 func (d *treeDownload) downloadFile(ctx context.Context, parent *parentDirectory, file client.File) (result fileResult, err error) {
 	filePath := d.trimDirectory(file.Path)
 	if _, err := filepath.Localize(filePath); err != nil {
-		return result, fmt.Errorf("the name is not valid on this system: %w", err)
+		return result, fmt.Errorf("%w: %w", errInvalidName, err)
 	}
 	if topName, _, _ := strings.Cut(filePath, "/"); isPartialName(topName) {
 		return result, newReservedNameError(topName)
