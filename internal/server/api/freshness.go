@@ -64,13 +64,18 @@ func (h *Handler) refreshForQuery(ctx context.Context, query protocol.Query) err
 	case query.AsOf == manifest.NewestEpoch && found != nil:
 		return h.confirmLedger(ctx, h.config.Catchup.ConfirmEpoch)
 	case query.AsOf == manifest.NewestEpoch:
-		return h.confirmLedger(ctx, h.config.Catchup.ConfirmEpochWithoutLease)
+		return h.ConfirmLedger(ctx)
 	}
 	err := h.refreshLedger(ctx)
 	if err != nil || (h.findMiss(query) == nil && query.AsOf <= h.config.Ledger.Current().Header.Epoch) {
 		return err
 	}
 	return h.confirmLedger(ctx, h.config.Catchup.ConfirmEpoch)
+}
+
+// ConfirmLedger returns nil once the ledger has an epoch that the voters have confirmed as the newest.
+func (h *Handler) ConfirmLedger(ctx context.Context) error {
+	return h.confirmLedger(ctx, h.config.Catchup.ConfirmEpochWithoutLease)
 }
 
 // confirmLedger returns nil once the ledger has an epoch that confirm has shown to be the newest.

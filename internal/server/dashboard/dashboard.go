@@ -6,6 +6,7 @@ package dashboard
 
 import (
 	"bytes"
+	"context"
 	"embed"
 	"errors"
 	"html/template"
@@ -41,6 +42,8 @@ type Config struct {
 	Status    func() (protocol.StatusReport, error)
 	Snapshot  func() *audit.Snapshot
 	Evidence  func(signing.PublicKey) (evidence.Evidence, bool)
+	// ConfirmLedger returns nil once Ledger has an epoch that the voters have confirmed as the newest.
+	ConfirmLedger func(context.Context) error
 }
 
 // pageError is a failure with its HTTP status.
@@ -121,6 +124,11 @@ func (d *dashboard) handlePage(build func(*page, url.Values) error) http.Handler
 			current, statusCode := d.newPage(request.URL, status), http.StatusOK
 			if err == nil {
 				err = build(current, request.URL.Query())
+			}
+			if failure, ok := errors.AsType[pageError](err); ok && failure.status == http.StatusNotFound {
+				if err = d.config.ConfirmLedger(request.Context()); err == nil {
+					err = build(current, request.URL.Query())
+				}
 			}
 			if failure, ok := errors.AsType[pageError](err); ok {
 				current.Template, current.Title, current.Data, statusCode = "error", http.StatusText(failure.status), failure.Error(), failure.status

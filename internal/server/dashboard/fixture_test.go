@@ -1,6 +1,7 @@
 package dashboard
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -35,11 +36,13 @@ type fixture struct {
 	ledger   *ledgertest.Ledger
 	status   protocol.StatusReport
 	snapshot *audit.Snapshot
+	// confirmLedger is Config.ConfirmLedger.
+	confirmLedger func() error
 }
 
 func newFixture(t testing.TB, operatorCount, serverCount int) *fixture {
 	archive := membershiptest.New(operatorCount, serverCount)
-	f := &fixture{ledger: ledgertest.Open(t, archive)}
+	f := &fixture{ledger: ledgertest.Open(t, archive), confirmLedger: func() error { return nil }}
 	f.ledger.Publish(map[string][]byte{hostilePath: []byte("hostile"), "surveys/results.csv": []byte("a,b"), "withdrawn": nil})
 	f.ledger.Retire(hostileText, "withdrawn")
 	snapshot, archiveID := buildSnapshot(archive.Genesis), archive.Genesis.ArchiveID()
@@ -65,9 +68,10 @@ func newFixture(t testing.TB, operatorCount, serverCount int) *fixture {
 	routes := http.NewServeMux()
 	if err := Register(routes, Config{
 		PublicURL: "https://www.example.org" + pathPrefix, Ledger: f.ledger.Ledger,
-		Status:   func() (protocol.StatusReport, error) { return f.status, nil },
-		Snapshot: func() *audit.Snapshot { return snapshot },
-		Evidence: func(signing.PublicKey) (evidence.Evidence, bool) { return doubleVote, true },
+		Status:        func() (protocol.StatusReport, error) { return f.status, nil },
+		ConfirmLedger: func(context.Context) error { return f.confirmLedger() },
+		Snapshot:      func() *audit.Snapshot { return snapshot },
+		Evidence:      func(signing.PublicKey) (evidence.Evidence, bool) { return doubleVote, true },
 	}); err != nil {
 		t.Fatal(err)
 	}

@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
 )
 
@@ -54,12 +55,20 @@ func (n *node) describeNodeStatus() Status {
 	}
 	select {
 	case <-s.Catchup.Ready():
-		return Status{string(status.State), status.Reason, status.Remedy}
+		return convertAuditStatus(status)
 	default:
 		return Status{stateCatchingUp, "This server is fetching the newest epoch from its peers.",
 			"Wait. One of up to three voters that reaches no running server waits for as long as it was stopped, up to half an epoch interval. " +
 				"If it lasts longer, check that outgoing connections to other servers' peer ports are allowed."}
 	}
+}
+
+// convertAuditStatus reports a server that stays behind as catching up, so that it is not ready.
+func convertAuditStatus(status *audit.ServerStatus) Status {
+	if status.Cause == audit.CauseBehind {
+		return Status{stateCatchingUp, status.Reason, status.Remedy}
+	}
+	return Status{string(status.State), status.Reason, status.Remedy}
 }
 
 // stateHook logs each change of state, and runs the operator's program for it.
