@@ -28,7 +28,7 @@ const (
 // denied one counts after its retirement (20 minutes by default). Nobody can fetch or prove a
 // retired file, so a server that lost one by accident is verified again before its shards are reassigned.
 func computeFileLifetime(policy *membership.Policy) time.Duration {
-	return min(policy.UnavailableDelay*2/3, policy.SurplusDelay)
+	return min(policy.UnavailableDelay/3*2, policy.SurplusDelay)
 }
 
 // fileState says why a file is still required.

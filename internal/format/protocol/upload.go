@@ -77,7 +77,7 @@ type UploadResult struct {
 	Receipt *signing.Signature `cbor:"2,keyasint,omitempty"`
 	// Offsets holds, by index, the length of each missing object that an interrupted upload delivered.
 	Offsets map[uint32]int64 `cbor:"3,keyasint,omitempty"`
-	// Purged lists the indexes of purged objects. The server has stored nothing.
+	// Purged lists the indexes of purged objects. The server has stored none of them.
 	Purged []uint32 `cbor:"4,keyasint,omitempty"`
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
 const (
@@ -39,7 +40,7 @@ const (
 	// hasOversized: the shard is assigned or claimed, and its last scan found an oversized missing object.
 	hasOversized
 
-	savedFlags = isClaimed | isOccupied | isPartial
+	savedFlags = isClaimed | isOccupied | isPartial | hasLinks
 )
 
 // missingObject is a live object that the store lacks.
@@ -48,6 +49,14 @@ type missingObject struct {
 	since      time.Time
 	// isOversized means that the object exceeds the available space, so nothing waits for it.
 	isOversized bool
+	// isLost means that the inventory has covered the object, or may have before a restart.
+	isLost bool
+}
+
+// backlogEntry is the oldest missing object of a shard that lacks more than are tracked.
+type backlogEntry struct {
+	missingObject
+	id content.ID
 }
 
 type missingSet = map[content.ID]missingObject
@@ -66,19 +75,26 @@ type claims struct {
 	missingCount int
 	// backlog has the oldest missing object of each claimed shard that lacks more than missing
 	// names. Only a scan clears an entry, and the inventory's epoch stays before it.
-	backlog map[uint32]missingObject
+	backlog map[uint32]backlogEntry
 	// inventory and shardFlags cache the results of their getters, and are nil after a change.
 	inventory  *attestation.Inventory
 	shardFlags *attestation.ShardFlags
 
 	// isChanged, isRetracted and isUnsaved accumulate until the service resets them.
 	isChanged, isRetracted, isUnsaved bool
+	// skipped is true, by shard, if the last listing of missing objects left out an oversized one.
+	skipped []bool
+	// checkedRoot is the manifest in which the missing objects were last looked up.
+	checkedRoot signing.Hash
 	// coveredThroughEpoch is the newest added epoch of an object found in a claimed shard.
 	coveredThroughEpoch uint64
 }
 
 func newClaims(shardBits int) *claims {
-	return &claims{shardBits: shardBits, shards: make([]shardFlags, 1<<shardBits), missing: map[uint32]missingSet{}, backlog: map[uint32]missingObject{}}
+	return &claims{
+		shardBits: shardBits, shards: make([]shardFlags, 1<<shardBits), skipped: make([]bool, 1<<shardBits),
+		missing: map[uint32]missingSet{}, backlog: map[uint32]backlogEntry{},
+	}
 }
 
 func (c *claims) has(shard uint32, flags shardFlags) bool { return c.shards[shard]&flags != 0 }
@@ -93,6 +109,7 @@ func (c *claims) setAttestedFlag(shard uint32, flag shardFlags, isSet bool) {
 	if c.has(shard, flag) != isSet {
 		c.shards[shard] ^= flag
 		c.shardFlags = nil
+		c.isUnsaved = c.isUnsaved || flag&savedFlags != 0
 	}
 }
 
@@ -183,19 +200,20 @@ func (c *claims) addMissing(id content.ID, object missingObject) (wasCovered boo
 	}
 	if !c.isListed(object) && c.missingCount >= maxTrackedCount {
 		if oldest, ok := c.backlog[shard]; !ok || object.addedEpoch < oldest.addedEpoch {
-			c.backlog[shard] = object
+			c.backlog[shard] = backlogEntry{object, id}
 		}
 		return false
 	}
 	if c.missing[shard] == nil {
 		c.missing[shard] = missingSet{}
 	}
+	wasCovered = object.addedEpoch <= c.epoch
+	object.isLost = wasCovered
 	c.missing[shard][id] = object
 	c.missingCount++
 	if c.isListed(object) {
 		c.markChanged()
 	}
-	wasCovered = object.addedEpoch <= c.epoch
 	c.isRetracted = c.isRetracted || wasCovered
 	return wasCovered
 }

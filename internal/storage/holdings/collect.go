@@ -13,24 +13,29 @@ import (
 // runCollector deletes orphans and purged objects, and watches the free space.
 func (s *Service) runCollector(ctx context.Context) {
 	s.store.SetOrphanRetention(s.getOrphanRetention())
-	defer s.suspended.abortAll()
-	var purgedRevision uint64
+	defer s.suspended.close()
 	for {
 		s.logFailure("measure free space", s.store.RefreshSpace())
 		state := s.config.Ledger.Current()
 		s.logFailure("delete orphans", s.afterRemoval(s.store.ExpirePins(state.Header.Epoch, s.isDisposable)))
 		s.suspended.abortIf(s.isAbandoned)
-		if revision := state.Members.AdminRevision; revision > purgedRevision {
-			if !s.logFailure("delete purged objects", s.deletePurged(ctx)) {
-				purgedRevision = revision
-			}
-		}
+		s.collectPurges(ctx)
 		s.store.ShrinkCache()
 		s.updateClaims(func(*claims) {}) // A shard may have held the epoch back for too long.
 		s.updateFull()
 		if wakeup.Sleep(ctx, s.config.Policy.AttestationInterval) != nil {
 			return
 		}
+	}
+}
+
+// isCaughtUp is false while the ledger may be older than the objects, and may lack the epoch that published one again.
+func (s *Service) isCaughtUp() bool {
+	select {
+	case <-s.config.Ready:
+		return true
+	default:
+		return s.config.Ready == nil
 	}
 }
 
@@ -60,6 +65,9 @@ func (s *Service) isExpired(id content.ID) (bool, error) {
 // isPastRetention needs both the certified time and the local clock to have passed the period, so neither alone causes a deletion.
 // Nobody decided to retire a version that a format 1 replacement ended, so only a purge deletes it.
 func (s *Service) isPastRetention(record ledger.ObjectRecord) (bool, error) {
+	if !s.isCaughtUp() {
+		return false, nil
+	}
 	state := s.config.Ledger.Current()
 	if state.FindPurgeEpoch(record) != 0 {
 		return true, nil

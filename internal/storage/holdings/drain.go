@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
 )
@@ -27,6 +28,23 @@ func (s *Service) SetDraining(isDraining bool) error {
 	})
 	s.announce()
 	return s.saveState()
+}
+
+// refusesUploads reports whether the server is draining, and saves can do without it. If they cannot, each
+// has the receipt of another operator too, so none depends on this server alone.
+func (s *Service) refusesUploads() bool {
+	if !s.IsDraining() {
+		return false
+	}
+	members := s.config.Ledger.Current().Members
+	own := members.FindServerOperator(s.config.Key.Public())
+	var others []int
+	for index := range members.Operators {
+		if index != own && len(members.ActiveServers(index)) > 0 {
+			others = append(others, index)
+		}
+	}
+	return own < 0 || len(others) == 0 || len(members.ActiveServers(own)) != 1 || changeset.NewReceiptRule(s.config.Policy, members).Accepts(others)
 }
 
 // DrainStatus counts the objects that are stored here and that the archive needs, or may need.

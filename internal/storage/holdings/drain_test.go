@@ -87,3 +87,16 @@ func TestDrainWaitsForRestorableVersions(t *testing.T) {
 	h.ledger.Retire("test", replaced.ID.String())
 	requireEqual(t, "isSafe after the retirement", h.measureReplicatedDrain().IsSafeToStop(), true)
 }
+
+func TestDrainingServerSignsOnlyReceiptsThatEverySaveNeeds(t *testing.T) {
+	for operatorCount, expected := range map[int]int{3: http.StatusOK, 4: http.StatusInsufficientStorage} {
+		h := newHarness(t)
+		h.archive = membershiptest.NewWithPolicy(operatorCount, operatorCount, h.config.Policy)
+		h.ledger = ledgertest.Open(t, h.archive)
+		h.config.ArchiveID, h.config.Key, h.config.Ledger = h.archive.ID, h.archive.ServerKeys[0], h.ledger
+		h.open()
+		requireError(t, h.SetDraining(true), nil)
+		response, _ := h.post(h.encodeFullUpload(h.newObjects(1, 100)...))
+		requireEqual(t, "status", response.Code, expected)
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -52,8 +53,11 @@ func (s *Service) followLedger(ctx context.Context) error {
 		afterEpoch = s.claims.followedEpoch
 		hasClaims = slices.ContainsFunc(s.claims.shards, func(flags shardFlags) bool { return flags&isClaimed != 0 })
 	})
-	if throughEpoch <= afterEpoch {
+	if throughEpoch < afterEpoch {
 		return nil
+	}
+	if err := s.markRetiredForScan(); err != nil || throughEpoch == afterEpoch {
+		return err
 	}
 	if hasClaims {
 		var visitErr error
@@ -71,6 +75,41 @@ func (s *Service) followLedger(ctx context.Context) error {
 		}
 	}
 	s.updateClaims(func(c *claims) { c.followedEpoch = throughEpoch })
+	return nil
+}
+
+// markRetiredForScan requests a scan of each shard with a missing object that has been retired, since a full
+// server runs no repair that would scan it. The caller holds scanMutex.
+func (s *Service) markRetiredForScan() error {
+	root := s.config.Ledger.Current().Header.ManifestRoot
+	var ids []content.ID
+	s.withLock(func() {
+		if root == s.claims.checkedRoot {
+			return
+		}
+		for _, objects := range s.claims.missing {
+			ids = slices.AppendSeq(ids, maps.Keys(objects))
+		}
+		for _, oldest := range s.claims.backlog {
+			ids = append(ids, oldest.id)
+		}
+	})
+	var retired []content.ID
+	for _, id := range ids {
+		record, isKnown, err := s.config.Ledger.LookupID(id)
+		if err != nil {
+			return fmt.Errorf("look up missing object %s: %w", id, err)
+		}
+		if isKnown && !record.IsLive() {
+			retired = append(retired, id)
+		}
+	}
+	s.withLock(func() {
+		s.claims.checkedRoot = root
+		for _, id := range retired {
+			s.claims.shards[s.getShard(id)] |= needsScan
+		}
+	})
 	return nil
 }
 
@@ -150,13 +189,14 @@ func (s *Service) scanShardAndApply(shard uint32, limit int, apply func(*claims,
 		return nil, false, errLedgerBehind
 	}
 	missing, now := missingSet{}, time.Now()
-	var hasObjects, isLinked bool
+	var hasObjects, isLinked, hasSkipped bool
 	err = s.visitLive(shard, func(record ledger.ObjectRecord, isPresent bool) {
 		hasObjects = hasObjects || isPresent
 		isLinked = isLinked || (isPresent && s.isLink(record.Object.ID))
 		if !isPresent && record.AddedEpoch <= throughEpoch {
 			isOversized := s.isOversized(record.Object)
-			missing[record.Object.ID] = missingObject{record.AddedEpoch, now, isOversized}
+			missing[record.Object.ID] = missingObject{addedEpoch: record.AddedEpoch, since: now, isOversized: isOversized}
+			hasSkipped = hasSkipped || isOversized
 			if len(objects) < limit && !isOversized {
 				objects = append(objects, record.Object)
 			}
@@ -176,6 +216,9 @@ func (s *Service) scanShardAndApply(shard uint32, limit int, apply func(*claims,
 		}
 		if hasObjects {
 			c.markOccupied(shard)
+		}
+		if limit > 0 {
+			c.skipped[shard] = hasSkipped
 		}
 		c.setAttestedFlag(shard, hasLinks, isLinked)
 		wasIncomplete := c.has(shard, isIncomplete)

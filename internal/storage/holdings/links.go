@@ -17,7 +17,8 @@ func (s *Service) mayHaveLinks() bool {
 	return len(s.config.AdoptDirectories) > 0 || s.isAdopting.Load()
 }
 
-func (s *Service) isLink(id content.ID) bool { return s.mayHaveLinks() && s.store.IsAdopted(id) }
+// isLink does not rely on mayHaveLinks, since a restored directory may have links that no setting names.
+func (s *Service) isLink(id content.ID) bool { return s.store.IsAdopted(id) }
 
 // recordLink enters a new link. The scan clears hasLinks again if the archive lacks that file.
 func (s *Service) recordLink(id content.ID) {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 )
 
@@ -26,31 +27,71 @@ func (s *Service) deletePurged(ctx context.Context) error {
 	return errors.Join(err, deleteErr, s.deletePurgedBatch(ids))
 }
 
-// deletePurgedBatch ignores the pins that may predate an object's purge, since format 2 voters do
-// not count their receipts. In format 1 it leaves a pinned object, which is deleted when its pin expires.
+// findVoidedEpoch returns the last valid epoch up to which a pin does not protect id, or 0 if no purge is in effect for it.
+// Format 2 voters do not count a receipt that may predate the purge. In format 1 a pinned object is deleted when its pin expires.
+func (s *Service) findVoidedEpoch(state *ledger.State, id content.ID) (uint64, error) {
+	record, _, err := s.config.Ledger.LookupID(id)
+	purgeEpoch := state.FindPurgeEpoch(record)
+	switch {
+	case err != nil || purgeEpoch == 0:
+		return 0, err
+	case state.Members.HasFormat(2):
+		return max(state.Header.Epoch, s.config.Policy.MaxReceiptEpoch(purgeEpoch-1)), nil
+	}
+	return state.Header.Epoch, nil
+}
+
+// deletePurgedBatch deletes those of ids for which a purge is in effect, and that no later upload has pinned.
+// Every writer calls it after its commit, so either it or the collector sees an object that a purge overtakes.
 func (s *Service) deletePurgedBatch(ids []content.ID) error {
 	state := s.config.Ledger.Current()
-	idsByExpiredEpoch := map[uint64][]content.ID{}
+	if state.Members.AdminRevision == 0 { // Every purge advances the revision.
+		return nil
+	}
+	idsByVoidedEpoch := map[uint64][]content.ID{}
 	for _, id := range ids {
-		record, _, err := s.config.Ledger.LookupID(id)
-		if err != nil {
+		if voidedEpoch, err := s.findVoidedEpoch(state, id); err != nil {
 			return err
+		} else if voidedEpoch != 0 {
+			idsByVoidedEpoch[voidedEpoch] = append(idsByVoidedEpoch[voidedEpoch], id)
 		}
-		purgeEpoch := state.FindPurgeEpoch(record)
-		if purgeEpoch == 0 {
-			continue
-		}
-		expiredEpoch := state.Header.Epoch
-		if state.Members.HasFormat(2) {
-			expiredEpoch = max(expiredEpoch, s.config.Policy.MaxReceiptEpoch(purgeEpoch-1))
-		}
-		idsByExpiredEpoch[expiredEpoch] = append(idsByExpiredEpoch[expiredEpoch], id)
 	}
 	var errs []error
-	for expiredEpoch, purged := range idsByExpiredEpoch {
-		errs = append(errs, s.afterRemoval(s.store.Remove(purged, expiredEpoch, s.isExpired)))
+	for voidedEpoch, purged := range idsByVoidedEpoch {
+		errs = append(errs, s.afterRemoval(s.store.RemoveVoided(purged, voidedEpoch, s.isExpired)))
 	}
 	return errors.Join(errs...)
+}
+
+// cancelPurgedWrites deletes the temporary files of purged objects, whose commit may be hours away.
+func (s *Service) cancelPurgedWrites() error {
+	state := s.config.Ledger.Current()
+	if state.Members.AdminRevision == 0 {
+		return nil
+	}
+	return s.store.CancelWrites(func(id content.ID, lastValidEpoch uint64) (bool, error) {
+		voidedEpoch, err := s.findVoidedEpoch(state, id)
+		return voidedEpoch != 0 && lastValidEpoch <= voidedEpoch, err
+	})
+}
+
+// collectPurges runs one pass of the collector. It scans every purge only after an admin change or a failure.
+func (s *Service) collectPurges(ctx context.Context) {
+	if !s.isCaughtUp() {
+		return
+	}
+	s.logFailure("cancel writes of purged objects", s.cancelPurgedWrites())
+	revision := s.config.Ledger.Current().Members.AdminRevision
+	if s.purgedRevision.Swap(revision) < revision && s.logFailure("delete purged objects", s.deletePurged(ctx)) {
+		s.purgedRevision.Store(0)
+	}
+}
+
+// deletePurgedWrites is deletePurgedBatch for a writer. After a failure the collector scans every purge again.
+func (s *Service) deletePurgedWrites(ids ...content.ID) {
+	if s.logFailure("delete purged objects", s.deletePurgedBatch(ids)) {
+		s.purgedRevision.Store(0)
+	}
 }
 
 // findPurged returns the indexes of the objects for which a purge is in effect.

@@ -60,6 +60,29 @@ func (s *Service) MissingObjects(shard uint32, limit int) ([]content.Object, err
 	return objects, err
 }
 
+// HasSkippedObjects reports whether the last [Service.MissingObjects] of shard left out an object for its size.
+func (s *Service) HasSkippedObjects(shard uint32) (hasSkipped bool) {
+	s.withLock(func() { hasSkipped = s.claims.skipped[shard] })
+	return hasSkipped
+}
+
+// ListLostObjects returns the missing objects of claimed shards that this server has held. It does no I/O.
+func (s *Service) ListLostObjects() (ids []content.ID) {
+	if s.isAdopting.Load() {
+		return nil
+	}
+	s.withLock(func() {
+		for _, objects := range s.claims.missing {
+			for id, object := range objects {
+				if object.isLost {
+					ids = append(ids, id)
+				}
+			}
+		}
+	})
+	return ids
+}
+
 // Store reads each object from what open returns, checks it, and commits in batches. It goes on
 // past an object that fails, keeps those that succeed, and returns the first error. That wraps
 // [objectstore.ErrFull] if there was no space. Calls may run concurrently.
@@ -96,7 +119,26 @@ func (s *Service) storeObject(writer *writer, object content.Object, open func(c
 		return fmt.Errorf("fetch object %s: %w", object.ID, err)
 	}
 	defer func() { _ = source.Close() }() // The bytes are checked, so its error adds nothing.
+	if s.mustRepairInPlace(object) {
+		return s.repairInPlace(object, source)
+	}
 	return writer.add(object, source)
+}
+
+// mustRepairInPlace reports whether a second copy of object does not fit beside its quarantined one.
+func (s *Service) mustRepairInPlace(object content.Object) bool {
+	return objectstore.Footprint(object.Size) > s.store.Usage().AvailableBytes && s.store.MeasureQuarantined(object) > 0
+}
+
+func (s *Service) repairInPlace(object content.Object, source io.Reader) error {
+	defer s.deletePurgedWrites(object.ID)
+	if err := s.store.RepairInPlace(object, source); err != nil {
+		return err
+	}
+	s.metrics.storedObjects.Inc()
+	s.updateClaims(func(*claims) { s.recordStored(object.ID) })
+	s.scanTrigger.fire()
+	return nil
 }
 
 // writer commits objects in bounded batches and enters them in the claims.
@@ -110,7 +152,11 @@ type writer struct {
 
 func (s *Service) newWriter(pin *objectstore.Pin) *writer {
 	_ = s.store.RefreshSpace() // The write that follows reports a disk error.
-	return &writer{service: s, pin: pin, batch: s.store.NewBatch()}
+	w := &writer{service: s, pin: pin, batch: s.store.NewBatch()}
+	if pin != nil {
+		w.batch.LastValidEpoch = pin.LastValidEpoch()
+	}
+	return w
 }
 
 func (w *writer) add(object content.Object, data io.Reader) error {
@@ -143,6 +189,7 @@ func (w *writer) addStored(object content.Object) (isStored bool, err error) {
 func (w *writer) commit() error {
 	ids, byteCount, s := w.ids, w.byteCount, w.service
 	w.ids, w.byteCount = nil, 0
+	defer s.deletePurgedWrites(ids...) // A failed commit may have stored some of them.
 	if err := w.batch.Commit(w.pin); err != nil {
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
@@ -38,9 +39,10 @@ type incomingObject struct {
 	suspendedAt time.Time
 }
 
-func (s *Service) startIncomingObject(object content.Object) *incomingObject {
+func (s *Service) startIncomingObject(object content.Object, lastValidEpoch uint64) *incomingObject {
 	output, input := io.Pipe()
 	incoming := &incomingObject{batch: s.store.NewBatch(), input: input, done: make(chan struct{}), startEpoch: s.getLedgerEpoch()}
+	incoming.batch.LastValidEpoch = lastValidEpoch
 	go func() {
 		incoming.err = incoming.batch.Add(object, output)
 		close(incoming.done)
@@ -60,14 +62,32 @@ func (o *incomingObject) abort() {
 type suspendedObjects struct {
 	mutex   sync.Mutex
 	objects map[content.Object]*incomingObject
+	// isClosed is set once the service has stopped, after which nothing would release an object.
+	isClosed bool
+	// reservedBytes is the space of objects.
+	reservedBytes atomic.Int64
+}
+
+// unlock updates reservedBytes and releases the mutex.
+func (t *suspendedObjects) unlock() {
+	var byteCount int64
+	for object := range t.objects {
+		byteCount += objectstore.Footprint(object.Size)
+	}
+	t.reservedBytes.Store(byteCount)
+	t.mutex.Unlock()
 }
 
 // suspend keeps incoming unless it is empty, or a longer prefix of object is kept. At the limit it evicts the shortest.
 func (t *suspendedObjects) suspend(object content.Object, incoming *incomingObject) {
+	if incoming.offset == 0 {
+		incoming.abort() // Its write may still be reclaiming space, which takes the mutex.
+		return
+	}
 	t.mutex.Lock()
-	defer t.mutex.Unlock()
+	defer t.unlock()
 	previous := t.objects[object]
-	if incoming.offset == 0 || (previous != nil && previous.offset >= incoming.offset) {
+	if t.isClosed || (previous != nil && previous.offset >= incoming.offset) {
 		incoming.abort()
 		return
 	}
@@ -91,7 +111,7 @@ func (t *suspendedObjects) suspend(object content.Object, incoming *incomingObje
 // take removes and returns the incoming object, or nil.
 func (t *suspendedObjects) take(object content.Object) *incomingObject {
 	t.mutex.Lock()
-	defer t.mutex.Unlock()
+	defer t.unlock()
 	incoming := t.objects[object]
 	delete(t.objects, object)
 	return incoming
@@ -100,7 +120,7 @@ func (t *suspendedObjects) take(object content.Object) *incomingObject {
 // findOffsets returns the value of [protocol.UploadResult.Offsets].
 func (t *suspendedObjects) findOffsets(objects []content.Object, missing []uint32) map[uint32]int64 {
 	t.mutex.Lock()
-	defer t.mutex.Unlock()
+	defer t.unlock()
 	offsets := map[uint32]int64{}
 	for _, index := range missing {
 		if incoming := t.objects[objects[index]]; incoming != nil {
@@ -112,7 +132,7 @@ func (t *suspendedObjects) findOffsets(objects []content.Object, missing []uint3
 
 func (t *suspendedObjects) abortIf(isObsolete func(content.Object, *incomingObject) bool) {
 	t.mutex.Lock()
-	defer t.mutex.Unlock()
+	defer t.unlock()
 	for object, incoming := range t.objects {
 		if isObsolete(object, incoming) {
 			incoming.abort()
@@ -123,6 +143,14 @@ func (t *suspendedObjects) abortIf(isObsolete func(content.Object, *incomingObje
 
 func (t *suspendedObjects) abortAll() {
 	t.abortIf(func(content.Object, *incomingObject) bool { return true })
+}
+
+// close aborts every object, and each one that is suspended later.
+func (t *suspendedObjects) close() {
+	t.mutex.Lock()
+	t.isClosed = true
+	t.unlock()
+	t.abortAll()
 }
 
 // isAbandoned reports whether a suspended object is too old, uses space that is needed, or was
@@ -148,7 +176,7 @@ func (w *writer) addResumable(object content.Object, offset int64, body io.Reade
 		return newUploadError(http.StatusConflict, "this server no longer has object %s up to offset=%d", object.ID, offset)
 	}
 	if incoming == nil {
-		incoming = w.service.startIncomingObject(object)
+		incoming = w.service.startIncomingObject(object, w.pin.LastValidEpoch())
 	}
 	byteCount, err := io.CopyN(incoming.input, body, object.Size-offset)
 	incoming.offset += byteCount
@@ -162,6 +190,7 @@ func (w *writer) addResumable(object content.Object, offset int64, body io.Reade
 	}
 	<-incoming.done
 	w.batch = incoming.batch
+	w.batch.LastValidEpoch = w.pin.LastValidEpoch()
 	if incoming.err != nil {
 		return incoming.err
 	}

@@ -14,8 +14,10 @@ import (
 )
 
 const (
-	// scrubsPerRetention is the number of background scrubs that start in one retention period.
+	// scrubsPerRetention is the least number of background scrubs that start in one retention period.
 	scrubsPerRetention = 4
+	// maxScrubInterval keeps a long retention period from delaying the discovery of damage.
+	maxScrubInterval = 180 * time.Hour
 	// seekCostBytes is what opening a file counts against the background rate. At the default
 	// rate it allows two files a second, which bounds the disk operations of small files.
 	seekCostBytes = 2 << 20
@@ -133,7 +135,7 @@ func (s *Service) scrubPrefix(prefix byte, onRead writerFunc, onObject func(isDa
 }
 
 func (s *Service) getScrubInterval() time.Duration {
-	return s.config.Policy.RetentionPeriod / scrubsPerRetention
+	return min(s.config.Policy.RetentionPeriod/scrubsPerRetention, maxScrubInterval)
 }
 
 // runScrubber scrubs one prefix at a time, at the configured rate.

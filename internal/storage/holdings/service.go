@@ -57,6 +57,8 @@ type Config struct {
 	Key    signing.PrivateKey
 	Policy membership.Policy
 	Ledger Ledger
+	// Ready, if set, is closed when the ledger has caught up. No retired or purged object is deleted before.
+	Ready <-chan struct{}
 	// QuotaBytes bounds the space of objects and temporary files; 0 is the disk, less a reserve.
 	QuotaBytes int64
 	// AdoptDirectories are existing trees whose files are served in place and never modified.
@@ -111,7 +113,9 @@ type Service struct {
 	// uploadTimes holds the time of the last upload to each shard, for Policy.SurplusDelay.
 	uploadTimes map[uint32]time.Time
 
-	isFull atomic.Bool
+	// purgedRevision is the admin revision whose purges have all been carried out, or 0.
+	purgedRevision atomic.Uint64
+	isFull         atomic.Bool
 	// isAdopting holds repairs back until the adopted trees were read, to avoid second copies.
 	isAdopting     atomic.Bool
 	scrubCount     atomic.Int32
@@ -143,7 +147,7 @@ func New(config Config) (*Service, error) {
 	var s *Service
 	store, err := objectstore.Open(config.DataDirectory, objectstore.Options{
 		QuotaBytes: config.QuotaBytes, FileSystem: config.FileSystem,
-		Evict: func(requiredBytes int64) { s.logFailure("evict surplus copies", s.evictSurplus(requiredBytes)) },
+		Evict: func(requiredBytes int64) { s.reclaimSpace(requiredBytes) },
 	})
 	if err != nil {
 		return nil, err

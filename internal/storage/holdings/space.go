@@ -34,6 +34,19 @@ func (s *Service) IsFull() bool { return s.isFull.Load() }
 // SpareBytes returns the total space that the cache of [Service.SetCache] may occupy now. It does no I/O.
 func (s *Service) SpareBytes() int64 { return s.store.Usage().AvailableBytes }
 
+// GetRepairBytes returns the space that a write can get at once: what is available, and that of interrupted uploads. It does no I/O.
+func (s *Service) GetRepairBytes() int64 {
+	return s.store.Usage().AvailableBytes + s.suspended.reservedBytes.Load()
+}
+
+// reclaimSpace frees requiredBytes for a write, if it can: first from surplus copies, and then from interrupted uploads.
+func (s *Service) reclaimSpace(requiredBytes int64) {
+	s.logFailure("evict surplus copies", s.evictSurplus(requiredBytes))
+	if s.GetRepairBytes() >= requiredBytes {
+		s.suspended.abortIf(func(content.Object, *incomingObject) bool { return s.store.Usage().AvailableBytes < requiredBytes })
+	}
+}
+
 // SetCache registers a cache on the same volume, which is shrunk before an upload or a repair needs its space.
 func (s *Service) SetCache(cache objectstore.Cache) { s.store.SetCache(cache) }
 
@@ -64,8 +77,8 @@ func (s *Service) isOversized(object content.Object) bool {
 	var maxWriteBytes int64
 	s.withLock(func() { maxWriteBytes = s.allocationFailure.getMaxWriteBytes() })
 	byteCount := objectstore.Footprint(object.Size)
-	deficitBytes := byteCount - s.store.Usage().AvailableBytes
-	return byteCount > maxWriteBytes || (deficitBytes > 0 && deficitBytes > s.estimateEvictableBytes())
+	deficitBytes := byteCount - s.GetRepairBytes()
+	return byteCount > maxWriteBytes || (deficitBytes > 0 && deficitBytes > s.estimateEvictableBytes()+s.store.MeasureQuarantined(object))
 }
 
 // updateFull recomputes [Service.IsFull], and announces every change so far.
@@ -76,7 +89,7 @@ func (s *Service) updateFull() {
 		if s.isFull.Load() {
 			requiredBytes *= 2
 		}
-		isFull := min(usage.AvailableBytes, s.allocationFailure.getMaxWriteBytes()) < requiredBytes
+		isFull := min(s.GetRepairBytes(), s.allocationFailure.getMaxWriteBytes()) < requiredBytes
 		if s.isFull.Swap(isFull) != isFull {
 			s.claims.isChanged = true
 			s.logger.Warn("storage state changed", "full", isFull, "used_bytes", usage.UsedBytes, "available_bytes", usage.AvailableBytes)

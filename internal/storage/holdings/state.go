@@ -56,7 +56,7 @@ func (s *Service) loadState() error {
 	}
 	for shard, flags := range state.Shards {
 		s.claims.shards[shard] = shardFlags(flags) & savedFlags
-		if s.claims.has(uint32(shard), isClaimed) && s.mayHaveLinks() {
+		if s.claims.has(uint32(shard), isClaimed) && (s.mayHaveLinks() || s.claims.has(uint32(shard), hasLinks)) {
 			s.claims.shards[shard] |= hasLinks | needsScan
 		}
 	}

@@ -108,8 +108,10 @@ func (s *Service) estimateEvictableBytes() (byteCount int64) {
 
 // evictInBackground deletes the expired surplus copies, and others until the spare share is available.
 func (s *Service) evictInBackground(context.Context) error {
-	lifetime := surplusLifetimeFactor * s.config.Policy.SurplusDelay
-	if err := s.evictSelected(math.MaxInt64, func(surplus *surplusShard) bool { return time.Since(surplus.retractedAt) > lifetime }); err != nil {
+	isExpired := func(surplus *surplusShard) bool {
+		return time.Since(surplus.retractedAt)/surplusLifetimeFactor > s.config.Policy.SurplusDelay // The product may overflow.
+	}
+	if err := s.evictSelected(math.MaxInt64, isExpired); err != nil {
 		return err
 	}
 	return s.restoreSpareSpace()
@@ -162,11 +164,7 @@ func (s *Service) evictSelected(requiredBytes int64, isSelected func(*surplusSha
 
 // deleteSurplus takes the stored objects of shards in ids.
 func (s *Service) deleteSurplus(shards []uint32, ids []content.ID) error {
-	// The retraction is durable before the first unlink, so a restart does not claim the shard.
-	if err := s.saveState(); err != nil {
-		return err
-	}
-	removed, err := s.store.Remove(ids, s.getLedgerEpoch(), func(id content.ID) (bool, error) { return s.mayEvict(id), nil })
+	removed, err := s.removeSurplus(ids, s.mayEvict)
 	remainingCounts := map[uint32]int{}
 	for _, id := range ids {
 		remainingCounts[s.getShard(id)]++
@@ -179,16 +177,31 @@ func (s *Service) deleteSurplus(shards []uint32, ids []content.ID) error {
 			switch surplus := s.surplus[shard]; {
 			case surplus == nil:
 			case err == nil && remainingCounts[shard] == 0:
-				delete(s.surplus, shard)
-				s.claims.shards[shard] &^= isOccupied
+				s.forgetShardLocked(shard)
 			default:
 				surplus.wasEvicted = true
 				surplus.evictableAt = time.Now().Add(s.config.Policy.RetractionDelay)
 			}
 		}
 	})
+	return err
+}
+
+// removeSurplus deletes the unpinned objects among ids, of retracted shards, for which mayRemove is true.
+func (s *Service) removeSurplus(ids []content.ID, mayRemove func(content.ID) bool) (removed []content.ID, err error) {
+	// The retraction is durable before the first unlink, so a restart does not claim the shard.
+	if err := s.saveState(); err != nil {
+		return nil, err
+	}
+	removed, err = s.store.Remove(ids, s.getLedgerEpoch(), func(id content.ID) (bool, error) { return mayRemove(id), nil })
 	s.metrics.evictedObjects.Add(float64(len(removed)))
-	return s.afterRemoval(removed, err)
+	return removed, s.afterRemoval(removed, err)
+}
+
+// forgetShardLocked records that a retracted shard has no live object here.
+func (s *Service) forgetShardLocked(shard uint32) {
+	delete(s.surplus, shard)
+	s.claims.shards[shard] &^= isOccupied
 }
 
 // mayEvict is the last check before an unlink. The shard may have been assigned since it was listed.

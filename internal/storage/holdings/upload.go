@@ -161,6 +161,11 @@ func (s *Service) storeOffer(offer protocol.UploadOffer, header protocol.UploadH
 	}
 	// Complete objects are kept after an error, so that a repeat resumes.
 	err = errors.Join(err, writer.commit())
+	if !offer.AllowsPurged { // A purge may have been certified during the upload, and may be the cause of err.
+		if purged, purgeErr := s.findPurged(offer.Objects); purgeErr != nil || len(purged) > 0 {
+			return protocol.UploadResult{Purged: purged}, purgeErr
+		}
+	}
 	if errors.Is(err, objectstore.ErrFull) {
 		s.suspended.abortAll()
 	}
@@ -170,7 +175,7 @@ func (s *Service) storeOffer(offer protocol.UploadOffer, header protocol.UploadH
 		}
 		return result, err
 	}
-	if s.IsDraining() && !addsNoCopy(header, parameters) { // A drain that began during the upload may have finished without these objects.
+	if s.refusesUploads() && !addsNoCopy(header, parameters) { // A drain that began during the upload may have finished without these objects.
 		return result, errDraining
 	}
 	s.receipted.add(receipt.ObjectsHash, offer.Objects)
@@ -197,7 +202,7 @@ func (s *Service) admitUpload(header protocol.UploadHeader, needsNoSpace bool) (
 	case offer.LastValidEpoch <= epoch || offer.LastValidEpoch > maxEpoch:
 		err = newUploadError(http.StatusConflict, "lastValidEpoch=%d must be from %d to %d", offer.LastValidEpoch, epoch+1, maxEpoch)
 	case needsNoSpace:
-	case s.IsDraining():
+	case s.refusesUploads():
 		err = errDraining
 	case s.store.Usage().AvailableBytes == 0:
 		err = fmt.Errorf("%w: availableBytes=0", objectstore.ErrFull)

@@ -1,11 +1,13 @@
 package objectstore
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
+	"sync/atomic"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/durable"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
@@ -19,12 +21,16 @@ type Batch struct {
 	entries []stagedObject
 	// existingPaths are the files that [Batch.AddStored] found.
 	existingPaths []string
+	// LastValidEpoch is that of the upload that writes the batch, or 0. [Store.CancelWrites] reports it.
+	LastValidEpoch uint64
 }
 
 // stagedObject is a checked object in temporary files, for which space is reserved.
 type stagedObject struct {
 	object             content.Object
 	dataPath, treePath string
+	lastValidEpoch     uint64
+	isCancelled        *atomic.Bool
 }
 
 // NewBatch returns an empty batch. The caller ends it with [Batch.Commit].
@@ -37,17 +43,18 @@ func (b *Batch) Add(object content.Object, data io.Reader) error {
 	if err := object.Validate(); err != nil {
 		return fmt.Errorf("store object %s: %w", object.ID, err)
 	}
-	if err := b.store.reserve(Footprint(object.Size)); err != nil {
+	if err := b.store.reserveObject(object); err != nil {
 		return fmt.Errorf("store object %s: %w", object.ID, err)
 	}
-	staged := stagedObject{object: object, dataPath: b.store.newTemporaryPath()}
+	staged := stagedObject{object: object, dataPath: b.store.newTemporaryPath(), lastValidEpoch: b.LastValidEpoch, isCancelled: new(atomic.Bool)}
 	write := b.writes.writeSmall
 	if object.Size > maxTreelessSize {
 		staged.treePath, write = b.store.newTemporaryPath(), b.writes.writeLarge
 	}
 	b.writes.limitOpenFiles()
 	fileCount := len(b.writes.files)
-	if err := write(staged, data); err != nil {
+	b.store.staged.Store(staged.dataPath, staged)
+	if err := cmp.Or(write(staged, cancellableReader{data, staged}), staged.checkCancelled()); err != nil {
 		b.writes.dropFiles(fileCount)
 		b.store.discard(staged)
 		return fmt.Errorf("store object %s: %w", object.ID, markFull(err))
@@ -129,6 +136,7 @@ func (w *writeSet) writeLarge(staged stagedObject, source io.Reader) error {
 
 // discard deletes the temporary files of staged and releases its reservation.
 func (s *Store) discard(staged stagedObject) {
+	s.staged.Delete(staged.dataPath)
 	for _, path := range staged.listPaths() {
 		_ = s.fileSystem.Remove(path) // The next start deletes what remains.
 	}
@@ -153,6 +161,7 @@ func (b *Batch) Commit(pin *Pin) error {
 	if pin != nil {
 		err = errors.Join(err, pin.wait())
 	}
+	var cancelErr error
 	for _, staged := range entries {
 		if err == nil {
 			finalPaths, err = b.store.install(staged, finalPaths)
@@ -160,9 +169,12 @@ func (b *Batch) Commit(pin *Pin) error {
 		if err != nil {
 			b.store.discard(staged)
 		}
+		if errors.Is(err, ErrCancelled) {
+			cancelErr, err = err, nil // The other objects are still needed.
+		}
 	}
 	if err == nil {
-		err = b.writes.syncNames(finalPaths, existingPaths...)
+		err = cmp.Or(b.writes.syncNames(finalPaths, existingPaths...), cancelErr)
 	}
 	if err != nil {
 		return fmt.Errorf("commit %d objects: %w", len(entries), markFull(err))
@@ -179,6 +191,9 @@ func (s *Store) install(staged stagedObject, finalPaths []string) ([]string, err
 	id := staged.object.ID
 	s.prefixLocks[id[0]].Lock()
 	defer s.prefixLocks[id[0]].Unlock()
+	if err := staged.checkCancelled(); err != nil {
+		return finalPaths, err
+	}
 	if staged.treePath != "" {
 		finalPaths = append(finalPaths, s.formatPath(treesName, id))
 		if err := s.replace(id, staged.treePath, finalPaths[len(finalPaths)-1], content.TreeSize(staged.object.Size)); err != nil {
@@ -189,6 +204,7 @@ func (s *Store) install(staged stagedObject, finalPaths []string) ([]string, err
 	if err := s.replace(id, staged.dataPath, path, staged.object.Size); err != nil {
 		return nil, err
 	}
+	s.staged.Delete(staged.dataPath)
 	s.unmovable.Delete(id)
 	s.space.reservedBytes.Add(-Footprint(staged.object.Size))
 	return append(finalPaths, path), nil

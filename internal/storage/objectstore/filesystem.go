@@ -30,6 +30,8 @@ type File interface {
 type FileSystem interface {
 	Open(path string) (File, error)
 	Create(path string) (File, error)
+	// OpenForWrite opens an existing file, without truncating it or following a link.
+	OpenForWrite(path string) (File, error)
 	Stat(path string) (fs.FileInfo, error)
 	Lstat(path string) (fs.FileInfo, error)
 	Rename(oldPath, newPath string) error
@@ -47,6 +49,8 @@ type FileSystem interface {
 	// DiskSpace returns the available and the total bytes of the volume that holds path.
 	// None are available if it is short of inodes.
 	DiskSpace(path string) (availableBytes, totalBytes int64, err error)
+	// CountInodes returns the free and the total inodes of that volume, or zeros if it has no such limit.
+	CountInodes(path string) (freeCount, totalCount uint64)
 }
 
 // OS is the real disk.
@@ -58,6 +62,10 @@ func (osFileSystem) Open(path string) (File, error) { return openFile(path, os.O
 
 func (osFileSystem) Create(path string) (File, error) {
 	return openFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC)
+}
+
+func (osFileSystem) OpenForWrite(path string) (File, error) {
+	return openFile(path, os.O_WRONLY|syscall.O_NOFOLLOW)
 }
 
 // openFile sets O_NONBLOCK, which has no effect on a regular file. It saves four fcntl calls in
@@ -95,3 +103,5 @@ func (osFileSystem) DiskSpace(path string) (availableBytes, totalBytes int64, er
 	}
 	return int64(usage.AvailBytes), int64(usage.TotalBytes), err
 }
+
+func (osFileSystem) CountInodes(path string) (freeCount, totalCount uint64) { return countInodes(path) }

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/durable"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
@@ -73,7 +74,7 @@ func (s *Store) loadPins() error {
 }
 
 // recoverPin finishes a write that a crash interrupted, and returns the file's name, or "" if it
-// deleted a torn file. On a read-only disk the file keeps its name, and counts as any other pin.
+// deleted a torn file. On a read-only disk, or after a read error, the file keeps its name, and counts as any other pin.
 func (s *Store) recoverPin(name string) string {
 	finalName, isUnsynced := strings.CutSuffix(name, unsyncedSuffix)
 	if !isUnsynced {
@@ -81,7 +82,7 @@ func (s *Store) recoverPin(name string) string {
 	}
 	path := s.join(pinsName, name)
 	_, err := s.readRecord(path)
-	if errors.Is(err, ErrDamaged) && s.fileSystem.Remove(path) == nil {
+	if errors.Is(err, ErrDamaged) && durable.ClassifyReadError(err) == durable.ReadDamaged && s.fileSystem.Remove(path) == nil {
 		return ""
 	}
 	if err == nil && s.fileSystem.Sync([]string{path}) == nil && s.fileSystem.Rename(path, s.join(pinsName, finalName)) == nil {
@@ -145,6 +146,9 @@ func (s *Store) writePin(path string, data, sealed []byte) error {
 	}
 	return err
 }
+
+// LastValidEpoch returns the epoch that was passed to [Store.Pin].
+func (p *Pin) LastValidEpoch() uint64 { return p.entry.lastValidEpoch }
 
 // wait returns nil once the pin is durable.
 func (p *Pin) wait() error {

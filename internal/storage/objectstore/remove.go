@@ -12,6 +12,27 @@ import (
 // before the unlink, is true. It returns the IDs that it deleted. It deletes nothing while a
 // pin is unreadable, since that pin could name anything. Of an adopted file it deletes the link.
 func (s *Store) Remove(ids []content.ID, epoch uint64, mayRemove func(content.ID) (bool, error)) (removed []content.ID, err error) {
+	return s.removeUnpinned(ids, mayRemove, func() []string {
+		_, current := s.listPins(epoch)
+		return current
+	})
+}
+
+// RemoveVoided is [Store.Remove] for objects whose receipts up to epoch are void. It ignores those pins even while their upload runs.
+func (s *Store) RemoveVoided(ids []content.ID, epoch uint64, mayRemove func(content.ID) (bool, error)) (removed []content.ID, err error) {
+	return s.removeUnpinned(ids, mayRemove, func() (names []string) {
+		s.pins.mutex.Lock()
+		defer s.pins.mutex.Unlock()
+		for name, entry := range s.pins.entries {
+			if entry.lastValidEpoch > epoch {
+				names = append(names, name)
+			}
+		}
+		return names
+	})
+}
+
+func (s *Store) removeUnpinned(ids []content.ID, mayRemove func(content.ID) (bool, error), listPins func() []string) (removed []content.ID, err error) {
 	candidates := make(map[content.ID]bool, len(ids))
 	for _, id := range ids {
 		if s.hasAnyFile(id) {
@@ -20,13 +41,13 @@ func (s *Store) Remove(ids []content.ID, epoch uint64, mayRemove func(content.ID
 	}
 	// The first pass reads the pins without blocking uploads; the second reads only newer ones.
 	readNames := map[string]bool{}
-	_ = s.excludePinned(candidates, epoch, readNames) // A pin that is being written is read again below.
+	_ = s.excludePinned(candidates, listPins(), readNames) // A pin that is being written is read again below.
 	if len(candidates) == 0 {
 		return nil, nil
 	}
 	s.pins.deletion.Lock()
 	defer s.pins.deletion.Unlock()
-	if err := s.excludePinned(candidates, epoch, readNames); err != nil {
+	if err := s.excludePinned(candidates, listPins(), readNames); err != nil {
 		return nil, err
 	}
 	for _, id := range ids {
@@ -47,8 +68,7 @@ func (s *Store) Remove(ids []content.ID, epoch uint64, mayRemove func(content.ID
 	return removed, nil
 }
 
-func (s *Store) excludePinned(candidates map[content.ID]bool, epoch uint64, readNames map[string]bool) (err error) {
-	_, current := s.listPins(epoch)
+func (s *Store) excludePinned(candidates map[content.ID]bool, current []string, readNames map[string]bool) (err error) {
 	for _, name := range current {
 		if readNames[name] || len(candidates) == 0 {
 			continue

@@ -19,6 +19,8 @@ const (
 	maxReserveBytes = 2 << 30
 	// maxReserveInodeCount bounds the same share of the inodes, which small files use up before the bytes.
 	maxReserveInodeCount = 20_000
+	// maxPendingInodeCount exceeds the inodes that all concurrent batches create between two measurements of the volume.
+	maxPendingInodeCount = 1 << 18
 )
 
 func isInodeReserveReached(freeCount, totalCount uint64) bool {
@@ -33,6 +35,8 @@ type space struct {
 	prefixBytes   [PrefixCount]atomic.Int64
 	storedBytes   atomic.Int64 // The sum of prefixBytes, and the pins.
 	reservedBytes atomic.Int64 // Temporary files, at their final size.
+	// isLowOnInodes means that the running batches could reach the reserve of inodes.
+	isLowOnInodes atomic.Bool
 
 	mutex sync.Mutex
 	// diskLimitBytes is the value of storedBytes at which the volume reaches its reserve.
@@ -68,6 +72,8 @@ func (s *Store) RefreshSpace() error {
 		return fmt.Errorf("measure free space of %s: %w", s.directory, errors.Join(s.checkMounted(), err))
 	}
 	cacheBytes = min(cacheBytes, s.space.getCacheBytes()) // Bytes that it has just freed must not count twice.
+	freeCount, totalCount := s.fileSystem.CountInodes(s.directory)
+	s.space.isLowOnInodes.Store(totalCount > 0 && freeCount < maxReserveInodeCount+maxPendingInodeCount)
 	s.space.mutex.Lock()
 	defer s.space.mutex.Unlock()
 	s.space.diskLimitBytes = storedBytes + cacheBytes + availableBytes - min(totalBytes/reserveDivisor, maxReserveBytes)
@@ -112,6 +118,27 @@ func (s *space) getCacheBytes() int64 {
 func (s *Store) ShrinkCache() {
 	if availableBytes := s.Usage().AvailableBytes; s.space.getCacheBytes() > availableBytes {
 		(*s.space.cache.Load()).Shrink(availableBytes)
+	}
+}
+
+// reserveObject reserves the space of object. Near the reserve of inodes it also counts those, after
+// it has created the directories that a commit would, so that each writer exceeds the reserve by at most one object.
+func (s *Store) reserveObject(object content.Object) error {
+	if s.space.isLowOnInodes.Load() && !isInodeReserveReached(s.fileSystem.CountInodes(s.directory)) {
+		s.createPrefixDirectory(objectsName, object.ID)
+		if HasStoredTree(object.Size) {
+			s.createPrefixDirectory(treesName, object.ID)
+		}
+	} else if s.space.isLowOnInodes.Load() {
+		_ = s.RefreshSpace() // It finds no space available. The write reports a disk error.
+	}
+	return s.reserve(Footprint(object.Size))
+}
+
+func (s *Store) createPrefixDirectory(kind string, id content.ID) {
+	directory := s.formatPrefixPath(kind, id[0])
+	if _, isSynced := s.syncedDirectories.Load(directory); !isSynced {
+		_ = s.createIn(directory, func() error { return s.fileSystem.Mkdir(directory) }) // It may exist. The commit reports a failure.
 	}
 }
 

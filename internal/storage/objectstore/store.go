@@ -71,6 +71,8 @@ type Store struct {
 	prefixLocks [PrefixCount]sync.Mutex
 	// syncedDirectories has the directories whose own entries are known to be durable.
 	syncedDirectories sync.Map
+	// staged has each stagedObject that is being written or awaits its commit, by dataPath.
+	staged sync.Map
 	// unmovable has the IDs of damaged files that could not be quarantined.
 	unmovable       sync.Map
 	temporaryNumber atomic.Uint64

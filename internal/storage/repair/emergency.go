@@ -149,7 +149,7 @@ func (p *Planner) appendCountedHolders(buffer []*audit.ServerStatus, v *view, wi
 
 // chooseRepairers walks down the ranking until holders and repairers exceed the threshold, and
 // reports whether it passed this server. A repairer that has stalled, or lacks the space for one of
-// the files, copies what it can and is not counted.
+// the files, copies what it can and is not counted. Full servers come last, and only until the shard has the required count.
 func (e *emergencyState) chooseRepairers(v *view, window shardWindow, holders []*audit.ServerStatus, summary ShardSummary) (own Emergency, includesSelf bool) {
 	chosen := holderSet{view: v}
 	for _, holder := range holders {
@@ -157,17 +157,17 @@ func (e *emergencyState) chooseRepairers(v *view, window shardWindow, holders []
 	}
 	// isCovered means that a better-ranked repairer reports this shard, or still has time to.
 	effectiveCount, isCovered := len(holders), false
-	for _, index := range window.servers {
-		server := v.servers[index]
+	var buffer [32]*audit.ServerStatus
+	candidates, regularCount := e.appendCandidates(buffer[:0], v, window)
+	for position, server := range candidates {
 		repairer, found := e.repairers[server.Index]
-		// A server that becomes full completes the copies that it has begun.
-		canRepair := isUsable(server) || (found && server.Full && server.State == audit.Verified && len(server.Repairs) > 0)
-		if canRepair && isRefusing(server, window.shard) {
+		isNeeded := effectiveCount <= v.threshold && (position < regularCount || effectiveCount < v.getRequiredCount())
+		if isNeeded && isRefusing(server, window.shard) {
 			// Its copy would not count, so it is only a last resort.
 			claimants, _ := v.appendHolders(nil, window, 0, selectClaimed)
-			canRepair = len(claimants) <= v.threshold
+			isNeeded = len(claimants) <= v.threshold
 		}
-		if effectiveCount > v.threshold || !canRepair || slices.Contains(holders, server) || !chosen.add(server) {
+		if !isNeeded || slices.Contains(holders, server) || !chosen.accepts(server) {
 			delete(e.repairers, server.Index)
 			continue
 		}
@@ -182,13 +182,36 @@ func (e *emergencyState) chooseRepairers(v *view, window shardWindow, holders []
 				AwaitsFirstCopy: awaitsFirstCopy, IsUrgent: awaitsFirstCopy && !isCovered && len(holders) > 0,
 			}, true
 		}
-		if !server.ShardFlags.Oversized.Contains(window.shard) && !v.isStalled(server, window.shard, summary, v.Now.Sub(repairer.chosenAt)) {
+		if server.ShardFlags.Oversized.Contains(window.shard) {
+			continue // Another server of its operator may have the space.
+		}
+		chosen.add(server)
+		if !v.isStalled(server, window.shard, summary, v.Now.Sub(repairer.chosenAt)) {
 			effectiveCount++
 			isCovered = isCovered || v.Now.Sub(e.lostAt) < v.getStartTimeout() || server.IsRepairing(window.shard)
 		}
 	}
 	e.lacksRepairers = effectiveCount <= v.threshold
 	return own, includesSelf
+}
+
+// appendCandidates appends the verified servers of window that are not draining: first regularCount
+// that have space, and then the full ones. It forgets the other repairers.
+func (e *emergencyState) appendCandidates(candidates []*audit.ServerStatus, v *view, window shardWindow) (_ []*audit.ServerStatus, regularCount int) {
+	var full []*audit.ServerStatus
+	for _, index := range window.servers {
+		server := v.servers[index]
+		_, isChosen := e.repairers[server.Index]
+		switch {
+		case server.State != audit.Verified || server.Draining:
+			delete(e.repairers, server.Index)
+		case !server.Full || (isChosen && len(server.Repairs) > 0): // A server that becomes full completes the copies that it has begun.
+			candidates = append(candidates, server)
+		default:
+			full = append(full, server)
+		}
+	}
+	return append(candidates, full...), len(candidates)
 }
 
 // requiresEveryCopy reports whether the shard is below the threshold of the policy, and no further server can

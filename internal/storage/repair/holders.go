@@ -38,32 +38,42 @@ func (v *view) listMissing(inventory *attestation.Inventory, shard uint32) []con
 // through epoch, missing files aside. It also returns the files that some of them lack.
 func (v *view) appendHolders(holders []*audit.ServerStatus, window shardWindow, epoch uint64, selectInventory inventorySelector) (_ []*audit.ServerStatus, missingIDs map[content.ID]bool) {
 	set := holderSet{view: v}
+	// A server that lacks files must not hide a complete copy of the same operator, so it is added last.
+	var incomplete []*audit.ServerStatus
 	addHolder := func(server *audit.ServerStatus) {
 		inventory := selectInventory(server)
-		if server.State != audit.Verified || !coversShard(inventory, window.shard, epoch) || !set.add(server) {
-			return
-		}
-		holders = append(holders, server)
-		for _, id := range v.listMissing(inventory, window.shard) {
-			if missingIDs == nil {
-				missingIDs = map[content.ID]bool{}
-			}
-			missingIDs[id] = true
+		switch {
+		case server.State != audit.Verified || !coversShard(inventory, window.shard, epoch):
+		case len(v.listMissing(inventory, window.shard)) > 0:
+			incomplete = append(incomplete, server)
+		case set.add(server):
+			holders = append(holders, server)
 		}
 	}
 	for _, index := range window.servers {
 		addHolder(v.servers[index])
 	}
-	if set.count() >= v.target {
-		return holders, missingIDs
+	if set.count() < v.target {
+		// After the ranking has changed, an operator's copy may be on another of its servers.
+		for _, server := range v.Snapshot.ShardClaimants(window.shard) {
+			if server.State != audit.Verified || slices.Contains(window.servers, placement.ServerIndex(server.Index)) {
+				continue
+			}
+			if slices.ContainsFunc(window.servers, func(index placement.ServerIndex) bool { return v.servers[index].OperatorIndex == server.OperatorIndex }) {
+				addHolder(server)
+			}
+		}
 	}
-	// After the ranking has changed, an operator's copy may be on another of its servers.
-	for _, server := range v.Snapshot.ShardClaimants(window.shard) {
-		if server.State != audit.Verified || slices.Contains(window.servers, placement.ServerIndex(server.Index)) {
+	for _, server := range incomplete {
+		if !set.add(server) {
 			continue
 		}
-		if slices.ContainsFunc(window.servers, func(index placement.ServerIndex) bool { return v.servers[index].OperatorIndex == server.OperatorIndex }) {
-			addHolder(server)
+		holders = append(holders, server)
+		if missingIDs == nil {
+			missingIDs = map[content.ID]bool{}
+		}
+		for _, id := range v.listMissing(selectInventory(server), window.shard) {
+			missingIDs[id] = true
 		}
 	}
 	return holders, missingIDs

@@ -44,6 +44,8 @@ type Plan struct {
 	Assigned attestation.ShardSet
 	// Emergencies holds each shard that the server must pull at once.
 	Emergencies map[uint32]Emergency
+	// Required holds those of Emergencies without which a shard stays below the threshold. They may use any space.
+	Required attestation.ShardSet
 	// AtRisk holds the shards at or below the threshold for which a copy on this server would count.
 	AtRisk attestation.ShardSet
 	// OwnCopies holds the shards whose adopted links the server must replace with copies.
@@ -64,10 +66,11 @@ type Planner struct {
 	isFilled       []bool
 	lastAddedEpoch uint64
 
-	// windows lists the shards whose window includes this server. It is valid for table and usable.
-	windows []shardWindow
-	table   *placement.Table
-	usable  []bool
+	// windows lists the shards whose window includes this server. It is valid for table, usable and oversized.
+	windows   []shardWindow
+	table     *placement.Table
+	usable    []bool
+	oversized map[int]attestation.ShardSet
 	// scannedAt is when windows was computed.
 	scannedAt time.Time
 
@@ -114,7 +117,7 @@ func (p *Planner) Plan(input Input) Plan {
 		return plan
 	}
 	isPostponed := p.updateWindows(v)
-	var assigned, optional, ownCopies []uint32
+	var assigned, optional, required, ownCopies []uint32
 	var emergencyBytes int64
 	for _, window := range p.windows {
 		isAssigned := v.isAssigned(window)
@@ -130,13 +133,16 @@ func (p *Planner) Plan(input Input) Plan {
 			if !isAssigned && emergency.HolderCount+emergency.Position >= p.policy.RepairThreshold {
 				optional = append(optional, window.shard)
 			}
+			if emergency.HolderCount+emergency.Position < v.getRequiredCount() {
+				required = append(required, window.shard)
+			}
 			plan.Emergencies[window.shard], isAssigned = emergency, true
 		}
 		if isAssigned {
 			assigned = append(assigned, window.shard)
 		}
 	}
-	plan.Assigned = attestation.NewShardSet(assigned...)
+	plan.Assigned, plan.Required = attestation.NewShardSet(assigned...), attestation.NewShardSet(required...)
 	if len(optional) > 0 && v.AvailableBytes-emergencyBytes < v.HeadroomBytes {
 		// A copy above the threshold must not take the space of one below it.
 		plan.Assigned = plan.Assigned.Without(optional...)
@@ -194,16 +200,20 @@ func (p *Planner) isStarting(now time.Time) bool {
 func (p *Planner) updateWindows(v *view) (isPostponed bool) {
 	// A server that cannot accept a shard, or has just started, has no use for extended windows.
 	var usable []bool
+	oversized := map[int]attestation.ShardSet{}
 	if isUsable(v.self) && !p.isStarting(v.Now) {
 		usable = v.listUsable()
+		for _, server := range v.oversizedServers {
+			oversized[server.Index] = server.ShardFlags.Oversized
+		}
 	}
-	if p.table == v.table && slices.Equal(p.usable, usable) {
+	if p.table == v.table && slices.Equal(p.usable, usable) && maps.Equal(p.oversized, oversized) {
 		return false
 	}
 	if p.table == v.table && v.Now.Sub(p.scannedAt) < v.getReportDelay()/2 {
 		return true
 	}
-	p.table, p.usable, p.windows, p.scannedAt = v.table, usable, p.windows[:0], v.Now
+	p.table, p.usable, p.oversized, p.windows, p.scannedAt = v.table, usable, oversized, p.windows[:0], v.Now
 	for shard := range uint32(p.policy.ShardCount()) {
 		if servers := v.findWindow(shard, usable); slices.Contains(servers, placement.ServerIndex(v.self.Index)) {
 			p.windows = append(p.windows, shardWindow{shard, servers})

@@ -37,6 +37,11 @@ func (p *Planner) SelectReleasable(input Input, held attestation.ShardSet) attes
 // hasBetterRankedHolders reports whether the target is met by the verified servers that rank above this
 // one, are not leaving, and satisfy isHolder.
 func (v *view) hasBetterRankedHolders(shard uint32, isHolder func(*audit.ServerStatus) bool) bool {
+	copies := v.countBetterRankedHolders(shard, isHolder)
+	return copies.isSufficient(v.target)
+}
+
+func (v *view) countBetterRankedHolders(shard uint32, isHolder func(*audit.ServerStatus) bool) copyCounter {
 	copies := v.newCopyCounter(shard)
 	for _, index := range v.table.RankFirst(shard, v.policy.RankedHolderCount) {
 		server := v.servers[index]
@@ -47,7 +52,7 @@ func (v *view) hasBetterRankedHolders(shard uint32, isHolder func(*audit.ServerS
 			copies.add(server)
 		}
 	}
-	return copies.isSufficient(v.target)
+	return copies
 }
 
 // Checker decides from one snapshot whether a server's copies of single files are needed.
@@ -55,7 +60,7 @@ func (v *view) hasBetterRankedHolders(shard uint32, isHolder func(*audit.ServerS
 type Checker struct {
 	view   *view
 	usable []bool
-	// isCurrent selects the servers whose statements [Checker.IsHeldElsewhere] relies on.
+	// isCurrent selects the servers whose statements [Checker.IsHeldElsewhere] and [Checker.IsDisplaceable] rely on.
 	isCurrent func(*audit.ServerStatus) bool
 }
 
@@ -66,8 +71,8 @@ func NewChecker(policy membership.Policy, snapshot *audit.Snapshot, self signing
 	return &Checker{v, v.listUsable(), func(*audit.ServerStatus) bool { return true }}
 }
 
-// RequireStatements returns a checker whose [Checker.IsHeldElsewhere] counts only the copies of the servers for
-// which isCurrent is true. The others still raise the number of copies that it requires.
+// RequireStatements returns a checker that counts only the copies of the servers for which isCurrent is true.
+// The others still raise the number of copies that [Checker.IsHeldElsewhere] requires.
 func (c *Checker) RequireStatements(isCurrent func(*audit.ServerStatus) bool) *Checker {
 	return &Checker{c.view, c.usable, isCurrent}
 }
@@ -83,6 +88,17 @@ func (c *Checker) IsReleasable(id content.ID, addedEpoch uint64) bool {
 	return c.view.hasBetterRankedHolders(content.Shard(id, shardBits), func(server *audit.ServerStatus) bool {
 		return server.Audited.Covers(id, addedEpoch, shardBits)
 	})
+}
+
+// IsDisplaceable reports whether the server may give up its copy of shard to make space for one below the
+// threshold: at least the policy's threshold of better-ranked operators have own, audited copies of all files
+// through epoch. The best-ranked holders therefore never give theirs up, however old any snapshot is.
+func (c *Checker) IsDisplaceable(shard uint32, epoch uint64) bool {
+	v := c.view
+	copies := v.countBetterRankedHolders(shard, func(server *audit.ServerStatus) bool {
+		return v.holdsThrough(&server.Audited, shard, epoch) && c.isCurrent(server)
+	})
+	return v.Snapshot.Members.HasFormat(2) && copies.own.count() >= max(v.policy.RepairThreshold, v.policy.ReceiptCount)
 }
 
 // IsHeldElsewhere reports whether the server may stop: the file has as many audited holders as

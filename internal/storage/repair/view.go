@@ -20,6 +20,8 @@ type view struct {
 	target, threshold int
 	// requiredEpoch is the newest epoch whose files are past the receipt grace period.
 	requiredEpoch uint64
+	// oversizedServers are the verified servers that attest some shard as oversized.
+	oversizedServers []*audit.ServerStatus
 }
 
 func (p *Planner) newView(input Input) *view {
@@ -29,6 +31,11 @@ func (p *Planner) newView(input Input) *view {
 		table: placement.New(members, p.policy.ShardBits), target: p.policy.HolderTarget(members.StoringOperatorCount()),
 	}
 	v.threshold = min(p.policy.RepairThreshold, v.target-1)
+	for _, server := range v.servers {
+		if server.State == audit.Verified && !server.ShardFlags.Oversized.IsEmpty() {
+			v.oversizedServers = append(v.oversizedServers, server)
+		}
+	}
 	if len(p.epochs) > 0 && input.Now.Sub(p.epochs[0].at) >= p.policy.ReceiptGracePeriod {
 		v.requiredEpoch = p.epochs[0].epoch
 	}
@@ -48,10 +55,23 @@ func (v *view) listUsable() []bool {
 	return usable
 }
 
-// findWindow returns the servers whose copies of shard count, best first.
+// findWindow returns the servers whose copies of shard count, best first. A server is not usable
+// for a shard that it attests as oversized, so the window extends past it.
 func (v *view) findWindow(shard uint32, usable []bool) []placement.ServerIndex {
+	isShared := true
+	for _, server := range v.oversizedServers {
+		if usable != nil && usable[server.Index] && server.ShardFlags.Oversized.Contains(shard) {
+			if isShared {
+				usable, isShared = slices.Clone(usable), false
+			}
+			usable[server.Index] = false
+		}
+	}
 	return v.table.FindWindow(shard, v.policy, usable)
 }
+
+// getRequiredCount returns the number of holders below which a copy may use any space of a server.
+func (v *view) getRequiredCount() int { return min(v.policy.RepairThreshold, v.target) }
 
 // holderSet counts servers that are independent of each other, up to twice the largest
 // Policy.HolderCount. It does not allocate.
@@ -64,13 +84,17 @@ type holderSet struct {
 // add reports whether server is the first of its network prefix. In a mesh with fewer
 // prefixes than holders, it reports whether server is the first of its operator.
 func (s *holderSet) add(server *audit.ServerStatus) bool {
-	group := uint16(s.findGroup(server))
-	if s.size == len(s.groups) || slices.Contains(s.groups[:s.size], group) {
+	if !s.accepts(server) {
 		return false
 	}
-	s.groups[s.size] = group
+	s.groups[s.size] = uint16(s.findGroup(server))
 	s.size++
 	return true
+}
+
+// accepts returns the result of add, without adding server.
+func (s *holderSet) accepts(server *audit.ServerStatus) bool {
+	return s.size < len(s.groups) && !slices.Contains(s.groups[:s.size], uint16(s.findGroup(server)))
 }
 
 func (s *holderSet) findGroup(server *audit.ServerStatus) int {
@@ -87,9 +111,9 @@ func (v *view) isAvailable(server *audit.ServerStatus, shard uint32) bool {
 	switch {
 	case !server.IsActive() || server.Draining || v.lacksSpace(server, shard):
 		return false
-	case server.Full:
-		// Otherwise filling up would hand over every shard, and free the space again.
-		return server.State == audit.Verified && v.holdsAll(&server.Claimed, shard)
+	case server.Full && !v.holdsAll(&server.Claimed, shard):
+		// It keeps its complete shards, or filling up would hand over every one, and free the space again.
+		return false
 	default:
 		// An unverified server may be the one that is cut off, so it takes over nothing.
 		return !v.isLost(server) || v.self.State != audit.Verified

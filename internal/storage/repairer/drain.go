@@ -1,21 +1,13 @@
 package repairer
 
 import (
-	"time"
-
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 )
 
-// drainStart is what this server knew when its drain was last requested, or when its process started.
-type drainStart struct {
-	at       time.Time
-	snapshot *audit.Snapshot // It may be nil.
-}
-
 // RecordDrainStart makes [Service.CheckDrain] ignore every attestation so far. Call it after the server has begun to drain.
 func (s *Service) RecordDrainStart() {
-	s.drainStart.Store(&drainStart{s.config.Now(), s.config.Snapshot()})
+	s.drainStart.Store(s.markStepStart())
 }
 
 // DrainCheck judges a drain by the servers that have attested since it began, and are not draining.
@@ -69,13 +61,4 @@ func (s *Service) CheckDrain() DrainCheck {
 		check.IsVoteRequired = len(voters)-1 < voters.QuorumSize()
 	}
 	return check
-}
-
-// precedes reports whether the latest attestation of server was signed after d, by clocks that differ by at most
-// tolerance. A clock that is further ahead does not make an attestation count that was already known.
-func (d *drainStart) precedes(server *audit.ServerStatus, tolerance time.Duration) bool {
-	if d.snapshot != nil && server.Index < len(d.snapshot.Servers) && d.snapshot.Servers[server.Index].AttestedAt.Equal(server.AttestedAt) {
-		return false
-	}
-	return server.AttestedAt.After(d.at.Add(tolerance))
 }

@@ -44,11 +44,17 @@ type fixture struct {
 	failed   map[int]bool
 	// epochs holds the inventory epochs of the peers that lag.
 	epochs map[int]uint64
+	// lost holds the files that every peer lists as missing, in ascending order.
+	lost []content.ID
 	// beforeRead may fail or delay a read.
 	beforeRead func(context.Context, download.Request) error
 }
 
 func newFixture(t *testing.T, operatorCount int) *fixture {
+	return newFixtureWithQuota(t, operatorCount, 0)
+}
+
+func newFixtureWithQuota(t *testing.T, operatorCount int, quotaBytes int64) *fixture {
 	policy := membership.DefaultPolicy().Accelerate(100)
 	policy.ShardBits, policy.SurplusDelay, policy.RetractionDelay, policy.UnavailableDelay = testShardBits, 20*time.Millisecond, 50*time.Millisecond, time.Hour
 	archive := membershiptest.NewWithPolicy(operatorCount, operatorCount, policy)
@@ -56,7 +62,9 @@ func newFixture(t *testing.T, operatorCount int) *fixture {
 		t: t, archive: archive, table: placement.New(archive.Genesis.Members, testShardBits), ledger: ledgertest.Open(t, archive),
 		dataDirectory: t.TempDir(), contents: map[content.ID][]byte{}, failed: map[int]bool{}, epochs: map[int]uint64{},
 	}
-	storage, err := holdings.New(holdings.Config{DataDirectory: f.dataDirectory, ArchiveID: archive.ID, Key: archive.ServerKeys[0], Policy: policy, Ledger: f.ledger})
+	storage, err := holdings.New(holdings.Config{
+		DataDirectory: f.dataDirectory, ArchiveID: archive.ID, Key: archive.ServerKeys[0], Policy: policy, Ledger: f.ledger, QuotaBytes: quotaBytes,
+	})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -103,6 +111,9 @@ func (f *fixture) takeSnapshot() *audit.Snapshot {
 			inventory = f.holdings.Inventory()
 		}
 		status := &audit.ServerStatus{Index: index, Key: server.Key, OperatorIndex: index, State: audit.Verified, PublicURL: "http://" + server.Name, Claimed: inventory, Audited: inventory}
+		if index != 0 {
+			status.Claimed.Missing, status.Audited.Missing = f.lost, f.lost
+		}
 		if f.failed[index] {
 			status.State, status.UnverifiedSince, status.Audited = audit.Unverified, time.Now(), attestation.Inventory{}
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
 )
 
 const (
@@ -44,7 +45,7 @@ func (s *Service) runJobs(ctx context.Context) {
 func (s *Service) runJob(ctx context.Context, j *job) (failed map[uint32]bool, isInterrupted bool) {
 	// The scans that follow are at this epoch or a later one, so they cover it.
 	epoch := s.config.Holdings.Inventory().Epoch
-	objects, failed := s.listMissing(j)
+	objects, failed, skipped := s.listMissing(j)
 	snapshot := s.config.Snapshot()
 	startedAt, startUnixMilli := time.Now(), snapshot.Time.UnixMilli()
 	var firstErr error
@@ -53,7 +54,7 @@ func (s *Service) runJob(ctx context.Context, j *job) (failed map[uint32]bool, i
 		progress.StartUnixMilli = startUnixMilli
 		// Auditors challenge the files below the cursor, which these tasks may have skipped.
 		hasGaps := slices.ContainsFunc(j.tasks, func(t task) bool { return t.shard == progress.Shard && (t.failureCount > 0 || t.IsPartial) })
-		if !hasGaps && !failed[progress.Shard] {
+		if !hasGaps && !failed[progress.Shard] && !skipped[progress.Shard] {
 			progress.Cursor, progress.Epoch = binary.BigEndian.Uint64(remaining[0].ID[:]), epoch
 		}
 		s.queue.setProgress(j, progress)
@@ -79,14 +80,21 @@ func (s *Service) runJob(ctx context.Context, j *job) (failed map[uint32]bool, i
 }
 
 // listMissing returns the objects that the shards of j lack, shard by shard, and logs the start.
-func (s *Service) listMissing(j *job) (objects []content.Object, failed map[uint32]bool) {
-	failed = map[uint32]bool{}
+// skipped has the shards that lack further objects, for which there is no space.
+func (s *Service) listMissing(j *job) (objects []content.Object, failed, skipped map[uint32]bool) {
+	failed, skipped = map[uint32]bool{}, map[uint32]bool{}
 	var started []task
 	for _, t := range j.tasks {
 		missing, err := s.listNeeded(t)
 		if err != nil {
 			s.config.Logger.Warn("cannot list the missing objects", "shard", t.shard, "error", err)
 			failed[t.shard] = true
+		}
+		skipped[t.shard] = s.config.Holdings.HasSkippedObjects(t.shard)
+		if s.config.Holdings.IsFull() {
+			neededCount := len(missing)
+			missing = s.selectForFullServer(t, missing)
+			skipped[t.shard] = skipped[t.shard] || len(missing) < neededCount
 		}
 		if len(missing) == 0 || err != nil {
 			continue
@@ -108,7 +116,25 @@ func (s *Service) listMissing(j *job) (objects []content.Object, failed map[uint
 		}
 		s.config.Logger.Info("repair started", attributes...)
 	}
-	return objects, failed
+	j.pendingBytes.Store(sumFootprints(objects))
+	return objects, failed, skipped
+}
+
+// selectForFullServer returns all of missing for an emergency that fits, since an incomplete
+// copy would use the margin for nothing. Otherwise it returns the objects that this server has lost.
+func (s *Service) selectForFullServer(t task, missing []content.Object) []content.Object {
+	if t.isEmergency && sumFootprints(missing) <= s.config.Holdings.GetRepairBytes() {
+		return missing
+	}
+	lost := s.config.Holdings.ListLostObjects()
+	return slices.DeleteFunc(missing, func(object content.Object) bool { return !slices.Contains(lost, object.ID) })
+}
+
+func sumFootprints(objects []content.Object) (byteCount int64) {
+	for _, object := range objects {
+		byteCount += objectstore.Footprint(object.Size)
+	}
+	return byteCount
 }
 
 func (t task) getKind() string {

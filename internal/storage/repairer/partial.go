@@ -17,28 +17,36 @@ func (s *Service) listNeeded(t task) ([]content.Object, error) {
 	if err != nil || !t.IsPartial {
 		return missing, err
 	}
-	claimants := s.config.Snapshot().ShardClaimants(t.shard)
+	return s.selectClaimed(t.shard, missing), nil
+}
+
+// selectClaimed deletes from missing, which are objects of shard, those that no verified server claims.
+func (s *Service) selectClaimed(shard uint32, missing []content.Object) []content.Object {
+	claimants := s.config.Snapshot().ShardClaimants(shard)
 	return slices.DeleteFunc(missing, func(object content.Object) bool {
 		record, found, err := s.config.Ledger.LookupID(object.ID)
 		return err == nil && found && !slices.ContainsFunc(claimants, func(server *audit.ServerStatus) bool {
 			return server.State == audit.Verified && server.Claimed.Covers(object.ID, record.AddedEpoch, s.config.Policy.ShardBits)
 		})
-	}), nil
+	})
 }
 
 // finishPartialTasks claims the shards of j's partial tasks that have every object of listNeeded, and removes them from failed.
 func (s *Service) finishPartialTasks(j *job, failed map[uint32]bool) {
 	for _, t := range j.tasks {
 		if t.hasPartialCopy {
-			s.claimPartially(t) // The earlier claims may have been refused.
+			s.claimPartially(t.shard, t.IsUrgent) // The earlier claims may have been refused.
 		}
 		if !t.IsPartial {
+			if failed[t.shard] {
+				s.claimWithoutLostFiles(t.shard)
+			}
 			continue
 		}
 		if needed, err := s.listNeeded(t); err != nil || len(needed) > 0 {
 			continue
 		}
-		if !s.claimPartially(t) && t.failureCount < maxPartialClaimRetryCount {
+		if !s.claimPartially(t.shard, t.IsUrgent) && t.failureCount < maxPartialClaimRetryCount {
 			failed[t.shard] = true
 			continue
 		}
@@ -47,10 +55,23 @@ func (s *Service) finishPartialTasks(j *job, failed map[uint32]bool) {
 	}
 }
 
-func (s *Service) claimPartially(t task) bool {
-	hasClaim, err := s.config.Holdings.ClaimPartially(t.shard, t.IsUrgent)
+// claimWithoutLostFiles claims a shard whose fetch has failed, if it lacks only objects that no verified server claims.
+// Without that, the intact files of a shard that every holder has retracted would never count again.
+func (s *Service) claimWithoutLostFiles(shard uint32) {
+	if s.config.Holdings.Inventory().Shards.Contains(shard) {
+		return
+	}
+	missing, err := s.config.Holdings.MissingObjects(shard, maxShardObjectCount)
+	if err == nil && len(s.selectClaimed(shard, missing)) == 0 {
+		isAtRisk := len(s.config.Snapshot().ShardClaimants(shard)) <= s.config.Policy.RepairThreshold
+		s.claimPartially(shard, isAtRisk)
+	}
+}
+
+func (s *Service) claimPartially(shard uint32, isFirstCopy bool) bool {
+	hasClaim, err := s.config.Holdings.ClaimPartially(shard, isFirstCopy)
 	if err != nil {
-		s.config.Logger.Warn("cannot claim a part of a shard", "shard", t.shard, "error", err)
+		s.config.Logger.Warn("cannot claim a part of a shard", "shard", shard, "error", err)
 	}
 	return hasClaim
 }

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
 )
 
 const (
@@ -125,6 +126,7 @@ func (p *puller) yieldObjects(objects []content.Object, yield func(content.Objec
 
 // open must be called for the object that was yielded last.
 func (p *puller) open(object content.Object) (io.ReadCloser, error) {
+	p.job.pendingBytes.Add(-objectstore.Footprint(object.Size))
 	if !isLarge(object) {
 		return io.NopCloser(bytes.NewReader(p.current.data)), p.current.err
 	}

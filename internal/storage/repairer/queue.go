@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/backoff"
@@ -59,6 +60,8 @@ type job struct {
 	tasks []task
 	// progress describes the shard that is being stored. queue.mutex guards it.
 	progress attestation.Repair
+	// pendingBytes is the space that the job has yet to reserve. It is an estimate until the job has listed its objects.
+	pendingBytes atomic.Int64
 }
 
 func (j *job) isUrgent() bool { return j.tasks[0].IsUrgent }
@@ -171,7 +174,7 @@ func (q *queue) take() *job {
 	j := &job{}
 	shardLimit := min(maxJobShardCount, 1+(len(*list)-1)/freeCount)
 	var objectCount, byteCount int64
-	runningBytes, availableBytes := q.sumRunningBytes(), q.getAvailableBytes()
+	runningBytes, availableBytes := q.sumRunningBytes((*list)[0].IsUrgent), q.getAvailableBytes()
 	for len(j.tasks) < shardLimit && objectCount < maxJobObjectCount && byteCount < maxJobBytes {
 		t := (*list)[0]
 		summary := q.summarize(t.shard)
@@ -185,6 +188,7 @@ func (q *queue) take() *job {
 	if len(j.tasks) == 0 {
 		return nil
 	}
+	j.pendingBytes.Store(byteCount)
 	q.jobs = append(q.jobs, j)
 	wakeup.Signal(q.ready)
 	return j
@@ -195,13 +199,12 @@ func estimateFootprint(summary repair.ShardSummary) int64 {
 	return max(summary.ByteCount, summary.FileCount*objectstore.Footprint(summary.ByteCount/max(1, summary.FileCount)))
 }
 
-// sumRunningBytes totals the shards of the running jobs that have a source. The caller holds q.mutex.
-func (q *queue) sumRunningBytes() (byteCount int64) {
+// sumRunningBytes totals the pending bytes of the running jobs that have a source. An urgent task
+// waits only for other urgent ones. The caller holds q.mutex.
+func (q *queue) sumRunningBytes(isUrgent bool) (byteCount int64) {
 	for _, j := range q.jobs {
-		for _, t := range j.tasks {
-			if !t.mayLackSource() {
-				byteCount += estimateFootprint(q.summarize(t.shard))
-			}
+		if !j.tasks[0].mayLackSource() && (j.isUrgent() || !isUrgent) {
+			byteCount += j.pendingBytes.Load()
 		}
 	}
 	return byteCount

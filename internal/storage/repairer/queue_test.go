@@ -115,3 +115,16 @@ func TestQueueCountsWholeBlocksOfSmallFiles(t *testing.T) {
 		t.Errorf("jobCount=%d for shards of 10 blocks in 25 blocks, expected 2", actual)
 	}
 }
+
+func TestUrgentCopyDoesNotWaitForTheSpaceOfARoutineOne(t *testing.T) {
+	q := newTestQueue()
+	q.getAvailableBytes = func() int64 { return maxJobBytes * 3 / 2 }
+	emergencies := map[uint32]repair.Emergency{1: {HolderCount: 4}}
+	setEmergencies(q, emergencies)
+	takeAll(q)
+	emergencies[2] = urgentCopy
+	setEmergencies(q, emergencies)
+	if actual := takeAll(q); !slices.Equal(actual, []uint32{2}) {
+		t.Errorf("started shards = %v, expected the urgent one", actual)
+	}
+}

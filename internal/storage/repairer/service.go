@@ -12,6 +12,7 @@ import (
 	"io"
 	"iter"
 	"log/slog"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -37,7 +38,7 @@ const (
 	pollsPerStartTimeout = 8
 	// stallsPerStartTimeout divides it into the time for which a first attempt waits for any byte.
 	stallsPerStartTimeout = 3
-	// surplusChecksPerDelay divides Policy.SurplusDelay into the interval of surplus checks.
+	// surplusChecksPerDelay divides Policy.SurplusDelay into the interval of surplus checks, which is at most Policy.AttestationInterval.
 	surplusChecksPerDelay = 120
 )
 
@@ -53,16 +54,20 @@ type Ledger interface {
 type Holdings interface {
 	Inventory() attestation.Inventory
 	IsFull() bool
-	SpareBytes() int64
+	GetRepairBytes() int64
 	HeadroomBytes() int64
 	IsDraining() bool
 	SetAssignedShards(assigned attestation.ShardSet)
 	IncompleteShards() []uint32
 	MissingObjects(shard uint32, limit int) ([]content.Object, error)
+	HasSkippedObjects(shard uint32) bool
+	ListLostObjects() []content.ID
 	Store(ctx context.Context, objects iter.Seq[content.Object], open func(content.Object) (io.ReadCloser, error)) error
 	ClaimPartially(shard uint32, isFirstCopy bool) (hasClaim bool, err error)
 	SurplusShards() []uint32
 	SetReleasableShards(releasable attestation.ShardSet, isStillSafe func(content.ID) bool)
+	RetractSurplus(shard uint32) (isRetracted bool)
+	DeleteRetracted(shard uint32, isStillSafe func(content.ID) bool) (isEmpty bool, err error)
 	SetOwnCopyShards(shards attestation.ShardSet)
 	OpenDamaged(object content.Object) (*objectstore.DamagedCopy, error)
 }
@@ -111,7 +116,10 @@ type Service struct {
 	changes       chan struct{}
 	blocked       atomic.Pointer[blocklist.List]
 	refusedShards atomic.Pointer[[]uint32]
-	drainStart    atomic.Pointer[drainStart]
+	drainStart    atomic.Pointer[stepStart]
+	// displacedShards are retracted to make space, and latestPlan is that of the last poll.
+	displacedShards atomic.Pointer[[]uint32]
+	latestPlan      atomic.Pointer[repair.Plan]
 
 	plannerMutex sync.Mutex
 	planner      *repair.Planner
@@ -142,9 +150,9 @@ func New(config Config) (*Service, error) {
 		stallTimeout: config.Policy.RepairStartTimeout / stallsPerStartTimeout,
 		changes:      make(chan struct{}, 1), pacer: newPacer(readCPUWaitTime), planner: repair.NewPlanner(config.Policy, config.Server, time.Now()),
 	}
-	s.queue = newQueue(config.Policy.ConcurrentRepairCount, s.pollInterval, s.summarize, config.Holdings.SpareBytes)
+	s.queue = newQueue(config.Policy.ConcurrentRepairCount, s.pollInterval, s.summarize, config.Holdings.GetRepairBytes)
 	s.metrics = newMetrics(config.Metrics, s)
-	s.drainStart.Store(&drainStart{at: config.Now()})
+	s.drainStart.Store(&stepStart{at: config.Now()})
 	return s, nil
 }
 
@@ -160,6 +168,7 @@ func (s *Service) Run(ctx context.Context) error {
 		workers.Go(func() { s.runJobs(ctx) })
 	}
 	workers.Go(func() { s.trackRefusals(ctx) })
+	workers.Go(func() { s.runDisplacer(ctx) })
 	ticker := time.NewTicker(s.pollInterval)
 	defer ticker.Stop()
 	var state pollState
@@ -191,27 +200,42 @@ func (s *Service) poll(state *pollState) {
 	s.plannerMutex.Unlock()
 	s.measureHealth(input, s.config.Policy.RepairStartTimeout) // It records an incident that nobody watches.
 	s.assignShards(plan, state)
+	s.latestPlan.Store(&plan)
 	s.config.Holdings.SetOwnCopyShards(plan.OwnCopies)
-	if plan.Revision != state.surplusRevision || input.Now.Sub(state.surplusCheckedAt) >= s.config.Policy.SurplusDelay/surplusChecksPerDelay {
+	if plan.Revision != state.surplusRevision || input.Now.Sub(state.surplusCheckedAt) >= min(s.config.Policy.SurplusDelay/surplusChecksPerDelay, s.config.Policy.AttestationInterval) {
 		state.surplusCheckedAt = input.Now
 		state.surplusRevision = plan.Revision
 		s.releaseSurplus(input)
 	}
-	incomplete := s.config.Holdings.IncompleteShards()
-	if s.config.Holdings.IsFull() || s.config.Holdings.IsDraining() {
-		s.queue.update(nil, nil)
-		return
+	s.queue.update(s.listIncomplete(plan))
+}
+
+// listIncomplete returns the shards to pull, and the emergencies among them. A full server
+// pulls only the files that it has lost, and the shards that would otherwise stay below the threshold.
+func (s *Service) listIncomplete(plan repair.Plan) (incomplete []uint32, emergencies map[uint32]repair.Emergency) {
+	storage := s.config.Holdings
+	if storage.IsDraining() {
+		return nil, nil
 	}
-	if len(plan.Emergencies) > 0 {
+	incomplete, emergencies = storage.IncompleteShards(), plan.Emergencies
+	if storage.IsFull() {
+		emergencies = maps.Clone(emergencies)
+		maps.DeleteFunc(emergencies, func(shard uint32, _ repair.Emergency) bool { return !plan.Required.Contains(shard) })
+		incomplete = slices.DeleteFunc(incomplete, func(shard uint32) bool { return !plan.Required.Contains(shard) })
+		for _, id := range storage.ListLostObjects() {
+			incomplete = append(incomplete, content.Shard(id, s.config.Policy.ShardBits))
+		}
+	}
+	if len(emergencies) > 0 {
 		// The storage lists a newly assigned shard only after it has scanned it.
-		claimed := s.config.Holdings.Inventory().Shards
-		for shard := range plan.Emergencies {
+		claimed := storage.Inventory().Shards
+		for shard := range emergencies {
 			if !claimed.Contains(shard) {
 				incomplete = append(incomplete, shard)
 			}
 		}
 	}
-	s.queue.update(incomplete, plan.Emergencies)
+	return incomplete, emergencies
 }
 
 // assignShards also takes back the surplus copies of the shards at risk, which need no transfer and no space.
@@ -219,6 +243,9 @@ func (s *Service) assignShards(plan repair.Plan, state *pollState) {
 	assigned := plan.Assigned
 	if state.assigned != nil && !plan.AtRisk.IsEmpty() {
 		stored := state.assigned.With(s.config.Holdings.SurplusShards()...)
+		if displaced := s.displacedShards.Load(); displaced != nil {
+			stored = stored.Without(*displaced...)
+		}
 		assigned = assigned.With(slices.Collect(stored.Intersect(plan.AtRisk).All())...)
 	}
 	if state.assigned == nil || !assigned.Equal(*state.assigned) {
@@ -232,7 +259,7 @@ func (s *Service) readInput() (repair.Input, bool) {
 	snapshot := s.config.Snapshot()
 	return repair.Input{
 		Now: time.Now(), Snapshot: snapshot, Epoch: s.config.Ledger.Current().Header.Epoch,
-		Summarize: s.summarize, AvailableBytes: s.config.Holdings.SpareBytes(), HeadroomBytes: s.config.Holdings.HeadroomBytes(),
+		Summarize: s.summarize, AvailableBytes: s.config.Holdings.GetRepairBytes(), HeadroomBytes: s.config.Holdings.HeadroomBytes(),
 	}, snapshot != nil
 }
 

@@ -26,8 +26,8 @@ func (s *Service) isReleasable(id content.ID) bool {
 	return err == nil && found && checker != nil && checker.IsReleasable(id, record.AddedEpoch)
 }
 
-// getChecker returns the checker of the newest snapshot. It returns nil if there is none yet, and
-// while attestations from before an upgrade, which report no adopted links, may still count.
+// getChecker returns the checker of the newest snapshot. It returns nil if there is none yet or it is old, as
+// after a pause, and while attestations from before an upgrade, which report no adopted links, may still count.
 func (s *Service) getChecker() *repair.Checker {
 	s.checkerMutex.Lock()
 	defer s.checkerMutex.Unlock()
@@ -37,7 +37,8 @@ func (s *Service) getChecker() *repair.Checker {
 		}
 		s.checker, s.checkerSnapshot = repair.NewChecker(s.config.Policy, snapshot, s.config.Server), snapshot
 	}
-	if time.Since(s.upgradedAt) < s.config.Policy.PassLifetime {
+	isStale := s.checker != nil && s.config.Now().Sub(s.checkerSnapshot.Time) > s.config.Policy.AttestationInterval
+	if isStale || time.Since(s.upgradedAt) < s.config.Policy.PassLifetime {
 		return nil
 	}
 	return s.checker

@@ -54,7 +54,7 @@ func (knownObjects) LookupID(content.ID) (ledger.ObjectRecord, bool, error) {
 func TestNothingIsEvictedUntilHoldersCanReportTheirLinks(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var snapshot *audit.Snapshot
-		s := &Service{config: Config{Ledger: knownObjects{}, Snapshot: func() *audit.Snapshot { return snapshot }}}
+		s := &Service{config: Config{Ledger: knownObjects{}, Now: time.Now, Snapshot: func() *audit.Snapshot { return snapshot }}}
 		isReleasable := func(archive membershiptest.Archive) bool {
 			members, inventory := archive.Genesis.Members, attestation.Inventory{Shards: attestation.NewShardSet(0)}
 			s.config.Policy = archive.Genesis.Policy
@@ -72,6 +72,10 @@ func TestNothingIsEvictedUntilHoldersCanReportTheirLinks(t *testing.T) {
 		time.Sleep(s.config.Policy.PassLifetime)
 		if !isReleasable(membershiptest.New(8, 8)) {
 			t.Error("not releasable after the upgrade")
+		}
+		time.Sleep(time.Hour)
+		if s.isReleasable(content.ID{}) {
+			t.Error("releasable by a snapshot from before a pause")
 		}
 	})
 }

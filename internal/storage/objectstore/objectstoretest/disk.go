@@ -84,6 +84,20 @@ func (d *Disk) Create(path string) (objectstore.File, error) {
 	})
 }
 
+// OpenForWrite implements [objectstore.FileSystem].
+func (d *Disk) OpenForWrite(path string) (objectstore.File, error) {
+	return runFor(d, "OpenForWrite", path, func(string) (objectstore.File, error) {
+		if _, err := d.Memory.Stat(path); err != nil {
+			return nil, err
+		}
+		opened, err := d.Memory.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+		return &file{opened, d, path}, err
+	})
+}
+
+// CountInodes implements [objectstore.FileSystem].
+func (d *Disk) CountInodes(string) (freeCount, totalCount uint64) { return 0, 0 }
+
 // Stat implements [objectstore.FileSystem].
 func (d *Disk) Stat(path string) (fs.FileInfo, error) { return runFor(d, "Stat", path, d.Memory.Stat) }
 

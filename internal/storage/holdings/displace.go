@@ -1,0 +1,55 @@
+package holdings
+
+import (
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+)
+
+// RetractSurplus stops claiming an unassigned shard, ahead of [Service.DeleteRetracted]. It refuses
+// one that had a recent upload, or that may have links, which take no space.
+func (s *Service) RetractSurplus(shard uint32) (isRetracted bool) {
+	s.updateClaims(func(c *claims) {
+		isRetracted = s.isDisplaceableLocked(shard) && !c.has(shard, hasLinks)
+		if isRetracted {
+			c.retractShard(shard)
+		}
+	})
+	s.announce()
+	return isRetracted
+}
+
+func (s *Service) isDisplaceableLocked(shard uint32) bool {
+	uploadedAt, hasUpload := s.uploadTimes[shard]
+	return s.claims.shards[shard]&(isOccupied|isAssigned) == isOccupied && (!hasUpload || time.Since(uploadedAt) > s.config.Policy.SurplusDelay)
+}
+
+// DeleteRetracted deletes the live, unpinned objects of a shard that is neither assigned nor claimed, if
+// isStillSafe, called just before each unlink, is true. It reports whether no live object remains.
+func (s *Service) DeleteRetracted(shard uint32, isStillSafe func(content.ID) bool) (isEmpty bool, err error) {
+	s.evictMutex.Lock()
+	defer s.evictMutex.Unlock()
+	defer s.updateFull()
+	var ids []content.ID
+	err = s.visitLive(shard, func(record ledger.ObjectRecord, isPresent bool) {
+		if isPresent {
+			ids = append(ids, record.Object.ID)
+		}
+	})
+	if err != nil {
+		return false, err
+	}
+	isUnused := func() (result bool) {
+		s.withLock(func() { result = s.isDisplaceableLocked(shard) && !s.claims.has(shard, isClaimed) })
+		return result
+	}
+	removed, err := s.removeSurplus(ids, func(id content.ID) bool { return isUnused() && !s.store.IsAdopted(id) && isStillSafe(id) })
+	isEmpty = err == nil && len(removed) == len(ids)
+	s.withLock(func() {
+		if isEmpty && !s.claims.has(shard, isAssigned|isClaimed) {
+			s.forgetShardLocked(shard)
+		}
+	})
+	return isEmpty, err
+}

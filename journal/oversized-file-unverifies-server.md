@@ -1,0 +1,15 @@
+# An oversized file made an honest server unverified
+
+Found by the storage tester, a model: `storage/oversized-file-unverifies-server`. A repair in a shard with a file that did not fit ended in `false_progress`, for good.
+
+**Cause.** The reported cursor promises every file below it, and the list of missing objects had left the oversized one out.
+
+**Fix.** The listing records that it skipped an object, and the job then reports no cursor for that shard, as for a retry. The same holds for what a full server leaves out.
+
+**Rejected.** Having auditors skip listed files: released auditors would still fail the server. Reading the oversized flag: another scan may clear it after the listing.
+
+**Test**, seen to fail at 420af68: `TestCursorStaysBelowAnOversizedFile`.
+
+**Script.** It passes, with and without `--control`.
+
+**Left.** A server that was failed this way before its upgrade stays so until it can store the file, or the file is retired.
