@@ -44,7 +44,8 @@ func (s *Service) advanceFrom(ctx context.Context, state *ledger.State) {
 		var timer <-chan time.Time
 		if next, retryAt, ok := s.peers.pickHint(state.Header.Epoch, running); ok && len(running) < maxAttemptCount {
 			delay := max(time.Until(retryAt), time.Until(lastStart.Add(time.Duration(len(running))*hedgeDelay)))
-			if s.importCount.Load() > 0 || s.verificationCount.Load() > 0 {
+			// Any key can cause a comparison, so its verification does not count.
+			if s.importCount.Load() > 0 || s.verificationCount.Load() > s.comparisonCount.Load() {
 				delay = hedgeDelay // An import changes peers by itself, and a verification needs none.
 			}
 			if delay <= 0 {

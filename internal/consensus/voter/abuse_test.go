@@ -89,7 +89,8 @@ func TestRemovedKeyBarsItsOperatorOnlyIfItJustVoted(t *testing.T) {
 }
 
 func TestOperatorMovesItsVoteAtABoundedRate(t *testing.T) {
-	runCluster(t, 5, 10, nil, func(c *cluster) {
+	const takeoverDelay = 30 * time.Second
+	runCluster(t, 5, 10, func(_ int, config *Config) { config.Policy.TakeoverDelay = takeoverDelay }, func(c *cluster) {
 		newClaim := func(moveCount int) changeset.Change {
 			claim := membership.NewVoteClaim(c.archive.ID, c.archive.ServerKeys[9-moveCount%2], "operator-4", c.servers[0].ledger.Current().Header.Epoch)
 			return changeset.Change{Membership: &claim}
@@ -99,7 +100,7 @@ func TestOperatorMovesItsVoteAtABoundedRate(t *testing.T) {
 		}
 		time.Sleep(time.Second)
 		c.requireRefusal(newClaim(0), "too often")
-		time.Sleep(time.Hour)
+		time.Sleep(voteMoveDelayCount * takeoverDelay)
 		c.submit(0, newClaim(0), time.Minute)
 		time.Sleep(time.Second)
 		c.requireRefusal(newClaim(1), "too often")
