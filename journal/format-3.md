@@ -1,6 +1,6 @@
 # Format 3
 
-Five bugs had no fix in a voter's refusal to sign, because the released rules *reject* what should happen, or lack the state to decide it:
+Six bugs had no fix in a voter's refusal to sign, because the released rules *reject* what should happen, or lack the state to decide it:
 
 | Bug | What the rules lacked |
 |---|---|
@@ -9,6 +9,7 @@ Five bugs had no fix in a voter's refusal to sign, because the released rules *r
 | [lesser-evidence-avoids-vote-bar](lesser-evidence-avoids-vote-bar.md) | An effect for a double vote of an excluded server |
 | [rotate-key-loses-quorum](rotate-key-loses-quorum.md) | A vote that moves without a second epoch |
 | [no-vote-operator-blocks-publishing](no-vote-operator-blocks-publishing.md) | A quorum of receipts without the non-voting operators |
+| [departed-operators-block-governance](departed-operators-block-governance.md) | Governance without operators that have no server |
 
 New archives have format 3, and `admin upgrade` moves an older one. The encodings of formats 1 and 2 are unchanged: their golden files are.
 
@@ -18,5 +19,5 @@ it to the current revision (`TestLaterAdminSignatureOrUpgradeInvalidatesAnEarlie
 A released server takes a membership with an unknown field for corruption. A server therefore rewrites `volume.json` as `mirrormesh-data/2` once
 its ledger has format 3, and the released server refuses that directory before it opens the ledger.
 
-**Cost.** Released programs cannot use an archive of format 3. An archive keeps those five bugs until its admins upgrade it, except that a rotation which
+**Cost.** Released programs cannot use an archive of format 3. An archive keeps those six bugs until its admins upgrade it, except that a rotation which
 would end the quorum is refused in every format.

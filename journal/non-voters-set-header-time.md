@@ -15,7 +15,7 @@ With fewer than three voters, mesh time is therefore still the median over prefi
 **Tests:** `TestVotersDecideMeshTime` (6 of its 10 cases fail on the released code), `TestHeaderTimeAloneDeletesNoRetiredObject` (seen to fail without the local clock),
 `TestNonVotersOutvoteASoleVotersClockExceptInHeaders` and `TestRestartedVoterAgreesWithOneThatSampledAnOfflineVoter`.
 
-**Script:** passes, with and without `--control`.
+**Script:** passes, with and without `--control`, and with `--case=retention`.
 
 **Cost.** Up to one small request in 30 s from each server, and one in 30 minutes from each voter to each other. With one or two voters, a voter's wrong clock shifts the headers' time.
 A voter corrects no wrong clock while it reaches fewer than three of four or more voters. A server whose clock is behind keeps retired bytes longer.

@@ -7,7 +7,7 @@
 **Fix.** `Membership.FindAccount` decides for all of them. Gossip also counts evidence that is not certified yet.
 Rejected: refusing the methods of inactive keys. An excluded server could then not forward a change, and the shared account already bounds them.
 
-**Test:** `TestInactiveKeySpendsNoBudgetOfItsOperator`, seen to fail on the released code.
+**Tests:** `TestInactiveKeySpendsNoBudgetOfItsOperator` and `TestRemovedKeyReplacesNoHintOfItsOperator`, each seen to fail without the fix.
 
 **Script:** passes, with and without `--control`.
 

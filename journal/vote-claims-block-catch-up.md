@@ -14,3 +14,6 @@ anchor would have left its transitions in the ledger.
 
 **Cost.** A 17th takeover in a row waits up to an hour. A server holds the whole chain in memory while it catches up. Archive files and save certificates still
 hold every transition, and keep their size limits.
+
+**Script.** Its set-up fails, with and without `--control`, because the 17th claim is refused. We therefore ran it with released servers, which certified all 40,000 claims,
+and started only the emptied server from this code. It caught up.

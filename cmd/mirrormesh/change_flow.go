@@ -149,6 +149,8 @@ type changeReport struct {
 	Description  []string          `json:"description"`
 	QuorumBefore governance.Quorum `json:"quorum_before"`
 	QuorumAfter  governance.Quorum `json:"quorum_after"`
+	// QuorumUntilClaim holds between the change and the claim of a vote that it ends.
+	QuorumUntilClaim *governance.Quorum `json:"quorum_until_claim,omitempty"`
 	// MissingSignatures is empty when the change can be submitted.
 	MissingSignatures string `json:"missing_signatures,omitempty"`
 	Certified         bool   `json:"certified"`
@@ -183,6 +185,7 @@ func (f changeFlags) run(global *globalOptions, state changeContext, file govern
 	report := changeReport{
 		Description: governance.Describe(file.Change), Certified: isCertified,
 		QuorumBefore: governance.ComputeQuorum(state.members), QuorumAfter: governance.ComputeQuorum(preview.Result()),
+		QuorumUntilClaim: governance.ComputeInterimQuorum(state.members, preview.Result()),
 	}
 	if signatureErr != nil {
 		report.MissingSignatures = signatureErr.Error()
@@ -223,7 +226,10 @@ func printChangePreview(output io.Writer, report changeReport) {
 	for _, line := range report.Description {
 		printLine(output, "%s", line)
 	}
-	if report.QuorumBefore == report.QuorumAfter {
+	if report.QuorumUntilClaim != nil {
+		printLine(output, "Quorum now:   %s\nUntil another server of the operator has claimed its vote: %s\nQuorum after: %s",
+			report.QuorumBefore, report.QuorumUntilClaim, report.QuorumAfter)
+	} else if report.QuorumBefore == report.QuorumAfter {
 		printLine(output, "Quorum, unchanged: %s", report.QuorumBefore)
 	} else {
 		printLine(output, "Quorum now:   %s\nQuorum after: %s", report.QuorumBefore, report.QuorumAfter)

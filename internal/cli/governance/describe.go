@@ -121,6 +121,21 @@ func ComputeQuorum(members *membership.Membership) Quorum {
 			voterCount++
 		}
 	}
+	return newQuorum(voterCount)
+}
+
+// ComputeInterimQuorum returns the quorum of after's own voters, if a change from before has ended a vote
+// that a server must claim again. It is nil otherwise.
+func ComputeInterimQuorum(before, after *membership.Membership) *Quorum {
+	for index, operator := range before.Operators {
+		if edited := after.Operators[index]; operator.HasVoter() && !edited.HasVoter() && len(edited.VoterCandidates) > 0 && after.IsVoteEligible(index) {
+			return new(newQuorum(len(after.VoterSet())))
+		}
+	}
+	return nil
+}
+
+func newQuorum(voterCount int) Quorum {
 	quorumSize := membership.QuorumSize(voterCount)
 	return Quorum{voterCount, quorumSize, voterCount - quorumSize, (voterCount - 1) / 3}
 }

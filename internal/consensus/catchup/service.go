@@ -179,7 +179,7 @@ func (s *Service) becomeReady(ctx context.Context) {
 // Notify reports an unproven claim that peer holds epoch. It never blocks.
 func (s *Service) Notify(peer signing.PublicKey, epoch uint64) {
 	if state := s.ledger.Current(); epoch > state.Header.Epoch && peer != s.self {
-		s.peers.addHint(state.Members.FindServerOperator(peer), peer, epoch)
+		s.peers.addHint(state.Members.FindAccount(peer), peer, epoch)
 		wakeup.Signal(s.hinted)
 	}
 }

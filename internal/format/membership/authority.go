@@ -81,15 +81,21 @@ func (s signerSet) requireAdmins(m *Membership) error {
 	return s.requireThreshold("admin", m.Admins, m.AdminThreshold)
 }
 
-// requireGovernance requires the admins, and operators other than the one named subject.
+// requireGovernance requires the admins, and operators other than the one named subject. From
+// format 3, those without an active server may sign but are not waited for, since they may have left.
 func (s signerSet) requireGovernance(m *Membership, subject string) error {
 	var sponsors []signing.PublicKey
-	for _, operator := range m.Operators {
-		if !operator.Removed && operator.Name != subject {
-			sponsors = append(sponsors, operator.Key)
+	presentCount := 0
+	for index, operator := range m.Operators {
+		if operator.Removed || operator.Name == subject {
+			continue
+		}
+		sponsors = append(sponsors, operator.Key)
+		if !m.HasFormat(3) || len(m.ActiveServers(index)) > 0 {
+			presentCount++
 		}
 	}
-	return errors.Join(s.requireAdmins(m), s.requireThreshold("other operators'", sponsors, min(sponsorCount, len(sponsors))))
+	return errors.Join(s.requireAdmins(m), s.requireThreshold("other operators'", sponsors, min(sponsorCount, presentCount)))
 }
 
 func (s signerSet) requireOperatorOrGovernance(m *Membership, operator Operator) error {

@@ -157,3 +157,19 @@ func TestInactiveKeysShareOneAccount(t *testing.T) {
 		}
 	}
 }
+
+func TestGovernanceWaitsForNoOperatorWithoutAServer(t *testing.T) {
+	f, admission := newFormat2Fixture(3, 3), newAdmission("new", "192.0.2.0/24", 1)
+	for _, index := range []int{1, 2} {
+		departure := membership.Change{Kind: membership.EditServers, Operator: fmt.Sprint("operator-", index), Keys: []signing.PublicKey{f.ServerKeys[index].Public()}}
+		requireSuccess(t, f.apply(departure, f.OperatorKeys[index]))
+	}
+	formatErr := f.apply(admission, f.AdminKey, f.OperatorKeys[0], deriveKey("new"))
+	requireSuccess(t, f.upgradeToFormat3())
+	for _, err := range []error{formatErr, f.apply(admission, f.AdminKey, deriveKey("new"))} {
+		if !errors.Is(err, membership.ErrUnauthorized) {
+			t.Errorf("error=%v in format 2 or without the remaining operator, expected %v", err, membership.ErrUnauthorized)
+		}
+	}
+	requireSuccess(t, f.apply(admission, f.AdminKey, f.OperatorKeys[0], deriveKey("new")))
+}
