@@ -18,6 +18,8 @@ it to the current revision (`TestLaterAdminSignatureOrUpgradeInvalidatesAnEarlie
 
 A released server takes a membership with an unknown field for corruption. A server therefore rewrites `volume.json` as `mirrormesh-data/2` once
 its ledger has format 3, and the released server refuses that directory before it opens the ledger.
+We checked that with the released programs: four servers were upgraded in turn and saved files meanwhile. After a forced upgrade, the one left on the release
+stopped at the epoch before it, and caught up with the new program. The release exited on an upgraded directory and left its ledger as it was.
 
 **Cost.** Released programs cannot use an archive of format 3. An archive keeps those six bugs until its admins upgrade it, except that a rotation which
 would end the quorum is refused in every format.

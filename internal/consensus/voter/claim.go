@@ -66,7 +66,7 @@ func (s *Service) isClaimDue(members *membership.Membership, operator membership
 		return time.Since(vacantSince) >= stagger
 	}
 	// A standby that is unverified itself may be the one that is cut off.
-	return getUnverifiedFor(s.key) == 0 && getUnverifiedFor(operator.Voter) -stagger >= takeoverDelay // The sum may overflow.
+	return getUnverifiedFor(s.key) == 0 && getUnverifiedFor(operator.Voter)-stagger >= takeoverDelay // The sum may overflow.
 }
 
 func (s *Service) submitClaim(ctx context.Context, operatorName string, caughtUpEpoch uint64) {
