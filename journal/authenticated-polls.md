@@ -1,0 +1,24 @@
+# Who counts in a client's poll
+
+Testers, who are models, showed four ways in which one mirror decided a poll: a [stray field](stray-location-wins-poll.md),
+[aliases in its holder map](holder-map-fills-poll.md), [false operator indexes](one-operator-poses-as-three.md), and a
+[checkpoint with one voter](one-voter-polls-one-mirror.md). The poll counted and ranked by values that the answering server chose.
+
+| Option | Result |
+|---|---|
+| Count distinct seeds | Fails if one operator has three URLs in the archive file, and sends every miss to the seeds |
+| Count the URLs of signed attestations | A server may attest any URL, and a new client would first download the attestations |
+| Count keys of the checkpoint's voters | Needs no membership, but most servers do not vote |
+| **A signed statement over a nonce, the query, the epoch and the location** | Chosen. A relayed statement is harmless: it is an honest server's fresh answer |
+
+Released programs refuse unknown keys, so the nonce is a URL parameter and only a request with one gets the new key. An earlier server ignores it and
+does not sign. Its answer counts only if the user supplied its URL, and the client then asks all seeds at once.
+
+The highest verified epoch wins. A location used to outrank a newer epoch, because nothing proves that a hash has none. That also let a cut-off server's
+live location beat a confirmed retirement. Such a location is now looked up again in the newest epoch.
+
+**Cost.** One signature and one verification for each answer. A client whose cached membership lacks a signer fetches the membership from it, which
+for a new client of a grown archive is one more round trip. Until servers are upgraded, each poll goes to up to 32 seeds, waits up to 3 s for a silent
+one, and gets no routing hints. [confirmation.md](confirmation.md) has measured times.
+
+**Left.** If no honest server answers within 3 s of a liar, the liar decides. One server still answers the lookup of a live file.
