@@ -6,14 +6,14 @@ founder's disk failed, and 150 s later there was no real copy while the dashboar
 **Cause.** Repair and health ignored the `Linked` flag. `needsOwnCopy` asked for one real copy, and counted a dead server for 30 minutes.
 
 **Fix.** One definition, `countCopies` in `repair/links.go`: below `max(1, threshold)` own copies, the holders without one count as one
-together. The emergency planner and the health report use it. An adopter that is chosen as a repairer replaces its links, and one that is full or
+together. The emergency planner, the health report and the dashboard's file pages use it. An adopter that is chosen as a repairer replaces its links, and one that is full or
 stalls is passed over like any repairer. At format 1 nobody reports links, so the 4 best-ranked servers replace theirs unconditionally.
 
 **Rejected.** Not counting links at all: every adopter would cause a fifth real copy, and `status` would stay below its target for good.
 Requiring `min(4, operators)` own copies: adoption would save nothing among 4 operators, although 3 own copies and a link are what a save has there.
 
 **Tests**, each seen to fail at 420af68: `TestAdoptersKeepFourOwnCopies`, `TestFullAdoptersAreReplacedByServersWithSpace`, `TestLastAdopterCopiesItsLinksAtOnce`,
-`TestBestRankedServersKeepOwnCopiesAtFormat1`, and on processes `TestAdoptedFilesSurviveALostDiskAndAnUpstreamDeletion`.
+`TestBestRankedServersKeepOwnCopiesAtFormat1`, `TestAFileThatOnlyAdoptersHoldIsAtRisk` (before the pages were changed), and on processes `TestAdoptedFilesSurviveALostDiskAndAnUpstreamDeletion`.
 Three tests asserted that one real copy suffices, and were changed: `TestAnAdopterReplacesTheLastOwnCopyWhenThatIsLost` (replaced by the first and third above),
 `TestAdoptersMakeTheCopiesThatADrainNeeds` (2 adopters copy before the drain) and the precondition of `TestADrainDoesNotRelyOnAdoptedLinks`.
 

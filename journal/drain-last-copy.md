@@ -12,7 +12,8 @@ the others draining, if clocks agree within 10 s. A restart, and each new `drain
 Waiting for a later epoch needs a quorum and up to 90 s.
 
 **Also found.** The command decoded each answer into the same value, so a field that the answer omits, such as `catching_up`, stayed set and the command never ended.
-It showed when the new counters hung two tests.
+It showed when the new counters hung two tests. The operations tester found it too (`operations/drain-never-ends-after-catch-up`); that script
+needs a drain of one of 3 voters to succeed, so its set-up has become impossible.
 
 **Tests.** `TestSimultaneousDrainsAreNotAllSafe` (processes; at 420af68 4 of 4 were safe), `TestDrainReliesOnlyOnLaterAttestations` and
 `TestDrainCountsOnlyCurrentStatements`. The last two use new functions, so they could not be run at 420af68.

@@ -10,4 +10,4 @@ Testers, all models, read these from the code.
 | An eviction after a pause uses an old snapshot | Confirmed. A snapshot older than the attestation interval releases nothing | The last step of `TestNothingIsEvictedUntilHoldersCanReportTheirLinks` |
 | A read error at the start deletes a pin whose rename was lost | Confirmed. Only a failed checksum deletes it | `TestReadErrorDeletesNoPinWhoseRenameWasLost` |
 | Restarts reset the timers of surplus copies and orphans | Not changed. It delays a deletion, and surplus copies still yield to writes | |
-| Quarantined copies stay in surplus shards | Not changed. Their space stays used until the file is retired or repaired | |
+| Quarantined copies stay in surplus shards | Confirmed. An eviction deletes them with the rest of their shard | `TestEvictionDeletesQuarantinedCopies` |

@@ -119,6 +119,9 @@ func (s *Snapshot) Find(key signing.PublicKey) *ServerStatus {
 	return nil
 }
 
+// GetShard returns the shard of id.
+func (s *Snapshot) GetShard(id content.ID) uint32 { return content.Shard(id, s.shardBits) }
+
 // Holders returns the audited holders of the live file id, in membership order.
 // Several may belong to one operator: count them with [CountOperators].
 func (s *Snapshot) Holders(id content.ID, addedEpoch uint64) []*ServerStatus {

@@ -9,6 +9,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/voter"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/repair"
 )
 
 const (
@@ -88,9 +89,9 @@ type shardPaths struct {
 	paths        map[uint32][]string
 }
 
-// addPaths returns a copy of the first shards of repair, with some of their paths at risk.
-func (h *Handler) addPaths(snapshot *audit.Snapshot, repair protocol.RepairReport) ([]protocol.ShardReport, error) {
-	shards := append([]protocol.ShardReport{}, repair.Shards[:min(len(repair.Shards), protocol.MaxReportedShardCount)]...)
+// addPaths returns a copy of the first shards of report, with some of their paths at risk.
+func (h *Handler) addPaths(snapshot *audit.Snapshot, report protocol.RepairReport) ([]protocol.ShardReport, error) {
+	shards := append([]protocol.ShardReport{}, report.Shards[:min(len(report.Shards), protocol.MaxReportedShardCount)]...)
 	previous, current := h.shardPaths.Load(), &shardPaths{h.config.Ledger.Current().Header.ManifestRoot, map[uint32][]string{}}
 	if previous == nil || previous.manifestRoot != current.manifestRoot {
 		previous = current
@@ -103,7 +104,7 @@ func (h *Handler) addPaths(snapshot *audit.Snapshot, repair protocol.RepairRepor
 			continue
 		}
 		isAtRisk := func(record ledger.ObjectRecord) bool {
-			return isWholeShard || audit.CountOperators(snapshot.Holders(record.Object.ID, record.AddedEpoch)) < repair.SafeHolderCount
+			return isWholeShard || repair.CountFileHolders(snapshot, record.Object.ID, record.AddedEpoch, report.SafeHolderCount) < report.SafeHolderCount
 		}
 		err := h.config.Ledger.ScanShard(shard.Shard, func(record ledger.ObjectRecord) bool {
 			scannedCount++

@@ -7,6 +7,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/repair"
 )
 
 const versionPageSize = 20
@@ -31,15 +32,15 @@ type fileDetail struct {
 	OlderEpoch uint64
 }
 
-func (d *dashboard) newVersionRow(snapshot *audit.Snapshot, entry manifest.Entry) versionRow {
+func (d *dashboard) newVersionRow(current *page, entry manifest.Entry) versionRow {
 	return versionRow{
 		Entry: entry, Added: d.dateEpoch(entry.AddedEpoch), Superseded: d.dateEpoch(entry.SupersededEpoch),
-		Retired: d.dateEpoch(entry.RetiredEpoch), HolderCount: countHolders(snapshot, entry),
+		Retired: d.dateEpoch(entry.RetiredEpoch), HolderCount: countHolders(current, entry),
 	}
 }
 
-func countHolders(snapshot *audit.Snapshot, entry manifest.Entry) int {
-	return audit.CountOperators(snapshot.Holders(entry.Object.ID, entry.StoredEpoch()))
+func countHolders(current *page, entry manifest.Entry) int {
+	return repair.CountFileHolders(current.snapshot, entry.Object.ID, entry.StoredEpoch(), current.Status.Repair.SafeHolderCount)
 }
 
 // isNew reports whether receipts still stand in for the audits of entry.
@@ -50,7 +51,7 @@ func (d *dashboard) isNew(now time.Time, entry manifest.Entry) bool {
 func (d *dashboard) buildFileDetail(current *page, tree manifest.Tree, entry manifest.Entry) (fileDetail, error) {
 	snapshot := current.snapshot
 	data := fileDetail{
-		location: newLocation(entry.Path), Entry: d.newVersionRow(snapshot, entry), Modified: time.Unix(entry.ModifiedUnix, 0),
+		location: newLocation(entry.Path), Entry: d.newVersionRow(current, entry), Modified: time.Unix(entry.ModifiedUnix, 0),
 		IsNew: d.isNew(current.Now, entry), CitationBase: selectCitationBase(current),
 	}
 	holders, claimants := snapshot.Holders(entry.Object.ID, entry.StoredEpoch()), snapshot.Claimants(entry.Object.ID)
@@ -72,7 +73,7 @@ func (d *dashboard) buildFileDetail(current *page, tree manifest.Tree, entry man
 		versions, data.OlderEpoch = versions[:versionPageSize], versions[versionPageSize].AddedEpoch
 	}
 	for _, version := range versions {
-		data.Versions = append(data.Versions, d.newVersionRow(snapshot, version))
+		data.Versions = append(data.Versions, d.newVersionRow(current, version))
 	}
 	return data, err
 }

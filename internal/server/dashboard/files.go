@@ -102,7 +102,7 @@ func (d *dashboard) buildListing(current *page, tree manifest.Tree, directory, a
 	for _, child := range children {
 		row := listingRow{Child: child, Path: path.Join(directory, child.Name), Modified: time.Unix(child.Entry.ModifiedUnix, 0)}
 		if !child.IsDirectory() {
-			row.HolderCount = countHolders(current.snapshot, child.Entry)
+			row.HolderCount = countHolders(current, child.Entry)
 			row.IsNew = row.HolderCount < current.Status.Repair.HolderTarget && d.isNew(current.Now, child.Entry)
 		}
 		data.Rows = append(data.Rows, row)

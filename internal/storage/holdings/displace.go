@@ -33,7 +33,7 @@ func (s *Service) DeleteRetracted(shard uint32, isStillSafe func(content.ID) boo
 	defer s.updateFull()
 	var ids []content.ID
 	err = s.visitLive(shard, func(record ledger.ObjectRecord, isPresent bool) {
-		if isPresent {
+		if isPresent || s.store.MeasureQuarantined(record.Object) > 0 {
 			ids = append(ids, record.Object.ID)
 		}
 	})

@@ -125,3 +125,22 @@ func TestLinkThatNoSettingNamesIsNoOwnCopy(t *testing.T) {
 	requireEqual(t, "isLinked", h.ShardFlags().Linked.Contains(h.getShard(object)), true)
 	requireEqual(t, "isLinked after a restart", h.start().ShardFlags().Linked.Contains(h.getShard(object)), true)
 }
+
+func TestEvictionDeletesQuarantinedCopies(t *testing.T) {
+	h := newHarness(t, func(policy *membership.Policy) {
+		policy.SurplusDelay, policy.RetractionDelay = 10*time.Millisecond, 10*time.Millisecond
+	})
+	object := h.start().newObjects(1, 100)[0]
+	h.certify(object)
+	h.repair(object)
+	requireError(t, os.WriteFile(h.formatPath("objects", object), make([]byte, 100), 0o644), nil)
+	requireError(t, h.Scrub(t.Context()), nil)
+	_, err := os.Stat(h.formatPath("quarantine", object))
+	requireError(t, err, nil)
+	h.SetAssignedShards(attestation.ShardSet{})
+	waitUntil(t, "the quarantined copy is deleted", func() bool {
+		h.SetReleasableShards(h.getAllShards(), func(content.ID) bool { return true })
+		_, err := os.Stat(h.formatPath("quarantine", object))
+		return errors.Is(err, os.ErrNotExist)
+	})
+}

@@ -145,7 +145,7 @@ func (s *Service) evictSelected(requiredBytes int64, isSelected func(*surplusSha
 		shardCount := 0
 		for ; shardCount < len(shards) && deficitBytes > 0 && len(ids) < maxEvictionBatchCount; shardCount++ {
 			err := s.visitLive(shards[shardCount], func(record ledger.ObjectRecord, isPresent bool) {
-				if isPresent {
+				if isPresent || s.store.MeasureQuarantined(record.Object) > 0 {
 					ids = append(ids, record.Object.ID)
 					deficitBytes -= record.Object.Size
 				}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/placement"
 )
 
@@ -34,10 +35,23 @@ func (v *view) countCopies(holders []*audit.ServerStatus, shard uint32, isAbsent
 			ownCount++
 		}
 	}
-	if ownCount < v.getOwnCopyTarget() {
+	return limitToOwnCopies(holderCount, ownCount, v.getOwnCopyTarget())
+}
+
+func limitToOwnCopies(holderCount, ownCount, ownCopyTarget int) int {
+	if ownCount < ownCopyTarget {
 		return min(holderCount, ownCount+1)
 	}
 	return holderCount
+}
+
+// CountFileHolders returns the audited holders that count for the live file id, by the rule of
+// [Planner.MeasureHealth]. safeHolderCount is one more than [Health.Threshold].
+func CountFileHolders(snapshot *audit.Snapshot, id content.ID, addedEpoch uint64, safeHolderCount int) int {
+	holders, shard := snapshot.Holders(id, addedEpoch), snapshot.GetShard(id)
+	holderCount := audit.CountOperators(holders)
+	owners := slices.DeleteFunc(holders, func(server *audit.ServerStatus) bool { return !hasOwnCopy(server, shard) })
+	return limitToOwnCopies(holderCount, audit.CountOperators(owners), safeHolderCount-1)
 }
 
 // deleteUncounted reduces holders to the number of countCopies. Of those without an own copy, it
