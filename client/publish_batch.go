@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
+	"slices"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/backoff"
@@ -26,11 +28,56 @@ const (
 	minRefreshInterval = 100 * time.Millisecond
 )
 
+// batchUpload is the state of one batch's upload. receipts is nil unless it preceded the certification.
+type batchUpload struct {
+	substitution *upload.Substitution
+	receipts     []changeset.AttachedReceipt
+}
+
+func (p *publication) newBatchUpload() batchUpload {
+	return batchUpload{substitution: &upload.Substitution{Delay: min(maxSubstitutionDelay, p.Timeout/4)}}
+}
+
+// uploadBatch hashes and uploads files, which are no deletions, for a later [publication.completeBatch].
+func (p *publication) uploadBatch(ctx context.Context, files []*plannedFile) (batchUpload, error) {
+	state := p.newBatchUpload()
+	if err := describeFiles(ctx, files); err != nil {
+		return state, err
+	}
+	items := listItems(files)
+	err := p.replicateItems(ctx, items, p.Timeout, func(batch upload.Batch, ctx context.Context) error {
+		batch.Substitution = state.substitution
+		return batch.Run(ctx, func(receipts []changeset.AttachedReceipt) error {
+			state.receipts = receipts
+			return checkSourceSizes(ctx, items)
+		})
+	})
+	return state, explainUploadFailure(ctx, items, err)
+}
+
+// explainUploadFailure turns a lack of receipts into [ErrUnavailable], unless a source has changed.
+func explainUploadFailure(ctx context.Context, items []upload.Item, err error) error {
+	if errors.Is(err, upload.ErrRejected) {
+		if err := checkSourcesUnchanged(ctx, items); err != nil {
+			return err
+		}
+	}
+	if errors.Is(err, upload.ErrTooFewReceipts) {
+		return fmt.Errorf("%w: %w", ErrUnavailable, err)
+	}
+	return err
+}
+
 // saveBatch hashes, uploads and certifies files. Their deletions come last, and have no item.
 func (p *publication) saveBatch(ctx context.Context, files []*plannedFile) error {
 	if err := describeFiles(ctx, files); err != nil {
 		return err
 	}
+	return p.completeBatch(ctx, files, p.newBatchUpload())
+}
+
+// completeBatch certifies hashed files, and uploads them unless state has valid receipts.
+func (p *publication) completeBatch(ctx context.Context, files []*plannedFile, state batchUpload) error {
 	operations, items := make([]changeset.Operation, len(files)), make([]upload.Item, 0, len(files))
 	for index, file := range files {
 		operations[index] = p.newOperation(file)
@@ -38,8 +85,8 @@ func (p *publication) saveBatch(ctx context.Context, files []*plannedFile) error
 			items = append(items, file.newItem())
 		}
 	}
-	substitution := &upload.Substitution{Delay: min(maxSubstitutionDelay, p.Timeout/4)}
-	if err := p.saveItems(ctx, operations, items, substitution); err != nil {
+	substitution := state.substitution
+	if err := p.saveItems(ctx, operations, items, state); err != nil {
 		return err
 	}
 	if substituted := substitution.ListItems(); len(substituted) > 0 {
@@ -86,11 +133,12 @@ func (p *publication) replicateItems(ctx context.Context, items []upload.Item, t
 // saveItems certifies operations, of which the first have the objects of items.
 // It uploads again with a new directory, which costs little for objects that the holders
 // kept, when receipts are too few or have expired.
-func (p *publication) saveItems(ctx context.Context, operations []changeset.Operation, items []upload.Item, substitution *upload.Substitution) error {
+func (p *publication) saveItems(ctx context.Context, operations []changeset.Operation, items []upload.Item, state batchUpload) error {
 	var deadline time.Time
 	for retryCount := 0; ; retryCount++ {
 		delay := backoff.ComputeDelay(firstRetryDelay, maxRetryDelay, retryCount)
-		err := p.uploadAndCertify(ctx, operations, items, substitution)
+		err := p.uploadAndCertify(ctx, operations, items, state)
+		state.receipts = nil
 		rejection, isRejected := errors.AsType[*changeset.Rejection](err)
 		if !errors.Is(err, upload.ErrTooFewReceipts) && !errors.Is(err, errPartlyApplied) &&
 			(!isRejected || (rejection.Code != changeset.CodeExpired && rejection.Code != changeset.CodeReceipts)) {
@@ -150,9 +198,9 @@ func (p *publication) newBatch(members *membership.Membership, directory map[Ser
 	}
 }
 
-func (p *publication) uploadAndCertify(ctx context.Context, operations []changeset.Operation, items []upload.Item, substitution *upload.Substitution) error {
-	if len(items) == 0 {
-		return p.certifyOperations(ctx, operations, nil)
+func (p *publication) uploadAndCertify(ctx context.Context, operations []changeset.Operation, items []upload.Item, state batchUpload) error {
+	if len(items) == 0 || state.receipts != nil {
+		return p.certifyOperations(ctx, operations, state.receipts)
 	}
 	certify := func(receipts []changeset.AttachedReceipt) error {
 		if err := checkSourceSizes(ctx, items); err != nil {
@@ -167,20 +215,30 @@ func (p *publication) uploadAndCertify(ctx context.Context, operations []changes
 	if err != nil {
 		return err
 	}
-	batch.Substitution = substitution
+	batch.Substitution = state.substitution
 	return batch.Run(ctx, certify)
 }
 
 // spotCheckSpan reads a span back from a holder. Content that the manifest proves retired is not
-// served until it is live again, so only then does a refusal pass.
+// served until it is live again, and an operator may block content that the archive has. Only these refusals pass.
 func (p *Publisher) spotCheckSpan(ctx context.Context, mirror download.Mirror, object content.Object, span content.Span) error {
 	err := p.client.downloader.SpotCheck(ctx, p.key, mirror, object, span)
-	if errors.Is(err, download.ErrRetired) {
-		if _, resolveErr := p.client.Resolve(ctx, "blake3:"+object.ID.String(), 0); errors.Is(resolveErr, ErrRetired) {
+	if isRefusedByBlockList := hasStatus(err, http.StatusUnavailableForLegalReasons); isRefusedByBlockList || errors.Is(err, download.ErrRetired) {
+		_, resolveErr := p.client.Resolve(ctx, "blake3:"+object.ID.String(), 0)
+		if errors.Is(resolveErr, ErrRetired) || (isRefusedByBlockList && resolveErr == nil) {
 			return nil
 		}
 	}
 	return err
+}
+
+// hasStatus reports whether a mirror answered the read that failed with err with status.
+func hasStatus(err error, status int) bool {
+	failed, isFailed := errors.AsType[*download.Error](err)
+	return isFailed && slices.ContainsFunc(failed.Failures, func(failure download.Failure) bool {
+		refusal, isRefusal := errors.AsType[*download.StatusError](failure.Err)
+		return isRefusal && refusal.Status == status
+	})
 }
 
 // computeReceiptEpoch returns the last valid epoch of a receipt that is requested now. That of a

@@ -61,7 +61,14 @@ func (p *publication) listExtraFiles(ctx context.Context, isSource map[string]bo
 		case errors.Is(err, ErrNotFound):
 		case err != nil:
 			return nil, err
-		case !isSource[file.Path] && (p.options.IsExcluded == nil || !p.options.IsExcluded(file.Path)):
+		case isSource[file.Path]:
+		case p.options.IsExcluded != nil && p.options.IsExcluded(file.Path):
+			for parent := path.Dir(file.Path); parent != "."; parent = path.Dir(parent) {
+				if isSource[parent] {
+					return nil, fmt.Errorf("%w, since %q is excluded and therefore kept", newKindConflictError(parent), file.Path)
+				}
+			}
+		default:
 			extra = append(extra, plannedFile{
 				PublishedFile: PublishedFile{Path: file.Path, Action: ActionDelete, Size: file.Size, BLAKE3: file.BLAKE3, SHA256: file.SHA256},
 				prior:         changeset.Version{AddedEpoch: file.AddedEpoch},

@@ -52,7 +52,7 @@ func measureFile(file *plannedFile) (encodedBytes int, contentBytes int64) {
 
 // execute uploads and certifies the plan. A replaced file may refer to an added one, so no
 // replacement or deletion takes effect before the additions. An addition that turns a file into a
-// directory, or the reverse, must follow the deletions.
+// directory, or the reverse, must follow the deletions, so it is uploaded before them.
 func (p *publication) execute(ctx context.Context) error {
 	var restored, additions, replacements, blocked []*plannedFile
 	for index := range p.files {
@@ -81,11 +81,25 @@ func (p *publication) execute(ctx context.Context) error {
 	if err := p.processFiles(ctx, additions, streamingLimits, p.saveBatch); err != nil {
 		return err
 	}
+	blockedBatches := splitBatches(blocked, streamingLimits, measureFile)
+	uploads := make([]batchUpload, len(blockedBatches))
+	if err := runBatches(ctx, len(uploads), p.Timeout/4, func(ctx context.Context, index int) (err error) {
+		uploads[index], err = p.uploadBatch(ctx, blockedBatches[index])
+		return err
+	}); err != nil {
+		return err
+	}
 	atomicLimits := batchLimits{changeset.GetMaxOperationCount(p.members), maxChangeOperationBytes, math.MaxInt64}
 	if err := p.processFiles(ctx, replacements, atomicLimits, p.saveBatch); err != nil {
 		return err
 	}
-	return p.processFiles(ctx, blocked, streamingLimits, p.saveBatch)
+	return runBatches(ctx, len(uploads), p.Timeout/4, func(ctx context.Context, index int) error {
+		err := p.completeBatch(ctx, blockedBatches[index], uploads[index])
+		if err == nil {
+			p.reportProgress(blockedBatches[index]...)
+		}
+		return err
+	})
 }
 
 func (p *publication) processFiles(ctx context.Context, files []*plannedFile, limits batchLimits, processBatch func(context.Context, []*plannedFile) error) error {

@@ -315,8 +315,11 @@ func TestUnchangedPublishWaitsForAPendingChange(t *testing.T) {
 	files, options := []client.SourceFile{newSourceFile("directory/file", storedText)}, client.PublishOptions{Replace: true}
 	defaultTimeout := publisher.Timeout
 	publisher.Timeout = 500 * time.Millisecond
-	if _, err := publisher.Publish(t.Context(), files, options); !errors.Is(err, client.ErrUnavailable) {
-		t.Errorf("Publish beside a change that stays pending = %v, expected ErrUnavailable", err)
+	for _, sources := range [][]client.SourceFile{files, {files[0], newSourceFile("new", storedText)}} {
+		_, err := publisher.Publish(t.Context(), sources, options)
+		if epoch := mesh.Source.Current().Header.Epoch; !errors.Is(err, client.ErrUnavailable) || epoch != 1 {
+			t.Errorf("Publish of %d files beside a change that stays pending = %v with epoch=%d, expected ErrUnavailable in epoch 1", len(sources), err, epoch)
+		}
 	}
 
 	certifyPending := sync.OnceFunc(func() {

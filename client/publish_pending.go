@@ -2,13 +2,14 @@ package client
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net/http"
 	"slices"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 )
 
@@ -19,10 +20,10 @@ const (
 	minorityWaitTimeout = 5 * time.Second
 )
 
-// isOvertaken reports, for a plan without a change, whether a change that was pending has made it
-// wrong. Such a plan submits nothing, so no prior keeps an earlier command that failed from undoing it.
+// isOvertaken reports, for a plan with an unchanged file, whether a change that was pending has made it wrong.
+// Such a file has no operation, so no prior keeps an earlier command that failed from changing it later.
 func (p *publication) isOvertaken(ctx context.Context) (bool, error) {
-	if p.options.DryRun || len(p.deletions) > 0 || slices.ContainsFunc(p.files, func(file plannedFile) bool { return file.Action != ActionUnchanged }) {
+	if p.options.DryRun || !slices.ContainsFunc(p.files, func(file plannedFile) bool { return file.Action == ActionUnchanged }) {
 		return false, nil
 	}
 	for startTime := time.Now(); ; {
@@ -37,20 +38,35 @@ func (p *publication) isOvertaken(ctx context.Context) (bool, error) {
 		elapsed := time.Since(startTime)
 		if poll.waitingCount == 0 || newest.Number >= p.startEpoch+drainEpochCount ||
 			(2*poll.waitingCount <= poll.answerCount && elapsed >= min(minorityWaitTimeout, p.Timeout)) {
-			err := p.compareEpoch(ctx, newest.Number)
-			if errors.Is(err, ErrConflict) {
-				return true, nil
-			}
-			return false, err
+			return p.isOutdated(ctx, newest.Number)
 		}
 		if elapsed >= p.Timeout {
-			return false, fmt.Errorf("%w: the archive equals the source, but for timeout=%v the mesh had no quorum or an undecided change, which may alter that; "+
+			return false, fmt.Errorf("%w: for timeout=%v the mesh had no quorum or an undecided change, which may alter the files that are unchanged; "+
 				"`mirrormesh status` says which", ErrUnavailable, p.Timeout)
 		}
 		if err := wakeup.Sleep(ctx, firstRetryDelay); err != nil {
 			return false, err
 		}
 	}
+}
+
+// isOutdated reports whether a path of the plan, or the set of extra paths, has changed by epoch or later.
+func (p *publication) isOutdated(ctx context.Context, epoch uint64) (bool, error) {
+	if epoch <= p.startEpoch {
+		return false, nil
+	}
+	keys, isSource := p.listKeys(manifest.NewestEpoch)
+	entries, err := p.lookupVersionsWithRetry(ctx, keys)
+	if err != nil {
+		return false, err
+	}
+	for index, entry := range entries {
+		if changeset.VersionOf(entry) != p.files[index].prior {
+			return true, nil
+		}
+	}
+	extra, err := p.findExtraFiles(ctx, isSource, epoch)
+	return !slices.Equal(extra, p.deletions), err
 }
 
 // pendingPoll counts the servers that answered, and those that report a pending change or no quorum.

@@ -2,8 +2,6 @@ package client
 
 import (
 	"context"
-	"errors"
-	"fmt"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/upload"
 )
@@ -42,9 +40,6 @@ func listItems(files []*plannedFile) []upload.Item {
 
 // restoreBatch uploads files that are in the manifest to the ranked holders that lack them.
 func (p *publication) restoreBatch(ctx context.Context, files []*plannedFile) error {
-	err := p.replicateItems(ctx, listItems(files), p.Timeout, upload.Batch.Restore)
-	if errors.Is(err, upload.ErrTooFewReceipts) {
-		return fmt.Errorf("%w: %w", ErrUnavailable, err)
-	}
-	return err
+	items := listItems(files)
+	return explainUploadFailure(ctx, items, p.replicateItems(ctx, items, p.Timeout, upload.Batch.Restore))
 }

@@ -152,7 +152,7 @@ func (p *Publisher) Retire(ctx context.Context, files []File, reason string) (Ep
 	}
 	retirement := &publication{Publisher: p}
 	for _, batch := range splitBatches(operations, streamingLimits, measure) {
-		if err := retirement.saveItems(ctx, batch, nil, nil); err != nil {
+		if err := retirement.saveItems(ctx, batch, nil, batchUpload{}); err != nil {
 			return Epoch{}, err
 		}
 	}
@@ -185,7 +185,7 @@ func (p *Publisher) CheckRetirement(ctx context.Context, path string, options Re
 			}
 		}
 		if oldest != nil && oldest.AddedEpoch <= retiredEpoch {
-			return none, fmt.Errorf("%w: the listed files are retired, but another publisher saved path %q in epoch %d, and it stays readable; repeat the command",
+			return none, fmt.Errorf("%w: another publisher saved path %q in epoch %d, and it stays readable",
 				ErrConflict, oldest.Path, oldest.AddedEpoch)
 		}
 		return none, nil

@@ -79,18 +79,12 @@ func (p *publication) confirmPlan() error {
 // comparePriors waits for the poll, and returns errPlanOutdated if a path has changed since the plan.
 func (p *publication) comparePriors(ctx context.Context) error {
 	start, err := p.speculation.findStartEpoch()
-	if err != nil || start.Number <= p.startEpoch {
+	if err != nil {
 		return err
 	}
-	paths := make([]string, len(p.files))
-	for index := range p.files {
-		paths[index] = p.files[index].Path
-	}
-	proof, err := p.lookupNewestPaths(ctx, paths)
-	for index, entry := range proof.entries {
-		if changeset.VersionOf(entry) != p.files[index].prior {
-			return errPlanOutdated
-		}
+	isOutdated, err := p.isOutdated(ctx, start.Number)
+	if err == nil && isOutdated {
+		return errPlanOutdated
 	}
 	return err
 }

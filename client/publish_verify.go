@@ -29,10 +29,7 @@ func (p *publication) compareEpoch(ctx context.Context, epoch uint64) error {
 	newConflict := func(path string) error {
 		return fmt.Errorf("%w: the changes are saved, but another publisher changed path %q meanwhile, so epoch %d differs from the source", ErrConflict, path, epoch)
 	}
-	keys, isSource := make([]manifest.Key, len(p.files)), make(map[string]bool, len(p.files))
-	for index, file := range p.files {
-		keys[index], isSource[file.Path] = manifest.Key{Path: file.Path, AddedEpoch: epoch}, true
-	}
+	keys, isSource := p.listKeys(epoch)
 	entries, err := p.lookupVersionsWithRetry(ctx, keys)
 	if err != nil {
 		return err
@@ -47,6 +44,15 @@ func (p *publication) compareEpoch(ctx context.Context, epoch uint64) error {
 		return newConflict(extra[0].Path)
 	}
 	return err
+}
+
+// listKeys returns the key that finds each source path in epoch, and the set of those paths.
+func (p *publication) listKeys(epoch uint64) (keys []manifest.Key, isSource map[string]bool) {
+	keys, isSource = make([]manifest.Key, len(p.files)), make(map[string]bool, len(p.files))
+	for index, file := range p.files {
+		keys[index], isSource[file.Path] = manifest.Key{Path: file.Path, AddedEpoch: epoch}, true
+	}
+	return keys, isSource
 }
 
 // checkSourceSizes opens the source of each item again, and checks its size if it can seek.

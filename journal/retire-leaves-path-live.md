@@ -14,6 +14,10 @@ that was published later is no conflict. The voters' rule is unchanged: it only 
 A lead from reading the code had a related cause, and reproduced: `retire` of a deleted path exited 0 if an earlier version had
 been retired. Without a flag, only the latest version of a path is selected.
 
+The first version of this fix ended the command with that conflict and exit code 1. The history checker then found 30 retirements
+by commands that exited 1. So the command plans again, asks again on a terminal, and retires the late versions too; after 8 rounds
+it exits 5. `TestRetireIncludesAFileThatIsPublishedAfterItsPlan` was seen to fail on the first version.
+
 **Test.** `TestRetireReportsAConflictIfThePathStaysReadable` and `TestRetireOfADeletedPathIgnoresAnEarlierRetirement`, both seen
 to fail without the fix. `history/retire-leaves-path-live` passes, unchanged, with and without `--control` (one run each).
 

@@ -2,6 +2,8 @@ package main
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"io"
 	"slices"
 
@@ -90,8 +92,8 @@ func runRetire(command *cobra.Command, global *globalOptions, flags retireFlags,
 		if _, err := publisher.Retire(ctx, files, flags.reason); err != nil {
 			return err
 		}
-		if err := publisher.CheckRetirement(ctx, path, flags.options, files); err != nil {
-			return err
+		if err := report.retireLateVersions(command, global, flags, path, publisher); err != nil {
+			return fmt.Errorf("%d files are retired, but others may remain; repeat the command: %w", report.FileCount, err)
 		}
 		report.isRetired = true
 		findReadableVersions()
@@ -105,6 +107,40 @@ func runRetire(command *cobra.Command, global *globalOptions, flags retireFlags,
 			printLine(output, "Retired as of epoch %d", report.Epoch)
 		}
 	})
+}
+
+// retireLateVersions retires the selected versions that another publisher saved between a plan and its retirement.
+func (r *retirementReport) retireLateVersions(command *cobra.Command, global *globalOptions, flags retireFlags, path string, publisher *client.Publisher) error {
+	const maxRoundCount = 8
+	ctx := command.Context()
+	for roundCount := 1; ; roundCount++ {
+		err := publisher.CheckRetirement(ctx, path, flags.options, r.Files)
+		if !errors.Is(err, client.ErrConflict) {
+			return err
+		} else if roundCount == maxRoundCount {
+			return withExitCode(exitUnavailable, err)
+		}
+		files, err := publisher.PlanRetirement(ctx, path, flags.options)
+		if err != nil {
+			return withExitCode(exitUnavailable, err)
+		} else if len(files) == 0 {
+			return nil
+		}
+		printPreview := func(output io.Writer) {
+			printVersionSample(output, "Files that were published meanwhile, to retire too", files)
+		}
+		if !global.json {
+			printPreview(command.OutOrStdout())
+		}
+		if err := global.confirmOnTerminal(command, flags.isConfirmed, printPreview); err != nil {
+			return err
+		}
+		if _, err := publisher.Retire(ctx, files, flags.reason); err == nil {
+			r.Files, r.FileCount = append(r.Files, files...), r.FileCount+len(files)
+		} else if !errors.Is(err, client.ErrConflict) {
+			return err
+		}
+	}
 }
 
 // findReadableVersions sets OtherVersions and SameContent.
