@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"bytes"
 	"context"
 	"encoding/base64"
 	"errors"
@@ -10,6 +11,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -145,25 +147,35 @@ func TestPublishFailsIfTheSourceGrowsAfterItWasHashed(t *testing.T) {
 	for _, canSeek := range []bool{false, true} {
 		mesh, _, publisher := startWritableMesh(t, certifyChange)
 		path := filepath.Join(t.TempDir(), "log")
-		var mutex sync.Mutex
-		openCount := 0
+		if err := os.WriteFile(path, []byte(storedText), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		var openCount, uploadCount atomic.Int32
 		file := newSourceFile("log", storedText)
 		file.Open = func() (io.ReadCloser, error) {
-			mutex.Lock()
-			defer mutex.Unlock()
-			openCount++
-			text := storedText
-			if !canSeek && openCount > 1 {
-				return newSourceFile("", text+"more").Open()
-			} else if openCount > 1+len(mesh.Servers) { // Every holder has read the file.
-				text, path = text+"more", path+".new"
-			} else if openCount > 1 {
+			if canSeek {
 				return os.Open(path)
+			} else if openCount.Add(1) > 1 {
+				return newSourceFile("", storedText+"more").Open()
 			}
-			if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
-				return nil, err
-			}
-			return os.Open(path)
+			return newSourceFile("", storedText).Open()
+		}
+		// The file on disk grows after every holder has received it, and before any answers.
+		grown := make(chan struct{})
+		for _, server := range mesh.Servers {
+			serveWritable := server.GetFault()
+			server.SetFault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+				if canSeek && request.URL.Path == protocol.UploadRoute {
+					body, _ := io.ReadAll(request.Body)
+					request.Body = io.NopCloser(bytes.NewReader(body))
+					if int(uploadCount.Add(1)) == len(mesh.Servers) {
+						_ = os.WriteFile(path, []byte(storedText+"more"), 0o600) // After a failure Publish succeeds.
+						close(grown)
+					}
+					<-grown
+				}
+				serveWritable(writer, request, honest)
+			})
 		}
 		_, err := publisher.Publish(t.Context(), []client.SourceFile{file}, client.PublishOptions{})
 		if epoch := mesh.Source.Current().Header.Epoch; err == nil || !strings.Contains(err.Error(), `"log"`) || epoch != 1 {
