@@ -122,7 +122,9 @@ func TestDrainIsNotSafeBeforeTheServerHasTheManifest(t *testing.T) {
 		for _, server := range m.network.State().Servers[:3] {
 			settings.Peer.BlockedServers = append(settings.Peer.BlockedServers, server.ID)
 		}
-		requireSuccess(t, os.RemoveAll(filepath.Join(settings.DataDirectory, "ledger")))
+		for _, name := range []string{"ledger", "ledger.backup"} {
+			requireSuccess(t, os.RemoveAll(filepath.Join(settings.DataDirectory, name)))
+		}
 	})
 	requireSuccess(t, m.network.Start(m.own.Name))
 	m.waitUntil(`curl -s "$ADMIN_URL/readyz" | grep catching_up`)
@@ -139,12 +141,12 @@ func TestDrainIsNotSafeWithAnOldLedgerAndNoPeer(t *testing.T) {
 	m := startMesh(t, 4)
 	m.waitUntil(`curl -fsS "$ADMIN_URL/metrics" | grep '^mirrormesh_epoch [1-9]'`)
 	requireSuccess(t, m.network.Stop(m.own.Name))
-	m.runScript(`cp -R "$DATA/ledger" old-ledger`)
+	m.runScript(`cp -R "$DATA/ledger" old-ledger && cp -R "$DATA/../anchor" old-anchor`)
 	requireSuccess(t, m.network.Start(m.own.Name))
 	m.runScript(`echo data > file && mirrormesh publish file --as file --key "$KEY"`)
 	m.waitForHolders("file", 4)
 	requireSuccess(t, m.network.Stop(testnet.Names(m.network.State().Servers)...))
-	m.runScript(`rm -r "$DATA/ledger" && mv old-ledger "$DATA/ledger"`)
+	m.runScript(`rm -r "$DATA/ledger" "$DATA/ledger.backup" "$DATA/../anchor" && mv old-ledger "$DATA/ledger" && mv old-anchor "$DATA/../anchor"`)
 	requireSuccess(t, m.network.Start(m.own.Name))
 	m.waitUntil(`curl -fsS "$ADMIN_URL/readyz"`)
 	m.startProgram("exec mirrormesh drain > drain.log 2>&1")
