@@ -122,16 +122,21 @@ func (a *AnchorStore) AcceptRestoredLedger(state *ledger.State, self signing.Pub
 		return false, nil
 	}
 	lost := anchor.Checkpoint.Header
-	if lost.Epoch <= state.Header.Epoch {
-		return true, nil
+	if lost.Epoch > state.Header.Epoch {
+		anchor.Checkpoint, anchor.LostHeaderHash = state.Checkpoint(), lost.Hash()
+	} else if lost.Epoch == 0 {
+		anchor.Checkpoint = state.Checkpoint() // An anchor of epoch 0 would authorize another first epoch.
 	}
-	anchor.Checkpoint, anchor.LostHeaderHash = state.Checkpoint(), lost.Hash()
+	// A file that cannot be written is absent without any choice of the operator.
 	if err := anchor.Save(a.path); err != nil {
 		return false, err
 	}
 	a.current.Store(&anchor)
-	a.logger.Warn("the anchor file was deleted, so this server continues from its restored ledger; unless a peer has the later epochs, they are lost",
-		"epoch", state.Header.Epoch, "archive_file_epoch", lost.Epoch)
+	a.saveErr.Store(new(error))
+	if lost.Epoch > state.Header.Epoch {
+		a.logger.Warn("the anchor file was deleted, so this server continues from its restored ledger; unless a peer has the later epochs, they are lost",
+			"epoch", state.Header.Epoch, "archive_file_epoch", lost.Epoch)
+	}
 	return true, nil
 }
 

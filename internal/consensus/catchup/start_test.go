@@ -65,3 +65,20 @@ func TestUnreadableAnchorIsNotTakenForLost(t *testing.T) {
 		t.Error("OpenAnchorStore = nil for a file that fails with ELOOP")
 	}
 }
+
+func TestOnlyAnAnchorThatCanBeWrittenAcceptsARestoredLedger(t *testing.T) {
+	t.Parallel()
+	founded := membershiptest.New(1, 1)
+	l := ledgertest.Open(t, founded)
+	file := trustfile.File{Genesis: founded.Genesis, ArchiveID: founded.ID, Checkpoint: l.Current().Checkpoint()}
+	state := l.Advance()
+	for name, expected := range map[string]bool{"anchor/key.json": true, "absent/anchor/key.json": false} {
+		store, err := OpenAnchorStore(filepath.Join(t.TempDir(), name), file, slog.New(slog.DiscardHandler))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if actual, err := store.AcceptRestoredLedger(state, state.Voters[0]); actual != expected {
+			t.Errorf("AcceptRestoredLedger(%s) = %t, %v, expected %t", name, actual, err, expected)
+		}
+	}
+}

@@ -131,6 +131,8 @@ func (n *node) openLedger(ctx context.Context) (*ledger.Ledger, error) {
 
 // importLocalCopies advances store with the backup, and then with what is intact in the damaged ledgers.
 func (n *node) importLocalCopies(ctx context.Context, store *ledger.Ledger) {
+	// An import waits while the disk is full, and only closing the ledger ends that.
+	defer context.AfterFunc(ctx, func() { _ = store.Close() })()
 	importCopy := func(path string, run func() error) {
 		epoch := store.Current().Header.Epoch
 		if err := run(); err != nil {
@@ -150,7 +152,7 @@ func (n *node) importLocalCopies(ctx context.Context, store *ledger.Ledger) {
 func (n *node) acceptRestoredLedger(state *ledger.State) error {
 	isAccepted, err := n.anchor.AcceptRestoredLedger(state, n.key.Public())
 	if err != nil {
-		n.logger.Error("cannot write the anchor file, so the restored ledger is not accepted", "error", err)
+		n.logger.Error("cannot write the anchor file, so this server accepts no ledger that is known to be old", "error", err)
 	}
 	if !isAccepted {
 		return nil
