@@ -15,15 +15,16 @@ If rankings differ during a change of membership, the later attestations cover i
 |---|---|---|
 | 420af68, as the tester reports | 10 to 49 | 135 and 143 |
 | Full repairers and displacement | 2 | 13 |
-| Also, a full server keeps its rank | 2 | 0 |
+| Also, a full server keeps its rank | 2, 0, 0 and 0 | 0 in 4 runs |
 
-Each of the last two rows is one run, on a loaded machine.
+The machine was loaded. `TestPartitionsLeaveNoExtraHoldersAndBlockNoSave` passed unchanged in two series of 24 runs, 4 at a time, at load averages of 37 to 261 on 32 cores.
+420af68 was not run beside it.
 
 **Tests.** `TestDisplacementNeverGoesBelowTheThreshold` simulates 300 meshes that decide by snapshots of random age, and fails when the rank condition is removed.
 `TestFullServersDisplaceSurplusCopiesAndTakeNoFileBelowTheThreshold` counts the files of 6 processes that decide at once, one of which is paused (97 files below 4 copies, then 84, and none fell).
 `TestShortAbsenceOfAFullHolderMovesNothing` was seen to fail at 420af68. `TestDisplacementDeletesOnlyRetractedAndSafeObjects` covers the store.
 
-**Open.** The script still shows 2 files at 3 copies; its control passes. The only server of that side with space already holds them, and the others have nothing left to displace.
+**Open.** The script showed 2 files at 3 copies in 1 of 4 runs; its control passes. The only server of that side with space already held them. I infer that the others had nothing left to displace.
 That needs a copy to move between servers, which was not built.
 
 **Cost.** A displaced file stays at 4 holders until space returns. A full server that is lost is replaced after 30 minutes, unless its shards are at 4 holders.

@@ -4,4 +4,4 @@ Found by the tester of admitted limits, a model: `admitted/second-partition-leav
 
 The causes, the fix, its tests and its cost are in [repair-stalls-on-full-disks.md](repair-stalls-on-full-disks.md).
 
-**Script.** It passes with 0 files below 4 copies in both partitions, and so does the control.
+**Script.** It passed 4 of 4 runs, with 0 files below 4 copies in both partitions. The control passes.
