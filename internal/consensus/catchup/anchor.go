@@ -66,7 +66,7 @@ func OpenAnchorStore(path string, archive trustfile.File, logger *slog.Logger) (
 		}
 	}
 	if header := archive.Checkpoint.Header; !isLoaded || (header.Epoch > anchor.Checkpoint.Header.Epoch && header.Hash() != anchor.LostHeaderHash) {
-		anchor.ArchiveID, anchor.Checkpoint = archive.ArchiveID, archive.Checkpoint
+		anchor.ArchiveID, anchor.Checkpoint, anchor.Commits = archive.ArchiveID, archive.Checkpoint, archive.Chain.Latest.Commits
 	}
 	store := newAnchorStore(path, anchor, logger)
 	store.isLost, store.isAbsent, store.archiveHeader = !isLoaded, isAbsent, archive.Checkpoint.Header
@@ -83,18 +83,29 @@ func (a *AnchorStore) RequiredEpoch() uint64 {
 	return epoch
 }
 
+// GetCertificate returns the anchor's header with its commits, which may be absent, and the anchor's peers.
+func (a *AnchorStore) GetCertificate() (certificate.Certificate, []signing.PublicKey) {
+	anchor := a.current.Load()
+	return certificate.Certificate{Header: anchor.Checkpoint.Header, Commits: anchor.Commits}, slices.Collect(maps.Keys(anchor.PeerAddresses))
+}
+
 func (a *AnchorStore) getCheckpoint() certificate.Checkpoint { return a.current.Load().Checkpoint }
 
 // save replaces the anchor unless ctx has ended. If the file cannot be written, the anchor lasts
 // as long as the process.
 func (a *AnchorStore) save(ctx context.Context, checkpoint certificate.Checkpoint, peerAddresses map[signing.PublicKey]string) {
+	a.saveWithCommits(ctx, checkpoint, certificate.Quorum{}, peerAddresses)
+}
+
+// saveWithCommits is save for an epoch whose certificate may exist on this server alone.
+func (a *AnchorStore) saveWithCommits(ctx context.Context, checkpoint certificate.Checkpoint, commits certificate.Quorum, peerAddresses map[signing.PublicKey]string) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if ctx.Err() != nil {
 		return
 	}
 	anchor := *a.current.Load()
-	anchor.Checkpoint, anchor.PeerAddresses = checkpoint, peerAddresses
+	anchor.Checkpoint, anchor.Commits, anchor.PeerAddresses = checkpoint, commits, peerAddresses
 	a.current.Store(&anchor)
 	if a.path == "" {
 		return
@@ -123,7 +134,7 @@ func (a *AnchorStore) AcceptRestoredLedger(state *ledger.State, self signing.Pub
 	}
 	lost := anchor.Checkpoint.Header
 	if lost.Epoch > state.Header.Epoch {
-		anchor.Checkpoint, anchor.LostHeaderHash = state.Checkpoint(), lost.Hash()
+		anchor.Checkpoint, anchor.Commits, anchor.LostHeaderHash = state.Checkpoint(), state.Certificate.Commits, lost.Hash()
 	} else if lost.Epoch == 0 {
 		anchor.Checkpoint = state.Checkpoint() // An anchor of epoch 0 would authorize another first epoch.
 	}
@@ -161,7 +172,7 @@ func (s *Service) maintainAnchor(ctx context.Context) {
 			isDue := header.MembershipRoot != saved.MembershipRoot || len(state.Voters) == 1 || time.Since(savedAt) >= policy.EpochInterval
 			addresses := s.listPeerAddresses(state)
 			if (isDue && header.Epoch > saved.Epoch) || !maps.Equal(addresses, anchor.PeerAddresses) || s.anchor.GetSaveError() != nil {
-				s.anchor.save(ctx, state.Checkpoint(), addresses)
+				s.anchor.saveWithCommits(ctx, state.Checkpoint(), state.Certificate.Commits, addresses)
 				savedAt = time.Now()
 			}
 		}

@@ -143,7 +143,7 @@ func (s *Service) Run(ctx context.Context) error {
 	case <-ctx.Done():
 		// The ledger may have failed, and no earlier epoch may replace it.
 		if state, anchor := s.ledger.Current(), s.anchor.current.Load(); state.Header.Epoch > anchor.Checkpoint.Header.Epoch {
-			s.anchor.save(context.WithoutCancel(ctx), state.Checkpoint(), anchor.PeerAddresses)
+			s.anchor.saveWithCommits(context.WithoutCancel(ctx), state.Checkpoint(), state.Certificate.Commits, anchor.PeerAddresses)
 		}
 		return nil
 	case obsolete := <-s.obsolete:

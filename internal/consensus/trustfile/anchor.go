@@ -21,6 +21,8 @@ const (
 type Anchor struct {
 	ArchiveID  signing.Hash
 	Checkpoint certificate.Checkpoint
+	// Commits certify the header of Checkpoint. They may be absent, and are not verified on loading.
+	Commits certificate.Quorum
 	// PeerAddresses holds the HOST:PORT of some other servers.
 	PeerAddresses map[signing.PublicKey]string
 	// LostHeaderHash is that of a checkpoint of the archive file that the server disregards, since
@@ -47,7 +49,7 @@ func GetAnchorPath(keyFile string) string {
 // Encode returns the JSON form of a.
 func (a Anchor) Encode() []byte {
 	header := a.Checkpoint.Header
-	checkpoint := certificate.Transition{Certificate: certificate.Certificate{Header: header}, NextVoters: a.Checkpoint.Voters}
+	checkpoint := certificate.Transition{Certificate: certificate.Certificate{Header: header, Commits: a.Commits}, NextVoters: a.Checkpoint.Voters}
 	return textfile.EncodeJSON(anchorDocument{
 		Format: anchorFormat, ArchiveID: a.ArchiveID, Epoch: header.Epoch, HeaderHash: header.Hash(),
 		Peers: a.PeerAddresses, Checkpoint: signing.Encode(checkpoint), LostHeaderHash: a.LostHeaderHash,
@@ -80,5 +82,5 @@ func LoadAnchor(path string, archiveID signing.Hash) (Anchor, error) {
 		return Anchor{}, fmt.Errorf("load anchor %s: the checkpoint does not match epoch=%d and header_hash=%s", path, document.Epoch, document.HeaderHash)
 	}
 	checkpoint := certificate.Checkpoint{Header: header, Voters: stored.NextVoters}
-	return Anchor{ArchiveID: archiveID, Checkpoint: checkpoint, PeerAddresses: document.Peers, LostHeaderHash: document.LostHeaderHash}, nil
+	return Anchor{ArchiveID: archiveID, Checkpoint: checkpoint, Commits: stored.Certificate.Commits, PeerAddresses: document.Peers, LostHeaderHash: document.LostHeaderHash}, nil
 }

@@ -20,6 +20,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/epoch"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/evidence"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
@@ -52,6 +53,9 @@ type Config struct {
 	Ready <-chan struct{}
 	// RequiredEpoch is [epoch.Config.RequiredEpoch].
 	RequiredEpoch uint64
+	// AnchorCertificate, if it has commits, is that of RequiredEpoch. It is sent to AnchorPeers until the ledger has that epoch.
+	AnchorCertificate certificate.Certificate
+	AnchorPeers       []signing.PublicKey
 	// NotifyEpoch reports that peer claims to hold a newer certified epoch.
 	NotifyEpoch func(peer signing.PublicKey, epoch uint64)
 	// Refresh waits until the ledger has the newest epoch that peers can prove. It is called
@@ -184,6 +188,7 @@ func (s *Service) Run(ctx context.Context) error {
 	defer s.workers.Wait()
 	defer s.detector.stop()
 	defer close(s.stopped)
+	s.workers.Go(func() { s.resendAnchorCertificate(ctx) })
 	select {
 	case <-ctx.Done():
 		return nil
