@@ -21,3 +21,15 @@ holders. `known/publish-unchanged-for-lost-file` passes, unchanged, with and wit
 
 **Cost.** A repeated `publish` makes at least two holders read every unchanged file, as the client does, and sends 74 bytes a file
 to each. It needs two holders to be reachable.
+
+Measured with 7 servers on loopback, on a shared machine with a load above 100 on 32 cores, alternating the two clients. The new
+client also has the wait for pending changes and the proof of the printed epoch.
+
+| Servers | Command | Client 420af68 | New client |
+|---|---|---|---|
+| New | 10,000 unchanged files of 20 kB | 1.97, 1.48, 1.39 s | 2.07, 2.21, 1.90 s |
+| 420af68 | The same | 1.54, 1.67, 1.36 s | 2.49, 2.34, 2.53 s |
+| New | One small new file, mean of 10 | 130, 90, 132 ms | 94, 70, 106 ms |
+| 420af68 | The same | 115, 117, 83 ms | 133, 89, 167 ms |
+
+The difference for a small file is within the noise. The files were in the page cache, so a holder's disk adds to the first rows.

@@ -18,3 +18,5 @@ passes, unchanged, with and without `--control` (one run each).
 
 **Cost.** A `publish` with nothing to change takes three more round trips, and exits 5 once the servers report that there is no
 quorum.
+
+[pending-change-undoes-confirmed-publish.md](pending-change-undoes-confirmed-publish.md) extends the wait to every plan with an unchanged file.
