@@ -3,8 +3,11 @@ package client
 import (
 	"context"
 	"fmt"
+	"slices"
+	"sync"
 	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
 
@@ -13,6 +16,7 @@ const (
 	largeAnswerTime = 250 * time.Millisecond
 	// furtherAnswerTimeout bounds the wait for further answers after the first valid one.
 	furtherAnswerTimeout = 3 * time.Second
+	seedPollInterval     = 10 * time.Millisecond
 )
 
 var errNoServer = fmt.Errorf("%w: the archive file lists no server; name one with --server", ErrUnavailable)
@@ -34,6 +38,10 @@ type askPlan struct {
 	// relay is set for the lookup of a read that can use the whole file.
 	relay *relayPlan
 }
+
+// needsSeeds reports whether the request compares or merges unsigned answers. Those count only if they are
+// from distinct servers, and every URL of a holder map may lead to the server that sent the map.
+func (p askPlan) needsSeeds() bool { return p.answerCount > 1 && p.isSettled == nil }
 
 // server is the destination of one request.
 type server struct {
@@ -65,12 +73,21 @@ func collectAnswers[T any](ctx context.Context, servers *serverList, plan askPla
 	}
 	askContext, cancel := context.WithCancel(ctx)
 	defer cancel()
+	lookup := servers.planLookup(plan)
+	var finishedURLs sync.Map
+	if listOthers := lookup.ListOthers; plan.needsSeeds() {
+		lookup.ListOthers = func(ctx context.Context) []download.Mirror {
+			servers.waitForSeeds(ctx, &finishedURLs)
+			return listOthers(ctx)
+		}
+	}
 	send := func(ctx context.Context, request *download.Call) (T, error) {
+		defer finishedURLs.Store(request.Mirror.URL, true)
 		return call(ctx, &server{url: request.Mirror.URL, call: request})
 	}
 	var furtherAnswerTimer *time.Timer
 	isComplete := false
-	err := download.Ask(askContext, servers.downloader, servers.planLookup(plan), send, func(value T) int {
+	err := download.Ask(askContext, servers.downloader, lookup, send, func(value T) int {
 		neededCount := accept(value)
 		isComplete = neededCount <= 0
 		if !isComplete && furtherAnswerTimer == nil {
@@ -85,4 +102,19 @@ func collectAnswers[T any](ctx context.Context, servers *serverList, plan askPla
 		return nil
 	}
 	return err
+}
+
+// waitForSeeds returns once each seed is in finishedURLs or is down, and at the latest after furtherAnswerTimeout.
+func (l *serverList) waitForSeeds(ctx context.Context, finishedURLs *sync.Map) {
+	ctx, cancel := context.WithTimeout(ctx, furtherAnswerTimeout)
+	defer cancel()
+	isPending := func(seed download.Mirror) bool {
+		_, isFinished := finishedURLs.Load(seed.URL)
+		return !isFinished && !l.downloader.IsDown(seed.URL)
+	}
+	for slices.ContainsFunc(l.seeds, isPending) {
+		if wakeup.Sleep(ctx, seedPollInterval) != nil {
+			return
+		}
+	}
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"os"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
@@ -17,7 +18,7 @@ import (
 // callTimeout bounds one metadata request, its body included.
 const callTimeout = 30 * time.Second
 
-var errCallTimeout = fmt.Errorf("no complete answer within timeout=%v", callTimeout)
+var errCallTimeout = fmt.Errorf("no complete answer within timeout=%v: %w", callTimeout, os.ErrDeadlineExceeded)
 
 func newHTTPClient(options Options) *http.Client {
 	return &http.Client{
@@ -49,6 +50,9 @@ func (c *Client) sendRequest(ctx context.Context, method, requestURL string, bod
 		request.Header["Idempotency-Key"] = nil // Not sent; lets net/http retry on a closed idle connection.
 	}
 	response, err := c.httpClient.Do(request)
+	if errors.Is(err, errCallTimeout) {
+		c.httpClient.CloseIdleConnections() // After a change of the local address, all of them are dead.
+	}
 	if urlError, ok := errors.AsType[*url.Error](err); ok {
 		return nil, nil, urlError.Err
 	} else if err != nil {
@@ -62,21 +66,21 @@ func (c *Client) sendRequest(ctx context.Context, method, requestURL string, bod
 // callQuery sends an encoded query and returns the encoded answer. A small one travels over the
 // downloader's connections, on the calling goroutine: net/http would wake three more.
 func (c *Client) callQuery(ctx context.Context, target *server, query []byte, pending *pendingQuery) (answer []byte, relay *download.Relay, err error) {
-	parameters := protocol.RoutingParameter
+	parameters, maxBytes := protocol.RoutingParameter, pending.query.GetMaxAnswerBytes()
 	if pending.nonce != nil {
 		parameters = protocol.FormatNonceParameters(*pending.nonce)
 	}
 	if len(query) > protocol.MaxSmallQueryBytes {
 		var header http.Header
-		answer, header, err = c.sendRequest(target.call.TraceHTTP(ctx), http.MethodPost, target.url+protocol.QueryRoute+"?"+parameters, query, protocol.MaxAnswerBytes)
+		answer, header, err = c.sendRequest(target.call.TraceHTTP(ctx), http.MethodPost, target.url+protocol.QueryRoute+"?"+parameters, query, maxBytes)
 		target.call.IsUnconfirmed = header.Get(protocol.UnconfirmedHeader) != ""
 		return answer, nil, err
 	}
 	route := protocol.SmallQueryRoute + base64.RawURLEncoding.EncodeToString(query) + "?"
 	if pending.relay != nil && c.mayRelay(target.call.Mirror) {
-		return target.call.GetWithRelay(ctx, pending.relay.lifetime, route+protocol.FormatRelayParameters(maxRelayFetchBytes), protocol.MaxAnswerBytes)
+		return target.call.GetWithRelay(ctx, pending.relay.lifetime, route+protocol.FormatRelayParameters(maxRelayFetchBytes), maxBytes)
 	}
-	answer, err = target.call.Get(ctx, route+parameters, protocol.MaxAnswerBytes)
+	answer, err = target.call.Get(ctx, route+parameters, maxBytes)
 	return answer, nil, err
 }
 

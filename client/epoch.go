@@ -177,6 +177,7 @@ func (t *epochTracker) load() checkpointFile {
 	if err != nil || saved.Version != checkpointFileVersion || saved.HeaderHash != saved.Header.Hash() || saved.Header.NextVoterSetHash != saved.Voters.Hash() {
 		return checkpointFile{}
 	}
+	saved.Distances = protocol.FilterDistances(saved.Distances)
 	return saved
 }
 
@@ -187,6 +188,7 @@ func (t *epochTracker) save(distances []protocol.Distance) error {
 		return nil
 	}
 	newest := t.newest.Load()
+	distances = protocol.FilterDistances(distances)
 	isSaved := func(saved checkpointFile) bool {
 		return saved.Header.Epoch > newest.Header.Epoch || (saved.Header.Epoch == newest.Header.Epoch && len(saved.Distances) >= len(distances))
 	}

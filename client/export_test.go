@@ -6,6 +6,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/schedule"
 )
 
 // DisableReadHedging keeps a read that a busy machine delays from asking for further mirrors. Call it before the first read.
@@ -13,6 +14,7 @@ func (c *Client) DisableReadHedging() {
 	c.downloader.Close()
 	c.downloader = download.New(download.Options{OnWrongBytes: c.handleWrongBytes, HedgeDelay: time.Minute})
 	c.servers.downloader = c.downloader
+	c.downloader.UseScheduler(func(scheduler *schedule.Scheduler) { scheduler.SetSeeds(c.servers.seeds) })
 }
 
 // ListSearchedServers returns the servers of a search for id, in their order.

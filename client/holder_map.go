@@ -36,6 +36,8 @@ type holderMap struct {
 	listedAt []time.Time
 	mirrors  []download.Mirror
 	index    *protocol.HolderIndex
+	// reportedCount leading servers are from the newest map.
+	reportedCount int
 }
 
 // newHolderMap returns the map of reported, with the servers that previous has listed within maxAge.
@@ -52,9 +54,10 @@ func newHolderMap(reported []protocol.MirrorShards, shardCount int, previous *ho
 	for _, report := range reported {
 		addServer(report, time.Now())
 	}
+	holders.reportedCount = len(holders.reports)
 	if previous != nil {
 		for position, report := range previous.reports {
-			if time.Since(previous.listedAt[position]) <= maxAge && len(holders.reports) < len(reported)+maxFormerHolderCount {
+			if time.Since(previous.listedAt[position]) <= maxAge && len(holders.reports) < holders.reportedCount+maxFormerHolderCount {
 				report.Mirror.Verified = false
 				addServer(report, previous.listedAt[position])
 			}
@@ -178,6 +181,11 @@ func (c *Client) fetchHolderMap(ctx context.Context) {
 	caches := schedule.SelectCaches(holders.mirrors)
 	c.downloader.UseScheduler(func(scheduler *schedule.Scheduler) {
 		scheduler.SetCaches(caches)
+		if result.answer.Routing != nil { // A server of the first release states no region or link.
+			for _, mirror := range holders.mirrors[:holders.reportedCount] {
+				scheduler.ReplaceMirror(mirror)
+			}
+		}
 	})
 	c.downloader.MeasureDistances(caches)
 	c.servers.setLearned(holders.mirrors, caches)

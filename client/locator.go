@@ -14,8 +14,14 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
 
-// directoryRenewalTimeout bounds a search's wait for a new directory if it has an expired one.
-const directoryRenewalTimeout = time.Second
+const (
+	// directoryRenewalTimeout bounds a search's wait for a new directory if it has an expired one.
+	directoryRenewalTimeout = time.Second
+	// The answers of independentSeedCount seeds include a true one if one server lies.
+	independentSeedCount = 2
+)
+
+var _ download.HintLocator = (*locator)(nil)
 
 // locator is the download.Locator of a client. It names the servers that a read asks when the
 // mirrors that it started with have failed or are late.
@@ -54,8 +60,29 @@ func (l *locator) FindCandidates(ctx context.Context, object content.Object) []d
 	return convertMirrors(result.answer.Mirrors, protocol.MaxMirrorCount)
 }
 
-// ListServers returns the active members at the URLs of the directory and of the holder map. Both
-// are unsigned, so each may name only one URL for a member. The servers that placement ranks come first,
+// FindIndependentCandidates returns the mirrors that independentSeedCount seeds name now.
+func (l *locator) FindIndependentCandidates(ctx context.Context, object content.Object) (mirrors []download.Mirror) {
+	release, err := l.lookups.acquireSlot(ctx)
+	if err != nil {
+		return nil
+	}
+	defer release()
+	pending := l.client.prepareQuery(newLookupQuery(target{digest: protocol.Digest{Hash: object.ID}}, 0), l.client.checkpoint(), nil)
+	neededCount := independentSeedCount
+	call := func(ctx context.Context, target *server) (*view, error) {
+		return l.client.sendQuery(ctx, target, pending)
+	}
+	// After a failure the read keeps waiting for the busy mirrors.
+	_ = collectAnswers(ctx, l.client.servers, askPlan{answerCount: neededCount, isSmall: true, waits: true}, call, func(result *view) int {
+		mirrors = append(mirrors, convertMirrors(result.answer.Mirrors, protocol.MaxMirrorCount)...)
+		neededCount--
+		return neededCount
+	})
+	return mirrors
+}
+
+// ListServers returns the active members at the URLs of the directory and of the holder map, and then the
+// seeds. Both lists are unsigned, so each may name only one URL for a member. The servers that placement ranks come first,
 // so that a search finds a holder in its first batch without any other server's view of the audits.
 func (l *locator) ListServers(ctx context.Context, object content.Object) []download.Mirror {
 	if renewed, hasDirectory := l.renewDirectory(); renewed != nil {
@@ -86,6 +113,11 @@ func (l *locator) ListServers(ctx context.Context, object content.Object) []down
 		}
 	}
 	sortByRank(servers, members, l.client.genesis.Policy.ShardBits, object.ID)
+	for _, seed := range l.client.servers.seeds {
+		if !isURLListed[seed.URL] {
+			servers = append(servers, seed)
+		}
+	}
 	return servers
 }
 

@@ -3,8 +3,10 @@ package client
 import (
 	"context"
 	"fmt"
+	"sync"
 	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
@@ -16,31 +18,63 @@ const (
 	directoryLifetime    = 30 * time.Second
 )
 
-// fetchDirectory returns each server's URL and audit state by majority of several servers' lists. The lists are
-// unsigned, and a single false one could hide every honest holder from the upload.
+// directoryTally counts the unsigned reports on each server.
+type directoryTally struct {
+	directory    map[ServerID]download.Mirror
+	reportCounts map[download.Mirror]int
+	// verifiedCounts and unverifiedCounts are the answers that report each state.
+	verifiedCounts, unverifiedCounts map[ServerID]int
+	seedAnswerCount                  int
+}
+
+func (t *directoryTally) addAnswer(reports []protocol.Mirror) {
+	isReported := map[ServerID]bool{}
+	for _, reported := range reports {
+		mirror, err := convertMirror(protocol.Mirror{ID: reported.ID, URL: reported.URL})
+		if err != nil || isReported[mirror.ID] {
+			continue
+		}
+		isReported[mirror.ID] = true
+		if reported.Verified {
+			t.verifiedCounts[mirror.ID]++
+		} else {
+			t.unverifiedCounts[mirror.ID]++
+		}
+		t.reportCounts[mirror]++
+		if t.reportCounts[mirror] > t.reportCounts[t.directory[mirror.ID]] {
+			t.directory[mirror.ID] = mirror
+		}
+	}
+}
+
+// isDisputed reports whether the answers disagree on a server's URL, or on its state without a majority of seeds.
+func (t *directoryTally) isDisputed(id ServerID) (isURLDisputed, isStateDisputed bool) {
+	verifiedCount, unverifiedCount := t.verifiedCounts[id], t.unverifiedCounts[id]
+	return t.reportCounts[t.directory[id]] < verifiedCount+unverifiedCount,
+		verifiedCount > 0 && unverifiedCount > 0 && t.seedAnswerCount < directoryAnswerCount
+}
+
+// fetchDirectory returns each server's URL and audit state from several servers' lists. The lists are unsigned,
+// and a single false one could hide every honest holder from an upload or a search. Signed attestations decide
+// what the lists dispute, and the majority decides if there are none.
 func (c *Client) fetchDirectory(ctx context.Context) (map[ServerID]download.Mirror, error) {
-	pending := c.prepareQuery(protocol.Query{WithDirectory: true}, c.checkpoint(), nil)
-	directory, reportCounts, neededCount := map[ServerID]download.Mirror{}, map[download.Mirror]int{}, directoryAnswerCount
-	verifiedMargins := map[ServerID]int{}
+	type seedView struct {
+		*view
+		isSeed bool
+	}
+	pending, neededCount := c.prepareQuery(protocol.Query{WithDirectory: true}, c.checkpoint(), nil), directoryAnswerCount
+	tally := directoryTally{
+		directory: map[ServerID]download.Mirror{}, reportCounts: map[download.Mirror]int{}, verifiedCounts: map[ServerID]int{}, unverifiedCounts: map[ServerID]int{},
+	}
 	err := collectAnswers(ctx, c.servers, askPlan{answerCount: neededCount, isSmall: true, waits: true},
-		func(ctx context.Context, target *server) (*view, error) { return c.sendQuery(ctx, target, pending) },
-		func(result *view) int {
-			isReported := map[ServerID]bool{}
-			for _, reported := range result.answer.Directory {
-				mirror, err := convertMirror(protocol.Mirror{ID: reported.ID, URL: reported.URL})
-				if err != nil || isReported[mirror.ID] {
-					continue
-				}
-				isReported[mirror.ID] = true
-				if reported.Verified {
-					verifiedMargins[mirror.ID]++
-				} else {
-					verifiedMargins[mirror.ID]--
-				}
-				reportCounts[mirror]++
-				if reportCounts[mirror] > reportCounts[directory[mirror.ID]] {
-					directory[mirror.ID] = mirror
-				}
+		func(ctx context.Context, target *server) (seedView, error) {
+			result, err := c.sendQuery(ctx, target, pending)
+			return seedView{result, c.servers.isSeed(target.url)}, err
+		},
+		func(result seedView) int {
+			tally.addAnswer(result.answer.Directory)
+			if result.isSeed {
+				tally.seedAnswerCount++
 			}
 			neededCount--
 			return neededCount
@@ -48,11 +82,33 @@ func (c *Client) fetchDirectory(ctx context.Context) (map[ServerID]download.Mirr
 	if err != nil {
 		return nil, fmt.Errorf("fetch the server list: %w", err)
 	}
-	for id, mirror := range directory {
-		mirror.Verified = verifiedMargins[id] > 0
-		directory[id] = mirror
+	fetchSigned := sync.OnceValue(func() meshView {
+		mesh, _ := c.fetchMeshView(ctx) // After a failure, mesh has no attestations.
+		return mesh
+	})
+	for id, mirror := range tally.directory {
+		mirror.Verified = tally.verifiedCounts[id] > tally.unverifiedCounts[id]
+		if isURLDisputed, isStateDisputed := tally.isDisputed(id); isURLDisputed || isStateDisputed {
+			mirror = fetchSigned().correctMirror(mirror, isStateDisputed)
+		}
+		tally.directory[id] = mirror
 	}
-	return directory, nil
+	return tally.directory, ctx.Err()
+}
+
+// correctMirror returns mirror with the URL that its server has signed and, if withState is set, with its audited state.
+func (m meshView) correctMirror(mirror download.Mirror, withState bool) download.Mirror {
+	latest, ok := m.latest[mirror.ID]
+	if !ok {
+		return mirror
+	}
+	if url, err := trustfile.ParseServerURL(latest.Statement().PublicURL); err == nil {
+		mirror.URL = url
+	}
+	if withState {
+		mirror.Verified = m.snapshot.Find(mirror.ID).DescribeMirror().Verified
+	}
+	return mirror
 }
 
 // getDirectory returns a recent result of fetchDirectory.

@@ -45,10 +45,10 @@ type submission struct {
 	// rejectionEpoch, once set, is a confirmed epoch that a server must have for its rejection to count.
 	rejectionEpoch *atomic.Pointer[uint64]
 
-	mutex          sync.Mutex
-	rejection      *changeset.Rejection
-	rejectionCount int
-	timeoutCount   int
+	mutex                              sync.Mutex
+	rejection                          *changeset.Rejection
+	rejectionCount, seedRejectionCount int
+	timeoutCount                       int
 }
 
 // certifyChange submits change until isCertified confirms it. No server's word is accepted for that.
@@ -155,7 +155,11 @@ func (s *submission) checkRejection(ctx context.Context, target *server, rejecti
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.rejection, s.rejectionCount = rejection, s.rejectionCount+1
-	if s.rejectionCount >= rejectionConfirmationCount {
+	if s.client.servers.isSeed(target.url) {
+		s.seedRejectionCount++
+	}
+	// All the servers of a holder map may be one.
+	if s.rejectionCount >= rejectionConfirmationCount && s.seedRejectionCount >= min(independentSeedCount, len(s.client.servers.seeds)) {
 		return rejection, nil
 	}
 	return nil, rejection

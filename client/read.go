@@ -127,6 +127,11 @@ func (c *Client) checkStaleClaim(ctx context.Context, target target, epoch uint6
 		if err != nil || next.file != previous.file {
 			return next, err
 		}
+		for id, claimedAt := range c.falseClaims.Range { // The IDs are from hints, so a mirror can have any number.
+			if time.Since(claimedAt.(time.Time)) > falseClaimLifetime {
+				c.falseClaims.Delete(id)
+			}
+		}
 		c.falseClaims.Store(claim.Mirror.ID, time.Now())
 	}
 	if len(next.mirrors) == 0 {

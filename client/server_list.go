@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"hash/maphash"
 	"math/rand/v2"
@@ -51,14 +52,20 @@ func newServerList(downloader *download.Downloader, firstURL string, archive *tr
 		list.preferredURL, urls = parsed, append([]string{parsed}, urls...)
 	}
 	for _, url := range urls {
-		list.seeds = append(list.seeds, download.Mirror{URL: url, Region: archive.ServerRegions[url], Verified: true})
+		if !list.isSeed(url) {
+			list.seeds = append(list.seeds, download.Mirror{URL: url, Region: archive.ServerRegions[url], Verified: true})
+		}
 	}
+	downloader.UseScheduler(func(scheduler *schedule.Scheduler) { scheduler.SetSeeds(list.seeds) })
 	return list, nil
 }
 
 // setLearned takes the servers of a holder map, and the caches among them by region.
 func (l *serverList) setLearned(mirrors []download.Mirror, caches map[string][]download.Mirror) {
 	learned := &learnedServers{all: slices.Concat(l.seeds, mirrors)}
+	for index := len(l.seeds); index < len(learned.all); index++ {
+		learned.all[index].Verified = false // A lookup asks the seeds first, since a false map may have thousands of dead URLs.
+	}
 	learned.byRegion = map[string]nearServers{"": l.selectNearServers(caches[""], "")}
 	for _, mirror := range learned.all {
 		if _, ok := learned.byRegion[mirror.Region]; !ok {
@@ -121,6 +128,8 @@ func (l *serverList) planLookup(plan askPlan) download.Lookup {
 		}
 		if plan.isSettled != nil {
 			lookup.Mirrors = slices.Concat(near.mirrors, l.seeds)
+		} else if plan.needsSeeds() {
+			lookup.Mirrors = l.seeds
 		}
 	}
 	lookup.MayRelay = plan.relay != nil
@@ -136,7 +145,7 @@ func (l *serverList) planLookup(plan askPlan) download.Lookup {
 			lookup.Mirrors = all
 		}
 	}
-	lookup.ListOthers = func() []download.Mirror {
+	lookup.ListOthers = func(context.Context) []download.Mirror {
 		if plan.isSettled != nil && plan.isSettled() {
 			return nil
 		}

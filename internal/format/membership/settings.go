@@ -17,13 +17,16 @@ const (
 
 var regionPattern = regexp.MustCompile(`^[a-z][a-z0-9-]{0,31}$`)
 
+// IsRegionName reports whether a membership may list a region of that name.
+func IsRegionName(name string) bool { return regionPattern.MatchString(name) }
+
 // setRegions replaces the region list. A server whose region is no longer listed loses it.
 func (m *Membership) setRegions(regions []string) error {
 	if len(regions) > MaxRegionCount {
 		return fmt.Errorf("regionCount=%d exceeds %d", len(regions), MaxRegionCount)
 	}
 	for index, region := range regions {
-		if !regionPattern.MatchString(region) {
+		if !IsRegionName(region) {
 			return fmt.Errorf("region=%.40q must be 1 to 32 lowercase letters, digits or hyphens, and start with a letter", region)
 		}
 		if slices.Index(regions, region) != index {

@@ -137,6 +137,15 @@ type Location struct {
 	AsOf uint64 `cbor:"2,keyasint,omitempty"`
 }
 
+// GetMaxAnswerBytes bounds the answer to q. Unless q asks for a list of all servers, the answer has
+// one part of a chain, the pages of one walk, and a few hundred hints.
+func (q Query) GetMaxAnswerBytes() int64 {
+	if q.WithHolderMap || q.WithMembership || q.WithDirectory {
+		return MaxAnswerBytes
+	}
+	return certificate.MaxChainPartBytes + 4*AnswerPageBytes
+}
+
 // ParseQuery decodes a query and checks its limits.
 func ParseQuery(data []byte) (Query, error) {
 	query, err := signing.Decode[Query](data)

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
@@ -67,17 +69,49 @@ func (a *Answer) SetRouting(routing Routing) {
 	}
 }
 
-// ParseAnswer decodes an answer, and sets the Link of each mirror for which it has one.
+// ParseAnswer decodes an answer, and sets the Link of each mirror for which it has one. It omits the hints
+// that no valid membership or attestation could produce, so that a reader can retain and resend the rest.
 func ParseAnswer(data []byte) (Answer, error) {
 	answer, err := signing.Decode[Answer](data)
-	if err != nil || answer.Routing == nil {
+	if err != nil {
 		return answer, err
 	}
-	links := answer.Routing.Links
-	for mirror := range answer.listMirrors() {
-		if len(links) > 0 {
-			mirror.Link, links = links[0], links[1:]
+	if routing := answer.Routing; routing != nil {
+		links, regions := routing.Links, regionSet{}
+		for mirror := range answer.listMirrors() {
+			if len(links) > 0 {
+				mirror.Link = Link{Region: regions.filterName(links[0].Region), LinkMbit: min(max(links[0].LinkMbit, 0), membership.MaxLinkMbit)}
+				links = links[1:]
+			}
+		}
+		routing.Region, routing.Distances = regions.filterName(routing.Region), FilterDistances(routing.Distances)
+		routing.Caches = slices.DeleteFunc(routing.Caches, hasLongURL)
+	}
+	answer.Mirrors, answer.Directory = slices.DeleteFunc(answer.Mirrors, hasLongURL), slices.DeleteFunc(answer.Directory, hasLongURL)
+	answer.HolderMap = slices.DeleteFunc(answer.HolderMap, func(server MirrorShards) bool { return hasLongURL(server.Mirror) })
+	return answer, nil
+}
+
+func hasLongURL(mirror Mirror) bool { return len(mirror.URL) > attestation.MaxAddressLength }
+
+// regionSet holds the region names of one answer.
+type regionSet map[string]bool
+
+// filterName returns name if it is valid and among the first [membership.MaxRegionCount] names, and otherwise "".
+func (s regionSet) filterName(name string) string {
+	if !s[name] && (len(s) >= membership.MaxRegionCount || !membership.IsRegionName(name)) {
+		return ""
+	}
+	s[name] = true
+	return name
+}
+
+// FilterDistances returns the first [membership.MaxRegionCount] distances that have a valid region name.
+func FilterDistances(distances []Distance) (valid []Distance) {
+	for _, distance := range distances {
+		if len(valid) < membership.MaxRegionCount && membership.IsRegionName(distance.Region) {
+			valid = append(valid, distance)
 		}
 	}
-	return answer, nil
+	return valid
 }

@@ -25,10 +25,17 @@ type Client struct {
 	// MaxEpochAge is how long Resolve may answer from the cache without looking for a newer epoch.
 	MaxEpochAge time.Duration
 	client      *client.Client
+
+	// auditedSlot guards audited and auditedAt.
+	auditedSlot chan struct{}
+	audited     *client.AuditedMap
+	auditedAt   time.Time
 }
 
 // NewClient returns the catalog of archive.
-func NewClient(archive *client.Client) *Client { return &Client{client: archive} }
+func NewClient(archive *client.Client) *Client {
+	return &Client{client: archive, auditedSlot: make(chan struct{}, 1)}
+}
 
 // Resolve implements gateway.Catalog.
 func (c *Client) Resolve(ctx context.Context, reference gateway.Reference) (gateway.File, error) {
@@ -117,10 +124,31 @@ func (c *Client) FindAddress(ctx context.Context) (string, error) {
 	return members.Address, nil
 }
 
-// Mirrors implements gateway.Catalog.
+// Mirrors implements gateway.Catalog. Its callers pass the URLs on to readers, so it derives them from signed attestations.
 func (c *Client) Mirrors(ctx context.Context, file gateway.File) ([]download.Mirror, error) {
-	mirrors, err := c.client.FindMirrors(ctx, convertFile(file))
-	return ConvertMirrors(mirrors), translateError(err)
+	audited, err := c.getAuditedMap(ctx)
+	if err != nil {
+		return nil, translateError(err)
+	}
+	return ConvertMirrors(audited.FindHolders(file.Object.ID)), nil
+}
+
+// getAuditedMap returns a map that is at most its RefreshInterval old. Concurrent callers share one fetch.
+func (c *Client) getAuditedMap(ctx context.Context) (*client.AuditedMap, error) {
+	select {
+	case c.auditedSlot <- struct{}{}:
+		defer func() { <-c.auditedSlot }()
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	if c.audited == nil || time.Since(c.auditedAt) > c.audited.RefreshInterval {
+		audited, err := c.client.FetchAuditedMap(ctx)
+		if err != nil {
+			return nil, err
+		}
+		c.audited, c.auditedAt = audited, time.Now()
+	}
+	return c.audited, nil
 }
 
 // ConvertMirrors returns the library's mirrors as the scheduler's type.

@@ -13,6 +13,11 @@ const (
 	pacingTolerance = 0.15
 	// These multiply the capacity: while the link's queue drains, afterwards, and for each further second.
 	drainGain, steadyGain, growthPerSecond = 0.5, 0.9, 1.1
+	// After probeSpacing samples without saturation, or backloggedProbeSpacing if the sockets have a backlog, one sample is
+	// paced at probeGain. If the link delivers more than the estimate, that rate replaces it, and a probe at startupGain follows.
+	// If the link delivers that too, the estimate ends.
+	probeSpacing, backloggedProbeSpacing = 2, 5
+	probeGain, startupGain               = 1.5, 2.5
 	// A right estimate saturates a busy link again within confirmationTime. After that the rate
 	// doubles every second until estimateLifetime, which bounds the harm of a wrong one.
 	confirmationTime, estimateLifetime = 4 * time.Second, 12 * time.Second
@@ -31,6 +36,10 @@ type Sample struct {
 	BacklogBytes int64
 }
 
+func (s Sample) hasBacklog() bool {
+	return float64(s.BacklogBytes) >= max(s.DeliveredBytesPerSecond*minBacklogDuration.Seconds(), minBacklogBytes)
+}
+
 // Estimator finds the capacity of a link whose rate is unknown or overstated. The link is
 // saturated when public sockets have a backlog and round trips to peers are delayed as well:
 // readers on slow links cause only the first, and other traffic only the second. The delivery
@@ -40,6 +49,10 @@ type Estimator struct {
 	saturatedAt    time.Time
 	isDraining     bool
 	saturatedCount int
+	// unsaturatedCount samples have followed the last saturated one or probe.
+	unsaturatedCount int
+	// gain is 0 unless the current sample is a probe.
+	gain float64
 }
 
 // IsBacklogged reports whether sample suggests saturation, so that the peers have to be probed.
@@ -48,7 +61,7 @@ func (e *Estimator) IsBacklogged(now time.Time, sample Sample) bool {
 	if math.Abs(sample.DeliveredBytesPerSecond-rate) < pacingTolerance*rate {
 		return false
 	}
-	return float64(sample.BacklogBytes) >= max(sample.DeliveredBytesPerSecond*minBacklogDuration.Seconds(), minBacklogBytes)
+	return sample.hasBacklog()
 }
 
 // Observe applies sample. isSaturated means that IsBacklogged held and most peers were delayed.
@@ -68,6 +81,22 @@ func (e *Estimator) Observe(now time.Time, sample Sample, isSaturated bool) {
 		e.saturatedAt = now
 	}
 	e.isDraining = isSaturated
+	e.updateProbe(sample, isSaturated)
+}
+
+// updateProbe evaluates a probe that has ended with sample, and sets the gain of the next sample.
+func (e *Estimator) updateProbe(sample Sample, isSaturated bool) {
+	e.unsaturatedCount++
+	switch {
+	case !isSaturated && e.gain == startupGain && sample.DeliveredBytesPerSecond > (1-pacingTolerance)*startupGain*e.capacity:
+		*e = Estimator{}
+	case !isSaturated && e.gain > 0 && sample.DeliveredBytesPerSecond > (1+pacingTolerance)*e.capacity:
+		e.capacity, e.gain = sample.DeliveredBytesPerSecond, startupGain
+	case isSaturated || e.gain > 0:
+		e.gain, e.unsaturatedCount = 0, 0
+	case e.unsaturatedCount >= backloggedProbeSpacing || (e.unsaturatedCount >= probeSpacing && !sample.hasBacklog()):
+		e.gain = probeGain
+	}
 }
 
 // Rate returns the bytes per second at which to pace, or 0 without an estimate.
@@ -79,6 +108,7 @@ func (e *Estimator) Rate(now time.Time) int64 {
 	case e.isDraining:
 		return int64(e.capacity * drainGain)
 	default:
-		return int64(e.capacity * steadyGain * math.Pow(growthPerSecond, min(age, confirmationTime).Seconds()) * math.Exp2(max(age-confirmationTime, 0).Seconds()))
+		gain := steadyGain * math.Pow(growthPerSecond, min(age, confirmationTime).Seconds()) * math.Exp2(max(age-confirmationTime, 0).Seconds())
+		return int64(e.capacity * max(gain, e.gain))
 	}
 }

@@ -87,3 +87,28 @@ func TestBriefSaturationSetsNoRate(t *testing.T) {
 		t.Errorf("Rate = %d, expected 0", actual)
 	}
 }
+
+func TestEstimateRisesWithinTwoSecondsOfASlowPath(t *testing.T) {
+	const slowCapacity, demand = 500e3, 20e6
+	for slowSampleCount := confirmationCount; slowSampleCount < 40; slowSampleCount++ {
+		var estimator Estimator
+		now, backlog := time.Unix(1000, 0), 0.0
+		for index := range slowSampleCount + 2*samplesPerSecond {
+			capacity, offered := slowCapacity, demand
+			if index >= slowSampleCount {
+				capacity = 1e9
+			}
+			if rate := estimator.Rate(now); rate > 0 {
+				offered = min(demand, float64(rate))
+			}
+			delivered := min(capacity, backlog*samplesPerSecond+offered)
+			backlog = min(backlog+(offered-delivered)/samplesPerSecond, slowCapacity)
+			now = now.Add(time.Second / samplesPerSecond)
+			sample := Sample{DeliveredBytesPerSecond: delivered, BacklogBytes: int64(backlog)}
+			estimator.Observe(now, sample, estimator.IsBacklogged(now, sample))
+		}
+		if actual := estimator.Rate(now); actual != 0 && actual < demand {
+			t.Errorf("slowSampleCount=%d: Rate = %d after 2 s of a fast path, expected none or at least %.0f", slowSampleCount, actual, demand)
+		}
+	}
+}

@@ -27,3 +27,11 @@ func TestMaxWaitIsZeroOnlyWhenAbsentOrInvalid(t *testing.T) {
 		}
 	}
 }
+
+func TestReportedWaitIsBounded(t *testing.T) {
+	var header responseHeader
+	header.parseFields(func(name string) string { return map[string]string{LoadHeader: "9007199254740991,1"}[name] })
+	if header.Load.Wait != time.Hour {
+		t.Errorf("wait=%v, expected 1h", header.Load.Wait)
+	}
+}

@@ -24,9 +24,9 @@ const (
 
 // Lookup is a request that any server can answer.
 type Lookup struct {
-	// Mirrors are asked before those of ListOthers, which may be nil.
+	// Mirrors are asked before those of ListOthers, which may be nil. It must return when its context ends.
 	Mirrors    []Mirror
-	ListOthers func() []Mirror
+	ListOthers func(context.Context) []Mirror
 	// These are the fields of [schedule.Task] with the same names.
 	PreferredURL string
 	AnswerCount  int
@@ -60,7 +60,7 @@ func Ask[T any](ctx context.Context, d *Downloader, lookup Lookup, send func(con
 		},
 	}
 	if lookup.ListOthers != nil {
-		plan.locate = func(context.Context, schedule.Stage) []Mirror { return lookup.ListOthers() }
+		plan.locate = func(ctx context.Context, _ locationKey) []Mirror { return lookup.ListOthers(ctx) }
 	}
 	return d.runJob(ctx, plan)
 }

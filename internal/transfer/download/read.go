@@ -27,6 +27,12 @@ type Locator interface {
 	ListServers(ctx context.Context, object content.Object) []Mirror
 }
 
+// HintLocator is a Locator whose FindCandidates returns the unsigned list of one server.
+type HintLocator interface {
+	// FindIndependentCandidates is FindCandidates with a result from which no single server can omit a holder.
+	FindIndependentCandidates(ctx context.Context, object content.Object) []Mirror
+}
+
 // Request names a byte range of an object and the mirrors to read it from.
 type Request struct {
 	Object content.Object
@@ -78,7 +84,7 @@ type read struct {
 	ctx           context.Context
 	tasks         sync.WaitGroup
 	locationMutex sync.Mutex
-	locations     [schedule.Searched + 1]*location
+	locations     map[locationKey]*location
 }
 
 // location is one call of the Locator. mirrors is set before done is closed.
@@ -238,15 +244,20 @@ func (r *read) confirmEmptyFile() error {
 	return err
 }
 
-// locate returns the Locator's answer for stage, which the read's pieces share.
-func (r *read) locate(ctx context.Context, stage schedule.Stage) []Mirror {
+// locate returns the Locator's answer for key, which the read's pieces share.
+func (r *read) locate(ctx context.Context, key locationKey) []Mirror {
 	r.locationMutex.Lock()
-	shared := r.locations[stage]
+	shared := r.locations[key]
 	if shared == nil || time.Since(shared.startedAt) > locationLifetime {
 		shared = &location{startedAt: time.Now(), done: make(chan struct{})}
-		r.locations[stage] = shared
+		if r.locations == nil {
+			r.locations = map[locationKey]*location{}
+		}
+		r.locations[key] = shared
 		list := r.Locator.FindCandidates
-		if stage == schedule.Searched {
+		if hints, ok := r.Locator.(HintLocator); ok && key.isOverloadCheck {
+			list = hints.FindIndependentCandidates
+		} else if key.stage == schedule.Searched {
 			list = r.Locator.ListServers
 		}
 		r.tasks.Go(func() {

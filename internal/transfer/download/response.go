@@ -13,6 +13,9 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/schedule"
 )
 
+// maxReportedWait bounds the wait that a mirror reports, so that no prediction overflows.
+const maxReportedWait = time.Hour
+
 // responseHeader is the part of a mirror's response header that matters here.
 type responseHeader struct {
 	schedule.Header
@@ -42,7 +45,7 @@ func (h *responseHeader) parseFields(getField func(name string) string) {
 	h.answerLength = int64(parseNumber(protocol.AnswerLengthHeader, 31))
 	loadText := getField(LoadHeader)
 	load := ParseLoad(loadText)
-	h.Load, h.hasLoad = schedule.Load{Wait: load.Wait, FreeRate: load.FreeBytesPerSecond}, loadText != ""
+	h.Load, h.hasLoad = schedule.Load{Wait: min(load.Wait, maxReportedWait), FreeRate: load.FreeBytesPerSecond}, loadText != ""
 	h.isUnconfirmed = getField(protocol.UnconfirmedHeader) != ""
 	h.IsFetching = getField(FetchingHeader) != ""
 }

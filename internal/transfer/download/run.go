@@ -16,12 +16,18 @@ import (
 // errStopped is returned by a jobPlan's onStep to end the job as if no mirror were left.
 var errStopped = errors.New("stopped")
 
+// locationKey holds the fields Locate and IsOverloadCheck of a [schedule.Step].
+type locationKey struct {
+	stage           schedule.Stage
+	isOverloadCheck bool
+}
+
 // jobPlan connects one job of the scheduler to the network.
 type jobPlan struct {
 	task    schedule.Task
 	mirrors []Mirror
 	// locate, if set, returns the mirrors of a later stage. It must return when ctx ends.
-	locate func(ctx context.Context, stage schedule.Stage) []Mirror
+	locate func(ctx context.Context, key locationKey) []Mirror
 	// send makes one request. Calls may be concurrent.
 	send func(ctx context.Context, call *Call) schedule.Result
 	// onFinish, if set, is called with the mutex held after the scheduler has taken a result of send.
@@ -125,7 +131,7 @@ func (r *jobRun) applyStep(ctx context.Context, step schedule.Step) {
 	}
 	if step.Locate != schedule.Listed {
 		r.requests.Go(func() {
-			mirrors := r.plan.locate(ctx, step.Locate)
+			mirrors := r.plan.locate(ctx, locationKey{step.Locate, step.IsOverloadCheck})
 			r.UseScheduler(func(*schedule.Scheduler) { r.job.AddMirrors(step.Locate, mirrors) })
 		})
 	}

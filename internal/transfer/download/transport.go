@@ -48,7 +48,11 @@ func (q *ObjectQuery) maxBodyLength() int64 { return q.Span.Length + content.Max
 // ready, and reports whether the request is still needed.
 func (p *connectionPool) get(ctx context.Context, baseURL string, query outgoingRequest, onConnection func(segmentBytes int) bool, consume consumer) error {
 	if idle := p.takeIdle(baseURL); idle != nil {
-		if err := p.exchange(ctx, idle, query, consume); !isClosedByMirror(err) {
+		err := p.exchange(ctx, idle, query, consume)
+		if errors.Is(err, errNoResponse) && errors.Is(err, errStalled) {
+			p.discardIdle(baseURL) // The other idle connections may be dead too.
+		}
+		if !isClosedByMirror(err) {
 			return err
 		}
 	}

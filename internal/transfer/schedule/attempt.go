@@ -66,7 +66,7 @@ type Attempt struct {
 	// sentAt is later than startedAt after a new connection. respondedAt is zero until the header.
 	startedAt, sentAt, respondedAt, progressAt time.Time
 	needsConnection, isRacing, isFetching      bool
-	hasEnded                                   bool
+	hasEnded, hasNewConnection                 bool
 	load                                       Load
 	// transferTime is the predicted time from the header to the last byte, and slowStartTime the least that TCP needs.
 	transferTime, slowStartTime time.Duration
@@ -213,6 +213,11 @@ func (a *Attempt) Finish(now time.Time, result Result) {
 	if j.verifiedBytes > 0 && len(j.running) == 0 {
 		j.scheduler.releaseWindow(now, j, j.windowShare) // A blocked output may prevent the next poll.
 	}
+	if result.Outcome == TimedOut && a.isConnectionDead() && !target.hasRetriedTimeout {
+		target.hasRetriedTimeout, target.isExhausted = true, false
+		source.failure, source.idle = nil, nil
+		return
+	}
 	if a.usefulBytes > 0 && result.Outcome != TimedOut {
 		// The server is up, and its copy may be damaged here. Those that failed earlier may have the rest.
 		j.interrupted = nil
@@ -245,6 +250,12 @@ func (a *Attempt) Finish(now time.Time, result Result) {
 	if target.isExhausted && result.Outcome != TimedOut && result.Outcome != Failed {
 		j.deniedCount++
 	}
+}
+
+// isConnectionDead reports whether a reused connection stayed silent while a probe reached the server on a new one.
+// A change of the reader's address, or a NAT that drops idle connections, has that effect on every server at once.
+func (a *Attempt) isConnectionDead() bool {
+	return !a.hasNewConnection && !a.hasResponse() && a.server.reachedAt.After(a.sentAt)
 }
 
 // cancel ends the attempt, and has the next poll report that.

@@ -26,8 +26,10 @@ type candidate struct {
 	isCache, isListed bool
 	// isBusy means that its last response was a refusal because of its load.
 	isRunning, isExhausted, isBusy bool
-	retryAt                        time.Time
-	err                            error
+	// hasRetriedTimeout means that a timeout on a reused connection has not counted.
+	hasRetriedTimeout bool
+	retryAt           time.Time
+	err               error
 }
 
 type choice struct {
@@ -78,12 +80,9 @@ func (j *Job) countRemainingBytes() int64 {
 // chooseCandidates returns the two candidates of the best tiers with the lowest cost.
 // Those of a search keep their order.
 func (j *Job) chooseCandidates(now time.Time) (best, second choice) {
-	if j.isLookup() && j.deniedCount >= maxDeniedCount {
-		return best, second
-	}
 	for _, next := range j.candidates {
 		isBlocked := next.isRunning || next.isExhausted || now.Before(next.retryAt) || (next.server.isDown() && j.task.Waits)
-		if isBlocked || j.findSearchState(next) != unasked {
+		if isBlocked || j.isPastDeniedLimit(next) || j.findSearchState(next) != unasked {
 			continue
 		}
 		option := choice{candidate: next, tier: next.tier}
@@ -105,11 +104,16 @@ func (j *Job) chooseCandidates(now time.Time) (best, second choice) {
 	return best, second
 }
 
+// isPastDeniedLimit reports whether maxDeniedCount excludes next. All the refusals may be from one server's URLs.
+func (j *Job) isPastDeniedLimit(next *candidate) bool {
+	return j.isLookup() && j.deniedCount >= maxDeniedCount && !j.scheduler.isSeed[next.mirror.URL]
+}
+
 // isPending reports whether a candidate that cannot be asked now is worth waiting for.
 func (j *Job) isPending(now time.Time, next *candidate) bool {
 	source := next.server
 	switch {
-	case next.isExhausted || j.findSearchState(next) == absent || (j.isLookup() && j.deniedCount >= maxDeniedCount):
+	case next.isExhausted || j.findSearchState(next) == absent || j.isPastDeniedLimit(next):
 		return false
 	case !source.isDown():
 		return true

@@ -52,11 +52,22 @@ func (t *distanceTable) findRegion(name string) *region {
 		}
 	}
 	if name != "" && len(t.regions) >= maxRegionCount {
-		return t.findRegion("")
+		t.evictRegion()
 	}
 	created := &region{name: name}
 	t.regions = append(t.regions, created)
 	return created
+}
+
+// evictRegion removes the oldest named region, if possible one without samples, so that false names cannot
+// keep true ones out. The evicted region loses its name, so the next hint about one of its servers moves that server.
+func (t *distanceTable) evictRegion() {
+	index := slices.IndexFunc(t.regions, func(known *region) bool { return known.name != "" && len(known.samples) == 0 })
+	if index < 0 {
+		index = slices.IndexFunc(t.regions, func(known *region) bool { return known.name != "" })
+	}
+	t.regions[index].name = ""
+	t.regions = slices.Delete(t.regions, index, index+1)
 }
 
 func (t *distanceTable) moveServer(moved *server, name string) {

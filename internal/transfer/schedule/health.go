@@ -71,6 +71,9 @@ func (s *Scheduler) appendProbe(probes []Probe, now time.Time, target *server, i
 func (p Probe) Finish(now time.Time, result Result) {
 	target := p.server
 	target.isProbing = false
+	if result.Outcome == Delivered {
+		target.reachedAt = target.probedAt
+	}
 	if result.Outcome == Delivered && len(target.region.samples) == 0 {
 		target.region.roundTrip = max(now.Sub(target.probedAt)/(target.countSetupRoundTrips()+1), time.Microsecond)
 	}

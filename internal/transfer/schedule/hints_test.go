@@ -56,3 +56,23 @@ func TestJobWaitsForAProbeOfAServerThatWasDownBeforeItBegan(t *testing.T) {
 		}
 	}
 }
+
+func TestFalseRegionsDoNotKeepATrueOneOutOfTheTable(t *testing.T) {
+	f := newFixture()
+	for index := range 2 * maxRegionCount {
+		f.UpdateMirror(Mirror{URL: "http://liar", Region: fmt.Sprint("false-", index)})
+	}
+	f.measure(testRoundTrip, newMirrors("eu", 1)...)
+	if actual := f.Region(); actual != "eu" || len(f.distances.regions) > maxRegionCount+1 {
+		t.Errorf("region=%q regionCount=%d, expected eu and at most %d", actual, len(f.distances.regions), maxRegionCount+1)
+	}
+}
+
+func TestHolderMapRemovesAFalseRegionAndLink(t *testing.T) {
+	f, mirror := newFixture(), Mirror{URL: "http://honest"}
+	f.measure(testRoundTrip, Mirror{URL: mirror.URL, Region: "false", LinkMbit: 1})
+	f.ReplaceMirror(mirror)
+	if region, linkRate := f.Region(), f.findServer(&mirror).linkRate; region != "" || linkRate != 0 {
+		t.Errorf("region=%q linkRate=%.0f, expected none", region, linkRate)
+	}
+}

@@ -27,6 +27,8 @@ type Read struct {
 	refusal *Failure
 	// progressAt is when any of its jobs last received bytes.
 	progressAt time.Time
+	// hasCheckedOverload is set with the first Step.IsOverloadCheck of any of its jobs.
+	hasCheckedOverload bool
 }
 
 // MarkBegun makes r the continuation of a read that has delivered bytes.
@@ -91,6 +93,8 @@ type Step struct {
 	Probes        []Probe
 	// Locate, unless it is Listed, asks for a call of [Job.AddMirrors] with that stage.
 	Locate Stage
+	// IsOverloadCheck means that the job's servers are busy. The mirrors for Locate must then not depend on one server's answer.
+	IsOverloadCheck bool
 	// WakeAt is the latest time of the next poll.
 	WakeAt time.Time
 }
@@ -121,6 +125,8 @@ type Job struct {
 	locatingCount int
 	locatingSince time.Time
 	search        *search
+	// hasCheckedOverload is set with Step.IsOverloadCheck.
+	hasCheckedOverload bool
 	// cacheCount caches are among the candidates, and a server has reported copyCount of them.
 	cacheCount, copyCount int
 	// hasBegun is the last value of Read.hasBegun that the job has seen.

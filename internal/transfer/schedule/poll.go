@@ -12,8 +12,10 @@ const (
 	// beyond those. The time to find the one that delivers then grows with the logarithm of their number.
 	serialAttemptCount = 2
 	maxBatchSize       = 128
-	// maxDeniedCount bounds the servers that refuse one lookup or answer it wrongly.
+	// maxDeniedCount bounds the servers that refuse one lookup or answer it wrongly. Seeds are asked beyond it.
 	maxDeniedCount = 32
+	// overloadCheckDelay is how long a new read waits for busy servers before it checks that they are all the holders.
+	overloadCheckDelay = 3 * time.Second
 	// A slow transfer moves if it needs moveFactor times as long as another server would.
 	moveFactor = 1.5
 	// minLastResortTime is how long a transfer must still need before it moves to an unverified server.
@@ -128,10 +130,15 @@ func (j *Job) handleNoCandidate(now time.Time, outlook *forecast, step *Step) {
 	}
 	// An overload or a slow transfer must not send a request to every server. One busy server may be lying.
 	mayLocate := j.task.CanLocate && (busyCount < 2 || j.isLookup())
-	// The list may be outdated, so one lookup precedes a failure or a long wait.
+	// The lists may be outdated, or name one server under several URLs, so a check precedes a failure or a long wait.
 	isWaitOver := len(j.running) == 0 && (pendingCount == 0 || (!j.task.Read.hasBegun && now.Sub(j.admittedAt) >= j.scheduler.config.BusyTimeout))
+	isCheckDue := !j.hasCheckedOverload && j.stage < Searched && (isWaitOver || now.Sub(j.admittedAt) >= j.task.Read.getOverloadCheckDelay())
 	switch {
-	case j.task.CanLocate && j.stage == Listed && (mayLocate || isWaitOver):
+	case j.task.CanLocate && !mayLocate && isCheckDue:
+		j.stage, step.IsOverloadCheck = Listed, true
+		j.hasCheckedOverload, j.task.Read.hasCheckedOverload = true, true
+		j.advanceStage(now, step)
+	case mayLocate && j.stage == Listed:
 		j.advanceStage(now, step)
 	case mayLocate && j.stage == Located && !j.isLookup():
 		isSilent := outlook.silentCount == len(j.running) && now.Sub(j.locatingSince) >= minSilenceTime/2
@@ -149,6 +156,17 @@ func (j *Job) handleNoCandidate(now time.Time, outlook *forecast, step *Step) {
 			j.task.Read.refusal = &Failure{*lastBusy.mirror, lastBusy.err}
 		}
 	}
+}
+
+// getOverloadCheckDelay is 0 after the first check of r, whose result the caller shares among the jobs of r.
+func (r *Read) getOverloadCheckDelay() time.Duration {
+	switch {
+	case r.hasCheckedOverload:
+		return 0
+	case r.hasBegun:
+		return minStartedReadWait
+	}
+	return overloadCheckDelay
 }
 
 func (j *Job) advanceStage(now time.Time, step *Step) {

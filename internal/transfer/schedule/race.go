@@ -42,7 +42,7 @@ func (a *Attempt) RecordConnection(now time.Time, segmentBytes int) bool {
 	}
 	j, source := a.job, a.server
 	roundTrip := max(now.Sub(a.startedAt)/source.countSetupRoundTrips(), time.Microsecond)
-	a.sentAt, a.needsConnection, a.isRacing = now, false, false
+	a.sentAt, a.needsConnection, a.isRacing, a.hasNewConnection = now, false, false, true
 	if segmentBytes > 0 {
 		j.scheduler.initialWindowBytes = initialSegmentCount * int64(segmentBytes)
 	}

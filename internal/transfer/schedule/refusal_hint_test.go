@@ -73,3 +73,27 @@ func TestUnpolledJobWhoseResponseBrokeOffLeavesTheWindow(t *testing.T) {
 		t.Errorf("admittedBytes=%d, expected 0", f.queue.admittedBytes)
 	}
 }
+
+func TestOverloadIsCheckedOnceBeforeALongWait(t *testing.T) {
+	for hasBegun, expected := range map[bool]time.Duration{false: overloadCheckDelay, true: minStartedReadWait} {
+		f, task := newFixture(), newPieceTask(100)
+		f.config.BusyTimeout, task.CanLocate, task.Read, task.Wake = 2*time.Minute, true, &Read{hasBegun: hasBegun}, func() {}
+		job, start := f.StartJob(f.now, task, nil), f.now
+		var checkTimes []time.Duration
+		f.pollUntil(job, func(step Step) bool {
+			for _, started := range step.Start {
+				f.refuse(started, Header{Load: Load{Wait: 5 * time.Second}}, Busy)
+			}
+			if step.IsOverloadCheck {
+				checkTimes = append(checkTimes, f.now.Sub(start))
+			}
+			if step.Locate != Listed {
+				job.AddMirrors(step.Locate, newMirrors("eu", 2))
+			}
+			return step.State == Exhausted
+		})
+		if len(checkTimes) != 1 || (checkTimes[0]-expected).Abs() > time.Second {
+			t.Errorf("hasBegun=%v: checkTimes=%v, expected one check after %v", hasBegun, checkTimes, expected)
+		}
+	}
+}

@@ -78,6 +78,7 @@ type Statistics struct {
 type Scheduler struct {
 	config     Config
 	servers    map[string]*server
+	isSeed     map[string]bool
 	distances  distanceTable
 	link       link
 	budget     budget
@@ -112,6 +113,27 @@ func (s *Scheduler) IsDown(url string) bool {
 
 func (s *Scheduler) isBlocked(mirror *Mirror) bool {
 	return s.config.IsBlocked != nil && s.config.IsBlocked(mirror.ID)
+}
+
+// SetSeeds names the servers that the user supplied. A lookup asks all of them before it fails.
+func (s *Scheduler) SetSeeds(seeds []Mirror) {
+	s.isSeed = make(map[string]bool, len(seeds))
+	for _, seed := range seeds {
+		s.isSeed[seed.URL] = true
+	}
+}
+
+// ReplaceMirror sets the region and link of a known server to those of mirror, even if they are empty,
+// so that a false hint does not outlast the next true holder map.
+func (s *Scheduler) ReplaceMirror(mirror Mirror) {
+	known := s.servers[mirror.URL]
+	if known == nil {
+		return
+	}
+	known.linkRate = float64(mirror.LinkMbit) * bytesPerMegabit
+	if mirror.Region != known.region.name {
+		s.distances.moveServer(known, mirror.Region)
+	}
 }
 
 // UpdateMirror takes the region and link of a server, as far as mirror states them.

@@ -13,11 +13,12 @@ const (
 	searchLifetime = 10 * time.Second
 	// holderLifetime is how long jobs start at the server that a search has found.
 	holderLifetime = 30 * time.Second
-	// maxSearchRequestCount bounds the requests of the unexpired searches.
-	maxSearchRequestCount = 4096
-	// A search reserves a request to every server once it has asked unreservedServerCount. Searches that
-	// begin together would otherwise all pass maxSearchRequestCount.
+	// Every search may ask unreservedServerCount servers, which include the next ranks that an upload falls
+	// back to. It then reserves a request to every server, and maxSearchRequestCount bounds the unexpired reservations.
 	unreservedServerCount = 32
+	maxSearchRequestCount = 4096
+	// maxSharedSearchCount bounds the searchTable. A further search belongs to one job, and can reserve nothing.
+	maxSharedSearchCount = 4096
 )
 
 var errTooManySearches = fmt.Errorf("the other servers were not asked: recent searches have sent requestCount=%d", maxSearchRequestCount)
@@ -50,26 +51,23 @@ func (j *Job) addFoundHolder(now time.Time) {
 	}
 }
 
-// joinSearch advances the job to its last stage, unless searches are at their limit.
+// joinSearch advances the job to its last stage.
 func (j *Job) joinSearch(now time.Time, step *Step) {
 	s := j.scheduler
 	maps.DeleteFunc(s.searches, func(_ content.ID, other *search) bool { return !now.Before(other.expiresAt) })
 	j.search = s.searches[j.task.Object]
 	// A holder that has failed this job proves that the servers' earlier answers are out of date.
 	if j.search == nil || j.hasRejected(j.search.holder) {
-		requestCount := 0
-		for _, other := range s.searches {
-			requestCount += 1 + len(other.states)
-		}
-		if requestCount >= maxSearchRequestCount {
-			j.stage, j.limitError = Searched, errTooManySearches
-			return
-		}
 		if s.searches == nil {
 			s.searches = searchTable{}
 		}
+		delete(s.searches, j.task.Object)
 		j.search = &search{states: map[*server]searchState{}, expiresAt: now.Add(searchLifetime)}
-		s.searches[j.task.Object] = j.search
+		if len(s.searches) < maxSharedSearchCount {
+			s.searches[j.task.Object] = j.search
+		} else {
+			j.limitError = errTooManySearches
+		}
 	}
 	s.statistics.SearchCount++
 	j.advanceStage(now, step)

@@ -17,7 +17,7 @@ func (f *fixture) startSearch(id content.ID, servers []Mirror) *Job {
 	return job
 }
 
-func TestSearchPastTheLimitIsRefusedAndNotRemembered(t *testing.T) {
+func TestSearchPastTheLimitAsksOnlyTheFirstRanks(t *testing.T) {
 	f, servers := newFixture(), newMirrors("eu", 256)
 	countRequests := func(id byte) (requestCount int, limitError error) {
 		job := f.startSearch(content.ID{1, id}, servers)
@@ -34,8 +34,11 @@ func TestSearchPastTheLimitIsRefusedAndNotRemembered(t *testing.T) {
 	for id := range maxSearchRequestCount / len(servers) {
 		_, _ = countRequests(byte(id))
 	}
+	if requestCount, err := countRequests(100); requestCount != unreservedServerCount || !errors.Is(err, errTooManySearches) {
+		t.Errorf("requestCount=%d err=%v past the limit, expected a refusal after %d requests", requestCount, err, unreservedServerCount)
+	}
 	if requestCount, err := countRequests(100); requestCount != 0 || !errors.Is(err, errTooManySearches) {
-		t.Errorf("requestCount=%d err=%v past the limit, expected a refusal and no request", requestCount, err)
+		t.Errorf("requestCount=%d err=%v for the same object, expected a refusal and no request", requestCount, err)
 	}
 	f.advance(searchLifetime)
 	if requestCount, err := countRequests(100); requestCount != len(servers) || err != nil {
@@ -63,5 +66,20 @@ func TestSearchAsksAServerThatWasSilentOnceItIsBack(t *testing.T) {
 	lastProbe.Finish(f.now, Result{})
 	if step := second.Poll(f.now); len(step.Start) != 1 || step.Start[0].Mirror.URL != servers[80].URL {
 		t.Errorf("step=%+v, expected a request to the server that is back", step)
+	}
+}
+
+func TestSearchTableIsBounded(t *testing.T) {
+	f, servers := newFixture(), newMirrors("eu", 1)
+	for index := range maxSharedSearchCount + 10 {
+		job := f.startSearch(content.ID{1, byte(index), byte(index >> 8)}, servers)
+		step := job.Poll(f.now)
+		if !hasStart(step) {
+			t.Fatalf("index=%d: step=%+v, expected a request", index, step)
+		}
+		f.deliver(step.Start[0])
+	}
+	if actual := len(f.searches); actual != maxSharedSearchCount {
+		t.Errorf("searchCount=%d, expected %d", actual, maxSharedSearchCount)
 	}
 }

@@ -57,6 +57,8 @@ type server struct {
 	notReadyAt            time.Time
 	isProbing             bool
 	probedAt, nextProbeAt time.Time
+	// reachedAt is the start of the last probe that succeeded.
+	reachedAt time.Time
 	// incompleteCount counts the responses in a row that began and did not end, the last at incompleteAt.
 	incompleteCount int
 	incompleteAt    time.Time

@@ -1,0 +1,28 @@
+package catalog
+
+import (
+	"testing"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/client"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/api/apitest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway"
+)
+
+// The servers of apitest report each other as verified, and sign no attestation.
+func TestClientListsNoMirrorOnUnsignedHints(t *testing.T) {
+	mesh := apitest.Start(t, 4)
+	mesh.Publish(map[string][]byte{"file": []byte("data")})
+	archive, err := client.Open(mesh.ArchiveFile, client.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = archive.Close() }()
+	catalog := NewClient(archive)
+	file, err := catalog.Resolve(t.Context(), gateway.Reference{Path: "file", Epoch: gateway.LatestEpoch})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if actual, err := catalog.Mirrors(t.Context(), file); err != nil || len(actual) != 0 {
+		t.Errorf("Mirrors = %v, %v; expected none", actual, err)
+	}
+}
