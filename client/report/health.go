@@ -88,6 +88,9 @@ func (r Repair) ExplainHealth() (sentences []string) {
 		}
 	}
 	sentences = append(sentences, fmt.Sprintf("A file is safe with audited copies at %s.", formatQuantity(int64(r.SafeHolderCount), "operator", "operators")))
+	if r.AtRiskFileCount > 0 {
+		sentences = append(sentences, "Files with equal content count once.")
+	}
 	addSentence(r.NoHolderFileCount, "file has", "files have", " no audited holder, and may be unreadable until one returns.")
 	addSentence(r.countBelowTarget(), "safe file is", "safe files are", fmt.Sprintf(" below the target of %d.", r.HolderTarget))
 	addSentence(r.NewFileCount, "new file awaits its", "new files await their", " first audit.")

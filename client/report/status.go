@@ -18,6 +18,7 @@ type Status struct {
 	// Server is the server that reports.
 	Server Server `json:"server"`
 	EpochReport
+	Freshness
 	AgeSeconds   float64        `json:"age_seconds"`
 	Consensus    Consensus      `json:"consensus"`
 	ServerCounts map[string]int `json:"server_counts"`
@@ -82,6 +83,8 @@ type Shard struct {
 	RepairerCount int    `json:"repairer_count"`
 	// Paths names some of the shard's files at risk.
 	Paths []string `json:"paths"`
+	// VersionEpochs has, for each of Paths, the epoch that added the version at risk, or 0 for the current version.
+	VersionEpochs []uint64 `json:"version_epochs,omitempty"`
 }
 
 // EpochReport describes a certified epoch: the answer of /v1/epoch and /v1/epochs/NUMBER.

@@ -8,7 +8,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 )
 
 // maxPrintedShardCount bounds the shards at risk in the text form of the status.
@@ -35,7 +34,7 @@ The epoch is verified. The rest is the report of one server: choose it with
 				}
 				return global.printResult(command, status, func(output io.Writer) {
 					printEpochStatus(output, status)
-					printRepairStatus(output, status.Repair)
+					printRepairStatus(output, status)
 					printLine(output, "Reported by\t%s (%s)", escapeText(status.Server.Name), escapeText(status.Server.PublicURL))
 				})
 			})
@@ -46,6 +45,9 @@ The epoch is verified. The rest is the report of one server: choose it with
 func printEpochStatus(output io.Writer, status client.Status) {
 	// The ID is that of the archive file. It precedes all text from the server, and is whole, because readers compare it.
 	printLine(output, "Archive ID\t%s\nArchive\t%s", status.ArchiveID, escapeText(status.Archive))
+	for _, warning := range status.ListWarnings() {
+		printLine(output, "Warning\t%s", escapeText(warning))
+	}
 	if status.Epoch == 0 {
 		printLine(output, "Epoch\t0, the genesis")
 	} else {
@@ -57,9 +59,12 @@ func printEpochStatus(output io.Writer, status client.Status) {
 	}
 	consensus := status.Consensus
 	availableCount := consensus.QuorumSize + consensus.QuorumMargin
-	if consensus.QuorumMargin >= 0 {
+	switch {
+	case status.IsUnconfirmed:
+		printLine(output, "Quorum\tLOST at this mirror: it reaches too few of the %d voters, %d needed.", consensus.VoterCount, consensus.QuorumSize)
+	case consensus.QuorumMargin >= 0:
 		printLine(output, "Quorum\t%d of %d voters available, %d needed: margin %d", availableCount, consensus.VoterCount, consensus.QuorumSize, consensus.QuorumMargin)
-	} else {
+	default:
 		printLine(output, "Quorum\tLOST: %d of %d voters available, %d needed. Reads and repair continue; changes wait.", availableCount, consensus.VoterCount, consensus.QuorumSize)
 	}
 	if consensus.IsStalled {
@@ -76,8 +81,9 @@ func printEpochStatus(output io.Writer, status client.Status) {
 	}
 }
 
-func printRepairStatus(output io.Writer, repair protocol.RepairReport) {
-	printLine(output, "Health\t%s %s", repair.SummarizeHealth(), strings.Join(repair.ExplainHealth(), " "))
+func printRepairStatus(output io.Writer, status client.Status) {
+	repair := status.Repair
+	printLine(output, "Health\t%s %s", status.SummarizeHealth(), strings.Join(repair.ExplainHealth(), " "))
 	for holderCount, fileCount := range repair.FilesByHolderCount {
 		if fileCount > 0 {
 			printLine(output, "Holders\t%d distinct files have %d audited holders (target %d)", fileCount, holderCount, repair.HolderTarget)
@@ -86,11 +92,15 @@ func printRepairStatus(output io.Writer, repair protocol.RepairReport) {
 	if repair.IsStarting {
 		return
 	}
-	printLine(output, "At risk\t%d files have fewer than %d audited holders", repair.AtRiskFileCount, repair.SafeHolderCount)
+	printLine(output, "At risk\t%d distinct files have fewer than %d audited holders", repair.AtRiskFileCount, repair.SafeHolderCount)
 	omittedCount := repair.AtRiskFileCount
 	for _, shard := range repair.Shards[:min(len(repair.Shards), maxPrintedShardCount)] {
-		for _, path := range shard.Paths {
-			printLine(output, "\t%s (%d holders)", escapeText(path), shard.HolderCount)
+		for index, path := range shard.Paths {
+			if index < len(shard.VersionEpochs) && shard.VersionEpochs[index] != 0 {
+				printLine(output, "\t%s (old version of epoch %d, %d holders)", escapeText(path), shard.VersionEpochs[index], shard.HolderCount)
+			} else {
+				printLine(output, "\t%s (%d holders)", escapeText(path), shard.HolderCount)
+			}
 			omittedCount--
 		}
 	}

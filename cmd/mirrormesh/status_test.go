@@ -54,3 +54,29 @@ func TestStatusNamesOnlyTheFilesAtRiskOfAShard(t *testing.T) {
 		t.Errorf("expected only the path \"lost\" in:\n%s", actual)
 	}
 }
+
+func TestStatusWarnsOfAnUnreliableView(t *testing.T) {
+	f := newReaderFixture(t, 1)
+	if actual := f.run(exitSuccess, "status"); strings.Contains(actual, "Warning") {
+		t.Errorf("unexpected warning in:\n%s", actual)
+	}
+	f.Servers[0].IsIsolated.Store(true)
+	f.SetStatuses(func(status *audit.ServerStatus) { status.State = audit.Excluded })
+	actual := f.run(exitSuccess, "status")
+	for _, expected := range []string{"This mirror reaches too few voters", "This mirror is excluded", "view only: Every file is safe"} {
+		if !strings.Contains(actual, expected) {
+			t.Errorf("expected %q in:\n%s", expected, actual)
+		}
+	}
+}
+
+func TestStatusNamesTheOldVersionAtRisk(t *testing.T) {
+	f := newReaderFixture(t, 1)
+	f.Publish(map[string][]byte{"file": {1}})
+	f.Publish(map[string][]byte{"file": {2}})
+	shard := content.Shard(content.DescribeBytes([]byte{1}).ID, f.Source.Genesis().Policy.ShardBits)
+	f.RepairStatus = protocol.RepairReport{AtRiskFileCount: 1, Shards: []protocol.ShardReport{{Shard: shard, FileCount: 2}}}
+	if actual, expected := f.run(exitSuccess, "status"), "file (old version of epoch 1,"; !strings.Contains(actual, expected) {
+		t.Errorf("expected %q in:\n%s", expected, actual)
+	}
+}

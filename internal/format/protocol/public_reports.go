@@ -13,6 +13,7 @@ type (
 	ConsensusReport = report.Consensus
 	RepairReport    = report.Repair
 	ShardReport     = report.Shard
+	Freshness       = report.Freshness
 	Health          = report.Health
 	Incident        = report.Incident
 )

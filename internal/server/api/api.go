@@ -128,7 +128,7 @@ func New(config Config) *Handler {
 	h.handleJSON("GET "+protocol.EpochsRoute+"{epoch}", h.getEpoch)
 	h.handleJSON("GET "+protocol.ServersRoute, h.limitConcurrency(h.getServers))
 	h.handleJSON("GET "+protocol.HoldersRoute+"{id}", h.getHolders)
-	h.handleJSON("GET "+protocol.StatusRoute, h.limitConcurrency(h.getStatus))
+	h.handleJSON("GET "+protocol.StatusRoute, h.getStatus)
 	h.handleJSON("GET "+protocol.EvidenceRoute+"/{server}", h.getEvidence)
 	h.handleJSON("POST "+protocol.EvidenceRoute, h.submitEvidence)
 	h.mux.HandleFunc(unknownRoutePattern, h.refuseUnknownRoute)

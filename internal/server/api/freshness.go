@@ -4,11 +4,27 @@ import (
 	"context"
 	"net/http"
 	"sync"
+	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/lease"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 )
+
+// runningImportTimeout is how long a status waits for an import before it reports the server as behind.
+const runningImportTimeout = 500 * time.Millisecond
+
+// CheckFreshness reports whether the ledger has the newest epoch. It returns within about a second.
+func (h *Handler) CheckFreshness(ctx context.Context) protocol.Freshness {
+	epoch, isConfirmed := h.config.Catchup.FindRecentEpoch(ctx)
+	freshness := protocol.Freshness{IsUnconfirmed: !isConfirmed}
+	ctx, cancel := context.WithTimeout(ctx, runningImportTimeout)
+	defer cancel()
+	if epoch > h.config.Ledger.Current().Header.Epoch && h.config.Ledger.WaitForEpoch(ctx, epoch) != nil {
+		freshness.MissingEpoch = epoch
+	}
+	return freshness
+}
 
 // catchUpWithClient refreshes a ledger that is behind clientEpoch, but only until it has that epoch:
 // a refresh would go on to wait for the next one.

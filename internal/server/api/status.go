@@ -9,22 +9,25 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/voter"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/repair"
 )
 
-const (
-	// pathsPerShard is the number of paths that the status names for each shard at risk.
-	pathsPerShard = 5
-	// maxScannedObjectCount bounds the search for them in one shard.
-	maxScannedObjectCount = 1024
-)
+// pathsPerShard is the number of paths that the status names for each shard at risk.
+const pathsPerShard = 5
 
 // VoterStatus is this server's part in certifying the next epoch.
 type VoterStatus = voter.Status
 
-func (h *Handler) getStatus(*http.Request) (any, error) { return h.BuildStatus() }
+// getStatus waits for the voters before it takes a slot for large requests.
+func (h *Handler) getStatus(request *http.Request) (any, error) {
+	freshness := h.CheckFreshness(request.Context())
+	return h.limitConcurrency(func(*http.Request) (any, error) {
+		report, err := h.BuildStatus()
+		report.Freshness = freshness
+		return report, err
+	})(request)
+}
 
-// BuildStatus returns the answer of /v1/status.
+// BuildStatus returns the answer of /v1/status, without the result of [Handler.CheckFreshness].
 func (h *Handler) BuildStatus() (protocol.StatusReport, error) {
 	state, snapshot := h.config.Ledger.Current(), h.config.Snapshot()
 	epoch, err := h.describeEpoch(state, state.Certificate)
@@ -83,43 +86,37 @@ func (h *Handler) describeConsensus(state *ledger.State, snapshot *audit.Snapsho
 	}
 }
 
-// shardPaths holds the paths that the last status named for each shard that is at risk as a whole, under manifestRoot.
+// shardPaths holds the objects that the last status named for each shard that is at risk as a whole, under manifestRoot.
 type shardPaths struct {
 	manifestRoot signing.Hash
-	paths        map[uint32][]string
+	records      map[uint32][]ledger.ObjectRecord
 }
 
 // addPaths returns a copy of the first shards of report, with some of their paths at risk.
 func (h *Handler) addPaths(snapshot *audit.Snapshot, report protocol.RepairReport) ([]protocol.ShardReport, error) {
 	shards := append([]protocol.ShardReport{}, report.Shards[:min(len(report.Shards), protocol.MaxReportedShardCount)]...)
-	previous, current := h.shardPaths.Load(), &shardPaths{h.config.Ledger.Current().Header.ManifestRoot, map[uint32][]string{}}
+	previous, current := h.shardPaths.Load(), &shardPaths{h.config.Ledger.Current().Header.ManifestRoot, map[uint32][]ledger.ObjectRecord{}}
 	if previous == nil || previous.manifestRoot != current.manifestRoot {
 		previous = current
 	}
 	for index, shard := range shards {
-		paths, scannedCount := []string{}, 0
-		isWholeShard := shard.FileCount >= h.config.Ledger.ShardSummary(shard.Shard).FileCount
-		if known, isKnown := previous.paths[shard.Shard]; isKnown && isWholeShard {
-			shards[index].Paths, current.paths[shard.Shard] = known, known
-			continue
-		}
-		isAtRisk := func(record ledger.ObjectRecord) bool {
-			return isWholeShard || repair.CountFileHolders(snapshot, record.Object.ID, record.AddedEpoch, report.SafeHolderCount) < report.SafeHolderCount
-		}
-		err := h.config.Ledger.ScanShard(shard.Shard, func(record ledger.ObjectRecord) bool {
-			scannedCount++
-			if record.IsLive() && isAtRisk(record) {
-				paths = append(paths, record.Path)
+		isWholeShard := isWholeShardAtRisk(h.config.Ledger, shard)
+		records, isKnown := previous.records[shard.Shard]
+		if !isKnown || !isWholeShard {
+			var err error
+			records, err = ListObjectsAtRisk(h.config.Ledger, snapshot, shard, report.SafeHolderCount, pathsPerShard)
+			if err != nil {
+				return nil, err
 			}
-			return len(paths) < pathsPerShard && scannedCount < maxScannedObjectCount
-		})
-		if err != nil {
-			return nil, err
 		}
-		shards[index].Paths = paths
 		if isWholeShard {
-			current.paths[shard.Shard] = paths
+			current.records[shard.Shard] = records
 		}
+		paths, versionEpochs := []string{}, []uint64{}
+		for _, record := range records {
+			paths, versionEpochs = append(paths, record.Path), append(versionEpochs, record.VersionEpoch)
+		}
+		shards[index].Paths, shards[index].VersionEpochs = paths, versionEpochs
 	}
 	h.shardPaths.Store(current)
 	return shards, nil

@@ -3,8 +3,10 @@ package dashboard
 import (
 	"cmp"
 	"fmt"
+	"net/http"
 	"net/url"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -40,85 +42,134 @@ type changeRow struct {
 	Epoch datedEpoch
 }
 
+// changeCursor is a position in the list of changes, which is ordered by descending epoch and then by key.
+type changeCursor struct {
+	Epoch uint64
+	// SkippedCount changes of Epoch precede the position.
+	SkippedCount int
+}
+
 type changes struct {
 	Directory string
 	Rows      []changeRow
-	IsCut     bool
+	// Next starts the next page, and is nil on the last.
+	Next *changeCursor
 }
 
 func (d *dashboard) buildChanges(current *page, query url.Values) error {
-	data := changes{Directory: strings.Trim(query.Get("path"), "/")}
-	state := d.config.Ledger.Current()
-	entries, firstEpoch, err := listLatestEntries(state.Header.Epoch, state.Tree, manifest.FormatPrefix(data.Directory))
-	rows := listChanges(entries)
-	slices.SortStableFunc(rows, func(a, b changeRow) int { return cmp.Compare(b.Epoch.Number, a.Epoch.Number) })
-	for _, row := range rows {
-		if len(data.Rows) == changePageSize || row.Epoch.Number < firstEpoch {
-			break
-		}
-		row.Epoch = d.dateEpoch(row.Epoch.Number)
-		data.Rows = append(data.Rows, row)
+	epoch, err := parseEpoch(query)
+	if err != nil {
+		return err
 	}
-	data.IsCut = firstEpoch > 0 || len(data.Rows) < len(rows)
+	skippedCount, err := strconv.Atoi(cmp.Or(query.Get("skip"), "0"))
+	if err != nil || skippedCount < 0 {
+		return pageError{fmt.Errorf("skip=%.40q must be a whole number", query.Get("skip")), http.StatusBadRequest}
+	}
+	data, state := changes{Directory: strings.Trim(query.Get("path"), "/")}, d.config.Ledger.Current()
+	scanner := changeScanner{tree: state.Tree, prefix: manifest.FormatPrefix(data.Directory), start: changeCursor{min(epoch, state.Header.Epoch), skippedCount}}
+	listPage := func(start time.Time) (err error) {
+		scanner.deadline = start.Add(maxSearchDuration)
+		data.Rows, data.Next, err = scanner.listPage()
+		return err
+	}
+	if scanner.start == (changeCursor{Epoch: state.Header.Epoch}) {
+		err = listPage(time.Now())
+	} else { // A later page reads the changes of all pages before it.
+		scanner.tree = d.getUncachedTree()
+		err = d.searcher.runScan(listPage)
+	}
+	for index, row := range data.Rows {
+		data.Rows[index].Epoch = d.dateEpoch(row.Epoch.Number)
+	}
 	current.Template, current.Title, current.Data = "changes", "Recent changes", data
 	return err
 }
 
-// listLatestEntries returns, in key order, every entry under prefix that changed after firstEpoch,
-// and some that changed in it. firstEpoch is the lowest with at most changePageSize entries after it.
-// It is found by bisection, so the cost does not grow with the size of the manifest.
-func listLatestEntries(lastEpoch uint64, tree manifest.Tree, prefix string) (entries []manifest.Entry, firstEpoch uint64, err error) {
-	for firstEpoch < lastEpoch {
+// changeScanner lists the changes under prefix from start on.
+type changeScanner struct {
+	tree     manifest.Tree
+	prefix   string
+	start    changeCursor
+	deadline time.Time
+}
+
+// listPage finds the page's earliest epoch by bisection, so the cost does not grow with the size of the manifest.
+func (s changeScanner) listPage() (rows []changeRow, next *changeCursor, err error) {
+	firstEpoch, lastEpoch := uint64(0), s.start.Epoch
+	for firstEpoch < lastEpoch { // firstEpoch becomes the lowest with at most changePageSize changes after it.
 		middleEpoch := firstEpoch + (lastEpoch-firstEpoch)/2
-		later, err := scanChanged(tree, prefix, middleEpoch, changePageSize+1)
+		later, err := s.scanEpochs(middleEpoch+1, s.start.Epoch, changePageSize+1)
 		switch {
 		case err != nil:
-			return nil, 0, err
+			return nil, nil, err
 		case len(later) > changePageSize:
 			firstEpoch = middleEpoch + 1
 		default:
-			lastEpoch, entries = middleEpoch, later
+			lastEpoch, rows = middleEpoch, later
 		}
 	}
+	slices.SortStableFunc(rows, func(a, b changeRow) int { return cmp.Compare(b.Epoch.Number, a.Epoch.Number) })
 	if firstEpoch == 0 {
-		return entries, 0, nil
+		return rows, nil, nil
 	}
-	earlier, err := scanChanged(tree, prefix, firstEpoch-1, 4*changePageSize)
-	entries = append(entries, earlier...)
-	slices.SortFunc(entries, func(a, b manifest.Entry) int { return a.Key().Compare(b.Key()) })
-	return slices.Compact(entries), firstEpoch, err
+	earlier, err := s.scanEpochs(firstEpoch, firstEpoch, changePageSize-len(rows))
+	next = &changeCursor{firstEpoch, len(earlier)}
+	if firstEpoch == s.start.Epoch {
+		next.SkippedCount += s.start.SkippedCount
+	}
+	return append(rows, earlier...), next, err
 }
 
-func scanChanged(tree manifest.Tree, prefix string, afterEpoch uint64, limit int) (entries []manifest.Entry, err error) {
-	err = tree.ScanChanged(prefix, manifest.Key{}, afterEpoch, func(entry manifest.Entry) bool {
-		entries = append(entries, entry)
-		return len(entries) < limit
-	})
-	return entries, err
+var errChangeScanTimeout = pageError{
+	fmt.Errorf("these changes were not reached within %v; open the changes of a directory, or run \"mirrormesh diff N M\"", maxSearchDuration), http.StatusServiceUnavailable,
 }
 
-// listChanges returns the events of entries, which are in key order. A replacement is one event, of the new version.
-func listChanges(entries []manifest.Entry) (rows []changeRow) {
-	isReplacedByNext := func(index int) bool {
-		return index >= 0 && index+1 < len(entries) && entries[index+1].Key() == manifest.Key{Path: entries[index].Path, AddedEpoch: entries[index].SupersededEpoch}
-	}
-	for index, entry := range entries {
-		addRow := func(kind string, epoch uint64) {
-			if epoch != 0 {
-				rows = append(rows, changeRow{entry, kind, datedEpoch{Number: epoch}})
+// scanEpochs returns, in key order, the first limit changes of the epochs from firstEpoch to lastEpoch.
+func (s changeScanner) scanEpochs(firstEpoch, lastEpoch uint64, limit int) (rows []changeRow, err error) {
+	var previous, current manifest.Entry
+	skippedCount, isTimedOut := 0, false
+	advanceWindow := func(next manifest.Entry) bool {
+		for _, row := range listChanges(previous, current, next) {
+			switch epoch := row.Epoch.Number; {
+			case epoch < firstEpoch || epoch > lastEpoch:
+			case epoch == s.start.Epoch && skippedCount < s.start.SkippedCount:
+				skippedCount++
+			case len(rows) < limit:
+				rows = append(rows, row)
 			}
 		}
-		if isReplacedByNext(index - 1) {
-			addRow("replaced", entry.AddedEpoch)
-		} else {
-			addRow("added", entry.AddedEpoch)
-		}
-		if !isReplacedByNext(index) {
-			addRow("deleted", entry.SupersededEpoch)
-		}
-		addRow("restored", entry.RestoredEpoch)
-		addRow("retired", entry.RetiredEpoch)
-		addRow("purged", entry.PurgedEpoch)
+		previous, current, isTimedOut = current, next, time.Now().After(s.deadline)
+		return len(rows) < limit && !isTimedOut
 	}
+	err = s.tree.ScanChanged(s.prefix, manifest.Key{}, firstEpoch-1, advanceWindow)
+	if isTimedOut {
+		return nil, errChangeScanTimeout
+	}
+	advanceWindow(manifest.Entry{})
+	return rows, err
+}
+
+// listChanges returns the events of entry, given its neighbors in key order. A replacement is one event, of the new version.
+func listChanges(previous, entry, next manifest.Entry) (rows []changeRow) {
+	addRow := func(kind string, epoch uint64) {
+		if epoch != 0 {
+			rows = append(rows, changeRow{entry, kind, datedEpoch{Number: epoch}})
+		}
+	}
+	if entry.Key() == (manifest.Key{Path: previous.Path, AddedEpoch: previous.SupersededEpoch}) {
+		addRow("replaced", entry.AddedEpoch)
+	} else {
+		addRow("added", entry.AddedEpoch)
+	}
+	if next.Key() != (manifest.Key{Path: entry.Path, AddedEpoch: entry.SupersededEpoch}) {
+		addRow("deleted", entry.SupersededEpoch)
+	}
+	subject := ""
+	if entry.SupersededEpoch != 0 || next.Key() == (manifest.Key{Path: entry.Path, AddedEpoch: entry.RetiredEpoch}) {
+		subject = "old version "
+	}
+	addRow(subject+"restored", entry.RestoredEpoch)
+	addRow(subject+"retired", entry.RetiredEpoch)
+	addRow(subject+"purged", entry.PurgedEpoch)
 	return rows
 }

@@ -9,6 +9,7 @@ import (
 	"context"
 	"embed"
 	"errors"
+	"fmt"
 	"html/template"
 	"net/http"
 	"net/url"
@@ -44,6 +45,10 @@ type Config struct {
 	Evidence  func(signing.PublicKey) (evidence.Evidence, bool)
 	// ConfirmLedger returns nil once Ledger has an epoch that the voters have confirmed as the newest.
 	ConfirmLedger func(context.Context) error
+	// CheckFreshness completes Status.
+	CheckFreshness func(context.Context) protocol.Freshness
+	// RepairStatus lists more shards at risk than Status does.
+	RepairStatus func() protocol.RepairReport
 }
 
 // pageError is a failure with its HTTP status.
@@ -86,7 +91,10 @@ func Register(routes *http.ServeMux, config Config) error {
 		searcher: searcher{budget: rate.NewLimiter(searchMillisPerSecond, searchBurstMillis)},
 	}
 	routes.Handle("GET /{$}", d.handlePage(d.buildOverview))
-	routes.Handle("GET /dashboard/risk", d.handlePage(buildRisk))
+	for _, pattern := range []string{"GET /dashboard", "GET /dashboard/{$}"} {
+		routes.Handle(pattern, http.RedirectHandler(d.base+"/", http.StatusFound))
+	}
+	routes.Handle("GET /dashboard/risk", d.handlePage(d.buildRisk))
 	routes.Handle("GET /dashboard/search", d.handlePage(d.buildSearch))
 	routes.Handle("GET /dashboard/changes", d.handlePage(d.buildChanges))
 	routes.Handle("GET /dashboard/mirror", d.handlePage(d.buildMirror))
@@ -119,8 +127,10 @@ func (d *dashboard) newPage(target *url.URL, status protocol.StatusReport) *page
 
 func (d *dashboard) handlePage(build func(*page, url.Values) error) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		freshness := d.config.CheckFreshness(request.Context())
 		d.respond(writer, request, "text/html; charset=utf-8", func() (int, []byte, error) {
 			status, err := d.config.Status()
+			status.Freshness = freshness
 			current, statusCode := d.newPage(request.URL, status), http.StatusOK
 			if err == nil {
 				err = build(current, request.URL.Query())
@@ -128,6 +138,8 @@ func (d *dashboard) handlePage(build func(*page, url.Values) error) http.Handler
 			if failure, ok := errors.AsType[pageError](err); ok && failure.status == http.StatusNotFound {
 				if err = d.config.ConfirmLedger(request.Context()); err == nil {
 					err = build(current, request.URL.Query())
+				} else {
+					err = pageError{fmt.Errorf("this mirror cannot tell whether the page exists: %w", err), http.StatusServiceUnavailable}
 				}
 			}
 			if failure, ok := errors.AsType[pageError](err); ok {

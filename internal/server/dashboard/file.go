@@ -54,6 +54,13 @@ func (d *dashboard) buildFileDetail(current *page, tree manifest.Tree, entry man
 		location: newLocation(entry.Path), Entry: d.newVersionRow(current, entry), Modified: time.Unix(entry.ModifiedUnix, 0),
 		IsNew: d.isNew(current.Now, entry), CitationBase: selectCitationBase(current),
 	}
+	for index, parent := range data.Breadcrumbs {
+		isDirectory, err := tree.IsDirectory(parent.Path, manifest.NewestEpoch)
+		if err != nil {
+			return data, err
+		}
+		data.Breadcrumbs[index].IsDeleted = !isDirectory
+	}
 	holders, claimants := snapshot.Holders(entry.Object.ID, entry.StoredEpoch()), snapshot.Claimants(entry.Object.ID)
 	data.ClaimedHolderCount = audit.CountOperators(claimants)
 	for _, status := range holders {

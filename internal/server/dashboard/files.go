@@ -14,7 +14,11 @@ import (
 
 const listingPageSize = 200
 
-type breadcrumb struct{ Name, Path string }
+type breadcrumb struct {
+	Name, Path string
+	// IsDeleted means that the directory has no current file, and so no page.
+	IsDeleted bool
+}
 
 // location is the part that the directory and the file page share.
 type location struct {
@@ -41,7 +45,7 @@ func newLocation(archivePath string) location {
 	result := location{Path: archivePath, Name: path.Base(archivePath)}
 	for end := range len(archivePath) {
 		if archivePath[end] == '/' {
-			result.Breadcrumbs = append(result.Breadcrumbs, breadcrumb{path.Base(archivePath[:end]), archivePath[:end]})
+			result.Breadcrumbs = append(result.Breadcrumbs, breadcrumb{Name: path.Base(archivePath[:end]), Path: archivePath[:end]})
 		}
 	}
 	return result

@@ -13,6 +13,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger/ledgertest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/evidence"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
@@ -38,6 +39,7 @@ type fixture struct {
 	snapshot *audit.Snapshot
 	// confirmLedger is Config.ConfirmLedger.
 	confirmLedger func() error
+	freshness     protocol.Freshness
 }
 
 func newFixture(t testing.TB, operatorCount, serverCount int) *fixture {
@@ -57,7 +59,7 @@ func newFixture(t testing.TB, operatorCount, serverCount int) *fixture {
 		}},
 		Repair: protocol.RepairReport{
 			HolderTarget: 7, SafeHolderCount: 5, FilesByHolderCount: []int64{0, 0, 0, 0, 122, 14_000, 385_878, 1_600_000}, AtRiskFileCount: 122,
-			Shards:      []protocol.ShardReport{{Shard: 77, HolderCount: 4, FileCount: 122, RepairerCount: 1, Paths: []string{hostilePath, "surveys/results.csv"}}},
+			Shards:      f.reportShards([]byte("hostile"), []byte("a,b")),
 			RepairCount: 1, EstimatedFinish: snapshot.Time.Add(4 * time.Minute),
 		},
 	}
@@ -68,15 +70,28 @@ func newFixture(t testing.TB, operatorCount, serverCount int) *fixture {
 	routes := http.NewServeMux()
 	if err := Register(routes, Config{
 		PublicURL: "https://www.example.org" + pathPrefix, Ledger: f.ledger.Ledger,
-		Status:        func() (protocol.StatusReport, error) { return f.status, nil },
-		ConfirmLedger: func(context.Context) error { return f.confirmLedger() },
-		Snapshot:      func() *audit.Snapshot { return snapshot },
-		Evidence:      func(signing.PublicKey) (evidence.Evidence, bool) { return doubleVote, true },
+		Status:         func() (protocol.StatusReport, error) { return f.status, nil },
+		ConfirmLedger:  func(context.Context) error { return f.confirmLedger() },
+		CheckFreshness: func(context.Context) protocol.Freshness { return f.freshness },
+		RepairStatus:   func() protocol.RepairReport { return f.status.Repair },
+		Snapshot:       func() *audit.Snapshot { return snapshot },
+		Evidence:       func(signing.PublicKey) (evidence.Evidence, bool) { return doubleVote, true },
 	}); err != nil {
 		t.Fatal(err)
 	}
 	f.Handler = http.StripPrefix(pathPrefix, routes)
 	return f
+}
+
+// reportShards reports the shard of each of contents as wholly at risk.
+func (f *fixture) reportShards(contents ...[]byte) (shards []protocol.ShardReport) {
+	for _, data := range contents {
+		shard := content.Shard(content.DescribeBytes(data).ID, f.ledger.Genesis().Policy.ShardBits)
+		if !slices.ContainsFunc(shards, func(other protocol.ShardReport) bool { return other.Shard == shard }) {
+			shards = append(shards, protocol.ShardReport{Shard: shard, HolderCount: 4, FileCount: f.ledger.ShardSummary(shard).FileCount})
+		}
+	}
+	return shards
 }
 
 // buildSnapshot gives each shard to 7 consecutive servers.

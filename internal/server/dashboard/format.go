@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"strings"
 	"time"
+	"unicode"
 
 	"github.com/dustin/go-humanize"
 
@@ -26,6 +27,7 @@ var templateFunctions = template.FuncMap{
 	"escapePath":      httpwire.EscapePath,
 	"quoteShell":      quoteShell,
 	"formatReference": formatReference,
+	"isSafeForAria2":  isSafeForAria2,
 }
 
 func convertToInt64(count any) int64 {
@@ -77,6 +79,12 @@ func formatReference(path string) string {
 		path = "/" + path
 	}
 	return quoteShell(path)
+}
+
+// isSafeForAria2 reports whether aria2 saves a Metalink's file under name. It writes "&" as "&#38;",
+// and skips a name with a control character without failing.
+func isSafeForAria2(name string) bool {
+	return !strings.ContainsFunc(name, func(character rune) bool { return character == '&' || unicode.IsControl(character) })
 }
 
 var plainWordPattern = regexp.MustCompile(`^[A-Za-z0-9_./:%+=,@-]+$`)

@@ -2,6 +2,10 @@ package dashboard
 
 import (
 	"strings"
+	"unicode/utf8"
+
+	"golang.org/x/text/cases"
+	"golang.org/x/text/unicode/norm"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
@@ -13,8 +17,17 @@ const (
 	trigramHashBits = 13
 )
 
-// nameFilter is a Bloom filter of the byte trigrams in the lowercase paths of one subtree.
+// nameFilter is a Bloom filter of the byte trigrams in the folded paths of one subtree.
 type nameFilter [1 << trigramHashBits / 8]byte
+
+// foldText maps texts that differ in letter case or Unicode normalization to one lowercase text.
+// The simple case mappings come first, since full folding keeps the Turkish forms of "i" apart.
+func foldText(text string) string {
+	if !strings.ContainsFunc(text, func(character rune) bool { return character >= utf8.RuneSelf }) {
+		return strings.ToLower(text)
+	}
+	return norm.NFD.String(cases.Fold().String(strings.ToLower(strings.ToUpper(norm.NFC.String(text)))))
+}
 
 func hashTrigram(text string) uint32 {
 	const multiplier = 2654435761 // 2^32 divided by the golden ratio.
@@ -24,7 +37,7 @@ func hashTrigram(text string) uint32 {
 func newNameFilter(entries []manifest.Entry) *nameFilter {
 	filter := new(nameFilter)
 	for _, entry := range entries {
-		for text := strings.ToLower(entry.Path); len(text) >= 3; text = text[1:] {
+		for text := foldText(entry.Path); len(text) >= 3; text = text[1:] {
 			bit := hashTrigram(text)
 			filter[bit/8] |= 1 << (bit % 8)
 		}

@@ -1,7 +1,6 @@
 package dashboard
 
 import (
-	"math"
 	"net/url"
 	"slices"
 	"strings"
@@ -36,33 +35,6 @@ type repairRow struct {
 	StartedAt time.Time
 }
 
-type riskRow struct {
-	Path        string
-	HolderCount int
-}
-
-// riskList names files at risk, fewest holders first, and counts those that it omits.
-type riskList struct {
-	Rows         []riskRow
-	OmittedCount int64
-}
-
-func listFilesAtRisk(repair protocol.RepairReport, limit int) (list riskList) {
-	for _, shard := range repair.Shards {
-		for _, path := range shard.Paths[:min(len(shard.Paths), limit-len(list.Rows))] {
-			list.Rows = append(list.Rows, riskRow{path, shard.HolderCount})
-		}
-	}
-	list.OmittedCount = max(0, repair.AtRiskFileCount-int64(len(list.Rows)))
-	return list
-}
-
-func buildRisk(current *page, _ url.Values) error {
-	current.Template, current.Title = "risk", "Files at risk"
-	current.Data = struct{ Risk riskList }{listFilesAtRisk(current.Status.Repair, math.MaxInt)}
-	return nil
-}
-
 type overview struct {
 	Risk             riskList
 	UnavailableDelay string
@@ -82,9 +54,10 @@ func (d *dashboard) buildOverview(current *page, _ url.Values) error {
 	for len(counts) > repair.HolderTarget+1 && counts[len(counts)-1] == 0 {
 		counts = counts[:len(counts)-1]
 	}
+	risk, err := d.listFilesAtRisk(current, repair, maxOverviewRiskCount)
 	consensus, incidentCount := current.Status.Consensus, max(repair.Incident.PeakFileCount, repair.AtRiskFileCount)
 	data := overview{
-		Risk: listFilesAtRisk(repair, maxOverviewRiskCount), RecoveredCount: incidentCount - repair.AtRiskFileCount, IncidentCount: incidentCount,
+		Risk: risk, RecoveredCount: incidentCount - repair.AtRiskFileCount, IncidentCount: incidentCount,
 		AvailableVoterCount: consensus.QuorumSize + consensus.QuorumMargin, LackingVoterCount: max(0, -consensus.QuorumMargin),
 		UnavailableDelay: strings.TrimSpace(humanize.RelTime(current.Now, current.Now.Add(d.resolvePolicy().UnavailableDelay), "", "")),
 		ChartWidth:       max(len(counts), 8) * barPitch, Baseline: chartBaseline,
@@ -109,5 +82,5 @@ func (d *dashboard) buildOverview(current *page, _ url.Values) error {
 		data.Bars = append(data.Bars, column)
 	}
 	current.Template, current.Title, current.Data = "overview", "Overview", data
-	return nil
+	return err
 }

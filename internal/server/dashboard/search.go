@@ -69,11 +69,21 @@ func (d *dashboard) buildSearch(current *page, query url.Values) error {
 	if data.Text == "" {
 		return nil
 	}
-	return d.searcher.runSearch(data, manifest.Tree{Root: d.config.Ledger.Tree().Root, Source: uncachedPages{d.config.Ledger}})
+	return d.searcher.runSearch(data, d.getUncachedTree())
+}
+
+func (d *dashboard) getUncachedTree() manifest.Tree {
+	return manifest.Tree{Root: d.config.Ledger.Tree().Root, Source: uncachedPages{d.config.Ledger}}
 }
 
 func (s *searcher) runSearch(data *search, tree manifest.Tree) error {
-	errBusy := pageError{errors.New("this mirror is busy with other searches; try again in a few seconds, or on another mirror"), http.StatusServiceUnavailable}
+	return s.runScan(func(start time.Time) error { return s.scanNames(data, tree, start.Add(maxSearchDuration)) })
+}
+
+var errBusy = pageError{errors.New("this mirror is busy with other searches; try again in a few seconds, or on another mirror"), http.StatusServiceUnavailable}
+
+// runScan charges scan, which may read the whole manifest, to the budget. It returns errBusy if it does not call scan.
+func (s *searcher) runScan(scan func(start time.Time) error) error {
 	if !s.mutex.TryLock() {
 		return errBusy
 	}
@@ -82,7 +92,7 @@ func (s *searcher) runSearch(data *search, tree manifest.Tree) error {
 		return errBusy
 	}
 	start := time.Now()
-	err := s.scanNames(data, tree, start.Add(maxSearchDuration))
+	err := scan(start)
 	s.budget.ReserveN(time.Now(), int(min(time.Since(start).Milliseconds(), searchBurstMillis)))
 	return err
 }
@@ -95,7 +105,7 @@ func (s *searcher) scanNames(data *search, tree manifest.Tree, deadline time.Tim
 		return err
 	}
 	s.pruneFilters(subtrees)
-	words, prefix := strings.Fields(strings.ToLower(data.Text)), manifest.FormatPrefix(data.Directory)
+	words, prefix := strings.Fields(foldText(data.Text)), manifest.FormatPrefix(data.Directory)
 	from := max(data.From, prefix)
 	for index, subtree := range subtrees {
 		firstPath, filter := subtree.FirstKey.Path, s.filters[subtree.Hash]
@@ -157,7 +167,7 @@ func (s *search) addMatches(entries []manifest.Entry, from string, lowercaseWord
 }
 
 func containsWords(path string, lowercaseWords []string) bool {
-	path = strings.ToLower(path)
+	path = foldText(path)
 	return !slices.ContainsFunc(lowercaseWords, func(word string) bool { return !strings.Contains(path, word) })
 }
 

@@ -105,7 +105,7 @@ func BenchmarkLargeManifest(b *testing.B) {
 	}
 	b.Run("changes", func(b *testing.B) {
 		for b.Loop() {
-			if _, _, err := listLatestEntries(state.Header.Epoch, state.Tree, ""); err != nil {
+			if _, _, err := (changeScanner{tree: state.Tree, start: changeCursor{Epoch: state.Header.Epoch}, deadline: time.Now().Add(time.Hour)}).listPage(); err != nil {
 				b.Fatal(err)
 			}
 		}

@@ -18,7 +18,7 @@ type healthCache struct {
 	measuredAt   time.Time
 	planRevision uint64
 	manifestRoot signing.Hash
-	incident     protocol.Incident
+	incidents    incidentTracker
 }
 
 func (s *Service) measureHealth(input repair.Input, maxAge time.Duration) healthCache {
@@ -30,9 +30,9 @@ func (s *Service) measureHealth(input repair.Input, maxAge time.Duration) health
 	// The time of a scan grows with the shards that have files, and so does the interval between scans.
 	maxAge = max(maxAge, s.config.Policy.RepairStartTimeout/time.Duration(s.config.Policy.ShardCount())*time.Duration(cache.ShardCount))
 	if !isUnchanged && input.Now.Sub(cache.measuredAt) >= maxAge {
-		*cache = healthCache{s.planner.MeasureHealth(input), input.Now, s.planRevision, root, cache.incident}
+		*cache = healthCache{s.planner.MeasureHealth(input), input.Now, s.planRevision, root, cache.incidents}
 		if !cache.IsStarting {
-			cache.incident.Observe(input.Snapshot.Time.UTC(), cache.AtRiskFileCount)
+			cache.incidents.observeHealth(input.Snapshot, &s.config.Policy, cache.AtRiskFileCount)
 		}
 	}
 	return *cache
@@ -52,7 +52,7 @@ func (s *Service) Status() protocol.RepairReport {
 		IsStarting: health.IsStarting, HolderTarget: health.Target, SafeHolderCount: health.Threshold + 1,
 		FilesByHolderCount: health.FileCountByHolders, AtRiskFileCount: health.AtRiskFileCount,
 		NoHolderFileCount: health.NoHolderFileCount, CopiedFileCount: health.CopiedFileCount, NewFileCount: health.NewFileCount,
-		Incident: health.incident,
+		Incident: health.incidents.incident,
 	}
 	var verified []*audit.ServerStatus
 	repairerCounts, bytesPerSecond := map[uint32]int{}, 0.0
@@ -70,7 +70,7 @@ func (s *Service) Status() protocol.RepairReport {
 		}
 	}
 	report.LacksOperators = audit.CountOperators(verified) < report.SafeHolderCount
-	for _, shard := range health.AtRiskShards[:min(len(health.AtRiskShards), protocol.MaxReportedShardCount)] {
+	for _, shard := range health.AtRiskShards[:min(len(health.AtRiskShards), repair.MaxListedRiskCount)] {
 		report.Shards = append(report.Shards, protocol.ShardReport{
 			Shard: shard.Shard, HolderCount: shard.HolderCount, FileCount: shard.FileCount, RepairerCount: repairerCounts[shard.Shard],
 		})

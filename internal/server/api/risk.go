@@ -1,0 +1,28 @@
+package api
+
+import (
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/repair"
+)
+
+// maxScannedObjectCount bounds the search for files at risk in one shard.
+const maxScannedObjectCount = 1024
+
+func isWholeShardAtRisk(source *ledger.Ledger, shard protocol.ShardReport) bool {
+	return shard.FileCount >= source.ShardSummary(shard.Shard).FileCount
+}
+
+// ListObjectsAtRisk returns up to limit objects of shard with fewer than safeHolderCount holders. limit must be positive.
+func ListObjectsAtRisk(source *ledger.Ledger, snapshot *audit.Snapshot, shard protocol.ShardReport, safeHolderCount, limit int) (records []ledger.ObjectRecord, err error) {
+	scannedCount, isWholeShard := 0, isWholeShardAtRisk(source, shard)
+	err = source.ScanShard(shard.Shard, func(record ledger.ObjectRecord) bool {
+		scannedCount++
+		if record.IsLive() && (isWholeShard || repair.CountFileHolders(snapshot, record.Object.ID, record.AddedEpoch, safeHolderCount) < safeHolderCount) {
+			records = append(records, record)
+		}
+		return len(records) < limit && scannedCount < maxScannedObjectCount
+	})
+	return records, err
+}

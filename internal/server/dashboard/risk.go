@@ -1,0 +1,100 @@
+package dashboard
+
+import (
+	"errors"
+	"net/url"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/api"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/repair"
+)
+
+// maxDuplicateScanDuration keeps a page that refreshes itself within the budget of searches.
+const maxDuplicateScanDuration = time.Second
+
+// riskVersion names one version of a path.
+type riskVersion struct {
+	Path string
+	// VersionEpoch is the added epoch of an old version, and 0 for the current one.
+	VersionEpoch uint64
+}
+
+type riskRow struct {
+	riskVersion
+	HolderCount int
+	// Duplicates are the other readable versions with the same content.
+	Duplicates []riskVersion
+
+	id content.ID
+}
+
+// riskList names files at risk, fewest holders first, and counts those that it omits.
+type riskList struct {
+	Rows         []riskRow
+	OmittedCount int64
+	// HasUnscannedPaths means that the scan for duplicates did not reach the paths from NextFrom on.
+	HasUnscannedPaths bool
+	NextFrom          string
+}
+
+func (d *dashboard) listFilesAtRisk(current *page, report protocol.RepairReport, limit int) (list riskList, err error) {
+	for _, shard := range report.Shards {
+		if len(list.Rows) == limit {
+			break
+		}
+		records, err := api.ListObjectsAtRisk(d.config.Ledger, current.snapshot, shard, report.SafeHolderCount, limit-len(list.Rows))
+		if err != nil {
+			return list, err
+		}
+		for _, record := range records {
+			list.Rows = append(list.Rows, riskRow{
+				riskVersion: riskVersion{record.Path, record.VersionEpoch}, id: record.Object.ID,
+				HolderCount: repair.CountFileHolders(current.snapshot, record.Object.ID, record.AddedEpoch, report.SafeHolderCount),
+			})
+		}
+	}
+	list.OmittedCount = max(0, report.AtRiskFileCount-int64(len(list.Rows)))
+	return list, nil
+}
+
+// addDuplicates scans tree from the path from, since the ledger indexes only one path of each object.
+func (l *riskList) addDuplicates(tree manifest.Tree, from string, deadline time.Time) error {
+	rowsByID, duplicateCount, previousPath := map[content.ID]*riskRow{}, 0, ""
+	for index := range l.Rows {
+		rowsByID[l.Rows[index].id] = &l.Rows[index]
+	}
+	return tree.Scan("", manifest.Key{Path: from}, func(entry manifest.Entry) bool {
+		if previousPath != "" && entry.Path != previousPath && (duplicateCount >= repair.MaxListedRiskCount || time.Now().After(deadline)) {
+			l.HasUnscannedPaths, l.NextFrom = true, entry.Path
+			return false
+		}
+		previousPath = entry.Path
+		version := riskVersion{Path: entry.Path}
+		if !entry.IsLive() {
+			version.VersionEpoch = entry.AddedEpoch
+		}
+		if row := rowsByID[entry.Object.ID]; row != nil && !entry.IsRetired() && version != row.riskVersion {
+			row.Duplicates = append(row.Duplicates, version)
+			duplicateCount++
+		}
+		return true
+	})
+}
+
+func (d *dashboard) buildRisk(current *page, query url.Values) error {
+	current.Status.Repair = d.config.RepairStatus()
+	list, err := d.listFilesAtRisk(current, current.Status.Repair, repair.MaxListedRiskCount)
+	if err == nil && len(list.Rows) > 0 {
+		err = d.searcher.runScan(func(start time.Time) error {
+			return list.addDuplicates(d.getUncachedTree(), query.Get("from"), start.Add(maxDuplicateScanDuration))
+		})
+	}
+	if errors.Is(err, errBusy) {
+		list.HasUnscannedPaths, list.NextFrom, err = true, query.Get("from"), nil
+	}
+	current.Template, current.Title, current.Data = "risk", "Files at risk", struct{ Risk riskList }{list}
+	return err
+}

@@ -1,0 +1,78 @@
+package mesh
+
+import (
+	"fmt"
+	"html"
+	"net/url"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testprogram"
+)
+
+// waitForPage returns the page at target once it contains expected.
+func (m *testMesh) waitForPage(target, expected string) (page string) {
+	m.t.Helper()
+	m.require(testnet.WaitUntil(m.newContext(), func() error {
+		body, err := testnet.Fetch(m.t.Context(), target)
+		if page = string(body); err == nil && !strings.Contains(page, expected) {
+			return fmt.Errorf("%s lacks %q", target, expected)
+		}
+		return err
+	}))
+	return page
+}
+
+func TestDashboardCommandsWriteTheFile(t *testing.T) {
+	mesh := startMesh(t, testnet.Topology{OperatorCount: 4})
+	testprogram.Require(t, "aria2c")
+	testprogram.Require(t, "curl")
+	tree := map[string][]byte{}
+	for _, name := range []string{"plain.csv", "-a b'#1 $x [1-2] é%41.csv", "a&b=c", "tab\tname", "a<b>\".csv", "back\\slash", "list.meta4"} {
+		tree[name] = []byte("content of " + name)
+	}
+	mesh.run("publish", mesh.writeTree(tree), "--as", "tree", "--key", mesh.State().PublisherKey)
+	baseURL, commandPattern := mesh.State().Servers[0].PublicURL, regexp.MustCompile(`(?s)<pre>(.*?)</pre>`)
+	runCommands := func(route string, minCount int) (directories []string) {
+		for _, match := range commandPattern.FindAllStringSubmatch(mesh.waitForPage(baseURL+route, "<pre>"), -1) {
+			directories = append(directories, runClient(t, t.TempDir(), "env", "PATH="+binaryDirectory+":"+os.Getenv("PATH"), "MIRRORMESH_CACHE="+t.TempDir(),
+				"MIRRORMESH_ARCHIVE="+mesh.State().ArchiveFile, "sh", "-ec", html.UnescapeString(match[1])))
+		}
+		if len(directories) < minCount {
+			t.Fatalf("route=%s has %d commands, expected at least %d", route, len(directories), minCount)
+		}
+		return directories
+	}
+	runCommands("/", 1)
+	download := filepath.Join(runCommands("/dashboard/files?path=tree", 1)[0], "download")
+	for name, expected := range tree {
+		requireFile(t, filepath.Join(download, name), expected)
+		mesh.waitForPage(baseURL+"/metalink/tree/"+url.PathEscape(name), "<url")
+		minCount := 2
+		if name == "plain.csv" {
+			minCount = 3
+		}
+		for _, directory := range runCommands("/dashboard/files?path="+url.QueryEscape("tree/"+name), minCount) {
+			requireFile(t, filepath.Join(directory, name), expected)
+		}
+	}
+}
+
+func TestDashboardOfACutOffOrFullMirrorWarns(t *testing.T) {
+	mesh := startMesh(t, testnet.Topology{OperatorCount: 7})
+	server := mesh.State().Servers[6]
+	filesURL := server.PublicURL + "/dashboard/files"
+	mesh.require(mesh.Partition(server.Name))
+	mesh.waitForPage(filesURL, "This mirror reaches too few voters")
+	mesh.require(mesh.Heal())
+	mesh.require(mesh.FillDisk(server.Name))
+	mesh.run("publish", mesh.writeTree(map[string][]byte{"file": {1}}), "--as", "tree", "--key", mesh.State().PublisherKey)
+	mesh.waitForPage(filesURL, "This mirror is behind")
+	mesh.waitForPage(mesh.State().Servers[0].PublicURL+"/dashboard/mirrors", "does not reach the epoch")
+	mesh.require(mesh.FreeDisk(server.Name))
+	mesh.waitForPage(filesURL, "tree/")
+}
