@@ -16,6 +16,11 @@ func (p *publication) certifyOperations(ctx context.Context, operations []change
 	if err := p.confirmPlan(); err != nil {
 		return err
 	}
+	if p.checkBeforeUpdate != nil {
+		if err := p.checkBeforeUpdate(); err != nil {
+			return err
+		}
+	}
 	publication := changeset.Publication{LastValidEpoch: p.computeLastValidEpoch(), Operations: operations}
 	change := changeset.Change{Files: &changeset.FileChange{Publication: signing.Sign(p.key, p.client.archiveID, publication), Receipts: receipts}}
 	return p.client.certifyChangeOnLink(ctx, &p.uplink, change, p.Timeout, listPaths(operations), func(ctx context.Context) (bool, error) {

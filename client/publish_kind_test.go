@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -80,5 +81,23 @@ func TestBlockListExcusesASpotCheckOnlyOfContentInTheArchive(t *testing.T) {
 	publisher.Timeout = time.Second
 	if _, err := publisher.Publish(t.Context(), []client.SourceFile{newSourceFile("new", "new")}, client.PublishOptions{}); !errors.Is(err, client.ErrUnavailable) {
 		t.Errorf("Publish of new content that no holder returns = %v, expected ErrUnavailable", err)
+	}
+}
+
+func TestUpdateIsNotSubmittedIfTheDirectoryChangedDuringItsUpload(t *testing.T) {
+	t.Parallel()
+	for _, path := range []string{"directory/file", "directory/extra"} {
+		mesh, _, publisher := startWritableMesh(t, certifyChange)
+		publishOther := sync.OnceFunc(func() { newPublishStep(path, "other")(mesh) })
+		added := newSourceFile("directory/new", storedText)
+		added.Open = func() (io.ReadCloser, error) { // A new file is first opened after the plan.
+			publishOther()
+			return newSourceFile("", storedText).Open()
+		}
+		files := []client.SourceFile{newSourceFile("directory/file", storedText), added}
+		_, err := publisher.Publish(t.Context(), files, client.PublishOptions{Replace: true, Directory: "directory", Delete: true})
+		if epoch := mesh.Source.Current().Header.Epoch; !errors.Is(err, client.ErrConflict) || epoch != 2 {
+			t.Errorf("path=%q: Publish = %v with epoch=%d, expected ErrConflict in epoch 2", path, err, epoch)
+		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"slices"
+	"sync"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 )
@@ -89,6 +90,7 @@ func (p *publication) execute(ctx context.Context) error {
 	}); err != nil {
 		return err
 	}
+	p.checkBeforeUpdate = sync.OnceValue(func() error { return p.checkUntouchedPaths(ctx) })
 	atomicLimits := batchLimits{changeset.GetMaxOperationCount(p.members), maxChangeOperationBytes, math.MaxInt64}
 	if err := p.processFiles(ctx, replacements, atomicLimits, p.saveBatch); err != nil {
 		return err

@@ -43,6 +43,9 @@ type publication struct {
 	// speculation is nil unless the plan rests on the answer of one server.
 	speculation *speculation
 
+	// checkBeforeUpdate, if not nil, precedes each submission.
+	checkBeforeUpdate func() error
+
 	appliedMutex sync.Mutex
 	// lastAppliedEpoch is the latest epoch in which an operation took effect.
 	lastAppliedEpoch uint64

@@ -19,3 +19,11 @@ command prints it.
 
 **Cost.** One more lookup of every path, and one more listing with `--replace` or `--delete`. Both read only the pages that the
 client has not cached. Not measured.
+
+**Later.** The history checker, with 12 writers, flagged 4 commands that exited 1 with this conflict after their only file had
+been saved. `checkUntouchedPaths` repeats the comparison between the upload and the submission of the last change, for one more
+poll, so a change by another publisher during the upload is a conflict with no mixed epoch.
+`TestUpdateIsNotSubmittedIfTheDirectoryChangedDuringItsUpload` was seen to fail without it. A change between that poll and the
+certificate still gives the mixed epoch and exit code 1. Rejected for that case: exit code 5, since the mesh is available; and
+deleting the late path in another epoch, which undoes B's update and splits A's. Only a precondition that the voters check would
+close it.
