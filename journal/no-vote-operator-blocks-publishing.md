@@ -5,7 +5,8 @@
 **Cause.** The quorum of receipts counted every storing operator, while `--no-vote` promises that publishing does not wait for the operator.
 
 **Fix,** in [format 3](format-3.md). A quorum among the operators that may vote also suffices. The uploader still aims for the full quorum, and takes the
-smaller one when no transfer makes progress, or after as long again as it took, at least 2 s.
+smaller one only when no transfer makes progress. The first version also gave up on a progressing holder after 2 s. That saved large files with
+fewer copies although every server was online, and the test's slow reader showed it.
 
 Rejected: lowering the count and accepting anybody's receipts. With one voter, a single lying mirror could then have "saved" a file alone.
 

@@ -16,7 +16,7 @@ func TestUploadNeedsNoNonVotingOperator(t *testing.T) {
 		serverIndex          int
 		behavior             behavior
 		expectedReceiptCount int
-	}{{nonVoting, honest, 3}, {nonVoting, offline, 2}, {nonVoting, paused, 2}, {0, offline, 0}} {
+	}{{nonVoting, honest, 3}, {nonVoting, readsSlowly, 3}, {nonVoting, offline, 2}, {nonVoting, paused, 2}, {0, offline, 0}} {
 		synctest.Test(t, func(t *testing.T) {
 			mesh := &fakeMesh{largeArchive: &small, behaviors: make([]behavior, 3)}
 			mesh.newBatch(nil)

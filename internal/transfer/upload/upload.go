@@ -28,8 +28,6 @@ import (
 const (
 	// maxTransferCount bounds the concurrent transfers of one batch, and so its open files.
 	maxTransferCount = 128
-	// minNonVotingTimeout is the least time that progressing non-voting operators get to complete the full quorum.
-	minNonVotingTimeout = 2 * time.Second
 	// minStragglerTimeout is the least time that the remaining holders get after the quorum.
 	minStragglerTimeout = 100 * time.Millisecond
 	// Failures within a growing delay share one round of backup transfers. Each round may add a
@@ -217,20 +215,15 @@ func (c *collector) waitForStragglers(ctx context.Context, timeout <-chan time.T
 // collectQuorum fails when awaitedCount, one of the collector's counts of transfers, falls to 0.
 func (c *collector) collectQuorum(ctx context.Context, awaitedCount *int) error {
 	substitutionTimer := c.assignHolders(ctx)
-	var reassignment, nonVotingTimer <-chan time.Time
-	for startTime, reassignmentCount := time.Now(), 0; ; {
+	var reassignment <-chan time.Time
+	for reassignmentCount := 0; ; {
 		lackingIndex := slices.IndexFunc(c.states, func(state itemState) bool { return !c.rule.IsMetBy(state.signers) })
 		if lackingIndex < 0 {
 			return nil
 		}
-		// Once the voting operators' receipts suffice, the others get as much time again as those took.
-		if !slices.ContainsFunc(c.states, func(state itemState) bool { return !c.rule.Accepts(state.signers) }) {
-			if c.progressingCount == 0 && reassignment == nil {
-				return nil
-			}
-			if nonVotingTimer == nil {
-				nonVotingTimer = time.After(max(minNonVotingTimeout, time.Since(startTime)))
-			}
+		// The voting operators' receipts suffice only once no other holder makes progress.
+		if c.progressingCount == 0 && reassignment == nil && !slices.ContainsFunc(c.states, func(state itemState) bool { return !c.rule.Accepts(state.signers) }) {
+			return nil
 		}
 		if *awaitedCount == 0 && reassignment == nil {
 			return c.describeFailure(lackingIndex)
@@ -249,8 +242,6 @@ func (c *collector) collectQuorum(ctx context.Context, awaitedCount *int) error 
 			reassignment, substitutionTimer = nil, c.assignHolders(ctx)
 		case <-substitutionTimer:
 			substitutionTimer = c.assignHolders(ctx)
-		case <-nonVotingTimer:
-			return nil
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}

@@ -35,6 +35,8 @@ const (
 	slow
 	wrongSignature
 	storesNothing
+	// readsSlowly takes 10 s for the body, and makes progress throughout.
+	readsSlowly
 )
 
 var archive = membershiptest.New(12, 12)
@@ -69,7 +71,12 @@ func (m *fakeMesh) RoundTrip(request *http.Request) (*http.Response, error) {
 	if err != nil {
 		return nil, err
 	}
-	body, err := io.ReadAll(request.Body)
+	var prefix bytes.Buffer
+	for m.getBehavior(rank) == readsSlowly && err == nil {
+		time.Sleep(100 * time.Millisecond)
+		_, err = io.CopyN(&prefix, request.Body, int64(len(m.data)/100))
+	}
+	body, err := io.ReadAll(io.MultiReader(&prefix, request.Body))
 	if err != nil {
 		return nil, err
 	}
