@@ -74,3 +74,18 @@ other fixes to `publish`.
 | The same, the next 5 | 33, 28, 23 | 35, 22, 26 | 411, 479, 340 | 592, 735, 1,649 |
 
 A new client with servers of 420af68, and the reverse, gave the same exit codes in one loopback run each. Nothing was measured with more than 7 voters, or at a high rate of reads.
+
+## The history tester's load
+
+Its five runs were made on 228ce0e, on a machine with a load average of up to 180. No rule on stale absences, unchanged files or listings was violated, but only one run was clean.
+
+| Run | Violations |
+|---|---|
+| 1, partitions | 1 of 1,646: `publish` exited 1 with "the changes are saved", because another writer changed the directory meanwhile |
+| 2, outages and disks | 1 of 295: "replacements and deletions share one epoch". The tester says that this rule also fires without a defect; the case was not examined |
+| 3, overlapping faults | 5 polls showed `duplicate_key` for an honest server that had restarted twice in 9 s, the second time in a partition. The cause is unknown |
+| 4, twelve writers | 4 of 2,336, as in run 1 |
+| 5, thirty servers | None |
+
+An earlier round, on bf55575, had violations by `retire` that have since been fixed, two commands that ended by SIGHUP, probably from the shell that
+started the load, and 7 Metalink requests that a gateway answered with 503 in a partial partition of run 5.

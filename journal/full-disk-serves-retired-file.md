@@ -9,4 +9,4 @@ pages. After 90 s the server is also [unverified and not ready](left-behind-serv
 
 **Test.** `TestRecentConfirmationEndsWithAPartition` covers the renewal. No Go test fills a disk for this case.
 
-**Script.** Passes: 410 at the first request, 10 s after the retirement.
+**Script.** Passes: 410 at the first request, 10 s after the retirement. It also passes with `--control`.
