@@ -6,17 +6,22 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/url"
 	"os"
 	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/descriptors"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
 
-// callTimeout bounds one metadata request, its body included.
-const callTimeout = 30 * time.Second
+const (
+	// callTimeout bounds one metadata request. It starts again with each callProgressBytes of the answer.
+	callTimeout       = 30 * time.Second
+	callProgressBytes = 64 << 10
+)
 
 var errCallTimeout = fmt.Errorf("no complete answer within timeout=%v: %w", callTimeout, os.ErrDeadlineExceeded)
 
@@ -25,7 +30,8 @@ func newHTTPClient(options Options) *http.Client {
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 		Transport: &http.Transport{
 			Proxy: http.ProxyFromEnvironment, DialContext: options.DialContext, TLSClientConfig: options.TLS, DisableCompression: true,
-			MaxIdleConnsPerHost: 16, IdleConnTimeout: time.Minute, MaxResponseHeaderBytes: 16 << 10,
+			MaxIdleConns: descriptors.GetBudget().IdleConnectionCount, MaxIdleConnsPerHost: 16,
+			IdleConnTimeout: time.Minute, MaxResponseHeaderBytes: 16 << 10,
 		},
 	}
 }
@@ -39,8 +45,10 @@ func (c *Client) callServer(ctx context.Context, baseURL, method, route string, 
 
 // sendRequest is callServer, and also returns the header of the response.
 func (c *Client) sendRequest(ctx context.Context, method, requestURL string, body []byte, maxBytes int64) ([]byte, http.Header, error) {
-	ctx, cancel := context.WithTimeoutCause(ctx, callTimeout, errCallTimeout)
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	timer := time.AfterFunc(callTimeout, func() { cancel(errCallTimeout) })
+	defer timer.Stop()
 	request, err := http.NewRequestWithContext(ctx, method, requestURL, bytes.NewReader(body))
 	if err != nil {
 		return nil, nil, err
@@ -59,8 +67,25 @@ func (c *Client) sendRequest(ctx context.Context, method, requestURL string, bod
 		return nil, nil, err
 	}
 	defer func() { _ = response.Body.Close() }()
+	response.Body = &timedBody{ReadCloser: response.Body, timer: timer}
 	data, err := download.ReadResponse(response, maxBytes)
 	return data, response.Header, err
+}
+
+// timedBody restarts timer after each callProgressBytes.
+type timedBody struct {
+	io.ReadCloser
+	timer     *time.Timer
+	byteCount int
+}
+
+func (b *timedBody) Read(data []byte) (int, error) {
+	count, err := b.ReadCloser.Read(data)
+	if b.byteCount += count; b.byteCount >= callProgressBytes {
+		b.byteCount = 0
+		b.timer.Reset(callTimeout)
+	}
+	return count, err
 }
 
 // callQuery sends an encoded query and returns the encoded answer. A small one travels over the

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -220,5 +221,17 @@ func TestAnswerToALookupIsBounded(t *testing.T) {
 	}))
 	if _, err := openReader(t, mesh, client.Options{}).Resolve(t.Context(), "file", 0); err == nil || !strings.Contains(err.Error(), "maxBytes") {
 		t.Errorf("Resolve = %v, expected an error that names maxBytes", err)
+	}
+}
+
+func TestStatusOfOneServerCannotHideAStall(t *testing.T) {
+	t.Parallel()
+	mesh := apitest.Start(t, 1)
+	mesh.PublishAt(t, time.Now().Add(-time.Hour), "file", []byte("data"))
+	mesh.Servers[0].SetFault(apitest.RewriteBody(func(_ *http.Request, body []byte) []byte {
+		return regexp.MustCompile(`"age_seconds": ?[0-9.]+`).ReplaceAll(body, []byte(`"age_seconds":0`))
+	}))
+	if status, err := openReader(t, mesh, client.Options{}).FetchStatus(t.Context()); err != nil || status.AgeSeconds < time.Hour.Seconds() {
+		t.Errorf("ageSeconds=%.0f err=%v, expected at least an hour", status.AgeSeconds, err)
 	}
 }

@@ -46,6 +46,8 @@ func (c *Client) FetchStatus(ctx context.Context) (Status, error) {
 	header := c.checkpoint().Header
 	if header.Epoch != status.Epoch && header.Epoch > 0 {
 		status.AgeSeconds = max(0, time.Since(header.Time()).Seconds())
+	} else if header.Epoch > 0 && c.isStale(header) { // The server's age is unsigned, and must not hide a stall.
+		status.AgeSeconds = max(status.AgeSeconds, time.Since(header.Time()).Seconds())
 	}
 	status.Archive = c.genesis.Name
 	status.Epoch, status.Time, status.HeaderHash, status.ParentHash = header.Epoch, header.Time().UTC(), header.Hash(), header.ParentHash

@@ -27,6 +27,8 @@ type Budget struct {
 	IdleConnectionCount   int
 	LedgerFileCount       int
 	CachedObjectCount     int
+	// UploadCount is for a publisher's process. Each upload has a socket, a source file and a socket for its progress.
+	UploadCount int
 }
 
 // GetBudget returns the budget for the limit at its first call.
@@ -40,5 +42,6 @@ func computeBudget(limit int) Budget {
 	return Budget{
 		Limit: limit, ConnectionCount: computeShare(descriptorsPerConnection+1, MaxConnectionCount), PendingHandshakeCount: computeShare(32, 1024),
 		IdleConnectionCount: computeShare(32, 2048), LedgerFileCount: computeShare(32, 1024), CachedObjectCount: computeShare(64, 256),
+		UploadCount: computeShare(8, 2048),
 	}
 }

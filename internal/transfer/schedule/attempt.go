@@ -99,6 +99,7 @@ func (j *Job) startAttempt(now time.Time, target *candidate, step *Step) *Attemp
 	target.isRunning = true
 	j.setSearchState(target, asking)
 	j.attemptCount++
+	s.congestion.runningCount++
 	j.running = append(j.running, started)
 	started.reduceShare(now)
 	step.Start = append(step.Start, started)
@@ -213,6 +214,11 @@ func (a *Attempt) Finish(now time.Time, result Result) {
 	if j.verifiedBytes > 0 && len(j.running) == 0 {
 		j.scheduler.releaseWindow(now, j, j.windowShare) // A blocked output may prevent the next poll.
 	}
+	if result.Outcome == TimedOut && j.scheduler.congestion.recordTimeout(now, a.startedAt) && target.congestedTimeoutCount < maxCongestedTimeoutCount {
+		target.congestedTimeoutCount++
+		target.isExhausted = false
+		return
+	}
 	if result.Outcome == TimedOut && a.isConnectionDead() && !target.hasRetriedTimeout {
 		target.hasRetriedTimeout, target.isExhausted = true, false
 		source.failure, source.idle = nil, nil
@@ -284,6 +290,7 @@ func (a *Attempt) end(now time.Time, lostBytes int64) {
 	j.running = slices.DeleteFunc(j.running, func(other *Attempt) bool { return other == a })
 	j.setSearchState(a.candidate, unasked)
 	source.pendingBytes -= a.pendingBytes
+	s.congestion.recordEnd(now, a)
 	if a.receivedBytes >= minStreamBytes {
 		s.link.addStreams(now, -1)
 	}

@@ -28,8 +28,10 @@ type candidate struct {
 	isRunning, isExhausted, isBusy bool
 	// hasRetriedTimeout means that a timeout on a reused connection has not counted.
 	hasRetriedTimeout bool
-	retryAt           time.Time
-	err               error
+	// congestedTimeoutCount timeouts were attributed to the reader's link.
+	congestedTimeoutCount int
+	retryAt               time.Time
+	err                   error
 }
 
 type choice struct {

@@ -83,6 +83,7 @@ type Scheduler struct {
 	link       link
 	budget     budget
 	queue      queue
+	congestion congestion
 	searches   searchTable
 	spreads    spreadTable
 	statistics Statistics

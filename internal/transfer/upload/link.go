@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/descriptors"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
 )
 
@@ -89,7 +90,7 @@ func (l *Link) beginFlow(ctx context.Context, size int64) (*Flow, error) {
 	}
 }
 
-// update calls change with the mutex held, and admits the requests that then fit.
+// update calls change with the mutex held, and admits the requests that then fit the window and the open file limit.
 func (l *Link) update(change func()) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -98,7 +99,8 @@ func (l *Link) update(change func()) {
 		return
 	}
 	freeBytes := max(minWindowBytes, l.sumRecentBytes()) - l.sumCharges()
-	for ; len(l.queue) > 0 && min(l.queue[0].size, maxChargeBytes) <= freeBytes; l.queue = l.queue[1:] {
+	maxFlowCount := descriptors.GetBudget().UploadCount
+	for ; len(l.queue) > 0 && len(l.flows) < maxFlowCount && min(l.queue[0].size, maxChargeBytes) <= freeBytes; l.queue = l.queue[1:] {
 		l.admitFlow(l.queue[0])
 		freeBytes -= l.queue[0].chargeBytes
 	}

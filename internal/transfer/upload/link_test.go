@@ -138,3 +138,25 @@ func TestPriorityFlowGetsASlowUplink(t *testing.T) {
 		}
 	})
 }
+
+func TestSmallUploadsStayWithinTheDescriptorBudget(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var link Link
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		const maxExpectedCount = 2048
+		admittedCount := 0
+		for ; admittedCount <= maxExpectedCount; admittedCount++ {
+			if _, err := link.beginFlow(ctx, 1); err != nil {
+				break
+			}
+		}
+		if admittedCount == 0 || admittedCount > maxExpectedCount {
+			t.Fatalf("admittedCount=%d, expected 1 to %d", admittedCount, maxExpectedCount)
+		}
+		link.flows[0].Finish(true)
+		if _, err := link.beginFlow(t.Context(), 1); err != nil {
+			t.Errorf("beginFlow after another has finished: %v", err)
+		}
+	})
+}
