@@ -136,7 +136,7 @@ func (s *Service) decodeUpdate(members *membership.Membership, update Update, sk
 // the held versions either way. update is the form in which it arrived.
 func (s *Service) storeAttestation(members *membership.Membership, verified attestation.Verified, update Update) (held *record, isLatest bool) {
 	added, index := newVersion(verified), int(update.ServerIndex)
-	held, isLatest = s.store.put(index, verified, added, update.BaseTag, update.Data)
+	held, isLatest = s.store.put(index, verified, added, update.BaseTag, update.Data, s.config.Policy.PassLifetime)
 	for _, other := range held.listVersions() {
 		if other.sequence == added.sequence && other.incarnation == added.incarnation && other.hash != added.hash {
 			s.submitDetected(evidence.NewDoubleAttestation(s.config.ArchiveID, other.signed, added.signed))

@@ -50,6 +50,8 @@ type record struct {
 	// getDelta returns the delta from previous to latest.
 	getDelta   func() []byte
 	receivedAt time.Time
+	// replacedClaims is oldest first.
+	replacedClaims []replacedClaim
 }
 
 // listVersions returns the held versions, newest first. r may be nil.
@@ -90,7 +92,7 @@ func (a *attestationStore) copyRecords(serverCount int) []*record {
 
 // put makes added the latest version if it supersedes the held one, and returns the record
 // that was held before. delta, if not nil, leads to added from the version with baseTag.
-func (a *attestationStore) put(index int, verified attestation.Verified, added *version, baseTag uint64, delta []byte) (held *record, isLatest bool) {
+func (a *attestationStore) put(index int, verified attestation.Verified, added *version, baseTag uint64, delta []byte, passLifetime time.Duration) (held *record, isLatest bool) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if index >= len(a.records) {
@@ -103,7 +105,7 @@ func (a *attestationStore) put(index int, verified attestation.Verified, added *
 	next := &record{verified: verified, latest: added, receivedAt: time.Now()}
 	if held != nil {
 		previous := held.latest
-		next.previous = previous
+		next.previous, next.replacedClaims = previous, held.listClaimsReplacedBy(next, passLifetime)
 		if baseTag == previous.getTag() {
 			next.getDelta = func() []byte { return delta }
 		} else {

@@ -67,6 +67,7 @@ type Catchup interface {
 // Gossip holds the signed statements of other servers.
 type Gossip interface {
 	Attestations() []attestation.Verified
+	ListAuditedPredecessors() []attestation.Signed
 	Evidence(signing.PublicKey) (evidence.Evidence, bool)
 	SubmitEvidence(evidence.Evidence) error
 	Now() time.Time

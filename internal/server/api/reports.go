@@ -109,6 +109,7 @@ func (h *Handler) getAttestations(*http.Request) (any, error) {
 	for _, verified := range h.config.Gossip.Attestations() {
 		answer.Attestations = append(answer.Attestations, verified.Signed())
 	}
+	answer.Attestations = append(answer.Attestations, h.config.Gossip.ListAuditedPredecessors()...)
 	// The membership already shows a certified exclusion, so only the others need their evidence.
 	evidenceBytes := 0
 	for _, server := range h.config.Ledger.Current().Members.Servers {

@@ -251,7 +251,9 @@ func (w countingWriter) Write(data []byte) (int, error) {
 type peers struct{ server *Server }
 
 func (peers) Attestations() []attestation.Verified { return nil }
-func (peers) Now() time.Time                       { return time.Now() }
+
+func (peers) ListAuditedPredecessors() []attestation.Signed { return nil }
+func (peers) Now() time.Time                                { return time.Now() }
 
 func (p peers) FindNewestEpoch(context.Context, catchup.Scope) (uint64, error) {
 	if p.server.IsImporting.Load() {
