@@ -52,7 +52,7 @@ func (c *Client) hasEffect(ctx context.Context, members *membership.Membership, 
 }
 
 // FetchArchiveFile returns the contents of an archive file with the newest epoch as its
-// checkpoint, and the URL of one server of each of several operators.
+// checkpoint, and the URLs of several servers: verified ones first, and of as many operators as possible.
 func (c *Client) FetchArchiveFile(ctx context.Context) ([]byte, error) {
 	members, err := c.fetchNewestMembership(ctx)
 	if err != nil {
@@ -62,15 +62,28 @@ func (c *Client) FetchArchiveFile(ctx context.Context) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return c.buildArchiveFile(ctx, members, func(index int) string { return directory[members.Servers[index].Key].URL })
+	return c.buildArchiveFile(ctx, members, func(index int) Mirror {
+		mirror := directory[members.Servers[index].Key]
+		return Mirror{URL: mirror.URL, Verified: mirror.Verified}
+	})
 }
 
-func (c *Client) buildArchiveFile(ctx context.Context, members *membership.Membership, findURL func(index int) string) ([]byte, error) {
+func (c *Client) buildArchiveFile(ctx context.Context, members *membership.Membership, findMirror func(index int) Mirror) ([]byte, error) {
 	chain, err := c.fetchChain(ctx, certificate.GenesisCheckpoint(c.genesis))
 	if err != nil {
 		return nil, err
 	}
 	file := trustfile.File{Genesis: c.genesis, Chain: chain}
-	file.AddServers(members, findURL)
+	for _, isVerified := range []bool{true, false} {
+		for previousCount := -1; len(file.ServerURLs) > previousCount; { // Each round adds one more server of each operator.
+			previousCount = len(file.ServerURLs)
+			file.AddServers(members, func(index int) string {
+				if mirror := findMirror(index); mirror.Verified == isVerified && !slices.Contains(file.ServerURLs, mirror.URL) {
+					return mirror.URL
+				}
+				return ""
+			})
+		}
+	}
 	return file.Encode(), nil
 }

@@ -56,5 +56,5 @@ func (m *AuditedMap) FindHolders(id Hash) []Mirror {
 
 // FetchAuditedArchiveFile is [Client.FetchArchiveFile] with the servers of audited.
 func (c *Client) FetchAuditedArchiveFile(ctx context.Context, audited *AuditedMap) ([]byte, error) {
-	return c.buildArchiveFile(ctx, audited.snapshot.Members, func(index int) string { return audited.mirrorsByIndex[index].URL })
+	return c.buildArchiveFile(ctx, audited.snapshot.Members, func(index int) Mirror { return audited.mirrorsByIndex[index] })
 }

@@ -19,7 +19,12 @@ if (!command || !path || extraArguments.length > 0) {
   process.exit(2);
 }
 try {
-  check(statSync(path).size <= command.maxSize, `the file exceeds ${command.maxSize} bytes`);
+  const { size } = statSync(path);
+  // A larger certificate may be valid, so this is not a verification failure.
+  if (commandName === "certificate" && size > command.maxSize) {
+    throw new Error(`the file exceeds ${command.maxSize} bytes; check it with "mirrormesh certificate verify"`);
+  }
+  check(size <= command.maxSize, `the file exceeds ${command.maxSize} bytes`);
   console.log(JSON.stringify(command.verify(readFileSync(path), parseHash(archiveID, "ARCHIVE_ID"))));
 } catch (error) {
   console.error(`${path}: ${/** @type {Error} */ (error).message}`);

@@ -25,7 +25,8 @@ func newPurgeCommand(global *globalOptions) *cobra.Command {
 		Use: "purge REFERENCE...", Short: "Delete the bytes of retired files before the retention period ends", Args: cobra.MinimumNArgs(1),
 		Long: `
 A reference is a file, a directory or a hash, and covers each of its retired versions. Every server
-that is online deletes the bytes within a minute. It needs the admins, and cannot be undone.`,
+that is online deletes the bytes within a minute. It needs the admins, and cannot be undone.
+In an archive of format 1, the deletion of a new file takes up to 17 hours.`,
 		Example: "  mirrormesh admin purge surveys/2026/raw --key admin.key",
 	}, draft.build)
 	runFlow := command.RunE

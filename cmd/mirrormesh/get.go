@@ -47,7 +47,7 @@ REFERENCE is a path, blake3:HEX or sha256:HEX. A file gets its final name only
 when all of it is verified. Repeat an interrupted command to resume it.
 With -r, OUTPUT receives the contents of the directory: correct files are kept,
 others are replaced, and nothing is deleted without --delete. A private key is
-never replaced or deleted.`,
+never replaced or deleted, unless the archive itself has published it.`,
 		Example: `  mirrormesh get surveys/2026/results.csv
   mirrormesh get -r surveys/2026 -o copy
   mirrormesh get surveys/2026/results.csv --range 0-1023 -o -`,

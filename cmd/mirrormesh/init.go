@@ -157,7 +157,7 @@ func runInit(command *cobra.Command, global *globalOptions, flags *initFlags, di
 	// Nothing else writes an anchor of epoch 0, so a founder that loses its data never begins the archive again.
 	anchor := trustfile.Anchor{ArchiveID: genesis.ArchiveID(), Checkpoint: certificate.GenesisCheckpoint(genesis)}
 	publicFiles := map[string][]byte{archiveFileName: archive.Encode(), trustfile.GetAnchorPath(serverKeyFileName): anchor.Encode()}
-	if err := flags.writeFiles(directory, publicFiles, keys); err != nil {
+	if err := flags.writeFiles(directory, genesis.ArchiveID(), publicFiles, keys); err != nil {
 		return err
 	}
 	configFile := filepath.Join(directory, configFileName)

@@ -84,7 +84,7 @@ func runJoin(global *globalOptions, state changeContext, flags *joinFlags, direc
 	archive, err := state.archive.FetchArchiveFile(ctx)
 	request.SignedChange = request.Endorse(request.ArchiveID, signers...)
 	if err == nil {
-		err = flags.writeFiles(directory, map[string][]byte{archiveFileName: archive, requestFileName: request.Encode()}, keys)
+		err = flags.writeFiles(directory, request.ArchiveID, map[string][]byte{archiveFileName: archive, requestFileName: request.Encode()}, keys)
 	}
 	if err != nil {
 		return err

@@ -158,7 +158,7 @@ func (f *setupFlags) buildAdmission(ctx context.Context, operatorKey signing.Pub
 }
 
 // writeFiles creates the server's directory. The configuration is last, and no key is ever replaced.
-func (f *setupFlags) writeFiles(directory string, publicFiles map[string][]byte, keys map[string]signing.PrivateKey) error {
+func (f *setupFlags) writeFiles(directory string, archiveID signing.Hash, publicFiles map[string][]byte, keys map[string]signing.PrivateKey) error {
 	dataDirectory := f.config.DataDirectory
 	if !filepath.IsAbs(dataDirectory) {
 		dataDirectory = filepath.Join(directory, dataDirectory)
@@ -170,6 +170,9 @@ func (f *setupFlags) writeFiles(directory string, publicFiles map[string][]byte,
 		if _, err := os.Lstat(filepath.Join(directory, name)); !errors.Is(err, fs.ErrNotExist) {
 			return cmp.Or(err, fmt.Errorf("%s already has a %s; use another directory", directory, name))
 		}
+	}
+	if existing, err := trustfile.Load(filepath.Join(directory, archiveFileName)); err == nil && existing.ArchiveID != archiveID {
+		return fmt.Errorf("%s already has the %s of another archive, with ID %s; use another directory", directory, archiveFileName, existing.ArchiveID)
 	}
 	_, statErr := os.Stat(dataDirectory)
 	err := errors.Join(os.MkdirAll(directory, 0o755), os.MkdirAll(dataDirectory, 0o755))

@@ -1,11 +1,12 @@
 import assert from "node:assert/strict";
 import { Buffer } from "node:buffer";
 import { spawnSync } from "node:child_process";
-import { readdirSync, readFileSync } from "node:fs";
+import { mkdtempSync, readdirSync, readFileSync, rmSync, truncateSync, writeFileSync } from "node:fs";
+import { tmpdir } from "node:os";
 import { join } from "node:path";
 import process from "node:process";
 import { test } from "node:test";
-import { verifyCertificate } from "../src/certificate.js";
+import { MAX_CERTIFICATE_SIZE, verifyCertificate } from "../src/certificate.js";
 import { InvalidError } from "../src/check.js";
 import { verifyEvidence } from "../src/evidence.js";
 import { shardSet } from "../src/shards.js";
@@ -69,4 +70,13 @@ test("the command's exit code gives the result", () => {
   assert.equal(runCommand("certificate", index.archive_id, path), 6);
   assert.equal(runCommand("certificate", index.archive_id, `${path}.absent`), 1);
   assert.equal(runCommand("certificate"), 2);
+  const directory = mkdtempSync(join(tmpdir(), "verifier-"));
+  try {
+    const largePath = join(directory, "large.json");
+    writeFileSync(largePath, "");
+    truncateSync(largePath, MAX_CERTIFICATE_SIZE + 1);
+    assert.equal(runCommand("certificate", index.archive_id, largePath), 1);
+  } finally {
+    rmSync(directory, { recursive: true });
+  }
 });

@@ -5,12 +5,12 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
@@ -18,8 +18,8 @@ import (
 const (
 	maxResponseBytes       = 64 << 10
 	certificateWarningTime = 7 * 24 * time.Hour
-	// uploadProbeBytes exceeds the request size that common proxies allow by default.
-	uploadProbeBytes = 2 << 20
+	// uploadProbeBytes fills the HTTP client's write buffer, so that the start of a longer body is sent.
+	uploadProbeBytes = 8 << 10
 )
 
 var publicClient = &http.Client{
@@ -34,13 +34,14 @@ type publicResponse struct {
 	body []byte
 }
 
-func callPublicURL(ctx context.Context, method, url string, body []byte) (*publicResponse, error) {
-	request, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))
+func callPublicURL(ctx context.Context, method, url string, body io.Reader, contentLength int64) (*publicResponse, error) {
+	request, err := http.NewRequestWithContext(ctx, method, url, body)
 	if err != nil {
 		return nil, err
 	}
 	request.Header.Set("Accept-Encoding", "gzip")
-	if len(body) > 0 { // A refusal then arrives before the body, and is not lost in a connection reset.
+	request.ContentLength = contentLength
+	if body != nil { // A refusal then arrives before the body, and is not lost in a connection reset.
 		request.Header.Set("Expect", "100-continue")
 	}
 	response, err := publicClient.Do(request)
@@ -55,7 +56,7 @@ func callPublicURL(ctx context.Context, method, url string, body []byte) (*publi
 
 func checkPublicURL(ctx context.Context, publicURL string, serverKey signing.PublicKey) []Result {
 	const name = "public URL"
-	response, err := callPublicURL(ctx, http.MethodGet, publicURL+protocol.IdentityRoute, nil)
+	response, err := callPublicURL(ctx, http.MethodGet, publicURL+protocol.IdentityRoute, nil, 0)
 	if err != nil {
 		return []Result{newResult(name, Failed, "%v. Check public.url, DNS, the firewall and the TLS certificate.", err)}
 	}
@@ -83,15 +84,26 @@ func checkPublicURL(ctx context.Context, publicURL string, serverKey signing.Pub
 	return results
 }
 
-// checkProxy sends a large, invalid upload. The server answers 400; a proxy with a size limit answers 413.
+// checkProxy announces an upload of the largest file, and sends only an invalid start. It passes
+// only on the server's own refusal of that start. A proxy with a size limit answers 413.
 func checkProxy(ctx context.Context, publicURL string) Result {
-	response, err := callPublicURL(ctx, http.MethodPost, publicURL+protocol.UploadRoute, make([]byte, uploadProbeBytes))
-	if err == nil && response.StatusCode == http.StatusRequestEntityTooLarge {
-		return newResult("proxy", Failed, "The proxy limits request sizes, so publishers cannot upload. In nginx, set client_max_body_size 0.")
+	const name = "proxy"
+	start := bytes.Repeat([]byte{0xff}, uploadProbeBytes)
+	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
+	defer cancel()
+	remainder, _ := io.Pipe() // It blocks until it is closed.
+	context.AfterFunc(ctx, func() { _ = remainder.Close() })
+	response, err := callPublicURL(ctx, http.MethodPost, publicURL+protocol.UploadRoute, io.MultiReader(bytes.NewReader(start), remainder), content.MaxObjectSize)
+	_, expectedRefusal := protocol.ReadUploadHeader(bytes.NewReader(start))
+	switch {
+	case err != nil:
+		return newResult(name, Warning, "The start of an upload got no answer: %v. The proxy may buffer requests. In nginx, set proxy_request_buffering off.", err)
+	case response.StatusCode == http.StatusRequestEntityTooLarge:
+		return newResult(name, Failed, "The proxy limits request sizes, so publishers cannot upload large files. In nginx, set client_max_body_size 0.")
+	case response.StatusCode == http.StatusBadRequest && bytes.Contains(response.body, []byte(expectedRefusal.Error())):
+		return newResult(name, Passed, "Responses are not recoded, and an upload of any announced size reaches this server.")
+	case response.StatusCode >= http.StatusInternalServerError || response.StatusCode == http.StatusTooManyRequests:
+		return newResult(name, Warning, "An upload was answered with %s, so uploads were not checked. Run doctor again when the server is ready.", response.Status)
 	}
-	detail := "Responses are not recoded"
-	if err == nil {
-		detail += fmt.Sprintf(", and a %d-byte request is not refused for its size", uploadProbeBytes)
-	}
-	return newResult("proxy", Passed, "%s.", detail)
+	return newResult(name, Failed, "The proxy answers an upload with %s. It must pass POST requests to this server.", response.Status)
 }

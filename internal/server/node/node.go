@@ -177,8 +177,8 @@ func (n *node) supervise(ctx context.Context) error {
 		if err.Error() != previousMessage {
 			previousMessage = err.Error()
 			n.logger.Error("the services stopped; signing nothing until they start again", "error", err)
-			n.hook.report(Status{State: stateStopped, Reason: previousMessage})
 		}
+		n.hook.report(Status{State: stateStopped, Reason: previousMessage})
 		if errors.Is(err, errSuperseded) {
 			n.waitForSilentKey(ctx) // Restarting at once would supersede the other process in turn.
 		}

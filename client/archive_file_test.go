@@ -1,0 +1,35 @@
+package client_test
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/client"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/api/apitest"
+)
+
+func TestArchiveFileListsVerifiedServersFirst(t *testing.T) {
+	const lastIndex = trustfile.SuggestedURLCount + 1
+	mesh := apitest.Start(t, lastIndex+1)
+	mesh.SetStatuses(func(status *audit.ServerStatus) {
+		if status.Index != lastIndex {
+			status.State = audit.Unverified
+		}
+	})
+	data, err := openReader(t, mesh, client.Options{}).FetchArchiveFile(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	path := filepath.Join(t.TempDir(), "archive.json")
+	if err := os.WriteFile(path, data, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	actual, err := trustfile.Load(path)
+	if err != nil || slices.Index(actual.ServerURLs, mesh.Servers[lastIndex].URL) != 0 || len(actual.ServerURLs) != trustfile.SuggestedURLCount {
+		t.Errorf("ServerURLs = %q, %v, expected a full list that starts with %s", actual.ServerURLs, err, mesh.Servers[lastIndex].URL)
+	}
+}
