@@ -139,6 +139,14 @@ type LossRecord struct {
 	Delay time.Duration
 }
 
+// NewLossRecord returns the record of count losses, of which the latest was at the given time.
+func NewLossRecord(count int, at time.Time, policy *membership.Policy) LossRecord {
+	if count <= 0 {
+		return LossRecord{}
+	}
+	return LossRecord{Count: count, At: at, Delay: policy.LossDelay << min(count-1, maxLossDoublings)}
+}
+
 // Add records a loss and doubles the delay. A loss during the delay is part of the previous one.
 func (l *LossRecord) Add(now time.Time, policy *membership.Policy) {
 	if l.IsDelaying(now) {
@@ -147,8 +155,7 @@ func (l *LossRecord) Add(now time.Time, policy *membership.Policy) {
 	if now.Sub(l.At)-l.Delay > lossMemoryFactor*policy.LossDelay {
 		l.Count = 0
 	}
-	l.At, l.Delay = now, policy.LossDelay<<min(l.Count, maxLossDoublings)
-	l.Count++
+	*l = NewLossRecord(l.Count+1, now, policy)
 }
 
 // IsDelaying reports whether the delay of the latest loss includes now.

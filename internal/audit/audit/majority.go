@@ -2,6 +2,7 @@ package audit
 
 import (
 	"iter"
+	"maps"
 	"slices"
 	"time"
 
@@ -33,6 +34,29 @@ func (t *Tracker) ListRecentAuditors(server int) []int {
 // ones can be expected to be: more than a third, and more than one of several.
 func IsCorroborated(reportCount, auditorCount int) bool {
 	return 3*reportCount > auditorCount && reportCount >= min(2, auditorCount)
+}
+
+// recordReturnAccusation keeps at most one entry for each of AuditorCount operators.
+func (t *Tracker) recordReturnAccusation(target *record, accuser int, now time.Time) {
+	if target.returnAccusations == nil {
+		target.returnAccusations = map[int]time.Time{}
+	}
+	maps.DeleteFunc(target.returnAccusations, func(_ int, at time.Time) bool { return !isWithin(now, at, t.policy.PassLifetime, &t.policy) })
+	if len(target.returnAccusations) < t.policy.AuditorCount {
+		target.returnAccusations[t.holderOperators[t.members.Servers[accuser].OperatorIndex]] = now
+	}
+}
+
+// wasFailedInPartition reports whether as many operators as a majority of auditors have just come back
+// online with verdicts on violations of r. They may have been its auditors in a partition, or may collude.
+func (t *Tracker) wasFailedInPartition(r *record) bool {
+	count := 0
+	for _, at := range r.returnAccusations {
+		if isWithin(t.updatedAt, at, t.policy.PassLifetime, &t.policy) {
+			count++
+		}
+	}
+	return 2*count > t.policy.AuditorCount
 }
 
 // Majority describes the verdicts on which most of a server's current auditors agree.

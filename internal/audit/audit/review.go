@@ -48,6 +48,8 @@ func (t *Tracker) reviewServer(index int, buffer []*auditorSlot, now time.Time) 
 	}
 	if status.State == Verified {
 		status.Audited = r.computeAudited(&votes)
+		// A valid attestation may name shards past the policy's, which pass every audit since they have no files.
+		status.Audited.Shards = t.allShards.Intersect(status.Audited.Shards)
 	}
 	status.inheritTimes(r.status, votes.passes, now)
 	r.status, r.reviewAt = status, t.findNextReview(r, now)

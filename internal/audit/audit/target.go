@@ -23,6 +23,8 @@ type Target struct {
 	IsAccusedOfWithholding, IsAccusedOfFalseVerdicts, IsAccusedOfOutsourcing bool
 	// HasOutsourcingVerdict is IsAccusedOfOutsourcing for a verdict of one of its auditors at the time.
 	HasOutsourcingVerdict bool
+	// WasFailedInPartition is true for a pass lifetime after several operators return with verdicts on its violations.
+	WasFailedInPartition bool
 	// Loss counts the losses that the server itself admitted.
 	Loss LossRecord
 }
@@ -33,7 +35,7 @@ func (t *Tracker) Target(server int) Target {
 	accusationLifetime := AccusationRotationCount * t.policy.AuditorRotationInterval
 	return Target{
 		Status: r.status, Statement: r.latest, IsOnline: t.isOnline(r, t.updatedAt), IsDuplicated: t.isDuplicated(r, t.updatedAt),
-		HasCurrentMajority: r.hasCurrentMajority, Loss: r.loss,
+		HasCurrentMajority: r.hasCurrentMajority, Loss: r.loss, WasFailedInPartition: t.wasFailedInPartition(r),
 		IsAccusedOfWithholding:   isWithin(t.updatedAt, r.withholdingReportedAt, t.policy.PassLifetime, &t.policy),
 		IsAccusedOfOutsourcing:   isWithin(t.updatedAt, r.outsourcingReportedAt, accusationLifetime, &t.policy),
 		HasOutsourcingVerdict:    isWithin(t.updatedAt, r.outsourcingVerdictAt, accusationLifetime, &t.policy),

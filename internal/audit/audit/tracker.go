@@ -31,6 +31,8 @@ type record struct {
 	withholdingReportedAt, falseVerdictsReportedAt, outsourcingReportedAt time.Time
 	// outsourcingVerdictAt is that of the latest from one of its auditors.
 	outsourcingVerdictAt time.Time
+	// returnAccusations holds, by operator, when a server came back online with a verdict on a violation.
+	returnAccusations map[int]time.Time
 
 	link     protocol.Link
 	measured MeasuredLink
@@ -46,6 +48,8 @@ type record struct {
 type Tracker struct {
 	policy  membership.Policy
 	members *membership.Membership
+	// allShards holds every shard of the policy.
+	allShards attestation.ShardSet
 	// holderOperators maps each operator to the one that it counts as among holders.
 	holderOperators []int
 	reportDelay     time.Duration
@@ -61,7 +65,11 @@ type Tracker struct {
 
 // NewTracker returns a tracker that has seen no attestation.
 func NewTracker(members *membership.Membership, policy membership.Policy) *Tracker {
-	tracker := &Tracker{policy: policy, snapshot: &Snapshot{shardBits: policy.ShardBits}}
+	shards := make([]uint32, policy.ShardCount())
+	for index := range shards {
+		shards[index] = uint32(index)
+	}
+	tracker := &Tracker{policy: policy, allShards: attestation.NewShardSet(shards...), snapshot: &Snapshot{shardBits: policy.ShardBits}}
 	tracker.SetMembers(members)
 	return tracker
 }
@@ -115,9 +123,10 @@ func (t *Tracker) ObserveAttestation(verified attestation.Verified, now time.Tim
 	}
 	statement := verified.Statement()
 	r.incarnations.add(statement, r.latest, now, &t.policy)
-	if r.latest != nil && statement.Sequence <= r.latest.Sequence {
+	if r.latest != nil && (statement.Sequence <= r.latest.Sequence || t.isReplay(r, statement, now)) {
 		return
 	}
+	isReturning := r.latest != nil && !t.isOnline(r, now)
 	r.latest = statement
 	r.claims.add(&statement.Inventory, now)
 	for index := range statement.Verdicts {
@@ -126,6 +135,9 @@ func (t *Tracker) ObserveAttestation(verified attestation.Verified, now time.Tim
 			break
 		}
 		target := &t.records[verdict.Server]
+		if isReturning && causeByOutcome[verdict.Outcome].IsViolation() {
+			t.recordReturnAccusation(target, auditor, now)
+		}
 		if verdict.Outcome == attestation.OutcomeWithholding {
 			target.withholdingReportedAt = now
 		}
@@ -151,6 +163,14 @@ func (t *Tracker) ObserveAttestation(verified attestation.Verified, now time.Tim
 			}
 		}
 	}
+}
+
+// isReplay reports whether statement comes from another incarnation than the server's fresh latest
+// attestation, and is clearly older or not fresh. After a restart of every server, sequences begin
+// at 1, so any recorded attestation has a higher one.
+func (t *Tracker) isReplay(r *record, statement *attestation.Statement, now time.Time) bool {
+	return statement.Incarnation != r.latest.Incarnation && t.isOnline(r, now) &&
+		(r.latest.Time().Sub(statement.Time()) > t.policy.AttestationMinInterval || !isWithin(now, statement.Time(), computeOfflineAge(&t.policy), &t.policy))
 }
 
 // scheduleEpochReview follows a pass that only covers newer files. Under steady publishing every
@@ -186,6 +206,13 @@ func (t *Tracker) ObserveLoss(key signing.PublicKey, signedAt, now time.Time) {
 	r.lossUnixMilli = signedAt.UnixMilli()
 	if r.loss.Count == 0 || signedAt.After(r.loss.At.Add(r.loss.Delay/2)) { // Otherwise it is a late part of the previous loss.
 		r.loss.Add(now, &t.policy)
+	}
+}
+
+// RestoreLoss sets the losses of key to those from before a restart.
+func (t *Tracker) RestoreLoss(key signing.PublicKey, loss LossRecord) {
+	if r, _ := t.touchRecord(key); r != nil {
+		r.loss = loss
 	}
 }
 

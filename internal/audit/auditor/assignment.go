@@ -32,6 +32,8 @@ type progress struct {
 	// failedRead is repeated until it passes. publicFailureCount counts the failed audits in a row.
 	failedRead         *publicRead
 	publicFailureCount int
+	// sampleTime and readTime estimate how long the server takes for one sample and for one public read.
+	sampleTime, readTime time.Duration
 	// otherResponder is the last incarnation that answered for another one's attestation, and
 	// otherSequence the sequence of the first such attestation.
 	otherResponder signing.Incarnation
@@ -107,6 +109,7 @@ func (s *Service) updateAssignments(self int, suspicions []suspicion, now time.T
 		for _, server := range targets {
 			if assignments[server] == nil {
 				assignments[server] = &auditAssignment{forwarded: map[int]forwardedChallenge{}, releasedAt: now}
+				s.inheritChallenge(server, assignments[server], now)
 			}
 			if d := assignments[server]; !d.releasedAt.IsZero() {
 				d.releasedAt, d.nextAt = time.Time{}, now

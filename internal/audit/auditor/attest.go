@@ -109,6 +109,19 @@ func (s *Service) observeOwnKey(statement *attestation.Statement) {
 	}
 }
 
+// stopIfCloned stops signing if another process has signed with this incarnation, as one does that
+// was resumed from the same memory snapshot. Two attestations with one sequence would be evidence.
+func (s *Service) stopIfCloned() {
+	latest, found := s.config.Gossip.Latest(s.key)
+	if !found || s.attester.last == nil || isClosed(s.superseded) {
+		return
+	}
+	if statement := latest.Statement(); statement.Incarnation == s.incarnation && statement.Sequence > s.attester.last.Sequence {
+		s.logger.Error("a clone of this process has signed with its incarnation; this one stops signing", "sequence", statement.Sequence)
+		close(s.superseded)
+	}
+}
+
 // attestIfDue signs an attestation at the end of an audit round, or earlier after a change.
 func (s *Service) attestIfDue(now time.Time) {
 	a, policy := &s.attester, &s.config.Policy
@@ -195,6 +208,11 @@ func (s *Service) signStatement(statement attestation.Statement, now time.Time) 
 	a := &s.attester
 	if latest, found := s.config.Gossip.Latest(s.key); found {
 		statement.Sequence = latest.Statement().Sequence
+		if a.last != nil && latest.Statement().Incarnation != s.incarnation {
+			// After a restart of every server, sequences begin at 1 and recorded attestations outrank them.
+			// This skips all that the other incarnation can have signed since, so that they cannot be replayed in turn.
+			statement.Sequence += uint64(statement.Time().Sub(latest.Statement().Time()).Abs() / s.tick)
+		}
 	}
 	if a.last != nil {
 		statement.Sequence = max(statement.Sequence, a.last.Sequence)

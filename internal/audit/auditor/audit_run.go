@@ -165,7 +165,7 @@ func (e *auditRun) askNewSamples(ctx context.Context, shards []uint32) bool {
 // failure it sets the outcome and keeps the unanswered samples open.
 func (e *auditRun) askProbes(ctx context.Context, probes []probe) bool {
 	for {
-		batch := probes[:min(len(probes), challenge.MaxSampleCount)]
+		batch := probes[:min(len(probes), e.computeBatchSize())]
 		assessment := e.sendChallenge(ctx, batch)
 		finding := assessment.Finding
 		if finding != audit.FindingProven && !e.deferDenials(batch, &assessment) {
@@ -204,7 +204,7 @@ func (e *auditRun) askRepairProgress(ctx context.Context) bool {
 func (e *auditRun) sendChallenge(ctx context.Context, probes []probe) audit.Assessment {
 	s, key := e.service, e.target.Status.Key
 	question := challenge.New(key, e.target.Statement.Incarnation, e.target.Statement.Sequence, listSamples(probes))
-	ctx, cancel := context.WithTimeout(ctx, e.timeout)
+	ctx, cancel := context.WithTimeout(ctx, e.computeChallengeTimeout(len(probes)))
 	defer cancel()
 	sentAt := time.Now()
 	reply, err := s.config.Network.Call(ctx, key, MethodChallenge, signing.Encode(question))
@@ -213,6 +213,7 @@ func (e *auditRun) sendChallenge(ctx context.Context, probes []probe) audit.Asse
 		return audit.Assessment{Finding: audit.FindingUnanswered, Err: err}
 	}
 	e.responseTime = max(e.responseTime, time.Since(sentAt))
+	e.recordChallengeTime(time.Since(sentAt), len(probes))
 	sizes := make([]int64, len(probes))
 	for index, p := range probes {
 		sizes[index] = p.size

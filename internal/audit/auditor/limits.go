@@ -42,11 +42,12 @@ type limits struct {
 	mutex         sync.Mutex
 	operatorRate  rate.Limit
 	operatorBurst int
-	operators     map[int]*budget
-	readers       budget
-	prefixes      *simplelru.LRU[string, *rate.Limiter]
-	referralRate  rate.Limit
-	referrals     map[int]*rate.Limiter
+	// Witness queries have their own budget, since the audited servers can raise their rate.
+	operators, witnessQueries map[int]*budget
+	readers                   budget
+	prefixes                  *simplelru.LRU[string, *rate.Limiter]
+	referralRate              rate.Limit
+	referrals                 map[int]*rate.Limiter
 }
 
 func newLimits(policy membership.Policy) *limits {
@@ -56,7 +57,7 @@ func newLimits(policy membership.Policy) *limits {
 	}
 	burst := operatorBurstFactor * max(policy.RecoverySampleCount, 8*challenge.MaxSampleCount)
 	return &limits{
-		operatorRate: rate.Limit(float64(burst) / policy.AuditInterval.Seconds()), operatorBurst: burst, operators: map[int]*budget{},
+		operatorRate: rate.Limit(float64(burst) / policy.AuditInterval.Seconds()), operatorBurst: burst, operators: map[int]*budget{}, witnessQueries: map[int]*budget{},
 		readers: budget{limiter: rate.NewLimiter(readerRate, readerBurst)}, prefixes: prefixes,
 		referralRate: rate.Every(policy.AuditInterval / maxReferralCount), referrals: map[int]*rate.Limiter{},
 	}
@@ -64,12 +65,21 @@ func newLimits(policy membership.Policy) *limits {
 
 // admitOperator charges one challenge to an operator. The caller calls release after answering.
 func (l *limits) admitOperator(operator, sampleCount int) (release func(), err error) {
+	return l.chargeOperator(l.operators, operator, sampleCount)
+}
+
+// admitWitnessQuery is [limits.admitOperator] for a witness query.
+func (l *limits) admitWitnessQuery(operator, positionCount int) (release func(), err error) {
+	return l.chargeOperator(l.witnessQueries, operator, positionCount)
+}
+
+func (l *limits) chargeOperator(budgets map[int]*budget, operator, sampleCount int) (release func(), err error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.operators[operator] == nil {
-		l.operators[operator] = &budget{limiter: rate.NewLimiter(l.operatorRate, l.operatorBurst)}
+	if budgets[operator] == nil {
+		budgets[operator] = &budget{limiter: rate.NewLimiter(l.operatorRate, l.operatorBurst)}
 	}
-	return l.charge(l.operators[operator], maxOperatorInFlight, sampleCount)
+	return l.charge(budgets[operator], maxOperatorInFlight, sampleCount)
 }
 
 // admitReferral charges one referral to an operator.

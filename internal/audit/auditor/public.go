@@ -3,6 +3,8 @@ package auditor
 import (
 	"context"
 	"errors"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
@@ -80,9 +82,9 @@ func (e *auditRun) readPublicURL(ctx context.Context, reads []publicRead) (*publ
 		// errChangedLater gives no pass, so a server gains nothing by claiming a later epoch.
 		current, isLive := s.lookUpSample(challenge.Sample{ID: read.id})
 		switch {
-		case !isLive || (read.hasPath && current.Path != record.Path) || (errors.Is(err, download.ErrRetired) && e.target.Statement.Epoch > e.epoch):
+		case !isLive || (read.hasPath && current.Path != record.Path):
 			return nil, errChangedLater
-		case errors.Is(err, download.ErrStale):
+		case errors.Is(err, download.ErrStale) || (errors.Is(err, download.ErrRetired) && e.target.Statement.Epoch > e.epoch):
 			return &read, errChangedLater
 		}
 		return &read, err
@@ -93,16 +95,35 @@ func (e *auditRun) readPublicURL(ctx context.Context, reads []publicRead) (*publ
 // readSpan reads as any reader would. A busy server is still a holder, so after a timeout it reads
 // again with an audit token, which the server puts before its readers.
 func (e *auditRun) readSpan(ctx context.Context, mirror download.Mirror, query download.ObjectQuery, isPlain bool) error {
-	config := &e.service.config
-	deadline := time.Now().Add(e.timeout)
-	anonymousCtx, cancelAnonymous := context.WithDeadline(ctx, deadline)
-	defer cancelAnonymous()
-	err := config.ReadPublic(anonymousCtx, mirror, query, isPlain)
+	config, timeout := &e.service.config, e.computeTimeout(e.readTime)
+	deadline := time.Now().Add(timeout)
+	err := e.readOnce(ctx, deadline, mirror, query, isPlain)
 	if err == nil || time.Now().Before(deadline) || errors.Is(err, download.ErrVerification) {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, e.timeout)
-	defer cancel()
 	query.Token = query.SignToken(download.PurposeAudit, config.Key, config.ArchiveID, mirror.ID)
-	return config.ReadPublic(ctx, mirror, query, false)
+	return e.readOnce(ctx, time.Now().Add(timeout), mirror, query, false)
+}
+
+// isOtherVerifiedMirror reports whether a server at its cap may send plain clients to mirrorURL.
+// They verify nothing, so the auditors of that mirror must.
+func (e *auditRun) isOtherVerifiedMirror(mirrorURL string) bool {
+	return slices.ContainsFunc(e.service.Snapshot().Servers, func(status *audit.ServerStatus) bool {
+		return status.State == audit.Verified && status.Key != e.target.Status.Key && strings.TrimRight(status.PublicURL, "/") == mirrorURL
+	})
+}
+
+// readOnce updates readTime after a read that succeeds.
+func (e *auditRun) readOnce(ctx context.Context, deadline time.Time, mirror download.Mirror, query download.ObjectQuery, isPlain bool) error {
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	startedAt := time.Now()
+	err := e.service.config.ReadPublic(ctx, mirror, query, isPlain)
+	if redirect, isRedirect := errors.AsType[*download.RedirectError](err); isRedirect && e.isOtherVerifiedMirror(redirect.MirrorURL) {
+		err = nil
+	}
+	if err == nil {
+		e.readTime = max(e.readTime*3/4, time.Since(startedAt))
+	}
+	return err
 }

@@ -90,7 +90,7 @@ func (s *Service) startAudits(ctx context.Context, now time.Time) {
 		}
 		d.isRunning, d.isDue, d.nextAt = true, false, time.Time{}
 		// A slow server gets up to a whole interval, so that slowness alone delays a pass and no more.
-		timeout := min(s.config.Policy.AuditTimeout<<min(d.failureCount, 8), max(interval, s.config.Policy.AuditTimeout))
+		timeout := min(s.config.Policy.AuditTimeout<<min(d.failureCount, 8), computeMaxTimeout(&s.config.Policy))
 		checks := s.violations.PlanChecks(&d.violations, target.Statement, now)
 		s.startAuditRun(ctx, &auditRun{target: target, assignment: d, progress: d.progress, checks: checks, timeout: timeout, wasPassing: d.outcome == attestation.OutcomePass})
 	}
@@ -177,6 +177,7 @@ func (s *Service) finishAudit(ctx context.Context, e *auditRun, now time.Time) {
 	}
 	if e.outcome == attestation.OutcomeLoss {
 		d.loss.Add(now, policy)
+		s.challenges.editEntry(server.Key, func(entry *storedChallenge) { entry.ObservedLoss = encodeLoss(d.loss) })
 		d.requireRecovery(policy, now)
 	}
 	if e.outcome != attestation.OutcomePass {

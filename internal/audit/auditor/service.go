@@ -46,7 +46,8 @@ type Service struct {
 	schedule      schedule
 	attester      attester
 	violations    violation.Evaluator
-	failureWriter failureWriter
+	failureWriter stateWriter
+	challenges    challengeStore
 	// recordedStatuses are those that violations has seen.
 	recordedStatuses []*audit.ServerStatus
 	fetchedAt        time.Time
@@ -73,6 +74,7 @@ func New(config Config) (*Service, error) {
 	s.violations = violation.Evaluator{
 		Policy: &s.config.Policy, Monitor: config.Monitor, LookupID: config.Ledger.LookupID, MeshTime: config.Gossip.Now, Store: failures,
 	}
+	s.loadChallenges()
 	s.inbox.wake = make(chan struct{}, 1)
 	s.subscribeToGossip()
 	s.view.Store(&view{snapshot: new(audit.Snapshot), changed: make(chan struct{})})
@@ -140,6 +142,7 @@ func (s *Service) step(ctx context.Context) {
 	if events.duplicate != nil {
 		s.observeOwnKey(events.duplicate)
 	}
+	s.stopIfCloned()
 	s.recordMajorityVerdicts(snapshot)
 	for _, complete := range events.completions {
 		complete(now)
@@ -158,6 +161,7 @@ func (s *Service) step(ctx context.Context) {
 	s.startAudits(ctx, now)
 	s.attestIfDue(now)
 	s.writeFailures(ctx, now)
+	s.writeChallenges(ctx, now)
 }
 
 func isClosed(channel <-chan struct{}) bool {

@@ -28,11 +28,12 @@ func (e *auditRun) askRequiredFiles(ctx context.Context, check *violation.FileCh
 	}
 }
 
-// recordMajorityVerdicts passes each status that changed since the last call to the evaluator.
+// recordMajorityVerdicts passes each status that changed since the last call to the evaluator and the challenge store.
 func (s *Service) recordMajorityVerdicts(snapshot *audit.Snapshot) {
 	for index, status := range snapshot.Servers {
 		if index >= len(s.recordedStatuses) || status != s.recordedStatuses[index] {
 			s.violations.RecordMajorityVerdicts(status, s.tracker.findMajority)
+			s.recordOpenChallenge(status)
 		}
 	}
 	s.recordedStatuses = snapshot.Servers

@@ -43,7 +43,7 @@ func (s *Service) handleWitnessQuery(_ context.Context, from signing.PublicKey, 
 		return nil, fmt.Errorf("positionCount=%d exceeds the limit %d", len(query.Positions), delivery.MaxPositionCount)
 	}
 	// Any query scans the whole log, so each costs as much as the largest.
-	release, err := s.limits.admitOperator(sender.OperatorIndex, delivery.MaxPositionCount)
+	release, err := s.limits.admitWitnessQuery(sender.OperatorIndex, delivery.MaxPositionCount)
 	if err != nil {
 		return nil, err
 	}

@@ -56,6 +56,8 @@ type Record struct {
 	firstEvaluatedAt time.Time
 	// accusedAt is the first audit since the last pass at which any server accused it of false verdicts.
 	accusedAt time.Time
+	// observedSince is the first audit since the last pass at which [audit.Target.WasFailedInPartition] was set.
+	observedSince time.Time
 }
 
 // Checks is the part of one audit that concerns violations. The auditor fills in the results.
@@ -111,6 +113,9 @@ func (e *Evaluator) EvaluateAudit(r *Record, proven ProvenAudit, now time.Time) 
 	if checks.HasRelayCheck {
 		r.recordRelayCheck(checks.RelayErr, now, e.Policy)
 	}
+	if proven.Target.WasFailedInPartition && r.observedSince.IsZero() {
+		r.observedSince = now
+	}
 	verdicts := countVerdicts(proven.Snapshot, proven.Target.Statement.Verdicts, func(verdict *attestation.Verdict) bool {
 		return proven.Snapshot.Servers[verdict.Server].State == audit.Verified
 	})
@@ -140,8 +145,10 @@ func (e *Evaluator) EvaluateAudit(r *Record, proven ProvenAudit, now time.Time) 
 	case r.isSuspected && now.Sub(r.firstEvaluatedAt) < e.Policy.AuditInterval:
 		// Just after a start, this server has no attestation to relay and the other has no verdicts.
 		return 0, errors.New("a server with a recent protocol violation is observed for one round before its first pass")
+	case !proven.WasPassing && now.Sub(r.observedSince) < e.Policy.AuditInterval:
+		return 0, errors.New("a server that was failed in a partition is observed for one round before its first pass")
 	}
-	r.accusedAt = time.Time{}
+	r.accusedAt, r.observedSince = time.Time{}, time.Time{}
 	return attestation.OutcomePass, nil
 }
 

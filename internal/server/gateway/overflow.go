@@ -11,8 +11,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
 
-// redirectedQuery marks a request that has been redirected once, and so is not redirected again.
-const redirectedQuery = "redirected"
+const redirectedQuery = download.RedirectedQuery
 
 // offerOtherHolder answers a plain client that a bandwidth cap refused. It adds the URL of a random
 // audited holder to refusal, or redirects there if Config.RedirectAtCap is set. An HTTPS server

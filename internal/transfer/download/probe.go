@@ -8,11 +8,29 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"strings"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/schedule"
 )
+
+// maxRequiredPathBytes is the longest encoded path for which a mirror may not answer 414. With a URL prefix
+// and the other parameters it fits the request line of 8,000 bytes that RFC 9110 recommends and nginx allows.
+const maxRequiredPathBytes = 7000
+
+// RedirectedQuery marks a plain request that has been redirected once, and so is not redirected again.
+const RedirectedQuery = "redirected"
+
+// RedirectError reports that a mirror proved a span, and redirected the plain read to that object on MirrorURL.
+type RedirectError struct {
+	// MirrorURL has no trailing slash.
+	MirrorURL string
+}
+
+func (e *RedirectError) Error() string {
+	return fmt.Sprintf("the plain route redirects to mirrorURL=%.200q", e.MirrorURL)
+}
 
 // ReadSpan is Probe of span, without a path and without a plain read.
 func (d *Downloader) ReadSpan(ctx context.Context, mirror Mirror, object content.Object, span content.Span) error {
@@ -24,9 +42,17 @@ func (d *Downloader) ReadSpan(ctx context.Context, mirror Mirror, object content
 // request looks like any reader's; only after a refusal does it carry a token.
 //
 // With isPlain it then reads the same bytes as curl would, by query.Path or by
-// ID, and compares them. A cap, a block or an overload may refuse that read.
+// ID, and compares them. A cap, a block or an overload may refuse that read. If they
+// redirect it, the error is a *[RedirectError], which the caller judges.
 func (d *Downloader) Probe(ctx context.Context, mirror Mirror, query ObjectQuery, isPlain bool) error {
-	return d.probe(ctx, d.options.AuditKey, mirror, query, isPlain)
+	err := d.probe(ctx, d.options.AuditKey, mirror, query, isPlain)
+	if failed, ok := errors.AsType[*Error](err); ok && len(url.QueryEscape(query.Path)) > maxRequiredPathBytes {
+		if refusal, ok := errors.AsType[*StatusError](failed.Failures[0].Err); ok && refusal.Status == http.StatusRequestURITooLong {
+			query.Path, query.Epoch = "", 0
+			return d.probe(ctx, d.options.AuditKey, mirror, query, isPlain)
+		}
+	}
+	return err
 }
 
 // SpotCheck is ReadSpan for a publisher, whose key signs the audit token that an uncertified object needs.
@@ -50,7 +76,7 @@ func (d *Downloader) probe(ctx context.Context, key *signing.PrivateKey, mirror 
 			}
 		}
 	}
-	if err == nil || errors.Is(err, ErrStale) {
+	if _, isRedirect := errors.AsType[*RedirectError](err); err == nil || isRedirect || errors.Is(err, ErrStale) {
 		return err
 	}
 	return &Error{ID: query.Object.ID, Failures: []Failure{{Mirror: mirror, Err: err}}}
@@ -74,8 +100,24 @@ func (d *Downloader) probeObject(ctx context.Context, key *signing.PrivateKey, m
 	return single, err
 }
 
+// probePlain reads an ID as a redirected client does too, so that the target of a redirect is audited for it.
 func (d *Downloader) probePlain(ctx context.Context, mirror Mirror, query *ObjectQuery, expected []byte) error {
-	err := d.pool.get(ctx, mirror.URL, plainRequest{query}, nil, func(header responseHeader, body io.Reader) error {
+	if query.Path == "" {
+		if err := d.comparePlainRead(ctx, mirror, plainRequest{query, true}, expected); err != nil {
+			return err
+		}
+	}
+	return d.comparePlainRead(ctx, mirror, plainRequest{query, false}, expected)
+}
+
+func (d *Downloader) comparePlainRead(ctx context.Context, mirror Mirror, request plainRequest, expected []byte) error {
+	query := request.ObjectQuery
+	err := d.pool.get(ctx, mirror.URL, request, nil, func(header responseHeader, body io.Reader) error {
+		if header.location != "" && !request.isRedirected {
+			if mirrorURL, isSameObject := strings.CutSuffix(header.location, plainRequest{&ObjectQuery{Object: query.Object}, true}.formatRoute()); isSameObject {
+				return &RedirectError{MirrorURL: mirrorURL}
+			}
+		}
 		if header.status != http.StatusOK && header.status != http.StatusPartialContent {
 			return &StatusError{Status: header.status}
 		}
@@ -101,14 +143,24 @@ func yieldsToAudit(err error) bool {
 
 // plainRequest asks for a query's span with the header fields of curl, so that a
 // mirror cannot be honest to auditors alone.
-type plainRequest struct{ *ObjectQuery }
+type plainRequest struct {
+	*ObjectQuery
+	isRedirected bool
+}
 
-func (r plainRequest) appendRequest(request []byte, target *endpoint) []byte {
+func (r plainRequest) formatRoute() string {
 	route := "/blake3/" + r.Object.ID.String()
 	if r.Path != "" {
 		route = (&url.URL{Path: "/files/" + r.Path}).EscapedPath()
 	}
-	request = append(request, target.requestPrefix+route+target.requestSuffix...)
+	if r.isRedirected {
+		route += "?" + RedirectedQuery
+	}
+	return route
+}
+
+func (r plainRequest) appendRequest(request []byte, target *endpoint) []byte {
+	request = append(request, target.requestPrefix+r.formatRoute()+target.requestSuffix...)
 	if r.Span.Length < r.Object.Size {
 		request = fmt.Appendf(request, "Range: bytes=%d-%d\r\n", r.Span.Offset, r.Span.End()-1)
 	}

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"net/http"
 	"net/http/httptest"
+	"net/url"
+	"strings"
 	"testing"
 	"time"
 
@@ -33,6 +35,69 @@ func TestProbeFindsAMirrorThatLiesOnlyToPlainClients(t *testing.T) {
 			if err := newTestDownloader(t, Options{}).Probe(t.Context(), Mirror{URL: server.URL}, query, true); !errors.Is(err, test.expected) {
 				t.Errorf("Probe(%+v) = %v, expected %v", query.Span, err, test.expected)
 			}
+		}
+	}
+}
+
+// startPlainMirror returns a mirror that proves object, and answers plain reads with servePlain.
+func startPlainMirror(t *testing.T, objects http.Handler, servePlain http.HandlerFunc) Mirror {
+	routes := http.NewServeMux()
+	routes.Handle(ObjectsRoute, objects)
+	routes.Handle("/", servePlain)
+	server := httptest.NewServer(routes)
+	t.Cleanup(server.Close)
+	return Mirror{URL: server.URL}
+}
+
+func TestProbeReportsOnlyRedirectsToTheSameObject(t *testing.T) {
+	object := newTestObject(40_000)
+	route := "/blake3/" + object.ID.String() + "?redirected"
+	for name, test := range map[string]struct {
+		location         string
+		redirectedData   []byte
+		isRedirectResult bool
+	}{
+		"same object":                 {"http://other.invalid" + route, object.data, true},
+		"other object":                {"http://other.invalid/blake3/00?redirected", object.data, false},
+		"lies to a redirected client": {"http://other.invalid" + route, make([]byte, object.Size), false},
+	} {
+		mirror := startPlainMirror(t, object.newHandler(t, new(mockMirror), sendBody), func(writer http.ResponseWriter, request *http.Request) {
+			if request.URL.RawQuery == "redirected" {
+				_, _ = writer.Write(test.redirectedData)
+			} else {
+				http.Redirect(writer, request, test.location, http.StatusTemporaryRedirect)
+			}
+		})
+		err := newTestDownloader(t, Options{}).Probe(t.Context(), mirror, ObjectQuery{Object: object.Object, Span: content.Span{Length: object.Size}}, true)
+		redirect, isRedirect := errors.AsType[*RedirectError](err)
+		if err == nil || isRedirect != test.isRedirectResult || (isRedirect && redirect.MirrorURL != "http://other.invalid") {
+			t.Errorf("%s: err=%v, expected an error with isRedirect=%t", name, err, test.isRedirectResult)
+		}
+	}
+}
+
+func TestProbeReadsByIDAfterStatus414ForLongPathOnly(t *testing.T) {
+	object, longPath := newTestObject(40_000), strings.Repeat("研究数据", 300)
+	for name, test := range map[string]struct {
+		path      string
+		plainData []byte
+		expected  error
+	}{
+		"long path":                 {longPath, object.data, nil},
+		"long path and wrong bytes": {longPath, make([]byte, object.Size), ErrVerification},
+		"short path":                {"short", object.data, ErrUnavailable},
+	} {
+		objects := object.newHandler(t, new(mockMirror), sendBody)
+		mirror := startPlainMirror(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if strings.Contains(request.RequestURI, url.QueryEscape(test.path)) {
+				writer.WriteHeader(http.StatusRequestURITooLong)
+			} else {
+				objects.ServeHTTP(writer, request)
+			}
+		}), func(writer http.ResponseWriter, _ *http.Request) { _, _ = writer.Write(test.plainData) })
+		query := ObjectQuery{Object: object.Object, Span: content.Span{Length: object.Size}, Path: test.path, Epoch: 1}
+		if err := newTestDownloader(t, Options{}).Probe(t.Context(), mirror, query, true); !errors.Is(err, test.expected) {
+			t.Errorf("%s: err=%v, expected %v", name, err, test.expected)
 		}
 	}
 }

@@ -30,6 +30,8 @@ type responseHeader struct {
 	retryAfter    time.Duration
 	hasLoad       bool
 	isUnconfirmed bool
+	// location is set for status 307.
+	location string
 }
 
 // parseFields sets the values that come from fields. One that is absent or malformed counts as zero.
@@ -48,6 +50,9 @@ func (h *responseHeader) parseFields(getField func(name string) string) {
 	h.Load, h.hasLoad = schedule.Load{Wait: min(load.Wait, maxReportedWait), FreeRate: load.FreeBytesPerSecond}, loadText != ""
 	h.isUnconfirmed = getField(protocol.UnconfirmedHeader) != ""
 	h.IsFetching = getField(FetchingHeader) != ""
+	if h.status == http.StatusTemporaryRedirect {
+		h.location = getField("Location")
+	}
 }
 
 func (h *responseHeader) describeRefusal() *StatusError {

@@ -1,0 +1,26 @@
+package auditor
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/challenge"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+)
+
+func TestWitnessQueriesLeaveTheChallengeBudget(t *testing.T) {
+	s := newIdleServer(t).service
+	auditor := s.Snapshot().Servers[1]
+	for {
+		_, err := s.handleWitnessQuery(t.Context(), auditor.Key, signing.Encode(witnessQuery{}))
+		if errors.Is(err, errRateLimited) {
+			break
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	if _, err := s.limits.admitOperator(auditor.OperatorIndex, challenge.MaxSampleCount); err != nil {
+		t.Errorf("a challenge after the last witness query: %v", err)
+	}
+}
