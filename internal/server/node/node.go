@@ -121,10 +121,10 @@ func newNode(configPath string, options Options) (n *node, err error) {
 	if options.LogOutput == nil {
 		options.LogOutput = os.Stderr
 	}
-	handlerOptions := &slog.HandlerOptions{Level: level}
-	n.logger = slog.New(slog.NewTextHandler(options.LogOutput, handlerOptions))
+	handlerOptions, logOutput := &slog.HandlerOptions{Level: level}, &logWriter{output: options.LogOutput}
+	n.logger = slog.New(slog.NewTextHandler(logOutput, handlerOptions))
 	if n.config.LogFormat == "json" {
-		n.logger = slog.New(slog.NewJSONHandler(options.LogOutput, handlerOptions))
+		n.logger = slog.New(slog.NewJSONHandler(logOutput, handlerOptions))
 	}
 	n.anchor, err = catchup.OpenAnchorStore(trustfile.GetAnchorPath(n.config.KeyFile), n.archive, n.logger)
 	if err != nil {
