@@ -66,15 +66,13 @@ type incarnationSpan struct {
 	incarnation                 signing.Incarnation
 	firstSequence, lastSequence uint64
 	firstAt, lastAt             time.Time
-	// restartReversalCount counts the reversals between this incarnation and one that ended before it began.
-	restartReversalCount int
 }
 
 // incarnationHistory tells two live incarnations from a restart.
 type incarnationHistory struct {
 	spans []incarnationSpan
 	// reversals are the arrival times of the last attestations that came from another incarnation
-	// than the latest one and did not succeed it. A restart adds at most two.
+	// than the latest one and did not succeed it, unless a restart explains them.
 	reversals  [3]time.Time
 	overlapsAt time.Time
 }
@@ -104,7 +102,7 @@ func (h *incarnationHistory) add(statement, latest *attestation.Statement, now t
 	}
 	// Times and sequences are the signer's own choice, so the order of arrival counts as well.
 	if latest != nil && latest.Incarnation != statement.Incarnation && (isKnown || statement.Sequence <= latest.Sequence) &&
-		h.countRestartReversal(span, latest.Incarnation) <= len(h.reversals)-1 {
+		!h.isRestart(span, latest.Incarnation) {
 		h.reversals = [3]time.Time{h.reversals[1], h.reversals[2], now}
 		if now.Sub(h.reversals[0]).Abs() < policy.PassLifetime {
 			h.overlapsAt = now
@@ -112,23 +110,12 @@ func (h *incarnationHistory) add(statement, latest *attestation.Statement, now t
 	}
 }
 
-// countRestartReversal returns the number of reversals so far between span and the other incarnation
-// if one ended before the other began, and 0 otherwise. Each attestation that was in transit at a
-// crash causes up to two, since the new process reuses its sequence.
-func (h *incarnationHistory) countRestartReversal(span *incarnationSpan, other signing.Incarnation) int {
-	index := slices.IndexFunc(h.spans, func(candidate incarnationSpan) bool { return candidate.incarnation == other })
-	if index < 0 {
-		return 0
-	}
-	older, newer := span, &h.spans[index]
-	if newer.firstAt.Before(older.firstAt) {
-		older, newer = newer, older
-	}
-	if !older.lastAt.Before(newer.firstAt) {
-		return 0
-	}
-	newer.restartReversalCount++
-	return newer.restartReversalCount
+// isRestart reports whether one of span and the other incarnation ended before the other began. A new
+// process reuses each sequence that was in transit at the crash, or on the other side of a partition.
+func (h *incarnationHistory) isRestart(span *incarnationSpan, other signing.Incarnation) bool {
+	return slices.ContainsFunc(h.spans, func(candidate incarnationSpan) bool {
+		return candidate.incarnation == other && (span.lastAt.Before(candidate.firstAt) || candidate.lastAt.Before(span.firstAt))
+	})
 }
 
 // LossRecord counts a server's audit losses. The zero value has none.

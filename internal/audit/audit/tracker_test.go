@@ -171,6 +171,7 @@ func TestTwoLiveIncarnationsAreToldFromRestarts(t *testing.T) {
 		"late last attestation":         {[]step{{1, 10, 0}, {2, 11, 9}, {1, 11, 5}, {2, 12, 20}, {1, 11, 5}, {1, 10, 0}}, CausePassing},
 		"two attestations in transit":   {[]step{{1, 10, 0}, {2, 11, 9}, {1, 11, 4}, {1, 12, 5}, {2, 12, 10}, {2, 13, 11}}, CausePassing},
 		"restart that lost its count":   {[]step{{1, 10, 0}, {2, 1, 5}, {2, 11, 10}, {2, 12, 20}}, CausePassing},
+		"two restarts that lost counts": {[]step{{1, 10, 0}, {2, 10, 5}, {2, 11, 6}, {2, 12, 7}, {3, 11, 14}, {3, 12, 15}, {3, 13, 16}}, CausePassing},
 		"replay of an earlier hour":     {[]step{{1, 90, 0}, {2, 5, -4000}, {3, 6, -3990}, {2, 7, -3980}, {4, 8, -3970}, {1, 91, 5}}, CausePassing},
 		"interleaved":                   {[]step{{1, 10, 0}, {2, 11, 5}, {1, 12, 10}}, CauseDuplicate},
 		"backdated":                     {[]step{{1, 10, 0}, {2, 11, 0}, {1, 12, 0}, {2, 13, 0}, {1, 14, 0}}, CauseDuplicate},
