@@ -90,3 +90,22 @@ class CacheTest(unittest.TestCase):
         with open(os.open(pipe, os.O_RDONLY | os.O_NONBLOCK), "rb") as reader:
             self.fs.get_file("data/names/100%.txt", pipe)
             self.assertEqual(reader.read(), b"100%.txt")
+
+
+class CompressingCacheTest(unittest.TestCase):
+    """The outage is part of setUp, whose failure expectedFailure does not hide."""
+
+    def setUp(self) -> None:
+        directory = tempfile.TemporaryDirectory()
+        self.addCleanup(directory.cleanup)
+        self.cache = fsspec.filesystem(
+            "simplecache", target_protocol="mirrormesh", cache_storage=directory.name, compression="infer"
+        )
+        with inject_outage(after_read_count=0):
+            self.assertRaises(UnavailableError, self.cache.open, "data/large.bin")
+        with self.cache.open("data/large.bin") as file:
+            self.content = file.read()
+
+    @unittest.expectedFailure  # fsspec writes the cache file itself, without get_file.
+    def test_cache_with_compression_keeps_no_partial_download(self) -> None:
+        self.assertTrue(self.content == LARGE_CONTENT, f"size={len(self.content)}")

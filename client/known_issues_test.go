@@ -1,0 +1,148 @@
+package client_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/client"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/api/apitest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/knownissue"
+)
+
+func TestKnownIssueAbandonedChangeUndoesALaterPublish(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	// The change stays with a voter whose status the second publish does not receive.
+	pending := make(chan changeset.Change, 1)
+	var firstChange sync.Once
+	mesh, _, publisher := startWritableMesh(t, func(_ *apitest.Mesh, _ int, change changeset.Change) protocol.ChangeResult {
+		firstChange.Do(func() { pending <- change })
+		cancel()
+		return protocol.ChangeResult{}
+	})
+	newPublishStep("other", "wrong")(mesh) // The mock holders pass a spot check only of published bytes.
+	options := client.PublishOptions{Replace: true}
+	if _, err := publisher.Publish(ctx, []client.SourceFile{newSourceFile("directory/file", "wrong")}, options); err == nil || len(pending) == 0 {
+		t.Fatalf("Publish = %v with pendingCount=%d, expected an error and 1", err, len(pending))
+	}
+	if _, err := publisher.Publish(t.Context(), []client.SourceFile{newSourceFile("directory/file", storedText)}, options); err != nil {
+		t.Fatal(err)
+	}
+	result := certifyChange(mesh, 0, <-pending)
+	knownissue.ExpectFailure(t, result.Rejection != nil, "the abandoned change has result=%+v after a successful publish of the earlier content", result)
+}
+
+func TestKnownIssueConcurrentPublishersMixADirectory(t *testing.T) {
+	t.Parallel()
+	mesh, _, publisher := startContendedMesh(t, newPublishStep("directory/extra", "other"), nil)
+	files := []client.SourceFile{newSourceFile("directory/file", storedText), newSourceFile("directory/new", storedText)}
+	if _, err := publisher.Publish(t.Context(), files, client.PublishOptions{Replace: true, Directory: "directory", Delete: true}); !errors.Is(err, client.ErrConflict) {
+		t.Fatalf("Publish = %v, expected ErrConflict", err)
+	}
+	_, isSaved, err := mesh.Source.Current().Tree.Latest("directory/new")
+	if err != nil {
+		t.Fatal(err)
+	}
+	knownissue.ExpectFailure(t, !isSaved, "isSaved=%t for a file of the publish that reported a conflict", isSaved)
+}
+
+func TestKnownIssueFileReplacesADirectoryInTwoEpochs(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	mesh, _, publisher := startWritableMesh(t, func(mesh *apitest.Mesh, serverIndex int, change changeset.Change) protocol.ChangeResult {
+		if ctx.Err() != nil {
+			return protocol.ChangeResult{}
+		}
+		defer cancel()
+		return certifyChange(mesh, serverIndex, change)
+	})
+	_, publishErr := publisher.Publish(ctx, []client.SourceFile{newSourceFile("directory", storedText)}, client.PublishOptions{Replace: true, Directory: "/", Delete: true})
+	state := mesh.Source.Current()
+	_, hasFile, err := state.Tree.Latest("directory")
+	if err != nil || state.Header.Epoch != 2 {
+		t.Fatalf("Publish = %v and Latest = %v with epoch=%d, expected epoch 2", publishErr, err, state.Header.Epoch)
+	}
+	knownissue.ExpectFailure(t, hasFile, "hasFile=%t in the epoch that deleted the directory", hasFile)
+}
+
+func TestKnownIssueReplacedPublicationHasNoManifestRoot(t *testing.T) {
+	t.Parallel()
+	_, _, publisher := startContendedMesh(t, nil, newPublishStep("table", "other"))
+	result, err := publisher.Publish(t.Context(), []client.SourceFile{newSourceFile("table", storedText)}, client.PublishOptions{Replace: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	knownissue.ExpectFailure(t, result.Epoch.ManifestRoot != client.Hash{}, "epoch=%d has manifestRoot=%s", result.Epoch.Number, result.Epoch.ManifestRoot)
+}
+
+func TestKnownIssueIsolatedServerServesARetiredFile(t *testing.T) {
+	t.Parallel()
+	mesh := apitest.Start(t, 4)
+	mesh.Publish(map[string][]byte{"file": []byte("withdrawn")})
+	isolateServers(mesh.Servers...)
+	mesh.Source.Retire("obsolete", "file")
+	var body bytes.Buffer
+	_, err := openReader(t, mesh, client.Options{}).Read(t.Context(), "file", client.ReadOptions{}, &body)
+	knownissue.ExpectFailure(t, body.Len() == 0, "Read of a retired file = %q, %v", &body, err)
+}
+
+func TestKnownIssueLyingServerConfirmsAReplacedVersion(t *testing.T) {
+	t.Parallel()
+	mesh := apitest.Start(t, 4)
+	replacedEpoch := mesh.Publish(map[string][]byte{"file": []byte("old")})
+	liar := mesh.Servers[0]
+	liar.CutOff()
+	mesh.Publish(map[string][]byte{"file": []byte("new")})
+	for _, server := range mesh.Servers[1:] {
+		server.SetFault(pauseRequest)
+	}
+	reader := openReader(t, mesh, client.Options{ServerURL: liar.URL})
+	file, err := reader.Resolve(t.Context(), "file", 0)
+	isConfirmed := err == nil && !reader.Epoch().IsUnconfirmed
+	knownissue.ExpectFailure(t, !isConfirmed || file.AddedEpoch != replacedEpoch, "Resolve returned addedEpoch=%d, %v with isConfirmed=%t", file.AddedEpoch, err, isConfirmed)
+}
+
+func TestKnownIssueClientCacheKeepsAnAbandonedFork(t *testing.T) {
+	t.Parallel()
+	original, fork := apitest.Start(t, 1), apitest.Start(t, 1)
+	original.Publish(map[string][]byte{"saved": {1}})
+	fork.Publish(map[string][]byte{"lost": {2}})
+	options := client.Options{StateDirectory: t.TempDir()}
+	checkRead(t, openReader(t, fork, options), "lost", []byte{2})
+	checkRead(t, openReader(t, original, client.Options{}), "saved", []byte{1})
+	_, err := openReader(t, original, options).Resolve(t.Context(), "saved", 0)
+	knownissue.ExpectFailure(t, err == nil, "Resolve with the fork's cache = %v", err)
+}
+
+func TestKnownIssueMirrorDirectsRequestsToAnyHost(t *testing.T) {
+	t.Parallel()
+	var requestCount atomic.Int64
+	privateService := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		requestCount.Add(1)
+		http.Error(writer, "private text", http.StatusForbidden)
+	}))
+	defer privateService.Close()
+	mesh := apitest.Start(t, 1)
+	mesh.Publish(map[string][]byte{"file": []byte("data")})
+	mesh.Servers[0].SetFault(rewriteAnswer(func(answer *protocol.Answer) {
+		answer.HolderMap = nil
+		for index := range answer.Mirrors {
+			answer.Mirrors[index].URL = privateService.URL
+		}
+	}))
+	reader := openReader(t, mesh, client.Options{})
+	reader.DisableReadHedging()
+	_, err := reader.Read(t.Context(), "file", client.ReadOptions{}, io.Discard)
+	knownissue.ExpectFailure(t, requestCount.Load() == 0, "a host outside the archive received requestCount=%d; Read = %v", requestCount.Load(), err)
+}

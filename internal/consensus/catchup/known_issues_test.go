@@ -1,0 +1,144 @@
+package catchup
+
+import (
+	"context"
+	"log/slog"
+	"path/filepath"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger/ledgertest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/knownissue"
+)
+
+// runUntilVoting reports whether s may vote after an hour in a synctest bubble.
+func (s server) runUntilVoting(t *testing.T) bool {
+	s.start(t)
+	select {
+	case <-s.ReadyToVote():
+		return true
+	case <-time.After(time.Hour):
+		return false
+	}
+}
+
+func TestKnownIssueIsolatedSnapshotForks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		founded := membershiptest.New(1, 1)
+		original, snapshot := ledgertest.Open(t, founded), ledgertest.Open(t, founded)
+		original.Followers = []*ledger.Ledger{snapshot.Ledger}
+		original.Advance()
+		original.Followers = nil
+		publishFiles(original, "saved", 1)
+		restored := joinServer(t, newMesh(t), 0, snapshot, nil)
+		restored.downtime = 24 * time.Hour
+		canVote := restored.runUntilVoting(t)
+		knownissue.ExpectFailure(t, !canVote, "canVote=%t at epoch=%d of an archive at epoch=%d", canVote, restored.getEpoch(), original.Current().Header.Epoch)
+	})
+}
+
+func TestKnownIssueForkWithNewVotersOutlastsContact(t *testing.T) {
+	t.Parallel()
+	leavesFork := func(hasNewVoter bool) bool {
+		original, fork := newBranches(t, 2)
+		if hasNewVoter {
+			replaceVoter(fork, 2)
+		}
+		fork.Advance()
+		mesh := newMesh(t)
+		peer, forked := joinServer(t, mesh, 1, original, nil), joinServer(t, mesh, 0, fork, nil)
+		forked.ComparePeer(t.Context(), peer.self)
+		return len(forked.obsolete) > 0
+	}
+	if !leavesFork(false) {
+		t.Fatal("a fork with hasNewVoter=false is not reported as obsolete")
+	}
+	isObsolete := leavesFork(true)
+	knownissue.ExpectFailure(t, isObsolete, "isObsolete=%t after contact with the archive", isObsolete)
+}
+
+func TestKnownIssueVoterDeniesItsCommit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		certified, behind := ledgertest.Open(t, archive), ledgertest.Open(t, archive)
+		publishFiles(certified, "saved", 1)
+		// Operators 1 to 3 certified epoch 1. Operator 1 answers from epoch 0, and the other two are slow.
+		mesh := newMesh(t)
+		close(joinServer(t, mesh, 1, behind, nil).ready)
+		for operator := 2; operator < 4; operator++ {
+			close(joinServer(t, mesh, operator, certified, func(ctx context.Context, _ string, _ []byte) ([]byte, error) {
+				<-ctx.Done()
+				return nil, ctx.Err()
+			}).ready)
+		}
+		epoch, isConfirmed, err := joinServer(t, mesh, 0, behind, nil).startWithoutInitialPoll(t).ConfirmEpoch(t.Context())
+		if err != nil {
+			t.Fatal(err)
+		}
+		knownissue.ExpectFailure(t, !isConfirmed || epoch == 1, "isConfirmed=%t for epoch=%d, although epoch 1 is certified", isConfirmed, epoch)
+	})
+}
+
+func TestKnownIssueMovedFounderFindsNoPeer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		founded := membershiptest.New(1, 1)
+		current, empty := ledgertest.Open(t, founded), ledgertest.Open(t, founded)
+		current.Advance()
+		initialFile := trustfile.File{Genesis: founded.Genesis, ArchiveID: founded.ID, Checkpoint: empty.Current().Checkpoint()}
+		// The peer is reachable, but initialFile does not name it, and it does not dial the founder's new address.
+		mesh, peerKey := newMesh(t), archive.ServerKeys[7].Public()
+		peer, err := New(Config{Self: peerKey, Ledger: current.Ledger, Network: mesh.Join(peerKey)})
+		if err != nil {
+			t.Fatal(err)
+		}
+		close(peer.ready)
+		founder := joinServer(t, mesh, 0, empty, nil)
+		if founder.anchor, err = OpenAnchorStore(filepath.Join(t.TempDir(), "anchor.json"), initialFile, slog.New(slog.DiscardHandler)); err != nil {
+			t.Fatal(err)
+		}
+		canVote := founder.runUntilVoting(t)
+		knownissue.ExpectFailure(t, canVote, "canVote=%t at epoch=%d after an hour", canVote, founder.getEpoch())
+		founder.ComparePeer(t.Context(), peerKey)
+		founder.waitUntilEqual(t, current) // Contact is all that it lacks.
+	})
+}
+
+func TestKnownIssuePeerHidesAChangeOfVoters(t *testing.T) {
+	t.Parallel()
+	mesh, source, imported := newMesh(t), ledgertest.Open(t, archive), ledgertest.Open(t, archive)
+	setVoting := func(isVoting bool) {
+		operator := source.Current().Members.Operators[3]
+		change := membership.SignedChange{Change: membership.Change{
+			Kind: membership.SetVoting, LastValidEpoch: 100, Operator: operator.Name, Revision: operator.Revision, NonVoting: !isVoting,
+		}}.Endorse(archive.ID, archive.AdminKey).Endorse(archive.ID, archive.OperatorKeys[3])
+		source.Advance(changeset.Change{Membership: &change})
+	}
+	source.Followers = []*ledger.Ledger{imported.Ledger}
+	setVoting(false)
+	source.Followers = nil
+	setVoting(true)
+	replaceVoter(source, 3)
+	checkpoint := source.Advance().Checkpoint()
+	setVoting(false)
+	state := source.Advance()
+	verifyChain := func(server *ledgertest.Ledger) error {
+		chain, err := server.Chain(checkpoint.Header.Epoch)
+		if err == nil {
+			_, err = source.VerifyChain(checkpoint, chain)
+		}
+		return err
+	}
+	if err := verifyChain(source); err != nil {
+		t.Fatal(err)
+	}
+	omitting := joinServer(t, mesh, 1, source, answerSnapshots(snapshotResponse{Chain: certificate.Chain{Latest: state.Certificate}, Members: state.Members}))
+	importErr := joinServer(t, mesh, 3, imported, nil).importSnapshot(t.Context(), imported.Current(), omitting.self)
+	err := verifyChain(imported)
+	knownissue.ExpectFailure(t, importErr != nil || err == nil, "importSnapshot = %v, and a client at epoch=%d gets error=%v", importErr, checkpoint.Header.Epoch, err)
+}

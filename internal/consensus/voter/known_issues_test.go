@@ -1,0 +1,21 @@
+package voter
+
+import (
+	"testing"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/knownissue"
+)
+
+func TestKnownIssueRotatedKeyBarsItsOperator(t *testing.T) {
+	runCluster(t, 5, 10, nil, func(c *cluster) {
+		const formerVoter = 8
+		c.removeServer(formerVoter)
+		for _, s := range c.servers {
+			s.Enqueue(c.newDoubleVote(formerVoter))
+		}
+		time.Sleep(2 * c.archive.Genesis.Policy.EpochInterval)
+		isBarred := c.getMembers().Operators[4].VoteBarred
+		knownissue.ExpectFailure(c.t, !isBarred, "isBarred=%t after a double vote that a removed key signed", isBarred)
+	})
+}

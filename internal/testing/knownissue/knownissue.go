@@ -1,0 +1,28 @@
+// Package knownissue marks the assertion of an open bug as expected to fail.
+// The name of the test identifies the issue under "Known issues" in README.md.
+package knownissue
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+)
+
+// TestPrefix starts the name of every test that calls [ExpectFailure].
+const TestPrefix = "TestKnownIssue"
+
+// ExpectFailure asserts the correct behavior, and inverts the result: t passes while isCorrect is false, and fails once
+// it is true. format and arguments describe the observed behavior. Report a failed set-up through t, as in any test.
+func ExpectFailure(t testing.TB, isCorrect bool, format string, arguments ...any) {
+	t.Helper()
+	observed := fmt.Sprintf(format, arguments...)
+	switch {
+	case !strings.HasPrefix(t.Name(), TestPrefix):
+		t.Errorf("test name=%q lacks prefix=%q", t.Name(), TestPrefix)
+	case isCorrect:
+		t.Errorf("the known issue is not reproduced: %s. If it is fixed, replace ExpectFailure with an ordinary assertion, "+
+			"rename the test, and remove its line from \"Known issues\" in README.md", observed)
+	default:
+		t.Logf("expected failure: %s", observed)
+	}
+}

@@ -1,0 +1,50 @@
+# Tests of the open bugs
+
+A helper, a model, wrote one test for each line of the README's [known issues](../README.md#known-issues), from the fixers' reports.
+
+**The marker.** A test asserts the correct behavior through `knownissue.ExpectFailure`, which inverts only that assertion. A failed set-up fails the test, and so does a bug
+that is gone. The test's name is the issue's name, so no second list can drift. `TestReadmeListsExactlyTheExpectedFailures` compares those names, and Python's `expectedFailure`, with the README.
+Rejected: `t.Skip`, which would never notice a fix, and inverting a whole test, which would hide a broken fixture.
+
+**What the tests show.** The Go tests use package fixtures and no processes, so that they are deterministic. These show a mechanism and not the whole fault:
+
+| Test, without its prefix | What stands in |
+|---|---|
+| `IsolatedSnapshotForks`, `MovedFounderFindsNoPeer` | Whether catch-up lets the server vote. No epoch is certified, and no address changes |
+| `FullServerMakesNoRoomForARepair` | A full server may not give up one of 5 copies if it ranks among the best 4. That this caused the script's stall is not shown |
+| `ClonedProcessSignsEvidence` | The test signs the copy's attestation. No snapshot is resumed |
+| `IsolatedServerServesARetiredFile` | The Go client with only isolated servers, in place of a plain HTTP client |
+| `MirrorDirectsRequestsToAnyHost` | The Go client, which the gateway uses, and a mock service. The read succeeded, so the echo of the answer in an error is not shown |
+| `RewriteWithTheSameSizeAndTimeIsMissed`, `ShutdownCutsALongDownload`, `RateCapOmitsAnswersToChanges` | The check of a source, the shutdown's wait in virtual time, and a mock handler of the route |
+
+The partial file of a cache with `compression` had only been read from fsspec's source. Its test reproduces it.
+
+## Scripts that still show their bug
+
+These are the fixers' results, and were not run again.
+
+| Script | Test |
+|---|---|
+| `known/stale-answers-beside-one-cut-off-server --plain` | `TestKnownIssueIsolatedServerServesARetiredFile` |
+| `connectors/xarray-mixes-two-epochs` | `test_url_opens_each_epoch_as_a_distinct_dataset` |
+| `connectors/s3-zarr-fills-retired-chunk` | `test_retired_file_is_not_absent_with_the_listings_cache` |
+| `operations/moved-server-never-finds-mesh` | `TestKnownIssueMovedFounderFindsNoPeer` |
+| `admitted/repair-stalls-on-full-disks`, in 1 of 4 runs | `TestKnownIssueFullServerMakesNoRoomForARepair` |
+| The history tester's load: "a publish that exits 1 has not saved the file" | `TestKnownIssueConcurrentPublishersMixADirectory` |
+
+`known/restored-founder-confirms-lost-save` passes only because it isolates the founder for less than 30 s.
+
+## Open, without a test
+
+| Bug or limit | Why it has none |
+|---|---|
+| A server of an old release answers from its old epoch after `admin upgrade --force`. A server that a release failed for an oversized file stays unverified | Both were seen with released programs, which the default tests lack |
+| A power loss can return a client's epoch file to an earlier epoch | Read from the code. The client's files have no fault injection, so it was not reproduced |
+| A lying mirror is outvoted only if another server of the archive file answers within 3 s | Read from the code. A test would depend on real time, and was not tried |
+| A live backup is not guaranteed above 7 operators. Restarts reset the timers of surplus and orphaned copies. An auditor with a full disk may fail healthy servers | Read from the code, and not tried |
+| A member can fill its share of a pool with invalid receipts, or stall a large round | Not tried. See [bulk epochs](bulk-epochs.md) |
+| Archive files cannot hold more than 256 MiB of changes of voters | A documented [limit](../docs/manual/limits.md#files). Not tried |
+| Formats 1 and 2 | `admin upgrade` is the fix. Ordinary tests pin several of the old rules |
+| Readers ask an unverified server when no verified holder is left | Intended: the bytes are verified. The promise that such a server gets no reads omits this |
+| Holders that refuse readers, cheats that stop after a partition, outsourcing, Byzantine auditor majorities, range reads by SHA-256, plain clients, old archive files, publishers' authority, bandwidth | Assumptions and limits of the [threat model](../docs/design/threat-model.md) |
+| Rot that stays counted until a scrub, lagging holder counts, false link rates, small files that are damaged on every holder, updates that take several epochs, third-party clients | Limits that their pages document. Not tried |
