@@ -79,6 +79,13 @@ class CacheTest(unittest.TestCase):
             self.assertRaises(UnavailableError, self.fs.get, "data/large.bin", str(destination))
         self.assertEqual({path.name: path.read_bytes() for path in self.directory.iterdir()}, {"copy": b"earlier"})
 
+    def test_get_writes_into_an_open_file(self) -> None:
+        with tempfile.NamedTemporaryFile() as named, tempfile.TemporaryFile(dir=self.directory) as unnamed:
+            for file, path in ((named, named.name), (unnamed, f"/dev/fd/{unnamed.fileno()}")):
+                self.fs.get("data/names/100%.txt", path)
+                self.assertEqual(file.read(), b"100%.txt")
+        self.assertEqual(list(self.directory.iterdir()), [])
+
     def test_get_keeps_links_pipes_and_permissions(self) -> None:
         target, link, pipe = (self.directory / name for name in ("target", "link", "pipe"))
         target.touch(0o600)
