@@ -9,15 +9,17 @@ import (
 )
 
 var (
-	// keyStartPattern and keyEndPattern match the delimiters of a PEM block, even if they do not start a line.
-	keyStartPattern = regexp.MustCompile(`-----BEGIN [A-Z0-9 ]*PRIVATE KEY[A-Z ]*-----`)
-	keyEndPattern   = regexp.MustCompile(`-----END [A-Z0-9 ]*-----`)
+	// keyStartPattern and keyEndPattern match the delimiters of a PEM block, even if they do not start a line or are form-encoded.
+	keyStartPattern = regexp.MustCompile(`-----BEGIN[ +][A-Z0-9 +]*PRIVATE[ +]KEY[A-Z +]*-----`)
+	keyEndPattern   = regexp.MustCompile(`-----END[ +][A-Z0-9 +]*-----`)
 	// escapePattern matches one escaped character of a string literal, at any depth of nesting, or of a URL.
 	escapePattern = regexp.MustCompile(`\\+(?:u00|x)[[:xdigit:]]{2}|%[[:xdigit:]]{2}|\\+[nrt/]`)
 	// lineBreakPattern matches a line break of any system, with the white space around it.
 	lineBreakPattern = regexp.MustCompile(`\s*[\r\n]\s*`)
 	// base64LinePattern matches a line of a key between quotation marks, comment prefixes or markup.
 	base64LinePattern = regexp.MustCompile(`[A-Za-z0-9+/=]{40,}`)
+	// ed25519KeyPattern matches the form of a member's key, whose line may have a prefix that looks like base64.
+	ed25519KeyPattern = regexp.MustCompile(`MC4CAQAwBQYDK2Vw[A-Za-z0-9+/]{48}`)
 	// plainBodyPattern matches the body of a block that has nothing but headers and base64.
 	plainBodyPattern = regexp.MustCompile(`^[\w\s+/=:,.()-]{40,}$`)
 )
@@ -40,6 +42,10 @@ func extractPrivateKeys(text string) (blocks [][]byte) {
 			continue
 		}
 		header, body, footer := text[start[0]:start[1]], rest[:end[0]], rest[end[0]:end[1]]
+		header, footer = strings.ReplaceAll(header, "+", " "), strings.ReplaceAll(footer, "+", " ")
+		if key := ed25519KeyPattern.FindString(body); key != "" {
+			body = "\n" + key + "\n"
+		}
 		block := []byte(header + lineBreakPattern.ReplaceAllString(body, "\n") + footer)
 		decoded, _ := pem.Decode(block)
 		isPlain, lines := plainBodyPattern.MatchString(body), base64LinePattern.FindAllString(body, -1)
