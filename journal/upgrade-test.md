@@ -7,3 +7,4 @@ test counted that as a failed save. The test was wrong. The released recorder be
 The recorder keeps an earlier error in preference to that one, so a failed attempt still fails the test.
 
 **Runs.** Both upgrade tests passed from 3b09a2e with format 1 and from 420af68 with format 2, once each, in 160 s on a loaded machine. CI runs all four.
+In those runs the test of the format began at format 1 for both releases. The reviewing tester, a model, noticed that, and it begins at the release's own format.

@@ -22,7 +22,7 @@ import (
 
 var (
 	releaseRevision = flag.String("release", "", "Git `revision` to upgrade from (default: skip the rolling upgrade)")
-	releaseFormat   = flag.Int("format", 1, "`format` of the archive in the rolling upgrade; the release must support it")
+	releaseFormat   = flag.Int("format", 1, "`format` of the archive before the upgrade; the release must support it")
 	acceleration    = flag.Int("accelerate", 5, "divide the policy's intervals by this factor")
 	seed            = flag.Uint64("seed", 1, "seed of the keys and the workload")
 )
@@ -50,7 +50,7 @@ func runShell(t *testing.T, script string, arguments ...string) {
 }
 
 // startReleasedMesh builds both versions, and starts every server from the release.
-func startReleasedMesh(t *testing.T, format int) *mixedMesh {
+func startReleasedMesh(t *testing.T) *mixedMesh {
 	if *releaseRevision == "" {
 		t.Skip("needs -release REVISION and the Git history, and takes minutes")
 	}
@@ -69,7 +69,7 @@ func startReleasedMesh(t *testing.T, format int) *mixedMesh {
 	runShell(t, `git archive "$1" | tar -x -C "$2"; go build -C "$2" -trimpath -buildvcs=false -o "$3/" ./cmd/...`, *releaseRevision, t.TempDir(), m.releaseDirectory)
 	requireSuccess(t, os.Symlink(m.releaseDirectory, m.linkPath))
 	m.Network, err = testnet.Up(m.newContext(), testnet.Options{
-		Topology:  testnet.Topology{Seed: *seed, OperatorCount: 10, ServerCount: 14, Acceleration: *acceleration, Format: format},
+		Topology:  testnet.Topology{Seed: *seed, OperatorCount: 10, ServerCount: 14, Acceleration: *acceleration, Format: *releaseFormat},
 		Directory: filepath.Join(directory, "mesh"), BinaryDirectory: m.linkPath, Attached: true, Environment: []string{"GOMAXPROCS=2"},
 	})
 	requireSuccess(t, err)
@@ -141,7 +141,7 @@ func (m *mixedMesh) startRecorder(binaryDirectory string, recorderSeed uint64) (
 }
 
 func TestRollingUpgradeKeepsEveryPromise(t *testing.T) {
-	m := startReleasedMesh(t, *releaseFormat)
+	m := startReleasedMesh(t)
 	stopReleaseRecorder, stopCurrentRecorder := m.startRecorder(m.releaseDirectory, *seed), m.startRecorder(m.currentDirectory, *seed+1)
 	// Each half has 5 voters and 2 other servers, so every quorum needs both versions.
 	var halves [2][]testnet.Server
@@ -184,7 +184,7 @@ func (m *mixedMesh) checkRecords(paths ...string) {
 }
 
 func TestUpgradeOfServersAndFormatFailsNoReadOrSave(t *testing.T) {
-	m := startReleasedMesh(t, 1)
+	m := startReleasedMesh(t)
 	stopReleaseRecorder, stopCurrentRecorder := m.startRecorder(m.releaseDirectory, *seed), m.startRecorder(m.currentDirectory, *seed+1)
 	m.requireAllStayVerified("released")
 	m.restartWith(m.currentDirectory, m.State().Servers)

@@ -38,7 +38,7 @@ class S3ClientTest(unittest.TestCase):
         self.files = {f"tree/{path.relative_to(directory)}": path.read_bytes() for path in paths}
         config = botocore.config.Config(signature_version=botocore.UNSIGNED)
         self.client = boto3.client("s3", endpoint_url=self.endpoint, region_name="us-east-1", config=config)
-        self.storage_options = {"anon": True, "endpoint_url": self.endpoint, "use_listings_cache": False}
+        self.storage_options = {"anon": True, "endpoint_url": self.endpoint}
 
     def test_boto3_lists_every_key_in_pages(self) -> None:
         self.client.head_bucket(Bucket="files")
@@ -82,19 +82,22 @@ class S3ClientTest(unittest.TestCase):
         dataset = xarray.open_zarr("s3://files/tree/grid.zarr", storage_options=self.storage_options, consolidated=False)
         numpy.testing.assert_array_equal(dataset["height"], GRID)
 
-    def check_retired_file_after_a_listing(self, storage_options: dict[str, object]) -> None:
-        file_system = s3fs.S3FileSystem(**storage_options)
+    def read_retired_file_after_a_listing(self, use_listings_cache: bool) -> OSError:
+        file_system = s3fs.S3FileSystem(**self.storage_options, use_listings_cache=use_listings_cache)
         self.assertEqual(file_system.ls("files/chunks"), ["files/chunks/kept"])
         with self.assertRaises(OSError) as raised:
             file_system.cat_file("files/chunks/retired")
-        self.assertNotIsInstance(raised.exception, FileNotFoundError)  # Zarr would use the fill value.
+        return raised.exception
 
     def test_retired_file_is_not_absent(self) -> None:
-        self.check_retired_file_after_a_listing(self.storage_options)
+        self.assertNotIsInstance(self.read_retired_file_after_a_listing(False), FileNotFoundError)
+
+    def test_retired_file_fails_with_the_listings_cache(self) -> None:
+        self.read_retired_file_after_a_listing(True)  # The expected failure below can then have only one cause.
 
     @unittest.expectedFailure  # s3-zarr-fills-retired-chunk: s3fs answers from its cached listing, without a request.
     def test_retired_file_is_not_absent_with_the_listings_cache(self) -> None:
-        self.check_retired_file_after_a_listing({"anon": True, "endpoint_url": self.endpoint})
+        self.assertNotIsInstance(self.read_retired_file_after_a_listing(True), FileNotFoundError)
 
     def test_pyarrow_keeps_partition_columns(self) -> None:
         file_system = pyarrow.fs.S3FileSystem(anonymous=True, endpoint_override=self.endpoint, region="us-east-1")
