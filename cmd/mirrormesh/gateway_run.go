@@ -127,7 +127,13 @@ func runGateway(command *cobra.Command, global *globalOptions, options *gatewayO
 	if err != nil {
 		return err
 	}
-	group, ctx := errgroup.WithContext(command.Context())
+	ctx, stop := context.WithCancel(context.WithoutCancel(command.Context()))
+	defer stop()
+	group, ctx := errgroup.WithContext(ctx)
+	defer context.AfterFunc(command.Context(), func() {
+		process.server.WaitForRequests(ctx)
+		stop()
+	})()
 	group.Go(func() error { return process.server.Serve(ctx, listener) })
 	if adminListener != nil {
 		group.Go(func() error { return process.serveAdmin(ctx, adminListener) })

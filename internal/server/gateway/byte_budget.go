@@ -1,17 +1,22 @@
 package gateway
 
 import (
+	"math"
 	"net/netip"
 	"sync"
+	"time"
 )
 
-// byteBudget bounds the memory that connections hold for their clients. Below the limit it restricts
-// no client. Above it, it closes the longest stalled connection of the client that holds the most.
+// byteBudget bounds the memory that connections hold for their clients. Below the limit it restricts no client.
+// Above it, it closes the longest stalled of the connections that have to yield, of the client that holds the most.
 type byteBudget struct {
 	limit int64
 
-	mutex   sync.Mutex
-	charges map[*clientSocket]byteCharge
+	mutex sync.Mutex
+	// stallTimeout is the time without progress after which a connection has to yield to any other.
+	// Before that, it yields only to a client that would still hold less than its own.
+	stallTimeout time.Duration
+	charges      map[*clientSocket]byteCharge
 	// totalBytes is the sum over charges.
 	totalBytes      int64
 	progressCounter int64
@@ -21,32 +26,39 @@ type byteCharge struct {
 	byteCount int64
 	// progressOrder is lower for a connection that has been stalled for longer.
 	progressOrder int64
+	progressTime  time.Time
 }
 
-func newByteBudget(limit int64) *byteBudget {
-	return &byteBudget{limit: limit, charges: map[*clientSocket]byteCharge{}}
+func newByteBudget(limit int64, stallTimeout time.Duration) *byteBudget {
+	return &byteBudget{limit: limit, stallTimeout: stallTimeout, charges: map[*clientSocket]byteCharge{}}
 }
 
-// setCharge records that socket has made progress and holds byteCount, which may be 0. It may close
-// any charged connection, except the only one.
-func (b *byteBudget) setCharge(socket *clientSocket, byteCount int64) {
+// setCharge records that socket has made progress and holds byteCount, which may be 0. It reports false, and
+// charges nothing, if that does not fit and no connection has to yield. The only charge always fits.
+func (b *byteBudget) setCharge(socket *clientSocket, byteCount int64) (isCharged bool) {
 	var evicted []*clientSocket
 	b.mutex.Lock()
 	b.removeLocked(socket)
 	if byteCount > 0 && !socket.isClosed.Load() {
 		b.progressCounter++
-		b.charges[socket] = byteCharge{byteCount: byteCount, progressOrder: b.progressCounter}
+		b.charges[socket] = byteCharge{byteCount: byteCount, progressOrder: b.progressCounter, progressTime: time.Now()}
 		b.totalBytes += byteCount
 	}
-	for b.totalBytes > b.limit && len(b.charges) > 1 {
-		selected := b.selectSocketToClose()
+	isCharged = true
+	for b.totalBytes > b.limit && len(b.charges) > 1 && isCharged {
+		selected := b.selectSocketToClose(socket)
+		if selected == nil {
+			selected, isCharged = socket, false
+		} else {
+			evicted = append(evicted, selected)
+		}
 		b.removeLocked(selected)
-		evicted = append(evicted, selected)
 	}
 	b.mutex.Unlock()
 	for _, selected := range evicted {
 		_ = selected.Close()
 	}
+	return isCharged
 }
 
 func (b *byteBudget) removeLocked(socket *clientSocket) {
@@ -54,14 +66,18 @@ func (b *byteBudget) removeLocked(socket *clientSocket) {
 	delete(b.charges, socket)
 }
 
-func (b *byteBudget) selectSocketToClose() (selected *clientSocket) {
+// selectSocketToClose returns nil if no connection has to yield to requester.
+func (b *byteBudget) selectSocketToClose(requester *clientSocket) (selected *clientSocket) {
 	clientBytes := map[netip.Prefix]int64{}
 	for socket, charge := range b.charges {
 		clientBytes[socket.client] += charge.byteCount
 	}
-	var selectedBytes, selectedOrder int64
+	now, selectedBytes, selectedOrder := time.Now(), int64(0), int64(math.MaxInt64)
 	for socket, charge := range b.charges {
 		byteCount := clientBytes[socket.client]
+		if now.Sub(charge.progressTime) < b.stallTimeout && byteCount-charge.byteCount < clientBytes[requester.client] {
+			continue
+		}
 		if byteCount > selectedBytes || (byteCount == selectedBytes && charge.progressOrder < selectedOrder) {
 			selected, selectedBytes, selectedOrder = socket, byteCount, charge.progressOrder
 		}

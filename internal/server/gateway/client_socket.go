@@ -1,10 +1,12 @@
 package gateway
 
 import (
+	"errors"
 	"net"
 	"net/netip"
 	"os"
 	"sync/atomic"
+	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/tcpsocket"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/bandwidth"
@@ -16,6 +18,8 @@ const (
 	// progressBytes is the unit in which a charged response reports its progress.
 	progressBytes = 64 << 10
 )
+
+var errResponseMemoryFull = errors.New("busy: other large responses are in progress")
 
 // clientSocket is an accepted connection, below TLS. It reports its writes to the limiter, and
 // its memory to the connection table.
@@ -38,6 +42,8 @@ type clientSocket struct {
 	// responseBytes is the memory of the current response, or 0 if that is small.
 	responseBytes atomic.Int64
 	isClosed      atomic.Bool
+	// requestCount counts the requests that have begun, and progressUnixNano is the time of the last transfer.
+	requestCount, progressUnixNano atomic.Int64
 }
 
 func (g *Gateway) newClientSocket(connection net.Conn) *clientSocket {
@@ -57,7 +63,10 @@ func (g *Gateway) newClientSocket(connection net.Conn) *clientSocket {
 	return s
 }
 
-func (s *clientSocket) markBusy() { s.idleOrder.Store(0) }
+func (s *clientSocket) markBusy() {
+	s.requestCount.Add(1)
+	s.idleOrder.Store(0)
+}
 
 func (s *clientSocket) markIdle() {
 	s.idleOrder.Store(s.table.idleCounter.Add(1))
@@ -79,7 +88,7 @@ func (s *clientSocket) markStreaming() {
 }
 
 // chargeResponse records that the current response holds byteCount of memory until it is sent. It
-// fails if the connection is closed, as by the bound on that memory. s is nil for an unowned connection.
+// fails if that memory is exhausted, or the connection is closed. s is nil for an unowned connection.
 func (s *clientSocket) chargeResponse(byteCount int) error {
 	if s == nil {
 		return nil
@@ -87,8 +96,9 @@ func (s *clientSocket) chargeResponse(byteCount int) error {
 	if byteCount <= smallResponseBytes {
 		byteCount = 0
 	}
-	if s.responseBytes.Swap(int64(byteCount)) != int64(byteCount) {
-		s.table.responses.setCharge(s, int64(byteCount))
+	if s.responseBytes.Swap(int64(byteCount)) != int64(byteCount) && !s.table.responses.setCharge(s, int64(byteCount)) {
+		s.responseBytes.Store(0)
+		return errResponseMemoryFull
 	}
 	if s.isClosed.Load() {
 		return net.ErrClosed
@@ -98,6 +108,7 @@ func (s *clientSocket) chargeResponse(byteCount int) error {
 
 func (s *clientSocket) Read(data []byte) (int, error) {
 	count, err := s.Conn.Read(data)
+	_ = s.recordTransfer(err) // It returns err.
 	if !s.isStreaming.Load() {
 		if byteCount := s.requestBytes.Add(int64(count)); byteCount > smallRequestBytes {
 			s.table.requests.setCharge(s, byteCount)
@@ -116,23 +127,23 @@ func (s *clientSocket) Write(data []byte) (writtenBytes int, _ error) {
 		s.paced.PrepareWrite()
 		count, err := s.Conn.Write(part)
 		writtenBytes += count
-		if s.recordWrite(err) != nil || writtenBytes == len(data) {
+		if s.recordTransfer(err) != nil || writtenBytes == len(data) {
 			return writtenBytes, err
 		}
 	}
 }
 
-// recordWrite returns err, which is the result of a write.
-func (s *clientSocket) recordWrite(err error) error {
-	if err == nil && !s.table.hasWritten.Load() {
-		s.table.hasWritten.Store(true)
+// recordTransfer returns err, which is the result of a read or a write.
+func (s *clientSocket) recordTransfer(err error) error {
+	if err == nil {
+		s.progressUnixNano.Store(time.Now().UnixNano())
 	}
 	return err
 }
 
 func (s *clientSocket) sendFile(prefix []byte, file *os.File, offset, length int64) error {
 	s.paced.PrepareWrite()
-	return s.recordWrite(s.tcp.SendFile(prefix, file, offset, length))
+	return s.recordTransfer(s.tcp.SendFile(prefix, file, offset, length))
 }
 
 // CloseWrite shuts down the sending side.

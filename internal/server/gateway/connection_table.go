@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/descriptors"
 )
@@ -19,14 +20,14 @@ const (
 	maxLargeRequestBytes, smallRequestBytes = 32 << 20, 8 << 10
 	// maxLargeResponseBytes bounds the sum of the responses above smallResponseBytes that are built in memory.
 	maxLargeResponseBytes, smallResponseBytes = 32 << 20, 16 << 10
+	// responseStallTimeout is the time in which such a response must send progressBytes to keep its part of a full budget.
+	responseStallTimeout = 3 * time.Second
 )
 
 // connectionTable bounds the connections, and the memory in their requests and responses. Below a bound, it
 // limits no client. At the bound, it closes a connection of the client that uses the most.
 type connectionTable struct {
-	idleCounter atomic.Int64
-	// hasWritten is set by each write that succeeds. A shutdown clears it to detect progress.
-	hasWritten          atomic.Bool
+	idleCounter         atomic.Int64
 	requests, responses *byteBudget
 
 	mutex            sync.Mutex
@@ -40,7 +41,7 @@ func newConnectionTable() *connectionTable {
 	return &connectionTable{
 		connectionLimit: descriptors.MaxConnectionCount, readBudget: descriptors.ReadBudget, sockets: map[*clientSocket]struct{}{},
 		connectionCounts: map[netip.Prefix]int{},
-		requests:         newByteBudget(maxLargeRequestBytes), responses: newByteBudget(maxLargeResponseBytes),
+		requests:         newByteBudget(maxLargeRequestBytes, 0), responses: newByteBudget(maxLargeResponseBytes, responseStallTimeout),
 	}
 }
 

@@ -153,6 +153,8 @@ func (g *Gateway) writeError(r *request, err error) {
 		status = http.StatusNotFound
 	} else if errors.Is(err, ErrRetired) {
 		status = http.StatusGone
+	} else if errors.Is(err, errResponseMemoryFull) {
+		r.paced.isRefused = true // Readers then take it for an overload.
 	}
 	if status == http.StatusServiceUnavailable || status == http.StatusTooManyRequests {
 		r.addHeader("Retry-After", strconv.FormatInt(int64((retryAfter+time.Second-1)/time.Second), 10))
@@ -174,14 +176,6 @@ func (r *request) writeText(status int, message string) {
 	if !r.isHead {
 		_, _ = io.WriteString(r, message+"\n") // The server closes a broken connection.
 	}
-}
-
-// writeBuffered sends a body that was built in memory, which counts toward the bound on such responses.
-func (r *request) writeBuffered(body []byte) (int, error) {
-	if err := r.socket.chargeResponse(len(body)); err != nil {
-		return 0, err
-	}
-	return r.Write(body)
 }
 
 // isRclone reports whether the client is rclone, which needs other answers for directories.

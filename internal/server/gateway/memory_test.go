@@ -40,18 +40,47 @@ func TestStalledReadersOfBufferedResponsesYieldToOthers(t *testing.T) {
 			server := startServer(t, catalog, func(config *Config) {
 				config.Fallback = http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { _, _ = writer.Write(make([]byte, bodyBytes)) })
 			})
+			setStallTimeout := func(timeout time.Duration) {
+				budget := server.gateway.connections.responses
+				budget.mutex.Lock()
+				defer budget.mutex.Unlock()
+				budget.stallTimeout = timeout
+			}
+			// The body is nil after a refusal.
 			startReader := func(sourceAddress string) io.Reader {
 				client := server.dialFrom(sourceAddress)
 				_ = errors.Join(client.SetDeadline(time.Now().Add(5*time.Minute)), client.Conn.(*net.TCPConn).SetReadBuffer(128<<10))
-				_, body := client.requestHeader(target, http.StatusOK)
-				return body
+				fmt.Fprintf(client, "GET %s HTTP/1.1\r\nHost: h\r\n\r\n", target)
+				response, err := http.ReadResponse(client.reader, nil) //nolint:bodyclose // Closing would read the body.
+				if err != nil {
+					t.Fatal(err)
+				}
+				if response.StatusCode == http.StatusServiceUnavailable && response.Header.Get("Retry-After") != "" && !isClosedEarly(t, response.Body) {
+					return nil
+				}
+				return response.Body
 			}
-			otherClient, oldest, newest := startReader("127.0.0.1"), startReader("127.0.0.2"), io.Reader(nil)
-			for range readerCount {
-				newest = startReader("127.0.0.2")
+			setStallTimeout(time.Hour)
+			var stalled []io.Reader
+			for body := startReader("127.0.0.2"); body != nil; body = startReader("127.0.0.2") {
+				if stalled = append(stalled, body); len(stalled) > readerCount {
+					t.Fatalf("%d responses are in progress, expected a refusal", len(stalled))
+				}
 			}
-			if actual := [3]bool{isClosedEarly(t, otherClient), isClosedEarly(t, oldest), isClosedEarly(t, newest)}; actual != [3]bool{false, true, false} {
-				t.Errorf("closed (other client, oldest, newest) = %v, expected only the oldest of the client with the most bytes", actual)
+			otherClient := startReader("127.0.0.1")
+			setStallTimeout(0)
+			newest := startReader("127.0.0.2")
+			if otherClient == nil || newest == nil {
+				t.Fatalf("refused: other client %v, newest %v; expected neither", otherClient == nil, newest == nil)
+			}
+			isOtherClosed, isNewestClosed, closedCount := isClosedEarly(t, otherClient), isClosedEarly(t, newest), 0
+			for _, body := range stalled {
+				if isClosedEarly(t, body) {
+					closedCount++
+				}
+			}
+			if isOtherClosed || isNewestClosed || closedCount != 2 {
+				t.Errorf("closed: other client %v, newest %v, and %d earlier ones; expected only 2 earlier ones", isOtherClosed, isNewestClosed, closedCount)
 			}
 		})
 	}

@@ -65,7 +65,9 @@ func (g *Gateway) serveFallback(r *request, path string, writer http.ResponseWri
 			g.writeError(r, err)
 			return
 		}
-		writer = &pacedResponseWriter{ResponseWriter: writer, request: r}
+		paced := &pacedResponseWriter{ResponseWriter: writer, gateway: g, request: r}
+		defer paced.begin()
+		writer = paced
 	}
 	if r.socket != nil && path == protocol.UploadRoute {
 		httpRequest = httpRequest.WithContext(inbound.WithAdmissionHook(r.ctx, r.socket.markStreaming))

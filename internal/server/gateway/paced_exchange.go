@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"os"
@@ -97,19 +98,45 @@ func (e *pacedExchange) writeFile(file *os.File, start, length int64) error {
 }
 
 // pacedResponseWriter lets an [http.Handler] send through a pacedExchange on the same connection.
+// It holds the header back until the first write, which gets 503 instead if there is no memory for it.
 type pacedResponseWriter struct {
 	http.ResponseWriter
+	gateway *Gateway
 	request *request
+	// status is 0 until the handler sets one.
+	status   int
+	hasBegun bool
+	err      error
 }
 
-func (w *pacedResponseWriter) WriteHeader(status int) {
+func (w *pacedResponseWriter) WriteHeader(status int) { w.status = cmp.Or(w.status, status) }
+
+// begin sends the header, unless it has been sent.
+func (w *pacedResponseWriter) begin() {
+	if w.hasBegun {
+		return
+	}
+	w.hasBegun = true
+	if w.err != nil {
+		clear(w.Header())
+		w.request.allowOtherOrigins()
+		w.gateway.writeError(w.request, w.err)
+		return
+	}
+	status := cmp.Or(w.status, http.StatusOK)
 	w.request.paced.addLoadHeader(status)
 	w.ResponseWriter.WriteHeader(status)
 }
 
 func (w *pacedResponseWriter) Write(data []byte) (int, error) {
-	w.request.paced.addLoadHeader(http.StatusOK)
-	return w.request.writeBuffered(data)
+	if w.err == nil {
+		w.err = w.request.socket.chargeResponse(len(data))
+	}
+	w.begin()
+	if w.err != nil {
+		return 0, w.err
+	}
+	return w.request.paced.Write(data)
 }
 
 // Unwrap is for [http.ResponseController].

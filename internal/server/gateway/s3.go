@@ -79,32 +79,36 @@ func (g *Gateway) serveBucket(r *request, epoch uint64) error {
 		r.writeHeader(http.StatusOK, 0)
 		return nil
 	case parameters.Has("location"):
-		r.writeXML(http.StatusOK, struct {
+		return r.writeXML(http.StatusOK, struct {
 			XMLName xml.Name `xml:"http://s3.amazonaws.com/doc/2006-03-01/ LocationConstraint"`
 		}{})
-		return nil
 	}
 	return g.serveS3Listing(r, parameters, epoch)
 }
 
 func (r *request) writeS3Error(status int, message string) {
 	code := cmp.Or(s3ErrorCodes[status], strings.ReplaceAll(http.StatusText(status), " ", ""))
-	r.writeXML(status, struct {
+	_ = r.writeXML(status, struct { // After a failure, the server closes the connection.
 		XMLName       xml.Name `xml:"Error"`
 		Code, Message string
 	}{Code: code, Message: message})
 }
 
 // writeXML forbids caching, because other clients get another response from the same URL.
-func (r *request) writeXML(status int, document any) {
+// It fails, before the response begins, if there is no memory for the document.
+func (r *request) writeXML(status int, document any) error {
 	body, err := xml.Marshal(document)
 	if err != nil {
 		panic(err) // Only an unsupported type fails.
+	}
+	if err := r.socket.chargeResponse(len(body)); err != nil {
+		return err
 	}
 	r.addContentType("application/xml")
 	r.addHeader("Cache-Control", "no-store")
 	r.writeHeader(status, int64(len(xml.Header)+len(body)))
 	if !r.isHead {
-		_, _ = r.writeBuffered(append([]byte(xml.Header), body...)) // The server closes a broken connection.
+		_, _ = r.Write(append([]byte(xml.Header), body...)) // The server closes a broken connection.
 	}
+	return nil
 }

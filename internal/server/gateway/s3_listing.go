@@ -119,8 +119,7 @@ func (g *Gateway) serveS3Listing(r *request, parameters url.Values, epoch uint64
 	}
 	page.Prefix = page.encodeKey(query.prefix)
 	page.setPositions(parameters)
-	r.writeXML(http.StatusOK, page)
-	return nil
+	return r.writeXML(http.StatusOK, page)
 }
 
 func (p *listBucketResult) setPositions(parameters url.Values) {

@@ -18,10 +18,9 @@ const (
 	readTimeout = time.Minute
 	idleTimeout = 5 * time.Minute
 	// writeTimeout bounds each write, which is at most one span.
-	writeTimeout = 10 * time.Minute
-	// A shutdown ends the requests in progress when none has sent anything for shutdownTimeout, or after maxShutdownDuration.
-	shutdownTimeout, maxShutdownDuration = 3 * time.Second, time.Minute
-	acceptRetryDelay                     = 50 * time.Millisecond
+	writeTimeout     = 10 * time.Minute
+	shutdownTimeout  = 3 * time.Second
+	acceptRetryDelay = 50 * time.Millisecond
 )
 
 // server owns the connections of one listener. It answers simple reads itself,
@@ -36,7 +35,7 @@ type server struct {
 }
 
 // Serve answers requests on listener until ctx ends, then gives requests in
-// progress up to a minute to finish. It closes listener.
+// progress 3 s to finish. It closes listener.
 func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
 	stopCacheMaintenance := g.startCacheMaintenance()
 	defer stopCacheMaintenance()
@@ -65,29 +64,12 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
 	err := s.acceptConnections(listener)
 	startDraining()
 	_ = listener.Close() // It is closed before Serve returns.
-	pacer.Go(func() {
-		defer stopRunning()
-		g.waitWhileSending(running)
-	})
+	defer time.AfterFunc(shutdownTimeout, stopRunning).Stop()
 	if general.Shutdown(running) != nil {
 		_ = general.Close()
 	}
 	s.goroutines.Wait()
 	return err
-}
-
-// waitWhileSending returns when no response has made progress for shutdownTimeout, after maxShutdownDuration, or when ctx ends.
-func (g *Gateway) waitWhileSending(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, maxShutdownDuration)
-	defer cancel()
-	for hasProgress := true; hasProgress; hasProgress = g.connections.hasWritten.Load() {
-		g.connections.hasWritten.Store(false)
-		select {
-		case <-time.After(shutdownTimeout):
-		case <-ctx.Done():
-			return
-		}
-	}
 }
 
 func (s *server) acceptConnections(listener net.Listener) error {

@@ -56,9 +56,15 @@ func TestShutdownWaitsForADownloadThatMakesProgress(t *testing.T) {
 	publish(catalog, "f", generateData(partCount*partBytes), server)
 	client := server.dialFrom("127.0.0.1")
 	_, body := client.requestHeader("/files/f", http.StatusOK)
-	go server.stop()
+	go func() {
+		server.gateway.WaitForRequests(t.Context())
+		server.stop()
+	}()
 	for index := range partCount {
 		time.Sleep(2 * shutdownTimeout / partCount) // This sets the reader's rate.
+		if index == partCount/2 {
+			server.expectStatus("/files/", http.StatusOK)
+		}
 		if _, err := io.CopyN(io.Discard, body, partBytes); err != nil {
 			t.Fatalf("part %d: %v", index, err)
 		}

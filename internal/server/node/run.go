@@ -8,10 +8,12 @@ import (
 	"net"
 	"reflect"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/config"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/publictls"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/volume"
 )
@@ -27,8 +29,17 @@ const (
 func (n *node) runServices(ctx context.Context, dataVolume *volume.Volume, store *ledger.Ledger) error {
 	closeLedger := sync.OnceValue(store.Close)
 	defer func() { _ = closeLedger() }() // Every commit was synced.
-	ctx, stop := context.WithCancelCause(ctx)
+	signalCtx := ctx
+	ctx, stop := context.WithCancelCause(context.WithoutCancel(signalCtx))
 	defer stop(nil)
+	// After a signal, every service keeps running until the public requests in progress have ended.
+	var serving atomic.Pointer[gateway.Gateway]
+	defer context.AfterFunc(signalCtx, func() {
+		if server := serving.Load(); server != nil {
+			server.WaitForRequests(ctx)
+		}
+		stop(context.Cause(signalCtx))
+	})()
 	peerListener, err := openListener(ctx, "peer.listen", n.config.Peer.Listen)
 	if err != nil {
 		return err
@@ -51,6 +62,7 @@ func (n *node) runServices(ctx context.Context, dataVolume *volume.Volume, store
 	if n.options.OnStart != nil {
 		n.options.OnStart(ctx, s)
 	}
+	serving.Store(s.gateway)
 	s.stop, s.stopping = stop, ctx.Done()
 	n.reloadMutex.Lock()
 	s.applyConfig(n.reloaded.Load())
