@@ -54,7 +54,7 @@ func (c *connection) serveRequests() (needsHandover bool) {
 	g := c.server.gateway
 	defer func() {
 		if cause := recover(); cause != nil {
-			g.config.Logger.Error("panic in a request", "cause", cause, "stack", string(debug.Stack()))
+			g.logPanic(cause)
 		}
 	}()
 	if c.setReadTimeout(readHeaderTimeout) != nil {
@@ -89,6 +89,10 @@ func (c *connection) serveRequests() (needsHandover bool) {
 			}
 		}
 	}
+}
+
+func (g *Gateway) logPanic(cause any) {
+	g.config.Logger.Error("panic in a request", "cause", cause, "stack", string(debug.Stack()))
 }
 
 // setReadTimeout fails if the server is draining, whose deadline it may have replaced.

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"net"
 	"net/http"
 	"net/netip"
@@ -19,6 +20,14 @@ import (
 
 // ServeHTTP serves the gateway's routes and passes the others to Config.Fallback.
 func (g *Gateway) ServeHTTP(writer http.ResponseWriter, httpRequest *http.Request) {
+	defer func() { // net/http would log the panic among its debug messages.
+		if cause := recover(); cause != nil {
+			if err, _ := cause.(error); !errors.Is(err, http.ErrAbortHandler) {
+				g.logPanic(cause)
+			}
+			panic(http.ErrAbortHandler)
+		}
+	}()
 	remoteAddress, err := netip.ParseAddrPort(httpRequest.RemoteAddr)
 	path := g.trimPathPrefix(httpRequest.URL.Path)
 	r := &request{

@@ -1,0 +1,33 @@
+package gateway
+
+import (
+	"bytes"
+	"log/slog"
+	"net/http"
+	"regexp"
+	"testing"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
+)
+
+func TestHandlerPanicIsLoggedAsAnError(t *testing.T) {
+	var log bytes.Buffer
+	server := startServer(t, newFakeCatalog(), func(config *Config) {
+		config.Logger = slog.New(slog.NewTextHandler(&log, &slog.HandlerOptions{Level: slog.LevelDebug}))
+		config.Fallback = http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic("injected panic") })
+	})
+	if response, err := http.Post(server.URL+protocol.ChangesRoute, "", nil); err == nil {
+		_ = response.Body.Close()
+		t.Fatalf("status=%d, expected a closed connection", response.StatusCode)
+	}
+	server.stop()
+	// The handler's mutex orders the log's writes before this one, and so before the read.
+	server.gateway.config.Logger.Info("stopped")
+	match := regexp.MustCompile(`level=(\w+) .*injected panic`).FindStringSubmatch(log.String())
+	if match == nil {
+		t.Fatalf("the log lacks the panic: %s", &log)
+	}
+	if match[1] != slog.LevelError.String() {
+		t.Errorf("the panic has level=%s, expected ERROR", match[1])
+	}
+}
