@@ -30,7 +30,12 @@ func (c *Client) Refresh(ctx context.Context) (Epoch, error) {
 // FindNewestEpoch is [Client.Refresh] for a reader, who needs no quorum: without a confirmation it returns the
 // newest epoch found, with IsUnconfirmed set. Pass the errors of reads in that epoch to [Epoch.ConvertMiss].
 func (c *Client) FindNewestEpoch(ctx context.Context) (Epoch, error) {
-	result, err := c.pollOperators(ctx, protocol.Query{}, func(*view) bool { return false })
+	return c.pollForEpoch(ctx, func(*view) bool { return false })
+}
+
+// pollForEpoch is [Client.FindNewestEpoch], but ends with an answer that isFinal accepts.
+func (c *Client) pollForEpoch(ctx context.Context, isFinal func(*view) bool) (Epoch, error) {
+	result, err := c.pollOperators(ctx, protocol.Query{}, isFinal)
 	if err != nil {
 		return Epoch{}, fmt.Errorf("find the newest epoch: %w", err)
 	}

@@ -94,7 +94,9 @@ type epochTracker struct {
 	verifyMutex sync.Mutex
 	// coldQuery is the query that confirms the checkpoint.
 	coldQuery singleFlight
-	filePath  string
+	// isolationProbe is the probe that lookups share while they wait for a confirmation.
+	isolationProbe singleFlight
+	filePath       string
 	// savedDistances are those of the file when the client started.
 	savedDistances []protocol.Distance
 }

@@ -137,37 +137,36 @@ func (c *Client) lookUpTarget(ctx context.Context, target target, epoch uint64, 
 	if isCachedMiss && query.AsOf != 0 && query.AsOf <= cached.header.Epoch {
 		return c.interpretLookup(target, query.AsOf, cached) // No later epoch changes an absence from a past one.
 	}
-	isFailing := c.isConfirmationFailing()
-	if !c.isConfirmed() && !isFailing {
+	if !c.isConfirmed() && !c.isConfirmationFailing() {
 		defer c.epochs.waitForColdQuery(ctx)()
-		isFailing = c.isConfirmationFailing()
 	}
-	askServer := func(query protocol.Query) (*view, error) {
-		pending := c.prepareQuery(query, c.checkpoint(), nil)
-		pending.waits = isRead
-		if query.Digest != nil || len(query.Paths) > 0 {
-			pending.relay = relay
+	result, err := c.runLookup(ctx, query, func(ctx context.Context, isFailing bool) (result *view, err error) {
+		askServer := func(query protocol.Query) (*view, error) {
+			pending := c.prepareQuery(query, c.checkpoint(), nil)
+			pending.waits = isRead
+			if query.Digest != nil || len(query.Paths) > 0 {
+				pending.relay = relay
+			}
+			return c.askPending(ctx, pending)
 		}
-		return c.askPending(ctx, pending)
-	}
-	var result *view
-	var err error
-	query.Newest = isFailing
-	if query.AsOf != 0 {
-		result, err = c.lookUpVersion(ctx, query, isFailing, askServer, afterAnswer)
-	} else {
+		query := query
+		query.Newest = isFailing
+		if query.AsOf != 0 {
+			return c.lookUpVersion(ctx, query, isFailing, askServer, afterAnswer)
+		}
 		switch {
-		case isCachedMiss:
+		case isCachedMiss && !isFailing:
 		case c.isConfirmed() || isFailing:
 			result, err = askServer(query)
 		default:
 			result, err = askServer(requireConfirmation(query))
 		}
 		afterAnswer()
-		if err == nil && (isCachedMiss || !isReadable(target, result) || (!isFailing && (result.answer.IsUnconfirmed || !c.isConfirmed()))) {
+		if err == nil && (result == nil || !isReadable(target, result) || (!isFailing && (result.answer.IsUnconfirmed || !c.isConfirmed()))) {
 			result, err = c.pollOperators(ctx, query, func(answer *view) bool { return answer.isConfirmed && isReadable(target, answer) })
 		}
-	}
+		return result, err
+	})
 	if err != nil {
 		return resolution{}, fmt.Errorf("resolve %s: %w", target, err)
 	}
@@ -189,7 +188,7 @@ func (c *Client) lookUpVersion(ctx context.Context, query protocol.Query, isFail
 		}
 	}
 	beforePoll()
-	newest, err := c.FindNewestEpoch(ctx)
+	newest, err := c.pollForEpoch(ctx, func(answer *view) bool { return answer.isConfirmed && answer.header.Epoch >= query.AsOf })
 	if err == nil {
 		err = newest.checkEpoch(query.AsOf)
 	}

@@ -58,11 +58,16 @@ func (s *Service) refreshUntilConfirmed(ctx context.Context, r *refresher) (hasV
 		var answers []peerStatus
 		isFinal, hasVoters := true, true
 		if !isSoleVoter {
+			isConclusive := func(answers []peerStatus) bool {
+				return r.scope == ScopeQuorum && len(answers) > 0 && s.isNextEpochRuledOut(state, answers, []peerStatus{local})
+			}
 			var isConnected bool
-			answers, isConnected, hasVoters = s.pollForRefresh(ctx, r)
-			isFinal = s.isolation.recordPoll(isConnected)
+			answers, isConnected, hasVoters = s.pollForRefresh(ctx, r, isConclusive)
 			if isConnected {
+				s.isolation.recordPoll(true)
 				isFinal = r.voterShortage.recordPoll(hasVoters)
+			} else if !isConclusive(answers) {
+				isFinal = s.isolation.recordPoll(false)
 			}
 		}
 		if isFinal {
@@ -93,20 +98,23 @@ func (s *Service) refreshUntilConfirmed(ctx context.Context, r *refresher) (hasV
 	}
 }
 
-// ruleOutNextEpoch reports whether every quorum of the voters of state has a member that had not signed
-// the epoch after the known one when it answered. If answers do not show that, it waits for the epoch
+// isNextEpochRuledOut reports whether every quorum of the voters of state has a member that had not signed
+// the epoch after the known one when it gave its answer in one of answerLists.
+func (s *Service) isNextEpochRuledOut(state *ledger.State, answerLists ...[]peerStatus) bool {
+	nonSigners, knownEpoch := map[signing.PublicKey]bool{}, s.getKnownEpoch()
+	for _, answer := range slices.Concat(answerLists...) {
+		hasNotSigned := answer.Epoch < knownEpoch || (answer.Epoch == knownEpoch && !answer.HasProposal)
+		if hasNotSigned && answer.IsReady && slices.Contains(state.Voters, answer.peer) {
+			nonSigners[answer.peer] = true
+		}
+	}
+	return len(nonSigners) > len(state.Voters)-state.Voters.QuorumSize()
+}
+
+// ruleOutNextEpoch is isNextEpochRuledOut. If answers do not suffice, it waits for the epoch
 // that they are signing, and then asks every voter, so that one liar cannot prevent a confirmation.
 func (s *Service) ruleOutNextEpoch(ctx context.Context, state *ledger.State, answers []peerStatus) (bool, error) {
-	isRuledOut := func(further []peerStatus) bool {
-		nonSigners, knownEpoch := map[signing.PublicKey]bool{}, s.getKnownEpoch()
-		for _, answer := range slices.Concat(answers, further) {
-			hasNotSigned := answer.Epoch < knownEpoch || (answer.Epoch == knownEpoch && !answer.HasProposal)
-			if hasNotSigned && answer.IsReady && slices.Contains(state.Voters, answer.peer) {
-				nonSigners[answer.peer] = true
-			}
-		}
-		return len(nonSigners) > len(state.Voters)-state.Voters.QuorumSize()
-	}
+	isRuledOut := func(further []peerStatus) bool { return s.isNextEpochRuledOut(state, answers, further) }
 	if isRuledOut(nil) {
 		return true, nil
 	}
@@ -114,7 +122,7 @@ func (s *Service) ruleOutNextEpoch(ctx context.Context, state *ledger.State, ans
 		return err == nil, err
 	}
 	voters := slices.DeleteFunc(slices.Clone(state.Voters), func(key signing.PublicKey) bool { return key == s.self })
-	further := s.pollUntil(ctx, statusRequest{}, voters, len(voters), isRuledOut)
+	further := s.pollUntil(ctx, statusRequest{}, voters, len(voters), isRuledOut, isRuledOut)
 	if isRuledOut(further) {
 		return true, nil
 	}
@@ -133,8 +141,8 @@ func (s *Service) hasSameVoters(state *ledger.State) bool {
 // pollForRefresh reports isConnected if two ready operators answer (one in a mesh of three or fewer) while
 // most operators are reachable. Servers that were paused together keep only their links to each
 // other, so their answers alone confirm nothing. hasVoters means that as many voters have answered as
-// the scope requires.
-func (s *Service) pollForRefresh(ctx context.Context, r *refresher) (answers []peerStatus, isConnected, hasVoters bool) {
+// the scope requires. isConclusive is that of pollUntil.
+func (s *Service) pollForRefresh(ctx context.Context, r *refresher, isConclusive func([]peerStatus) bool) (answers []peerStatus, isConnected, hasVoters bool) {
 	state := s.ledger.Current()
 	requiredCount := max(1, state.Members.StoringOperatorCount()/2)
 	isMajorityReachable := func() bool { return len(s.pickPeers(requiredCount)) == requiredCount }
@@ -161,7 +169,7 @@ func (s *Service) pollForRefresh(ctx context.Context, r *refresher) (answers []p
 	if r.scope == scopeLease {
 		request = leaseRequest
 	}
-	answers = s.pollUntil(ctx, request, candidates, peerCount, hasEnoughVoters)
+	answers = s.pollUntil(ctx, request, candidates, peerCount, hasEnoughVoters, isConclusive)
 	if len(r.order) == len(state.Members.Operators) {
 		r.preferNearRegions(state.Members, answers)
 	}

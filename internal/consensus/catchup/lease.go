@@ -86,7 +86,7 @@ func (s *Service) waitForLease(ctx context.Context, now time.Time) *heldLease {
 // renewLease polls once. A failure ends the run of misses.
 func (s *Service) renewLease(ctx context.Context, r *refresher) {
 	startedAt, state := time.Now(), s.ledger.Current()
-	answers, isConnected, _ := s.pollForRefresh(ctx, r)
+	answers, isConnected, _ := s.pollForRefresh(ctx, r, nil)
 	answers = append(answers, peerStatus{s.answerStatus(leaseRequest), s.self})
 	held, duration := &heldLease{changedKeys: map[lease.Key]bool{}}, lease.MaxDuration
 	missingCount := len(state.Voters) - state.Voters.QuorumSize() + 1

@@ -21,6 +21,12 @@ func measureAge(now, then time.Time) time.Duration {
 	return max(now.Sub(then), now.Round(0).Sub(then.Round(0)))
 }
 
+// canConfirmAlone reports whether every quorum includes this server, and it has signed no later epoch.
+// Its polls then confirm as of their end, however long they have waited for silent peers.
+func (s *Service) canConfirmAlone() bool {
+	return s.isNextEpochRuledOut(s.ledger.Current(), []peerStatus{{s.getStatus(), s.self}})
+}
+
 // FindRecentEpoch is [Service.ConfirmEpochWithoutLease] for the read of a live file: it accepts a poll
 // of the last seconds. Calls renew that poll in the background, so only one after an idle period
 // waits, for at most confirmationTimeout.
@@ -31,7 +37,7 @@ func (s *Service) FindRecentEpoch(ctx context.Context) (epoch uint64, isConfirme
 	last := r.finished.Load()
 	switch {
 	case last == nil:
-	case last.hasVoters && measureAge(now, last.requestedAt) < maxAge:
+	case last.hasVoters && (measureAge(now, last.requestedAt) < maxAge || measureAge(now, last.finishedAt) < maxAge && s.canConfirmAlone()):
 		if running == nil && now.Sub(last.requestedAt) > maxAge/2 {
 			r.requestRefresh()
 		}

@@ -30,6 +30,9 @@ const (
 	// pollTimeout bounds a poll. Once most peers have answered, the rest get stragglerDelay more.
 	pollTimeout    = 1500 * time.Millisecond
 	stragglerDelay = 20 * time.Millisecond
+	// majorityDelay is how long a poll whose answers rule out a later epoch still waits for most peers,
+	// whose answers could refute a liar.
+	majorityDelay = 200 * time.Millisecond
 	// sparePeerDelay is how long a poll waits for most peers before it asks as many again.
 	sparePeerDelay = 150 * time.Millisecond
 	// claimTimeout is how long a claimed epoch is awaited without progress.
@@ -207,11 +210,12 @@ type peerStatus struct {
 // poll asks the first peerCount candidates for their status, the rest if those are slow, and turns
 // each later epoch into a hint.
 func (s *Service) poll(ctx context.Context, candidates []signing.PublicKey, peerCount int) []peerStatus {
-	return s.pollUntil(ctx, statusRequest{}, candidates, peerCount, func([]peerStatus) bool { return true })
+	return s.pollUntil(ctx, statusRequest{}, candidates, peerCount, func([]peerStatus) bool { return true }, nil)
 }
 
-// pollUntil is poll, and also waits for answers that isEnough accepts.
-func (s *Service) pollUntil(ctx context.Context, request statusRequest, candidates []signing.PublicKey, peerCount int, isEnough func([]peerStatus) bool) []peerStatus {
+// pollUntil is poll, and also waits for answers that isEnough accepts. It ends at most majorityDelay
+// after isConclusive, which may be nil, has accepted the answers.
+func (s *Service) pollUntil(ctx context.Context, request statusRequest, candidates []signing.PublicKey, peerCount int, isEnough, isConclusive func([]peerStatus) bool) []peerStatus {
 	var calls sync.WaitGroup
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer calls.Wait()
@@ -226,7 +230,7 @@ func (s *Service) pollUntil(ctx context.Context, request statusRequest, candidat
 	}
 	askPeers(peers)
 	var answers []peerStatus
-	var stragglerTimer <-chan time.Time
+	var stragglerTimer, majorityTimer <-chan time.Time
 	for spareTimer := time.After(sparePeerDelay); runningCount > 0; {
 		select {
 		case answer := <-results:
@@ -240,6 +244,11 @@ func (s *Service) pollUntil(ctx context.Context, request statusRequest, candidat
 			}
 		case <-stragglerTimer:
 			return answers
+		case <-majorityTimer:
+			return answers
+		}
+		if majorityTimer == nil && isConclusive != nil && isConclusive(answers) {
+			majorityTimer = time.After(majorityDelay)
 		}
 		if stragglerTimer == nil && 2*len(answers) > len(peers) && isEnough(answers) {
 			stragglerTimer = time.After(stragglerDelay)

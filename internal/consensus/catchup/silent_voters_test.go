@@ -1,0 +1,63 @@
+package catchup
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger/ledgertest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
+)
+
+// startBesideSilentVoters returns a voter. Of all voters, itself included, only answeringCount answer a call.
+func startBesideSilentVoters(t *testing.T, voterCount, answeringCount int) server {
+	mesh, store := newMesh(t), ledgertest.Open(t, membershiptest.New(voterCount, voterCount))
+	for operator := 1; operator < voterCount; operator++ {
+		close(joinServer(t, mesh, operator, store, func(ctx context.Context, _ string, response []byte) ([]byte, error) {
+			if operator >= answeringCount {
+				<-ctx.Done()
+			}
+			return response, ctx.Err()
+		}).ready)
+	}
+	return joinServer(t, mesh, 0, store, nil).startWithoutInitialPoll(t)
+}
+
+func TestSilentVotersDoNotDelayAConfirmation(t *testing.T) {
+	for _, test := range []struct{ voterCount, answeringCount int }{{4, 2}, {3, 2}, {7, 3}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s, startedAt := startBesideSilentVoters(t, test.voterCount, test.answeringCount), time.Now()
+				_, isConfirmed, err := s.ConfirmEpochWithoutLease(t.Context())
+				if elapsed := time.Since(startedAt); err != nil || !isConfirmed || elapsed > confirmationTimeout {
+					t.Errorf("isConfirmed=%t, err=%v after %v; expected true within %v", isConfirmed, err, elapsed, confirmationTimeout)
+				}
+			})
+		})
+	}
+}
+
+func TestSilentVotersDoNotInterruptTheRecentConfirmation(t *testing.T) {
+	for _, test := range []struct{ voterCount, answeringCount int }{{4, 2}, {3, 1}, {7, 3}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s := startBesideSilentVoters(t, test.voterCount, test.answeringCount)
+				if _, isConfirmed, err := s.ConfirmEpochWithoutLease(t.Context()); err != nil || !isConfirmed {
+					t.Fatalf("isConfirmed=%t, err=%v; expected true", isConfirmed, err)
+				}
+				unconfirmedCount := 0
+				for range 100 {
+					if _, isConfirmed := s.FindRecentEpoch(t.Context()); !isConfirmed {
+						unconfirmedCount++
+					}
+					time.Sleep(100 * time.Millisecond)
+				}
+				if unconfirmedCount > 0 {
+					t.Errorf("unconfirmedCount=%d of 100 reads, expected 0", unconfirmedCount)
+				}
+			})
+		})
+	}
+}
