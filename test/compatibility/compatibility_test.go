@@ -15,6 +15,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -37,12 +38,20 @@ func requireSuccess(t *testing.T, err error) {
 	}
 }
 
+// reservedAddresses holds every address that reserveAddress has returned.
+var reservedAddresses sync.Map
+
 // reserveAddress returns a free port on a loopback address that no other test binds, so that it stays free.
+// It never returns one twice.
 func reserveAddress(t *testing.T) string {
-	listener, err := net.Listen("tcp", "127.0.0.2:0")
-	requireSuccess(t, err)
-	requireSuccess(t, listener.Close())
-	return listener.Addr().String()
+	for {
+		listener, err := net.Listen("tcp", "127.0.0.2:0")
+		requireSuccess(t, err)
+		requireSuccess(t, listener.Close())
+		if _, isReserved := reservedAddresses.LoadOrStore(listener.Addr().String(), true); !isReserved {
+			return listener.Addr().String()
+		}
+	}
 }
 
 func waitForBody(ctx context.Context, t *testing.T, url string) []byte {
@@ -85,6 +94,7 @@ func TestStoredDataOpensWhole(t *testing.T) {
 	}
 	for _, fixture := range fixtures {
 		t.Run(filepath.Base(fixture), func(t *testing.T) {
+			t.Parallel()
 			directory := t.TempDir()
 			requireSuccess(t, os.CopyFS(directory, os.DirFS(fixture)))
 			ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
@@ -99,6 +109,9 @@ func TestStoredDataOpensWhole(t *testing.T) {
 				checkSettings(ctx, t, archive)
 				checkOldVersions(ctx, t, archive)
 				checkAnchor(t, archive, fixture)
+			}
+			if !slices.Contains(fixturesBeforeFormat3, filepath.Base(fixture)) {
+				checkFormat3(ctx, t, fixture)
 			}
 			checkKeys(ctx, t, archive, directory)
 		})
