@@ -28,8 +28,9 @@ const (
 	StoredParameter = "stored"
 	// UploadIDParameter in the query of an upload has a random value of at most MaxUploadIDLength bytes.
 	UploadIDParameter = "id"
+	// MaxUploadIDLength bounds that value.
 	MaxUploadIDLength = 64
-	// ProgressParameter, with such a value, makes a POST without a body ask how many bytes of that upload's
+	// ProgressParameter with such a value makes a POST without a body ask how many bytes of that upload's
 	// body the server has read. The answer is an encoded integer, which is 0 if the upload is not in progress.
 	ProgressParameter = "progress"
 	// MaxUploadObjects is the largest number of objects in one offer.

@@ -14,7 +14,8 @@ const (
 	MaxLocationsPerID = 8
 	// LocationLimitParameter raises that bound, up to MaxScannedVersionCount for one ID and MaxLocationCount for all.
 	LocationLimitParameter = "limit"
-	MaxLocationCount       = MaxVersionsQueryIDCount * MaxLocationsPerID
+	// MaxLocationCount bounds the locations of one answer.
+	MaxLocationCount = MaxVersionsQueryIDCount * MaxLocationsPerID
 	// MaxScannedVersionCount bounds the versions of one ID that a request reads, excluded ones included.
 	MaxScannedVersionCount = 1024
 	// MaxVersionsAnswerBytes bounds an encoded answer.

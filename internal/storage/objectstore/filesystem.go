@@ -65,7 +65,7 @@ func (osFileSystem) Create(path string) (File, error) {
 }
 
 func (osFileSystem) OpenForWrite(path string) (File, error) {
-	return openFile(path, os.O_WRONLY|syscall.O_NOFOLLOW)
+	return openFile(path, os.O_WRONLY|noFollowFlag)
 }
 
 // openFile sets O_NONBLOCK, which has no effect on a regular file. It saves four fcntl calls in

@@ -38,7 +38,7 @@ var mutations = []mutation{
 	{"unverified lock relayed", "consensus/epoch/proposal.go", "Entry: m.round.entry, Vote: &accepted.vote,", "Entry: m.round.entry, Lock: message.Lock, Vote: &accepted.vote,", "TestCorruptionSchedulesAreSafeAndLive", NoFalseAccusation},
 	{"roots not recomputed", "format/changeset/apply.go", "	if header != result.Header {", "	if result.Header = header; false {", randomEpochTest, Durability},
 	{"no verification before signing", "format/challenge/response.go", "private.FindInvalidProof(); err != nil {", "private.FindInvalidProof(); false {", randomStorageTest, NoSelfEvidence},
-	{"no emergency repair", "storage/repair/planner.go", "p.checkEmergency(v, window); mustRepair {", "p.checkEmergency(v, window); mustRepair && false {", randomStorageTest, RepairDeadline},
+	{"no emergency repair", "storage/repair/planner.go", "mustRepair := p.checkEmergency(v, window)", "mustRepair := p.checkEmergency(v, window); mustRepair = false", randomStorageTest, RepairDeadline},
 }
 
 // TestSimulatorFindsEachRemovedRule compiles the simulator against a mutated copy of one file.
