@@ -83,6 +83,7 @@ type Client struct {
 	refresher     refresher
 	onUnconfirmed func(Epoch)
 	locator       locator
+	discovery     discovery
 	// readLookups limits the lookups with which reads begin.
 	readLookups *lookupLimiter
 	// falseClaims holds the time of each mirror's last false claim that a path had changed.

@@ -14,6 +14,8 @@ const (
 	unconfirmedLifetime = 10 * time.Second
 	// confirmationRetryInterval is the delay before they start one in the background.
 	confirmationRetryInterval = time.Second
+	// probePath is what a probe looks up for a request that names no file. It need not exist.
+	probePath = "probe"
 )
 
 // Refresh returns the newest epoch, after the voters have confirmed that no later one was certified
@@ -59,15 +61,39 @@ func newUnconfirmedError(epoch uint64) error {
 
 // SelectEpoch returns the result of [Client.FindNewestEpoch] if epoch is 0. Otherwise it returns an Epoch with only
 // that Number, once c has verified it. For a later epoch the error wraps [ErrUnknownEpoch] or [ErrUnconfirmed].
+// Whether a version has been retired depends on the newest epoch, so c confirms that as for the read of a live file.
 func (c *Client) SelectEpoch(ctx context.Context, epoch uint64) (Epoch, error) {
 	if epoch != 0 && epoch <= c.checkpoint().Header.Epoch {
-		return Epoch{Number: epoch}, nil
+		return Epoch{Number: epoch}, c.confirmCheckpoint(ctx)
 	}
 	newest, err := c.FindNewestEpoch(ctx)
 	if err != nil || epoch == 0 {
 		return newest, err
 	}
 	return Epoch{Number: epoch}, newest.checkEpoch(epoch)
+}
+
+// confirmCheckpoint advances to the newest epoch, unless the checkpoint has a recent confirmation. If no server
+// can confirm it, it stays in use, unconfirmed. So does one whose root is in the cache, if no server answers.
+func (c *Client) confirmCheckpoint(ctx context.Context) error {
+	if c.isConfirmed() || c.isConfirmationFailing() {
+		return nil
+	}
+	defer c.epochs.waitForColdQuery(ctx)()
+	_, err := c.runLookup(ctx, protocol.Query{Paths: []string{probePath}}, func(ctx context.Context, isFailing bool) (*view, error) {
+		if isFailing || c.isConfirmed() {
+			return nil, nil
+		}
+		return c.pollOperators(ctx, protocol.Query{}, func(answer *view) bool { return answer.isConfirmed })
+	})
+	if err == nil {
+		return nil
+	}
+	if _, cacheErr := c.pages.Page(c.checkpoint().Header.ManifestRoot); cacheErr != nil || ctx.Err() != nil {
+		return fmt.Errorf("find the newest epoch: %w", err)
+	}
+	c.markUnconfirmed()
+	return nil
 }
 
 // checkEpoch returns nil if epoch is at most e, the newest epoch found.

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -12,6 +11,7 @@ import (
 
 	"github.com/gofrs/flock"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/durable"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
@@ -183,8 +183,7 @@ func (t *epochTracker) load() checkpointFile {
 	return saved
 }
 
-// save writes the checkpoint unless the file has a newer one. It does not sync, since a sync
-// costs more than a whole small read and load tolerates a damaged file.
+// save writes the checkpoint unless the file has a newer one. The write survives a power loss.
 func (t *epochTracker) save(distances []protocol.Distance) error {
 	if t.filePath == "" {
 		return nil
@@ -198,8 +197,11 @@ func (t *epochTracker) save(distances []protocol.Distance) error {
 		return nil
 	}
 	directory := filepath.Dir(t.filePath)
-	if err := os.MkdirAll(directory, 0o700); err != nil {
-		return fmt.Errorf("save the newest epoch: %w", err)
+	if _, err := os.Stat(directory); err != nil {
+		if err := os.MkdirAll(directory, 0o700); err != nil {
+			return fmt.Errorf("save the newest epoch: %w", err)
+		}
+		_ = durable.SyncDirectory(filepath.Dir(directory)) // The parent may be unreadable.
 	}
 	// Without the lock, as on a file system that has none, a concurrent process can only store an older epoch.
 	lock := flock.New(t.filePath + ".lock")
@@ -214,17 +216,9 @@ func (t *epochTracker) save(distances []protocol.Distance) error {
 	if distances == nil {
 		distances = saved.Distances
 	}
-	file, err := os.CreateTemp(directory, ".tmp-*")
-	if err != nil {
+	data := signing.Encode(checkpointFile{checkpointFileVersion, newest.Header, newest.Voters, newest.Header.Hash(), distances})
+	if err := durable.WriteFile(t.filePath, data, 0o600); err != nil {
 		return fmt.Errorf("save the newest epoch: %w", err)
-	}
-	_, err = file.Write(signing.Encode(checkpointFile{checkpointFileVersion, newest.Header, newest.Voters, newest.Header.Hash(), distances}))
-	err = errors.Join(err, file.Close())
-	if err == nil {
-		err = os.Rename(file.Name(), t.filePath)
-	}
-	if err != nil {
-		return fmt.Errorf("save the newest epoch: %w", errors.Join(err, os.Remove(file.Name())))
 	}
 	return nil
 }

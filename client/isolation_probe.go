@@ -73,7 +73,12 @@ func (c *Client) waitForIsolation(ctx context.Context, query protocol.Query) boo
 // servers answer to give one, the voters may only be slow to commit, so a second probe must agree.
 func (c *Client) detectIsolation(ctx context.Context, query protocol.Query) bool {
 	voters := c.checkpoint().Voters
-	answerCount, isIsolated := c.probeServers(ctx, query)
+	var answerCount int
+	var isIsolated bool
+	c.askWithDiscovery(ctx, func() bool {
+		answerCount, isIsolated = c.probeServers(ctx, query)
+		return !isIsolated
+	})
 	if isIsolated && answerCount > max(len(voters)-voters.QuorumSize(), 1) {
 		_, isIsolated = c.probeServers(ctx, query)
 	}

@@ -30,8 +30,25 @@ type pollAnswer struct {
 // pollOperators sends query to servers that first check with the voters. It ends when polledOperatorCount
 // authenticated operators have confirmed their answers, when isFinal accepts a recent answer that is not
 // older than another, or when no further server answers in time. It returns the best answer, which is
-// confirmed if an authenticated operator or a seed has confirmed its own.
-func (c *Client) pollOperators(ctx context.Context, query protocol.Query, isFinal func(*view) bool) (*view, error) {
+// confirmed if an authenticated operator, or a server that signs nothing, has confirmed its own.
+func (c *Client) pollOperators(ctx context.Context, query protocol.Query, isFinal func(*view) bool) (best *view, err error) {
+	var isComplete bool
+	c.askWithDiscovery(ctx, func() bool {
+		best, isComplete, err = c.runPoll(ctx, query, isFinal)
+		return isComplete || (err == nil && best.isConfirmed) || RetryAfter(err) > 0
+	})
+	switch {
+	case err != nil:
+	case best.isConfirmed:
+		c.epochs.markConfirmed()
+	case !isComplete && requireConfirmation(query).AsOf > best.header.Epoch:
+		c.markUnconfirmed()
+	}
+	return best, err
+}
+
+// runPoll is pollOperators for the servers that c knows. isComplete means that isFinal has accepted best.
+func (c *Client) runPoll(ctx context.Context, query protocol.Query, isFinal func(*view) bool) (best *view, isComplete bool, err error) {
 	pending := c.prepareQuery(requireConfirmation(query), c.checkpoint(), nil)
 	pending.nonce = new(protocol.Nonce)
 	_, _ = rand.Read(pending.nonce[:]) // crypto/rand.Read never fails.
@@ -47,10 +64,11 @@ func (c *Client) pollOperators(ctx context.Context, query protocol.Query, isFina
 	var answers []*view
 	var final *view
 	var isConfirmed atomic.Bool
+	var hasUnsignedConfirmation bool
 	var newestEpoch uint64
 	operators, answerCount := map[int]bool{}, polledOperatorCount
 	plan := askPlan{answerCount: answerCount, isSettled: isConfirmed.Load}
-	err := collectAnswers(ctx, c.servers, plan, call, func(next pollAnswer) int {
+	err = collectAnswers(ctx, c.servers, plan, call, func(next pollAnswer) int {
 		answers, newestEpoch = append(answers, next.view), max(newestEpoch, next.header.Epoch)
 		if next.header.Epoch == newestEpoch && isSufficient(next.view) {
 			final = next.view
@@ -64,6 +82,9 @@ func (c *Client) pollOperators(ctx context.Context, query protocol.Query, isFina
 			// One operator may have many URLs, so only the answers of all seeds can replace signatures.
 			answerCount = max(len(c.servers.seeds), polledOperatorCount)
 			isConfirmed.Store(true)
+		case next.isConfirmed && next.signer == (ServerID{}):
+			// A server of an earlier release, or an alias. It does not shorten the poll, so it decides only if nobody else answers.
+			hasUnsignedConfirmation = true
 		}
 		if len(operators) >= polledOperatorCount {
 			return 0
@@ -71,23 +92,17 @@ func (c *Client) pollOperators(ctx context.Context, query protocol.Query, isFina
 		return answerCount - len(operators)
 	})
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
-	best := final
+	best = final
 	if final == nil {
 		best, err = c.selectBestAnswer(ctx, answers)
 		if err != nil {
-			return nil, err
+			return nil, false, err
 		}
 	}
-	best.isConfirmed = isConfirmed.Load() || (final != nil && final.isConfirmed)
-	switch {
-	case best.isConfirmed:
-		c.epochs.markConfirmed()
-	case final == nil && pending.query.AsOf > best.header.Epoch:
-		c.markUnconfirmed()
-	}
-	return best, nil
+	best.isConfirmed = isConfirmed.Load() || hasUnsignedConfirmation || (final != nil && final.isConfirmed)
+	return best, final != nil, nil
 }
 
 // verifyStatement returns the signer of the statement in result, which must cover that answer to encodedQuery.

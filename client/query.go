@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"net/http"
 	"slices"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
@@ -68,6 +69,9 @@ func (c *Client) sendQuery(ctx context.Context, target *server, pending *pending
 	for isRefused := false; ; {
 		encodedQuery := signing.Encode(pending.query)
 		data, relay, err := c.callQuery(ctx, target, encodedQuery, pending)
+		if refusal, ok := errors.AsType[*download.StatusError](err); ok && refusal.Status == http.StatusServiceUnavailable || target.call.IsUnconfirmed {
+			c.discovery.sourceURL.Store(&target.url)
+		}
 		if pending.query.Refresh && download.IsUnconfirmedRefusal(err) {
 			pending, isRefused = pending.omitConfirmation(), true // Reads need no quorum.
 			continue
@@ -173,8 +177,13 @@ func (c *Client) askPending(ctx context.Context, pending *pendingQuery) (*view, 
 	isLookup := len(query.Paths) == 1 || query.Digest != nil
 	// A renewed map comes from a random server, so that no server can keep a client on a false one.
 	plan := askPlan{isSmall: isLookup && !query.Refresh, isRandom: query.WithHolderMap && c.holders.Load() != nil, waits: pending.waits, relay: pending.relay}
-	result, err := askFirst(ctx, c, plan, func(ctx context.Context, target *server) (*view, error) {
-		return c.sendQuery(ctx, target, pending)
+	var result *view
+	var err error
+	c.askWithDiscovery(ctx, func() bool {
+		result, err = askFirst(ctx, c, plan, func(ctx context.Context, target *server) (*view, error) {
+			return c.sendQuery(ctx, target, pending)
+		})
+		return err == nil || RetryAfter(err) > 0
 	})
 	if err == nil && result.isConfirmed && !c.isStale(result.header) {
 		c.epochs.markConfirmed()

@@ -111,7 +111,16 @@ func (c *Client) readTarget(ctx context.Context, target target, options ReadOpti
 // ReadFile is [Client.Read] for a file that c has returned. It reads that version, and does not
 // ask whether the path still names it. options.Epoch is ignored.
 func (c *Client) ReadFile(ctx context.Context, file File, options ReadOptions, output io.Writer) (ReadResult, error) {
-	return c.readResolved(ctx, resolution{file: file}, options, false, output)
+	result, err := c.readResolved(ctx, resolution{file: file, isCached: !c.isConfirmationFailing()}, options, false, output)
+	if claim, ok := errors.AsType[*download.StaleError](err); !ok || !claim.IsUnconfirmed || result.ByteCount > 0 {
+		return result, err
+	}
+	// The holder cannot rule out a retirement. After any other failure of this lookup, its bytes are still valid.
+	current, err := c.resolveRemotely(ctx, target{digest: protocol.Digest{Hash: file.BLAKE3}}, 0, false, nil)
+	if errors.Is(err, ErrRetired) || errors.Is(err, ErrUnconfirmed) {
+		return result, err
+	}
+	return c.readResolved(ctx, resolution{file: file, mirrors: current.mirrors}, options, false, output)
 }
 
 // checkStaleClaim resolves target again after a mirror said that it has changed. If the claim is

@@ -127,9 +127,9 @@ func TestClientNeverReturnsToOlderEpoch(t *testing.T) {
 	_ = checkReadError(t, openReader(t, mesh, options), "file", client.ErrUnavailable)
 
 	// A damaged state file is a lost cache, not an error.
-	paths, _ := filepath.Glob(filepath.Join(options.StateDirectory, "*.checkpoint"))
-	if len(paths) != 1 || os.WriteFile(paths[0], []byte("damaged"), 0o600) != nil {
-		t.Fatalf("state files = %v, expected one writable file", paths)
+	paths, _ := filepath.Glob(filepath.Join(options.StateDirectory, "*"))
+	if len(paths) != 2 || paths[1] != paths[0]+".lock" || os.WriteFile(paths[0], []byte("damaged"), 0o600) != nil {
+		t.Fatalf("state files = %v, expected one writable file and its lock", paths)
 	}
 	checkRead(t, openReader(t, mesh, options), "file", []byte("old"))
 }

@@ -7,6 +7,8 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 )
 
 func TestRelaySkipsADeadServerAndNeverRelaysScript(t *testing.T) {
@@ -41,5 +43,24 @@ func TestRelayAnswersLikeAServer(t *testing.T) {
 	actual = server.fetch("GET", "/v1/servers")
 	if actual.status != http.StatusServiceUnavailable || !strings.HasPrefix(string(actual.body), `{"error":"no server answered`) {
 		t.Errorf("GET /v1/servers without a server = %d %q, expected 503 with a JSON error", actual.status, actual.body)
+	}
+}
+
+func TestRelayRepeatsThatAServerCannotConfirm(t *testing.T) {
+	upstream := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == "/v1/refused" {
+			http.Error(writer, "this server "+protocol.UnconfirmedText, http.StatusServiceUnavailable)
+			return
+		}
+		writer.Header().Set(protocol.UnconfirmedHeader, "1")
+	}))
+	defer upstream.Close()
+	server := startServer(t, newFakeCatalog(), func(config *Config) { config.Fallback = NewRelay([]string{upstream.URL}) })
+	if actual := server.fetch("GET", "/v1/marked"); actual.header.Get(protocol.UnconfirmedHeader) != "1" {
+		t.Errorf("header=%v, expected %s", actual.header, protocol.UnconfirmedHeader)
+	}
+	actual := server.fetch("GET", "/v1/refused")
+	if actual.status != http.StatusServiceUnavailable || !strings.HasPrefix(string(actual.body), `{"error":"every server that answers `+protocol.UnconfirmedText) {
+		t.Errorf("status=%d body=%q, expected 503 with %q", actual.status, actual.body, protocol.UnconfirmedText)
 	}
 }

@@ -1,0 +1,75 @@
+package client
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/schedule"
+)
+
+const (
+	// discoveryTimeout bounds one request for a seed's directory of servers.
+	discoveryTimeout = 2 * time.Second
+	// minDiscoveryInterval separates such requests.
+	minDiscoveryInterval = 10 * time.Second
+)
+
+// discovery finds further servers for a client that knows only its seeds, if those are behind or cut off.
+type discovery struct {
+	// sourceURL is the last server that has refused a query with status 503, or marked its answer.
+	sourceURL atomic.Pointer[string]
+	request   singleFlight
+	// requestedAt belongs to the caller that runs request.
+	requestedAt time.Time
+}
+
+// askWithDiscovery calls ask. If that reports !isCurrent and the seeds name further servers, it calls ask again.
+func (c *Client) askWithDiscovery(ctx context.Context, ask func() (isCurrent bool)) {
+	hasOnlySeeds := c.servers.learned.Load() == nil
+	if ask() || !hasOnlySeeds || ctx.Err() != nil {
+		return
+	}
+	if done, finish := c.discovery.request.join(); finish != nil {
+		c.discoverServers(ctx)
+		finish()
+	} else {
+		select {
+		case <-done:
+		case <-ctx.Done():
+		}
+	}
+	if c.servers.learned.Load() != nil && ctx.Err() == nil {
+		ask()
+	}
+}
+
+// discoverServers learns the servers in the directory of sourceURL. They are hints, like a holder map.
+func (c *Client) discoverServers(ctx context.Context) {
+	sourceURL := c.discovery.sourceURL.Load()
+	if sourceURL == nil || c.servers.learned.Load() != nil || time.Since(c.discovery.requestedAt) < minDiscoveryInterval {
+		return
+	}
+	// A server answers a pinned query of epoch 0 however far behind it is.
+	query := protocol.Query{Pinned: true, WithDirectory: true}
+	requestContext, cancel := context.WithTimeout(ctx, discoveryTimeout)
+	defer cancel()
+	data, err := c.callServer(requestContext, *sourceURL, http.MethodPost, protocol.QueryRoute+"?"+protocol.RoutingParameter, signing.Encode(query), query.GetMaxAnswerBytes())
+	if ctx.Err() != nil {
+		return
+	}
+	c.discovery.requestedAt = time.Now()
+	if err != nil {
+		return // The caller has the failure of its own query.
+	}
+	answer, err := protocol.ParseAnswer(data)
+	mirrors := convertMirrors(answer.Directory, len(answer.Directory))
+	if err == nil && slices.ContainsFunc(mirrors, func(mirror download.Mirror) bool { return !c.servers.isSeed(mirror.URL) }) {
+		c.servers.setLearned(mirrors, schedule.SelectCaches(mirrors))
+	}
+}

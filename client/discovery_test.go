@@ -1,0 +1,67 @@
+package client_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/client"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/api/apitest"
+)
+
+// startWithOneSeed returns a mesh of 4 servers whose archive file names only the first.
+func startWithOneSeed(t *testing.T) *apitest.Mesh {
+	mesh := apitest.Start(t, 4)
+	file := trustfile.File{Genesis: mesh.Source.Archive.Genesis, ServerURLs: []string{mesh.Servers[0].URL}}
+	if err := file.Save(mesh.ArchiveFile); err != nil {
+		t.Fatal(err)
+	}
+	return mesh
+}
+
+func TestReaderPassesAnOnlySeedThatIsNotCurrent(t *testing.T) {
+	t.Parallel()
+	for name, applyFault := range map[string]func(*apitest.Server){
+		"importing": func(seed *apitest.Server) {
+			seed.CutOff()
+			seed.IsImporting.Store(true)
+		},
+		"isolated": func(seed *apitest.Server) { isolateServers(seed) },
+		"isolated and slow to refuse": func(seed *apitest.Server) {
+			isolateServers(seed)
+			delayConfirmations(3*time.Second, seed)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			mesh := startWithOneSeed(t)
+			mesh.Publish(map[string][]byte{"kept": []byte("results"), "replaced": []byte("old")})
+			applyFault(mesh.Servers[0])
+			expectedEpoch := mesh.Publish(map[string][]byte{"replaced": []byte("new")})
+			open := func() *client.Client { return openReader(t, mesh, client.Options{}) }
+			checkRead(t, open(), "replaced", []byte("new"))
+			checkRead(t, open(), "blake3:"+content.DescribeBytes([]byte("results")).ID.String(), []byte("results"))
+			if actual, err := open().Refresh(t.Context()); err != nil || actual.Number != expectedEpoch {
+				t.Errorf("Refresh = %+v, %v; expected epoch=%d", actual, err, expectedEpoch)
+			}
+		})
+	}
+}
+
+func TestServersThatSignNothingConfirmWhileTheSeedIsDown(t *testing.T) {
+	t.Parallel()
+	mesh := startWithOneSeed(t)
+	mesh.Publish(map[string][]byte{"file": {1}})
+	for _, server := range mesh.Servers {
+		server.SetFault(rewriteAnswer(func(answer *protocol.Answer) { answer.Statement = nil }))
+	}
+	reader := openReader(t, mesh, client.Options{})
+	reader.RefreshHolderMap(t.Context())
+	mesh.Servers[0].Kill()
+	if _, err := reader.Resolve(t.Context(), "absent", 0); !errors.Is(err, client.ErrNotFound) {
+		t.Errorf("Resolve: err=%v, expected ErrNotFound", err)
+	}
+}
