@@ -84,6 +84,7 @@ type Client struct {
 	onUnconfirmed func(Epoch)
 	locator       locator
 	discovery     discovery
+	attestedURLs  attestedURLCache
 	// readLookups limits the lookups with which reads begin.
 	readLookups *lookupLimiter
 	// falseClaims holds the time of each mirror's last false claim that a path had changed.

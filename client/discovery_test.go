@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/api/apitest"
@@ -15,10 +14,7 @@ import (
 // startWithOneSeed returns a mesh of 4 servers whose archive file names only the first.
 func startWithOneSeed(t *testing.T) *apitest.Mesh {
 	mesh := apitest.Start(t, 4)
-	file := trustfile.File{Genesis: mesh.Source.Archive.Genesis, ServerURLs: []string{mesh.Servers[0].URL}}
-	if err := file.Save(mesh.ArchiveFile); err != nil {
-		t.Fatal(err)
-	}
+	keepSeeds(t, mesh, 1)
 	return mesh
 }
 

@@ -20,6 +20,11 @@ func (c *Client) fetchMembership(ctx context.Context) (*membership.Membership, e
 			return nil, err
 		}
 	}
+	return c.fetchCheckpointMembership(ctx)
+}
+
+// fetchCheckpointMembership is fetchMembership without a confirmation of the checkpoint.
+func (c *Client) fetchCheckpointMembership(ctx context.Context) (*membership.Membership, error) {
 	if members := c.members.Load(); members.Root() == c.checkpoint().Header.MembershipRoot {
 		return members, nil
 	}

@@ -7,6 +7,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
@@ -24,7 +25,7 @@ type pollAnswer struct {
 	*view
 	// operator is the certified operator of the answer's signer, or -1.
 	operator int
-	isSeed   bool
+	url      string
 }
 
 // pollOperators sends query to servers that first check with the voters. It ends when polledOperatorCount
@@ -55,7 +56,7 @@ func (c *Client) runPoll(ctx context.Context, query protocol.Query, isFinal func
 	isSufficient := func(answer *view) bool { return isFinal(answer) && !c.isStale(answer.header) }
 	call := func(ctx context.Context, target *server) (pollAnswer, error) {
 		answer, err := c.sendQuery(ctx, target, pending)
-		next := pollAnswer{view: answer, operator: -1, isSeed: c.servers.isSeed(target.url)}
+		next := pollAnswer{view: answer, operator: -1, url: target.url}
 		if err == nil && answer.isConfirmed && !isSufficient(answer) {
 			next.operator, err = c.findSignerOperator(ctx, target, answer)
 		}
@@ -68,30 +69,44 @@ func (c *Client) runPoll(ctx context.Context, query protocol.Query, isFinal func
 	var newestEpoch uint64
 	operators, answerCount := map[int]bool{}, polledOperatorCount
 	plan := askPlan{answerCount: answerCount, isSettled: isConfirmed.Load}
-	err = collectAnswers(ctx, c.servers, plan, call, func(next pollAnswer) int {
+	pollContext, endPoll := context.WithCancel(ctx)
+	var confirmations pollConfirmations
+	var watcher sync.WaitGroup
+	var isAttested bool
+	err = collectAnswers(pollContext, c.servers, plan, call, func(next pollAnswer) int {
 		answers, newestEpoch = append(answers, next.view), max(newestEpoch, next.header.Epoch)
 		if next.header.Epoch == newestEpoch && isSufficient(next.view) {
 			final = next.view
 			return 0
 		}
+		if next.isConfirmed {
+			confirmations.addAnswer(next)
+		}
+		if next.isConfirmed && next.signer == (ServerID{}) && !hasUnsignedConfirmation {
+			// It is from an earlier release, or an alias. It counts, but only attested URLs or all seeds end the poll early.
+			hasUnsignedConfirmation = true
+			watcher.Go(func() {
+				isAttested = c.waitForAttestedOperators(pollContext, &confirmations)
+				endPoll()
+			})
+		}
 		switch {
 		case next.operator >= 0:
 			operators[next.operator] = true
 			isConfirmed.Store(true)
-		case next.isConfirmed && next.isSeed:
+		case next.isConfirmed && c.servers.isSeed(next.url):
 			// One operator may have many URLs, so only the answers of all seeds can replace signatures.
 			answerCount = max(len(c.servers.seeds), polledOperatorCount)
 			isConfirmed.Store(true)
-		case next.isConfirmed && next.signer == (ServerID{}):
-			// A server of an earlier release, or an alias. It does not shorten the poll, so it decides only if nobody else answers.
-			hasUnsignedConfirmation = true
 		}
 		if len(operators) >= polledOperatorCount {
 			return 0
 		}
 		return answerCount - len(operators)
 	})
-	if err != nil {
+	endPoll()
+	watcher.Wait()
+	if err != nil && !isAttested {
 		return nil, false, err
 	}
 	best = final

@@ -66,7 +66,7 @@ func (c *Client) fetchMeshView(ctx context.Context) (meshView, error) {
 	var excluded []ServerID
 	seen, neededCount := map[Hash]bool{}, attestationSourceCount
 	err = collectAnswers(ctx, c.servers, askPlan{answerCount: neededCount}, c.fetchAttestations, func(answer protocol.Attestations) int {
-		for _, signed := range answer.Attestations[:min(len(answer.Attestations), (1+attestation.MaxPredecessorCount)*len(members.Servers))] {
+		for _, signed := range limitAttestations(answer.Attestations, members) {
 			identity := signing.HashValue("attestation-envelope/1", signed)
 			if _, isMember := members.FindServer(signed.Signer); isMember && !seen[identity] {
 				seen[identity], candidates = true, append(candidates, signed)

@@ -18,7 +18,7 @@ The highest verified epoch wins. A location used to outrank a newer epoch, becau
 live location beat a confirmed retirement. Such a location is now looked up again in the newest epoch.
 
 **Cost.** One signature and one verification for each answer. A client whose cached membership lacks a signer fetches the membership from it, which
-for a new client of a grown archive is one more round trip. Until servers are upgraded, each poll goes to up to 32 seeds, waits up to 3 s for a silent
+for a new client of a grown archive is one more round trip. Until servers are upgraded, each poll goes to up to 32 seeds, [waits 0.25 s or more](released-servers-slow-every-miss.md) for a silent
 one, and gets no routing hints. [confirmation.md](confirmation.md) has measured times.
 
 **Left.** If no honest server answers within 3 s of a liar, the liar decides. One server still answers the lookup of a live file.

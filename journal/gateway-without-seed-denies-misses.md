@@ -4,7 +4,7 @@ Found by the reviewer of the confirmation, a model. With five servers of 420af68
 
 **Cause.** Released servers sign no answers, and [a poll](authenticated-polls.md) accepted an unsigned confirmation only from a seed.
 
-**Fix.** An unsigned confirmation from any known server counts, but does not shorten the poll, whose best answer is still that of the highest epoch. An alias thus decides only when no
+**Fix.** An unsigned confirmation from any known server counts, but by itself does not shorten the poll, whose best answer is still that of the highest epoch. An alias thus decides only when no
 current server answers in time, and the server that named it could then have decided by its own answer.
 
 **Test.** `TestServersThatSignNothingConfirmWhileTheSeedIsDown` failed without the fix.
