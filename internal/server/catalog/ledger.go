@@ -102,11 +102,19 @@ func (l *Ledger) Resolve(ctx context.Context, reference gateway.Reference) (gate
 		return gateway.File{}, err
 	case isConfirmed:
 		return result.file, result.err
-	case reference.Kind != gateway.ByPath:
+	case reference.Kind != gateway.ByPath, errors.Is(result.err, gateway.ErrRetired) && l.mayBeRestored(reference):
 		return result.file, gateway.ConvertUnconfirmedNotFound(result.err, gateway.LatestEpoch, result.epoch)
 	default:
 		return result.file, gateway.ConvertUnconfirmedNotFound(result.err, reference.Epoch, result.epoch)
 	}
+}
+
+// mayBeRestored reports whether a later epoch can end the retirement of the version that reference selects by path.
+func (l *Ledger) mayBeRestored(reference gateway.Reference) bool {
+	tree := l.Ledger.Current().Tree
+	entry, _, err := tree.Lookup(reference.Path, reference.Epoch)
+	isRestorable, nextErr := tree.IsRestorable(entry)
+	return isRestorable || err != nil || nextErr != nil
 }
 
 // isMissFinal reports whether no certified epoch after that of miss can change it.
