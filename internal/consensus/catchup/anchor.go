@@ -7,6 +7,8 @@ import (
 	"io/fs"
 	"log/slog"
 	"maps"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -106,6 +108,10 @@ func (a *AnchorStore) saveWithCommits(ctx context.Context, checkpoint certificat
 	}
 	anchor := *a.current.Load()
 	anchor.Checkpoint, anchor.Commits, anchor.PeerAddresses = checkpoint, commits, peerAddresses
+	// The archive file replaces only an earlier anchor, and release 420af68 ignores an anchor with this field.
+	if checkpoint.Header.Epoch >= a.archiveHeader.Epoch {
+		anchor.LostHeaderHash = signing.Hash{}
+	}
 	a.current.Store(&anchor)
 	if a.path == "" {
 		return
@@ -123,32 +129,47 @@ func (a *AnchorStore) IsFromArchiveFile() bool {
 	return a.archiveHeader.Epoch > 0 && a.getCheckpoint().Header == a.archiveHeader
 }
 
-// AcceptRestoredLedger reports whether the operator has chosen the ledger at state over any later
-// epoch, by deleting the anchor file of self, the sole voter. The anchor then moves to state, even
-// from a later checkpoint of the archive file, unless that shows another voter. Call it while no [Service] runs.
+// IsDeleted reports whether the operator has deleted the anchor file, and nothing has written it since.
+// A file that cannot be written is absent without any choice of the operator, and gives an error.
+func (a *AnchorStore) IsDeleted() (bool, error) {
+	if !a.isAbsent || a.saveErr.Load() != nil {
+		return false, nil
+	}
+	probePath := a.path + ".probe"
+	err := durable.MakeDirectory(filepath.Dir(a.path))
+	if err == nil {
+		err = errors.Join(os.WriteFile(probePath, nil, 0o644), os.Remove(probePath))
+	}
+	return err == nil, err
+}
+
+// AcceptRestoredLedger moves the lost anchor of self, the sole voter, to state, and reports whether it has
+// saved that. A checkpoint of the archive file may be from a history that a restore has lost. It is
+// disregarded unless it shows another voter, or is later than state while the anchor file is merely damaged
+// or cannot be written. Call it while no [Service] runs.
 func (a *AnchorStore) AcceptRestoredLedger(state *ledger.State, self signing.PublicKey) (bool, error) {
 	anchor, soleVoter := *a.current.Load(), membership.VoterSet{self}
-	if !a.isAbsent || a.saveErr.Load() != nil || state.Header.Epoch == 0 ||
+	lost := anchor.Checkpoint.Header
+	isBehind := lost.Epoch > state.Header.Epoch
+	if !a.isLost || (isBehind && !a.isAbsent) || a.saveErr.Load() != nil || state.Header.Epoch == 0 ||
 		!slices.Equal(state.Voters, soleVoter) || !slices.Equal(anchor.Checkpoint.Voters, soleVoter) {
 		return false, nil
 	}
-	lost := anchor.Checkpoint.Header
-	if lost.Epoch > state.Header.Epoch {
-		anchor.Checkpoint, anchor.Commits, anchor.LostHeaderHash = state.Checkpoint(), state.Certificate.Commits, lost.Hash()
-	} else if lost.Epoch == 0 {
-		anchor.Checkpoint = state.Checkpoint() // An anchor of epoch 0 would authorize another first epoch.
+	anchor.Checkpoint, anchor.Commits = state.Checkpoint(), state.Certificate.Commits
+	if isBehind {
+		anchor.LostHeaderHash = lost.Hash()
 	}
-	// A file that cannot be written is absent without any choice of the operator.
-	if err := anchor.Save(a.path); err != nil {
+	err := anchor.Save(a.path)
+	if err != nil && isBehind {
 		return false, err
 	}
 	a.current.Store(&anchor)
-	a.saveErr.Store(new(error))
-	if lost.Epoch > state.Header.Epoch {
+	a.saveErr.Store(&err)
+	if isBehind {
 		a.logger.Warn("the anchor file was deleted, so this server continues from its restored ledger; unless a peer has the later epochs, they are lost",
 			"epoch", state.Header.Epoch, "archive_file_epoch", lost.Epoch)
 	}
-	return true, nil
+	return err == nil, err
 }
 
 // GetSaveError returns the result of the latest write of the anchor file.

@@ -46,7 +46,7 @@ func detectObsoleteLedger(state *ledger.State, self signing.PublicKey, first cer
 		// A change of voters prevails over whatever the former voters have signed instead of it.
 		return fmt.Errorf("%w: it has forked, and lacks the change of its voters in epoch=%d", ErrObsoleteLedger, header.Epoch)
 	case mayHaveForked && header.Epoch >= nextEpoch && header.ParentHash != state.HeaderHash && slices.ContainsFunc(first.Commits.Signatures, isSigner):
-		// An import cannot check that its target descends from the ledger.
+		// An import checks the descent of the manifest, but not that of the membership.
 		return fmt.Errorf("%w: it ends at epoch=%d, and this server has signed epoch=%d", ErrObsoleteLedger, state.Header.Epoch, header.Epoch)
 	}
 	return nil
@@ -70,10 +70,14 @@ func (s *Service) checkBranch(verified certificate.VerifiedChain) error {
 	if first.Header.Epoch <= lastChangeEpoch {
 		return nil
 	}
-	err := detectObsoleteLedger(state, s.self, first)
+	return s.reportObsolete(verified.Checkpoint, detectObsoleteLedger(state, s.self, first))
+}
+
+// reportObsolete returns err, and ends Run with it unless it is nil.
+func (s *Service) reportObsolete(proven certificate.Checkpoint, err error) error {
 	if err != nil {
 		select {
-		case s.obsolete <- obsoleteLedger{verified.Checkpoint, err}:
+		case s.obsolete <- obsoleteLedger{proven, err}:
 		default:
 		}
 	}
@@ -86,17 +90,19 @@ type obsoleteLedger struct {
 	err    error
 }
 
-// checkAnchor returns an error that wraps [ErrObsoleteLedger] if the ledger contradicts the anchor.
-func (s *Service) checkAnchor() error {
-	anchor := s.anchor.getCheckpoint()
-	if s.getEpoch() < anchor.Header.Epoch {
+func (s *Service) checkAnchor() error { return s.anchor.CheckLedger(s.ledger) }
+
+// CheckLedger returns an error that wraps [ErrObsoleteLedger] if store contradicts the anchor.
+func (a *AnchorStore) CheckLedger(store *ledger.Ledger) error {
+	anchor := a.getCheckpoint()
+	if store.Current().Header.Epoch < anchor.Header.Epoch {
 		return nil
 	}
-	voters, err := s.ledger.FindVoters(anchor.Header.Epoch + 1)
+	voters, err := store.FindVoters(anchor.Header.Epoch + 1)
 	if err != nil {
 		return err
 	}
-	stored, err := s.ledger.Certificate(anchor.Header.Epoch)
+	stored, err := store.Certificate(anchor.Header.Epoch)
 	if !slices.Equal(voters, anchor.Voters) || (err == nil && stored.Header != anchor.Header) {
 		return fmt.Errorf("%w: its epoch=%d differs from that of the anchor file or the archive file", ErrObsoleteLedger, anchor.Header.Epoch)
 	}

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
@@ -101,14 +102,18 @@ func (r *backupReader) indexPages(ctx context.Context) (map[signing.Hash]fileRan
 	return ranges, nil
 }
 
-// readBackupEpoch returns the unverified epoch of the backup file at path, or 0 if it has none.
-func readBackupEpoch(path string) uint64 {
+// hasLaterBackup reports whether the backup file at path has a verified certificate of an epoch after epoch.
+func (l *Ledger) hasLaterBackup(path string, epoch uint64) bool {
 	reader, err := openBackup(path)
 	if err != nil {
-		return 0
+		return false
 	}
 	defer func() { _ = reader.file.Close() }()
-	return reader.last.Chain.Latest.Header.Epoch
+	if reader.last.Chain.Latest.Header.Epoch <= epoch {
+		return false
+	}
+	_, err = l.VerifyChain(certificate.GenesisCheckpoint(l.genesis), reader.last.Chain)
+	return err == nil
 }
 
 // ImportBackup is [Ledger.Import] from the file that [Ledger.MaintainBackup] has written at path. It

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io/fs"
 	"math"
 	"os"
@@ -62,7 +63,10 @@ func (l *Ledger) MaintainBackup(ctx context.Context, path string) {
 			if err = os.Remove(path); errors.Is(err, fs.ErrNotExist) {
 				err = nil
 			}
-		case state.Header.Epoch > 0 && state.Header.Epoch >= readBackupEpoch(path):
+		case state.Header.Epoch == 0:
+		case l.hasLaterBackup(path, state.Header.Epoch):
+			err = fmt.Errorf("it has a later epoch than the ledger's epoch=%d; move it elsewhere if that epoch is lost", state.Header.Epoch)
+		default:
 			err = l.writeBackup(ctx, path)
 		}
 		if err != nil && ctx.Err() == nil {

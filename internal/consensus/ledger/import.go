@@ -28,7 +28,8 @@ type PageFetcher func(ctx context.Context, hashes []signing.Hash) ([]*manifest.P
 // Import moves to the epoch that chain proves, however far ahead it is. members is that epoch's
 // membership. It fetches only the pages that the current manifest lacks, and keeps them if it is
 // interrupted, so that another call resumes. Until it succeeds the current epoch stays readable.
-// It does nothing for an epoch that is not after the current one.
+// It does nothing for an epoch that is not after the current one. For a manifest of another history
+// than the current one's, the error wraps [manifest.ErrNotDescendant].
 func (l *Ledger) Import(ctx context.Context, chain certificate.Chain, members *membership.Membership, fetch PageFetcher) error {
 	l.importMutex.Lock()
 	defer l.importMutex.Unlock()
@@ -86,6 +87,12 @@ func (l *Ledger) install(ctx context.Context, verified certificate.VerifiedChain
 		return nil // Commits overtook the download.
 	}
 	target := l.newTree(latest.Header.ManifestRoot)
+	// A chain omits most headers, so only the manifest shows that the target extends this history.
+	if state.Header.Epoch > 0 {
+		if err := target.CheckDescent(state.Tree, state.Header.Epoch); err != nil {
+			return l.checkMissingPage(state, err)
+		}
+	}
 	obsoletePages, err := state.Tree.FindPagesNotIn(target)
 	if err != nil {
 		return l.checkMissingPage(state, err)

@@ -56,13 +56,21 @@ func (d Directory) listNumbers(reason Reason) (numbers []int, err error) {
 }
 
 // SetAside renames the closed ledger, so that the next [Open] creates an empty one. It returns the new path.
-func (d Directory) SetAside(reason Reason) (string, error) {
+func (d Directory) SetAside(reason Reason) (string, error) { return d.moveAside(d.Path, reason) }
+
+// Abandon renames the closed, damaged ledger at path, so that it is never reinstated.
+func (d Directory) Abandon(path string) error {
+	_, err := d.moveAside(path, ReasonAbandoned)
+	return err
+}
+
+func (d Directory) moveAside(oldPath string, reason Reason) (string, error) {
 	numbers, err := d.listNumbers(reason)
 	if err != nil {
 		return "", err
 	}
 	path := d.formatPath(reason, slices.Max(append(numbers, 0))+1)
-	return path, d.rename(d.Path, path)
+	return path, d.rename(oldPath, path)
 }
 
 // Reinstate makes the ledger at path, which was set aside, the current one. The closed current

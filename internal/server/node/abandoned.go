@@ -10,6 +10,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/durable"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/textfile"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/catchup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/voter"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
@@ -35,10 +36,20 @@ type lostChange struct {
 	File string `json:"file,omitempty"`
 }
 
-// abandonLedger sets the ledger aside. The backup and the voting state belong to the same branch, and go
-// first: after a crash, the anchor shows again that the ledger is obsolete. Restart tolerates a lost voting state.
+// abandonLedger sets the ledger aside. The backup, the voting state and the damaged ledgers that the anchor
+// does not confirm may belong to the same branch, and go first: after a crash, the anchor or the next import
+// shows again that the ledger is obsolete. Restart tolerates a lost voting state.
 func (n *node) abandonLedger() error {
 	err := errors.Join(os.RemoveAll(n.getBackupPath()), os.RemoveAll(filepath.Join(n.config.DataDirectory, voter.StateDirectoryName)))
+	var paths []string
+	n.visitDamagedLedgers(func(path string, damaged *ledger.Ledger) {
+		if damaged.Current().Header.Epoch < n.anchor.RequiredEpoch() || errors.Is(n.anchor.CheckLedger(damaged), catchup.ErrObsoleteLedger) {
+			paths = append(paths, path)
+		}
+	})
+	for _, path := range paths {
+		err = errors.Join(err, n.getLedgerDirectory().Abandon(path))
+	}
 	if err == nil {
 		_, err = n.getLedgerDirectory().SetAside(ledger.ReasonAbandoned)
 	}
@@ -69,7 +80,8 @@ func (n *node) reportAbandonedLedger(ctx context.Context, s *Services, path stri
 	}
 	defer func() { _ = abandoned.Close() }() // It is read-only.
 	last := abandoned.Current().Header
-	if certified, err := s.Catchup.Certificate(ctx, last.Epoch); err == nil && certified.Header == last {
+	certified, certificateErr := s.Catchup.Certificate(ctx, last.Epoch)
+	if certificateErr == nil && certified.Header == last {
 		return errors.Join(abandoned.Close(), n.getLedgerDirectory().DeleteSetAside(path))
 	}
 	changes := []lostChange{}
@@ -91,6 +103,11 @@ func (n *node) reportAbandonedLedger(ctx context.Context, s *Services, path stri
 	reportPath := filepath.Join(path, lostChangesName)
 	if err := durable.WriteFile(reportPath, textfile.EncodeJSON(changes), 0o644); err != nil {
 		return err
+	}
+	if certificateErr != nil && len(changes) == 0 {
+		n.logger.Warn("the archive has every change of files in an abandoned ledger, but no peer has the certificate of its last epoch; check its changes of members and keys",
+			"last_epoch", last.Epoch, "report", reportPath)
+		return nil
 	}
 	n.logger.Error("this server has confirmed epochs that the archive lacks; repeat the changes of files in the report, and any change of members or keys",
 		"last_epoch", last.Epoch, "change_count", len(changes), "report", reportPath, "files", filepath.Join(path, lostFilesName))

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -147,14 +148,15 @@ func (n *node) importLocalCopies(ctx context.Context, store *ledger.Ledger) {
 	})
 }
 
-// acceptRestoredLedger lets a sole voter whose anchor was deleted continue from state. A backup of a
+// acceptRestoredLedger lets a server whose anchor was deleted continue from state. A backup of a
 // running server may have copied the voting state after later epochs, which would stop it for good.
 func (n *node) acceptRestoredLedger(state *ledger.State) error {
-	isAccepted, err := n.anchor.AcceptRestoredLedger(state, n.key.Public())
-	if err != nil {
+	isDeleted, probeErr := n.anchor.IsDeleted()
+	_, err := n.anchor.AcceptRestoredLedger(state, n.key.Public())
+	if err = cmp.Or(err, probeErr); err != nil {
 		n.logger.Error("cannot write the anchor file, so this server accepts no ledger that is known to be old", "error", err)
 	}
-	if !isAccepted {
+	if !isDeleted || err != nil || state.Header.Epoch == 0 {
 		return nil
 	}
 	votedEpoch, err := voter.ReadStateEpoch(n.config.DataDirectory, n.archive.ArchiveID, n.key.Public())

@@ -1,0 +1,106 @@
+package catchup
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger/ledgertest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
+)
+
+func TestImportOverAnotherHistoryReportsAnObsoleteLedger(t *testing.T) {
+	t.Parallel()
+	save := func(l *ledgertest.Ledger) { publishFiles(l, "saved", 1) }
+	saveOther := func(l *ledgertest.Ledger) { l.Publish(map[string][]byte{"saved/00000": []byte("other")}) }
+	retire := func(l *ledgertest.Ledger) { l.Retire("test", "shared/00007") }
+	advance := func(l *ledgertest.Ledger) { l.Advance() }
+	for name, edits := range map[string]struct{ local, peer func(*ledgertest.Ledger) }{
+		"local save": {save, advance}, "peer's save": {advance, save}, "other bytes": {save, saveOther},
+		"local retirement": {retire, advance}, "peer's retirement": {advance, retire},
+	} {
+		for _, isBehindAnchor := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s/isBehindAnchor=%t", name, isBehindAnchor), func(t *testing.T) {
+				source, fork := ledgertest.Open(t, archive), ledgertest.Open(t, archive)
+				source.Followers = []*ledger.Ledger{fork.Ledger}
+				publishFiles(source, "shared", 300)
+				source.Followers = nil
+				edits.local(fork)
+				edits.peer(source)
+				source.RetireVersion("later", "shared/00008", 1)
+				source.Advance() // The header after the fork's last one would show the fork by its parent.
+				mesh, expected := newMesh(t), fork.Current()
+				peer, forked := joinServer(t, mesh, 1, source, nil), joinServer(t, mesh, 0, fork, nil)
+				if isBehindAnchor {
+					forked.anchor.save(t.Context(), source.Current().Checkpoint(), nil)
+				}
+				err := forked.importSnapshot(t.Context(), expected, peer.self)
+				if !errors.Is(err, ErrObsoleteLedger) || fork.Current() != expected || len(forked.obsolete) != 1 {
+					t.Fatalf("importSnapshot = %v at epoch=%d, expected ErrObsoleteLedger at epoch=%d", err, forked.getEpoch(), expected.Header.Epoch)
+				}
+				if actual := (<-forked.obsolete).proven.Header; actual != source.Current().Header {
+					t.Errorf("the proven checkpoint has epoch=%d, expected the peer's header", actual.Epoch)
+				}
+			})
+		}
+	}
+}
+
+func TestSoleVoterWithoutAnAnchorKeepsALedgerPastALostCheckpoint(t *testing.T) {
+	t.Parallel()
+	for _, isDamaged := range []bool{false, true} {
+		founded, path := membershiptest.New(1, 1), filepath.Join(t.TempDir(), "anchor.json")
+		restored := ledgertest.Open(t, founded)
+		file := trustfile.File{Genesis: founded.Genesis, ArchiveID: founded.ID, Checkpoint: ledgertest.Open(t, founded).Advance().Checkpoint()}
+		publishFiles(restored, "saved", 1)
+		state := restored.Advance()
+		if isDamaged {
+			if err := os.WriteFile(path, []byte("{"), 0o600); err != nil {
+				t.Fatal(err)
+			}
+		}
+		s, err := joinServer(t, newMesh(t), 0, restored, nil), error(nil)
+		if s.anchor, err = OpenAnchorStore(path, file, slog.New(slog.DiscardHandler)); err != nil {
+			t.Fatal(err)
+		}
+		_, err = s.anchor.AcceptRestoredLedger(state, s.self)
+		if err := errors.Join(err, s.checkAnchor()); err != nil {
+			t.Errorf("isDamaged=%t: err=%v, expected the ledger to be kept", isDamaged, err)
+		}
+	}
+}
+
+// Release 420af68 ignores an anchor with lost_header_hash, and deletes a ledger that contradicts the archive file.
+func TestAnchorOmitsTheLostHeaderOnceItHasThatEpoch(t *testing.T) {
+	t.Parallel()
+	founded, path := membershiptest.New(1, 1), filepath.Join(t.TempDir(), "anchor.json")
+	lost, restored := ledgertest.Open(t, founded), ledgertest.Open(t, founded)
+	lost.Advance()
+	lost.Advance()
+	file := trustfile.File{Genesis: founded.Genesis, ArchiveID: founded.ID, Checkpoint: lost.Advance().Checkpoint()}
+	store, err := OpenAnchorStore(path, file, slog.New(slog.DiscardHandler))
+	if err != nil {
+		t.Fatal(err)
+	}
+	publishFiles(restored, "saved", 1)
+	if isAccepted, err := store.AcceptRestoredLedger(restored.Current(), restored.Current().Voters[0]); !isAccepted {
+		t.Fatalf("AcceptRestoredLedger = false, %v", err)
+	}
+	for _, expected := range []bool{true, false} {
+		checkpoint := restored.Advance().Checkpoint()
+		store.save(t.Context(), checkpoint, nil)
+		data, err := os.ReadFile(path)
+		if actual := strings.Contains(string(data), "lost_header_hash"); err != nil || actual != expected {
+			t.Errorf("epoch=%d: hasLostHeader=%t err=%v, expected %t", checkpoint.Header.Epoch, actual, err, expected)
+		}
+		if reopened, err := OpenAnchorStore(path, file, store.logger); err != nil || reopened.getCheckpoint().Header != checkpoint.Header {
+			t.Errorf("epoch=%d: the reopened anchor has another header, or err=%v", checkpoint.Header.Epoch, err)
+		}
+	}
+}

@@ -1,0 +1,71 @@
+package manifest
+
+import (
+	"errors"
+	"fmt"
+)
+
+// ErrNotDescendant is wrapped by the error of [Tree.CheckDescent] for a tree of another history.
+var ErrNotDescendant = errors.New("the manifest has another history")
+
+// CheckDescent checks that t differs from ancestor, the manifest of epoch, only by changes after epoch.
+// It reads only pages that one of the trees lacks, and those above them.
+func (t Tree) CheckDescent(ancestor Tree, epoch uint64) error {
+	ancestorCount, keptCount := 0, 0
+	err := ancestor.visitLeavesNotIn(t, func(leaf *Page) error { ancestorCount += leaf.count(); return nil })
+	if err != nil {
+		return err
+	}
+	err = t.visitLeavesNotIn(ancestor, func(leaf *Page) error {
+		for index := 0; leaf.summary.FirstEpoch <= epoch && index < leaf.count(); index++ {
+			_, addedEpoch, value := leaf.split(index)
+			if addedEpoch > epoch {
+				continue
+			}
+			entry := value.readEntryValue(leaf.key(index))
+			earlier, _, err := ancestor.Lookup(entry.Path, addedEpoch)
+			if err != nil {
+				return err
+			}
+			if !entry.descendsFrom(earlier, epoch) {
+				return fmt.Errorf("%w: path=%.200q addedEpoch=%d differs in epoch=%d", ErrNotDescendant, entry.Path, addedEpoch, epoch)
+			}
+			keptCount++
+		}
+		return nil
+	})
+	if err == nil && keptCount != ancestorCount {
+		err = fmt.Errorf("%w: it lacks %d entries of epoch=%d", ErrNotDescendant, ancestorCount-keptCount, epoch)
+	}
+	return err
+}
+
+func (t Tree) visitLeavesNotIn(other Tree, visit func(leaf *Page) error) error {
+	hashes, err := t.FindPagesNotIn(other)
+	for index := 0; index < len(hashes) && err == nil; index++ {
+		var page node
+		if page, err = t.loadPage(hashes[index]); err == nil && page.level == 0 {
+			err = visit(page.Page)
+		}
+	}
+	return err
+}
+
+// descendsFrom reports whether changes after epoch can turn earlier into e.
+func (e Entry) descendsFrom(earlier Entry, epoch uint64) bool {
+	if e.RestoredEpoch > epoch {
+		// The version was retired from its replacement until it was restored.
+		e.RetiredEpoch, e.Reason = e.SupersededEpoch, earlier.Reason
+		e.SupersededEpoch, e.RestoredEpoch = 0, 0
+	}
+	if e.RetiredEpoch > epoch {
+		e.RetiredEpoch, e.Reason = 0, ""
+	}
+	if e.SupersededEpoch > epoch {
+		e.SupersededEpoch = 0
+	}
+	if e.PurgedEpoch > epoch {
+		e.PurgedEpoch = earlier.PurgedEpoch // A purge can be repeated.
+	}
+	return e == earlier
+}

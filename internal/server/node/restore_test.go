@@ -1,0 +1,62 @@
+package node
+
+import (
+	"errors"
+	"os"
+	"slices"
+	"testing"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger/ledgertest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/voter"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
+)
+
+func TestVotingStateAfterTheRestoredLedgerIsDeletedAmongSeveralVoters(t *testing.T) {
+	t.Parallel()
+	used := createMachine(t)
+	running := used.start(Options{})
+	running.waitUntilCertified(2)
+	running.stop()
+	restored := ledgertest.Open(t, membershiptest.New(2, 2)).Advance()
+	for name, testCase := range map[string]struct {
+		editAnchor func(m *machine) error
+		isKept     bool
+	}{
+		"present": {func(*machine) error { return nil }, true},
+		"damaged": {func(m *machine) error { return os.Truncate(m.getAnchorPath(), 1) }, true},
+		"unwritable": {func(m *machine) error {
+			return errors.Join(os.RemoveAll(m.joinPath("anchor")), os.Symlink("absent/anchor", m.joinPath("anchor")))
+		}, true},
+		"deleted": {func(m *machine) error { return os.Remove(m.getAnchorPath()) }, false},
+	} {
+		m := used.copyTo(t)
+		m.require(testCase.editAnchor(m))
+		n, err := newNode(m.joinPath("config.toml"), Options{LogOutput: m})
+		m.require(err)
+		m.require(n.acceptRestoredLedger(restored))
+		if _, err := os.Stat(m.joinPath("data", voter.StateDirectoryName)); (err == nil) != testCase.isKept {
+			t.Errorf("anchor=%s: Stat of the voting state = %v, expected isKept=%t", name, err, testCase.isKept)
+		}
+	}
+}
+
+func TestDamagedLedgersOfAForkAreAbandonedWithIt(t *testing.T) {
+	t.Parallel()
+	m := createMachine(t)
+	original := m.copyTo(t)
+	original.editLedger(func(l *ledgertest.Ledger) {
+		m.require(trustfile.Anchor{ArchiveID: soleArchive.ID, Checkpoint: l.Advance().Checkpoint()}.Save(m.getAnchorPath()))
+	})
+	m.editLedger(func(l *ledgertest.Ledger) { l.Publish(map[string][]byte{"fork/new": []byte("new")}) })
+	for suffix, source := range map[string]*machine{"1": original, "2": m} {
+		m.require(os.CopyFS(m.joinPath("data", "ledger.damaged-"+suffix), os.DirFS(source.joinPath("data", ledgerDirectory))))
+	}
+	n, err := newNode(m.joinPath("config.toml"), Options{LogOutput: m})
+	m.require(err)
+	m.require(n.abandonLedger())
+	expected := []string{m.joinPath("data", "ledger.abandoned-1"), m.joinPath("data", "ledger.abandoned-2"), m.joinPath("data", "ledger.damaged-1")}
+	if actual := m.listPaths("ledger*"); !slices.Equal(actual, expected) {
+		t.Errorf("paths=%v, expected %v", actual, expected)
+	}
+}
