@@ -28,6 +28,23 @@ done
 test "$(grep archive_id first/archive.json)" != "$(grep archive_id second/archive.json)"`)
 }
 
+// Test networks fix the first admin revision, which init draws at random for existing keys.
+func TestAnArchiveFromExistingKeysSavesFilesAndAdminChanges(t *testing.T) {
+	t.Parallel()
+	m := newSoleServer(t)
+	m.runScript(`mv etc keys
+mirrormesh init etc --name Test --operator Me --url http://127.0.0.1:8470 --capacity 1GB --keys keys --admin "$(mirrormesh keygen --show keys/admin.key)"`)
+	m.startServer()
+	m.waitForState("verified")
+	m.runScript(`echo saved > saved; mirrormesh publish saved --as saved --key keys/publisher.key
+mirrormesh admin address https://first.example.edu --key keys/admin.key
+mirrormesh admin address https://second.example.edu --key keys/admin.key`)
+	m.stopServer()
+	m.startServer()
+	m.waitUntil("curl --fail http://127.0.0.1:8470/files/saved | grep saved")
+	m.runScript("mirrormesh admin settings", "second.example.edu")
+}
+
 func TestTheOnlyServerIsRestoredFromABackupThatWasTakenWhileItRan(t *testing.T) {
 	t.Parallel()
 	m := newSoleServer(t)

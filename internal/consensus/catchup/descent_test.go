@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -12,7 +13,10 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger/ledgertest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/knownissue"
 )
 
 func TestImportOverAnotherHistoryReportsAnObsoleteLedger(t *testing.T) {
@@ -50,6 +54,36 @@ func TestImportOverAnotherHistoryReportsAnObsoleteLedger(t *testing.T) {
 			})
 		}
 	}
+}
+
+// importOverLostChange returns the result of an import by a server with a change of members that its peer lacks.
+func importOverLostChange(t *testing.T, peerHasCertificate bool) error {
+	mesh, source, fork := newMesh(t), ledgertest.Open(t, archive), ledgertest.Open(t, archive)
+	change := membership.SignedChange{Change: membership.Change{Kind: membership.SetAddress, Address: "https://example.org", LastValidEpoch: 100}}
+	fork.Advance(changeset.Change{Membership: new(change.Endorse(archive.ID, archive.AdminKey))})
+	for range 3 {
+		source.Advance()
+	}
+	peer := joinServer(t, mesh, 1, source, func(_ context.Context, method string, response []byte) ([]byte, error) {
+		if method == certificateMethod && !peerHasCertificate {
+			return nil, ledger.ErrNotStored
+		}
+		return response, nil
+	})
+	return joinServer(t, mesh, 0, fork, nil).importSnapshot(t.Context(), fork.Current(), peer.self)
+}
+
+func TestImportOverALostChangeOfMembersReportsAnObsoleteLedger(t *testing.T) {
+	t.Parallel()
+	if err := importOverLostChange(t, true); !errors.Is(err, ErrObsoleteLedger) {
+		t.Errorf("importSnapshot = %v, expected ErrObsoleteLedger", err)
+	}
+}
+
+func TestKnownIssueImportHidesALostChangeOfMembers(t *testing.T) {
+	t.Parallel()
+	err := importOverLostChange(t, false)
+	knownissue.ExpectFailure(t, errors.Is(err, ErrObsoleteLedger), "importSnapshot = %v", err)
 }
 
 func TestSoleVoterWithoutAnAnchorKeepsALedgerPastALostCheckpoint(t *testing.T) {

@@ -46,7 +46,7 @@ func detectObsoleteLedger(state *ledger.State, self signing.PublicKey, first cer
 		// A change of voters prevails over whatever the former voters have signed instead of it.
 		return fmt.Errorf("%w: it has forked, and lacks the change of its voters in epoch=%d", ErrObsoleteLedger, header.Epoch)
 	case mayHaveForked && header.Epoch >= nextEpoch && header.ParentHash != state.HeaderHash && slices.ContainsFunc(first.Commits.Signatures, isSigner):
-		// An import checks the descent of the manifest, but not that of the membership.
+		// An import cannot always check the descent of the membership.
 		return fmt.Errorf("%w: it ends at epoch=%d, and this server has signed epoch=%d", ErrObsoleteLedger, state.Header.Epoch, header.Epoch)
 	}
 	return nil
@@ -71,6 +71,23 @@ func (s *Service) checkBranch(verified certificate.VerifiedChain) error {
 		return nil
 	}
 	return s.reportObsolete(verified.Checkpoint, detectObsoleteLedger(state, s.self, first))
+}
+
+var errConflictingEpoch = errors.New("its voters have certified another header")
+
+// checkSharedEpoch returns an error if peer proves that the voters of state have certified another header of
+// its epoch. A membership has no history, so nothing else shows a lost change of it. The peer may lack that certificate.
+func (s *Service) checkSharedEpoch(ctx context.Context, state *ledger.State, peer signing.PublicKey) error {
+	if state.Header.Epoch == 0 || state.Header.ChangesVoters() {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, certificateTimeout)
+	defer cancel()
+	other, err := callPeer[certificate.Certificate](ctx, s, peer, certificateMethod, state.Header.Epoch)
+	if err == nil && other.Header.Epoch == state.Header.Epoch && other.Header != state.Header && other.Verify(s.ledger.ArchiveID(), state.Voters) == nil {
+		return fmt.Errorf("%w of epoch=%d", errConflictingEpoch, state.Header.Epoch)
+	}
+	return nil
 }
 
 // reportObsolete returns err, and ends Run with it unless it is nil.
