@@ -19,7 +19,7 @@ func newDrainCommand(global *globalOptions) *cobra.Command {
 		Use:   "drain",
 		Short: "Have other mirrors take over this server's files, and wait until they have",
 		Long: `Have other mirrors take over this server's files, and wait until audits show that they hold them.
-It succeeds only if the archive also keeps its quorum without this server.
+It succeeds only if the archive also keeps its quorum, and can save files, without this server.
 The server keeps serving and deletes nothing. Interrupting this command does not end the drain,
 and neither does a restart; --cancel does.`,
 		Example: "  mirrormesh drain --config /etc/mirrormesh/config.toml\n  mirrormesh drain --cancel",
@@ -38,7 +38,7 @@ and neither does a restart; --cancel does.`,
 			case cancel:
 				printLine(output, "The drain is cancelled.")
 			case status.AreLinksUnknown:
-				printLine(output, "Other operators hold all %d objects. This server is safe to switch off only if they serve no adopted trees.", status.ObjectCount)
+				printLine(output, "Other operators hold all %d objects. This server is safe to switch off only if they serve no adopted trees, block no files and are below their monthly caps.", status.ObjectCount)
 				printLine(output, "To have that checked, ask the admins to run 'mirrormesh admin upgrade', and repeat this command.")
 			default:
 				printLine(output, "Other operators hold all %d objects. This server is safe to switch off.", status.ObjectCount)
@@ -83,6 +83,9 @@ func checkDrainCanFinish(status holdings.DrainStatus) error {
 	case status.IsVoteRequired:
 		return fmt.Errorf("do not switch this server off: other servers hold all %d objects, but the archive has no quorum without its vote; "+
 			"while it runs, give up the vote with 'mirrormesh operator voting NAME off' or leave with 'mirrormesh server remove'", status.ObjectCount)
+	case status.IsReceiptRequired:
+		return fmt.Errorf("do not switch this server off: other servers hold all %d objects, but no file can be saved without its receipt; "+
+			"while it runs, leave with 'mirrormesh server remove', or ask the admins to run 'mirrormesh admin upgrade' or to admit another operator", status.ObjectCount)
 	}
 	return nil
 }
@@ -101,6 +104,9 @@ func describeDrain(status holdings.DrainStatus) string {
 	}
 	if status.MissingVoterCount > 0 && !status.IsVoteRequired {
 		line += fmt.Sprintf("; without this server, a quorum needs %d more voters that are verified and not draining", status.MissingVoterCount)
+	}
+	if status.LacksReceipts && !status.IsReceiptRequired {
+		line += "; without this server, a save needs receipts from more operators that are verified and not draining"
 	}
 	return line
 }

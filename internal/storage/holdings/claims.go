@@ -47,6 +47,8 @@ const (
 type missingObject struct {
 	addedEpoch uint64
 	since      time.Time
+	// byteCount is the space that the object needs. It is 0 until a scan has found it missing.
+	byteCount int64
 	// isOversized means that the object exceeds the available space, so nothing waits for it.
 	isOversized bool
 	// isLost means that the inventory has covered the object, or may have before a restart.
@@ -84,6 +86,8 @@ type claims struct {
 	isChanged, isRetracted, isUnsaved bool
 	// skipped is true, by shard, if the last listing of missing objects left out an oversized one.
 	skipped []bool
+	// declinedCopies has the shards whose links were to be replaced with copies that do not fit.
+	declinedCopies map[uint32]declinedCopy
 	// checkedRoot is the manifest in which the missing objects were last looked up.
 	checkedRoot signing.Hash
 	// coveredThroughEpoch is the newest added epoch of an object found in a claimed shard.
@@ -93,7 +97,7 @@ type claims struct {
 func newClaims(shardBits int) *claims {
 	return &claims{
 		shardBits: shardBits, shards: make([]shardFlags, 1<<shardBits), skipped: make([]bool, 1<<shardBits),
-		missing: map[uint32]missingSet{}, backlog: map[uint32]backlogEntry{},
+		missing: map[uint32]missingSet{}, backlog: map[uint32]backlogEntry{}, declinedCopies: map[uint32]declinedCopy{},
 	}
 }
 
@@ -194,7 +198,7 @@ func (c *claims) addMissing(id content.ID, object missingObject) (wasCovered boo
 			known.isOversized = object.isOversized
 			c.markChanged()
 		}
-		known.addedEpoch = min(known.addedEpoch, object.addedEpoch)
+		known.addedEpoch, known.byteCount = min(known.addedEpoch, object.addedEpoch), max(known.byteCount, object.byteCount)
 		c.missing[shard][id] = known
 		return false
 	}
@@ -291,7 +295,10 @@ func (c *claims) getInventory() attestation.Inventory {
 func (c *claims) getShardFlags() attestation.ShardFlags {
 	if c.shardFlags == nil {
 		linked := c.listShards(func(shard uint32) bool { return c.has(shard, hasLinks) && c.has(shard, isClaimed) })
-		oversized := c.listShards(func(shard uint32) bool { return c.has(shard, hasOversized) })
+		oversized := c.listShards(func(shard uint32) bool {
+			_, isDeclined := c.declinedCopies[shard]
+			return c.has(shard, hasOversized) || (isDeclined && c.has(shard, hasLinks) && c.has(shard, isClaimed))
+		})
 		c.shardFlags = &attestation.ShardFlags{Linked: attestation.NewShardSet(linked...), Oversized: attestation.NewShardSet(oversized...)}
 	}
 	return *c.shardFlags

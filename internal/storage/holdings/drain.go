@@ -4,11 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
 )
 
@@ -64,6 +64,10 @@ type DrainStatus struct {
 	// means that it would lack some even with every other voter online.
 	MissingVoterCount int  `json:"missing_voter_count,omitempty"`
 	IsVoteRequired    bool `json:"vote_required,omitempty"`
+	// LacksReceipts means that the other verified servers that are not draining cannot sign the receipts of a save.
+	// IsReceiptRequired means that all other servers together cannot.
+	LacksReceipts     bool `json:"lacks_receipts,omitempty"`
+	IsReceiptRequired bool `json:"receipt_required,omitempty"`
 	// IsCatchingUp means that nothing was counted, because the ledger may not know the stored objects yet.
 	IsCatchingUp bool `json:"catching_up,omitempty"`
 	// AreLinksUnknown means that the archive is at format 1, in which other holders cannot report adopted links.
@@ -72,7 +76,7 @@ type DrainStatus struct {
 
 // IsSafeToStop reports whether a drain has finished.
 func (d DrainStatus) IsSafeToStop() bool {
-	return d.IsDraining && !d.IsCatchingUp && d.NeededCount == 0 && d.MissingVoterCount == 0
+	return d.IsDraining && !d.IsCatchingUp && d.NeededCount == 0 && d.MissingVoterCount == 0 && !d.LacksReceipts
 }
 
 // MeasureDrain asks isHeldElsewhere about every live object that is stored here, claimed or not.
@@ -81,14 +85,14 @@ func (d DrainStatus) IsSafeToStop() bool {
 func (s *Service) MeasureDrain(ctx context.Context, isHeldElsewhere func(id content.ID, addedEpoch uint64) bool) (DrainStatus, error) {
 	state := s.config.Ledger.Current()
 	status := DrainStatus{IsDraining: s.IsDraining(), AreLinksUnknown: !state.Members.HasFormat(2)}
-	uploadTimes, err := s.findUncertified(state.Header.Epoch)
+	uncertified, err := s.findUncertified(state.Header.Epoch)
 	for prefix := 0; err == nil && prefix < objectstore.PrefixCount; prefix++ {
 		stored, listErr := s.store.List(byte(prefix))
 		quarantined, quarantineErr := s.store.ListQuarantined(byte(prefix))
 		err = errors.Join(listErr, quarantineErr, ctx.Err())
 		for _, id := range attestation.SortIDs(append(stored, quarantined...)) {
 			if err == nil {
-				err = s.measureDrainObject(&status, id, uploadTimes[id], isHeldElsewhere)
+				err = s.measureDrainObject(&status, id, uncertified[id], isHeldElsewhere)
 			}
 		}
 	}
@@ -98,20 +102,37 @@ func (s *Service) MeasureDrain(ctx context.Context, isHeldElsewhere func(id cont
 	return status, nil
 }
 
-// findUncertified returns the time of the last upload of each object that is pinned at epoch and is not live.
-func (s *Service) findUncertified(epoch uint64) (map[content.ID]time.Time, error) {
-	uploadTimes := map[content.ID]time.Time{}
-	return uploadTimes, s.store.VisitPinned(epoch, func(id content.ID, pinnedAt time.Time) error {
+// estimatePublisherEpoch returns the epoch at which a publisher asks for a receipt with lastValidEpoch.
+func (s *Service) estimatePublisherEpoch(lastValidEpoch uint64) uint64 {
+	return lastValidEpoch - min(lastValidEpoch, s.config.Policy.ValidEpochCount)
+}
+
+// getUploadEpoch returns the newest epoch that is known to precede offer. The publisher may be ahead of this server.
+func (s *Service) getUploadEpoch(offer protocol.UploadOffer) uint64 {
+	if offer.AllowsPurged { // Its receipt lasts longer, and is refused by a server that is behind.
+		return s.getLedgerEpoch()
+	}
+	return max(s.getLedgerEpoch(), s.estimatePublisherEpoch(offer.LastValidEpoch))
+}
+
+// findUncertified returns the objects that are pinned at epoch and are not live. It omits
+// those that were retired after their last upload, since that upload has been certified.
+func (s *Service) findUncertified(epoch uint64) (map[content.ID]bool, error) {
+	uncertified := map[content.ID]bool{}
+	return uncertified, s.store.VisitPinned(epoch, func(id content.ID, pin objectstore.PinEpochs) error {
+		if !pin.HasUploadEpoch {
+			pin.UploadEpoch = s.estimatePublisherEpoch(pin.LastValidEpoch)
+		}
 		record, isKnown, err := s.config.Ledger.LookupID(id)
-		if (!isKnown || !record.IsLive()) && pinnedAt.After(uploadTimes[id]) {
-			uploadTimes[id] = pinnedAt
+		if !isKnown || (!record.IsLive() && pin.UploadEpoch >= record.RetiredEpoch) {
+			uncertified[id] = true
 		}
 		return err
 	})
 }
 
-// measureDrainObject adds one stored object to status. uploadedAt is its value in findUncertified.
-func (s *Service) measureDrainObject(status *DrainStatus, id content.ID, uploadedAt time.Time, isHeldElsewhere func(content.ID, uint64) bool) error {
+// measureDrainObject adds one stored object to status. isUncertified is its value in findUncertified.
+func (s *Service) measureDrainObject(status *DrainStatus, id content.ID, isUncertified bool, isHeldElsewhere func(content.ID, uint64) bool) error {
 	record, isKnown, err := s.config.Ledger.LookupID(id)
 	isRestorable := false
 	if err == nil && isKnown && s.config.Ledger.Current().FindPurgeEpoch(record) == 0 {
@@ -127,8 +148,7 @@ func (s *Service) measureDrainObject(status *DrainStatus, id content.ID, uploade
 		}
 	case isRestorable:
 		status.RestorableCount++
-	case !uploadedAt.IsZero() && (!isKnown || uploadedAt.Unix() >= record.RetiredUnix):
-		// An object that was retired after its upload has been certified.
+	case isUncertified:
 		status.UncertifiedCount++
 	default:
 		return nil

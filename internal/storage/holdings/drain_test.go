@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -48,11 +49,47 @@ func TestDrainWaitsForARetiredObjectOnlyIfItWasUploadedAgain(t *testing.T) {
 	h.upload(object)
 	h.certify(object)
 	retiredAt := h.ledger.Retire("test", object.ID.String()).Header.Time()
-	pins, err := filepath.Glob(filepath.Join(h.config.DataDirectory, "pins", "*"))
-	requireError(t, err, nil)
-	for offset, expected := range map[time.Duration]bool{-time.Minute: true, time.Minute: false} {
-		requireError(t, os.Chtimes(pins[0], time.Time{}, retiredAt.Add(offset)), nil)
-		requireEqual(t, "isSafe at an upload offset of "+offset.String(), h.measureReplicatedDrain().IsSafeToStop(), expected)
+	requireSafety := func(expected bool) {
+		t.Helper()
+		for _, offset := range []time.Duration{-time.Minute, 0, time.Minute} {
+			for _, path := range h.listPins() {
+				requireError(t, os.Chtimes(path, time.Time{}, retiredAt.Add(offset)), nil)
+			}
+			h.open()
+			requireEqual(t, "isSafe at a clock offset of "+offset.String(), h.measureReplicatedDrain().IsSafeToStop(), expected)
+		}
+	}
+	requireSafety(true)
+	requireError(t, h.SetDraining(false), nil)
+	h.upload(object)
+	requireSafety(false)
+}
+
+func (h *harness) listPins() []string {
+	paths, err := filepath.Glob(filepath.Join(h.config.DataDirectory, "pins", "*"))
+	requireError(h.t, err, nil)
+	return paths
+}
+
+// A server may be behind the publisher, and a pin of an earlier release has no upload epoch in its name.
+func TestDrainDatesAnUploadByThePublishersEpoch(t *testing.T) {
+	for _, isReleasedName := range []bool{false, true} {
+		for publisherLead, expected := range []bool{true, false} {
+			h := newHarness(t)
+			h.open()
+			object := h.newObjects(1, 100)[0]
+			h.certify(object)
+			offer := h.newOffer(object)
+			offer.LastValidEpoch = h.ledger.Current().Header.Epoch + uint64(publisherLead) + h.config.Policy.ValidEpochCount
+			response, _ := h.post(h.encodeUpload(h.archive.PublisherKey, offer, 0))
+			requireEqual(t, "status", response.Code, http.StatusOK)
+			h.ledger.Retire("test", object.ID.String())
+			if path := h.listPins()[0]; isReleasedName {
+				requireError(t, os.Rename(path, path[:strings.LastIndex(path, "-")]), nil)
+			}
+			h.open()
+			requireEqual(t, "isSafe", h.measureReplicatedDrain().IsSafeToStop(), expected)
+		}
 	}
 }
 

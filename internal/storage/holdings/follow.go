@@ -195,7 +195,9 @@ func (s *Service) scanShardAndApply(shard uint32, limit int, apply func(*claims,
 		isLinked = isLinked || (isPresent && s.isLink(record.Object.ID))
 		if !isPresent && record.AddedEpoch <= throughEpoch {
 			isOversized := s.isOversized(record.Object)
-			missing[record.Object.ID] = missingObject{addedEpoch: record.AddedEpoch, since: now, isOversized: isOversized}
+			missing[record.Object.ID] = missingObject{
+				addedEpoch: record.AddedEpoch, since: now, byteCount: objectstore.Footprint(record.Object.Size), isOversized: isOversized,
+			}
 			hasSkipped = hasSkipped || isOversized
 			if len(objects) < limit && !isOversized {
 				objects = append(objects, record.Object)

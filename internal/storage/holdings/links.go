@@ -5,11 +5,13 @@ import (
 	"context"
 	"errors"
 	"io"
+	"maps"
 	"slices"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
 )
 
 // mayHaveLinks reports whether an object's name can be a link into an adopted tree.
@@ -33,18 +35,76 @@ func (s *Service) recordLink(id content.ID) {
 }
 
 // SetOwnCopyShards names the shards whose adopted links are to be replaced with copies, in the background.
-func (s *Service) SetOwnCopyShards(shards attestation.ShardSet) {
-	s.withLock(func() { s.ownCopyShards = shards })
+// The copies leave [Service.HeadroomBytes], or for a shard in urgent, enough that the server is not full.
+func (s *Service) SetOwnCopyShards(shards, urgent attestation.ShardSet) {
+	s.withLock(func() { s.ownCopyShards, s.urgentOwnCopyShards = shards, urgent })
+	s.reviewDeclinedCopies()
 	if !shards.IsEmpty() {
 		s.ownCopyTrigger.fire()
 	}
+}
+
+// declinedCopy describes a shard whose links stay, because their copies do not fit.
+type declinedCopy struct {
+	// requiredBytes is the space of the copies, at a time when the shard's live files had shardBytes.
+	requiredBytes, shardBytes int64
+}
+
+// getOwnCopyBytes returns the space that copies of links may take.
+func (s *Service) getOwnCopyBytes(isUrgent bool) int64 {
+	reserveBytes := 2 * computeMargin(s.store.Usage())
+	if !isUrgent {
+		reserveBytes = max(reserveBytes, s.HeadroomBytes())
+	}
+	return s.GetRepairBytes() + s.estimateEvictableBytes() - reserveBytes
+}
+
+// reviewDeclinedCopies forgets each declined copy that may fit, because space was freed or files were retired.
+func (s *Service) reviewDeclinedCopies() {
+	var declined map[uint32]declinedCopy
+	var urgent attestation.ShardSet
+	s.withLock(func() { declined, urgent = maps.Clone(s.claims.declinedCopies), s.urgentOwnCopyShards })
+	if len(declined) == 0 {
+		return
+	}
+	routineBytes, urgentBytes := s.getOwnCopyBytes(false), s.getOwnCopyBytes(true)
+	for shard, entry := range declined {
+		fits := entry.requiredBytes <= routineBytes || (urgent.Contains(shard) && entry.requiredBytes <= urgentBytes)
+		if fits || s.config.Ledger.ShardSummary(shard).ByteCount < entry.shardBytes {
+			s.withLock(func() {
+				delete(s.claims.declinedCopies, shard)
+				s.claims.shardFlags = nil
+			})
+		}
+	}
+}
+
+// declineCopies reports whether the copies of objects, the links of shard, do not fit together. The shard is then
+// attested as oversized, so that other servers make the copy and no drain waits for it. A part would count for nothing.
+func (s *Service) declineCopies(shard uint32, objects []content.Object) bool {
+	entry := declinedCopy{shardBytes: s.config.Ledger.ShardSummary(shard).ByteCount}
+	for _, object := range objects {
+		entry.requiredBytes += objectstore.Footprint(object.Size)
+	}
+	var isUrgent bool
+	s.withLock(func() { isUrgent = s.urgentOwnCopyShards.Contains(shard) })
+	usableBytes := s.getOwnCopyBytes(isUrgent)
+	if len(objects) == 0 || entry.requiredBytes <= usableBytes {
+		return false
+	}
+	s.logger.Warn("too little space to copy adopted files, which stay links", "shard", shard, "required_bytes", entry.requiredBytes, "usable_bytes", max(0, usableBytes))
+	s.withLock(func() { s.claims.declinedCopies[shard], s.claims.shardFlags = entry, nil })
+	return true
 }
 
 // replaceLinks goes on past a shard that fails, and returns the first error.
 func (s *Service) replaceLinks(ctx context.Context) (firstErr error) {
 	for _, shard := range s.listShards(hasLinks) {
 		var isRequired bool
-		s.withLock(func() { isRequired = s.ownCopyShards.Contains(shard) })
+		s.withLock(func() {
+			_, isDeclined := s.claims.declinedCopies[shard]
+			isRequired = s.ownCopyShards.Contains(shard) && !isDeclined
+		})
 		if isRequired && ctx.Err() == nil {
 			firstErr = cmp.Or(firstErr, s.replaceShardLinks(ctx, shard))
 		}
@@ -59,7 +119,7 @@ func (s *Service) replaceShardLinks(ctx context.Context, shard uint32) error {
 			objects = append(objects, record.Object)
 		}
 	})
-	if err != nil {
+	if err != nil || s.declineCopies(shard, objects) {
 		return err
 	}
 	if len(objects) > 0 {

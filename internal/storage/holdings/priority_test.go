@@ -63,6 +63,7 @@ func TestUploadThatIsInterruptedAfterTheStopKeepsNoSpace(t *testing.T) {
 func TestDamagedFileIsRepairedWithoutSpaceForASecondCopy(t *testing.T) {
 	for name, damage := range map[string]func([]byte) []byte{
 		"one bit":   func(data []byte) []byte { data[100_000] ^= 1; return data },
+		"grown":     func(data []byte) []byte { return append(data, make([]byte, 20_000)...) },
 		"truncated": func(data []byte) []byte { return data[:len(data)-20_000] },
 	} {
 		h := newHarness(t)
@@ -143,4 +144,12 @@ func TestEvictionDeletesQuarantinedCopies(t *testing.T) {
 		_, err := os.Stat(h.formatPath("quarantine", object))
 		return errors.Is(err, os.ErrNotExist)
 	})
+}
+
+func TestInterruptedUploadYieldsTheLastByteToAnotherUpload(t *testing.T) {
+	h := newHarness(t)
+	h.config.QuotaBytes = objectstore.Footprint(resumableSize) + objectstore.Footprint(0)
+	h.start().postPart("resume", h.newObjects(1, resumableSize)[0], 0, 1000)
+	requireEqual(t, "availableBytes", h.Usage().AvailableBytes, 0)
+	h.upload(h.newObjects(1, 100)...)
 }

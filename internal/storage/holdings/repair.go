@@ -66,6 +66,16 @@ func (s *Service) HasSkippedObjects(shard uint32) (hasSkipped bool) {
 	return hasSkipped
 }
 
+// MeasureMissing returns the space of the objects that scans have found missing in a claimed shard. It does no I/O.
+func (s *Service) MeasureMissing(shard uint32) (byteCount int64) {
+	s.withLock(func() {
+		for _, object := range s.claims.missing[shard] {
+			byteCount += object.byteCount
+		}
+	})
+	return byteCount
+}
+
 // ListLostObjects returns the missing objects of claimed shards that this server has held. It does no I/O.
 func (s *Service) ListLostObjects() (ids []content.ID) {
 	if s.isAdopting.Load() {

@@ -108,8 +108,12 @@ type Service struct {
 	isDraining        bool
 	needsRecount      bool
 	ownCopyShards     attestation.ShardSet
-	surplus           map[uint32]*surplusShard
-	isStillSafe       func(content.ID) bool
+	// urgentOwnCopyShards is a subset of ownCopyShards.
+	urgentOwnCopyShards attestation.ShardSet
+	// requiredShards is the argument of [Service.SetRequiredShards].
+	requiredShards attestation.ShardSet
+	surplus        map[uint32]*surplusShard
+	isStillSafe    func(content.ID) bool
 	// uploadTimes holds the time of the last upload to each shard, for Policy.SurplusDelay.
 	uploadTimes map[uint32]time.Time
 

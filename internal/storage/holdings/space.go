@@ -6,6 +6,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
 )
@@ -69,23 +70,36 @@ func (f allocationFailure) getMaxWriteBytes() int64 {
 	return math.MaxInt64
 }
 
-// isOversized reports whether the server has space for further objects, but not for this one.
+// SetRequiredShards names the shards whose new objects the server fetches even while it is full.
+func (s *Service) SetRequiredShards(shards attestation.ShardSet) {
+	s.withLock(func() { s.requiredShards = shards })
+}
+
+// isOversized reports whether the server fetches further objects of the shard, but lacks the space for this one.
 func (s *Service) isOversized(object content.Object) bool {
-	if s.IsFull() {
+	var maxWriteBytes int64
+	var isRequired bool
+	s.withLock(func() {
+		maxWriteBytes, isRequired = s.allocationFailure.getMaxWriteBytes(), s.requiredShards.Contains(s.getShard(object.ID))
+	})
+	if s.IsFull() && !isRequired {
 		return false
 	}
-	var maxWriteBytes int64
-	s.withLock(func() { maxWriteBytes = s.allocationFailure.getMaxWriteBytes() })
 	byteCount := objectstore.Footprint(object.Size)
 	deficitBytes := byteCount - s.GetRepairBytes()
 	return byteCount > maxWriteBytes || (deficitBytes > 0 && deficitBytes > s.estimateEvictableBytes()+s.store.MeasureQuarantined(object))
+}
+
+// computeMargin returns the available space below which a server becomes full.
+func computeMargin(usage objectstore.Usage) int64 {
+	return max(objectstore.Footprint(0), min((usage.UsedBytes+usage.AvailableBytes)/marginDivisor, maxMarginBytes))
 }
 
 // updateFull recomputes [Service.IsFull], and announces every change so far.
 func (s *Service) updateFull() {
 	s.withLock(func() {
 		usage := s.store.Usage()
-		requiredBytes := max(objectstore.Footprint(0), min((usage.UsedBytes+usage.AvailableBytes)/marginDivisor, maxMarginBytes))
+		requiredBytes := computeMargin(usage)
 		if s.isFull.Load() {
 			requiredBytes *= 2
 		}

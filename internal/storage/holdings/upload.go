@@ -147,7 +147,7 @@ func (s *Service) storeOffer(offer protocol.UploadOffer, header protocol.UploadH
 	for index, object := range offer.Objects {
 		ids[index] = object.ID
 	}
-	pin := s.store.Pin(offer.LastValidEpoch, ids)
+	pin := s.store.Pin(s.getUploadEpoch(offer), offer.LastValidEpoch, ids)
 	defer pin.Close()
 	writer := s.newWriter(pin)
 	receipt := changeset.Receipt{LastValidEpoch: offer.LastValidEpoch, ObjectsHash: changeset.HashObjects(offer.Objects)}
@@ -204,7 +204,7 @@ func (s *Service) admitUpload(header protocol.UploadHeader, needsNoSpace bool) (
 	case needsNoSpace:
 	case s.refusesUploads():
 		err = errDraining
-	case s.store.Usage().AvailableBytes == 0:
+	case s.GetRepairBytes() == 0:
 		err = fmt.Errorf("%w: availableBytes=0", objectstore.ErrFull)
 	case s.store.PinCount() >= maxPinCount:
 		err = fmt.Errorf("server has %d unexpired receipts, the limit; publish in larger batches", maxPinCount)

@@ -12,7 +12,7 @@ import (
 // [Store.RepairInPlace] can reuse it, and otherwise 0.
 func (s *Store) MeasureQuarantined(object content.Object) int64 {
 	info, err := s.fileSystem.Lstat(s.formatPath(quarantineName, object.ID))
-	if err != nil || !info.Mode().IsRegular() || info.Size() > object.Size {
+	if err != nil || !info.Mode().IsRegular() {
 		return 0
 	}
 	treeBytes, _ := s.measureFile(s.formatPath(treesName, object.ID)) // It is 0 for an absent tree.
@@ -61,6 +61,10 @@ func (s *Store) overwriteDamage(object content.Object, data io.Reader) error {
 		if err == nil && damaged.readGroup(offset) == nil {
 			_, err = file.WriteAt(group, offset)
 		}
+	}
+	// The damage may include appended bytes. The files of the in-memory test disk cannot be truncated.
+	if truncater, ok := file.(interface{ Truncate(size int64) error }); ok && err == nil {
+		err = truncater.Truncate(object.Size)
 	}
 	return errors.Join(err, file.Sync(), file.Close())
 }

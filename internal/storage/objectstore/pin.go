@@ -63,10 +63,9 @@ func (s *Store) loadPins() error {
 		if s.pins.entries[name] != nil {
 			continue
 		}
-		epochText, _, _ := strings.Cut(name, "-")
-		if epoch, err := strconv.ParseUint(epochText, 10, 64); err == nil {
+		if epochs, err := parsePinName(name); err == nil {
 			byteCount, _ := s.measureFile(s.join(pinsName, name)) // An unreadable file counts nothing.
-			s.pins.entries[name] = &pinEntry{lastValidEpoch: epoch, byteCount: byteCount, wasWritten: true, closedAt: time.Now()}
+			s.pins.entries[name] = &pinEntry{lastValidEpoch: epochs.LastValidEpoch, byteCount: byteCount, wasWritten: true, closedAt: time.Now()}
 			s.space.storedBytes.Add(byteCount)
 		}
 	}
@@ -93,13 +92,14 @@ func (s *Store) recoverPin(name string) string {
 
 // Pin protects ids from the moment that it returns, and writes the pin in the background. The
 // caller passes it to [Batch.Commit], which waits until it is durable, and then calls [Pin.Close].
-func (s *Store) Pin(lastValidEpoch uint64, ids []content.ID) *Pin {
+// uploadEpoch is only recorded, for [Store.VisitPinned].
+func (s *Store) Pin(uploadEpoch, lastValidEpoch uint64, ids []content.ID) *Pin {
 	data := make([]byte, 0, len(ids)*idSize)
 	for _, id := range ids {
 		data = append(data, id[:]...)
 	}
 	sealed := sealRecord(data)
-	name := fmt.Sprintf("%d-%s", lastValidEpoch, signing.Hash(sealed))
+	name := fmt.Sprintf("%d-%s-%d", lastValidEpoch, signing.Hash(sealed), uploadEpoch)
 
 	s.pins.deletion.RLock()
 	s.pins.mutex.Lock()
@@ -231,20 +231,33 @@ func (s *Store) readPin(name string) ([]content.ID, error) {
 	return ids, nil
 }
 
-// VisitPinned calls visit with each ID of the pins that have not expired at epoch, and the time at which that pin was
-// written. It stops at the first error.
-func (s *Store) VisitPinned(epoch uint64, visit func(id content.ID, pinnedAt time.Time) error) error {
+// PinEpochs holds the epochs that were passed to [Store.Pin].
+type PinEpochs struct {
+	LastValidEpoch, UploadEpoch uint64
+	// HasUploadEpoch is false for a pin whose name has only two fields, as earlier releases write it.
+	HasUploadEpoch bool
+}
+
+func parsePinName(name string) (epochs PinEpochs, err error) {
+	fields := strings.Split(strings.TrimSuffix(name, unsyncedSuffix), "-")
+	if len(fields) == 3 {
+		epochs.UploadEpoch, err = strconv.ParseUint(fields[2], 10, 64)
+		epochs.HasUploadEpoch = err == nil
+	}
+	epochs.LastValidEpoch, err = strconv.ParseUint(fields[0], 10, 64)
+	return epochs, err
+}
+
+// VisitPinned calls visit with each ID of the pins that have not expired at epoch. It stops at the first error.
+func (s *Store) VisitPinned(epoch uint64, visit func(id content.ID, epochs PinEpochs) error) error {
 	s.pins.deletion.Lock() // It waits for the pins that are being written.
 	_, current := s.listPins(epoch)
 	s.pins.deletion.Unlock()
 	for _, name := range current {
-		info, err := s.fileSystem.Stat(s.join(pinsName, name))
-		if err != nil {
-			return fmt.Errorf("read pin %s: %w", name, err)
-		}
+		epochs, _ := parsePinName(name) // The table has only names that parse.
 		ids, err := s.readPin(name)
 		for index := 0; err == nil && index < len(ids); index++ {
-			err = visit(ids[index], info.ModTime())
+			err = visit(ids[index], epochs)
 		}
 		if err != nil {
 			return err

@@ -73,6 +73,11 @@ func canReplaceLinks(server *audit.ServerStatus, shard uint32) bool {
 	return isUsable(server) && !isRefusing(server, shard)
 }
 
+// mayProvideOwnCopy reports whether server has an own copy of shard, or attests nothing that keeps it from making one.
+func mayProvideOwnCopy(server *audit.ServerStatus, shard uint32) bool {
+	return hasOwnCopy(server, shard) || (!server.Full && !isRefusing(server, shard))
+}
+
 // copyCounter counts the holders of a shard, and those with copies of their own.
 type copyCounter struct {
 	shard        uint32
@@ -90,9 +95,9 @@ func (c *copyCounter) add(server *audit.ServerStatus) {
 	}
 }
 
-// isSufficient reports whether there are holderCount holders, with as many own copies as a save needs.
-func (c *copyCounter) isSufficient(holderCount int) bool {
-	return c.holders.count() >= holderCount && c.own.count() >= min(holderCount, c.own.view.policy.ReceiptCount)
+// isSufficient reports whether there are holderCount holders, with as many own copies as a save needs, up to maxOwnCount.
+func (c *copyCounter) isSufficient(holderCount, maxOwnCount int) bool {
+	return c.holders.count() >= holderCount && c.own.count() >= min(maxOwnCount, c.own.view.policy.ReceiptCount)
 }
 
 // needsOwnCopy reports whether this server, which is assigned the shard, must replace its links with
@@ -121,6 +126,9 @@ func (v *view) needsOwnCopy(window shardWindow) bool {
 	}
 	return own.count() < v.getOwnCopyTarget()
 }
+
+// hasAtMostOneOwnCopy is true of a shard with two counted holders or fewer, if one of them stands for those with links.
+func (e *emergencyState) hasAtMostOneOwnCopy() bool { return e != nil && e.holderCount <= 2 }
 
 func (v *view) isDraining(server *audit.ServerStatus) bool {
 	return server.Draining && !v.isLost(server)

@@ -93,3 +93,44 @@ func TestDrainCountsOnlyCurrentStatements(t *testing.T) {
 		}
 	}
 }
+
+func TestDrainNeedsOnlyTheOwnCopiesThatOthersCanMake(t *testing.T) {
+	for name, disable := range map[string]func(*audit.ServerStatus){
+		"refusing":     func(server *audit.ServerStatus) { server.ShardFlags = refusingFlags },
+		"full adopter": func(server *audit.ServerStatus) { server.ShardFlags, server.Full = linkedFlags, true },
+	} {
+		s := newScenario(5, 5)
+		s.ranked[0].Draining = true
+		requireHeld := func(description string, staleRank int, expected bool) {
+			t.Helper()
+			checker := NewChecker(s.policy, s.getInput().Snapshot, s.ranked[0].Key)
+			checker = checker.RequireStatements(func(server *audit.ServerStatus) bool { return server.Index != s.ranked[staleRank].Index })
+			if actual := checker.IsHeldElsewhere(testFile, 1); actual != expected {
+				t.Errorf("%s, %s: IsHeldElsewhere = %v", name, description, actual)
+			}
+		}
+		disable(s.ranked[1])
+		requireHeld("3 own copies", 0, true)
+		requireHeld("a statement from before the drain", 1, false)
+		s.setFlags(linkedFlags, 2)
+		requireHeld("an adopter has yet to copy", 0, false)
+		for _, server := range s.ranked[2:] {
+			disable(server)
+		}
+		requireHeld("no own copy", 0, false)
+	}
+}
+
+func TestOnlyTheLastOwnCopiesMayUseTheHeadroom(t *testing.T) {
+	s := newScenario(4, 4)
+	isUrgent := func(plan Plan) bool { return plan.UrgentOwnCopies.Contains(testShard) }
+	s.setFlags(linkedFlags, 2, 3)
+	s.requireOwnCopies(t, 2)
+	s.requireRanks(t, "urgent", isUrgent, nil)
+	s.setFlags(refusingFlags, 2, 3)
+	s.advance(0)
+	s.requireRanks(t, "urgent", isUrgent, nil)
+	s.fail(0)
+	s.requireOwnCopies(t, 2, 3)
+	s.requireRanks(t, "urgent", isUrgent, []int{2, 3})
+}

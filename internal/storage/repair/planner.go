@@ -50,6 +50,8 @@ type Plan struct {
 	AtRisk attestation.ShardSet
 	// OwnCopies holds the shards whose adopted links the server must replace with copies.
 	OwnCopies attestation.ShardSet
+	// UrgentOwnCopies holds those of OwnCopies that have at most one own copy. They may use the headroom.
+	UrgentOwnCopies attestation.ShardSet
 	// Revision stays the same only while no holder count can have changed.
 	Revision uint64
 }
@@ -117,13 +119,19 @@ func (p *Planner) Plan(input Input) Plan {
 		return plan
 	}
 	isPostponed := p.updateWindows(v)
-	var assigned, optional, required, ownCopies []uint32
+	var assigned, optional, required, ownCopies, urgentOwnCopies []uint32
 	var emergencyBytes int64
 	for _, window := range p.windows {
 		isAssigned := v.isAssigned(window)
 		emergency, mustRepair := p.checkEmergency(v, window)
 		isLinkInsufficient := !hasOwnCopy(v.self, window.shard) && canReplaceLinks(v.self, window.shard) && (mustRepair || p.emergencies[window.shard].requiresEveryCopy(v))
-		if isLinkInsufficient || (isAssigned && !p.isStarting(v.Now) && v.needsOwnCopy(window)) {
+		needsOwnCopy := isLinkInsufficient || (isAssigned && !p.isStarting(v.Now) && v.needsOwnCopy(window))
+		// A server that has declined the copy for its headroom attests the shard as refused.
+		isUrgent := p.emergencies[window.shard].hasAtMostOneOwnCopy() && (needsOwnCopy || (isUsable(v.self) && isRefusing(v.self, window.shard)))
+		if isUrgent {
+			urgentOwnCopies = append(urgentOwnCopies, window.shard)
+		}
+		if needsOwnCopy || isUrgent {
 			ownCopies = append(ownCopies, window.shard)
 		}
 		if mustRepair {
@@ -149,7 +157,7 @@ func (p *Planner) Plan(input Input) Plan {
 		maps.DeleteFunc(plan.Emergencies, func(shard uint32, _ Emergency) bool { return !plan.Assigned.Contains(shard) })
 	}
 	plan.AtRisk = attestation.NewShardSet(slices.Collect(maps.Keys(p.emergencies))...)
-	plan.OwnCopies = attestation.NewShardSet(ownCopies...)
+	plan.OwnCopies, plan.UrgentOwnCopies = attestation.NewShardSet(ownCopies...), attestation.NewShardSet(urgentOwnCopies...)
 	p.plan, p.hadTimers = plan, isPostponed || len(p.filledAt)+len(p.auditLags)+len(p.emergencies) > 0
 	return plan
 }

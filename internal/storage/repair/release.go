@@ -38,7 +38,7 @@ func (p *Planner) SelectReleasable(input Input, held attestation.ShardSet) attes
 // one, are not leaving, and satisfy isHolder.
 func (v *view) hasBetterRankedHolders(shard uint32, isHolder func(*audit.ServerStatus) bool) bool {
 	copies := v.countBetterRankedHolders(shard, isHolder)
-	return copies.isSufficient(v.target)
+	return copies.isSufficient(v.target, v.target)
 }
 
 func (v *view) countBetterRankedHolders(shard uint32, isHolder func(*audit.ServerStatus) bool) copyCounter {
@@ -101,28 +101,29 @@ func (c *Checker) IsDisplaceable(shard uint32, epoch uint64) bool {
 	return v.Snapshot.Members.HasFormat(2) && copies.own.count() >= max(v.policy.RepairThreshold, v.policy.ReceiptCount)
 }
 
-// IsHeldElsewhere reports whether the server may stop: the file has as many audited holders as
-// the other available servers can provide, and at least one.
+// IsHeldElsewhere reports whether the server may stop: the file has as many audited holders, and as
+// many own copies, as the other available servers can provide, and at least one.
 func (c *Checker) IsHeldElsewhere(id content.ID, addedEpoch uint64) bool {
 	v, shard := c.view, content.Shard(id, c.view.policy.ShardBits)
 	if v.self == nil {
 		return false
 	}
-	available, copies := holderSet{view: v}, v.newCopyCounter(shard)
+	available, copies := v.newCopyCounter(shard), v.newCopyCounter(shard)
 	for _, index := range v.findWindow(shard, c.usable) {
 		server := v.servers[index]
 		if server == v.self || server.Draining {
 			continue
 		}
-		if v.isAvailable(server, shard) {
-			available.add(server)
-		}
-		if server.Audited.Covers(id, addedEpoch, v.policy.ShardBits) {
-			available.add(server)
-			if c.isCurrent(server) {
-				copies.add(server)
+		isHolder := server.Audited.Covers(id, addedEpoch, v.policy.ShardBits)
+		if isHolder || v.isAvailable(server, shard) {
+			available.holders.add(server)
+			if mayProvideOwnCopy(server, shard) || !c.isCurrent(server) {
+				available.own.add(server)
 			}
 		}
+		if isHolder && c.isCurrent(server) {
+			copies.add(server)
+		}
 	}
-	return copies.isSufficient(max(1, min(v.target, available.count())))
+	return copies.isSufficient(max(1, min(v.target, available.holders.count())), max(1, min(v.target, available.own.count())))
 }

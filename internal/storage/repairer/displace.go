@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
@@ -32,12 +33,15 @@ func (s *Service) runDisplacer(ctx context.Context) {
 func (d *displacer) update(ctx context.Context) {
 	s := d.service
 	defer d.publishRetracted()
-	deficitBytes, checker := s.measureDeficit(), s.getChecker()
+	checker := s.getChecker()
+	isDisplaceable := func(shard uint32) bool {
+		return checker != nil && checker.IsDisplaceable(shard, s.summarize(shard).LastAddedEpoch)
+	}
+	deficitBytes := s.measureDeficit(isDisplaceable)
 	if deficitBytes <= 0 || checker == nil {
 		clear(d.retracted)
 		return
 	}
-	isDisplaceable := func(shard uint32) bool { return checker.IsDisplaceable(shard, s.summarize(shard).LastAddedEpoch) }
 	surplus := attestation.NewShardSet(s.config.Holdings.SurplusShards()...)
 	for shard, start := range d.retracted {
 		switch {
@@ -91,17 +95,31 @@ func (s *Service) isDisplaceableSince(start *stepStart, shard uint32, epoch uint
 	}).IsDisplaceable(shard, epoch)
 }
 
-// measureDeficit estimates the space that this server lacks for the unclaimed shards of [repair.Plan.Required]
-// that have a source. It leaves out one that has been skipped for a file's size.
-func (s *Service) measureDeficit() int64 {
-	storage := s.config.Holdings
-	requiredBytes, claimed := int64(0), storage.Inventory().Shards
-	if plan := s.latestPlan.Load(); plan != nil {
-		for shard := range plan.Required.Subtract(claimed).All() {
-			if plan.Emergencies[shard].HolderCount > 0 && !storage.HasSkippedObjects(shard) {
-				requiredBytes += estimateFootprint(s.summarize(shard))
+// measureDeficit estimates the space that this server lacks for the shards of [repair.Plan.Required] that have a
+// source. It leaves out one with an oversized file that would not fit after every possible displacement either.
+func (s *Service) measureDeficit(isDisplaceable func(shard uint32) bool) int64 {
+	storage, plan := s.config.Holdings, s.latestPlan.Load()
+	if plan == nil {
+		return 0
+	}
+	availableBytes := storage.GetRepairBytes()
+	measureDisplaceable := sync.OnceValue(func() (byteCount int64) {
+		for _, shard := range storage.SurplusShards() {
+			if isDisplaceable(shard) {
+				byteCount += estimateFootprint(s.summarize(shard))
 			}
 		}
+		return byteCount
+	})
+	requiredBytes, claimed := int64(0), storage.Inventory().Shards
+	for shard := range plan.Required.All() {
+		byteCount := estimateFootprint(s.summarize(shard))
+		if claimed.Contains(shard) {
+			byteCount = storage.MeasureMissing(shard)
+		}
+		if plan.Emergencies[shard].HolderCount > 0 && (!storage.HasSkippedObjects(shard) || byteCount <= availableBytes+measureDisplaceable()) {
+			requiredBytes += byteCount
+		}
 	}
-	return requiredBytes - storage.GetRepairBytes()
+	return requiredBytes - availableBytes
 }

@@ -1,7 +1,10 @@
 package repairer
 
 import (
+	"slices"
+
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 )
 
@@ -23,6 +26,8 @@ type DrainCheck struct {
 	MissingVoterCount int
 	// IsVoteRequired means that the other voters are fewer than a quorum, even if all are online.
 	IsVoteRequired bool
+	// LacksReceipts and IsReceiptRequired are those of holdings.DrainStatus.
+	LacksReceipts, IsReceiptRequired bool
 }
 
 // CheckDrain evaluates the newest snapshot.
@@ -60,5 +65,22 @@ func (s *Service) CheckDrain() DrainCheck {
 		check.MissingVoterCount = max(0, voters.QuorumSize()-onlineVoterCount)
 		check.IsVoteRequired = len(voters)-1 < voters.QuorumSize()
 	}
+	if self := snapshot.Find(s.config.Server); self != nil && self.IsActive() {
+		check.IsReceiptRequired = !s.canOthersSave(snapshot, (*audit.ServerStatus).IsActive)
+		check.LacksReceipts = !s.canOthersSave(snapshot, func(server *audit.ServerStatus) bool {
+			return server.State == audit.Verified && !server.Draining && isCurrent(server)
+		})
+	}
 	return check
+}
+
+// canOthersSave reports whether the receipts of the other servers for which isSigner is true suffice for a save.
+func (s *Service) canOthersSave(snapshot *audit.Snapshot, isSigner func(*audit.ServerStatus) bool) bool {
+	var operatorIndexes []int
+	for _, server := range snapshot.Servers {
+		if server.Key != s.config.Server && isSigner(server) && !slices.Contains(operatorIndexes, server.OperatorIndex) {
+			operatorIndexes = append(operatorIndexes, server.OperatorIndex)
+		}
+	}
+	return changeset.NewReceiptRule(s.config.Policy, snapshot.Members).Accepts(operatorIndexes)
 }

@@ -90,3 +90,23 @@ func TestDrainCountsTheQuorumWithoutThisServer(t *testing.T) {
 	f.servers[3].Draining = true
 	requireCheck(f, 1, false)
 }
+
+func TestDrainCountsTheReceiptsWithoutThisServer(t *testing.T) {
+	requireCheck := func(f *drainFixture, lacksReceipts, isReceiptRequired bool) {
+		t.Helper()
+		if actual := f.CheckDrain(); actual.LacksReceipts != lacksReceipts || actual.IsReceiptRequired != isReceiptRequired {
+			t.Errorf("check = %+v, expected lacksReceipts=%v isReceiptRequired=%v", actual, lacksReceipts, isReceiptRequired)
+		}
+	}
+	f := newDrainFixture(3)
+	f.attestAfter(time.Minute, 1, 2)
+	requireCheck(f, true, true)
+
+	f = newDrainFixture(4)
+	f.attestAfter(time.Minute, 1, 2)
+	requireCheck(f, true, false)
+	f.attestAfter(0, 3)
+	requireCheck(f, false, false)
+	f.servers[3].Draining = true
+	requireCheck(f, true, false)
+}

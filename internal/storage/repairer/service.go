@@ -68,7 +68,9 @@ type Holdings interface {
 	SetReleasableShards(releasable attestation.ShardSet, isStillSafe func(content.ID) bool)
 	RetractSurplus(shard uint32) (isRetracted bool)
 	DeleteRetracted(shard uint32, isStillSafe func(content.ID) bool) (isEmpty bool, err error)
-	SetOwnCopyShards(shards attestation.ShardSet)
+	SetOwnCopyShards(shards, urgent attestation.ShardSet)
+	SetRequiredShards(shards attestation.ShardSet)
+	MeasureMissing(shard uint32) (byteCount int64)
 	OpenDamaged(object content.Object) (*objectstore.DamagedCopy, error)
 }
 
@@ -201,7 +203,8 @@ func (s *Service) poll(state *pollState) {
 	s.measureHealth(input, s.config.Policy.RepairStartTimeout) // It records an incident that nobody watches.
 	s.assignShards(plan, state)
 	s.latestPlan.Store(&plan)
-	s.config.Holdings.SetOwnCopyShards(plan.OwnCopies)
+	s.config.Holdings.SetOwnCopyShards(plan.OwnCopies, plan.UrgentOwnCopies)
+	s.config.Holdings.SetRequiredShards(plan.Required)
 	if plan.Revision != state.surplusRevision || input.Now.Sub(state.surplusCheckedAt) >= min(s.config.Policy.SurplusDelay/surplusChecksPerDelay, s.config.Policy.AttestationInterval) {
 		state.surplusCheckedAt = input.Now
 		state.surplusRevision = plan.Revision

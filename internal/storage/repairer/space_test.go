@@ -11,9 +11,11 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/repair"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
 
@@ -90,4 +92,64 @@ func TestIntactFilesAreClaimedAfterManyAreLostEverywhere(t *testing.T) {
 	})
 	f.deleteObjects(lost...)
 	f.waitUntilStored(intact)
+}
+
+func TestFullServerRepairsASmallFileBesideOneThatDoesNotFit(t *testing.T) {
+	t.Parallel()
+	f := newFixtureWithQuota(t, 4, 206*objectstore.Footprint(1))
+	f.waitUntilStored(f.publish(190))
+	err := f.holdings.Store(t.Context(), slices.Values(f.describe(10)), func(object content.Object) (io.ReadCloser, error) {
+		return io.NopCloser(bytes.NewReader(f.contents[object.ID])), nil
+	})
+	if err != nil || !f.holdings.IsFull() {
+		t.Fatalf("err=%v isFull=%v, expected a full server", err, f.holdings.IsFull())
+	}
+	large := make([]byte, 1<<20)
+	var small []byte
+	for index := uint64(0); small == nil || f.getShard(content.DescribeBytes(small)) != f.getShard(content.DescribeBytes(large)); index++ {
+		small = binary.BigEndian.AppendUint64(nil, index)
+	}
+	f.waitUntilStored(f.publish(0, small, large)[:1])
+}
+
+// deficitHoldings has 1 MB available and a surplus copy of shard 1. It lacks missingBytes of shard 0, in which a file is oversized.
+type deficitHoldings struct {
+	Holdings
+	claimed      attestation.ShardSet
+	missingBytes int64
+}
+
+func (h deficitHoldings) GetRepairBytes() int64         { return 1 << 20 }
+func (h deficitHoldings) SurplusShards() []uint32       { return []uint32{1} }
+func (h deficitHoldings) HasSkippedObjects(uint32) bool { return true }
+func (h deficitHoldings) MeasureMissing(uint32) int64   { return h.missingBytes }
+func (h deficitHoldings) Inventory() attestation.Inventory {
+	return attestation.Inventory{Shards: h.claimed}
+}
+
+// uniformLedger has one file of 4 MiB in each shard.
+type uniformLedger struct{ Ledger }
+
+func (uniformLedger) ShardSummary(uint32) ledger.ShardSummary {
+	return ledger.ShardSummary{FileCount: 1, ByteCount: 4 << 20}
+}
+
+func TestSurplusIsDisplacedForAnOversizedFileOnlyIfItThenFits(t *testing.T) {
+	required := attestation.NewShardSet(0)
+	for name, test := range map[string]struct {
+		holdings       deficitHoldings
+		isDisplaceable bool
+		hasDeficit     bool
+	}{
+		"unclaimed shard":   {deficitHoldings{}, true, true},
+		"claimed shard":     {deficitHoldings{claimed: required, missingBytes: 2 << 20}, true, true},
+		"too large even so": {deficitHoldings{claimed: required, missingBytes: 6 << 20}, true, false},
+		"surplus is needed": {deficitHoldings{}, false, false},
+	} {
+		s := &Service{config: Config{Holdings: test.holdings, Ledger: uniformLedger{}}}
+		s.latestPlan.Store(&repair.Plan{Required: required, Emergencies: map[uint32]repair.Emergency{0: {HolderCount: 3}}})
+		if actual := s.measureDeficit(func(uint32) bool { return test.isDisplaceable }); (actual > 0) != test.hasDeficit {
+			t.Errorf("%s: deficitBytes=%d", name, actual)
+		}
+	}
 }
