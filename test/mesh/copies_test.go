@@ -5,11 +5,12 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
-	"strings"
 	"sync"
 	"testing"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/config"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet"
@@ -19,31 +20,34 @@ import (
 // requireAdoption checks that each of adopters has linked file, whether or not it has replaced the link since.
 func (m *testMesh) requireAdoption(adopters []testnet.Server, file dataset.File) {
 	m.t.Helper()
+	copyLine := regexp.MustCompile(fmt.Sprintf(`copying adopted files.*shard"?[=:]%d\b`, content.Shard(file.ID, m.policy.ShardBits)))
 	for _, server := range adopters {
 		_, linkErr := os.Readlink(server.ObjectPath(file.ID))
 		log, err := os.ReadFile(server.LogFile)
 		m.require(err)
-		if linkErr != nil && !strings.Contains(string(log), "copying adopted files") {
+		if linkErr != nil && !copyLine.Match(log) {
 			m.t.Fatalf("%s has not adopted %s: %v", server.Name, file.Path, linkErr)
 		}
 	}
 }
 
-// waitForOwnCopies waits until copyCount of servers have each of files as a regular file.
+// checkOwnCopies returns an error unless copyCount of servers have each of files as a regular file.
+func checkOwnCopies(servers []testnet.Server, files []dataset.File, copyCount int) error {
+	for _, file := range files {
+		owners := slices.DeleteFunc(slices.Clone(servers), func(server testnet.Server) bool {
+			info, err := os.Lstat(server.ObjectPath(file.ID))
+			return err != nil || !info.Mode().IsRegular()
+		})
+		if len(owners) < copyCount {
+			return fmt.Errorf("%s has ownCopyCount=%d, expected %d", file.Path, len(owners), copyCount)
+		}
+	}
+	return nil
+}
+
 func (m *testMesh) waitForOwnCopies(servers []testnet.Server, files []dataset.File, copyCount int) {
 	m.t.Helper()
-	m.require(testnet.WaitUntil(m.newContextWithin(repairDeadline), func() error {
-		for _, file := range files {
-			owners := slices.DeleteFunc(slices.Clone(servers), func(server testnet.Server) bool {
-				info, err := os.Lstat(server.ObjectPath(file.ID))
-				return err != nil || !info.Mode().IsRegular()
-			})
-			if len(owners) < copyCount {
-				return fmt.Errorf("%s has ownCopyCount=%d, expected %d", file.Path, len(owners), copyCount)
-			}
-		}
-		return nil
-	}))
+	m.require(testnet.WaitUntil(m.newContextWithin(repairDeadline), func() error { return checkOwnCopies(servers, files, copyCount) }))
 }
 
 func TestAdoptedFilesSurviveALostDiskAndAnUpstreamDeletion(t *testing.T) {
@@ -124,4 +128,11 @@ func TestSimultaneousDrainsAreNotAllSafe(t *testing.T) {
 		mesh.run("drain", "--cancel", "--config", server.ConfigFile)
 	}
 	mesh.run("drain", "--config", servers[0].ConfigFile)
+}
+
+func TestDrainFailsWhileEverySaveNeedsTheReceipt(t *testing.T) {
+	mesh := startMesh(t, testnet.Topology{OperatorCount: 3, ShardBits: 3, Format: 2})
+	mesh.publishAndWait("data", 3, dataset.FixedSize(2000))
+	mesh.run("operator", "voting", "operator-002", "off", "--yes", "--key", filepath.Join(mesh.Directory(), "operators", "operator-002.key"))
+	mesh.requireExitCode(1, "no file can be saved without its receipt", "drain", "--config", mesh.State().Servers[2].ConfigFile)
 }

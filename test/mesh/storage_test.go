@@ -106,20 +106,30 @@ func checkRepairOfDamagedBlocks(t *testing.T, treeCount int) {
 }
 
 func TestADrainDoesNotRelyOnAdoptedLinks(t *testing.T) {
+	const fileSize = 100_000
 	mesh := startMesh(t, testnet.Topology{OperatorCount: 4, ShardBits: 3})
-	files := mesh.publishAndWait("data", 20, dataset.FixedSize(2000))
+	files := mesh.publishAndWait("data", 20, dataset.FixedSize(fileSize))
 	adopters, leaving := mesh.State().Servers[:3], mesh.State().Servers[3]
 	tree := filepath.Join(mesh.Directory(), "source")
 	mesh.restartWithStorage(adopters, func(server testnet.Server, storage *config.Storage) {
-		storage.AdoptDirectories = []string{tree}
+		storage.AdoptDirectories, storage.Quota = []string{tree}, fileSize // No copy fits.
 		mesh.require(os.RemoveAll(filepath.Join(server.DataDirectory, "objects")))
 	})
 	// The first attestation that covers this file also describes the links.
-	mesh.publishAndWait("later", 1, dataset.FixedSize(2000))
-	mesh.waitForHolders(files, 4)
-	mesh.requireAdoption(adopters, files[0])
+	mesh.publish("later", 1, dataset.FixedSize(2000))
+	mesh.waitForCopies(adopters, files)
+	mesh.waitForState(mesh.State().Servers, testnet.StateVerified)
+	if _, err := mesh.RunProduct(mesh.newContextWithin(3*mesh.policy.PassLifetime), "drain", "--config", leaving.ConfigFile); err == nil {
+		t.Fatal("the drain finished while the other holders have only links")
+	}
+	for _, server := range adopters {
+		_, err := os.Readlink(server.ObjectPath(files[0].ID))
+		mesh.require(err)
+	}
 
+	mesh.restartWithStorage(adopters, func(_ testnet.Server, storage *config.Storage) { storage.Quota = 100 * fileSize })
 	mesh.run("drain", "--config", leaving.ConfigFile)
+	mesh.require(checkOwnCopies(adopters, files, len(adopters)))
 	mesh.require(mesh.Stop(leaving.Name))
 	mesh.require(os.RemoveAll(tree))
 	mesh.requireSavedFiles()

@@ -2,6 +2,7 @@ package volume
 
 import (
 	"bytes"
+	"encoding/json"
 	"os"
 	"path/filepath"
 	"testing"
@@ -11,27 +12,31 @@ import (
 )
 
 func FuzzMarkerIsRewrittenOrLeftUnchanged(f *testing.F) {
-	encodeMarker := func(archiveID signing.Hash) []byte {
+	encodeMarker := func(format string, archiveID signing.Hash) []byte {
 		m := marker{Format: format, ArchiveID: archiveID}
 		m.Checksum = m.computeChecksum()
 		return textfile.EncodeJSON(m)
 	}
-	archiveID, otherMarker := signing.Hash{1}, encodeMarker(signing.Hash{2})
-	f.Add(encodeMarker(archiveID))
+	archiveID, otherMarker := signing.Hash{1}, encodeMarker(format, signing.Hash{2})
+	f.Add(encodeMarker(format, archiveID))
+	f.Add(encodeMarker(upgradedFormat, archiveID))
 	f.Add(otherMarker)
+	f.Add([]byte("damaged"))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		path := filepath.Join(t.TempDir(), markerName)
 		if err := os.WriteFile(path, data, 0o600); err != nil {
 			t.Fatal(err)
 		}
-		expected := data
-		if claimed, err := claimMarker(path, archiveID); err == nil {
+		expected, expectedFormat := data, format
+		var input marker
+		if text, err := textfile.Read(path, maxMarkerBytes); err == nil && json.Unmarshal(text, &input) == nil && input == newMarker(upgradedFormat, archiveID) {
+			expectedFormat = upgradedFormat
+		}
+		if _, err := claimMarker(path, archiveID); err == nil {
 			if bytes.Equal(data, otherMarker) {
 				t.Error("the marker of another archive was accepted")
 			}
-			if expected = encodeMarker(archiveID); claimed.Format == upgradedFormat {
-				expected = textfile.EncodeJSON(newMarker(upgradedFormat, archiveID))
-			}
+			expected = encodeMarker(expectedFormat, archiveID)
 		}
 		// A byte order mark before an intact marker is kept.
 		if actual, err := os.ReadFile(path); err != nil || !bytes.HasSuffix(actual, expected) {
