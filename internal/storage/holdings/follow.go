@@ -189,7 +189,7 @@ func (s *Service) scanShardAndApply(shard uint32, limit int, apply func(*claims,
 		return nil, false, errLedgerBehind
 	}
 	missing, now := missingSet{}, time.Now()
-	var hasObjects, isLinked, hasSkipped bool
+	var hasObjects, isLinked, hasSkipped, hasFitting bool
 	err = s.visitLive(shard, func(record ledger.ObjectRecord, isPresent bool) {
 		hasObjects = hasObjects || isPresent
 		isLinked = isLinked || (isPresent && s.isLink(record.Object.ID))
@@ -198,7 +198,7 @@ func (s *Service) scanShardAndApply(shard uint32, limit int, apply func(*claims,
 			missing[record.Object.ID] = missingObject{
 				addedEpoch: record.AddedEpoch, since: now, byteCount: objectstore.Footprint(record.Object.Size), isOversized: isOversized,
 			}
-			hasSkipped = hasSkipped || isOversized
+			hasSkipped, hasFitting = hasSkipped || isOversized, hasFitting || !isOversized
 			if len(objects) < limit && !isOversized {
 				objects = append(objects, record.Object)
 			}
@@ -206,6 +206,13 @@ func (s *Service) scanShardAndApply(shard uint32, limit int, apply func(*claims,
 	})
 	if err != nil {
 		return nil, false, err
+	}
+	if s.IsFull() && !hasObjects && !hasFitting {
+		// There is nothing to claim. The server stays a repairer of the shard while it displaces other copies.
+		for id, object := range missing {
+			object.isOversized = false
+			missing[id] = object
+		}
 	}
 	s.updateClaims(func(c *claims) {
 		for id, object := range s.duringScan {
