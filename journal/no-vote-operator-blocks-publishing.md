@@ -16,3 +16,5 @@ Rejected: lowering the count and accepting anybody's receipts. With one voter, a
 
 **Cost.** With fewer than five voting operators and the others offline, a file is saved with the copies that the archive would have needed without them: one for a sole voter.
 Two promises conflicted here, and the one about receipts now counts the voting operators in that case.
+
+One copy was too few: see [save-with-one-copy](save-with-one-copy.md).

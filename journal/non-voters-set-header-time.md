@@ -19,3 +19,5 @@ With fewer than three voters, mesh time is therefore still the median over prefi
 
 **Cost.** Up to one small request in 30 s from each server, and one in 30 minutes from each voter to each other. With one or two voters, a voter's wrong clock shifts the headers' time.
 A voter corrects no wrong clock while it reaches fewer than three of four or more voters. A server whose clock is behind keeps retired bytes longer.
+
+The rule for one or two voters caused two regressions, and was [replaced](wrong-clock-shortens-retention.md).

@@ -43,6 +43,8 @@ type Consensus struct {
 	// QuorumMargin is the number of further voters that may fail. It is negative without a quorum.
 	QuorumMargin  int      `json:"quorum_margin"`
 	MissingVoters []Server `json:"missing_voters"`
+	// LacksReceiptQuorum means that too few operators are online to store a new file.
+	LacksReceiptQuorum bool `json:"lacks_receipt_quorum,omitempty"`
 }
 
 // Repair describes the replication of the archive. Holders are audited, distinct operators.

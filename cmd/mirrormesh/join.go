@@ -38,7 +38,7 @@ it waits until the request is certified, then fills its disk.`,
 		},
 	}
 	flags.register(command)
-	command.Flags().BoolVar(&flags.isNonVoting, "no-vote", false, "store and serve files without voting, so that publishing continues while this operator is offline")
+	command.Flags().BoolVar(&flags.isNonVoting, "no-vote", false, "store and serve files without voting, so that publishing continues while this operator is offline and two others are online")
 	return command
 }
 

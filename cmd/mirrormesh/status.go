@@ -67,6 +67,9 @@ func printEpochStatus(output io.Writer, status client.Status) {
 	default:
 		printLine(output, "Quorum\tLOST: %d of %d voters available, %d needed. Reads and repair continue; changes wait.", availableCount, consensus.VoterCount, consensus.QuorumSize)
 	}
+	if consensus.LacksReceiptQuorum {
+		printLine(output, "Publishing\tBLOCKED: too few operators are online to store the copies of a new file.")
+	}
 	if consensus.IsStalled {
 		printLine(output, "Stalled\t%s", escapeText(consensus.Explanation))
 	}

@@ -8,6 +8,9 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
+// minSavedCopyCount is the fewest receipts that replace the full quorum, so that one disk never holds the only copy.
+const minSavedCopyCount = 2
+
 // ReceiptRule says whose receipts suffice for an object.
 type ReceiptRule struct {
 	// OperatorCount and PrefixCount are the distinct operators, and network prefixes among them,
@@ -47,13 +50,20 @@ func (r ReceiptRule) IsMetBy(operatorIndexes []int) bool {
 
 // Accepts reports whether receipts from the operators with the given distinct indexes suffice: if they
 // meet the rule or, from format 3, include a quorum of the operators that may vote. No non-voting
-// operator counts for that smaller quorum, which a few of them could otherwise form alone.
+// operator counts for that smaller quorum, which a few of them could otherwise form alone. Any operator
+// counts for minSavedCopyCount.
 func (r ReceiptRule) Accepts(operatorIndexes []int) bool {
-	if isMet := r.IsMetBy(operatorIndexes); isMet || r.votingOperatorCount == 0 {
-		return isMet
-	}
+	return r.IsMetBy(operatorIndexes) || (r.hasVotingQuorum(operatorIndexes) && len(operatorIndexes) >= minSavedCopyCount)
+}
+
+// LacksOnlySecondCopy reports whether a receipt from any further operator would suffice for a sole voter's.
+func (r ReceiptRule) LacksOnlySecondCopy(operatorIndexes []int) bool {
+	return r.hasVotingQuorum(operatorIndexes) && !r.Accepts(operatorIndexes)
+}
+
+func (r ReceiptRule) hasVotingQuorum(operatorIndexes []int) bool {
 	voting := slices.DeleteFunc(slices.Clone(operatorIndexes), func(index int) bool { return r.members.Operators[index].NonVoting })
-	return r.hasCounts(voting, r.votingOperatorCount, r.votingPrefixCount)
+	return r.votingOperatorCount > 0 && r.hasCounts(voting, r.votingOperatorCount, r.votingPrefixCount)
 }
 
 func (r ReceiptRule) hasCounts(operatorIndexes []int, operatorCount, prefixCount int) bool {

@@ -34,12 +34,18 @@ type meshClock struct {
 	self      signing.PublicKey
 	// samplingTimeout is how long after a start or a step a missing sample is waited for.
 	samplingTimeout time.Duration
-	// offset gives mesh time, and voterOffset the time of headers. They differ only with fewer than three voters.
+	// offset gives mesh time, and voterOffset the time of headers. They differ only with fewer than three voters' samples.
 	offset, voterOffset atomic.Int64
+	// reportedOffset is added to the local clock in this server's own sample. It is majorityOffset while
+	// too few clocks answer for a new one, so that a corrected clock stays corrected, and otherwise 0.
+	reportedOffset atomic.Int64
 
 	mutex             sync.Mutex
 	samples           map[signing.PublicKey]clockSample
 	samplingStartedAt time.Time
+	// majorityOffset is the last median of at least minOutvotingClockCount clocks, taken at majorityAt.
+	majorityOffset time.Duration
+	majorityAt     time.Time
 	// A step shows as a difference between the local and the monotonic time since the last check.
 	checkedLocal, checkedMonotonic time.Time
 }
@@ -74,6 +80,9 @@ func (c *meshClock) detectStepLocked() bool {
 	if len(c.samples) > 0 {
 		c.offset.Add(-int64(step))
 		c.voterOffset.Add(-int64(step))
+		if !c.majorityAt.IsZero() {
+			c.majorityOffset -= step
+		}
 	}
 	clear(c.samples)
 	c.samplingStartedAt = monotonic
@@ -91,17 +100,61 @@ func (c *meshClock) addSample(members *membership.Membership, peer signing.Publi
 	offset := max(-maxClockOffset, min(maxClockOffset, remote.Sub(c.checkedLocal))) + roundTrip/2
 	c.samples[peer] = clockSample{offset, time.Now()}
 	maps.DeleteFunc(c.samples, func(_ signing.PublicKey, sample clockSample) bool { return time.Since(sample.takenAt) > sampleLifetime })
-	offsets := c.selectVoterOffsets(members)
-	storeMedian(&c.voterOffset, offsets)
-	// Two voters cannot outvote a wrong clock, and audits go on without any. Readers compare
-	// attestations with their own clocks, so mesh time then follows the other operators too.
-	if voters := members.VoterSet(); len(voters) < minOutvotingClockCount || (offsets == nil && c.hasSamplingTimedOut() && !slices.Contains(voters, c.self)) {
-		isAwaited := members.StoringOperatorCount() >= minOutvotingClockCount && !c.hasSamplingTimedOut()
-		if prefixOffsets := c.selectPrefixOffsets(members); prefixOffsets != nil || isAwaited {
-			offsets = prefixOffsets
-		}
+	c.updateOffsets(members)
+}
+
+func (c *meshClock) updateOffsets(members *membership.Membership) {
+	voterCount, offsets := len(members.VoterSet()), c.selectVoterOffsets(members, 0)
+	if len(offsets) >= minOutvotingClockCount {
+		c.storeMajority(offsets)
+		storeMedian(&c.voterOffset, offsets)
+		return
 	}
+	// Two voters cannot outvote a wrong clock, and audits go on without any, so the other operators count too.
+	prefixOffsets := c.selectPrefixOffsets(members)
+	if prefixOffsets == nil || (voterCount >= minOutvotingClockCount && !c.hasSamplingTimedOut()) {
+		c.updateWithoutMajority(members)
+		return
+	}
+	c.storeMajority(prefixOffsets)
+	if len(offsets) == 2 {
+		// The prefixes are a third clock, which cannot move two voters that agree.
+		storeMedian(&c.voterOffset, append(offsets, c.majorityOffset))
+	} else if voterCount <= minOutvotingClockCount {
+		storeMedian(&c.voterOffset, prefixOffsets)
+	}
+}
+
+func (c *meshClock) storeMajority(offsets []time.Duration) {
 	storeMedian(&c.offset, offsets)
+	c.majorityOffset, c.majorityAt = time.Duration(c.offset.Load()), time.Now()
+	c.reportedOffset.Store(0)
+}
+
+// updateWithoutMajority makes one or two voters agree on a time, although neither can tell which clock is wrong.
+func (c *meshClock) updateWithoutMajority(members *membership.Membership) {
+	if len(members.VoterSet()) > minOutvotingClockCount {
+		return
+	}
+	c.reportedOffset.Store(int64(c.majorityOffset))
+	// A peer reports its uncorrected clock until it has lost the majority too.
+	if time.Since(c.majorityAt) < c.samplingTimeout {
+		return
+	}
+	offsets, hasThirdClock := c.selectVoterOffsets(members, c.majorityOffset), members.StoringOperatorCount() >= minOutvotingClockCount
+	if !hasThirdClock || c.hasSamplingTimedOut() {
+		storeMedian(&c.offset, offsets)
+	}
+	if hasThirdClock && len(offsets) == 2 && len(members.VoterSet()) == 2 {
+		// A retirement that is dated in the past would shorten the retention period.
+		offsets = []time.Duration{slices.Max(offsets)}
+	}
+	storeMedian(&c.voterOffset, offsets)
+}
+
+// readReportedTime returns the time that peers take as a sample.
+func (c *meshClock) readReportedTime() time.Time {
+	return c.readLocal().Add(time.Duration(c.reportedOffset.Load()))
 }
 
 // removeSample discards the sample of a peer that does not answer, since a server that starts now cannot take one.
@@ -109,6 +162,16 @@ func (c *meshClock) removeSample(peer signing.PublicKey) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	delete(c.samples, peer)
+}
+
+// removeUnreachable is removeSample for each peer that isReachable rejects.
+func (c *meshClock) removeUnreachable(isReachable func(signing.PublicKey) bool) {
+	c.mutex.Lock()
+	peers := slices.Collect(maps.Keys(c.samples))
+	c.mutex.Unlock()
+	for _, peer := range slices.DeleteFunc(peers, isReachable) {
+		c.removeSample(peer)
+	}
 }
 
 func (c *meshClock) hasSamplingTimedOut() bool {
@@ -132,11 +195,13 @@ func storeMedian(target *atomic.Int64, offsets []time.Duration) {
 }
 
 // selectVoterOffsets returns the offsets of the voters' clocks, or nil while too few are known.
-func (c *meshClock) selectVoterOffsets(members *membership.Membership) []time.Duration {
+func (c *meshClock) selectVoterOffsets(members *membership.Membership, ownOffset time.Duration) []time.Duration {
 	voters := members.VoterSet()
 	var offsets []time.Duration
 	for _, voter := range voters {
-		if sample, isSampled := c.samples[voter]; isSampled || voter == c.self {
+		if sample, isSampled := c.samples[voter]; voter == c.self {
+			offsets = append(offsets, ownOffset)
+		} else if isSampled {
 			offsets = append(offsets, sample.offset)
 		}
 	}
@@ -182,7 +247,7 @@ func (c *meshClock) listUnsampled(voters membership.VoterSet, maxAge time.Durati
 // Now returns mesh time: the local clock plus [Service.ClockOffset]. It has no monotonic reading.
 func (s *Service) Now() time.Time { return s.clock.readLocal().Round(0).Add(s.ClockOffset()) }
 
-// GetVoterTime returns the median of the voters' clocks, which no other operator can move. It is the time of headers.
+// GetVoterTime returns the time of headers. Other operators cannot move it while two or more voters agree.
 func (s *Service) GetVoterTime() time.Time {
 	return s.clock.readLocal().Round(0).Add(time.Duration(s.clock.voterOffset.Load()))
 }

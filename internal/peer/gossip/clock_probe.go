@@ -23,6 +23,7 @@ func (s *Service) runClockProbes(ctx context.Context) {
 			return
 		case <-ticker.C:
 		}
+		s.clock.removeUnreachable(s.config.Network.IsReachable)
 		var probes sync.WaitGroup
 		for _, voter := range s.selectClockProbes() {
 			probes.Go(func() { s.probeClock(ctx, voter) })
@@ -36,13 +37,7 @@ func (s *Service) runClockProbes(ctx context.Context) {
 func (s *Service) selectClockProbes() []signing.PublicKey {
 	voters := s.config.Ledger.Current().Members.VoterSet()
 	selectReachable := func(unsampled []signing.PublicKey, maxCount int) []signing.PublicKey {
-		unsampled = slices.DeleteFunc(unsampled, func(voter signing.PublicKey) bool {
-			isReachable := s.config.Network.IsReachable(voter)
-			if !isReachable {
-				s.clock.removeSample(voter)
-			}
-			return !isReachable
-		})
+		unsampled = slices.DeleteFunc(unsampled, func(voter signing.PublicKey) bool { return !s.config.Network.IsReachable(voter) })
 		shuffleKeys(unsampled)
 		return unsampled[:max(0, min(len(unsampled), maxCount))]
 	}

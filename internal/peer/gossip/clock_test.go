@@ -47,7 +47,6 @@ func TestVotersDecideMeshTime(t *testing.T) {
 	}{
 		"most operators are non-voting and wrong":    {9, 4, []int{0, 0, 0, 0, 744, 744, 744, 744, 744}, 0},
 		"few voters among many operators":            {40, 4, append([]int{0, 0, 5, 0}, slices.Repeat([]int{9}, 36)...), 0},
-		"two voters and an offline non-voter":        {3, 2, []int{0, 4, offline}, 2 * time.Hour},
 		"three voters, one offline":                  {3, 3, []int{0, offline, 4}, 2 * time.Hour},
 		"three voters":                               {3, 3, []int{0, 0, 4}, 0},
 		"two equal groups":                           {4, 4, []int{0, -4, -4, 0}, -2 * time.Hour},
@@ -71,16 +70,57 @@ func TestVotersDecideMeshTime(t *testing.T) {
 	}
 }
 
-func TestNonVotersOutvoteASoleVotersClockExceptInHeaders(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		m := startSkewedMesh(t, 4, 1, []int{5, 0, 0, 0})
-		time.Sleep(time.Minute)
-		for index, node := range m.nodes {
-			if mesh, voter := time.Until(node.Now()), time.Until(node.GetVoterTime()); mesh.Abs() > time.Second || (voter-5*time.Hour).Abs() > time.Second {
-				t.Errorf("server %d: meshOffset=%v voterOffset=%v from true time, expected 0 and 5h", index, mesh, voter)
-			}
+// requireOffsets compares the mesh time and the voter time of the servers at indexes with true time.
+func (m *testMesh) requireOffsets(t *testing.T, expectedMeshOffset, expectedVoterOffset time.Duration, indexes ...int) {
+	t.Helper()
+	for _, index := range indexes {
+		mesh, voter := time.Until(m.nodes[index].Now()), time.Until(m.nodes[index].GetVoterTime())
+		if (mesh-expectedMeshOffset).Abs() > time.Second || (voter-expectedVoterOffset).Abs() > time.Second {
+			t.Fatalf("server %d: meshOffset=%v voterOffset=%v, expected %v and %v", index, mesh, voter, expectedMeshOffset, expectedVoterOffset)
 		}
-	})
+	}
+}
+
+func TestHeaderTimeOfOneOrTwoVoters(t *testing.T) {
+	for name, test := range map[string]struct {
+		voterCount                              int
+		skewHours                               []int
+		expectedMeshOffset, expectedVoterOffset time.Duration
+	}{
+		"a sole voter is ahead":              {1, []int{5, 0, 0, 0}, 0, 0},
+		"one of two is behind":               {2, []int{0, -5, 0, 0, 0}, 0, 0},
+		"one of two is ahead":                {2, []int{0, 5, 0}, 0, 0},
+		"two agree against the non-voters":   {2, []int{0, 0, 9, 9, 9}, 9 * time.Hour, 0},
+		"one is behind, with no third clock": {2, []int{0, -4, offline}, -2 * time.Hour, 0},
+		"one is ahead, with no third clock":  {2, []int{0, 4, offline}, 2 * time.Hour, 4 * time.Hour},
+	} {
+		runInBubble(t, name, func(t *testing.T) {
+			m := startSkewedMesh(t, len(test.skewHours), test.voterCount, test.skewHours)
+			time.Sleep(time.Minute)
+			m.requireOffsets(t, test.expectedMeshOffset, test.expectedVoterOffset, 0, 1)
+		})
+	}
+}
+
+func TestCorrectedClockStaysCorrectedWhenAServerStops(t *testing.T) {
+	for name, test := range map[string]struct {
+		voterCount int
+		skewHours  []int
+	}{
+		"three voters":                {3, []int{0, -5, 0}},
+		"three voters and non-voters": {3, []int{0, -5, 0, 0, 0, 0}},
+		"two voters and a non-voter":  {2, []int{0, 5, 0}},
+	} {
+		runInBubble(t, name, func(t *testing.T) {
+			m := startSkewedMesh(t, len(test.skewHours), test.voterCount, test.skewHours)
+			time.Sleep(time.Minute)
+			m.nodes[2].stop()
+			for range 180 {
+				time.Sleep(time.Second)
+				m.requireOffsets(t, 0, 0, 0, 1)
+			}
+		})
+	}
 }
 
 func TestRestartedVoterAgreesWithOneThatSampledAnOfflineVoter(t *testing.T) {

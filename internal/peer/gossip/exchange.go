@@ -102,7 +102,7 @@ func (s *Service) handleExchange(_ context.Context, from signing.PublicKey, requ
 	}
 	s.peers.subscribe(from, operatorIndex, subscriberLimit, subscriptionRounds*s.exchangeInterval)
 
-	response := ExchangeResponse{Epoch: state.Header.Epoch, UnixMilli: s.clock.readLocal().UnixMilli()}
+	response := ExchangeResponse{Epoch: state.Header.Epoch, UnixMilli: s.clock.readReportedTime().UnixMilli()}
 	records, refused := s.store.copyRecords(len(entries)), s.listRefused(members)
 	var differing []peerEntry
 	for index, theirs := range entries {

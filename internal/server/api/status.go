@@ -7,6 +7,8 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/voter"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
@@ -69,7 +71,7 @@ func (h *Handler) describeConsensus(state *ledger.State, snapshot *audit.Snapsho
 			continue
 		}
 		isSilent := status.IsStalled && slices.Contains(status.MissingVoters, key)
-		if isSilent || server.State == audit.Excluded || server.Cause == audit.CauseOffline || server.Cause == audit.CauseNeverAttested {
+		if isSilent || isMissing(server) {
 			missing = append(missing, server)
 		}
 	}
@@ -83,7 +85,24 @@ func (h *Handler) describeConsensus(state *ledger.State, snapshot *audit.Snapsho
 		Phase: string(status.Phase), Round: status.Round, IsStalled: status.IsStalled, Explanation: status.Explanation,
 		PendingChangeCount: status.PendingCount, VoterCount: len(state.Voters), QuorumSize: state.Voters.QuorumSize(),
 		QuorumMargin: len(state.Voters) - len(missing) - state.Voters.QuorumSize(), MissingVoters: missingVoters,
+		LacksReceiptQuorum: !h.hasReceiptQuorum(state, snapshot),
 	}
+}
+
+func isMissing(server *audit.ServerStatus) bool {
+	return server.State == audit.Excluded || server.Cause == audit.CauseOffline || server.Cause == audit.CauseNeverAttested
+}
+
+// hasReceiptQuorum reports whether the receipts of the operators that are online would save a file.
+func (h *Handler) hasReceiptQuorum(state *ledger.State, snapshot *audit.Snapshot) bool {
+	var onlineIndexes []int
+	for _, member := range state.Members.Servers {
+		server := snapshot.Find(member.Key)
+		if member.State == membership.ServerActive && (server == nil || !isMissing(server)) && !slices.Contains(onlineIndexes, member.OperatorIndex) {
+			onlineIndexes = append(onlineIndexes, member.OperatorIndex)
+		}
+	}
+	return changeset.NewReceiptRule(h.config.Ledger.Genesis().Policy, state.Members).Accepts(onlineIndexes)
 }
 
 // shardPaths holds the objects that the last status named for each shard that is at risk as a whole, under manifestRoot.

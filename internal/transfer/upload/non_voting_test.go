@@ -2,6 +2,7 @@ package upload
 
 import (
 	"errors"
+	"strings"
 	"testing"
 	"testing/synctest"
 
@@ -28,6 +29,27 @@ func TestUploadNeedsNoNonVotingOperator(t *testing.T) {
 			ranks, err := mesh.upload(t.Context(), mesh.data)
 			if len(ranks) != test.expectedReceiptCount || errors.Is(err, ErrTooFewReceipts) != (test.expectedReceiptCount == 0) {
 				t.Errorf("%+v: ranks=%v error=%v", test, ranks, err)
+			}
+		})
+	}
+}
+
+func TestUploadToASoleVoterNeedsASecondCopy(t *testing.T) {
+	small := membershiptest.NewCustom(3, 3, membership.DefaultPolicy(), func(founding *membership.Founding) {
+		founding.Operators[1].NonVoting, founding.Operators[2].NonVoting = true, true
+	})
+	for onlineCount := 1; onlineCount <= 2; onlineCount++ {
+		synctest.Test(t, func(t *testing.T) {
+			mesh := &fakeMesh{largeArchive: &small, behaviors: make([]behavior, 3)}
+			mesh.newBatch(nil)
+			for rank, serverIndex := range mesh.ranking {
+				if int(serverIndex) >= onlineCount {
+					mesh.behaviors[rank] = offline
+				}
+			}
+			ranks, err := mesh.upload(t.Context(), mesh.data)
+			if isRefused := errors.Is(err, ErrTooFewReceipts) && strings.Contains(err.Error(), "has 1 of 2"); isRefused != (onlineCount == 1) || (!isRefused && len(ranks) != 2) {
+				t.Errorf("onlineCount=%d: ranks=%v error=%v", onlineCount, ranks, err)
 			}
 		})
 	}

@@ -315,5 +315,9 @@ func (c *collector) describeFailure(index int) error {
 	failures := slices.Collect(maps.Values(c.failures))
 	summary := fmt.Errorf("%w: %q has %d of %d (from at least %d network prefixes); %d servers are known and %d failed",
 		ErrTooFewReceipts, c.Items[index].Name, len(c.states[index].signers), c.rule.OperatorCount, c.rule.PrefixCount, len(c.Mirrors), len(failures))
+	if c.rule.LacksOnlySecondCopy(c.states[index].signers) {
+		summary = fmt.Errorf("%w: %q has 1 of 2: a save needs a second copy, at any other operator; %d servers are known and %d failed",
+			ErrTooFewReceipts, c.Items[index].Name, len(c.Mirrors), len(failures))
+	}
 	return errors.Join(append([]error{summary}, failures[:min(len(failures), maxReportedFailures)]...)...)
 }
