@@ -11,3 +11,9 @@ Testers, all models, read these from the code.
 | A read error at the start deletes a pin whose rename was lost | Confirmed. Only a failed checksum deletes it | `TestReadErrorDeletesNoPinWhoseRenameWasLost` |
 | Restarts reset the timers of surplus copies and orphans | Not changed. It delays a deletion, and surplus copies still yield to writes | |
 | Quarantined copies stay in surplus shards | Confirmed. An eviction deletes them with the rest of their shard | `TestEvictionDeletesQuarantinedCopies` |
+| A quarantined copy that has grown is neither repaired in place nor evicted | Confirmed. It is measured like any other, and truncated after its repair | The case "grown" of `TestDamagedFileIsRepairedWithoutSpaceForASecondCopy` |
+| An upload is refused at 0 available bytes although an interrupted one would yield | Confirmed, and fixed | `TestInterruptedUploadYieldsTheLastByteToAnotherUpload` |
+| The displacer ignores claimed shards, and shards with an oversized file | Fixed with [the large file](large-file-blocks-full-server-repair.md). A lost file displaces only while its shard is below 4 holders | `TestSurplusIsDisplacedForAnOversizedFileOnlyIfItThenFits` |
+| At format 1, the warning of `drain` names only adopted trees | It names blocks and caps too | |
+| Several drains together stop saves | Open. `drain` [waits and says so](drain-safe-but-saves-stop.md), and `--cancel` ends it. If draining servers signed again, most receipts of a save could be from servers that were already called safe | Known issue: `TestKnownIssueDrainOfAWholeOperatorStopsSaves` |
+| A holder whose cap covers one shard counts as an own copy of all | Open. Comparing the sum would flag most shards of every server that stores more than its monthly cap. The flags are set once the budget is used | Known issue: `TestKnownIssueCappedHolderCountsForMoreThanItCanSend` |
