@@ -97,6 +97,8 @@ type Server struct {
 	CapacityBytes int64
 	// DoubleVoteApplied is set, from format 3, once a double vote of the server can have no further effect.
 	DoubleVoteApplied bool
+	// VoteEndedEpoch is, from format 3, the epoch in which the server last ceased to be a voter, or 0.
+	VoteEndedEpoch uint64
 }
 
 // Purge orders the deletion of the content with the BLAKE3 hash ID, if it was retired at or before Epoch.

@@ -30,7 +30,7 @@ func newServer(member membership.Server) Server {
 	return Server{
 		Key: member.Key, Name: member.Name, OperatorIndex: member.OperatorIndex, State: ServerState(member.State),
 		VoteSuspended: member.VoteSuspended, Region: member.Region, LinkMbit: member.LinkMbit, CapacityBytes: member.CapacityBytes,
-		DoubleVoteApplied: member.DoubleVoteApplied,
+		DoubleVoteApplied: member.DoubleVoteApplied, VoteEndedEpoch: member.VoteEndedEpoch,
 	}
 }
 

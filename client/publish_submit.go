@@ -32,6 +32,9 @@ const (
 	maxEpochReportBytes        = 16 << 10
 )
 
+// errQuorumRefusal is wrapped by the error for a change after which a server would reach too few voters.
+var errQuorumRefusal = errors.New("the mesh refused the change")
+
 // submission is one attempt to have a change certified, through several servers.
 type submission struct {
 	client *Client
@@ -45,8 +48,9 @@ type submission struct {
 	// rejectionEpoch, once set, is a confirmed epoch that a server must have for its rejection to count.
 	rejectionEpoch *atomic.Pointer[uint64]
 
-	mutex                              sync.Mutex
-	rejection                          *changeset.Rejection
+	mutex sync.Mutex
+	// rejection is a *[changeset.Rejection], or wraps errQuorumRefusal.
+	rejection                          error
 	rejectionCount, seedRejectionCount int
 	timeoutCount                       int
 }
@@ -80,7 +84,7 @@ func (c *Client) certifyChangeOnLink(ctx context.Context, link *upload.Link, cha
 		}
 		if _, isRejected := errors.AsType[*changeset.Rejection](outcome); isRejected {
 			return explainRejection(outcome)
-		} else if err == nil {
+		} else if err == nil || errors.Is(outcome, errQuorumRefusal) {
 			return outcome
 		}
 		if wakeup.Sleep(submitContext, delay) != nil {
@@ -96,7 +100,11 @@ func (c *Client) certifyChangeOnLink(ctx context.Context, link *upload.Link, cha
 func (s *submission) submitTo(ctx context.Context, target *server) (outcome, err error) {
 	data, err := s.sender.postChange(ctx, target)
 	if err != nil {
-		if status, ok := errors.AsType[*download.StatusError](err); ok && status.Status == http.StatusServiceUnavailable {
+		status, hasStatus := errors.AsType[*download.StatusError](err)
+		if hasStatus && status.Status == http.StatusConflict {
+			return s.countRejection(target, fmt.Errorf("%w: %w: %w", ErrUnavailable, errQuorumRefusal, status))
+		}
+		if hasStatus && status.Status == http.StatusServiceUnavailable {
 			s.mutex.Lock()
 			s.timeoutCount++
 			s.mutex.Unlock()
@@ -152,6 +160,11 @@ func (s *submission) checkRejection(ctx context.Context, target *server, rejecti
 	if minEpoch := *s.rejectionEpoch.Load(); serverEpoch < minEpoch {
 		return nil, fmt.Errorf("the server's epoch=%d is before epoch=%d: %w", serverEpoch, minEpoch, rejection)
 	}
+	return s.countRejection(target, rejection)
+}
+
+// countRejection has the results of submitTo. The outcome is rejection once enough servers have refused the change.
+func (s *submission) countRejection(target *server, rejection error) (outcome, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.rejection, s.rejectionCount = rejection, s.rejectionCount+1

@@ -11,6 +11,8 @@ Six bugs had no fix in a voter's refusal to sign, because the released rules *re
 | [no-vote-operator-blocks-publishing](no-vote-operator-blocks-publishing.md) | A quorum of receipts without the non-voting operators |
 | [departed-operators-block-governance](departed-operators-block-governance.md) | Governance without operators that have no server |
 
+A seventh, [removed-key-bars-vote](removed-key-bars-vote.md), became a rule of format 3 after its refusal proved too costly.
+
 New archives have format 3, and `admin upgrade` moves an older one. The encodings of formats 1 and 2 are unchanged: their golden files are.
 
 The upgrade itself needed care. With a governance revision of 0, every change that governance had ever signed would have been valid again, so the upgrade sets

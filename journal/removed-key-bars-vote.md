@@ -15,3 +15,17 @@ Rejected: refusing all evidence against former keys, which lets a double voter e
 
 **Cost.** A thief can still bar the operator for 5 minutes after a voting key's rotation, as it could before it. An operator that removes a cheating server without a vote
 before the evidence is certified needs no approval for its next one. A released proposer that holds such evidence loses its rounds.
+
+## The refusal was replaced by a rule of format 3
+
+The consensus reviewer, a model, found two costs of the refusal. Valid evidence was not certified, which weakened two promises. And released voters kept
+that evidence in their pools, so an idle mesh of mixed releases certified an epoch every 2 to 3 s.
+
+Voters certify all evidence again. In format 3, evidence against an inactive key affects its operator only up to 32 epochs after the key's vote ended, and otherwise
+only excludes the key. The membership stores that epoch, so a restart no longer forgets it. An operator would have to produce 32 epochs before any proposer has
+the evidence, which precedes all other changes. In an idle archive 32 epochs are 32 minutes, where the thief had 5.
+
+Formats 1 and 2 behave as in the release, and so have this bug until `admin upgrade`: their rules cannot exclude the key without barring the operator, and only
+certifying the evidence empties a released voter's pool.
+
+**Tests,** seen to fail: `TestRemovedKeyBarsItsOperatorOnlyIfItJustVoted` (rewritten) and `TestFormat2CertifiesEvidenceAgainstARemovedKey`. We did not rerun the mixed mesh.

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/epoch"
@@ -17,6 +18,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset/changesettest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/evidence"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
@@ -69,21 +71,36 @@ func (c *cluster) requireRefusal(change changeset.Change, expected string) {
 func TestRemovedKeyBarsItsOperatorOnlyIfItJustVoted(t *testing.T) {
 	runCluster(t, 5, 10, nil, func(c *cluster) {
 		const standby, oldVoter, recentVoter = 5, 6, 8
-		c.removeServer(standby)
-		c.requireRefusal(c.newDoubleVote(standby), "has not voted")
 		c.removeServer(oldVoter)
-		time.Sleep(c.archive.Genesis.Policy.TakeoverDelay)
-		c.requireRefusal(c.newDoubleVote(oldVoter), "has not voted")
-		c.removeServer(recentVoter)
-		c.submit(0, c.newDoubleVote(recentVoter), time.Minute)
-		for _, s := range c.servers {
-			s.Enqueue(c.newDoubleVote(standby))
+		for range membership.VoteLiabilityEpochCount {
+			c.saveFile(0, time.Minute)
 		}
-		time.Sleep(2 * c.archive.Genesis.Policy.EpochInterval)
-		for index, operator := range c.getMembers().Operators {
-			if operator.VoteBarred != (index == 4) {
-				t.Errorf("operator %d: voteBarred=%v", index, operator.VoteBarred)
+		c.removeServer(standby)
+		c.removeServer(recentVoter)
+		for _, serverIndex := range []int{standby, oldVoter, recentVoter} {
+			c.submit(0, c.newDoubleVote(serverIndex), time.Minute)
+			if state := c.getMembers().Servers[serverIndex].State; state != membership.ServerExcluded {
+				t.Errorf("server %d: state=%v, expected it to be excluded", serverIndex, state)
 			}
+		}
+		for index, operator := range c.getMembers().Operators {
+			if operator.VoteBarred != (index == 4) || operator.NeedsApproval != (index == 4) {
+				t.Errorf("operator %d: voteBarred=%v needsApproval=%v", index, operator.VoteBarred, operator.NeedsApproval)
+			}
+		}
+	})
+}
+
+// A released voter keeps evidence in its pool, and wakes the others, until an epoch has it.
+func TestFormat2CertifiesEvidenceAgainstARemovedKey(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startArchiveCluster(t, membershiptest.NewFormat2(5, 10), nil)
+		defer c.close()
+		const standby = 5
+		c.removeServer(standby)
+		c.submit(0, c.newDoubleVote(standby), time.Minute)
+		if state := c.getMembers().Servers[standby].State; state != membership.ServerExcluded {
+			t.Errorf("state=%v, expected the server to be excluded", state)
 		}
 	})
 }

@@ -16,7 +16,9 @@ const maxHeaderTimeOffset = 2 * time.Minute
 type application struct{ *Service }
 
 func (a application) BuildProposal(allowEmpty bool, targetBytes int) (certificate.Header, []byte, bool) {
-	a.pool.removeIf(func(entry *poolEntry) bool { return a.refusals.checkChange(a.parent.Members, entry.change) != nil })
+	a.pool.removeIf(func(entry *poolEntry) bool {
+		return a.refusals.checkChange(a.parent.Members, entry.change) != nil || a.hasStaleQuorumCheck(entry)
+	})
 	for len(a.pool.entries) > 0 || allowEmpty {
 		entryCount, changes := len(a.pool.entries), a.pool.listOldestChanges(targetBytes)
 		proposal, err := a.config.Ledger.BuildProposal(changes, a.config.Now())

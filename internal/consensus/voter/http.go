@@ -72,6 +72,10 @@ func (s *Service) serveChange(ctx context.Context, w http.ResponseWriter, change
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	appliedEpoch, err := s.Submit(ctx, change)
+	if errors.Is(err, errEndsQuorum) {
+		http.Error(w, err.Error(), http.StatusConflict)
+		return
+	}
 	rejection, isRejection := errors.AsType[*changeset.Rejection](err)
 	if err != nil && !isRejection {
 		writeUnavailable(w, err)

@@ -97,7 +97,11 @@ func (s *Service) handleSubmit(ctx context.Context, from signing.PublicKey, data
 	if err != nil {
 		return nil, err
 	}
-	position, err := s.admitChange(ctx, newPoolEntry(request.Change, lastValidEpoch, len(data), from, account))
+	entry := newPoolEntry(request.Change, lastValidEpoch, len(data), from, account)
+	state := s.config.Ledger.Current()
+	_, entry.endsVote = s.previewVoters(state, request.Change)
+	entry.checkedEpoch = min(request.Epoch, state.Header.Epoch)
+	position, err := s.admitChange(ctx, entry)
 	if err != nil {
 		return nil, err
 	}

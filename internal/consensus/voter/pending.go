@@ -120,7 +120,7 @@ func (s *Service) removeCertifiedChanges(newestEpoch uint64) {
 
 func (s *Service) isRejected(entry *poolEntry) bool {
 	rejection, ok := errors.AsType[*changeset.Rejection](s.checkChange(entry.change))
-	return ok && rejection.Code != changeset.CodeDeferred
+	return (ok && rejection.Code != changeset.CodeDeferred) || s.hasStaleQuorumCheck(entry)
 }
 
 func (s *Service) getProposer(roundOffset uint64) signing.PublicKey {

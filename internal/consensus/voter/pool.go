@@ -45,6 +45,10 @@ type poolEntry struct {
 	// lastValidEpoch is that of a publication, and 0 for any other change. The publisher signs it
 	// when it drafts the change, so it gives the change's age at every proposer.
 	lastValidEpoch uint64
+	// checkedEpoch is the epoch in which the submitter ran checkRemainingQuorum. That judges one change, so
+	// a proposal has at most one with endsVote.
+	checkedEpoch uint64
+	endsVote     bool
 	// isLocal marks a change that reaches every voter by gossip. It stays until it is applied or rejected.
 	isLocal bool
 }
@@ -74,7 +78,8 @@ func (p *pool) add(entry *poolEntry, epoch uint64) error {
 		entry.submitters = existing.submitters
 		p.removeIf(func(other *poolEntry) bool { return other == existing })
 	} else if existing != nil {
-		existing.addedEpoch = epoch
+		existing.addedEpoch, existing.checkedEpoch = epoch, max(existing.checkedEpoch, entry.checkedEpoch)
+		existing.endsVote = existing.endsVote || entry.endsVote
 		for _, submitter := range entry.submitters {
 			if len(existing.submitters) < maxSubmitterCount && !slices.Contains(existing.submitters, submitter) {
 				existing.submitters = append(existing.submitters, submitter)

@@ -2,31 +2,63 @@ package voter
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
 // quorumProbeTimeoutCount is how long a voter has to answer checkRemainingQuorum, in round timeouts.
 const quorumProbeTimeoutCount = 4
 
-// checkRemainingQuorum returns an error if change ends a vote without lowering the quorum, and too few
-// of the remaining voters answer. No later change could then be certified to undo it. The error is no
-// rejection, since another server may reach those voters.
-func (s *Service) checkRemainingQuorum(ctx context.Context, change changeset.Change) error {
-	if change.Membership == nil {
-		return nil
+// errEndsQuorum is wrapped by the refusal of checkRemainingQuorum. It is no rejection, since another server may reach those voters.
+var errEndsQuorum = errors.New("the change would stop all saving")
+
+// previewVoters returns the voters after change, and whether it ends a key's vote other than by the claim of a running server.
+func (s *Service) previewVoters(state *ledger.State, change changeset.Change) (voters membership.VoterSet, endsVote bool) {
+	if change.Membership == nil || change.Membership.Change.Kind == membership.ClaimVote {
+		return nil, false
 	}
-	state := s.config.Ledger.Current()
 	editor := membership.NewEditor(s.config.ArchiveID, state.Header.Epoch+1, state.Members)
 	_ = editor.Preview(change.Membership.Change) // A change that no longer applies leaves the voters as they are.
-	voters := editor.Result().VoterSet()
-	if len(voters) >= len(state.Voters) || voters.QuorumSize() < state.Voters.QuorumSize() {
+	voters = editor.Result().VoterSet()
+	return voters, slices.ContainsFunc(state.Voters, func(voter signing.PublicKey) bool { return !slices.Contains(voters, voter) })
+}
+
+// hasVoterChangeSince reports whether an epoch after checkedEpoch changed a voter. The operator that
+// change edits is ignored, so that it cannot delay its own removal.
+func hasVoterChangeSince(state *ledger.State, change changeset.Change, checkedEpoch uint64) bool {
+	return change.Membership != nil && slices.ContainsFunc(state.Members.Operators, func(operator membership.Operator) bool {
+		return operator.VoterEpoch > checkedEpoch && operator.Name != change.Membership.Change.Operator
+	})
+}
+
+// listVotersToProbe returns the voters after change if it ends a vote without lowering the quorum, and otherwise nil.
+func (s *Service) listVotersToProbe(state *ledger.State, change changeset.Change) membership.VoterSet {
+	if voters, endsVote := s.previewVoters(state, change); endsVote && voters.QuorumSize() >= state.Voters.QuorumSize() {
+		return voters
+	}
+	return nil
+}
+
+// hasStaleQuorumCheck reports whether the submitter of entry must repeat checkRemainingQuorum before it is proposed.
+func (s *Service) hasStaleQuorumCheck(entry *poolEntry) bool {
+	return !entry.isLocal && hasVoterChangeSince(s.parent, entry.change, entry.checkedEpoch) && s.listVotersToProbe(s.parent, entry.change) != nil
+}
+
+// checkRemainingQuorum returns an error if change ends a vote without lowering the quorum, and too few
+// of the voters after it answer. No later change could then be certified to undo it.
+func (s *Service) checkRemainingQuorum(ctx context.Context, state *ledger.State, change changeset.Change) error {
+	voters := s.listVotersToProbe(state, change)
+	if voters == nil {
 		return nil
 	}
+	parentCtx := ctx
 	ctx, cancel := context.WithTimeout(ctx, quorumProbeTimeoutCount*s.config.Policy.RoundTimeout)
 	defer cancel()
 	var (
@@ -38,7 +70,8 @@ func (s *Service) checkRemainingQuorum(ctx context.Context, change changeset.Cha
 	for _, voter := range voters {
 		probes.Go(func() {
 			var err error
-			if voter != s.key {
+			// A key that change adds cannot answer before its admission.
+			if _, isMember := state.Members.FindServer(voter); isMember && voter != s.key {
 				_, err = s.config.Network.Call(ctx, voter, MethodProbe, nil)
 			}
 			mutex.Lock()
@@ -54,7 +87,10 @@ func (s *Service) checkRemainingQuorum(ctx context.Context, change changeset.Cha
 	if answerCount >= voters.QuorumSize() {
 		return nil
 	}
+	if err := parentCtx.Err(); err != nil {
+		return fmt.Errorf("probe the remaining voters: %w", err)
+	}
 	slices.Sort(silentNames)
-	return fmt.Errorf("the change would stop all saving: %d of the %d remaining voters answer, and %d are needed; first restore or remove the operators %q",
-		answerCount, len(voters), voters.QuorumSize(), silentNames)
+	return fmt.Errorf("%w: %d of the %d remaining voters answer, and %d are needed; first restore or remove the operators %q",
+		errEndsQuorum, answerCount, len(voters), voters.QuorumSize(), silentNames)
 }

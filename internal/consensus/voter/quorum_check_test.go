@@ -1,12 +1,16 @@
 package voter
 
 import (
+	"bytes"
 	"context"
+	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
@@ -29,6 +33,54 @@ func TestRemovingAVoterWhileAnotherIsOfflineKeepsTheQuorum(t *testing.T) {
 			}
 			c.saveFile(0, time.Minute)
 			c.submit(0, c.signEdit(membership.Change{Kind: membership.RemoveOperator, Operator: "operator-3"}, archive.OperatorKeys[3]), time.Minute)
+		})
+	}
+}
+
+func TestVoteIsNotTransferredToAStoppedStandbyThatTheQuorumNeeds(t *testing.T) {
+	runCluster(t, 4, 8, nil, func(c *cluster) {
+		c.saveFile(0, noTimeout)
+		for _, serverIndex := range []int{3, 6, 7} {
+			c.servers[serverIndex].stop()
+		}
+		removal := membership.Change{Kind: membership.EditServers, Operator: "operator-1", Keys: []signing.PublicKey{c.getKey(2)}}
+		body := signing.Encode(c.signEdit(removal, c.archive.OperatorKeys[1]))
+		response := httptest.NewRecorder()
+		c.servers[0].ServeHTTP(response, httptest.NewRequest(http.MethodPost, "/", bytes.NewReader(body)))
+		if response.Code != http.StatusConflict || !strings.Contains(response.Body.String(), `["operator-1" "operator-3"]`) {
+			c.t.Fatalf("status=%d body=%q, expected 409 with the silent operators", response.Code, response.Body)
+		}
+		c.saveFile(0, time.Minute)
+	})
+}
+
+func TestConcurrentChangesKeepTheQuorum(t *testing.T) {
+	// From 20 voters, one epoch may end two votes.
+	for _, voterCount := range []int{5, 20} {
+		runCluster(t, voterCount, voterCount, nil, func(c *cluster) {
+			c.saveFile(0, noTimeout)
+			for _, s := range c.servers[membership.QuorumSize(voterCount):] {
+				s.stop()
+			}
+			ctx, cancel := context.WithTimeout(context.Background(), 5*time.Minute)
+			defer cancel()
+			var changes []changeset.Change
+			for index := 1; index <= 2; index++ {
+				edit := membership.Change{Kind: membership.SetVoting, Operator: c.getMembers().Operators[index].Name, NonVoting: true}
+				changes = append(changes, c.signEdit(edit, c.archive.OperatorKeys[index]))
+			}
+			results := make(chan error)
+			for _, change := range changes {
+				go func() {
+					_, err := c.servers[0].Submit(ctx, change)
+					results <- err
+				}()
+			}
+			first, second := <-results, <-results
+			if first != nil || second == nil || !strings.Contains(second.Error(), "would stop all saving") {
+				c.t.Fatalf("voterCount=%d: errors %v and %v, expected a success and a refusal", voterCount, first, second)
+			}
+			c.saveFile(0, 5*time.Minute)
 		})
 	}
 }

@@ -2,7 +2,6 @@ package voter
 
 import (
 	"fmt"
-	"maps"
 	"sync"
 	"time"
 
@@ -10,7 +9,6 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
 // An operator may move its vote from one server to another voteMoveBurstCount times at once, and
@@ -27,15 +25,13 @@ type refusalPolicy struct {
 	takeoverDelay time.Duration
 
 	mutex sync.Mutex
-	// voteEndedAt holds the voters, with the zero time, and the keys that voted within takeoverDelay.
-	voteEndedAt map[signing.PublicKey]time.Time
 	// voteMoves is by operator index.
 	voteMoves map[int]*rate.Limiter
 	members   *membership.Membership
 }
 
 func newRefusalPolicy(takeoverDelay time.Duration) *refusalPolicy {
-	return &refusalPolicy{takeoverDelay: takeoverDelay, voteEndedAt: map[signing.PublicKey]time.Time{}, voteMoves: map[int]*rate.Limiter{}}
+	return &refusalPolicy{takeoverDelay: takeoverDelay, voteMoves: map[int]*rate.Limiter{}}
 }
 
 // recordMembership is called with the membership of each epoch that the voter reaches.
@@ -46,28 +42,14 @@ func (p *refusalPolicy) recordMembership(members *membership.Membership) {
 	if p.members = members; previous == members {
 		return
 	}
-	maps.DeleteFunc(p.voteEndedAt, func(key signing.PublicKey, _ time.Time) bool { return !p.hasVotedRecently(key) })
 	for index, operator := range members.Operators {
-		if operator.HasVoter() {
-			p.voteEndedAt[operator.Voter] = time.Time{}
-		}
 		if previous == nil || index >= len(previous.Operators) {
 			continue
 		}
-		former := previous.Operators[index]
-		if !former.HasVoter() || former.Voter == operator.Voter {
-			continue
-		}
-		p.voteEndedAt[former.Voter] = time.Now()
-		if operator.HasVoter() {
+		if former := previous.Operators[index]; former.HasVoter() && operator.HasVoter() && former.Voter != operator.Voter {
 			p.getVoteMoves(index).Allow()
 		}
 	}
-}
-
-func (p *refusalPolicy) hasVotedRecently(key signing.PublicKey) bool {
-	endedAt, hasVoted := p.voteEndedAt[key]
-	return hasVoted && (endedAt.IsZero() || time.Since(endedAt) < p.takeoverDelay)
 }
 
 func (p *refusalPolicy) getVoteMoves(operatorIndex int) *rate.Limiter {
@@ -81,14 +63,7 @@ func (p *refusalPolicy) getVoteMoves(operatorIndex int) *rate.Limiter {
 func (p *refusalPolicy) checkChange(members *membership.Membership, change changeset.Change) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	switch {
-	case change.Evidence != nil:
-		// Anyone may hold a former key, and can sign evidence against it at any time. A voter that
-		// loses its key's active state right after a double vote must still bar its operator.
-		if server := change.Evidence.Server(); members.FindAccount(server) == membership.UnknownOperator && !p.hasVotedRecently(server) {
-			return newRefusal("server %s is removed or excluded, and has not voted within %v", server, p.takeoverDelay)
-		}
-	case change.Membership != nil && change.Membership.Change.Kind == membership.ClaimVote:
+	if change.Membership != nil && change.Membership.Change.Kind == membership.ClaimVote {
 		// An operator's allowance of server keys bounds how often it can be without a voter.
 		name := change.Membership.Change.Operator
 		if index, found := members.FindOperator(name); found && members.Operators[index].HasVoter() && p.getVoteMoves(index).Tokens() < 1 {

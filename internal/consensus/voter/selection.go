@@ -48,9 +48,10 @@ func (p *pool) listOldestChanges(targetBytes int) (changes []changeset.Change) {
 		firstEdit := slices.IndexFunc(entries, func(entry *poolEntry) bool { return entry.priority >= prioritySmallEdit })
 		entries = slices.Concat(entries[:firstEdit], entries[oldest:oldest+1], entries[firstEdit:oldest], entries[oldest+1:])
 	}
-	isListed := map[string]bool{}
+	isListed, endsVote := map[string]bool{}, false
 	for _, entry := range entries {
-		if len(changes) == 0 || (entry.byteCount <= targetBytes && !isListed[entry.subject]) {
+		if len(changes) == 0 || (entry.byteCount <= targetBytes && !isListed[entry.subject] && (!endsVote || !entry.endsVote)) {
+			endsVote = endsVote || entry.endsVote
 			changes, targetBytes = append(changes, entry.change), targetBytes-entry.byteCount
 			isListed[entry.subject] = entry.subject != ""
 		}

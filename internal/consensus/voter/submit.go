@@ -64,10 +64,10 @@ func (s *Service) submit(ctx context.Context, change changeset.Change, mayDelega
 		if appliedEpoch != 0 || err != nil {
 			return appliedEpoch, err
 		}
+		if err := submission.checkQuorum(ctx); err != nil {
+			return 0, err
+		}
 		if mayDelegate {
-			if err := s.checkRemainingQuorum(ctx, change); err != nil {
-				return 0, err
-			}
 			mayDelegate = false
 			submission.calls.Go(func() { s.delegate(ctx, change) })
 		}
@@ -84,6 +84,8 @@ type submission struct {
 	hash    signing.Hash
 	// checkedEpoch is the newest epoch that is known not to hold the change.
 	checkedEpoch uint64
+	// requestEpoch is that of request. A membership change has passed checkRemainingQuorum in it.
+	requestEpoch uint64
 	request      []byte
 	checkCount   int
 	// isCheckSkipped is set if the change was not checked in the newest epoch, and isCheckDue if it must be.
@@ -154,14 +156,25 @@ func (u *submission) searchNewEpochs() uint64 {
 	return 0
 }
 
+// checkQuorum runs checkRemainingQuorum and encodes the request, at first and after each change of voters.
+func (u *submission) checkQuorum(ctx context.Context) error {
+	state := u.service.config.Ledger.Current()
+	if u.request != nil && !hasVoterChangeSince(state, u.change, u.requestEpoch) {
+		return nil
+	}
+	if err := u.service.checkRemainingQuorum(ctx, state, u.change); err != nil {
+		return err
+	}
+	u.requestEpoch, u.request = state.Header.Epoch, signing.Encode(SubmitRequest{Epoch: state.Header.Epoch, Change: u.change})
+	clear(u.sentEpochs)
+	return nil
+}
+
 // forwardUntil sends the change to more and more upcoming proposers until the next epoch, or until a check is due.
 // The first one proposes it. The others wake the voters if it does not, and replace it.
 func (u *submission) forwardUntil(ctx context.Context, ledgerChanged <-chan struct{}) error {
 	s := u.service
 	state := s.config.Ledger.Current()
-	if u.request == nil {
-		u.request = signing.Encode(SubmitRequest{Epoch: state.Header.Epoch, Change: u.change})
-	}
 	start := epoch.Position{Epoch: state.Header.Epoch + 1}
 	u.failedVoters = nil
 	firstDelay := s.config.Policy.RoundTimeout/4 + getSubmitTime(len(u.request))
@@ -243,18 +256,19 @@ func (u *submission) sendToProposers(ctx context.Context, state *ledger.State, p
 		}
 		if sentEpoch, wasSent := u.sentEpochs[voter]; !wasSent || sentEpoch+entryEpochCount/2 < state.Header.Epoch {
 			u.sentEpochs[voter] = state.Header.Epoch
-			u.calls.Go(func() { u.callVoter(ctx, voter) })
+			request := u.request
+			u.calls.Go(func() { u.callVoter(ctx, voter, request) })
 		}
 	}
 }
 
-func (u *submission) callVoter(ctx context.Context, voter signing.PublicKey) {
+func (u *submission) callVoter(ctx context.Context, voter signing.PublicKey, request []byte) {
 	method := MethodSubmit
-	if len(u.request) > epoch.MaxInlineBytes {
+	if len(request) > epoch.MaxInlineBytes {
 		method = MethodBulkSubmit
 	}
 	reply := submitReply{voter: voter}
-	response, err := u.service.config.Network.Call(ctx, voter, method, u.request)
+	response, err := u.service.config.Network.Call(ctx, voter, method, request)
 	reply.err = err
 	if err == nil {
 		reply.position, reply.err = signing.Decode[epoch.Position](response)

@@ -84,11 +84,24 @@ func (e *Editor) apply(change Change, authorize func(Operator) (authority, error
 	return e.edit(func(m *Membership) error { return m.applyToOperator(index, change, signedBy, e.epoch) })
 }
 
+// VoteLiabilityEpochCount is the number of epochs after the end of a key's vote in which evidence against
+// the key affects its operator although the key is inactive, so that replacing the key is no escape.
+const VoteLiabilityEpochCount = 32
+
 // Exclude marks a server as excluded by evidence, which the caller has verified.
 // doubleVote also bars its operator from voting. From format 3 it does so once for a server that
-// other evidence has excluded, which the server can create against itself.
+// other evidence has excluded, which the server can create against itself. From format 3, evidence
+// against an inactive key affects its operator only within [VoteLiabilityEpochCount], since anyone may hold a former key.
 func (e *Editor) Exclude(key signing.PublicKey, doubleVote bool) error {
 	return e.editServer(key, func(server *Server, operator *Operator) error {
+		hasVotedRecently := server.VoteEndedEpoch != 0 && e.epoch <= server.VoteEndedEpoch+VoteLiabilityEpochCount
+		if e.current.HasFormat(3) && server.State != ServerActive && !hasVotedRecently {
+			if server.State == ServerExcluded {
+				return ErrNoEffect
+			}
+			server.State, server.DoubleVoteApplied = ServerExcluded, true
+			return nil
+		}
 		isNewDoubleVote := doubleVote && e.current.HasFormat(3) && !server.DoubleVoteApplied
 		if server.State == ServerExcluded && !isNewDoubleVote {
 			return ErrNoEffect
@@ -149,6 +162,9 @@ func (e *Editor) edit(modify func(*Membership) error) error {
 		}
 		if next.Operators[index].Voter != previous {
 			next.Operators[index].VoterEpoch = e.epoch
+			if serverIndex, isMember := e.parent.FindServer(previous); isMember && next.HasFormat(3) {
+				next.Servers[serverIndex].VoteEndedEpoch = e.epoch
+			}
 			changedCount++
 		}
 	}

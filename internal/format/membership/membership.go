@@ -50,6 +50,8 @@ type Server struct {
 	CapacityBytes int64 `cbor:"8,keyasint,omitempty"`
 	// DoubleVoteApplied is set, from format 3, once a double vote of this key can have no further effect.
 	DoubleVoteApplied bool `cbor:"9,keyasint,omitempty"`
+	// VoteEndedEpoch is, from format 3, the epoch in which this key last ceased to be a voter, or 0.
+	VoteEndedEpoch uint64 `cbor:"10,keyasint,omitempty"`
 }
 
 // Operator is one admitted institution: the unit of every count.

@@ -16,13 +16,20 @@ import (
 )
 
 // newRegionalFixture returns 4 operators of 2 servers. server-0 has 500 Mbit/s in region eu.
-func newRegionalFixture() *fixture {
+func newRegionalFixture(format int) *fixture {
 	archive := membershiptest.NewCustom(4, 8, membership.DefaultPolicy(), func(founding *membership.Founding) {
-		founding.Format, founding.Regions, founding.Address = 2, []string{"eu", "us"}, "https://data.example.org"
+		founding.Format, founding.Regions, founding.Address = format, []string{"eu", "us"}, "https://data.example.org"
 		founding.Operators[0].Servers[0] = newProfile("server-0", "eu", 500)[0]
 		founding.Operators[0].Servers[0].CapacityBytes = 1000
 	})
 	return &fixture{Archive: archive, members: archive.Genesis.Members}
+}
+
+// runInFormats runs test in each format that has settings.
+func runInFormats(t *testing.T, test func(t *testing.T, format int)) {
+	for format := 2; format <= membership.LatestFormat; format++ {
+		t.Run(fmt.Sprint("format-", format), func(t *testing.T) { test(t, format) })
+	}
 }
 
 func newProfile(name, region string, linkMbit int) []membership.NewServer {
@@ -63,7 +70,7 @@ var format2Changes = []struct {
 }
 
 func TestFormat2EncodingsAreStable(t *testing.T) {
-	f := newRegionalFixture()
+	f := newRegionalFixture(2)
 	text := fmt.Appendf(nil, "%x\n%s\n", signing.Encode(f.Genesis), f.ID)
 	for _, test := range format2Changes {
 		editor := membership.NewEditor(f.ID, 0, f.members)
@@ -74,31 +81,33 @@ func TestFormat2EncodingsAreStable(t *testing.T) {
 }
 
 func TestEachFormat2ChangeNeedsAllItsSignersAndAppliesOnce(t *testing.T) {
-	for index, test := range format2Changes {
-		t.Run(fmt.Sprint(index, "-", test.change.Kind), func(t *testing.T) {
-			f := newRegionalFixture()
-			var keys []signing.PrivateKey
-			for label := range strings.FieldsSeq(test.signers) {
-				keys = append(keys, deriveKey(label))
-			}
-			for omitted := range keys {
-				err := f.apply(test.change, slices.Concat(keys[:omitted], keys[omitted+1:])...)
-				if !errors.Is(err, membership.ErrUnauthorized) || f.members.HasEffect(test.change) {
-					t.Fatalf("without signer %d: error = %v, expected ErrUnauthorized and no effect", omitted, err)
+	runInFormats(t, func(t *testing.T, format int) {
+		for index, test := range format2Changes {
+			t.Run(fmt.Sprint(index, "-", test.change.Kind), func(t *testing.T) {
+				f := newRegionalFixture(format)
+				var keys []signing.PrivateKey
+				for label := range strings.FieldsSeq(test.signers) {
+					keys = append(keys, deriveKey(label))
 				}
-			}
-			requireSuccess(t, f.apply(test.change, keys...))
-			if !f.members.HasEffect(test.change) {
-				t.Error("HasEffect = false after the change")
-			}
-			if f.apply(test.change, keys...) == nil {
-				t.Error("the change applied twice")
-			}
-			if f.Genesis.ArchiveID() != f.ID {
-				t.Error("the change modified the parent membership")
-			}
-		})
-	}
+				for omitted := range keys {
+					err := f.apply(test.change, slices.Concat(keys[:omitted], keys[omitted+1:])...)
+					if !errors.Is(err, membership.ErrUnauthorized) || f.members.HasEffect(test.change) {
+						t.Fatalf("without signer %d: error = %v, expected ErrUnauthorized and no effect", omitted, err)
+					}
+				}
+				requireSuccess(t, f.apply(test.change, keys...))
+				if !f.members.HasEffect(test.change) {
+					t.Error("HasEffect = false after the change")
+				}
+				if f.apply(test.change, keys...) == nil {
+					t.Error("the change applied twice")
+				}
+				if f.Genesis.ArchiveID() != f.ID {
+					t.Error("the change modified the parent membership")
+				}
+			})
+		}
+	})
 }
 
 func TestFormat1RejectsFormat2UntilTheAdminsUpgrade(t *testing.T) {
@@ -131,39 +140,43 @@ func TestFormat1RejectsFormat2UntilTheAdminsUpgrade(t *testing.T) {
 }
 
 func TestInvalidSettingsAreRejected(t *testing.T) {
-	for _, test := range []struct {
-		expected string
-		change   membership.Change
-	}{
-		{"format=4", membership.Change{Kind: membership.UpgradeFormat, Format: 4}},
-		{"format=1", membership.Change{Kind: membership.UpgradeFormat, Format: 1}},
-		{"lowercase", membership.Change{Kind: membership.SetRegions, Regions: []string{"<EU>"}}},
-		{"twice", membership.Change{Kind: membership.SetRegions, Regions: []string{"eu", "eu"}}},
-		{"listed once", membership.Change{Kind: membership.SetRegions, Servers: slices.Repeat(newProfile("server-0", "", 1), 2)}},
-		{"address=", membership.Change{Kind: membership.SetAddress, Address: "example.org"}},
-		{"address=", membership.Change{Kind: membership.SetAddress, Address: "https://user@example.org"}},
-		{"address=", membership.Change{Kind: membership.SetAddress, Address: "https://example.org/a?b"}},
-		{"belong to the operator", newServerChange(membership.UpdateServers, "server-5", "eu", 50)},
-		{"region=", newServerChange(membership.UpdateServers, "server-0", "oc", 50)},
-		{"linkMbit=-1", newServerChange(membership.EditServers, "added", "eu", -1)},
-		{"ReceiptCount=8", newPolicyChange(func(s *membership.PolicySettings) { s.ReceiptCount = 8 })},
-		{"RoundTimeout=", newPolicyChange(func(s *membership.PolicySettings) { s.RoundTimeout = time.Hour })},
-		{"prefix=", membership.Change{Kind: membership.SetOperatorPrefix, Operator: "operator-0", Prefix: "192.0.2.1"}},
-	} {
-		f := newRegionalFixture()
-		err := f.apply(test.change, append(f.OperatorKeys, f.AdminKey)...)
-		if err == nil || !strings.Contains(err.Error(), test.expected) {
-			t.Errorf("%+v: error = %v, expected it to contain %q", test.change, err, test.expected)
+	runInFormats(t, func(t *testing.T, format int) {
+		for _, test := range []struct {
+			expected string
+			change   membership.Change
+		}{
+			{"format=4", membership.Change{Kind: membership.UpgradeFormat, Format: 4}},
+			{"format=1", membership.Change{Kind: membership.UpgradeFormat, Format: 1}},
+			{"lowercase", membership.Change{Kind: membership.SetRegions, Regions: []string{"<EU>"}}},
+			{"twice", membership.Change{Kind: membership.SetRegions, Regions: []string{"eu", "eu"}}},
+			{"listed once", membership.Change{Kind: membership.SetRegions, Servers: slices.Repeat(newProfile("server-0", "", 1), 2)}},
+			{"address=", membership.Change{Kind: membership.SetAddress, Address: "example.org"}},
+			{"address=", membership.Change{Kind: membership.SetAddress, Address: "https://user@example.org"}},
+			{"address=", membership.Change{Kind: membership.SetAddress, Address: "https://example.org/a?b"}},
+			{"belong to the operator", newServerChange(membership.UpdateServers, "server-5", "eu", 50)},
+			{"region=", newServerChange(membership.UpdateServers, "server-0", "oc", 50)},
+			{"linkMbit=-1", newServerChange(membership.EditServers, "added", "eu", -1)},
+			{"ReceiptCount=8", newPolicyChange(func(s *membership.PolicySettings) { s.ReceiptCount = 8 })},
+			{"RoundTimeout=", newPolicyChange(func(s *membership.PolicySettings) { s.RoundTimeout = time.Hour })},
+			{"prefix=", membership.Change{Kind: membership.SetOperatorPrefix, Operator: "operator-0", Prefix: "192.0.2.1"}},
+		} {
+			f := newRegionalFixture(format)
+			err := f.apply(test.change, append(f.OperatorKeys, f.AdminKey)...)
+			if err == nil || !strings.Contains(err.Error(), test.expected) {
+				t.Errorf("%+v: error = %v, expected it to contain %q", test.change, err, test.expected)
+			}
 		}
-	}
+	})
 }
 
 func TestRemovingARegionClearsItOnItsServers(t *testing.T) {
-	f := newRegionalFixture()
-	requireSuccess(t, f.apply(membership.Change{Kind: membership.SetRegions, Regions: []string{"us"}}, f.AdminKey))
-	if actual := f.members.Servers[0]; actual.Region != "" || actual.LinkMbit != 500 || actual.CapacityBytes != 1000 {
-		t.Errorf("server = %+v, expected no region, and the same link and capacity", actual)
-	}
+	runInFormats(t, func(t *testing.T, format int) {
+		f := newRegionalFixture(format)
+		requireSuccess(t, f.apply(membership.Change{Kind: membership.SetRegions, Regions: []string{"us"}}, f.AdminKey))
+		if actual := f.members.Servers[0]; actual.Region != "" || actual.LinkMbit != 500 || actual.CapacityBytes != 1000 {
+			t.Errorf("server = %+v, expected no region, and the same link and capacity", actual)
+		}
+	})
 }
 
 func TestResolvePolicyAppliesEverySetting(t *testing.T) {
@@ -179,22 +192,24 @@ func TestResolvePolicyAppliesEverySetting(t *testing.T) {
 }
 
 func TestAPrefixKeepsOneVoteWhileOperatorsStopVotingOrMove(t *testing.T) {
-	f := newRegionalFixture()
-	keys := append([]signing.PrivateKey{f.AdminKey, deriveKey("later")}, f.OperatorKeys...)
-	prefix := f.members.Operators[0].Prefix
-	requireSuccess(t, f.apply(newAdmission("later", prefix, 2), keys...),
-		f.apply(membership.Change{Kind: membership.SetVoting, Operator: "operator-0", NonVoting: true}, keys...))
-	if f.claimVote(f.ServerKeys[0], "operator-0") == nil || len(f.members.VoterSet()) != 3 || f.members.StoringOperatorCount() != 5 {
-		t.Fatal("a non-voting operator must store, and neither keep nor claim a vote")
-	}
-	requireSuccess(t, f.claimVote(deriveKey("later0"), "later"),
-		f.apply(membership.Change{Kind: membership.SetVoting, Operator: "operator-0", Revision: 1}, keys...))
-	if f.claimVote(f.ServerKeys[0], "operator-0") == nil {
-		t.Fatal("the earlier operator claimed a second vote for the prefix")
-	}
-	requireSuccess(t, f.claimVote(deriveKey("later1"), "later"),
-		f.apply(membership.Change{Kind: membership.SetOperatorPrefix, Operator: "operator-1", Prefix: prefix}, keys...))
-	if f.members.Operators[1].HasVoter() || f.claimVote(f.ServerKeys[2], "operator-1") == nil {
-		t.Fatal("an operator that moved into the prefix has a second vote for it")
-	}
+	runInFormats(t, func(t *testing.T, format int) {
+		f := newRegionalFixture(format)
+		keys := append([]signing.PrivateKey{f.AdminKey, deriveKey("later")}, f.OperatorKeys...)
+		prefix := f.members.Operators[0].Prefix
+		requireSuccess(t, f.apply(newAdmission("later", prefix, 2), keys...),
+			f.apply(membership.Change{Kind: membership.SetVoting, Operator: "operator-0", NonVoting: true}, keys...))
+		if f.claimVote(f.ServerKeys[0], "operator-0") == nil || len(f.members.VoterSet()) != 3 || f.members.StoringOperatorCount() != 5 {
+			t.Fatal("a non-voting operator must store, and neither keep nor claim a vote")
+		}
+		requireSuccess(t, f.claimVote(deriveKey("later0"), "later"),
+			f.apply(membership.Change{Kind: membership.SetVoting, Operator: "operator-0", Revision: 1}, keys...))
+		if f.claimVote(f.ServerKeys[0], "operator-0") == nil {
+			t.Fatal("the earlier operator claimed a second vote for the prefix")
+		}
+		requireSuccess(t, f.claimVote(deriveKey("later1"), "later"),
+			f.apply(membership.Change{Kind: membership.SetOperatorPrefix, Operator: "operator-1", Prefix: prefix}, keys...))
+		if f.members.Operators[1].HasVoter() || f.claimVote(f.ServerKeys[2], "operator-1") == nil {
+			t.Fatal("an operator that moved into the prefix has a second vote for it")
+		}
+	})
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset/changesettest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/golden"
 )
 
@@ -67,5 +68,22 @@ func TestVerifyReadsPagesWithSupersededAndPurgedVersions(t *testing.T) {
 	golden.Check(t, "../../../testdata/vectors/certificate/invalid-deleted-file.json", textfile.EncodeJSON(file))
 	if _, err := file.Verify(); err == nil {
 		t.Error("Verify accepts a deleted file")
+	}
+}
+
+func TestVerifyReadsAnArchiveOfFormat3WhoseVoteWasTransferred(t *testing.T) {
+	archive := membershiptest.New(4, 8)
+	file := buildVersionedFile(t, archive, func(ledger *ledgertest.Ledger) {
+		operator := archive.Genesis.Members.Operators[1]
+		removal := membership.Change{Kind: membership.EditServers, Operator: operator.Name, Keys: []signing.PublicKey{operator.Voter}, LastValidEpoch: changesettest.NeverExpires}
+		signed := membership.SignedChange{Change: removal}.Endorse(archive.ID, archive.OperatorKeys[1])
+		if state := ledger.Advance(changeset.Change{Membership: &signed}); !state.Members.HasFormat(3) || state.Voters[1] != operator.VoterCandidates[1] {
+			t.Errorf("format=%d voters=%v, expected format 3 and the standby's vote", state.Members.Format, state.Voters)
+		}
+		ledger.Apply(changesettest.Delete(ledger.Tree(), retiredClaim.Path))
+	})
+	golden.Check(t, "../../../testdata/vectors/certificate/valid-format-3.json", textfile.EncodeJSON(file))
+	if _, err := file.Verify(); err != nil {
+		t.Errorf("Verify = %v, expected nil", err)
 	}
 }
