@@ -5,7 +5,7 @@
 
 **Cause.** fsspec's `get_file` writes to the final name, and both caches take any existing file for a complete one.
 
-**Fix.** `get_file` writes a temporary file beside the destination, syncs it and renames it. An [existing file](python-get-misses-open-file.md) is written in place
+**Fix.** `get_file` writes a temporary file beside the destination, syncs it and renames it. A [file that is open](python-shared-cache-reads-short.md) is written in place
 once the download is complete, and a pipe or a device directly.
 
 **Tests.** `test_file_cache_keeps_no_partial_download` and `test_failed_get_keeps_the_destination` failed before the fix. The script and its control pass.

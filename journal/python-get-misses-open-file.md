@@ -4,10 +4,10 @@
 
 **Cause.** A new file was renamed over the target, so open descriptors and hard links kept the old one.
 
-**Fix.** Only a new name is created by a rename. An existing file is overwritten in place after the download is complete, and removed if that copy fails.
+**Fix.** An existing file was overwritten in place after the download. That caused two new bugs, and [the present rule](python-shared-cache-reads-short.md) does so only for a file that is open or linked.
 
 **Test.** `test_get_writes_into_an_open_file` failed before the fix.
 
-**Cost.** Overwriting copies the file once more.
+**Cost.** Overwriting such a file copies it once more.
 
 **Script.** It passes, and so does its control.

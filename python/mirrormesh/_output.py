@@ -1,5 +1,6 @@
 """Local files that have either their earlier content or all of the new one."""
 
+import filecmp
 import os
 import secrets
 import shutil
@@ -11,16 +12,19 @@ from typing import BinaryIO
 
 @contextmanager
 def open_output(path: str | os.PathLike[str]) -> Iterator[BinaryIO]:
-    """Write a new file atomically. Write an existing one in place, once the block has ended without an exception."""
-    if os.path.exists(path) and not os.path.isfile(path):  # A pipe or a device.
+    """Give path the bytes that the block writes, unless it raises. A pipe or a device is written directly."""
+    if os.path.exists(path) and not (os.path.isfile(path) and os.path.getsize(path) > 0):
         with open(path, "wb") as output:
-            yield output
+            try:
+                yield output
+            except BaseException:
+                with suppress(OSError):
+                    output.truncate(0)  # Restores an empty file, such as a caller's temporary one.
+                raise
         return
-    # Renaming over an existing file would hide the data from descriptors and links that refer to it.
-    is_existing = os.path.exists(path)
     target = os.path.realpath(path)
     directory = os.path.dirname(target)
-    if not is_existing:
+    if not os.path.exists(path):
         os.makedirs(directory, exist_ok=True)
     elif not os.access(directory, os.W_OK):
         directory = tempfile.gettempdir()
@@ -30,22 +34,37 @@ def open_output(path: str | os.PathLike[str]) -> Iterator[BinaryIO]:
             yield output
             output.flush()
             os.fsync(output.fileno())
-        if is_existing:
-            _copy_in_place(temporary_path, path)
-        else:
+        if not os.path.exists(path):
             os.replace(temporary_path, target)
+        elif directory == os.path.dirname(target) and not _is_shared(path):
+            shutil.copymode(path, temporary_path)
+            os.replace(temporary_path, target)
+        elif not filecmp.cmp(temporary_path, path, shallow=False):
+            _copy_in_place(temporary_path, path)
     finally:
         with suppress(FileNotFoundError):
             os.remove(temporary_path)
 
 
+def _is_shared(path: str | os.PathLike[str]) -> bool:
+    """Report whether a rename would hide new content from a hard link, or from a descriptor of this process."""
+    status = os.stat(path)
+    if status.st_nlink > 1 or not os.path.isdir("/dev/fd"):
+        return True
+    for descriptor in os.listdir("/dev/fd"):
+        with suppress(OSError):  # The listing's own descriptor is closed.
+            if os.path.samestat(status, os.fstat(int(descriptor))):
+                return True
+    return False
+
+
 def _copy_in_place(source_path: str, path: str | os.PathLike[str]) -> None:
-    with open(source_path, "rb") as source, open(path, "wb") as output:
-        try:
+    output = open(path, "wb")  # noqa: SIM115 - A failure to open it leaves the file unchanged.
+    try:
+        with output, open(source_path, "rb") as source:
             shutil.copyfileobj(source, output)
-            output.flush()
-        except BaseException:
-            if not os.path.islink(path):
-                with suppress(OSError):
-                    os.remove(path)  # A cache would take the part for the whole file.
-            raise
+    except BaseException:
+        with suppress(OSError):
+            if os.path.exists(target := os.path.realpath(path)):
+                os.replace(source_path, target)  # A cache would take the part for the whole file.
+        raise

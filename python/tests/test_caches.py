@@ -86,6 +86,27 @@ class CacheTest(unittest.TestCase):
                 self.assertEqual(file.read(), b"100%.txt")
         self.assertEqual(list(self.directory.iterdir()), [])
 
+    def test_get_never_truncates_a_file_that_others_may_read(self) -> None:
+        path = self.directory / "cached"
+        path.write_bytes(b"earlier")
+        earlier = path.stat()
+        self.fs.get_file("data/large.bin", path)  # A reader in another process keeps the earlier inode.
+        self.assertFalse(os.path.samestat(earlier, path.stat()))
+        os.utime(path, (1, 1))
+        with path.open("rb"):  # Another thread reads the equal file that it has downloaded.
+            self.fs.get_file("data/large.bin", path)
+        self.assertEqual((path.stat().st_mtime, path.read_bytes() == LARGE_CONTENT), (1, True))
+
+    def test_failed_overwrite_of_an_open_file_keeps_the_download(self) -> None:
+        path = self.directory / "copy"
+        path.write_bytes(b"earlier")
+        with path.open("rb") as file:
+            self.fs.get_file("data/names/100%.txt", path)
+            self.assertEqual(file.read(), b"100%.txt")
+            with mock.patch("shutil.copyfileobj", side_effect=OSError("injected: no space")):
+                self.assertRaisesRegex(OSError, "injected", self.fs.get_file, "data/large.bin", path)
+        self.assertTrue(path.read_bytes() == LARGE_CONTENT)
+
     def test_get_keeps_links_pipes_and_permissions(self) -> None:
         target, link, pipe = (self.directory / name for name in ("target", "link", "pipe"))
         target.touch(0o600)
