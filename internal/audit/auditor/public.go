@@ -75,7 +75,7 @@ func (e *auditRun) readPublicURL(ctx context.Context, reads []publicRead) (*publ
 		if read.hasPath && record.LookupEpoch() == 0 { // The path of a superseded version names other bytes, or none.
 			query.Path, query.Epoch = record.Path, e.epoch
 		}
-		err := e.readSpan(ctx, mirror, query, read.isPlain)
+		err := e.readSpan(ctx, mirror, query, record.AddedEpoch, read.isPlain)
 		if err == nil {
 			continue
 		}
@@ -94,32 +94,33 @@ func (e *auditRun) readPublicURL(ctx context.Context, reads []publicRead) (*publ
 
 // readSpan reads as any reader would. A busy server is still a holder, so after a timeout it reads
 // again with an audit token, which the server puts before its readers.
-func (e *auditRun) readSpan(ctx context.Context, mirror download.Mirror, query download.ObjectQuery, isPlain bool) error {
+func (e *auditRun) readSpan(ctx context.Context, mirror download.Mirror, query download.ObjectQuery, addedEpoch uint64, isPlain bool) error {
 	config, timeout := &e.service.config, e.computeTimeout(e.readTime)
 	deadline := time.Now().Add(timeout)
-	err := e.readOnce(ctx, deadline, mirror, query, isPlain)
+	err := e.readOnce(ctx, deadline, mirror, query, addedEpoch, isPlain)
 	if err == nil || time.Now().Before(deadline) || errors.Is(err, download.ErrVerification) {
 		return err
 	}
 	query.Token = query.SignToken(download.PurposeAudit, config.Key, config.ArchiveID, mirror.ID)
-	return e.readOnce(ctx, time.Now().Add(timeout), mirror, query, false)
+	return e.readOnce(ctx, time.Now().Add(timeout), mirror, query, addedEpoch, false)
 }
 
-// isOtherVerifiedMirror reports whether a server at its cap may send plain clients to mirrorURL.
-// They verify nothing, so the auditors of that mirror must.
-func (e *auditRun) isOtherVerifiedMirror(mirrorURL string) bool {
-	return slices.ContainsFunc(e.service.Snapshot().Servers, func(status *audit.ServerStatus) bool {
-		return status.State == audit.Verified && status.Key != e.target.Status.Key && strings.TrimRight(status.PublicURL, "/") == mirrorURL
+// isOtherHolder reports whether a server at its cap may send plain clients of id to mirrorURL.
+// They verify nothing, so the auditors of that mirror must, and those read only the files that it claims.
+func (e *auditRun) isOtherHolder(mirrorURL string, id content.ID, addedEpoch uint64) bool {
+	return slices.ContainsFunc(e.service.Snapshot().Claimants(id), func(status *audit.ServerStatus) bool {
+		return status.State == audit.Verified && status.Key != e.target.Status.Key && strings.TrimRight(status.PublicURL, "/") == mirrorURL &&
+			status.Claimed.Covers(id, addedEpoch, e.service.config.Policy.ShardBits)
 	})
 }
 
 // readOnce updates readTime after a read that succeeds.
-func (e *auditRun) readOnce(ctx context.Context, deadline time.Time, mirror download.Mirror, query download.ObjectQuery, isPlain bool) error {
+func (e *auditRun) readOnce(ctx context.Context, deadline time.Time, mirror download.Mirror, query download.ObjectQuery, addedEpoch uint64, isPlain bool) error {
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	startedAt := time.Now()
 	err := e.service.config.ReadPublic(ctx, mirror, query, isPlain)
-	if redirect, isRedirect := errors.AsType[*download.RedirectError](err); isRedirect && e.isOtherVerifiedMirror(redirect.MirrorURL) {
+	if redirect, isRedirect := errors.AsType[*download.RedirectError](err); isRedirect && e.isOtherHolder(redirect.MirrorURL, query.Object.ID, addedEpoch) {
 		err = nil
 	}
 	if err == nil {

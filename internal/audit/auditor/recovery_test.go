@@ -229,3 +229,16 @@ func TestAccusersThatKeepReturningDelayFirstPassAtMostTwoRounds(t *testing.T) {
 		m.waitForState(25*time.Second, audit.Verified, honest)
 	})
 }
+
+func TestRedirectFailsIfItsTargetDoesNotClaimTheFile(t *testing.T) {
+	runMesh(t, 5, func(m *testMesh) {
+		m.servers[1].holdings.edit(func(h *fakeHoldings) { h.shards = attestation.NewShardSet(0) })
+		m.interceptPublicReads(func(context.Context, download.ObjectQuery, bool) error {
+			return &download.RedirectError{MirrorURL: "http://server-1.invalid"}
+		})
+		m.waitForState(20*time.Minute, audit.Verified, 1)
+		time.Sleep(5 * time.Minute)
+		m.keepState(time.Minute, audit.Verified, 1)
+		m.keepState(3*time.Minute, audit.Unverified, 0)
+	})
+}

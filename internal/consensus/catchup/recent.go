@@ -31,6 +31,16 @@ func (s *Service) canConfirmAlone() bool {
 // of the last seconds. Calls renew that poll in the background, so only one after an idle period
 // waits, for at most confirmationTimeout.
 func (s *Service) FindRecentEpoch(ctx context.Context) (epoch uint64, isConfirmed bool) {
+	return s.findRecentEpoch(ctx, confirmationTimeout)
+}
+
+// WaitForRecentEpoch is [Service.FindRecentEpoch] for a status, which must not report a long round trip as
+// a lost quorum. It waits for the poll for as long as the result would be recent.
+func (s *Service) WaitForRecentEpoch(ctx context.Context) (epoch uint64, isConfirmed bool) {
+	return s.findRecentEpoch(ctx, baseConfirmationAge)
+}
+
+func (s *Service) findRecentEpoch(ctx context.Context, timeout time.Duration) (epoch uint64, isConfirmed bool) {
 	r, now := s.refreshers[ScopeQuorum], time.Now()
 	maxAge := baseConfirmationAge + time.Duration(len(s.ledger.Current().Voters))*confirmationAgePerVoter
 	running := r.running.Load()
@@ -51,7 +61,7 @@ func (s *Service) FindRecentEpoch(ctx context.Context) (epoch uint64, isConfirme
 	if running == nil {
 		running = r.requestRefresh()
 	}
-	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout-measureAge(now, running.requestedAt))
+	ctx, cancel := context.WithTimeout(ctx, timeout-measureAge(now, running.requestedAt))
 	defer cancel()
 	isConfirmed, _ = s.waitForRefresh(ctx, running) // After a failure or a timeout it is false.
 	return s.getKnownEpoch(), isConfirmed && measureAge(now, running.requestedAt) < maxAge

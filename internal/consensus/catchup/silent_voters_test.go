@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger/ledgertest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
 )
@@ -60,4 +61,23 @@ func TestSilentVotersDoNotInterruptTheRecentConfirmation(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestLongRoundTripIsNotReportedAsALostQuorum(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const voterCount, roundTrip = 4, 600 * time.Millisecond
+		mesh, store := newMesh(t), ledgertest.Open(t, membershiptest.New(voterCount, voterCount))
+		for operator := 1; operator < voterCount; operator++ {
+			close(joinServer(t, mesh, operator, store, func(ctx context.Context, _ string, response []byte) ([]byte, error) {
+				return response, wakeup.Sleep(ctx, roundTrip)
+			}).ready)
+		}
+		s := joinServer(t, mesh, 0, store, nil).startWithoutInitialPoll(t)
+		for index := range 4 {
+			if _, isConfirmed := s.WaitForRecentEpoch(t.Context()); !isConfirmed {
+				t.Errorf("index=%d: isConfirmed=false, expected true", index)
+			}
+			time.Sleep(6 * time.Second)
+		}
+	})
 }

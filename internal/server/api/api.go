@@ -58,6 +58,8 @@ type Catchup interface {
 	ConfirmEpochWithoutLease(ctx context.Context) (epoch uint64, isConfirmed bool, err error)
 	// FindRecentEpoch accepts a confirmation of the last seconds, and rarely waits.
 	FindRecentEpoch(ctx context.Context) (epoch uint64, isConfirmed bool)
+	// WaitForRecentEpoch is FindRecentEpoch that waits up to 2 s for a running poll.
+	WaitForRecentEpoch(ctx context.Context) (epoch uint64, isConfirmed bool)
 	// IsUnchangedSince reports whether no certified epoch after epoch changes key. False proves nothing.
 	IsUnchangedSince(ctx context.Context, key lease.Key, epoch uint64) bool
 	// Certificate returns the certificate of a past epoch.

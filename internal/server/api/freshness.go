@@ -14,9 +14,9 @@ import (
 // runningImportTimeout is how long a status waits for an import before it reports the server as behind.
 const runningImportTimeout = 500 * time.Millisecond
 
-// CheckFreshness reports whether the ledger has the newest epoch. It returns within about a second.
+// CheckFreshness reports whether the ledger has the newest epoch. It returns within about 2.5 s.
 func (h *Handler) CheckFreshness(ctx context.Context) protocol.Freshness {
-	epoch, isConfirmed := h.config.Catchup.FindRecentEpoch(ctx)
+	epoch, isConfirmed := h.config.Catchup.WaitForRecentEpoch(ctx)
 	freshness := protocol.Freshness{IsUnconfirmed: !isConfirmed}
 	ctx, cancel := context.WithTimeout(ctx, runningImportTimeout)
 	defer cancel()

@@ -70,7 +70,11 @@ func newFixture(t testing.TB, operatorCount, serverCount int) *fixture {
 	routes := http.NewServeMux()
 	if err := Register(routes, Config{
 		PublicURL: "https://www.example.org" + pathPrefix, Ledger: f.ledger.Ledger,
-		Status:         func() (protocol.StatusReport, error) { return f.status, nil },
+		Status: func() (protocol.StatusReport, error) {
+			status := f.status
+			status.Repair.Shards = status.Repair.Shards[:min(len(status.Repair.Shards), protocol.MaxReportedShardCount)]
+			return status, nil
+		},
 		ConfirmLedger:  func(context.Context) error { return f.confirmLedger() },
 		CheckFreshness: func(context.Context) protocol.Freshness { return f.freshness },
 		RepairStatus:   func() protocol.RepairReport { return f.status.Repair },

@@ -66,6 +66,8 @@ type Config struct {
 	// RedirectAtCap sends a plain client that Bandwidth refuses to another holder, instead of an error.
 	// It is off by default, because that client cannot verify the holder's bytes. See journal/review.md.
 	RedirectAtCap bool
+	// IsClaimant, if set, reports whether server has attested to id. Auditors fail a redirect to any other server.
+	IsClaimant func(server signing.PublicKey, id content.ID) bool
 	// Selector, if set, makes the gateway redirect every plain read instead of relaying it.
 	Selector MirrorSelector
 	// Tokens, if set, gives audits, repairs and saves their reserved bandwidth.

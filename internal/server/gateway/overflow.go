@@ -20,7 +20,7 @@ func (g *Gateway) offerOtherHolder(r *request, file File, refusal error) error {
 	mirrors, err := g.config.Catalog.Mirrors(r.ctx, file)
 	mirrors = slices.DeleteFunc(slices.Clone(mirrors), func(mirror download.Mirror) bool {
 		return !mirror.Verified || mirror.ID == g.config.ServerID || httpwire.IsHTTPS(g.config.PublicURL) && !httpwire.IsHTTPS(mirror.URL) ||
-			strings.ContainsAny(mirror.URL, "\r\n")
+			strings.ContainsAny(mirror.URL, "\r\n") || g.config.IsClaimant != nil && !g.config.IsClaimant(mirror.ID, file.Object.ID)
 	})
 	if err != nil || len(mirrors) == 0 {
 		return refusal

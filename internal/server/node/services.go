@@ -236,6 +236,10 @@ func (n *node) buildGateway(s *Services) (err error) {
 		Inbound: s.inbound, AllowsUnsignedSpotChecks: func() bool { return !s.Ledger.Current().Members.HasFormat(2) },
 		Fallback: refuseUntilReady(routes, s.Catchup.Ready()), TLS: s.publicTLS.TLS, Logger: n.logger, Metrics: s.metrics,
 		Deliveries: s.Auditor.Deliveries(), TrustedProxies: trustedProxies, RedirectAtCap: n.config.Public.RedirectAtCap,
+		IsClaimant: func(server signing.PublicKey, id content.ID) bool {
+			status := s.Auditor.Snapshot().Find(server)
+			return status != nil && status.Claimed.Covers(id, 0, s.policy.ShardBits)
+		},
 		Tokens: &gateway.Tokens{
 			ArchiveID: s.ArchiveID, AuditInterval: s.policy.AuditInterval, FindOperator: ledgerCatalog.FindOperator, IsAuditor: s.Auditor.IsAuditor,
 			IsPublisher: func(key signing.PublicKey) bool { return s.Ledger.Current().Members.IsPublisher(key) },

@@ -46,13 +46,18 @@ func (d *Downloader) ReadSpan(ctx context.Context, mirror Mirror, object content
 // redirect it, the error is a *[RedirectError], which the caller judges.
 func (d *Downloader) Probe(ctx context.Context, mirror Mirror, query ObjectQuery, isPlain bool) error {
 	err := d.probe(ctx, d.options.AuditKey, mirror, query, isPlain)
-	if failed, ok := errors.AsType[*Error](err); ok && len(url.QueryEscape(query.Path)) > maxRequiredPathBytes {
+	if failed, ok := errors.AsType[*Error](err); ok && measureEncodedPath(query.Path) > maxRequiredPathBytes {
 		if refusal, ok := errors.AsType[*StatusError](failed.Failures[0].Err); ok && refusal.Status == http.StatusRequestURITooLong {
 			query.Path, query.Epoch = "", 0
 			return d.probe(ctx, d.options.AuditKey, mirror, query, isPlain)
 		}
 	}
 	return err
+}
+
+// measureEncodedPath returns the length of the longer encoding of path: as a query parameter, or in the plain route.
+func measureEncodedPath(path string) int {
+	return max(len(url.QueryEscape(path)), len((&url.URL{Path: path}).EscapedPath()))
 }
 
 // SpotCheck is ReadSpan for a publisher, whose key signs the audit token that an uncertified object needs.

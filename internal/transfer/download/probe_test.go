@@ -85,6 +85,7 @@ func TestProbeReadsByIDAfterStatus414ForLongPathOnly(t *testing.T) {
 	}{
 		"long path":                 {longPath, object.data, nil},
 		"long path and wrong bytes": {longPath, make([]byte, object.Size), ErrVerification},
+		"long path with spaces":     {strings.Repeat("研 ", 690), object.data, nil},
 		"short path":                {"short", object.data, ErrUnavailable},
 	} {
 		objects := object.newHandler(t, new(mockMirror), sendBody)

@@ -100,6 +100,7 @@ func (j *Job) startAttempt(now time.Time, target *candidate, step *Step) *Attemp
 	j.setSearchState(target, asking)
 	j.attemptCount++
 	s.congestion.runningCount++
+	source.runningCount++
 	j.running = append(j.running, started)
 	started.reduceShare(now)
 	step.Start = append(step.Start, started)
@@ -214,7 +215,7 @@ func (a *Attempt) Finish(now time.Time, result Result) {
 	if j.verifiedBytes > 0 && len(j.running) == 0 {
 		j.scheduler.releaseWindow(now, j, j.windowShare) // A blocked output may prevent the next poll.
 	}
-	if result.Outcome == TimedOut && j.scheduler.congestion.recordTimeout(now, a.startedAt) && target.congestedTimeoutCount < maxCongestedTimeoutCount {
+	if result.Outcome == TimedOut && j.scheduler.congestion.recordTimeout(now, a) && target.congestedTimeoutCount < maxCongestedTimeoutCount {
 		target.congestedTimeoutCount++
 		target.isExhausted = false
 		return

@@ -39,9 +39,14 @@ type choice struct {
 	tier      tier
 	// cost adds the delay of other readers to finishTime.
 	finishTime, cost time.Duration
+	// isLimited means that the request would wait for the congestion limit.
+	isLimited bool
 }
 
 func (c choice) precedes(other choice) bool {
+	if other.candidate != nil && c.tier == other.tier && c.isLimited != other.isLimited {
+		return other.isLimited
+	}
 	return other.candidate == nil || c.tier < other.tier || (c.tier == other.tier && c.cost < other.cost)
 }
 
@@ -87,7 +92,7 @@ func (j *Job) chooseCandidates(now time.Time) (best, second choice) {
 		if isBlocked || j.isPastDeniedLimit(next) || j.findSearchState(next) != unasked {
 			continue
 		}
-		option := choice{candidate: next, tier: next.tier}
+		option := choice{candidate: next, tier: next.tier, isLimited: j.scheduler.congestion.blocksRequest(j, next)}
 		if next.server.isDown() {
 			option.tier = downTier
 		} else if now.Before(next.server.distrustedUntil) {

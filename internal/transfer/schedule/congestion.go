@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"maps"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
@@ -13,6 +14,9 @@ const (
 	minRequestLimit, maxRequestLimit = 4, 4096
 	// maxCongestedTimeoutCount timeouts of one candidate may be attributed to the reader's own requests.
 	maxCongestedTimeoutCount = 2
+	// Timeouts at minCongestedOperatorCount operators within congestedOperatorLifetime extend the limit to all servers.
+	minCongestedOperatorCount = 3
+	congestedOperatorLifetime = 5 * time.Minute
 )
 
 // congestion limits the concurrent requests once they have caused a timeout by sharing a slow link.
@@ -24,21 +28,35 @@ type congestion struct {
 	// requestLimit is 0 while there is none. decreasedAt is the time of the last timeout that lowered it.
 	requestLimit float64
 	decreasedAt  time.Time
+	// operatorTimeouts has the time of each operator's last timeout that was attributed to the link.
+	operatorTimeouts map[int]time.Time
 }
 
-// blocksRequest reports whether job must wait for other requests to end. A lookup never waits, and a first
-// hedge only at twice the limit, so that servers that stall cannot occupy it.
-func (c *congestion) blocksRequest(job *Job) bool {
+// blocksRequest reports whether the request of job to target must wait for others to end. A lookup never waits.
+// A slow server looks like a slow link, so the limit spares other operators until several have timed out.
+// So that servers that stall cannot occupy it, a first hedge waits only at twice the limit, and a request to
+// an idle server at three times.
+func (c *congestion) blocksRequest(job *Job, target *candidate) bool {
 	limit := c.requestLimit
-	if len(job.running) == 1 {
+	if limit == 0 || job.isLookup() {
+		return false
+	}
+	if _, hasTimedOut := c.operatorTimeouts[target.mirror.Operator]; !hasTimedOut && len(c.operatorTimeouts) < minCongestedOperatorCount {
+		return false
+	}
+	switch {
+	case target.server.runningCount == 0:
+		limit *= 3
+	case len(job.running) == 1:
 		limit *= 2
 	}
-	return limit > 0 && float64(c.runningCount) >= limit && !job.isLookup()
+	return float64(c.runningCount) >= limit
 }
 
 // recordEnd takes an attempt that has ended. The limit rises while responses are fast, and falls while they are slow.
 func (c *congestion) recordEnd(now time.Time, a *Attempt) {
 	c.runningCount--
+	a.server.runningCount--
 	if a.receivedBytes == 0 {
 		return
 	}
@@ -53,19 +71,23 @@ func (c *congestion) recordEnd(now time.Time, a *Attempt) {
 	case c.requestLimit < maxRequestLimit:
 		c.requestLimit += 0.25
 	default:
-		c.requestLimit = 0
+		c.requestLimit, c.operatorTimeouts = 0, nil
 	}
 }
 
-// recordTimeout reports whether the reader's other requests explain the timeout of an attempt that began at
-// startedAt, and then lowers the limit. Requests that time out together count once.
-func (c *congestion) recordTimeout(now, startedAt time.Time) bool {
-	if startedAt.Before(c.decreasedAt) {
-		return true
+// recordTimeout reports whether the reader's other requests explain the timeout of a,
+// and then lowers the limit. Requests that time out together count once.
+func (c *congestion) recordTimeout(now time.Time, a *Attempt) bool {
+	if !a.startedAt.Before(c.decreasedAt) {
+		if c.runningCount < minRequestLimit || c.groupTime < slowGroupTime {
+			return false
+		}
+		c.requestLimit, c.decreasedAt = max(c.requestLimit/2, minRequestLimit), now
+		maps.DeleteFunc(c.operatorTimeouts, func(_ int, timedOutAt time.Time) bool { return now.Sub(timedOutAt) > congestedOperatorLifetime })
 	}
-	if c.runningCount < minRequestLimit || c.groupTime < slowGroupTime {
-		return false
+	if c.operatorTimeouts == nil {
+		c.operatorTimeouts = map[int]time.Time{}
 	}
-	c.requestLimit, c.decreasedAt = max(c.requestLimit/2, minRequestLimit), now
+	c.operatorTimeouts[a.Mirror.Operator] = now
 	return true
 }

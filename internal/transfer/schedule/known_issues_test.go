@@ -28,3 +28,11 @@ func TestKnownIssueSearchLimitHidesADistantHolder(t *testing.T) {
 	isAsked := isLastServerAsked(100)
 	knownissue.ExpectFailure(t, isAsked, "isAsked=%t for the holder at rank %d after searches for other files", isAsked, len(servers)-1)
 }
+
+func TestKnownIssueThreeSlowOperatorsLimitOtherReads(t *testing.T) {
+	const jobCount = 50
+	f, mirrors := newFixture(), newMirrors("eu", 4)
+	f.occupyRequestLimit(t, mirrors[1:])
+	startedCount := f.countStartedJobs(jobCount, mirrors[:1])
+	knownissue.ExpectFailure(t, startedCount == jobCount, "startedCount=%d of %d requests to a healthy mirror", startedCount, jobCount)
+}

@@ -73,7 +73,7 @@ func (j *Job) startAttempts(now time.Time, outlook *forecast, step *Step) {
 	for outlook.timelyCount < targetCount {
 		best, second := j.chooseCandidates(now)
 		hasCandidate = best.candidate != nil
-		if !hasCandidate || !isWorthMoving(outlook.remainingTime, best) || s.congestion.blocksRequest(j) {
+		if !hasCandidate || !isWorthMoving(outlook.remainingTime, best) || best.isLimited {
 			break
 		}
 		if shared := &best.candidate.server.refusal; shared.appliesTo(now, j) {

@@ -83,3 +83,22 @@ func TestSearchTableIsBounded(t *testing.T) {
 		t.Errorf("searchCount=%d, expected %d", actual, maxSharedSearchCount)
 	}
 }
+
+func TestSearchesOfDistinctObjectsHaveABoundedRequestCount(t *testing.T) {
+	const objectCount = 200
+	f, servers, requestCount := newFixture(), newMirrors("eu", 256), 0
+	for index := range 2 * objectCount {
+		job := f.startSearch(content.ID{1, byte(index % objectCount)}, servers)
+		for step := job.Poll(f.now); step.State != Exhausted; step = job.Poll(f.now) {
+			for _, started := range step.Start {
+				requestCount++
+				f.refuse(started, Header{}, Absent)
+			}
+		}
+		job.Close(f.now)
+	}
+	// 16 searches reserve the 4,096 requests, each other object gets 32, and a repeated search sends none.
+	if expected := 4096 + (objectCount-16)*32; requestCount != expected {
+		t.Errorf("requestCount=%d, expected %d", requestCount, expected)
+	}
+}

@@ -33,6 +33,8 @@ type server struct {
 	// lateAt is the time of the last header that took much longer.
 	lateAt time.Time
 	idle   connectionSet
+	// runningCount is the number of requests that have not ended.
+	runningCount int
 	// pendingBytes have been requested and not received. receivedBytes only grows.
 	pendingBytes, receivedBytes int64
 	respondedAt                 time.Time

@@ -275,6 +275,10 @@ func (p peers) FindRecentEpoch(context.Context) (epoch uint64, isConfirmed bool)
 	return 0, !p.server.IsIsolated.Load()
 }
 
+func (p peers) WaitForRecentEpoch(ctx context.Context) (epoch uint64, isConfirmed bool) {
+	return p.FindRecentEpoch(ctx)
+}
+
 func (peers) IsUnchangedSince(context.Context, lease.Key, uint64) bool { return false }
 
 func (p peers) Ready() <-chan struct{} {
