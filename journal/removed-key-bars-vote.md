@@ -28,4 +28,4 @@ the evidence, which precedes all other changes. In an idle archive 32 epochs are
 Formats 1 and 2 behave as in the release, and so have this bug until `admin upgrade`: their rules cannot exclude the key without barring the operator, and only
 certifying the evidence empties a released voter's pool.
 
-**Tests,** seen to fail: `TestRemovedKeyBarsItsOperatorOnlyIfItJustVoted` (rewritten) and `TestFormat2CertifiesEvidenceAgainstARemovedKey`. We did not rerun the mixed mesh.
+**Tests,** seen to fail: `TestRemovedKeyBarsItsOperatorOnlyIfItJustVoted` (rewritten) and `TestFormat2CertifiesEvidenceAgainstARemovedKey`. The script still passes, with and without `--control`. We did not rerun the mixed mesh.

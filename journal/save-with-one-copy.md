@@ -13,3 +13,5 @@ Rejected: a bound of three, with which one offline non-voter would again stop tw
 **Tests:** `TestReceiptsOfTheVotingOperatorsSuffice`, whose case for a sole voter's receipt asserted the bug and was seen to fail once reversed, and `TestUploadToASoleVoterNeedsASecondCopy`.
 
 **Cost.** A sole voter cannot save files while all other operators are offline. With two to four voters a save can still have 2 or 3 copies where the full quorum is 3 or 4.
+
+**Script:** passes, with and without `--control`.

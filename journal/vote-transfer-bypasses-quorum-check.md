@@ -13,3 +13,5 @@ Rejected: probing in the proposer, whose event loop must not wait. Also rejected
 **Tests,** seen to fail: `TestVoteIsNotTransferredToAStoppedStandbyThatTheQuorumNeeds`, `TestConcurrentChangesKeepTheQuorum` and `TestQuorumRefusalIsReportedUnlessOtherServersAccept`.
 
 **Cost.** A delegated change is probed twice. A released proposer has none of these rules. The preview does not name the successor.
+
+**Scripts:** all three pass, with and without `--control`.

@@ -16,3 +16,5 @@ Also rejected: no midpoint for three voters, with which a server that starts wit
 
 **Cost.** A majority of lying prefixes can set a sole voter's header time. That stops no epoch, and deletion also needs the local clock.
 With only two prefixes, a wrong clock shifts headers by half its error, as in the release.
+
+**Script:** passes, with and without `--control`. So do the three scripts of the earlier fix, whose other cases also pass.
