@@ -9,6 +9,6 @@
 
 **Test.** `TestStalledReadersOfBufferedResponsesYieldToOthers` requires that refusal, and that exactly the yielding responses are closed. It sets the new timeout, so the script is what showed the failure.
 
-**Cost.** A server sends about 64 listings above 512 KiB at once. The release had no such limit.
+**Cost.** A server sends about 48 listings above 512 KiB at once. The release had no such limit.
 
 **Script.** It passes, and so does its control.

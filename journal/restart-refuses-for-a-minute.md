@@ -8,5 +8,6 @@ With three operators, `publish` exited 5.
 **Fix.** The wait comes first, with every service and the port running. Progress is judged for each request, and includes uploads.
 
 **Test.** `TestShutdownWaitsForADownloadThatMakesProgress` requires an answer to a new request during the wait. It uses the new method, so the script is what showed the failure.
+`TestSIGTERMLetsADownloadFinish` covers the call in a real server, and fails without it. The call in `gateway` has no test.
 
 **Script.** It passes, and so does its control.

@@ -10,7 +10,8 @@ import (
 // byteBudget bounds the memory that connections hold for their clients. Below the limit it restricts no client.
 // Above it, it closes the longest stalled of the connections that have to yield, of the client that holds the most.
 type byteBudget struct {
-	limit int64
+	// Only an answer under /v1/ may use the last reservedBytes of limit.
+	limit, reservedBytes int64
 
 	mutex sync.Mutex
 	// stallTimeout is the time without progress after which a connection has to yield to any other.
@@ -29,8 +30,8 @@ type byteCharge struct {
 	progressTime  time.Time
 }
 
-func newByteBudget(limit int64, stallTimeout time.Duration) *byteBudget {
-	return &byteBudget{limit: limit, stallTimeout: stallTimeout, charges: map[*clientSocket]byteCharge{}}
+func newByteBudget(limit, reservedBytes int64, stallTimeout time.Duration) *byteBudget {
+	return &byteBudget{limit: limit, reservedBytes: reservedBytes, stallTimeout: stallTimeout, charges: map[*clientSocket]byteCharge{}}
 }
 
 // setCharge records that socket has made progress and holds byteCount, which may be 0. It reports false, and
@@ -38,6 +39,10 @@ func newByteBudget(limit int64, stallTimeout time.Duration) *byteBudget {
 func (b *byteBudget) setCharge(socket *clientSocket, byteCount int64) (isCharged bool) {
 	var evicted []*clientSocket
 	b.mutex.Lock()
+	isGrowing, limit := byteCount > b.charges[socket].byteCount, b.limit
+	if !socket.mayUseReserve.Load() {
+		limit -= b.reservedBytes
+	}
 	b.removeLocked(socket)
 	if byteCount > 0 && !socket.isClosed.Load() {
 		b.progressCounter++
@@ -45,7 +50,7 @@ func (b *byteBudget) setCharge(socket *clientSocket, byteCount int64) (isCharged
 		b.totalBytes += byteCount
 	}
 	isCharged = true
-	for b.totalBytes > b.limit && len(b.charges) > 1 && isCharged {
+	for isGrowing && b.totalBytes > limit && len(b.charges) > 1 && isCharged {
 		selected := b.selectSocketToClose(socket)
 		if selected == nil {
 			selected, isCharged = socket, false

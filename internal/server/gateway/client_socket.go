@@ -41,6 +41,8 @@ type clientSocket struct {
 	isStreaming atomic.Bool
 	// responseBytes is the memory of the current response, or 0 if that is small.
 	responseBytes atomic.Int64
+	// mayUseReserve is set if the current request is under /v1/.
+	mayUseReserve atomic.Bool
 	isClosed      atomic.Bool
 	// requestCount counts the requests that have begun, and progressUnixNano is the time of the last transfer.
 	requestCount, progressUnixNano atomic.Int64

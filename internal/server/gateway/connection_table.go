@@ -20,6 +20,8 @@ const (
 	maxLargeRequestBytes, smallRequestBytes = 32 << 20, 8 << 10
 	// maxLargeResponseBytes bounds the sum of the responses above smallResponseBytes that are built in memory.
 	maxLargeResponseBytes, smallResponseBytes = 32 << 20, 16 << 10
+	// reservedResponseBytes of that sum are kept from listings and pages, for the answers that commands need.
+	reservedResponseBytes = 8 << 20
 	// responseStallTimeout is the time in which such a response must send progressBytes to keep its part of a full budget.
 	responseStallTimeout = 3 * time.Second
 )
@@ -41,7 +43,7 @@ func newConnectionTable() *connectionTable {
 	return &connectionTable{
 		connectionLimit: descriptors.MaxConnectionCount, readBudget: descriptors.ReadBudget, sockets: map[*clientSocket]struct{}{},
 		connectionCounts: map[netip.Prefix]int{},
-		requests:         newByteBudget(maxLargeRequestBytes, 0), responses: newByteBudget(maxLargeResponseBytes, responseStallTimeout),
+		requests:         newByteBudget(maxLargeRequestBytes, 0, 0), responses: newByteBudget(maxLargeResponseBytes, reservedResponseBytes, responseStallTimeout),
 	}
 }
 

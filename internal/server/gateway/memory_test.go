@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/netip"
 	"os"
 	"strings"
 	"sync/atomic"
@@ -84,6 +85,22 @@ func TestStalledReadersOfBufferedResponsesYieldToOthers(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestListingsLeaveMemoryForTheAnswersThatCommandsNeed(t *testing.T) {
+	server := startServer(t, newFakeCatalog(), func(config *Config) {
+		config.Fallback = http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { _, _ = writer.Write(make([]byte, 4<<20)) })
+	})
+	budget := server.gateway.connections.responses
+	budget.mutex.Lock()
+	budget.stallTimeout = time.Hour
+	budget.mutex.Unlock()
+	for index, err := 0, error(nil); err == nil; index++ {
+		listingReader := &clientSocket{table: server.gateway.connections, client: netip.PrefixFrom(netip.AddrFrom4([4]byte{10, 0, 0, byte(index)}), 32)}
+		err = listingReader.chargeResponse(streamedListingBytes)
+	}
+	server.expectStatus("/dashboard/page", http.StatusServiceUnavailable)
+	server.expectStatus(protocol.ChainRoute, http.StatusOK)
 }
 
 func TestUploadCountsAsAnOpenRequestUntilItIsAdmitted(t *testing.T) {

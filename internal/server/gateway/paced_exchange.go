@@ -37,6 +37,9 @@ type pacedExchange struct {
 func (g *Gateway) startPacing(r *request, path string) {
 	r.paced = pacedExchange{exchange: r.exchange, ctx: r.ctx, limiter: g.config.Bandwidth, reportsLoad: strings.HasPrefix(path, "/v1/")}
 	r.exchange = &r.paced
+	if r.socket != nil {
+		r.socket.mayUseReserve.Store(r.paced.reportsLoad)
+	}
 }
 
 // addLoadHeader omits the header from a 503 with another cause than load, which readers treat differently.
