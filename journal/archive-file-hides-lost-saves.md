@@ -14,3 +14,6 @@ The log does not claim lost epochs for an abandoned ledger that has no lost chan
 **Tests.** The cases `isBehindAnchor=true` of `TestImportOverAnotherHistoryReportsAnObsoleteLedger`, and `TestDamagedLedgersOfAForkAreAbandonedWithIt`, seen failing without the fix.
 
 The script passes with and without `--control` (two runs each).
+
+Since a save needs two copies, the script's set-up is impossible: the restored voter cannot save while the other operator's only server is stopped.
+The cases `isBehindAnchor=true` have the same trigger, an import over a fork that is behind its anchor. No script shows it with real processes.

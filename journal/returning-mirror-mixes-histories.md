@@ -18,8 +18,11 @@ If the membership differs, the server also asks the peer for the certificate of 
 `TestIndexOfOldVersionsIsTheSameAfterCommitsImportsAndRebuilds` imports across every kind of change, and so shows that a true descendant is accepted.
 
 **Open.** A history that differs only in its members goes unreported if the peer lacks that certificate (`TestKnownIssueImportHidesALostChangeOfMembers`). A membership has no history to compare.
-A mirror that is fewer than 9 epochs behind the new history keeps its own until the gap allows an import.
+For a gap of fewer than 9 epochs, see [returning-mirror-stays-on-lost-history](returning-mirror-stays-on-lost-history.md).
 
 **Cost.** An import reads the differing pages once more, and makes one more call after a change of members. Not timed.
 
 The script passes with and without `--control` (two runs each).
+
+Since a save needs two copies, the script's default set-up is impossible: the voter cannot save while the other operator's only server is stopped.
+With `MIRROR_KIND=standby` it has the same trigger, and passes (one run). So does `TestImportOverAnotherHistoryReportsAnObsoleteLedger`.

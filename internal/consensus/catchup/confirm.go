@@ -104,11 +104,21 @@ func (s *Service) isNextEpochRuledOut(state *ledger.State, answerLists ...[]peer
 	nonSigners, knownEpoch := map[signing.PublicKey]bool{}, s.getKnownEpoch()
 	for _, answer := range slices.Concat(answerLists...) {
 		hasNotSigned := answer.Epoch < knownEpoch || (answer.Epoch == knownEpoch && !answer.HasProposal)
-		if hasNotSigned && answer.IsReady && slices.Contains(state.Voters, answer.peer) {
+		if hasNotSigned && answer.IsReady && slices.Contains(state.Voters, answer.peer) && !s.isOnOtherHistory(answer.status) {
 			nonSigners[answer.peer] = true
 		}
 	}
 	return len(nonSigners) > len(state.Voters)-state.Voters.QuorumSize()
+}
+
+// isOnOtherHistory reports whether answer names a header that the ledger contradicts. The claim is unproven,
+// so it only keeps its sender from counting for a confirmation.
+func (s *Service) isOnOtherHistory(answer status) bool {
+	if answer.HeaderHash == nil {
+		return false
+	}
+	localHash := s.findHeaderHash(answer.Epoch)
+	return localHash != nil && *localHash != *answer.HeaderHash
 }
 
 // ruleOutNextEpoch is isNextEpochRuledOut. If answers do not suffice, it waits for the epoch
@@ -122,7 +132,7 @@ func (s *Service) ruleOutNextEpoch(ctx context.Context, state *ledger.State, ans
 		return err == nil, err
 	}
 	voters := slices.DeleteFunc(slices.Clone(state.Voters), func(key signing.PublicKey) bool { return key == s.self })
-	further := s.pollUntil(ctx, statusRequest{}, voters, len(voters), isRuledOut, isRuledOut)
+	further := s.pollUntil(ctx, headerRequest, voters, len(voters), isRuledOut, isRuledOut)
 	if isRuledOut(further) {
 		return true, nil
 	}
@@ -165,10 +175,7 @@ func (s *Service) pollForRefresh(ctx context.Context, r *refresher, isConclusive
 		isUntried := func(key signing.PublicKey) bool { return !slices.Contains(candidates, key) }
 		candidates = append(candidates, s.pickMatchingPeers(state.Members, order, refreshPeerCount, isUntried)...)
 	}
-	request := statusRequest{}
-	if r.scope == scopeLease {
-		request = leaseRequest
-	}
+	request := [scopeCount]statusRequest{ScopeSample: {}, ScopeQuorum: headerRequest, scopeLease: leaseRequest}[r.scope]
 	answers = s.pollUntil(ctx, request, candidates, peerCount, hasEnoughVoters, isConclusive)
 	if len(r.order) == len(state.Members.Operators) {
 		r.preferNearRegions(state.Members, answers)

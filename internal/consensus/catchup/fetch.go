@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -69,7 +70,10 @@ func (s *Service) fetchNextEpoch(ctx context.Context, state *ledger.State, peer 
 		}
 	}).Stop()
 	s.verifyAnswer(func() { err = s.ledger.Commit(response.Certificate, response.Set) })
-	return err
+	if err != nil {
+		return cmp.Or(s.checkParent(state, response.Certificate, peer), err)
+	}
+	return nil
 }
 
 // verifyAnswer runs verify. No attempt is hedged meanwhile, since the delay is

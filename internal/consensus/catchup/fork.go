@@ -73,6 +73,21 @@ func (s *Service) checkBranch(verified certificate.VerifiedChain) error {
 	return s.reportObsolete(verified.Checkpoint, detectObsoleteLedger(state, s.self, first))
 }
 
+// checkParent stops the service of a mirror if next, which peer sent for the epoch after state, proves that the
+// voters of state have certified another parent. Either history may be the lost one, so only a server that does
+// not vote gives way, and only to a voter. checkBranch covers a certificate that changes the voters.
+func (s *Service) checkParent(state *ledger.State, next certificate.Certificate, peer signing.PublicKey) error {
+	if next.Header.ParentHash == state.HeaderHash || next.Header.ChangesVoters() || slices.Contains(state.Voters, s.self) || !slices.Contains(state.Voters, peer) {
+		return nil
+	}
+	isProven := next.Verify(s.ledger.ArchiveID(), state.Voters) == nil
+	if !isProven || s.ledger.Current() != state {
+		return nil
+	}
+	proven := certificate.Checkpoint{Header: next.Header, Voters: state.Voters}
+	return s.reportObsolete(proven, fmt.Errorf("%w: its voters have certified epoch=%d with another parent", ErrObsoleteLedger, next.Header.Epoch))
+}
+
 var errConflictingEpoch = errors.New("its voters have certified another header")
 
 // checkSharedEpoch returns an error if peer proves that the voters of state have certified another header of

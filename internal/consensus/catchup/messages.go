@@ -36,15 +36,20 @@ type status struct {
 	HasProposal bool `cbor:"3,keyasint,omitempty"`
 	// Lease is present only in the answer to leaseRequest.
 	Lease *lease.Grant `cbor:"8,keyasint,omitempty"`
+	// HeaderHash is that of Epoch. It is present only in the answer to headerRequest, and earlier releases omit it.
+	HeaderHash *signing.Hash `cbor:"9,keyasint,omitempty"`
 
 	// latency is the time that the call took. It is not transmitted.
 	latency time.Duration
 }
 
-// statusRequest is empty, or leaseRequest. A server of the first release ignores its elements.
+// statusRequest is empty, leaseRequest or headerRequest. A server of the first release ignores its elements.
 type statusRequest []bool
 
-var leaseRequest = statusRequest{true}
+var (
+	leaseRequest  = statusRequest{true}
+	headerRequest = statusRequest{false, true}
+)
 
 // epochResponse is sent with a raw Set, which saves the server from decoding it.
 type epochResponse[Set changeset.Set | cbor.RawMessage] struct {
@@ -111,7 +116,19 @@ func (s *Service) answerStatus(request statusRequest) status {
 	if answer.IsReady && slices.Equal(request, leaseRequest) {
 		answer.Lease = s.ledger.Leases().IssueGrant(time.Now(), answer.Epoch)
 	}
+	if slices.Equal(request, headerRequest) {
+		answer.HeaderHash = s.findHeaderHash(answer.Epoch)
+	}
 	return answer
+}
+
+// findHeaderHash returns nil if the ledger lacks the certificate of epoch.
+func (s *Service) findHeaderHash(epoch uint64) *signing.Hash {
+	stored, err := s.ledger.Certificate(epoch)
+	if err != nil {
+		return nil
+	}
+	return new(stored.Header.Hash())
 }
 
 func (s *Service) serveEpoch(epoch uint64) (response epochResponse[cbor.RawMessage], err error) {

@@ -111,10 +111,12 @@ func (s *Service) ConfirmEpochWithoutLease(ctx context.Context) (epoch uint64, i
 }
 
 func (s *Service) findEpoch(ctx context.Context, scope Scope) (epoch uint64, hasVoters bool, err error) {
-	if scope == ScopeQuorum {
+	epoch, hasVoters, err = s.waitForNewestEpoch(ctx, scope)
+	// A grant names no header, so only a confirmed poll shows that the grantors have the ledger's history.
+	if scope == ScopeQuorum && hasVoters {
 		s.leases.recordPolledMiss(time.Now())
 	}
-	return s.waitForNewestEpoch(ctx, scope)
+	return epoch, hasVoters, err
 }
 
 func (s *Service) waitForNewestEpoch(ctx context.Context, scope Scope) (epoch uint64, hasVoters bool, err error) {
