@@ -76,7 +76,7 @@ func (c *Client) SelectEpoch(ctx context.Context, epoch uint64) (Epoch, error) {
 // confirmCheckpoint advances to the newest epoch, unless the checkpoint has a recent confirmation. If no server
 // can confirm it, it stays in use, unconfirmed. So does one whose root is in the cache, if no server answers.
 func (c *Client) confirmCheckpoint(ctx context.Context) error {
-	if c.isConfirmed() || c.isConfirmationFailing() {
+	if c.isConfirmed() || c.isConfirmationFailing() || (c.hasCachedRoot() && c.isRetryUnanswered()) {
 		return nil
 	}
 	defer c.epochs.waitForColdQuery(ctx)()
@@ -89,11 +89,16 @@ func (c *Client) confirmCheckpoint(ctx context.Context) error {
 	if err == nil {
 		return nil
 	}
-	if _, cacheErr := c.pages.Page(c.checkpoint().Header.ManifestRoot); cacheErr != nil || ctx.Err() != nil {
+	if !c.hasCachedRoot() || ctx.Err() != nil {
 		return fmt.Errorf("find the newest epoch: %w", err)
 	}
 	c.markUnconfirmed()
 	return nil
+}
+
+func (c *Client) hasCachedRoot() bool {
+	_, err := c.pages.Page(c.checkpoint().Header.ManifestRoot)
+	return err == nil
 }
 
 // checkEpoch returns nil if epoch is at most e, the newest epoch found.
@@ -121,14 +126,27 @@ func (c *Client) isConfirmed() bool {
 // isConfirmationFailing reports whether a confirmation has just failed, so that the read of a live file
 // goes on without one. It then repeats the attempt in the background.
 func (c *Client) isConfirmationFailing() bool {
-	failedAt := c.epochs.unconfirmedAt.Load()
+	return c.retryAfterRecentFailure(c.epochs.unconfirmedAt.Load())
+}
+
+// isRetryUnanswered reports whether the background attempt after a failed confirmation is still running, or
+// has just ended without an answer. Silent servers make it last longer than unconfirmedLifetime.
+func (c *Client) isRetryUnanswered() bool {
+	return c.epochs.unconfirmedAt.Load() != nil && (c.epochs.isRetrying.Load() || c.retryAfterRecentFailure(c.epochs.retryFailedAt.Load()))
+}
+
+// retryAfterRecentFailure reports whether failedAt, which may be nil, is within unconfirmedLifetime.
+// If so, it starts a confirmation in the background once confirmationRetryInterval has passed.
+func (c *Client) retryAfterRecentFailure(failedAt *time.Time) bool {
 	if failedAt == nil || time.Since(*failedAt) > unconfirmedLifetime {
 		return false
 	}
 	if time.Since(*failedAt) > confirmationRetryInterval && c.epochs.isRetrying.CompareAndSwap(false, true) {
 		c.startBackground(func(ctx context.Context) {
 			defer c.epochs.isRetrying.Store(false)
-			_, _ = c.FindNewestEpoch(ctx) // After a failure, reads wait for their own attempt.
+			if _, err := c.FindNewestEpoch(ctx); err != nil {
+				c.epochs.retryFailedAt.Store(new(time.Now())) // Reads of live files wait for their own attempt.
+			}
 		})
 	}
 	return true

@@ -87,6 +87,8 @@ type epochTracker struct {
 	confirmedAt, unconfirmedAt atomic.Pointer[time.Time]
 	// isRetrying is set while a search runs in the background.
 	isRetrying atomic.Bool
+	// retryFailedAt is when such a search last ended without an answer.
+	retryFailedAt atomic.Pointer[time.Time]
 	// savedEpoch is the newest epoch that adopt has tried to save. saveMutex serializes those attempts.
 	savedEpoch atomic.Uint64
 	saveMutex  sync.Mutex

@@ -35,3 +35,17 @@ func (c *Client) CountDistrustedMirrors() (mirrorCount int) {
 	}
 	return mirrorCount
 }
+
+// AgeFailedConfirmation moves the last failed confirmation into the past by duration.
+func (c *Client) AgeFailedConfirmation(duration time.Duration) {
+	c.epochs.unconfirmedAt.Store(new(c.epochs.unconfirmedAt.Load().Add(-duration)))
+}
+
+// IsRetryingConfirmation reports whether a confirmation runs in the background.
+func (c *Client) IsRetryingConfirmation() bool { return c.epochs.isRetrying.Load() }
+
+// MarkUnconfirmed records a failed confirmation.
+func (c *Client) MarkUnconfirmed() { c.markUnconfirmed() }
+
+// ExpireConfirmation has the effect of an epoch interval without a confirmation.
+func (c *Client) ExpireConfirmation() { c.epochs.confirmedAt.Store(nil) }
