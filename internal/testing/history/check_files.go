@@ -1,6 +1,8 @@
 package history
 
 import (
+	"cmp"
+	"io"
 	"slices"
 	"strings"
 )
@@ -152,6 +154,13 @@ func (f *file) explainsRead(state int, read *Read) bool {
 	return read.ByteCount == int64(len(expected)) && read.Digest == ComputeDigest(expected)
 }
 
+// isCutByRetirement reports whether read is a plain one whose body of version ended early, while one of the
+// started writes retired that version. A server must end such a download, and can no longer send a status.
+func (f *file) isCutByRetirement(read *Read, version, started int) bool {
+	isShortBody := read.Client == "" && read.ByteCount > 0 && read.Error == io.ErrUnexpectedEOF.Error()
+	return isShortBody && version > 0 && version < started && !f.isSuperseded(started, version)
+}
+
 func (c *checker) checkRead(event *Event, f *file) {
 	read, route, source := event.Read, "library", "library client "+event.Read.Client
 	if read.Client == "" {
@@ -168,10 +177,15 @@ func (c *checker) checkRead(event *Event, f *file) {
 	if read.Outcome != OutcomeNotFound && f.isLive(acknowledged) && c.mustConfirmMiss(event, f.writes[acknowledged-1]) {
 		c.report.addCase(PromiseNoFalseMiss)
 	}
+	started := f.countWrites(func(write *Event) bool { return write.Start <= event.End })
+	state := started
+	for state >= 0 && !f.explainsRead(state, read) {
+		state--
+	}
 	if read.Outcome == OutcomeError {
 		if c.isPermittedRefusal(event) {
 			c.report.addSample(FigureRefusal, event.End-event.Start)
-		} else if c.mustSucceed(event) {
+		} else if c.mustSucceed(event) && !f.isCutByRetirement(read, cmp.Or(read.Version, state), started) {
 			c.reportViolation(ProgressReads, event, "%s failed to read %s after %d ms: %s", source, read.Path, event.End-event.Start, read.Error)
 		}
 		if read.ByteCount == 0 {
@@ -182,11 +196,6 @@ func (c *checker) checkRead(event *Event, f *file) {
 		if read.Outcome == OutcomeOK {
 			c.report.addSample(FigureRead, event.End-event.Start)
 		}
-	}
-	started := f.countWrites(func(write *Event) bool { return write.Start <= event.End })
-	state := started
-	for state >= 0 && !f.explainsRead(state, read) {
-		state--
 	}
 	switch {
 	case state < 0 && read.ByteCount == 0 && read.Outcome != OutcomeOK:
