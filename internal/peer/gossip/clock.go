@@ -80,13 +80,26 @@ func (c *meshClock) detectStepLocked() bool {
 	if len(c.samples) > 0 {
 		c.offset.Add(-int64(step))
 		c.voterOffset.Add(-int64(step))
-		if !c.majorityAt.IsZero() {
-			c.majorityOffset -= step
-		}
+	} else {
+		// No peer may answer for a long time, so a suspension must not be absorbed.
+		absorbCorrectingStep(&c.offset, step)
+		absorbCorrectingStep(&c.voterOffset, step)
+	}
+	// Two suspended servers that reported the absorbed step would confirm each other's error.
+	absorbCorrectingStep(&c.reportedOffset, step)
+	if !c.majorityAt.IsZero() {
+		c.majorityOffset -= step
 	}
 	clear(c.samples)
 	c.samplingStartedAt = monotonic
 	return true
+}
+
+// absorbCorrectingStep subtracts step from offset if that brings offset closer to zero.
+func absorbCorrectingStep(offset *atomic.Int64, step time.Duration) {
+	if previous := time.Duration(offset.Load()); (previous - step).Abs() < previous.Abs() {
+		storeMedian(offset, []time.Duration{previous - step})
+	}
 }
 
 // addSample records a peer's time from a response that just arrived, and updates the offset.
@@ -136,6 +149,9 @@ func (c *meshClock) updateWithoutMajority(members *membership.Membership) {
 	if len(members.VoterSet()) > minOutvotingClockCount {
 		return
 	}
+	if c.isLocalClockConfirmed(members.VoterSet()) {
+		c.majorityOffset = 0
+	}
 	c.reportedOffset.Store(int64(c.majorityOffset))
 	// A peer reports its uncorrected clock until it has lost the majority too.
 	if time.Since(c.majorityAt) < c.samplingTimeout {
@@ -150,6 +166,22 @@ func (c *meshClock) updateWithoutMajority(members *membership.Membership) {
 		offsets = []time.Duration{slices.Max(offsets)}
 	}
 	storeMedian(&c.voterOffset, offsets)
+}
+
+// isLocalClockConfirmed reports whether every sample of a voter is closer to the local clock than to
+// majorityOffset, as after a suspension or a gradual correction. For a sole voter, every peer's sample counts.
+func (c *meshClock) isLocalClockConfirmed(voters membership.VoterSet) bool {
+	isSoleVoter, isConfirmed := len(voters) == 1 && voters[0] == c.self, false
+	for peer, sample := range c.samples {
+		if !isSoleVoter && !slices.Contains(voters, peer) {
+			continue
+		}
+		if sample.offset.Abs() >= (sample.offset - c.majorityOffset).Abs() {
+			return false
+		}
+		isConfirmed = true
+	}
+	return isConfirmed
 }
 
 // readReportedTime returns the time that peers take as a sample.

@@ -30,7 +30,7 @@ type ExchangeRequest struct {
 // ExchangeResponse carries what the requester lacks, and names what the responder lacks.
 type ExchangeResponse struct {
 	Epoch uint64 `cbor:"1,keyasint"`
-	// UnixMilli is the responder's uncorrected clock.
+	// UnixMilli is the responder's clock. It is corrected only while too few clocks answer for a median.
 	UnixMilli int64    `cbor:"2,keyasint"`
 	Updates   []Update `cbor:"3,keyasint,omitempty"`
 	// Truncated means that the responder holds further updates.
