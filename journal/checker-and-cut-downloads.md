@@ -8,3 +8,6 @@ The release behaves so too.
 
 **Replacement.** The rule permits a failed read only if it is plain HTTP, received bytes of a version, ended with a short body, and a write that retires that version had begun by then.
 Its bytes and its staleness are still checked. `TestOnlyARetirementPermitsAShortPlainBody` has that case, which failed before, and five near misses that remain violations.
+
+**Review.** An independent reviewer, a model, found the old rule wrong and the replacement too lenient: its permission never expired, also after an unacknowledged retirement or a replacement
+during the format's upgrade. With the reviewer's correction it ends 3 minutes after the write, as for stale reads. `TestRetirementLongAgoPermitsNoShortBody` has both cases.

@@ -26,3 +26,16 @@ func TestOnlyARetirementPermitsAShortPlainBody(t *testing.T) {
 		})
 	}
 }
+
+func TestRetirementLongAgoPermitsNoShortBody(t *testing.T) {
+	for name, write := range map[string]Write{
+		"unacknowledged retirement":     {IsRetirement: true},
+		"replacement during an upgrade": {MaySupersede: true, Epoch: 6},
+	} {
+		f := &file{writes: []*Event{{Write: &Write{Epoch: 4}}, {End: toMillis(50), Write: &write}}}
+		read := &Read{Error: "unexpected EOF", ByteCount: 10}
+		if isRecent, isOld := f.isCutByRetirement(read, 1, 2, toMillis(49)), f.isCutByRetirement(read, 1, 2, toMillis(51)); !isRecent || isOld {
+			t.Errorf("%s: permitted within the bound: %v, after it: %v; expected only the first", name, isRecent, isOld)
+		}
+	}
+}

@@ -155,10 +155,13 @@ func (f *file) explainsRead(state int, read *Read) bool {
 }
 
 // isCutByRetirement reports whether read is a plain one whose body of version ended early, while one of the
-// started writes retired that version. A server must end such a download, and can no longer send a status.
-func (f *file) isCutByRetirement(read *Read, version, started int) bool {
+// started writes, which ended no earlier than since, retired that version. A server must end such a download, and can no longer send a status.
+func (f *file) isCutByRetirement(read *Read, version, started int, since Millis) bool {
 	isShortBody := read.Client == "" && read.ByteCount > 0 && read.Error == io.ErrUnexpectedEOF.Error()
-	return isShortBody && version > 0 && version < started && !f.isSuperseded(started, version)
+	return isShortBody && version > 0 && version < started && slices.ContainsFunc(f.writes[version:started], func(event *Event) bool {
+		write := event.Write
+		return event.End >= since && (write.RetiresAll || event == f.writes[version] && (write.IsRetirement || !write.Supersedes))
+	})
 }
 
 func (c *checker) checkRead(event *Event, f *file) {
@@ -185,7 +188,7 @@ func (c *checker) checkRead(event *Event, f *file) {
 	if read.Outcome == OutcomeError {
 		if c.isPermittedRefusal(event) {
 			c.report.addSample(FigureRefusal, event.End-event.Start)
-		} else if c.mustSucceed(event) && !f.isCutByRetirement(read, cmp.Or(read.Version, state), started) {
+		} else if c.mustSucceed(event) && !f.isCutByRetirement(read, cmp.Or(read.Version, state), started, event.Start-c.scaleInterval(maxStaleTime)) {
 			c.reportViolation(ProgressReads, event, "%s failed to read %s after %d ms: %s", source, read.Path, event.End-event.Start, read.Error)
 		}
 		if read.ByteCount == 0 {
