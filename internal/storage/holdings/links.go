@@ -44,6 +44,12 @@ func (s *Service) SetOwnCopyShards(shards, urgent attestation.ShardSet) {
 	}
 }
 
+// SetFirstCopyShards orders the copies of the next [Service.SetOwnCopyShards]. Those of first are made first, in that order.
+// Any other waits while it would take space that the links of uncopied need. The caller must not modify first.
+func (s *Service) SetFirstCopyShards(first []uint32, uncopied attestation.ShardSet) {
+	s.withLock(func() { s.firstCopyShards, s.uncopiedShards = first, uncopied })
+}
+
 // declinedCopy describes a shard whose links stay, because their copies do not fit.
 type declinedCopy struct {
 	// requiredBytes is the space of the copies, at a time when the shard's live files had shardBytes.
@@ -99,17 +105,56 @@ func (s *Service) declineCopies(shard uint32, objects []content.Object) bool {
 
 // replaceLinks goes on past a shard that fails, and returns the first error.
 func (s *Service) replaceLinks(ctx context.Context) (firstErr error) {
-	for _, shard := range s.listShards(hasLinks) {
-		var isRequired bool
-		s.withLock(func() {
-			_, isDeclined := s.claims.declinedCopies[shard]
-			isRequired = s.ownCopyShards.Contains(shard) && !isDeclined
-		})
-		if isRequired && ctx.Err() == nil {
+	var first []uint32
+	s.withLock(func() { first = s.firstCopyShards })
+	attempted := map[uint32]bool{}
+	for _, shard := range first {
+		var isFirst bool // Another adopter may have made the copy since this pass began.
+		s.withLock(func() { isFirst = slices.Contains(s.firstCopyShards, shard) })
+		if isFirst && s.isCopyPending(shard) && ctx.Err() == nil {
+			attempted[shard] = true
 			firstErr = cmp.Or(firstErr, s.replaceShardLinks(ctx, shard))
 		}
 	}
+	reservedBytes := s.estimateUncopiedBytes()
+	for _, shard := range s.listShards(hasLinks) {
+		if attempted[shard] || !s.isCopyPending(shard) || ctx.Err() != nil {
+			continue
+		}
+		if reservedBytes > 0 && reservedBytes+s.estimateCopyBytes(shard) > s.getOwnCopyBytes(false) {
+			continue // Not declined, so that this server stays the next in line for the shard.
+		}
+		firstErr = cmp.Or(firstErr, s.replaceShardLinks(ctx, shard))
+		reservedBytes = s.estimateUncopiedBytes()
+	}
 	return firstErr
+}
+
+// isCopyPending reports whether shard has links that are to be replaced, and whose copies were not declined.
+func (s *Service) isCopyPending(shard uint32) (isPending bool) {
+	s.withLock(func() {
+		_, isDeclined := s.claims.declinedCopies[shard]
+		isPending = s.claims.has(shard, hasLinks) && s.ownCopyShards.Contains(shard) && !isDeclined
+	})
+	return isPending
+}
+
+// estimateCopyBytes returns the space of all files of shard. It does no I/O.
+func (s *Service) estimateCopyBytes(shard uint32) int64 {
+	summary := s.config.Ledger.ShardSummary(shard)
+	return objectstore.Footprint(summary.ByteCount) + summary.FileCount*objectstore.Footprint(0)
+}
+
+// estimateUncopiedBytes returns the space of the pending copies that no adopter has made.
+func (s *Service) estimateUncopiedBytes() (byteCount int64) {
+	var uncopied attestation.ShardSet
+	s.withLock(func() { uncopied = s.uncopiedShards })
+	for shard := range uncopied.All() {
+		if s.isCopyPending(shard) {
+			byteCount += s.estimateCopyBytes(shard)
+		}
+	}
+	return byteCount
 }
 
 func (s *Service) replaceShardLinks(ctx context.Context, shard uint32) error {

@@ -45,3 +45,36 @@ func TestCopiesOfLinksLeaveSpaceForUploads(t *testing.T) {
 	requireOutcome("a shard that needs the headroom is declined", attestation.ShardSet{}, 0)
 	requireOutcome("an urgent shard is copied", h.getAllShards(), 8)
 }
+
+func TestFirstCopiesPrecedeOthersAndKeepTheirSpace(t *testing.T) {
+	for name, first := range map[string][]uint32{"first": {1}, "reserved": nil} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t, func(policy *membership.Policy) { policy.ShardBits, policy.EpochInterval = 2, time.Hour })
+			root := t.TempDir()
+			// The quota holds shard 0 or shard 1, and shard 2 in addition.
+			remainingCounts := map[uint32]int{0: 5, 1: 5, 2: 1}
+			objects := slices.DeleteFunc(h.newObjects(120, 100_000), func(object content.Object) bool {
+				remainingCounts[h.getShard(object)]--
+				return remainingCounts[h.getShard(object)] < 0
+			})
+			for _, object := range objects {
+				requireError(t, os.WriteFile(filepath.Join(root, object.ID.String()), h.contents[object.ID], 0o644), nil)
+			}
+			h.certify(objects...)
+			h.config.AdoptDirectories, h.config.QuotaBytes = []string{root}, 1_100_000
+			h.start().waitForCoverage(true, objects...)
+			waitForCopy := func(shard uint32, first []uint32) {
+				t.Helper()
+				h.SetFirstCopyShards(first, attestation.NewShardSet(1))
+				waitUntil(t, "the shard is copied or declined", func() bool {
+					h.SetOwnCopyShards(h.getAllShards(), attestation.ShardSet{})
+					flags := h.ShardFlags()
+					return !flags.Linked.Contains(shard) || flags.Oversized.Contains(shard)
+				})
+			}
+			waitForCopy(2, first)
+			waitForCopy(1, []uint32{1})
+			requireEqual(t, "linked shards", h.ShardFlags().Linked.Equal(attestation.NewShardSet(0)), true)
+		})
+	}
+}

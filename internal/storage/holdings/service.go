@@ -110,6 +110,9 @@ type Service struct {
 	ownCopyShards     attestation.ShardSet
 	// urgentOwnCopyShards is a subset of ownCopyShards.
 	urgentOwnCopyShards attestation.ShardSet
+	// firstCopyShards and uncopiedShards are the arguments of SetFirstCopyShards.
+	firstCopyShards []uint32
+	uncopiedShards  attestation.ShardSet
 	// requiredShards is the argument of [Service.SetRequiredShards].
 	requiredShards attestation.ShardSet
 	surplus        map[uint32]*surplusShard

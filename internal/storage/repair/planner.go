@@ -50,8 +50,12 @@ type Plan struct {
 	AtRisk attestation.ShardSet
 	// OwnCopies holds the shards whose adopted links the server must replace with copies.
 	OwnCopies attestation.ShardSet
-	// UrgentOwnCopies holds those of OwnCopies that have at most one own copy. They may use the headroom.
+	// UrgentOwnCopies holds those of OwnCopies that have at most one own copy, and none on an adopter. They may use the headroom.
 	UrgentOwnCopies attestation.ShardSet
+	// Uncopied holds those of OwnCopies that no adopter has copied. Their space is reserved against any copy outside FirstCopies.
+	Uncopied attestation.ShardSet
+	// FirstCopies lists those of OwnCopies that no adopter has copied and no better-ranked one can, in the order of work.
+	FirstCopies []uint32
 	// Revision stays the same only while no holder count can have changed.
 	Revision uint64
 }
@@ -121,6 +125,7 @@ func (p *Planner) Plan(input Input) Plan {
 	isPostponed := p.updateWindows(v)
 	var assigned, optional, required, ownCopies, urgentOwnCopies []uint32
 	var emergencyBytes int64
+	firstCopies := firstCopyPlan{ranks: map[uint32]int{}}
 	for _, window := range p.windows {
 		isAssigned := v.isAssigned(window)
 		emergency, mustRepair := p.checkEmergency(v, window)
@@ -128,11 +133,14 @@ func (p *Planner) Plan(input Input) Plan {
 		needsOwnCopy := isLinkInsufficient || (isAssigned && !p.isStarting(v.Now) && v.needsOwnCopy(window))
 		// A server that has declined the copy for its headroom attests the shard as refused.
 		isUrgent := p.emergencies[window.shard].hasAtMostOneOwnCopy() && (needsOwnCopy || (isUsable(v.self) && isRefusing(v.self, window.shard)))
-		if isUrgent {
-			urgentOwnCopies = append(urgentOwnCopies, window.shard)
-		}
 		if needsOwnCopy || isUrgent {
 			ownCopies = append(ownCopies, window.shard)
+			if !v.hasAdopterCopy(window) {
+				firstCopies.addShard(v, window)
+				if isUrgent {
+					urgentOwnCopies = append(urgentOwnCopies, window.shard)
+				}
+			}
 		}
 		if mustRepair {
 			if byteCount := v.Summarize(window.shard).ByteCount; byteCount <= v.AvailableBytes { // An oversized file takes no space.
@@ -158,6 +166,7 @@ func (p *Planner) Plan(input Input) Plan {
 	}
 	plan.AtRisk = attestation.NewShardSet(slices.Collect(maps.Keys(p.emergencies))...)
 	plan.OwnCopies, plan.UrgentOwnCopies = attestation.NewShardSet(ownCopies...), attestation.NewShardSet(urgentOwnCopies...)
+	plan.FirstCopies, plan.Uncopied = firstCopies.listShards()
 	p.plan, p.hadTimers = plan, isPostponed || len(p.filledAt)+len(p.auditLags)+len(p.emergencies) > 0
 	return plan
 }

@@ -69,6 +69,7 @@ type Holdings interface {
 	RetractSurplus(shard uint32) (isRetracted bool)
 	DeleteRetracted(shard uint32, isStillSafe func(content.ID) bool) (isEmpty bool, err error)
 	SetOwnCopyShards(shards, urgent attestation.ShardSet)
+	SetFirstCopyShards(first []uint32, uncopied attestation.ShardSet)
 	SetRequiredShards(shards attestation.ShardSet)
 	MeasureMissing(shard uint32) (byteCount int64)
 	OpenDamaged(object content.Object) (*objectstore.DamagedCopy, error)
@@ -203,6 +204,7 @@ func (s *Service) poll(state *pollState) {
 	s.measureHealth(input, s.config.Policy.RepairStartTimeout) // It records an incident that nobody watches.
 	s.assignShards(plan, state)
 	s.latestPlan.Store(&plan)
+	s.config.Holdings.SetFirstCopyShards(plan.FirstCopies, plan.Uncopied)
 	s.config.Holdings.SetOwnCopyShards(plan.OwnCopies, plan.UrgentOwnCopies)
 	s.config.Holdings.SetRequiredShards(plan.Required)
 	if plan.Revision != state.surplusRevision || input.Now.Sub(state.surplusCheckedAt) >= min(s.config.Policy.SurplusDelay/surplusChecksPerDelay, s.config.Policy.AttestationInterval) {
