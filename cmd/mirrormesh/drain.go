@@ -106,7 +106,7 @@ func describeDrain(status holdings.DrainStatus) string {
 		line += fmt.Sprintf("; without this server, a quorum needs %d more voters that are verified and not draining", status.MissingVoterCount)
 	}
 	if status.LacksReceipts && !status.IsReceiptRequired {
-		line += "; without this server, a save needs receipts from more operators that are verified and not draining"
+		line += "; without this server, a save needs receipts from more operators that are verified, not draining and not full"
 	}
 	return line
 }

@@ -64,7 +64,7 @@ type DrainStatus struct {
 	// means that it would lack some even with every other voter online.
 	MissingVoterCount int  `json:"missing_voter_count,omitempty"`
 	IsVoteRequired    bool `json:"vote_required,omitempty"`
-	// LacksReceipts means that the other verified servers that are not draining cannot sign the receipts of a save.
+	// LacksReceipts means that the other verified servers that are neither draining nor full cannot sign the receipts of a save.
 	// IsReceiptRequired means that all other servers together cannot.
 	LacksReceipts     bool `json:"lacks_receipts,omitempty"`
 	IsReceiptRequired bool `json:"receipt_required,omitempty"`

@@ -68,7 +68,7 @@ func (s *Service) CheckDrain() DrainCheck {
 	if self := snapshot.Find(s.config.Server); self != nil && self.IsActive() {
 		check.IsReceiptRequired = !s.canOthersSave(snapshot, (*audit.ServerStatus).IsActive)
 		check.LacksReceipts = !s.canOthersSave(snapshot, func(server *audit.ServerStatus) bool {
-			return server.State == audit.Verified && !server.Draining && isCurrent(server)
+			return server.State == audit.Verified && !server.Draining && !server.Full && isCurrent(server)
 		})
 	}
 	return check

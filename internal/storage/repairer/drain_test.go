@@ -109,4 +109,6 @@ func TestDrainCountsTheReceiptsWithoutThisServer(t *testing.T) {
 	requireCheck(f, false, false)
 	f.servers[3].Draining = true
 	requireCheck(f, true, false)
+	f.servers[3].Draining, f.servers[3].Full = false, true
+	requireCheck(f, true, false)
 }
