@@ -137,3 +137,17 @@ func TestDrainingServerSignsOnlyReceiptsThatEverySaveNeeds(t *testing.T) {
 		requireEqual(t, "status", response.Code, expected)
 	}
 }
+
+// An offer that allows purged objects is valid for longer, so its last valid epoch does not date it.
+func TestDrainDatesAnUploadThatAllowsPurgedByTheServersEpoch(t *testing.T) {
+	h := newHarness(t)
+	h.open()
+	object := h.newObjects(1, 100)[0]
+	h.certify(object)
+	offer := h.newOffer(object)
+	offer.LastValidEpoch, offer.AllowsPurged = h.config.Policy.MaxReceiptEpoch(h.ledger.Current().Header.Epoch), true
+	response, _ := h.post(h.encodeUpload(h.archive.PublisherKey, offer, 0))
+	requireEqual(t, "status", response.Code, http.StatusOK)
+	h.ledger.Retire("test", object.ID.String())
+	requireEqual(t, "isSafe", h.measureReplicatedDrain().IsSafeToStop(), true)
+}

@@ -134,3 +134,17 @@ func TestOnlyTheLastOwnCopiesMayUseTheHeadroom(t *testing.T) {
 	s.requireOwnCopies(t, 2, 3)
 	s.requireRanks(t, "urgent", isUrgent, []int{2, 3})
 }
+
+func TestOldRefusalDoesNotLowerTheOwnCopiesOfADrain(t *testing.T) {
+	s := newScenario(9, 9)
+	s.hold(7, 8)
+	s.ranked[0].Draining = true
+	s.setFlags(refusingFlags, 1, 2, 3, 4, 5)
+	checker := NewChecker(s.policy, s.getInput().Snapshot, s.ranked[0].Key)
+	for _, isCurrent := range []bool{false, true} {
+		required := checker.RequireStatements(func(server *audit.ServerStatus) bool { return isCurrent || server.Index != s.ranked[1].Index })
+		if actual := required.IsHeldElsewhere(testFile, 1); actual != isCurrent {
+			t.Errorf("IsHeldElsewhere = %v with isCurrent=%v and 3 own copies", actual, isCurrent)
+		}
+	}
+}
