@@ -57,3 +57,23 @@ which filled every disk. Some also stalled at 3 holders. The test is not reliabl
 | client: `ReplacementsAndDeletionsShareTheLastEpoch` | 1 of 3 runs of the suite | It needs 12 s of CPU, and a change has 45 s | It checks an order, so it allows 10 minutes |
 
 **Wrong guess.** The first two looked like one defect: a reader that gives up on servers that have just restarted.
+
+## Two scenarios of the auditor
+
+Both failed through faults in the product, and neither test was changed. A model repeated them from compiled binaries on a loaded machine.
+The first failed in 4 of 122 runs at 420af68 too. The second is newer than that release.
+
+| Test | Failures | Cause | Fix |
+|---|---|---|---|
+| `OutsourcerThatLacksSourcesInAPartition…` | 2 of 200 | An auditor limits its verdicts against servers that most auditors pass. It counted the expired passes of auditors beyond the partition, and so omitted its verdict on the cheat at random | An expired pass does not count for a server that is online |
+| The same, with `open_challenge` | 2 of 2,283 after that fix | An auditor heard of the accusation while the cheat was still verified, so its trial waited for a passed audit. Its own accusation then fell under the rate limit, and the trial never ran | The pending accusation records that the server is unverified |
+| `ServerThatStaysBehind…`, still verified | 12 of 134 | The 90 s began at the server's next review, up to 30 s after its auditors had attested the epoch | An auditor's new epoch schedules a review. 0 of 407 |
+| The same, still unverified | 1 of 134, and 2 of 407 | After the server caught up, its auditors published their omitted passes only with their next round | They attest at once |
+
+Each fix has a test that failed without it: `ExpiredPassesAreCountedOnlyWhileServerIsOffline`, `PendingAccusationBecomesUndecidedOnceServerIsUnverified`,
+`EpochDeadlineStartsWhenMostAuditorsAttestTheEpoch` and `AuditorsPublishTheirPassesAtOnceWhenServerHasCaughtUp` (20 of 20 runs).
+
+**Rejected.** Ignoring expired passes for offline servers too: beyond a partition they are probably verified, and verdicts on them would count as false.
+Starting the 90 s at the date of the auditors' attestations: they could backdate them.
+
+**Cost.** One more attestation from each auditor of a server that catches up.

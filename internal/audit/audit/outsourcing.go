@@ -135,6 +135,10 @@ func (t *OutsourcingTest) RecordAccusation(accusation Accusation, now time.Time,
 	if accusation.IsCorroborated {
 		interval = ComputeTurnDuration(policy)
 	}
+	if t.accusation != nil && accusation.IsUnverified {
+		// Otherwise the pending trial would wait for a passed audit, which a server that lacks its sources never has.
+		t.accusation.IsUnverified = true
+	}
 	if t.hasFailingScore || now.Sub(t.accusedAt) < interval {
 		return false
 	}

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"iter"
+	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
 )
@@ -67,6 +68,19 @@ func (t *Tracker) ListVerdicts(server int) iter.Seq2[int, *attestation.Verdict] 
 			}
 		}
 	}
+}
+
+// CountPasses returns the number of current and recent auditors of server whose pass another node may count.
+// An expired pass counts only while server is offline, since the renewal may be on its side of a partition.
+func (t *Tracker) CountPasses(server int) (passCount int) {
+	isOnline := t.isOnline(&t.records[server], t.updatedAt)
+	for auditor, verdict := range t.ListVerdicts(server) {
+		passedAt := t.records[auditor].latest.Time().Add(-time.Duration(verdict.AgeMillis) * time.Millisecond)
+		if verdict.Outcome == attestation.OutcomePass && (!isOnline || t.updatedAt.Sub(passedAt) < t.policy.PassLifetime) {
+			passCount++
+		}
+	}
+	return passCount
 }
 
 // ListRecentClaims returns the inventories that server attested within the last pass lifetime.

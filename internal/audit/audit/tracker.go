@@ -127,6 +127,7 @@ func (t *Tracker) ObserveAttestation(verified attestation.Verified, now time.Tim
 		return
 	}
 	isReturning := r.latest != nil && !t.isOnline(r, now)
+	hasNewEpoch := r.latest != nil && statement.Epoch > r.latest.Epoch
 	r.latest = statement
 	r.claims.add(&statement.Inventory, now)
 	for index := range statement.Verdicts {
@@ -158,7 +159,7 @@ func (t *Tracker) ObserveAttestation(verified attestation.Verified, now time.Tim
 			if !target.hasCurrentMajority || s.outcome != attestation.OutcomePass || before.outcome != s.outcome ||
 				s.digest != before.digest || s.verdictAt.Before(before.verdictAt) {
 				target.reviewAt = time.Time{}
-			} else if s.epoch != before.epoch {
+			} else if s.epoch != before.epoch || hasNewEpoch {
 				t.scheduleEpochReview(target, now)
 			}
 		}
@@ -173,8 +174,9 @@ func (t *Tracker) isReplay(r *record, statement *attestation.Statement, now time
 		(r.latest.Time().Sub(statement.Time()) > t.policy.AttestationMinInterval || !isWithin(now, statement.Time(), computeOfflineAge(&t.policy), &t.policy))
 }
 
-// scheduleEpochReview follows a pass that only covers newer files. Under steady publishing every
-// pass does, so one review covers those of a report delay.
+// scheduleEpochReview follows a pass that only covers newer files, or whose auditor has reached a
+// newer epoch, which the server must then reach too. Under steady publishing that is every
+// pass, so one review covers those of a report delay.
 func (t *Tracker) scheduleEpochReview(r *record, now time.Time) {
 	if deadline := now.Add(min(t.reportDelay, t.policy.AttestationMinInterval)); deadline.Before(r.reviewAt) {
 		r.reviewAt = deadline

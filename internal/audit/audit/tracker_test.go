@@ -362,3 +362,41 @@ func BenchmarkOneSecond(b *testing.B) {
 		})
 	}
 }
+
+func TestExpiredPassesAreCountedOnlyWhileServerIsOffline(t *testing.T) {
+	f := newFixture(t, 8, 8)
+	auditors := f.listAuditors()
+	f.report(attestation.OutcomePass, auditors...)
+	requirePassCount := func(expected int) {
+		t.Helper()
+		f.Update(f.now)
+		if actual := f.CountPasses(0); actual != expected {
+			t.Fatalf("passCount=%d, expected %d", actual, expected)
+		}
+	}
+	f.now = f.now.Add(f.policy.PassLifetime - time.Second)
+	f.attest(0, func(*attestation.Statement) {})
+	requirePassCount(len(auditors))
+	f.now = f.now.Add(time.Second)
+	requirePassCount(0)
+	f.now = f.now.Add(computeOfflineAge(&f.policy))
+	requirePassCount(len(auditors))
+}
+
+func TestEpochDeadlineStartsWhenMostAuditorsAttestTheEpoch(t *testing.T) {
+	f := newFixture(t, 8, 8)
+	auditors := f.listAuditors()
+	f.report(attestation.OutcomePass, auditors...)
+	f.checkCause(CausePassing)
+	for _, auditor := range auditors {
+		f.statements[auditor].Epoch++
+	}
+	// The passes are renewed for the same inventory, and server 0 does not attest.
+	f.report(attestation.OutcomePass, auditors...)
+	f.now = f.now.Add(f.policy.AttestationMinInterval)
+	f.checkCause(CausePassing)
+	f.advance(f.policy.PassLifetime)
+	f.checkCause(CauseAwaitingAudit)
+	f.advance(10 * time.Second)
+	f.checkCause(CauseBehind)
+}

@@ -103,3 +103,18 @@ func TestFalseAccusationsStartOneInvestigationInEachTermOfAnAuditor(t *testing.T
 		t.Errorf("trialCount=%d isFailed=%v, expected 3 trials and no failure", trialCount, test.IsFailed())
 	}
 }
+
+func TestPendingAccusationBecomesUndecidedOnceServerIsUnverified(t *testing.T) {
+	policy, now := membership.DefaultPolicy(), time.Unix(1_800_000_000, 0)
+	var test OutsourcingTest
+	if !test.RecordAccusation(Accusation{}, now, &policy) || test.IsUndecided() {
+		t.Fatal("expected an investigation that waits for a passed audit")
+	}
+	if test.RecordAccusation(Accusation{IsUnverified: true}, now.Add(time.Second), &policy) || !test.IsUndecided() {
+		t.Fatal("expected the same investigation, with a trial that runs despite failed audits")
+	}
+	test.RecordTrial(TrialResult{Plan: test.PlanTrial(false, &policy), LikelihoodRatio: 0.01})
+	if test.RecordAccusation(Accusation{IsUnverified: true}, now.Add(time.Minute), &policy) || test.IsUndecided() {
+		t.Error("a repeated accusation reopened the investigation")
+	}
+}

@@ -83,6 +83,8 @@ type auditAssignment struct {
 		epoch  uint64
 		digest attestation.ClaimDigest
 	}
+	// isPassOmitted is set when an attestation omits the pass because the server is behind.
+	isPassOmitted bool
 	// listed is the failed challenge, for the other auditors to ask.
 	listed []challenge.Sample
 
@@ -157,6 +159,10 @@ func (s *Service) updateAssignment(self, server int, d *auditAssignment, now tim
 	}
 	if d.statement != target.Statement {
 		s.observeClaim(d, &target, now)
+	}
+	if d.isPassOmitted && target.IsOnline && target.Status.Cause != audit.CauseBehind {
+		d.isPassOmitted = false
+		s.requestAttestation(urgencyFlood, now)
 	}
 	if d.isOnline != target.IsOnline && len(d.listed) > 0 && target.IsOnline {
 		d.failureCount = 0
@@ -287,6 +293,7 @@ func (s *Service) listVerdicts(now time.Time) []attestation.Verdict {
 			continue // An omitted verdict is no pass.
 		}
 		if d.outcome == attestation.OutcomePass && s.Snapshot().Servers[server].Cause == audit.CauseBehind {
+			d.isPassOmitted = true
 			continue // Clients and earlier releases do not derive that cause.
 		}
 		if !d.releasedAt.IsZero() {

@@ -3,6 +3,7 @@
 package auditor
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -38,5 +39,23 @@ func TestServerThatLagsByOneEpochStaysVerified(t *testing.T) {
 			m.servers[0].holdings.ledger.Store(previous)
 			m.keepState(20*time.Second, audit.Verified, m.listRunning()...)
 		}
+	})
+}
+
+func TestAuditorsPublishTheirPassesAtOnceWhenServerHasCaughtUp(t *testing.T) {
+	runMesh(t, 5, func(m *testMesh) {
+		m.commitEpoch(nil, nil, 0)
+		time.Sleep(6 * time.Minute)
+		m.requireCause(m.listRunning(), audit.CauseBehind, 0)
+		m.commitEpoch(nil, nil)
+		for _, observer := range m.listRunning() {
+			m.waitUntil(time.Minute, func() error {
+				if m.getStatus(observer, 0).Cause == audit.CauseBehind {
+					return fmt.Errorf("server %d sees server 0 with cause=behind", observer)
+				}
+				return nil
+			})
+		}
+		m.waitForState(3*time.Second, audit.Verified, 0)
 	})
 }

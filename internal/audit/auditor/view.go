@@ -70,13 +70,8 @@ func (t *sharedTracker) listVerdicts(server int) []auditorVerdict {
 	return verdicts
 }
 
-func (t *sharedTracker) countPasses(server int) (passCount int) {
-	for _, verdict := range t.listVerdicts(server) {
-		if verdict.Outcome == attestation.OutcomePass {
-			passCount++
-		}
-	}
-	return passCount
+func (t *sharedTracker) countPasses(server int) int {
+	return queryTracker(t, func() int { return t.tracker.CountPasses(server) })
 }
 
 func (t *sharedTracker) findMajority(server int, outcomes ...attestation.Outcome) (audit.Majority, bool) {
