@@ -18,3 +18,4 @@ Also rejected: no midpoint for three voters, with which a server that starts wit
 With only two prefixes, a wrong clock shifts headers by half its error, as in the release.
 
 **Script:** passes, with and without `--control`. So do the three scripts of the earlier fix, whose other cases also pass.
+`TestKnownIssueNonVotersSetASoleVotersHeaderTime` shows the first cost. The kept correction caused [a regression](corrected-clock-keeps-old-offset.md).

@@ -85,7 +85,7 @@ func checkDrainCanFinish(status holdings.DrainStatus) error {
 			"while it runs, give up the vote with 'mirrormesh operator voting NAME off' or leave with 'mirrormesh server remove'", status.ObjectCount)
 	case status.IsReceiptRequired:
 		return fmt.Errorf("do not switch this server off: other servers hold all %d objects, but no file can be saved without its receipt; "+
-			"while it runs, leave with 'mirrormesh server remove', or ask the admins to run 'mirrormesh admin upgrade' or to admit another operator", status.ObjectCount)
+			"while it runs, leave with 'mirrormesh server remove', or ask the admins to admit another operator or, before format 3, to run 'mirrormesh admin upgrade'", status.ObjectCount)
 	}
 	return nil
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/knownissue"
 )
 
 func runInBubble(t *testing.T, name string, test func(*testing.T)) {
@@ -131,5 +132,14 @@ func TestRestartedVoterAgreesWithOneThatSampledAnOfflineVoter(t *testing.T) {
 		m.nodes[2].stop()
 		m.startSkewed(2, 4)
 		m.waitUntil("both have one time", 3*time.Minute, m.nodes[2:], func(node *testNode) bool { return node.Now().Sub(m.nodes[0].Now()).Abs() < time.Second })
+	})
+}
+
+func TestKnownIssueNonVotersSetASoleVotersHeaderTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := startSkewedMesh(t, 4, 1, []int{0, 9, 9, 9})
+		time.Sleep(time.Minute)
+		offset := time.Until(m.nodes[0].GetVoterTime())
+		knownissue.ExpectFailure(t, offset.Abs() < time.Second, "voterOffset=%v on a sole voter with a correct clock", offset)
 	})
 }
