@@ -77,3 +77,7 @@ Each fix has a test that failed without it: `ExpiredPassesAreCountedOnlyWhileSer
 Starting the 90 s at the date of the auditors' attestations: they could backdate them.
 
 **Cost.** One more attestation from each auditor of a server that catches up.
+
+**Result.** With all four fixes, the first test failed in 0 of 1,180 runs. That does not prove its second fault gone, which was about as rare.
+The second test and its new sibling failed in 0 of 1,016 runs together. A further 2,660 runs of the package's tests, each at least 11 times
+except for the large mesh, had no failure.
