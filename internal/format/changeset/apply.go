@@ -161,16 +161,24 @@ type selection struct {
 	// pendingEditor, if not nil, applies the membership changes in the order of their selection. The
 	// canonical order would let a signer win every conflict by choosing its change's hash.
 	pendingEditor *memberEditor
+	preconditions preconditionSet
 }
 
 func (s State) newSelection() *selection { return &selection{state: s, footprint: newFootprint(0)} }
 
 func (s *selection) addFiles(change *FileChange) ([]Operation, error) {
-	operations, err := s.state.checkFiles(change)
+	publication, err := s.state.checkFiles(change)
 	if err != nil {
 		return nil, err
 	}
-	return operations, s.footprint.merge(operations)
+	if err := s.preconditions.checkPublication(publication); err != nil {
+		return nil, err
+	}
+	if err := s.footprint.merge(publication.Operations); err != nil {
+		return nil, err
+	}
+	s.preconditions.addPublication(publication)
+	return publication.Operations, nil
 }
 
 // add accepts member if it fits and is valid on its own, and a file change only if it has no conflict.

@@ -10,37 +10,40 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
-// checkFiles judges change against the parent epoch alone, and returns its operations.
-func (s State) checkFiles(change *FileChange) ([]Operation, error) {
+// checkFiles judges change against the parent epoch alone, and returns its publication.
+func (s State) checkFiles(change *FileChange) (Publication, error) {
 	if err := s.checkPublisher(change); err != nil {
-		return nil, err
+		return Publication{}, err
 	}
 	publication, err := change.decodePublication()
 	if err != nil {
-		return nil, err
+		return Publication{}, err
 	}
 	operations := publication.Operations
 	if err := s.checkFormat(operations); err != nil {
-		return nil, err
+		return Publication{}, err
 	}
 	if err := s.checkPriors(operations); err != nil {
-		return nil, err
+		return Publication{}, err
 	}
 	if publication.LastValidEpoch < s.nextEpoch() {
-		return nil, newRejection(CodeExpired, "", "lastValidEpoch=%d is before epoch=%d", publication.LastValidEpoch, s.nextEpoch())
+		return Publication{}, newRejection(CodeExpired, "", "lastValidEpoch=%d is before epoch=%d", publication.LastValidEpoch, s.nextEpoch())
+	}
+	if err := s.checkPrecondition(publication.Precondition); err != nil {
+		return Publication{}, err
 	}
 	known, err := s.findKnownObjects(operations)
 	if err != nil {
-		return nil, err
+		return Publication{}, err
 	}
 	receipts, err := s.countReceipts(change.Receipts, operations, known)
 	if err != nil {
-		return nil, err
+		return Publication{}, err
 	}
 	if err := s.verifyReceipts(receipts, operations); err != nil {
-		return nil, err
+		return Publication{}, err
 	}
-	return operations, s.checkAdditions(operations, known)
+	return publication, s.checkAdditions(operations, known)
 }
 
 func (s State) checkPublisher(change *FileChange) error {
@@ -131,10 +134,15 @@ func (s State) findKnownObjects(operations []Operation) (map[content.Object]Know
 
 // checkAdditions checks each new path against the directory structure, and each object against the known one.
 func (s State) checkAdditions(operations []Operation, known map[content.Object]KnownObject) error {
-	checkedDirectories := map[string]bool{}
+	checkedDirectories, isDeleted := map[string]bool{}, map[string]bool{}
+	for _, operation := range operations {
+		if operation.Kind == Delete && s.Members.HasFormat(3) {
+			isDeleted[operation.Path] = true
+		}
+	}
 	for _, operation := range operations {
 		if operation.Kind == Add {
-			if err := s.checkNewPath(operation.Path, checkedDirectories); err != nil {
+			if err := s.checkNewPath(operation.Path, checkedDirectories, isDeleted); err != nil {
 				return err
 			}
 		}
@@ -145,8 +153,13 @@ func (s State) checkAdditions(operations []Operation, known map[content.Object]K
 	return nil
 }
 
-func (s State) checkNewPath(path string, checkedDirectories map[string]bool) error {
-	isDirectory, err := s.Tree.IsDirectory(path, manifest.NewestEpoch)
+// checkNewPath ignores the files in isDeleted, which end in the epoch that adds path.
+func (s State) checkNewPath(path string, checkedDirectories, isDeleted map[string]bool) error {
+	isDirectory := false
+	err := s.Tree.ScanLive(path+"/", manifest.Key{}, manifest.NewestEpoch, func(entry manifest.Entry) bool {
+		isDirectory = !isDeleted[entry.Path]
+		return !isDirectory
+	})
 	if err != nil {
 		return err
 	}
@@ -161,7 +174,7 @@ func (s State) checkNewPath(path string, checkedDirectories map[string]bool) err
 		if err != nil {
 			return err
 		}
-		if ok && latest.IsLive() {
+		if ok && latest.IsLive() && !isDeleted[directory] {
 			return newRejection(CodePathConflict, path, "%q is a file; delete or retire it first", directory)
 		}
 		checkedDirectories[directory] = true

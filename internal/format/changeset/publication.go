@@ -145,6 +145,8 @@ func (o Operation) IsAppliedIn(entry manifest.Entry) bool {
 type Publication struct {
 	LastValidEpoch uint64      `cbor:"1,keyasint"`
 	Operations     []Operation `cbor:"2,keyasint"`
+	// Precondition, if not nil, must hold in the parent epoch and for the other publications of the set.
+	Precondition *Precondition `cbor:"4,keyasint,omitempty"`
 }
 
 // MessageType implements [signing.Message].

@@ -17,6 +17,8 @@ const (
 	CodeApplied Code = "applied"
 	// CodeStale: the latest version of Path is not the operation's Prior.
 	CodeStale Code = "stale"
+	// CodePrecondition: Path is in the publication's [Precondition], and has changed after its epoch.
+	CodePrecondition Code = "precondition"
 	// CodePathConflict: Path would be both a file and a directory.
 	CodePathConflict Code = "path-conflict"
 	// CodeReceipts: the object at Path lacks valid receipts from enough operators.

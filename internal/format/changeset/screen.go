@@ -10,6 +10,7 @@ import (
 type publicationOutline struct {
 	LastValidEpoch uint64            `cbor:"1,keyasint"`
 	Operations     []cbor.RawMessage `cbor:"2,keyasint"`
+	Precondition   cbor.RawMessage   `cbor:"4,keyasint,omitempty"`
 }
 
 // GetLastValidEpoch returns that field of the publication, or 0 if it is malformed. It checks no signature.
