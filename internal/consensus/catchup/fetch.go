@@ -71,7 +71,7 @@ func (s *Service) fetchNextEpoch(ctx context.Context, state *ledger.State, peer 
 	}).Stop()
 	s.verifyAnswer(func() { err = s.ledger.Commit(response.Certificate, response.Set) })
 	if err != nil {
-		return cmp.Or(s.checkParent(state, response.Certificate, peer), err)
+		return cmp.Or(s.checkParent(ctx, state, response.Certificate, peer), err)
 	}
 	return nil
 }

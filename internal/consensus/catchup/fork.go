@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
@@ -73,19 +74,62 @@ func (s *Service) checkBranch(verified certificate.VerifiedChain) error {
 	return s.reportObsolete(verified.Checkpoint, detectObsoleteLedger(state, s.self, first))
 }
 
-// checkParent stops the service of a mirror if next, which peer sent for the epoch after state, proves that the
-// voters of state have certified another parent. Either history may be the lost one, so only a server that does
-// not vote gives way, and only to a voter. checkBranch covers a certificate that changes the voters.
-func (s *Service) checkParent(state *ledger.State, next certificate.Certificate, peer signing.PublicKey) error {
-	if next.Header.ParentHash == state.HeaderHash || next.Header.ChangesVoters() || slices.Contains(state.Voters, s.self) || !slices.Contains(state.Voters, peer) {
+// checkParent stops the service if next, which peer sent for the epoch after state, proves that the voters of
+// state have certified another parent. Either history may be the lost one, so the voters' current ledgers decide.
+// Only the shorter history is ever abandoned. checkBranch covers a certificate that changes the voters.
+func (s *Service) checkParent(ctx context.Context, state *ledger.State, next certificate.Certificate, peer signing.PublicKey) error {
+	if next.Header.ParentHash == state.HeaderHash || next.Header.ChangesVoters() || !slices.Contains(state.Voters, peer) {
 		return nil
 	}
 	isProven := next.Verify(s.ledger.ArchiveID(), state.Voters) == nil
-	if !isProven || s.ledger.Current() != state {
+	if !isProven || !s.haveVotersLeft(ctx, state, next.Header) || s.ledger.Current() != state {
 		return nil
 	}
 	proven := certificate.Checkpoint{Header: next.Header, Voters: state.Voters}
 	return s.reportObsolete(proven, fmt.Errorf("%w: its voters have certified epoch=%d with another parent", ErrObsoleteLedger, next.Header.Epoch))
+}
+
+// haveVotersLeft reports whether the voters of state continue the history of other. A voter requires a quorum
+// that stores other. A mirror only requires that the voters which store its own header cannot block a quorum.
+func (s *Service) haveVotersLeft(ctx context.Context, state *ledger.State, other certificate.Header) bool {
+	isStoredBy := func(header certificate.Header, voterCount int) bool {
+		return s.findCertificate(ctx, state.Voters, header.Epoch, func(stored certificate.Certificate) bool {
+			if stored.Header == header {
+				voterCount--
+			}
+			return voterCount == 0
+		})
+	}
+	if slices.Contains(state.Voters, s.self) {
+		return isStoredBy(other, state.Voters.QuorumSize())
+	}
+	return !isStoredBy(state.Header, len(state.Voters)-state.Voters.QuorumSize()+1) && ctx.Err() == nil
+}
+
+// findCertificate asks the other servers among peers concurrently for their certificate of epoch, and reports
+// whether isMatch accepts one within certificateTimeout. isMatch gets unverified certificates, one at a time.
+func (s *Service) findCertificate(ctx context.Context, peers []signing.PublicKey, epoch uint64, isMatch func(certificate.Certificate) bool) bool {
+	var calls sync.WaitGroup
+	ctx, cancel := context.WithTimeout(ctx, certificateTimeout)
+	defer calls.Wait()
+	defer cancel()
+	peers = slices.DeleteFunc(slices.Clone(peers), func(key signing.PublicKey) bool { return key == s.self })
+	answers := make(chan *certificate.Certificate, len(peers))
+	for _, peer := range peers {
+		calls.Go(func() {
+			if stored, err := callPeer[certificate.Certificate](ctx, s, peer, certificateMethod, epoch); err == nil && stored.Header.Epoch == epoch {
+				answers <- &stored
+			} else {
+				answers <- nil
+			}
+		})
+	}
+	for range peers {
+		if stored := <-answers; stored != nil && isMatch(*stored) {
+			return true
+		}
+	}
+	return false
 }
 
 var errConflictingEpoch = errors.New("its voters have certified another header")

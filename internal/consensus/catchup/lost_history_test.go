@@ -12,7 +12,6 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/peer/transport/transporttest"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/knownissue"
 )
 
 // createHistories returns two ledgers that differ in the files of epoch 1. lost ends at epoch 2, and restored at restoredEpoch.
@@ -82,13 +81,37 @@ func TestLedgerIsKeptWithoutAVotersProofOfAnotherHistory(t *testing.T) {
 	}
 }
 
-func TestKnownIssueVoterStaysOnALostHistory(t *testing.T) {
+func TestVoterLeavesALostHistoryOnlyForAQuorumThatIsAhead(t *testing.T) {
+	t.Parallel()
+	for restoredCount := 1; restoredCount <= 3; restoredCount++ {
+		mesh := newMesh(t)
+		lost, restored := createHistories(t, 3)
+		var peer server
+		for operator := 1; operator <= 3; operator++ {
+			if operator <= restoredCount {
+				peer = joinServer(t, mesh, operator, restored, nil)
+			} else {
+				joinServer(t, mesh, operator, lost, nil)
+			}
+			joinMirror(t, mesh, operator, restored)
+		}
+		voter, expected := joinServer(t, mesh, 0, lost, nil), restoredCount == 3
+		if err := voter.fetchFromPeer(t, peer); err == nil || errors.Is(err, ErrObsoleteLedger) != expected || (len(voter.obsolete) == 1) != expected {
+			t.Errorf("restoredCount=%d: fetchNewerEpoch = %v, expected isObsolete=%t", restoredCount, err, expected)
+		}
+	}
+}
+
+func TestMirrorDoesNotFollowOneVoterToALongerLostHistory(t *testing.T) {
 	t.Parallel()
 	mesh := newMesh(t)
-	lost, restored := createHistories(t, 3)
-	voter, peer := joinServer(t, mesh, 0, lost, nil), joinServer(t, mesh, 1, restored, nil)
-	err := voter.fetchFromPeer(t, peer)
-	knownissue.ExpectFailure(t, errors.Is(err, ErrObsoleteLedger), "fetchNewerEpoch = %v", err)
+	current, longer := createHistories(t, 3)
+	joinServer(t, mesh, 1, current, nil)
+	joinServer(t, mesh, 2, current, nil)
+	mirror := joinMirror(t, mesh, 1, current)
+	if err := mirror.fetchFromPeer(t, joinServer(t, mesh, 0, longer, nil)); err == nil || len(mirror.obsolete) != 0 {
+		t.Errorf("fetchNewerEpoch = %v, expected a failure that keeps the ledger", err)
+	}
 }
 
 func TestVotersOnAnotherHistoryConfirmNoMiss(t *testing.T) {
