@@ -22,6 +22,10 @@ type Membership struct {
 	Servers    []Server
 	// Purges lists the purges of format 1. Later ones are in [File.PurgedEpoch].
 	Purges []Purge
+	// VoterChangeCount is, from format 3, the number of epochs that have changed the voters.
+	// FirstCountedEpoch is the first of them.
+	VoterChangeCount  uint64
+	FirstCountedEpoch uint64
 	// Format is the archive's format, or 0 for format 1. Test it with [Membership.HasFormat].
 	Format int
 	// Regions lists the regions that a server may name.

@@ -23,6 +23,8 @@ func newMembership(members *membership.Membership) *Membership {
 		Purges:     convertSlice(members.Purges, func(item membership.Purge) Purge { return Purge(item) }),
 		Servers:    convertSlice(members.Servers, newServer),
 		certified:  members,
+
+		VoterChangeCount: members.VoterChangeCount, FirstCountedEpoch: members.FirstCountedEpoch,
 	}
 }
 

@@ -13,7 +13,7 @@ Found by the second reviewer, a model (`second-review/returning-mirror-stays-on-
 
 **Rejected.**
 - An import after the failed commit: I tried it, and at a gap of one epoch the chain fails on its parent hash.
-- The same rule for voters, or for a certificate from a mirror: one returning server with a longer lost history would make the restored ones abandon their new saves.
+- The same rule, unchanged, for voters, or for a certificate from a mirror: one returning server with a longer lost history would make the restored ones abandon their new saves.
 - Abandoning at equal epochs: neither history is longer. The next epoch decides.
 
 **Tests.** `TestMirrorLeavesALostHistoryOnceAVoterIsAhead` and `TestVotersOnAnotherHistoryConfirmNoMiss` were seen failing without the fix.
@@ -21,7 +21,11 @@ Found by the second reviewer, a model (`second-review/returning-mirror-stays-on-
 
 The script passes with and without `--control`, and with `NEW_SAVE_COUNT=5` (one run each). At equal epochs the mirror answered 503 for about 60 s, until the next epoch.
 
-**Open.** A returning voter, among four or more, can stay until the gap allows an import (`TestKnownIssueVoterStaysOnALostHistory`).
-By reading: a mirror can follow such a voter if the lost history is longer, until the others pass it, and voters of earlier releases name no header, so they still confirm the 404.
+**A returning voter** among four or more stayed until the gap allowed an import, and a mirror followed it if its history was longer. After such a certificate a server asks every voter
+for its own, for at most 2 s. A voter gives way if a quorum stores the other epoch, since its ledger can then never be extended. A mirror stays if more than f voters store its header.
+`TestVoterLeavesALostHistoryOnlyForAQuorumThatIsAhead` and `TestMirrorDoesNotFollowOneVoterToALongerLostHistory` were seen failing without that.
+Rejected: a threshold of f+1 for a voter, which the returning voter and one liar reach. Also giving way to a quorum that is behind: it may be importing the longer history, and both would be abandoned.
+
+By reading: voters of earlier releases name no header, so they still confirm the 404.
 
 **Cost.** 35 bytes in each answer to such a poll. Concurrent misses start leases one poll later. Not timed.

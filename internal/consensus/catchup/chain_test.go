@@ -81,24 +81,60 @@ func TestChainWithoutAChangeOfVotersAndItsReversalIsNotImported(t *testing.T) {
 	}
 }
 
-// The membership does not prove that an operator without a vote has had one, so such a chain is imported.
+// setVoting certifies an epoch that ends the vote of operator 3, or lets it claim one.
+func setVoting(l *ledgertest.Ledger, isVoting bool) {
+	operator := l.Current().Members.Operators[3]
+	change := membership.SignedChange{Change: membership.Change{
+		Kind: membership.SetVoting, LastValidEpoch: 100, Operator: operator.Name, Revision: operator.Revision, NonVoting: !isVoting,
+	}}.Endorse(l.Archive.ID, l.Archive.AdminKey).Endorse(l.Archive.ID, l.Archive.OperatorKeys[3])
+	l.Advance(changeset.Change{Membership: &change})
+}
+
+// addTemporaryVoter certifies epochs in which operator 3, which is non-voting, gains a vote and loses it.
+func addTemporaryVoter(l *ledgertest.Ledger) {
+	setVoting(l, true)
+	replaceVoter(l, 3)
+	setVoting(l, false)
+}
+
+func TestChainWithoutATemporaryVoterIsNotImported(t *testing.T) {
+	t.Parallel()
+	for name, founded := range map[string]membershiptest.Archive{"format 3": archive, "upgraded": membershiptest.NewFormat2(4, 8)} {
+		mesh, source, imported := newMesh(t), ledgertest.Open(t, founded), ledgertest.Open(t, founded)
+		source.Followers = []*ledger.Ledger{imported.Ledger}
+		setVoting(source, false)
+		source.Followers = nil
+		addTemporaryVoter(source) // Its transitions must not substitute for the omitted ones.
+		if !source.Current().Members.HasFormat(3) {
+			upgrade := membership.SignedChange{Change: membership.Change{Kind: membership.UpgradeFormat, Format: 3, LastValidEpoch: 100}}
+			source.Advance(changeset.Change{Membership: new(upgrade.Endorse(founded.ID, founded.AdminKey))})
+		}
+		chain, err := source.Chain(imported.Current().Header.Epoch)
+		if err != nil {
+			t.Fatal(err)
+		}
+		addTemporaryVoter(source)
+		state := source.Advance()
+		chain.Latest = state.Certificate
+		omitting := joinServer(t, mesh, 1, source, answerSnapshots(snapshotResponse{Chain: chain, Members: state.Members}))
+		s := joinServer(t, mesh, 3, imported, nil)
+		if err := s.importSnapshot(t.Context(), imported.Current(), omitting.self); err == nil || s.getEpoch() != 1 || len(s.obsolete) > 0 {
+			t.Errorf("%s: importSnapshot = %v at epoch=%d, expected an error that keeps epoch 1", name, err, s.getEpoch())
+		} else if err := s.importSnapshot(t.Context(), imported.Current(), joinServer(t, mesh, 2, source, nil).self); err != nil {
+			t.Errorf("%s: importSnapshot of the complete chain = %v", name, err)
+		}
+	}
+}
+
+// A membership of format 2 does not prove that an operator without a vote has had one, so such a chain is imported.
 func TestOmittedChangeOfVotersIsNoFork(t *testing.T) {
 	t.Parallel()
-	mesh, source, imported := newMesh(t), ledgertest.Open(t, archive), ledgertest.Open(t, archive)
-	operator := archive.Genesis.Members.Operators[3]
-	setVoting := func(isVoting bool) {
-		change := membership.SignedChange{Change: membership.Change{
-			Kind: membership.SetVoting, LastValidEpoch: 100, Operator: operator.Name,
-			Revision: source.Current().Members.Operators[3].Revision, NonVoting: !isVoting,
-		}}.Endorse(archive.ID, archive.AdminKey).Endorse(archive.ID, archive.OperatorKeys[3])
-		source.Advance(changeset.Change{Membership: &change})
-	}
+	founded := membershiptest.NewFormat2(4, 8)
+	mesh, source, imported := newMesh(t), ledgertest.Open(t, founded), ledgertest.Open(t, founded)
 	source.Followers = []*ledger.Ledger{imported.Ledger}
-	setVoting(false)
+	setVoting(source, false)
 	source.Followers = nil
-	setVoting(true)
-	replaceVoter(source, 3)
-	setVoting(false)
+	addTemporaryVoter(source)
 	state := source.Advance()
 	omitting := joinServer(t, mesh, 1, source, answerSnapshots(snapshotResponse{Chain: certificate.Chain{Latest: state.Certificate}, Members: state.Members}))
 	s := joinServer(t, mesh, 3, imported, nil)

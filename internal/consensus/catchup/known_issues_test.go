@@ -11,9 +11,6 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger/ledgertest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/knownissue"
 )
@@ -107,38 +104,4 @@ func TestKnownIssueMovedFounderFindsNoPeer(t *testing.T) {
 		founder.ComparePeer(t.Context(), peerKey)
 		founder.waitUntilEqual(t, current) // Contact is all that it lacks.
 	})
-}
-
-func TestKnownIssuePeerHidesAChangeOfVoters(t *testing.T) {
-	t.Parallel()
-	mesh, source, imported := newMesh(t), ledgertest.Open(t, archive), ledgertest.Open(t, archive)
-	setVoting := func(isVoting bool) {
-		operator := source.Current().Members.Operators[3]
-		change := membership.SignedChange{Change: membership.Change{
-			Kind: membership.SetVoting, LastValidEpoch: 100, Operator: operator.Name, Revision: operator.Revision, NonVoting: !isVoting,
-		}}.Endorse(archive.ID, archive.AdminKey).Endorse(archive.ID, archive.OperatorKeys[3])
-		source.Advance(changeset.Change{Membership: &change})
-	}
-	source.Followers = []*ledger.Ledger{imported.Ledger}
-	setVoting(false)
-	source.Followers = nil
-	setVoting(true)
-	replaceVoter(source, 3)
-	checkpoint := source.Advance().Checkpoint()
-	setVoting(false)
-	state := source.Advance()
-	verifyChain := func(server *ledgertest.Ledger) error {
-		chain, err := server.Chain(checkpoint.Header.Epoch)
-		if err == nil {
-			_, err = source.VerifyChain(checkpoint, chain)
-		}
-		return err
-	}
-	if err := verifyChain(source); err != nil {
-		t.Fatal(err)
-	}
-	omitting := joinServer(t, mesh, 1, source, answerSnapshots(snapshotResponse{Chain: certificate.Chain{Latest: state.Certificate}, Members: state.Members}))
-	importErr := joinServer(t, mesh, 3, imported, nil).importSnapshot(t.Context(), imported.Current(), omitting.self)
-	err := verifyChain(imported)
-	knownissue.ExpectFailure(t, importErr != nil || err == nil, "importSnapshot = %v, and a client at epoch=%d gets error=%v", importErr, checkpoint.Header.Epoch, err)
 }

@@ -42,7 +42,7 @@ func (l *Ledger) Import(ctx context.Context, chain certificate.Chain, members *m
 		err = fmt.Errorf("the membership has root=%s, expected %s", members.Root(), target.MembershipRoot)
 	}
 	if err == nil {
-		err = checkTransitionsComplete(verified.Chain, base.Header.Epoch, members)
+		err = checkTransitionsComplete(verified.Chain, base, members)
 	}
 	download := &pageDownload{ledger: l, base: base.Tree, fetch: fetch}
 	if err == nil {

@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -149,6 +150,7 @@ func (e *Editor) edit(modify func(*Membership) error) error {
 		Admins: m.Admins, AdminThreshold: m.AdminThreshold, AdminRevision: m.AdminRevision,
 		Publishers: slices.Clone(m.Publishers), Operators: slices.Clone(m.Operators),
 		Servers: slices.Clone(m.Servers), Purges: slices.Clip(m.Purges),
+		VoterChangeCount: m.VoterChangeCount, FirstCountedEpoch: m.FirstCountedEpoch,
 		Format: m.Format, Regions: m.Regions, Address: m.Address, PolicySettings: m.PolicySettings,
 	}
 	if err := modify(next); err != nil {
@@ -167,6 +169,10 @@ func (e *Editor) edit(modify func(*Membership) error) error {
 			}
 			changedCount++
 		}
+	}
+	next.VoterChangeCount, next.FirstCountedEpoch = e.parent.VoterChangeCount, e.parent.FirstCountedEpoch
+	if changedCount > 0 && next.HasFormat(3) {
+		next.VoterChangeCount, next.FirstCountedEpoch = next.VoterChangeCount+1, cmp.Or(next.FirstCountedEpoch, e.epoch)
 	}
 	if !slices.ContainsFunc(next.Operators, Operator.HasVoter) {
 		return errors.New("the archive would have no voter; let another server claim a vote first")

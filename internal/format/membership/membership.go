@@ -111,6 +111,10 @@ type Membership struct {
 	Operators     []Operator  `cbor:"5,keyasint"`
 	Servers       []Server    `cbor:"6,keyasint"`
 	Purges        []Purge     `cbor:"7,keyasint,omitempty"`
+	// VoterChangeCount is, from format 3, the number of epochs that have changed the voter set.
+	// FirstCountedEpoch is the first of them.
+	VoterChangeCount  uint64 `cbor:"16,keyasint,omitempty"`
+	FirstCountedEpoch uint64 `cbor:"17,keyasint,omitempty"`
 	// Format is the archive's format, or 0 for format 1. Test it with [Membership.HasFormat].
 	Format int `cbor:"8,keyasint,omitempty"`
 	// Regions lists the regions that a server may name.
