@@ -16,6 +16,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/knownissue"
 )
 
@@ -56,33 +57,76 @@ func TestImportOverAnotherHistoryReportsAnObsoleteLedger(t *testing.T) {
 	}
 }
 
-// importOverLostChange returns the result of an import by a server with a change of members that its peer lacks.
-func importOverLostChange(t *testing.T, peerHasCertificate bool) error {
+// changeMembers certifies an epoch with change, at the current revision and with every signature that it may need.
+func changeMembers(l *ledgertest.Ledger, change membership.Change) {
+	change, _ = l.Current().Members.DraftChange(change, l.Current().Header.Epoch)
+	change.LastValidEpoch = 100
+	signed := membership.SignedChange{Change: change}.Endorse(archive.ID, archive.AdminKey)
+	if change.Operator != "" {
+		signed = signed.Endorse(archive.ID, archive.OperatorKeys[3])
+	}
+	l.Advance(changeset.Change{Membership: &signed})
+}
+
+var addressChange = membership.Change{Kind: membership.SetAddress, Address: "https://example.org"}
+
+// importOverLostChange returns the result of an import by a server with lost, from a history with later instead.
+// Operator 1 supplies the import, and only certificateOperator has the certificate of the server's epoch.
+func importOverLostChange(t *testing.T, certificateOperator int, lost membership.Change, later ...membership.Change) error {
 	mesh, source, fork := newMesh(t), ledgertest.Open(t, archive), ledgertest.Open(t, archive)
-	change := membership.SignedChange{Change: membership.Change{Kind: membership.SetAddress, Address: "https://example.org", LastValidEpoch: 100}}
-	fork.Advance(changeset.Change{Membership: new(change.Endorse(archive.ID, archive.AdminKey))})
+	changeMembers(fork, lost)
 	for range 3 {
 		source.Advance()
 	}
-	peer := joinServer(t, mesh, 1, source, func(_ context.Context, method string, response []byte) ([]byte, error) {
-		if method == certificateMethod && !peerHasCertificate {
-			return nil, ledger.ErrNotStored
-		}
-		return response, nil
-	})
-	return joinServer(t, mesh, 0, fork, nil).importSnapshot(t.Context(), fork.Current(), peer.self)
+	for _, change := range later {
+		changeMembers(source, change)
+	}
+	for operator := 1; operator < 4; operator++ {
+		joinServer(t, mesh, operator, source, func(_ context.Context, method string, response []byte) ([]byte, error) {
+			if method == certificateMethod && operator != certificateOperator {
+				return nil, ledger.ErrNotStored
+			}
+			return response, nil
+		})
+	}
+	return joinServer(t, mesh, 0, fork, nil).importSnapshot(t.Context(), fork.Current(), archive.Genesis.Members.Operators[1].Voter)
 }
+
+func TestImportOverALostChangeOfMembersNeedsNoCertificateOfItsEpoch(t *testing.T) {
+	t.Parallel()
+	members, newKey := archive.Genesis.Members, membershiptest.DeriveKey("new").Public()
+	operator := members.Operators[3]
+	unrelated := membership.Change{Kind: membership.AddPublisher, Keys: []signing.PublicKey{membershiptest.DeriveKey("other").Public()}}
+	for _, lost := range []membership.Change{
+		addressChange,
+		{Kind: membership.AddPublisher, Keys: []signing.PublicKey{newKey}},
+		{Kind: membership.RevokePublisher, Keys: []signing.PublicKey{members.Publishers[0].Key}},
+		{Kind: membership.EditServers, Operator: operator.Name, Keys: operator.VoterCandidates[1:]},
+		{Kind: membership.EditServers, Operator: operator.Name, Servers: []membership.NewServer{{Key: newKey, Name: "new"}}},
+	} {
+		for _, later := range [][]membership.Change{nil, {unrelated}} {
+			if err := importOverLostChange(t, membership.UnknownOperator, lost, later...); !errors.Is(err, ErrObsoleteLedger) {
+				t.Errorf("kind=%s laterCount=%d: importSnapshot = %v, expected ErrObsoleteLedger", lost.Kind, len(later), err)
+			}
+		}
+	}
+}
+
+// regionChanges advance the admin revision past that of addressChange.
+var regionChanges = []membership.Change{{Kind: membership.SetRegions, Regions: []string{"eu"}}, {Kind: membership.SetRegions, Regions: []string{"us"}}}
 
 func TestImportOverALostChangeOfMembersReportsAnObsoleteLedger(t *testing.T) {
 	t.Parallel()
-	if err := importOverLostChange(t, true); !errors.Is(err, ErrObsoleteLedger) {
-		t.Errorf("importSnapshot = %v, expected ErrObsoleteLedger", err)
+	for certificateOperator, later := range map[int][]membership.Change{1: regionChanges, 2: regionChanges, membership.UnknownOperator: regionChanges[:1]} {
+		if err := importOverLostChange(t, certificateOperator, addressChange, later...); !errors.Is(err, ErrObsoleteLedger) {
+			t.Errorf("certificateOperator=%d: importSnapshot = %v, expected ErrObsoleteLedger", certificateOperator, err)
+		}
 	}
 }
 
 func TestKnownIssueImportHidesALostChangeOfMembers(t *testing.T) {
 	t.Parallel()
-	err := importOverLostChange(t, false)
+	err := importOverLostChange(t, membership.UnknownOperator, addressChange, regionChanges...)
 	knownissue.ExpectFailure(t, errors.Is(err, ErrObsoleteLedger), "importSnapshot = %v", err)
 }
 

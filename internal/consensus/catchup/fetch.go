@@ -93,14 +93,12 @@ func (s *Service) importSnapshot(ctx context.Context, state *ledger.State, peer 
 	defer s.importCount.Add(-1)
 	defer time.AfterFunc(slowFetchDelay, func() { s.recordCertifiedHeader(snapshot.Chain.Latest.Header, peer) }).Stop()
 	startedAt, source := time.Now(), &pageFetcher{service: s, peer: peer, timeout: firstPageTimeout}
-	if snapshot.Chain.Latest.Header.MembershipRoot != state.Header.MembershipRoot {
-		err = s.checkSharedEpoch(ctx, state, peer)
-	}
+	err = s.checkMembershipDescent(ctx, state, snapshot.Members, peer)
 	if err == nil {
 		err = s.ledger.Import(ctx, snapshot.Chain, snapshot.Members, source.fetch)
 	}
 	// The chain proves a fork only to the voters of state, which a concurrent commit may have replaced.
-	if (errors.Is(err, manifest.ErrNotDescendant) || errors.Is(err, errConflictingEpoch)) && s.ledger.Current() == state {
+	if (errors.Is(err, manifest.ErrNotDescendant) || errors.Is(err, errOtherHistory)) && s.ledger.Current() == state {
 		proven := certificate.Checkpoint{Header: snapshot.Chain.Latest.Header, Voters: snapshot.Members.VoterSet()}
 		return s.reportObsolete(proven, fmt.Errorf("%w: %w", ErrObsoleteLedger, err))
 	} else if err != nil {

@@ -132,19 +132,33 @@ func (s *Service) findCertificate(ctx context.Context, peers []signing.PublicKey
 	return false
 }
 
-var errConflictingEpoch = errors.New("its voters have certified another header")
+var errOtherHistory = errors.New("its voters have certified another history")
 
-// checkSharedEpoch returns an error if peer proves that the voters of state have certified another header of
-// its epoch. A membership has no history, so nothing else shows a lost change of it. The peer may lack that certificate.
-func (s *Service) checkSharedEpoch(ctx context.Context, state *ledger.State, peer signing.PublicKey) error {
-	if state.Header.Epoch == 0 || state.Header.ChangesVoters() {
+// checkMembershipDescent returns an error if members, which the voters of state have certified for a later epoch, cannot
+// descend from state, or if peer or one of a few others proves that they have certified another header of its epoch.
+// A membership has no history, so only that header shows a lost change whose revision has since been passed.
+func (s *Service) checkMembershipDescent(ctx context.Context, state *ledger.State, members *membership.Membership, peer signing.PublicKey) error {
+	epoch := state.Header.Epoch
+	if epoch == 0 || members.Root() == state.Header.MembershipRoot {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, certificateTimeout)
-	defer cancel()
-	other, err := callPeer[certificate.Certificate](ctx, s, peer, certificateMethod, state.Header.Epoch)
-	if err == nil && other.Header.Epoch == state.Header.Epoch && other.Header != state.Header && other.Verify(s.ledger.ArchiveID(), state.Voters) == nil {
-		return fmt.Errorf("%w of epoch=%d", errConflictingEpoch, state.Header.Epoch)
+	if !members.MayDescendFrom(state.Members, epoch) {
+		return fmt.Errorf("%w, which lacks a change of members up to epoch=%d", errOtherHistory, epoch)
+	}
+	if state.Header.ChangesVoters() {
+		return nil // Former voters have signed that epoch.
+	}
+	var isConflict bool
+	isConclusive := func(other certificate.Certificate) bool {
+		isConflict = other.Header != state.Header && other.Verify(s.ledger.ArchiveID(), state.Voters) == nil
+		return isConflict || other.Header == state.Header
+	}
+	// Another peer may be on the ledger's history, so its answer must not preempt that of peer.
+	if !s.findCertificate(ctx, []signing.PublicKey{peer}, epoch, isConclusive) {
+		s.findCertificate(ctx, s.pickPeers(certificatePeerCount), epoch, isConclusive)
+	}
+	if isConflict {
+		return fmt.Errorf("%w, with another header of epoch=%d", errOtherHistory, epoch)
 	}
 	return nil
 }

@@ -30,6 +30,9 @@ func (f *fixture) edit(modify func(*membership.Editor) error) error {
 	f.epoch++
 	editor := membership.NewEditor(f.ID, f.epoch, f.members)
 	err := modify(editor)
+	if result := editor.Result(); !result.MayDescendFrom(f.members, f.epoch-1) {
+		panic(fmt.Sprintf("epoch=%d: MayDescendFrom = false for the result of an edit, which would make servers abandon their ledgers", f.epoch))
+	}
 	f.members = editor.Result()
 	return err
 }
