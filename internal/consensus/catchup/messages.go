@@ -38,6 +38,8 @@ type status struct {
 	Lease *lease.Grant `cbor:"8,keyasint,omitempty"`
 	// HeaderHash is that of Epoch. It is present only in the answer to headerRequest, and earlier releases omit it.
 	HeaderHash *signing.Hash `cbor:"9,keyasint,omitempty"`
+	// MayBeRestored means that the server is in its restore delay. It too is present only in the answer to headerRequest.
+	MayBeRestored bool `cbor:"10,keyasint,omitempty"`
 
 	// latency is the time that the call took. It is not transmitted.
 	latency time.Duration
@@ -117,7 +119,7 @@ func (s *Service) answerStatus(request statusRequest) status {
 		answer.Lease = s.ledger.Leases().IssueGrant(time.Now(), answer.Epoch)
 	}
 	if slices.Equal(request, headerRequest) {
-		answer.HeaderHash = s.findHeaderHash(answer.Epoch)
+		answer.HeaderHash, answer.MayBeRestored = s.findHeaderHash(answer.Epoch), s.mayBeRestored.Load()
 	}
 	return answer
 }

@@ -67,8 +67,8 @@ type Service struct {
 	readyToVote    chan struct{}
 	downtime       time.Duration
 	prepare        func(context.Context)
-	// hasReadyPeer is set if a peer was ready before this server.
-	hasReadyPeer atomic.Bool
+	// mayBeRestored is set from the start until the restore delay has passed, or a ready peer without it has answered.
+	mayBeRestored atomic.Bool
 	// importCount is the number of running imports, each of an epoch with a verified certificate.
 	importCount atomic.Int32
 	// verificationCount is the number of answers whose certificates are being verified.
@@ -155,12 +155,9 @@ func (s *Service) Run(ctx context.Context) error {
 }
 
 func (s *Service) becomeReady(ctx context.Context) {
-	// An operator who deletes the anchor asks for the data directory to be served, but may be wrong to.
-	startedAt, answerDelay := time.Now(), s.computeRestoreDelay()
-	if s.anchor.isLost {
-		answerDelay = 0
-	}
-	if !s.waitUntilCurrent(ctx, answerDelay) {
+	startedAt := time.Now()
+	s.mayBeRestored.Store(true)
+	if !s.waitUntilCurrent(ctx, startedAt) {
 		return
 	}
 	if s.prepare != nil {
@@ -171,7 +168,8 @@ func (s *Service) becomeReady(ctx context.Context) {
 	}
 	s.logger.Info("caught up", "epoch", s.getEpoch())
 	close(s.ready)
-	if !s.anchor.isLost || s.waitForReadyPeer(ctx, startedAt.Add(s.computeRestoreDelay())) {
+	if s.waitForCurrentPeer(ctx, startedAt) {
+		s.mayBeRestored.Store(false)
 		close(s.readyToVote)
 	}
 }
@@ -188,7 +186,7 @@ func (s *Service) Notify(peer signing.PublicKey, epoch uint64) {
 // peer answers, it is closed after a few seconds, unless the ledger is empty or behind the anchor.
 func (s *Service) Ready() <-chan struct{} { return s.ready }
 
-// ReadyToVote is closed with Ready, or later if the server has lost its anchor and reaches no running peer.
+// ReadyToVote is closed with Ready, or at the end of the restore delay if Ready did not wait for that.
 func (s *Service) ReadyToVote() <-chan struct{} { return s.readyToVote }
 
 // IsImporting reports whether the manifest of a verified later epoch is being fetched.

@@ -12,6 +12,8 @@ import (
 
 const (
 	startRetryInterval = 100 * time.Millisecond
+	// currentPeerPollInterval spaces the polls of a server that is ready and in its restore delay.
+	currentPeerPollInterval = time.Second
 	// After partialStartDelay, answers from servers that are themselves starting suffice, and a sole
 	// server needs none. By then the voters of a later membership have dialed the oldest server.
 	// After isolatedStartDelay no answer is needed, unless the ledger is empty.
@@ -21,31 +23,40 @@ const (
 	maxStartFetchCount = 3
 )
 
-// computeRestoreDelay returns how long a voter that reaches no running peer waits to be dialed. If its
+// computeRestoreDelay returns how long a server that reaches no current peer waits to be dialed. If its
 // whole machine was restored, the archive can have gained other voters only during its downtime.
-// The delay applies to voters that tolerate no fault, since so few machines are restored together.
 func (s *Service) computeRestoreDelay() time.Duration {
-	state := s.ledger.Current()
-	if state.Header.Epoch == 0 || state.Voters.QuorumSize() < len(state.Voters) || !slices.Contains(state.Voters, s.self) {
+	if s.getEpoch() == 0 {
 		return 0
 	}
 	return min(s.downtime, s.ledger.Genesis().Policy.EpochInterval/2)
 }
 
-// waitForReadyPeer returns at deadline, or at once if a peer was ready before this server. It is false if ctx ended first.
-func (s *Service) waitForReadyPeer(ctx context.Context, deadline time.Time) bool {
-	for time.Now().Before(deadline) && !s.hasReadyPeer.Load() && s.computeRestoreDelay() > 0 {
-		if wakeup.Sleep(ctx, startRetryInterval) != nil {
-			return false
-		}
+// pollForStart is poll, and records an answer from a peer that is ready and past its own restore delay.
+func (s *Service) pollForStart(ctx context.Context, candidates []signing.PublicKey) []peerStatus {
+	answers := s.pollUntil(ctx, headerRequest, candidates, startPeerCount, func([]peerStatus) bool { return true }, nil)
+	if slices.ContainsFunc(answers, func(answer peerStatus) bool { return answer.IsReady && !answer.MayBeRestored }) {
+		s.mayBeRestored.Store(false)
 	}
-	return true
+	return answers
 }
 
-// waitUntilCurrent implements the condition of [Service.Ready]. Until restoreDelay has passed, it
-// needs a ready peer. It is false if ctx ended first.
-func (s *Service) waitUntilCurrent(ctx context.Context, restoreDelay time.Duration) bool {
-	for startedAt, fetchCount := time.Now(), 0; ctx.Err() == nil; {
+// isInRestoreDelay reports whether a server that started at startedAt still waits for a current peer.
+func (s *Service) isInRestoreDelay(startedAt time.Time) bool {
+	return s.mayBeRestored.Load() && time.Since(startedAt) < s.computeRestoreDelay()
+}
+
+// waitForCurrentPeer returns at the end of the restore delay. It is false if ctx ended first.
+func (s *Service) waitForCurrentPeer(ctx context.Context, startedAt time.Time) bool {
+	for s.isInRestoreDelay(startedAt) && wakeup.Sleep(ctx, min(currentPeerPollInterval, s.computeRestoreDelay()-time.Since(startedAt))) == nil {
+		s.pollForStart(ctx, s.pickPeers(refreshPeerCount))
+	}
+	return ctx.Err() == nil
+}
+
+// waitUntilCurrent implements the condition of [Service.Ready]. It is false if ctx ended first.
+func (s *Service) waitUntilCurrent(ctx context.Context, startedAt time.Time) bool {
+	for fetchCount := 0; ctx.Err() == nil; {
 		state, claimedEpoch, readyCount := s.ledger.Current(), uint64(0), 0
 		candidates := s.pickPeers(2 * startPeerCount)
 		if state.Header.Epoch < s.anchor.RequiredEpoch() {
@@ -53,15 +64,12 @@ func (s *Service) waitUntilCurrent(ctx context.Context, restoreDelay time.Durati
 			candidates = append(candidates, slices.DeleteFunc(s.introduceAnchorPeers(), isPicked)...)
 			rand.Shuffle(len(candidates), func(a, b int) { candidates[a], candidates[b] = candidates[b], candidates[a] })
 		}
-		answers := s.poll(ctx, candidates, startPeerCount)
+		answers := s.pollForStart(ctx, candidates)
 		for _, answer := range answers {
 			claimedEpoch = max(claimedEpoch, answer.Epoch)
 			if answer.IsReady {
 				readyCount++
 			}
-		}
-		if readyCount > 0 {
-			s.hasReadyPeer.Store(true)
 		}
 		s.awaitClaim(ctx, claimedEpoch)
 		if s.ledger.Current() != state && fetchCount < maxStartFetchCount {
@@ -71,7 +79,8 @@ func (s *Service) waitUntilCurrent(ctx context.Context, restoreDelay time.Durati
 		elapsed, epoch := time.Since(startedAt), s.getEpoch()
 		switch {
 		case epoch < s.anchor.RequiredEpoch():
-		case readyCount == 0 && elapsed < min(restoreDelay, s.computeRestoreDelay()):
+		// An operator who deletes the anchor asks for the data directory to be served, so only the vote waits.
+		case s.isInRestoreDelay(startedAt) && !s.anchor.isLost && slices.Contains(s.ledger.Current().Voters, s.self):
 		case s.comparisonCount.Load() > 0 && (elapsed < isolatedStartDelay || (readyCount == 0 && s.importCount.Load() > 0)):
 		case epoch == 0 && claimedEpoch > 0 && elapsed < isolatedStartDelay:
 		case readyCount >= min(2, max(1, state.Members.StoringOperatorCount()-1)),

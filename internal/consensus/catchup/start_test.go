@@ -2,6 +2,7 @@ package catchup
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -42,6 +43,32 @@ func TestIsolatedSoleVoterWaitsForAsLongAsItWasStopped(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+func TestServersThatWereStoppedTogetherDoNotShortenTheRestoreDelay(t *testing.T) {
+	for _, voterCount := range []int{1, 4} {
+		for mirrorDowntime, expected := range map[time.Duration]time.Duration{time.Hour: 30 * time.Second, 0: partialStartDelay} {
+			t.Run(fmt.Sprintf("voterCount=%d/mirrorDowntime=%v", voterCount, mirrorDowntime), func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					mesh, l := newMesh(t), ledgertest.Open(t, membershiptest.New(voterCount, 2*voterCount))
+					l.Advance()
+					mirror, startedAt := joinMirror(t, mesh, 0, l), time.Now()
+					mirror.downtime = mirrorDowntime
+					var voter server
+					for operator := range voterCount {
+						voter = joinServer(t, mesh, operator, l, nil)
+						voter.downtime = time.Hour
+						voter.start(t)
+					}
+					mirror.start(t)
+					<-voter.ReadyToVote()
+					if actual := time.Since(startedAt); actual < expected || actual > expected*13/10 {
+						t.Errorf("delay=%v, expected %v", actual, expected)
+					}
+				})
+			})
+		}
 	}
 }
 

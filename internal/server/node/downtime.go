@@ -8,19 +8,16 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 )
 
-// lastUseName is the file with the local time at which a voter last ran. A modification time would
+// lastUseName is the file with the local time at which the server last ran. A modification time would
 // not survive every kind of restore.
 const lastUseName = "last-use"
 
-// recordUse writes that file for voters whose start depends on it. It waits until the server may vote,
+// recordUse writes that file. It waits until the server may vote,
 // so that a restart does not shorten the delay before that.
 func (n *node) recordUse(s *Services) {
 	select {
 	case <-s.Catchup.ReadyToVote():
 	default:
-		return
-	}
-	if voters := s.Ledger.Current().Voters; voters.QuorumSize() < len(voters) {
 		return
 	}
 	// The text has a fixed length. A failed or lost write only delays the next start.
