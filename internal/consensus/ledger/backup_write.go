@@ -54,7 +54,7 @@ type backupWriter struct {
 }
 
 // MaintainBackup keeps the file at path at the ledger's epoch until ctx ends, for as long as the
-// archive is so small that one server may hold its only copy. Otherwise it deletes the file.
+// server's operator is among the oldest HolderCount. Otherwise it deletes the file.
 func (l *Ledger) MaintainBackup(ctx context.Context, path string) {
 	for hasWarned := false; ctx.Err() == nil; {
 		state, err := l.Current(), error(nil)
@@ -81,8 +81,17 @@ func (l *Ledger) MaintainBackup(ctx context.Context, path string) {
 	}
 }
 
+// needsBackup reports whether the archive has at most HolderCount storing operators, or the server belongs to
+// one of the oldest HolderCount.
 func (l *Ledger) needsBackup(state *State) bool {
-	return state.Members.StoringOperatorCount() <= l.genesis.Policy.HolderCount
+	members, holderCount := state.Members, l.genesis.Policy.HolderCount
+	operatorIndex, olderCount := members.FindAccount(l.options.ServerKey), 0
+	for index := range operatorIndex {
+		if len(members.ActiveServers(index)) > 0 {
+			olderCount++
+		}
+	}
+	return members.StoringOperatorCount() <= holderCount || (operatorIndex != membership.UnknownOperator && olderCount < holderCount)
 }
 
 // writeBackup replaces the file at path, and appends each epoch until the file has doubled.

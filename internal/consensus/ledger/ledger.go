@@ -53,6 +53,8 @@ const defaultCacheBytes = 8 << 20
 
 // Options configures a ledger. The zero value is right for a server.
 type Options struct {
+	// ServerKey is the local server's key. It decides whether [Ledger.MaintainBackup] keeps a file in a large archive.
+	ServerKey signing.PublicKey
 	// CacheBytes is shared equally by parsed pages and database blocks. Zero means 8 MiB.
 	CacheBytes int64
 	// Logger receives warnings. Nil discards them.

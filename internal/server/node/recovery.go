@@ -59,7 +59,7 @@ func (n *node) getLedgerDirectory() ledger.Directory {
 func (n *node) getBackupPath() string { return filepath.Join(n.config.DataDirectory, backupName) }
 
 func (n *node) getLedgerOptions() ledger.Options {
-	return ledger.Options{FileSystem: n.options.LedgerFileSystem, Logger: n.logger}
+	return ledger.Options{FileSystem: n.options.LedgerFileSystem, Logger: n.logger, ServerKey: n.key.Public()}
 }
 
 // checkLedgerFiles reads every file of the closed ledger.
