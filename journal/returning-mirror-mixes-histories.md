@@ -17,7 +17,13 @@ If the membership differs, the server also asks the peer for the certificate of 
 **Tests.** `TestImportOverAnotherHistoryReportsAnObsoleteLedger` (all 10 cases) and `TestImportOverALostChangeOfMembersReportsAnObsoleteLedger` were seen failing without the fix.
 `TestIndexOfOldVersionsIsTheSameAfterCommitsImportsAndRebuilds` imports across every kind of change, and so shows that a true descendant is accepted.
 
-**Open.** A history that differs only in its members goes unreported if the peer lacks that certificate (`TestKnownIssueImportHidesALostChangeOfMembers`). A membership has no history to compare.
+**Members.** A history that differed only in its members went unreported if that peer lacked the certificate. `Membership.MayDescendFrom` needs none: lists only grow, revocations and removals are final,
+and equal revisions have equal settings. The server also asks six other peers for the certificate. `TestImportOverALostChangeOfMembersNeedsNoCertificateOfItsEpoch` (10 cases) and two new cases of the test above
+were seen failing without that. The editor's test fixture asserts the converse after every edit. It costs up to 2 s more before an import if a peer is silent, and was not run on real processes.
+
+**Open.** The archive has advanced the same revision further than the lost change did, and no peer has the certificate, as after a week (`TestKnownIssueImportHidesALostChangeOfMembers`). The server follows the archive, and only
+the report is missing. A revision does not say which changes advanced it, so the same import can be a true descendant. Rejected: a list of past roots in the membership, which every client downloads and an operator
+could grow without bound, and abandoning the ledger when in doubt, which any long outage would then cause.
 For a gap of fewer than 9 epochs, see [returning-mirror-stays-on-lost-history](returning-mirror-stays-on-lost-history.md).
 
 **Cost.** An import reads the differing pages once more, and makes one more call after a change of members. Not timed.

@@ -23,7 +23,8 @@ The script passes with and without `--control`, and with `NEW_SAVE_COUNT=5` (one
 
 **A returning voter** among four or more stayed until the gap allowed an import, and a mirror followed it if its history was longer. After such a certificate a server asks every voter
 for its own, for at most 2 s. A voter gives way if a quorum stores the other epoch, since its ledger can then never be extended. A mirror stays if more than f voters store its header.
-`TestVoterLeavesALostHistoryOnlyForAQuorumThatIsAhead` and `TestMirrorDoesNotFollowOneVoterToALongerLostHistory` were seen failing without that.
+`TestVoterLeavesALostHistoryOnlyForAQuorumThatIsAhead` and `TestMirrorDoesNotFollowOneVoterToALongerLostHistory` were seen failing without that,
+and so was `TestVoterThatMissedARestoreOfTheOthersReturnsToTheArchive`, on real processes.
 Rejected: a threshold of f+1 for a voter, which the returning voter and one liar reach. Also giving way to a quorum that is behind: it may be importing the longer history, and both would be abandoned.
 
 By reading: voters of earlier releases name no header, so they still confirm the 404.
