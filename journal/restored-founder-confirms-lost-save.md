@@ -20,6 +20,8 @@ A later fixer, a model, found two cases in which the downtime showed the risk an
 | Four or more voters | 2.1 s, 30 s | They wait too |
 
 `TestServersThatWereStoppedTogetherDoNotShortenTheRestoreDelay` was seen failing without that. A mirror of an earlier release reports no delay, and still ends the wait.
+On real processes that were all stopped for 15 s, a voter was ready after 14.4 s in place of 2.3 s with a mirror, and 16.0 s in place of 2.2 s among four. An immediate restart of all took 2.2 to 2.4 s,
+and the return of one beside running peers under 0.2 s, as before (one run each).
 
 **Rejected.** Waiting for good after a long stop, or while a known member is unreachable: every archive of one voter would need its operator after each power cut, and a mirror without a vote could stop all saves.
 A limit of 60 s, which I tried first: the first save after an upgrade from stored data then exceeded the 45 s of the compatibility test.

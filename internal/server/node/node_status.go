@@ -59,7 +59,7 @@ func (n *node) describeNodeStatus() Status {
 		return convertAuditStatus(status)
 	default:
 		return Status{stateCatchingUp, "This server is fetching the newest epoch from its peers.",
-			"Wait. One of up to three voters that reaches no running server waits for as long as it was stopped, up to half an epoch interval. " +
+			"Wait. A voter that reaches no running server waits for as long as it was stopped, up to half an epoch interval. " +
 				"If it lasts longer, check that outgoing connections to other servers' peer ports are allowed."}
 	}
 }
