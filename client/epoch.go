@@ -44,8 +44,9 @@ type Epoch struct {
 }
 
 // Epoch returns the newest epoch that c has verified. It contacts no server.
-func (c *Client) Epoch() Epoch {
-	header := c.checkpoint().Header
+func (c *Client) Epoch() Epoch { return c.describeEpoch(c.checkpoint().Header) }
+
+func (c *Client) describeEpoch(header certificate.Header) Epoch {
 	return Epoch{
 		Number: header.Epoch, Time: header.Time().UTC(), ManifestRoot: header.ManifestRoot,
 		FileCount: header.FileCount, ByteCount: header.ByteCount, IsStale: c.isStale(header),

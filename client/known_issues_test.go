@@ -3,7 +3,6 @@ package client_test
 import (
 	"bytes"
 	"context"
-	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -40,50 +39,6 @@ func TestKnownIssueAbandonedChangeUndoesALaterPublish(t *testing.T) {
 	}
 	result := certifyChange(mesh, 0, <-pending)
 	knownissue.ExpectFailure(t, result.Rejection != nil, "the abandoned change has result=%+v after a successful publish of the earlier content", result)
-}
-
-func TestKnownIssueConcurrentPublishersMixADirectory(t *testing.T) {
-	t.Parallel()
-	mesh, _, publisher := startContendedMesh(t, newPublishStep("directory/extra", "other"), nil)
-	files := []client.SourceFile{newSourceFile("directory/file", storedText), newSourceFile("directory/new", storedText)}
-	if _, err := publisher.Publish(t.Context(), files, client.PublishOptions{Replace: true, Directory: "directory", Delete: true}); !errors.Is(err, client.ErrConflict) {
-		t.Fatalf("Publish = %v, expected ErrConflict", err)
-	}
-	_, isSaved, err := mesh.Source.Current().Tree.Latest("directory/new")
-	if err != nil {
-		t.Fatal(err)
-	}
-	knownissue.ExpectFailure(t, !isSaved, "isSaved=%t for a file of the publish that reported a conflict", isSaved)
-}
-
-func TestKnownIssueFileReplacesADirectoryInTwoEpochs(t *testing.T) {
-	t.Parallel()
-	ctx, cancel := context.WithCancel(t.Context())
-	defer cancel()
-	mesh, _, publisher := startWritableMesh(t, func(mesh *apitest.Mesh, serverIndex int, change changeset.Change) protocol.ChangeResult {
-		if ctx.Err() != nil {
-			return protocol.ChangeResult{}
-		}
-		defer cancel()
-		return certifyChange(mesh, serverIndex, change)
-	})
-	_, publishErr := publisher.Publish(ctx, []client.SourceFile{newSourceFile("directory", storedText)}, client.PublishOptions{Replace: true, Directory: "/", Delete: true})
-	state := mesh.Source.Current()
-	_, hasFile, err := state.Tree.Latest("directory")
-	if err != nil || state.Header.Epoch != 2 {
-		t.Fatalf("Publish = %v and Latest = %v with epoch=%d, expected epoch 2", publishErr, err, state.Header.Epoch)
-	}
-	knownissue.ExpectFailure(t, hasFile, "hasFile=%t in the epoch that deleted the directory", hasFile)
-}
-
-func TestKnownIssueReplacedPublicationHasNoManifestRoot(t *testing.T) {
-	t.Parallel()
-	_, _, publisher := startContendedMesh(t, nil, newPublishStep("table", "other"))
-	result, err := publisher.Publish(t.Context(), []client.SourceFile{newSourceFile("table", storedText)}, client.PublishOptions{Replace: true})
-	if err != nil {
-		t.Fatal(err)
-	}
-	knownissue.ExpectFailure(t, result.Epoch.ManifestRoot != client.Hash{}, "epoch=%d has manifestRoot=%s", result.Epoch.Number, result.Epoch.ManifestRoot)
 }
 
 func TestKnownIssueIsolatedServerServesARetiredFile(t *testing.T) {

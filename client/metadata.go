@@ -41,7 +41,7 @@ func (c *Client) fetchChain(ctx context.Context, base certificate.Checkpoint) (c
 	known := c.checkpoint()
 	return askServers(ctx, c, func(ctx context.Context, target *server) (certificate.Chain, error) {
 		// From base, every signature is checked, also of an epoch that c has already verified.
-		verified, err := c.fetchChainParts(ctx, target, base)
+		verified, err := c.fetchChainParts(ctx, target, base, 0)
 		if err != nil {
 			return certificate.Chain{}, err
 		}
@@ -53,13 +53,27 @@ func (c *Client) fetchChain(ctx context.Context, base certificate.Checkpoint) (c
 	})
 }
 
+// fetchChainUntil returns a verified chain from the genesis to epoch. Servers of earlier releases have none for a past epoch.
+func (c *Client) fetchChainUntil(ctx context.Context, epoch uint64) (certificate.Chain, error) {
+	return askServers(ctx, c, func(ctx context.Context, target *server) (certificate.Chain, error) {
+		verified, err := c.fetchChainParts(ctx, target, certificate.GenesisCheckpoint(c.genesis), epoch)
+		if actual := verified.Checkpoint.Header.Epoch; err == nil && actual != epoch {
+			err = fmt.Errorf("the chain ends at epoch=%d, expected %d", actual, epoch)
+		}
+		return verified.Chain, err
+	})
+}
+
 // fetchChainParts returns the chain of target from base. A part that ends at a transition may be
-// partial, so the next one is requested once it is verified.
-func (c *Client) fetchChainParts(ctx context.Context, target *server, base certificate.Checkpoint) (certificate.VerifiedChain, error) {
+// partial, so the next one is requested once it is verified. lastEpoch is 0 for the newest epoch of target.
+func (c *Client) fetchChainParts(ctx context.Context, target *server, base certificate.Checkpoint, lastEpoch uint64) (certificate.VerifiedChain, error) {
 	verified := base.StartChain()
 	for range certificate.MaxChainPartCount {
 		afterEpoch := verified.Checkpoint.Header.Epoch
 		route := protocol.ChainRoute + "?after=" + strconv.FormatUint(afterEpoch, 10)
+		if lastEpoch != 0 {
+			route += "&until=" + strconv.FormatUint(lastEpoch, 10)
+		}
 		data, err := c.callTarget(ctx, target, http.MethodGet, route, nil, 2*certificate.MaxChainPartBytes)
 		if err != nil {
 			return verified, err

@@ -94,8 +94,8 @@ type PublishOptions struct {
 
 // PublishResult describes a publication.
 type PublishResult struct {
-	// Epoch is a certified epoch that has every file and no extra path, except after a dry run. If another
-	// publisher has changed them again before the client has seen that epoch, only its Number is set.
+	// Epoch is a certified epoch that has every file and no extra path, except after a dry run. If it is
+	// a past epoch whose certificate no server supplies, only its Number is set.
 	Epoch Epoch
 	// Files are in the order of the source files.
 	Files []PublishedFile
@@ -209,6 +209,20 @@ func (c *Client) FetchSaveCertificate(ctx context.Context, files []PublishedFile
 	if err != nil {
 		return nil, fmt.Errorf("fetch the save certificate: %w", err)
 	}
+	return c.buildSaveCertificate(ctx, chain, files)
+}
+
+// FetchSaveCertificateAt is [Client.FetchSaveCertificate] for files that were in epoch, such as that of a
+// [PublishResult]. Servers can prove the files of a past epoch for some minutes after its end.
+func (c *Client) FetchSaveCertificateAt(ctx context.Context, files []PublishedFile, epoch uint64) ([]byte, error) {
+	chain, err := c.fetchChainUntil(ctx, epoch)
+	if err != nil {
+		return nil, fmt.Errorf("fetch the save certificate of epoch=%d: %w", epoch, err)
+	}
+	return c.buildSaveCertificate(ctx, chain, files)
+}
+
+func (c *Client) buildSaveCertificate(ctx context.Context, chain certificate.Chain, files []PublishedFile) ([]byte, error) {
 	paths, claims := make([]string, len(files)), make([]saveproof.Claim, len(files))
 	for index, file := range files {
 		paths[index], claims[index] = file.Path, saveproof.NewClaim(file.Path, file.object())

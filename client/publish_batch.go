@@ -132,7 +132,7 @@ func (p *publication) replicateItems(ctx context.Context, items []upload.Item, t
 
 // saveItems certifies operations, of which the first have the objects of items.
 // It uploads again with a new directory, which costs little for objects that the holders
-// kept, when receipts are too few or have expired.
+// kept, when receipts are too few or have expired, or the precondition has failed.
 func (p *publication) saveItems(ctx context.Context, operations []changeset.Operation, items []upload.Item, state batchUpload) error {
 	var deadline time.Time
 	for retryCount := 0; ; retryCount++ {
@@ -141,8 +141,11 @@ func (p *publication) saveItems(ctx context.Context, operations []changeset.Oper
 		state.receipts = nil
 		rejection, isRejected := errors.AsType[*changeset.Rejection](err)
 		if !errors.Is(err, upload.ErrTooFewReceipts) && !errors.Is(err, errPartlyApplied) &&
-			(!isRejected || (rejection.Code != changeset.CodeExpired && rejection.Code != changeset.CodeReceipts)) {
+			(!isRejected || (rejection.Code != changeset.CodeExpired && rejection.Code != changeset.CodeReceipts && rejection.Code != changeset.CodePrecondition)) {
 			return err
+		}
+		if isRejected {
+			p.recordRejection(rejection)
 		}
 		if errors.Is(err, upload.ErrRejected) {
 			if err := checkSourcesUnchanged(ctx, items); err != nil {
@@ -174,6 +177,16 @@ func (p *publication) saveItems(ctx context.Context, operations []changeset.Oper
 		if len(operations) == 0 {
 			return nil
 		}
+	}
+}
+
+// recordRejection keeps what the next attempt needs in order to avoid rejection.
+func (p *publication) recordRejection(rejection *changeset.Rejection) {
+	switch {
+	case rejection.Code == changeset.CodeReceipts:
+		p.receiptRejectionEpoch.Store(p.client.Epoch().Number)
+	case rejection.Code == changeset.CodePrecondition && p.isExcludedPath(rejection.Path):
+		p.hasExcludedChange.Store(true)
 	}
 }
 
@@ -245,7 +258,7 @@ func hasStatus(err error, status int) bool {
 // purged object must prove that it follows the purge.
 func (p *publication) computeReceiptEpoch() uint64 {
 	if p.options.AllowPurged {
-		return max(p.computeLastValidEpoch(), p.client.genesis.Policy.MaxReceiptEpoch(p.startEpoch))
+		return max(p.computeLastValidEpoch(), p.client.genesis.Policy.MaxReceiptEpoch(max(p.startEpoch, p.receiptRejectionEpoch.Load())))
 	}
 	return p.computeLastValidEpoch()
 }

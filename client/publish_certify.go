@@ -16,12 +16,14 @@ func (p *publication) certifyOperations(ctx context.Context, operations []change
 	if err := p.confirmPlan(); err != nil {
 		return err
 	}
+	var precondition *changeset.Precondition
 	if p.checkBeforeUpdate != nil {
-		if err := p.checkBeforeUpdate(); err != nil {
+		var err error
+		if precondition, err = p.checkBeforeUpdate(ctx, operations); err != nil {
 			return err
 		}
 	}
-	publication := changeset.Publication{LastValidEpoch: p.computeLastValidEpoch(), Operations: operations}
+	publication := changeset.Publication{LastValidEpoch: p.computeLastValidEpoch(), Operations: operations, Precondition: precondition}
 	change := changeset.Change{Files: &changeset.FileChange{Publication: signing.Sign(p.key, p.client.archiveID, publication), Receipts: receipts}}
 	return p.client.certifyChangeOnLink(ctx, &p.uplink, change, p.Timeout, listPaths(operations), func(ctx context.Context) (bool, error) {
 		states, err := p.findOperationStates(ctx, operations)

@@ -53,7 +53,7 @@ func measureFile(file *plannedFile) (encodedBytes int, contentBytes int64) {
 
 // execute uploads and certifies the plan. A replaced file may refer to an added one, so no
 // replacement or deletion takes effect before the additions. An addition that turns a file into a
-// directory, or the reverse, must follow the deletions, so it is uploaded before them.
+// directory, or the reverse, shares the epoch of the deletions. If it cannot, it follows them, and is uploaded before them.
 func (p *publication) execute(ctx context.Context) error {
 	var restored, additions, replacements, blocked []*plannedFile
 	for index := range p.files {
@@ -73,6 +73,10 @@ func (p *publication) execute(ctx context.Context) error {
 	for index := range p.deletions {
 		replacements = append(replacements, &p.deletions[index])
 	}
+	atomicLimits := batchLimits{changeset.GetMaxOperationCount(p.members), maxChangeOperationBytes, math.MaxInt64}
+	if combined := slices.Concat(blocked, replacements); p.members.HasFormat(3) && len(splitBatches(combined, atomicLimits, measureFile)) == 1 {
+		blocked, replacements = nil, combined
+	}
 	if err := p.processFiles(ctx, restored, streamingLimits, p.restoreBatch); err != nil {
 		return err
 	}
@@ -90,8 +94,19 @@ func (p *publication) execute(ctx context.Context) error {
 	}); err != nil {
 		return err
 	}
-	p.checkBeforeUpdate = sync.OnceValue(func() error { return p.checkUntouchedPaths(ctx) })
-	atomicLimits := batchLimits{changeset.GetMaxOperationCount(p.members), maxChangeOperationBytes, math.MaxInt64}
+	p.checkBeforeUpdate = p.guardUpdate
+	if len(blocked) > 0 || len(splitBatches(replacements, atomicLimits, measureFile)) > 1 {
+		// The batches would falsify each other's preconditions.
+		isTouched := map[string]bool{}
+		for _, file := range slices.Concat(blocked, replacements) {
+			isTouched[file.Path] = true
+		}
+		checkOnce := sync.OnceValues(func() (uint64, error) { return p.checkUntouchedPaths(ctx, isTouched) })
+		p.checkBeforeUpdate = func(context.Context, []changeset.Operation) (*changeset.Precondition, error) {
+			_, err := checkOnce()
+			return nil, err
+		}
+	}
 	if err := p.processFiles(ctx, replacements, atomicLimits, p.saveBatch); err != nil {
 		return err
 	}

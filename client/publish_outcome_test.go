@@ -360,3 +360,13 @@ func isRefreshQuery(request *http.Request) bool {
 	query, err := signing.Decode[protocol.Query](encoded)
 	return err == nil && query.Refresh
 }
+
+func TestAllowPurgedCoversAPurgeDuringTheUpload(t *testing.T) {
+	t.Parallel()
+	mesh, _, publisher := startContendedMesh(t, func(mesh *apitest.Mesh) { mesh.Source.Purge("directory/file", 1) }, nil)
+	mesh.Source.Retire("withdrawn", "directory/file")
+	publisher.Timeout = 15 * time.Second
+	if _, err := publisher.Publish(t.Context(), []client.SourceFile{newSourceFile("copy", storedText)}, client.PublishOptions{AllowPurged: true}); err != nil {
+		t.Error(err)
+	}
+}

@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -43,8 +44,13 @@ type publication struct {
 	// speculation is nil unless the plan rests on the answer of one server.
 	speculation *speculation
 
-	// checkBeforeUpdate, if not nil, precedes each submission.
-	checkBeforeUpdate func() error
+	// checkBeforeUpdate, if not nil, precedes each submission, and returns its precondition.
+	checkBeforeUpdate func(context.Context, []changeset.Operation) (*changeset.Precondition, error)
+
+	// receiptRejectionEpoch is the newest epoch when receipts were last rejected, as a purge after startEpoch causes.
+	receiptRejectionEpoch atomic.Uint64
+	// hasExcludedChange is set once a change of an excluded path has made a precondition false.
+	hasExcludedChange atomic.Bool
 
 	appliedMutex sync.Mutex
 	// lastAppliedEpoch is the latest epoch in which an operation took effect.

@@ -14,12 +14,18 @@ import (
 )
 
 // findSavedEpoch returns an epoch that is proven to equal the source: the newest verified one, or
-// else that of the last operation. The voters check only the paths that change.
+// else that of the last operation.
 func (p *publication) findSavedEpoch(ctx context.Context) (Epoch, error) {
 	newest := p.client.Epoch()
 	err := p.compareEpoch(ctx, newest.Number)
 	if lastEpoch := max(p.startEpoch, p.lastAppliedEpoch); errors.Is(err, ErrConflict) && lastEpoch < newest.Number {
-		return Epoch{Number: lastEpoch}, p.compareEpoch(ctx, lastEpoch)
+		if err := p.compareEpoch(ctx, lastEpoch); err != nil {
+			return Epoch{}, err
+		}
+		if chain, err := p.client.fetchChainUntil(ctx, lastEpoch); err == nil {
+			return p.client.describeEpoch(chain.Latest.Header), nil
+		}
+		return Epoch{Number: lastEpoch}, nil
 	}
 	return newest, err
 }
@@ -44,38 +50,6 @@ func (p *publication) compareEpoch(ctx context.Context, epoch uint64) error {
 		return newConflict(extra[0].Path)
 	}
 	return err
-}
-
-// checkUntouchedPaths returns an [ErrConflict] if another publisher has changed an unchanged file, or added an extra
-// path, since the plan. It keeps most mixed epochs from being certified. findSavedEpoch reports the rest, and any other error.
-func (p *publication) checkUntouchedPaths(ctx context.Context) error {
-	unchanged := p.selectFiles(func(file *plannedFile) bool { return file.Action == ActionUnchanged })
-	if len(unchanged) == 0 && p.options.Directory == "" {
-		return nil
-	}
-	newest, err := p.client.FindNewestEpoch(ctx)
-	if err != nil || newest.IsUnconfirmed || newest.Number <= p.startEpoch {
-		return nil //nolint:nilerr // The submission waits for the mesh.
-	}
-	keys := make([]manifest.Key, len(unchanged))
-	for index, file := range unchanged {
-		keys[index] = manifest.Key{Path: file.Path, AddedEpoch: manifest.NewestEpoch}
-	}
-	if entries, err := p.client.lookupVersions(ctx, keys); err == nil {
-		for index, entry := range entries {
-			if !entry.IsLive() || entry.Object.ID != unchanged[index].BLAKE3 {
-				return newChangedPathError(entry.Path, entry.ChangedEpoch())
-			}
-		}
-	}
-	_, isSource := p.listKeys(newest.Number)
-	extra, _ := p.findExtraFiles(ctx, isSource, newest.Number)
-	for _, file := range extra {
-		if !p.isDeleted(file.Path) {
-			return newChangedPathError(file.Path, file.prior.AddedEpoch)
-		}
-	}
-	return nil
 }
 
 // listKeys returns the key that finds each source path in epoch, and the set of those paths.

@@ -30,7 +30,6 @@ These are the fixers' results, and were not run again.
 | `connectors/s3-zarr-fills-retired-chunk` | `test_retired_file_is_not_absent_with_the_listings_cache` |
 | `operations/moved-server-never-finds-mesh` | `TestKnownIssueMovedFounderFindsNoPeer` |
 | `admitted/repair-stalls-on-full-disks`, in 1 of 4 runs | `TestKnownIssueFullServerMakesNoRoomForARepair` |
-| The history tester's load: "a publish that exits 1 has not saved the file" | `TestKnownIssueConcurrentPublishersMixADirectory` |
 
 `known/restored-founder-confirms-lost-save` passes only because it isolates the founder for less than 30 s.
 

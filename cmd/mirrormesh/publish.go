@@ -168,6 +168,9 @@ func runPublish(command *cobra.Command, global *globalOptions, flags publishFlag
 	}
 	if flags.certificateFile != "" && !flags.dryRun {
 		data, err := archive.FetchSaveCertificate(ctx, result.Files)
+		if err != nil && archive.Epoch().Number > result.Epoch.Number { // Another publisher may have replaced a file.
+			data, err = archive.FetchSaveCertificateAt(ctx, result.Files, result.Epoch.Number)
+		}
 		if err == nil {
 			err = durable.WriteOutput(flags.certificateFile, data)
 		}

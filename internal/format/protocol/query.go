@@ -24,7 +24,7 @@ const (
 	SmallQueryRoute = "/v1/query/"
 	// ChainRoute takes a GET with the parameter after=EPOCH, and returns the encoded
 	// [certificate.Chain] from that epoch to the server's newest, or its first
-	// [certificate.MaxChainPartBytes].
+	// [certificate.MaxChainPartBytes]. With until=EPOCH the chain ends no later than that epoch.
 	ChainRoute = "/v1/chain"
 	// ContentType is the media type of every encoded message.
 	ContentType = "application/cbor"

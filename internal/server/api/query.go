@@ -7,7 +7,6 @@ import (
 	"errors"
 	"net/http"
 	"slices"
-	"strconv"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
@@ -168,11 +167,3 @@ func (h *Handler) walkManifest(query protocol.Query, state *ledger.State) (trace
 	return current, true, err
 }
 
-func (h *Handler) getChain(request *http.Request) (any, error) {
-	text := request.URL.Query().Get("after")
-	afterEpoch, err := strconv.ParseUint(text, 10, 64)
-	if err != nil {
-		return nil, newStatusError(http.StatusBadRequest, "parameter after=%.40q must be an epoch number", text)
-	}
-	return h.config.Ledger.ChainTo(h.config.Ledger.Current(), afterEpoch, h.config.MaxChainBytes)
-}
