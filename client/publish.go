@@ -190,14 +190,20 @@ func (p *publication) run(ctx context.Context) (PublishResult, error) {
 		}
 		result.BaseURL = fmt.Sprintf("%s/epochs/%d/files/", p.selectAddress(ctx, p.members), result.Epoch.Number)
 	}
-	result.Files, result.Deleted = listOutcomes(p.files), listOutcomes(p.deletions)
+	result.Files, result.Deleted = p.listOutcomes(p.files), p.listOutcomes(p.deletions)
 	return result, nil
 }
 
-func listOutcomes(files []plannedFile) []PublishedFile {
-	outcomes := make([]PublishedFile, len(files))
-	for index, file := range files {
-		outcomes[index] = file.PublishedFile
+func (p *publication) listOutcomes(files []plannedFile) []PublishedFile {
+	outcomes := make([]PublishedFile, 0, len(files))
+	for _, file := range files {
+		if p.isAppliedByOther[file.Path] {
+			if file.Action == ActionDelete {
+				continue
+			}
+			file.Action = ActionUnchanged
+		}
+		outcomes = append(outcomes, file.PublishedFile)
 	}
 	return outcomes
 }

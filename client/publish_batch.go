@@ -173,6 +173,7 @@ func (p *publication) saveItems(ctx context.Context, operations []changeset.Oper
 		if err != nil {
 			return err
 		}
+		p.recordPartialEffect(operations, states)
 		operations, items = selectPending(operations, states), selectPending(items, states)
 		if len(operations) == 0 {
 			return nil

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
@@ -105,4 +106,21 @@ func (p *publication) findOperationStates(ctx context.Context, operations []chan
 		isApplied[index], p.lastAppliedEpoch = search.appliedEpoch != 0, max(p.lastAppliedEpoch, search.appliedEpoch)
 	}
 	return isApplied, nil
+}
+
+// recordPartialEffect notes the applied operations unless all are. A publication is atomic, so they are another's.
+func (p *publication) recordPartialEffect(operations []changeset.Operation, isApplied []bool) {
+	if !slices.Contains(isApplied, false) {
+		return
+	}
+	p.appliedMutex.Lock()
+	defer p.appliedMutex.Unlock()
+	if p.isAppliedByOther == nil {
+		p.isAppliedByOther = map[string]bool{}
+	}
+	for index, operation := range operations {
+		if isApplied[index] {
+			p.isAppliedByOther[operation.Path] = true
+		}
+	}
 }

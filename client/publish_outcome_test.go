@@ -370,3 +370,15 @@ func TestAllowPurgedCoversAPurgeDuringTheUpload(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestResultOmitsChangesThatAnotherPublisherMade(t *testing.T) {
+	t.Parallel()
+	_, _, publisher := startContendedMesh(t, func(mesh *apitest.Mesh) {
+		mesh.Source.Apply(changesettest.Add("directory/both", []byte(storedText)), changesettest.Delete(mesh.Source.Tree(), "directory/file"))
+	}, nil)
+	files := []client.SourceFile{newSourceFile("directory/both", storedText), newSourceFile("directory/new", storedText)}
+	result, err := publisher.Publish(t.Context(), files, client.PublishOptions{Directory: "directory", Delete: true})
+	if err != nil || len(result.Deleted) > 0 || result.Files[0].Action != client.ActionUnchanged || result.Files[1].Action != client.ActionAdd {
+		t.Errorf("Publish = %+v, %v; expected one unchanged file, one addition and no deletion", result, err)
+	}
+}

@@ -55,6 +55,8 @@ type publication struct {
 	appliedMutex sync.Mutex
 	// lastAppliedEpoch is the latest epoch in which an operation took effect.
 	lastAppliedEpoch uint64
+	// isAppliedByOther holds the paths whose planned change another publisher made first.
+	isAppliedByOther map[string]bool
 }
 
 func (p *publication) selectFiles(isSelected func(*plannedFile) bool) (files []*plannedFile) {
