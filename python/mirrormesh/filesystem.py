@@ -4,13 +4,14 @@ import errno
 import operator
 import os
 import posixpath
+import sys
 import warnings
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from datetime import datetime, timedelta, timezone
 from functools import partial
 from glob import has_magic
-from typing import Any, NoReturn
+from typing import IO, Any, NoReturn
 
 from fsspec import AbstractFileSystem
 from fsspec.callbacks import DEFAULT_CALLBACK
@@ -18,6 +19,7 @@ from fsspec.utils import isfilelike, tokenize
 
 from mirrormesh._bridge import Session
 from mirrormesh._file import ArchiveFile
+from mirrormesh._file_cache import download_to_temporary_file, is_file_cache
 from mirrormesh._output import open_output
 from mirrormesh._response import Response
 
@@ -283,7 +285,7 @@ class MirrorMeshFileSystem(AbstractFileSystem):
         with open_output(lpath) as output:
             super().get_file(rpath, output, callback, **kwargs)
 
-    def _open(self, path: str, mode: str = "rb", **kwargs: Any) -> ArchiveFile:
+    def _open(self, path: str, mode: str = "rb", **kwargs: Any) -> ArchiveFile | IO[bytes]:
         if mode != "rb":
             self._reject_write()
         if kwargs.get("size") is None:
@@ -291,7 +293,8 @@ class MirrorMeshFileSystem(AbstractFileSystem):
             if entry["type"] == "directory":
                 raise IsADirectoryError(errno.EISDIR, os.strerror(errno.EISDIR), path)
             kwargs["size"] = entry["size"]
-        return ArchiveFile(partial(self._send_request, "read", path), self, path, **kwargs)
+        file = ArchiveFile(partial(self._send_request, "read", path), self, path, **kwargs)
+        return download_to_temporary_file(file) if is_file_cache(sys._getframe(1)) else file
 
     def _reject_write(self, *args: Any, **kwargs: Any) -> NoReturn:
         raise OSError(errno.EROFS, "the file system is read-only; save files with 'mirrormesh publish'")

@@ -1,5 +1,6 @@
 """fsspec's caches, threads and interrupts never produce wrong bytes."""
 
+import itertools
 import os
 import random
 import stat
@@ -72,6 +73,16 @@ class CacheTest(unittest.TestCase):
                 with cache.open("data/large.bin") as file:
                     self.assertTrue(file.read() == LARGE_CONTENT)
 
+    def test_cache_with_compression_keeps_no_partial_download(self) -> None:
+        for protocol, read_count in itertools.product(("simplecache", "filecache"), (0, 1)):
+            with self.subTest(protocol=protocol, read_count=read_count):
+                storage = str(self.directory / f"{protocol}-{read_count}")
+                cache = fsspec.filesystem(protocol, fs=self.fs, cache_storage=storage, compression="infer")
+                with inject_outage(after_read_count=read_count):
+                    self.assertRaises(UnavailableError, cache.open, "data/large.bin")
+                with cache.open("data/large.bin") as file:
+                    self.assertTrue(file.read() == LARGE_CONTENT)
+
     def test_failed_get_keeps_the_destination(self) -> None:
         destination = self.directory / "copy"
         destination.write_bytes(b"earlier")
@@ -118,22 +129,3 @@ class CacheTest(unittest.TestCase):
         with open(os.open(pipe, os.O_RDONLY | os.O_NONBLOCK), "rb") as reader:
             self.fs.get_file("data/names/100%.txt", pipe)
             self.assertEqual(reader.read(), b"100%.txt")
-
-
-class CompressingCacheTest(unittest.TestCase):
-    """The outage is part of setUp, whose failure expectedFailure does not hide."""
-
-    def setUp(self) -> None:
-        directory = tempfile.TemporaryDirectory()
-        self.addCleanup(directory.cleanup)
-        self.cache = fsspec.filesystem(
-            "simplecache", target_protocol="mirrormesh", cache_storage=directory.name, compression="infer"
-        )
-        with inject_outage(after_read_count=0):
-            self.assertRaises(UnavailableError, self.cache.open, "data/large.bin")
-        with self.cache.open("data/large.bin") as file:
-            self.content = file.read()
-
-    @unittest.expectedFailure  # fsspec writes the cache file itself, without get_file.
-    def test_cache_with_compression_keeps_no_partial_download(self) -> None:
-        self.assertTrue(self.content == LARGE_CONTENT, f"size={len(self.content)}")
