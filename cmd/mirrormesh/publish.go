@@ -66,7 +66,7 @@ certified. Repeating the command is harmless, and resumes.
 
 A replaced or deleted version stays readable by epoch and by hash until it is retired. If the
 directory in the archive has paths that SOURCE lacks, --replace needs --delete or --keep-extra.
-Version-control directories are left out, and a PEM private key in a file's first 64 KiB is refused.`,
+Version-control directories are left out, and a file with a PEM private key is refused.`,
 		Example: `  mirrormesh publish ./survey --as surveys/2026 --key publisher.key --certificate survey.certificate.json
   mirrormesh publish ./survey --as surveys/2026 --key publisher.key --checksums SHA256SUMS --dry-run
   mirrormesh publish ./ocean.zarr --as ocean.zarr --key publisher.key --replace --delete --exclude '*.tmp'

@@ -8,6 +8,9 @@ import (
 	"strings"
 )
 
+// maxBinaryPreambleBytes is the length of a body's prefix that must hold base64 if the body is in a binary file.
+const maxBinaryPreambleBytes = 256
+
 var (
 	// keyStartPattern and keyEndPattern match the delimiters of a PEM block, even if they do not start a line or are form-encoded.
 	keyStartPattern = regexp.MustCompile(`-----BEGIN[ +][A-Z0-9 +]*PRIVATE[ +]KEY[A-Z +]*-----`)
@@ -45,6 +48,10 @@ func extractPrivateKeys(text string) (blocks [][]byte) {
 		header, footer = strings.ReplaceAll(header, "+", " "), strings.ReplaceAll(footer, "+", " ")
 		if key := ed25519KeyPattern.FindString(body); key != "" {
 			body = "\n" + key + "\n"
+		}
+		// A program that parses keys has both delimiters among its strings.
+		if strings.Contains(body, "\x00") && !base64LinePattern.MatchString(body[:min(len(body), maxBinaryPreambleBytes)]) {
+			continue
 		}
 		block := []byte(header + lineBreakPattern.ReplaceAllString(body, "\n") + footer)
 		decoded, _ := pem.Decode(block)

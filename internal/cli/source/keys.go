@@ -1,8 +1,8 @@
 package source
 
 import (
+	"cmp"
 	"context"
-	"fmt"
 	"io"
 	"runtime"
 	"slices"
@@ -12,12 +12,8 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/textfile"
 )
 
-const (
-	// maxScannedKeyBytes is the length of each file's prefix that is searched for private keys.
-	maxScannedKeyBytes = 64 << 10
-	// minKeyBytes is below the length of any private key in PEM form.
-	minKeyBytes = 100
-)
+// maxScannedKeyBytes bounds the text of one private key, with its escapes.
+const maxScannedKeyBytes = 64 << 10
 
 // PrivateKey is a private key in a file of a [Tree].
 type PrivateKey struct {
@@ -25,19 +21,17 @@ type PrivateKey struct {
 	PEM  []byte
 }
 
-// FindPrivateKeys returns the private keys in the first 64 KiB of each file, in the order of the files.
+// FindPrivateKeys reads every file, and returns its first private key and its Ed25519 keys, in the order of the files.
+// It also searches the first 256 MiB that a gzip or zip file expands to.
 func (t *Tree) FindPrivateKeys(ctx context.Context) ([]PrivateKey, error) {
 	keys := make([][]PrivateKey, len(t.Files))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for index, file := range t.Files {
-		if file.Size < minKeyBytes {
-			continue
-		}
 		group.Go(func() error {
 			err := context.Cause(ctx)
 			if err == nil {
-				keys[index], err = t.scanFile(file)
+				keys[index], err = t.scanFile(ctx, file)
 			}
 			return err
 		})
@@ -46,18 +40,19 @@ func (t *Tree) FindPrivateKeys(ctx context.Context) ([]PrivateKey, error) {
 	return slices.Concat(keys...), err
 }
 
-func (t *Tree) scanFile(file File) ([]PrivateKey, error) {
+func (t *Tree) scanFile(ctx context.Context, file File) ([]PrivateKey, error) {
 	reader, err := t.Open(file.Name)
 	if err != nil {
 		return nil, err
 	}
 	defer func() { _ = reader.Close() }()
-	blocks, err := ReadPrivateKeys(reader)
-	if err != nil {
-		return nil, fmt.Errorf("read %q: %w", file.Name, err)
+	defer context.AfterFunc(ctx, func() { _ = reader.Close() })() // Closing ends the read of a large file.
+	scanner := keyScanner{file: io.NewSectionReader(reader, 0, file.Size), isFound: map[string]bool{}}
+	if err := file.checkContents(reader, func(contents io.Reader) error { return scanner.scanStream(contents, 0) }); err != nil {
+		return nil, cmp.Or(context.Cause(ctx), err)
 	}
 	var keys []PrivateKey
-	for _, block := range blocks {
+	for _, block := range scanner.blocks {
 		keys = append(keys, PrivateKey{Name: file.Name, PEM: block})
 	}
 	return keys, nil

@@ -32,6 +32,7 @@ type File struct {
 	SHA256 signing.Hash
 	// IsListed is set if a checksum list or a bag's manifest names the file.
 	IsListed bool
+	detector *rewriteDetector
 }
 
 // Tree is an open directory and the files to publish from it.
@@ -51,7 +52,8 @@ type Tree struct {
 // Open opens the file with the given Name.
 func (t *Tree) Open(name string) (*os.File, error) { return t.root.Open(filepath.FromSlash(name)) }
 
-// OpenUnchanged opens file, and fails if its size or its modification time differs from the listed one.
+// OpenUnchanged opens file, an element of Files. It fails if its size or its modification time differs
+// from the listed one, or its bytes from those that were first read.
 func (t *Tree) OpenUnchanged(file File) (*os.File, error) {
 	opened, err := t.Open(file.Name)
 	if err != nil {
@@ -60,6 +62,9 @@ func (t *Tree) OpenUnchanged(file File) (*os.File, error) {
 	info, err := opened.Stat()
 	if err == nil && (info.Size() != file.Size || !info.ModTime().Equal(file.ModifiedTime)) {
 		err = fmt.Errorf("%q changed after it was listed: it has size=%d and modifiedTime=%s", file.Name, info.Size(), info.ModTime().Format(time.RFC3339Nano))
+	}
+	if err == nil {
+		err = file.checkContents(opened, nil)
 	}
 	if err != nil {
 		return nil, errors.Join(err, opened.Close())
@@ -144,6 +149,6 @@ func (t *Tree) addRegularFile(name string, info fs.FileInfo) error {
 	if !info.Mode().IsRegular() {
 		return fmt.Errorf("%q is not a regular file or a link to one: mode=%s", name, info.Mode())
 	}
-	t.Files = append(t.Files, File{Name: name, Size: info.Size(), ModifiedTime: info.ModTime()})
+	t.Files = append(t.Files, File{Name: name, Size: info.Size(), ModifiedTime: info.ModTime(), detector: &rewriteDetector{}})
 	return nil
 }

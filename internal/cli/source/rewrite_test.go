@@ -1,0 +1,55 @@
+package source
+
+import (
+	"os"
+	"strings"
+	"testing"
+	"time"
+)
+
+func checkUnchanged(tree *Tree) error {
+	opened, err := tree.OpenUnchanged(tree.Files[0])
+	if err != nil {
+		return err
+	}
+	return opened.Close()
+}
+
+func TestRewriteWithTheSameSizeAndTimeIsDetected(t *testing.T) {
+	for _, test := range []struct {
+		suffix, contents         string
+		isSettled, keepsItsStamp bool
+	}{
+		{contents: "DATA"},
+		{contents: "DATA", isSettled: true},
+		{contents: "DATA", isSettled: true, suffix: ".new"},
+		{contents: "DATA", keepsItsStamp: true},
+		{contents: "data", isSettled: true},
+		{contents: "data", isSettled: true, suffix: ".new"},
+	} {
+		tree, path := openSingleFile(t, "data")
+		requireNoError(t, checkUnchanged(tree))
+		detector := tree.Files[0].detector
+		if test.keepsItsStamp && detector.isSettled && time.Since(tree.Files[0].ModifiedTime) > maxTimeResolution {
+			continue // The test was suspended for longer than any stamp lasts.
+		}
+		stamp := detector.stamp
+		for stamp == detector.stamp {
+			written := path + test.suffix
+			requireNoError(t, os.WriteFile(written, []byte(test.contents), 0o600), os.Chtimes(written, time.Time{}, tree.Files[0].ModifiedTime), os.Rename(written, path))
+			opened, err := os.Open(path)
+			requireNoError(t, err)
+			stamp, err = readStamp(opened)
+			requireNoError(t, err, opened.Close())
+		}
+		if test.keepsItsStamp { // As on a file system with coarse times.
+			detector.stamp = stamp
+		} else {
+			detector.isSettled = test.isSettled
+		}
+		err := checkUnchanged(tree)
+		if isChanged := test.contents != "data"; (err != nil) != isChanged || (isChanged && !strings.Contains(err.Error(), `"data" changed`)) {
+			t.Errorf("%+v: OpenUnchanged = %v, expected an error that names the file only if its bytes differ", test, err)
+		}
+	}
+}
