@@ -166,4 +166,3 @@ func (h *Handler) walkManifest(query protocol.Query, state *ledger.State) (trace
 	}
 	return current, true, err
 }
-
