@@ -10,7 +10,6 @@ once the download is complete, and a pipe or a device directly.
 
 **Tests.** `test_file_cache_keeps_no_partial_download` and `test_failed_get_keeps_the_destination` failed before the fix. The script and its control pass.
 
-**Left.** A cache that is given `compression` opens the file and writes its own copy, without `get_file`. That is read from fsspec's source, and the manual
-says not to use it.
+**Left.** A cache that is given `compression` opens the file and writes its own copy, without `get_file`. It has [its own fix](python-decompressing-cache-keeps-partial-file.md).
 
 **Cost.** One `fsync` for each downloaded file, not measured.

@@ -5,8 +5,10 @@ from contextlib import suppress
 from dataclasses import dataclass
 from typing import Any, cast
 
+from fsspec.caching import MMapCache
 from fsspec.spec import AbstractBufferedFile
 
+from mirrormesh._block_cache import SparseFileCache
 from mirrormesh._response import Response
 from mirrormesh.errors import ArchiveError
 
@@ -45,6 +47,15 @@ class ArchiveFile(AbstractBufferedFile):
         self._idle_downloads: list[_Download] = []
         self._content: bytes | None = None
         super().__init__(*args, **kwargs)
+
+    @property
+    def cache(self) -> Any:
+        """The cache of reads, which ``blockcache::`` assigns after the file is opened."""
+        return self._read_cache
+
+    @cache.setter
+    def cache(self, cache: Any) -> None:
+        self._read_cache = SparseFileCache(cache) if type(cache) is MMapCache else cache
 
     def read(self, length: int | None = -1) -> bytes:
         """Return length bytes, or fewer at the end of the file. A negative length selects all."""

@@ -83,6 +83,21 @@ class CacheTest(unittest.TestCase):
                 with cache.open("data/large.bin") as file:
                     self.assertTrue(file.read() == LARGE_CONTENT)
 
+    def test_block_cache_keeps_no_failed_block(self) -> None:
+        cache = fsspec.filesystem("blockcache", fs=self.fs, cache_storage=str(self.directory))
+        for file in (cache.open("data/large.bin"), self.fs.open("data/large.bin", cache_type="mmap")):
+            with file:
+                with inject_outage(after_read_count=0):
+                    self.assertRaises(UnavailableError, file.read, 100_000)
+                self.assertTrue(file.read(100_000) == LARGE_CONTENT[:100_000])
+
+    def test_block_cache_with_a_missing_block_is_not_complete(self) -> None:
+        cache = fsspec.filesystem("blockcache", fs=self.fs, cache_storage=str(self.directory))
+        for offset in (4, 0):
+            with cache.open("data/names/100%.txt", block_size=4) as file:
+                file.seek(offset)
+                self.assertEqual(file.read(), b"100%.txt"[offset:])
+
     def test_failed_get_keeps_the_destination(self) -> None:
         destination = self.directory / "copy"
         destination.write_bytes(b"earlier")
