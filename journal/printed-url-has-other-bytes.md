@@ -26,4 +26,4 @@ poll, so a change by another publisher during the upload is a conflict with no m
 `TestUpdateIsNotSubmittedIfTheDirectoryChangedDuringItsUpload` was seen to fail without it. A change between that poll and the
 certificate still gives the mixed epoch and exit code 1. Rejected for that case: exit code 5, since the mesh is available; and
 deleting the late path in another epoch, which undoes B's update and splits A's. Only a precondition that the voters check would
-close it.
+close it, and [format 3 has one](concurrent-publishers-mix-a-directory.md).

@@ -1,0 +1,24 @@
+# Five runs of the history load
+
+The history tester, a model, lists five runs of `history/history_load.py`. Another model ran them unchanged, with random seeds, on 32 cores whose load average reached 1,200.
+Every run is listed. A count is of the cases that violate a rule, without the rules that start with `note`.
+
+| Run | Arguments |
+|---|---|
+| 1 | `--seconds 420 --faults long_partition,partition,partition_restart,pause,short_pause,kill` |
+| 2 | `--seconds 420 --faults long_outage,wipe,restore,kill,delete_objects` |
+| 3 | `--seconds 420 --operators 10 --servers 14 --concurrent-faults 2` |
+| 4 | `--seconds 300 --operators 7 --servers 9 --writers 12 --write-interval 0.05 --pause-fraction 0.2 --faults cheat,short_pause,pause,kill` |
+| 5 | `--seconds 270 --operators 22 --servers 30 --faults short_pause,kill,restart_all,pause,wipe,partial_partition` |
+
+At c4ecd4c:
+
+| Run | Count | Rule | Cause |
+|---|---|---|---|
+| 1 | 1 | A publish that exits 1 has not saved the file | [A mixed directory](concurrent-publishers-mix-a-directory.md) |
+| 2 | 1 | Replacements and deletions share one epoch | [A reported plan](publish-reports-anothers-change.md) |
+| 3 | 1 | `publish` is available under tolerated faults | [A purge during the upload](purge-during-upload-fails-allow-purged.md) |
+| 4 | 4 | A publish that exits 1 has not saved the file | A mixed directory |
+| 5 | 0 | | |
+
+One case of run 4 looked like a refused change that took effect 50 epochs later. The checker had named the first of several commands with those bytes, and a later one had saved the mixed epoch.
