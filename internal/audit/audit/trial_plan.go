@@ -12,6 +12,8 @@ import (
 // The sizes of a small and of a large trial. journal/outsourcing.md has the alternatives.
 const (
 	smallSampleCount, largeSampleCount = 8, 24
+	// MaxTrialChallengeCount bounds the challenges of one trial. Each has one sample.
+	MaxTrialChallengeCount = largeSampleCount
 	// SuspectSampleCount of those samples are one chunk of the suspect, if there is one.
 	SuspectSampleCount = 4
 	// Each witness costs a connection. A small trial without a suspect asks half of one shard's holders, within these limits.

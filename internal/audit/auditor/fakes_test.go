@@ -154,6 +154,8 @@ type fakeHoldings struct {
 	onProof                                   func(content.Object)
 	proofCounts                               map[content.ID]int
 	repairs                                   []attestation.Repair
+	// proofDelay is the duration of each proof. Concurrent proofs overlap.
+	proofDelay atomic.Int64
 }
 
 func newFakeHoldings(epochs *fakeLedger) *fakeHoldings {
@@ -187,6 +189,7 @@ func (h *fakeHoldings) retract(id content.ID) {
 }
 
 func (h *fakeHoldings) ProveChunk(object content.Object, index int64) (content.ChunkProof, error) {
+	time.Sleep(time.Duration(h.proofDelay.Load()))
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.proofCount++

@@ -9,6 +9,7 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"golang.org/x/time/rate"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/challenge"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 )
@@ -34,8 +35,9 @@ var errRateLimited = errors.New("too many challenges; retry in a few seconds")
 
 // budget limits the rate and the concurrency of one party's challenges.
 type budget struct {
-	limiter       *rate.Limiter
-	inFlightCount int
+	limiter *rate.Limiter
+	// singleSampleCount is the number of an operator's requests in flight that have one sample. inFlightCount excludes them.
+	inFlightCount, singleSampleCount int
 }
 
 type limits struct {
@@ -79,7 +81,12 @@ func (l *limits) chargeOperator(budgets map[int]*budget, operator, sampleCount i
 	if budgets[operator] == nil {
 		budgets[operator] = &budget{limiter: rate.NewLimiter(l.operatorRate, l.operatorBurst)}
 	}
-	return l.charge(budgets[operator], maxOperatorInFlight, sampleCount)
+	b := budgets[operator]
+	if sampleCount == 1 {
+		// A trial does not wait for answers, so a slow disk has many of its challenges in flight. Refusing one counts as outsourcing.
+		return l.charge(b.limiter, &b.singleSampleCount, audit.MaxTrialChallengeCount+maxOperatorInFlight, sampleCount)
+	}
+	return l.charge(b.limiter, &b.inFlightCount, maxOperatorInFlight, sampleCount)
 }
 
 // admitReferral charges one referral to an operator.
@@ -108,17 +115,17 @@ func (l *limits) admitReader(remoteAddress string, sampleCount int) (release fun
 	if !limiter.AllowN(time.Now(), 1+sampleCount) {
 		return nil, errRateLimited
 	}
-	return l.charge(&l.readers, maxReaderInFlight, sampleCount)
+	return l.charge(l.readers.limiter, &l.readers.inFlightCount, maxReaderInFlight, sampleCount)
 }
 
-func (l *limits) charge(b *budget, maxInFlight, sampleCount int) (release func(), err error) {
-	if b.inFlightCount >= maxInFlight || !b.limiter.AllowN(time.Now(), 1+sampleCount) {
+func (l *limits) charge(limiter *rate.Limiter, inFlightCount *int, maxInFlight, sampleCount int) (release func(), err error) {
+	if *inFlightCount >= maxInFlight || !limiter.AllowN(time.Now(), 1+sampleCount) {
 		return nil, errRateLimited
 	}
-	b.inFlightCount++
+	*inFlightCount++
 	return func() {
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
-		b.inFlightCount--
+		*inFlightCount--
 	}, nil
 }

@@ -26,10 +26,12 @@ func (e *auditRun) computeChallengeTimeout(sampleCount int) time.Duration {
 }
 
 // computeBatchSize returns the number of samples in one challenge. A server that passes routine
-// challenges within the longest timeout must pass the longer ones too.
+// challenges within the longest timeout must pass the longer ones too. After a failed audit, sampleTime
+// may be too low, so the first challenge has the routine size as well.
 func (e *auditRun) computeBatchSize() int {
 	policy := &e.service.config.Policy
-	if e.computeChallengeTimeout(challenge.MaxSampleCount) < computeMaxTimeout(policy) {
+	isFirstRetry := e.timeout > policy.AuditTimeout && e.responseTime == 0
+	if !isFirstRetry && e.computeChallengeTimeout(challenge.MaxSampleCount) < computeMaxTimeout(policy) {
 		return challenge.MaxSampleCount
 	}
 	return min(policy.SampleCount, challenge.MaxSampleCount)
