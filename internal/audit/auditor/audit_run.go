@@ -204,10 +204,10 @@ func (e *auditRun) askRepairProgress(ctx context.Context) bool {
 func (e *auditRun) sendChallenge(ctx context.Context, probes []probe) audit.Assessment {
 	s, key := e.service, e.target.Status.Key
 	question := challenge.New(key, e.target.Statement.Incarnation, e.target.Statement.Sequence, listSamples(probes))
-	ctx, cancel := context.WithTimeout(ctx, e.computeChallengeTimeout(len(probes)))
+	callCtx, cancel := context.WithTimeout(ctx, e.computeChallengeTimeout(len(probes)))
 	defer cancel()
 	sentAt := time.Now()
-	reply, err := s.config.Network.Call(ctx, key, MethodChallenge, signing.Encode(question))
+	reply, err := s.config.Network.Call(callCtx, key, MethodChallenge, signing.Encode(question))
 	if err != nil {
 		e.err = err
 		return audit.Assessment{Finding: audit.FindingUnanswered, Err: err}
@@ -222,6 +222,10 @@ func (e *auditRun) sendChallenge(ctx context.Context, probes []probe) audit.Asse
 	e.err = assessment.Err
 	if assessment.Finding == audit.FindingProven {
 		e.observeResponder(assessment.Incarnation)
+	}
+	if e.deniesOnlyRetiredFiles(ctx, probes, &assessment) {
+		e.err = nil
+		return audit.Assessment{Finding: audit.FindingProven}
 	}
 	if assessment.Finding == audit.FindingEvidence {
 		s.logger.Warn("an audit produced evidence", "server", key, "error", assessment.Err)

@@ -3,11 +3,15 @@
 package auditor
 
 import (
+	"context"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
 
 func TestServerThatStaysBehindIsUnverifiedUntilItCatchesUp(t *testing.T) {
@@ -57,5 +61,34 @@ func TestAuditorsPublishTheirPassesAtOnceWhenServerHasCaughtUp(t *testing.T) {
 			})
 		}
 		m.waitForState(3*time.Second, audit.Verified, 0)
+	})
+}
+
+func TestAuditorThatStaysBehindARetirementPassesOnlyHonestServers(t *testing.T) {
+	runMesh(t, 3, func(m *testMesh) {
+		current := m.servers[1].holdings.ledger
+		m.killServers(0)
+		m.startServer(0, func(s *testServer) {
+			// Each remaining file has been replaced at its path, and some reads of it report that.
+			s.service.config.FindNewerEntry = func(_ context.Context, record ledger.ObjectRecord) (manifest.Entry, bool) {
+				return manifest.Entry{AddedEpoch: 1, SupersededEpoch: 2, RetiredEpoch: current.Load().records[record.Object.ID].RetiredEpoch}, true
+			}
+			s.service.config.ReadPublic = func(ctx context.Context, mirror download.Mirror, query download.ObjectQuery, isPlain bool) error {
+				if isPlain && current.Current().Header.Epoch > 1 {
+					return download.ErrStale
+				}
+				return s.readPublic(ctx, mirror, query, isPlain)
+			}
+		})
+		time.Sleep(2 * time.Minute)
+		m.commitEpoch(nil, testFiles()[:75], 0)
+		m.keepState(15*time.Minute, audit.Verified, 1, 2)
+
+		// Server 2 denies live files too, as if they were retired.
+		m.servers[2].holdings.ledger.Store(m.epoch.advance(nil, testFiles()[75:150]))
+		time.Sleep(4 * time.Minute)
+		if passCount := m.getStatus(1, 2).PassCount; passCount != 0 {
+			m.t.Errorf("server 2 has passCount=%d, expected 0", passCount)
+		}
 	})
 }

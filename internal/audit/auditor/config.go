@@ -22,6 +22,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/evidence"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/peer/gossip"
@@ -100,6 +101,8 @@ type Config struct {
 
 	// FetchObject stores a live object from its holders.
 	FetchObject func(ctx context.Context, object content.Object) error
+	// FindNewerEntry returns the entry of record in a certified epoch that Ledger lacks. It may ask peers, and may be nil.
+	FindNewerEntry func(ctx context.Context, record ledger.ObjectRecord) (manifest.Entry, bool)
 	// DataDirectory keeps the protocol violations across restarts. If it is empty, they stay in memory.
 	DataDirectory string
 	// Ready is closed once the ledger has caught up. Until then the service signs nothing. Nil means ready.

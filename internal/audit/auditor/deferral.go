@@ -1,6 +1,7 @@
 package auditor
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"time"
@@ -8,6 +9,8 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/challenge"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
 )
 
 // deferredSample is one that a server denied in an epoch that this auditor lacks. No server proves
@@ -19,12 +22,34 @@ type deferredSample struct {
 	deferredAt             time.Time
 }
 
+// findNewerEntry returns the entry that a certified later epoch has for id, which is live in the ledger.
+// A ledger on a full disk never reaches that epoch.
+func (s *Service) findNewerEntry(ctx context.Context, id content.ID) (manifest.Entry, bool) {
+	record, isLive := s.lookUpSample(challenge.Sample{ID: id})
+	if !isLive || s.config.FindNewerEntry == nil {
+		return manifest.Entry{}, false
+	}
+	return s.config.FindNewerEntry(ctx, record)
+}
+
+// isDeniedInLaterEpoch reports whether a reply proves all of batch, except what it denies in an epoch after e.epoch.
+func (e *auditRun) isDeniedInLaterEpoch(batch []probe, assessment *audit.Assessment) bool {
+	return len(assessment.ProvenIDs)+len(assessment.DeniedIDs) == len(batch) && assessment.DenialEpoch > e.epoch
+}
+
+// deniesOnlyRetiredFiles reports whether a certified retirement explains each proof that a reply to batch lacks.
+func (e *auditRun) deniesOnlyRetiredFiles(ctx context.Context, batch []probe, assessment *audit.Assessment) bool {
+	return e.isDeniedInLaterEpoch(batch, assessment) && !slices.ContainsFunc(assessment.DeniedIDs, func(id content.ID) bool {
+		entry, found := e.service.findNewerEntry(ctx, id)
+		return !found || !entry.IsRetired()
+	})
+}
+
 // deferDenials reports whether a reply to batch lacks only proofs that a later retirement may explain,
 // and if so keeps those samples. That prolongs a pass by at most one pass lifetime, and starts none.
 func (e *auditRun) deferDenials(batch []probe, assessment *audit.Assessment) bool {
-	isComplete := len(assessment.ProvenIDs)+len(assessment.DeniedIDs) == len(batch)
 	isOverdue := len(e.deferred) > 0 && e.startedAt.Sub(e.deferred[0].deferredAt) >= e.service.config.Policy.PassLifetime
-	if !e.wasPassing || !isComplete || isOverdue || assessment.DenialEpoch <= e.epoch || len(e.deferred) >= maxOpenCount {
+	if !e.wasPassing || !e.isDeniedInLaterEpoch(batch, assessment) || isOverdue || len(e.deferred) >= maxOpenCount {
 		return false
 	}
 	for _, p := range batch {

@@ -76,7 +76,7 @@ func (e *auditRun) readPublicURL(ctx context.Context, reads []publicRead) (*publ
 			query.Path, query.Epoch = record.Path, e.epoch
 		}
 		err := e.readSpan(ctx, mirror, query, record.AddedEpoch, read.isPlain)
-		if err == nil {
+		if err == nil || s.isExplainedByNewerEpoch(ctx, read.id, err) {
 			continue
 		}
 		// errChangedLater gives no pass, so a server gains nothing by claiming a later epoch.
@@ -90,6 +90,16 @@ func (e *auditRun) readPublicURL(ctx context.Context, reads []publicRead) (*publ
 		return &read, err
 	}
 	return nil, nil
+}
+
+// isExplainedByNewerEpoch reports whether a certified epoch that the ledger lacks justifies err, the result of a read of id.
+func (s *Service) isExplainedByNewerEpoch(ctx context.Context, id content.ID, err error) bool {
+	isStale := errors.Is(err, download.ErrStale)
+	if !isStale && !errors.Is(err, download.ErrRetired) {
+		return false
+	}
+	entry, found := s.findNewerEntry(ctx, id)
+	return found && (entry.IsRetired() || (isStale && !entry.IsLive()))
 }
 
 // readSpan reads as any reader would. A busy server is still a holder, so after a timeout it reads

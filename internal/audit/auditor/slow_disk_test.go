@@ -23,7 +23,7 @@ func (m *testMesh) requireOutcomeCount(outcome attestation.Outcome, expectedCoun
 }
 
 func TestSlowServerPassesTheTrialsThatFollowFailedAudits(t *testing.T) {
-	for _, proofDelay := range []time.Duration{900 * time.Millisecond, 1500 * time.Millisecond} {
+	for _, proofDelay := range []time.Duration{1500 * time.Millisecond, 1900 * time.Millisecond} {
 		t.Run(proofDelay.String(), func(t *testing.T) {
 			runMesh(t, 8, func(m *testMesh) {
 				disk := m.servers[0].holdings

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/catchup"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway"
@@ -59,6 +61,18 @@ func (l *Ledger) resolveAhead(ctx context.Context, newer *catchup.NewerEpoch, re
 		return result
 	}
 	return l.resolveStored(reference)
+}
+
+// FindNewerEntry returns the version at record.Path as the newest certified epoch has it, if the ledger lacks that epoch.
+// The manifest is ordered by path, so it does not show whether another path still has a retired object.
+func (l *Ledger) FindNewerEntry(ctx context.Context, record ledger.ObjectRecord) (manifest.Entry, bool) {
+	l.Catchup.FindRecentEpoch(ctx)
+	newer := l.Catchup.NewerEpoch()
+	if newer == nil {
+		return manifest.Entry{}, false
+	}
+	entry, found, err := newer.Tree.Lookup(record.Path, cmp.Or(record.LookupEpoch(), l.Ledger.Current().Header.Epoch))
+	return entry, err == nil && found && entry.Object.ID == record.Object.ID
 }
 
 // locateHash proves that a hash is live in tree, at knownPath or at a path that a peer names. The

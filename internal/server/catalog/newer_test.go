@@ -221,3 +221,15 @@ func (f directoryFunc) FindMirrors(id content.ID, addedEpoch uint64) []protocol.
 }
 
 func (directoryFunc) DescribeLink() protocol.Link { return protocol.Link{} }
+
+func TestLaggingServerFindsTheNewerEntryOfARecord(t *testing.T) {
+	server := startLaggingServer(t, 10)
+	server.expect(t, byPath("new/0300", gateway.LatestEpoch), "new/0300", nil)
+	for _, path := range []string{"old/0001", "old/0002", "old/0003"} {
+		record, _, err := server.Ledger.Ledger.LookupID(content.DescribeBytes([]byte(path)).ID)
+		entry, found := server.FindNewerEntry(t.Context(), record)
+		if err != nil || !found || entry.IsRetired() != (path == "old/0001") || entry.IsLive() != (path == "old/0003") {
+			t.Errorf("path=%s: entry=%+v found=%t error=%v", path, entry, found, err)
+		}
+	}
+}

@@ -21,6 +21,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/evidence"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
@@ -59,6 +60,7 @@ type Services struct {
 	downloader *download.Downloader
 	inbound    *inbound.Limiter
 	locator    *catalog.Locator
+	catalog    *catalog.Ledger
 	gateway    *gateway.Gateway
 	bandwidth  *bandwidth.Limiter
 	metrics    *prometheus.Registry
@@ -143,10 +145,13 @@ func (n *node) buildStorage(s *Services) (err error) {
 	s.Auditor, err = auditor.New(auditor.Config{
 		ArchiveID: s.ArchiveID, Key: n.key, Policy: policy, PublicURL: n.config.Public.URL, PeerAddress: n.config.Peer.Address,
 		Ledger: s.Ledger, Network: s.Network, Monitor: s.violations, ReadPublic: s.downloader.Probe, Ready: s.Catchup.Ready(),
-		Gossip:        applyWrapper[auditor.Gossip](n.options.WrapAuditorGossip, s.Gossip),
-		Holdings:      applyWrapper[auditor.Holdings](n.options.WrapAuditedHoldings, s.Holdings),
-		ShardFlags:    func() attestation.ShardFlags { return s.Repairer.MarkRefusedShards(s.Holdings.ShardFlags()) },
-		Repairs:       func() []attestation.Repair { return s.Repairer.Repairs() },
+		Gossip:     applyWrapper[auditor.Gossip](n.options.WrapAuditorGossip, s.Gossip),
+		Holdings:   applyWrapper[auditor.Holdings](n.options.WrapAuditedHoldings, s.Holdings),
+		ShardFlags: func() attestation.ShardFlags { return s.Repairer.MarkRefusedShards(s.Holdings.ShardFlags()) },
+		Repairs:    func() []attestation.Repair { return s.Repairer.Repairs() },
+		FindNewerEntry: func(ctx context.Context, record ledger.ObjectRecord) (manifest.Entry, bool) {
+			return s.catalog.FindNewerEntry(ctx, record)
+		},
 		FetchObject:   func(ctx context.Context, object content.Object) error { return s.Repairer.FetchObject(ctx, object) },
 		DataDirectory: n.config.DataDirectory, Logger: n.logger, Metrics: s.metrics,
 	})
@@ -220,14 +225,14 @@ func (n *node) buildGateway(s *Services) (err error) {
 	if err != nil {
 		return err
 	}
-	ledgerCatalog := &catalog.Ledger{Ledger: s.Ledger, Catchup: s.Catchup, Directory: apiHandler}
+	s.catalog = &catalog.Ledger{Ledger: s.Ledger, Catchup: s.Catchup, Directory: apiHandler}
 	s.bandwidth = bandwidth.New(bandwidth.Config{
 		BytesPerSecond: int64(n.config.Public.BytesPerSecond), BytesPerMonth: int64(n.config.Public.BytesPerMonth),
 		LinkMbit: func() int { return findLinkMbit(s.Ledger.Current().Members, n.key.Public()) }, ProbeDelay: s.transport.ProbeDelay,
 		UsageFile: filepath.Join(n.config.DataDirectory, "bandwidth.json"), Logger: n.logger, Metrics: s.metrics,
 	})
 	s.gateway, err = gateway.New(gateway.Config{
-		Catalog: ledgerCatalog, Locator: s.locator,
+		Catalog: s.catalog, Locator: s.locator,
 		Downloader: s.downloader, Local: s.Holdings, ServerID: n.key.Public(), PublicURL: n.config.Public.URL,
 		Cache: cache.Config{
 			Directory: filepath.Join(n.config.DataDirectory, "cache"), CapacityBytes: int64(n.config.Cache.Size),
@@ -241,7 +246,7 @@ func (n *node) buildGateway(s *Services) (err error) {
 			return status != nil && status.Claimed.Covers(id, 0, s.policy.ShardBits)
 		},
 		Tokens: &gateway.Tokens{
-			ArchiveID: s.ArchiveID, AuditInterval: s.policy.AuditInterval, FindOperator: ledgerCatalog.FindOperator, IsAuditor: s.Auditor.IsAuditor,
+			ArchiveID: s.ArchiveID, AuditInterval: s.policy.AuditInterval, FindOperator: s.catalog.FindOperator, IsAuditor: s.Auditor.IsAuditor,
 			IsPublisher: func(key signing.PublicKey) bool { return s.Ledger.Current().Members.IsPublisher(key) },
 		},
 		Bandwidth: s.bandwidth,
