@@ -9,4 +9,5 @@ Testers, who are models, listed these from reading. The fixes were shown in the 
 | A double vote does not bar the operator of an excluded key | By reading, fixed in format 3 (`Editor.Exclude`) |
 | A removed key spends its operator's `invalidReportCount` | By reading, fixed by `findAccount` |
 | `POST /v1/challenge` ignores `trusted_proxies` | By reading, false: the gateway replaces `RemoteAddr` before its fallback |
-| An auditor with a full disk keeps its old manifest, and fails healthy servers 90 s after a retirement | Not tried. It needs most of a server's auditors to stay behind. Passing a server on samples that it denies would help droppers, and replacing such auditors would make releases disagree on assignments |
+| An auditor with a full disk keeps its old manifest, and fails healthy servers 90 s after a retirement | [Reproduced and fixed](full-disk-auditor-fails-servers.md) |
+| No evidence arrived over a link of 2,000 bytes/s | Below the documented 1 Mbit/s, which [was measured](exclusion-at-low-bandwidth.md). Not run again |

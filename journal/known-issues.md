@@ -37,9 +37,9 @@ These are the fixers' results, and were not run again.
 
 | Bug or limit | Why it has none |
 |---|---|
-| A server of an old release answers from its old epoch after `admin upgrade --force`. A server that a release failed for an oversized file stays unverified | Both were seen with released programs, which the default tests lack |
+| A server of an old release answers from its old epoch after `admin upgrade --force` | Seen with released programs, which the default tests lack |
 | A lying mirror is outvoted only if another server of the archive file answers within 3 s | Read from the code. A test would depend on real time, and was not tried |
-| Restarts reset the timers of surplus and orphaned copies. An auditor with a full disk may fail healthy servers | Read from the code, and not tried |
+| Restarts reset the timers of surplus and orphaned copies | Read from the code, and not tried |
 | A member can fill its share of a pool with invalid receipts, or stall a large round | Not tried. See [bulk epochs](bulk-epochs.md) |
 | Archive files cannot hold more than 256 MiB of changes of voters | A documented [limit](../docs/manual/limits.md#files). Not tried |
 | Formats 1 and 2 | `admin upgrade` is the fix. Ordinary tests pin several of the old rules |

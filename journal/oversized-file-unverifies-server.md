@@ -13,3 +13,6 @@ Found by the storage tester, a model: `storage/oversized-file-unverifies-server`
 **Script.** It passes, with and without `--control`.
 
 **Left.** A server that was failed this way before its upgrade stays so until it can store the file, or the file is retired.
+A model reproduced it on 7 processes at `--accelerate 10`: 150 s after a rolling upgrade from 420af68, the cause was still `false_progress`. A higher quota ended it.
+No fix was written. The server did sign a false cursor and withdraw it, so its auditors see exactly the cheat of `TestWithdrawnFalseRepairFailsUntilItsFilesAreProven`.
+An expiry, or an excuse for a server that reports too little space, would let that cheat return. `TestKnownIssueOversizedFileKeepsAnUpgradedServerUnverified` shows it, with a fake disk that reports the old cursor.
