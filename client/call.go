@@ -7,12 +7,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/url"
 	"os"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/descriptors"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/dialguard"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
@@ -25,7 +27,10 @@ const (
 
 var errCallTimeout = fmt.Errorf("no complete answer within timeout=%v: %w", callTimeout, os.ErrDeadlineExceeded)
 
-func newHTTPClient(options Options) *http.Client {
+func newHTTPClient(options Options, guard *dialguard.Guard) *http.Client {
+	if options.DialContext == nil {
+		options.DialContext = guard.WrapDialer(net.Dialer{})
+	}
 	return &http.Client{
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 		Transport: &http.Transport{

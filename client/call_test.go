@@ -49,7 +49,7 @@ func TestCallTimesOutOnlyWithoutProgress(t *testing.T) {
 }
 
 func TestIdleUploadConnectionsAreBounded(t *testing.T) {
-	if actual := newHTTPClient(Options{}).Transport.(*http.Transport).MaxIdleConns; actual < 1 || actual > 2048 {
+	if actual := newHTTPClient(Options{}, nil).Transport.(*http.Transport).MaxIdleConns; actual < 1 || actual > 2048 {
 		t.Errorf("MaxIdleConns=%d, expected 1 to 2048", actual)
 	}
 }

@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client/identity"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/dialguard"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
@@ -65,6 +66,7 @@ type Options struct {
 	// TLS overrides the system's roots for https servers.
 	TLS *tls.Config
 	// DialContext, if set, opens every TCP connection, for example from a chosen local address.
+	// It replaces the default, which refuses the private addresses that a public archive's mirrors name.
 	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
 }
 
@@ -114,15 +116,16 @@ func New(archive *Archive, options Options) (*Client, error) {
 	if options.CacheBytes == 0 {
 		options.CacheBytes = defaultCacheBytes
 	}
+	guard := dialguard.New(archive.file.ServerURLs, options.ServerURL)
 	c := &Client{
 		archiveID: archive.file.ArchiveID, genesis: archive.file.Genesis,
-		httpClient: newHTTPClient(options),
+		httpClient: newHTTPClient(options, guard),
 		epochs:     newEpochTracker(archive.file.ArchiveID, archive.file.Checkpoint, options.StateDirectory),
 		pages:      newPageCache(options.CacheBytes), readLookups: newLookupLimiter(), onUnconfirmed: options.OnUnconfirmed,
 	}
 	c.members.Store(c.genesis.Members)
 	c.downloader = download.New(download.Options{
-		ArchiveID: c.archiveID, TLS: options.TLS, DialContext: options.DialContext, BusyTimeout: options.BusyTimeout, OnWrongBytes: c.handleWrongBytes,
+		ArchiveID: c.archiveID, TLS: options.TLS, DialContext: options.DialContext, Guard: guard, BusyTimeout: options.BusyTimeout, OnWrongBytes: c.handleWrongBytes,
 	})
 	servers, err := newServerList(c.downloader, options.ServerURL, &archive.file)
 	if err != nil {

@@ -3,11 +3,7 @@ package client_test
 import (
 	"bytes"
 	"context"
-	"io"
-	"net/http"
-	"net/http/httptest"
 	"sync"
-	"sync/atomic"
 	"testing"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
@@ -78,26 +74,4 @@ func TestKnownIssueClientCacheKeepsAnAbandonedFork(t *testing.T) {
 	checkRead(t, openReader(t, original, client.Options{}), "saved", []byte{1})
 	_, err := openReader(t, original, options).Resolve(t.Context(), "saved", 0)
 	knownissue.ExpectFailure(t, err == nil, "Resolve with the fork's cache = %v", err)
-}
-
-func TestKnownIssueMirrorDirectsRequestsToAnyHost(t *testing.T) {
-	t.Parallel()
-	var requestCount atomic.Int64
-	privateService := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
-		requestCount.Add(1)
-		http.Error(writer, "private text", http.StatusForbidden)
-	}))
-	defer privateService.Close()
-	mesh := apitest.Start(t, 1)
-	mesh.Publish(map[string][]byte{"file": []byte("data")})
-	mesh.Servers[0].SetFault(rewriteAnswer(func(answer *protocol.Answer) {
-		answer.HolderMap = nil
-		for index := range answer.Mirrors {
-			answer.Mirrors[index].URL = privateService.URL
-		}
-	}))
-	reader := openReader(t, mesh, client.Options{})
-	reader.DisableReadHedging()
-	_, err := reader.Read(t.Context(), "file", client.ReadOptions{}, io.Discard)
-	knownissue.ExpectFailure(t, requestCount.Load() == 0, "a host outside the archive received requestCount=%d; Read = %v", requestCount.Load(), err)
 }

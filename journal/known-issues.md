@@ -14,7 +14,6 @@ Rejected: `t.Skip`, which would never notice a fix, and inverting a whole test, 
 | `FullServerMakesNoRoomForARepair` | A full server may not give up one of 5 copies if it ranks among the best 4. That this caused the script's stall is not shown |
 | `ClonedProcessSignsEvidence` | The test signs the copy's attestation. No snapshot is resumed |
 | `IsolatedServerServesARetiredFile` | The Go client with only isolated servers, in place of a plain HTTP client |
-| `MirrorDirectsRequestsToAnyHost` | The Go client, which the gateway uses, and a mock service. The read succeeded, so the echo of the answer in an error is not shown |
 | `ShutdownCutsALongDownload`, `RateCapOmitsAnswersToChanges` | The shutdown's wait in virtual time, and a mock handler of the route |
 
 The partial file of a cache with `compression` had only been read from fsspec's source. Its test reproduces it.

@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/net/proxy"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/dialguard"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/tcpsocket"
 )
 
@@ -61,18 +62,6 @@ func formatProxyAuthorization(proxyURL *url.URL) string {
 	return "Proxy-Authorization: Basic " + base64.StdEncoding.EncodeToString([]byte(proxyURL.User.Username()+":"+password)) + "\r\n"
 }
 
-// formatAddress returns HOST:PORT, with the scheme's default port.
-func formatAddress(target *url.URL) string {
-	switch {
-	case target.Port() != "":
-		return target.Host
-	case target.Scheme == "https":
-		return net.JoinHostPort(target.Hostname(), "443")
-	default:
-		return net.JoinHostPort(target.Hostname(), "80")
-	}
-}
-
 // dialFunc implements [proxy.Dialer] and [proxy.ContextDialer].
 type dialFunc func(ctx context.Context, network, address string) (net.Conn, error)
 
@@ -106,7 +95,7 @@ func (p *connectionPool) dial(ctx context.Context, target *endpoint) (*connectio
 	} else if target.proxy != nil {
 		firstHop = target.proxy
 	}
-	socket, err := dialer.DialContext(ctx, "tcp", formatAddress(firstHop))
+	socket, err := dialer.DialContext(ctx, "tcp", dialguard.FormatAddress(firstHop))
 	if err != nil {
 		return nil, err
 	}
@@ -145,7 +134,7 @@ func (p *connectionPool) secure(c *connection, peer *url.URL) error {
 }
 
 func openTunnel(stream net.Conn, target *endpoint) error {
-	address := formatAddress(target.url)
+	address := dialguard.FormatAddress(target.url)
 	if _, err := fmt.Fprintf(stream, "CONNECT %s HTTP/1.1\r\nHost: %[1]s\r\n%s\r\n", address, formatProxyAuthorization(target.proxy)); err != nil {
 		return err
 	}

@@ -17,6 +17,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/dialguard"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
@@ -49,6 +50,8 @@ type Options struct {
 	TLS *tls.Config
 	// DialContext, if set, opens every TCP connection, for example from a chosen local address.
 	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
+	// Guard, if set, restricts the connections unless DialContext is set.
+	Guard *dialguard.Guard
 	// Parallelism bounds the pieces of one read that are in memory. The default is 32.
 	Parallelism int
 	// StallTimeout ends a request that delivers less than one group in this

@@ -51,7 +51,7 @@ func newConnectionPool(options Options) *connectionPool {
 	pool.dialer = options.DialContext
 	if pool.dialer == nil {
 		// Idle connections are closed before a TCP keepalive would matter.
-		pool.dialer = (&net.Dialer{KeepAlive: -1, Control: tcpsocket.EnlargeReceiveWindow}).DialContext
+		pool.dialer = options.Guard.WrapDialer(net.Dialer{KeepAlive: -1, Control: tcpsocket.EnlargeReceiveWindow})
 	}
 	if pool.tlsConfig == nil {
 		pool.tlsConfig = new(tls.Config)

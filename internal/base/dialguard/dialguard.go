@@ -1,0 +1,153 @@
+// Package dialguard keeps the URLs that mirrors supply from reaching the local machine or a private network.
+package dialguard
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/http"
+	"net/netip"
+	"net/url"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+)
+
+const (
+	// maxResolvedHostCount bounds the hosts that decide whether an archive is private.
+	maxResolvedHostCount = 16
+	resolveTimeout       = 5 * time.Second
+	// publicResultLifetime is how long an archive counts as public before its hosts are resolved again.
+	publicResultLifetime = 10 * time.Second
+)
+
+// ErrPrivateAddress is the error of a refused connection.
+var ErrPrivateAddress = errors.New("the address is private, and the archive's servers are public; use an archive file that lists this server, or name it with --server")
+
+// sharedAddressSpace is the range of RFC 6598, which carrier NATs and overlay networks use.
+var sharedAddressSpace = netip.MustParsePrefix("100.64.0.0/10")
+
+// Guard permits a connection to a private address only if the user has named its host and port, or if the
+// archive itself is private. A nil Guard permits every connection.
+type Guard struct {
+	archiveHosts     []string
+	trustedAddresses map[string]bool
+	lookUpHost       func(ctx context.Context, network, host string) ([]netip.Addr, error)
+
+	resolution       singleflight.Group
+	isPrivateArchive atomic.Bool
+	foundPublicAt    atomic.Pointer[time.Time]
+}
+
+// New returns the Guard of an archive file that lists archiveURLs. It also trusts serverURL, which
+// may be empty, and the proxies of HTTP_PROXY and HTTPS_PROXY. It resolves no name.
+func New(archiveURLs []string, serverURL string) *Guard {
+	guard := &Guard{trustedAddresses: map[string]bool{}, lookUpHost: net.DefaultResolver.LookupNetIP}
+	for index, rawURL := range append(slices.Clone(archiveURLs), serverURL) {
+		parsed, err := url.Parse(rawURL)
+		if err != nil || parsed.Host == "" {
+			continue
+		}
+		guard.trustedAddresses[FormatAddress(parsed)] = true
+		// An operator's local serverURL says nothing about the archive, unless the file lists no server.
+		if index < max(len(archiveURLs), 1) && len(guard.archiveHosts) < maxResolvedHostCount && !slices.Contains(guard.archiveHosts, parsed.Hostname()) {
+			guard.archiveHosts = append(guard.archiveHosts, parsed.Hostname())
+		}
+	}
+	for _, scheme := range []string{"http", "https"} {
+		if proxy, _ := http.ProxyFromEnvironment(&http.Request{URL: &url.URL{Scheme: scheme, Host: "mirror.invalid"}}); proxy != nil { // A request reports an invalid proxy.
+			guard.trustedAddresses[FormatAddress(proxy)] = true
+		}
+	}
+	return guard
+}
+
+// FormatAddress returns HOST:PORT, with the scheme's default port.
+func FormatAddress(target *url.URL) string {
+	switch {
+	case target.Port() != "":
+		return target.Host
+	case target.Scheme == "https":
+		return net.JoinHostPort(target.Hostname(), "443")
+	case target.Scheme == "socks5", target.Scheme == "socks5h":
+		return net.JoinHostPort(target.Hostname(), "1080")
+	default:
+		return net.JoinHostPort(target.Hostname(), "80")
+	}
+}
+
+// WrapDialer returns dialer.DialContext, restricted by g. It checks each resolved address before
+// any packet is sent to it, so a name cannot change its address after the check.
+func (g *Guard) WrapDialer(dialer net.Dialer) func(ctx context.Context, network, address string) (net.Conn, error) {
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		guarded := dialer
+		if g != nil && !g.trustedAddresses[address] {
+			guarded.ControlContext = func(ctx context.Context, network, resolved string, socket syscall.RawConn) error {
+				if err := g.checkAddress(ctx, resolved); err != nil || dialer.Control == nil {
+					return err
+				}
+				return dialer.Control(network, resolved, socket)
+			}
+		}
+		return guarded.DialContext(ctx, network, address)
+	}
+}
+
+func (g *Guard) checkAddress(ctx context.Context, resolved string) error {
+	address, err := netip.ParseAddrPort(resolved)
+	if (err == nil && !isPrivate(address.Addr())) || g.isPrivateArchive.Load() {
+		return nil
+	}
+	if foundAt := g.foundPublicAt.Load(); foundAt == nil || time.Since(*foundAt) > publicResultLifetime {
+		select {
+		case <-g.resolution.DoChan("", func() (any, error) { g.classifyArchive(); return nil, nil }):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	if !g.isPrivateArchive.Load() {
+		return ErrPrivateAddress
+	}
+	return nil
+}
+
+// classifyArchive marks the archive as private if its file has a literal private address, or if over half of the
+// hosts that resolve have one. Operators control their names, so one name among several decides nothing.
+func (g *Guard) classifyArchive() {
+	if slices.ContainsFunc(g.archiveHosts, func(host string) bool {
+		address, err := netip.ParseAddr(host)
+		return host == "localhost" || (err == nil && isPrivate(address))
+	}) {
+		g.isPrivateArchive.Store(true)
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), resolveTimeout)
+	defer cancel()
+	var resolvedCount, privateCount atomic.Int64
+	var lookups sync.WaitGroup
+	for _, host := range g.archiveHosts {
+		lookups.Go(func() {
+			if addresses, err := g.lookUpHost(ctx, "ip", host); err == nil {
+				resolvedCount.Add(1)
+				if slices.ContainsFunc(addresses, isPrivate) {
+					privateCount.Add(1)
+				}
+			}
+		})
+	}
+	lookups.Wait()
+	if 2*privateCount.Load() > resolvedCount.Load() {
+		g.isPrivateArchive.Store(true)
+	} else if resolvedCount.Load() > 0 {
+		g.foundPublicAt.Store(new(time.Now()))
+	}
+}
+
+func isPrivate(address netip.Addr) bool {
+	address = address.Unmap()
+	return !address.IsGlobalUnicast() || address.IsPrivate() || sharedAddressSpace.Contains(address)
+}

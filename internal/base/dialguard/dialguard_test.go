@@ -1,0 +1,64 @@
+package dialguard
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/netip"
+	"strings"
+	"syscall"
+	"testing"
+)
+
+func lookUpFakeHost(_ context.Context, _, host string) ([]netip.Addr, error) {
+	switch {
+	case strings.HasSuffix(host, ".public.test"):
+		host = "192.0.2.1"
+	case strings.HasSuffix(host, ".private.test"):
+		host = "10.0.0.1"
+	}
+	address, err := netip.ParseAddr(host)
+	return []netip.Addr{address}, err
+}
+
+func TestGuardPermitsPrivateAddressesOnlyIfTheUserNamedOne(t *testing.T) {
+	t.Parallel()
+	public := []string{"http://a.public.test", "https://b.public.test"}
+	for name, test := range map[string]struct {
+		archiveURLs        []string
+		serverURL, address string
+		isPermitted        bool
+	}{
+		"public address":             {public, "", "192.0.2.7:80", true},
+		"loopback":                   {public, "", "127.0.0.1:80", false},
+		"name of loopback":           {public, "", "localhost:80", false},
+		"unspecified":                {public, "", "0.0.0.0:80", false},
+		"empty host":                 {public, "", ":80", false},
+		"mapped private":             {public, "", "[::ffff:192.168.0.1]:80", false},
+		"link-local":                 {public, "", "169.254.0.1:80", false},
+		"shared address space":       {public, "", "100.64.0.1:80", false},
+		"named server":               {public, "http://127.0.0.1", "127.0.0.1:80", true},
+		"other port of named server": {public, "http://127.0.0.1", "127.0.0.1:81", false},
+		"only a named server":        {nil, "http://127.0.0.1", "127.0.0.1:81", true},
+		"literal private server":     {[]string{public[0], public[1], "http://10.0.0.1"}, "", "10.0.0.2:80", true},
+		"private names":              {[]string{public[0], "http://a.private.test", "http://b.private.test"}, "", "10.0.0.2:80", true},
+		"private and unknown names":  {[]string{"http://a.private.test", "http://removed.test"}, "", "10.0.0.2:80", true},
+		"one private name of two":    {[]string{public[0], "http://a.private.test"}, "", "10.0.0.2:80", false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			guard := New(test.archiveURLs, test.serverURL)
+			guard.lookUpHost = lookUpFakeHost
+			// Control ends a permitted dial before it sends a packet.
+			errPermitted := errors.New("permitted")
+			dial := guard.WrapDialer(net.Dialer{Control: func(string, string, syscall.RawConn) error { return errPermitted }})
+			expected := ErrPrivateAddress
+			if test.isPermitted {
+				expected = errPermitted
+			}
+			if _, err := dial(t.Context(), "tcp4", test.address); !errors.Is(err, expected) {
+				t.Errorf("dial(%q) = %v, expected %v", test.address, err, expected)
+			}
+		})
+	}
+}

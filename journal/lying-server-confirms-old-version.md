@@ -1,0 +1,23 @@
+# The first server to answer could confirm an old version
+
+**Found by** a reviewer, a model, among the admitted limits (J14, J15). A mirror that replayed its old answers and bytes gave `get` a retired file, with exit code 0 and no warning.
+
+**Cause.** A [confirmation](confirmation.md) is a server's claim, and the lookup of a live file ended with the first one.
+
+**Fix.** Before one answer makes a client confirmed, it asks another seed for its epoch. Generated archive files have one seed for each operator.
+A later epoch proves itself by its certificate, so the second answer needs no signature, membership or poll of the voters.
+
+| Option | Result |
+|---|---|
+| The poll of three authenticated operators, as for a miss | Three polls of the voters and a download of the membership for each new reader. Not built |
+| Mark the answer if no second seed answers | Every read of a two-server archive would warn while one is down. Not built |
+| **One plain lookup at another seed, for at most 1.25 s** | Chosen |
+
+**Tests.** The three cases of `TestAnotherSeedRefutesAFalseConfirmation` failed without the fix. On real processes, with a replaying proxy and 4 honest servers that
+were paused for the first 0.4 s, `get` returned the retired file in 5 of 5 runs before the fix, and exited 4 in 5 of 5 after it. Without the pause the honest servers answered first.
+
+**Cost.** A new reader's `get` on 7 servers with `--wide-area`, as the median of 9 in three alternating runs on an overloaded machine: 325, 235 and 303 ms before; 375, 305 and 291 ms after.
+If every other seed is silent, it takes 1.25 s longer.
+
+**Open.** `TestKnownIssueLyingServerConfirmsAReplacedVersion`: the liar still wins if no other seed answers in time, or the archive file has one seed. A running client
+trusts one holder's word on a cached path until its next refresh, about 20 s later. Closing that needs a second request for every read.
