@@ -33,6 +33,8 @@ type askPlan struct {
 	expectedDuration time.Duration
 	// isRandom starts at any server instead of the nearest.
 	isRandom bool
+	// excludedURL, if set, limits the request to the seeds with other URLs.
+	excludedURL string
 	// waits makes the request wait for servers that are starting or down, as the bytes of a read do.
 	waits bool
 	// relay is set for the lookup of a read that can use the whole file.

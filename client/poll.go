@@ -36,10 +36,13 @@ func (c *Client) pollOperators(ctx context.Context, query protocol.Query, isFina
 	var isComplete bool
 	c.askWithDiscovery(ctx, func() bool {
 		best, isComplete, err = c.runPoll(ctx, query, isFinal)
+		if isComplete && c.isConfirmationRefuted(ctx, best) {
+			best, isComplete, err = c.runPoll(ctx, query, isFinal)
+		}
 		return isComplete || (err == nil && best.isConfirmed) || RetryAfter(err) > 0
 	})
 	switch {
-	case err != nil:
+	case err != nil, isComplete && ctx.Err() != nil:
 	case best.isConfirmed:
 		c.epochs.markConfirmed()
 	case !isComplete && requireConfirmation(query).AsOf > best.header.Epoch:

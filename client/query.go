@@ -24,6 +24,8 @@ type view struct {
 	answer protocol.Answer
 	// isConfirmed means that the voters confirmed to the server, after the query was sent, that no later epoch changes the result.
 	isConfirmed bool
+	// url is that of the server that answered.
+	url string
 	// signer is the server whose statement covers the answer, or zero.
 	signer ServerID
 	// relay, if set, has the bytes of the first entry.
@@ -93,6 +95,7 @@ func (c *Client) sendQuery(ctx context.Context, target *server, pending *pending
 				result.signer, err = c.verifyStatement(result, *pending.nonce, encodedQuery)
 			}
 			if err == nil {
+				result.url = target.url
 				if answer.Routing != nil {
 					c.applyRouting(target.url, answer.Routing, result.firstEntry().Object.ID)
 					result.acceptRelay(relay, answer.Routing.Relay)
@@ -173,6 +176,19 @@ func (c *Client) askQuery(ctx context.Context, query protocol.Query) (*view, err
 }
 
 func (c *Client) askPending(ctx context.Context, pending *pendingQuery) (*view, error) {
+	result, err := c.askOneServer(ctx, pending)
+	if err == nil && c.isConfirmationRefuted(ctx, result) {
+		next := c.prepareQuery(pending.query, c.checkpoint(), pending.knownPages)
+		next.waits = pending.waits
+		result, err = c.askOneServer(ctx, next)
+	}
+	if err == nil && ctx.Err() == nil && result.isConfirmed && !c.isStale(result.header) {
+		c.epochs.markConfirmed()
+	}
+	return result, err
+}
+
+func (c *Client) askOneServer(ctx context.Context, pending *pendingQuery) (*view, error) {
 	query := pending.query
 	isLookup := len(query.Paths) == 1 || query.Digest != nil
 	// A renewed map comes from a random server, so that no server can keep a client on a false one.
@@ -185,9 +201,6 @@ func (c *Client) askPending(ctx context.Context, pending *pendingQuery) (*view, 
 		})
 		return err == nil || RetryAfter(err) > 0
 	})
-	if err == nil && result.isConfirmed && !c.isStale(result.header) {
-		c.epochs.markConfirmed()
-	}
 	return result, err
 }
 

@@ -145,6 +145,10 @@ func (l *serverList) planLookup(plan askPlan) download.Lookup {
 			lookup.Mirrors = all
 		}
 	}
+	if plan.excludedURL != "" {
+		all = slices.DeleteFunc(slices.Clone(l.seeds), func(seed download.Mirror) bool { return seed.URL == plan.excludedURL })
+		lookup.Mirrors, lookup.PreferredURL = all, ""
+	}
 	lookup.ListOthers = func(context.Context) []download.Mirror {
 		if plan.isSettled != nil && plan.isSettled() {
 			return nil
