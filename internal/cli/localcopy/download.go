@@ -46,8 +46,9 @@ type treeDownload struct {
 	deletesExtra bool
 	startedBytes *semaphore.Weighted
 	syncer       *syncBatcher
-	// collisions belongs to the goroutine that reads the listing.
+	// collisions and orphans belong to the goroutine that reads the listing.
 	collisions []error
+	orphans    orphanFinder
 
 	mutex       sync.Mutex
 	summary     Summary
@@ -89,7 +90,11 @@ func (t Tree) Download(ctx context.Context, archive *client.Client, deletesExtra
 	if err := d.deleteExtra(extras); err != nil {
 		return d.summary, err
 	}
-	return d.summary, d.commitStaged()
+	if err := d.commitStaged(); err != nil {
+		return d.summary, err
+	}
+	d.orphans.removeAll(t.Local)
+	return d.summary, nil
 }
 
 // listDistinctFiles omits each file that would overwrite an earlier one. Such files do not count
@@ -102,6 +107,9 @@ func (d *treeDownload) listDistinctFiles(yield func(client.File, error) bool) {
 	for file, err := range d.Files {
 		filePath := d.trimDirectory(file.Path)
 		collision := detector.checkPath(filePath)
+		if err == nil {
+			d.orphans.addFile(d.Local, filePath, file.BLAKE3)
+		}
 		if err != nil || collision == nil {
 			if !yield(file, err) {
 				return
@@ -185,7 +193,7 @@ func (d *treeDownload) downloadFile(ctx context.Context, parent *parentDirectory
 	}
 	result.isStaged, err = d.needsStaging(filePath)
 	if err != nil {
-		return result, err
+		return result, convertNameError(err)
 	}
 	if result.isStaged {
 		filePath = formatStagedPath(filePath)
@@ -233,7 +241,7 @@ func (p *parentDirectory) open(local *os.Root, path string) (_ *os.Root, err err
 		mkdirErr := local.MkdirAll(path, 0o777)
 		p.root, err = local.OpenRoot(path)
 		if err != nil && mkdirErr != nil {
-			err = mkdirErr
+			err = convertNameError(mkdirErr)
 		}
 	}
 	return p.root, err

@@ -74,7 +74,9 @@ func (f *extraFinder) findArchivePath(localPath string, siblings []fs.DirEntry) 
 	if f.pathsByFoldedName == nil {
 		f.pathsByFoldedName = make(map[string]string, len(f.expected))
 		for expectedPath := range f.expected {
-			f.pathsByFoldedName[foldLastName(expectedPath)] = expectedPath
+			if expectedPath != "." { // The root is no entry, but it folds like a name of only dots and spaces.
+				f.pathsByFoldedName[foldLastName(expectedPath)] = expectedPath
+			}
 		}
 	}
 	archivePath, isSimilar := f.pathsByFoldedName[foldLastName(localPath)]

@@ -32,3 +32,13 @@ func TestAnotherSpellingIsExtraOnlyIfTheFileSystemDistinguishesIt(t *testing.T) 
 		}
 	}
 }
+
+func TestNameOfDotsOrSpacesIsNotTheRoot(t *testing.T) {
+	listed := pathSet{}
+	listed.addFile("kept")
+	expected := []extraEntry{{path: " "}, {path: ".../file"}, {path: "...", isDirectory: true}}
+	actual, err := listExtra(t.Context(), fstest.MapFS{" ": {}, ".../file": {}, "kept": {}}, listed)
+	if err != nil || !slices.Equal(actual, expected) {
+		t.Errorf("listExtra = %v, %v, expected %v", actual, err, expected)
+	}
+}

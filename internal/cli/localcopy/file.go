@@ -56,8 +56,9 @@ type partialFile struct {
 	observer  Observer
 	syncer    *syncBatcher
 
-	name string
-	file *os.File
+	// sharedName is the name that a later run continues. name equals it unless isPrivate is set.
+	sharedName, name string
+	file             *os.File
 	// offset is that of the next write. The first resumedCount bytes are from an earlier run.
 	offset, resumedCount int64
 }
@@ -139,9 +140,10 @@ func (p *partialFile) open(file client.File) (int64, error) {
 	p.abandon()
 	p.observer.AddDone(0, -p.offset)
 	p.offset, p.resumedCount = 0, 0
-	p.name = formatPartialName(file.BLAKE3, p.selection, p.finalName)
+	p.sharedName = formatPartialName(file.BLAKE3, p.selection, p.finalName)
+	p.name = p.sharedName
 	if p.isPrivate {
-		p.name = generatePrivateName()
+		p.name = derivePrivateName(p.sharedName)
 	}
 	var err error
 	// O_NONBLOCK means nothing for a regular file, and saves package os four calls of fcntl.
@@ -194,7 +196,7 @@ func (p *partialFile) commit(modified time.Time) error {
 		_ = p.directory.Remove(p.name) // err already reports the failure.
 		return err
 	}
-	privateName := generatePrivateName()
+	privateName := derivePrivateName(p.sharedName)
 	if err := p.directory.Rename(p.name, privateName); err != nil {
 		return convertNotExist(err)
 	}
@@ -204,11 +206,25 @@ func (p *partialFile) commit(modified time.Time) error {
 		return errPartialLost
 	}
 	_ = p.directory.Chtimes(privateName, time.Time{}, modified) // A shared file system may allow it only to the mount's owner.
-	err = p.directory.Rename(privateName, p.finalName)
-	if err != nil {
-		_ = p.directory.Rename(privateName, p.name) // A later run resumes from it.
+	if err := p.directory.Rename(privateName, p.finalName); err != nil {
+		return p.rollBackCommit(privateName, err)
 	}
-	return convertNotExist(err)
+	return nil
+}
+
+// rollBackCommit classifies renameErr, with which privateName did not receive its final name. It keeps
+// the file only if a later run can complete it.
+func (p *partialFile) rollBackCommit(privateName string, renameErr error) error {
+	if _, err := p.directory.Lstat(privateName); errors.Is(err, fs.ErrNotExist) {
+		return convertNotExist(renameErr)
+	}
+	err := convertNameError(renameErr)
+	if p.isPrivate || errors.Is(err, errInvalidName) {
+		_ = p.directory.Remove(privateName) // err already reports the failure.
+	} else {
+		_ = p.directory.Rename(privateName, p.name)
+	}
+	return err
 }
 
 // abandon closes the partial file, and removes it unless a later run can continue it.

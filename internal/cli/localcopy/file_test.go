@@ -88,3 +88,22 @@ func FuzzInterruptedDownloadKeepsTheOldFileAndThenResumes(f *testing.F) {
 		}
 	})
 }
+
+func TestRefusedNameIsInvalidAndLeavesNoPartialFile(t *testing.T) {
+	for code, name := range map[string]string{"EINVAL": "a\x00b", "ENOENT": "absent/file"} {
+		directory, err := os.OpenRoot(t.TempDir())
+		requireSuccess(t, err)
+		readCount := 0
+		_, err = SaveFile(t.Context(), func(_ context.Context, options client.ReadOptions, output io.Writer) (client.ReadResult, error) {
+			readCount++
+			_, err := options.Prepare(savedFile)
+			requireSuccess(t, err)
+			_, err = output.Write(savedData)
+			return client.ReadResult{File: savedFile}, err
+		}, client.ReadOptions{}, directory, name, silentObserver{})
+		if names, _ := fs.Glob(directory.FS(), "*"); !errors.Is(err, errInvalidName) || readCount != 1 || len(names) > 0 {
+			t.Errorf("%s: SaveFile = %v with readCount=%d and names=%q, expected %v after one read", code, err, readCount, names, errInvalidName)
+		}
+		requireSuccess(t, directory.Close())
+	}
+}

@@ -1,14 +1,33 @@
 package localcopy
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path"
+	"runtime"
+	"slices"
 	"strings"
+	"syscall"
 
 	"golang.org/x/text/cases"
 	"golang.org/x/text/unicode/norm"
 )
+
+// windowsInvalidName is ERROR_INVALID_NAME.
+const windowsInvalidName = syscall.Errno(123)
+
+// invalidNameErrors are the results with which drivers refuse to create a name. exfat-fuse uses ENOENT.
+var invalidNameErrors = []syscall.Errno{syscall.EINVAL, syscall.EILSEQ, syscall.ENAMETOOLONG, syscall.ENOENT}
+
+// convertNameError wraps err in errInvalidName if it is the refusal of a new name.
+func convertNameError(err error) error {
+	var code syscall.Errno
+	if errors.As(err, &code) && (slices.Contains(invalidNameErrors, code) || (runtime.GOOS == "windows" && code == windowsInvalidName)) {
+		return fmt.Errorf("%w: %w", errInvalidName, err)
+	}
+	return err
+}
 
 // foldName maps names that some file system equates to one string. File systems may ignore letter
 // case, Unicode normalization, and trailing dots and spaces.

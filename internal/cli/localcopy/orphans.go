@@ -1,0 +1,66 @@
+package localcopy
+
+import (
+	"crypto/rand"
+	"io/fs"
+	"os"
+	"path"
+	"strings"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/client"
+)
+
+// derivePrivateName returns a partial name that no other process uses, and that starts with sharedName.
+func derivePrivateName(sharedName string) string {
+	return sharedName + "-" + rand.Text() + partialSuffix
+}
+
+// orphanFinder collects the partial files that earlier runs left for the files of a tree. It leaves
+// out those of other files and versions, which another process may be downloading.
+type orphanFinder struct {
+	// partialsByDirectory holds the result of listPartialFiles for each directory seen so far.
+	partialsByDirectory map[string]map[string][]string
+	orphanPaths         []string
+}
+
+// listPartialFiles returns the paths of the partial files in directory, by their shared name.
+func listPartialFiles(local *os.Root, directory string) (pathsBySharedName map[string][]string) {
+	if info, err := local.Lstat(directory); err != nil || !info.IsDir() {
+		return nil
+	}
+	entries, _ := fs.ReadDir(rootFS{local}, directory) // A download needs no permission to list.
+	for _, entry := range entries {
+		if !isPartialName(entry.Name()) {
+			continue
+		}
+		if pathsBySharedName == nil {
+			pathsBySharedName = map[string][]string{}
+		}
+		sharedName := strings.SplitAfter(entry.Name(), partialSuffix)[0]
+		pathsBySharedName[sharedName] = append(pathsBySharedName[sharedName], path.Join(directory, entry.Name()))
+	}
+	return pathsBySharedName
+}
+
+// addFile records the partial files of the version id of filePath.
+func (f *orphanFinder) addFile(local *os.Root, filePath string, id client.Hash) {
+	directory := path.Dir(filePath)
+	partials, isListed := f.partialsByDirectory[directory]
+	if !isListed {
+		if f.partialsByDirectory == nil {
+			f.partialsByDirectory = map[string]map[string][]string{}
+		}
+		partials = listPartialFiles(local, directory)
+		f.partialsByDirectory[directory] = partials
+	}
+	if len(partials) > 0 {
+		f.orphanPaths = append(f.orphanPaths, partials[formatPartialName(id, client.Range{}, path.Base(filePath))]...)
+	}
+}
+
+// removeAll requires every file to be complete. A process that still writes a removed file then finds the final one.
+func (f *orphanFinder) removeAll(local *os.Root) {
+	for _, orphanPath := range f.orphanPaths {
+		_ = local.Remove(orphanPath) // This run may have resumed it, or it may belong to another user.
+	}
+}

@@ -1,0 +1,32 @@
+package localcopy
+
+import (
+	"io/fs"
+	"os"
+	"slices"
+	"testing"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/client"
+)
+
+func TestCompleteDownloadRemovesThePartialFilesOfKilledRuns(t *testing.T) {
+	local, err := os.OpenRoot(t.TempDir())
+	requireSuccess(t, err)
+	defer func() { requireSuccess(t, local.Close()) }()
+	sharedName := formatPartialName(savedFile.BLAKE3, client.Range{}, "file")
+	unrelatedName := formatPartialName(savedFile.BLAKE3, client.Range{}, "unrelated")
+	requireSuccess(t, local.Mkdir("child", 0o755))
+	for _, name := range []string{"file", sharedName, derivePrivateName(sharedName), derivePrivateName(sharedName), unrelatedName} {
+		requireSuccess(t, local.WriteFile("child/"+name, savedData, 0o644))
+	}
+	file := savedFile
+	file.Path = "tree/child/file"
+	tree := Tree{Directory: "tree", Local: local, WorkerCount: 1, Observer: silentObserver{}}
+	tree.Files = func(yield func(client.File, error) bool) { yield(file, nil) }
+	_, err = tree.Download(t.Context(), nil, false)
+	requireSuccess(t, err)
+	expected := []string{"child/" + unrelatedName, "child/file"}
+	if actual, _ := fs.Glob(local.FS(), "child/*"); !slices.Equal(actual, expected) {
+		t.Errorf("paths=%q, expected %q", actual, expected)
+	}
+}
