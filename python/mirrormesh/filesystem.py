@@ -18,6 +18,8 @@ from fsspec.callbacks import DEFAULT_CALLBACK
 from fsspec.utils import isfilelike, tokenize
 
 from mirrormesh._bridge import Session
+from mirrormesh._cache_guards import install_cache_guards
+from mirrormesh._chained_url import get_chained_options
 from mirrormesh._file import ArchiveFile
 from mirrormesh._file_cache import download_to_temporary_file, is_file_cache
 from mirrormesh._output import open_output
@@ -93,10 +95,17 @@ class MirrorMeshFileSystem(AbstractFileSystem):
     )
     _fs_token = property(lambda self: tokenize(type(self), self.storage_options))
 
-    @staticmethod
-    def _get_kwargs_from_urls(path: str) -> dict[str, Any]:
-        """The outer file system of a chained URL keeps this dictionary, and serializes it after __init__ filled it."""
-        return {"_selection": _DefaultSelection()}
+    @classmethod
+    def _get_kwargs_from_urls(cls, path: str) -> dict[str, Any]:
+        """The outer file system of a chained URL keeps this dictionary, and serializes it after __init__ filled it.
+
+        fsspec reuses an outer file system that has equal options, so those of a chained URL name the epoch at once.
+        """
+        selection = _DefaultSelection()
+        options = get_chained_options(sys._getframe(1), cls.protocol)
+        if options is not None and "_selection" not in options:
+            cls(**options, _selection=selection)
+        return {"_selection": selection}
 
     @classmethod
     def _strip_protocol(cls, path: Any) -> Any:
@@ -300,3 +309,6 @@ class MirrorMeshFileSystem(AbstractFileSystem):
         raise OSError(errno.EROFS, "the file system is read-only; save files with 'mirrormesh publish'")
 
     mkdir = makedirs = rmdir = rm_file = cp_file = _reject_write
+
+
+install_cache_guards(MirrorMeshFileSystem)

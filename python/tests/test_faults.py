@@ -1,6 +1,7 @@
 """A failure is never reported as an absent file. Each class needs the fault that it names."""
 
 import unittest
+from concurrent.futures import ThreadPoolExecutor
 
 import fsspec
 import pandas
@@ -35,3 +36,12 @@ class OutageTest(unittest.TestCase):
             self.assertRaises(UnavailableError, method, "data")
         self.assertRaises(UnavailableError, fs.glob, "data/*")
         self.assertRaises(UnavailableError, pandas.read_parquet, "mirrormesh://data/table")
+
+    def test_no_cache_reports_absence(self) -> None:
+        with ThreadPoolExecutor(12) as executor:
+            results = []
+            for protocol in ("simplecache", "filecache", "blockcache"):
+                fs, path = fsspec.url_to_fs(f"{protocol}::mirrormesh://data", mirrormesh={"epoch": 1})
+                results += [executor.submit(method, path) for method in (fs.exists, fs.isfile)]
+                results += [executor.submit(fs.cat, [path], on_error=action) for action in ("omit", "return")]
+        self.assertEqual([type(result.exception()) for result in results], [UnavailableError] * 12)

@@ -11,6 +11,7 @@ import unittest
 import zipfile
 from pathlib import Path
 from typing import Any
+from unittest import mock
 
 import fsspec
 import numpy
@@ -59,6 +60,38 @@ class VersionTest(unittest.TestCase):
             self.assertEqual(fsspec.AbstractFileSystem.from_json(fs.to_json()).cat_file("file"), b"first")
         fs, _ = fsspec.url_to_fs("dir::mirrormesh://chained", mirrormesh={"epoch": first_epoch})
         self.assertEqual(fs.cat_file("file"), b"first")
+
+    def test_each_cached_url_reads_the_newest_epoch(self) -> None:
+        options = {"archive": os.environ["MIRRORMESH_ARCHIVE"]}
+        for content in (b"first", b"second"):
+            publish_files("cached", {"file": content})
+            for protocol in ("simplecache", "filecache", "blockcache", "dir"):
+                with self.subTest(protocol=protocol), mock.patch.dict(os.environ, MIRRORMESH_ARCHIVE=""):
+                    fs, _ = fsspec.url_to_fs(f"{protocol}::mirrormesh://cached", mirrormesh=options)
+                    self.assertEqual(fs.cat_file("file" if protocol == "dir" else "cached/file"), content)
+
+    def test_urls_of_one_epoch_share_a_cache(self) -> None:
+        epoch = fsspec.filesystem("mirrormesh").epoch
+        with mock.patch("mirrormesh.filesystem.MirrorMeshFileSystem._find_newest_epoch", return_value=epoch) as search:
+            paths = {fsspec.open_local("simplecache::mirrormesh://data/empty") for _ in range(2)}
+        self.assertEqual((len(paths), search.call_count), (1, 2))
+
+    def test_caches_report_a_proven_absence(self) -> None:
+        for protocol in ("filecache", "blockcache"):
+            fs, path = fsspec.url_to_fs(f"{protocol}::mirrormesh://data/names/100%.txt")
+            self.assertEqual((fs.isfile(path), fs.isfile("data"), fs.exists("absent")), (True, False, False))
+            self.assertEqual(fs.cat([path, "absent"], on_error="omit"), {path: b"100%.txt"})
+            self.assertIsInstance(fs.cat(["absent"], on_error="return")["absent"], FileNotFoundError)
+
+    def test_block_cache_never_mixes_two_versions(self) -> None:
+        options = {"cache_storage": str(self.directory)}
+        publish_files("blocks", {"file": b"1" * 300_000})
+        with fsspec.open("blockcache::mirrormesh://blocks/file", blockcache=options) as file:
+            self.assertEqual(file.read(1), b"1")
+        publish_files("blocks", {"file": b"2" * 300_000})
+        for check_files in (False, True):
+            fs = fsspec.filesystem("blockcache", fs=fsspec.filesystem("mirrormesh"), check_files=check_files, **options)
+            self.assertRaisesRegex(ArchiveError, "another version", fs.cat_file, "blocks/file")
 
     def test_zip_file_and_copied_options_keep_their_epoch(self) -> None:
         def publish_zip_file(content: bytes) -> None:

@@ -1,0 +1,14 @@
+"""Access to the storage options of a chained URL, which fsspec does not pass to _get_kwargs_from_urls."""
+
+from types import FrameType
+from typing import Any
+
+
+def get_chained_options(caller: FrameType, protocol: str) -> dict[str, Any] | None:
+    """Return the options for protocol if caller is fsspec's parser of a chained URL, and otherwise None."""
+    if (caller.f_globals.get("__name__"), caller.f_code.co_name) != ("fsspec.core", "_un_chain"):
+        return None
+    arguments = caller.f_locals
+    if "::" not in arguments.get("path", "") or "kwargs" not in arguments:
+        return None
+    return dict(arguments["kwargs"].get(protocol, {}))
