@@ -20,9 +20,21 @@ func (s *Service) RetractSurplus(shard uint32) (isRetracted bool) {
 	return isRetracted
 }
 
+// IsRetractable reports whether [Service.RetractSurplus] accepts shard once it is unassigned.
+func (s *Service) IsRetractable(shard uint32) (isRetractable bool) {
+	s.withLock(func() {
+		isRetractable = s.claims.shards[shard]&(isOccupied|hasLinks) == isOccupied && !s.hasRecentUploadLocked(shard)
+	})
+	return isRetractable
+}
+
 func (s *Service) isDisplaceableLocked(shard uint32) bool {
+	return s.claims.shards[shard]&(isOccupied|isAssigned) == isOccupied && !s.hasRecentUploadLocked(shard)
+}
+
+func (s *Service) hasRecentUploadLocked(shard uint32) bool {
 	uploadedAt, hasUpload := s.uploadTimes[shard]
-	return s.claims.shards[shard]&(isOccupied|isAssigned) == isOccupied && (!hasUpload || time.Since(uploadedAt) > s.config.Policy.SurplusDelay)
+	return hasUpload && time.Since(uploadedAt) <= s.config.Policy.SurplusDelay
 }
 
 // DeleteRetracted deletes the live, unpinned objects of a shard that is neither assigned nor claimed, if

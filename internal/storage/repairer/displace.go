@@ -3,6 +3,7 @@ package repairer
 import (
 	"context"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -11,20 +12,27 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/repair"
 )
 
-// displacer gives up surplus copies of shards that keep the threshold without them, when this server lacks the
-// space for copies of shards below it. It retracts a shard, and deletes it once enough holders have attested again.
+// displacer gives up copies of shards that keep the threshold without them, when this server lacks the space
+// for copies of shards below it. It unassigns a shard, retracts it, and deletes it once enough holders have attested again.
 type displacer struct {
 	service *Service
-	// retracted holds the shards that wait for those attestations.
-	retracted map[uint32]*stepStart
+	// selected holds the retraction of each shard that is being displaced, or nil while it is still assigned.
+	selected map[uint32]*stepStart
+	// deletedAt holds the shards that are not fetched again while required copies need their space, for at most Policy.UnavailableDelay.
+	deletedAt map[uint32]time.Time
 	// failedAt holds the shards that could not be deleted in full, for Policy.SurplusDelay.
 	failedAt map[uint32]time.Time
 }
 
+func newDisplacer(s *Service) *displacer {
+	return &displacer{service: s, selected: map[uint32]*stepStart{}, deletedAt: map[uint32]time.Time{}, failedAt: map[uint32]time.Time{}}
+}
+
 func (s *Service) runDisplacer(ctx context.Context) {
-	d := &displacer{service: s, retracted: map[uint32]*stepStart{}, failedAt: map[uint32]time.Time{}}
+	d := newDisplacer(s)
 	for wakeup.Sleep(ctx, s.pollInterval) == nil {
 		d.update(ctx)
 	}
@@ -32,43 +40,102 @@ func (s *Service) runDisplacer(ctx context.Context) {
 
 func (d *displacer) update(ctx context.Context) {
 	s := d.service
-	defer d.publishRetracted()
-	checker := s.getChecker()
+	defer d.publishDisplaced()
+	checker, plan := s.getChecker(), s.latestPlan.Load()
+	if plan == nil {
+		return
+	}
+	maps.DeleteFunc(d.failedAt, func(_ uint32, at time.Time) bool { return time.Since(at) > s.config.Policy.SurplusDelay })
+	maps.DeleteFunc(d.deletedAt, func(shard uint32, at time.Time) bool {
+		return plan.Required.IsEmpty() || plan.Required.Contains(shard) || time.Since(at) > s.config.Policy.UnavailableDelay
+	})
 	isDisplaceable := func(shard uint32) bool {
-		return checker != nil && checker.IsDisplaceable(shard, s.summarize(shard).LastAddedEpoch)
+		_, hasFailed := d.failedAt[shard]
+		return checker != nil && !hasFailed && checker.HasOtherCopies(shard, s.summarize(shard).LastAddedEpoch) && s.config.Holdings.IsRetractable(shard)
 	}
 	deficitBytes := s.measureDeficit(isDisplaceable)
 	if deficitBytes <= 0 || checker == nil {
-		clear(d.retracted)
+		clear(d.selected)
 		return
 	}
 	surplus := attestation.NewShardSet(s.config.Holdings.SurplusShards()...)
-	for shard, start := range d.retracted {
+	for shard, start := range d.selected {
 		switch {
-		case !surplus.Contains(shard) || !isDisplaceable(shard):
-			delete(d.retracted, shard)
+		case !isDisplaceable(shard) || (start != nil && !surplus.Contains(shard)):
+			delete(d.selected, shard)
 			continue
-		case ctx.Err() == nil && s.isDisplaceableSince(start, shard, s.summarize(shard).LastAddedEpoch):
+		case start != nil && ctx.Err() == nil && s.isDisplaceableSince(start, shard, s.summarize(shard).LastAddedEpoch):
 			d.deleteShard(shard, start)
 		}
 		deficitBytes -= estimateFootprint(s.summarize(shard))
 	}
-	maps.DeleteFunc(d.failedAt, func(_ uint32, at time.Time) bool { return time.Since(at) > s.config.Policy.SurplusDelay })
-	for shard := range surplus.All() {
-		_, hasFailed := d.failedAt[shard]
-		if deficitBytes <= 0 || hasFailed || d.retracted[shard] != nil || !isDisplaceable(shard) {
-			continue
-		}
-		if s.config.Holdings.RetractSurplus(shard) {
-			d.retracted[shard] = s.markStepStart()
-			deficitBytes -= estimateFootprint(s.summarize(shard))
+	if deficitBytes > 0 {
+		d.selectShards(s.orderForDisplacement(s.listDisplaceable(plan, isDisplaceable), surplus, checker), deficitBytes)
+	}
+	for shard, start := range d.selected {
+		if start == nil && s.config.Holdings.RetractSurplus(shard) {
+			d.selected[shard] = s.markStepStart()
 		}
 	}
 }
 
-// publishRetracted keeps [Service.assignShards] from claiming those shards again.
-func (d *displacer) publishRetracted() {
-	d.service.displacedShards.Store(new(slices.Collect(maps.Keys(d.retracted))))
+// selectShards selects the first of candidates that together free deficitBytes.
+func (d *displacer) selectShards(candidates []uint32, deficitBytes int64) {
+	for _, shard := range candidates {
+		if _, isSelected := d.selected[shard]; !isSelected && deficitBytes > 0 {
+			d.selected[shard] = nil
+			deficitBytes -= estimateFootprint(d.service.summarize(shard))
+		}
+	}
+}
+
+// listDisplaceable returns the stored shards that have files, are not required by plan, and satisfy isDisplaceable.
+func (s *Service) listDisplaceable(plan *repair.Plan, isDisplaceable func(shard uint32) bool) []uint32 {
+	stored := s.config.Holdings.Inventory().Shards.With(s.config.Holdings.SurplusShards()...)
+	return slices.DeleteFunc(slices.Collect(stored.All()), func(shard uint32) bool {
+		return s.summarize(shard).FileCount == 0 || plan.Required.Contains(shard) || !isDisplaceable(shard)
+	})
+}
+
+// orderForDisplacement returns first the shards that enough better-ranked operators hold, surplus before assigned, and
+// then the others in random order, since another holder may be retracting the same one. While a job runs it returns only
+// the first group: the deficit then includes the bytes that the job has already stored.
+func (s *Service) orderForDisplacement(shards []uint32, surplus attestation.ShardSet, checker *repair.Checker) []uint32 {
+	var unassigned, assigned, bestRanked []uint32
+	for _, shard := range shards {
+		switch {
+		case !checker.IsDisplaceable(shard, s.summarize(shard).LastAddedEpoch):
+			bestRanked = append(bestRanked, shard)
+		case surplus.Contains(shard):
+			unassigned = append(unassigned, shard)
+		default:
+			assigned = append(assigned, shard)
+		}
+	}
+	if len(s.Repairs()) > 0 {
+		return unassigned
+	}
+	rand.Shuffle(len(bestRanked), func(i, j int) { bestRanked[i], bestRanked[j] = bestRanked[j], bestRanked[i] })
+	return slices.Concat(unassigned, assigned, bestRanked)
+}
+
+// publishDisplaced sets the shards of [Service.omitDisplaced].
+func (d *displacer) publishDisplaced() {
+	d.service.displacedShards.Store(new(slices.AppendSeq(slices.Collect(maps.Keys(d.selected)), maps.Keys(d.deletedAt))))
+}
+
+// omitDisplaced returns plan without the displaced shards, so that none is claimed or fetched again unless it is required.
+func (s *Service) omitDisplaced(plan repair.Plan) repair.Plan {
+	displaced := s.displacedShards.Load()
+	if displaced == nil || len(*displaced) == 0 {
+		return plan
+	}
+	omitted := slices.DeleteFunc(slices.Clone(*displaced), plan.Required.Contains)
+	plan.Assigned, plan.AtRisk, plan.Emergencies = plan.Assigned.Without(omitted...), plan.AtRisk.Without(omitted...), maps.Clone(plan.Emergencies)
+	for _, shard := range omitted {
+		delete(plan.Emergencies, shard)
+	}
+	return plan
 }
 
 func (d *displacer) deleteShard(shard uint32, start *stepStart) {
@@ -81,10 +148,12 @@ func (d *displacer) deleteShard(shard uint32, start *stepStart) {
 	if err != nil {
 		s.config.Logger.Warn("cannot delete a surplus copy", "shard", shard, "error", err)
 	}
-	if !isEmpty {
+	if isEmpty {
+		d.deletedAt[shard] = time.Now()
+	} else {
 		d.failedAt[shard] = time.Now()
 	}
-	delete(d.retracted, shard)
+	delete(d.selected, shard)
 }
 
 // isDisplaceableSince checks the newest snapshot, and counts only the holders that have attested since start.
@@ -92,11 +161,11 @@ func (s *Service) isDisplaceableSince(start *stepStart, shard uint32, epoch uint
 	checker := s.getChecker()
 	return checker != nil && checker.RequireStatements(func(server *audit.ServerStatus) bool {
 		return start.precedes(server, s.config.Policy.AttestationMinInterval)
-	}).IsDisplaceable(shard, epoch)
+	}).HasOtherCopies(shard, epoch)
 }
 
 // measureDeficit estimates the space that this server lacks for the shards of [repair.Plan.Required] that have a
-// source. It leaves out one with an oversized file that would not fit after every possible displacement either.
+// source. It leaves out one that would not fit after every possible displacement either.
 func (s *Service) measureDeficit(isDisplaceable func(shard uint32) bool) int64 {
 	storage, plan := s.config.Holdings, s.latestPlan.Load()
 	if plan == nil {
@@ -104,10 +173,8 @@ func (s *Service) measureDeficit(isDisplaceable func(shard uint32) bool) int64 {
 	}
 	availableBytes := storage.GetRepairBytes()
 	measureDisplaceable := sync.OnceValue(func() (byteCount int64) {
-		for _, shard := range storage.SurplusShards() {
-			if isDisplaceable(shard) {
-				byteCount += estimateFootprint(s.summarize(shard))
-			}
+		for _, shard := range s.listDisplaceable(plan, isDisplaceable) {
+			byteCount += estimateFootprint(s.summarize(shard))
 		}
 		return byteCount
 	})
@@ -117,7 +184,7 @@ func (s *Service) measureDeficit(isDisplaceable func(shard uint32) bool) int64 {
 		if claimed.Contains(shard) {
 			byteCount = storage.MeasureMissing(shard)
 		}
-		if plan.Emergencies[shard].HolderCount > 0 && (!storage.HasSkippedObjects(shard) || byteCount <= availableBytes+measureDisplaceable()) {
+		if plan.Emergencies[shard].HolderCount > 0 && (byteCount <= availableBytes || byteCount <= availableBytes+measureDisplaceable()) {
 			requiredBytes += byteCount
 		}
 	}

@@ -66,6 +66,7 @@ type Holdings interface {
 	ClaimPartially(shard uint32, isFirstCopy bool) (hasClaim bool, err error)
 	SurplusShards() []uint32
 	SetReleasableShards(releasable attestation.ShardSet, isStillSafe func(content.ID) bool)
+	IsRetractable(shard uint32) bool
 	RetractSurplus(shard uint32) (isRetracted bool)
 	DeleteRetracted(shard uint32, isStillSafe func(content.ID) bool) (isEmpty bool, err error)
 	SetOwnCopyShards(shards, urgent attestation.ShardSet)
@@ -120,7 +121,7 @@ type Service struct {
 	blocked       atomic.Pointer[blocklist.List]
 	refusedShards atomic.Pointer[[]uint32]
 	drainStart    atomic.Pointer[stepStart]
-	// displacedShards are retracted to make space, and latestPlan is that of the last poll.
+	// displacedShards stay unassigned to make space, and latestPlan is that of the last poll.
 	displacedShards atomic.Pointer[[]uint32]
 	latestPlan      atomic.Pointer[repair.Plan]
 
@@ -202,6 +203,7 @@ func (s *Service) poll(state *pollState) {
 	s.planRevision = plan.Revision
 	s.plannerMutex.Unlock()
 	s.measureHealth(input, s.config.Policy.RepairStartTimeout) // It records an incident that nobody watches.
+	plan = s.omitDisplaced(plan)
 	s.assignShards(plan, state)
 	s.latestPlan.Store(&plan)
 	s.config.Holdings.SetFirstCopyShards(plan.FirstCopies, plan.Uncopied)
@@ -248,9 +250,6 @@ func (s *Service) assignShards(plan repair.Plan, state *pollState) {
 	assigned := plan.Assigned
 	if state.assigned != nil && !plan.AtRisk.IsEmpty() {
 		stored := state.assigned.With(s.config.Holdings.SurplusShards()...)
-		if displaced := s.displacedShards.Load(); displaced != nil {
-			stored = stored.Without(*displaced...)
-		}
 		assigned = assigned.With(slices.Collect(stored.Intersect(plan.AtRisk).All())...)
 	}
 	if state.assigned == nil || !assigned.Equal(*state.assigned) {
