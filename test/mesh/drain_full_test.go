@@ -5,13 +5,12 @@ import (
 	"testing"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/config"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/knownissue"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet/dataset"
 )
 
-// Among 4 operators, a save needs 3 receipts. A draining server refuses its own, although another server is full.
-func TestKnownIssueDrainBesideAFullServerStopsSaves(t *testing.T) {
+// Among 4 operators, a save needs 3 receipts. One server is full, so the draining one must sign.
+func TestDrainBesideAFullServerStopsNoSave(t *testing.T) {
 	const fileSize = 100_000
 	mesh := startMesh(t, testnet.Topology{OperatorCount: 4, ShardBits: 3})
 	mesh.publishAndWait("data", 3, dataset.FixedSize(fileSize))
@@ -19,18 +18,39 @@ func TestKnownIssueDrainBesideAFullServerStopsSaves(t *testing.T) {
 	mesh.waitForState(mesh.State().Servers, testnet.StateVerified)
 	mesh.publish("before", 1, dataset.FixedSize(fileSize))
 	configFile := mesh.State().Servers[3].ConfigFile
+	startBlockedDrain(t, mesh, configFile)
+	_, err := mesh.tryPublish(mesh.newContextWithin(2*mesh.policy.PassLifetime), "during", 1, dataset.FixedSize(fileSize))
+	mesh.run("drain", "--cancel", "--config", configFile)
+	mesh.publish("after", 1, dataset.FixedSize(fileSize))
+	if err != nil {
+		t.Errorf("publish during the drain: %v", err)
+	}
+}
+
+// Among 3 operators at format 2, a save needs a receipt from each.
+func TestDrainOfAWholeOperatorStopsNoSave(t *testing.T) {
+	mesh := startMesh(t, testnet.Topology{OperatorCount: 3, ServerCount: 6, ShardBits: 3, Format: 2})
+	mesh.publishAndWait("data", 3, dataset.FixedSize(2000))
+	voter := mesh.State().Servers[2]
+	draining := mesh.State().Select(func(server testnet.Server) bool { return server.Operator == voter.Operator })
+	mesh.requireExitCode(1, "no quorum without its vote", "drain", "--config", draining[0].ConfigFile)
+	startBlockedDrain(t, mesh, draining[1].ConfigFile)
+	if _, err := mesh.tryPublish(mesh.newContextWithin(2*mesh.policy.PassLifetime), "during", 1, dataset.FixedSize(2000)); err != nil {
+		t.Errorf("publish during the drains: %v", err)
+	}
+}
+
+// startBlockedDrain returns once the drain waits for other operators' receipts.
+func startBlockedDrain(t *testing.T, mesh *testMesh, configFile string) {
+	t.Helper()
 	mesh.require(testnet.WaitUntil(mesh.newContext(), func() error {
 		_, err := mesh.RunProduct(mesh.newContextWithin(2*mesh.policy.PassLifetime), "drain", "--config", configFile)
 		if err == nil {
-			t.Fatal("the drain finished, although a save needs the receipt of the full server")
+			t.Fatal("the drain finished, although a save needs its receipt")
 		}
 		if strings.Contains(err.Error(), "not draining and not full") {
 			return nil
 		}
 		return err
 	}))
-	_, err := mesh.tryPublish(mesh.newContextWithin(2*mesh.policy.PassLifetime), "during", 1, dataset.FixedSize(fileSize))
-	mesh.run("drain", "--cancel", "--config", configFile)
-	mesh.publish("after", 1, dataset.FixedSize(fileSize))
-	knownissue.ExpectFailure(t, err == nil, "publish during the drain: %v", err)
 }

@@ -75,7 +75,7 @@ func (n *node) registerControlRoutes(routes *http.ServeMux) {
 	handle("GET "+ControlStatusRoute, n.buildControlStatus)
 	handle("POST "+ControlReloadRoute, func(context.Context, *Services) (any, error) { return struct{}{}, n.reload() })
 	handle("GET "+ControlDrainRoute, func(ctx context.Context, s *Services) (any, error) {
-		return s.measureDrain(ctx)
+		return s.reportDrain(ctx)
 	})
 	for method, isDraining := range map[string]bool{http.MethodPost: true, http.MethodDelete: false} {
 		handle(method+" "+ControlDrainRoute, func(_ context.Context, s *Services) (any, error) {
@@ -93,6 +93,19 @@ func (n *node) registerControlRoutes(routes *http.ServeMux) {
 		err := s.runTask(ctx, s.Holdings.Adopt)
 		return s.Holdings.AdoptStatus(), err
 	})
+}
+
+// reportDrain returns a safe status only once the server has stopped signing the receipts that would invalidate it.
+func (s *Services) reportDrain(ctx context.Context) (holdings.DrainStatus, error) {
+	for {
+		status, err := s.measureDrain(ctx)
+		if err != nil || !status.IsSafeToStop() {
+			return status, err
+		}
+		if isFinished, err := s.Holdings.FinishDrain(status); err != nil || isFinished {
+			return status, err
+		}
+	}
 }
 
 // measureDrain reports no drain as finished while the ledger may lack files that are stored here:

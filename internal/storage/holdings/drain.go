@@ -22,18 +22,24 @@ func (s *Service) IsDraining() (isDraining bool) {
 // that it is draining, so that others repair its shards. It deletes nothing and keeps its claims,
 // so cancelling costs nothing. After an error the setting is in effect but may not survive a restart.
 func (s *Service) SetDraining(isDraining bool) error {
+	s.drainMutex.Lock()
+	defer s.drainMutex.Unlock()
+	var err error
+	if isDraining && !s.IsDraining() {
+		err = s.markDrainPending()
+	}
 	s.withLock(func() {
 		s.isDraining = isDraining
 		s.claims.markChanged()
 	})
 	s.announce()
-	return s.saveState()
+	return errors.Join(err, s.saveState())
 }
 
-// refusesUploads reports whether the server is draining, and saves can do without it. If they cannot, each
-// has the receipt of another operator too, so none depends on this server alone.
+// refusesUploads reports whether the server is draining, and saves can do without it. After [Service.FinishDrain] only
+// the membership decides that. Each save then has the receipt of another operator too, so none depends on this server alone.
 func (s *Service) refusesUploads() bool {
-	if !s.IsDraining() {
+	if !s.IsDraining() || s.admitDuringDrain() {
 		return false
 	}
 	members := s.config.Ledger.Current().Members
@@ -72,6 +78,8 @@ type DrainStatus struct {
 	IsCatchingUp bool `json:"catching_up,omitempty"`
 	// AreLinksUnknown means that the archive is at format 1, in which other holders cannot report adopted links.
 	AreLinksUnknown bool `json:"links_unknown,omitempty"`
+	// admissionCount is that of drainReceipts before the measurement.
+	admissionCount uint64
 }
 
 // IsSafeToStop reports whether a drain has finished.
@@ -85,6 +93,7 @@ func (d DrainStatus) IsSafeToStop() bool {
 func (s *Service) MeasureDrain(ctx context.Context, isHeldElsewhere func(id content.ID, addedEpoch uint64) bool) (DrainStatus, error) {
 	state := s.config.Ledger.Current()
 	status := DrainStatus{IsDraining: s.IsDraining(), AreLinksUnknown: !state.Members.HasFormat(2)}
+	s.withLock(func() { status.admissionCount = s.drainReceipts.admissionCount })
 	uncertified, err := s.findUncertified(state.Header.Epoch)
 	for prefix := 0; err == nil && prefix < objectstore.PrefixCount; prefix++ {
 		stored, listErr := s.store.List(byte(prefix))

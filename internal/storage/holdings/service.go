@@ -89,6 +89,8 @@ type Service struct {
 	saveMutex sync.Mutex
 	// evictMutex serializes the deletions of surplus copies.
 	evictMutex sync.Mutex
+	// drainMutex serializes the start, the cancellation and the end of a drain.
+	drainMutex sync.Mutex
 
 	// mutex guards the fields below and is never held during I/O, so a stalled disk does not
 	// block [Service.Inventory].
@@ -106,6 +108,7 @@ type Service struct {
 	adoptStatus       AdoptStatus
 	allocationFailure allocationFailure
 	isDraining        bool
+	drainReceipts     drainReceipts
 	needsRecount      bool
 	ownCopyShards     attestation.ShardSet
 	// urgentOwnCopyShards is a subset of ownCopyShards.
@@ -168,7 +171,7 @@ func New(config Config) (*Service, error) {
 		adoptTrigger: make(trigger, 1), saveTrigger: make(trigger, 1), evictTrigger: make(trigger, 1), ownCopyTrigger: make(trigger, 1),
 	}
 	s.isAdopting.Store(!store.HasAdopted(config.AdoptDirectories))
-	if err := s.loadState(); err != nil {
+	if err := errors.Join(s.loadState(), s.loadDrainRecord()); err != nil {
 		return nil, err
 	}
 	s.metrics = newMetrics(s)

@@ -68,10 +68,22 @@ func (s *Service) CheckDrain() DrainCheck {
 	if self := snapshot.Find(s.config.Server); self != nil && self.IsActive() {
 		check.IsReceiptRequired = !s.canOthersSave(snapshot, (*audit.ServerStatus).IsActive)
 		check.LacksReceipts = !s.canOthersSave(snapshot, func(server *audit.ServerStatus) bool {
-			return server.State == audit.Verified && !server.Draining && !server.Full && isCurrent(server)
+			return acceptsUploads(server) && isCurrent(server)
 		})
 	}
 	return check
+}
+
+func acceptsUploads(server *audit.ServerStatus) bool {
+	return server.State == audit.Verified && !server.Draining && !server.Full
+}
+
+// isReceiptNeeded reports whether some other server accepts uploads, and so can hold new files, but too few do for a save.
+func (s *Service) isReceiptNeeded(snapshot *audit.Snapshot) bool {
+	hasOtherSigner := slices.ContainsFunc(snapshot.Servers, func(server *audit.ServerStatus) bool {
+		return server.Key != s.config.Server && acceptsUploads(server)
+	})
+	return hasOtherSigner && !s.canOthersSave(snapshot, acceptsUploads)
 }
 
 // canOthersSave reports whether the receipts of the other servers for which isSigner is true suffice for a save.

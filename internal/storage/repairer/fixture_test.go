@@ -46,6 +46,8 @@ type fixture struct {
 	epochs map[int]uint64
 	// lost holds the files that every peer lists as missing, in ascending order.
 	lost []content.ID
+	// arePeersAttesting dates every attestation with the time of the snapshot.
+	arePeersAttesting bool
 	// beforeRead may fail or delay a read.
 	beforeRead func(context.Context, download.Request) error
 }
@@ -113,6 +115,9 @@ func (f *fixture) takeSnapshot() *audit.Snapshot {
 		status := &audit.ServerStatus{Index: index, Key: server.Key, OperatorIndex: index, State: audit.Verified, PublicURL: "http://" + server.Name, Claimed: inventory, Audited: inventory}
 		if index != 0 {
 			status.Claimed.Missing, status.Audited.Missing = f.lost, f.lost
+		}
+		if f.arePeersAttesting {
+			status.AttestedAt = time.Now()
 		}
 		if f.failed[index] {
 			status.State, status.UnverifiedSince, status.Audited = audit.Unverified, time.Now(), attestation.Inventory{}

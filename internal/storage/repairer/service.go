@@ -57,6 +57,7 @@ type Holdings interface {
 	GetRepairBytes() int64
 	HeadroomBytes() int64
 	IsDraining() bool
+	SetReceiptNeeded(isNeeded bool)
 	SetAssignedShards(assigned attestation.ShardSet)
 	IncompleteShards() []uint32
 	MissingObjects(shard uint32, limit int) ([]content.Object, error)
@@ -198,6 +199,7 @@ func (s *Service) poll(state *pollState) {
 	if !ok {
 		return
 	}
+	s.config.Holdings.SetReceiptNeeded(s.config.Holdings.IsDraining() && s.isReceiptNeeded(input.Snapshot))
 	s.plannerMutex.Lock()
 	plan := s.planner.Plan(input)
 	s.planRevision = plan.Revision

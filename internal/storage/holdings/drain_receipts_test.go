@@ -1,0 +1,74 @@
+package holdings_test
+
+import (
+	"net/http"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger/ledgertest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/holdings"
+)
+
+// newDrainingHarness drains one of the two servers of one of 3 operators.
+func newDrainingHarness(t *testing.T) *harness {
+	h := newHarness(t)
+	h.archive = membershiptest.NewWithPolicy(3, 6, h.config.Policy)
+	h.ledger = ledgertest.Open(t, h.archive)
+	h.config.ArchiveID, h.config.Key, h.config.Ledger = h.archive.ID, h.archive.ServerKeys[0], h.ledger
+	h.open()
+	requireError(t, h.SetDraining(true), nil)
+	return h
+}
+
+func (h *harness) requireUploadStatus(isReceiptNeeded bool, expected int) {
+	h.t.Helper()
+	h.SetReceiptNeeded(isReceiptNeeded)
+	response, _ := h.post(h.encodeFullUpload(h.newObjects(1, 100)...))
+	requireEqual(h.t, "status", response.Code, expected)
+}
+
+func (h *harness) requireFinished(status holdings.DrainStatus, expected bool) {
+	h.t.Helper()
+	isFinished, err := h.FinishDrain(status)
+	requireError(h.t, err, nil)
+	requireEqual(h.t, "isFinished", isFinished, expected)
+}
+
+func TestDrainingServerSignsTheReceiptsThatSavesLack(t *testing.T) {
+	h := newDrainingHarness(t)
+	h.requireUploadStatus(false, http.StatusInsufficientStorage)
+	h.requireUploadStatus(true, http.StatusOK)
+	h.open()
+	h.requireUploadStatus(true, http.StatusOK)
+	requireEqual(t, "uncertifiedCount", h.measureReplicatedDrain().UncertifiedCount, 2)
+}
+
+func TestFinishedDrainSignsNoReceiptUntilItIsCancelled(t *testing.T) {
+	h := newDrainingHarness(t)
+	h.requireFinished(h.measureReplicatedDrain(), true)
+	h.requireUploadStatus(true, http.StatusInsufficientStorage)
+	h.open()
+	requireError(t, h.SetDraining(true), nil)
+	h.requireUploadStatus(true, http.StatusInsufficientStorage)
+	requireError(t, h.SetDraining(false), nil)
+	requireError(t, h.SetDraining(true), nil)
+	h.requireUploadStatus(true, http.StatusOK)
+}
+
+func TestDrainDoesNotFinishByAMeasurementThatPrecedesAReceipt(t *testing.T) {
+	h := newDrainingHarness(t)
+	status := h.measureReplicatedDrain()
+	h.requireUploadStatus(true, http.StatusOK)
+	h.requireFinished(status, false)
+	h.requireUploadStatus(true, http.StatusOK)
+}
+
+// An earlier release may have reported the drain as safe.
+func TestDrainWithoutARecordSignsNoReceipt(t *testing.T) {
+	h := newDrainingHarness(t)
+	requireError(t, os.Remove(filepath.Join(h.config.DataDirectory, "drain.state")), nil)
+	h.open()
+	h.requireUploadStatus(true, http.StatusInsufficientStorage)
+}

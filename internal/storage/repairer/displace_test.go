@@ -1,0 +1,178 @@
+package repairer
+
+import (
+	"encoding/binary"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/repair"
+)
+
+func (f *fixture) publishInShard(shard uint32, size int) []content.Object {
+	data := make([]byte, size)
+	for nonce := uint64(0); f.getShard(content.DescribeBytes(data)) != shard; nonce++ {
+		binary.BigEndian.PutUint64(data, nonce)
+	}
+	return f.publish(0, data)
+}
+
+// findFailures returns peers whose failure leaves 3 holders of scarce, which server 0 is
+// not assigned, and 4 other holders of spare, for which it is among the 4 best-ranked.
+func (f *fixture) findFailures(serverCount int) (failed map[int]bool, scarce, spare uint32) {
+	for mask := 0; mask < 1<<serverCount; mask += 2 {
+		var scarceShards, spareShards []uint32
+		failed = map[int]bool{}
+		for shard := range uint32(1 << testShardBits) {
+			holderCount := 0
+			for index := 1; index < serverCount; index++ {
+				failed[index] = mask>>index&1 == 1
+				if !failed[index] && f.getRank(shard, index) < 7 {
+					holderCount++
+				}
+			}
+			if rank := f.getRank(shard, 0); rank >= 7 && holderCount == 3 {
+				scarceShards = append(scarceShards, shard)
+			} else if rank < 4 && holderCount == 4 {
+				spareShards = append(spareShards, shard)
+			}
+		}
+		if len(scarceShards) > 0 && len(spareShards) > 0 {
+			return failed, scarceShards[0], spareShards[0]
+		}
+	}
+	f.t.Fatal("no set of failures has both shards")
+	return nil, 0, 0
+}
+
+func TestServerWithoutSpaceDisplacesAnAssignedCopyForARepair(t *testing.T) {
+	const fileSize = 64 << 10
+	for name, quotaBytes := range map[string]int64{"full": fileSize, "not full": fileSize * 3 / 2} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFixtureWithQuota(t, 10, quotaBytes)
+			failed, scarce, spare := f.findFailures(10)
+			displaced := f.publishInShard(spare, fileSize)
+			f.waitUntilStored(displaced)
+			repaired := f.publishInShard(scarce, fileSize)
+			f.edit(func() { f.failed, f.arePeersAttesting = failed, true })
+			f.waitUntilStored(repaired)
+			if actual := f.countStored(displaced); actual != 0 {
+				t.Errorf("storedCount=%d of the displaced shard, expected 0", actual)
+			}
+		})
+	}
+}
+
+// simulatedHoldings has no space, and stores at most shard 1.
+type simulatedHoldings struct {
+	Holdings
+	isStored, isClaimed bool
+}
+
+func (h *simulatedHoldings) GetRepairBytes() int64     { return 0 }
+func (h *simulatedHoldings) SurplusShards() []uint32   { return []uint32{1} }
+func (h *simulatedHoldings) IsRetractable(uint32) bool { return h.isStored }
+
+func (h *simulatedHoldings) Inventory() attestation.Inventory {
+	if !h.isClaimed {
+		return attestation.Inventory{}
+	}
+	return attestation.Inventory{Shards: attestation.NewShardSet(1)}
+}
+
+func (h *simulatedHoldings) RetractSurplus(uint32) bool {
+	h.isClaimed = false
+	return true
+}
+
+func (h *simulatedHoldings) DeleteRetracted(_ uint32, isStillSafe func(content.ID) bool) (bool, error) {
+	h.isStored = h.isClaimed || !isStillSafe(content.ID{})
+	return !h.isStored, nil
+}
+
+func (uniformLedger) LookupID(content.ID) (ledger.ObjectRecord, bool, error) {
+	return ledger.ObjectRecord{}, true, nil
+}
+
+// simulatedServer runs a displacer on the attestations that the test has delivered to it.
+type simulatedServer struct {
+	*displacer
+	storage *simulatedHoldings
+	signed  []audit.ServerStatus
+	// receivedIndexes holds, for each server, the index in its signed of the newest attestation that this one has.
+	receivedIndexes []int
+}
+
+func (s *simulatedServer) signAttestation(status audit.ServerStatus) {
+	status.AttestedAt, status.Claimed, status.Audited = s.service.config.Now(), s.storage.Inventory(), s.storage.Inventory()
+	s.signed = append(s.signed, status)
+}
+
+// newSimulatedServers returns holders of shard 1 that all need its space for shard 0. Their clocks are up to 10 minutes ahead of now.
+func newSimulatedServers(members *membership.Membership, now *time.Time, random *rand.Rand) []*simulatedServer {
+	policy := membership.DefaultPolicy()
+	policy.ShardBits = 1
+	servers := make([]*simulatedServer, len(members.Servers))
+	for index, member := range members.Servers {
+		server := &simulatedServer{storage: &simulatedHoldings{isStored: true, isClaimed: true}, receivedIndexes: make([]int, len(servers))}
+		offset := time.Duration(random.IntN(600)) * time.Second
+		service := &Service{queue: &queue{}, config: Config{
+			Server: member.Key, Policy: policy, Ledger: uniformLedger{}, Holdings: server.storage, Logger: slog.New(slog.DiscardHandler),
+			Now: func() time.Time { return now.Add(offset) },
+			Snapshot: func() *audit.Snapshot {
+				var statuses []*audit.ServerStatus
+				for sender, receivedIndex := range server.receivedIndexes {
+					statuses = append(statuses, new(servers[sender].signed[receivedIndex]))
+				}
+				return audit.NewSnapshot(now.Add(offset), members, policy.ShardBits, statuses)
+			},
+		}}
+		service.latestPlan.Store(&repair.Plan{Required: attestation.NewShardSet(0), Emergencies: map[uint32]repair.Emergency{0: {HolderCount: 3}}})
+		server.displacer, servers[index] = newDisplacer(service), server
+		server.signAttestation(audit.ServerStatus{Index: index, Key: member.Key, OperatorIndex: member.OperatorIndex, State: audit.Verified})
+	}
+	return servers
+}
+
+// Servers act in random order, as with pauses of any length, and attestations arrive after any delay.
+func TestSimultaneousDisplacementsKeepTheThreshold(t *testing.T) {
+	const trialCount = 40
+	random, deletedCount := rand.New(rand.NewPCG(3, 4)), 0
+	for _, serverCount := range []int{5, 6, 7} {
+		members := membershiptest.New(serverCount, serverCount).Genesis.Members
+		for trial := range trialCount {
+			now := time.Unix(1e9, 0)
+			servers, displacerCount := newSimulatedServers(members, &now, random), 2+random.IntN(serverCount-1)
+			for range 1000 {
+				now = now.Add(time.Duration(random.IntN(10)) * time.Second)
+				index, sender := random.IntN(serverCount), random.IntN(serverCount)
+				switch server, action := servers[index], random.IntN(6); {
+				case action == 0 && index < displacerCount:
+					server.update(t.Context())
+					server.storage.isClaimed = server.storage.isStored && !slices.Contains(*server.service.displacedShards.Load(), 1)
+				case action == 1:
+					server.signAttestation(server.signed[0])
+				default:
+					server.receivedIndexes[sender] += random.IntN(len(servers[sender].signed) - server.receivedIndexes[sender])
+				}
+			}
+			copyCount := len(slices.DeleteFunc(servers, func(server *simulatedServer) bool { return !server.storage.isStored }))
+			if copyCount < 4 {
+				t.Fatalf("serverCount=%d trial=%d: copyCount=%d, expected at least 4", serverCount, trial, copyCount)
+			}
+			deletedCount += serverCount - copyCount
+		}
+	}
+	if deletedCount < 3*trialCount {
+		t.Errorf("deletedCount=%d, expected at least one for each trial on average", deletedCount)
+	}
+}
