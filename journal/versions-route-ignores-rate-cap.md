@@ -6,6 +6,6 @@
 
 **Fix.** Only the three documented routes are: uploads, changes and challenges.
 
-**Test.** `TestOnlySavesAndChallengesAreUnpaced` failed before the fix.
+**Test.** `TestOnlySavesAndChallengesNeedNoAdmission` failed before the fix.
 
 **Script.** It passes, and so does its control.

@@ -125,12 +125,12 @@ func TestUploadCountsAsAnOpenRequestUntilItIsAdmitted(t *testing.T) {
 	}
 }
 
-func TestOnlySavesAndChallengesAreUnpaced(t *testing.T) {
-	var isPaced atomic.Bool
+func TestOnlySavesAndChallengesNeedNoAdmission(t *testing.T) {
+	var needsAdmission atomic.Bool
 	server := startServer(t, newFakeCatalog(), func(config *Config) {
 		config.Fallback = http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
 			_, ok := writer.(*pacedResponseWriter)
-			isPaced.Store(ok)
+			needsAdmission.Store(ok)
 		})
 	})
 	for route, expected := range map[string]bool{
@@ -142,8 +142,8 @@ func TestOnlySavesAndChallengesAreUnpaced(t *testing.T) {
 			t.Fatal(err)
 		}
 		_ = response.Body.Close()
-		if isPaced.Load() != expected {
-			t.Errorf("POST %s: paced=%v, expected %v", route, isPaced.Load(), expected)
+		if needsAdmission.Load() != expected {
+			t.Errorf("POST %s: needsAdmission=%v, expected %v", route, needsAdmission.Load(), expected)
 		}
 	}
 }

@@ -7,12 +7,10 @@ import (
 	"net/http"
 	"net/netip"
 	"os"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/challenge"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/bandwidth"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/inbound"
@@ -63,11 +61,11 @@ func (g *Gateway) serveOtherMethod(r *request, method string) {
 	g.writeError(r, newStatusError(http.StatusMethodNotAllowed, "method %q is not allowed: use GET or HEAD", method))
 }
 
-var unpacedRoutes = []string{protocol.UploadRoute, protocol.ChangesRoute, challenge.Route}
-
-// serveFallback paces the responses of Config.Fallback, apart from those to saves and challenges.
+// serveFallback paces the responses of Config.Fallback.
 func (g *Gateway) serveFallback(r *request, path string, writer http.ResponseWriter, httpRequest *http.Request) {
-	if httpRequest.Method != http.MethodPost || !slices.Contains(unpacedRoutes, path) {
+	if class, isAdmitted := admittedRouteClasses[path]; isAdmitted && httpRequest.Method == http.MethodPost {
+		writer = &admittedResponseWriter{writer, pacedExchange{exchange: r.exchange, ctx: r.ctx, limiter: g.config.Bandwidth, writeClass: class}}
+	} else {
 		g.startPacing(r, path)
 		if err := g.admitMetadata(r); err != nil {
 			r.allowOtherOrigins()

@@ -20,6 +20,8 @@ type pacedExchange struct {
 	ctx         context.Context
 	limiter     *bandwidth.Limiter
 	reportsLoad bool
+	// writeClass is the class of each write without hasLength.
+	writeClass pacing.Class
 
 	// These are the results of the last admission.
 	flow          *bandwidth.Flow
@@ -35,7 +37,7 @@ type pacedExchange struct {
 
 // startPacing makes r send through its pacedExchange.
 func (g *Gateway) startPacing(r *request, path string) {
-	r.paced = pacedExchange{exchange: r.exchange, ctx: r.ctx, limiter: g.config.Bandwidth, reportsLoad: strings.HasPrefix(path, "/v1/")}
+	r.paced = pacedExchange{exchange: r.exchange, ctx: r.ctx, limiter: g.config.Bandwidth, reportsLoad: strings.HasPrefix(path, "/v1/"), writeClass: pacing.Plain}
 	r.exchange = &r.paced
 	if r.socket != nil {
 		r.socket.mayUseReserve.Store(r.paced.reportsLoad)
@@ -71,7 +73,7 @@ func (e *pacedExchange) sendParts(length int64, send func(offset, length int64) 
 	}
 	flow := e.flow
 	if !e.hasLength {
-		flow = e.limiter.NewFlow(bandwidth.Response{Class: pacing.Plain, SizeBytes: length})
+		flow = e.limiter.NewFlow(bandwidth.Response{Class: e.writeClass, SizeBytes: length})
 	}
 	for sentBytes < length && e.err == nil {
 		var partLength int64
