@@ -25,6 +25,9 @@ type displacer struct {
 	deletedAt map[uint32]time.Time
 	// failedAt holds the shards that could not be deleted in full, for Policy.SurplusDelay.
 	failedAt map[uint32]time.Time
+	// pinCounts is the result of Holdings.CountPins at pinsCountedAt.
+	pinCounts     map[uint32]int64
+	pinsCountedAt time.Time
 }
 
 func newDisplacer(s *Service) *displacer {
@@ -51,7 +54,8 @@ func (d *displacer) update(ctx context.Context) {
 	})
 	isDisplaceable := func(shard uint32) bool {
 		_, hasFailed := d.failedAt[shard]
-		return checker != nil && !hasFailed && checker.HasOtherCopies(shard, s.summarize(shard).LastAddedEpoch) && s.config.Holdings.IsRetractable(shard)
+		return checker != nil && !hasFailed && checker.HasOtherCopies(shard, s.summarize(shard).LastAddedEpoch) &&
+			s.config.Holdings.IsRetractable(shard) && !d.isPinned(shard)
 	}
 	deficitBytes := s.measureDeficit(isDisplaceable)
 	if deficitBytes <= 0 || checker == nil {
@@ -77,6 +81,17 @@ func (d *displacer) update(ctx context.Context) {
 			d.selected[shard] = s.markStepStart()
 		}
 	}
+}
+
+// isPinned reports whether shard has as many pins as files, so that its retraction may free no space.
+// It reads the pins at most once in Policy.PassLifetime.
+func (d *displacer) isPinned(shard uint32) bool {
+	s := d.service
+	if time.Since(d.pinsCountedAt) > s.config.Policy.PassLifetime {
+		d.pinCounts, _ = s.config.Holdings.CountPins() // The deletion reads the pins again, and reports an error.
+		d.pinsCountedAt = time.Now()
+	}
+	return d.pinCounts[shard] >= s.summarize(shard).FileCount
 }
 
 // selectShards selects the first of candidates that together free deficitBytes.
@@ -140,13 +155,13 @@ func (s *Service) omitDisplaced(plan repair.Plan) repair.Plan {
 
 func (d *displacer) deleteShard(shard uint32, start *stepStart) {
 	s := d.service
-	s.config.Logger.Info("deleting a surplus copy, to make space for files with fewer holders", "shard", shard)
+	s.config.Logger.Info("deleting a copy that enough others hold, to make space for files with fewer holders", "shard", shard)
 	isEmpty, err := s.config.Holdings.DeleteRetracted(shard, func(id content.ID) bool {
 		record, found, err := s.config.Ledger.LookupID(id)
 		return err == nil && found && s.isDisplaceableSince(start, shard, record.AddedEpoch)
 	})
 	if err != nil {
-		s.config.Logger.Warn("cannot delete a surplus copy", "shard", shard, "error", err)
+		s.config.Logger.Warn("cannot delete a displaced copy", "shard", shard, "error", err)
 	}
 	if isEmpty {
 		d.deletedAt[shard] = time.Now()

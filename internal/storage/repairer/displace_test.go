@@ -82,6 +82,8 @@ func (h *simulatedHoldings) GetRepairBytes() int64     { return 0 }
 func (h *simulatedHoldings) SurplusShards() []uint32   { return []uint32{1} }
 func (h *simulatedHoldings) IsRetractable(uint32) bool { return h.isStored }
 
+func (h *simulatedHoldings) CountPins() (map[uint32]int64, error) { return map[uint32]int64{}, nil }
+
 func (h *simulatedHoldings) Inventory() attestation.Inventory {
 	if !h.isClaimed {
 		return attestation.Inventory{}

@@ -67,6 +67,7 @@ type Holdings interface {
 	ClaimPartially(shard uint32, isFirstCopy bool) (hasClaim bool, err error)
 	SurplusShards() []uint32
 	SetReleasableShards(releasable attestation.ShardSet, isStillSafe func(content.ID) bool)
+	CountPins() (map[uint32]int64, error)
 	IsRetractable(shard uint32) bool
 	RetractSurplus(shard uint32) (isRetracted bool)
 	DeleteRetracted(shard uint32, isStillSafe func(content.ID) bool) (isEmpty bool, err error)
