@@ -2,19 +2,23 @@ package holdings_test
 
 import (
 	"testing"
+	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/knownissue"
 )
 
-func TestKnownIssueRestartDiscardsAPartialUpload(t *testing.T) {
-	const receivedBytes = 1_000_001
-	h := newHarness(t).start()
-	object := h.newObjects(1, resumableSize)[0]
-	h.postPart("resume", object, 0, receivedBytes)
-	_, result := h.postPart("resume", object, 0, 0)
-	requireEqual(t, "offset", result.Offsets[0], receivedBytes)
-	h.stop()
-	_, result = h.start().postPart("resume", object, 0, 0)
-	requireEqual(t, "missingCount", len(result.Missing), 1)
-	knownissue.ExpectFailure(t, result.Offsets[0] == receivedBytes, "offsets=%v after a restart", result.Offsets)
+// The object is certified and has enough other holders, and its receipt has not expired.
+func TestKnownIssuePinnedCopyMakesNoRoomForARepair(t *testing.T) {
+	h := newHarness(t, func(policy *membership.Policy) { policy.SurplusDelay = 10 * time.Millisecond }).start()
+	shard := h.getShard(h.publish(1, 100)[0])
+	h.SetAssignedShards(attestation.ShardSet{})
+	waitUntil(t, "the shard is retracted", func() bool { return h.RetractSurplus(shard) })
+	pinCounts, err := h.CountPins()
+	requireError(t, err, nil)
+	requireEqual(t, "pinCount", pinCounts[shard], 1)
+	isEmpty, err := h.DeleteRetracted(shard, isAlwaysSafe)
+	requireError(t, err, nil)
+	knownissue.ExpectFailure(t, isEmpty, "isEmpty=%t for a displaced shard", isEmpty)
 }

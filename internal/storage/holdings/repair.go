@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"maps"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
@@ -27,6 +28,7 @@ func (s *Service) SetAssignedShards(assigned attestation.ShardSet) {
 		for shard := range uint32(len(c.shards)) {
 			c.assign(shard, assigned.Contains(shard))
 		}
+		maps.DeleteFunc(s.loadedRetractionTimes, func(shard uint32, _ int64) bool { return assigned.Contains(shard) })
 		for shard := range s.surplus {
 			if c.has(shard, isAssigned) {
 				delete(s.surplus, shard)

@@ -37,23 +37,40 @@ type incomingObject struct {
 	offset      int64
 	startEpoch  uint64
 	suspendedAt time.Time
+	// isRestored means that an earlier process received the first bytes. isLate means that the write began after the service stopped.
+	isRestored, isLate bool
+	// stopCause is the argument of stop.
+	stopCause atomic.Pointer[error]
+}
+
+// newIncomingObject also returns the reader of the object's input.
+func (s *Service) newIncomingObject(lastValidEpoch uint64) (*incomingObject, *io.PipeReader) {
+	output, input := io.Pipe()
+	incoming := &incomingObject{batch: s.store.NewBatch(), input: input, done: make(chan struct{}), startEpoch: s.getLedgerEpoch(), isLate: s.suspended.isClosed.Load()}
+	incoming.batch.LastValidEpoch = lastValidEpoch
+	return incoming, output
 }
 
 func (s *Service) startIncomingObject(object content.Object, lastValidEpoch uint64) *incomingObject {
-	output, input := io.Pipe()
-	incoming := &incomingObject{batch: s.store.NewBatch(), input: input, done: make(chan struct{}), startEpoch: s.getLedgerEpoch()}
-	incoming.batch.LastValidEpoch = lastValidEpoch
-	go func() {
-		incoming.err = incoming.batch.Add(object, output)
-		close(incoming.done)
-		output.CloseWithError(incoming.err)
-	}()
+	incoming, output := s.newIncomingObject(lastValidEpoch)
+	go incoming.write(object, output, objectstore.Part{}, output)
 	return incoming
 }
 
+// write stores source, which is the bytes of restored and then those of output.
+func (o *incomingObject) write(object content.Object, source io.Reader, restored objectstore.Part, output *io.PipeReader) {
+	o.err = o.batch.AddResumable(object, source, restored)
+	close(o.done)
+	output.CloseWithError(o.err)
+}
+
 // abort ends an incomplete write, which deletes its files and releases its space.
-func (o *incomingObject) abort() {
-	o.input.CloseWithError(errUploadAbandoned)
+func (o *incomingObject) abort() { o.stop(errUploadAbandoned) }
+
+// stop ends an incomplete write. With [objectstore.ErrSuspended], its bytes stay on the disk for the next start.
+func (o *incomingObject) stop(cause error) {
+	o.stopCause.Store(&cause)
+	o.input.CloseWithError(cause)
 	<-o.done
 	_ = o.batch.Commit(nil) // It has no object, so this only closes its descriptors.
 }
@@ -63,7 +80,7 @@ type suspendedObjects struct {
 	mutex   sync.Mutex
 	objects map[content.Object]*incomingObject
 	// isClosed is set once the service has stopped, after which nothing would release an object.
-	isClosed bool
+	isClosed atomic.Bool
 	// reservedBytes is the space of objects.
 	reservedBytes atomic.Int64
 }
@@ -80,14 +97,18 @@ func (t *suspendedObjects) unlock() {
 
 // suspend keeps incoming unless it is empty, or a longer prefix of object is kept. At the limit it evicts the shortest.
 func (t *suspendedObjects) suspend(object content.Object, incoming *incomingObject) {
-	if incoming.offset == 0 {
+	if incoming.offset == 0 || incoming.isLate {
 		incoming.abort() // Its write may still be reclaiming space, which takes the mutex.
 		return
 	}
 	t.mutex.Lock()
 	defer t.unlock()
+	if t.isClosed.Load() {
+		incoming.stop(objectstore.ErrSuspended)
+		return
+	}
 	previous := t.objects[object]
-	if t.isClosed || (previous != nil && previous.offset >= incoming.offset) {
+	if previous != nil && previous.offset >= incoming.offset {
 		incoming.abort()
 		return
 	}
@@ -97,7 +118,6 @@ func (t *suspendedObjects) suspend(object content.Object, incoming *incomingObje
 	if t.objects == nil {
 		t.objects = map[content.Object]*incomingObject{}
 	}
-	incoming.suspendedAt = time.Now()
 	t.objects[object] = incoming
 	if len(t.objects) > maxSuspendedCount {
 		shortest := slices.MinFunc(slices.Collect(maps.Keys(t.objects)), func(left, right content.Object) int {
@@ -145,12 +165,15 @@ func (t *suspendedObjects) abortAll() {
 	t.abortIf(func(content.Object, *incomingObject) bool { return true })
 }
 
-// close aborts every object, and each one that is suspended later.
+// close leaves every object to the next start, and each one that is suspended later.
 func (t *suspendedObjects) close() {
 	t.mutex.Lock()
-	t.isClosed = true
-	t.unlock()
-	t.abortAll()
+	defer t.unlock()
+	t.isClosed.Store(true)
+	for _, incoming := range t.objects {
+		incoming.stop(objectstore.ErrSuspended)
+	}
+	clear(t.objects)
 }
 
 // isAbandoned reports whether a suspended object is too old, uses space that is needed, or was
@@ -184,6 +207,7 @@ func (w *writer) addResumable(object content.Object, offset int64, body io.Reade
 		select {
 		case <-incoming.done: // The write failed, not the body.
 		default:
+			incoming.suspendedAt = time.Now()
 			suspended.suspend(object, incoming)
 			return convertEOF(object, err)
 		}
@@ -191,6 +215,9 @@ func (w *writer) addResumable(object content.Object, offset int64, body io.Reade
 	<-incoming.done
 	w.batch = incoming.batch
 	w.batch.LastValidEpoch = w.pin.LastValidEpoch()
+	if incoming.isRestored && errors.Is(incoming.err, content.ErrMismatch) { // A power loss may have damaged the part.
+		return newUploadError(http.StatusConflict, "object %s does not match its hashes after it was resumed at offset=%d", object.ID, offset)
+	}
 	if incoming.err != nil {
 		return incoming.err
 	}

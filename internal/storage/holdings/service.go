@@ -81,6 +81,8 @@ type Service struct {
 	store   *objectstore.Store
 	// isStateStale is set by New if the object directories changed after the state was saved.
 	isStateStale bool
+	// savedRetractionTimes is the content of surplusRecordName. Only the background eviction uses it.
+	savedRetractionTimes map[uint32]int64
 
 	// scanMutex serializes the scans that compare the ledger with the store.
 	scanMutex   sync.Mutex
@@ -120,6 +122,8 @@ type Service struct {
 	requiredShards attestation.ShardSet
 	surplus        map[uint32]*surplusShard
 	isStillSafe    func(content.ID) bool
+	// loadedRetractionTimes holds the entries of surplusRecordName that are not in surplus yet.
+	loadedRetractionTimes map[uint32]int64
 	// uploadTimes holds the time of the last upload to each shard, for Policy.SurplusDelay.
 	uploadTimes map[uint32]time.Time
 
@@ -175,6 +179,8 @@ func New(config Config) (*Service, error) {
 		return nil, err
 	}
 	s.metrics = newMetrics(s)
+	s.loadRetractionTimes()
+	s.restoreParts()
 	s.updateFull()
 	return s, nil
 }

@@ -59,7 +59,7 @@ func (s *Service) SetReleasableShards(releasable attestation.ShardSet, isStillSa
 			}
 			c.retractShard(shard)
 			if s.surplus[shard] == nil {
-				s.surplus[shard] = &surplusShard{retractedAt: now, evictableAt: now.Add(s.config.Policy.RetractionDelay)}
+				s.surplus[shard] = &surplusShard{retractedAt: s.takeRetractionTimeLocked(shard, now), evictableAt: now.Add(s.config.Policy.RetractionDelay)}
 			}
 			s.surplus[shard].isReleasable = true
 		}
@@ -108,6 +108,7 @@ func (s *Service) estimateEvictableBytes() (byteCount int64) {
 
 // evictInBackground deletes the expired surplus copies, and others until the spare share is available.
 func (s *Service) evictInBackground(context.Context) error {
+	defer func() { s.logFailure("save the times of surplus copies", s.saveRetractionTimes()) }()
 	isExpired := func(surplus *surplusShard) bool {
 		return time.Since(surplus.retractedAt)/surplusLifetimeFactor > s.config.Policy.SurplusDelay // The product may overflow.
 	}
@@ -201,6 +202,7 @@ func (s *Service) removeSurplus(ids []content.ID, mayRemove func(content.ID) boo
 // forgetShardLocked records that a retracted shard has no live object here.
 func (s *Service) forgetShardLocked(shard uint32) {
 	delete(s.surplus, shard)
+	delete(s.loadedRetractionTimes, shard)
 	s.claims.shards[shard] &^= isOccupied
 }
 

@@ -31,6 +31,9 @@ type stagedObject struct {
 	dataPath, treePath string
 	lastValidEpoch     uint64
 	isCancelled        *atomic.Bool
+	// recordPath is set for a resumable write. isSuspended means that its file and that of dataPath outlast the write.
+	recordPath  string
+	isSuspended bool
 }
 
 // NewBatch returns an empty batch. The caller ends it with [Batch.Commit].
@@ -39,7 +42,10 @@ func (s *Store) NewBatch() *Batch { return &Batch{store: s, writes: writeSet{sto
 // Add reads exactly object.Size bytes from data, in constant memory, into a temporary file.
 // The error wraps [content.ErrMismatch] if either hash differs, [io.ErrUnexpectedEOF] if data is
 // short, and [ErrFull] if there is no space. An error leaves the rest of the batch intact.
-func (b *Batch) Add(object content.Object, data io.Reader) error {
+func (b *Batch) Add(object content.Object, data io.Reader) error { return b.add(object, data, nil) }
+
+// add takes a record for a resumable write, and otherwise nil.
+func (b *Batch) add(object content.Object, data io.Reader, record *partRecord) error {
 	if err := object.Validate(); err != nil {
 		return fmt.Errorf("store object %s: %w", object.ID, err)
 	}
@@ -51,11 +57,16 @@ func (b *Batch) Add(object content.Object, data io.Reader) error {
 	if object.Size > maxTreelessSize {
 		staged.treePath, write = b.store.newTemporaryPath(), b.writes.writeLarge
 	}
+	if record != nil {
+		staged.recordPath = staged.dataPath + partSuffix
+		b.store.savePartRecord(staged.dataPath, record)
+	}
 	b.writes.limitOpenFiles()
 	fileCount := len(b.writes.files)
 	b.store.staged.Store(staged.dataPath, staged)
 	if err := cmp.Or(write(staged, cancellableReader{data, staged}), staged.checkCancelled()); err != nil {
 		b.writes.dropFiles(fileCount)
+		staged.isSuspended = record != nil && errors.Is(err, ErrSuspended)
 		b.store.discard(staged)
 		return fmt.Errorf("store object %s: %w", object.ID, markFull(err))
 	}
@@ -143,11 +154,13 @@ func (s *Store) discard(staged stagedObject) {
 	s.space.reservedBytes.Add(-Footprint(staged.object.Size))
 }
 
+// listPaths returns the temporary files to delete when the write ends without a commit.
 func (o stagedObject) listPaths() []string {
-	if o.treePath == "" {
-		return []string{o.dataPath}
+	paths := []string{o.dataPath, o.treePath, o.recordPath}
+	if o.isSuspended {
+		paths = []string{o.treePath}
 	}
-	return []string{o.dataPath, o.treePath}
+	return slices.DeleteFunc(paths, func(path string) bool { return path == "" })
 }
 
 // Commit makes every added object durable under its final name, and empties the batch. After an
@@ -203,6 +216,9 @@ func (s *Store) install(staged stagedObject, finalPaths []string) ([]string, err
 	path := s.formatPath(objectsName, id)
 	if err := s.replace(id, staged.dataPath, path, staged.object.Size); err != nil {
 		return nil, err
+	}
+	if staged.recordPath != "" {
+		_ = s.fileSystem.Remove(staged.recordPath) // The next start deletes what remains.
 	}
 	s.staged.Delete(staged.dataPath)
 	s.unmovable.Delete(id)

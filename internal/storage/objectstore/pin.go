@@ -40,8 +40,9 @@ type pinEntry struct {
 	byteCount      int64
 	wasWritten     bool // A write succeeded, in this process or perhaps in an earlier one.
 	openCount      int  // Uploads in progress. Their pin outlasts its epoch, to name their orphans.
-	// closedAt is the end of the last upload, or the start of this process.
-	closedAt time.Time
+	// closedAt is the end of the last upload, or the start of this process while isUndated.
+	closedAt  time.Time
+	isUndated bool
 	// hasOrphans is set once the pin has expired and is kept for the orphan retention.
 	hasOrphans bool
 }
@@ -65,7 +66,7 @@ func (s *Store) loadPins() error {
 		}
 		if epochs, err := parsePinName(name); err == nil {
 			byteCount, _ := s.measureFile(s.join(pinsName, name)) // An unreadable file counts nothing.
-			s.pins.entries[name] = &pinEntry{lastValidEpoch: epochs.LastValidEpoch, byteCount: byteCount, wasWritten: true, closedAt: time.Now()}
+			s.pins.entries[name] = &pinEntry{lastValidEpoch: epochs.LastValidEpoch, byteCount: byteCount, wasWritten: true, closedAt: time.Now(), isUndated: true}
 			s.space.storedBytes.Add(byteCount)
 		}
 	}
@@ -166,7 +167,7 @@ func (p *Pin) Close() {
 	p.store.pins.mutex.Lock()
 	defer p.store.pins.mutex.Unlock()
 	p.entry.openCount--
-	p.entry.closedAt = time.Now()
+	p.entry.closedAt, p.entry.isUndated = time.Now(), false
 	p.entry.wasWritten = p.entry.wasWritten || p.err == nil
 	if !p.entry.wasWritten {
 		_ = p.store.removePinLocked(p.name) // Otherwise it expires.
@@ -198,6 +199,33 @@ func (s *Store) SetOrphanRetention(retention time.Duration) {
 
 func (t *pinTable) isRetained(entry *pinEntry) bool {
 	return entry.hasOrphans && time.Since(entry.closedAt) < t.orphanRetention
+}
+
+// restoreUploadTime dates the pin of an earlier process by the newest of its file and those of its orphans.
+func (s *Store) restoreUploadTime(name string, orphans []content.ID) (isRestored bool) {
+	s.pins.mutex.Lock()
+	entry := s.pins.entries[name]
+	isUndated := entry != nil && entry.isUndated && s.pins.orphanRetention > 0
+	s.pins.mutex.Unlock()
+	if !isUndated || len(orphans) == 0 {
+		return false
+	}
+	newest, err := s.fileSystem.Lstat(s.join(pinsName, name))
+	if err != nil {
+		return false
+	}
+	for _, id := range orphans {
+		if info, err := s.fileSystem.Lstat(s.formatPath(objectsName, id)); err == nil && info.ModTime().After(newest.ModTime()) {
+			newest = info
+		}
+	}
+	s.pins.mutex.Lock()
+	defer s.pins.mutex.Unlock()
+	if entry.isUndated && newest.ModTime().Before(entry.closedAt) {
+		entry.closedAt = newest.ModTime()
+	}
+	entry.isUndated = false
+	return true
 }
 
 // retainOrphans records that the named pin has orphans, and reports whether they are still retained.
@@ -284,7 +312,9 @@ func (s *Store) ExpirePins(epoch uint64, isOrphan func(content.ID) (bool, error)
 				orphans = append(orphans, id)
 			}
 		}
-		if len(orphans) > 0 && s.pins.retainOrphans(name) {
+		// The first pass after a start deletes nothing, since a later pin may still have to retain the same orphans.
+		wasUndated := s.restoreUploadTime(name, orphans)
+		if len(orphans) > 0 && (s.pins.retainOrphans(name) || wasUndated) {
 			continue
 		}
 		deleted, err := s.Remove(orphans, epoch, isOrphan)

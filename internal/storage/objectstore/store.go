@@ -15,6 +15,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -78,10 +79,12 @@ type Store struct {
 	temporaryNumber atomic.Uint64
 	rebuilds        singleflight.Group
 	pins            pinTable
+	// parts is the result of [Store.TakeParts].
+	parts []Part
 }
 
 // Open opens the store in an existing directory, and deletes the temporary files of an earlier
-// process. It does not read the object directories and writes nothing, so it works on a full disk.
+// process. Those of [Store.TakeParts] stay open. It does not read the object directories and writes nothing, so it works on a full disk.
 func Open(directory string, options Options) (*Store, error) {
 	store := &Store{directory: filepath.Clean(directory), fileSystem: options.FileSystem, openFiles: newOpenFileCache()}
 	if store.fileSystem == nil {
@@ -95,10 +98,18 @@ func Open(directory string, options Options) (*Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open object store: %w", err)
 	}
+	slices.Sort(names) // Each temporary file precedes its record.
 	for _, name := range names {
-		if _, err := strconv.ParseUint(name, 10, 64); err == nil { // Another name is not from newTemporaryPath.
-			_ = store.fileSystem.Remove(store.join(temporaryName, name)) // A read-only disk still serves.
+		number, err := strconv.ParseUint(strings.TrimSuffix(name, partSuffix), 10, 64)
+		if err != nil {
+			continue // The name is not from newTemporaryPath.
 		}
+		// After a reload, a write of the previous store may still delete or rename these paths.
+		store.temporaryNumber.Store(max(number, store.temporaryNumber.Load()))
+		if _, hasRecord := slices.BinarySearch(names, name+partSuffix); hasRecord {
+			store.loadPart(store.join(temporaryName, name))
+		}
+		_ = store.fileSystem.Remove(store.join(temporaryName, name)) // A read-only disk still serves.
 	}
 	if err := store.loadPins(); err != nil {
 		return nil, fmt.Errorf("open object store: %w", err)

@@ -76,13 +76,14 @@ func TestServerWithoutSpaceDisplacesAnAssignedCopyForARepair(t *testing.T) {
 type simulatedHoldings struct {
 	Holdings
 	isStored, isClaimed bool
+	pinCounts           map[uint32]int64
 }
 
 func (h *simulatedHoldings) GetRepairBytes() int64     { return 0 }
 func (h *simulatedHoldings) SurplusShards() []uint32   { return []uint32{1} }
 func (h *simulatedHoldings) IsRetractable(uint32) bool { return h.isStored }
 
-func (h *simulatedHoldings) CountPins() (map[uint32]int64, error) { return map[uint32]int64{}, nil }
+func (h *simulatedHoldings) CountPins() (map[uint32]int64, error) { return h.pinCounts, nil }
 
 func (h *simulatedHoldings) Inventory() attestation.Inventory {
 	if !h.isClaimed {
@@ -176,5 +177,17 @@ func TestSimultaneousDisplacementsKeepTheThreshold(t *testing.T) {
 	}
 	if deletedCount < 3*trialCount {
 		t.Errorf("deletedCount=%d, expected at least one for each trial on average", deletedCount)
+	}
+}
+
+func TestPinnedShardIsNotRetracted(t *testing.T) {
+	servers := newSimulatedServers(membershiptest.New(5, 5).Genesis.Members, new(time.Unix(1e9, 0)), rand.New(rand.NewPCG(1, 2)))
+	for pinCount, expected := range []bool{false, true} {
+		server := servers[pinCount]
+		server.storage.pinCounts = map[uint32]int64{1: int64(pinCount)}
+		server.update(t.Context())
+		if server.storage.isClaimed != expected {
+			t.Errorf("isClaimed=%t with pinCount=%d", server.storage.isClaimed, pinCount)
+		}
 	}
 }

@@ -1,0 +1,118 @@
+package holdings_test
+
+import (
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
+)
+
+const partSize = 1_000_001
+
+// keepOrphansForTenHours adjusts the policy of newHarness.
+func keepOrphansForTenHours(policy *membership.Policy) { policy.EpochInterval = time.Hour }
+
+// stopWithPart returns a stopped service that has received partSize bytes of object, in the file at path.
+func stopWithPart(t *testing.T) (h *harness, object content.Object, path string) {
+	h = newHarness(t, keepOrphansForTenHours).start()
+	object = h.newObjects(1, resumableSize)[0]
+	h.postPart("resume", object, 0, partSize)
+	h.stop()
+	paths := h.listTemporaryFiles()
+	requireEqual(t, "temporaryFileCount", len(paths), 2)
+	return h, object, strings.TrimSuffix(paths[0], ".part")
+}
+
+func (h *harness) listTemporaryFiles() []string {
+	paths, err := filepath.Glob(filepath.Join(h.config.DataDirectory, "temporary", "*"))
+	requireError(h.t, err, nil)
+	return paths
+}
+
+func (h *harness) getResumeOffset(object content.Object) int64 {
+	_, result := h.postPart("resume", object, 0, 0)
+	return result.Offsets[0]
+}
+
+func setFileAge(t *testing.T, path string, age time.Duration) {
+	requireError(t, os.Chtimes(path, time.Time{}, time.Now().Add(-age)), nil)
+}
+
+func TestPartialUploadIsResumedAfterARestart(t *testing.T) {
+	h, object, _ := stopWithPart(t)
+	requireEqual(t, "offset", h.start().getResumeOffset(object), partSize)
+	h.postPart("resume", object, partSize, 2*partSize)
+	offset := h.getResumeOffset(object)
+	requireEqual(t, "hasAdvanced", offset > partSize, true)
+	requireEqual(t, "offset after a second restart", h.start().getResumeOffset(object), offset)
+	_, result := h.postPart("resume", object, offset, object.Size)
+	requireEqual(t, "hasReceipt", result.Receipt != nil, true)
+	stored, err := os.ReadFile(h.formatPath("objects", object))
+	requireError(t, err, nil)
+	requireEqual(t, "stored object", content.DescribeBytes(stored), object)
+	h.stop()
+	requireEqual(t, "temporaryFileCount", len(h.listTemporaryFiles()), 0)
+}
+
+// A part is not synced, so a power loss can change it. The publisher is not at fault, and starts again.
+func TestDamagedPartGetsNoReceipt(t *testing.T) {
+	h, object, path := stopWithPart(t)
+	requireError(t, os.WriteFile(path, make([]byte, partSize), 0o644), nil)
+	status, _ := h.start().postPart("resume", object, partSize, object.Size)
+	requireEqual(t, "status", status, http.StatusConflict)
+	requireEqual(t, "offset", h.getResumeOffset(object), 0)
+	h.upload(object)
+}
+
+func TestRestartDeletesAPartThatIsOldOrDoesNotFit(t *testing.T) {
+	for _, isOld := range []bool{false, true} {
+		h, object, path := stopWithPart(t)
+		if isOld {
+			setFileAge(t, path, 11*time.Hour)
+		} else {
+			h.config.QuotaBytes = object.Size / 2
+		}
+		requireEqual(t, "offset", h.start().getResumeOffset(object), 0)
+		h.stop()
+		requireEqual(t, "temporaryFileCount", len(h.listTemporaryFiles()), 0)
+	}
+}
+
+func TestRestartDoesNotExtendTheRetentionOfOrphans(t *testing.T) {
+	h := newHarness(t, keepOrphansForTenHours)
+	h.open()
+	objects := h.newObjects(3, 100)
+	h.upload(objects[0], objects[1]) // It began long ago, and stored its last object just now.
+	h.upload(objects[2])
+	for _, path := range append(h.listPins(), h.formatPath("objects", objects[0]), h.formatPath("objects", objects[2])) {
+		setFileAge(t, path, 11*time.Hour)
+	}
+	for range h.config.Policy.ValidEpochCount {
+		h.ledger.Advance()
+	}
+	h.start()
+	waitUntil(t, "the old orphan is deleted", func() bool { return !h.isStored(objects[2]) })
+	h.stop()
+	requireEqual(t, "absentCount of the recent upload", len(h.listAbsent(objects[:2])), 0)
+}
+
+func TestRestartDoesNotExtendTheLifetimeOfSurplusCopies(t *testing.T) {
+	const surplusDelay = 20 * time.Millisecond
+	h, shards := startWithTwoShards(t, 20, 0, surplusDelay)
+	h.config.Policy.RetractionDelay = 0
+	restartAndEvict := func(isStillSafe bool) {
+		h.open()
+		h.SetReleasableShards(attestation.NewShardSet(0), func(content.ID) bool { return isStillSafe })
+		requireError(t, h.EvictOnce(t.Context()), nil)
+	}
+	restartAndEvict(false)
+	time.Sleep(49 * surplusDelay)
+	restartAndEvict(true)
+	requireEqual(t, "deletedCount", len(h.listAbsent(shards[0])), len(shards[0]))
+}
