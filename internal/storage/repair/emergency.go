@@ -56,6 +56,10 @@ type emergencyState struct {
 	hasNewCopy bool
 	// lacksRepairers means that the window has too few servers to lift the shard above the threshold.
 	lacksRepairers bool
+	// blockedRepairers is set if this server is a holder, and the repairers that have not stalled cannot reach the required count.
+	blockedRepairers []*audit.ServerStatus
+	// transfer makes space on one of them. It may be nil.
+	transfer *transfer
 }
 
 type chosenRepairer struct {
@@ -191,7 +195,10 @@ func (e *emergencyState) chooseRepairers(v *view, window shardWindow, holders []
 			isCovered = isCovered || v.Now.Sub(e.lostAt) < v.getStartTimeout() || server.IsRepairing(window.shard)
 		}
 	}
-	e.lacksRepairers = effectiveCount <= v.threshold
+	e.lacksRepairers, e.blockedRepairers = effectiveCount <= v.threshold, nil
+	if effectiveCount < v.getRequiredCount() && slices.Contains(holders, v.self) {
+		e.blockedRepairers = e.listBlockedRepairers(v, candidates)
+	}
 	return own, includesSelf
 }
 

@@ -44,7 +44,7 @@ type Plan struct {
 	Assigned attestation.ShardSet
 	// Emergencies holds each shard that the server must pull at once.
 	Emergencies map[uint32]Emergency
-	// Required holds those of Emergencies without which a shard stays below the threshold. They may use any space.
+	// Required holds the copies without which some shard stays below the threshold. They may use any space, and are not displaced.
 	Required attestation.ShardSet
 	// AtRisk holds the shards at or below the threshold for which a copy on this server would count.
 	AtRisk attestation.ShardSet
@@ -156,6 +156,15 @@ func (p *Planner) Plan(input Input) Plan {
 		}
 		if isAssigned {
 			assigned = append(assigned, window.shard)
+		}
+	}
+	if len(required) == 0 {
+		required = p.listTransfers(v)
+		assigned, optional = append(assigned, required...), slices.DeleteFunc(optional, attestation.NewShardSet(required...).Contains)
+		for _, shard := range required {
+			if !v.self.Claimed.Shards.Contains(shard) {
+				plan.Emergencies[shard] = Emergency{HolderCount: p.policy.RepairThreshold}
+			}
 		}
 	}
 	plan.Assigned, plan.Required = attestation.NewShardSet(assigned...), attestation.NewShardSet(required...)

@@ -1,0 +1,47 @@
+package repair
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/placement"
+)
+
+// Among 5 servers, shard 0 has 3 holders. The 2 others are full, and hold only shard 1, which has 4.
+func TestHolderCopiesAnotherShardToMakeSpaceOnAFullRepairer(t *testing.T) {
+	s := newScenario(5, 5)
+	lastIndex := int(placement.New(s.members, s.policy.ShardBits).RankAll(1)[4])
+	others := slices.DeleteFunc(slices.Clone(s.ranked), func(server *audit.ServerStatus) bool { return server.Index == lastIndex })
+	setShards := func(server *audit.ServerStatus, shards ...uint32) {
+		server.Claimed.Shards, server.Audited.Shards = attestation.NewShardSet(shards...), attestation.NewShardSet(shards...)
+	}
+	setShards(others[1], 0, 1)
+	setShards(others[2], 0, 1)
+	for _, server := range []*audit.ServerStatus{others[3], s.servers[lastIndex]} {
+		setShards(server, 1)
+		server.Full = true
+	}
+	requireTransfer := func(duration time.Duration, expected bool) {
+		t.Helper()
+		var plan Plan
+		for end := s.now.Add(duration); s.now.Before(end); s.now = s.now.Add(2 * time.Second) {
+			input := s.getInput()
+			input.Summarize, input.HeadroomBytes = func(uint32) ShardSummary { return s.summary }, 1
+			plan = s.planners[others[0].Index].Plan(input)
+		}
+		if plan.Required.Contains(1) != expected || plan.Assigned.Contains(1) != expected {
+			t.Fatalf("plan=%+v, expected hasTransfer=%t", plan, expected)
+		}
+	}
+	others[0].Full, s.planners[others[0].Index] = true, NewPlanner(s.policy, others[0].Key, s.now.Add(-time.Hour))
+	requireTransfer(50*time.Second, false)
+	requireTransfer(time.Minute, true)
+	setShards(s.servers[lastIndex], 0)
+	setShards(others[0], 0, 1)
+	if plan := s.planners[others[0].Index].Plan(s.getInput()); !plan.Required.IsEmpty() {
+		t.Errorf("plan=%+v after the repair, expected no required copy", plan)
+	}
+}
