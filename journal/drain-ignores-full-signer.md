@@ -11,8 +11,6 @@ and `publish` then had 2 of 3 receipts.
 
 **Script.** It passes: the drain does not succeed. In the control it does, and `publish` exits 0.
 
-**Open.** Saves stop while such a drain runs, since the draining server decides by the membership alone whether saves can do without it. `status` does not show publishing
-as blocked. `TestKnownIssueDrainBesideAFullServerStopsSaves` shows the former. Deciding by the audit snapshot was rejected without more testing: a server could then sign a receipt
-just after its drain was called safe.
+Saves during such a drain were [fixed later](drains-refuse-needed-receipts.md).
 
 **Cost.** A drain waits for a full server that might still take small files.

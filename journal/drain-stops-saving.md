@@ -11,4 +11,4 @@ operator's receipt too, so it [never depends](drain-ignores-receipts.md) on this
 
 **Script.** It passes, with and without `--control`. Its `--case=block` has another cause, in the spot check.
 
-**Left.** If all servers of such an operator drain, saves still stop. Among 4 or 5 operators a drain uses up the tolerance of one offline server.
+**Left.** The drain of all servers of such an operator was [fixed later](drains-refuse-needed-receipts.md).

@@ -9,11 +9,14 @@ Testers, all models, read these from the code.
 | `drain` ignores restorable versions, and files whose `stat` fails | Fixed with [the receipts](drain-ignores-receipts.md). The drain lists directories, and uses no `stat` | `TestDrainWaitsForRestorableVersions` |
 | An eviction after a pause uses an old snapshot | Confirmed. A snapshot older than the attestation interval releases nothing | The last step of `TestNothingIsEvictedUntilHoldersCanReportTheirLinks` |
 | A read error at the start deletes a pin whose rename was lost | Confirmed. Only a failed checksum deletes it | `TestReadErrorDeletesNoPinWhoseRenameWasLost` |
-| Restarts reset the timers of surplus copies and orphans | Not changed. It delays a deletion, and surplus copies still yield to writes | |
+| Restarts reset the timers of surplus copies and orphans | Confirmed, and [fixed](restart-resets-deletion-timers.md) | See there |
 | Quarantined copies stay in surplus shards | Confirmed. An eviction deletes them with the rest of their shard | `TestEvictionDeletesQuarantinedCopies` |
 | A quarantined copy that has grown is neither repaired in place nor evicted | Confirmed. It is measured like any other, and truncated after its repair | The case "grown" of `TestDamagedFileIsRepairedWithoutSpaceForASecondCopy` |
 | An upload is refused at 0 available bytes although an interrupted one would yield | Confirmed, and fixed | `TestInterruptedUploadYieldsTheLastByteToAnotherUpload` |
 | The displacer ignores claimed shards, and shards with an oversized file | Fixed with [the large file](large-file-blocks-full-server-repair.md). A lost file displaces only while its shard is below 4 holders | `TestSurplusIsDisplacedForAnOversizedFileOnlyIfItThenFits` |
 | At format 1, the warning of `drain` names only adopted trees | It names blocks and caps too | |
-| Several drains together stop saves | Open. `drain` [waits and says so](drain-safe-but-saves-stop.md), and `--cancel` ends it. If draining servers signed again, most receipts of a save could be from servers that were already called safe | Known issue: `TestKnownIssueDrainOfAWholeOperatorStopsSaves` |
-| A holder whose cap covers one shard counts as an own copy of all | Open. Comparing the sum would flag most shards of every server that stores more than its monthly cap. The flags are set once the budget is used | Known issue: `TestKnownIssueCappedHolderCountsForMoreThanItCanSend` |
+| Several drains together stop saves | Confirmed, and [fixed](drains-refuse-needed-receipts.md) | `TestDrainOfAWholeOperatorStopsNoSave` |
+| A holder whose cap covers one shard counts as an own copy of all | Open. Comparing the sum [was tried, and is worse](capped-holder-overcounted.md). The flags are set once the budget is used | Known issue: `TestKnownIssueCappedHolderCountsForMoreThanItCanSend` |
+| The README allowed the first copies 2 minutes on the link, and the design about 1 | The design is right, and the README now agrees: replacing a silent repairer takes up to 45 s of the 2 minutes. Starting every shard at once would meet the bound only in name, and finish each copy later. Read, not measured | |
+| The documented move to another machine omits `anchor` | The manual names it | |
+| The runbook's move to a new archive drops old versions | True of `get -r`, as read from the manual. The runbook now says so | |

@@ -4,7 +4,7 @@
 
 **Cause.** Every `POST` except the query was unpaced.
 
-**Fix.** Only the three documented routes are: uploads, changes and challenges.
+**Fix.** Only the three documented routes are: uploads, changes and challenges. Those were [paced later](rate-cap-omits-answers.md).
 
 **Test.** `TestOnlySavesAndChallengesNeedNoAdmission` failed before the fix.
 

@@ -12,7 +12,7 @@ import (
 // partSuffix, after the name of a temporary file, is the name of its partRecord.
 const partSuffix = ".part"
 
-// ErrSuspended, as the error of its source, makes [Batch.AddResumable] leave the bytes so far to the next [Open].
+// ErrSuspended is the error of a source after which [Batch.AddResumable] leaves the bytes so far to the next [Open].
 var ErrSuspended = errors.New("the write is suspended until the next start")
 
 // partRecord describes the temporary file of a resumable write. Neither file is synced.
