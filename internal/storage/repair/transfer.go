@@ -11,9 +11,9 @@ import (
 // maxTransferTrialCount bounds the shards that one search for a transfer compares.
 const maxTransferTrialCount = 64
 
-// transfer is a further copy of a shard at the threshold, after which a full repairer of another shard can displace its own.
+// transfer is a further copy of some shards at the threshold, after which a full repairer of another shard can displace them.
 type transfer struct {
-	shard    uint32
+	shards   []uint32
 	chosenAt time.Time
 }
 
@@ -28,7 +28,7 @@ func (e *emergencyState) listBlockedRepairers(v *view, candidates []*audit.Serve
 	return blocked
 }
 
-// listTransfers returns the shards that this server copies to make space on blocked repairers: at most one in
+// listTransfers returns the shards that this server copies to make space on blocked repairers: at most one transfer in
 // Policy.UnavailableDelay for each shard below the threshold that it holds itself.
 func (p *Planner) listTransfers(v *view) (shards []uint32) {
 	if len(p.emergencies) == 0 || !v.Snapshot.Members.HasFormat(2) || v.self.State != audit.Verified || v.self.Draining {
@@ -50,13 +50,13 @@ func (p *Planner) listTransfers(v *view) (shards []uint32) {
 			if _, found := transferable[server]; !found {
 				transferable[server] = p.listTransferable(v, server)
 			}
-			if index := v.selectTransfer(window.shard, transferable[server]); index >= 0 {
-				state.transfer = &transfer{transferable[server][index], v.Now}
-				transferable[server] = slices.Delete(transferable[server], index, index+1)
+			if selected := v.selectTransfer(window.shard, transferable[server]); selected != nil {
+				state.transfer = &transfer{selected, v.Now}
+				transferable[server] = slices.DeleteFunc(transferable[server], func(shard uint32) bool { return slices.Contains(selected, shard) })
 			}
 		}
 		if state.transfer != nil {
-			shards = append(shards, state.transfer.shard)
+			shards = append(shards, state.transfer.shards...)
 		}
 	}
 	return shards
@@ -84,15 +84,20 @@ func (p *Planner) listTransferable(v *view, server *audit.ServerStatus) (shards 
 	return shards
 }
 
-// selectTransfer returns the index of a candidate of one to two times the size of shard, or -1.
+// selectTransfer returns candidates that total one to two times the size of shard, or nil.
 // Each server starts at another index, so that the holders of shard make different copies.
-func (v *view) selectTransfer(shard uint32, candidates []uint32) int {
-	requiredBytes := v.Summarize(shard).ByteCount
+func (v *view) selectTransfer(shard uint32, candidates []uint32) (selected []uint32) {
+	requiredBytes, selectedBytes := v.Summarize(shard).ByteCount, int64(0)
 	for trial := range min(len(candidates), maxTransferTrialCount) {
-		index := (int(shard) + v.self.Index*len(candidates)/len(v.servers) + trial) % len(candidates)
-		if byteCount := v.Summarize(candidates[index]).ByteCount; byteCount >= requiredBytes && byteCount/2 <= requiredBytes {
-			return index
+		candidate := candidates[(int(shard)+v.self.Index*len(candidates)/len(v.servers)+trial)%len(candidates)]
+		totalBytes := selectedBytes + v.Summarize(candidate).ByteCount
+		if totalBytes/2 > requiredBytes {
+			continue
+		}
+		selected, selectedBytes = append(selected, candidate), totalBytes
+		if selectedBytes >= requiredBytes {
+			return selected
 		}
 	}
-	return -1
+	return nil
 }

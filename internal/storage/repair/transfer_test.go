@@ -45,3 +45,14 @@ func TestHolderCopiesAnotherShardToMakeSpaceOnAFullRepairer(t *testing.T) {
 		t.Errorf("plan=%+v after the repair, expected no required copy", plan)
 	}
 }
+
+func TestTransferTotalsTheSizeOfTheStalledShard(t *testing.T) {
+	v := &view{self: &audit.ServerStatus{}, servers: make([]*audit.ServerStatus, 1)}
+	v.Summarize = func(shard uint32) ShardSummary { return ShardSummary{ByteCount: []int64{20, 10, 100, 10, 10}[shard]} }
+	if actual := v.selectTransfer(0, []uint32{1, 2, 3, 4}); !slices.Equal(actual, []uint32{1, 3}) {
+		t.Errorf("selected=%v, expected [1 3]", actual)
+	}
+	if actual := v.selectTransfer(0, []uint32{1, 2}); actual != nil {
+		t.Errorf("selected=%v, expected none", actual)
+	}
+}
