@@ -34,7 +34,7 @@ func (p *Planner) listTransfers(v *view) (shards []uint32) {
 	if len(p.emergencies) == 0 || !v.Snapshot.Members.HasFormat(2) || v.self.State != audit.Verified || v.self.Draining {
 		return nil
 	}
-	transferable := map[*audit.ServerStatus][]uint32{}
+	transferable := map[transferSource][]uint32{}
 	for _, window := range p.windows {
 		state := p.emergencies[window.shard]
 		if state == nil || state.holderCount >= v.getRequiredCount() {
@@ -43,17 +43,8 @@ func (p *Planner) listTransfers(v *view) (shards []uint32) {
 		if state.transfer != nil && v.Now.Sub(state.transfer.chosenAt) >= v.policy.UnavailableDelay {
 			state.transfer = nil
 		}
-		for _, server := range state.blockedRepairers {
-			if state.transfer != nil {
-				break
-			}
-			if _, found := transferable[server]; !found {
-				transferable[server] = p.listTransferable(v, server)
-			}
-			if selected := v.selectTransfer(window.shard, transferable[server]); selected != nil {
-				state.transfer = &transfer{selected, v.Now}
-				transferable[server] = slices.DeleteFunc(transferable[server], func(shard uint32) bool { return slices.Contains(selected, shard) })
-			}
+		if state.transfer == nil {
+			state.transfer = p.chooseTransfer(v, window.shard, state.blockedRepairers, transferable)
 		}
 		if state.transfer != nil {
 			shards = append(shards, state.transfer.shards...)
@@ -62,9 +53,33 @@ func (p *Planner) listTransfers(v *view) (shards []uint32) {
 	return shards
 }
 
-// listTransferable returns the shards at the threshold of which server has an own copy, and for which one on this server
-// would count. It omits those for which server is among the best-ranked, since uploads may have pinned them there.
-func (p *Planner) listTransferable(v *view, server *audit.ServerStatus) (shards []uint32) {
+// transferSource names the shards of server for which it ranks within the target, or the others.
+type transferSource struct {
+	server       *audit.ServerStatus
+	isBestRanked bool
+}
+
+// chooseTransfer returns a transfer for shard, or nil. It prefers copies outside the best ranks, which get no uploads and
+// so are not pinned. transferable caches the results of listTransferable, without the shards that were chosen.
+func (p *Planner) chooseTransfer(v *view, shard uint32, blocked []*audit.ServerStatus, transferable map[transferSource][]uint32) *transfer {
+	for _, isBestRanked := range []bool{false, true} {
+		for _, server := range blocked {
+			source := transferSource{server, isBestRanked}
+			if _, found := transferable[source]; !found {
+				transferable[source] = p.listTransferable(v, source)
+			}
+			if selected := v.selectTransfer(shard, transferable[source]); selected != nil {
+				transferable[source] = slices.DeleteFunc(transferable[source], func(other uint32) bool { return slices.Contains(selected, other) })
+				return &transfer{selected, v.Now}
+			}
+		}
+	}
+	return nil
+}
+
+// listTransferable returns the shards of source that are at the threshold, and for which a copy on this server would count.
+func (p *Planner) listTransferable(v *view, source transferSource) (shards []uint32) {
+	server := source.server
 	var buffer [32]*audit.ServerStatus
 	for _, window := range p.windows {
 		state := p.emergencies[window.shard]
@@ -77,7 +92,7 @@ func (p *Planner) listTransferable(v *view, server *audit.ServerStatus) (shards 
 		for _, holder := range holders {
 			counted.add(holder)
 		}
-		if rank >= v.policy.ReceiptCount && slices.Contains(holders, server) && counted.accepts(v.self) {
+		if (rank < v.target) == source.isBestRanked && slices.Contains(holders, server) && counted.accepts(v.self) {
 			shards = append(shards, window.shard)
 		}
 	}

@@ -56,3 +56,26 @@ func TestTransferTotalsTheSizeOfTheStalledShard(t *testing.T) {
 		t.Errorf("selected=%v, expected none", actual)
 	}
 }
+
+func TestTransferPrefersCopiesThatNoUploadHasPinned(t *testing.T) {
+	s := newScenario(12, 12)
+	s.policy.ShardBits = 4
+	self, blocked, table := s.servers[0], s.servers[1], placement.New(s.members, s.policy.ShardBits)
+	for index, server := range s.servers {
+		server.Claimed = attestation.Inventory{Epoch: s.epoch}
+		for shard := uint32(0); shard < 16 && index >= 1 && index <= 4; shard++ {
+			server.Claimed.Shards = server.Claimed.Shards.With(shard)
+		}
+		server.Audited = server.Claimed
+	}
+	planner, input := NewPlanner(s.policy, self.Key, s.now.Add(-time.Hour)), s.getInput()
+	input.Summarize = func(uint32) ShardSummary { return s.summary }
+	planner.Plan(input)
+	v := planner.newView(input)
+	for shard := range uint32(16) {
+		chosen := planner.chooseTransfer(v, shard, v.servers[1:2], map[transferSource][]uint32{})
+		if rank := slices.Index(table.RankAll(chosen.shards[0]), placement.ServerIndex(blocked.Index)); rank < s.policy.HolderCount {
+			t.Errorf("rank=%d of the blocked repairer for shards=%v, expected at least %d", rank, chosen.shards, s.policy.HolderCount)
+		}
+	}
+}
