@@ -8,13 +8,26 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/placement"
 )
 
-// maxTransferTrialCount bounds the shards that one search for a transfer compares.
-const maxTransferTrialCount = 64
+const (
+	// maxTransferTrialCount bounds the shards that one search for a transfer compares.
+	maxTransferTrialCount = 64
+	// maxTransferCount bounds one server's transfers for one shard in Policy.UnavailableDelay.
+	maxTransferCount = 4
+)
 
 // transfer is a further copy of some shards at the threshold, after which a full repairer of another shard can displace them.
 type transfer struct {
-	shards   []uint32
+	shards []uint32
+	// chosenAt is that of the first of count consecutive transfers.
 	chosenAt time.Time
+	count    int
+}
+
+// isConsumed reports whether this server holds every shard of t, and another holder has displaced it.
+func (p *Planner) isConsumed(v *view, t *transfer) bool {
+	return !slices.ContainsFunc(t.shards, func(shard uint32) bool {
+		return !v.self.Claimed.Shards.Contains(shard) || !v.self.Audited.Shards.Contains(shard) || p.emergencies[shard] == nil
+	})
 }
 
 // listBlockedRepairers returns the full repairers among candidates that have had the time to displace a copy, and have not finished.
@@ -28,8 +41,8 @@ func (e *emergencyState) listBlockedRepairers(v *view, candidates []*audit.Serve
 	return blocked
 }
 
-// listTransfers returns the shards that this server copies to make space on blocked repairers: at most one transfer in
-// Policy.UnavailableDelay for each shard below the threshold that it holds itself.
+// listTransfers returns the shards that this server copies to make space on the blocked repairers of shards that it
+// holds itself. Within Policy.UnavailableDelay, a shard gets a further transfer only after its last one was consumed.
 func (p *Planner) listTransfers(v *view) (shards []uint32) {
 	if len(p.emergencies) == 0 || !v.Snapshot.Members.HasFormat(2) || v.self.State != audit.Verified || v.self.Draining {
 		return nil
@@ -45,6 +58,11 @@ func (p *Planner) listTransfers(v *view) (shards []uint32) {
 		}
 		if state.transfer == nil {
 			state.transfer = p.chooseTransfer(v, window.shard, state.blockedRepairers, transferable)
+		} else if last := state.transfer; last.count < maxTransferCount && p.isConsumed(v, last) {
+			// The space may have gone to another shard.
+			if next := p.chooseTransfer(v, window.shard, state.blockedRepairers, transferable); next != nil {
+				last.shards, last.count = next.shards, last.count+1
+			}
 		}
 		if state.transfer != nil {
 			shards = append(shards, state.transfer.shards...)
@@ -70,7 +88,7 @@ func (p *Planner) chooseTransfer(v *view, shard uint32, blocked []*audit.ServerS
 			}
 			if selected := v.selectTransfer(shard, transferable[source]); selected != nil {
 				transferable[source] = slices.DeleteFunc(transferable[source], func(other uint32) bool { return slices.Contains(selected, other) })
-				return &transfer{selected, v.Now}
+				return &transfer{selected, v.Now, 1}
 			}
 		}
 	}

@@ -57,10 +57,10 @@ func TestTransferTotalsTheSizeOfTheStalledShard(t *testing.T) {
 	}
 }
 
-func TestTransferPrefersCopiesThatNoUploadHasPinned(t *testing.T) {
+// newTransferScenario returns the planner of server 0. Servers 1 to 4 hold all 16 shards.
+func newTransferScenario() (*scenario, *Planner, *view) {
 	s := newScenario(12, 12)
 	s.policy.ShardBits = 4
-	self, blocked, table := s.servers[0], s.servers[1], placement.New(s.members, s.policy.ShardBits)
 	for index, server := range s.servers {
 		server.Claimed = attestation.Inventory{Epoch: s.epoch}
 		for shard := uint32(0); shard < 16 && index >= 1 && index <= 4; shard++ {
@@ -68,14 +68,34 @@ func TestTransferPrefersCopiesThatNoUploadHasPinned(t *testing.T) {
 		}
 		server.Audited = server.Claimed
 	}
-	planner, input := NewPlanner(s.policy, self.Key, s.now.Add(-time.Hour)), s.getInput()
+	planner, input := NewPlanner(s.policy, s.servers[0].Key, s.now.Add(-time.Hour)), s.getInput()
 	input.Summarize = func(uint32) ShardSummary { return s.summary }
 	planner.Plan(input)
-	v := planner.newView(input)
+	return s, planner, planner.newView(input)
+}
+
+func TestTransferPrefersCopiesThatNoUploadHasPinned(t *testing.T) {
+	s, planner, v := newTransferScenario()
 	for shard := range uint32(16) {
 		chosen := planner.chooseTransfer(v, shard, v.servers[1:2], map[transferSource][]uint32{})
-		if rank := slices.Index(table.RankAll(chosen.shards[0]), placement.ServerIndex(blocked.Index)); rank < s.policy.HolderCount {
+		if rank := slices.Index(v.table.RankAll(chosen.shards[0]), 1); rank < s.policy.HolderCount {
 			t.Errorf("rank=%d of the blocked repairer for shards=%v, expected at least %d", rank, chosen.shards, s.policy.HolderCount)
 		}
+	}
+}
+
+func TestOnlyAConsumedTransferIsRepeated(t *testing.T) {
+	_, planner, v := newTransferScenario()
+	planner.emergencies[0].holderCount, planner.emergencies[0].blockedRepairers = 3, v.servers[1:2]
+	for range 2 * maxTransferCount {
+		shards := planner.listTransfers(v)
+		if repeated := planner.listTransfers(v); len(shards) != 1 || !slices.Equal(repeated, shards) {
+			t.Fatalf("shards=%v and then %v, expected the same one", shards, repeated)
+		}
+		v.self.Claimed.Shards, v.servers[1].Claimed.Shards = v.self.Claimed.Shards.With(shards...), v.servers[1].Claimed.Shards.Without(shards...)
+		v.self.Audited = v.self.Claimed
+	}
+	if actual := v.self.Claimed.Shards.Len(); actual != maxTransferCount {
+		t.Errorf("transferCount=%d, expected %d", actual, maxTransferCount)
 	}
 }
