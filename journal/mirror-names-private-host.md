@@ -20,4 +20,4 @@ On real processes, in a network namespace with 4 servers on a documentation addr
 **Cost.** With split-horizon DNS, a client no longer reaches a local mirror that its archive file omits. The error names the remedy.
 
 **Limits.** Public hosts can still be named. An HTTP proxy and `Options.DialContext` apply their own rules. If the archive file has only one name, its owner decides.
-Servers and the redirector do not use the guard, because an operator's servers often reach each other at private addresses.
+The redirector does not use the guard. [Servers do](server-requests-any-attested-url.md), for HTTP.

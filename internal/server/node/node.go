@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"net/http"
 	"os"
 	"os/signal"
 	"sync"
@@ -19,6 +20,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/backoff"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/dialguard"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/durable"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/catchup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
@@ -47,6 +49,10 @@ type startError struct{ error }
 func (e startError) Unwrap() error { return e.error }
 
 type node struct {
+	// guard restricts the requests to URLs that other servers supply. httpClient uses it.
+	guard      *dialguard.Guard
+	httpClient *http.Client
+
 	configPath string
 	// config is the configuration at start, and reloaded the newest valid one.
 	config      config.Config
@@ -110,6 +116,8 @@ func newNode(configPath string, options Options) (n *node, err error) {
 	if err != nil {
 		return nil, err
 	}
+	n.guard = dialguard.New(n.archive.ServerURLs, n.config.Public.URL)
+	n.httpClient = newHTTPClient(n.guard)
 	n.key, err = trustfile.LoadKey(n.config.KeyFile)
 	if err != nil {
 		return nil, err

@@ -109,7 +109,7 @@ func (n *node) buildNetwork(s *Services, peerListener net.Listener) (err error) 
 	}
 	s.Gossip, err = gossip.New(gossip.Config{
 		DataDirectory: n.config.DataDirectory, ArchiveID: s.ArchiveID, Key: n.key, Policy: s.policy,
-		Network: s.Network, SetAddress: s.transport.SetAddress, Ledger: s.Ledger, BootstrapURLs: n.archive.ServerURLs,
+		Network: s.Network, SetAddress: s.transport.SetAddress, Ledger: s.Ledger, BootstrapURLs: n.archive.ServerURLs, HTTPClient: n.httpClient,
 		Clock: n.options.Now, Logger: n.logger, Metrics: s.metrics,
 		OnInvalidReport: func(peer signing.PublicKey, id gossip.ReportID, encoded []byte, cause error) {
 			if s.violations.ReportInvalidMessage(peer, encoded, cause) {
@@ -137,7 +137,7 @@ func (n *node) buildStorage(s *Services) (err error) {
 		return err
 	}
 	s.downloader = download.New(download.Options{
-		IsBlocked: s.transport.IsBlocked, AuditKey: &n.key, ArchiveID: s.ArchiveID, Parallelism: 8,
+		IsBlocked: s.transport.IsBlocked, AuditKey: &n.key, ArchiveID: s.ArchiveID, Parallelism: 8, Guard: n.guard,
 		OnWrongBytes: func(mirror download.Mirror, object content.Object, offset int64) {
 			s.Auditor.ReportWrongBytes(mirror.ID, object, offset)
 		},

@@ -47,7 +47,7 @@ func (n *node) waitForSilentKey(ctx context.Context) {
 		rand.Shuffle(len(urls), func(a, b int) { urls[a], urls[b] = urls[b], urls[a] })
 		answerCount, offlineCount := 0, 0
 		for _, url := range urls {
-			cause, isKnown := fetchCause(ctx, url, n.key.Public())
+			cause, isKnown := n.fetchCause(ctx, url, n.key.Public())
 			if !isKnown {
 				continue
 			}
@@ -66,15 +66,14 @@ func (n *node) waitForSilentKey(ctx context.Context) {
 }
 
 // fetchCause returns the cause of the state of key according to the server at publicURL.
-func fetchCause(ctx context.Context, publicURL string, key signing.PublicKey) (cause audit.Cause, isKnown bool) {
+func (n *node) fetchCause(ctx context.Context, publicURL string, key signing.PublicKey) (cause audit.Cause, isKnown bool) {
 	ctx, cancel := context.WithTimeout(ctx, observerTimeout)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, publicURL+protocol.ServersRoute, nil)
 	if err != nil {
 		return "", false
 	}
-	client := http.Client{CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
-	response, err := client.Do(request)
+	response, err := n.httpClient.Do(request)
 	if err != nil {
 		return "", false
 	}
