@@ -53,7 +53,8 @@ type Options struct {
 	// ServerURL is the first server to contact, before those of the archive file.
 	ServerURL string
 	// StateDirectory, if set, is where the newest verified epoch is kept between runs, so that no
-	// server can return the user to an older one. The round trips to regions are kept there too.
+	// server can return the user to an older one. The round trips to regions are kept there too,
+	// and a record of each undecided change, so that a later run can cancel it.
 	StateDirectory string
 	// CacheBytes bounds the cache of manifest pages. The default is 32 MiB.
 	CacheBytes int64
@@ -79,6 +80,7 @@ type Client struct {
 	downloader    *download.Downloader
 	servers       *serverList
 	epochs        *epochTracker
+	pending       *pendingLog
 	pages         *pageCache
 	holders       atomic.Pointer[holderMap]
 	members       atomic.Pointer[membership.Membership]
@@ -121,6 +123,7 @@ func New(archive *Archive, options Options) (*Client, error) {
 		archiveID: archive.file.ArchiveID, genesis: archive.file.Genesis,
 		httpClient: newHTTPClient(options, guard),
 		epochs:     newEpochTracker(archive.file.ArchiveID, archive.file.Checkpoint, options.StateDirectory),
+		pending:    newPendingLog(archive.file.ArchiveID, options.StateDirectory),
 		pages:      newPageCache(options.CacheBytes), readLookups: newLookupLimiter(), onUnconfirmed: options.OnUnconfirmed,
 	}
 	c.members.Store(c.genesis.Members)

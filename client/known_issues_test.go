@@ -2,39 +2,18 @@ package client_test
 
 import (
 	"bytes"
-	"context"
-	"sync"
 	"testing"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/api/apitest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/knownissue"
 )
 
-func TestKnownIssueAbandonedChangeUndoesALaterPublish(t *testing.T) {
+func TestKnownIssueAbandonedChangeUndoesAnotherMachinesPublish(t *testing.T) {
 	t.Parallel()
-	ctx, cancel := context.WithCancel(t.Context())
-	defer cancel()
-	// The change stays with a voter whose status the second publish does not receive.
-	pending := make(chan changeset.Change, 1)
-	var firstChange sync.Once
-	mesh, _, publisher := startWritableMesh(t, func(_ *apitest.Mesh, _ int, change changeset.Change) protocol.ChangeResult {
-		firstChange.Do(func() { pending <- change })
-		cancel()
-		return protocol.ChangeResult{}
-	})
-	newPublishStep("other", "wrong")(mesh) // The mock holders pass a spot check only of published bytes.
-	options := client.PublishOptions{Replace: true}
-	if _, err := publisher.Publish(ctx, []client.SourceFile{newSourceFile("directory/file", "wrong")}, options); err == nil || len(pending) == 0 {
-		t.Fatalf("Publish = %v with pendingCount=%d, expected an error and 1", err, len(pending))
-	}
-	if _, err := publisher.Publish(t.Context(), []client.SourceFile{newSourceFile("directory/file", storedText)}, options); err != nil {
-		t.Fatal(err)
-	}
-	result := certifyChange(mesh, 0, <-pending)
-	knownissue.ExpectFailure(t, result.Rejection != nil, "the abandoned change has result=%+v after a successful publish of the earlier content", result)
+	f := newAbandonedChangeFixture(t, "directory/file")
+	publishStoredFile(t, f.openPublisher(t, t.TempDir()), client.PublishOptions{})
+	knownissue.ExpectFailure(t, !f.isChangeValid(), "the abandoned change is valid after a publish with another state directory")
 }
 
 func TestKnownIssueIsolatedServerServesARetiredFile(t *testing.T) {

@@ -34,6 +34,8 @@ type Membership struct {
 	Address string
 	// PolicySettings is nil until the admins change the policy. See [Client.GetPolicySettings].
 	PolicySettings *PolicySettings
+	// CancelledLastValidEpoch is the last valid epoch up to which publishers have cancelled undecided changes of files.
+	CancelledLastValidEpoch uint64
 
 	certified *membership.Membership
 }

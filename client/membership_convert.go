@@ -25,6 +25,7 @@ func newMembership(members *membership.Membership) *Membership {
 		certified:  members,
 
 		VoterChangeCount: members.VoterChangeCount, FirstCountedEpoch: members.FirstCountedEpoch,
+		CancelledLastValidEpoch: members.CancelledLastValidEpoch,
 	}
 }
 

@@ -25,7 +25,8 @@ func (p *publication) certifyOperations(ctx context.Context, operations []change
 	}
 	publication := changeset.Publication{LastValidEpoch: p.computeLastValidEpoch(), Operations: operations, Precondition: precondition}
 	change := changeset.Change{Files: &changeset.FileChange{Publication: signing.Sign(p.key, p.client.archiveID, publication), Receipts: receipts}}
-	return p.client.certifyChangeOnLink(ctx, &p.uplink, change, p.Timeout, listPaths(operations), func(ctx context.Context) (bool, error) {
+	closeRecord := p.client.pending.recordPublication(publication.LastValidEpoch)
+	err := p.client.certifyChangeOnLink(ctx, &p.uplink, change, p.Timeout, listPaths(operations), func(ctx context.Context) (bool, error) {
 		states, err := p.findOperationStates(ctx, operations)
 		if err != nil {
 			return false, err
@@ -36,6 +37,8 @@ func (p *publication) certifyOperations(ctx context.Context, operations []change
 		}
 		return pendingCount == 0, err
 	})
+	closeRecord(isDecided(err))
+	return err
 }
 
 func (p *Publisher) computeLastValidEpoch() uint64 {

@@ -93,6 +93,11 @@ type sourceSet struct {
 
 // planConfirmedPublication is planPublication after a refresh. It plans once more if a pending change overtakes the first plan.
 func (p *Publisher) planConfirmedPublication(ctx context.Context, sources sourceSet, options PublishOptions) (*publication, error) {
+	if !options.DryRun {
+		if err := p.cancelAbandonedChanges(ctx); err != nil {
+			return nil, err
+		}
+	}
 	for isFirst := true; ; isFirst = false {
 		members, err := p.fetchAuthorizedMembership(ctx)
 		if err != nil {

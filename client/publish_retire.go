@@ -22,6 +22,8 @@ type RetireOptions struct {
 	AllVersions bool
 	// OldVersions selects every version but the live one.
 	OldVersions bool
+	// DryRun leaves the undecided change of an earlier call pending. Otherwise the plan first cancels it.
+	DryRun bool
 }
 
 // selectVersions takes every version of one path, oldest first.
@@ -84,6 +86,9 @@ func (p *Publisher) PlanRetirement(ctx context.Context, path string, options Ret
 		return nil, errors.Join(err, fmt.Errorf("%w: name a file or a directory below the root", ErrInvalidArgument))
 	}
 	members, err := p.checkAuthority(ctx)
+	if err == nil && !options.DryRun {
+		err = p.cancelAbandonedChanges(ctx)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -70,6 +70,7 @@ type retirementReport struct {
 
 func runRetire(command *cobra.Command, global *globalOptions, flags retireFlags, path string, archive *client.Client, publisher *client.Publisher) error {
 	ctx := command.Context()
+	flags.options.DryRun = flags.dryRun
 	files, err := publisher.PlanRetirement(ctx, path, flags.options)
 	if err != nil {
 		return err

@@ -246,7 +246,7 @@ func (s State) computeResult(sorted []candidate, entries []manifest.Entry, membe
 		if err != nil {
 			return nil, err
 		}
-		entries = append(entries, purged...)
+		entries, members = append(entries, purged...), applyCancellation(members, member.Change)
 	}
 	delta, err := s.Tree.Update(entries)
 	if err != nil {

@@ -19,6 +19,9 @@ func (s State) checkFiles(change *FileChange) (Publication, error) {
 	if err != nil {
 		return Publication{}, err
 	}
+	if publication.IsCancellation {
+		return publication, s.checkCancellation(publication.LastValidEpoch)
+	}
 	operations := publication.Operations
 	if err := s.checkFormat(operations); err != nil {
 		return Publication{}, err
@@ -26,8 +29,8 @@ func (s State) checkFiles(change *FileChange) (Publication, error) {
 	if err := s.checkPriors(operations); err != nil {
 		return Publication{}, err
 	}
-	if publication.LastValidEpoch < s.nextEpoch() {
-		return Publication{}, newRejection(CodeExpired, "", "lastValidEpoch=%d is before epoch=%d", publication.LastValidEpoch, s.nextEpoch())
+	if err := s.checkExpiry(publication.LastValidEpoch); err != nil {
+		return Publication{}, err
 	}
 	if err := s.checkPrecondition(publication.Precondition); err != nil {
 		return Publication{}, err

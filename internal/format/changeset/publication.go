@@ -145,6 +145,9 @@ func (o Operation) IsAppliedIn(entry manifest.Entry) bool {
 type Publication struct {
 	LastValidEpoch uint64      `cbor:"1,keyasint"`
 	Operations     []Operation `cbor:"2,keyasint"`
+	// IsCancellation marks a publication without operations, after whose epoch every publication with at
+	// most its LastValidEpoch is expired. It needs format 3.
+	IsCancellation bool `cbor:"3,keyasint,omitempty"`
 	// Precondition, if not nil, must hold in the parent epoch and for the other publications of the set.
 	Precondition *Precondition `cbor:"4,keyasint,omitempty"`
 }
@@ -163,6 +166,12 @@ func (c *FileChange) decodePublication() (Publication, error) {
 	publication, err := c.Publication.DecodeUnverified()
 	if err != nil {
 		return Publication{}, newRejection(CodeInvalid, "", "%v", err)
+	}
+	if publication.IsCancellation {
+		if len(publication.Operations) > 0 || len(c.Receipts) > 0 || publication.Precondition != nil {
+			return Publication{}, newRejection(CodeInvalid, "", "a cancellation must have no operation, receipt or precondition")
+		}
+		return publication, nil
 	}
 	if count := len(publication.Operations); count == 0 || count > maxFormat2OperationCount {
 		return Publication{}, newRejection(CodeInvalid, "", "operationCount=%d must be between 1 and %d", count, maxFormat2OperationCount)

@@ -28,7 +28,7 @@ func (s State) Screen(change Change) (lastValidEpoch uint64, err error) {
 		return 0, s.Check(change)
 	}
 	outline, err := signing.Decode[publicationOutline](change.Files.Publication.Payload)
-	if err != nil || len(outline.Operations) == 0 || outline.LastValidEpoch < s.nextEpoch() {
+	if err != nil || len(outline.Operations) == 0 || s.checkExpiry(outline.LastValidEpoch) != nil {
 		return 0, s.Check(change)
 	}
 	first, err := signing.Decode[Operation](outline.Operations[0])

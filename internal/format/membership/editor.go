@@ -143,16 +143,27 @@ func (e *Editor) editServer(key signing.PublicKey, modify func(*Server, *Operato
 	})
 }
 
-// edit runs modify on a copy, and keeps the copy if the voter set stays within its rules.
-func (e *Editor) edit(modify func(*Membership) error) error {
-	m := e.current
-	next := &Membership{
+// CancelPublications returns a copy of m whose CancelledLastValidEpoch is at least lastValidEpoch.
+func (m *Membership) CancelPublications(lastValidEpoch uint64) *Membership {
+	next := m.clone()
+	next.CancelledLastValidEpoch = max(m.CancelledLastValidEpoch, lastValidEpoch)
+	return next
+}
+
+func (m *Membership) clone() *Membership {
+	return &Membership{
 		Admins: m.Admins, AdminThreshold: m.AdminThreshold, AdminRevision: m.AdminRevision,
 		Publishers: slices.Clone(m.Publishers), Operators: slices.Clone(m.Operators),
 		Servers: slices.Clone(m.Servers), Purges: slices.Clip(m.Purges),
 		VoterChangeCount: m.VoterChangeCount, FirstCountedEpoch: m.FirstCountedEpoch,
 		Format: m.Format, Regions: m.Regions, Address: m.Address, PolicySettings: m.PolicySettings,
+		CancelledLastValidEpoch: m.CancelledLastValidEpoch,
 	}
+}
+
+// edit runs modify on a copy, and keeps the copy if the voter set stays within its rules.
+func (e *Editor) edit(modify func(*Membership) error) error {
+	next := e.current.clone()
 	if err := modify(next); err != nil {
 		return err
 	}

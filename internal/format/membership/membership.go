@@ -123,6 +123,8 @@ type Membership struct {
 	Address string `cbor:"10,keyasint,omitempty"`
 	// PolicySettings overrides part of the genesis policy, unless it is nil. See [Membership.ResolvePolicy].
 	PolicySettings *PolicySettings `cbor:"11,keyasint,omitempty"`
+	// CancelledLastValidEpoch expires, from format 3, every publication whose last valid epoch is at most this.
+	CancelledLastValidEpoch uint64 `cbor:"12,keyasint,omitempty"`
 
 	deriveOnce sync.Once
 	derived    derivedIndexes

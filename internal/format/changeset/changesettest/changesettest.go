@@ -70,6 +70,11 @@ func Sign(archive membershiptest.Archive, operations ...changeset.Operation) cha
 	return changeset.Change{Files: files}
 }
 
+// SignCancellation returns a change that cancels the publications up to lastValidEpoch.
+func SignCancellation(archive membershiptest.Archive, lastValidEpoch uint64) changeset.Change {
+	return changeset.NewCancellation(archive.ID, archive.PublisherKey, lastValidEpoch)
+}
+
 // SignReceipt returns the receipt of serverKey for every object that operations add.
 func SignReceipt(archive membershiptest.Archive, serverKey signing.PrivateKey, lastValidEpoch uint64, operations []changeset.Operation) changeset.AttachedReceipt {
 	var objects []content.Object
