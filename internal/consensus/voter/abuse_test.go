@@ -189,6 +189,32 @@ func TestPaddedEditsDisplaceNoPublication(t *testing.T) {
 	})
 }
 
+func TestCopiesWithInvalidReceiptsFillNoPool(t *testing.T) {
+	for name, test := range map[string]struct{ receiptRepeatCount, expectedCount int }{"plain": {1, 1}, "padded": {20, 0}} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, 4, 4, nil, func(c *cluster) {
+				c.saveFile(0, noTimeout)
+				time.Sleep(time.Second)
+				publication, receiver := c.newLargeFileChange(), c.servers[c.findProposer(1)]
+				for variant := range 8 {
+					files := *publication.Files
+					files.Receipts = slices.Repeat(files.Receipts, test.receiptRepeatCount)
+					files.Receipts[0].Signature[variant] ^= 1
+					_, _ = receiver.handleSubmit(context.Background(), c.getKey(variant%4), signing.Encode(SubmitRequest{Change: changeset.Change{Files: &files}}))
+				}
+				synctest.Wait()
+				if count := receiver.Status().PendingCount; count != test.expectedCount {
+					c.t.Errorf("pendingCount=%d, expected %d", count, test.expectedCount)
+				}
+				if _, err := receiver.handleSubmit(context.Background(), c.getKey(0), signing.Encode(SubmitRequest{Change: publication})); err != nil {
+					c.t.Fatalf("handleSubmit of the valid copy: %v", err)
+				}
+				c.waitUntil("the valid copy is certified", 10*time.Second, func() bool { return receiver.ledger.Current().Header.FileCount > 1 })
+			})
+		})
+	}
+}
+
 func TestOperatorCannotDeferItsRemoval(t *testing.T) {
 	runCluster(t, 5, 5, nil, func(c *cluster) {
 		keys := c.archive.OperatorKeys

@@ -2,6 +2,7 @@ package voter
 
 import (
 	"context"
+	"errors"
 
 	"golang.org/x/time/rate"
 
@@ -36,6 +37,10 @@ const (
 // wakeBurstCount is the number of wake messages that one voter may send at once. It regains
 // one per round timeout, which bounds the empty epochs that a Byzantine voter can cause.
 const wakeBurstCount = 4
+
+// maxScreenedSizeFactor bounds a screened request, in multiples of its publication's size.
+// The publisher does not sign the receipts, so any member can pad a copy with them.
+const maxScreenedSizeFactor = 2
 
 // SubmitRequest hands a change to an upcoming proposer.
 type SubmitRequest struct {
@@ -92,25 +97,35 @@ func (s *Service) handleSubmit(ctx context.Context, from signing.PublicKey, data
 		defer cancel()
 		_ = s.config.Ledger.WaitForEpoch(waitCtx, request.Epoch) // The check below decides.
 	}
-	account := s.config.Ledger.Current().Members.FindAccount(from)
-	lastValidEpoch, err := s.checkSubmittedChange(ctx, account, request.Change, len(data))
-	if err != nil {
-		return nil, err
+	files := request.Change.Files
+	isScreened := files != nil && len(data) > epoch.MaxInlineBytes && len(data) <= maxScreenedSizeFactor*len(files.Publication.Payload)
+	position, err := s.admitRequest(ctx, from, request, len(data), isScreened)
+	if errors.Is(err, errDuplicatePublication) {
+		position, err = s.admitRequest(ctx, from, request, len(data), false)
 	}
-	entry := newPoolEntry(request.Change, lastValidEpoch, len(data), from, account)
-	state := s.config.Ledger.Current()
-	_, entry.endsVote = s.previewVoters(state, request.Change)
-	entry.checkedEpoch = min(request.Epoch, state.Header.Epoch)
-	position, err := s.admitChange(ctx, entry)
 	if err != nil {
 		return nil, err
 	}
 	return signing.Encode(position), nil
 }
 
+// admitRequest checks the change of request, or only screens it, and adds it to the pool.
+func (s *Service) admitRequest(ctx context.Context, from signing.PublicKey, request SubmitRequest, byteCount int, isScreened bool) (epoch.Position, error) {
+	account := s.config.Ledger.Current().Members.FindAccount(from)
+	lastValidEpoch, err := s.checkSubmittedChange(ctx, account, request.Change, byteCount, isScreened)
+	if err != nil {
+		return epoch.Position{}, err
+	}
+	entry := newPoolEntry(request.Change, lastValidEpoch, byteCount, from, account)
+	state := s.config.Ledger.Current()
+	_, entry.endsVote = s.previewVoters(state, request.Change)
+	entry.checkedEpoch, entry.isScreened = min(request.Epoch, state.Header.Epoch), isScreened
+	return s.admitChange(ctx, entry)
+}
+
 // checkSubmittedChange returns the last valid epoch of a publication, and 0 for any other change.
-// Every proposer receives every waiting change, and checks in full only the large ones that it proposes.
-func (s *Service) checkSubmittedChange(ctx context.Context, account int, change changeset.Change, byteCount int) (lastValidEpoch uint64, err error) {
+// Every proposer receives every waiting change, and checks in full only the screened ones that it proposes.
+func (s *Service) checkSubmittedChange(ctx context.Context, account int, change changeset.Change, byteCount int, isScreened bool) (lastValidEpoch uint64, err error) {
 	if byteCount > epoch.MaxInlineBytes {
 		// Large changes are checked one at a time, which leaves a core to answer probes and votes.
 		// Each account has one waiter for that slot, so its backlog delays only its own changes.
@@ -123,7 +138,7 @@ func (s *Service) checkSubmittedChange(ctx context.Context, account int, change 
 				return 0, ctx.Err()
 			}
 		}
-		if change.Files != nil {
+		if isScreened {
 			return s.config.Ledger.ScreenChange(change)
 		}
 	}

@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -30,6 +31,9 @@ const (
 // ErrBusy is wrapped by the error for a change that a full pool or too many requests keep out.
 var ErrBusy = errors.New("too many pending changes")
 
+// errDuplicatePublication refuses a screened copy, with other receipts, of a publication in the pool.
+var errDuplicatePublication = errors.New("the pool has the publication with other receipts")
+
 // poolEntry is a change that passed its check when it arrived.
 type poolEntry struct {
 	change     changeset.Change
@@ -49,6 +53,8 @@ type poolEntry struct {
 	// a proposal has at most one with endsVote.
 	checkedEpoch uint64
 	endsVote     bool
+	// isScreened marks a publication that has passed only [changeset.State.Screen].
+	isScreened bool
 	// isLocal marks a change that reaches every voter by gossip. It stays until it is applied or rejected.
 	isLocal bool
 }
@@ -87,6 +93,9 @@ func (p *pool) add(entry *poolEntry, epoch uint64) error {
 		}
 		return nil
 	}
+	if entry.isScreened && slices.ContainsFunc(p.entries, entry.hasSamePublication) {
+		return errDuplicatePublication
+	}
 	usage := p.usages[entry.operatorIndex]
 	isAccountFull := entry.isCharged() && (usage.entryCount >= maxOperatorEntryCount || usage.byteCount+entry.byteCount > maxOperatorPoolBytes)
 	// Local entries have their own budget, so that no flood keeps evidence out of an epoch.
@@ -108,6 +117,10 @@ func (p *pool) add(entry *poolEntry, epoch uint64) error {
 	p.entries = slices.Insert(p.entries, position, entry)
 	p.charge(entry, 1)
 	return nil
+}
+
+func (e *poolEntry) hasSamePublication(other *poolEntry) bool {
+	return other.change.Files != nil && bytes.Equal(e.change.Files.Publication.Payload, other.change.Files.Publication.Payload)
 }
 
 // isCharged is false for a submitted change of the membership. Any server forwards those for anyone,
