@@ -215,6 +215,30 @@ func TestCopiesWithInvalidReceiptsFillNoPool(t *testing.T) {
 	}
 }
 
+func TestVotersDropAChangeThatNobodyResubmits(t *testing.T) {
+	runCluster(t, 4, 4, nil, func(c *cluster) {
+		c.saveFile(0, noTimeout)
+		time.Sleep(time.Second)
+		var isConnected atomic.Bool
+		c.mesh.SetFilter(func(_, _ signing.PublicKey, _ string) bool { return isConnected.Load() })
+		abandoned, resubmitted, receiver := c.newFileChange(), c.newFileChange(), c.servers[c.findProposer(1)]
+		for _, changes := range [][]changeset.Change{{abandoned, resubmitted}, {resubmitted}} {
+			for _, change := range changes {
+				if _, err := receiver.handleSubmit(context.Background(), c.getKey(0), signing.Encode(SubmitRequest{Change: change})); err != nil {
+					c.t.Fatal(err)
+				}
+			}
+			time.Sleep(entryTimeout/2 + time.Second)
+		}
+		isConnected.Store(true)
+		c.waitUntil("the resubmitted change is certified", time.Minute, func() bool { return receiver.ledger.CheckChange(resubmitted) != nil })
+		time.Sleep(entryEpochCount * c.archive.Genesis.Policy.EpochInterval)
+		if count := receiver.ledger.Current().Header.FileCount; count != 2 {
+			c.t.Errorf("fileCount=%d, expected 2", count)
+		}
+	})
+}
+
 func TestOperatorCannotDeferItsRemoval(t *testing.T) {
 	runCluster(t, 5, 5, nil, func(c *cluster) {
 		keys := c.archive.OperatorKeys

@@ -17,7 +17,7 @@ type application struct{ *Service }
 
 func (a application) BuildProposal(allowEmpty bool, targetBytes int) (certificate.Header, []byte, bool) {
 	a.pool.removeIf(func(entry *poolEntry) bool {
-		return a.refusals.checkChange(a.parent.Members, entry.change) != nil || a.hasStaleQuorumCheck(entry)
+		return a.refusals.checkChange(a.parent.Members, entry.change) != nil || a.hasStaleQuorumCheck(entry) || a.isAbandoned(entry)
 	})
 	for len(a.pool.entries) > 0 || allowEmpty {
 		entryCount, changes := len(a.pool.entries), a.pool.listOldestChanges(targetBytes)

@@ -87,7 +87,7 @@ func (s *Service) admitChange(ctx context.Context, entry *poolEntry) (epoch.Posi
 	done := make(chan error, 1)
 	err := s.post(ctx, func() {
 		s.followLedger()
-		position = s.machine.Position()
+		position, entry.submittedAt = s.machine.Position(), s.getElapsed()
 		entry.classify(s.parent.Members)
 		err := s.pool.add(entry, s.parent.Header.Epoch)
 		done <- err
@@ -120,7 +120,12 @@ func (s *Service) removeCertifiedChanges(newestEpoch uint64) {
 
 func (s *Service) isRejected(entry *poolEntry) bool {
 	rejection, ok := errors.AsType[*changeset.Rejection](s.checkChange(entry.change))
-	return (ok && rejection.Code != changeset.CodeDeferred) || s.hasStaleQuorumCheck(entry)
+	return (ok && rejection.Code != changeset.CodeDeferred) || s.hasStaleQuorumCheck(entry) || s.isAbandoned(entry)
+}
+
+// isAbandoned reports whether no request waits for entry. It could undo a later command if it were certified.
+func (s *Service) isAbandoned(entry *poolEntry) bool {
+	return !entry.isLocal && s.getElapsed()-entry.submittedAt > entryTimeout
 }
 
 func (s *Service) getProposer(roundOffset uint64) signing.PublicKey {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sort"
+	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
@@ -26,6 +27,8 @@ const (
 	// entryEpochCount is the number of epochs for which a submitted change is kept. Its
 	// submitter sends it again before then.
 	entryEpochCount = 4
+	// entryTimeout bounds that time while no epoch is certified. A client that waits submits again after requestTimeout.
+	entryTimeout = 3 * requestTimeout
 )
 
 // ErrBusy is wrapped by the error for a change that a full pool or too many requests keep out.
@@ -46,6 +49,8 @@ type poolEntry struct {
 	// subject is what the change edits in the membership. It is empty for a publication.
 	subject    string
 	addedEpoch uint64
+	// submittedAt is the service's elapsed time at the latest submission.
+	submittedAt time.Duration
 	// lastValidEpoch is that of a publication, and 0 for any other change. The publisher signs it
 	// when it drafts the change, so it gives the change's age at every proposer.
 	lastValidEpoch uint64
@@ -85,7 +90,7 @@ func (p *pool) add(entry *poolEntry, epoch uint64) error {
 		p.removeIf(func(other *poolEntry) bool { return other == existing })
 	} else if existing != nil {
 		existing.addedEpoch, existing.checkedEpoch = epoch, max(existing.checkedEpoch, entry.checkedEpoch)
-		existing.endsVote = existing.endsVote || entry.endsVote
+		existing.endsVote, existing.submittedAt = existing.endsVote || entry.endsVote, entry.submittedAt
 		for _, submitter := range entry.submitters {
 			if len(existing.submitters) < maxSubmitterCount && !slices.Contains(existing.submitters, submitter) {
 				existing.submitters = append(existing.submitters, submitter)
