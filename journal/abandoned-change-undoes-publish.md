@@ -1,0 +1,23 @@
+# An abandoned change undid a later `publish` or `retire`
+
+**Found by** the model that fixed [timed-out-change-undoes-rollback](timed-out-change-undoes-rollback.md), as the case that its wait misses. On real processes: a replacement
+exits 5 in a partition, two of seven voters pause with it in their pools, the others restart, and the earlier content is confirmed as unchanged. The two resume, and the replacement is certified.
+
+**Cause.** A signed publication stays valid for 1,000 epochs, and a command has no prior for a path that it leaves as it is. "Not found" from `retire` did not stop a pending addition either.
+
+**Fix.** Format 3 has a cancellation, which expires every publication up to a last valid epoch. A client records each submission before it sends it, so a killed process leaves
+a record too, and the next command cancels it before it plans. No voter's honesty, pool or clock matters then. In every format, voters also drop a change 60 s after its last submission. It used to outlast any outage.
+
+| Other option | Why not |
+|---|---|
+| Cancel in every command, which needs no record | Each command then expires the changes of all running ones, and changes the membership root. With 8 publishers that each update a small directory 10 times, the slowest command took 3.07 s, against 1.07 s (one run each, on a loaded machine). A change that takes longer to send than the interval between others' commands would never be certified |
+| Cancellations by path | The paths would be certified state, which every client fetches with the membership |
+| A short validity that the command renews | In epochs, a busy mesh expires a large change on its way. In header time, a locked proposal outlasts it |
+
+**Still open.** A command with another state directory, or an unwritable one, has no record. It can be undone by a change that was submitted in the last minute, is in a locked proposal,
+waits in a paused server's socket, or is kept by a faulty server: `TestKnownIssueAbandonedChangeUndoesAnotherMachinesPublish`. When to cancel is the client's decision, so a better rule needs no new format.
+
+**Tests,** seen to fail: `TestUnchangedPublishCancelsAnAbandonedChange`, `TestRetirementCancelsAnAbandonedAddition` and `TestVotersDropAChangeThatNobodyResubmits`.
+`TestCancellationExpiresEarlierPublications` has the rule.
+
+**Cost.** One directory sync for each submission. After an abandoned change, one more epoch, and running commands whose changes are no newer submit them again.
