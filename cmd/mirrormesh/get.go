@@ -118,7 +118,7 @@ func (o *getOptions) downloadFile(command *cobra.Command, archive *client.Client
 			result, err = o.saveFile(command, archive, read, outputPath)
 		}
 	}
-	if errors.Is(err, client.ErrNotFound) && isDirectory(ctx, archive, reference, o.read.Epoch) {
+	if (errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrRetired)) && isDirectory(ctx, archive, reference, o.read.Epoch) {
 		return newUsageError("%q is a directory; add -r to download it", reference)
 	}
 	if err != nil || o.output == "-" {

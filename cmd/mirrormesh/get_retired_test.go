@@ -23,3 +23,11 @@ func TestRetiredFilesDoNotStopTheDownloadOfACitedEpoch(t *testing.T) {
 		t.Errorf("%d files are saved (%v), expected %d", len(saved), err, fileCount)
 	}
 }
+
+func TestGetDoesNotCallADirectoryRetiredForItsEarlierFile(t *testing.T) {
+	f := newReaderFixture(t, 1)
+	f.Publish(map[string][]byte{"survey": {1}})
+	f.Source.Retire("split", "survey")
+	f.Publish(map[string][]byte{"survey/part": {2}})
+	f.checkContains(f.run(exitUsage, "get", "survey", "-o", t.TempDir()), "add -r")
+}

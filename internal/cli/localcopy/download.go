@@ -1,6 +1,7 @@
 package localcopy
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -100,13 +101,19 @@ func (t Tree) Download(ctx context.Context, archive *client.Client, deletesExtra
 // listDistinctFiles omits each file that would overwrite an earlier one. Such files do not count
 // toward maxFailureCount, since no repetition would get past them.
 func (d *treeDownload) listDistinctFiles(yield func(client.File, error) bool) {
+	var probeErr error
 	detector := collisionDetector{isSameName: func(directory, first, second string) bool {
-		return probeSameName(d.Local, directory, first, second)
+		isSame, err := probeSameName(d.Local, directory, first, second)
+		if err != nil {
+			probeErr = fmt.Errorf("check whether this file system distinguishes %q from %q: %w", second, first, err)
+		}
+		return isSame
 	}}
 	collisionCount := 0
 	for file, err := range d.Files {
 		filePath := d.trimDirectory(file.Path)
 		collision := detector.checkPath(filePath)
+		err = cmp.Or(err, probeErr)
 		if err == nil {
 			d.orphans.addFile(d.Local, filePath, file.BLAKE3)
 		}

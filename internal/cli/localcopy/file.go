@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math"
 	"os"
 	"strings"
 	"syscall"
@@ -205,11 +206,17 @@ func (p *partialFile) commit(modified time.Time) error {
 		_ = p.directory.Remove(privateName) // Its writer starts again.
 		return errPartialLost
 	}
-	_ = p.directory.Chtimes(privateName, time.Time{}, modified) // A shared file system may allow it only to the mount's owner.
+	_ = p.directory.Chtimes(privateName, time.Time{}, clampFileTime(modified)) // A shared file system may allow it only to the mount's owner.
 	if err := p.directory.Rename(privateName, p.finalName); err != nil {
 		return p.rollBackCommit(privateName, err)
 	}
 	return nil
+}
+
+// clampFileTime limits modified to the years 1677 to 2262. Chtimes converts it to nanoseconds in an int64.
+func clampFileTime(modified time.Time) time.Time {
+	const maxUnixSeconds = math.MaxInt64 / int64(time.Second)
+	return time.Unix(min(max(modified.Unix(), -maxUnixSeconds), maxUnixSeconds), 0)
 }
 
 // rollBackCommit classifies renameErr, with which privateName did not receive its final name. It keeps

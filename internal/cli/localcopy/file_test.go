@@ -9,6 +9,7 @@ import (
 	"os"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
@@ -105,5 +106,22 @@ func TestRefusedNameIsInvalidAndLeavesNoPartialFile(t *testing.T) {
 			t.Errorf("%s: SaveFile = %v with readCount=%d and names=%q, expected %v after one read", code, err, readCount, names, errInvalidName)
 		}
 		requireSuccess(t, directory.Close())
+	}
+}
+
+func TestDistantModificationTimeDoesNotOverflow(t *testing.T) {
+	directory, err := os.OpenRoot(t.TempDir())
+	requireSuccess(t, err)
+	defer func() { requireSuccess(t, directory.Close()) }()
+	for _, year := range []int{1600, 2300} {
+		partial := &partialFile{directory: directory, finalName: savedFile.Path, observer: silentObserver{}}
+		_, err := partial.open(savedFile)
+		requireSuccess(t, err)
+		requireSuccess(t, partial.commit(time.Date(year, 1, 1, 0, 0, 0, 0, time.UTC)))
+		info, err := directory.Stat(savedFile.Path)
+		requireSuccess(t, err)
+		if actual := info.ModTime().Year(); (actual > 2000) != (year > 2000) { // The file system may clamp it further.
+			t.Errorf("year=%d was saved as %d", year, actual)
+		}
 	}
 }

@@ -3,6 +3,7 @@ package localcopy
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path"
 	"runtime"
@@ -82,13 +83,16 @@ func (d *collisionDetector) addName(level *directoryNames, directory, name strin
 
 // probeSameName creates first in a temporary subdirectory, which inherits the rules of directory,
 // and reports whether second then exists. Where it cannot write, no download overwrites a file either.
-func probeSameName(local *os.Root, directory, first, second string) bool {
+func probeSameName(local *os.Root, directory, first, second string) (bool, error) {
 	existing, _, _ := findFirstNonDirectory(local, path.Join(directory, generatePrivateName()))
 	probe := path.Join(path.Dir(existing), generatePrivateName())
 	defer func() { _ = local.RemoveAll(probe) }()
-	if err := local.MkdirAll(path.Join(probe, first), 0o700); err != nil {
-		return false
+	err := local.MkdirAll(path.Join(probe, first), 0o700)
+	if err == nil {
+		_, err = local.Lstat(path.Join(probe, second))
 	}
-	_, err := local.Lstat(path.Join(probe, second))
-	return err == nil
+	if errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS) || errors.Is(convertNameError(err), errInvalidName) {
+		return false, nil
+	}
+	return err == nil, ignoreNotExist(err)
 }

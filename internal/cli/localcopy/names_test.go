@@ -1,11 +1,14 @@
 package localcopy
 
 import (
+	"errors"
 	"io/fs"
 	"os"
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/client"
 )
 
 func TestOnlyTheLaterOfTwoEquatedNamesCollides(t *testing.T) {
@@ -35,10 +38,30 @@ func TestNameProbeLeavesNoEntry(t *testing.T) {
 	local, err := os.OpenRoot(t.TempDir())
 	requireSuccess(t, err)
 	defer func() { requireSuccess(t, local.Close()) }()
-	if !probeSameName(local, "absent/directory", "a", "a") || probeSameName(local, "", "a", "b") {
+	isEqualSame, err := probeSameName(local, "absent/directory", "a", "a")
+	requireSuccess(t, err)
+	isDifferentSame, err := probeSameName(local, "", "a", "b")
+	requireSuccess(t, err)
+	if !isEqualSame || isDifferentSame {
 		t.Error("probeSameName does not tell equal names from different ones")
 	}
 	if names, _ := fs.Glob(local.FS(), "*"); len(names) > 0 {
 		t.Errorf("names=%q remain", names)
+	}
+}
+
+func TestFailedNameProbeEndsTheListing(t *testing.T) {
+	local, err := os.OpenRoot(t.TempDir())
+	requireSuccess(t, err)
+	requireSuccess(t, local.Close())
+	download := treeDownload{Tree: Tree{Local: local, Files: func(yield func(client.File, error) bool) {
+		_ = yield(client.File{Path: "A"}, nil) && yield(client.File{Path: "a"}, nil)
+	}}}
+	var results []error
+	for _, err := range download.listDistinctFiles {
+		results = append(results, err)
+	}
+	if len(results) != 2 || results[0] != nil || !errors.Is(results[1], fs.ErrClosed) {
+		t.Errorf("results=%v, expected nil and %v", results, fs.ErrClosed)
 	}
 }
