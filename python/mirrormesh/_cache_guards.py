@@ -5,6 +5,7 @@ These methods of a cache never call their counterparts in the target file system
 
 from collections.abc import Callable
 from functools import wraps
+from pathlib import Path
 from typing import Any
 
 from fsspec import AbstractFileSystem
@@ -56,6 +57,14 @@ def _open_sparse_file(original: Method, cache: CachingFileSystem, path: str, *ar
     return original(cache, path, *args, **kwargs)
 
 
+def _remove_outdated_file(original: Method, cache: CachingFileSystem, path: str) -> Any:
+    """original records the new version before its download, so the old version's file must not outlast it."""
+    stored = cache._metadata.cached_files[-1].get(path)
+    if stored and stored["uid"] != cache.fs.ukey(path):
+        Path(cache.storage[-1], stored["fn"]).unlink(missing_ok=True)
+    return original(cache, path)
+
+
 def install_cache_guards(target_type: type) -> None:
     """Wrap the faulty methods. A cache that has no target_type below it runs the original ones."""
 
@@ -78,3 +87,4 @@ def install_cache_guards(target_type: type) -> None:
     wrap_method(CachingFileSystem, "cat", _read_files)
     wrap_method(WholeFileCacheFileSystem, "cat", _read_files)
     wrap_method(CachingFileSystem, "_open", _open_sparse_file)
+    wrap_method(WholeFileCacheFileSystem, "_make_local_details", _remove_outdated_file)

@@ -7,10 +7,10 @@ import posixpath
 import sys
 import warnings
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
+from contextlib import closing, suppress
 from datetime import datetime, timedelta, timezone
 from functools import partial
-from glob import has_magic
+from glob import escape, has_magic
 from typing import IO, Any, NoReturn
 
 from fsspec import AbstractFileSystem
@@ -102,10 +102,10 @@ class MirrorMeshFileSystem(AbstractFileSystem):
         fsspec reuses an outer file system that has equal options, so those of a chained URL name the epoch at once.
         """
         selection = _DefaultSelection()
-        options = get_chained_options(sys._getframe(1), cls.protocol)
+        options = get_chained_options(sys._getframe(1), cls.protocol, ("archive", "epoch", "server"))
         if options is not None and "_selection" not in options:
             cls(**options, _selection=selection)
-        return {"_selection": selection}
+        return {**(options or {}), "_selection": selection}
 
     @classmethod
     def _strip_protocol(cls, path: Any) -> Any:
@@ -199,19 +199,29 @@ class MirrorMeshFileSystem(AbstractFileSystem):
                     entries[name] = {"name": name, "type": "directory", "size": 0}
         return dict(sorted(entries.items())) if detail else sorted(entries)
 
+    def _split_literal_prefix(self, path: str) -> tuple[str, str]:
+        """Split path after the last segment that looks like a pattern, but names an entry of the epoch."""
+        prefix = path = self._strip_protocol(path)
+        while has_magic(prefix):
+            parent, _, name = prefix.rpartition("/")
+            with suppress(ValueError):
+                if has_magic(name) and self.exists(prefix):
+                    return prefix, path.removeprefix(prefix)
+            prefix = parent
+        return "", path
+
     def _is_literal_name(self, path: str) -> bool:
-        """Report whether path looks like a pattern, but names an entry of the epoch."""
-        try:
-            return has_magic(path) and self.exists(path)
-        except ValueError:
-            return False
+        """Report whether path looks like a pattern only in segments that name entries of the epoch."""
+        return has_magic(path) and not has_magic(self._split_literal_prefix(path)[1])
 
     def expand_path(self, path: Any, recursive: bool = False, maxdepth: int | None = None, **kwargs: Any) -> list[str]:
         """Expand patterns and directories. A name that exists is not a pattern."""
         paths = self._strip_protocol([path] if isinstance(path, str | os.PathLike) else list(path))
         names = set(filter(self._is_literal_name, paths))
-        patterns = [pattern for pattern in paths if pattern not in names]
+        splits = [self._split_literal_prefix(pattern) for pattern in paths if pattern not in names]
+        patterns = [escape(prefix) + suffix for prefix, suffix in splits]
         if recursive:
+            names = set(filter(self.exists, names))
             names = names.union(*(self.find(name, maxdepth, withdirs=True) for name in names))
         try:
             return sorted(names.union(super().expand_path(patterns, recursive, maxdepth, **kwargs)))

@@ -112,6 +112,14 @@ class CacheTest(unittest.TestCase):
                 self.assertEqual(file.read(), b"100%.txt")
         self.assertEqual(list(self.directory.iterdir()), [])
 
+    @unittest.expectedFailure  # python-get-writes-empty-file-in-place
+    def test_get_into_an_empty_file_never_leaves_a_prefix(self) -> None:
+        path, sizes = self.directory / "copy", set()
+        path.touch()
+        callback = fsspec.Callback(hooks={"size": lambda *_: sizes.add(path.stat().st_size)})
+        self.fs.get_file("data/large.bin", path, callback)
+        self.assertLessEqual(sizes, {0, len(LARGE_CONTENT)})
+
     def test_get_never_truncates_a_file_that_others_may_read(self) -> None:
         path = self.directory / "cached"
         path.write_bytes(b"earlier")

@@ -122,6 +122,32 @@ class VersionTest(unittest.TestCase):
         actual = {str(path.relative_to(self.directory)): path.read_text() for path in files}
         self.assertEqual(actual, {"run[1].csv": "run[1].csv", "renamed": "run[1].csv", "raw[2]/a*": "raw[2]/a*"})
 
+    def test_existing_directory_is_not_a_pattern(self) -> None:
+        publish_files("runs", {name: name.encode() for name in ("r[1]/x", "r1/x2", "r1/y")})
+        fs = fsspec.filesystem("mirrormesh")
+        self.assertIsNone(fs.get_mapper("runs/r[1]").get("y"))
+        self.assertRaises(FileNotFoundError, fs.cat, ["runs/r[1]/x", "runs/r[1]/absent/z"])
+        for recursive in (False, True):
+            self.assertRaises(FileNotFoundError, fs.get, "runs/r[1]/y", f"{self.directory}/", recursive)
+        self.assertEqual(fs.cat("runs/r[1]/x*"), {"runs/r[1]/x": b"r[1]/x"})
+        self.assertEqual(fs.cat("runs/r[12]/y"), {"runs/r1/y": b"r1/y"})
+
+    def test_chained_url_uses_an_outer_epoch_option(self) -> None:
+        publish_files("outer", {"file": b"first"})
+        epoch = fsspec.filesystem("mirrormesh").epoch
+        publish_files("outer", {"file": b"second"})
+        with fsspec.open("simplecache::mirrormesh://outer/file", epoch=epoch) as file:
+            self.assertEqual(file.read(), b"first")
+
+    def test_failed_update_of_a_checked_cache_keeps_no_old_version(self) -> None:
+        options = {"cache_storage": str(self.directory), "check_files": True}
+        for content in (b"first", b"second"):
+            publish_files("checked", {"file": content})
+            fs, path = fsspec.url_to_fs("filecache::mirrormesh://checked/file", filecache=options)
+            with mock.patch("mirrormesh._file.ArchiveFile.read", side_effect=UnavailableError("injected outage")):
+                self.assertRaises(UnavailableError, fs.cat_file, path)
+            self.assertEqual(fs.cat_file(path), content)
+
     def test_each_version_has_a_later_modification_time(self) -> None:
         source, times = self.directory / "file", []
         for content in (b"1", b"2", b"3"):
