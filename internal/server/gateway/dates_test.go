@@ -68,3 +68,18 @@ func TestLastModifiedIsNeverInTheFuture(t *testing.T) {
 		t.Errorf("status=%d body=%q after a replacement, expected its bytes", actual.status, actual.body)
 	}
 }
+
+func TestIsolatedServerValidatesOnlyTheExactDate(t *testing.T) {
+	catalog := newFakeCatalog()
+	server := startServer(t, catalog)
+	publish(catalog, "f", []byte("first"), server)
+	catalog.isIsolated.Store(true)
+	exactDate, laterDate := server.fetch("HEAD", "/files/f").header.Get("Last-Modified"), time.Now().UTC().Format(http.TimeFormat)
+	for _, target := range []string{"/files/f", "/epochs/1/files/f"} {
+		for date, expected := range map[string]int{exactDate: http.StatusNotModified, laterDate: http.StatusOK} {
+			if actual := server.fetch("GET", target, "If-Modified-Since", date).status; actual != expected {
+				t.Errorf("GET %s with date=%q: status=%d, expected %d", target, date, actual, expected)
+			}
+		}
+	}
+}

@@ -66,6 +66,8 @@ type request struct {
 	rawQuery string
 	// isPinned is set if the request names an epoch, and isBySHA256 if its route promises that hash.
 	isPinned, isBySHA256 bool
+	// isUnconfirmed is set if the epoch of the response may not be the newest.
+	isUnconfirmed bool
 	// remoteAddress is the other end of the connection, which may be a proxy.
 	remoteAddress netip.AddrPort
 	// socket is nil if the gateway does not own the connection.

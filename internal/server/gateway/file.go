@@ -19,7 +19,8 @@ func (g *Gateway) serveFile(r *request, file File, kind ReferenceKind) error {
 	if err != nil {
 		return err
 	}
-	if r.isPinned && date.isKnown() && r.requestHeader("If-Modified-Since") != "" {
+	date.isReplaced = r.isUnconfirmed
+	if r.isPinned && !r.isUnconfirmed && date.isKnown() && r.requestHeader("If-Modified-Since") != "" {
 		latest, err := g.config.Catalog.Resolve(r.ctx, Reference{Path: file.Path, Epoch: LatestEpoch})
 		date.isReplaced = err != nil || latest.AddedEpoch != file.AddedEpoch
 	}
