@@ -13,8 +13,7 @@ Rejected: `t.Skip`, which would never notice a fix, and inverting a whole test, 
 | `IsolatedSnapshotForks`, `MovedFounderFindsNoPeer` | Whether catch-up lets the server vote. No epoch is certified, and no address changes |
 | `ClonedProcessSignsEvidence` | The test signs the copy's attestation. No snapshot is resumed |
 | `IsolatedServerServesARetiredFile` | The Go client with only isolated servers, in place of a plain HTTP client |
-| `ShutdownCutsALongDownload`, `RateCapOmitsAnswersToChanges` | The shutdown's wait in virtual time, and a mock handler of the route |
-| `RewriteWithTheSameSizeAndTimeIsMissed`, `ShutdownCutsALongDownload` | The check of a source, the shutdown's wait in virtual time |
+| `ShutdownCutsALongDownload` | The shutdown's wait in virtual time |
 
 The partial file of a cache with `compression` had only been read from fsspec's source. Its test reproduces it.
 
@@ -37,8 +36,6 @@ These are the fixers' results, and were not run again.
 |---|---|
 | A server of an old release answers from its old epoch after `admin upgrade --force` | Seen with released programs, which the default tests lack |
 | A lying mirror is outvoted only if another server of the archive file answers within 3 s | Read from the code. A test would depend on real time, and was not tried |
-| Restarts reset the timers of surplus and orphaned copies | Read from the code, and not tried |
-| An auditor with a full disk may fail healthy servers | Read from the code, and not tried |
 | A member can fill its share of a pool with invalid receipts, or stall a large round | Not tried. See [bulk epochs](bulk-epochs.md) |
 | Archive files cannot hold more than 256 MiB of changes of voters | A documented [limit](../docs/manual/limits.md#files). Not tried |
 | Formats 1 and 2 | `admin upgrade` is the fix. Ordinary tests pin several of the old rules |
