@@ -23,6 +23,7 @@ These are the fixers' results, and were not run again.
 
 | Script | Test |
 |---|---|
+| `admitted/repair-stalls-on-full-disks`, in 1 of 40 runs | `TestKnownIssuePinnedCopyMakesNoRoomForARepair` |
 | `known/stale-answers-beside-one-cut-off-server --plain` | `TestKnownIssueIsolatedServerServesARetiredFile` |
 | `connectors/xarray-mixes-two-epochs` | `test_url_opens_each_epoch_as_a_distinct_dataset` |
 | `connectors/s3-zarr-fills-retired-chunk` | `test_retired_file_is_not_absent_with_the_listings_cache` |

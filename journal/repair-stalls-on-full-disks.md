@@ -24,7 +24,38 @@ The machine was loaded. `TestPartitionsLeaveNoExtraHoldersAndBlockNoSave` passed
 `TestFullServersDisplaceSurplusCopiesAndTakeNoFileBelowTheThreshold` counts the files of 6 processes that decide at once, one of which is paused (97 files below 4 copies, then 84, and none fell).
 `TestShortAbsenceOfAFullHolderMovesNothing` was seen to fail at 420af68. `TestDisplacementDeletesOnlyRetractedAndSafeObjects` covers the store.
 
-**Open.** The script showed 2 files at 3 copies in 1 of 4 runs; its control passes. The only server of that side with space already held them. I infer that the others had nothing left to displace.
-That needs a copy to move between servers, which was not built.
-
 **Cost.** A displaced file stays at 4 holders until space returns. A full server that is lost is replaced after 30 minutes, unless its shards are at 4 holders.
+
+## The remaining stalls
+
+The script still showed in 2 of 18 runs. A build that logged each server's copies by holder count, rank and pin gave these causes:
+
+1. **Pins.** Uploads pin a file on its 7 best-ranked servers until the receipt expires. In both stalls that were captured with pins, the servers that lacked the file had about 30 spare copies, all pinned.
+   Free space and unpinned spare copies were only on servers that already held it.
+2. **Assigned copies were never displaced.** The pins hide this in the script. It was the first guess, and shows once the pins are deleted.
+
+**Fix of 1.** A holder of the stalled shard fetches other shards that a blocked repairer holds unpinned, and that repairer displaces them.
+
+**Fix of 2.** Any copy with 4 other own, audited holders may be displaced. The ranks now set only the order, so safety rests on the later attestations.
+An attestation is dated before its inventory is read. Of the servers that retract, the one with the latest timestamp therefore counts none of the others.
+That holds for any clock offsets, unless a server's own clock steps back by over 10 s just before it retracts. Two retractions at once can leave 3 claims for a moment, and 5 copies.
+
+| Build | Runs of the unchanged script that stalled |
+|---|---|
+| Assigned copies are displaced, and pinned shards are not retracted | 1 of 13 |
+| Also one transfer of one shard, outside the best 4 ranks | 1 of 8. The stalled shard had two files |
+| Several shards in a transfer | 1 of 12. Ranks 5 to 7 are pinned too |
+| Ranks past 7 first | 1 of 13 |
+| A consumed transfer is repeated | 1 of 40 |
+
+These samples are too small to separate the rates, and the load average ranged from 50 to 1,200 on 32 cores. The stalls differ, though: the first three left 13 to 16 slots free on a holder, and the last two none.
+With disks 85% full and the pins deleted, the old build left 24, 38 and 21 files below 4 copies, and the first of these builds none in 3 runs. With the pins, 85% stalled in every run: 18 to 44 files before, and 16 to 56 with builds up to the second.
+
+**Tests**, each seen to fail with its rule removed: `TestServerWithoutSpaceDisplacesAnAssignedCopyForARepair`, `TestPinnedShardIsNotRetracted`, `TestHolderCopiesAnotherShardToMakeSpaceOnAFullRepairer`
+and `TestSimultaneousDisplacementsKeepTheThreshold`, which runs the real displacer on 5 to 7 simulated servers with random pauses, delays and clock offsets.
+
+**Open.** The last stall had 8 files at 3 copies, every disk of that side full, and 40 files with 5 or 6. The placement alone pins about 48 such files on a side, so I infer that
+these were pinned. That run had no diagnostic log. Only deleting a pinned copy would help, which breaks the promise that only a purge does: an unexpired receipt can enter another change set,
+and auditors then challenge its signer. `TestKnownIssuePinnedCopyMakesNoRoomForARepair` shows it.
+
+**Cost.** A full server may take a shard from 7 holders to 6. If a transfer does not help, each holder has copied up to twice the stalled shard's size, once in 30 minutes.
