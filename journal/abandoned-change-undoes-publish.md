@@ -1,7 +1,7 @@
 # An abandoned change undid a later `publish` or `retire`
 
 **Found by** the model that fixed [timed-out-change-undoes-rollback](timed-out-change-undoes-rollback.md), as the case that its wait misses. On real processes: a replacement
-exits 5 in a partition, two of seven voters pause with it in their pools, the others restart, and the earlier content is confirmed as unchanged. The two resume, and the replacement is certified.
+exits 5 in a partition, two of seven voters pause with it in their pools, the others restart, and the earlier content is confirmed as unchanged. The two resume, and the replacement is certified (1 of 8 runs).
 
 **Cause.** A signed publication stays valid for 1,000 epochs, and a command has no prior for a path that it leaves as it is. "Not found" from `retire` did not stop a pending addition either.
 
@@ -19,5 +19,8 @@ waits in a paused server's socket, or is kept by a faulty server: `TestKnownIssu
 
 **Tests,** seen to fail: `TestUnchangedPublishCancelsAnAbandonedChange`, `TestRetirementCancelsAnAbandonedAddition` and `TestVotersDropAChangeThatNobodyResubmits`.
 `TestCancellationExpiresEarlierPublications` has the rule.
+
+**Real processes,** with a proxy that delivers the change after the later command (one run each): before the fix it took effect after exit code 5, after SIGKILL,
+and after "not found" from `retire`. Now it does in none of these, and still does with another cache directory.
 
 **Cost.** One directory sync for each submission. After an abandoned change, one more epoch, and running commands whose changes are no newer submit them again.

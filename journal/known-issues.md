@@ -37,7 +37,6 @@ These are the fixers' results, and were not run again.
 |---|---|
 | A server of an old release answers from its old epoch after `admin upgrade --force` | Seen with released programs, which the default tests lack |
 | A lying mirror is outvoted only if another server of the archive file answers within 3 s | Read from the code. A test would depend on real time, and was not tried |
-| A member can fill its share of a pool with invalid receipts, or stall a large round | Not tried. See [bulk epochs](bulk-epochs.md) |
 | Archive files cannot hold more than 256 MiB of changes of voters | A documented [limit](../docs/manual/limits.md#files). Not tried |
 | Formats 1 and 2 | `admin upgrade` is the fix. Ordinary tests pin several of the old rules |
 | Readers ask an unverified server when no verified holder is left | Intended: the bytes are verified. The promise that such a server gets no reads omits this |
