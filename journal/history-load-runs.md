@@ -22,3 +22,17 @@ At c4ecd4c:
 | 5 | 0 | | |
 
 One case of run 4 looked like a refused change that took effect 50 epochs later. The checker had named the first of several commands with those bytes, and a later one had saved the mixed epoch.
+
+| Later build | Run 1 | Run 2 | Run 3 | Run 4 | Run 5 |
+|---|---|---|---|---|---|
+| With the fixes of the mixed directory and the purge | 0 | 0 | 0 | 0 | 0 |
+| ebd7cc7, with that of the reported plan too | 2 | 0 | 7 | 0 | 0 |
+| With the fix of the date too, shortly before 977c5ff | 0 | Not run | 0 | Not run | Not run |
+
+At c4ecd4c, 12 of 6,090 `publish` commands saved a mixed epoch. With the first of these builds, 0 of 4,470 did.
+
+The two cases of run 1 were [a cut-off server's 304](isolated-server-validates-later-date.md).
+
+The seven of run 3 are one write and six reads just after epochs 83 and 84, whose headers are dated 0.36 s and 0.60 s after clients had seen them.
+The checker assumes that no header is more than 0.25 s ahead, while voters accept 2 minutes. A copy of the checker with 1.5 s finds no violation in that record, and the file is in the final manifest.
+Three servers had just restarted. That one of them misjudged voter time under the load is likely, but not shown. Nothing was changed for it, so it can recur.
