@@ -300,9 +300,12 @@ class MirrorMeshFileSystem(AbstractFileSystem):
         if outfile is not None or isfilelike(lpath) or self.isdir(rpath):
             super().get_file(rpath, lpath, callback, outfile, **kwargs)
             return
-        self.info(rpath)  # An absent file creates no local directory.
-        with open_output(lpath) as output:
-            super().get_file(rpath, output, callback, **kwargs)
+        # An absent file creates no local directory. The get_file of fsspec 2024.12.0 fails on a file object.
+        with self.open(rpath, "rb", **kwargs) as source, open_output(lpath) as output:
+            callback.set_size(getattr(source, "size", None))
+            while data := source.read(self.blocksize):
+                output.write(data)
+                callback.relative_update(len(data))
 
     def _open(self, path: str, mode: str = "rb", **kwargs: Any) -> ArchiveFile | IO[bytes]:
         if mode != "rb":

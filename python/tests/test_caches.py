@@ -98,6 +98,16 @@ class CacheTest(unittest.TestCase):
                 file.seek(offset)
                 self.assertEqual(file.read(), b"100%.txt"[offset:])
 
+    def test_get_passes_no_file_object_as_a_path(self) -> None:
+        get_file = fsspec.AbstractFileSystem.get_file
+
+        def require_path(fs: Any, rpath: str, lpath: Any, *args: Any, **kwargs: Any) -> None:
+            get_file(fs, rpath, os.fspath(lpath), *args, **kwargs)  # fsspec 2024.12.0 needs a path.
+
+        with mock.patch.object(fsspec.AbstractFileSystem, "get_file", require_path):
+            self.fs.get_file("data/large.bin", self.directory / "copy")
+        self.assertTrue((self.directory / "copy").read_bytes() == LARGE_CONTENT)
+
     def test_failed_get_keeps_the_destination(self) -> None:
         destination = self.directory / "copy"
         destination.write_bytes(b"earlier")
