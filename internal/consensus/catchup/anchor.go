@@ -36,6 +36,8 @@ type AnchorStore struct {
 	isLost, isAbsent bool
 	// archiveHeader is the header of the archive file's checkpoint.
 	archiveHeader certificate.Header
+	// resetAt is the time of the last start without an anchor file, or zero.
+	resetAt time.Time
 
 	// saveErr is nil before the first write.
 	saveErr atomic.Pointer[error]
@@ -72,6 +74,7 @@ func OpenAnchorStore(path string, archive trustfile.File, logger *slog.Logger) (
 	}
 	store := newAnchorStore(path, anchor, logger)
 	store.isLost, store.isAbsent, store.archiveHeader = !isLoaded, isAbsent, archive.Checkpoint.Header
+	store.resetAt = updateResetTime(path, isAbsent)
 	store.isGenesisCurrent = isLoaded || len(archive.Genesis.Members.VoterSet()) > 1
 	return store, nil
 }

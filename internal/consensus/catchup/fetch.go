@@ -155,6 +155,9 @@ func (s *Service) fetchSnapshot(ctx context.Context, state *ledger.State, base c
 			s.verifyAnswer(func() { _, err = anchor.Advance(s.ledger.ArchiveID(), response.Chain) })
 			return response, err
 		}
+		if err := s.checkEndedHistory(checkpoint, peer); err != nil {
+			return snapshotResponse{}, err
+		}
 		return response, s.checkBranch(verified)
 	}
 	return snapshotResponse{}, fmt.Errorf("the chain has more than %d short parts", certificate.MaxChainPartCount)

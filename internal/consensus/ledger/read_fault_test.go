@@ -131,3 +131,32 @@ func TestEveryPrefixOfABackupHoldsAWholeEpoch(t *testing.T) {
 		}
 	}
 }
+
+// A compaction that outlives a failed opening panics on the closed file cache.
+func TestFailedOpeningLeavesNoCompaction(t *testing.T) {
+	t.Parallel()
+	memory := vfs.NewCrashableMem()
+	var isFlushed atomic.Bool
+	injector := errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		switch {
+		case strings.HasSuffix(operation.Path, ".dbtmp"): // The options follow the flush of the log, and precede the last listing.
+			isFlushed.Store(true)
+		case operation.Kind == errorfs.OpList && isFlushed.Swap(false):
+			return syscall.EIO
+		case operation.Kind == errorfs.OpOpen && strings.HasSuffix(operation.Path, ".sst"):
+			time.Sleep(10 * time.Millisecond)
+		}
+		return nil
+	})
+	// Each opening flushes one table, and the fourth is due for a compaction.
+	for epoch := range uint64(8) {
+		l := ledgertest.OpenDirectory(t, archive, directory, ledger.Options{FileSystem: memory})
+		if actual := l.Advance().Header.Epoch; actual != epoch+1 {
+			t.Fatalf("epoch=%d, expected %d", actual, epoch+1)
+		}
+		memory = memory.CrashClone(vfs.CrashCloneCfg{})
+		if _, err := ledger.Open(directory, archive.Genesis, ledger.Options{FileSystem: errorfs.Wrap(memory, injector)}); !errors.Is(err, syscall.EIO) {
+			t.Fatalf("Open = %v, expected EIO", err)
+		}
+	}
+}

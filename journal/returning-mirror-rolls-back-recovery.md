@@ -1,0 +1,19 @@
+# A returning mirror rolled a recovered archive back
+
+**Found by** the operations tester, a model: `operations/returning-mirror-rolls-back-recovery`. After both voters were lost, the owner restored the founder's backup and saved 30 files.
+A mirror then returned with the lost epoch in which the second voter had joined. The founder went from epoch 35 to epoch 5, where it had no quorum.
+
+**Cause.** A change of voters prevails over what the former voters signed instead, whoever sends it. That is right for a snapshot that was restored by accident, and wrong for a deliberate recovery.
+
+**Fix.** A start without an anchor file records its time. A history with other voters, whose last epoch is older than that time and than the ledger's newest, is accepted only from one of its voters.
+
+| Option | Result |
+|---|---|
+| Always require a voter as the sender | A restored snapshot would keep confirming saves while only mirrors of a stalled archive reach it |
+| Never yield after a recovery | An owner who emptied `anchor` while the archive was alive would fork it for good |
+| A field in the anchor file | 420af68 would ignore the anchor after a rollback |
+
+**Test.** `TestRecoveredLedgerYieldsOnlyToAHistoryThatMayContinue` failed without the fix.
+
+**Cost and limits.** The mirror stays on its history until its operator empties its data directory and `anchor`. If a voter that was thought lost returns, its history
+still prevails, and the later saves are listed in `lost-changes.json`. A clock that is far behind at the recovery gives the old behavior.
