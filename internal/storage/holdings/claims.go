@@ -70,8 +70,10 @@ type claims struct {
 	shards    []shardFlags
 	// followedEpoch is the last epoch whose additions were looked for in the claimed shards.
 	followedEpoch uint64
-	// epoch is the inventory's epoch. It never decreases and is at most followedEpoch.
+	// epoch is the inventory's epoch. It is at most followedEpoch, and decreases only while isUnconfirmed is set.
 	epoch uint64
+	// isUnconfirmed means that the claims were loaded for epochs that the ledger lacked. They cover no object until they are scanned.
+	isUnconfirmed bool
 	// missing has entries for claimed shards only.
 	missing      map[uint32]missingSet
 	missingCount int
@@ -289,6 +291,9 @@ func (c *claims) getInventory() attestation.Inventory {
 		c.inventory = &attestation.Inventory{Shards: attestation.NewShardSet(shards...), Missing: attestation.SortIDs(ids)}
 	}
 	c.inventory.Epoch = c.epoch
+	if c.isUnconfirmed {
+		c.inventory.Epoch = 0
+	}
 	return *c.inventory
 }
 

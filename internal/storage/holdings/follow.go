@@ -24,7 +24,10 @@ var errLedgerBehind = errors.New("the ledger is behind the saved inventory")
 func (s *Service) runFollower(ctx context.Context) {
 	for ctx.Err() == nil {
 		ledgerChanged := s.config.Ledger.Changed()
-		err := s.followLedger(ctx)
+		err := s.confirmClaims(ctx)
+		if err == nil {
+			err = s.followLedger(ctx)
+		}
 		if err == nil {
 			err = s.scanShards(ctx, needsScan)
 		}
@@ -40,6 +43,41 @@ func (s *Service) runFollower(ctx context.Context) {
 		case <-retry:
 		}
 	}
+}
+
+// confirmClaims scans every claimed shard if the claims are unconfirmed.
+func (s *Service) confirmClaims(ctx context.Context) error {
+	var isUnconfirmed bool
+	s.withLock(func() { isUnconfirmed = s.claims.isUnconfirmed })
+	if !isUnconfirmed {
+		return nil
+	}
+	if _, err := s.clampFollowedEpoch(); err != nil {
+		return err
+	}
+	if err := s.scanShards(ctx, isClaimed); err != nil {
+		return err
+	}
+	s.withLock(func() {
+		s.claims.isUnconfirmed = false
+		s.claims.markChanged()
+	})
+	return nil
+}
+
+// clampFollowedEpoch lowers the epochs of the claims to the ledger's, and returns followedEpoch.
+// It returns errLedgerBehind instead while catch-up may still supply that epoch.
+func (s *Service) clampFollowedEpoch() (uint64, error) {
+	isCaughtUp := s.isCaughtUp()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if c, ledgerEpoch := s.claims, s.getLedgerEpoch(); ledgerEpoch < c.followedEpoch {
+		if !isCaughtUp {
+			return 0, errLedgerBehind
+		}
+		c.followedEpoch, c.epoch = ledgerEpoch, min(c.epoch, ledgerEpoch)
+	}
+	return s.claims.followedEpoch, nil
 }
 
 // followLedger looks in the store for each object that was added to a claimed shard.
@@ -182,12 +220,12 @@ func (s *Service) scanShard(shard uint32, limit int) (objects []content.Object, 
 func (s *Service) scanShardAndApply(shard uint32, limit int, apply func(*claims, missingSet)) (objects []content.Object, wasCovered bool, err error) {
 	s.scanMutex.Lock()
 	defer s.scanMutex.Unlock()
-	var throughEpoch uint64
-	s.withLock(func() { throughEpoch, s.duringScan = s.claims.followedEpoch, map[content.ID]*missingObject{} })
-	defer s.withLock(func() { s.duringScan = nil })
-	if s.getLedgerEpoch() < throughEpoch {
-		return nil, false, errLedgerBehind
+	throughEpoch, err := s.clampFollowedEpoch()
+	if err != nil {
+		return nil, false, err
 	}
+	s.withLock(func() { s.duringScan = map[content.ID]*missingObject{} })
+	defer s.withLock(func() { s.duringScan = nil })
 	missing, now := missingSet{}, time.Now()
 	var hasObjects, isLinked, hasSkipped, hasFitting bool
 	err = s.visitLive(shard, func(record ledger.ObjectRecord, isPresent bool) {

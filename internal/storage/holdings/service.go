@@ -178,6 +178,7 @@ func New(config Config) (*Service, error) {
 	if err := errors.Join(s.loadState(), s.loadDrainRecord()); err != nil {
 		return nil, err
 	}
+	s.logFailure("save storage state", s.saveState()) // Unconfirmed claims are marked before the ledger can advance.
 	s.metrics = newMetrics(s)
 	s.loadRetractionTimes()
 	s.restoreParts()

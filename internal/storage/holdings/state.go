@@ -29,7 +29,7 @@ type savedState struct {
 	Counters   *objectstore.Counters `cbor:"6,keyasint,omitempty"`
 	Scrub      scrubPosition         `cbor:"7,keyasint"`
 	IsDraining bool                  `cbor:"8,keyasint"`
-	// Fingerprint is that of the object directories, taken before the other fields.
+	// Fingerprint is that of the object directories, taken before the other fields. It is zero while the claims are unconfirmed.
 	Fingerprint signing.Hash `cbor:"9,keyasint"`
 }
 
@@ -65,6 +65,10 @@ func (s *Service) loadState() error {
 		s.claims.addMissing(id, missingObject{since: time.Now()})
 	}
 	s.claims.isChanged, s.claims.isRetracted, s.claims.isUnsaved = false, false, false
+	// A ledger that is behind the state may continue with another history, and then passes its epoch unnoticed.
+	if state.Epoch > s.getLedgerEpoch() || state.Fingerprint == (signing.Hash{}) {
+		s.claims.isUnconfirmed, s.claims.isUnsaved = true, true
+	}
 	s.scrubPosition, s.isDraining, s.needsRecount = state.Scrub, state.IsDraining, state.Counters == nil
 	s.isStateStale = state.Fingerprint != s.store.Fingerprint()
 	if state.Counters == nil {
@@ -84,8 +88,7 @@ func (s *Service) saveState() error {
 	}
 	fingerprint := s.store.Fingerprint()
 	var state *savedState
-	s.withLock(func() { state, s.claims.isUnsaved = s.captureState(), false })
-	state.Fingerprint = fingerprint
+	s.withLock(func() { state, s.claims.isUnsaved = s.captureState(fingerprint), false })
 	err := s.store.SaveRecord(stateName, signing.Encode(state))
 	if err != nil {
 		s.withLock(func() { s.claims.isUnsaved = true })
@@ -93,7 +96,7 @@ func (s *Service) saveState() error {
 	return err
 }
 
-func (s *Service) captureState() *savedState {
+func (s *Service) captureState(fingerprint signing.Hash) *savedState {
 	state := &savedState{
 		Version: stateVersion, ArchiveID: s.config.ArchiveID, Epoch: s.claims.epoch,
 		Shards: make([]byte, len(s.claims.shards)), Missing: s.claims.getInventory().Missing,
@@ -101,6 +104,9 @@ func (s *Service) captureState() *savedState {
 	}
 	for shard, flags := range s.claims.shards {
 		state.Shards[shard] = byte(flags & savedFlags)
+	}
+	if !s.claims.isUnconfirmed {
+		state.Fingerprint = fingerprint
 	}
 	if !s.needsRecount {
 		counters := s.store.Counters()

@@ -1,0 +1,62 @@
+package holdings_test
+
+import (
+	"os"
+	"testing"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger/ledgertest"
+)
+
+// replaceLedger stops the service, and gives the next one an empty ledger that catches up when ready is closed.
+func (h *harness) replaceLedger() (ready chan struct{}) {
+	h.stop()
+	h.ledger, ready = ledgertest.Open(h.t, h.archive), make(chan struct{})
+	h.config.Ledger, h.config.Ready = h.ledger, ready
+	return ready
+}
+
+func TestStateOfAbandonedHistoryCoversNoAbsentFile(t *testing.T) {
+	for name, restarts := range map[string]bool{"one start": false, "restart after the import": true} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t).start()
+			common := h.publish(100, 100)
+			h.publish(1, 100)
+			ready := h.replaceLedger()
+			if h.open(); !restarts {
+				h.start()
+			}
+			absent := h.newObjects(1, 100)
+			h.certify(common...)
+			h.certify(absent...)
+			h.ledger.Advance()
+			if restarts {
+				h.start()
+			}
+			requireEqual(t, "covered absent files", h.countCovered(absent...), 0)
+			close(ready)
+			h.waitForCoverage(true, common...)
+			requireEqual(t, "covered absent files", h.countCovered(absent...), 0)
+			requireEqual(t, "fetched", len(h.repair(absent...)), 1)
+		})
+	}
+}
+
+func TestStateAheadOfCaughtUpLedgerScrubsAndRepairs(t *testing.T) {
+	h := newHarness(t).start()
+	common := h.publish(100, 100)
+	for range 3 {
+		h.publish(1, 100)
+	}
+	close(h.replaceLedger())
+	h.certify(common...)
+	h.start().waitForCoverage(true, common...)
+
+	requireError(t, os.Remove(h.formatPath("objects", common[0])), nil)
+	requireError(t, h.Scrub(t.Context()), nil)
+	added := h.newObjects(1, 100)
+	h.certify(added...)
+	requireEqual(t, "fetched", len(h.repair(common[0], added[0])), 2)
+
+	h.open()
+	requireEqual(t, "covered at the next start", h.countCovered(common...), len(common))
+}
