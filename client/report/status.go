@@ -45,6 +45,8 @@ type Consensus struct {
 	MissingVoters []Server `json:"missing_voters"`
 	// LacksReceiptQuorum means that too few operators are online to store a new file.
 	LacksReceiptQuorum bool `json:"lacks_receipt_quorum,omitempty"`
+	// FullOperators names the operators whose online servers are all full, if a new file needs a copy at one of them.
+	FullOperators []string `json:"full_operators,omitempty"`
 }
 
 // Repair describes the replication of the archive. Holders are audited, distinct operators.

@@ -70,6 +70,9 @@ func printEpochStatus(output io.Writer, status client.Status) {
 	if consensus.LacksReceiptQuorum {
 		printLine(output, "Publishing\tBLOCKED: too few operators are online to store the copies of a new file.")
 	}
+	if len(consensus.FullOperators) > 0 {
+		printLine(output, "Publishing\tBLOCKED unless a file still fits on the full servers of: %s", escapeText(strings.Join(consensus.FullOperators, ", ")))
+	}
 	if consensus.IsStalled {
 		printLine(output, "Stalled\t%s", escapeText(consensus.Explanation))
 	}

@@ -101,6 +101,9 @@ func checkNodeStatus(status node.ControlStatus) Result {
 
 func checkDisk(status node.ControlStatus) Result {
 	usage := fmt.Sprintf("%s used, %s available.", humanize.IBytes(uint64(status.Disk.UsedBytes)), humanize.IBytes(uint64(max(0, status.Disk.AvailableBytes))))
+	if status.DiskError != "" {
+		return newResult("disk", Failed, "%s The server cannot vote: %s. Check the disk and its free space.", usage, status.DiskError)
+	}
 	if status.AnchorError != "" {
 		return newResult("disk", Failed, "%s The server cannot write its anchor file, which detects an old data directory: %s. Give it write access.", usage, status.AnchorError)
 	}

@@ -36,6 +36,7 @@ func TestChecksGradeTheirInput(t *testing.T) {
 		{checkFiles(config.Config{ArchiveFile: archiveFile, DataDirectory: directory, StateHook: "/bin/echo changed"}), Warning, "state_hook cannot run"},
 		{checkDisk(node.ControlStatus{IsDraining: true}), Warning, "drain --cancel"},
 		{checkDisk(node.ControlStatus{AnchorError: "permission denied"}), Failed, "permission denied"},
+		{checkDisk(node.ControlStatus{DiskError: "input/output error"}), Failed, "input/output error"},
 		{checkClock(node.ControlStatus{ClockOffsetSeconds: 1}), Passed, "-1.0 s"},
 		{checkClock(node.ControlStatus{ClockOffsetSeconds: -60}), Warning, "+60.0 s"},
 		{checkReachability(node.ControlStatus{PassCount: 4, AuditorCount: 7}), Passed, "4 of 7"},

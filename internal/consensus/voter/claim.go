@@ -53,7 +53,8 @@ func findCandidacy(members *membership.Membership, key signing.PublicKey) (membe
 func (s *Service) isClaimDue(members *membership.Membership, operator membership.Operator, vacantSince time.Time) bool {
 	getUnverifiedFor := func(key signing.PublicKey) time.Duration {
 		serverIndex, _ := members.FindServer(key)
-		return s.config.UnverifiedFor(serverIndex)
+		failedFor, _ := s.diskFailures.measureFailure(key)
+		return max(s.config.UnverifiedFor(serverIndex), failedFor)
 	}
 	takeoverDelay := s.config.Policy.TakeoverDelay
 	var stagger time.Duration

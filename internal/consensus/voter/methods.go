@@ -32,6 +32,8 @@ const (
 	MethodWake = "voter.wake/1"
 	// MethodProbe has an empty request and an empty response. It opens a link and shows that the peer runs.
 	MethodProbe = "voter.probe/1"
+	// MethodDiskFailure is one-way and empty. A voter repeats it while its disk keeps it from voting.
+	MethodDiskFailure = "voter.disk-failure/1"
 )
 
 // wakeBurstCount is the number of wake messages that one voter may send at once. It regains
@@ -65,6 +67,7 @@ func (s *Service) registerHandlers() {
 	// A delegated change waits for a whole epoch, so it must not hold the budget of votes.
 	network.Handle(MethodDelegate, bulk(epoch.MaxInlineBytes), s.handleDelegate)
 	network.Handle(MethodWake, high(envelopeBytes), s.handleWake)
+	network.Handle(MethodDiskFailure, high(envelopeBytes), s.handleDiskFailure)
 	network.Handle(MethodProbe, high(envelopeBytes), func(context.Context, signing.PublicKey, []byte) ([]byte, error) { return nil, nil })
 }
 

@@ -51,8 +51,23 @@ func (s *Service) hasStaleQuorumCheck(entry *poolEntry) bool {
 	return !entry.isLocal && hasVoterChangeSince(s.parent, entry.change, entry.checkedEpoch) && s.listVotersToProbe(s.parent, entry.change) != nil
 }
 
+// probeVoter reports whether voter answers, follows the ledger and can write to its disk.
+func (s *Service) probeVoter(ctx context.Context, members *membership.Membership, voter signing.PublicKey) bool {
+	serverIndex, isMember := members.FindServer(voter)
+	switch {
+	case !isMember: // A key that a change adds cannot answer before its admission.
+		return true
+	case s.HasDiskFailure(voter) || s.config.IsBehind(serverIndex):
+		return false
+	case voter == s.key:
+		return true
+	}
+	_, err := s.config.Network.Call(ctx, voter, MethodProbe, nil)
+	return err == nil
+}
+
 // checkRemainingQuorum returns an error if change ends a vote without lowering the quorum, and too few
-// of the voters after it answer. No later change could then be certified to undo it.
+// of the voters after it can vote. No later change could then be certified to undo it.
 func (s *Service) checkRemainingQuorum(ctx context.Context, state *ledger.State, change changeset.Change) error {
 	voters := s.listVotersToProbe(state, change)
 	if voters == nil {
@@ -69,14 +84,10 @@ func (s *Service) checkRemainingQuorum(ctx context.Context, state *ledger.State,
 	)
 	for _, voter := range voters {
 		probes.Go(func() {
-			var err error
-			// A key that change adds cannot answer before its admission.
-			if _, isMember := state.Members.FindServer(voter); isMember && voter != s.key {
-				_, err = s.config.Network.Call(ctx, voter, MethodProbe, nil)
-			}
+			canVote := s.probeVoter(ctx, state.Members, voter)
 			mutex.Lock()
 			defer mutex.Unlock()
-			if err != nil {
+			if !canVote {
 				silentNames = append(silentNames, state.Members.Operators[state.Members.FindServerOperator(voter)].Name)
 			} else if answerCount++; answerCount == voters.QuorumSize() {
 				cancel()
@@ -91,6 +102,6 @@ func (s *Service) checkRemainingQuorum(ctx context.Context, state *ledger.State,
 		return fmt.Errorf("probe the remaining voters: %w", err)
 	}
 	slices.Sort(silentNames)
-	return fmt.Errorf("%w: %d of the %d remaining voters answer, and %d are needed; first restore or remove the operators %q",
+	return fmt.Errorf("%w: %d of the %d remaining voters are available, and %d are needed; first restore or remove the operators %q",
 		errEndsQuorum, answerCount, len(voters), voters.QuorumSize(), silentNames)
 }

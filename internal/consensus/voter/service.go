@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -70,6 +71,8 @@ type Config struct {
 	IsAvailable func(serverIndex int) bool
 	// UnverifiedFor returns how long a server has been unverified, or 0 if it is verified.
 	UnverifiedFor func(serverIndex int) time.Duration
+	// IsBehind returns true for a server that runs, but does not reach the epoch of its peers.
+	IsBehind func(serverIndex int) bool
 	// CheckInbound, if set, returns an error while peers cannot dial this server. It then claims no vote.
 	CheckInbound func(ctx context.Context) error
 	// FileSystem holds the voting state. The default is the operating system's.
@@ -108,6 +111,9 @@ func (c Config) withDefaults() Config {
 	if c.UnverifiedFor == nil {
 		c.UnverifiedFor = func(int) time.Duration { return 0 }
 	}
+	if c.IsBehind == nil {
+		c.IsBehind = func(int) bool { return false }
+	}
 	if c.FileSystem == nil {
 		c.FileSystem = vfs.Default
 	}
@@ -139,6 +145,10 @@ type Service struct {
 	// droppedEvidence has the key of each server whose evidence did not fit the pool.
 	droppedEvidence sync.Map
 	workers         sync.WaitGroup
+	diskFailures    diskFailures
+	// loopSequence increases when the event loop starts or stops waiting, so it is even during a step.
+	loopSequence  atomic.Uint64
+	isLoopBlocked atomic.Bool
 
 	// The remaining fields belong to the event loop.
 	machine *epoch.Machine
@@ -164,6 +174,7 @@ func New(config Config) (*Service, error) {
 		events: make(chan func()), enqueued: make(chan *poolEntry, maxLocalEntryCount), stopped: make(chan struct{}),
 		requestSlots: newRequestLimiter(), bulkCheckSlot: make(chan struct{}, 1), wakeLimiters: map[signing.PublicKey]*rate.Limiter{},
 	}
+	s.diskFailures.reports = map[signing.PublicKey]diskReport{}
 	s.refusals = newRefusalPolicy(config.Policy.TakeoverDelay)
 	s.detector = newDetector(config.Network, config.Policy.RoundTimeout/5)
 	s.metrics = newMetrics(config.Metrics, s)
@@ -195,6 +206,8 @@ func (s *Service) Run(ctx context.Context) error {
 	case <-s.config.Ready:
 	}
 	s.workers.Go(func() { s.claimVotes(ctx) })
+	s.workers.Go(func() { s.watchDisk(ctx) })
+	performTick := func() { s.perform(s.machine.Tick(s.getElapsed())) }
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for {
@@ -204,19 +217,23 @@ func (s *Service) Run(ctx context.Context) error {
 		s.watchPool()
 		s.publishStatus()
 		timer.Reset(min(s.machine.Deadline(), s.watchdog.deadline) - s.getElapsed())
+		var event func()
+		s.loopSequence.Add(1)
 		select {
 		case <-ctx.Done():
 			return nil
-		case event := <-s.events:
-			event()
+		case event = <-s.events:
 		case entry := <-s.enqueued:
-			s.addLocalEntry(entry)
+			event = func() { s.addLocalEntry(entry) }
 		case <-ledgerChanged:
+			event = s.followLedger
 		case <-s.detector.suspicions:
-			s.perform(s.machine.Tick(s.getElapsed()))
+			event = performTick
 		case <-timer.C:
-			s.perform(s.machine.Tick(s.getElapsed()))
+			event = performTick
 		}
+		s.loopSequence.Add(1)
+		event()
 	}
 }
 

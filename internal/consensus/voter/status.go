@@ -21,6 +21,8 @@ type Status struct {
 	// MissingVoters lists, during a stall, the voters that this server has not heard from.
 	// On a server that does not vote, it lists those that are unreachable or unverified.
 	MissingVoters []signing.PublicKey `json:"missing_voters,omitempty"`
+	// FailedVoters lists the voters for which [Service.HasDiskFailure] is true.
+	FailedVoters []signing.PublicKey `json:"failed_voters,omitempty"`
 	// PendingCount is the number of changes in this server's pool.
 	PendingCount int `json:"pending_count"`
 }
@@ -54,9 +56,14 @@ func (s *Service) publishStatus() {
 // Status returns the current status. It never waits for the event loop.
 func (s *Service) Status() Status {
 	s.status.mutex.Lock()
-	status, saveError := s.status.status, s.status.saveError
+	status := s.status.status
 	s.status.mutex.Unlock()
-	state := s.config.Ledger.Current()
+	state, saveError := s.config.Ledger.Current(), s.GetDiskError()
+	for _, voter := range state.Voters {
+		if s.HasDiskFailure(voter) {
+			status.FailedVoters = append(status.FailedVoters, voter)
+		}
+	}
 	isOverdue := s.config.Now().Sub(state.Header.Time()) > 2*s.config.Policy.EpochInterval
 	describeQuorum := func() string {
 		return fmt.Sprintf("%d of %d voters are present, and %d are needed", len(state.Voters)-len(status.MissingVoters), len(state.Voters), state.Voters.QuorumSize())

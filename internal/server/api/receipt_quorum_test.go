@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
@@ -25,5 +26,28 @@ func TestStatusReportsThatASoleVoterLacksASecondOperator(t *testing.T) {
 		if actual := getJSON[protocol.StatusReport](t, mesh, protocol.StatusRoute).Consensus; actual.LacksReceiptQuorum != (onlineCount == 1) || actual.QuorumMargin != 0 {
 			t.Errorf("onlineCount=%d: consensus=%+v", onlineCount, actual)
 		}
+	}
+}
+
+func TestStatusNamesFullOperatorsThatASaveNeeds(t *testing.T) {
+	mesh := apitest.Start(t, 4)
+	for fullCount, expected := range [][]string{nil, nil, {"operator-0", "operator-1"}} {
+		mesh.SetStatuses(func(status *audit.ServerStatus) { status.Full = status.Index < fullCount })
+		if actual := getJSON[protocol.StatusReport](t, mesh, protocol.StatusRoute).Consensus.FullOperators; !slices.Equal(actual, expected) {
+			t.Errorf("fullCount=%d: fullOperators=%q, expected %q", fullCount, actual, expected)
+		}
+	}
+}
+
+func TestStatusOmitsVotersThatAreBehindOrCannotWrite(t *testing.T) {
+	mesh := apitest.Start(t, 4)
+	mesh.VoterStatus.FailedVoters = append(mesh.VoterStatus.FailedVoters, mesh.Source.Archive.ServerKeys[1].Public())
+	mesh.SetStatuses(func(status *audit.ServerStatus) {
+		if status.Index == 2 {
+			status.State, status.Cause = audit.Unverified, audit.CauseBehind
+		}
+	})
+	if actual := getJSON[protocol.StatusReport](t, mesh, protocol.StatusRoute).Consensus; actual.QuorumMargin != -1 || len(actual.MissingVoters) != 2 {
+		t.Errorf("consensus=%+v, expected 2 missing voters", actual)
 	}
 }

@@ -60,7 +60,7 @@ func (h *Handler) BuildStatus() (protocol.StatusReport, error) {
 	return report, err
 }
 
-// describeConsensus counts a voter as missing if it is silent in a stall, offline or excluded.
+// describeConsensus counts a voter as missing if it is silent in a stall, offline, excluded, behind or unable to write.
 // One that only fails its audits still votes.
 func (h *Handler) describeConsensus(state *ledger.State, snapshot *audit.Snapshot) protocol.ConsensusReport {
 	status := h.config.VoterStatus()
@@ -71,21 +71,25 @@ func (h *Handler) describeConsensus(state *ledger.State, snapshot *audit.Snapsho
 			continue
 		}
 		isSilent := status.IsStalled && slices.Contains(status.MissingVoters, key)
-		if isSilent || isMissing(server) {
+		if isSilent || isMissing(server) || server.Cause == audit.CauseBehind || slices.Contains(status.FailedVoters, key) {
 			missing = append(missing, server)
 		}
 	}
 	missingVoters := audit.DescribeServers(snapshot, missing...)
 	for index, server := range missing {
-		if server.State == audit.Verified {
+		if slices.Contains(status.FailedVoters, server.Key) {
+			missingVoters[index].Reason = "It cannot write to its disk."
+			missingVoters[index].Remedy = "Check the disk and its free space. The server then votes again by itself."
+		} else if server.State == audit.Verified {
 			missingVoters[index].Reason = "It does not answer in this epoch."
 		}
 	}
+	hasReceiptQuorum, fullOperators := h.checkReceiptQuorum(state, snapshot)
 	return protocol.ConsensusReport{
 		Phase: string(status.Phase), Round: status.Round, IsStalled: status.IsStalled, Explanation: status.Explanation,
 		PendingChangeCount: status.PendingCount, VoterCount: len(state.Voters), QuorumSize: state.Voters.QuorumSize(),
 		QuorumMargin: len(state.Voters) - len(missing) - state.Voters.QuorumSize(), MissingVoters: missingVoters,
-		LacksReceiptQuorum: !h.hasReceiptQuorum(state, snapshot),
+		LacksReceiptQuorum: !hasReceiptQuorum, FullOperators: fullOperators,
 	}
 }
 
@@ -93,16 +97,32 @@ func isMissing(server *audit.ServerStatus) bool {
 	return server.State == audit.Excluded || server.Cause == audit.CauseOffline || server.Cause == audit.CauseNeverAttested
 }
 
-// hasReceiptQuorum reports whether the receipts of the operators that are online would save a file.
-func (h *Handler) hasReceiptQuorum(state *ledger.State, snapshot *audit.Snapshot) bool {
-	var onlineIndexes []int
+// checkReceiptQuorum reports whether the receipts of the operators that are online would save a file.
+// If that needs an operator whose online servers are all full, it also returns the names of all such operators.
+func (h *Handler) checkReceiptQuorum(state *ledger.State, snapshot *audit.Snapshot) (hasQuorum bool, fullOperators []string) {
+	var onlineIndexes, writableIndexes []int
 	for _, member := range state.Members.Servers {
 		server := snapshot.Find(member.Key)
-		if member.State == membership.ServerActive && (server == nil || !isMissing(server)) && !slices.Contains(onlineIndexes, member.OperatorIndex) {
+		if member.State != membership.ServerActive || (server != nil && isMissing(server)) {
+			continue
+		}
+		if !slices.Contains(onlineIndexes, member.OperatorIndex) {
 			onlineIndexes = append(onlineIndexes, member.OperatorIndex)
 		}
+		if (server == nil || !server.Full) && !slices.Contains(writableIndexes, member.OperatorIndex) {
+			writableIndexes = append(writableIndexes, member.OperatorIndex)
+		}
 	}
-	return changeset.NewReceiptRule(h.config.Ledger.Genesis().Policy, state.Members).Accepts(onlineIndexes)
+	rule := changeset.NewReceiptRule(h.config.Ledger.Genesis().Policy, state.Members)
+	if hasQuorum = rule.Accepts(onlineIndexes); !hasQuorum || rule.Accepts(writableIndexes) {
+		return hasQuorum, nil
+	}
+	for _, index := range onlineIndexes {
+		if !slices.Contains(writableIndexes, index) {
+			fullOperators = append(fullOperators, state.Members.Operators[index].Name)
+		}
+	}
+	return true, fullOperators
 }
 
 // shardPaths holds the objects that the last status named for each shard that is at risk as a whole, under manifestRoot.

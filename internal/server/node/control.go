@@ -52,6 +52,8 @@ type ControlStatus struct {
 	DescriptorLimit int `json:"descriptor_limit"`
 	// AnchorError is empty unless the latest write of the anchor file failed.
 	AnchorError string `json:"anchor_error,omitempty"`
+	// DiskError is empty unless the disk keeps the server from voting.
+	DiskError string `json:"disk_error,omitempty"`
 }
 
 func (n *node) registerControlRoutes(routes *http.ServeMux) {
@@ -151,6 +153,9 @@ func (n *node) buildControlStatus(_ context.Context, s *Services) (any, error) {
 		Disk: s.Holdings.Usage(), IsFull: s.Holdings.IsFull(), IsDraining: s.Holdings.IsDraining(), AdoptDirectories: s.storage.AdoptDirectories,
 	}
 	result.DescriptorLimit = descriptors.ReadBudget().Limit
+	if err := s.Voter.GetDiskError(); err != nil {
+		result.DiskError = err.Error()
+	}
 	if err := n.anchor.GetSaveError(); err != nil {
 		result.AnchorError = err.Error()
 	}

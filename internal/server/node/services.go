@@ -162,6 +162,7 @@ func (n *node) buildStorage(s *Services) (err error) {
 	s.Repairer, err = repairer.New(repairer.Config{
 		Server: n.key.Public(), Policy: policy, Ledger: s.Ledger, Downloader: s.downloader, Locator: s.locator, Snapshot: s.Auditor.Snapshot,
 		Inbound: s.inbound, Network: s.Network, Now: s.Gossip.Now,
+		HasDiskFailure:   func(server signing.PublicKey) bool { return s.Voter.HasDiskFailure(server) },
 		GetMonthlyBudget: func() (int64, bool) { return s.bandwidth.GetMonthlyBudget() },
 		Holdings:         applyWrapper[repairer.Holdings](n.options.WrapRepairedHoldings, s.Holdings), Logger: n.logger, Metrics: s.metrics,
 	})
@@ -185,6 +186,10 @@ func (n *node) buildVoter(s *Services) (err error) {
 		IsAvailable: func(index int) bool {
 			servers := s.Auditor.Snapshot().Servers
 			return index >= len(servers) || servers[index].State != audit.Excluded
+		},
+		IsBehind: func(index int) bool {
+			servers := s.Auditor.Snapshot().Servers
+			return index < len(servers) && servers[index].Cause == audit.CauseBehind
 		},
 		UnverifiedFor: func(index int) time.Duration {
 			servers := s.Auditor.Snapshot().Servers

@@ -57,7 +57,7 @@ func (s *Service) CheckDrain() DrainCheck {
 		check.HasVerifiedPeer = true
 		if !isCurrent(server) {
 			check.AwaitedServerCount++
-		} else if votes && !server.Draining {
+		} else if votes && !server.Draining && (s.config.HasDiskFailure == nil || !s.config.HasDiskFailure(server.Key)) {
 			onlineVoterCount++
 		}
 	}

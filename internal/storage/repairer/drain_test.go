@@ -8,6 +8,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
 // drainFixture is server 0 of a mesh in which every server votes and is an audited holder of shard 0.
@@ -111,4 +112,13 @@ func TestDrainCountsTheReceiptsWithoutThisServer(t *testing.T) {
 	requireCheck(f, true, false)
 	f.servers[3].Draining, f.servers[3].Full = false, true
 	requireCheck(f, true, false)
+}
+
+func TestDrainOmitsVoterWithDiskFailure(t *testing.T) {
+	f := newDrainFixture(4)
+	f.attestAfter(time.Minute, 1, 2, 3)
+	f.config.HasDiskFailure = func(voter signing.PublicKey) bool { return voter == f.servers[3].Key }
+	if actual := f.CheckDrain().MissingVoterCount; actual != 1 {
+		t.Errorf("missingVoterCount=%d, expected 1", actual)
+	}
 }

@@ -88,7 +88,7 @@ type Network interface {
 	Call(ctx context.Context, to signing.PublicKey, method string, request []byte) ([]byte, error)
 }
 
-// Config configures a [Service]. Inbound, Now, GetMonthlyBudget, Logger and Metrics may be nil.
+// Config configures a [Service]. Inbound, Now, GetMonthlyBudget, HasDiskFailure, Logger and Metrics may be nil.
 type Config struct {
 	// Server is the local server's key.
 	Server     signing.PublicKey
@@ -105,6 +105,8 @@ type Config struct {
 	Snapshot func() *audit.Snapshot
 	// Now returns the mesh time, which dates snapshots and attestations.
 	Now func() time.Time
+	// HasDiskFailure reports whether the disk of a voter keeps it from voting.
+	HasDiskFailure func(voter signing.PublicKey) bool
 	// GetMonthlyBudget returns the bytes that readers may still get under the monthly cap, if there is one.
 	GetMonthlyBudget func() (remainingBytes int64, isCapped bool)
 	Logger           *slog.Logger
