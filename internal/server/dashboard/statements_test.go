@@ -46,6 +46,14 @@ func TestALostQuorumIsDescribedInSentences(t *testing.T) {
 	f.checkPage(t, overviewPage, "!>-3", "Round 2 has no quorum. ", "3 more must return", "4 of 9")
 }
 
+func TestOverviewReportsMissingReceipts(t *testing.T) {
+	f := newFixture(t, 9, 9)
+	f.status.Consensus = protocol.ConsensusReport{FullOperators: []string{"first", "second"}}
+	f.checkPage(t, overviewPage, "full servers of: first, second.")
+	f.status.Consensus = protocol.ConsensusReport{LacksReceiptQuorum: true}
+	f.checkPage(t, overviewPage, "Too few operators are online", "!full servers of")
+}
+
 func TestAnUnknownLastPassIsNotNever(t *testing.T) {
 	f := newFixture(t, 9, 9)
 	f.snapshot.Servers[8].LastPassAt = time.Time{}
