@@ -115,6 +115,13 @@ func (t *Tracker) touchRecord(key signing.PublicKey) (*record, int) {
 	return &t.records[index], index
 }
 
+// ForgetIncarnations drops what the attestations so far say about a duplicate of key.
+func (t *Tracker) ForgetIncarnations(key signing.PublicKey) {
+	if r, _ := t.touchRecord(key); r != nil {
+		r.incarnations = incarnationHistory{}
+	}
+}
+
 // ObserveAttestation records an attestation. They may arrive in any order, and more than once.
 func (t *Tracker) ObserveAttestation(verified attestation.Verified, now time.Time) {
 	r, auditor := t.touchRecord(verified.Signer())

@@ -5,6 +5,7 @@
 package auditor
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -145,6 +146,25 @@ func TestSelfDeclaredLossKeepsServerVerified(t *testing.T) {
 		}
 		m.servers[0].holdings.edit(func(h *fakeHoldings) { h.deleteFiles([]testFile{file}) })
 		m.keepState(time.Minute, audit.Verified, 0)
+	})
+}
+
+func TestRestartWithSlowClockIsNoDuplicate(t *testing.T) {
+	runMesh(t, 4, func(m *testMesh) {
+		m.setPartition(0)
+		m.killServers(0)
+		server := m.startServer(0, func(server *testServer) { server.gossip.clockOffset.Store(int64(-5 * time.Hour)) })
+		time.Sleep(10 * time.Second)
+		m.setPartition()
+		time.Sleep(time.Second)
+		server.gossip.clockOffset.Store(0)
+		m.checkThroughout(2*time.Minute, func() error {
+			if m.getStatus(0, 0).Cause == audit.CauseDuplicate {
+				return errors.New("server 0 reports a duplicate of itself")
+			}
+			return nil
+		})
+		m.waitForState(time.Minute, audit.Verified, 0)
 	})
 }
 

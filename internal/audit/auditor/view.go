@@ -23,6 +23,8 @@ type view struct {
 type sharedTracker struct {
 	// updateMutex is held from the taking of queued gossip until its snapshot is published.
 	updateMutex sync.Mutex
+	// meshTime and localTime are those of the last update.
+	meshTime, localTime time.Time
 
 	mutex   sync.Mutex
 	tracker *audit.Tracker
@@ -32,6 +34,15 @@ func queryTracker[T any](t *sharedTracker, query func() T) T {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return query()
+}
+
+// measureClockStep returns how far the mesh time has moved against the monotonic clock since the last call. The caller holds updateMutex.
+func (t *sharedTracker) measureClockStep(meshTime time.Time) (step time.Duration) {
+	if !t.localTime.IsZero() {
+		step = meshTime.Sub(t.meshTime) - time.Since(t.localTime)
+	}
+	t.meshTime, t.localTime = meshTime.Round(0), time.Now()
+	return step
 }
 
 func (t *sharedTracker) getTarget(server int) audit.Target {
@@ -108,6 +119,7 @@ func (s *Service) RefreshSnapshot() {
 func (s *Service) updateSnapshot() {
 	taken := s.gossipInbox.take()
 	now := s.config.Gossip.Now()
+	clockStep := s.tracker.measureClockStep(now)
 	if taken.needsReload {
 		taken.attestations = append(taken.attestations, s.config.Gossip.Attestations()...)
 	}
@@ -120,6 +132,10 @@ func (s *Service) updateSnapshot() {
 		if verified.Signer() == s.key && verified.Statement().Incarnation != s.incarnation {
 			s.inbox.add(func(queued *events) { queued.duplicate = verified.Statement() })
 		}
+	}
+	// Attestations from before a step of the mesh time would make this process seem older than its predecessor.
+	if clockStep.Abs() > s.config.Policy.AttestationMinInterval {
+		tracker.ForgetIncarnations(s.key)
 	}
 	for _, observe := range taken.observations {
 		observe(tracker, now)
