@@ -173,6 +173,7 @@ func (f changeFlags) run(global *globalOptions, state changeContext, file govern
 	if err != nil {
 		return err
 	}
+	isCertified = isCertified || governance.IsRepeatedRotation(state.members, file.Change)
 	preview := newEditor()
 	var signatureErr error
 	if !isCertified {

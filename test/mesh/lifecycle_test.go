@@ -122,6 +122,9 @@ func TestARotatedKeyLosesItsPowerAndTheNewOneHasIt(t *testing.T) {
 	mesh.run("operator", "rotate-key", voter.Operator, operatorKey, "--key", oldOperatorFile, "--key", operatorFile, "--yes")
 	mesh.requireExitCode(1, "operator", "server", "rotate-key", voter.Name, serverKey, "--key", oldOperatorFile, "--yes")
 	mesh.run("server", "rotate-key", voter.Name, serverKey, "--key", operatorFile, "--yes")
+	// Both are harmless to repeat.
+	mesh.run("operator", "rotate-key", voter.Operator, operatorKey, "--key", oldOperatorFile, "--key", operatorFile, "--yes")
+	mesh.run("server", "rotate-key", voter.Name, serverKey, "--key", operatorFile, "--yes")
 
 	// The process with the old key still runs, and counts for nothing.
 	mesh.require(testnet.WaitForState(mesh.newContext(), mesh.selectServers(0, 1, 2), []testnet.Server{voter}, "removed"))

@@ -1,0 +1,35 @@
+package governance
+
+import (
+	"slices"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
+)
+
+// IsRepeatedRotation reports whether change gives an operator or a server the key that an earlier rotation has given it.
+// A repeated command drafts such a change for the current revision, so [membership.Membership.HasEffect] is false.
+func IsRepeatedRotation(members *membership.Membership, change membership.Change) bool {
+	operatorIndex, isFound := members.FindOperator(change.Operator)
+	if !isFound || members.Operators[operatorIndex].Removed {
+		return false
+	}
+	if operator := members.Operators[operatorIndex]; change.Kind == membership.RotateOperatorKey {
+		return len(operator.FormerKeys) > 0 && slices.Contains(change.Keys, operator.Key)
+	}
+	if change.Kind != membership.EditServers || len(change.Servers) != 1 || len(change.Keys) > 1 {
+		return false
+	}
+	// The server's name now selects the new key as the one to remove, and its former ID selects none.
+	added := change.Servers[0]
+	if len(change.Keys) == 1 && change.Keys[0] != added.Key {
+		return false
+	}
+	var hasNewKey, hasFormerKey bool
+	for _, server := range members.Servers {
+		if server.OperatorIndex == operatorIndex && server.Name == added.Name {
+			hasNewKey = hasNewKey || (server.State == membership.ServerActive && server.Profile() == added)
+			hasFormerKey = hasFormerKey || server.State != membership.ServerActive
+		}
+	}
+	return hasNewKey && hasFormerKey
+}
