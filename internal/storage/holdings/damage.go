@@ -117,7 +117,7 @@ func (s *Service) recordLoss(id content.ID, cause error) error {
 	wasCovered, err := s.retractObject(id)
 	if wasCovered {
 		s.logger.Warn("claimed object is lost and will be fetched again", "id", id, "error", cause)
-		s.claimScanTrigger.fire()
+		s.requestClaimScan()
 	}
 	return err
 }

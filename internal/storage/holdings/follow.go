@@ -299,13 +299,22 @@ func (s *Service) visitLive(shard uint32, visit func(record ledger.ObjectRecord,
 	return nil
 }
 
+// requestClaimScan starts scanClaimedObjects, in this process or else in the next one.
+func (s *Service) requestClaimScan() {
+	s.withLock(func() { s.claimScanRequestCount, s.claims.isUnsaved = s.claimScanRequestCount+1, true })
+	s.claimScanTrigger.fire()
+}
+
 // scanClaimedObjects looks for every claimed object by name and size. It follows any loss, since one
 // accident usually takes many files, and each one that an audit finds first is an audit loss.
 func (s *Service) scanClaimedObjects(ctx context.Context) error {
 	s.adoptTrigger.fire()
+	var requestCount int
+	s.withLock(func() { requestCount = s.claimScanRequestCount })
 	if err := s.scanShards(ctx, isClaimed); err != nil {
 		return err
 	}
+	s.withLock(func() { s.claimScanRequestCount -= requestCount })
 	return s.recount(ctx)
 }
 
@@ -323,14 +332,14 @@ func (s *Service) recount(ctx context.Context) error {
 // checkAtStart scans the store if its directories changed after the state was saved: files were
 // deleted or restored while the server was down, or it crashed with writes that it had not counted.
 func (s *Service) checkAtStart(ctx context.Context) error {
-	var needsRecount bool
-	s.withLock(func() { needsRecount = s.needsRecount })
+	var needsRecount, isStateStale bool
+	s.withLock(func() { needsRecount, isStateStale = s.needsRecount, s.claimScanRequestCount > 0 })
 	if needsRecount {
 		if err := s.recount(ctx); err != nil {
 			return err
 		}
 	}
-	if s.isStateStale {
+	if isStateStale {
 		s.claimScanTrigger.fire()
 	}
 	return nil

@@ -1,8 +1,11 @@
 package holdings_test
 
 import (
+	"errors"
 	"os"
+	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger/ledgertest"
 )
@@ -59,4 +62,15 @@ func TestStateAheadOfCaughtUpLedgerScrubsAndRepairs(t *testing.T) {
 
 	h.open()
 	requireEqual(t, "covered at the next start", h.countCovered(common...), len(common))
+}
+
+func TestRestartRepeatsUnfinishedScanOfChangedDirectories(t *testing.T) {
+	h := newHarness(t).start()
+	lost := h.publish(1, 100)[0]
+	h.stop()
+	path := h.formatPath("objects", lost)
+	requireError(t, errors.Join(os.Remove(path), os.Chtimes(filepath.Dir(path), time.Time{}, time.Unix(1, 0))), nil)
+	h.open()
+	requireError(t, h.SetDraining(false), nil) // It saves the state before any scan.
+	h.start().waitForCoverage(false, lost)
 }

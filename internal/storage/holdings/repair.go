@@ -57,7 +57,7 @@ func (s *Service) MissingObjects(shard uint32, limit int) ([]content.Object, err
 	objects, wasCovered, err := s.scanShard(shard, limit)
 	s.announce()
 	if wasCovered {
-		s.claimScanTrigger.fire()
+		s.requestClaimScan()
 	}
 	return objects, err
 }

@@ -158,7 +158,7 @@ func (s *Service) runScrubber(ctx context.Context) {
 		}
 		if position.Prefix == 0 {
 			position.StartUnix = time.Now().Unix()
-			s.claimScanTrigger.fire()
+			s.requestClaimScan()
 		}
 		err := s.scrubPrefix(byte(position.Prefix), throttle, func(bool) error { return throttle(seekCostBytes) })
 		// A prefix that fails is left for the next pass, so that it does not block the others.

@@ -79,8 +79,6 @@ type Service struct {
 	logger  *slog.Logger
 	metrics metrics
 	store   *objectstore.Store
-	// isStateStale is set by New if the object directories changed after the state was saved.
-	isStateStale bool
 	// savedRetractionTimes is the content of surplusRecordName. Only the background eviction uses it.
 	savedRetractionTimes map[uint32]int64
 
@@ -101,6 +99,8 @@ type Service struct {
 	// duringScan collects the objects that are lost, or stored (nil), while a shard is scanned.
 	// They override what the scan saw. It is nil between scans.
 	duringScan map[content.ID]*missingObject
+	// claimScanRequestCount counts the requests for scanClaimedObjects that no finished scan has followed.
+	claimScanRequestCount int
 	// storeCount counts the calls of recordStored.
 	storeCount        uint64
 	subscribers       []chan Change

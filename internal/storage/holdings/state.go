@@ -16,6 +16,9 @@ const (
 	stateVersion = 1
 )
 
+// staleFingerprint matches no directories, so the next start repeats a scan that has not finished.
+var staleFingerprint = signing.Hash{1}
+
 // savedState is what a start needs in order to attest at once. An old copy is safe: it describes
 // an earlier inventory, and the ledger is followed again from its epoch.
 type savedState struct {
@@ -70,7 +73,9 @@ func (s *Service) loadState() error {
 		s.claims.isUnconfirmed, s.claims.isUnsaved = true, true
 	}
 	s.scrubPosition, s.isDraining, s.needsRecount = state.Scrub, state.IsDraining, state.Counters == nil
-	s.isStateStale = state.Fingerprint != s.store.Fingerprint()
+	if state.Fingerprint != s.store.Fingerprint() {
+		s.claimScanRequestCount++
+	}
 	if state.Counters == nil {
 		return nil
 	}
@@ -104,6 +109,9 @@ func (s *Service) captureState(fingerprint signing.Hash) *savedState {
 	}
 	for shard, flags := range s.claims.shards {
 		state.Shards[shard] = byte(flags & savedFlags)
+	}
+	if s.claimScanRequestCount > 0 {
+		fingerprint = staleFingerprint
 	}
 	if !s.claims.isUnconfirmed {
 		state.Fingerprint = fingerprint
