@@ -23,7 +23,7 @@ func TestPiecesAreSplitByRate(t *testing.T) {
 }
 
 func TestSmallReadGoesToTheNearMirrorAndLargeOneToTheFastMirror(t *testing.T) {
-	f, near, far := newFixture(), newMirrors("eu", 1)[0], newMirrors("us", 1)[0]
+	f, near, far := newFixtureWithoutSlowStart(), newMirrors("eu", 1)[0], newMirrors("us", 1)[0]
 	near.LinkMbit = 50
 	f.measure(testRoundTrip, near)
 	f.measure(90*time.Millisecond, far)

@@ -19,9 +19,13 @@ type fixture struct {
 	now time.Time
 }
 
-// newFixture assumes connections without slow start.
 func newFixture() *fixture {
-	f := &fixture{New(Config{StallTimeout: time.Hour, BusyTimeout: 3 * time.Second, Random: rand.New(rand.NewPCG(1, 1))}), time.Unix(1e9, 0)}
+	return &fixture{New(Config{StallTimeout: time.Hour, BusyTimeout: 3 * time.Second, Random: rand.New(rand.NewPCG(1, 1))}), time.Unix(1e9, 0)}
+}
+
+// newFixtureWithoutSlowStart starts every connection at the largest TCP window.
+func newFixtureWithoutSlowStart() *fixture {
+	f := newFixture()
 	f.initialWindowBytes = largestWindowBytes
 	return f
 }

@@ -62,7 +62,7 @@ func TestHedgesAreLimitedToOneInTenRequestsAfterABurst(t *testing.T) {
 }
 
 func TestCancelledJobDoesNotBlockTheQueue(t *testing.T) {
-	f, mirrors := newFixture(), newMirrors("eu", 1)
+	f, mirrors := newFixtureWithoutSlowStart(), newMirrors("eu", 1)
 	f.AssumeRoundTrip("eu", testRoundTrip) // Bytes from a near server count in full.
 	f.startJob(newPieceTask(f.link.computeWindow()-requestBytes), mirrors)
 	large, _ := f.startJob(newPieceTask(PieceSize), mirrors)

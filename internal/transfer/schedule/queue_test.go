@@ -7,7 +7,7 @@ import (
 )
 
 func TestJobsBeyondTheWindowWaitAndAStalledMirrorDoesNotStopTheQueue(t *testing.T) {
-	f, mirrors := newFixture(), newMirrors("eu", 1)
+	f, mirrors := newFixtureWithoutSlowStart(), newMirrors("eu", 1)
 	f.AssumeRoundTrip("eu", testRoundTrip) // Bytes from a near server count in full.
 	var jobs []*Job
 	for range f.link.computeWindow() / PieceSize {
@@ -90,7 +90,7 @@ func TestOverloadedQueueWastesLittleOnReadsThatExpire(t *testing.T) {
 
 func TestWindowAdmitsMorePiecesFromADistantServer(t *testing.T) {
 	for roundTrip, expected := range map[time.Duration]int{testRoundTrip: 4, 2 * nearRoundTrip: 7} {
-		f, actual := newFixture(), 0
+		f, actual := newFixtureWithoutSlowStart(), 0
 		f.AssumeRoundTrip("eu", roundTrip)
 		for range 32 {
 			_, step := f.startJob(newPieceTask(PieceSize), newMirrors("eu", 1))
@@ -104,7 +104,7 @@ func TestWindowAdmitsMorePiecesFromADistantServer(t *testing.T) {
 
 func TestSlowResponsesDoNotDelayLaterPiecesOnAFastLink(t *testing.T) {
 	for capacity, isStartExpected := range map[float64]bool{500e6: true, 1e6: false} {
-		f, mirrors := newFixture(), newMirrors("eu", 1)
+		f, mirrors := newFixtureWithoutSlowStart(), newMirrors("eu", 1)
 		f.AssumeRoundTrip("eu", testRoundTrip)
 		f.link.capacity, f.link.isMeasured = capacity, true
 		var jobs []*Job
