@@ -59,7 +59,8 @@ func startRecording(t *testing.T, network *testnet.Network, fileName string, opt
 	requireSuccess(t, err)
 	ctx, cancel := context.WithCancel(t.Context())
 	ready, done := make(chan struct{}), make(chan struct{})
-	options.RecordsRedirects, options.SharesPaths = true, true
+	// Shared paths add several epochs a second, and a server that is over 8 epochs behind gets no lease.
+	options.RecordsRedirects, options.SharesPaths = true, options.OnLeaseProbe == nil
 	options.OnReady = func() { close(ready) }
 	var recordErr error
 	go func() {
@@ -82,8 +83,8 @@ func startRecording(t *testing.T, network *testnet.Network, fileName string, opt
 	return recording{path: file.Name(), stop: stop}
 }
 
-// stopAndCheck ends the record, requires that it exercises and keeps every promise, and returns it.
-func (r recording) stopAndCheck(t *testing.T) history.Record {
+// stopAndRequireNoViolation ends the record, and returns it with its report.
+func (r recording) stopAndRequireNoViolation(t *testing.T) (history.Record, *history.Report) {
 	requireSuccess(t, r.stop())
 	data, err := os.ReadFile(r.path)
 	requireSuccess(t, err)
@@ -95,6 +96,12 @@ func (r recording) stopAndCheck(t *testing.T) history.Record {
 	if err := report.Err(); err != nil {
 		t.Error(err)
 	}
+	return record, report
+}
+
+// stopAndCheck ends the record, requires that it exercises and keeps every promise, and returns it.
+func (r recording) stopAndCheck(t *testing.T) history.Record {
+	record, report := r.stopAndRequireNoViolation(t)
 	// Loopback has no link to overload. `wide-area run --event burst --record` exercises that promise.
 	unexercised := slices.DeleteFunc(report.ListUnexercised(), func(name string) bool { return name == history.PromiseOverload })
 	if len(unexercised) > 0 {

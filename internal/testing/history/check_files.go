@@ -16,10 +16,10 @@ const (
 	certificateDelay = 5 * second
 )
 
-// file holds the writes of one path. Its state n is the result of its first n writes.
+// file holds the writes and reads of one path. Its state n is the result of its first n writes.
 type file struct {
-	writes   []*Event
-	contents map[int][]byte
+	writes, reads []*Event
+	contents      map[int][]byte
 }
 
 func (f *file) getContent(state int) []byte {
@@ -102,7 +102,8 @@ func (c *checker) checkFiles() {
 		for _, event := range listings {
 			c.checkListing(event, path, f, digests)
 		}
-		for _, event := range reads[path] {
+		f.reads = reads[path]
+		for _, event := range f.reads {
 			c.checkRead(event, f)
 		}
 		c.checkPieces(pieces[path], f)
@@ -256,7 +257,11 @@ func (c *checker) findShownEpoch(server int, event *Event) uint64 {
 // which may hold the only copy, is absent from the last sweeps.
 func (c *checker) checkFinalRead(event *Event, f *file) {
 	if event.Read.Outcome == OutcomeNotFound && event.Read.Version == 0 && f.isDeleted(len(f.writes)) {
-		return // An unacknowledged deletion has taken effect. Another final read names the version by its epoch.
+		// An unacknowledged deletion has taken effect, so only a read of the deleted version shows that it survived.
+		if version := len(f.writes) - 1; !slices.ContainsFunc(f.reads, func(other *Event) bool { return other.Read.IsFinal && other.Read.Version == version }) {
+			c.reportViolation(PromiseDurable, event, "%s is unreadable after a deletion, and no final read names version %d", event.Read.Path, version)
+		}
+		return
 	}
 	if event.Read.Outcome == OutcomeOK || event.Read.Outcome == OutcomeRetired { // checkRead matches both with the writes.
 		c.report.addCase(PromiseDurable)
@@ -303,12 +308,16 @@ func (c *checker) checkStaleRead(event *Event, source string, missed *Event) {
 func (c *checker) mustSucceed(event *Event) bool {
 	read, from := event.Read, event.Start-c.scaleInterval(90*second)
 	to := c.addDetectionDelay(event.End)
-	if c.mayHaveRestarted(from, to) {
+	restarted := c.findRestartedServers(from, to)
+	// Restarts of several servers can have a common cause, which may have affected any holder.
+	if len(restarted) > 1 || c.isRefusedByStoppingServer(event) {
 		return false
 	}
-	isSource := func(server int) bool { return c.isUp(server, max(from, c.advances[0].End+c.getMaxGap()), event.End) }
+	isSource := func(server int) bool {
+		return !slices.Contains(restarted, server) && c.isUp(server, max(from, c.advances[0].End+c.getMaxGap()), event.End)
+	}
 	if read.Client == "" {
-		if _, isConnected := c.findConnection(read.Server, event.Start-reconnectTime, to); !isConnected {
+		if _, isConnected := c.findConnection(read.Server, event.Start-reconnectTime, to); !isConnected || slices.Contains(restarted, read.Server) {
 			return false
 		}
 	}

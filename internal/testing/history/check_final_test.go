@@ -7,6 +7,7 @@ import (
 )
 
 func TestFinalReadAllowsForAnUnacknowledgedDeletion(t *testing.T) {
+	const unreadVersionCase = "no read of the deleted version"
 	deletion, replacement := Write{IsDeletion: true}, Write{Size: fixtureSize}
 	for _, test := range []struct {
 		name       string
@@ -15,6 +16,7 @@ func TestFinalReadAllowsForAnUnacknowledgedDeletion(t *testing.T) {
 		isViolated bool
 	}{
 		{"path not found after a deletion", deletion, Read{Outcome: OutcomeNotFound}, false},
+		{unreadVersionCase, deletion, Read{Outcome: OutcomeNotFound}, true},
 		{"path not found after a replacement", replacement, Read{Outcome: OutcomeNotFound}, true},
 		{"path unavailable after a deletion", deletion, Read{Outcome: OutcomeError}, true},
 		{"version not found after a deletion", deletion, Read{Outcome: OutcomeNotFound, Epoch: 4, Version: 1}, true},
@@ -25,6 +27,10 @@ func TestFinalReadAllowsForAnUnacknowledgedDeletion(t *testing.T) {
 		test.read.Path, test.read.Client, test.read.IsFinal = "d/a", "0", true
 		f.addEvent(fixtureSeconds, Event{Write: &test.write})
 		f.addEvent(fixtureSeconds+1, Event{Read: &test.read})
+		if test.name != unreadVersionCase {
+			f.addRead(fixtureSeconds+2, "0", "d/a", OutcomeOK, 1)
+			editPayload(fixtureSeconds+2, getRead, func(read *Read) { read.Epoch, read.Version, read.IsFinal = 4, 1, true })(f)
+		}
 		report := checkFixture(t, f)
 		if slices.Contains(report.ListViolated(), PromiseDurable) != test.isViolated {
 			t.Errorf("%s: expected isViolated=%v:\n%s", test.name, test.isViolated, report)

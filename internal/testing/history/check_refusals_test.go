@@ -45,6 +45,8 @@ func TestRefusalIsPermittedOnlyUnderEveryCondition(t *testing.T) {
 	}{
 		{"at the start of the burst", 101, shiftBy(0), false},
 		{"by the library", 137, func(event *Event) { event.Read.Client = "0" }, false},
+		{"only a capped mirror", 137, func(event *Event) { event.Read.Client, event.Read.Error = "0", "mirror a: HTTP 429" }, true},
+		{"a capped and a busy mirror", 137, func(event *Event) { event.Read.Client, event.Read.Error = "0", "a: HTTP 429; b: HTTP 503" }, false},
 		{"in a crowd", 0, shiftBy(0), true},
 		{"demand within the links", 100, shiftBy(0), true},
 		{"before the burst", 137, shiftBy(-1), true},
@@ -78,6 +80,20 @@ func TestOnlyTheExcessOfABurstMayBeRefused(t *testing.T) {
 		f := newBurstFixture(170, 100-refusalCount)
 		for range refusalCount {
 			f.Events = append(f.Events, newRefusal())
+		}
+		checkReadProgress(t, f, isViolated)
+	}
+}
+
+func TestRefusedShareIsBoundedAfterABurst(t *testing.T) {
+	const recoverySeconds = overloadStart + 55
+	for refusalCount, isViolated := range map[int]bool{50: false, 51: true} {
+		f := newBurstFixture(170, 1000)
+		for range 100 - refusalCount {
+			f.addRead(recoverySeconds, "", "d/a", OutcomeOK, 1)
+		}
+		for range refusalCount {
+			f.addEvent(recoverySeconds, newRefusal())
 		}
 		checkReadProgress(t, f, isViolated)
 	}

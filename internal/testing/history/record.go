@@ -207,7 +207,8 @@ type Holders struct {
 
 // The kinds of fault.
 const (
-	FaultDown      = "down" // Stopped, paused or restarted.
+	FaultDown      = "down"     // Stopped, paused or restarted.
+	FaultStopping  = "stopping" // From SIGTERM until the exit. The server closes its listener in between.
 	FaultPartition = "partition"
 	FaultImpaired  = "impaired"
 	FaultCheat     = "cheat"

@@ -43,12 +43,16 @@ type timeline struct {
 	cheatTimes []Millis
 	// advances holds each status that first showed a higher epoch on an honest server.
 	advances []*Event
-	// refusalTimes holds, in order, the times for [timeline.mayHaveRestarted].
-	refusalTimes []Millis
+	// refusals holds, in order, the reads for [timeline.findRestartedServers].
+	refusals []*Event
 }
 
-// refusalPattern matches the error of a plain read from a server that is stopped or starting.
-var refusalPattern = regexp.MustCompile(`connection refused|connection reset|: EOF|still fetching the newest epoch`)
+var (
+	// refusalPattern matches the error of a plain read from a server that is stopped or starting.
+	refusalPattern = regexp.MustCompile(`connection refused|connection reset|: EOF|still fetching the newest epoch`)
+	// closedListenerPattern matches the error of a plain read whose connection was refused or closed before any response.
+	closedListenerPattern = regexp.MustCompile(`^(EOF|http: server closed idle connection|(dial|read|write) tcp .*: (connection refused|connection reset by peer|broken pipe))$`)
+)
 
 func newTimeline(header Header, events []*Event, clockSkew Millis) *timeline {
 	slices.SortStableFunc(events, func(a, b *Event) int { return cmp.Compare(a.End, b.End) })
@@ -86,7 +90,7 @@ func newTimeline(header Header, events []*Event, clockSkew Millis) *timeline {
 	for _, event := range events {
 		if read := event.Read; header.HasExternalFaults && read != nil && read.Client == "" && !strings.Contains(read.Error, "mirror http") &&
 			refusalPattern.MatchString(read.Error) && t.isUp(read.Server, event.Start, event.End) {
-			t.refusalTimes = append(t.refusalTimes, event.End)
+			t.refusals = append(t.refusals, event)
 		}
 	}
 	return t
@@ -202,11 +206,24 @@ func (t *timeline) addDetectionDelay(time Millis) Millis {
 	return time
 }
 
-// mayHaveRestarted reports whether some server may have restarted between two sweeps of the
-// interval: under external faults, one that seems to be up refused a plain read as if it had.
-func (t *timeline) mayHaveRestarted(from, to Millis) bool {
-	index, _ := slices.BinarySearch(t.refusalTimes, from)
-	return index < len(t.refusalTimes) && t.refusalTimes[index] <= to
+// findRestartedServers returns up to two servers that may have restarted between two sweeps of the
+// interval: under external faults, they seemed to be up and refused a plain read as if they had.
+func (t *timeline) findRestartedServers(from, to Millis) (servers []int) {
+	index := sort.Search(len(t.refusals), func(index int) bool { return t.refusals[index].End >= from })
+	for ; index < len(t.refusals) && t.refusals[index].End <= to && len(servers) < 2; index++ {
+		if server := t.refusals[index].Read.Server; !slices.Contains(servers, server) {
+			servers = append(servers, server)
+		}
+	}
+	return servers
+}
+
+// isRefusedByStoppingServer reports whether event is a plain read that got no response from a server
+// between its SIGTERM and its exit.
+func (t *timeline) isRefusedByStoppingServer(event *Event) bool {
+	read := event.Read
+	return read.Client == "" && read.ByteCount == 0 && closedListenerPattern.MatchString(read.Error) &&
+		t.hasFault(read.Server, event.Start, event.End, FaultStopping)
 }
 
 // mayBePartitioned reports whether a partition may have existed at some time of the interval. Under

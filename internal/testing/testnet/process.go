@@ -79,6 +79,12 @@ func signalProcesses(servers []*Server, signal syscall.Signal) error {
 	var errs []error
 	for _, server := range servers {
 		if server.IsRunning() {
+			if signal == signalTerminate {
+				server.TerminateSignalTime = time.Now().UnixMilli()
+			}
+			if signal == signalKill || signal == signalPause {
+				server.DownSignalTime = time.Now().UnixMilli()
+			}
 			if err := sendSignal(server.PID, signal); err != nil {
 				errs = append(errs, fmt.Errorf("signal %s (pid=%d): %w", server.Name, server.PID, err))
 			}

@@ -67,6 +67,10 @@ type Server struct {
 	KeyFile          string    `json:"key_file"`
 	LogFile          string    `json:"log_file"`
 	Listeners        Listeners `json:"listeners"`
+	// TerminateSignalTime is just before the last SIGTERM, and DownSignalTime just before the last SIGKILL
+	// or SIGSTOP, in Unix milliseconds. The state is saved only after the signal has taken effect.
+	TerminateSignalTime int64 `json:"terminate_signal_time,omitempty"`
+	DownSignalTime      int64 `json:"down_signal_time,omitempty"`
 	// Remote is true for a server that another host runs.
 	Remote bool `json:"remote,omitempty"`
 	Paused bool `json:"paused,omitempty"`

@@ -44,15 +44,23 @@ func (r *recorder) watchFaults(ctx context.Context, directory string) error {
 		if err != nil {
 			return err
 		}
-		isActive := map[faultKey]bool{}
+		isActive, downTimes := map[faultKey]bool{}, map[int]history.Millis{}
 		for index, server := range network.State().Servers {
 			isActive[faultKey{index, history.FaultDown, ""}] = server.Paused || (server.PID == 0 && !server.Remote)
 			isActive[faultKey{index, history.FaultPartition, fmt.Sprint(server.Partition)}] = server.Partition != 0
 			isActive[faultKey{index, history.FaultImpaired, server.Impairment}] = server.Impairment != ""
 			isActive[faultKey{index, history.FaultCheat, server.Byzantine}] = server.Byzantine != ""
 			r.isCheat[index].CompareAndSwap(false, server.Byzantine != "")
-			if previousPID := previous.Servers[index].PID; previousPID != 0 && server.PID != 0 && server.PID != previousPID {
-				emitFault(faultKey{index, history.FaultDown, "restart"}, previousTime, readClock())
+			previousServer := previous.Servers[index]
+			downTimes[index] = previousTime
+			if server.DownSignalTime > previousServer.DownSignalTime {
+				downTimes[index] = min(previousTime, history.Millis(server.DownSignalTime))
+			}
+			if server.TerminateSignalTime > previousServer.TerminateSignalTime {
+				emitFault(faultKey{index, history.FaultStopping, ""}, history.Millis(server.TerminateSignalTime), readClock())
+			}
+			if previousServer.PID != 0 && server.PID != 0 && server.PID != previousServer.PID {
+				emitFault(faultKey{index, history.FaultDown, "restart"}, downTimes[index], readClock())
 			}
 		}
 		for key, start := range startTimes {
@@ -69,6 +77,9 @@ func (r *recorder) watchFaults(ctx context.Context, directory string) error {
 		for key, active := range isActive {
 			if _, isKnown := startTimes[key]; active && !isKnown {
 				startTimes[key] = previousTime
+				if key.kind == history.FaultDown {
+					startTimes[key] = downTimes[key.server]
+				}
 			}
 		}
 		previous, previousTime, loadedInfo = network.State(), pollTime, info

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -16,26 +17,38 @@ const (
 	missRunInterval = 5 * time.Second
 	missInterval    = 20 * time.Millisecond
 	missServerCount = 3
+	// idleServerStream is the random stream that selects the servers whose lease expires.
+	idleServerStream = 1000
 	// leaseSetupTime lets a distant server poll for the misses after which it asks for a lease.
 	leaseSetupTime = 3 * time.Second
 )
 
 // runLeaseProbes repeatedly saves a file while some servers answer a run of misses from a lease, and reads it from them at once.
+// As many other servers get no miss during the write, so their lease expires without listing the file.
 func (r *recorder) runLeaseProbes(ctx context.Context, key client.Key) {
-	random, startTime := r.newRandom(6), time.Now()
+	random, idleRandom, startTime := r.newRandom(6), r.newRandom(idleServerStream), time.Now()
 	for index := 0; testnet.Sleep(ctx, r.scaleInterval(missRunInterval)) == nil && r.mayWrite(startTime); index++ {
 		missContext, endMisses := context.WithCancel(ctx)
-		var misses sync.WaitGroup
-		servers := r.selectHonestServers(random, missServerCount)
-		for _, server := range servers {
-			misses.Go(func() { r.requestAbsentPaths(missContext, server) })
+		setupContext, endSetup := context.WithTimeout(missContext, leaseSetupTime)
+		var requests sync.WaitGroup
+		servers, idleServers := r.selectHonestServers(random, missServerCount), r.selectHonestServers(idleRandom, missServerCount)
+		for position := range missServerCount {
+			requests.Go(func() { r.requestAbsentPaths(missContext, servers[position]) })
+			requests.Go(func() { r.requestAbsentPaths(setupContext, idleServers[position]) })
 		}
 		saved := []version{r.newFile(random, fmt.Sprint("leased-", index))}
 		if testnet.Sleep(ctx, leaseSetupTime) == nil && r.writeVersions(ctx, key, saved, history.Write{}) {
+			for _, server := range slices.Concat(servers, idleServers) {
+				requests.Go(func() { r.readPathByHTTP(ctx, saved[0].path, server) })
+			}
 			r.readFromEach(ctx, random, saved[0], servers)
+			if r.options.OnLeaseProbe != nil {
+				r.options.OnLeaseProbe()
+			}
 		}
+		endSetup()
 		endMisses()
-		misses.Wait()
+		requests.Wait()
 	}
 }
 

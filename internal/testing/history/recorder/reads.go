@@ -65,18 +65,31 @@ func (r *recorder) readVersion(ctx context.Context, random *rand.Rand, file vers
 		read.Offset = random.Int64N(file.baseSize)
 		read.Length = random.Int64N(file.baseSize - read.Offset + 1)
 	}
+	r.recordRead(ctx, &read, func(ctx context.Context, output io.Writer) error {
+		if random.IntN(2) == 0 {
+			return r.readByLibrary(ctx, random, reference, &read, output)
+		}
+		read.Server = server
+		return r.readByHTTP(ctx, route, read, output)
+	})
+}
+
+// readPathByHTTP records a plain read of the whole live file at path.
+func (r *recorder) readPathByHTTP(ctx context.Context, path string, server int) {
+	read := history.Read{Path: path, Server: server}
+	r.recordRead(ctx, &read, func(ctx context.Context, output io.Writer) error {
+		return r.readByHTTP(ctx, "/files/"+path, read, output)
+	})
+}
+
+// recordRead runs fetch, which may fill in fields of read, and records the result.
+func (r *recorder) recordRead(ctx context.Context, read *history.Read, fetch func(context.Context, io.Writer) error) {
 	readCtx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
-	var err error
 	start, output := readClock(), &digestWriter{Hash: sha256.New()}
-	if random.IntN(2) == 0 {
-		err = r.readByLibrary(readCtx, random, reference, &read, output)
-	} else {
-		read.Server = server
-		err = r.readByHTTP(readCtx, route, read, output)
-	}
+	err := fetch(readCtx, output)
 	if classifyError(err) != history.OutcomeError || ctx.Err() == nil { // Otherwise the record has ended.
-		r.emitRead(start, read, output, err)
+		r.emitRead(start, *read, output, err)
 	}
 }
 

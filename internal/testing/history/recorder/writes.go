@@ -212,6 +212,7 @@ func (r *recorder) writeVersions(ctx context.Context, key client.Key, versions [
 		}
 	}
 	end := readClock()
+	time.Sleep(time.Millisecond) // The checker takes a read that starts in the millisecond of end as concurrent.
 	write.MaySupersede = !write.Supersedes && r.mayHaveFormat2(ctx)
 	if write.Epoch != 0 {
 		for index := range versions {
