@@ -16,6 +16,7 @@ import (
 )
 
 // generateLargeChange returns files whose change has about 1.2 MB, so that its hedge follows after 37 s.
+// Its tests are not parallel: the mock servers commit it within the timeout, and share the process with other tests.
 func generateLargeChange() (files []client.SourceFile) {
 	for index := range 300 {
 		files = append(files, newSourceFile(fmt.Sprintf("%04000d", index), storedText))
@@ -24,7 +25,6 @@ func generateLargeChange() (files []client.SourceFile) {
 }
 
 func TestLargeChangeLeavesAServerThatHangs(t *testing.T) {
-	t.Parallel()
 	mesh, _, publisher := startWritableMesh(t, certifyChange)
 	var hungURL atomic.Pointer[string]
 	for _, server := range mesh.Servers {
@@ -64,7 +64,6 @@ func (c *slowChangeConnection) Write(data []byte) (int, error) {
 }
 
 func TestTimeoutStartsWhenTheChangeHasBeenSent(t *testing.T) {
-	t.Parallel()
 	mesh, _, _ := startWritableMesh(t, certifyChange)
 	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
 		connection, err := new(net.Dialer).DialContext(ctx, network, address)
