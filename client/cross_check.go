@@ -6,7 +6,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 )
 
-// crossCheckSeedCount is the number of seeds, each of another operator, that must lie together to hide an epoch.
+// crossCheckSeedCount is the number of seeds that must lie together to hide an epoch.
 const crossCheckSeedCount = 2
 
 // isConfirmationRefuted reports whether another seed proves a later epoch than answer, if c would otherwise become

@@ -4,7 +4,7 @@
 
 **Cause.** A [confirmation](confirmation.md) is a server's claim, and the lookup of a live file ended with the first one.
 
-**Fix.** Before one answer makes a client confirmed, it asks another seed for its epoch. Generated archive files have one seed for each operator.
+**Fix.** Before one answer makes a client confirmed, it asks another seed for its epoch.
 A later epoch proves itself by its certificate, so the second answer needs no signature, membership or poll of the voters.
 
 | Option | Result |
@@ -19,5 +19,5 @@ were paused for the first 0.4 s, `get` returned the retired file in 5 of 5 runs 
 **Cost.** A new reader's `get` on 7 servers with `--wide-area`, as the median of 9 in three alternating runs on an overloaded machine: 325, 235 and 303 ms before; 375, 305 and 291 ms after.
 If every other seed is silent, it takes 1.25 s longer.
 
-**Open.** `TestKnownIssueLyingServerConfirmsAReplacedVersion`: the liar still wins if no other seed answers in time, or the archive file has one seed. A running client
+**Open.** `TestKnownIssueLyingServerConfirmsAReplacedVersion`: the liar still wins if no other seed answers in time, if the archive file has one seed, or if the second seed lies too. Below 32 operators, `operator invite` can list two servers of one. A running client
 trusts one holder's word on a cached path until its next refresh, about 20 s later. Closing that needs a second request for every read.

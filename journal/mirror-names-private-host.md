@@ -11,7 +11,8 @@
 | Ban private addresses | Breaks meshes in one network |
 | Only signed URLs | A member can sign any URL |
 | Any private seed makes the archive private | An operator controls its seed's name, and a gateway often has `--server http://127.0.0.1` |
-| **A literal private address in the archive file, or a majority of its names** | Chosen |
+| A literal private address in the archive file, or a majority of its names | A tester, a model, showed that `operator invite` copies one member's private URL into the file, which disabled the guard (`invite-disables-address-guard`) |
+| **A majority of the file's hosts** | Chosen. A server counts its own URL too |
 
 **Tests.** `TestMirrorOfAPublicArchiveCannotNameAPrivateHost` failed 5 of 5 times without the fix. `TestGuardPermitsPrivateAddressesOnlyIfTheUserNamedOne` has the rules.
 On real processes, in a network namespace with 4 servers on a documentation address and a proxy that rewrote the hints, a listener on loopback received
@@ -21,3 +22,8 @@ On real processes, in a network namespace with 4 servers on a documentation addr
 
 **Limits.** Public hosts can still be named. An HTTP proxy and `Options.DialContext` apply their own rules. If the archive file has only one name, its owner decides.
 The redirector does not use the guard. [Servers do](server-requests-any-attested-url.md), for HTTP.
+The host and port of every listed server are trusted, and `operator invite` can list an unverified one.
+The same tester found the redirector's health checks unguarded (`redirector-requests-private-address`), which is fixed.
+
+**Open.** A founder whose own name resolves to loopback or a private address, and whose archive file is from `init`, takes the archive for private
+(`own-host-name-disables-address-guard`, `TestKnownIssueOwnHostNameDisablesTheGuard`). It sees the same as the founder of a mesh in one network, which must keep working.

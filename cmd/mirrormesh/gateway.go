@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/dialguard"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/config"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/cache"
@@ -88,18 +89,19 @@ func configureGatewayCache(size config.ByteSize) cache.Config {
 	return cache.Config{Directory: filepath.Join(directory, "pieces"), CapacityBytes: int64(size), IdleTimeout: 10 * time.Minute}
 }
 
-// listServerURLs returns --server, if it is set, and then the servers of the archive file.
-func listServerURLs(global *globalOptions) ([]string, error) {
+// listServerURLs returns --server, if it is set, and then the servers of the archive file, with the guard that trusts them.
+func listServerURLs(global *globalOptions) ([]string, *dialguard.Guard, error) {
 	path, err := global.requireArchiveFile()
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	file, err := trustfile.Load(path)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
+	guard := dialguard.New(file.ServerURLs, global.serverURL)
 	if global.serverURL == "" {
-		return file.ServerURLs, nil
+		return file.ServerURLs, guard, nil
 	}
-	return append([]string{global.serverURL}, file.ServerURLs...), nil
+	return append([]string{global.serverURL}, file.ServerURLs...), guard, nil
 }

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/dialguard"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/catalog"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/publictls"
@@ -34,7 +35,7 @@ type gatewayProcess struct {
 	metrics  *prometheus.Registry
 }
 
-func newGatewayProcess(command *cobra.Command, options *gatewayOptions, archive *client.Client, serverURLs []string) (*gatewayProcess, error) {
+func newGatewayProcess(command *cobra.Command, options *gatewayOptions, archive *client.Client, serverURLs []string, guard *dialguard.Guard) (*gatewayProcess, error) {
 	p := &gatewayProcess{metrics: prometheus.NewRegistry()}
 	p.metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	logger := slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
@@ -58,7 +59,7 @@ func newGatewayProcess(command *cobra.Command, options *gatewayOptions, archive 
 		if err != nil {
 			return nil, err
 		}
-		p.selector = redirect.New(redirect.Config{Archive: archive, Regions: regions, Logger: logger, Metrics: p.metrics})
+		p.selector = redirect.New(redirect.Config{Archive: archive, Regions: regions, Logger: logger, Metrics: p.metrics, Guard: guard})
 		settings.Selector = p.selector
 		archiveCatalog.MaxEpochAge = redirect.MaxEpochAge
 		routes.HandleFunc("GET /archive.json", p.selector.ServeArchiveFile)
@@ -95,11 +96,11 @@ func (p *gatewayProcess) serveAdmin(ctx context.Context, listener net.Listener) 
 }
 
 func runGateway(command *cobra.Command, global *globalOptions, options *gatewayOptions, archive *client.Client) error {
-	serverURLs, err := listServerURLs(global)
+	serverURLs, guard, err := listServerURLs(global)
 	if err != nil {
 		return err
 	}
-	process, err := newGatewayProcess(command, options, archive, serverURLs)
+	process, err := newGatewayProcess(command, options, archive, serverURLs, guard)
 	if err != nil {
 		return err
 	}

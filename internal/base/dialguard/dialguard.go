@@ -115,16 +115,9 @@ func (g *Guard) checkAddress(ctx context.Context, resolved string) error {
 	return nil
 }
 
-// classifyArchive marks the archive as private if its file has a literal private address, or if over half of the
-// hosts that resolve have one. Operators control their names, so one name among several decides nothing.
+// classifyArchive marks the archive as private if over half of the hosts that resolve have a private address.
+// Operators choose their hosts, so one among several decides nothing.
 func (g *Guard) classifyArchive() {
-	if slices.ContainsFunc(g.archiveHosts, func(host string) bool {
-		address, err := netip.ParseAddr(host)
-		return host == "localhost" || (err == nil && isPrivate(address))
-	}) {
-		g.isPrivateArchive.Store(true)
-		return
-	}
 	ctx, cancel := context.WithTimeout(context.Background(), resolveTimeout)
 	defer cancel()
 	var resolvedCount, privateCount atomic.Int64

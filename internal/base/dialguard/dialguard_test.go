@@ -8,6 +8,8 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/knownissue"
 )
 
 func lookUpFakeHost(_ context.Context, _, host string) ([]netip.Addr, error) {
@@ -29,21 +31,22 @@ func TestGuardPermitsPrivateAddressesOnlyIfTheUserNamedOne(t *testing.T) {
 		serverURL, address string
 		isPermitted        bool
 	}{
-		"public address":             {public, "", "192.0.2.7:80", true},
-		"loopback":                   {public, "", "127.0.0.1:80", false},
-		"name of loopback":           {public, "", "localhost:80", false},
-		"unspecified":                {public, "", "0.0.0.0:80", false},
-		"empty host":                 {public, "", ":80", false},
-		"mapped private":             {public, "", "[::ffff:192.168.0.1]:80", false},
-		"link-local":                 {public, "", "169.254.0.1:80", false},
-		"shared address space":       {public, "", "100.64.0.1:80", false},
-		"named server":               {public, "http://127.0.0.1", "127.0.0.1:80", true},
-		"other port of named server": {public, "http://127.0.0.1", "127.0.0.1:81", false},
-		"only a named server":        {nil, "http://127.0.0.1", "127.0.0.1:81", true},
-		"literal private server":     {[]string{public[0], public[1], "http://10.0.0.1"}, "", "10.0.0.2:80", true},
-		"private names":              {[]string{public[0], "http://a.private.test", "http://b.private.test"}, "", "10.0.0.2:80", true},
-		"private and unknown names":  {[]string{"http://a.private.test", "http://removed.test"}, "", "10.0.0.2:80", true},
-		"one private name of two":    {[]string{public[0], "http://a.private.test"}, "", "10.0.0.2:80", false},
+		"public address":              {public, "", "192.0.2.7:80", true},
+		"loopback":                    {public, "", "127.0.0.1:80", false},
+		"name of loopback":            {public, "", "localhost:80", false},
+		"unspecified":                 {public, "", "0.0.0.0:80", false},
+		"empty host":                  {public, "", ":80", false},
+		"mapped private":              {public, "", "[::ffff:192.168.0.1]:80", false},
+		"link-local":                  {public, "", "169.254.0.1:80", false},
+		"shared address space":        {public, "", "100.64.0.1:80", false},
+		"named server":                {public, "http://127.0.0.1", "127.0.0.1:80", true},
+		"other port of named server":  {public, "http://127.0.0.1", "127.0.0.1:81", false},
+		"only a named server":         {nil, "http://127.0.0.1", "127.0.0.1:81", true},
+		"one private server of three": {[]string{public[0], public[1], "http://10.0.0.1"}, "", "10.0.0.2:80", false},
+		"listed private server":       {[]string{public[0], public[1], "http://10.0.0.1"}, "", "10.0.0.1:80", true},
+		"private names":               {[]string{public[0], "http://a.private.test", "http://b.private.test"}, "", "10.0.0.2:80", true},
+		"private and unknown names":   {[]string{"http://a.private.test", "http://removed.test"}, "", "10.0.0.2:80", true},
+		"one private name of two":     {[]string{public[0], "http://a.private.test"}, "", "10.0.0.2:80", false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -61,4 +64,14 @@ func TestGuardPermitsPrivateAddressesOnlyIfTheUserNamedOne(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestKnownIssueOwnHostNameDisablesTheGuard(t *testing.T) {
+	t.Parallel()
+	guard := New([]string{"http://founder.public.test"}, "")
+	guard.lookUpHost = func(ctx context.Context, network, _ string) ([]netip.Addr, error) {
+		return lookUpFakeHost(ctx, network, "127.0.1.1") // Debian's /etc/hosts.
+	}
+	err := guard.checkAddress(t.Context(), "127.0.0.1:80")
+	knownissue.ExpectFailure(t, errors.Is(err, ErrPrivateAddress), "checkAddress = %v for loopback", err)
 }

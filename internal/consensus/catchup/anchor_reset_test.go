@@ -4,6 +4,9 @@ import (
 	"path/filepath"
 	"testing"
 	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger/ledgertest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/knownissue"
 )
 
 func TestRecoveredLedgerYieldsOnlyToAHistoryThatMayContinue(t *testing.T) {
@@ -28,6 +31,21 @@ func TestRecoveredLedgerYieldsOnlyToAHistoryThatMayContinue(t *testing.T) {
 			t.Errorf("%s: isObsolete=%t", name, isObsolete)
 		}
 	}
+}
+
+func TestKnownIssueReturningServerUndoesARecovery(t *testing.T) {
+	t.Parallel()
+	lost, recovered := ledgertest.Open(t, archive), ledgertest.Open(t, archive)
+	for range 2 * maxReplayedEpochCount {
+		lost.Advance()
+	}
+	resetAt := time.Now()
+	publishFiles(recovered, "saved", 1)
+	mesh := newMesh(t)
+	sender, server := joinMirror(t, mesh, 1, lost), joinServer(t, mesh, 0, recovered, nil)
+	server.anchor.resetAt = resetAt
+	err := server.importSnapshot(t.Context(), recovered.Current(), sender.self)
+	knownissue.ExpectFailure(t, len(server.obsolete) == 0, "importSnapshot = %v, and the recovered ledger is abandoned", err)
 }
 
 func TestResetTimeOutlastsARestart(t *testing.T) {

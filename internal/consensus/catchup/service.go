@@ -11,6 +11,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -67,7 +68,8 @@ type Service struct {
 	readyToVote    chan struct{}
 	downtime       time.Duration
 	prepare        func(context.Context)
-	// mayBeRestored is set from the start until the restore delay has passed, or a ready peer without it has answered.
+	// mayBeRestored is set from the start until a ready peer without it has answered, or the restore delay
+	// has passed. A mirror then keeps it until the next epoch.
 	mayBeRestored atomic.Bool
 	// importCount is the number of running imports, each of an epoch with a verified certificate.
 	importCount atomic.Int32
@@ -168,10 +170,15 @@ func (s *Service) becomeReady(ctx context.Context) {
 	}
 	s.logger.Info("caught up", "epoch", s.getEpoch())
 	close(s.ready)
-	if s.waitForCurrentPeer(ctx, startedAt) {
-		s.mayBeRestored.Store(false)
-		close(s.readyToVote)
+	if !s.waitForCurrentPeer(ctx, startedAt) {
+		return
 	}
+	close(s.readyToVote)
+	// Later voters dial only the oldest server, so a mirror learns nothing from a silent delay.
+	if state := s.ledger.Current(); s.mayBeRestored.Load() && s.computeRestoreDelay() > 0 && !slices.Contains(state.Voters, s.self) {
+		_ = s.ledger.WaitForEpoch(ctx, state.Header.Epoch+1) // It fails only when the service ends.
+	}
+	s.mayBeRestored.Store(false)
 }
 
 // Notify reports an unproven claim that peer holds epoch. It never blocks.

@@ -72,6 +72,24 @@ func TestServersThatWereStoppedTogetherDoNotShortenTheRestoreDelay(t *testing.T)
 	}
 }
 
+func TestRestoredMirrorThatStartsFirstDoesNotShortenTheRestoreDelay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		mesh, l := newMesh(t), ledgertest.Open(t, membershiptest.New(1, 2))
+		l.Advance()
+		mirror := joinMirror(t, mesh, 0, l)
+		mirror.downtime = time.Hour
+		mirror.start(t)
+		<-mirror.ReadyToVote()
+		voter, startedAt := joinServer(t, mesh, 0, l, nil), time.Now()
+		voter.downtime = time.Hour
+		voter.start(t)
+		<-voter.ReadyToVote()
+		if actual := time.Since(startedAt); actual < 30*time.Second {
+			t.Errorf("delay=%v, expected 30s", actual)
+		}
+	})
+}
+
 func TestReadyFollowsThePreparation(t *testing.T) {
 	t.Parallel()
 	s, wasReady := joinServer(t, newMesh(t), 0, ledgertest.Open(t, membershiptest.New(1, 1)), nil), true

@@ -116,7 +116,8 @@ func newNode(configPath string, options Options) (n *node, err error) {
 	if err != nil {
 		return nil, err
 	}
-	n.guard = dialguard.New(n.archive.ServerURLs, n.config.Public.URL)
+	// The server's own URL counts, since the names in an old archive file may no longer resolve.
+	n.guard = dialguard.New(append([]string{n.config.Public.URL}, n.archive.ServerURLs...), "")
 	n.httpClient = newHTTPClient(n.guard)
 	n.key, err = trustfile.LoadKey(n.config.KeyFile)
 	if err != nil {

@@ -3,12 +3,14 @@ package redirect
 import (
 	"context"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/dialguard"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
@@ -23,11 +25,16 @@ const (
 	maxCheckHeaderBytes = 16 << 10
 )
 
-// checkClient keeps a connection to every mirror.
-var checkClient = &http.Client{
-	Transport:     &http.Transport{Proxy: http.ProxyFromEnvironment, IdleConnTimeout: time.Minute, MaxResponseHeaderBytes: maxCheckHeaderBytes},
-	Timeout:       checkTimeout,
-	CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+// newCheckClient returns a client that keeps a connection to every mirror.
+func newCheckClient(guard *dialguard.Guard) *http.Client {
+	return &http.Client{
+		Transport: &http.Transport{
+			Proxy: http.ProxyFromEnvironment, DialContext: guard.WrapDialer(net.Dialer{}), ForceAttemptHTTP2: true,
+			IdleConnTimeout: time.Minute, MaxResponseHeaderBytes: maxCheckHeaderBytes,
+		},
+		Timeout:       checkTimeout,
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	}
 }
 
 // monitor checks one mirror continuously, because no redirected reader reports a failure.
@@ -45,19 +52,19 @@ type health struct {
 	expiresAt      time.Time
 }
 
-func startMonitor(ctx context.Context, workers *sync.WaitGroup, url string) *monitor {
+func startMonitor(ctx context.Context, workers *sync.WaitGroup, checkClient *http.Client, url string) *monitor {
 	ctx, stop := context.WithCancel(ctx)
 	m := &monitor{stop: stop}
 	workers.Go(func() {
 		for delay := time.Duration(0); wakeup.Sleep(ctx, delay) == nil; delay = checkInterval - rand.N(checkInterval/8) {
-			m.health.Store(checkHealth(ctx, url))
+			m.health.Store(checkHealth(ctx, checkClient, url))
 		}
 	})
 	return m
 }
 
 // checkHealth returns nil for a mirror that is down or starting.
-func checkHealth(ctx context.Context, url string) *health {
+func checkHealth(ctx context.Context, checkClient *http.Client, url string) *health {
 	request, err := http.NewRequestWithContext(ctx, http.MethodHead, url+protocol.EpochRoute, nil)
 	if err != nil {
 		return nil

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/dialguard"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
 
@@ -21,7 +22,7 @@ func TestOnlyARecentSuccessfulCheckMakesAMirrorHealthy(t *testing.T) {
 
 	var checked monitor
 	startedAt := time.Now()
-	checked.health.Store(checkHealth(t.Context(), server.URL+"/ready"))
+	checked.health.Store(checkHealth(t.Context(), newCheckClient(nil), server.URL+"/ready"))
 	if actual := checked.loadHealth(startedAt); actual == nil || actual.load.FreeBytesPerSecond != 7 {
 		t.Errorf("health = %+v, expected a free rate of 7", actual)
 	}
@@ -29,8 +30,12 @@ func TestOnlyARecentSuccessfulCheckMakesAMirrorHealthy(t *testing.T) {
 		t.Errorf("health after %v without an answer = %+v, expected nil", healthLifetime, actual)
 	}
 	for _, prefix := range []string{"/starting", "/moved"} {
-		if actual := checkHealth(t.Context(), server.URL+prefix); actual != nil {
+		if actual := checkHealth(t.Context(), newCheckClient(nil), server.URL+prefix); actual != nil {
 			t.Errorf("checkHealth(%s) = %+v, expected nil", prefix, actual)
 		}
+	}
+	guarded := newCheckClient(dialguard.New([]string{"http://192.0.2.1"}, ""))
+	if actual := checkHealth(t.Context(), guarded, server.URL+"/ready"); actual != nil {
+		t.Errorf("health = %+v for a loopback mirror of a public archive, expected nil", actual)
 	}
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/dialguard"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/httpwire"
@@ -37,17 +38,20 @@ const (
 
 var errNoView = errors.New("the states of the mirrors are unknown for now")
 
-// Config configures a Selector. Every field is required.
+// Config configures a Selector. Every field but Guard is required.
 type Config struct {
 	Archive *client.Client
 	Regions *RegionMap
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
+	// Guard restricts the connections of health checks.
+	Guard *dialguard.Guard
 }
 
 // Selector is a gateway.MirrorSelector. It stores nothing, and is safe for concurrent use.
 type Selector struct {
 	config      Config
+	checkClient *http.Client
 	view        atomic.Pointer[view]
 	archiveFile atomic.Pointer[[]byte]
 	ownRegion   atomic.Pointer[ownRegion]
@@ -69,7 +73,7 @@ type view struct {
 
 // New returns a Selector, which refuses every reader until Run has found mirrors.
 func New(config Config) *Selector {
-	s := &Selector{config: config}
+	s := &Selector{config: config, checkClient: newCheckClient(config.Guard)}
 	s.registerMetrics()
 	return s
 }
@@ -131,7 +135,7 @@ func (s *Selector) replaceView(ctx context.Context, workers *sync.WaitGroup, aud
 		if known := previousMonitors[mirror.URL]; known != nil {
 			next.monitors[mirror.URL] = known
 		} else if next.monitors[mirror.URL] == nil {
-			next.monitors[mirror.URL] = startMonitor(ctx, workers, mirror.URL)
+			next.monitors[mirror.URL] = startMonitor(ctx, workers, s.checkClient, mirror.URL)
 		}
 	}
 	s.view.Store(next)
