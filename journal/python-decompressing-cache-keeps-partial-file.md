@@ -2,12 +2,12 @@
 
 **Found by** a model, in fsspec's source, while it fixed [the other file caches](python-cache-keeps-truncated-download.md).
 
-**Cause.** Such a cache calls `_open`, creates its file under the final name, and copies into it. After a failed read it takes that file for the whole.
+**Cause.** Such a cache calls `_open`, creates its file under the final name, and copies into it. After a failed read or a kill it takes that file for the whole.
 
-**Fix.** For that caller, `_open` returns a complete temporary copy, so a download fails before the cache's file exists.
-It identifies the caller by its stack frame, since no argument does. Rejected: a copy for every direct caller of `_open`, which would make any wrapper download whole files.
-A process that dies while fsspec decompresses still leaves a partial file. No code of this package runs then.
+**Fix.** A wrapper of the cache's `_open` decompresses into a temporary name, and renames the complete file.
+The first fix only gave the cache a complete temporary download, so a process that died during decompression still left a partial file.
 
-**Test.** `test_cache_with_compression_keeps_no_partial_download`, seen to fail without the fix for both caches. It also fails if fsspec changes that call.
+**Tests.** `test_cache_with_compression_keeps_no_partial_download` was seen to fail without a fix, and `test_decompressed_file_has_its_name_only_when_complete` with the first one.
+After SIGKILL during the decompression of 400 MB, a new process read every byte through both caches.
 
-**Cost.** Temporary space for the compressed file, and one more local copy. Not measured.
+**Cost.** One `fsync` for each file. A killed process leaves a `.mirrormesh-*.part` file in the cache's directory. Not measured.

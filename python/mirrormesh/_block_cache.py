@@ -1,6 +1,13 @@
 """A replacement for the sparse-file cache of ``blockcache::`` and ``cache_type="mmap"``."""
 
-from fsspec.caching import MMapCache
+import mmap
+import os
+import zlib
+from collections.abc import Callable, Iterable
+
+from fsspec.caching import BaseCache, MMapCache
+
+CHECKSUM_BYTES = 4
 
 
 class SparseFileCache(MMapCache):
@@ -23,3 +30,54 @@ class SparseFileCache(MMapCache):
             self.cache[offset:limit] = self.fetcher(offset, limit)
             self.blocks.update(missing)
         return bytes(self.cache[start:end])
+
+
+class BlockFile:
+    """A sparse file of size bytes, followed by a checksum of each block that is present.
+
+    The file is its own index, so any process may fill or delete it at any time. Its path must identify its content.
+    """
+
+    def __init__(self, path: str, size: int, block_size: int) -> None:
+        self.size, self.block_size = size, block_size
+        self._block_count = -(-size // block_size)
+        self._verified_indexes: set[int] = set()
+        length = max(1, size + CHECKSUM_BYTES * self._block_count)
+        is_read_only = os.access(path, os.R_OK) and not os.access(path, os.W_OK)
+        with open(path, "rb" if is_read_only else "a+b") as file:
+            if file.seek(0, os.SEEK_END) < length:
+                file.truncate(length)
+            access = mmap.ACCESS_COPY if is_read_only else mmap.ACCESS_WRITE
+            self.mapping = mmap.mmap(file.fileno(), length, access=access)
+
+    def _locate_checksum(self, index: int) -> slice:
+        return slice(self.size + CHECKSUM_BYTES * index, self.size + CHECKSUM_BYTES * (index + 1))
+
+    def _compute_checksum(self, index: int) -> bytes:
+        block = self.mapping[index * self.block_size : min((index + 1) * self.block_size, self.size)]
+        return (zlib.crc32(block) or 1).to_bytes(CHECKSUM_BYTES, "big")  # 0 marks an absent block.
+
+    def __contains__(self, index: int) -> bool:
+        if index not in self._verified_indexes:
+            checksum = self.mapping[self._locate_checksum(index)]
+            if not any(checksum) or checksum != self._compute_checksum(index):
+                return False
+            self._verified_indexes.add(index)
+        return True
+
+    def update(self, indexes: Iterable[int]) -> None:
+        """Record written blocks. With __contains__, this is what SparseFileCache needs of a set."""
+        for index in indexes:
+            self.mapping[self._locate_checksum(index)] = self._compute_checksum(index)
+            self._verified_indexes.add(index)
+
+    def is_complete(self) -> bool:
+        return all(any(self.mapping[self._locate_checksum(index)]) for index in range(self._block_count))
+
+
+class BlockFileCache(SparseFileCache):
+    """The read cache of a file that ``blockcache::`` has opened."""
+
+    def __init__(self, blocks: BlockFile, fetcher: Callable[[int, int], bytes]) -> None:
+        BaseCache.__init__(self, blocks.block_size, fetcher, blocks.size)
+        self.blocks, self.cache = blocks, blocks.mapping

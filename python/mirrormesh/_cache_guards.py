@@ -3,16 +3,27 @@
 These methods of a cache never call their counterparts in the target file system, so no override there can correct them.
 """
 
+import os
+import shutil
+import time
 from collections.abc import Callable
 from functools import wraps
 from pathlib import Path
 from typing import Any
 
 from fsspec import AbstractFileSystem
+from fsspec.compression import compr
+from fsspec.core import get_compression
 from fsspec.implementations.cache_metadata import CacheMetadata
-from fsspec.implementations.cached import CachingFileSystem, WholeFileCacheFileSystem
+from fsspec.implementations.cached import CachingFileSystem, SimpleCacheFileSystem, WholeFileCacheFileSystem
+from fsspec.utils import tokenize
 
+from mirrormesh._block_cache import BlockFile, BlockFileCache
+from mirrormesh._file import ArchiveFile
+from mirrormesh._output import open_output
 from mirrormesh.errors import ArchiveError
+
+BLOCK_FILE_SUFFIX = ".mirrormesh-blocks"
 
 Method = Callable[..., Any]
 
@@ -41,20 +52,76 @@ def _read_files(
     return {name: data for name, data in results.items() if on_error == "return" or not isinstance(data, Exception)}
 
 
-def _open_sparse_file(original: Method, cache: CachingFileSystem, path: str, *args: Any, **kwargs: Any) -> Any:
-    """Refuse to add blocks to the sparse file of another version, which fsspec does even with check_files."""
+def _check_version(cache: CachingFileSystem, name: str, entry: dict[str, Any] | None) -> None:
+    if entry and entry["uid"] != cache.fs.ukey(name):
+        raise ArchiveError(
+            f"cache_storage={cache.storage} holds blocks of another version of path={name!r}; "
+            "give each epoch its own directory"
+        )
+
+
+def _create_block_entry(cache: CachingFileSystem, name: str, block_size: int | None) -> dict[str, Any]:
+    """Record the BlockFile of name in fsspec's index, which then serves only for expiry and eviction."""
+    metadata = CacheMetadata(cache.storage)  # The cache's own copy may lack the entries of other instances.
+    metadata.load()
+    stored = metadata.cached_files[-1].get(name, {})
+    _check_version(cache, name, stored)
+    if not isinstance(block_size, int) or block_size < 1:
+        block_size = ArchiveFile.DEFAULT_BLOCK_SIZE
+    uid, block_size = cache.fs.ukey(name), stored.get("blocksize", block_size)
+    entry = {
+        "original": name,
+        "fn": tokenize(name, uid, block_size) + BLOCK_FILE_SUFFIX,
+        "blocks": set(),
+        "blocksize": block_size,
+        "size": cache.fs.size(name),
+        "time": time.time(),
+        "uid": uid,
+    }
+    metadata.update_file(name, entry)
+    metadata.save()
+    cache._metadata, cache._cache_size = metadata, None
+    return entry
+
+
+def _open_sparse_file(original: Method, cache: CachingFileSystem, path: str, mode: str = "rb", **kwargs: Any) -> Any:
+    """Replace original, whose index lists blocks that a deleted or concurrently created file lacks."""
     name = cache._strip_protocol(path)
-    usable = cache._check_file(name)
-    if not usable or usable[0]["blocks"] is not True:
-        metadata = CacheMetadata(cache.storage)  # The cache's own copy may lack the entries of other instances.
-        metadata.load()
-        stored = metadata.cached_files[-1].get(name)
-        if any(entry["uid"] != cache.fs.ukey(name) for entry in (stored, usable and usable[0]) if entry):
-            raise ArchiveError(
-                f"cache_storage={cache.storage} holds blocks of another version of path={name!r}; "
-                "give each epoch its own directory"
-            )
-    return original(cache, path, *args, **kwargs)
+    usable: tuple[dict[str, Any], str] = cache._check_file(name) or ({}, "")
+    entry, local_path = usable
+    has_block_file = local_path.endswith(BLOCK_FILE_SUFFIX)
+    if mode != "rb" or (entry.get("blocks") is True and not has_block_file):
+        return original(cache, path, mode, **kwargs)
+    if not has_block_file:
+        entry = _create_block_entry(cache, name, kwargs.get("block_size"))
+        local_path = os.path.join(cache.storage[-1], entry["fn"])
+    blocks = BlockFile(local_path, entry["size"], entry["blocksize"])
+    if not blocks.is_complete():
+        _check_version(cache, name, entry)
+    file = cache.fs._open(name, mode, **kwargs | {"cache_type": "none", "size": entry["size"]})
+    fetch_range = file._fetch_range
+
+    def fetch_blocks(start: int, end: int) -> Any:
+        _check_version(cache, name, entry)  # A block of a complete file may fail its checksum.
+        return fetch_range(start, end)
+
+    file.cache = BlockFileCache(blocks, fetch_blocks)
+    return compr[get_compression(name, cache.compression)](file, mode="rb")
+
+
+def _decompress_file(original: Method, cache: CachingFileSystem, path: str, mode: str = "rb", **kwargs: Any) -> Any:
+    """original decompresses into the final name, and takes a partial file there for the whole."""
+    name = cache._strip_protocol(path)
+    if cache.compression and mode == "rb" and not cache._check_file(name):
+        with (
+            cache.fs.open(name) as compressed,
+            compr[get_compression(name, cache.compression)](compressed, mode="rb") as source,
+            open_output(cache._make_local_details(name)) as output,
+        ):
+            shutil.copyfileobj(source, output, cache.fs.blocksize)
+        cache.save_cache()
+        cache._cache_size = None
+    return original(cache, path, mode, **kwargs)
 
 
 def _remove_outdated_file(original: Method, cache: CachingFileSystem, path: str) -> Any:
@@ -87,4 +154,6 @@ def install_cache_guards(target_type: type) -> None:
     wrap_method(CachingFileSystem, "cat", _read_files)
     wrap_method(WholeFileCacheFileSystem, "cat", _read_files)
     wrap_method(CachingFileSystem, "_open", _open_sparse_file)
+    wrap_method(WholeFileCacheFileSystem, "_open", _decompress_file)
+    wrap_method(SimpleCacheFileSystem, "_open", _decompress_file)
     wrap_method(WholeFileCacheFileSystem, "_make_local_details", _remove_outdated_file)

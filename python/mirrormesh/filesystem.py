@@ -11,7 +11,7 @@ from contextlib import closing, suppress
 from datetime import datetime, timedelta, timezone
 from functools import partial
 from glob import escape, has_magic
-from typing import IO, Any, NoReturn
+from typing import Any, NoReturn
 
 from fsspec import AbstractFileSystem
 from fsspec.callbacks import DEFAULT_CALLBACK
@@ -21,7 +21,6 @@ from mirrormesh._bridge import Session
 from mirrormesh._cache_guards import install_cache_guards
 from mirrormesh._chained_url import get_chained_options
 from mirrormesh._file import ArchiveFile
-from mirrormesh._file_cache import download_to_temporary_file, is_file_cache
 from mirrormesh._output import open_output
 from mirrormesh._response import Response
 
@@ -307,7 +306,7 @@ class MirrorMeshFileSystem(AbstractFileSystem):
                 output.write(data)
                 callback.relative_update(len(data))
 
-    def _open(self, path: str, mode: str = "rb", **kwargs: Any) -> ArchiveFile | IO[bytes]:
+    def _open(self, path: str, mode: str = "rb", **kwargs: Any) -> ArchiveFile:
         if mode != "rb":
             self._reject_write()
         if kwargs.get("size") is None:
@@ -315,8 +314,7 @@ class MirrorMeshFileSystem(AbstractFileSystem):
             if entry["type"] == "directory":
                 raise IsADirectoryError(errno.EISDIR, os.strerror(errno.EISDIR), path)
             kwargs["size"] = entry["size"]
-        file = ArchiveFile(partial(self._send_request, "read", path), self, path, **kwargs)
-        return download_to_temporary_file(file) if is_file_cache(sys._getframe(1)) else file
+        return ArchiveFile(partial(self._send_request, "read", path), self, path, **kwargs)
 
     def _reject_write(self, *args: Any, **kwargs: Any) -> NoReturn:
         raise OSError(errno.EROFS, "the file system is read-only; save files with 'mirrormesh publish'")

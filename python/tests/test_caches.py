@@ -1,5 +1,6 @@
 """fsspec's caches, threads and interrupts never produce wrong bytes."""
 
+import gzip
 import itertools
 import os
 import random
@@ -82,6 +83,51 @@ class CacheTest(unittest.TestCase):
                     self.assertRaises(UnavailableError, cache.open, "data/large.bin")
                 with cache.open("data/large.bin") as file:
                     self.assertTrue(file.read() == LARGE_CONTENT)
+
+    def test_decompressed_file_has_its_name_only_when_complete(self) -> None:
+        def read_and_list(file: gzip.GzipFile, size: int = -1) -> bytes:
+            names.update(path.name for path in self.directory.glob("*/[!.]*"))  # What a SIGKILL would leave.
+            return read(file, size)
+
+        names: set[str] = set()
+        read, expected = gzip.GzipFile.read, gzip.decompress(self.fs.cat_file("data/table.csv.gz"))
+        for protocol in ("simplecache", "filecache"):
+            with self.subTest(protocol=protocol), tempfile.TemporaryDirectory(dir=self.directory) as storage:
+                cache = fsspec.filesystem(protocol, fs=self.fs, cache_storage=storage, compression="infer")
+                with mock.patch.object(gzip.GzipFile, "read", read_and_list), cache.open("data/table.csv.gz") as file:
+                    self.assertEqual((names, file.read() == expected), (set(), True))
+
+    def test_block_cache_downloads_an_evicted_file_again(self) -> None:
+        for length, is_popped in itertools.product((100, None), (False, True)):
+            with self.subTest(length=length, is_popped=is_popped), tempfile.TemporaryDirectory() as storage:
+                cache = fsspec.filesystem("blockcache", fs=self.fs, cache_storage=storage)
+                cache.cat_file("data/large.bin", 0, length)
+                with inject_outage(after_read_count=0):
+                    self.assertTrue(cache.cat_file("data/large.bin", 0, length) == LARGE_CONTENT[:length])
+                [path] = (path for path in Path(storage).iterdir() if path.name != "cache")
+                cache.pop_from_cache("data/large.bin") if is_popped else path.unlink()
+                self.assertFalse(path.exists())
+                self.assertTrue(cache.cat_file("data/large.bin") == LARGE_CONTENT)
+
+    def test_concurrent_open_keeps_the_blocks_of_another_reader(self) -> None:
+        first, second = (
+            fsspec.filesystem("blockcache", fs=self.fs, cache_storage=str(self.directory), skip_instance_cache=True)
+            for _ in range(2)
+        )
+        with first.open("data/large.bin") as file:
+            file.read(100)
+            with mock.patch("os.path.exists", return_value=False):  # Its test precedes the creation of the file.
+                second.open("data/large.bin").close()
+            file.seek(0)
+            self.assertEqual(file.read(100), LARGE_CONTENT[:100])
+
+    def test_complete_block_cache_needs_no_server(self) -> None:
+        options = {"cache_storage": str(self.directory), "skip_instance_cache": True}
+        paths = {"data/large.bin": LARGE_CONTENT, "data/empty": b""}
+        fsspec.filesystem("blockcache", fs=self.fs, **options).cat(list(paths))
+        cache = fsspec.filesystem("blockcache", fs=fsspec.filesystem("mirrormesh"), **options)
+        with mock.patch.object(type(self.fs), "_send_request", side_effect=UnavailableError("injected outage")):
+            self.assertTrue({path: cache.cat_file(path) for path in paths} == paths)
 
     def test_block_cache_keeps_no_failed_block(self) -> None:
         cache = fsspec.filesystem("blockcache", fs=self.fs, cache_storage=str(self.directory))
