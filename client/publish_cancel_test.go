@@ -86,6 +86,15 @@ func TestUnchangedPublishCancelsAnAbandonedChange(t *testing.T) {
 	}
 }
 
+func TestSmallAdditionCancelsAnAbandonedChange(t *testing.T) {
+	t.Parallel()
+	f := newAbandonedChangeFixture(t, "directory/file")
+	_, err := f.openPublisher(t, f.stateDirectory).Publish(t.Context(), []client.SourceFile{newSourceFile("new", storedText)}, client.PublishOptions{})
+	if err != nil || f.isChangeValid() {
+		t.Errorf("Publish = %v with isChangeValid=%t, expected nil and false", err, f.isChangeValid())
+	}
+}
+
 func TestRetirementCancelsAnAbandonedAddition(t *testing.T) {
 	t.Parallel()
 	f := newAbandonedChangeFixture(t, "secret")

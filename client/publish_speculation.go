@@ -47,6 +47,9 @@ func (s sourceSet) isSmall() bool {
 
 // publish returns errSpeculationFailed unless every file changes, since only then do the voters check the whole plan.
 func (s *speculation) publish(ctx context.Context, p *Publisher, sources sourceSet, options PublishOptions) (PublishResult, error) {
+	if abandonedEpoch, _ := p.client.pending.findAbandoned(); abandonedEpoch != 0 { // Its cancellation precedes the plan.
+		return PublishResult{}, errSpeculationFailed
+	}
 	if !sources.isSmall() || options.Directory != "" || options.DryRun || options.AllowPurged || !s.askNearestServer(ctx, p.client, sources) {
 		return PublishResult{}, errSpeculationFailed
 	}

@@ -50,3 +50,9 @@ func TestFormat2RejectsACancellation(t *testing.T) {
 		t.Errorf("Check = %v, expected code=%q", err, changeset.CodeInvalid)
 	}
 }
+
+func TestCancellationReportsItsLastValidEpoch(t *testing.T) {
+	if epoch := changesettest.SignCancellation(membershiptest.New(4, 4), 1000).Files.GetLastValidEpoch(); epoch != 1000 {
+		t.Errorf("GetLastValidEpoch = %d, expected 1000", epoch)
+	}
+}

@@ -10,6 +10,7 @@ import (
 type publicationOutline struct {
 	LastValidEpoch uint64            `cbor:"1,keyasint"`
 	Operations     []cbor.RawMessage `cbor:"2,keyasint"`
+	IsCancellation bool              `cbor:"3,keyasint,omitempty"`
 	Precondition   cbor.RawMessage   `cbor:"4,keyasint,omitempty"`
 }
 
@@ -28,7 +29,7 @@ func (s State) Screen(change Change) (lastValidEpoch uint64, err error) {
 		return 0, s.Check(change)
 	}
 	outline, err := signing.Decode[publicationOutline](change.Files.Publication.Payload)
-	if err != nil || len(outline.Operations) == 0 || s.checkExpiry(outline.LastValidEpoch) != nil {
+	if err != nil || outline.IsCancellation || len(outline.Operations) == 0 || s.checkExpiry(outline.LastValidEpoch) != nil {
 		return 0, s.Check(change)
 	}
 	first, err := signing.Decode[Operation](outline.Operations[0])
