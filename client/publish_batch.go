@@ -186,8 +186,8 @@ func (p *publication) recordRejection(rejection *changeset.Rejection) {
 	switch {
 	case rejection.Code == changeset.CodeReceipts:
 		p.receiptRejectionEpoch.Store(p.client.Epoch().Number)
-	case rejection.Code == changeset.CodePrecondition && p.isExcludedPath(rejection.Path):
-		p.hasExcludedChange.Store(true)
+	case rejection.Code == changeset.CodePrecondition && p.isUnrelatedPath(rejection.Path):
+		p.unrelatedChangeCount.Add(1)
 	}
 }
 

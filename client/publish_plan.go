@@ -49,8 +49,8 @@ type publication struct {
 
 	// receiptRejectionEpoch is the newest epoch when receipts were last rejected, as a purge after startEpoch causes.
 	receiptRejectionEpoch atomic.Uint64
-	// hasExcludedChange is set once a change of an excluded path has made a precondition false.
-	hasExcludedChange atomic.Bool
+	// unrelatedChangeCount counts the preconditions that a path which cannot be a conflict has made false.
+	unrelatedChangeCount atomic.Int32
 
 	appliedMutex sync.Mutex
 	// lastAppliedEpoch is the latest epoch in which an operation took effect.

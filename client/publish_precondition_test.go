@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
@@ -55,6 +56,57 @@ func TestSteadyWriterOfExcludedPathsBlocksNoUpdate(t *testing.T) {
 	if result, err := publisher.Publish(t.Context(), newDirectoryUpdate(), options); err != nil || result.Epoch.Number != 4 {
 		t.Errorf("Publish = %+v, %v; expected epoch 4", result, err)
 	}
+}
+
+// publishBesideWriter adds a file to more unchanged ones than a precondition can name. Before each attempt another
+// publisher adds a path between two of them, and before attempt conflictIndex it also replaces the last one.
+func publishBesideWriter(t *testing.T, options client.PublishOptions, conflictIndex int) (isSaved bool, _ error) {
+	var files []client.SourceFile
+	for index := range 50 {
+		files = append(files, newSourceFile(fmt.Sprintf("table/%0200d", index), storedText))
+	}
+	mesh, publisher := startBusyMesh(t, func(changeIndex int) []string {
+		paths := []string{fmt.Sprintf("%s-%d.log", files[0].Path, changeIndex)}
+		if changeIndex == conflictIndex {
+			paths = append(paths, files[len(files)-1].Path)
+		}
+		return paths
+	})
+	for _, file := range files {
+		newPublishStep(file.Path, storedText)(mesh)
+	}
+	publisher.Timeout = 30 * time.Second
+	_, publishErr := publisher.Publish(t.Context(), append(files, newSourceFile("table/new", storedText)), options)
+	_, isSaved, err := mesh.Source.Current().Tree.Latest("table/new")
+	if err != nil {
+		t.Fatal(err)
+	}
+	return isSaved, publishErr
+}
+
+func TestWriterBetweenSourcePathsBlocksNoUpdate(t *testing.T) {
+	t.Parallel()
+	for _, options := range []client.PublishOptions{{}, {Directory: "table", Delete: true, IsExcluded: isLogPath}} {
+		if isSaved, err := publishBesideWriter(t, options, -1); err != nil || !isSaved {
+			t.Errorf("directory=%q: Publish = %v with isSaved=%t", options.Directory, err, isSaved)
+		}
+	}
+}
+
+func TestOneUnrelatedChangeKeepsThePrecondition(t *testing.T) {
+	t.Parallel()
+	if isSaved, err := publishBesideWriter(t, client.PublishOptions{}, 1); !errors.Is(err, client.ErrConflict) || isSaved {
+		t.Errorf("Publish = %v with isSaved=%t, expected ErrConflict and false", err, isSaved)
+	}
+}
+
+func TestKnownIssueWriterBetweenSourcePathsLetsALargeUpdateMix(t *testing.T) {
+	t.Parallel()
+	isSaved, err := publishBesideWriter(t, client.PublishOptions{}, 2)
+	if !errors.Is(err, client.ErrConflict) {
+		t.Fatalf("Publish = %v, expected ErrConflict", err)
+	}
+	knownissue.ExpectFailure(t, !isSaved, "isSaved=%t for a file of the publish that reported a conflict", isSaved)
 }
 
 func TestChangesOfOtherPathsNeverDelayAPublication(t *testing.T) {

@@ -22,4 +22,4 @@ An update of several epochs has no precondition, since its batches would refuse 
 and `TestSteadyWriterOfExcludedPathsBlocksNoUpdate` and `TestChangesOfOtherPathsNeverDelayAPublication` the availability.
 
 **Cost.** Up to 16 KiB in one change, and one descent of the manifest for each range. An update shares no epoch with another change in its directory.
-Where the source paths exceed 16 KiB, a range covers several, and another publisher's path between them causes a retry, or exit code 5 if that lasts for the timeout. Not measured.
+Where the source paths exceed 16 KiB, a range covers several, and another publisher's path between them causes a retry, and then [a narrower precondition](unrelated-writer-starves-publish.md). Not measured.
