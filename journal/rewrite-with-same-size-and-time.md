@@ -12,7 +12,7 @@ Each later open compares the last two, and computes the digest again if they dif
 | Fail when the change time or the inode differs | A new link, mode or attribute changes the time, and some network file systems have no stable inode |
 | Hash every file again before its certificate | One more read of every byte |
 
-A write that changes no time at all, as one through a mapped page that is already dirty, is noticed only up to the upload. The version that is saved is then the one that was hashed.
+A write that changes no time at all, as one through a mapped page that is already dirty, is noticed by [a final read](memory-mapped-rewrite-is-missed.md).
 
 **Test.** `TestRewriteWithTheSameSizeAndTimeIsDetected`, seen to fail without the fix. On 4 servers, with a rewrite during the upload of another file,
 the old program exited 0, and the new one exited 1 and named the file (one run each). The code for Windows and macOS was only compiled.

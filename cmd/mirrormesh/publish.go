@@ -166,6 +166,11 @@ func runPublish(command *cobra.Command, global *globalOptions, flags publishFlag
 	if err != nil {
 		return err
 	}
+	if !flags.dryRun {
+		if err := tree.CheckUnchanged(ctx); err != nil {
+			return fmt.Errorf("the files are saved, but may differ from the source; repeat the command: %w", err)
+		}
+	}
 	if flags.certificateFile != "" && !flags.dryRun {
 		data, err := archive.FetchSaveCertificate(ctx, result.Files)
 		if err != nil && archive.Epoch().Number > result.Epoch.Number { // Another publisher may have replaced a file.

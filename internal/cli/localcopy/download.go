@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/cli/source"
 )
 
 const (
@@ -195,7 +196,7 @@ func (d *treeDownload) downloadFile(ctx context.Context, parent *parentDirectory
 	if _, err := filepath.Localize(filePath); err != nil {
 		return result, fmt.Errorf("%w: %w", errInvalidName, err)
 	}
-	if topName, _, _ := strings.Cut(filePath, "/"); isPartialName(topName) {
+	if topName, _, _ := strings.Cut(filePath, "/"); source.IsPartialName(topName) {
 		return result, newReservedNameError(topName)
 	}
 	result.isStaged, err = d.needsStaging(filePath)

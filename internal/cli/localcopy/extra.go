@@ -8,6 +8,8 @@ import (
 	"path"
 	"slices"
 	"strings"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/cli/source"
 )
 
 // pathSet holds the archive's paths, relative to the tree. The value is true for a directory.
@@ -108,7 +110,7 @@ func (d *treeDownload) planDeletion(ctx context.Context) ([]extraEntry, error) {
 	extras = slices.DeleteFunc(extras, func(extra extraEntry) bool { return path.Dir(extra.path) == stagingDirectory })
 	for _, extra := range extras {
 		err := extra.err
-		if err == nil && !isPartialName(path.Base(extra.path)) {
+		if err == nil && !source.IsPartialName(path.Base(extra.path)) {
 			err = CheckReplaceable(ctx, d.archive, d.Local, extra.path)
 		}
 		if err != nil {

@@ -14,19 +14,19 @@ import (
 	"io/fs"
 	"math"
 	"os"
-	"strings"
 	"syscall"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/cli/source"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
 // An incomplete download has the name partialPrefix + HEX + partialSuffix.
 const (
-	partialPrefix = ".mirrormesh-"
-	partialSuffix = ".part"
+	partialPrefix = source.PartialPrefix
+	partialSuffix = source.PartialSuffix
 )
 
 // maxPartialLossCount bounds the repetitions of a download whose partial file other runs remove.
@@ -71,7 +71,7 @@ func SaveFile(ctx context.Context, read ReadFunc, options client.ReadOptions, di
 }
 
 func saveFile(ctx context.Context, read ReadFunc, options client.ReadOptions, directory *os.Root, name string, observer Observer, syncer *syncBatcher) (client.ReadResult, error) {
-	if isPartialName(name) {
+	if source.IsPartialName(name) {
 		return client.ReadResult{}, newReservedNameError(name)
 	}
 	partial := &partialFile{directory: directory, finalName: name, selection: options.Range, canResume: options.Range == client.Range{}, observer: observer, syncer: syncer}
@@ -129,11 +129,6 @@ func convertNotExist(err error) error {
 func formatPartialName(id client.Hash, selection client.Range, finalName string) string {
 	key := fmt.Appendf(id[:], "%d %d %s", selection.Offset, selection.Length, finalName)
 	return partialPrefix + signing.HashBytes("partial-name/1", key).String()[:32] + partialSuffix
-}
-
-func isPartialName(name string) bool {
-	name = strings.ToLower(name) // The file system may ignore letter case.
-	return strings.HasPrefix(name, partialPrefix) && strings.HasSuffix(name, partialSuffix)
 }
 
 // open opens the partial file of this version and returns the number of bytes to keep.

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/cli/source"
 )
 
 // derivePrivateName returns a partial name that no other process uses, and that starts with sharedName.
@@ -30,7 +31,7 @@ func listPartialFiles(local *os.Root, directory string) (pathsBySharedName map[s
 	}
 	entries, _ := fs.ReadDir(rootFS{local}, directory) // A download needs no permission to list.
 	for _, entry := range entries {
-		if !isPartialName(entry.Name()) {
+		if !source.IsPartialName(entry.Name()) {
 			continue
 		}
 		if pathsBySharedName == nil {

@@ -1,6 +1,7 @@
 package localcopy
 
 import (
+	"errors"
 	"io/fs"
 	"os"
 	"slices"
@@ -19,6 +20,11 @@ func TestCompleteDownloadRemovesThePartialFilesOfKilledRuns(t *testing.T) {
 	for _, name := range []string{"file", sharedName, derivePrivateName(sharedName), derivePrivateName(sharedName), unrelatedName} {
 		requireSuccess(t, local.WriteFile("child/"+name, savedData, 0o644))
 	}
+	child, err := local.OpenRoot("child")
+	requireSuccess(t, err)
+	killed := &partialFile{directory: child, finalName: "file", isPrivate: true, observer: silentObserver{}}
+	_, err = killed.open(savedFile)
+	requireSuccess(t, errors.Join(err, killed.file.Close(), child.Close()))
 	file := savedFile
 	file.Path = "tree/child/file"
 	tree := Tree{Directory: "tree", Local: local, WorkerCount: 1, Observer: silentObserver{}}

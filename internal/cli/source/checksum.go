@@ -12,9 +12,6 @@ import (
 	"fmt"
 	"hash"
 	"io"
-	"runtime"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
@@ -43,15 +40,9 @@ func parseChecksum(listName, algorithm, digits string) (checksum, error) {
 // checkFiles compares each file with its checksums, and records its SHA-256 so that the
 // publisher can tell if it changes afterwards.
 func (t *Tree) checkFiles(ctx context.Context, checksums map[string][]checksum) error {
-	group, groupContext := errgroup.WithContext(ctx)
-	group.SetLimit(runtime.GOMAXPROCS(0))
-	for index := 0; index < len(t.Files) && groupContext.Err() == nil; index++ {
-		group.Go(func() error { return t.checkFile(&t.Files[index], checksums[t.Files[index].Name]) })
-	}
-	if err := group.Wait(); err != nil {
-		return err
-	}
-	return ctx.Err()
+	return t.visitFiles(ctx, func(_ context.Context, index int) error {
+		return t.checkFile(&t.Files[index], checksums[t.Files[index].Name])
+	})
 }
 
 func (t *Tree) checkFile(file *File, checksums []checksum) error {

@@ -13,6 +13,18 @@ import (
 // versionControlNames are the names under which version-control systems keep their history and credentials.
 var versionControlNames = []string{".git", ".hg", ".svn", ".bzr", ".jj", ".sl", ".pijul", "_darcs"}
 
+// The names of incomplete downloads have this prefix and this suffix.
+const (
+	PartialPrefix = ".mirrormesh-"
+	PartialSuffix = ".part"
+)
+
+// IsPartialName reports whether name is reserved for an incomplete download.
+func IsPartialName(name string) bool {
+	name = strings.ToLower(name) // The file system may ignore letter case.
+	return strings.HasPrefix(name, PartialPrefix) && strings.HasSuffix(name, PartialSuffix)
+}
+
 // Filter selects the names to leave out of a source. The zero value leaves out only version-control data.
 type Filter struct {
 	// Patterns are globs in which ** matches any number of directories. One without a slash matches a

@@ -10,10 +10,7 @@ import (
 	"io"
 	"io/fs"
 	"slices"
-	"strings"
 	"sync"
-
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/textfile"
 )
 
 const (
@@ -26,7 +23,8 @@ const (
 	scanBufferBytes   = 4 * maxScannedKeyBytes
 
 	gzipMagic = "\x1f\x8b\x08"
-	zipMagic  = "PK\x03\x04"
+	// utf16Keyword occurs in a key of either byte order.
+	utf16Keyword = "B\x00E\x00G\x00I\x00N"
 )
 
 var scanBuffers = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, scanBufferBytes) }}
@@ -40,27 +38,34 @@ type keyScanner struct {
 	expandedBytes int
 }
 
-// scanStream searches stream, which is the file itself if depth is 0. Malformed compressed data is no error.
+// scanContents searches the file, whose bytes contents yields. Malformed compressed data is no error.
+func (s *keyScanner) scanContents(contents io.Reader) error {
+	if err := s.scanStream(contents, 0); err != nil {
+		return err
+	}
+	return selectFileError(s.scanZip()) // A zip file is identified by its end, and may follow a script or a program.
+}
+
+// scanStream searches stream, which is inside depth compressed streams.
 func (s *keyScanner) scanStream(stream io.Reader, depth int) error {
 	reader, _ := scanBuffers.Get().(*bufio.Reader)
 	defer scanBuffers.Put(reader)
 	reader.Reset(stream)
-	prefix, err := reader.Peek(len(zipMagic))
-	switch magic := string(prefix); {
-	case magic == zipMagic && depth == 0:
-		err = s.scanZip()
-	case strings.HasPrefix(magic, gzipMagic) && depth < maxCompressionDepth:
-		var expanded *gzip.Reader
-		if expanded, err = gzip.NewReader(reader); err == nil {
-			err = s.scanStream(expansionReader{s, expanded}, depth+1)
+	if depth < maxCompressionDepth {
+		if err := s.scanGzip(reader, depth); err != nil {
+			return err
 		}
-	case strings.HasPrefix(magic, "\xff\xfe"), strings.HasPrefix(magic, "\xfe\xff"):
-		err = s.scanText(bufio.NewReaderSize(textfile.NewReader(reader), scanBufferBytes))
-	}
-	if err := selectFileError(err); err != nil {
-		return err
 	}
 	return selectFileError(s.scanText(reader))
+}
+
+// scanGzip searches the gzip streams at the start of reader, and leaves the bytes after them unread.
+func (s *keyScanner) scanGzip(reader *bufio.Reader, depth int) error {
+	streams := &gzipStreams{compressed: reader}
+	if err := streams.openNext(); err != nil {
+		return selectFileError(err)
+	}
+	return s.scanStream(expansionReader{s, streams}, depth+1)
 }
 
 // selectFileError returns err if it is a failure to read the file, and nil for any error of a decoder.
@@ -102,16 +107,34 @@ func (s *keyScanner) scanText(reader *bufio.Reader) error {
 		if err == nil {
 			limit -= maxScannedKeyBytes
 		}
-		for start := findKeyStart(window, 0); start < limit; {
-			next := findKeyStart(window, start+1)
-			s.addKeys(window[start:min(next, start+maxScannedKeyBytes)])
-			start = next
+		s.scanWindow(window, limit)
+		if bytes.Contains(window, []byte(utf16Keyword)) {
+			s.scanWindow(selectEvenBytes(window), limit/2)
+			s.scanWindow(selectEvenBytes(window[1:]), limit/2)
 		}
 		if err != nil {
 			return err
 		}
 		_, _ = reader.Discard(limit) // These bytes are buffered.
 	}
+}
+
+// scanWindow adds the keys that start before limit.
+func (s *keyScanner) scanWindow(window []byte, limit int) {
+	for start := findKeyStart(window, 0); start < limit; {
+		next := findKeyStart(window, start+1)
+		s.addKeys(window[start:min(next, start+maxScannedKeyBytes)])
+		start = next
+	}
+}
+
+// selectEvenBytes turns ASCII characters in UTF-16 into ASCII, if their low bytes have even indexes.
+func selectEvenBytes(text []byte) []byte {
+	selected := make([]byte, (len(text)+1)/2)
+	for index := range selected {
+		selected[index] = text[2*index]
+	}
+	return selected
 }
 
 // findKeyStart returns the first index from offset at which a private key may start, or len(window).
@@ -150,5 +173,30 @@ func (r expansionReader) Read(buffer []byte) (int, error) {
 	}
 	count, err := r.expanded.Read(buffer)
 	r.scanner.expandedBytes += count
+	return count, err
+}
+
+// gzipStreams expands consecutive streams. [gzip.Reader] would consume some of the bytes after the last one.
+type gzipStreams struct {
+	compressed *bufio.Reader
+	current    gzip.Reader
+}
+
+// openNext returns [io.EOF] if no stream follows.
+func (g *gzipStreams) openNext() error {
+	if magic, err := g.compressed.Peek(len(gzipMagic)); string(magic) != gzipMagic {
+		return cmp.Or(err, io.EOF)
+	}
+	err := g.current.Reset(g.compressed)
+	g.current.Multistream(false)
+	return err
+}
+
+func (g *gzipStreams) Read(buffer []byte) (count int, err error) {
+	for count == 0 && err == nil && len(buffer) > 0 {
+		if count, err = g.current.Read(buffer); errors.Is(err, io.EOF) {
+			err = g.openNext()
+		}
+	}
 	return count, err
 }

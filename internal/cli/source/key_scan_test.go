@@ -17,6 +17,8 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/knownissue"
 )
 
+const zipMagic = "PK\x03\x04"
+
 const testKey = "-----BEGIN PRIVATE KEY-----\n" + testKeyBody + "\n-----END PRIVATE KEY-----\n"
 
 func requireNoError(t *testing.T, errs ...error) {
@@ -72,17 +74,25 @@ func TestPrivateKeyIsFoundAnywhereInAFile(t *testing.T) {
 	tarWriter := tar.NewWriter(&tarred)
 	requireNoError(t, tarWriter.AddFS(members), tarWriter.Close())
 	compressed := encodeGzip(t, padding+testKey)
+	utf16Key := strings.Join(strings.Split(testKey, ""), "\x00")
 	for name, contents := range map[string]string{
-		"at the end":     padding + testKey,
-		"gzip":           compressed,
-		"truncated gzip": compressed[:len(compressed)-4],
-		"second stream":  encodeGzip(t, padding) + compressed,
-		"nested gzip":    encodeGzip(t, compressed),
-		"tar":            tarred.String(),
-		"tar.gz":         encodeGzip(t, tarred.String()),
-		"zip":            encodeZip(t, members),
-		"no zip":         zipMagic + padding + testKey,
-		"UTF-16":         "\xff\xfe" + strings.Join(strings.Split(padding+testKey, ""), "\x00") + "\x00",
+		"at the end":         padding + testKey,
+		"gzip":               compressed,
+		"truncated gzip":     compressed[:len(compressed)-4],
+		"second stream":      encodeGzip(t, padding) + compressed,
+		"nested gzip":        encodeGzip(t, compressed),
+		"tar":                tarred.String(),
+		"tar.gz":             encodeGzip(t, tarred.String()),
+		"zip":                encodeZip(t, members),
+		"zip after a script": "#!/bin/sh\n" + encodeZip(t, members),
+		"after gzip":         encodeGzip(t, "log") + testKey,
+		"after UTF-16":       "\xff\xfel\x00" + testKey,
+		"embedded UTF-16":    padding + utf16Key + padding,
+		"unaligned UTF-16":   padding + " " + utf16Key + padding,
+		"big-endian UTF-16":  "\xfe\xff\x00" + utf16Key,
+		"two streams":        encodeGzip(t, testKey[:50]) + encodeGzip(t, "") + encodeGzip(t, testKey[50:]),
+		"no zip":             zipMagic + padding + testKey,
+		"UTF-16":             "\xff\xfe" + strings.Join(strings.Split(padding+testKey, ""), "\x00") + "\x00",
 	} {
 		if keyCount := countKeys(t, contents); keyCount != 1 {
 			t.Errorf("%s: keyCount=%d, expected 1", name, keyCount)

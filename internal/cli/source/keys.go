@@ -1,13 +1,10 @@
 package source
 
 import (
-	"cmp"
 	"context"
 	"io"
-	"runtime"
+	"os"
 	"slices"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/textfile"
 )
@@ -25,31 +22,20 @@ type PrivateKey struct {
 // It also searches the first 256 MiB that a gzip or zip file expands to.
 func (t *Tree) FindPrivateKeys(ctx context.Context) ([]PrivateKey, error) {
 	keys := make([][]PrivateKey, len(t.Files))
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(runtime.GOMAXPROCS(0))
-	for index, file := range t.Files {
-		group.Go(func() error {
-			err := context.Cause(ctx)
-			if err == nil {
-				keys[index], err = t.scanFile(ctx, file)
-			}
-			return err
-		})
-	}
-	err := group.Wait()
+	err := t.visitFiles(ctx, func(ctx context.Context, index int) (err error) {
+		keys[index], err = t.scanFile(ctx, t.Files[index])
+		return err
+	})
 	return slices.Concat(keys...), err
 }
 
 func (t *Tree) scanFile(ctx context.Context, file File) ([]PrivateKey, error) {
-	reader, err := t.Open(file.Name)
-	if err != nil {
+	scanner := keyScanner{isFound: map[string]bool{}}
+	if err := t.readFile(ctx, file, func(opened *os.File, contents io.Reader) error {
+		scanner.file = io.NewSectionReader(opened, 0, file.Size)
+		return scanner.scanContents(contents)
+	}); err != nil {
 		return nil, err
-	}
-	defer func() { _ = reader.Close() }()
-	defer context.AfterFunc(ctx, func() { _ = reader.Close() })() // Closing ends the read of a large file.
-	scanner := keyScanner{file: io.NewSectionReader(reader, 0, file.Size), isFound: map[string]bool{}}
-	if err := file.checkContents(reader, func(contents io.Reader) error { return scanner.scanStream(contents, 0) }); err != nil {
-		return nil, cmp.Or(context.Cause(ctx), err)
 	}
 	var keys []PrivateKey
 	for _, block := range scanner.blocks {

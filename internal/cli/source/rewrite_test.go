@@ -53,3 +53,18 @@ func TestRewriteWithTheSameSizeAndTimeIsDetected(t *testing.T) {
 		}
 	}
 }
+
+func TestFinalCheckDetectsARewriteThatChangesNoTime(t *testing.T) {
+	tree, path := openSingleFile(t, "data")
+	requireNoError(t, checkUnchanged(tree), tree.CheckUnchanged(t.Context()))
+	requireNoError(t, os.WriteFile(path, []byte("DATA"), 0o600), os.Chtimes(path, time.Time{}, tree.Files[0].ModifiedTime))
+	opened, err := os.Open(path)
+	requireNoError(t, err)
+	detector := tree.Files[0].detector
+	detector.stamp, err = readStamp(opened) // As after a write to a mapped page that is already dirty.
+	detector.isSettled = true
+	requireNoError(t, err, opened.Close())
+	if err := tree.CheckUnchanged(t.Context()); err == nil || !strings.Contains(err.Error(), `"data" changed`) {
+		t.Errorf("CheckUnchanged = %v, expected an error that names the file", err)
+	}
+}

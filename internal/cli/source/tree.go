@@ -40,7 +40,7 @@ type Tree struct {
 	Files []File
 	// IsSingleFile is set when the source was a file, not a directory.
 	IsSingleFile bool
-	// Skipped names the symbolic links and special files that were left out on request.
+	// Skipped names the incomplete downloads, and the symbolic links and special files that were left out on request.
 	Skipped []string
 	// VersionControl names the version-control data that was left out.
 	VersionControl []string
@@ -96,8 +96,8 @@ type Options struct {
 }
 
 // OpenPath lists a file or a directory tree. A relative symbolic link to a regular file or a
-// directory inside the tree counts as a copy of it. Any other link or special file is an error,
-// unless options.SkipSpecial is set.
+// directory inside the tree counts as a copy of it, unless the filter leaves that out.
+// Any other link or special file is an error, unless options.SkipSpecial is set.
 func OpenPath(path string, options Options) (*Tree, error) {
 	path, err := filepath.EvalSymlinks(path)
 	if err != nil {

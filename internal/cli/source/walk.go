@@ -1,11 +1,16 @@
 package source
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path"
+	"path/filepath"
 	"slices"
+	"strings"
+	"syscall"
 	"unicode/utf8"
 )
 
@@ -56,8 +61,18 @@ func (w *walker) walkDirectory(directory string, info fs.FileInfo, isLinked bool
 func (w *walker) addEntry(name string, entry fs.DirEntry, isLinked bool) error {
 	info, err := w.statFile(name)
 	isDirectory := entry.IsDir() || (err == nil && info.IsDir())
+	if w.exclude(w.Filter, name, isDirectory) {
+		return nil
+	}
+	entryType := entry.Type()
+	if err == nil && (isLinked || entryType&fs.ModeSymlink != 0) {
+		if err = w.checkLinkTarget(name, isDirectory); err != nil {
+			entryType = fs.ModeSymlink // An entry under a link is skipped like a link.
+		}
+	}
 	switch {
-	case w.exclude(w.Filter, name, isDirectory):
+	case IsPartialName(entry.Name()):
+		w.Skipped = append(w.Skipped, name)
 		return nil
 	case err != nil:
 	case !isDirectory:
@@ -67,9 +82,36 @@ func (w *walker) addEntry(name string, entry fs.DirEntry, isLinked bool) error {
 	default:
 		return w.walkDirectory(name, info, isLinked || !entry.IsDir())
 	}
-	if err != nil && w.SkipSpecial && !entry.Type().IsRegular() && !entry.IsDir() {
+	if err != nil && w.SkipSpecial && !entryType.IsRegular() && !entryType.IsDir() && w.isSkippable(name, err) {
 		w.Skipped = append(w.Skipped, name)
 		return nil
 	}
 	return err
+}
+
+// checkLinkTarget fails if name, which is or is under a link, resolves to content that the filter leaves out.
+func (w *walker) checkLinkTarget(name string, isDirectory bool) error {
+	root, rootErr := filepath.EvalSymlinks(w.root.Name())
+	resolved, resolveErr := filepath.EvalSymlinks(filepath.Join(root, filepath.FromSlash(name)))
+	target, err := filepath.Rel(root, resolved)
+	if err := cmp.Or(rootErr, resolveErr, err); err != nil {
+		return fmt.Errorf("resolve %q: %w", name, err)
+	}
+	target = filepath.ToSlash(target)
+	isAnnexed := strings.Contains("/"+target, "/.git/annex/objects/") // git-annex keeps the working tree's files there.
+	if !isAnnexed && (w.Filter.MatchesPattern(target, isDirectory) || w.Filter.findVersionControl(target) != "") {
+		return fmt.Errorf("%q resolves to %q, which is left out; remove the link, or pass --exclude or --skip-special", name, target)
+	}
+	return nil
+}
+
+// isSkippable reports whether err is a property of the link or special file name, and no failure of the storage.
+func (t *Tree) isSkippable(name string, err error) bool {
+	if _, isSystemError := errors.AsType[syscall.Errno](err); !isSystemError {
+		return true
+	}
+	// os.Root reports any failure to read a link as ELOOP or ENOTDIR, so the kernel must confirm the cause.
+	_, err = os.Stat(filepath.Join(t.root.Name(), filepath.FromSlash(name)))
+	code, _ := errors.AsType[syscall.Errno](err)
+	return code.Is(fs.ErrNotExist) || code.Is(fs.ErrPermission) || slices.Contains([]syscall.Errno{syscall.ENOTDIR, syscall.ELOOP, syscall.ENAMETOOLONG}, code)
 }

@@ -2,10 +2,12 @@ package source
 
 import (
 	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 )
 
@@ -51,5 +53,45 @@ func TestLinkToADirectoryCountsAsACopyUnlessItIsALoop(t *testing.T) {
 	tree, err = OpenPath(directory, Options{SkipSpecial: true})
 	if actual := checkResult(t, tree, err, ""); !slices.Equal(actual, expected) {
 		t.Errorf("files=%q with SkipSpecial, expected %q", actual, expected)
+	}
+}
+
+func TestPartialDownloadsAreSkipped(t *testing.T) {
+	tree, err := OpenPath(writeTree(t, map[string]string{"data.part": "a", "raw/.mirrormesh-0a.part": "b", ".mirrormesh-staging.part/file": "c"}), Options{})
+	if actual := checkResult(t, tree, err, ""); !slices.Equal(actual, []string{"data.part"}) || len(tree.Skipped) != 2 {
+		t.Errorf("files=%q skipped=%q, expected data.part and 2 skipped names", actual, tree.Skipped)
+	}
+}
+
+func TestLinkToExcludedContentIsRefused(t *testing.T) {
+	filter := Filter{Patterns: []string{"private/", "/v1/secret"}}
+	for target, isRefused := range map[string]bool{
+		".git": true, ".git/config": true, "private": true, "private/file": true, "v1": true, "v1/data": false, ".git/annex/objects/hash": false,
+	} {
+		directory := writeTree(t, map[string]string{".git/config": "secret", ".git/annex/objects/hash": "a", "private/file": "secret", "v1/secret": "secret", "v1/data": "a"})
+		requireNoError(t, os.Symlink(target, filepath.Join(directory, "link")))
+		tree, err := OpenPath(directory, Options{Filter: filter})
+		if err == nil {
+			requireNoError(t, tree.Close())
+		}
+		if (err != nil) != isRefused {
+			t.Errorf("target=%q: OpenPath = %v, expected isRefused=%t", target, err, isRefused)
+		}
+		tree, err = OpenPath(directory, Options{Filter: filter, SkipSpecial: true})
+		if names := checkResult(t, tree, err, ""); slices.ContainsFunc(tree.Files, func(file File) bool { return file.Size > 1 }) {
+			t.Errorf("target=%q: files=%q include excluded content", target, names)
+		}
+	}
+}
+
+func TestOnlyAPermanentErrorSkipsALink(t *testing.T) {
+	for target, expected := range map[string]bool{"absent": true, "link": true, "data/child": true, "data": false} {
+		tree, path := openSingleFile(t, "data")
+		requireNoError(t, os.Symlink(target, filepath.Join(filepath.Dir(path), "link")))
+		for _, code := range []syscall.Errno{syscall.ELOOP, syscall.EIO} {
+			if actual := tree.isSkippable("link", &fs.PathError{Op: "statat", Err: code}); actual != expected {
+				t.Errorf("target=%q error=%v: isSkippable = %t, expected %t", target, code, actual, expected)
+			}
+		}
 	}
 }
