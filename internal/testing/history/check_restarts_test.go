@@ -5,7 +5,7 @@ import "testing"
 const refusedConnectionError = "dial tcp 127.0.0.1:80: connect: connection refused"
 
 // Server 1 is stopping from 500 s to 502 s, and its answers to the sweeps have times up to the end of that.
-func TestOnlyAClosedListenerIsPermittedDuringAStop(t *testing.T) {
+func TestOnlyARefusalIsPermittedDuringAStop(t *testing.T) {
 	prefixDigest := ComputeDigest(GenerateContent("d/a", 1, 1))
 	for _, test := range []struct {
 		name       string
@@ -15,6 +15,8 @@ func TestOnlyAClosedListenerIsPermittedDuringAStop(t *testing.T) {
 	}{
 		{"refused connection", 501, Read{Server: 1, Error: refusedConnectionError}, false},
 		{"closed connection", 501, Read{Server: 1, Error: "EOF"}, false},
+		{"stopped service", 501, Read{Server: 1, Error: stoppedServiceError}, false},
+		{"stopped service before the signal", 499, Read{Server: 1, Error: stoppedServiceError}, true},
 		{"before the signal", 499, Read{Server: 1, Error: refusedConnectionError}, true},
 		{"after the stop", 503, Read{Server: 1, Error: refusedConnectionError}, true},
 		{"another server", 501, Read{Server: 2, Error: refusedConnectionError}, true},

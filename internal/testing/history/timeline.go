@@ -15,6 +15,8 @@ const (
 	maxEpochLag = 15 * second
 	// faultSlack covers the delay between a fault and its appearance in the record.
 	faultSlack = 2 * second
+	// stoppedServiceError ends a plain read that waits for a poll of the voters when its server stops.
+	stoppedServiceError = "status 503: refresh: the catch-up service has stopped\n"
 )
 
 // answer is one server's part of a [Status].
@@ -218,12 +220,12 @@ func (t *timeline) findRestartedServers(from, to Millis) (servers []int) {
 	return servers
 }
 
-// isRefusedByStoppingServer reports whether event is a plain read that got no response from a server
-// between its SIGTERM and its exit.
+// isRefusedByStoppingServer reports whether event is a plain read that a server refused between its
+// SIGTERM and its exit: with no response, or with 503 since it could no longer confirm a miss.
 func (t *timeline) isRefusedByStoppingServer(event *Event) bool {
 	read := event.Read
-	return read.Client == "" && read.ByteCount == 0 && closedListenerPattern.MatchString(read.Error) &&
-		t.hasFault(read.Server, event.Start, event.End, FaultStopping)
+	isRefused := closedListenerPattern.MatchString(read.Error) || read.Error == stoppedServiceError
+	return read.Client == "" && read.ByteCount == 0 && isRefused && t.hasFault(read.Server, event.Start, event.End, FaultStopping)
 }
 
 // mayBePartitioned reports whether a partition may have existed at some time of the interval. Under
