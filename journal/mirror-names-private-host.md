@@ -21,7 +21,7 @@ On real processes, in a network namespace with 4 servers on a documentation addr
 **Cost.** With split-horizon DNS, a client no longer reaches a local mirror that its archive file omits. The error names the remedy.
 
 **Limits.** Public hosts can still be named. An HTTP proxy and `Options.DialContext` apply their own rules. If the archive file has only one name, its owner decides.
-The redirector does not use the guard. [Servers do](server-requests-any-attested-url.md), for HTTP.
+[Servers](server-requests-any-attested-url.md) use the guard for HTTP.
 The host and port of every listed server are trusted, and `operator invite` can list an unverified one.
 The same tester found the redirector's health checks unguarded (`redirector-requests-private-address`), which is fixed.
 
