@@ -11,7 +11,7 @@ import (
 )
 
 func TestReplacementsAndDeletionsShareTheLastEpoch(t *testing.T) {
-	t.Parallel()
+	// Not parallel: its large changes would delay the tests that have timeouts.
 	mesh, reader, publisher := startWritableMesh(t, certifyChange)
 	publisher.Timeout = 10 * time.Minute // Five ledgers apply each change in this process, under the race detector.
 	existing := map[string][]byte{"channel/a-index": []byte("old")}

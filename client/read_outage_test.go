@@ -49,7 +49,7 @@ func startOutage(t *testing.T) (mesh *apitest.Mesh, reader *client.Client, reque
 }
 
 func TestReadsWaitForStartingServersWithoutRequests(t *testing.T) {
-	t.Parallel()
+	// Not parallel: the mock servers share the process with other tests, and must answer within a timeout.
 	const readCount = 200
 	mesh, reader, requestCount := startOutage(t)
 	var reads sync.WaitGroup

@@ -81,3 +81,10 @@ Starting the 90 s at the date of the auditors' attestations: they could backdate
 **Result.** With all four fixes, the first test failed in 0 of 1,180 runs. That does not prove its second fault gone, which was about as rare.
 The second test and its new sibling failed in 0 of 1,016 runs together. A further 2,660 runs of the package's tests, each at least 11 times
 except for the large mesh, had no failure.
+
+## Client tests that shared a process
+
+With a load average above 100, three tests of `client` missed their timeouts under the race detector. Their mock servers share one process with the package's other tests.
+`TestLargeChangeLeavesAServerThatHangs` took 26 and 35 s beside those, and 8 s alone at the same load. `TestReadsWaitForStartingServersWithoutRequests` failed 6 of 14 concurrent runs of the package,
+and took 2.3 to 2.7 s alone, as it does at 420af68. One of its failures counted 62 requests, which was not traced.
+Those two, `TestTimeoutStartsWhenTheChangeHasBeenSent` and the costly `TestReplacementsAndDeletionsShareTheLastEpoch` are no longer parallel. No limit or workload changed.

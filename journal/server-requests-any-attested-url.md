@@ -8,7 +8,8 @@
 
 **Tests.** `TestServerOfAPublicArchiveSendsNoRequestToAnAttestedPrivateURL` and `TestBootstrapFollowsNoRedirect`, seen to fail without the fix. Real processes: 0 requests.
 
-**Cost.** Where another server's URL resolves to a private address, as with split DNS, the archive file must list that URL. Otherwise this server fails its public reads as an auditor, and fetches nothing from it, even within one operator.
+**Private networks stay permitted.** The first version refused them too. The ledger tester, a model, showed that with split DNS an honest server then became unverified, and
+that an emptied founder had 0 of 20 files after 130 s. That was worse than the bug, so servers refuse only loopback and link-local addresses.
 
 **Open.** Peer links and dial-backs still go to any address: `TestKnownIssueMemberDirectsPeerHandshakesToAnyAddress`. A public archive may run its peer links over a private network,
 and the same guard would end its quorum in an upgrade. The member chooses no byte of the handshake and sees no answer, but the duration of a dial-back may show whether a port is open.

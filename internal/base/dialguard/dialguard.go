@@ -34,6 +34,9 @@ var sharedAddressSpace = netip.MustParsePrefix("100.64.0.0/10")
 // Guard permits a connection to a private address only if the user has named its host and port, or if the
 // archive itself is private. A nil Guard permits every connection.
 type Guard struct {
+	// PermitsPrivateNetworks limits the refusals to the local machine and link-local addresses. Set it before the first use.
+	PermitsPrivateNetworks bool
+
 	archiveHosts     []string
 	trustedAddresses map[string]bool
 	lookUpHost       func(ctx context.Context, network, host string) ([]netip.Addr, error)
@@ -99,7 +102,8 @@ func (g *Guard) WrapDialer(dialer net.Dialer) func(ctx context.Context, network,
 
 func (g *Guard) checkAddress(ctx context.Context, resolved string) error {
 	address, err := netip.ParseAddrPort(resolved)
-	if (err == nil && !isPrivate(address.Addr())) || g.isPrivateArchive.Load() {
+	isPermitted := !isPrivate(address.Addr()) || (g.PermitsPrivateNetworks && address.Addr().Unmap().IsGlobalUnicast())
+	if (err == nil && isPermitted) || g.isPrivateArchive.Load() {
 		return nil
 	}
 	if foundAt := g.foundPublicAt.Load(); foundAt == nil || time.Since(*foundAt) > publicResultLifetime {

@@ -66,6 +66,19 @@ func TestGuardPermitsPrivateAddressesOnlyIfTheUserNamedOne(t *testing.T) {
 	}
 }
 
+func TestGuardThatPermitsPrivateNetworksProtectsTheLocalMachine(t *testing.T) {
+	t.Parallel()
+	guard := New([]string{"http://192.0.2.1"}, "")
+	guard.PermitsPrivateNetworks = true
+	for address, expected := range map[string]error{
+		"10.0.0.1:80": nil, "100.64.0.1:80": nil, "127.0.0.1:80": ErrPrivateAddress, "0.0.0.0:80": ErrPrivateAddress, "169.254.0.1:80": ErrPrivateAddress,
+	} {
+		if err := guard.checkAddress(t.Context(), address); !errors.Is(err, expected) {
+			t.Errorf("checkAddress(%q) = %v, expected %v", address, err, expected)
+		}
+	}
+}
+
 func TestKnownIssueOwnHostNameDisablesTheGuard(t *testing.T) {
 	t.Parallel()
 	guard := New([]string{"http://founder.public.test"}, "")

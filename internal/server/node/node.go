@@ -118,6 +118,7 @@ func newNode(configPath string, options Options) (n *node, err error) {
 	}
 	// The server's own URL counts, since the names in an old archive file may no longer resolve.
 	n.guard = dialguard.New(append([]string{n.config.Public.URL}, n.archive.ServerURLs...), "")
+	n.guard.PermitsPrivateNetworks = true // With split DNS, audits and repairs reach honest servers there.
 	n.httpClient = newHTTPClient(n.guard)
 	n.key, err = trustfile.LoadKey(n.config.KeyFile)
 	if err != nil {
