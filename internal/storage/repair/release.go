@@ -37,18 +37,18 @@ func (p *Planner) SelectReleasable(input Input, held attestation.ShardSet) attes
 // hasBetterRankedHolders reports whether the target is met by the verified servers that rank above this
 // one, are not leaving, and satisfy isHolder.
 func (v *view) hasBetterRankedHolders(shard uint32, isHolder func(*audit.ServerStatus) bool) bool {
-	copies := v.countOtherHolders(shard, true, isHolder)
+	copies := v.countBetterRankedHolders(shard, isHolder)
 	return copies.isSufficient(v.target, v.target)
 }
 
-func (v *view) countOtherHolders(shard uint32, requiresBetterRank bool, isHolder func(*audit.ServerStatus) bool) copyCounter {
+func (v *view) countBetterRankedHolders(shard uint32, isHolder func(*audit.ServerStatus) bool) copyCounter {
 	copies := v.newCopyCounter(shard)
 	for _, index := range v.table.RankFirst(shard, v.policy.RankedHolderCount) {
 		server := v.servers[index]
-		if server == v.self && requiresBetterRank {
+		if server == v.self {
 			break
 		}
-		if server != v.self && server.State == audit.Verified && !server.Draining && isHolder(server) {
+		if server.State == audit.Verified && !server.Draining && isHolder(server) {
 			copies.add(server)
 		}
 	}
@@ -60,7 +60,7 @@ func (v *view) countOtherHolders(shard uint32, requiresBetterRank bool, isHolder
 type Checker struct {
 	view   *view
 	usable []bool
-	// isCurrent selects the servers whose statements [Checker.IsHeldElsewhere] and [Checker.HasOtherCopies] rely on.
+	// isCurrent selects the servers whose statements [Checker.IsHeldElsewhere] and [Checker.IsDisplaceable] rely on.
 	isCurrent func(*audit.ServerStatus) bool
 }
 
@@ -90,22 +90,12 @@ func (c *Checker) IsReleasable(id content.ID, addedEpoch uint64) bool {
 	})
 }
 
-// IsDisplaceable is [Checker.HasOtherCopies] with better-ranked operators alone. It is never true for the best-ranked
-// holders, so servers that retract a shard by this rule leave it at the threshold, however old their snapshots are.
+// IsDisplaceable reports whether the server may give up its copy of shard to make space for one below the
+// threshold: at least the policy's threshold of better-ranked operators have own, audited copies of all files
+// through epoch. The best-ranked holders therefore never give theirs up, however old any snapshot is.
 func (c *Checker) IsDisplaceable(shard uint32, epoch uint64) bool {
-	return c.hasThresholdCopies(shard, epoch, true)
-}
-
-// HasOtherCopies reports whether at least the policy's threshold of other operators have own, audited copies of all
-// files of shard through epoch. Two holders may see that of each other. So a server deletes its copy only after it
-// has retracted the shard, and by statements that are dated after that: the last to retract relies on none of the others.
-func (c *Checker) HasOtherCopies(shard uint32, epoch uint64) bool {
-	return c.hasThresholdCopies(shard, epoch, false)
-}
-
-func (c *Checker) hasThresholdCopies(shard uint32, epoch uint64, requiresBetterRank bool) bool {
 	v := c.view
-	copies := v.countOtherHolders(shard, requiresBetterRank, func(server *audit.ServerStatus) bool {
+	copies := v.countBetterRankedHolders(shard, func(server *audit.ServerStatus) bool {
 		return v.holdsThrough(&server.Audited, shard, epoch) && c.isCurrent(server)
 	})
 	return v.Snapshot.Members.HasFormat(2) && copies.own.count() >= max(v.policy.RepairThreshold, v.policy.ReceiptCount)

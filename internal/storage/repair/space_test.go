@@ -85,21 +85,21 @@ func TestShortAbsenceOfAFullHolderMovesNothing(t *testing.T) {
 	s.requireAssigned(t, 0, 1, 2, 3, 4, 5, 6, 7)
 }
 
-func TestBestRankedHolderMayRelyOnFourOtherCopies(t *testing.T) {
+func TestDisplacementReliesOnNoDrainingOrLinkedHolder(t *testing.T) {
 	s := newScenario(5, 5)
-	hasOtherCopies := func() bool {
-		return NewChecker(s.policy, s.getInput().Snapshot, s.ranked[3].Key).HasOtherCopies(testShard, s.epoch)
+	isDisplaceable := func() bool {
+		return NewChecker(s.policy, s.getInput().Snapshot, s.ranked[4].Key).IsDisplaceable(testShard, s.epoch)
 	}
-	if !hasOtherCopies() {
-		t.Error("hasOtherCopies=false for a shard that 4 other operators hold")
+	if !isDisplaceable() {
+		t.Error("isDisplaceable=false for a shard that 4 other operators hold")
 	}
-	s.ranked[4].Draining = true
-	if hasOtherCopies() {
-		t.Error("hasOtherCopies=true although one of the 4 is draining")
+	s.ranked[3].Draining = true
+	if isDisplaceable() {
+		t.Error("isDisplaceable=true although one of the 4 is draining")
 	}
-	s.ranked[4].Draining = false
-	s.setFlags(linkedFlags, 4)
-	if hasOtherCopies() {
-		t.Error("hasOtherCopies=true although one of the 4 has links")
+	s.ranked[3].Draining = false
+	s.setFlags(linkedFlags, 3)
+	if isDisplaceable() {
+		t.Error("isDisplaceable=true although one of the 4 has links")
 	}
 }

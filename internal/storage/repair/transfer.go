@@ -32,7 +32,7 @@ func (p *Planner) isConsumed(v *view, t *transfer) bool {
 
 // listBlockedRepairers returns the full repairers among candidates that have had the time to displace a copy, and have not finished.
 func (e *emergencyState) listBlockedRepairers(v *view, candidates []*audit.ServerStatus) (blocked []*audit.ServerStatus) {
-	timeout := v.getStartTimeout() + v.policy.AttestationMinInterval + v.policy.AttestationInterval
+	timeout := v.getStartTimeout() + v.policy.AttestationMinInterval + 2*v.policy.AttestationInterval
 	for _, server := range candidates {
 		if repairer, found := e.repairers[server.Index]; found && server.Full && !repairer.hasClaim && v.Now.Sub(repairer.chosenAt) >= timeout {
 			blocked = append(blocked, server)
@@ -95,7 +95,8 @@ func (p *Planner) chooseTransfer(v *view, shard uint32, blocked []*audit.ServerS
 	return nil
 }
 
-// listTransferable returns the shards of source that are at the threshold, and for which a copy on this server would count.
+// listTransferable returns the shards of source that are at the threshold, and that a copy on this server would make
+// displaceable: this server and the other holders rank above source.server.
 func (p *Planner) listTransferable(v *view, source transferSource) (shards []uint32) {
 	server := source.server
 	var buffer [32]*audit.ServerStatus
@@ -110,7 +111,10 @@ func (p *Planner) listTransferable(v *view, source transferSource) (shards []uin
 		for _, holder := range holders {
 			counted.add(holder)
 		}
-		if (rank < v.target) == source.isBestRanked && slices.Contains(holders, server) && counted.accepts(v.self) {
+		hasWorseRankedHolder := slices.ContainsFunc(window.servers[rank+1:], func(index placement.ServerIndex) bool {
+			return v.servers[index] == v.self || slices.Contains(holders, v.servers[index])
+		})
+		if (rank < v.target) == source.isBestRanked && slices.Contains(holders, server) && !hasWorseRankedHolder && counted.accepts(v.self) {
 			shards = append(shards, window.shard)
 		}
 	}

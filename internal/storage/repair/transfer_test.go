@@ -99,3 +99,15 @@ func TestOnlyAConsumedTransferIsRepeated(t *testing.T) {
 		t.Errorf("transferCount=%d, expected %d", actual, maxTransferCount)
 	}
 }
+
+func TestEveryTransferMakesItsShardDisplaceable(t *testing.T) {
+	s, planner, v := newTransferScenario()
+	for _, blocked := range v.servers[1:5] {
+		for _, shard := range planner.listTransferable(v, transferSource{server: blocked}) {
+			v.self.Audited.Shards = attestation.NewShardSet(shard)
+			if !NewChecker(s.policy, v.Snapshot, blocked.Key).IsDisplaceable(shard, s.epoch) {
+				t.Errorf("serverIndex=%d cannot displace shard=%d after its transfer", blocked.Index, shard)
+			}
+		}
+	}
+}

@@ -3,7 +3,6 @@ package repairer
 import (
 	"context"
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -16,11 +15,12 @@ import (
 )
 
 // displacer gives up copies of shards that keep the threshold without them, when this server lacks the space
-// for copies of shards below it. It unassigns a shard, retracts it, and deletes it once enough holders have attested again.
+// for copies of shards below it. It unassigns a shard, retracts it, and deletes it. Before each of the last two
+// steps, enough better-ranked holders must attest again: one may have just stopped, or may use another ranking.
 type displacer struct {
 	service *Service
-	// selected holds the retraction of each shard that is being displaced, or nil while it is still assigned.
-	selected map[uint32]*stepStart
+	// selected holds the shards that are being displaced.
+	selected map[uint32]*displacement
 	// deletedAt holds the shards that are not fetched again while required copies need their space, for at most Policy.UnavailableDelay.
 	deletedAt map[uint32]time.Time
 	// failedAt holds the shards that could not be deleted in full, for Policy.SurplusDelay.
@@ -30,8 +30,11 @@ type displacer struct {
 	pinsCountedAt time.Time
 }
 
+// displacement holds when each step for one shard began. retraction is nil while the shard is claimed.
+type displacement struct{ selection, retraction *stepStart }
+
 func newDisplacer(s *Service) *displacer {
-	return &displacer{service: s, selected: map[uint32]*stepStart{}, deletedAt: map[uint32]time.Time{}, failedAt: map[uint32]time.Time{}}
+	return &displacer{service: s, selected: map[uint32]*displacement{}, deletedAt: map[uint32]time.Time{}, failedAt: map[uint32]time.Time{}}
 }
 
 func (s *Service) runDisplacer(ctx context.Context) {
@@ -54,7 +57,7 @@ func (d *displacer) update(ctx context.Context) {
 	})
 	isDisplaceable := func(shard uint32) bool {
 		_, hasFailed := d.failedAt[shard]
-		return checker != nil && !hasFailed && checker.HasOtherCopies(shard, s.summarize(shard).LastAddedEpoch) &&
+		return checker != nil && !hasFailed && checker.IsDisplaceable(shard, s.summarize(shard).LastAddedEpoch) &&
 			s.config.Holdings.IsRetractable(shard) && !d.isPinned(shard)
 	}
 	deficitBytes := s.measureDeficit(isDisplaceable)
@@ -63,22 +66,22 @@ func (d *displacer) update(ctx context.Context) {
 		return
 	}
 	surplus := attestation.NewShardSet(s.config.Holdings.SurplusShards()...)
-	for shard, start := range d.selected {
-		switch {
+	for shard, steps := range d.selected {
+		switch start := steps.retraction; {
 		case !isDisplaceable(shard) || (start != nil && !surplus.Contains(shard)):
 			delete(d.selected, shard)
 			continue
-		case start != nil && ctx.Err() == nil && s.isDisplaceableSince(start, shard, s.summarize(shard).LastAddedEpoch):
+		case start != nil && ctx.Err() == nil && s.isDisplaceableSince(start, s.config.Policy.AttestationMinInterval, shard, s.summarize(shard).LastAddedEpoch):
 			d.deleteShard(shard, start)
 		}
 		deficitBytes -= estimateFootprint(s.summarize(shard))
 	}
 	if deficitBytes > 0 {
-		d.selectShards(s.orderForDisplacement(s.listDisplaceable(plan, isDisplaceable), surplus, checker), deficitBytes)
+		d.selectShards(s.orderForDisplacement(s.listDisplaceable(plan, isDisplaceable), surplus), deficitBytes)
 	}
-	for shard, start := range d.selected {
-		if start == nil && s.config.Holdings.RetractSurplus(shard) {
-			d.selected[shard] = s.markStepStart()
+	for shard, steps := range d.selected {
+		if steps.retraction == nil && s.isDisplaceableSince(steps.selection, 0, shard, s.summarize(shard).LastAddedEpoch) && s.config.Holdings.RetractSurplus(shard) {
+			steps.retraction = s.markStepStart()
 		}
 	}
 }
@@ -98,7 +101,7 @@ func (d *displacer) isPinned(shard uint32) bool {
 func (d *displacer) selectShards(candidates []uint32, deficitBytes int64) {
 	for _, shard := range candidates {
 		if _, isSelected := d.selected[shard]; !isSelected && deficitBytes > 0 {
-			d.selected[shard] = nil
+			d.selected[shard] = &displacement{selection: d.service.markStepStart()}
 			deficitBytes -= estimateFootprint(d.service.summarize(shard))
 		}
 	}
@@ -112,26 +115,15 @@ func (s *Service) listDisplaceable(plan *repair.Plan, isDisplaceable func(shard 
 	})
 }
 
-// orderForDisplacement returns first the shards that enough better-ranked operators hold, surplus before assigned, and
-// then the others in random order, since another holder may be retracting the same one. While a job runs it returns only
-// the first group: the deficit then includes the bytes that the job has already stored.
-func (s *Service) orderForDisplacement(shards []uint32, surplus attestation.ShardSet, checker *repair.Checker) []uint32 {
-	var unassigned, assigned, bestRanked []uint32
-	for _, shard := range shards {
-		switch {
-		case !checker.IsDisplaceable(shard, s.summarize(shard).LastAddedEpoch):
-			bestRanked = append(bestRanked, shard)
-		case surplus.Contains(shard):
-			unassigned = append(unassigned, shard)
-		default:
-			assigned = append(assigned, shard)
-		}
-	}
+// orderForDisplacement returns the surplus shards before the assigned ones. While a job runs it returns
+// only the former: the deficit then includes the bytes that the job has already stored.
+func (s *Service) orderForDisplacement(shards []uint32, surplus attestation.ShardSet) []uint32 {
+	candidates := attestation.NewShardSet(shards...)
+	unassigned := slices.Collect(candidates.Intersect(surplus).All())
 	if len(s.Repairs()) > 0 {
 		return unassigned
 	}
-	rand.Shuffle(len(bestRanked), func(i, j int) { bestRanked[i], bestRanked[j] = bestRanked[j], bestRanked[i] })
-	return slices.Concat(unassigned, assigned, bestRanked)
+	return slices.AppendSeq(unassigned, candidates.Subtract(surplus).All())
 }
 
 // publishDisplaced sets the shards of [Service.omitDisplaced].
@@ -158,7 +150,7 @@ func (d *displacer) deleteShard(shard uint32, start *stepStart) {
 	s.config.Logger.Info("deleting a copy that enough others hold, to make space for files with fewer holders", "shard", shard)
 	isEmpty, err := s.config.Holdings.DeleteRetracted(shard, func(id content.ID) bool {
 		record, found, err := s.config.Ledger.LookupID(id)
-		return err == nil && found && s.isDisplaceableSince(start, shard, record.AddedEpoch)
+		return err == nil && found && s.isDisplaceableSince(start, s.config.Policy.AttestationMinInterval, shard, record.AddedEpoch)
 	})
 	if err != nil {
 		s.config.Logger.Warn("cannot delete a displaced copy", "shard", shard, "error", err)
@@ -172,11 +164,11 @@ func (d *displacer) deleteShard(shard uint32, start *stepStart) {
 }
 
 // isDisplaceableSince checks the newest snapshot, and counts only the holders that have attested since start.
-func (s *Service) isDisplaceableSince(start *stepStart, shard uint32, epoch uint64) bool {
+func (s *Service) isDisplaceableSince(start *stepStart, clockTolerance time.Duration, shard uint32, epoch uint64) bool {
 	checker := s.getChecker()
 	return checker != nil && checker.RequireStatements(func(server *audit.ServerStatus) bool {
-		return start.precedes(server, s.config.Policy.AttestationMinInterval)
-	}).HasOtherCopies(shard, epoch)
+		return start.precedes(server, clockTolerance)
+	}).IsDisplaceable(shard, epoch)
 }
 
 // measureDeficit estimates the space that this server lacks for the shards of [repair.Plan.Required] that have a

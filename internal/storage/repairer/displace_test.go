@@ -14,6 +14,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/placement"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/repair"
 )
 
@@ -26,7 +27,7 @@ func (f *fixture) publishInShard(shard uint32, size int) []content.Object {
 }
 
 // findFailures returns peers whose failure leaves 3 holders of scarce, which server 0 is
-// not assigned, and 4 other holders of spare, for which it is among the 4 best-ranked.
+// not assigned, and 4 better-ranked holders of spare, which it is assigned.
 func (f *fixture) findFailures(serverCount int) (failed map[int]bool, scarce, spare uint32) {
 	for mask := 0; mask < 1<<serverCount; mask += 2 {
 		var scarceShards, spareShards []uint32
@@ -35,13 +36,13 @@ func (f *fixture) findFailures(serverCount int) (failed map[int]bool, scarce, sp
 			holderCount := 0
 			for index := 1; index < serverCount; index++ {
 				failed[index] = mask>>index&1 == 1
-				if !failed[index] && f.getRank(shard, index) < 7 {
+				if !failed[index] && f.getRank(shard, index) < min(7, f.getRank(shard, 0)) {
 					holderCount++
 				}
 			}
 			if rank := f.getRank(shard, 0); rank >= 7 && holderCount == 3 {
 				scarceShards = append(scarceShards, shard)
-			} else if rank < 4 && holderCount == 4 {
+			} else if rank < 7 && holderCount == 4 {
 				spareShards = append(spareShards, shard)
 			}
 		}
@@ -167,6 +168,9 @@ func TestSimultaneousDisplacementsKeepTheThreshold(t *testing.T) {
 				default:
 					server.receivedIndexes[sender] += random.IntN(len(servers[sender].signed) - server.receivedIndexes[sender])
 				}
+				if claimCount := len(slices.DeleteFunc(slices.Clone(servers), func(server *simulatedServer) bool { return !server.storage.isClaimed })); claimCount < 4 {
+					t.Fatalf("serverCount=%d trial=%d: claimCount=%d, expected at least 4", serverCount, trial, claimCount)
+				}
 			}
 			copyCount := len(slices.DeleteFunc(servers, func(server *simulatedServer) bool { return !server.storage.isStored }))
 			if copyCount < 4 {
@@ -180,14 +184,27 @@ func TestSimultaneousDisplacementsKeepTheThreshold(t *testing.T) {
 	}
 }
 
-func TestPinnedShardIsNotRetracted(t *testing.T) {
-	servers := newSimulatedServers(membershiptest.New(5, 5).Genesis.Members, new(time.Unix(1e9, 0)), rand.New(rand.NewPCG(1, 2)))
-	for pinCount, expected := range []bool{false, true} {
-		server := servers[pinCount]
-		server.storage.pinCounts = map[uint32]int64{1: int64(pinCount)}
+func TestShardIsRetractedOnlyIfUnpinnedAndFourHoldersAttestAgain(t *testing.T) {
+	members := membershiptest.New(5, 5).Genesis.Members
+	ranked := placement.New(members, 1).RankAll(1)
+	for name, test := range map[string]struct {
+		pinCount       int64
+		attestingCount int
+		isClaimed      bool
+	}{"displaceable": {0, 4, false}, "pinned": {1, 4, true}, "one holder is paused": {0, 3, true}} {
+		now := time.Unix(1e9, 0)
+		servers := newSimulatedServers(members, &now, rand.New(rand.NewPCG(1, 2)))
+		server := servers[ranked[4]]
+		server.storage.pinCounts = map[uint32]int64{1: test.pinCount}
 		server.update(t.Context())
-		if server.storage.isClaimed != expected {
-			t.Errorf("isClaimed=%t with pinCount=%d", server.storage.isClaimed, pinCount)
+		now = now.Add(11 * time.Minute) // It exceeds every clock offset.
+		for _, index := range ranked[:test.attestingCount] {
+			servers[index].signAttestation(servers[index].signed[0])
+			server.receivedIndexes[index]++
+		}
+		server.update(t.Context())
+		if server.storage.isClaimed != test.isClaimed {
+			t.Errorf("%s: isClaimed=%t", name, server.storage.isClaimed)
 		}
 	}
 }
