@@ -39,6 +39,7 @@ var mutations = []mutation{
 	{"roots not recomputed", "format/changeset/apply.go", "	if header != result.Header {", "	if result.Header = header; false {", randomEpochTest, Durability},
 	{"no verification before signing", "format/challenge/response.go", "private.FindInvalidProof(); err != nil {", "private.FindInvalidProof(); false {", randomStorageTest, NoSelfEvidence},
 	{"no emergency repair", "storage/repair/planner.go", "mustRepair := p.checkEmergency(v, window)", "mustRepair := p.checkEmergency(v, window); mustRepair = false", randomStorageTest, RepairDeadline},
+	{"displacement ignores ranks", "storage/repair/release.go", "\t\t\tbreak\n", "\t\t\tcontinue\n", "TestDisplacementSchedulesKeepTheThreshold", HolderThreshold},
 }
 
 // TestSimulatorFindsEachRemovedRule compiles the simulator against a mutated copy of one file.

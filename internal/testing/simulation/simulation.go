@@ -37,6 +37,8 @@ const (
 	OperatorCount Property = "operator-count"
 	// RepairDeadline: a repair starts within 2 minutes of a file's audited holders becoming too few.
 	RepairDeadline Property = "repair-deadline"
+	// HolderThreshold: displacements leave every shard claimed by as many operators as the repair threshold.
+	HolderThreshold Property = "holder-threshold"
 	// Recovery: after faults stop, honest servers are verified, cheats have no holder credit, and
 	// every file with an intact copy has more holders than the repair threshold.
 	Recovery Property = "recovery"

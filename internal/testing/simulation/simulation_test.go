@@ -114,6 +114,10 @@ func TestStorageSchedulesAreSafeAndRecover(t *testing.T) {
 	runSchedules(t, 16, (*Simulator).RunStorageSchedule, "holder killed", "emergency repair", "audit loss")
 }
 
+func TestDisplacementSchedulesKeepTheThreshold(t *testing.T) {
+	runSchedules(t, 16, (*Simulator).RunDisplacementSchedule, "copy displaced", "copy displaced after a pause", "holder killed", "restart")
+}
+
 func TestSeedDeterminesTheTraceWhateverIsMemoized(t *testing.T) {
 	warm := NewSimulator(new(Memo))
 	for seed := range uint64(12) {

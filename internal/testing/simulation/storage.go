@@ -124,11 +124,16 @@ func (w *storageWorld) injectFaults() {
 	if w.hasNetworkFaults {
 		faults = append(faults, w.partition, w.shiftClock)
 	}
+	w.scheduleFaults(faults...)
+	w.runAfter(storageFaultStart, w.checkRepairDeadline)
+}
+
+// scheduleFaults draws 1 to 8 of faults, each with a server and a time.
+func (w *storageWorld) scheduleFaults(faults ...func(*storageServer)) {
 	for range 1 + w.random.IntN(8) {
 		fault, server := chooseOption(w.random, faults...), chooseOption(w.random, w.servers...)
 		w.runAfter(storageFaultStart+w.drawDuration(storageFaultDuration-storageFaultStart)-1, func() { fault(server) })
 	}
-	w.runAfter(storageFaultStart, w.checkRepairDeadline)
 }
 
 func (w *storageWorld) damageFile(server *storageServer) {
