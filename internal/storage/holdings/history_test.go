@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger/ledgertest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 )
 
 // replaceLedger stops the service, and gives the next one an empty ledger that catches up when ready is closed.
@@ -73,4 +74,29 @@ func TestRestartRepeatsUnfinishedScanOfChangedDirectories(t *testing.T) {
 	h.open()
 	requireError(t, h.SetDraining(false), nil) // It saves the state before any scan.
 	h.start().waitForCoverage(false, lost)
+}
+
+// purgeAfterLostHistory runs upload in epochs that a restore then loses. It publishes object and
+// another again, purges both, and returns once the collector has deleted the other.
+func (h *harness) purgeAfterLostHistory(object content.Object, upload func()) {
+	for range 3 * h.config.Policy.ValidEpochCount {
+		h.ledger.Advance()
+	}
+	upload()
+	close(h.replaceLedger())
+	other := h.start().publish(1, 100)[0]
+	h.stop()
+	h.certify(object)
+	h.purge(object, 2)
+	h.purge(other, 1)
+	h.start()
+	waitUntil(h.t, "the other object is deleted", func() bool { return !h.isStored(other) })
+	h.stop()
+}
+
+func TestPurgeIgnoresAPinOfALostHistory(t *testing.T) {
+	h := newHarness(t).start()
+	object := h.newObjects(1, 100)[0]
+	h.purgeAfterLostHistory(object, func() { h.upload(object) })
+	requireEqual(t, "isStored", h.isStored(object), false)
 }

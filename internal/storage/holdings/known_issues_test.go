@@ -6,6 +6,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/knownissue"
 )
 
@@ -21,4 +22,34 @@ func TestKnownIssuePinnedCopyMakesNoRoomForARepair(t *testing.T) {
 	isEmpty, err := h.DeleteRetracted(shard, isAlwaysSafe)
 	requireError(t, err, nil)
 	knownissue.ExpectFailure(t, isEmpty, "isEmpty=%t for a displaced shard", isEmpty)
+}
+
+func TestKnownIssueLostRepublicationDelaysAPurge(t *testing.T) {
+	h := newHarness(t).start()
+	object := h.newObjects(1, 100)[0]
+	h.purgeAfterLostHistory(object, func() {
+		offer := h.newOffer(object)
+		offer.AllowsPurged = true
+		_, result := h.post(h.encodeUpload(h.archive.PublisherKey, offer, 0))
+		requireEqual(t, "hasReceipt", result.Receipt != nil, true)
+	})
+	knownissue.ExpectFailure(t, !h.isStored(object), "the purged object %s is still stored", object.ID)
+}
+
+// smallVolume reports availableBytes, and has no reserve.
+type smallVolume struct {
+	objectstore.FileSystem
+	availableBytes int64
+}
+
+func (v smallVolume) DiskSpace(string) (availableBytes, totalBytes int64, err error) {
+	return v.availableBytes, 0, nil
+}
+
+// The volume has space for the rest of the object, and not for all of it beside the part.
+func TestKnownIssueRestartDiscardsAPartOnASmallVolume(t *testing.T) {
+	h, object, _ := stopWithPart(t)
+	h.config.FileSystem = smallVolume{objectstore.OS, objectstore.Footprint(object.Size) - partSize/2}
+	offset := h.start().getResumeOffset(object)
+	knownissue.ExpectFailure(t, offset == partSize, "offset=%d after a restart, expected %d", offset, partSize)
 }

@@ -147,7 +147,11 @@ func (s *Service) storeOffer(offer protocol.UploadOffer, header protocol.UploadH
 	for index, object := range offer.Objects {
 		ids[index] = object.ID
 	}
-	pin := s.store.Pin(s.getUploadEpoch(offer), offer.LastValidEpoch, ids)
+	addPin := s.store.Pin
+	if !offer.AllowsPurged && s.config.Ledger.Current().Members.HasFormat(2) {
+		addPin = s.store.PinUnpurged
+	}
+	pin := addPin(s.getUploadEpoch(offer), offer.LastValidEpoch, ids)
 	defer pin.Close()
 	writer := s.newWriter(pin)
 	receipt := changeset.Receipt{LastValidEpoch: offer.LastValidEpoch, ObjectsHash: changeset.HashObjects(offer.Objects)}

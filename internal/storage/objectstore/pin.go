@@ -21,6 +21,8 @@ const (
 	idSize = len(content.ID{})
 	// unsyncedSuffix marks a pin that may be torn, and for which no receipt was signed if it is.
 	unsyncedSuffix = ".new"
+	// unpurgedSuffix marks a pin of [Store.PinUnpurged].
+	unpurgedSuffix = "-unpurged"
 )
 
 // pinTable indexes the pin files. Their IDs stay on disk: only deletion, which is rare, reads them.
@@ -95,12 +97,22 @@ func (s *Store) recoverPin(name string) string {
 // caller passes it to [Batch.Commit], which waits until it is durable, and then calls [Pin.Close].
 // uploadEpoch is only recorded, for [Store.VisitPinned].
 func (s *Store) Pin(uploadEpoch, lastValidEpoch uint64, ids []content.ID) *Pin {
+	return s.addPin(uploadEpoch, lastValidEpoch, ids, "")
+}
+
+// PinUnpurged is [Store.Pin] for an upload that gets no receipt for a purged object. Any purge
+// is therefore later than its receipt, so [Store.RemoveVoided] ignores the pin whatever its epochs.
+func (s *Store) PinUnpurged(uploadEpoch, lastValidEpoch uint64, ids []content.ID) *Pin {
+	return s.addPin(uploadEpoch, lastValidEpoch, ids, unpurgedSuffix)
+}
+
+func (s *Store) addPin(uploadEpoch, lastValidEpoch uint64, ids []content.ID, nameSuffix string) *Pin {
 	data := make([]byte, 0, len(ids)*idSize)
 	for _, id := range ids {
 		data = append(data, id[:]...)
 	}
 	sealed := sealRecord(data)
-	name := fmt.Sprintf("%d-%s-%d", lastValidEpoch, signing.Hash(sealed), uploadEpoch)
+	name := fmt.Sprintf("%d-%s-%d%s", lastValidEpoch, signing.Hash(sealed), uploadEpoch, nameSuffix)
 
 	s.pins.deletion.RLock()
 	s.pins.mutex.Lock()
@@ -268,7 +280,7 @@ type PinEpochs struct {
 
 func parsePinName(name string) (epochs PinEpochs, err error) {
 	fields := strings.Split(strings.TrimSuffix(name, unsyncedSuffix), "-")
-	if len(fields) == 3 {
+	if len(fields) >= 3 {
 		epochs.UploadEpoch, err = strconv.ParseUint(fields[2], 10, 64)
 		epochs.HasUploadEpoch = err == nil
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 )
@@ -18,13 +19,14 @@ func (s *Store) Remove(ids []content.ID, epoch uint64, mayRemove func(content.ID
 	})
 }
 
-// RemoveVoided is [Store.Remove] for objects whose receipts up to epoch are void. It ignores those pins even while their upload runs.
+// RemoveVoided is [Store.Remove] for objects whose receipts up to epoch are void. It ignores those pins,
+// and every pin of [Store.PinUnpurged], even while their upload runs.
 func (s *Store) RemoveVoided(ids []content.ID, epoch uint64, mayRemove func(content.ID) (bool, error)) (removed []content.ID, err error) {
 	return s.removeUnpinned(ids, mayRemove, func() (names []string) {
 		s.pins.mutex.Lock()
 		defer s.pins.mutex.Unlock()
 		for name, entry := range s.pins.entries {
-			if entry.lastValidEpoch > epoch {
+			if entry.lastValidEpoch > epoch && !strings.HasSuffix(name, unpurgedSuffix) {
 				names = append(names, name)
 			}
 		}
