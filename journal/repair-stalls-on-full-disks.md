@@ -39,6 +39,7 @@ The script still showed in 2 of 18 runs. A build that logged each server's copie
 **Fix of 2.** Any copy with 4 other own, audited holders may be displaced. The ranks now set only the order, so safety rests on the later attestations.
 An attestation is dated before its inventory is read. Of the servers that retract, the one with the latest timestamp therefore counts none of the others.
 That holds for any clock offsets, unless a server's own clock steps back by over 10 s just before it retracts. Two retractions at once can leave 3 claims for a moment, and 5 copies.
+That [was a regression](displacement-retracts-every-holder.md), so the 4 holders must rank better again. Assigned copies are still displaced. The table predates that change.
 
 | Build | Runs of the unchanged script that stalled |
 |---|---|
@@ -51,7 +52,7 @@ That holds for any clock offsets, unless a server's own clock steps back by over
 These samples are too small to separate the rates, and the load average ranged from 50 to 1,200 on 32 cores. The stalls differ, though: the first three left 13 to 16 slots free on a holder, and the last two none.
 With disks 85% full and the pins deleted, the old build left 24, 38 and 21 files below 4 copies, and the first of these builds none in 3 runs. With the pins, 85% stalled in every run: 18 to 44 files before, and 16 to 56 with builds up to the second.
 
-**Tests**, each seen to fail with its rule removed: `TestServerWithoutSpaceDisplacesAnAssignedCopyForARepair`, `TestPinnedShardIsNotRetracted`, `TestHolderCopiesAnotherShardToMakeSpaceOnAFullRepairer`
+**Tests**, each seen to fail with its rule removed: `TestServerWithoutSpaceDisplacesAnAssignedCopyForARepair`, `TestShardIsRetractedOnlyIfUnpinnedAndFourHoldersAttestAgain`, `TestHolderCopiesAnotherShardToMakeSpaceOnAFullRepairer`
 and `TestSimultaneousDisplacementsKeepTheThreshold`, which runs the real displacer on 5 to 7 simulated servers with random pauses, delays and clock offsets.
 
 **Open.** The last stall had 8 files at 3 copies, every disk of that side full, and 40 files with 5 or 6. The placement alone pins about 48 such files on a side, so I infer that

@@ -1,0 +1,23 @@
+# Displacement took healthy files below 4 holders
+
+Found by the storage tester, a model: `storage-review/displacement-retracts-every-holder`. After 6 of 12 full servers were killed, files with 5 or 6 running holders
+fell below 4 audited holders for a while. No bytes were lost. It was a regression of 87871e2.
+
+**Cause.** A server retracted a shard that any 4 others held. That is true for all 5 holders, and one outage makes all of them short of space at once.
+A retraction also relied on a holder that had just stopped, since only the deletion waited for later attestations.
+
+**Fix.** The 4 holders must rank above the server, and must attest again before the retraction as well as before the deletion.
+A transfer is chosen only if it makes the shard displaceable by that rule.
+
+Two options were not built. A delay by rank fails when a server is paused. An attested intent to retract needs a new field in attestations.
+
+**Tests**, each seen to fail without its rule:
+
+- `TestSimultaneousDisplacementsKeepTheThreshold` now counts the claims after each step, besides the copies at the end.
+- `TestShardIsRetractedOnlyIfUnpinnedAndFourHoldersAttestAgain` and `TestEveryTransferMakesItsShardDisplaceable`.
+- `TestDisplacementSchedulesKeepTheThreshold`, in the simulator: 300 schedules made 1,579 displacements without a violation. Seed 5 fails without the rank rule.
+
+**Cost.** A displacement takes up to 70 s instead of 40 s. The 4 best-ranked holders give up no copy, so a [repair can stall](repair-stalls-on-full-disks.md) on them:
+`TestKnownIssueBestRankedCopyMakesNoRoomForARepair`.
+
+**Limit.** While two servers use different memberships, their rankings can differ, and both may retract. The wait before the deletion then keeps the copies. No test covers that.
