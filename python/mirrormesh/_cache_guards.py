@@ -19,7 +19,6 @@ from fsspec.implementations.cached import CachingFileSystem, SimpleCacheFileSyst
 from fsspec.utils import tokenize
 
 from mirrormesh._block_cache import BlockFile, BlockFileCache
-from mirrormesh._file import ArchiveFile
 from mirrormesh._output import open_output
 from mirrormesh.errors import ArchiveError
 
@@ -66,15 +65,14 @@ def _create_block_entry(cache: CachingFileSystem, name: str, block_size: int | N
     metadata.load()
     stored = metadata.cached_files[-1].get(name, {})
     _check_version(cache, name, stored)
-    if not isinstance(block_size, int) or block_size < 1:
-        block_size = ArchiveFile.DEFAULT_BLOCK_SIZE
-    uid, block_size = cache.fs.ukey(name), stored.get("blocksize", block_size)
+    with cache.fs.open(name, block_size=stored.get("blocksize", block_size)) as file:  # It refuses a directory.
+        uid, size, block_size = cache.fs.ukey(name), file.size, file.blocksize
     entry = {
         "original": name,
         "fn": tokenize(name, uid, block_size) + BLOCK_FILE_SUFFIX,
         "blocks": set(),
         "blocksize": block_size,
-        "size": cache.fs.size(name),
+        "size": size,
         "time": time.time(),
         "uid": uid,
     }

@@ -121,6 +121,9 @@ class CacheTest(unittest.TestCase):
             file.seek(0)
             self.assertEqual(file.read(100), LARGE_CONTENT[:100])
 
+    def test_block_cache_opens_no_directory(self) -> None:
+        self.assertRaises(IsADirectoryError, fsspec.filesystem("blockcache", fs=self.fs).open, "data")
+
     def test_complete_block_cache_needs_no_server(self) -> None:
         options = {"cache_storage": str(self.directory), "skip_instance_cache": True}
         paths = {"data/large.bin": LARGE_CONTENT, "data/empty": b""}
