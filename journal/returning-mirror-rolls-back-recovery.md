@@ -18,12 +18,14 @@ A mirror then returned with the lost epoch in which the second voter had joined.
 **Cost and limits.** The mirror stays on its history until its operator empties its data directory and `anchor`. If a voter that was thought lost returns, its history
 still prevails, and the later saves are listed in `lost-changes.json`. A clock that is far behind at the recovery gives the old behavior.
 
+## The regression
+
+The ledger tester, a model, showed the cost of that fix (`fork-outlasts-contact-with-mirror`): the founder ignored the mirror and confirmed 5 saves, which were lost when the other voter
+returned after all. Until that return the founder sees the same as in the original find. So it now keeps its ledger, but accepts no change for two epoch intervals after each such proof
+from a server of that history. Both scripts pass. `TestVoterAcceptsNoChangeBesideAnotherHistory` failed without the check.
+Saving stops until a lost voter returns, or the mirror is emptied or blocked.
+
 ## What stays open
 
-The ledger tester, a model, showed two cases. `TestKnownIssueReturningServerUndoesARecovery` has the second.
-
-- `fork-outlasts-contact-with-mirror` is this fix's cost. The recovered founder ignores the mirror and confirms saves, and the lost voter then returns after all. Before the fix,
-  the founder stopped at the mirror's proof. Until that return the founder sees the same as in the original find, so no rule passes both scripts.
-  The fix stays because its failure leaves a quorum, with which the listed files can be published again.
-- `longer-lost-history-rolls-back-recovery`: with the same voters, a lost history that is over 8 epochs longer prevails. Refusing it was not built: its certificates are valid for every client,
-  and a client that has seen the higher epoch rejects the recovered history. A fix needs a certified mark of the recovery that outranks epoch numbers.
+`TestKnownIssueReturningServerUndoesARecovery` shows the same tester's `longer-lost-history-rolls-back-recovery`: with the same voters, a lost history that is over 8 epochs longer prevails. Refusing it was not built: its certificates are valid for every client,
+and a client that has seen the higher epoch rejects the recovered history. A fix needs a certified mark of the recovery that outranks epoch numbers.

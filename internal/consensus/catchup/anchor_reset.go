@@ -9,6 +9,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/durable"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
@@ -31,10 +32,34 @@ func updateResetTime(anchorPath string, isAbsent bool) time.Time {
 // checkEndedHistory returns an error if proven, which peer has sent, may end a history that a recovery has given up:
 // it has other voters, and is older than both the ledger's newest epoch and the anchor's reset. Its voters may
 // be lost for good, so only one of them can move the server there.
-func (s *Service) checkEndedHistory(proven certificate.Checkpoint, peer signing.PublicKey) error {
+func (s *Service) checkEndedHistory(proven certificate.Checkpoint, members *membership.Membership, peer signing.PublicKey) error {
 	state, endedAt := s.ledger.Current(), proven.Header.Time()
 	if !endedAt.Before(s.anchor.resetAt) || !endedAt.Before(state.Header.Time()) || slices.Equal(proven.Voters, state.Voters) || slices.Contains(proven.Voters, peer) {
 		return nil
 	}
+	if index, ok := members.FindServer(peer); ok && members.Servers[index].State == membership.ServerActive {
+		err := fmt.Errorf("server %s has epoch=%d with other voters, which this server's recovery lost; no change is accepted until one of those voters returns, "+
+			"or that server is emptied or blocked", peer, proven.Header.Epoch)
+		if s.CheckHistory() == nil {
+			s.logger.Error("the archive has two histories", "error", err)
+		}
+		s.conflict.Store(&historyConflict{err, time.Now().Add(conflictEpochCount * s.ledger.Genesis().Policy.EpochInterval)})
+	}
 	return fmt.Errorf("%w: epoch=%d has other voters, predates the recovery of this server, and is not from one of them", errNoProof, proven.Header.Epoch)
+}
+
+// conflictEpochCount is the time, in epoch intervals, for which a history counts as present after a server has sent it.
+const conflictEpochCount = 2
+
+type historyConflict struct {
+	err       error
+	expiresAt time.Time
+}
+
+// CheckHistory returns an error while a server holds a history that would replace the ledger if one of its voters returned.
+func (s *Service) CheckHistory() error {
+	if conflict := s.conflict.Load(); conflict != nil && time.Now().Before(conflict.expiresAt) {
+		return conflict.err
+	}
+	return nil
 }

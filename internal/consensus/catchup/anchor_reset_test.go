@@ -30,6 +30,9 @@ func TestRecoveredLedgerYieldsOnlyToAHistoryThatMayContinue(t *testing.T) {
 		if isObsolete := len(server.obsolete) > 0; isObsolete != test.isObsolete {
 			t.Errorf("%s: isObsolete=%t", name, isObsolete)
 		}
+		if !test.isObsolete && server.CheckHistory() == nil {
+			t.Errorf("%s: CheckHistory = nil beside the other history", name)
+		}
 	}
 }
 

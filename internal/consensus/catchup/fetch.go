@@ -155,7 +155,7 @@ func (s *Service) fetchSnapshot(ctx context.Context, state *ledger.State, base c
 			s.verifyAnswer(func() { _, err = anchor.Advance(s.ledger.ArchiveID(), response.Chain) })
 			return response, err
 		}
-		if err := s.checkEndedHistory(checkpoint, peer); err != nil {
+		if err := s.checkEndedHistory(checkpoint, response.Members, peer); err != nil {
 			return snapshotResponse{}, err
 		}
 		return response, s.checkBranch(verified)

@@ -71,6 +71,8 @@ type Service struct {
 	// mayBeRestored is set from the start until a ready peer without it has answered, or the restore delay
 	// has passed. A mirror then keeps it until the next epoch.
 	mayBeRestored atomic.Bool
+	// conflict is the latest proof of a history that a recovery has lost, or nil.
+	conflict atomic.Pointer[historyConflict]
 	// importCount is the number of running imports, each of an epoch with a verified certificate.
 	importCount atomic.Int32
 	// verificationCount is the number of answers whose certificates are being verified.

@@ -129,6 +129,9 @@ func (s *Service) admitRequest(ctx context.Context, from signing.PublicKey, requ
 // checkSubmittedChange returns the last valid epoch of a publication, and 0 for any other change.
 // Every proposer receives every waiting change, and checks in full only the screened ones that it proposes.
 func (s *Service) checkSubmittedChange(ctx context.Context, account int, change changeset.Change, byteCount int, isScreened bool) (lastValidEpoch uint64, err error) {
+	if err := s.config.CheckHistory(); err != nil {
+		return 0, err
+	}
 	if byteCount > epoch.MaxInlineBytes {
 		// Large changes are checked one at a time, which leaves a core to answer probes and votes.
 		// Each account has one waiter for that slot, so its backlog delays only its own changes.

@@ -75,6 +75,8 @@ type Config struct {
 	IsBehind func(serverIndex int) bool
 	// CheckInbound, if set, returns an error while peers cannot dial this server. It then claims no vote.
 	CheckInbound func(ctx context.Context) error
+	// CheckHistory, if set, returns an error while another history may replace the ledger. No change is then accepted.
+	CheckHistory func() error
 	// FileSystem holds the voting state. The default is the operating system's.
 	FileSystem vfs.FS
 	Logger     *slog.Logger
@@ -82,6 +84,9 @@ type Config struct {
 }
 
 func (c Config) withDefaults() Config {
+	if c.CheckHistory == nil {
+		c.CheckHistory = func() error { return nil }
+	}
 	if c.Now == nil {
 		c.Now = time.Now
 	}

@@ -47,6 +47,9 @@ func (s *Service) submit(ctx context.Context, change changeset.Change, mayDelega
 	default:
 		return 0, errNotReady
 	}
+	if err := s.config.CheckHistory(); err != nil {
+		return 0, err
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	state := s.config.Ledger.Current()
 	submission := &submission{
