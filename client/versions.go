@@ -35,6 +35,7 @@ type Version struct {
 
 // Versions returns every version that path has ever had, oldest first, with proof that none is
 // omitted. With recursive it continues with the paths under it, in byte order; "" is the root.
+// Versions and states are those of the epoch that is the newest when the sequence starts.
 // The sequence is empty for a path that a confirmed newest epoch does not know. An error ends it.
 func (c *Client) Versions(ctx context.Context, path string, recursive bool) iter.Seq2[Version, error] {
 	return newSequence(func(yield func(Version) bool) error {
@@ -50,13 +51,17 @@ func (c *Client) Versions(ctx context.Context, path string, recursive bool) iter
 		isOpen := true
 		// The zero entry ends the last path's history.
 		addEntry := func(entry manifest.Entry) bool {
+			// A long scan continues in the manifests of later epochs.
+			if entry.AddedEpoch > newest.Number {
+				return true
+			}
 			if len(history) > 0 && entry.Path != history[0].Path {
 				for _, version := range classifyVersions(history) {
 					isOpen = yield(version)
 				}
 				history = history[:0]
 			}
-			history = append(history, entry)
+			history = append(history, entry.RevertToEpoch(newest.Number))
 			return isOpen
 		}
 		if path != "" {

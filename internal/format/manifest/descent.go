@@ -53,9 +53,22 @@ func (t Tree) visitLeavesNotIn(other Tree, visit func(leaf *Page) error) error {
 
 // descendsFrom reports whether changes after epoch can turn earlier into e.
 func (e Entry) descendsFrom(earlier Entry, epoch uint64) bool {
+	reverted := e.RevertToEpoch(epoch)
+	if e.RestoredEpoch > epoch && reverted.IsRetired() {
+		reverted.Reason = earlier.Reason
+	}
+	if e.PurgedEpoch > epoch {
+		reverted.PurgedEpoch = earlier.PurgedEpoch // A purge can be repeated.
+	}
+	return reverted == earlier
+}
+
+// RevertToEpoch returns e without the changes after epoch, which is at least e.AddedEpoch. Two overwritten
+// values become zero: the Reason that a restore cleared, and the PurgedEpoch before a repeated purge.
+func (e Entry) RevertToEpoch(epoch uint64) Entry {
 	if e.RestoredEpoch > epoch {
 		// The version was retired from its replacement until it was restored.
-		e.RetiredEpoch, e.Reason = e.SupersededEpoch, earlier.Reason
+		e.RetiredEpoch, e.Reason = e.SupersededEpoch, ""
 		e.SupersededEpoch, e.RestoredEpoch = 0, 0
 	}
 	if e.RetiredEpoch > epoch {
@@ -65,7 +78,7 @@ func (e Entry) descendsFrom(earlier Entry, epoch uint64) bool {
 		e.SupersededEpoch = 0
 	}
 	if e.PurgedEpoch > epoch {
-		e.PurgedEpoch = earlier.PurgedEpoch // A purge can be repeated.
+		e.PurgedEpoch = 0
 	}
-	return e == earlier
+	return e
 }
