@@ -5,7 +5,6 @@ import (
 	"errors"
 	"time"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 )
@@ -14,6 +13,7 @@ import (
 func (s *Service) runCollector(ctx context.Context) {
 	s.store.SetOrphanRetention(s.getOrphanRetention())
 	defer s.suspended.close()
+	ready := s.config.Ready
 	for {
 		s.logFailure("measure free space", s.store.RefreshSpace())
 		state := s.config.Ledger.Current()
@@ -23,8 +23,12 @@ func (s *Service) runCollector(ctx context.Context) {
 		s.store.ShrinkCache()
 		s.updateClaims(func(*claims) {}) // A shard may have held the epoch back for too long.
 		s.updateFull()
-		if wakeup.Sleep(ctx, s.config.Policy.AttestationInterval) != nil {
+		select {
+		case <-ctx.Done():
 			return
+		case <-ready: // The passes so far have skipped the purges.
+			ready = nil
+		case <-time.After(s.config.Policy.AttestationInterval):
 		}
 	}
 }

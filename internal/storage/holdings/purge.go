@@ -19,12 +19,12 @@ func (s *Service) deletePurged(ctx context.Context) error {
 	err := s.config.Ledger.ScanPurged(func(id content.ID) bool {
 		ids = append(ids, id)
 		if len(ids) == purgeBatchCount {
-			deleteErr = cmp.Or(s.deletePurgedBatch(ids), ctx.Err())
+			deleteErr = cmp.Or(deleteErr, s.deletePurgedBatch(ids))
 			ids = nil
 		}
-		return deleteErr == nil
+		return ctx.Err() == nil
 	})
-	return errors.Join(err, deleteErr, s.deletePurgedBatch(ids))
+	return errors.Join(err, ctx.Err(), deleteErr, s.deletePurgedBatch(ids))
 }
 
 // findVoidedEpoch returns the last valid epoch up to which a pin does not protect id, or 0 if no purge is in effect for it.

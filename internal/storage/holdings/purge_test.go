@@ -80,3 +80,16 @@ func TestLedgerThatHasNotCaughtUpDeletesNothing(t *testing.T) {
 	close(ready)
 	waitUntil(t, "the object is deleted", func() bool { return !h.isStored(object) })
 }
+
+func TestPurgedBytesAreDeletedAsSoonAsTheLedgerHasCaughtUp(t *testing.T) {
+	h := newHarness(t).start()
+	object := h.publish(1, 100)[0]
+	h.stop()
+	h.purge(object, 1)
+	ready := make(chan struct{})
+	h.config.Ready, h.config.Policy.AttestationInterval = ready, time.Hour
+	h.start()
+	time.Sleep(500 * time.Millisecond) // The first pass of the collector precedes Ready.
+	close(ready)
+	waitUntil(t, "the object is deleted", func() bool { return !h.isStored(object) })
+}

@@ -53,7 +53,7 @@ func (c *DamagedCopy) RecoverTree(fetchProofs func(content.Span) iter.Seq[[]byte
 	}
 	s.prefixLocks[object.ID[0]].Lock()
 	defer s.prefixLocks[object.ID[0]].Unlock()
-	if !s.hasAnyFile(object.ID) {
+	if hasFile, _ := s.hasAnyFile(object.ID); !hasFile { // An unreadable name gets no tree either.
 		return fmt.Errorf("recover tree of %s: %w", object.ID, ErrNotFound)
 	}
 	return s.replace(object.ID, temporaryPath, s.formatPath(treesName, object.ID), content.TreeSize(object.Size))

@@ -1,10 +1,12 @@
 package objectstore
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
-	"slices"
+	"io/fs"
 	"strings"
+	"syscall"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 )
@@ -36,16 +38,19 @@ func (s *Store) RemoveVoided(ids []content.ID, epoch uint64, mayRemove func(cont
 
 func (s *Store) removeUnpinned(ids []content.ID, mayRemove func(content.ID) (bool, error), listPins func() []string) (removed []content.ID, err error) {
 	candidates := make(map[content.ID]bool, len(ids))
+	var firstStatErr error // It makes the caller retry, and does not stop the removal of other objects.
 	for _, id := range ids {
-		if s.hasAnyFile(id) {
+		hasFile, statErr := s.hasAnyFile(id)
+		if hasFile {
 			candidates[id] = true
 		}
+		firstStatErr = cmp.Or(firstStatErr, statErr)
 	}
 	// The first pass reads the pins without blocking uploads; the second reads only newer ones.
 	readNames := map[string]bool{}
 	_ = s.excludePinned(candidates, listPins(), readNames) // A pin that is being written is read again below.
 	if len(candidates) == 0 {
-		return nil, nil
+		return nil, firstStatErr
 	}
 	s.pins.deletion.Lock()
 	defer s.pins.deletion.Unlock()
@@ -67,7 +72,7 @@ func (s *Store) removeUnpinned(ids []content.ID, mayRemove func(content.ID) (boo
 			return removed, fmt.Errorf("remove object %s: %w", id, err)
 		}
 	}
-	return removed, nil
+	return removed, firstStatErr
 }
 
 func (s *Store) excludePinned(candidates map[content.ID]bool, current []string, readNames map[string]bool) (err error) {
@@ -90,11 +95,15 @@ func (s *Store) excludePinned(candidates map[content.ID]bool, current []string, 
 
 var fileKinds = []string{objectsName, treesName, quarantineName}
 
-func (s *Store) hasAnyFile(id content.ID) bool {
-	return slices.ContainsFunc(fileKinds, func(kind string) bool {
-		_, err := s.fileSystem.Lstat(s.formatPath(kind, id))
-		return err == nil
-	})
+func (s *Store) hasAnyFile(id content.ID) (hasFile bool, firstErr error) {
+	for _, kind := range fileKinds {
+		if _, err := s.fileSystem.Lstat(s.formatPath(kind, id)); err == nil {
+			return true, nil
+		} else if !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.ENOTDIR) {
+			firstErr = cmp.Or(firstErr, err)
+		}
+	}
+	return false, firstErr
 }
 
 func (s *Store) removeFiles(id content.ID) (err error) {
