@@ -17,6 +17,14 @@ Two options were not built. A delay by rank fails when a server is paused. An at
 - `TestShardIsRetractedOnlyIfUnpinnedAndFourHoldersAttestAgain` and `TestEveryTransferMakesItsShardDisplaceable`.
 - `TestDisplacementSchedulesKeepTheThreshold`, in the simulator: 300 schedules made 1,579 displacements without a violation. Seed 5 fails without the rank rule.
 
+| Run on real processes | Before | After |
+|---|---|---|
+| The script: files that fell below 4 holders | 27 of 44 | 0 in 3 runs |
+| The same with `--acceleration=1 --fill=99` | 42 of 43, as the tester reports | 0 of 40 |
+| `admitted/repair-stalls-on-full-disks`: runs that stalled | 1 of 40, at a higher load | 1 of 23, with one file at 3 copies |
+
+`TestPartitionsLeaveNoExtraHoldersAndBlockNoSave` passed unchanged in 24 of 24 runs, 4 at a time.
+
 **Cost.** A displacement takes up to 70 s instead of 40 s. The 4 best-ranked holders give up no copy, so a [repair can stall](repair-stalls-on-full-disks.md) on them:
 `TestKnownIssueBestRankedCopyMakesNoRoomForARepair`.
 

@@ -1,6 +1,7 @@
 # A pin of a lost history kept purged bytes
 
 A model suspected it from reading the code, and `TestPurgeIgnoresAPinOfALostHistory` showed it: a server kept an object after its purge.
+So did a real server whose ledger was restored from 1,150 epochs before its objects and pins. With the fix it deleted the object.
 
 **Cause.** A pin whose last valid epoch is 2,000 or more past a purge counts as a later upload with `--allow-purged`.
 After a restore that loses 1,000 epochs or more, the pin of an ordinary upload can be that far ahead too. The bytes then stayed until the archive reached that epoch.
