@@ -4,7 +4,8 @@
 
 **Cause.** A server called itself current once its own delay had passed. Later voters dial only the oldest server, so a mirror's delay shows nothing.
 
-**Fix.** A mirror stays marked until a current peer answers, or the next epoch. Marking it only after a downtime of over 30 s left the script failing.
+**Fix.** A mirror stays marked until a current peer answers, or an epoch is dated after its start. With any next epoch, a second tester, a model, showed that an older
+mirror fetched one from the restored founder (`older-mirror-snapshot-cancels-restore-delay`). Marking it only after a downtime of over 30 s left the script failing.
 
 **Test.** `TestRestoredMirrorThatStartsFirstDoesNotShortenTheRestoreDelay` failed without the fix.
 

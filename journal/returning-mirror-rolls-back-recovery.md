@@ -25,6 +25,11 @@ returned after all. Until that return the founder sees the same as in the origin
 from a server of that history. Both scripts pass. `TestVoterAcceptsNoChangeBesideAnotherHistory` failed without the check.
 Saving stops until a lost voter returns, or the mirror is emptied or blocked.
 
+Another tester, a model, found three gaps in that: a restart or the expiry forgot the proof (`restart-forgets-lost-history`), `status` hid it (`status-hides-refusal-of-changes`), and a voter with it
+still prepared others' proposals (`voters-save-beside-lost-history`). The proof's sender is now stored without an expiry, and is reported as a stall.
+`TestConflictOutlastsARestartUntilItsPeerIsBlocked` and `TestVotersPrepareNoChangeBesideAnotherHistory` cover that. Voters do not pass the proof on, so saves are confirmed until a third of them have it:
+that script still lost 3 saves, in place of 14.
+
 ## What stays open
 
 `TestKnownIssueReturningServerUndoesARecovery` shows the same tester's `longer-lost-history-rolls-back-recovery`: with the same voters, a lost history that is over 8 epochs longer prevails. Refusing it was not built: its certificates are valid for every client,

@@ -38,6 +38,8 @@ type AnchorStore struct {
 	archiveHeader certificate.Header
 	// resetAt is the time of the last start without an anchor file, or zero.
 	resetAt time.Time
+	// conflictingPeer is the last server that has proven a history which that reset lost, or nil.
+	conflictingPeer atomic.Pointer[signing.PublicKey]
 
 	// saveErr is nil before the first write.
 	saveErr atomic.Pointer[error]
@@ -75,6 +77,7 @@ func OpenAnchorStore(path string, archive trustfile.File, logger *slog.Logger) (
 	store := newAnchorStore(path, anchor, logger)
 	store.isLost, store.isAbsent, store.archiveHeader = !isLoaded, isAbsent, archive.Checkpoint.Header
 	store.resetAt = updateResetTime(path, isAbsent)
+	store.loadConflict()
 	store.isGenesisCurrent = isLoaded || len(archive.Genesis.Members.VoterSet()) > 1
 	return store, nil
 }

@@ -35,31 +35,13 @@ func updateResetTime(anchorPath string, isAbsent bool) time.Time {
 func (s *Service) checkEndedHistory(proven certificate.Checkpoint, members *membership.Membership, peer signing.PublicKey) error {
 	state, endedAt := s.ledger.Current(), proven.Header.Time()
 	if !endedAt.Before(s.anchor.resetAt) || !endedAt.Before(state.Header.Time()) || slices.Equal(proven.Voters, state.Voters) || slices.Contains(proven.Voters, peer) {
+		if recorded := s.anchor.conflictingPeer.Load(); recorded != nil && *recorded == peer {
+			s.anchor.clearConflict()
+		}
 		return nil
 	}
 	if index, ok := members.FindServer(peer); ok && members.Servers[index].State == membership.ServerActive {
-		err := fmt.Errorf("server %s has epoch=%d with other voters, which this server's recovery lost; no change is accepted until one of those voters returns, "+
-			"or that server is emptied or blocked", peer, proven.Header.Epoch)
-		if s.CheckHistory() == nil {
-			s.logger.Error("the archive has two histories", "error", err)
-		}
-		s.conflict.Store(&historyConflict{err, time.Now().Add(conflictEpochCount * s.ledger.Genesis().Policy.EpochInterval)})
+		s.anchor.recordConflict(peer)
 	}
 	return fmt.Errorf("%w: epoch=%d has other voters, predates the recovery of this server, and is not from one of them", errNoProof, proven.Header.Epoch)
-}
-
-// conflictEpochCount is the time, in epoch intervals, for which a history counts as present after a server has sent it.
-const conflictEpochCount = 2
-
-type historyConflict struct {
-	err       error
-	expiresAt time.Time
-}
-
-// CheckHistory returns an error while a server holds a history that would replace the ledger if one of its voters returned.
-func (s *Service) CheckHistory() error {
-	if conflict := s.conflict.Load(); conflict != nil && time.Now().Before(conflict.expiresAt) {
-		return conflict.err
-	}
-	return nil
 }

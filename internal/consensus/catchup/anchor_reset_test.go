@@ -30,8 +30,8 @@ func TestRecoveredLedgerYieldsOnlyToAHistoryThatMayContinue(t *testing.T) {
 		if isObsolete := len(server.obsolete) > 0; isObsolete != test.isObsolete {
 			t.Errorf("%s: isObsolete=%t", name, isObsolete)
 		}
-		if !test.isObsolete && server.CheckHistory() == nil {
-			t.Errorf("%s: CheckHistory = nil beside the other history", name)
+		if !test.isObsolete && server.anchor.conflictingPeer.Load() == nil {
+			t.Errorf("%s: no conflict is recorded beside the other history", name)
 		}
 	}
 }

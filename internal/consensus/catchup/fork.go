@@ -166,6 +166,7 @@ func (s *Service) checkMembershipDescent(ctx context.Context, state *ledger.Stat
 // reportObsolete returns err, and ends Run with it unless it is nil.
 func (s *Service) reportObsolete(proven certificate.Checkpoint, err error) error {
 	if err != nil {
+		s.anchor.clearConflict()
 		select {
 		case s.obsolete <- obsoleteLedger{proven, err}:
 		default:
@@ -234,6 +235,9 @@ func (s *Service) comparePeers(ctx context.Context) {
 			s.ComparePeer(ctx, peer)
 		case <-timer.C:
 			timer.Reset(interval)
+			if peer := s.anchor.conflictingPeer.Load(); peer != nil && s.network.IsReachable(*peer) {
+				s.ComparePeer(ctx, *peer)
+			}
 			// The first peers are those without a recent failure, which on a fork share it.
 			if peers := s.pickPeers(membership.MaxOperatorCount); len(peers) > 0 {
 				s.ComparePeer(ctx, peers[rand.IntN(len(peers))])

@@ -69,10 +69,8 @@ type Service struct {
 	downtime       time.Duration
 	prepare        func(context.Context)
 	// mayBeRestored is set from the start until a ready peer without it has answered, or the restore delay
-	// has passed. A mirror then keeps it until the next epoch.
+	// has passed. A mirror then keeps it until an epoch that is dated after its start.
 	mayBeRestored atomic.Bool
-	// conflict is the latest proof of a history that a recovery has lost, or nil.
-	conflict atomic.Pointer[historyConflict]
 	// importCount is the number of running imports, each of an epoch with a verified certificate.
 	importCount atomic.Int32
 	// verificationCount is the number of answers whose certificates are being verified.
@@ -177,8 +175,10 @@ func (s *Service) becomeReady(ctx context.Context) {
 	}
 	close(s.readyToVote)
 	// Later voters dial only the oldest server, so a mirror learns nothing from a silent delay.
-	if state := s.ledger.Current(); s.mayBeRestored.Load() && s.computeRestoreDelay() > 0 && !slices.Contains(state.Voters, s.self) {
-		_ = s.ledger.WaitForEpoch(ctx, state.Header.Epoch+1) // It fails only when the service ends.
+	if state := s.ledger.Current(); s.computeRestoreDelay() > 0 && !slices.Contains(state.Voters, s.self) {
+		for s.mayBeRestored.Load() && !state.Header.Time().After(startedAt) && s.ledger.WaitForEpoch(ctx, state.Header.Epoch+1) == nil {
+			state = s.ledger.Current()
+		}
 	}
 	s.mayBeRestored.Store(false)
 }

@@ -75,8 +75,13 @@ func TestServersThatWereStoppedTogetherDoNotShortenTheRestoreDelay(t *testing.T)
 func TestRestoredMirrorThatStartsFirstDoesNotShortenTheRestoreDelay(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		mesh, l := newMesh(t), ledgertest.Open(t, membershiptest.New(1, 2))
+		older := ledgertest.Open(t, l.Archive)
+		l.Followers = append(l.Followers, older.Ledger)
 		l.Advance()
-		mirror := joinMirror(t, mesh, 0, l)
+		l.Followers = nil
+		l.Advance() // The mirror fetches this old epoch from the voter.
+		time.Sleep(time.Minute)
+		mirror := joinMirror(t, mesh, 0, older)
 		mirror.downtime = time.Hour
 		mirror.start(t)
 		<-mirror.ReadyToVote()

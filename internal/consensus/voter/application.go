@@ -17,7 +17,7 @@ type application struct{ *Service }
 
 func (a application) BuildProposal(allowEmpty bool, targetBytes int) (certificate.Header, []byte, bool) {
 	a.pool.removeIf(func(entry *poolEntry) bool {
-		return a.refusals.checkChange(a.parent.Members, entry.change) != nil || a.hasStaleQuorumCheck(entry) || a.isAbandoned(entry)
+		return a.config.CheckHistory() != nil || a.refusals.checkChange(a.parent.Members, entry.change) != nil || a.hasStaleQuorumCheck(entry) || a.isAbandoned(entry)
 	})
 	for len(a.pool.entries) > 0 || allowEmpty {
 		entryCount, changes := len(a.pool.entries), a.pool.listOldestChanges(targetBytes)
@@ -55,6 +55,9 @@ func (a application) CheckProposal(header certificate.Header, changeSet []byte) 
 
 func (a application) IsRefused(changeSet []byte) bool {
 	set, err := signing.Decode[changeset.Set](changeSet)
+	if err == nil && len(set) > 0 {
+		err = a.config.CheckHistory()
+	}
 	for index := 0; index < len(set) && err == nil; index++ {
 		err = a.refusals.checkChange(a.parent.Members, set[index])
 	}

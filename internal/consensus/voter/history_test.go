@@ -26,6 +26,23 @@ func TestVoterAcceptsNoChangeBesideAnotherHistory(t *testing.T) {
 		}
 		cancel()
 	}
+	if status := c.servers[0].Status(); !status.IsStalled {
+		t.Errorf("status=%+v, expected a stall", status)
+	}
 	isResolved.Store(true)
 	c.saveFile(1, time.Minute)
+}
+
+func TestVotersPrepareNoChangeBesideAnotherHistory(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 4, 4, func(serverIndex int, config *Config) {
+		if serverIndex < 2 {
+			config.CheckHistory = func() error { return errors.New("another history exists") }
+		}
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+	defer cancel()
+	if epoch, err := c.servers[3].Submit(ctx, c.newFileChange()); err == nil {
+		t.Errorf("Submit = %d, expected an error", epoch)
+	}
 }

@@ -68,12 +68,14 @@ func (s *Service) Status() Status {
 	describeQuorum := func() string {
 		return fmt.Sprintf("%d of %d voters are present, and %d are needed", len(state.Voters)-len(status.MissingVoters), len(state.Voters), state.Voters.QuorumSize())
 	}
-	switch {
+	switch historyError := s.config.CheckHistory(); {
 	case status.Phase == "":
 		status.Epoch, status.Phase = state.Header.Epoch+1, epoch.PhaseRestarting
 		status.Explanation = "this server has restarted and votes once it has the newest epoch"
 	case saveError != nil:
 		status.IsStalled, status.Explanation = true, "this server cannot save its voting state: "+saveError.Error()
+	case historyError != nil:
+		status.IsStalled, status.Explanation = true, historyError.Error()
 	case status.Phase == epoch.PhaseRestarting:
 		status.IsStalled = len(state.Voters)-len(status.MissingVoters) < state.Voters.QuorumSize()
 		status.Explanation = "this server has restarted and votes once a quorum has answered it: " + describeQuorum()
