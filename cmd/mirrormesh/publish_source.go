@@ -37,6 +37,9 @@ func (f publishFlags) openSource(ctx context.Context, path string) (tree *source
 			return nil, errors.Join(fmt.Errorf("the bag lists the version-control file %q; remove it from the bag, or pass --include-vcs", file.Name), tree.Close())
 		}
 	}
+	if err := tree.CheckLinkTargets(f.filter); err != nil {
+		return nil, errors.Join(err, tree.Close())
+	}
 	return tree, nil
 }
 

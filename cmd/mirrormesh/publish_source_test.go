@@ -2,6 +2,7 @@ package main
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -62,5 +63,22 @@ func TestSourceThatIsRewrittenAfterTheListingCannotBeOpened(t *testing.T) {
 	f.checkNoError(os.Chtimes("source/data", time.Time{}, tree.Files[0].ModifiedTime.Add(time.Minute)))
 	if _, err := listSourceFiles(tree, "source", "new")[0].Open(); err == nil || !strings.Contains(err.Error(), `"data" changed`) {
 		t.Errorf("Open = %v, expected an error that names the changed file", err)
+	}
+}
+
+func TestChecksumListRefusesALinkToAnExcludedFile(t *testing.T) {
+	t.Chdir(t.TempDir())
+	list := fmt.Appendf(nil, "%x  latest/secret\n", sha256.Sum256(nil))
+	if err := errors.Join(os.Mkdir("v1", 0o755), os.WriteFile("v1/secret", nil, 0o644), os.Symlink("v1", "latest"), os.WriteFile("SHA256SUMS", list, 0o644)); err != nil {
+		t.Fatal(err)
+	}
+	for pattern, isRefused := range map[string]bool{"/v1/secret": true, "/v1/other": false, "secret": false} {
+		tree, err := publishFlags{checksumList: "SHA256SUMS", filter: source.Filter{Patterns: []string{pattern}}}.openSource(t.Context(), ".")
+		if err == nil {
+			err = tree.Close()
+		}
+		if (err != nil) != isRefused {
+			t.Errorf("pattern=%q: openSource = %v, expected isRefused=%t", pattern, err, isRefused)
+		}
 	}
 }

@@ -36,12 +36,19 @@ type keyScanner struct {
 	blocks        [][]byte
 	isFound       map[string]bool
 	expandedBytes int
+	// hasUnfinishedGzip is set if a gzip stream at depth 0 was not decoded up to a valid checksum.
+	hasUnfinishedGzip bool
 }
 
 // scanContents searches the file, whose bytes contents yields. Malformed compressed data is no error.
 func (s *keyScanner) scanContents(contents io.Reader) error {
 	if err := s.scanStream(contents, 0); err != nil {
 		return err
+	}
+	if s.hasUnfinishedGzip { // The decoder may have consumed plain text that follows a truncated stream.
+		if err := s.scanStream(io.NewSectionReader(s.file, 0, s.file.Size()), maxCompressionDepth); err != nil {
+			return err
+		}
 	}
 	return selectFileError(s.scanZip()) // A zip file is identified by its end, and may follow a script or a program.
 }
@@ -62,6 +69,7 @@ func (s *keyScanner) scanStream(stream io.Reader, depth int) error {
 // scanGzip searches the gzip streams at the start of reader, and leaves the bytes after them unread.
 func (s *keyScanner) scanGzip(reader *bufio.Reader, depth int) error {
 	streams := &gzipStreams{compressed: reader}
+	defer func() { s.hasUnfinishedGzip = s.hasUnfinishedGzip || (depth == 0 && streams.isInsideStream) }()
 	if err := streams.openNext(); err != nil {
 		return selectFileError(err)
 	}
@@ -178,16 +186,18 @@ func (r expansionReader) Read(buffer []byte) (int, error) {
 
 // gzipStreams expands consecutive streams. [gzip.Reader] would consume some of the bytes after the last one.
 type gzipStreams struct {
-	compressed *bufio.Reader
-	current    gzip.Reader
+	compressed     *bufio.Reader
+	current        gzip.Reader
+	isInsideStream bool
 }
 
 // openNext returns [io.EOF] if no stream follows.
 func (g *gzipStreams) openNext() error {
-	if magic, err := g.compressed.Peek(len(gzipMagic)); string(magic) != gzipMagic {
+	magic, err := g.compressed.Peek(len(gzipMagic))
+	if g.isInsideStream = string(magic) == gzipMagic; !g.isInsideStream {
 		return cmp.Or(err, io.EOF)
 	}
-	err := g.current.Reset(g.compressed)
+	err = g.current.Reset(g.compressed)
 	g.current.Multistream(false)
 	return err
 }

@@ -5,6 +5,7 @@ import (
 	"archive/zip"
 	"bytes"
 	"compress/gzip"
+	"encoding/hex"
 	"errors"
 	"io"
 	"math/rand/v2"
@@ -103,6 +104,17 @@ func TestPrivateKeyIsFoundAnywhereInAFile(t *testing.T) {
 			if keyCount := countKeys(t, padding[:boundary+distance]+testKey+padding); keyCount != 1 {
 				t.Errorf("offset=%d: keyCount=%d, expected 1", boundary+distance, keyCount)
 			}
+		}
+	}
+}
+
+func TestKeyAfterATruncatedGzipStreamIsFound(t *testing.T) {
+	noise := make([]byte, 200)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(noise)
+	compressed := encodeGzip(t, hex.EncodeToString(noise))
+	for length := len(gzipMagic); length < len(compressed); length += 7 {
+		if keyCount := countKeys(t, compressed[:length]+testKey); keyCount != 1 {
+			t.Errorf("length=%d: keyCount=%d, expected 1", length, keyCount)
 		}
 	}
 }

@@ -8,14 +8,20 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"regexp"
 	"slices"
-	"strings"
 	"syscall"
 	"unicode/utf8"
 )
 
 // maxLinkedEntryCount bounds the entries reached through links to directories, which can multiply each other.
 const maxLinkedEntryCount = 1 << 22
+
+// maxLinkChainLength bounds the links that lead from one name to its file.
+const maxLinkChainLength = 255
+
+// annexObjectPattern matches the paths at which git-annex keeps the files of a working tree or of a submodule.
+var annexObjectPattern = regexp.MustCompile(`(^|/)\.git/(modules/.+/)?annex/objects/`)
 
 // walker lists a directory tree.
 type walker struct {
@@ -66,7 +72,7 @@ func (w *walker) addEntry(name string, entry fs.DirEntry, isLinked bool) error {
 	}
 	entryType := entry.Type()
 	if err == nil && (isLinked || entryType&fs.ModeSymlink != 0) {
-		if err = w.checkLinkTarget(name, isDirectory); err != nil {
+		if err = w.checkLinkTarget(w.Filter, name, isDirectory, "--exclude or --skip-special"); err != nil {
 			entryType = fs.ModeSymlink // An entry under a link is skipped like a link.
 		}
 	}
@@ -89,20 +95,57 @@ func (w *walker) addEntry(name string, entry fs.DirEntry, isLinked bool) error {
 	return err
 }
 
-// checkLinkTarget fails if name, which is or is under a link, resolves to content that the filter leaves out.
-func (w *walker) checkLinkTarget(name string, isDirectory bool) error {
-	root, rootErr := filepath.EvalSymlinks(w.root.Name())
-	resolved, resolveErr := filepath.EvalSymlinks(filepath.Join(root, filepath.FromSlash(name)))
-	target, err := filepath.Rel(root, resolved)
-	if err := cmp.Or(rootErr, resolveErr, err); err != nil {
-		return fmt.Errorf("resolve %q: %w", name, err)
-	}
-	target = filepath.ToSlash(target)
-	isAnnexed := strings.Contains("/"+target, "/.git/annex/objects/") // git-annex keeps the working tree's files there.
-	if !isAnnexed && (w.Filter.MatchesPattern(target, isDirectory) || w.Filter.findVersionControl(target) != "") {
-		return fmt.Errorf("%q resolves to %q, which is left out; remove the link, or pass --exclude or --skip-special", name, target)
+// CheckLinkTargets fails if one of Files resolves to content that filter leaves out.
+func (t *Tree) CheckLinkTargets(filter Filter) error {
+	for _, file := range t.Files {
+		if err := t.checkLinkTarget(filter, file.Name, false, "--exclude"); err != nil {
+			return err
+		}
 	}
 	return nil
+}
+
+// checkLinkTarget fails if name resolves to or through a name that filter leaves out. The error suggests suggestedFlags.
+func (t *Tree) checkLinkTarget(filter Filter, name string, isDirectory bool, suggestedFlags string) error {
+	targets, err := t.resolveLinkChain(name)
+	if err != nil {
+		return fmt.Errorf("resolve %q: %w", name, err)
+	}
+	for _, target := range targets {
+		if !annexObjectPattern.MatchString(target) && (filter.MatchesPattern(target, isDirectory) || filter.findVersionControl(target) != "") {
+			return fmt.Errorf("%q resolves to %q, which is left out; remove the link, or pass %s", name, target, suggestedFlags)
+		}
+	}
+	return nil
+}
+
+// resolveLinkChain returns name and each successive link target, with the links in their directories resolved.
+func (t *Tree) resolveLinkChain(name string) ([]string, error) {
+	root, err := filepath.EvalSymlinks(t.root.Name())
+	if err != nil {
+		return nil, err
+	}
+	var targets []string
+	for current := filepath.Join(root, filepath.FromSlash(name)); len(targets) < maxLinkChainLength; {
+		directory, base := filepath.Split(current)
+		directory, resolveErr := filepath.EvalSymlinks(cmp.Or(directory, "."))
+		current = filepath.Join(directory, base)
+		info, statErr := os.Lstat(current)
+		target, err := filepath.Rel(root, current)
+		if err := cmp.Or(resolveErr, statErr, err); err != nil {
+			return nil, err
+		}
+		targets = append(targets, filepath.ToSlash(target))
+		if info.Mode()&fs.ModeSymlink == 0 {
+			return targets, nil
+		}
+		link, err := os.Readlink(current)
+		if err != nil {
+			return nil, err
+		}
+		current = directory + string(filepath.Separator) + link // filepath.Join would remove a ".." that follows a link.
+	}
+	return nil, syscall.ELOOP
 }
 
 // isSkippable reports whether err is a property of the link or special file name, and no failure of the storage.

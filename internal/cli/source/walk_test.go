@@ -84,6 +84,27 @@ func TestLinkToExcludedContentIsRefused(t *testing.T) {
 	}
 }
 
+func TestAnnexedFileOfASubmoduleIsListed(t *testing.T) {
+	directory := writeTree(t, map[string]string{".git/modules/raw/annex/objects/hash": "a", ".git/modules/raw/config": "secret", "raw/README": "a"})
+	requireNoError(t, os.Symlink("../.git/modules/raw", filepath.Join(directory, "raw/.git")), os.Symlink(".git/annex/objects/hash", filepath.Join(directory, "raw/data")))
+	tree, err := OpenPath(directory, Options{})
+	if actual, expected := checkResult(t, tree, err, ""), []string{"raw/README", "raw/data"}; !slices.Equal(actual, expected) {
+		t.Errorf("files=%q, expected %q", actual, expected)
+	}
+	requireNoError(t, os.Symlink(".git/config", filepath.Join(directory, "raw/link")))
+	tree, err = OpenPath(directory, Options{})
+	checkResult(t, tree, err, "which is left out")
+}
+
+func TestLinkToAnExcludedAnnexedFileIsRefused(t *testing.T) {
+	for _, target := range []string{"v1", "v1/", "v1/secret"} {
+		t.Chdir(writeTree(t, map[string]string{".git/annex/objects/hash": "secret", "v1/data": "a"}))
+		requireNoError(t, os.Symlink("../.git/annex/objects/hash", "v1/secret"), os.Symlink(target, "latest"))
+		tree, err := OpenPath(".", Options{Filter: Filter{Patterns: []string{"/v1/secret"}}})
+		checkResult(t, tree, err, `resolves to "v1/secret"`)
+	}
+}
+
 func TestOnlyAPermanentErrorSkipsALink(t *testing.T) {
 	for target, expected := range map[string]bool{"absent": true, "link": true, "data/child": true, "data": false} {
 		tree, path := openSingleFile(t, "data")
