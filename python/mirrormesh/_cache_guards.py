@@ -3,10 +3,13 @@
 These methods of a cache never call their counterparts in the target file system, so no override there can correct them.
 """
 
+import errno
 import os
 import shutil
+import sys
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager, suppress
 from functools import wraps
 from pathlib import Path
 from typing import Any
@@ -19,10 +22,15 @@ from fsspec.implementations.cached import CachingFileSystem, SimpleCacheFileSyst
 from fsspec.utils import tokenize
 
 from mirrormesh._block_cache import BlockFile, BlockFileCache
+from mirrormesh._complete_file import CompleteFile
 from mirrormesh._output import open_output
 from mirrormesh.errors import ArchiveError
 
+if sys.platform != "win32":
+    import fcntl
+
 BLOCK_FILE_SUFFIX = ".mirrormesh-blocks"
+MAX_ATTEMPT_COUNT = 3
 
 Method = Callable[..., Any]
 
@@ -51,8 +59,60 @@ def _read_files(
     return {name: data for name, data in results.items() if on_error == "return" or not isinstance(data, Exception)}
 
 
+def _is_eviction(cache: CachingFileSystem, error: object) -> bool:
+    """Report whether error concerns an absent file of the cache's storage, and not one of the archive."""
+    if not isinstance(error, FileNotFoundError) or not isinstance(error.filename, str):
+        return False
+    return any(Path(error.filename).resolve().is_relative_to(Path(storage).resolve()) for storage in cache.storage)
+
+
+def _retry_after_eviction(cache: CachingFileSystem, call: Callable[[], Any]) -> Any:
+    """Never pass on a local FileNotFoundError, raised or in a list of results: Zarr would use the fill value."""
+    for _ in range(MAX_ATTEMPT_COUNT):
+        try:
+            result = call()
+            for item in result if isinstance(result, list) else ():
+                if _is_eviction(cache, item):
+                    raise item
+            return result
+        except FileNotFoundError as error:
+            if not _is_eviction(cache, error):
+                raise
+            last_error = error
+    raise ArchiveError(
+        f"a file of cache_storage={cache.storage} was deleted during each of {MAX_ATTEMPT_COUNT} attempts"
+    ) from last_error
+
+
+def _call_original(original: Method, cache: CachingFileSystem, *args: Any, **kwargs: Any) -> Any:
+    return original(cache, *args, **kwargs)
+
+
+@contextmanager
+def _lock_directory(directory: str) -> Iterator[None]:
+    """Exclude other threads and processes, if the file system can lock a directory."""
+    with ExitStack() as cleanup:
+        if sys.platform != "win32":
+            with suppress(OSError):
+                descriptor = os.open(directory, os.O_RDONLY)
+                cleanup.callback(os.close, descriptor)
+                fcntl.flock(descriptor, fcntl.LOCK_EX)
+                cleanup.callback(fcntl.flock, descriptor, fcntl.LOCK_UN)  # A forked child may keep the descriptor.
+        yield
+
+
+def _format_block_file_name(name: str, uid: str, block_size: int | None) -> str:
+    return f"{tokenize(name, uid, block_size)}{BLOCK_FILE_SUFFIX}"
+
+
+def _has_version(entry: dict[str, Any], name: str, uid: str) -> bool:
+    if entry["fn"].endswith(BLOCK_FILE_SUFFIX):  # CacheMetadata.save can join the fn and the uid of two versions.
+        return bool(entry["fn"] == _format_block_file_name(name, uid, entry["blocksize"]))
+    return bool(entry["uid"] == uid)
+
+
 def _check_version(cache: CachingFileSystem, name: str, entry: dict[str, Any] | None) -> None:
-    if entry and entry["uid"] != cache.fs.ukey(name):
+    if entry and not _has_version(entry, name, cache.fs.ukey(name)):
         raise ArchiveError(
             f"cache_storage={cache.storage} holds blocks of another version of path={name!r}; "
             "give each epoch its own directory"
@@ -69,16 +129,19 @@ def _create_block_entry(cache: CachingFileSystem, name: str, block_size: int | N
         uid, size, block_size = cache.fs.ukey(name), file.size, file.blocksize
     entry = {
         "original": name,
-        "fn": tokenize(name, uid, block_size) + BLOCK_FILE_SUFFIX,
+        "fn": _format_block_file_name(name, uid, block_size),
         "blocks": set(),
         "blocksize": block_size,
         "size": size,
         "time": time.time(),
         "uid": uid,
     }
-    metadata.update_file(name, entry)
-    metadata.save()
-    cache._metadata, cache._cache_size = metadata, None
+    with _lock_directory(cache.storage[-1]):
+        metadata.load()
+        _check_version(cache, name, metadata.cached_files[-1].get(name))
+        metadata.update_file(name, entry)
+        metadata.save()
+        cache._metadata, cache._cache_size = metadata, None
     return entry
 
 
@@ -94,7 +157,8 @@ def _open_sparse_file(original: Method, cache: CachingFileSystem, path: str, mod
         entry = _create_block_entry(cache, name, kwargs.get("block_size"))
         local_path = os.path.join(cache.storage[-1], entry["fn"])
     blocks = BlockFile(local_path, entry["size"], entry["blocksize"])
-    if not blocks.is_complete():
+    is_complete = blocks.is_complete()
+    if not is_complete:
         _check_version(cache, name, entry)
     file = cache.fs._open(name, mode, **kwargs | {"cache_type": "none", "size": entry["size"]})
     fetch_range = file._fetch_range
@@ -104,7 +168,7 @@ def _open_sparse_file(original: Method, cache: CachingFileSystem, path: str, mod
         return fetch_range(start, end)
 
     file.cache = BlockFileCache(blocks, fetch_blocks)
-    return compr[get_compression(name, cache.compression)](file, mode="rb")
+    return compr[get_compression(name, cache.compression)](CompleteFile(file) if is_complete else file, mode="rb")
 
 
 def _decompress_file(original: Method, cache: CachingFileSystem, path: str, mode: str = "rb", **kwargs: Any) -> Any:
@@ -119,7 +183,12 @@ def _decompress_file(original: Method, cache: CachingFileSystem, path: str, mode
             shutil.copyfileobj(source, output, cache.fs.blocksize)
         cache.save_cache()
         cache._cache_size = None
-    return original(cache, path, mode, **kwargs)
+    try:
+        return original(cache, path, mode, **kwargs)
+    except TypeError as error:  # original uses the result of its second _check_file, which an eviction makes false.
+        if mode != "rb":
+            raise
+        raise FileNotFoundError(errno.ENOENT, f"no cached copy of path={name!r}", cache.storage[-1]) from error
 
 
 def _remove_outdated_file(original: Method, cache: CachingFileSystem, path: str) -> Any:
@@ -143,7 +212,9 @@ def install_cache_guards(target_type: type) -> None:
 
         @wraps(original)
         def dispatch_call(cache: CachingFileSystem, *args: Any, **kwargs: Any) -> Any:
-            return guard(original, cache, *args, **kwargs) if has_target(cache) else original(cache, *args, **kwargs)
+            if not has_target(cache):
+                return original(cache, *args, **kwargs)
+            return _retry_after_eviction(cache, lambda: guard(original, cache, *args, **kwargs))
 
         setattr(cache_type, name, dispatch_call)
 
@@ -155,3 +226,5 @@ def install_cache_guards(target_type: type) -> None:
     wrap_method(WholeFileCacheFileSystem, "_open", _decompress_file)
     wrap_method(SimpleCacheFileSystem, "_open", _decompress_file)
     wrap_method(WholeFileCacheFileSystem, "_make_local_details", _remove_outdated_file)
+    wrap_method(WholeFileCacheFileSystem, "open_many", _call_original)
+    wrap_method(SimpleCacheFileSystem, "cat_ranges", _call_original)

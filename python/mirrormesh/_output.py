@@ -4,6 +4,7 @@ import filecmp
 import os
 import secrets
 import shutil
+import stat
 import tempfile
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
@@ -13,8 +14,8 @@ from typing import BinaryIO
 @contextmanager
 def open_output(path: str | os.PathLike[str]) -> Iterator[BinaryIO]:
     """Give path the bytes that the block writes, unless it raises. A pipe or a device is written directly."""
-    if os.path.exists(path) and not (os.path.isfile(path) and os.path.getsize(path) > 0):
-        with open(path, "wb") as output:
+    if _needs_direct_write(path):
+        with open(path, "wb", opener=_open_existing) as output:
             try:
                 yield output
             except BaseException:
@@ -46,6 +47,19 @@ def open_output(path: str | os.PathLike[str]) -> Iterator[BinaryIO]:
             os.remove(temporary_path)
 
 
+def _needs_direct_write(path: str | os.PathLike[str]) -> bool:
+    """Report whether path is an empty or a special file, from one stat call: an eviction may delete it at any time."""
+    try:
+        status = os.stat(path)
+    except OSError:
+        return False
+    return not stat.S_ISREG(status.st_mode) or status.st_size == 0
+
+
+def _open_existing(path: str, flags: int) -> int:
+    return os.open(path, flags & ~os.O_CREAT)
+
+
 def _is_shared(path: str | os.PathLike[str]) -> bool:
     """Report whether a rename would hide new content from a hard link, or from a descriptor of this process."""
     status = os.stat(path)
@@ -59,7 +73,7 @@ def _is_shared(path: str | os.PathLike[str]) -> bool:
 
 
 def _copy_in_place(source_path: str, path: str | os.PathLike[str]) -> None:
-    output = open(path, "wb")  # noqa: SIM115 - A failure to open it leaves the file unchanged.
+    output = open(path, "wb", opener=_open_existing)  # noqa: SIM115 - A failure to open it leaves the file unchanged.
     try:
         with output, open(source_path, "rb") as source:
             shutil.copyfileobj(source, output)

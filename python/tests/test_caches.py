@@ -1,21 +1,26 @@
 """fsspec's caches, threads and interrupts never produce wrong bytes."""
 
+import errno
 import gzip
 import itertools
+import json
 import os
 import random
 import stat
 import tempfile
 import unittest
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
 from unittest import mock
 
 import fsspec
+import numpy
 from fixtures import LARGE_CONTENT
 
 from mirrormesh import ArchiveError, UnavailableError
+from mirrormesh._output import open_output
 from mirrormesh._response import Response
 
 
@@ -120,6 +125,63 @@ class CacheTest(unittest.TestCase):
                 second.open("data/large.bin").close()
             file.seek(0)
             self.assertEqual(file.read(100), LARGE_CONTENT[:100])
+
+    def test_complete_block_cache_has_a_descriptor(self) -> None:
+        cache = fsspec.filesystem("blockcache", fs=self.fs, cache_storage=str(self.directory))
+        cache.cat_file("data/large.bin")
+        self.assertEqual(cache.cat_file("data/large.bin", -10), LARGE_CONTENT[-10:])
+        with cache.open("data/large.bin") as file:
+            self.assertEqual(file.read(10), LARGE_CONTENT[:10])
+            self.assertEqual(numpy.fromfile(file, "u1", 10).tobytes(), LARGE_CONTENT[10:20])
+            self.assertTrue(file.read(99_980) == LARGE_CONTENT[20:100_000])
+            self.assertTrue(numpy.fromfile(file, "u1").tobytes() == LARGE_CONTENT[100_000:])
+
+    def test_block_cache_ignores_an_overwritten_uid(self) -> None:
+        cache = fsspec.filesystem("blockcache", fs=self.fs, cache_storage=str(self.directory))
+        cache.cat_file("data/large.bin", 0, 100)
+        cache._metadata.cached_files[-1]["data/large.bin"]["uid"] = "other"
+        with mock.patch.object(type(self.fs), "ukey", return_value="other"):
+            self.assertRaisesRegex(ArchiveError, "another version", cache.cat_file, "data/large.bin")
+
+    def test_concurrent_opens_keep_every_index_entry(self) -> None:
+        cache = fsspec.filesystem("blockcache", fs=self.fs, cache_storage=str(self.directory))
+        paths = self.fs.find("data")
+        with ThreadPoolExecutor(8) as executor:
+            list(executor.map(lambda path: cache.open(path).close(), paths))
+        self.assertEqual(sorted(json.loads((self.directory / "cache").read_text())), paths)
+
+    def test_evicted_file_is_not_reported_as_absent(self) -> None:
+        def open_or_fail(path: Any, *args: Any, **kwargs: Any) -> Any:
+            if str(path).startswith(str(self.directory)):
+                raise FileNotFoundError(errno.ENOENT, "injected eviction", path)
+            return open_file(path, *args, **kwargs)
+
+        open_file = open
+        for protocol in ("blockcache", "filecache", "simplecache"):
+            with self.subTest(protocol=protocol):
+                cache = fsspec.filesystem(protocol, fs=self.fs, cache_storage=str(self.directory / protocol))
+                self.assertRaises(FileNotFoundError, cache.cat_file, "data/absent")
+                cache.cat_file("data/large.bin")
+                with mock.patch("builtins.open", open_or_fail):
+                    self.assertRaisesRegex(ArchiveError, "deleted", cache.cat_file, "data/large.bin")
+                    self.assertRaisesRegex(ArchiveError, "deleted", cache.cat, ["data/large.bin"], on_error="omit")
+                if protocol != "blockcache":
+                    with mock.patch.object(type(cache), "_check_file", lambda *_: None):
+                        self.assertRaisesRegex(ArchiveError, "deleted", cache.cat_file, "data/large.bin")
+
+    def test_evicted_output_never_holds_a_prefix(self) -> None:
+        def stat_and_evict(*args: Any, **kwargs: Any) -> os.stat_result:
+            status = stat_file(*args, **kwargs)
+            path.unlink(missing_ok=True)
+            return status
+
+        stat_file, path = os.stat, self.directory / "cached"
+        path.write_bytes(b"content")
+        with ExitStack() as stack:
+            with mock.patch("os.stat", stat_and_evict):
+                stack.enter_context(open_output(path)).write(b"content")
+            self.assertFalse(path.exists())
+        self.assertEqual(path.read_bytes(), b"content")
 
     def test_block_cache_opens_no_directory(self) -> None:
         self.assertRaises(IsADirectoryError, fsspec.filesystem("blockcache", fs=self.fs).open, "data")
