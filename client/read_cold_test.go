@@ -37,7 +37,7 @@ func TestColdReadOnASlowLinkDoesNotHedgeEachSegment(t *testing.T) {
 }
 
 func TestBacklogOfColdReadsSendsABoundedNumberOfLookups(t *testing.T) {
-	t.Parallel()
+	// Not parallel: the bound holds only while the mock server answers within maxLookupSlotTime.
 	const readCount, path = 4 * client.MaxReadLookupCount, "tree/000/file-00000"
 	mesh := apitest.Start(t, 1)
 	mesh.Publish(generateFiles("tree", 1000))

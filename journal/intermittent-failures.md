@@ -88,3 +88,11 @@ With a load average above 100, three tests of `client` missed their timeouts und
 `TestLargeChangeLeavesAServerThatHangs` took 26 and 35 s beside those, and 8 s alone at the same load. `TestReadsWaitForStartingServersWithoutRequests` failed 6 of 14 concurrent runs of the package,
 and took 2.3 to 2.7 s alone, as it does at 420af68. One of its failures counted 62 requests, which was not traced.
 Those two, `TestTimeoutStartsWhenTheChangeHasBeenSent` and the costly `TestReplacementsAndDeletionsShareTheLastEpoch` are no longer parallel. No limit or workload changed.
+A reviewer, a model, judged them as strict.
+`TestBacklogOfColdReadsSendsABoundedNumberOfLookups` later took 29 s and counted 297 lookups against 256. Its limiter frees every slot after 2 s, so it too runs alone.
+
+## A dropped log line
+
+`TestEpochsAfterTheBackupAreImportedFromTheDamagedLedger` once recovered its ledger without the log line that says so. The log had a gap of 5 s there.
+The inferred cause: after one write took 1 s, as it can in a starved process, further lines were dropped at once. Up to 256 now wait.
+`TestBriefDelayOfTheLogOutputDropsNoLine` failed without that.

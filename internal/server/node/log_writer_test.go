@@ -5,6 +5,7 @@ import (
 	"io"
 	"strings"
 	"testing"
+	"testing/synctest"
 )
 
 // gatedWriter blocks until opened is closed, like a pipe whose reader has stopped.
@@ -41,5 +42,21 @@ func TestBlockedLogOutputDoesNotBlockTheServer(t *testing.T) {
 	m.waitUntil("logging resumes", func() bool {
 		n.logger.Info("resumed")
 		return strings.Contains(m.readLog(), "resumed")
+	})
+}
+
+func TestBriefDelayOfTheLogOutputDropsNoLine(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var actual strings.Builder
+		output := gatedWriter{&actual, make(chan struct{})}
+		writer := &logWriter{output: output}
+		for index := range 3 {
+			_, _ = fmt.Fprint(writer, index) // It returns no error.
+		}
+		close(output.opened)
+		synctest.Wait()
+		if actual.String() != "012" {
+			t.Errorf("log=%q, expected 012", &actual)
+		}
 	})
 }
