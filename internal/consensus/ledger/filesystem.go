@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -75,6 +76,11 @@ func (f *failStopFS) createFile(create func() (vfs.File, error)) (vfs.File, erro
 }
 
 func (f *failStopFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	// Pebble does not sync a new manifest's directory entry before the marker that names it.
+	if strings.HasPrefix(f.PathBase(name), "marker.manifest.") {
+		directory, _ := f.OpenDir(f.PathDir(name)) // These record their errors in f.failure.
+		_, _ = directory.Sync(), directory.Close()
+	}
 	return f.createFile(func() (vfs.File, error) { return f.FS.Create(name, category) })
 }
 
