@@ -11,3 +11,5 @@ Turning statistics off for good was not tried: compactions use them to reclaim d
 **Test.** `TestFailedOpeningLeavesNoCompaction` panicked without the fix.
 
 **Cost.** One more opening of Pebble at each start. Not measured.
+
+**Open.** The script passed once with this fix, and showed the same panic in a later run, at 59d69f1. That run was not diagnosed, and has no test yet.
