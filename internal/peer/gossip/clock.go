@@ -16,7 +16,7 @@ const (
 	minClockOffset = 500 * time.Millisecond
 	// maxClockOffset bounds a sample, so that sums of offsets cannot overflow.
 	maxClockOffset = 100 * 365 * 24 * time.Hour
-	// maxSampleRoundTrip bounds the error of a sample, which is half its round trip.
+	// maxSampleRoundTrip bounds the error of a sample, which is at most its round trip.
 	maxSampleRoundTrip = 4 * time.Second
 	sampleLifetime     = time.Hour
 	// clockStepThreshold is the jump of the local clock that invalidates the samples.
@@ -102,16 +102,25 @@ func absorbCorrectingStep(offset *atomic.Int64, step time.Duration) {
 	}
 }
 
-// addSample records a peer's time from a response that just arrived, and updates the offset.
-func (c *meshClock) addSample(members *membership.Membership, peer signing.PublicKey, remote time.Time, roundTrip time.Duration) {
-	if roundTrip > maxSampleRoundTrip {
+// estimateOffset returns a peer's clock minus the local one. The peer read remote, truncated to
+// milliseconds, at an unknown point of the roundTrip that ended at the local time receivedAt.
+func estimateOffset(remote, receivedAt time.Time, roundTrip time.Duration) time.Duration {
+	minOffset := max(-maxClockOffset, min(maxClockOffset, remote.Sub(receivedAt)))
+	if minOffset <= 0 && minOffset+roundTrip+time.Millisecond >= 0 {
+		return 0 // A delay in one direction, such as a handshake or a paused process, explains the sample.
+	}
+	return minOffset + roundTrip/2
+}
+
+// addSample records a peer's time from the response to a request sent at sentAt, and updates the offset.
+func (c *meshClock) addSample(members *membership.Membership, peer signing.PublicKey, remote, sentAt time.Time) {
+	if time.Since(sentAt) > maxSampleRoundTrip {
 		return
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.detectStepLocked()
-	offset := max(-maxClockOffset, min(maxClockOffset, remote.Sub(c.checkedLocal))) + roundTrip/2
-	c.samples[peer] = clockSample{offset, time.Now()}
+	c.samples[peer] = clockSample{estimateOffset(remote, c.checkedLocal, c.checkedMonotonic.Sub(sentAt)), time.Now()}
 	maps.DeleteFunc(c.samples, func(_ signing.PublicKey, sample clockSample) bool { return time.Since(sample.takenAt) > sampleLifetime })
 	c.updateOffsets(members)
 }

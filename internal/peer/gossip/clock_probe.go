@@ -9,8 +9,8 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
-func (s *Service) sampleClock(peer signing.PublicKey, response ExchangeResponse, roundTrip time.Duration) {
-	s.clock.addSample(s.config.Ledger.Current().Members, peer, time.UnixMilli(response.UnixMilli), roundTrip)
+func (s *Service) sampleClock(peer signing.PublicKey, response ExchangeResponse, sentAt time.Time) {
+	s.clock.addSample(s.config.Ledger.Current().Members, peer, time.UnixMilli(response.UnixMilli), sentAt)
 }
 
 // runClockProbes samples voters while exchanges with the neighbors reach too few of them.
@@ -59,7 +59,7 @@ func (s *Service) probeClock(ctx context.Context, peer signing.PublicKey) {
 	_, reportsHash := s.reports.summarize()
 	request, startedAt := ExchangeRequest{Epoch: state.Header.Epoch, Digest: []byte{}, ReportsHash: reportsHash}, time.Now()
 	if response, _, err := s.callExchange(ctx, peer, request, len(state.Members.Servers)); err == nil {
-		s.sampleClock(peer, response, time.Since(startedAt))
+		s.sampleClock(peer, response, startedAt)
 	} else {
 		s.clock.removeSample(peer)
 	}

@@ -57,7 +57,7 @@ func (s *Service) exchange(ctx context.Context, peer signing.PublicKey, finish f
 		return
 	}
 	s.metrics.exchanges.Inc()
-	s.sampleClock(peer, response, time.Since(startedAt))
+	s.sampleClock(peer, response, startedAt)
 	s.observeExchangedEpoch(peer, response.Epoch)
 	if updates, _ := selectUpdates(records, needed, request.Salt, maxUpdateBytes); len(updates) > 0 {
 		s.config.Network.Send(peer, MethodPush, signing.Encode(Push{Updates: updates}))
