@@ -4,10 +4,12 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 )
 
 // fixturesBeforeFormat3 predate former operator keys and the ledger's backup.
@@ -29,7 +31,51 @@ func checkFormat3(ctx context.Context, t *testing.T, fixture string) {
 	if actual, expected := restored.Current().Header, stored.Current().Header; actual != expected {
 		t.Errorf("the backup has header=%+v, expected the ledger's %+v", actual, expected)
 	}
-	if members := stored.Current().Members; !members.HasFormat(3) || len(members.Operators[0].FormerKeys) != 1 {
-		t.Errorf("format=%d operator=%+v, expected format 3 and 1 former key", members.Format, members.Operators[0])
+	checkFormat3Members(t, restored.Current().Members)
+	checkFormat3Changes(t, stored)
+}
+
+func checkFormat3Members(t *testing.T, members *membership.Membership) {
+	if operator := members.Operators[0]; !members.HasFormat(3) || len(operator.FormerKeys) != 1 || operator.GovernanceRevision != 2 {
+		t.Errorf("format=%d operator=%+v, expected format 3, 1 former key and governance revision 2", members.Format, operator)
+	}
+	if server := members.Servers[3]; !server.DoubleVoteApplied || server.VoteEndedEpoch != 14 {
+		t.Errorf("server=%+v, expected a double vote that ended its vote in epoch 14", server)
+	}
+	if members.VoterChangeCount != 4 || members.FirstCountedEpoch != 10 || members.CancelledLastValidEpoch != 1018 {
+		t.Errorf("voterChangeCount=%d firstCountedEpoch=%d cancelledLastValidEpoch=%d, expected 4, 10 and 1018",
+			members.VoterChangeCount, members.FirstCountedEpoch, members.CancelledLastValidEpoch)
+	}
+}
+
+// checkFormat3Changes applies every stored change set from the genesis, so the rules must still give each certified header.
+func checkFormat3Changes(t *testing.T, stored *ledger.Ledger) {
+	replayed, err := ledger.Open(t.TempDir(), stored.Genesis(), ledger.Options{})
+	requireSuccess(t, err)
+	defer func() { requireSuccess(t, replayed.Close()) }()
+	var cancellationEpochs, preconditionEpochs []uint64
+	for epoch := uint64(1); epoch <= stored.Current().Header.Epoch; epoch++ {
+		certificate, err := stored.Certificate(epoch)
+		requireSuccess(t, err)
+		set, err := stored.ChangeSet(epoch)
+		requireSuccess(t, err)
+		requireSuccess(t, replayed.CheckProposal(certificate.Header, set))
+		requireSuccess(t, replayed.Commit(certificate, set))
+		for _, change := range set {
+			if change.Files == nil {
+				continue
+			}
+			publication, err := change.Files.Publication.Verify(stored.ArchiveID())
+			requireSuccess(t, err)
+			if publication.IsCancellation {
+				cancellationEpochs = append(cancellationEpochs, epoch)
+			}
+			if publication.Precondition != nil {
+				preconditionEpochs = append(preconditionEpochs, epoch)
+			}
+		}
+	}
+	if !slices.Equal(cancellationEpochs, []uint64{19}) || !slices.Equal(preconditionEpochs, []uint64{9}) {
+		t.Errorf("cancellationEpochs=%v preconditionEpochs=%v, expected [19] and [9]", cancellationEpochs, preconditionEpochs)
 	}
 }
