@@ -6,16 +6,19 @@ import (
 	"context"
 	"errors"
 	"flag"
+	"fmt"
 	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/history"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet"
 )
@@ -97,6 +100,33 @@ func (m *mixedMesh) restartWith(binaryDirectory string, servers []testnet.Server
 		requireSuccess(m.t, m.Stop(name))
 		m.applyWith(binaryDirectory, m.Start, name)
 	}
+	// A server that has attested answers challenges. Every auditor's next attestation then has the
+	// audits that failed during the restarts, and no later one can add such a failure.
+	m.waitForNewAttestations()
+	m.waitForNewAttestations()
+}
+
+// waitForNewAttestations waits until every honest server has an attestation of every other that was signed after
+// the call. Meanwhile a server may be unverified only for the audits that it missed while it was stopped.
+func (m *mixedMesh) waitForNewAttestations() {
+	m.t.Helper()
+	missedAuditCauses := []audit.Cause{audit.CauseOpenChallenge, audit.CausePublicRead, audit.CauseAwaitingAudit}
+	honest, ctx, startTime := m.State().Select(testnet.Server.IsResponsive), m.newContext(), time.Now()
+	requireSuccess(m.t, testnet.WaitForEach(ctx, honest, func(observer testnet.Server) error {
+		reports, err := observer.FetchServers(ctx)
+		if err != nil {
+			return testnet.Fatal(err)
+		}
+		for _, server := range honest {
+			report := reports[server.ID]
+			if !report.AttestedAt.After(startTime) {
+				err = fmt.Errorf("%s has attested_at=%s, expected a time after %s", server.Name, report.AttestedAt, startTime)
+			} else if report.State != testnet.StateVerified && !slices.Contains(missedAuditCauses, audit.Cause(report.Cause)) {
+				return testnet.Fatal(fmt.Errorf("%s is %+v after a restart, expected verified or one of the causes %v", server.Name, report, missedAuditCauses))
+			}
+		}
+		return err
+	}))
 }
 
 // requireAllStayVerified waits until every honest server reports every other as verified, and

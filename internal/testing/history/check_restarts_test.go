@@ -14,6 +14,8 @@ func TestOnlyARefusalIsPermittedDuringAStop(t *testing.T) {
 		isViolated bool
 	}{
 		{"refused connection", 501, Read{Server: 1, Error: refusedConnectionError}, false},
+		{"refusal with its request", 501, Read{Server: 1, Error: `Get "http://a/files/d/a": ` + refusedConnectionError}, false},
+		{"timeout with its request", 501, Read{Server: 1, Error: `Get "http://a/files/d/a": context deadline exceeded`}, true},
 		{"closed connection", 501, Read{Server: 1, Error: "EOF"}, false},
 		{"stopped service", 501, Read{Server: 1, Error: stoppedServiceError}, false},
 		{"stopped service before the signal", 499, Read{Server: 1, Error: stoppedServiceError}, true},

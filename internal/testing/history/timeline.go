@@ -53,7 +53,8 @@ var (
 	// refusalPattern matches the error of a plain read from a server that is stopped or starting.
 	refusalPattern = regexp.MustCompile(`connection refused|connection reset|: EOF|still fetching the newest epoch`)
 	// closedListenerPattern matches the error of a plain read whose connection was refused or closed before any response.
-	closedListenerPattern = regexp.MustCompile(`^(EOF|http: server closed idle connection|(dial|read|write) tcp .*: (connection refused|connection reset by peer|broken pipe))$`)
+	// The recorder of 3b09a2e prefixes the request.
+	closedListenerPattern = regexp.MustCompile(`^(Get "[^"]*": )?(EOF|http: server closed idle connection|(dial|read|write) tcp .*: (connection refused|connection reset by peer|broken pipe))$`)
 )
 
 func newTimeline(header Header, events []*Event, clockSkew Millis) *timeline {

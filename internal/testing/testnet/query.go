@@ -54,6 +54,8 @@ type ServerReport struct {
 	Cause     string            `json:"cause"`
 	Reason    string            `json:"reason"`
 	PublicURL string            `json:"public_url"`
+	// AttestedAt is the time of the latest attestation that the observer has.
+	AttestedAt time.Time `json:"attested_at"`
 }
 
 // HolderReport is the answer of /v1/holders.
