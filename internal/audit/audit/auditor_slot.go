@@ -114,8 +114,9 @@ func (r *record) countVerdicts(buffer []*auditorSlot, now time.Time, policy *mem
 	return result
 }
 
-// computeAudited returns the part of the latest inventory that a majority has sampled.
-func (r *record) computeAudited(votes *tally) attestation.Inventory {
+// computeAudited returns the part of the latest inventory that a majority has sampled. laggingCount auditors
+// cannot sample newer epochs. If the others are no majority, an epoch counts once all of them have sampled it.
+func (r *record) computeAudited(votes *tally, laggingCount int) attestation.Inventory {
 	sampled := make([]*auditorSlot, 0, maxSlotCount)
 	for _, s := range votes.passes {
 		if found := r.claims.find(s.digest); found != nil {
@@ -132,7 +133,8 @@ func (r *record) computeAudited(votes *tally) attestation.Inventory {
 	majority := min(len(sampled), fullMajority)
 	// Epochs and claims are ranked apart, so that a minority of auditors can hold back neither.
 	slices.SortFunc(sampled, func(a, b *auditorSlot) int { return cmp.Compare(b.sampledEpoch, a.sampledEpoch) })
-	epoch := min(sampled[majority-1].sampledEpoch, r.latest.Inventory.Epoch)
+	epochQuorum := min(majority, max(1, r.countCurrentSlots()-laggingCount))
+	epoch := min(sampled[epochQuorum-1].sampledEpoch, r.latest.Inventory.Epoch)
 	slices.SortFunc(sampled, func(a, b *auditorSlot) int { return cmp.Compare(b.sampled.order, a.sampled.order) })
 	audited := r.intersectClaims(sampled[:majority])
 	audited.Epoch = epoch

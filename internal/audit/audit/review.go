@@ -47,7 +47,7 @@ func (t *Tracker) reviewServer(index int, buffer []*auditorSlot, now time.Time) 
 		}
 	}
 	if status.State == Verified {
-		status.Audited = r.computeAudited(&votes)
+		status.Audited = r.computeAudited(&votes, t.countLaggingPasses(votes.passes))
 		// A valid attestation may name shards past the policy's, which pass every audit since they have no files.
 		status.Audited.Shards = t.allShards.Intersect(status.Audited.Shards)
 	}
@@ -72,21 +72,33 @@ func (t *Tracker) isOnline(r *record, now time.Time) bool {
 	return r.latest != nil && isWithin(now, r.latest.Time(), computeOfflineAge(&t.policy), &t.policy)
 }
 
-// advanceRequiredEpoch sets the next epoch that an online server must attest within one pass lifetime,
-// once it has attested the previous one. That is never above the epoch of most of its auditors.
-func (t *Tracker) advanceRequiredEpoch(r *record, now time.Time) {
+func (t *Tracker) isBehind(r *record) bool {
+	return r.latest.Epoch < r.requiredEpoch && r.latest.Time().Sub(r.requiredAt) > t.policy.PassLifetime
+}
+
+// findMajorityEpoch returns the newest epoch that most current auditors of r have attested, or 0 if it has none.
+func (t *Tracker) findMajorityEpoch(r *record) uint64 {
 	epochs := make([]uint64, 0, maxSlotCount)
 	for index := range r.countCurrentSlots() {
 		if latest := t.records[r.slots[index].auditor].latest; latest != nil {
 			epochs = append(epochs, latest.Epoch)
 		}
 	}
-	if !t.isOnline(r, now) || len(epochs) == 0 {
+	if len(epochs) == 0 {
+		return 0
+	}
+	slices.Sort(epochs)
+	return epochs[(len(epochs)-1)/2]
+}
+
+// advanceRequiredEpoch sets the next epoch that an online server must attest within one pass lifetime,
+// once it has attested the previous one. That is never above the epoch of most of its auditors.
+func (t *Tracker) advanceRequiredEpoch(r *record, now time.Time) {
+	if !t.isOnline(r, now) {
 		r.requiredEpoch = 0
 		return
 	}
-	slices.Sort(epochs)
-	majorityEpoch := epochs[(len(epochs)-1)/2]
+	majorityEpoch := t.findMajorityEpoch(r)
 	if r.latest.Epoch >= r.requiredEpoch {
 		r.requiredEpoch, r.requiredAt = majorityEpoch, now
 	}
@@ -109,7 +121,7 @@ func (t *Tracker) findCause(r *record, server *membership.Server, votes *tally, 
 		return CauseDuplicate
 	case isWithin(now, r.conflictAt, t.policy.PassLifetime, &t.policy):
 		return CauseVoteConflict
-	case r.latest.Epoch < r.requiredEpoch && r.latest.Time().Sub(r.requiredAt) > t.policy.PassLifetime:
+	case t.isBehind(r):
 		return CauseBehind
 	case r.loss.IsDelaying(now) || r.latest.Scrubbing:
 		return CauseLoss

@@ -27,6 +27,8 @@ type record struct {
 	// requiredEpoch is the epoch that most of its auditors had attested at requiredAt.
 	requiredEpoch uint64
 	requiredAt    time.Time
+	// missedEpoch is the last epoch of most of its auditors that it lacked while it was behind or had too few passes.
+	missedEpoch uint64
 	// These are the times of the latest such verdicts, from any server.
 	withholdingReportedAt, falseVerdictsReportedAt, outsourcingReportedAt time.Time
 	// outsourcingVerdictAt is that of the latest from one of its auditors.
@@ -245,6 +247,7 @@ func (t *Tracker) Update(now time.Time) *Snapshot {
 	servers, generation := make([]*ServerStatus, len(t.records)), t.snapshot.Generation
 	isChanged := t.members != t.snapshot.Members
 	buffer := make([]*auditorSlot, 0, maxSlotCount)
+	t.recordMissedEpochs(buffer, now)
 	for index := range t.records {
 		r := &t.records[index]
 		if !now.Before(r.reviewAt) {
