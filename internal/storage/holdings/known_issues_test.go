@@ -6,7 +6,6 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/knownissue"
 )
 
@@ -34,22 +33,4 @@ func TestKnownIssueLostRepublicationDelaysAPurge(t *testing.T) {
 		requireEqual(t, "hasReceipt", result.Receipt != nil, true)
 	})
 	knownissue.ExpectFailure(t, !h.isStored(object), "the purged object %s is still stored", object.ID)
-}
-
-// smallVolume reports availableBytes, and has no reserve.
-type smallVolume struct {
-	objectstore.FileSystem
-	availableBytes int64
-}
-
-func (v smallVolume) DiskSpace(string) (availableBytes, totalBytes int64, err error) {
-	return v.availableBytes, 0, nil
-}
-
-// The volume has space for the rest of the object, and not for all of it beside the part.
-func TestKnownIssueRestartDiscardsAPartOnASmallVolume(t *testing.T) {
-	h, object, _ := stopWithPart(t)
-	h.config.FileSystem = smallVolume{objectstore.OS, objectstore.Footprint(object.Size) - partSize/2}
-	offset := h.start().getResumeOffset(object)
-	knownissue.ExpectFailure(t, offset == partSize, "offset=%d after a restart, expected %d", offset, partSize)
 }

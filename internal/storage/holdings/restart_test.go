@@ -11,6 +11,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
 )
 
 const partSize = 1_000_001
@@ -58,6 +59,57 @@ func TestPartialUploadIsResumedAfterARestart(t *testing.T) {
 	requireEqual(t, "stored object", content.DescribeBytes(stored), object)
 	h.stop()
 	requireEqual(t, "temporaryFileCount", len(h.listTemporaryFiles()), 0)
+}
+
+// smallVolume has capacityBytes for the temporary files, and no reserve.
+type smallVolume struct {
+	objectstore.FileSystem
+	capacityBytes int64
+}
+
+func (v smallVolume) DiskSpace(directory string) (availableBytes, totalBytes int64, err error) {
+	paths, err := filepath.Glob(filepath.Join(directory, "temporary", "*"))
+	availableBytes = v.capacityBytes
+	for _, path := range paths {
+		if info, err := os.Stat(path); err == nil {
+			availableBytes -= info.Size()
+		}
+	}
+	return availableBytes, 0, err
+}
+
+// The volume has space for the rest of the object, and not for all of it beside the part.
+func TestRestartKeepsAPartOnASmallVolume(t *testing.T) {
+	h, object, path := stopWithPart(t)
+	part, err := os.Open(path) // While it is open, no other file gets its inode.
+	requireError(t, err, nil)
+	defer func() { _ = part.Close() }()
+	h.config.FileSystem = smallVolume{objectstore.OS, objectstore.Footprint(object.Size) + partSize/2}
+	for range 2 {
+		requireEqual(t, "offset", h.start().getResumeOffset(object), partSize)
+	}
+	h.waitForCollection()
+	_, result := h.postPart("resume", object, partSize, object.Size)
+	requireEqual(t, "hasReceipt", result.Receipt != nil, true)
+	partInfo, err := part.Stat()
+	requireError(t, err, nil)
+	objectInfo, err := os.Stat(h.formatPath("objects", object))
+	requireError(t, err, nil)
+	requireEqual(t, "isSameFile", os.SameFile(partInfo, objectInfo), true)
+}
+
+func TestRestartDeletesAPartThatExceedsItsObjectOrVolume(t *testing.T) {
+	for _, hasGrown := range []bool{false, true} {
+		h, object, path := stopWithPart(t)
+		if hasGrown {
+			requireError(t, os.Truncate(path, object.Size+1), nil)
+		} else {
+			h.config.FileSystem = smallVolume{objectstore.OS, object.Size - partSize/2}
+		}
+		requireEqual(t, "offset", h.start().getResumeOffset(object), 0)
+		h.stop()
+		requireEqual(t, "temporaryFileCount", len(h.listTemporaryFiles()), 0)
+	}
 }
 
 // A part is not synced, so a power loss can change it. The publisher is not at fault, and starts again.

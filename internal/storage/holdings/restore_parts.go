@@ -6,12 +6,13 @@ import (
 	"time"
 )
 
-// restoreParts suspends the uploads that an earlier process had begun. Each part is copied to a new
-// write in the background, which restores its hash states. A request that resumes it waits for that.
+// restoreParts suspends the uploads that an earlier process had begun. Each part is rewritten in
+// place in the background, which restores its hash states. A request that resumes it waits for that.
 func (s *Service) restoreParts() {
 	for _, part := range s.store.TakeParts() {
 		if time.Since(part.ReceivedAt) > s.getOrphanRetention() {
 			_ = part.File.Close() // Read-only.
+			s.store.DeletePart(part)
 			continue
 		}
 		incoming, output := s.newIncomingObject(part.LastValidEpoch)

@@ -34,6 +34,8 @@ type stagedObject struct {
 	// recordPath is set for a resumable write. isSuspended means that its file and that of dataPath outlast the write.
 	recordPath  string
 	isSuspended bool
+	// isRestored means that dataPath is the existing file of a [Part].
+	isRestored bool
 }
 
 // NewBatch returns an empty batch. The caller ends it with [Batch.Commit].
@@ -42,23 +44,29 @@ func (s *Store) NewBatch() *Batch { return &Batch{store: s, writes: writeSet{sto
 // Add reads exactly object.Size bytes from data, in constant memory, into a temporary file.
 // The error wraps [content.ErrMismatch] if either hash differs, [io.ErrUnexpectedEOF] if data is
 // short, and [ErrFull] if there is no space. An error leaves the rest of the batch intact.
-func (b *Batch) Add(object content.Object, data io.Reader) error { return b.add(object, data, nil) }
+func (b *Batch) Add(object content.Object, data io.Reader) error { return b.add(object, data, nil, "") }
 
-// add takes a record for a resumable write, and otherwise nil.
-func (b *Batch) add(object content.Object, data io.Reader, record *partRecord) error {
-	if err := object.Validate(); err != nil {
+// add takes a record for a resumable write, and otherwise nil. restoredPath is that of a [Part], or empty.
+func (b *Batch) add(object content.Object, data io.Reader, record *partRecord, restoredPath string) error {
+	err := object.Validate()
+	if err == nil {
+		err = b.store.reserveObject(object)
+	}
+	if err != nil {
+		b.store.DeletePart(Part{path: restoredPath})
 		return fmt.Errorf("store object %s: %w", object.ID, err)
 	}
-	if err := b.store.reserveObject(object); err != nil {
-		return fmt.Errorf("store object %s: %w", object.ID, err)
+	staged := stagedObject{
+		object: object, dataPath: cmp.Or(restoredPath, b.store.newTemporaryPath()), isRestored: restoredPath != "",
+		lastValidEpoch: b.LastValidEpoch, isCancelled: new(atomic.Bool),
 	}
-	staged := stagedObject{object: object, dataPath: b.store.newTemporaryPath(), lastValidEpoch: b.LastValidEpoch, isCancelled: new(atomic.Bool)}
 	write := b.writes.writeSmall
 	if object.Size > maxTreelessSize {
 		staged.treePath, write = b.store.newTemporaryPath(), b.writes.writeLarge
 	}
 	if record != nil {
 		staged.recordPath = staged.dataPath + partSuffix
+		b.store.partPaths.Store(staged.dataPath, true)
 		b.store.savePartRecord(staged.dataPath, record)
 	}
 	b.writes.limitOpenFiles()
@@ -133,12 +141,19 @@ func (w *writeSet) writeSmall(staged stagedObject, source io.Reader) error {
 }
 
 func (w *writeSet) writeLarge(staged stagedObject, source io.Reader) error {
-	file, err := w.create(staged.dataPath)
+	openFile := w.store.fileSystem.Create
+	if staged.isRestored {
+		openFile = w.store.fileSystem.OpenForWrite
+	}
+	writer, unregister := registerPartWriter(staged.dataPath)
+	defer unregister()
+	file, err := w.openWith(openFile, staged.dataPath)
 	if err != nil {
 		return err
 	}
+	writer.file = file
 	sha256Hash := sha256.New()
-	id, err := w.writeTree(staged.treePath, io.TeeReader(source, io.MultiWriter(file, sha256Hash)), staged.object.Size)
+	id, err := w.writeTree(staged.treePath, io.TeeReader(source, io.MultiWriter(writer, sha256Hash)), staged.object.Size)
 	if err != nil {
 		return err
 	}
@@ -148,6 +163,7 @@ func (w *writeSet) writeLarge(staged stagedObject, source io.Reader) error {
 // discard deletes the temporary files of staged and releases its reservation.
 func (s *Store) discard(staged stagedObject) {
 	s.staged.Delete(staged.dataPath)
+	s.partPaths.Delete(staged.dataPath)
 	for _, path := range staged.listPaths() {
 		_ = s.fileSystem.Remove(path) // The next start deletes what remains.
 	}
@@ -221,6 +237,7 @@ func (s *Store) install(staged stagedObject, finalPaths []string) ([]string, err
 		_ = s.fileSystem.Remove(staged.recordPath) // The next start deletes what remains.
 	}
 	s.staged.Delete(staged.dataPath)
+	s.partPaths.Delete(staged.dataPath)
 	s.unmovable.Delete(id)
 	s.space.reservedBytes.Add(-Footprint(staged.object.Size))
 	return append(finalPaths, path), nil

@@ -19,7 +19,7 @@ var ErrSuspended = errors.New("the write is suspended until the next start")
 type partRecord struct {
 	Object         content.Object `cbor:"1,keyasint"`
 	LastValidEpoch uint64         `cbor:"2,keyasint"`
-	// The first RestoredSize bytes are a copy of a [Part] that was received at RestoredUnixMilli.
+	// The first RestoredSize bytes are those of a [Part] that was received at RestoredUnixMilli.
 	RestoredSize      int64 `cbor:"3,keyasint"`
 	RestoredUnixMilli int64 `cbor:"4,keyasint"`
 }
@@ -28,16 +28,18 @@ type partRecord struct {
 type Part struct {
 	Object         content.Object
 	LastValidEpoch uint64
-	// File is unlinked, and has Size bytes. Its space is freed when it is closed.
+	// File reads the Size bytes at path.
 	File       File
 	Size       int64
 	ReceivedAt time.Time
+	path       string
 }
 
 // AddResumable is [Batch.Add] for a write that becomes a [Part] if the process ends during it.
-// data starts with the bytes of restored, which may be the zero value.
+// data starts with the bytes of restored, which may be the zero value. They are written over themselves, since
+// a sync would not report that an earlier process failed to write them. Any error but [ErrSuspended] deletes restored.
 func (b *Batch) AddResumable(object content.Object, data io.Reader, restored Part) error {
-	return b.add(object, data, &partRecord{object, b.LastValidEpoch, restored.Size, restored.ReceivedAt.UnixMilli()})
+	return b.add(object, data, &partRecord{object, b.LastValidEpoch, restored.Size, restored.ReceivedAt.UnixMilli()}, restored.path)
 }
 
 // savePartRecord ignores errors: without a record, the next start deletes the temporary file.
@@ -48,14 +50,16 @@ func (s *Store) savePartRecord(dataPath string, record *partRecord) {
 }
 
 // loadPart adds the temporary file at dataPath to s.parts, if it has an intact record and is not empty.
+// It renames both files: after a reload, a write of the previous store may still delete or rename those paths.
 func (s *Store) loadPart(dataPath string) {
+	revokePartWriter(dataPath)
 	data, err := s.readRecord(dataPath + partSuffix)
 	if err != nil {
 		return
 	}
 	record, decodeErr := signing.Decode[partRecord](data)
 	info, err := s.fileSystem.Lstat(dataPath)
-	if decodeErr != nil || err != nil || info.Size() == 0 {
+	if decodeErr != nil || err != nil || info.Size() == 0 || info.Size() > record.Object.Size {
 		return
 	}
 	// The last byte is always received again, so that only an upload completes the write.
@@ -63,12 +67,39 @@ func (s *Store) loadPart(dataPath string) {
 	if part.Size <= record.RestoredSize {
 		part.ReceivedAt = time.UnixMilli(record.RestoredUnixMilli)
 	}
-	if part.File, err = s.fileSystem.Open(dataPath); err == nil {
-		s.parts = append(s.parts, part)
+	part.path = s.newTemporaryPath()
+	err = errors.Join(s.fileSystem.Rename(dataPath, part.path), s.fileSystem.Rename(dataPath+partSuffix, part.path+partSuffix))
+	if err == nil {
+		part.File, err = s.fileSystem.Open(part.path)
+	}
+	if err != nil {
+		s.DeletePart(part)
+		return
+	}
+	s.partPaths.Store(part.path, true)
+	s.parts = append(s.parts, part)
+}
+
+// DeletePart deletes the files of part, which may be the zero value.
+func (s *Store) DeletePart(part Part) {
+	if part.path != "" {
+		s.partPaths.Delete(part.path)
+		_ = errors.Join(s.fileSystem.Remove(part.path), s.fileSystem.Remove(part.path+partSuffix)) // The next start finds what remains.
 	}
 }
 
-// TakeParts returns the parts that [Open] found, once. The caller closes their files.
+// measureParts returns the bytes that the files of s.partPaths have so far.
+func (s *Store) measureParts() (byteCount int64) {
+	for path := range s.partPaths.Range {
+		if info, err := s.fileSystem.Lstat(path.(string)); err == nil {
+			byteCount += info.Size()
+		}
+	}
+	return byteCount
+}
+
+// TakeParts returns the parts that [Open] found, once. The caller closes their files,
+// and passes each to [Batch.AddResumable] or [Store.DeletePart].
 func (s *Store) TakeParts() (parts []Part) {
 	parts, s.parts = s.parts, nil
 	return parts

@@ -66,17 +66,18 @@ func Footprint(size int64) int64 {
 // RefreshSpace measures the volume's free space, which other programs change too.
 func (s *Store) RefreshSpace() error {
 	storedBytes := s.space.storedBytes.Load()
-	cacheBytes := s.space.getCacheBytes()
+	cacheBytes, partBytes := s.space.getCacheBytes(), s.measureParts()
 	availableBytes, totalBytes, err := s.fileSystem.DiskSpace(s.directory)
 	if err != nil {
 		return fmt.Errorf("measure free space of %s: %w", s.directory, errors.Join(s.checkMounted(), err))
 	}
 	cacheBytes = min(cacheBytes, s.space.getCacheBytes()) // Bytes that it has just freed must not count twice.
+	partBytes = min(partBytes, s.measureParts())          // The reservations include these bytes.
 	freeCount, totalCount := s.fileSystem.CountInodes(s.directory)
 	s.space.isLowOnInodes.Store(totalCount > 0 && freeCount < maxReserveInodeCount+maxPendingInodeCount)
 	s.space.mutex.Lock()
 	defer s.space.mutex.Unlock()
-	s.space.diskLimitBytes = storedBytes + cacheBytes + availableBytes - min(totalBytes/reserveDivisor, maxReserveBytes)
+	s.space.diskLimitBytes = storedBytes + cacheBytes + partBytes + availableBytes - min(totalBytes/reserveDivisor, maxReserveBytes)
 	return nil
 }
 

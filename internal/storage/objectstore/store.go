@@ -51,6 +51,9 @@ var (
 	ErrUnmounted = errors.New("data directory is missing")
 )
 
+// temporaryNumber names the newest temporary file of this process. After a reload, a write of the previous store may still create one.
+var temporaryNumber atomic.Uint64
+
 // Options configures a [Store]. The zero value uses the whole real disk, less a reserve.
 type Options struct {
 	// QuotaBytes bounds objects, trees, pins, quarantined and temporary files; 0 is no bound.
@@ -75,16 +78,17 @@ type Store struct {
 	// staged has each stagedObject that is being written or awaits its commit, by dataPath.
 	staged sync.Map
 	// unmovable has the IDs of damaged files that could not be quarantined.
-	unmovable       sync.Map
-	temporaryNumber atomic.Uint64
-	rebuilds        singleflight.Group
-	pins            pinTable
+	unmovable sync.Map
+	rebuilds  singleflight.Group
+	pins      pinTable
 	// parts is the result of [Store.TakeParts].
 	parts []Part
+	// partPaths has the temporary file of each [Part] and resumable write.
+	partPaths sync.Map
 }
 
 // Open opens the store in an existing directory, and deletes the temporary files of an earlier
-// process. Those of [Store.TakeParts] stay open. It does not read the object directories and writes nothing, so it works on a full disk.
+// process, except those of [Store.TakeParts]. It does not read the object directories and creates no file, so it works on a full disk.
 func Open(directory string, options Options) (*Store, error) {
 	store := &Store{directory: filepath.Clean(directory), fileSystem: options.FileSystem, openFiles: newOpenFileCache()}
 	if store.fileSystem == nil {
@@ -98,14 +102,15 @@ func Open(directory string, options Options) (*Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open object store: %w", err)
 	}
+	names = slices.DeleteFunc(names, func(name string) bool {
+		number, err := strconv.ParseUint(strings.TrimSuffix(name, partSuffix), 10, 64)
+		if current := temporaryNumber.Load(); err == nil && number > current {
+			temporaryNumber.Add(number - current)
+		}
+		return err != nil // The name is not from newTemporaryPath.
+	})
 	slices.Sort(names) // Each temporary file precedes its record.
 	for _, name := range names {
-		number, err := strconv.ParseUint(strings.TrimSuffix(name, partSuffix), 10, 64)
-		if err != nil {
-			continue // The name is not from newTemporaryPath.
-		}
-		// After a reload, a write of the previous store may still delete or rename these paths.
-		store.temporaryNumber.Store(max(number, store.temporaryNumber.Load()))
 		if _, hasRecord := slices.BinarySearch(names, name+partSuffix); hasRecord {
 			store.loadPart(store.join(temporaryName, name))
 		}
@@ -132,7 +137,7 @@ func (s *Store) formatPrefixPath(kind string, prefix byte) string {
 }
 
 func (s *Store) newTemporaryPath() string {
-	return s.join(temporaryName, strconv.FormatUint(s.temporaryNumber.Add(1), 10))
+	return s.join(temporaryName, strconv.FormatUint(temporaryNumber.Add(1), 10))
 }
 
 func (s *Store) checkMounted() error {

@@ -30,6 +30,11 @@ type writeSet struct {
 
 // create returns a file that the set closes. The caller finishes its writes before it calls limitOpenFiles or sync.
 func (w *writeSet) create(path string) (File, error) {
+	return w.openWith(w.store.fileSystem.Create, path)
+}
+
+// openWith is create for the file that openFile returns.
+func (w *writeSet) openWith(openFile func(path string) (File, error), path string) (File, error) {
 	if w.volume == nil && len(w.files) == 0 {
 		if volume, err := w.store.fileSystem.OpenVolume(w.store.directory); err == nil {
 			w.volume = volume
@@ -37,7 +42,7 @@ func (w *writeSet) create(path string) (File, error) {
 	}
 	var file File
 	err := w.store.createIn(path, func() (err error) {
-		file, err = w.store.fileSystem.Create(path)
+		file, err = openFile(path)
 		return err
 	})
 	if err != nil {
