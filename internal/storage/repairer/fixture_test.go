@@ -59,31 +59,37 @@ func newFixture(t *testing.T, operatorCount int) *fixture {
 func newFixtureWithQuota(t *testing.T, operatorCount int, quotaBytes int64) *fixture {
 	policy := membership.DefaultPolicy().Accelerate(100)
 	policy.ShardBits, policy.SurplusDelay, policy.RetractionDelay, policy.UnavailableDelay = testShardBits, 20*time.Millisecond, 50*time.Millisecond, time.Hour
-	archive := membershiptest.NewWithPolicy(operatorCount, operatorCount, policy)
+	f := openFixture(t, membershiptest.NewWithPolicy(operatorCount, operatorCount, policy), 0, quotaBytes)
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	running.Go(func() { _ = f.holdings.Run(ctx) })
+	running.Go(func() { _ = f.Run(ctx) })
+	t.Cleanup(func() { cancel(); running.Wait() })
+	return f
+}
+
+// openFixture returns a server whose background work does not run.
+func openFixture(t *testing.T, archive membershiptest.Archive, serverIndex int, quotaBytes int64) *fixture {
+	policy, key := archive.Genesis.Policy, archive.ServerKeys[serverIndex]
 	f := &fixture{
 		t: t, archive: archive, table: placement.New(archive.Genesis.Members, testShardBits), ledger: ledgertest.Open(t, archive),
 		dataDirectory: t.TempDir(), contents: map[content.ID][]byte{}, failed: map[int]bool{}, epochs: map[int]uint64{},
 	}
 	storage, err := holdings.New(holdings.Config{
-		DataDirectory: f.dataDirectory, ArchiveID: archive.ID, Key: archive.ServerKeys[0], Policy: policy, Ledger: f.ledger, QuotaBytes: quotaBytes,
+		DataDirectory: f.dataDirectory, ArchiveID: archive.ID, Key: key, Policy: policy, Ledger: f.ledger, QuotaBytes: quotaBytes,
 	})
 	if err != nil {
 		t.Fatal(err)
 	}
 	f.holdings = storage
 	f.Service, err = New(Config{
-		Server: archive.ServerKeys[0].Public(), Policy: policy, Ledger: f.ledger, Holdings: f.holdings, Downloader: f, Snapshot: f.takeSnapshot,
+		Server: key.Public(), Policy: policy, Ledger: f.ledger, Holdings: f.holdings, Downloader: f, Snapshot: f.takeSnapshot,
 		Network: unusedNetwork{},
-		Locator: &catalog.Locator{Self: archive.ServerKeys[0].Public(), ShardBits: testShardBits, Snapshot: f.takeSnapshot},
+		Locator: &catalog.Locator{Self: key.Public(), ShardBits: testShardBits, Snapshot: f.takeSnapshot},
 	})
 	if err != nil {
 		t.Fatal(err)
 	}
-	ctx, cancel := context.WithCancel(context.Background())
-	var running sync.WaitGroup
-	running.Go(func() { _ = storage.Run(ctx) })
-	running.Go(func() { _ = f.Run(ctx) })
-	t.Cleanup(func() { cancel(); running.Wait() })
 	return f
 }
 
