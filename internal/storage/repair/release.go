@@ -71,6 +71,9 @@ func NewChecker(policy membership.Policy, snapshot *audit.Snapshot, self signing
 	return &Checker{v, v.listUsable(), func(*audit.ServerStatus) bool { return true }}
 }
 
+// GetMembersRoot returns the root of the membership by which the checker ranks servers.
+func (c *Checker) GetMembersRoot() signing.Hash { return c.view.Snapshot.Members.Root() }
+
 // RequireStatements returns a checker that counts only the copies of the servers for which isCurrent is true.
 // The others still raise the number of copies that [Checker.IsHeldElsewhere] requires.
 func (c *Checker) RequireStatements(isCurrent func(*audit.ServerStatus) bool) *Checker {

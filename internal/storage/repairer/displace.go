@@ -11,6 +11,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/repair"
 )
 
@@ -28,6 +29,9 @@ type displacer struct {
 	// pinCounts is the result of Holdings.CountPins at pinsCountedAt.
 	pinCounts     map[uint32]int64
 	pinsCountedAt time.Time
+	// membersRoot is that of the ledger's membership, which it has had since membersEpoch at the latest.
+	membersRoot  signing.Hash
+	membersEpoch uint64
 }
 
 // displacement holds when each step for one shard began. retraction is nil while the shard is claimed.
@@ -47,6 +51,7 @@ func (s *Service) runDisplacer(ctx context.Context) {
 func (d *displacer) update(ctx context.Context) {
 	s := d.service
 	defer d.publishDisplaced()
+	d.recordMembership()
 	checker, plan := s.getChecker(), s.latestPlan.Load()
 	if plan == nil {
 		return
@@ -71,7 +76,7 @@ func (d *displacer) update(ctx context.Context) {
 		case !isDisplaceable(shard) || (start != nil && !surplus.Contains(shard)):
 			delete(d.selected, shard)
 			continue
-		case start != nil && ctx.Err() == nil && s.isDisplaceableSince(start, s.config.Policy.AttestationMinInterval, shard, s.summarize(shard).LastAddedEpoch):
+		case start != nil && ctx.Err() == nil && s.isDisplaceableSince(start, shard, s.summarize(shard).LastAddedEpoch):
 			d.deleteShard(shard, start)
 		}
 		deficitBytes -= estimateFootprint(s.summarize(shard))
@@ -80,10 +85,28 @@ func (d *displacer) update(ctx context.Context) {
 		d.selectShards(s.orderForDisplacement(s.listDisplaceable(plan, isDisplaceable), surplus), deficitBytes)
 	}
 	for shard, steps := range d.selected {
-		if steps.retraction == nil && s.isDisplaceableSince(steps.selection, 0, shard, s.summarize(shard).LastAddedEpoch) && s.config.Holdings.RetractSurplus(shard) {
+		if steps.retraction == nil && d.mayRetract(shard, steps.selection) && s.config.Holdings.RetractSurplus(shard) {
 			steps.retraction = s.markStepStart()
 		}
 	}
+}
+
+func (d *displacer) recordMembership() {
+	if state := d.service.config.Ledger.Current(); state.Members.Root() != d.membersRoot {
+		d.membersRoot, d.membersEpoch = state.Members.Root(), state.Header.Epoch
+	} else {
+		d.membersEpoch = min(d.membersEpoch, state.Header.Epoch) // The ledger may have left a longer history.
+	}
+}
+
+// mayRetract ranks by the ledger's membership, and counts only the holders that have attested an epoch with it since
+// selection. None of those can still retract by an earlier ranking, in which it would rely on this server.
+func (d *displacer) mayRetract(shard uint32, selection *stepStart) bool {
+	checker := d.service.getChecker()
+	d.recordMembership()
+	return checker != nil && checker.GetMembersRoot() == d.membersRoot && checker.RequireStatements(func(server *audit.ServerStatus) bool {
+		return selection.precedes(server, 0) && server.Epoch >= d.membersEpoch
+	}).IsDisplaceable(shard, d.service.summarize(shard).LastAddedEpoch)
 }
 
 // isPinned reports whether shard has as many pins as files, so that its retraction may free no space.
@@ -150,7 +173,7 @@ func (d *displacer) deleteShard(shard uint32, start *stepStart) {
 	s.config.Logger.Info("deleting a copy that enough others hold, to make space for files with fewer holders", "shard", shard)
 	isEmpty, err := s.config.Holdings.DeleteRetracted(shard, func(id content.ID) bool {
 		record, found, err := s.config.Ledger.LookupID(id)
-		return err == nil && found && s.isDisplaceableSince(start, s.config.Policy.AttestationMinInterval, shard, record.AddedEpoch)
+		return err == nil && found && s.isDisplaceableSince(start, shard, record.AddedEpoch)
 	})
 	if err != nil {
 		s.config.Logger.Warn("cannot delete a displaced copy", "shard", shard, "error", err)
@@ -164,10 +187,10 @@ func (d *displacer) deleteShard(shard uint32, start *stepStart) {
 }
 
 // isDisplaceableSince checks the newest snapshot, and counts only the holders that have attested since start.
-func (s *Service) isDisplaceableSince(start *stepStart, clockTolerance time.Duration, shard uint32, epoch uint64) bool {
+func (s *Service) isDisplaceableSince(start *stepStart, shard uint32, epoch uint64) bool {
 	checker := s.getChecker()
 	return checker != nil && checker.RequireStatements(func(server *audit.ServerStatus) bool {
-		return start.precedes(server, clockTolerance)
+		return start.precedes(server, s.config.Policy.AttestationMinInterval)
 	}).IsDisplaceable(shard, epoch)
 }
 

@@ -107,17 +107,28 @@ func (uniformLedger) LookupID(content.ID) (ledger.ObjectRecord, bool, error) {
 	return ledger.ObjectRecord{}, true, nil
 }
 
+type simulatedLedger struct {
+	uniformLedger
+	state ledger.State
+}
+
+func (l *simulatedLedger) Current() *ledger.State { return &l.state }
+
 // simulatedServer runs a displacer on the attestations that the test has delivered to it.
 type simulatedServer struct {
 	*displacer
 	storage *simulatedHoldings
-	signed  []audit.ServerStatus
+	ledger  *simulatedLedger
+	// snapshotMembers follows the membership of ledger.
+	snapshotMembers *membership.Membership
+	signed          []audit.ServerStatus
 	// receivedIndexes holds, for each server, the index in its signed of the newest attestation that this one has.
 	receivedIndexes []int
 }
 
 func (s *simulatedServer) signAttestation(status audit.ServerStatus) {
 	status.AttestedAt, status.Claimed, status.Audited = s.service.config.Now(), s.storage.Inventory(), s.storage.Inventory()
+	status.Epoch = s.ledger.state.Header.Epoch
 	s.signed = append(s.signed, status)
 }
 
@@ -128,16 +139,17 @@ func newSimulatedServers(members *membership.Membership, now *time.Time, random 
 	servers := make([]*simulatedServer, len(members.Servers))
 	for index, member := range members.Servers {
 		server := &simulatedServer{storage: &simulatedHoldings{isStored: true, isClaimed: true}, receivedIndexes: make([]int, len(servers))}
+		server.ledger, server.snapshotMembers = &simulatedLedger{state: ledger.State{Members: members}}, members
 		offset := time.Duration(random.IntN(600)) * time.Second
 		service := &Service{queue: &queue{}, config: Config{
-			Server: member.Key, Policy: policy, Ledger: uniformLedger{}, Holdings: server.storage, Logger: slog.New(slog.DiscardHandler),
+			Server: member.Key, Policy: policy, Ledger: server.ledger, Holdings: server.storage, Logger: slog.New(slog.DiscardHandler),
 			Now: func() time.Time { return now.Add(offset) },
 			Snapshot: func() *audit.Snapshot {
 				var statuses []*audit.ServerStatus
 				for sender, receivedIndex := range server.receivedIndexes {
 					statuses = append(statuses, new(servers[sender].signed[receivedIndex]))
 				}
-				return audit.NewSnapshot(now.Add(offset), members, policy.ShardBits, statuses)
+				return audit.NewSnapshot(now.Add(offset), server.snapshotMembers, policy.ShardBits, statuses)
 			},
 		}}
 		service.latestPlan.Store(&repair.Plan{Required: attestation.NewShardSet(0), Emergencies: map[uint32]repair.Emergency{0: {HolderCount: 3}}})
@@ -147,8 +159,33 @@ func newSimulatedServers(members *membership.Membership, now *time.Time, random 
 	return servers
 }
 
-// Servers act in random order, as with pauses of any length, and attestations arrive after any delay.
 func TestSimultaneousDisplacementsKeepTheThreshold(t *testing.T) {
+	simulateDisplacements(t, 1000, true, func([]*simulatedServer) {})
+}
+
+// Epoch 1 moves the best-ranked server to the last rank. Each ledger reaches it at any time, and its snapshot later.
+func TestDisplacementsKeepTheThresholdWhileRankingsDiffer(t *testing.T) {
+	random, nextMembers := rand.New(rand.NewPCG(5, 6)), map[int]*membership.Membership{}
+	simulateDisplacements(t, 2000, false, func(servers []*simulatedServer) {
+		count := len(servers)
+		if nextMembers[count] == nil {
+			bestRanked := placement.New(servers[0].snapshotMembers, 1).RankAll(1)[0]
+			nextMembers[count] = membershiptest.NewCustom(count, count, membership.DefaultPolicy(), func(founding *membership.Founding) {
+				founding.Operators[bestRanked].CapacityBytes = 1 << 20
+			}).Genesis.Members
+		}
+		switch server := servers[random.IntN(count)]; random.IntN(30) {
+		case 0:
+			server.ledger.state.Header.Epoch, server.ledger.state.Members = 1, nextMembers[count]
+		case 1:
+			server.snapshotMembers = server.ledger.state.Members
+		}
+	})
+}
+
+// simulateDisplacements lets servers act in random order, as with pauses of any length. Attestations arrive after any delay.
+// If isRetractedAtSelection, a claim ends earlier than in real storage, which keeps it until RetractSurplus.
+func simulateDisplacements(t *testing.T, stepCount int, isRetractedAtSelection bool, beforeStep func(servers []*simulatedServer)) {
 	const trialCount = 40
 	random, deletedCount := rand.New(rand.NewPCG(3, 4)), 0
 	for _, serverCount := range []int{5, 6, 7} {
@@ -156,13 +193,16 @@ func TestSimultaneousDisplacementsKeepTheThreshold(t *testing.T) {
 		for trial := range trialCount {
 			now := time.Unix(1e9, 0)
 			servers, displacerCount := newSimulatedServers(members, &now, random), 2+random.IntN(serverCount-1)
-			for range 1000 {
+			for range stepCount {
+				beforeStep(servers)
 				now = now.Add(time.Duration(random.IntN(10)) * time.Second)
 				index, sender := random.IntN(serverCount), random.IntN(serverCount)
 				switch server, action := servers[index], random.IntN(6); {
 				case action == 0 && index < displacerCount:
 					server.update(t.Context())
-					server.storage.isClaimed = server.storage.isStored && !slices.Contains(*server.service.displacedShards.Load(), 1)
+					if isDisplaced := slices.Contains(*server.service.displacedShards.Load(), 1); isRetractedAtSelection || !isDisplaced {
+						server.storage.isClaimed = server.storage.isStored && !isDisplaced
+					}
 				case action == 1:
 					server.signAttestation(server.signed[0])
 				default:
@@ -190,12 +230,19 @@ func TestShardIsRetractedOnlyIfUnpinnedAndFourHoldersAttestAgain(t *testing.T) {
 	for name, test := range map[string]struct {
 		pinCount       int64
 		attestingCount int
+		hasOldSnapshot bool
 		isClaimed      bool
-	}{"displaceable": {0, 4, false}, "pinned": {1, 4, true}, "one holder is paused": {0, 3, true}} {
+	}{
+		"displaceable": {0, 4, false, false}, "pinned": {1, 4, false, true}, "one holder is paused": {0, 3, false, true},
+		"the snapshot lacks the ledger's membership": {0, 4, true, true},
+	} {
 		now := time.Unix(1e9, 0)
 		servers := newSimulatedServers(members, &now, rand.New(rand.NewPCG(1, 2)))
 		server := servers[ranked[4]]
 		server.storage.pinCounts = map[uint32]int64{1: test.pinCount}
+		if test.hasOldSnapshot {
+			server.ledger.state.Members = membershiptest.New(6, 6).Genesis.Members
+		}
 		server.update(t.Context())
 		now = now.Add(11 * time.Minute) // It exceeds every clock offset.
 		for _, index := range ranked[:test.attestingCount] {
