@@ -28,4 +28,4 @@ Two options were not built. A delay by rank fails when a server is paused. An at
 **Cost.** A displacement takes up to 70 s instead of 40 s. The 4 best-ranked holders give up no copy, so a [repair can stall](repair-stalls-on-full-disks.md) on them:
 `TestKnownIssueBestRankedCopyMakesNoRoomForARepair`.
 
-**Limit.** While two servers use different memberships, their rankings can differ, and both may retract. The wait before the deletion then keeps the copies. No test covers that.
+Servers with different memberships needed [a further rule](differing-rankings-retract-one-shard.md).

@@ -11,7 +11,9 @@ and measures again if an upload was admitted during the measurement. Only `--can
 **Rejected.** A field in `holdings.state`: released servers refuse an unknown one.
 
 **Tests.** `TestDrainOfAWholeOperatorStopsNoSave` and `TestDrainBesideAFullServerStopsNoSave` run processes, and were seen to fail without the exception.
-The first replaces an expected failure that had two stores and no snapshot. `drain_receipts_test.go` covers the end of the exception.
+The first replaces an expected failure that had two stores and no snapshot. The store's `drain_receipts_test.go` covers the end of the exception.
+A reviewer, a model, found that file weaker than the expected failure, since it calls `SetReceiptNeeded` itself. `TestServersOfADrainingOperatorSignTheReceiptsThatSavesNeed`
+has the two stores again, with their repairers, and requires a receipt from both. It was seen to fail when the repairer does not set the flag.
 
 **Cost.** An abandoned upload that such a server signed delays its drain until the receipt expires. A server that was called safe acts as if it were off,
 and saves still stop if every server drains or is full.

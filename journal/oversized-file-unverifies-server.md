@@ -16,3 +16,11 @@ Found by the storage tester, a model: `storage/oversized-file-unverifies-server`
 A model reproduced it on 7 processes at `--accelerate 10`: 150 s after a rolling upgrade from 420af68, the cause was still `false_progress`. A higher quota ended it.
 No fix was written. The server did sign a false cursor and withdraw it, so its auditors see exactly the cheat of `TestWithdrawnFalseRepairFailsUntilItsFilesAreProven`.
 An expiry, or an excuse for a server that reports too little space, would let that cheat return. `TestKnownIssueOversizedFileKeepsAnUpgradedServerUnverified` shows it, with a fake disk that reports the old cursor.
+
+A second model considered three narrower excuses from the code, and built none:
+
+| Excuse | Why not |
+|---|---|
+| While the server attests the shard as oversized | No auditor can check that flag. A cheat sets it after each detection, and reports false progress in the next shard |
+| For failures that 420af68 stored | During a rolling upgrade, an upgraded auditor inherits the failure again from the others' verdicts, which name no release |
+| Only before format 3 | Archives of format 2 would detect less than under 420af68 |

@@ -59,4 +59,8 @@ and `TestSimultaneousDisplacementsKeepTheThreshold`, which runs the real displac
 these were pinned. That run had no diagnostic log. Only deleting a pinned copy would help, which breaks the promise that only a purge does: an unexpired receipt can enter another change set,
 and auditors then challenge its signer. `TestKnownIssuePinnedCopyMakesNoRoomForARepair` shows it.
 
+A later attempt let the 4 best-ranked holders rely on worse-ranked ones, with both waits for attestations kept. `TestSimultaneousDisplacementsKeepTheThreshold` then fell to 3 claims in its first trial.
+Relying only on holders that are not full is no safer, since a server that is not full displaces too. A holder would have to attest that it keeps the shard.
+Ending a pin when its file is certified was not built: a receipt names no change set, so it stays valid for another.
+
 **Cost.** A full server may take a shard from 7 holders to 6. If a transfer does not help, each holder has copied up to twice the stalled shard's size, once in 30 minutes.
