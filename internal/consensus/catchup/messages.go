@@ -30,7 +30,7 @@ const (
 
 type status struct {
 	Epoch uint64 `cbor:"1,keyasint"`
-	// IsReady is false while the server is itself catching up after a start.
+	// IsReady is false while the server is itself catching up after a start, or is a voter that has yet to learn what it signed.
 	IsReady bool `cbor:"2,keyasint,omitempty"`
 	// HasProposal means that the server may have signed a commit for the next epoch.
 	HasProposal bool `cbor:"3,keyasint,omitempty"`
@@ -109,8 +109,11 @@ func callPeer[Response any](ctx context.Context, s *Service, peer signing.Public
 }
 
 func (s *Service) getStatus() status {
+	// This precedes the reads of the epoch and the lock, which the voter updates first. A sole voter has nobody to ask.
+	hasUnknownVotes, voters := s.ledger.HasUnknownVotes(), s.ledger.Current().Voters
+	isRecovering := hasUnknownVotes && len(voters) > 1 && slices.Contains(voters, s.self)
 	epoch := s.getEpoch()
-	return status{Epoch: epoch, IsReady: s.isReady(), HasProposal: s.ledger.HasLock(epoch + 1)}
+	return status{Epoch: epoch, IsReady: s.isReady() && !isRecovering, HasProposal: s.ledger.HasLock(epoch + 1)}
 }
 
 func (s *Service) answerStatus(request statusRequest) status {

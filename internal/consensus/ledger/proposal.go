@@ -23,6 +23,8 @@ type proposalCache struct {
 	results []*changeset.Result
 	// lockedEpoch is the epoch for which this server's voter holds a lock, or 0.
 	lockedEpoch atomic.Uint64
+	// hasUnknownVotes is the result of [Ledger.HasUnknownVotes].
+	hasUnknownVotes atomic.Bool
 }
 
 func (c *proposalCache) add(result *changeset.Result) {
@@ -106,6 +108,12 @@ func (l *Ledger) RecordLock(epoch uint64) { l.proposals.lockedEpoch.Store(epoch)
 
 // HasLock reports whether the voter may have signed a commit for epoch. Another server may then hold its certificate.
 func (l *Ledger) HasLock(epoch uint64) bool { return l.proposals.lockedEpoch.Load() == epoch }
+
+// SetUnknownVotes sets the result of [Ledger.HasUnknownVotes].
+func (l *Ledger) SetUnknownVotes(isUnknown bool) { l.proposals.hasUnknownVotes.Store(isUnknown) }
+
+// HasUnknownVotes reports whether an earlier process may have signed commits that neither the ledger nor [Ledger.HasLock] shows.
+func (l *Ledger) HasUnknownVotes() bool { return l.proposals.hasUnknownVotes.Load() }
 
 func (l *Ledger) recordProposal(result *changeset.Result) {
 	l.leases.RecordProposal(result.Header, result.Entries)

@@ -34,6 +34,7 @@ type cluster struct {
 type server struct {
 	*Service
 	ledger     *ledger.Ledger
+	follower   *catchup.Service
 	fileSystem vfs.FS
 	stop       func()
 }
@@ -83,6 +84,7 @@ func (c *cluster) start(serverIndex int) {
 	if err != nil {
 		c.t.Fatal(err)
 	}
+	s.follower = follower
 	config := Config{
 		DataDirectory: "/data", FileSystem: s.fileSystem, ArchiveID: c.archive.ID, Key: c.archive.ServerKeys[serverIndex],
 		Incarnation: signing.NewIncarnation(), Policy: c.archive.Genesis.Policy, Ledger: s.ledger, Network: network,

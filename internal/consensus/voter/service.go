@@ -160,6 +160,8 @@ type Service struct {
 	store   *stateStore
 	// unsaved is voting state that could not be synced. Nothing is sent while it is set.
 	unsaved *epoch.State
+	// mayHaveLostVotes is set if the data directory was not known to be current at the start.
+	mayHaveLostVotes bool
 	// parent is the certified epoch that the machine builds on.
 	parent       *ledger.State
 	pool         pool
@@ -189,6 +191,7 @@ func New(config Config) (*Service, error) {
 	}
 	s.store = store
 	s.recordLock(loaded)
+	s.detectLostVotes(loaded)
 	s.machine = epoch.New(epoch.Config{
 		Key: s.key, Incarnation: config.Incarnation, Application: application{s}, RequiredEpoch: config.RequiredEpoch,
 		Signatures:   epoch.Ed25519Signatures{ArchiveID: config.ArchiveID, Key: config.Key},
@@ -218,6 +221,7 @@ func (s *Service) Run(ctx context.Context) error {
 	for {
 		ledgerChanged := s.config.Ledger.Changed()
 		s.followLedger()
+		s.reportUnknownVotes()
 		s.probeProposers()
 		s.watchPool()
 		s.publishStatus()

@@ -1,0 +1,92 @@
+package voter
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/knownissue"
+)
+
+// copyServer returns a backup of the data directory of a server, which it stops and starts.
+func (c *cluster) copyServer(serverIndex int) *server {
+	source, backup := c.servers[serverIndex], c.newServer()
+	source.stop()
+	if _, err := vfs.Clone(source.fileSystem, backup.fileSystem, "/data", "/data"); err != nil {
+		c.t.Fatal(err)
+	}
+	if err := backup.ledger.ImportLedger(c.t.Context(), source.ledger); err != nil {
+		c.t.Fatal(err)
+	}
+	c.start(serverIndex)
+	return backup
+}
+
+// runWithReplacedData has voters 0 to 2 certify epoch 3. It then runs only voter 3, at epoch 2, and voter 2.
+// The latter has an anchor of anchorEpoch, and the data that selectData picks from its own and a backup of epoch 1.
+func runWithReplacedData(t *testing.T, anchorEpoch uint64, selectData func(c *cluster, backup *server) *server, check func(*cluster)) {
+	runCluster(t, 4, 4, nil, func(c *cluster) {
+		saveEverywhere := func() { c.saveFile(0, 10*time.Second); time.Sleep(time.Second) }
+		saveEverywhere()
+		backup := c.copyServer(2)
+		saveEverywhere()
+		c.servers[3].stop()
+		saveEverywhere()
+		for _, s := range c.servers {
+			s.stop()
+		}
+		c.servers[2] = selectData(c, backup)
+		c.configure = func(_ int, config *Config) { config.RequiredEpoch = anchorEpoch }
+		c.start(2)
+		c.start(3)
+		time.Sleep(time.Minute)
+		check(c)
+	})
+}
+
+// findConfirmedEpoch returns 0 if the server confirms no epoch.
+func (c *cluster) findConfirmedEpoch(serverIndex int) uint64 {
+	confirmedEpoch, isConfirmed, err := c.servers[serverIndex].follower.ConfirmEpoch(c.t.Context())
+	if err != nil || !isConfirmed {
+		return 0
+	}
+	return confirmedEpoch
+}
+
+func selectBackup(_ *cluster, backup *server) *server { return backup }
+
+func TestVoterThatLostItsVotesConfirmsOnlyAfterAQuorumAnswered(t *testing.T) {
+	for name, test := range map[string]struct {
+		selectData    func(*cluster, *server) *server
+		expectedEpoch uint64
+	}{
+		"intact":                {func(c *cluster, _ *server) *server { return c.servers[2] }, 3},
+		"emptied":               {func(c *cluster, _ *server) *server { return c.newServer() }, 0},
+		"older than its anchor": {selectBackup, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithReplacedData(t, 2, test.selectData, func(c *cluster) {
+				for _, index := range []int{2, 3} {
+					if actual := c.findConfirmedEpoch(index); actual != test.expectedEpoch {
+						c.t.Errorf("server %d: confirmedEpoch=%d without a quorum, expected %d", index, actual, test.expectedEpoch)
+					}
+				}
+				c.start(0)
+				c.saveFile(0, time.Minute)
+				time.Sleep(10 * time.Second)
+				c.servers[0].stop()
+				if actual, expected := c.findConfirmedEpoch(3), c.servers[0].ledger.Current().Header.Epoch; actual != expected {
+					c.t.Errorf("confirmedEpoch=%d after a quorum answered, expected %d", actual, expected)
+				}
+			})
+		})
+	}
+}
+
+func TestKnownIssueVoterRestoredWithItsAnchorConfirmsAnOldEpoch(t *testing.T) {
+	runWithReplacedData(t, 1, selectBackup, func(c *cluster) {
+		confirmedEpoch := c.findConfirmedEpoch(3)
+		knownissue.ExpectFailure(c.t, confirmedEpoch != 2, "confirmedEpoch=%d, although epoch 3 is certified", confirmedEpoch)
+	})
+}
