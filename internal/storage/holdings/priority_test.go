@@ -35,7 +35,7 @@ func TestFullServerStopsListingRetiredFiles(t *testing.T) {
 }
 
 func TestInterruptedUploadYieldsItsSpaceToARepair(t *testing.T) {
-	h := newHarness(t)
+	h := newHarness(t, keepOrphansForTenHours)
 	h.config.QuotaBytes = objectstore.Footprint(resumableSize) + largeSize/2
 	object := h.start().newObjects(1, resumableSize)[0]
 	h.postPart("resume", object, 0, 1000)
@@ -149,7 +149,8 @@ func TestEvictionDeletesQuarantinedCopies(t *testing.T) {
 func TestInterruptedUploadYieldsTheLastByteToAnotherUpload(t *testing.T) {
 	h := newHarness(t)
 	h.config.QuotaBytes = objectstore.Footprint(resumableSize) + objectstore.Footprint(0)
-	h.start().postPart("resume", h.newObjects(1, resumableSize)[0], 0, 1000)
+	h.open() // A running collector would also free the space, at any time.
+	h.postPart("resume", h.newObjects(1, resumableSize)[0], 0, 1000)
 	requireEqual(t, "availableBytes", h.Usage().AvailableBytes, 0)
 	h.upload(h.newObjects(1, 100)...)
 }

@@ -47,7 +47,7 @@ func (h *harness) waitForCollection() {
 }
 
 func TestInterruptedObjectResumesAtItsOffset(t *testing.T) {
-	h := newHarness(t).start()
+	h := newHarness(t, keepOrphansForTenHours).start()
 	object := h.newObjects(1, resumableSize)[0]
 	var offset int64
 	for _, end := range []int64{1_000_001, resumableSize - 1} {
@@ -67,7 +67,7 @@ func TestInterruptedObjectResumesAtItsOffset(t *testing.T) {
 }
 
 func TestResumedObjectWithAWrongPrefixEarnsNoReceipt(t *testing.T) {
-	h := newHarness(t).start()
+	h := newHarness(t, keepOrphansForTenHours).start()
 	object := h.newObjects(1, resumableSize)[0]
 	h.contents[object.ID][0]++
 	h.postPart("resume", object, 0, 1000)

@@ -2,7 +2,9 @@ package schedule
 
 import (
 	"errors"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 )
@@ -66,6 +68,24 @@ func TestSearchAsksAServerThatWasSilentOnceItIsBack(t *testing.T) {
 	lastProbe.Finish(f.now, Result{})
 	if step := second.Poll(f.now); len(step.Start) != 1 || step.Start[0].Mirror.URL != servers[80].URL {
 		t.Errorf("step=%+v, expected a request to the server that is back", step)
+	}
+}
+
+func TestSearchReachesTheLastOfFortySilentServersWithinTenSeconds(t *testing.T) {
+	const holderCount, maxDuration = 7, 10 * time.Second
+	f, servers := newFixture(), newMirrors("eu", 40)
+	last := servers[len(servers)-1]
+	f.measure(testRoundTrip, last)
+	f.budget.balance = -1 << 40 // Each batch then waits for minSilenceTime.
+	job, _ := f.startJob(Task{Object: content.ID{2}, ByteCount: 1, Waits: true, CanLocate: true}, servers[:holderCount])
+	duration := f.pollUntil(job, func(step Step) bool {
+		if mirrors, isLocating := map[Stage][]Mirror{Located: servers[:holderCount], Searched: servers}[step.Locate]; isLocating {
+			job.AddMirrors(step.Locate, mirrors)
+		}
+		return slices.ContainsFunc(step.Start, func(started *Attempt) bool { return started.Mirror.URL == last.URL })
+	})
+	if duration >= maxDuration {
+		t.Errorf("the last server is asked after duration=%v, expected less than %v", duration, maxDuration)
 	}
 }
 
