@@ -47,6 +47,8 @@ type failStopFS struct {
 	logger  *slog.Logger
 	// waitsForSpace is false while the database opens or closes, so that neither blocks.
 	waitsForSpace atomic.Bool
+	// hasCreatedFile is set before the last List of an opening, which has then created its log.
+	hasCreatedFile atomic.Bool
 }
 
 // modify runs operation unless the database has failed, and reports whether it succeeded.
@@ -76,6 +78,7 @@ func (f *failStopFS) createFile(create func() (vfs.File, error)) (vfs.File, erro
 }
 
 func (f *failStopFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	f.hasCreatedFile.Store(true)
 	// Pebble does not sync a new manifest's directory entry before the marker that names it.
 	if strings.HasPrefix(f.PathBase(name), "marker.manifest.") {
 		directory, _ := f.OpenDir(f.PathDir(name)) // These record their errors in f.failure.

@@ -94,12 +94,7 @@ func openPebble(directory string, options Options, isReadOnly bool) (*database, 
 	db.options = newPebbleOptions(db.fileSystem, db.cache)
 	db.options.ReadOnly = isReadOnly
 	var err error
-	if !isReadOnly {
-		err = db.flushLog()
-	}
-	if err == nil {
-		db.pebble, err = pebble.Open(directory, db.options)
-	}
+	db.pebble, err = pebble.Open(directory, db.options)
 	if err != nil {
 		db.cache.close()
 		return nil, cmp.Or(db.failure.get(), classifyReadError(err))
@@ -115,18 +110,6 @@ func openPebble(directory string, options Options, isReadOnly bool) (*database, 
 	}
 	db.fileSystem.waitsForSpace.Store(true)
 	return db, nil
-}
-
-// flushLog opens and closes Pebble without background work. The flush of an opening otherwise starts
-// a compaction and a collection of statistics, which panic if that opening then fails.
-func (d *database) flushLog() error {
-	options := newPebbleOptions(d.fileSystem, d.cache)
-	options.DisableAutomaticCompactions, options.DisableTableStats = true, true
-	opened, err := pebble.Open(d.directory, options)
-	if err != nil {
-		return err
-	}
-	return opened.Close()
 }
 
 // probeFreeSpace is the outcome of a write in read-only mode: the error of a full disk, or a

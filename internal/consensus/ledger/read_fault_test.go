@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -134,29 +135,52 @@ func TestEveryPrefixOfABackupHoldsAWholeEpoch(t *testing.T) {
 
 // A compaction that outlives a failed opening panics on the closed file cache.
 func TestFailedOpeningLeavesNoCompaction(t *testing.T) {
-	t.Parallel()
-	memory := vfs.NewCrashableMem()
-	var isFlushed atomic.Bool
+	synctest.Test(t, func(t *testing.T) {
+		memory := vfs.NewCrashableMem()
+		// Each opening flushes one table, and the fourth is due for a compaction.
+		for epoch := range uint64(8) {
+			l := ledgertest.OpenDirectory(t, archive, directory, ledger.Options{FileSystem: memory})
+			l.Advance()
+			memory = memory.CrashClone(vfs.CrashCloneCfg{})
+			requireNoError(t, l.Close())
+			for listIndex := int64(1); ; listIndex++ {
+				clone := memory.CrashClone(vfs.CrashCloneCfg{})
+				if !openWithFailedListing(t, clone, listIndex) {
+					break
+				}
+				reopened := ledgertest.OpenDirectory(t, archive, directory, ledger.Options{FileSystem: clone})
+				if actual := reopened.Current().Header.Epoch; actual != epoch+1 {
+					t.Fatalf("listIndex=%d: epoch=%d, expected %d", listIndex, actual, epoch+1)
+				}
+				requireNoError(t, reopened.Close())
+			}
+		}
+	})
+}
+
+// openWithFailedListing injects EIO into List call number listIndex of an opening, and reports whether it made that call.
+func openWithFailedListing(t *testing.T, fileSystem vfs.FS, listIndex int64) bool {
+	var listCount, pendingOpenCount atomic.Int64
 	injector := errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		switch {
-		case strings.HasSuffix(operation.Path, ".dbtmp"): // The options follow the flush of the log, and precede the last listing.
-			isFlushed.Store(true)
-		case operation.Kind == errorfs.OpList && isFlushed.Swap(false):
+		case operation.Kind == errorfs.OpList && listCount.Add(1) == listIndex:
 			return syscall.EIO
 		case operation.Kind == errorfs.OpOpen && strings.HasSuffix(operation.Path, ".sst"):
+			pendingOpenCount.Add(1)
 			time.Sleep(10 * time.Millisecond)
+			pendingOpenCount.Add(-1)
 		}
 		return nil
 	})
-	// Each opening flushes one table, and the fourth is due for a compaction.
-	for epoch := range uint64(8) {
-		l := ledgertest.OpenDirectory(t, archive, directory, ledger.Options{FileSystem: memory})
-		if actual := l.Advance().Header.Epoch; actual != epoch+1 {
-			t.Fatalf("epoch=%d, expected %d", actual, epoch+1)
-		}
-		memory = memory.CrashClone(vfs.CrashCloneCfg{})
-		if _, err := ledger.Open(directory, archive.Genesis, ledger.Options{FileSystem: errorfs.Wrap(memory, injector)}); !errors.Is(err, syscall.EIO) {
-			t.Fatalf("Open = %v, expected EIO", err)
-		}
+	opened, err := ledger.Open(directory, archive.Genesis, ledger.Options{FileSystem: errorfs.Wrap(fileSystem, injector)})
+	if listIndex > 1 && listCount.Load() < listIndex {
+		requireNoError(t, err)
+		requireNoError(t, opened.Close())
+		return false
 	}
+	synctest.Wait()
+	if !errors.Is(err, syscall.EIO) || pendingOpenCount.Load() != 0 {
+		t.Fatalf("listIndex=%d: Open = %v with pendingOpenCount=%d, expected EIO and 0", listIndex, err, pendingOpenCount.Load())
+	}
+	return true
 }

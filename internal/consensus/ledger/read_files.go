@@ -35,6 +35,17 @@ func (f *failStopFS) Open(name string, options ...vfs.OpenOption) (vfs.File, err
 	return nil, err
 }
 
+// List records an error as the database's failure once the opening may have started a compaction, which would
+// panic if pebble.Open failed. Pebble uses that listing only to find obsolete files.
+func (f *failStopFS) List(directory string) ([]string, error) {
+	names, err := f.FS.List(directory)
+	if err != nil && f.hasCreatedFile.Load() {
+		_ = f.failure.set(classifyReadError(err))
+		return nil, nil
+	}
+	return names, err
+}
+
 // borrowedFile is a file that its user does not close.
 type borrowedFile struct{ vfs.File }
 
