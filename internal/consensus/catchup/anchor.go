@@ -36,14 +36,14 @@ type AnchorStore struct {
 	isLost, isAbsent bool
 	// archiveHeader is the header of the archive file's checkpoint.
 	archiveHeader certificate.Header
-	// resetAt is the time of the last start without an anchor file, or zero.
-	resetAt time.Time
-	// conflictingPeer is the last server that has proven a history which that reset lost, or nil.
-	conflictingPeer atomic.Pointer[signing.PublicKey]
+	// resetUnixMilli is the time of the last known recovery, usually a start without an anchor file, or zero.
+	resetUnixMilli atomic.Int64
+	// conflictingPeers are the servers that hold a history with other voters, which that recovery lost.
+	conflictingPeers atomic.Pointer[[]signing.PublicKey]
 
 	// saveErr is nil before the first write.
 	saveErr atomic.Pointer[error]
-	// mutex serializes the writers of current and saveErr.
+	// mutex serializes the writers of the atomic fields.
 	mutex sync.Mutex
 }
 
@@ -76,8 +76,11 @@ func OpenAnchorStore(path string, archive trustfile.File, logger *slog.Logger) (
 	}
 	store := newAnchorStore(path, anchor, logger)
 	store.isLost, store.isAbsent, store.archiveHeader = !isLoaded, isAbsent, archive.Checkpoint.Header
-	store.resetAt = updateResetTime(path, isAbsent)
-	store.loadConflict()
+	store.loadReset()
+	if isAbsent {
+		store.recordReset(time.Now())
+	}
+	store.loadConflicts()
 	store.isGenesisCurrent = isLoaded || len(archive.Genesis.Members.VoterSet()) > 1
 	return store, nil
 }

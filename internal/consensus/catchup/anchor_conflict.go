@@ -1,21 +1,25 @@
 package catchup
 
 import (
+	"bytes"
 	"fmt"
 	"os"
+	"slices"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/durable"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
-// conflictSuffix names the file beside the anchor that stores conflictingPeer.
+// conflictSuffix names the file beside the anchor that stores conflictingPeers, one on each line.
 const conflictSuffix = ".conflict"
 
 // CheckConflict returns an error while a server that is not blocked holds a history that a recovery has lost.
 // That history would replace the ledger if one of its voters returned.
 func (a *AnchorStore) CheckConflict(isBlocked func(signing.PublicKey) bool) error {
-	if peer := a.conflictingPeer.Load(); peer != nil && !isBlocked(*peer) {
-		return newConflictError(*peer)
+	for _, peer := range a.listConflicts() {
+		if !isBlocked(peer) {
+			return newConflictError(peer)
+		}
 	}
 	return nil
 }
@@ -25,29 +29,60 @@ func newConflictError(peer signing.PublicKey) error {
 		"no change is accepted until one of those voters returns, or that server is emptied or blocked", peer)
 }
 
-func (a *AnchorStore) loadConflict() {
-	var peer signing.PublicKey
-	if text, err := os.ReadFile(a.path + conflictSuffix); err == nil && peer.UnmarshalText(text) == nil {
-		a.conflictingPeer.Store(&peer)
+// listConflicts returns a shared slice.
+func (a *AnchorStore) listConflicts() []signing.PublicKey {
+	if peers := a.conflictingPeers.Load(); peers != nil {
+		return *peers
 	}
+	return nil
 }
 
-func (a *AnchorStore) recordConflict(peer signing.PublicKey) {
+func (a *AnchorStore) loadConflicts() {
+	text, _ := os.ReadFile(a.path + conflictSuffix) // Without the file, no conflict is known.
+	var peers []signing.PublicKey
+	for field := range bytes.FieldsSeq(text) {
+		var peer signing.PublicKey
+		if peer.UnmarshalText(field) == nil {
+			peers = append(peers, peer)
+		}
+	}
+	a.conflictingPeers.Store(&peers)
+}
+
+// recordConflict reports whether peer was not recorded before.
+func (a *AnchorStore) recordConflict(peer signing.PublicKey) bool {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if previous := a.conflictingPeer.Swap(&peer); previous != nil && *previous == peer {
-		return
+	if slices.Contains(a.listConflicts(), peer) {
+		return false
 	}
+	a.storeConflicts(append(slices.Clone(a.listConflicts()), peer))
 	a.logger.Error("refusing changes", "error", newConflictError(peer))
-	if a.path != "" {
-		_ = durable.WriteFile(a.path+conflictSuffix, []byte(peer.String()), 0o644) // The anchor's own write reports the failure.
-	}
+	return true
 }
 
-func (a *AnchorStore) clearConflict() {
+func (a *AnchorStore) clearConflicts(peers ...signing.PublicKey) {
+	isCleared := func(peer signing.PublicKey) bool { return slices.Contains(peers, peer) }
+	if !slices.ContainsFunc(a.listConflicts(), isCleared) {
+		return // The mutex may be held for a write to disk.
+	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if a.conflictingPeer.Swap(nil) != nil && a.path != "" {
+	a.storeConflicts(slices.DeleteFunc(slices.Clone(a.listConflicts()), isCleared))
+}
+
+// storeConflicts requires a.mutex.
+func (a *AnchorStore) storeConflicts(peers []signing.PublicKey) {
+	a.conflictingPeers.Store(&peers)
+	var text []byte
+	for _, peer := range peers {
+		text = fmt.Appendln(text, peer)
+	}
+	switch {
+	case a.path == "":
+	case len(peers) == 0:
 		_ = os.Remove(a.path + conflictSuffix) // If the file stays, the next comparison after a restart clears it.
+	default:
+		_ = durable.WriteFile(a.path+conflictSuffix, text, 0o644) // The anchor's own write reports the failure.
 	}
 }

@@ -24,8 +24,13 @@ func TestConflictOutlastsARestartUntilItsPeerIsBlocked(t *testing.T) {
 	if open, blocked := openStore().CheckConflict(blocksOthers), openStore().CheckConflict(blocksPeer); open == nil || blocked != nil {
 		t.Errorf("CheckConflict = %v, and %v with a block; expected an error and nil", open, blocked)
 	}
-	openStore().clearConflict()
+	otherPeer := archive.ServerKeys[2].Public()
+	openStore().recordConflict(otherPeer)
+	if first, second := openStore().CheckConflict(blocksOthers), openStore().CheckConflict(blocksPeer); first == nil || second == nil {
+		t.Errorf("CheckConflict = %v and %v with one of two holders blocked, expected two errors", first, second)
+	}
+	openStore().clearConflicts(peer, otherPeer)
 	if err := openStore().CheckConflict(blocksOthers); err != nil {
-		t.Errorf("CheckConflict = %v after clearConflict", err)
+		t.Errorf("CheckConflict = %v after clearConflicts", err)
 	}
 }

@@ -8,40 +8,48 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/durable"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
-// updateResetTime returns the time of the last start without the anchor file at anchorPath, which is
-// now if isAbsent. It has its own file, because release 420af68 ignores an anchor with an unknown field.
-func updateResetTime(anchorPath string, isAbsent bool) time.Time {
-	path := anchorPath + ".reset"
-	if !isAbsent {
-		text, _ := os.ReadFile(path) // Without a valid file, no reset is known.
-		resetAt, _ := time.Parse(time.RFC3339Nano, string(text))
-		return resetAt
+// resetSuffix names the file beside the anchor that stores resetUnixMilli. It is separate because
+// release 420af68 ignores an anchor with an unknown field.
+const resetSuffix = ".reset"
+
+func (a *AnchorStore) loadReset() {
+	text, _ := os.ReadFile(a.path + resetSuffix) // Without a valid file, no reset is known.
+	if resetAt, err := time.Parse(time.RFC3339Nano, string(text)); err == nil {
+		a.resetUnixMilli.Store(resetAt.UnixMilli())
 	}
-	now := time.Now()
-	if durable.MakeDirectory(filepath.Dir(path)) == nil {
-		_ = durable.WriteFile(path, now.UTC().AppendFormat(nil, time.RFC3339Nano), 0o644) // The anchor's own write reports the failure.
-	}
-	return now
 }
 
-// checkEndedHistory returns an error if proven, which peer has sent, may end a history that a recovery has given up:
-// it has other voters, and is older than both the ledger's newest epoch and the anchor's reset. Its voters may
-// be lost for good, so only one of them can move the server there.
-func (s *Service) checkEndedHistory(proven certificate.Checkpoint, members *membership.Membership, peer signing.PublicKey) error {
-	state, endedAt := s.ledger.Current(), proven.Header.Time()
-	if !endedAt.Before(s.anchor.resetAt) || !endedAt.Before(state.Header.Time()) || slices.Equal(proven.Voters, state.Voters) || slices.Contains(proven.Voters, peer) {
-		if recorded := s.anchor.conflictingPeer.Load(); recorded != nil && *recorded == peer {
-			s.anchor.clearConflict()
-		}
-		return nil
+// recordReset does nothing if the directory cannot be written: the anchor is then absent without a recovery.
+func (a *AnchorStore) recordReset(resetAt time.Time) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	text := resetAt.UTC().AppendFormat(nil, time.RFC3339Nano)
+	if a.path == "" || (durable.MakeDirectory(filepath.Dir(a.path)) == nil && durable.WriteFile(a.path+resetSuffix, text, 0o644) == nil) {
+		a.resetUnixMilli.Store(resetAt.UnixMilli())
 	}
-	if index, ok := members.FindServer(peer); ok && members.Servers[index].State == membership.ServerActive {
-		s.anchor.recordConflict(peer)
+}
+
+// predatesRecovery reports whether header is older than both state and the anchor's reset.
+func (s *Service) predatesRecovery(state *ledger.State, header certificate.Header) bool {
+	return header.UnixMilli < min(s.anchor.resetUnixMilli.Load(), state.Header.UnixMilli)
+}
+
+// checkEndedHistory returns an error if snapshot, which peer has sent and which is verified, may end a history that a
+// recovery has given up. If it has other voters, they may be lost for good, so only one of them can move the server there.
+func (s *Service) checkEndedHistory(snapshot snapshotResponse, peer signing.PublicKey) error {
+	state, header, voters := s.ledger.Current(), snapshot.Chain.Latest.Header, snapshot.Members.VoterSet()
+	if s.predatesRecovery(state, header) && !slices.Equal(voters, state.Voters) && !slices.Contains(voters, peer) {
+		s.reportConflict(conflictReport{peer, snapshot.Chain, snapshot.Members})
+		return fmt.Errorf("%w: epoch=%d has other voters, predates the recovery of this server, and is not from one of them", errNoProof, header.Epoch)
 	}
-	return fmt.Errorf("%w: epoch=%d has other voters, predates the recovery of this server, and is not from one of them", errNoProof, proven.Header.Epoch)
+	s.anchor.clearConflicts(peer)
+	if s.isSuperseded(header) {
+		return fmt.Errorf("%w: epoch=%d predates the recovery of this server, and files have changed since", errNoProof, header.Epoch)
+	}
+	return nil
 }

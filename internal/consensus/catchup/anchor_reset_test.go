@@ -1,12 +1,14 @@
 package catchup
 
 import (
+	"log/slog"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
 	"time"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger/ledgertest"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/knownissue"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
 )
 
 func TestRecoveredLedgerYieldsOnlyToAHistoryThatMayContinue(t *testing.T) {
@@ -25,37 +27,38 @@ func TestRecoveredLedgerYieldsOnlyToAHistoryThatMayContinue(t *testing.T) {
 		lost, recovered := newBranches(t, 20)
 		mesh := newMesh(t)
 		sender, server := joinServer(t, mesh, test.senderOperator, lost, nil), joinServer(t, mesh, 0, recovered, nil)
-		server.anchor.resetAt = lost.Current().Header.Time().Add(test.resetDelay)
+		server.anchor.recordReset(lost.Current().Header.Time().Add(test.resetDelay))
 		server.ComparePeer(t.Context(), sender.self)
 		if isObsolete := len(server.obsolete) > 0; isObsolete != test.isObsolete {
 			t.Errorf("%s: isObsolete=%t", name, isObsolete)
 		}
-		if !test.isObsolete && server.anchor.conflictingPeer.Load() == nil {
+		if !test.isObsolete && len(server.anchor.listConflicts()) == 0 {
 			t.Errorf("%s: no conflict is recorded beside the other history", name)
 		}
 	}
 }
 
-func TestKnownIssueReturningServerUndoesARecovery(t *testing.T) {
-	t.Parallel()
-	lost, recovered := ledgertest.Open(t, archive), ledgertest.Open(t, archive)
-	for range 2 * maxReplayedEpochCount {
-		lost.Advance()
-	}
-	resetAt := time.Now()
-	publishFiles(recovered, "saved", 1)
-	mesh := newMesh(t)
-	sender, server := joinMirror(t, mesh, 1, lost), joinServer(t, mesh, 0, recovered, nil)
-	server.anchor.resetAt = resetAt
-	err := server.importSnapshot(t.Context(), recovered.Current(), sender.self)
-	knownissue.ExpectFailure(t, len(server.obsolete) == 0, "importSnapshot = %v, and the recovered ledger is abandoned", err)
-}
-
 func TestResetTimeOutlastsARestart(t *testing.T) {
-	t.Parallel()
-	path := filepath.Join(t.TempDir(), "anchor", "server.key.json")
-	before, reset, after := updateResetTime(path, false), updateResetTime(path, true), updateResetTime(path, false)
-	if !before.IsZero() || reset.IsZero() || !after.Equal(reset) {
-		t.Errorf("before=%v, reset=%v, after=%v; expected zero and two equal times", before, reset, after)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		file := trustfile.File{Genesis: archive.Genesis, ArchiveID: archive.ID, Checkpoint: certificate.GenesisCheckpoint(archive.Genesis)}
+		directory := t.TempDir()
+		// The second directory cannot be created, so its anchor is absent without a recovery.
+		for name, isWritable := range map[string]bool{"anchor/key.json": true, "absent/anchor/key.json": false} {
+			var expected int64
+			if isWritable {
+				expected = time.Now().UnixMilli()
+			}
+			for startIndex := range 2 {
+				store, err := OpenAnchorStore(filepath.Join(directory, name), file, slog.New(slog.DiscardHandler))
+				if err != nil {
+					t.Fatal(err)
+				}
+				if actual := store.resetUnixMilli.Load(); actual != expected {
+					t.Errorf("%s, startIndex=%d: resetUnixMilli=%d, expected %d", name, startIndex, actual, expected)
+				}
+				store.save(t.Context(), file.Checkpoint, nil)
+				time.Sleep(time.Second)
+			}
+		}
+	})
 }

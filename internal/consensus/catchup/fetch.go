@@ -65,7 +65,7 @@ func (s *Service) fetchNextEpoch(ctx context.Context, state *ledger.State, peer 
 		return fmt.Errorf("the answer has epoch=%d, expected %d", actual, epoch)
 	}
 	defer time.AfterFunc(slowFetchDelay, func() {
-		if response.Certificate.Verify(s.ledger.ArchiveID(), state.Voters) == nil {
+		if response.Certificate.Header.ParentHash == state.HeaderHash && response.Certificate.Verify(s.ledger.ArchiveID(), state.Voters) == nil {
 			s.recordCertifiedHeader(response.Certificate.Header, peer)
 		}
 	}).Stop()
@@ -155,7 +155,10 @@ func (s *Service) fetchSnapshot(ctx context.Context, state *ledger.State, base c
 			s.verifyAnswer(func() { _, err = anchor.Advance(s.ledger.ArchiveID(), response.Chain) })
 			return response, err
 		}
-		if err := s.checkEndedHistory(checkpoint, response.Members, peer); err != nil {
+		if err := s.checkEndedHistory(response, peer); err != nil {
+			return snapshotResponse{}, err
+		}
+		if err := s.checkSuperseded(ctx, state, checkpoint); err != nil {
 			return snapshotResponse{}, err
 		}
 		return response, s.checkBranch(verified)

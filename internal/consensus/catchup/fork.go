@@ -106,18 +106,25 @@ func (s *Service) haveVotersLeft(ctx context.Context, state *ledger.State, other
 	return !isStoredBy(state.Header, len(state.Voters)-state.Voters.QuorumSize()+1) && ctx.Err() == nil
 }
 
-// findCertificate asks the other servers among peers concurrently for their certificate of epoch, and reports
-// whether isMatch accepts one within certificateTimeout. isMatch gets unverified certificates, one at a time.
+// findCertificate is findAnswer for the certificates of epoch.
 func (s *Service) findCertificate(ctx context.Context, peers []signing.PublicKey, epoch uint64, isMatch func(certificate.Certificate) bool) bool {
+	return findAnswer(ctx, s, peers, certificateMethod, epoch, func(stored certificate.Certificate) bool {
+		return stored.Header.Epoch == epoch && isMatch(stored)
+	})
+}
+
+// findAnswer calls method on the other servers among peers concurrently, and reports whether isMatch
+// accepts an answer within certificateTimeout. isMatch gets unverified answers, one at a time.
+func findAnswer[Response any](ctx context.Context, s *Service, peers []signing.PublicKey, method string, request any, isMatch func(Response) bool) bool {
 	var calls sync.WaitGroup
 	ctx, cancel := context.WithTimeout(ctx, certificateTimeout)
 	defer calls.Wait()
 	defer cancel()
 	peers = slices.DeleteFunc(slices.Clone(peers), func(key signing.PublicKey) bool { return key == s.self })
-	answers := make(chan *certificate.Certificate, len(peers))
+	answers := make(chan *Response, len(peers))
 	for _, peer := range peers {
 		calls.Go(func() {
-			if stored, err := callPeer[certificate.Certificate](ctx, s, peer, certificateMethod, epoch); err == nil && stored.Header.Epoch == epoch {
+			if stored, err := callPeer[Response](ctx, s, peer, method, request); err == nil {
 				answers <- &stored
 			} else {
 				answers <- nil
@@ -166,7 +173,7 @@ func (s *Service) checkMembershipDescent(ctx context.Context, state *ledger.Stat
 // reportObsolete returns err, and ends Run with it unless it is nil.
 func (s *Service) reportObsolete(proven certificate.Checkpoint, err error) error {
 	if err != nil {
-		s.anchor.clearConflict()
+		s.anchor.clearConflicts(s.anchor.listConflicts()...)
 		select {
 		case s.obsolete <- obsoleteLedger{proven, err}:
 		default:
@@ -205,20 +212,24 @@ func (a *AnchorStore) CheckLedger(store *ledger.Ledger) error {
 func (s *Service) ComparePeer(ctx context.Context, peer signing.PublicKey) {
 	s.comparisonCount.Add(1)
 	defer s.comparisonCount.Add(-1)
-	state := s.ledger.Current()
-	base, err := s.ledger.FindLastVoterChange(state)
-	if err != nil {
-		return // The ledger reports its own failure.
-	}
-	fetchCtx, cancel := context.WithTimeout(ctx, comparisonTimeout)
-	defer cancel()
-	snapshot, err := s.fetchSnapshot(fetchCtx, state, base, peer)
+	snapshot, err := s.fetchComparison(ctx, s.ledger.Current(), peer, comparisonTimeout)
 	if err != nil {
 		return
 	}
 	provenEpoch := snapshot.Chain.Latest.Header.Epoch
 	s.Notify(peer, provenEpoch)
 	s.awaitClaim(ctx, provenEpoch)
+}
+
+// fetchComparison is fetchSnapshot from the epoch that appointed the voters of state.
+func (s *Service) fetchComparison(ctx context.Context, state *ledger.State, peer signing.PublicKey, timeout time.Duration) (snapshotResponse, error) {
+	base, err := s.ledger.FindLastVoterChange(state)
+	if err != nil {
+		return snapshotResponse{}, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return s.fetchSnapshot(ctx, state, base, peer)
 }
 
 // comparePeers compares with each peer whose later epoch the ledger has refused, and periodically
@@ -235,8 +246,10 @@ func (s *Service) comparePeers(ctx context.Context) {
 			s.ComparePeer(ctx, peer)
 		case <-timer.C:
 			timer.Reset(interval)
-			if peer := s.anchor.conflictingPeer.Load(); peer != nil && s.network.IsReachable(*peer) {
-				s.ComparePeer(ctx, *peer)
+			for _, peer := range s.anchor.listConflicts() {
+				if s.network.IsReachable(peer) {
+					s.ComparePeer(ctx, peer)
+				}
 			}
 			// The first peers are those without a recent failure, which on a fork share it.
 			if peers := s.pickPeers(membership.MaxOperatorCount); len(peers) > 0 {

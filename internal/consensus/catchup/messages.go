@@ -26,6 +26,8 @@ const (
 	pagesMethod       = "catchup.pages/1"       // array of hashes -> array of pages
 	certificateMethod = "catchup.certificate/1" // epoch -> certificate.Certificate
 	locateMethod      = "catchup.locate/1"      // protocol.Digest -> a live path, or the empty string
+	conflictMethod    = "catchup.conflict/1"    // conflictReport, one-way
+	supersededMethod  = "catchup.superseded/1"  // certificate.Header -> bool
 )
 
 type status struct {
@@ -79,6 +81,8 @@ func (s *Service) registerHandlers() {
 	registerHandler(s.network, pagesMethod, transport.PriorityBulk, s.servePages)
 	registerHandler(s.network, certificateMethod, transport.PriorityBulk, s.ledger.Certificate)
 	registerHandler(s.network, locateMethod, transport.PriorityNormal, s.serveLocation)
+	registerHandler(s.network, supersededMethod, transport.PriorityBulk, func(header certificate.Header) (bool, error) { return s.isSuperseded(header), nil })
+	s.network.Handle(conflictMethod, transport.Options{MaxBytes: maxConflictReportBytes, Priority: transport.PriorityBulk}, s.handleConflictReport)
 }
 
 func registerHandler[Request, Response any](network transport.Network, method string, priority transport.Priority, serve func(Request) (Response, error)) {

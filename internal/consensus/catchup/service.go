@@ -58,6 +58,8 @@ type Service struct {
 	obsolete chan obsoleteLedger
 	// conflictingPeers carries a peer whose epoch does not follow from the ledger's.
 	conflictingPeers chan signing.PublicKey
+	// reportLimiter bounds the repetitions of a conflictReport.
+	reportLimiter *rate.Limiter
 	// comparisonCount is the number of running calls of ComparePeer.
 	comparisonCount atomic.Int32
 
@@ -105,6 +107,7 @@ func New(config Config) (*Service, error) {
 		readyToVote: make(chan struct{}), downtime: config.Downtime, prepare: config.Prepare,
 		newer: newerEpochTracker{changed: make(chan struct{})}, lookups: make(chan struct{}, maxLookupCount),
 		locationLimiter:    rate.NewLimiter(maxLocationsPerSecond, maxLocationsPerSecond),
+		reportLimiter:      rate.NewLimiter(rate.Every(comparisonIntervalPerVoter), 1),
 		certificateFetches: make(chan struct{}, maxCertificateFetchCount),
 		syncs: metrics.NewCounterVec(prometheus.CounterOpts{
 			Name: "mirrormesh_catchup_attempts_total", Help: "Attempts to fetch a newer epoch, by outcome: change_set, tree or failed.",

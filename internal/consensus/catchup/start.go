@@ -2,11 +2,13 @@ package catchup
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
@@ -54,7 +56,7 @@ func (s *Service) waitForCurrentPeer(ctx context.Context, startedAt time.Time) b
 	return ctx.Err() == nil
 }
 
-// waitUntilCurrent implements the condition of [Service.Ready]. It is false if ctx ended first.
+// waitUntilCurrent implements the condition of [Service.Ready]. It is false if ctx ended first, or if the ledger is obsolete.
 func (s *Service) waitUntilCurrent(ctx context.Context, startedAt time.Time) bool {
 	for fetchCount := 0; ctx.Err() == nil; {
 		state, claimedEpoch, readyCount := s.ledger.Current(), uint64(0), 0
@@ -70,6 +72,9 @@ func (s *Service) waitUntilCurrent(ctx context.Context, startedAt time.Time) boo
 			if answer.IsReady {
 				readyCount++
 			}
+		}
+		if time.Since(startedAt) < isolatedStartDelay && s.detectLostHistory(ctx, state, answers) {
+			return false
 		}
 		s.awaitClaim(ctx, claimedEpoch)
 		if s.ledger.Current() != state && fetchCount < maxStartFetchCount {
@@ -92,6 +97,17 @@ func (s *Service) waitUntilCurrent(ctx context.Context, startedAt time.Time) boo
 		_ = wakeup.Sleep(ctx, min(max(startRetryInterval, elapsed/10), isolatedStartDelay))
 	}
 	return false
+}
+
+// detectLostHistory compares with one peer whose answer contradicts state, and reports whether the ledger is obsolete.
+// A peer on a shorter history causes no fetch, so the server would otherwise answer from the lost one.
+func (s *Service) detectLostHistory(ctx context.Context, state *ledger.State, answers []peerStatus) bool {
+	index := slices.IndexFunc(answers, func(answer peerStatus) bool { return s.isOnOtherHistory(answer.status) })
+	if index < 0 {
+		return false
+	}
+	_, err := s.fetchComparison(ctx, state, answers[index].peer, certificateTimeout)
+	return errors.Is(err, ErrObsoleteLedger)
 }
 
 // awaitClaim waits for epoch while an import runs or the ledger advances, for no more steps than

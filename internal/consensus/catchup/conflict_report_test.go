@@ -1,0 +1,73 @@
+package catchup
+
+import (
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger/ledgertest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/peer/transport/transporttest"
+)
+
+// createConflict returns the former voter of operator 3 on a lost history, and a later ledger. It requires a synctest bubble.
+func createConflict(t *testing.T, mesh *transporttest.Mesh) (holder server, recovered *ledgertest.Ledger) {
+	lost, recovered := newBranches(t, 8)
+	time.Sleep(time.Minute)
+	recovered.Advance()
+	return joinServer(t, mesh, 3, lost, nil), recovered
+}
+
+func joinRecoveredVoter(t *testing.T, mesh *transporttest.Mesh, operator int, recovered *ledgertest.Ledger) server {
+	voter := joinServer(t, mesh, operator, recovered, nil)
+	voter.anchor.recordReset(time.Now())
+	return voter
+}
+
+func TestProofOfALostHistoryReachesEveryVoter(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		mesh := newMesh(t)
+		holder, recovered := createConflict(t, mesh)
+		reporter := joinRecoveredVoter(t, mesh, 0, recovered)
+		// Operator 2 is offline during the first report.
+		for operator := 1; operator <= 2; operator++ {
+			voter := joinRecoveredVoter(t, mesh, operator, recovered)
+			reporter.ComparePeer(t.Context(), holder.self)
+			time.Sleep(comparisonIntervalPerVoter)
+			if actual := voter.anchor.listConflicts(); !slices.Equal(actual, []signing.PublicKey{holder.self}) || len(voter.obsolete) > 0 {
+				t.Errorf("operator=%d: conflicts=%v isObsolete=%t, expected the holder and false", operator, actual, len(voter.obsolete) > 0)
+			}
+		}
+	})
+}
+
+func TestConflictReportIsVerified(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		mesh := newMesh(t)
+		holder, recovered := createConflict(t, mesh)
+		mesh.Leave(holder.self) // The report must suffice.
+		currentMirror := joinMirror(t, mesh, 1, recovered)
+		lost, _ := holder.serveSnapshot(snapshotRequest{})
+		current, _ := currentMirror.serveSnapshot(snapshotRequest{})
+		forgedChain := lost.Chain
+		forgedChain.Latest.Header.FileCount++
+		voter := joinRecoveredVoter(t, mesh, 0, recovered)
+		for name, report := range map[string]conflictReport{
+			"valid":                 {holder.self, lost.Chain, lost.Members},
+			"forged chain":          {holder.self, forgedChain, lost.Members},
+			"current chain":         {holder.self, current.Chain, current.Members},
+			"other members":         {holder.self, lost.Chain, current.Members},
+			"no members":            {holder.self, lost.Chain, nil},
+			"holder is no member":   {membershiptest.DeriveKey("other").Public(), lost.Chain, lost.Members},
+			"holder has the ledger": {currentMirror.self, lost.Chain, lost.Members},
+		} {
+			_, err := voter.handleConflictReport(t.Context(), currentMirror.self, signing.Encode(report))
+			if isRecorded := len(voter.anchor.listConflicts()) > 0; isRecorded != (name == "valid") {
+				t.Errorf("%s: isRecorded=%t err=%v", name, isRecorded, err)
+			}
+			voter.anchor.clearConflicts(report.Holder)
+		}
+	})
+}

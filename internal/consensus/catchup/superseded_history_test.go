@@ -1,0 +1,96 @@
+package catchup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger/ledgertest"
+)
+
+// createRecovery returns a lost history and a shorter one that began after resetAt. It requires a synctest bubble.
+func createRecovery(t *testing.T, hasSave bool) (lost, recovered *ledgertest.Ledger, resetAt time.Time) {
+	lost, recovered = ledgertest.Open(t, archive), ledgertest.Open(t, archive)
+	publishFiles(lost, "lost", 1)
+	for range 2 * maxReplayedEpochCount {
+		lost.Advance()
+	}
+	time.Sleep(time.Minute)
+	resetAt = time.Now()
+	if hasSave {
+		publishFiles(recovered, "saved", 1)
+	}
+	recovered.Advance()
+	recovered.Advance()
+	return lost, recovered, resetAt
+}
+
+func TestReturningServerUndoesNoSaveOfARecovery(t *testing.T) {
+	for _, hasSave := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			lost, recovered, resetAt := createRecovery(t, hasSave)
+			mesh := newMesh(t)
+			sender, voter := joinMirror(t, mesh, 1, lost), joinServer(t, mesh, 0, recovered, nil)
+			voter.anchor.recordReset(resetAt)
+			if err := voter.fetchFromPeer(t, sender); (len(voter.obsolete) == 0) != hasSave {
+				t.Errorf("hasSave=%t: fetchNewerEpoch = %v", hasSave, err)
+			}
+			if voter.refuteClaim(t.Context(), peerStatus{sender.getStatus(), sender.self}); hasSave && voter.NewerEpoch() != nil {
+				t.Error("NewerEpoch is that of the lost history")
+			}
+		})
+	}
+}
+
+func TestServerLeavesALongerHistoryOnlyIfEveryQuorumRefusesIt(t *testing.T) {
+	for _, test := range []struct {
+		resetCount                   int
+		hasSave, isVoter, isObsolete bool
+	}{{2, true, false, true}, {2, true, true, true}, {1, true, false, false}, {1, true, true, false}, {3, false, false, false}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				lost, recovered, resetAt := createRecovery(t, test.hasSave)
+				mesh := newMesh(t)
+				for operator := range 3 {
+					voter := joinServer(t, mesh, operator, recovered, nil)
+					close(voter.ready)
+					if operator < test.resetCount {
+						voter.anchor.recordReset(resetAt)
+					}
+				}
+				returning := joinMirror(t, mesh, 3, lost)
+				if test.isVoter {
+					returning = joinServer(t, mesh, 3, lost, nil)
+				}
+				ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+				defer cancel()
+				if err := returning.Run(ctx); errors.Is(err, ErrObsoleteLedger) != test.isObsolete || returning.isReady() == test.isObsolete {
+					t.Fatalf("Run = %v with isReady=%t", err, returning.isReady())
+				}
+				if !test.isObsolete {
+					return
+				}
+				restarted := joinMirror(t, mesh, 2, recovered)
+				restarted.anchor = returning.anchor
+				if err := restarted.fetchFromPeer(t, joinMirror(t, mesh, 1, lost)); !errors.Is(err, errNoProof) {
+					t.Errorf("fetchNewerEpoch = %v from a second holder, expected errNoProof", err)
+				}
+			})
+		})
+	}
+}
+
+func TestReadsConsultNoNextEpochWithAnotherParent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		current, longer := createHistories(t, 3)
+		mesh := newMesh(t)
+		mesh.SetDelay(slowFetchDelay)
+		voter := joinServer(t, mesh, 0, current, nil)
+		if err := voter.fetchFromPeer(t, joinServer(t, mesh, 1, longer, nil)); err == nil || voter.NewerEpoch() != nil {
+			t.Errorf("fetchNewerEpoch = %v with hasNewerEpoch=%t, expected an error and false", err, voter.NewerEpoch() != nil)
+		}
+	})
+}
