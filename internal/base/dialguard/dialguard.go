@@ -9,6 +9,7 @@ import (
 	"net/netip"
 	"net/url"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -41,9 +42,27 @@ type Guard struct {
 	trustedAddresses map[string]bool
 	lookUpHost       func(ctx context.Context, network, host string) ([]netip.Addr, error)
 
-	resolution       singleflight.Group
-	isPrivateArchive atomic.Bool
-	foundPublicAt    atomic.Pointer[time.Time]
+	resolution singleflight.Group
+	// privateArchive is nil unless the archive has been found to be private.
+	privateArchive atomic.Pointer[privateArchive]
+	foundPublicAt  atomic.Pointer[time.Time]
+}
+
+// privateArchive says which addresses an archive may use besides those of private networks.
+type privateArchive struct {
+	// isExplicit means that most hosts are private without a resolver, which may map a public name to the local machine.
+	isExplicit    bool
+	hostAddresses []netip.Addr
+}
+
+// permitsAddress is false for a nil a. address is unmapped.
+func (a *privateArchive) permitsAddress(address netip.Addr) bool {
+	if a == nil {
+		return false
+	}
+	// Services for the local machine listen on 127.0.0.1 or ::1, and not on an alias such as Debian's 127.0.1.1.
+	isAlias := address.IsLoopback() && address.Is4() && address != netip.AddrFrom4([4]byte{127, 0, 0, 1})
+	return a.isExplicit || address.IsGlobalUnicast() || (isAlias && slices.Contains(a.hostAddresses, address))
 }
 
 // New returns the Guard of an archive file that lists archiveURLs. It also trusts serverURL, which
@@ -103,17 +122,17 @@ func (g *Guard) WrapDialer(dialer net.Dialer) func(ctx context.Context, network,
 func (g *Guard) checkAddress(ctx context.Context, resolved string) error {
 	address, err := netip.ParseAddrPort(resolved)
 	isPermitted := !isPrivate(address.Addr()) || (g.PermitsPrivateNetworks && address.Addr().Unmap().IsGlobalUnicast())
-	if (err == nil && isPermitted) || g.isPrivateArchive.Load() {
+	if err == nil && isPermitted {
 		return nil
 	}
-	if foundAt := g.foundPublicAt.Load(); foundAt == nil || time.Since(*foundAt) > publicResultLifetime {
+	if foundAt := g.foundPublicAt.Load(); g.privateArchive.Load() == nil && (foundAt == nil || time.Since(*foundAt) > publicResultLifetime) {
 		select {
 		case <-g.resolution.DoChan("", func() (any, error) { g.classifyArchive(); return nil, nil }):
 		case <-ctx.Done():
 			return ctx.Err()
 		}
 	}
-	if !g.isPrivateArchive.Load() {
+	if !g.privateArchive.Load().permitsAddress(address.Addr().Unmap()) {
 		return ErrPrivateAddress
 	}
 	return nil
@@ -124,24 +143,42 @@ func (g *Guard) checkAddress(ctx context.Context, resolved string) error {
 func (g *Guard) classifyArchive() {
 	ctx, cancel := context.WithTimeout(context.Background(), resolveTimeout)
 	defer cancel()
-	var resolvedCount, privateCount atomic.Int64
+	results := make([][]netip.Addr, len(g.archiveHosts))
 	var lookups sync.WaitGroup
-	for _, host := range g.archiveHosts {
+	for index, host := range g.archiveHosts {
 		lookups.Go(func() {
 			if addresses, err := g.lookUpHost(ctx, "ip", host); err == nil {
-				resolvedCount.Add(1)
-				if slices.ContainsFunc(addresses, isPrivate) {
-					privateCount.Add(1)
-				}
+				results[index] = addresses
 			}
 		})
 	}
 	lookups.Wait()
-	if 2*privateCount.Load() > resolvedCount.Load() {
-		g.isPrivateArchive.Store(true)
-	} else if resolvedCount.Load() > 0 {
+	var resolvedCount, privateCount, explicitCount int
+	var hostAddresses []netip.Addr
+	for index, addresses := range results {
+		resolvedCount += min(len(addresses), 1)
+		if !slices.ContainsFunc(addresses, isPrivate) {
+			continue
+		}
+		privateCount++
+		if isExplicitHost(g.archiveHosts[index]) {
+			explicitCount++
+		}
+		for _, address := range addresses {
+			hostAddresses = append(hostAddresses, address.Unmap())
+		}
+	}
+	if 2*privateCount > resolvedCount {
+		g.privateArchive.Store(&privateArchive{isExplicit: 2*explicitCount > resolvedCount, hostAddresses: hostAddresses})
+	} else if resolvedCount > 0 {
 		g.foundPublicAt.Store(new(time.Now()))
 	}
+}
+
+// isExplicitHost reports whether host is an IP address or a localhost name of RFC 6761.
+func isExplicitHost(host string) bool {
+	_, err := netip.ParseAddr(host)
+	return err == nil || strings.HasSuffix("."+strings.TrimSuffix(strings.ToLower(host), "."), ".localhost")
 }
 
 func isPrivate(address netip.Addr) bool {

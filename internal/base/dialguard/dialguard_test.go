@@ -79,12 +79,39 @@ func TestGuardThatPermitsPrivateNetworksProtectsTheLocalMachine(t *testing.T) {
 	}
 }
 
-func TestKnownIssueOwnHostNameDisablesTheGuard(t *testing.T) {
+func TestHostNameWithAPrivateAddressKeepsTheLocalMachineGuarded(t *testing.T) {
 	t.Parallel()
-	guard := New([]string{"http://founder.public.test"}, "")
-	guard.lookUpHost = func(ctx context.Context, network, _ string) ([]netip.Addr, error) {
-		return lookUpFakeHost(ctx, network, "127.0.1.1") // Debian's /etc/hosts.
+	for _, test := range []struct {
+		host, hostAddress, address string
+		isPermitted                bool
+	}{
+		{"founder.test", "127.0.1.1", "127.0.0.1:80", false}, // Debian's /etc/hosts.
+		{"founder.test", "127.0.1.1", "0.0.0.0:80", false},
+		{"founder.test", "127.0.1.1", "169.254.0.1:80", false},
+		{"founder.test", "127.0.1.1", "127.0.1.1:81", true},
+		{"founder.test", "127.0.1.1", "10.0.0.2:80", true},
+		{"founder.test", "127.0.0.1", "127.0.0.1:81", false},
+		{"founder.test", "::ffff:127.0.0.1", "[::ffff:127.0.0.1]:81", false},
+		{"founder.test", "::1", "[::1]:81", false},
+		{"founder.test", "10.0.0.1", "127.0.0.1:80", false},
+		{"localhost", "127.0.0.1", "127.0.0.1:81", true},
+		{"Founder.Localhost.", "127.0.0.1", "127.0.0.1:81", true},
+		{"127.0.0.1", "127.0.0.1", "127.0.0.2:80", true},
+	} {
+		guard := New([]string{"http://" + test.host}, "")
+		guard.lookUpHost = func(ctx context.Context, network, _ string) ([]netip.Addr, error) {
+			return lookUpFakeHost(ctx, network, test.hostAddress)
+		}
+		if err := guard.checkAddress(t.Context(), test.address); (err == nil) != test.isPermitted {
+			t.Errorf("%+v: checkAddress = %v", test, err)
+		}
 	}
-	err := guard.checkAddress(t.Context(), "127.0.0.1:80")
-	knownissue.ExpectFailure(t, errors.Is(err, ErrPrivateAddress), "checkAddress = %v for loopback", err)
+}
+
+func TestKnownIssueSplitDNSExposesAClientsPrivateNetwork(t *testing.T) {
+	t.Parallel()
+	guard := New([]string{"http://founder.private.test"}, "") // Outside this network the name has a public address.
+	guard.lookUpHost = lookUpFakeHost
+	err := guard.checkAddress(t.Context(), "10.0.0.2:80")
+	knownissue.ExpectFailure(t, errors.Is(err, ErrPrivateAddress), "checkAddress = %v for a private network", err)
 }
