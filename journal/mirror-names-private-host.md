@@ -25,5 +25,4 @@ On real processes, in a network namespace with 4 servers on a documentation addr
 The host and port of every listed server are trusted, and `operator invite` can list an unverified one.
 The same tester found the redirector's health checks unguarded (`redirector-requests-private-address`), which is fixed.
 
-**Open.** A founder whose own name resolves to loopback or a private address, and whose archive file is from `init`, takes the archive for private
-(`own-host-name-disables-address-guard`, `TestKnownIssueOwnHostNameDisablesTheGuard`). It sees the same as the founder of a mesh in one network, which must keep working.
+A [name that resolves to loopback](own-host-name-disables-address-guard.md) disabled the guard too.

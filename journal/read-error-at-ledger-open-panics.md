@@ -4,12 +4,14 @@
 
 **Cause.** `pebble.Open` flushes the log, which starts background work. If a later step fails, it frees the file cache that this work uses.
 
-**Fix.** A first opening, with compactions and statistics off, flushes the log. The second has nothing to flush.
-Withholding the compaction scheduler's grant made the script pass, but the new test then showed the same panic in the statistics collector.
-Turning statistics off for good was not tried: compactions use them to reclaim deleted pages.
+**Fix.** Once an opening has created a file, `failStopFS.List` records an error as the database's failure and returns no names. `pebble.Open` then succeeds, and the ledger closes it in order and reports the error.
+That listing is the only step after the flush whose error still reached Pebble. Every store opens through `openPebble`.
 
-**Test.** `TestFailedOpeningLeavesNoCompaction` panicked without the fix.
+| Tried before | Result |
+|---|---|
+| Withhold the compaction scheduler's grant | The statistics collector panicked instead |
+| A first opening without background work, to flush the log | The script passed once, and later showed the panic in 3 of 3 runs. The stacks were in a compaction: `replayWAL` forces the flush of even an empty memtable, so the second opening started one. The test had failed only the first opening |
 
-**Cost.** One more opening of Pebble at each start. Not measured.
+**Test.** `TestFailedOpeningLeavesNoCompaction` fails each listing in turn, in virtual time. It panicked without the fix. The script passes 12 of 12 runs, and its control passes.
 
-**Open.** The script passed once with this fix, and showed the same panic in a later run, at 59d69f1. That run was not diagnosed, and has no test yet.
+**Cost.** None known.

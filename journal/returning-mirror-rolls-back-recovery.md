@@ -27,10 +27,15 @@ Saving stops until a lost voter returns, or the mirror is emptied or blocked.
 
 Another tester, a model, found three gaps in that: a restart or the expiry forgot the proof (`restart-forgets-lost-history`), `status` hid it (`status-hides-refusal-of-changes`), and a voter with it
 still prepared others' proposals (`voters-save-beside-lost-history`). The proof's sender is now stored without an expiry, and is reported as a stall.
-`TestConflictOutlastsARestartUntilItsPeerIsBlocked` and `TestVotersPrepareNoChangeBesideAnotherHistory` cover that. Voters do not pass the proof on, so saves are confirmed until a third of them have it:
-that script still lost 3 saves, in place of 14.
+`TestConflictOutlastsARestartUntilItsPeerIsBlocked` and `TestVotersPrepareNoChangeBesideAnotherHistory` cover that. That script still lost 3 saves, in place of 14, since each voter had to draw the mirror for a comparison.
+
+A server now sends the proof to every voter, and a voter repeats that. Only naming the mirror was rejected: a voter may be unable to reach it. Several holders are stored, so that blocking one does not hide another.
+`TestProofOfALostHistoryReachesEveryVoter` failed without the message, and `TestConflictReportIsVerified` has the false reports. The script then confirmed no save.
+A faulty member that has the lost chain can name any silent server of that history as its holder. The log names the sender. Saves before the first comparison are still confirmed.
+
+A history with the same voters has [its own entry](longer-lost-history-rolls-back-recovery.md).
 
 ## What stays open
 
-`TestKnownIssueReturningServerUndoesARecovery` shows the same tester's `longer-lost-history-rolls-back-recovery`: with the same voters, a lost history that is over 8 epochs longer prevails. Refusing it was not built: its certificates are valid for every client,
-and a client that has seen the higher epoch rejects the recovered history. A fix needs a certified mark of the recovery that outranks epoch numbers.
+`TestKnownIssueReturningVoterUndoesARecovery`: a voter of the lost history moves the archive back to it. To that voter the recovered servers are former voters, which must never move it.
+If they did not yield either, the fork could be permanent, as in the second option above.

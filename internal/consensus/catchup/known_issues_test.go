@@ -61,6 +61,17 @@ func TestKnownIssueForkWithNewVotersOutlastsContact(t *testing.T) {
 	knownissue.ExpectFailure(t, isObsolete, "isObsolete=%t after contact with the archive", isObsolete)
 }
 
+func TestKnownIssueReturningVoterUndoesARecovery(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		mesh := newMesh(t)
+		holder, recovered := createConflict(t, mesh)
+		voter := joinRecoveredVoter(t, mesh, 0, recovered)
+		publishFiles(recovered, "saved", 1)
+		voter.ComparePeer(t.Context(), joinServer(t, mesh, 1, holder.ledger, nil).self)
+		knownissue.ExpectFailure(t, len(voter.obsolete) == 0, "the ledger with the save of epoch=%d is abandoned", voter.getEpoch())
+	})
+}
+
 func TestKnownIssueVoterDeniesItsCommit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		certified, behind := ledgertest.Open(t, archive), ledgertest.Open(t, archive)
