@@ -14,7 +14,9 @@ func IsRepeatedRotation(members *membership.Membership, change membership.Change
 		return false
 	}
 	if operator := members.Operators[operatorIndex]; change.Kind == membership.RotateOperatorKey {
-		return len(operator.FormerKeys) > 0 && slices.Contains(change.Keys, operator.Key)
+		// Before format 3 no former key is recorded, so any change of the operator may have been the rotation.
+		mayHaveRotated := len(operator.FormerKeys) > 0 || (!members.HasFormat(3) && operator.Revision > 0)
+		return mayHaveRotated && slices.Contains(change.Keys, operator.Key)
 	}
 	if change.Kind != membership.EditServers || len(change.Servers) != 1 || len(change.Keys) > 1 {
 		return false

@@ -40,3 +40,24 @@ func TestOnlyTheKeyOfAnEarlierRotationCountsAsRepeated(t *testing.T) {
 		}
 	}
 }
+
+func TestRotationIsRepeatedWithoutAFormerKeyOnlyBeforeFormat3(t *testing.T) {
+	for name, test := range map[string]struct {
+		archive  membershiptest.Archive
+		revision uint64
+		expected bool
+	}{
+		"format 1":           {membershiptest.NewFormat1(1, 1), 1, true},
+		"format 2":           {membershiptest.NewFormat2(1, 1), 1, true},
+		"format 3":           {membershiptest.New(1, 1), 1, false},
+		"unchanged operator": {membershiptest.NewFormat2(1, 1), 0, false},
+	} {
+		members := test.archive.Genesis.Members
+		operator := &members.Operators[0]
+		operator.Revision = test.revision
+		change := membership.Change{Kind: membership.RotateOperatorKey, Operator: operator.Name, Keys: []signing.PublicKey{operator.Key}}
+		if actual := governance.IsRepeatedRotation(members, change); actual != test.expected {
+			t.Errorf("%s: IsRepeatedRotation = %v, expected %v", name, actual, test.expected)
+		}
+	}
+}
