@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"maps"
 	"os"
-	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -32,6 +31,7 @@ type AnchorStore struct {
 	// isGenesisCurrent is false if nothing shows that the sole genesis voter has yet to certify an epoch.
 	isGenesisCurrent bool
 	current          atomic.Pointer[trustfile.Anchor]
+	deferral         atomic.Pointer[writeDeferral]
 	// isLost is set if the process started without an anchor file, and isAbsent if that was not damaged either.
 	isLost, isAbsent bool
 	// archiveHeader is the header of the archive file's checkpoint.
@@ -122,7 +122,7 @@ func (a *AnchorStore) saveWithCommits(ctx context.Context, checkpoint certificat
 		anchor.LostHeaderHash = signing.Hash{}
 	}
 	a.current.Store(&anchor)
-	if a.path == "" {
+	if a.path == "" || a.updateDeferral(checkpoint.Header.Epoch) {
 		return
 	}
 	err := anchor.Save(a.path)
@@ -145,9 +145,9 @@ func (a *AnchorStore) IsDeleted() (bool, error) {
 		return false, nil
 	}
 	probePath := a.path + ".probe"
-	err := durable.MakeDirectory(filepath.Dir(a.path))
+	err := a.current.Load().Save(probePath)
 	if err == nil {
-		err = errors.Join(os.WriteFile(probePath, nil, 0o644), os.Remove(probePath))
+		err = os.Remove(probePath)
 	}
 	return err == nil, err
 }
@@ -186,7 +186,7 @@ func (a *AnchorStore) GetSaveError() error {
 	if err := a.saveErr.Load(); err != nil {
 		return *err
 	}
-	return nil
+	return a.GetDeferralError()
 }
 
 // maintainAnchor saves the ledger's epoch once in each epoch interval. It saves at once a new

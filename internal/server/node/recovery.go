@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/backoff"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/durable"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/catchup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
@@ -32,9 +33,13 @@ const (
 	// The delay before a damaged ledger is used again doubles with each use.
 	firstLedgerRetryDelay = 5 * time.Second
 	maxLedgerRetryDelay   = 5 * time.Minute
+	anchorProbeInterval   = time.Second
 )
 
-var errRetryDamagedLedger = errors.New("no peer supplies the epoch of a ledger that was set aside")
+var (
+	errRetryDamagedLedger = errors.New("no peer supplies the epoch of a ledger that was set aside")
+	errAnchorWritable     = errors.New("the anchor file has become writable after a restore")
+)
 
 // recoveryState outlasts restarts of the services.
 type recoveryState struct {
@@ -151,21 +156,46 @@ func (n *node) importLocalCopies(ctx context.Context, store *ledger.Ledger) {
 
 // acceptRestoredLedger lets a server whose anchor was deleted continue from state. A backup of a
 // running server may have copied the voting state after later epochs, which would stop it for good.
+// That state is deleted before the anchor file is written, since only the file's absence shows a restore.
 func (n *node) acceptRestoredLedger(state *ledger.State) error {
-	isDeleted, probeErr := n.anchor.IsDeleted()
+	isDeleted, anchorErr := n.anchor.IsDeleted()
+	n.anchor.DeferWrites(0, nil)
+	if (isDeleted || anchorErr != nil) && state.Header.Epoch > 0 {
+		votedEpoch, err := voter.ReadStateEpoch(n.config.DataDirectory, n.archive.ArchiveID, n.key.Public())
+		switch {
+		case err != nil:
+			return err
+		case votedEpoch <= state.Header.Epoch+1:
+		case anchorErr != nil:
+			n.logger.Error("cannot write the anchor file, so this server does not vote before it has the epochs of its voting state; "+
+				"give the server write access to its directory", "epoch", state.Header.Epoch, "voted_epoch", votedEpoch, "error", anchorErr)
+			n.anchor.DeferWrites(votedEpoch-1, anchorErr)
+			return nil
+		default:
+			n.logger.Warn("deleting a voting state that is later than the restored ledger", "epoch", state.Header.Epoch, "voted_epoch", votedEpoch)
+			err := os.RemoveAll(filepath.Join(n.config.DataDirectory, voter.StateDirectoryName))
+			if err = cmp.Or(err, durable.SyncDirectory(n.config.DataDirectory)); err != nil {
+				return err
+			}
+		}
+	}
 	_, err := n.anchor.AcceptRestoredLedger(state, n.key.Public())
-	if err = cmp.Or(err, probeErr); err != nil {
+	if err = cmp.Or(err, anchorErr); err != nil {
 		n.logger.Error("cannot write the anchor file, so this server accepts no ledger that is known to be old", "error", err)
 	}
-	if !isDeleted || err != nil || state.Header.Epoch == 0 {
-		return nil
+	return nil
+}
+
+// resumeRestore ends the services once the anchor file that acceptRestoredLedger could not write is writable.
+func (n *node) resumeRestore(ctx context.Context) error {
+	for n.anchor.GetDeferralError() != nil && ctx.Err() == nil {
+		if isDeleted, _ := n.anchor.IsDeleted(); isDeleted { // The first error has been logged.
+			return errAnchorWritable
+		}
+		_ = wakeup.Sleep(ctx, anchorProbeInterval)
 	}
-	votedEpoch, err := voter.ReadStateEpoch(n.config.DataDirectory, n.archive.ArchiveID, n.key.Public())
-	if err != nil || votedEpoch <= state.Header.Epoch+1 {
-		return err
-	}
-	n.logger.Warn("deleting a voting state that is later than the restored ledger", "epoch", state.Header.Epoch, "voted_epoch", votedEpoch)
-	return os.RemoveAll(filepath.Join(n.config.DataDirectory, voter.StateDirectoryName))
+	<-ctx.Done()
+	return nil
 }
 
 // recoverLedger prepares the next start after cause has ended one, and returns the error to report.

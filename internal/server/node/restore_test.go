@@ -41,6 +41,30 @@ func TestVotingStateAfterTheRestoredLedgerIsDeletedAmongSeveralVoters(t *testing
 	}
 }
 
+func TestRestoredVoterVotesOnceItsAnchorIsWritable(t *testing.T) {
+	t.Parallel()
+	m := createMachine(t)
+	running := m.start(Options{})
+	running.waitUntilCertified(0)
+	store := running.services.Load().Ledger
+	running.stop()
+	restored, restoredEpoch := m.copyTo(t), store.Current().Header.Epoch
+	running = m.start(Options{})
+	running.waitUntilCertified(restoredEpoch + 1)
+	running.stop()
+	statePath, anchorDirectory := restored.joinPath("data", voter.StateDirectoryName), restored.joinPath("anchor")
+	m.require(errors.Join(os.RemoveAll(statePath), os.Rename(m.joinPath("data", voter.StateDirectoryName), statePath),
+		os.RemoveAll(anchorDirectory), os.Symlink("absent", anchorDirectory)))
+
+	running = restored.start(Options{})
+	restored.waitUntil("the services run", func() bool { return running.services.Load() != nil })
+	if running.anchor.GetSaveError() == nil {
+		t.Error("GetSaveError = nil, although the anchor file cannot be written")
+	}
+	m.require(os.Mkdir(restored.joinPath("absent"), 0o755))
+	running.waitUntilCertified(restoredEpoch)
+}
+
 func TestDamagedLedgersOfAForkAreAbandonedWithIt(t *testing.T) {
 	t.Parallel()
 	m := createMachine(t)

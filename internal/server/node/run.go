@@ -80,6 +80,7 @@ func (n *node) runServices(ctx context.Context, dataVolume *volume.Volume, store
 		"policy":   func(ctx context.Context) error { return n.watchPolicy(ctx, s) },
 		"backup":   func(ctx context.Context) error { return n.maintainBackup(ctx, s) },
 		"recovery": func(ctx context.Context) error { return n.finishRecovery(ctx, s) },
+		"restore":  n.resumeRestore,
 		"evidence": func(ctx context.Context) error { return storeCertifiedEvidence(ctx, s.Ledger, s.Gossip, n.logger) },
 		"node":     func(ctx context.Context) error { return n.watchServices(ctx, s, dataVolume, &running) },
 	} {
