@@ -29,3 +29,16 @@ Two options were not built. A delay by rank fails when a server is paused. An at
 `TestKnownIssueBestRankedCopyMakesNoRoomForARepair`.
 
 Servers with different memberships needed [a further rule](differing-rankings-retract-one-shard.md).
+
+## Review of the changed tests
+
+By a model that did not write them. The first two old tests required the unsafe rule, so they were wrong.
+
+| Test | Verdict |
+|---|---|
+| `TestDisplacementReliesOnNoDrainingOrLinkedHolder` | As strict on draining and linked holders. Its old assertion about the fourth-ranked holder is now the known issue's test |
+| `TestServerWithoutSpaceDisplacesAnAssignedCopyForARepair` | **Weaker**, as the product is: the displacing server ranks fifth to seventh, no longer first to fourth. That cannot be restored while the known issue is open |
+| `TestShardIsRetractedOnlyIfUnpinnedAndFourHoldersAttestAgain` | Stricter: it keeps both cases of pins, and adds a paused holder |
+| `TestSimultaneousDisplacementsKeepTheThreshold` | Its assertions are stricter, but it **lost coverage**: the rank rule alone satisfies it, so it passes without the wait before the deletion |
+
+`TestRetractedShardIsDeletedOnlyAfterFourHoldersAttestAgain` restores that coverage. With that wait removed it failed, while the other displacement tests of its package passed.

@@ -90,6 +90,8 @@ and took 2.3 to 2.7 s alone, as it does at 420af68. One of its failures counted 
 Those two, `TestTimeoutStartsWhenTheChangeHasBeenSent` and the costly `TestReplacementsAndDeletionsShareTheLastEpoch` are no longer parallel. No limit or workload changed.
 A reviewer, a model, judged them as strict.
 `TestBacklogOfColdReadsSendsABoundedNumberOfLookups` later took 29 s and counted 297 lookups against 256. Its limiter frees every slot after 2 s, so it too runs alone.
+A second reviewer, a model, judged that **as strict**: the 512 reads, the delay of 500 ms and the limit of 256 are unchanged, and the parallel test asserted a bound that the limiter does not promise after 2 s.
+The test still uses real time, so a starved process can still fail it.
 
 ## A dropped log line
 

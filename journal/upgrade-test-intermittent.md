@@ -25,3 +25,14 @@ so a refusal by the target of a stopping server's redirect is excused too. `Test
 ## Overload
 
 At load averages of 700 to 1,300 on 32 cores, the tests also failed on answers that took seconds: 503 from `/v1/servers`, unconfirmed epochs, late attestations. Those limits are unchanged.
+
+## Review
+
+A reviewer, a model that did not write the change, read it and did not run these tests. Both old checks were wrong: they failed on designed behavior. The new ones are **weaker in two ways**:
+
+- The wait excuses a missed audit of every server, also of one that was not restarted. The old watch usually began at once, and would have caught a short lapse of such a server.
+  A lapse that outlasts the two attestations but ends by itself passes too, as it would have if the old wait had seen it.
+  Limiting the excuse to restarted servers was not tried: the machine was too loaded to show that the test would then be stable.
+- The checker excuses the refusal by a redirect's target, as said above. The current recorder follows no redirect and writes no prefix, so its record of the same run is judged as before.
+
+They are stricter in that any other cause, or a failed `/v1/servers`, fails the wait. The watch and the workload are unchanged.

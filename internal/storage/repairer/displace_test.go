@@ -255,3 +255,21 @@ func TestShardIsRetractedOnlyIfUnpinnedAndFourHoldersAttestAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestRetractedShardIsDeletedOnlyAfterFourHoldersAttestAgain(t *testing.T) {
+	members, now := membershiptest.New(5, 5).Genesis.Members, time.Unix(1e9, 0)
+	ranked := placement.New(members, 1).RankAll(1)
+	servers := newSimulatedServers(members, &now, rand.New(rand.NewPCG(1, 2)))
+	server := servers[ranked[4]]
+	server.update(t.Context())
+	// The first four attestations permit the retraction, and the next four the deletion.
+	for step, index := range slices.Repeat(ranked[:4], 2) {
+		now = now.Add(11 * time.Minute) // It exceeds every clock offset.
+		servers[index].signAttestation(servers[index].signed[0])
+		server.receivedIndexes[index]++
+		server.update(t.Context())
+		if attestationCount, storage := step+1, server.storage; storage.isClaimed != (attestationCount < 4) || storage.isStored != (attestationCount < 8) {
+			t.Errorf("attestationCount=%d: isClaimed=%t isStored=%t", attestationCount, storage.isClaimed, storage.isStored)
+		}
+	}
+}
