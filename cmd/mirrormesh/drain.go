@@ -38,10 +38,10 @@ and neither does a restart; --cancel does.`,
 			case cancel:
 				printLine(output, "The drain is cancelled.")
 			case status.AreLinksUnknown:
-				printLine(output, "Other operators hold all %d objects. This server is safe to switch off only if they serve no adopted trees, block no files and are below their monthly caps.", status.ObjectCount)
+				printLine(output, "Other servers hold all %d objects. This server is safe to switch off only if they serve no adopted trees, block no files and are below their monthly caps.", status.ObjectCount)
 				printLine(output, "To have that checked, ask the admins to run 'mirrormesh admin upgrade', and repeat this command.")
 			default:
-				printLine(output, "Other operators hold all %d objects. This server is safe to switch off.", status.ObjectCount)
+				printLine(output, "Other servers hold all %d objects. This server is safe to switch off.", status.ObjectCount)
 			}
 		})
 	})
@@ -82,7 +82,8 @@ func checkDrainCanFinish(status holdings.DrainStatus) error {
 			"ask the owner to run 'mirrormesh admin upgrade' and 'mirrormesh restore-versions', and repeat this command", status.RestorableCount)
 	case status.IsVoteRequired:
 		return fmt.Errorf("do not switch this server off: other servers hold all %d objects, but the archive has no quorum without its vote; "+
-			"while it runs, give up the vote with 'mirrormesh operator voting NAME off' or leave with 'mirrormesh server remove'", status.ObjectCount)
+			"while it runs, move the vote to another of your servers with 'mirrormesh operator standby NAME SERVER', or, if another operator votes, "+
+			"give it up with 'mirrormesh operator voting NAME off' or leave with 'mirrormesh server remove'", status.ObjectCount)
 	case status.IsReceiptRequired:
 		return fmt.Errorf("do not switch this server off: other servers hold all %d objects, but no file can be saved without its receipt; "+
 			"while it runs, leave with 'mirrormesh server remove', or ask the admins to admit another operator or, before format 3, to run 'mirrormesh admin upgrade'", status.ObjectCount)
