@@ -15,6 +15,8 @@ const (
 	// carries a line of text: 400 malformed or wrong bytes, 403 not signed by a publisher for this
 	// server, 409 LastValidEpoch out of range, 503 busy or not ready, 507 full or draining.
 	UploadRoute = "/v1/uploads"
+	// DrainingMessage is the text with status 507 from a draining server.
+	DrainingMessage = "server is draining"
 	// ResumeParameter in the query of an upload allows UploadResult.Offsets.
 	ResumeParameter = "resume"
 	// RenewParameter in the query of an upload lets a server sign again for a list of objects

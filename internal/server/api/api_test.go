@@ -15,6 +15,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/evidence"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/api/apitest"
@@ -145,6 +146,21 @@ func TestOnlyValidEvidenceIsStored(t *testing.T) {
 		if posted.Code != test.postStatus || stored.Code != test.getStatus || stored.Code == 200 && !bytes.Equal(stored.Body.Bytes(), test.file) {
 			t.Errorf("POST status=%d, GET status=%d body=%q; expected %d and %d", posted.Code, stored.Code, stored.Body, test.postStatus, test.getStatus)
 		}
+	}
+}
+
+func TestMirrorListOfANewFileHasTheSiblingOfADrainingServer(t *testing.T) {
+	mesh := apitest.StartArchive(t, membershiptest.New(1, 2))
+	drainingIndex := -1
+	for _, expectedCount := range []int{1, 2} {
+		mesh.SetStatuses(func(status *audit.ServerStatus) {
+			status.Draining, status.Claimed, status.Audited = status.Index == drainingIndex, attestation.Inventory{}, attestation.Inventory{}
+		})
+		actual := mesh.Servers[0].Handler.FindMirrors(signing.Hash{1}, 1)
+		if len(actual) != expectedCount {
+			t.Fatalf("FindMirrors = %+v with drainingIndex=%d, expected %d servers", actual, drainingIndex, expectedCount)
+		}
+		drainingIndex = actual[0].Server
 	}
 }
 

@@ -70,11 +70,22 @@ func (h *Handler) FindMirrors(id content.ID, addedEpoch uint64) []protocol.Mirro
 		isVerified := snapshot.MarkVerified()
 		table, shard := placement.New(snapshot.Members, policy.ShardBits), content.Shard(id, policy.ShardBits)
 		rankedCount := len(table.FindWindow(shard, &policy, nil))
-		for rank, serverIndex := range table.FindWindow(shard, &policy, isVerified) {
-			// An upload uses only the verified servers of the extension.
-			if isExtension := rank >= rankedCount; !isExtension || isVerified[serverIndex] {
-				add(snapshot.Servers[serverIndex], rank < policy.HolderCount || isExtension, isExtension)
+		addWindow := func(usable []bool) {
+			for rank, serverIndex := range table.FindWindow(shard, &policy, usable) {
+				// An upload uses only the verified servers of the extension.
+				if isExtension := rank >= rankedCount; !isExtension || usable[serverIndex] {
+					add(snapshot.Servers[serverIndex], rank < policy.HolderCount || isExtension, isExtension)
+				}
 			}
+		}
+		addWindow(isVerified)
+		// A draining server may have accepted the upload, or have refused it and so extended the window.
+		usable := slices.Clone(isVerified)
+		for index, status := range snapshot.Servers {
+			usable[index] = usable[index] && !status.Draining
+		}
+		if !slices.Equal(usable, isVerified) {
+			addWindow(usable)
 		}
 	}
 	for _, claimant := range snapshot.Claimants(id) {

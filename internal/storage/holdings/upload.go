@@ -31,7 +31,7 @@ const (
 	uploadBufferSize = 64 << 10
 )
 
-var errDraining = newUploadError(http.StatusInsufficientStorage, "server is draining")
+var errDraining = newUploadError(http.StatusInsufficientStorage, protocol.DrainingMessage)
 
 // uploadError is a refusal with its HTTP status.
 type uploadError struct {

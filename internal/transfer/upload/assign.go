@@ -2,6 +2,7 @@ package upload
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -58,6 +59,12 @@ func (c *collector) assignHolders(ctx context.Context) (substitutionTimer <-chan
 	}
 	if !a.hasVerifiedQuorum() {
 		clear(a.isVerified)
+	}
+	// The window extends past a draining server, as it does for reads and repair.
+	for serverIndex, server := range c.Members.Servers {
+		if errors.Is(c.failures[server.Key], errDraining) {
+			a.isVerified[serverIndex] = false
+		}
 	}
 	for index := range c.states {
 		a.assignRanked(index)

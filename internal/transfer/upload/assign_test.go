@@ -82,3 +82,11 @@ func TestReplicateStaysInTheWindowAndDoesNotWaitForPausedHolders(t *testing.T) {
 		}
 	})
 }
+
+func TestWindowExtendsPastDrainingServersWithoutDelay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		mesh := newFailedMesh(draining)
+		mesh.isVerified = func(int) bool { return true }
+		mesh.requireUpload(t, []int{14, 15, 16, 17}, 0)
+	})
+}

@@ -44,6 +44,8 @@ func (e *fatalError) Unwrap() error { return e.error }
 // errOutdatedOffer means that the last valid epoch or an offset of a request is no longer valid.
 var errOutdatedOffer = errors.New("outdated offer")
 
+var errDraining = errors.New(protocol.DrainingMessage)
+
 // transfer sends some items of a batch to one holder.
 type transfer struct {
 	batch       *collector
@@ -208,6 +210,10 @@ func (t *transfer) sendRequest(ctx context.Context, header protocol.UploadHeader
 			err = fmt.Errorf("%w: %w", ErrRejected, err)
 		case http.StatusConflict:
 			err = fmt.Errorf("%w: %w", errOutdatedOffer, err)
+		case http.StatusInsufficientStorage:
+			if bytes.Contains(data, []byte(protocol.DrainingMessage)) {
+				err = fmt.Errorf("status=%d: %w", response.StatusCode, errDraining)
+			}
 		}
 		return protocol.UploadResult{}, err
 	}

@@ -37,6 +37,7 @@ const (
 	storesNothing
 	// readsSlowly takes 10 s for the body, and makes progress throughout.
 	readsSlowly
+	draining
 )
 
 var archive = membershiptest.New(12, 12)
@@ -87,6 +88,8 @@ func (m *fakeMesh) RoundTrip(request *http.Request) (*http.Response, error) {
 	switch m.getBehavior(rank) {
 	case offline:
 		return nil, errors.New("connection refused")
+	case draining:
+		return &http.Response{StatusCode: http.StatusInsufficientStorage, Body: io.NopCloser(strings.NewReader("server is draining\n"))}, nil
 	case paused:
 		<-request.Context().Done()
 		return nil, context.Cause(request.Context())
