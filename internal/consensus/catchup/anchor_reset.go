@@ -39,11 +39,17 @@ func (s *Service) predatesRecovery(state *ledger.State, header certificate.Heade
 	return header.UnixMilli < min(s.anchor.resetUnixMilli.Load(), state.Header.UnixMilli)
 }
 
+// contradictsVoters reports whether header, which is older than state, names other voters after those of state were appointed.
+// An earlier header may be an ancestor of state, and cannot replace the ledger.
+func contradictsVoters(state *ledger.State, header certificate.Header) bool {
+	return header.NextVoterSetHash != state.Header.NextVoterSetHash && header.Epoch > findLastVoterEpoch(state)
+}
+
 // checkEndedHistory returns an error if snapshot, which peer has sent and which is verified, may end a history that a
 // recovery has given up. If it has other voters, they may be lost for good, so only one of them can move the server there.
 func (s *Service) checkEndedHistory(snapshot snapshotResponse, peer signing.PublicKey) error {
 	state, header, voters := s.ledger.Current(), snapshot.Chain.Latest.Header, snapshot.Members.VoterSet()
-	if s.predatesRecovery(state, header) && !slices.Equal(voters, state.Voters) && !slices.Contains(voters, peer) {
+	if s.predatesRecovery(state, header) && contradictsVoters(state, header) && !slices.Contains(voters, peer) {
 		s.reportConflict(conflictReport{peer, snapshot.Chain, snapshot.Members})
 		return fmt.Errorf("%w: epoch=%d has other voters, predates the recovery of this server, and is not from one of them", errNoProof, header.Epoch)
 	}

@@ -1,12 +1,16 @@
 package catchup
 
 import (
+	"context"
 	"log/slog"
 	"path/filepath"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger/ledgertest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
 )
@@ -36,6 +40,36 @@ func TestRecoveredLedgerYieldsOnlyToAHistoryThatMayContinue(t *testing.T) {
 			t.Errorf("%s: no conflict is recorded beside the other history", name)
 		}
 	}
+}
+
+func TestVoterChangeDuringAComparisonIsNoConflict(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for changeCount := 1; changeCount <= 2; changeCount++ {
+			current, behind := ledgertest.Open(t, archive), ledgertest.Open(t, archive)
+			current.Followers = []*ledger.Ledger{behind.Ledger}
+			replaceVoter(current, 3) // Its former voter is the mirror.
+			current.Advance()
+			current.Followers = nil
+			mesh, changed := newMesh(t), make(chan struct{})
+			mirror := joinServer(t, mesh, 3, behind, func(_ context.Context, _ string, response []byte) ([]byte, error) {
+				<-changed
+				return response, nil
+			})
+			time.Sleep(time.Minute)
+			voter := joinRecoveredVoter(t, mesh, 0, current) // Every first start records a reset.
+			var comparison sync.WaitGroup
+			comparison.Go(func() { voter.ComparePeer(t.Context(), mirror.self) })
+			synctest.Wait()
+			for index := range changeCount {
+				replaceVoter(current, 1+index)
+			}
+			close(changed)
+			comparison.Wait()
+			if conflicts := voter.anchor.listConflicts(); len(conflicts) > 0 || len(voter.obsolete) > 0 {
+				t.Errorf("changeCount=%d: conflicts=%v isObsolete=%t for an ancestor of the ledger", changeCount, conflicts, len(voter.obsolete) > 0)
+			}
+		}
+	})
 }
 
 func TestResetTimeOutlastsARestart(t *testing.T) {

@@ -58,7 +58,7 @@ func (s *Service) handleConflictReport(ctx context.Context, sender signing.Publi
 	if err != nil {
 		return nil, err
 	}
-	if slices.Equal(proven.Voters, state.Voters) || report.Members.Root() != proven.Header.MembershipRoot || !report.hasActiveHolder() {
+	if !contradictsVoters(state, proven.Header) || report.Members.Root() != proven.Header.MembershipRoot || !report.hasActiveHolder() {
 		return nil, fmt.Errorf("epoch=%d proves no history with other voters and holder=%s", proven.Header.Epoch, report.Holder)
 	}
 	if !s.isOnLedgerHistory(ctx, report.Holder) && s.anchor.recordConflict(report.Holder) {

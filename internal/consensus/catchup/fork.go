@@ -53,14 +53,19 @@ func detectObsoleteLedger(state *ledger.State, self signing.PublicKey, first cer
 	return nil
 }
 
+// findLastVoterEpoch returns the last epoch that changed a voter, according to the certified membership. The ledger may
+// have changed its voters, and changed them back, since the base of a chain was read or in epochs that an import omitted.
+func findLastVoterEpoch(state *ledger.State) (epoch uint64) {
+	for _, operator := range state.Members.Operators {
+		epoch = max(epoch, operator.VoterEpoch)
+	}
+	return epoch
+}
+
 // checkBranch stops the service if verified, a chain from an epoch of the ledger, shows that the ledger is obsolete.
 func (s *Service) checkBranch(verified certificate.VerifiedChain) error {
-	// The ledger may have changed its voters, and changed them back, since the base was read or in
-	// epochs that an import omitted. The certified membership has the last such epoch.
-	state, lastChangeEpoch := s.ledger.Current(), uint64(0)
-	for _, operator := range state.Members.Operators {
-		lastChangeEpoch = max(lastChangeEpoch, operator.VoterEpoch)
-	}
+	state := s.ledger.Current()
+	lastChangeEpoch := findLastVoterEpoch(state)
 	first, transitions := verified.Chain.Latest, verified.Chain.Transitions
 	isLater := func(transition certificate.Transition) bool {
 		return transition.Certificate.Header.Epoch > lastChangeEpoch
