@@ -73,6 +73,8 @@ type Service struct {
 	// mayBeRestored is set from the start until a ready peer without it has answered, or the restore delay
 	// has passed. A mirror then keeps it until an epoch that is dated after its start.
 	mayBeRestored atomic.Bool
+	// awaitedServers is the result of [Service.ListAwaitedServers].
+	awaitedServers atomic.Pointer[[]signing.PublicKey]
 	// importCount is the number of running imports, each of an epoch with a verified certificate.
 	importCount atomic.Int32
 	// verificationCount is the number of answers whose certificates are being verified.
@@ -119,6 +121,7 @@ func New(config Config) (*Service, error) {
 	if s.anchor == nil {
 		s.anchor = newAnchorStore("", trustfile.Anchor{Checkpoint: certificate.GenesisCheckpoint(s.ledger.Genesis())}, s.logger)
 	}
+	s.anchor.detectEmptiedServer(s.getEpoch())
 	if s.addresses == nil {
 		s.addresses = emptyAddressBook{}
 	}
@@ -162,7 +165,7 @@ func (s *Service) Run(ctx context.Context) error {
 func (s *Service) becomeReady(ctx context.Context) {
 	startedAt := time.Now()
 	s.mayBeRestored.Store(true)
-	if !s.waitUntilCurrent(ctx, startedAt) {
+	if !s.waitUntilCurrent(ctx, startedAt) || !s.waitForAllServers(ctx, startedAt) {
 		return
 	}
 	if s.prepare != nil {

@@ -45,6 +45,9 @@ func (n *node) describeNodeStatus() Status {
 	}
 	if epoch, requiredEpoch := s.Ledger.Current().Header.Epoch, n.anchor.RequiredEpoch(); epoch < requiredEpoch {
 		remedy := "restore the newest backup of the data directory and delete " + trustfile.GetAnchorPath(n.config.KeyFile)
+		if n.anchor.IsEmptied() {
+			remedy += " and " + n.anchor.GetEmptiedMarkerPath()
+		}
 		if n.anchor.IsFromArchiveFile() {
 			remedy += `, and remove "checkpoint" from ` + n.config.ArchiveFile + ", which requires that epoch"
 		}
@@ -53,6 +56,13 @@ func (n *node) describeNodeStatus() Status {
 			"Wait until another server is reachable. If " + n.config.ArchiveFile + " names none that runs, as after a move to another address, " +
 				"replace it with a current archive file and restart. If no other server has the archive, " + remedy +
 				". If the archive has never been started, run `mirrormesh init` again in a new directory."}
+	}
+	if awaited := s.Catchup.ListAwaitedServers(); len(awaited) > 0 {
+		return Status{stateCatchingUp,
+			fmt.Sprintf("This server is the only voter, and has lost its data directory and its anchor, so any other server may hold its last epoch. "+
+				"It waits for %d of them, including server %s.", len(awaited), awaited[0]),
+			"Have those servers started. If they are lost for good, delete " + n.anchor.GetEmptiedMarkerPath() +
+				" and restart this server. Changes that only they hold are then lost."}
 	}
 	select {
 	case <-s.Catchup.Ready():

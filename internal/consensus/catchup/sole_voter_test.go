@@ -1,0 +1,137 @@
+package catchup
+
+import (
+	"context"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger/ledgertest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/peer/transport/transporttest"
+)
+
+// emptiedVoter is a sole voter without a ledger or an anchor. Every other server serves epoch 1, except
+// absentKey, which is offline and whose ledger is newest.
+type emptiedVoter struct {
+	*Service
+	t               *testing.T
+	mesh            *transporttest.Mesh
+	fetched, newest *ledgertest.Ledger
+	absentKey       signing.PublicKey
+	anchorPath      string
+	stopService     func()
+}
+
+func startEmptiedVoter(t *testing.T) *emptiedVoter {
+	founded := membershiptest.New(1, 3)
+	stale, operator := ledgertest.Open(t, founded), founded.Genesis.Members.Operators[0]
+	v := &emptiedVoter{
+		t: t, mesh: newMesh(t), fetched: ledgertest.Open(t, founded), newest: ledgertest.Open(t, founded),
+		absentKey: operator.VoterCandidates[1], anchorPath: filepath.Join(t.TempDir(), "anchor.json"), stopService: func() {},
+	}
+	stale.Followers = append(stale.Followers, v.newest.Ledger)
+	stale.Advance()
+	for _, server := range founded.Genesis.Members.Servers {
+		if server.Key != operator.Voter && server.Key != v.absentKey {
+			v.serveLedger(server.Key, stale, nil)
+		}
+	}
+	v.restartService()
+	return v
+}
+
+func (v *emptiedVoter) serveLedger(key signing.PublicKey, l *ledgertest.Ledger, anchor *AnchorStore) *Service {
+	service, err := New(Config{Self: key, Ledger: l.Ledger, Network: v.mesh.Join(key), Anchor: anchor, Downtime: time.Hour})
+	if err != nil {
+		v.t.Fatal(err)
+	}
+	return service
+}
+
+func (v *emptiedVoter) restartService() {
+	v.stopService()
+	genesis := v.fetched.Archive.Genesis
+	file := trustfile.File{Genesis: genesis, ArchiveID: v.fetched.Archive.ID, Checkpoint: certificate.GenesisCheckpoint(genesis)}
+	anchor, err := OpenAnchorStore(v.anchorPath, file, slog.New(slog.DiscardHandler))
+	if err != nil {
+		v.t.Fatal(err)
+	}
+	service := v.serveLedger(genesis.Members.Operators[0].Voter, v.fetched, anchor)
+	var running sync.WaitGroup
+	ctx, cancel := context.WithCancel(v.t.Context())
+	running.Go(func() { _ = service.Run(ctx) })
+	v.Service, v.stopService = service, func() { cancel(); running.Wait() }
+	v.t.Cleanup(v.stopService)
+}
+
+func (v *emptiedVoter) checkStateAfter(delay time.Duration, isReadyExpected bool, expectedEpoch uint64) {
+	v.t.Helper()
+	time.Sleep(delay)
+	if v.isReady() != isReadyExpected || v.getEpoch() != expectedEpoch {
+		v.t.Fatalf("isReady=%t at epoch=%d, expected %t at %d", v.isReady(), v.getEpoch(), isReadyExpected, expectedEpoch)
+	}
+}
+
+func TestEmptiedSoleVoterWaitsForEveryServerAcrossRestarts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v := startEmptiedVoter(t)
+		v.newest.Advance()
+		v.checkStateAfter(5*time.Minute, false, 1)
+		v.restartService()
+		v.checkStateAfter(5*time.Minute, false, 1)
+		if actual := v.ListAwaitedServers(); !slices.Equal(actual, []signing.PublicKey{v.absentKey}) {
+			t.Errorf("ListAwaitedServers = %v, expected %v", actual, v.absentKey)
+		}
+		v.serveLedger(v.absentKey, v.newest, nil)
+		v.checkStateAfter(10*time.Second, true, 2)
+		<-v.ReadyToVote()
+		if _, err := os.Stat(v.anchor.GetEmptiedMarkerPath()); err == nil || len(v.ListAwaitedServers()) > 0 {
+			t.Errorf("Stat of the marker = %v and ListAwaitedServers = %v, expected neither to remain", err, v.ListAwaitedServers())
+		}
+	})
+}
+
+func TestEmptiedSoleVoterWaitsForTheWholeRestoreDelay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v := startEmptiedVoter(t)
+		v.serveLedger(v.absentKey, v.newest, nil)
+		v.checkStateAfter(29*time.Second, false, 1)
+		v.checkStateAfter(5*time.Second, true, 1)
+	})
+}
+
+func TestEmptiedFormerVoterWaitsOnlyForTheChangeOfVoters(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v := startEmptiedVoter(t)
+		founded := v.newest.Archive
+		claim := membership.NewVoteClaim(founded.ID, founded.FindServerKey(v.absentKey), founded.Genesis.Members.Operators[0].Name, 1)
+		v.newest.Advance(changeset.Change{Membership: &claim})
+		v.checkStateAfter(10*time.Second, false, 1)
+		v.serveLedger(v.absentKey, v.newest, nil)
+		v.checkStateAfter(10*time.Second, true, 2)
+	})
+}
+
+func TestDeletedMarkerEndsTheWaitForALostServer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v := startEmptiedVoter(t)
+		v.checkStateAfter(time.Minute, false, 1)
+		if err := os.Remove(v.anchor.GetEmptiedMarkerPath()); err != nil {
+			t.Fatal(err)
+		}
+		v.restartService()
+		v.checkStateAfter(time.Minute, true, 1)
+		<-v.ReadyToVote()
+	})
+}
