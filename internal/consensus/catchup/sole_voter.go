@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/durable"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
@@ -52,6 +54,7 @@ func (s *Service) waitForAllServers(ctx context.Context, startedAt time.Time) bo
 	}
 	defer s.awaitedServers.Store(nil)
 	reportedEpochs := map[signing.PublicKey]uint64{s.self: 0}
+	warning := rate.Sometimes{Interval: time.Minute}
 	for {
 		isImporting, state := s.IsImporting(), s.ledger.Current()
 		var awaited []signing.PublicKey
@@ -67,6 +70,13 @@ func (s *Service) waitForAllServers(ctx context.Context, startedAt time.Time) bo
 			return true
 		}
 		s.awaitedServers.Store(&awaited)
+		if len(awaited) > 0 && time.Since(startedAt) >= 2*isolatedStartDelay {
+			warning.Do(func() {
+				s.logger.Warn("the only voter has lost its data directory and its anchor, and waits for servers that may hold its last epoch; "+
+					"start them, or delete marker_file and restart to give up the changes that only they hold",
+					"server_count", len(awaited), "first_server", awaited[0], "marker_file", s.anchor.GetEmptiedMarkerPath())
+			})
+		}
 		isEnough := func(answers []peerStatus) bool { return len(answers) == len(awaited) }
 		for _, answer := range s.pollUntil(ctx, statusRequest{}, awaited, len(awaited), isEnough, nil) {
 			reportedEpochs[answer.peer] = answer.Epoch

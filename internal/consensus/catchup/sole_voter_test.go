@@ -19,6 +19,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/peer/transport/transporttest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/knownissue"
 )
 
 // emptiedVoter is a sole voter without a ledger or an anchor. Every other server serves epoch 1, except
@@ -133,5 +134,22 @@ func TestDeletedMarkerEndsTheWaitForALostServer(t *testing.T) {
 		v.restartService()
 		v.checkStateAfter(time.Minute, true, 1)
 		<-v.ReadyToVote()
+	})
+}
+
+func TestKnownIssueEmptiedSoleVoterMissesANewServer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v := startEmptiedVoter(t)
+		founded, operatorKey, serverKey := v.newest.Archive, membershiptest.DeriveKey("new operator"), membershiptest.DeriveKey("new server")
+		admission := membership.Admission{
+			Key: operatorKey.Public(), Name: "new", Prefix: "192.0.2.0/24", CapacityBytes: 1, ServerQuota: 1, NonVoting: true,
+			Servers: []membership.NewServer{{Key: serverKey.Public(), Name: "new"}},
+		}
+		change := membership.Change{Kind: membership.AdmitOperator, Admission: &admission, LastValidEpoch: 10}
+		signed := membership.SignedChange{Change: change}.Endorse(founded.ID, founded.AdminKey, founded.OperatorKeys[0], operatorKey)
+		v.newest.Advance(changeset.Change{Membership: &signed})
+		v.serveLedger(v.absentKey, v.fetched, nil) // Only the new server, which is offline, has epoch 2.
+		time.Sleep(time.Minute)
+		knownissue.ExpectFailure(t, !v.isReady(), "ready at epoch=%d of an archive at epoch=%d", v.getEpoch(), v.newest.Current().Header.Epoch)
 	})
 }
