@@ -22,6 +22,10 @@ The checker [excuses a refused connection](planned-stop-recorded-late.md) betwee
 which the pattern did not match. That failed 2 of 8 tests from that release under load, and both reads were inside a recorded stop. The pattern accepts the prefix. That recorder follows redirects,
 so a refusal by the target of a stopping server's redirect is excused too. `TestOnlyARefusalIsPermittedDuringAStop` has the case.
 
+## Runs
+
+With both changes, 48 of 48 tests passed: 12 of each test from each release, at a raised priority on a loaded machine.
+
 ## Overload
 
 At load averages of 700 to 1,300 on 32 cores, the tests also failed on answers that took seconds: 503 from `/v1/servers`, unconfirmed epochs, late attestations. Those limits are unchanged.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger/ledgertest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
 )
 
@@ -35,4 +36,11 @@ func TestBackupWithALaterEpochThatDoesNotVerifyIsReplaced(t *testing.T) {
 	waitForBackup(t, other, path)
 	l.Publish(makeFiles("saved", 1))
 	waitForBackup(t, l, path)
+}
+
+func TestBackupFollowsAChangedHolderCount(t *testing.T) {
+	operatorCount := archive.Genesis.Policy.HolderCount + 1
+	l := ledgertest.Open(t, membershiptest.New(operatorCount, operatorCount))
+	l.SetPolicy(func(settings *membership.PolicySettings) { settings.HolderCount = operatorCount })
+	waitForBackup(t, l, filepath.Join(t.TempDir(), "ledger.backup"))
 }

@@ -84,7 +84,7 @@ func (l *Ledger) MaintainBackup(ctx context.Context, path string) {
 // needsBackup reports whether the archive has at most HolderCount storing operators, or the server belongs to
 // one of the oldest HolderCount.
 func (l *Ledger) needsBackup(state *State) bool {
-	members, holderCount := state.Members, l.genesis.Policy.HolderCount
+	members, holderCount := state.Members, state.Members.ResolvePolicy(l.genesis.Policy).HolderCount
 	operatorIndex, olderCount := members.FindAccount(l.options.ServerKey), 0
 	for index := range operatorIndex {
 		if len(members.ActiveServers(index)) > 0 {

@@ -51,3 +51,14 @@ func TestStatusOmitsVotersThatAreBehindOrCannotWrite(t *testing.T) {
 		t.Errorf("consensus=%+v, expected 2 missing voters", actual)
 	}
 }
+
+func TestStatusAppliesAChangedReceiptCount(t *testing.T) {
+	mesh := apitest.Start(t, 3)
+	mesh.SetStatuses(func(status *audit.ServerStatus) { status.Full = status.Index == 0 })
+	for _, test := range []struct{ receiptCount, expectedCount int }{{2, 0}, {3, 1}} {
+		mesh.Source.SetPolicy(func(settings *membership.PolicySettings) { settings.ReceiptCount = test.receiptCount })
+		if actual := getJSON[protocol.StatusReport](t, mesh, protocol.StatusRoute).Consensus.FullOperators; len(actual) != test.expectedCount {
+			t.Errorf("receiptCount=%d: fullOperators=%q, expected %d of them", test.receiptCount, actual, test.expectedCount)
+		}
+	}
+}

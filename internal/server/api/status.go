@@ -113,7 +113,7 @@ func (h *Handler) checkReceiptQuorum(state *ledger.State, snapshot *audit.Snapsh
 			writableIndexes = append(writableIndexes, member.OperatorIndex)
 		}
 	}
-	rule := changeset.NewReceiptRule(h.config.Ledger.Genesis().Policy, state.Members)
+	rule := changeset.NewReceiptRule(state.Members.ResolvePolicy(h.config.Ledger.Genesis().Policy), state.Members)
 	if hasQuorum = rule.Accepts(onlineIndexes); !hasQuorum || rule.Accepts(writableIndexes) {
 		return hasQuorum, nil
 	}

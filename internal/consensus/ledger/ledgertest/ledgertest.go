@@ -132,3 +132,13 @@ func (l *Ledger) NewPurge(path string, epoch uint64) changeset.Change {
 	}}.Endorse(l.Archive.ID, l.Archive.AdminKey)
 	return changeset.Change{Membership: &change}
 }
+
+// SetPolicy commits a change of the current settings by edit.
+func (l *Ledger) SetPolicy(edit func(*membership.PolicySettings)) {
+	l.t.Helper()
+	members := l.Current().Members
+	settings := members.ResolvePolicy(l.Archive.Genesis.Policy).Settings()
+	edit(&settings)
+	change := membership.Change{Kind: membership.SetPolicy, Policy: &settings, Revision: members.AdminRevision, LastValidEpoch: l.Current().Header.Epoch + 1}
+	l.Advance(changeset.Change{Membership: new(membership.SignedChange{Change: change}.Endorse(l.Archive.ID, l.Archive.AdminKey))})
+}
