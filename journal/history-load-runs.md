@@ -35,4 +35,16 @@ The two cases of run 1 were [a cut-off server's 304](isolated-server-validates-l
 
 The seven of run 3 are one write and six reads just after epochs 83 and 84, whose headers are dated 0.36 s and 0.60 s after clients had seen them.
 The checker assumes that no header is more than 0.25 s ahead, while voters accept 2 minutes. A copy of the checker with 1.5 s finds no violation in that record, and the file is in the final manifest.
-Three servers had just restarted. That one of them misjudged voter time under the load is likely, but not shown. Nothing was changed for it, so it can recur.
+Three servers had just restarted. [A delay in one direction](one-way-delay-shifts-header-time.md) shifts the voter time of such a server, which is now fixed.
+
+The consensus fixer, a model, then ran them two at a time. Other tests raised the load average from 2 to about 1,000 during the second row, and it fell to about 100 for the last two runs.
+
+| Build | Run 1 | Run 2 | Run 3 | Run 4 | Run 5 |
+|---|---|---|---|---|---|
+| 0d586db | 0 | Not run | Not run | 0 | Not run |
+| With the fix of the clock samples | 0 | 0 | 0 | 0 | 42 |
+| With that of [the emptied voter](emptied-voter-confirms-old-epoch.md) too | 6 | 10 | 0 | Not run | 3 |
+| The same, at the lower load | Not run | Not run | Not run | 0 | 0 |
+
+The 61 cases at the higher load are all of availability under tolerated faults: 503 or exit code 5, and no wrong answer. The 42 coincide with an epoch that was certified only in round 10, and nearly a minute passed
+between its header and the next. Voters that hold a lock confirm no miss. The run with 3 cases certified only 17 epochs. Starvation of the CPU is the likely cause, but that is not shown, and nothing was changed for it.
