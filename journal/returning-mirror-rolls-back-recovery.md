@@ -29,7 +29,7 @@ Another tester, a model, found three gaps in that: a restart or the expiry forgo
 still prepared others' proposals (`voters-save-beside-lost-history`). The proof's sender is now stored without an expiry, and is reported as a stall.
 `TestConflictOutlastsARestartUntilItsPeerIsBlocked` and `TestVotersPrepareNoChangeBesideAnotherHistory` cover that. That script still lost 3 saves, in place of 14, since each voter had to draw the mirror for a comparison.
 
-A server now sends the proof to every voter, and a voter repeats that. Only naming the mirror was rejected: a voter may be unable to reach it. Several holders are stored, so that blocking one does not hide another.
+A server now sends the proof to every voter, and a voter repeats that. Only naming the mirror was rejected: a voter may be unable to reach it. Several holders are stored, so that blocking one does not hide another (`second-lost-mirror-is-forgotten`).
 `TestProofOfALostHistoryReachesEveryVoter` failed without the message, and `TestConflictReportIsVerified` has the false reports. The script then confirmed no save.
 A faulty member that has the lost chain can name any silent server of that history as its holder. The log names the sender. Saves before the first comparison are still confirmed.
 

@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -39,6 +40,28 @@ func TestProofOfALostHistoryReachesEveryVoter(t *testing.T) {
 			if actual := voter.anchor.listConflicts(); !slices.Equal(actual, []signing.PublicKey{holder.self}) || len(voter.obsolete) > 0 {
 				t.Errorf("operator=%d: conflicts=%v isObsolete=%t, expected the holder and false", operator, actual, len(voter.obsolete) > 0)
 			}
+		}
+	})
+}
+
+func TestConflictEndsOnlyOnceItsHolderIsEmptied(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		mesh := newMesh(t)
+		holder, recovered := createConflict(t, mesh)
+		voter := joinRecoveredVoter(t, mesh, 0, recovered)
+		voter.ComparePeer(t.Context(), holder.self)
+		// The lost history is shorter than the ledger, so it proves nothing to an import either.
+		if err := voter.importSnapshot(t.Context(), recovered.Current(), holder.self); !errors.Is(err, errNoProof) {
+			t.Fatalf("importSnapshot = %v, expected errNoProof", err)
+		}
+		mesh.Leave(holder.self)
+		voter.ComparePeer(t.Context(), holder.self)
+		if len(voter.anchor.listConflicts()) == 0 {
+			t.Fatal("no conflict is recorded while the holder has the lost history")
+		}
+		voter.ComparePeer(t.Context(), joinServer(t, mesh, 3, ledgertest.Open(t, archive), nil).self)
+		if conflicts := voter.anchor.listConflicts(); len(conflicts) > 0 {
+			t.Errorf("conflicts=%v after the holder was emptied", conflicts)
 		}
 	})
 }

@@ -72,6 +72,27 @@ func TestKnownIssueReturningVoterUndoesARecovery(t *testing.T) {
 	})
 }
 
+func TestKnownIssueConflictOutlastsAnUnreachableEmptiedHolder(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		mesh := newMesh(t)
+		holder, recovered := createConflict(t, mesh)
+		contacted, other := joinRecoveredVoter(t, mesh, 0, recovered), joinRecoveredVoter(t, mesh, 1, recovered).start(t)
+		contacted.ComparePeer(t.Context(), holder.self)
+		time.Sleep(time.Second)
+		if len(other.anchor.listConflicts()) == 0 {
+			t.Fatal("the report did not reach the other voter")
+		}
+		// The emptied holder is connected only during its call to one voter.
+		mesh.Leave(holder.self)
+		contacted.ComparePeer(t.Context(), joinServer(t, mesh, 3, ledgertest.Open(t, archive), nil).self)
+		mesh.Leave(holder.self)
+		contacted.start(t)
+		time.Sleep(time.Minute)
+		conflicts := other.anchor.listConflicts()
+		knownissue.ExpectFailure(t, len(conflicts) == 0, "conflicts=%v after another voter saw the emptied holder", conflicts)
+	})
+}
+
 func TestKnownIssueVoterDeniesItsCommit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		certified, behind := ledgertest.Open(t, archive), ledgertest.Open(t, archive)

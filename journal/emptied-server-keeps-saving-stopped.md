@@ -1,0 +1,20 @@
+# Emptying the holder of a lost history did not resume saving
+
+The operations tester, a model, recovered a sole voter and emptied the mirror that `the archive has two histories` named, as the manual says. That mirror had joined after the backup.
+No save succeeded in 150 s.
+
+**Cause.** A conflict ended only when its holder proved an epoch of the ledger's history. A server outside the recovered membership gets no epoch, and its admission is a change too.
+
+**Fix.** A conflict also ends when its holder answers a request for its chain with epoch 0. The script then saved within a second.
+Ending it on any answer without a proof was rejected: a lost history that is shorter than the ledger gives that answer to an import.
+
+**Test.** `TestConflictEndsOnlyOnceItsHolderIsEmptied` was seen failing without the fix.
+
+**Cost.** The holder's word is unproven. A dishonest holder could already hide its history.
+
+## What stays open
+
+`TestKnownIssueConflictOutlastsAnUnreachableEmptiedHolder`: an emptied server knows only the genesis membership, so later voters never get its answer.
+With two recovered voters on real processes, no save succeeded in 54 s, and `status` through the founder named no stall. One succeeded within 4 s of a block on the second voter.
+
+Neither option was built. If a voter took another's word that the holder is empty, one faulty voter could lift the refusal. If admissions were exempt, they could be confirmed and then lost.
