@@ -41,6 +41,8 @@ type mixedMesh struct {
 	t *testing.T
 	// releaseDirectory and currentDirectory hold the two builds. linkPath is the network's binary directory.
 	releaseDirectory, currentDirectory, linkPath string
+	// startedNames lists the servers that were started since all were last verified.
+	startedNames []string
 }
 
 func runShell(t *testing.T, script string, arguments ...string) {
@@ -90,6 +92,7 @@ func (m *mixedMesh) newContext() context.Context {
 func (m *mixedMesh) applyWith(binaryDirectory string, apply func(...string) error, names ...string) {
 	m.t.Helper()
 	requireSuccess(m.t, errors.Join(os.Remove(m.linkPath), os.Symlink(binaryDirectory, m.linkPath), apply(names...)))
+	m.startedNames = append(m.startedNames, names...)
 	requireSuccess(m.t, testnet.WaitUntilReady(m.newContext(), m.State().Select(testnet.Server.IsRunning)))
 }
 
@@ -119,10 +122,11 @@ func (m *mixedMesh) waitForNewAttestations() {
 		}
 		for _, server := range honest {
 			report := reports[server.ID]
+			isExcused := slices.Contains(m.startedNames, server.Name) && slices.Contains(missedAuditCauses, audit.Cause(report.Cause))
 			if !report.AttestedAt.After(startTime) {
 				err = fmt.Errorf("%s has attested_at=%s, expected a time after %s", server.Name, report.AttestedAt, startTime)
-			} else if report.State != testnet.StateVerified && !slices.Contains(missedAuditCauses, audit.Cause(report.Cause)) {
-				return testnet.Fatal(fmt.Errorf("%s is %+v after a restart, expected verified or one of the causes %v", server.Name, report, missedAuditCauses))
+			} else if report.State != testnet.StateVerified && !isExcused {
+				return testnet.Fatal(fmt.Errorf("%s is %+v after the start of %v, expected verified", server.Name, report, m.startedNames))
 			}
 		}
 		return err
@@ -146,6 +150,7 @@ func (m *mixedMesh) requireAllStayVerified(phase string) {
 			}
 		}
 	}
+	m.startedNames = nil
 	m.t.Logf("%s: %d servers stayed verified", phase, len(honest))
 }
 
