@@ -4,7 +4,7 @@
 
 **Cause.** The decoder consumed the key as compressed data.
 
-**Fix.** If a file's gzip stream does not reach a valid checksum, the scanner also searches the raw file. This does not apply to a truncated stream inside another compressed file.
+**Fix.** If a file's gzip stream does not reach a valid checksum, the scanner also searches the raw file. A [later design](key-in-nested-container.md) does that at every depth, without the second read.
 
 **Test.** `TestKeyAfterATruncatedGzipStreamIsFound`.
 

@@ -11,7 +11,7 @@ The search is a pass of its own, and no part of hashing: files are hashed batch 
 **False refusals.** A program that parses keys has both delimiters among its strings, so binary data between them counts only if base64 starts within 256 bytes.
 In Debian's directory of system libraries, only GnuTLS is refused, whose self-tests embed private keys.
 
-**Open.** Other compression, a zip file inside another file, compressed members of a tar file, and anything past 256 MiB: `TestKnownIssueKeyInANestedZipFileIsMissed`.
+**Open.** Other compression, and anything past 256 MiB. Nested containers were [added later](key-in-nested-container.md).
 No search can cover every encoding, and one without a limit would be many times slower than the hashing.
 
 **Tests.** `TestPrivateKeyIsFoundAnywhereInAFile`, `TestOtherKeysHideNoMemberKey` and `TestDataWithoutAKeyIsAccepted` were seen to fail without the fix. The three files above are now refused.

@@ -2,10 +2,8 @@ package source
 
 import (
 	"archive/zip"
-	"bufio"
 	"bytes"
 	"cmp"
-	"compress/gzip"
 	"errors"
 	"io"
 	"io/fs"
@@ -14,66 +12,59 @@ import (
 )
 
 const (
-	// maxExpandedBytes bounds the bytes that are decompressed from one file, at all depths together.
+	// maxExpandedBytes bounds the bytes that are decompressed from one file, at each depth.
 	maxExpandedBytes = 256 << 20
 	// maxCompressionDepth bounds the compressed streams around a key.
-	maxCompressionDepth = 2
+	maxCompressionDepth = 4
 	// maxKeyHeaderBytes bounds the first delimiter of a key, with its escapes.
 	maxKeyHeaderBytes = 100
 	scanBufferBytes   = 4 * maxScannedKeyBytes
 
-	gzipMagic = "\x1f\x8b\x08"
 	// utf16Keyword occurs in a key of either byte order.
 	utf16Keyword = "B\x00E\x00G\x00I\x00N"
 )
 
-var scanBuffers = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, scanBufferBytes) }}
+var scanBuffers = sync.Pool{New: func() any { return new([scanBufferBytes]byte) }}
 
 // keyScanner searches one file for private keys.
 type keyScanner struct {
 	file *io.SectionReader
 	// blocks holds the first key, and each other distinct one that may be a member's.
-	blocks        [][]byte
-	isFound       map[string]bool
-	expandedBytes int
-	// hasUnfinishedGzip is set if a gzip stream at depth 0 was not decoded up to a valid checksum.
-	hasUnfinishedGzip bool
+	blocks  [][]byte
+	isFound map[string]bool
+	// expandedBytes is indexed by the depth of the compressed bytes, so that an inner stream cannot end the search of an outer one.
+	expandedBytes [maxCompressionDepth]int
 }
 
 // scanContents searches the file, whose bytes contents yields. Malformed compressed data is no error.
 func (s *keyScanner) scanContents(contents io.Reader) error {
-	if err := s.scanStream(contents, 0); err != nil {
+	members, dataOffset, err := s.listZipMembers()
+	if err != nil {
 		return err
 	}
-	if s.hasUnfinishedGzip { // The decoder may have consumed plain text that follows a truncated stream.
-		if err := s.scanStream(io.NewSectionReader(s.file, 0, s.file.Size()), maxCompressionDepth); err != nil {
-			return err
-		}
+	if err := s.scanText(contents, func(raw io.Reader) error { return s.scanCompressed(io.LimitReader(raw, dataOffset), 0) }); err != nil {
+		return err
 	}
-	return selectFileError(s.scanZip()) // A zip file is identified by its end, and may follow a script or a program.
+	return s.scanZip(members)
 }
 
 // scanStream searches stream, which is inside depth compressed streams.
 func (s *keyScanner) scanStream(stream io.Reader, depth int) error {
-	reader, _ := scanBuffers.Get().(*bufio.Reader)
-	defer scanBuffers.Put(reader)
-	reader.Reset(stream)
-	if depth < maxCompressionDepth {
-		if err := s.scanGzip(reader, depth); err != nil {
-			return err
-		}
-	}
-	return selectFileError(s.scanText(reader))
+	return s.scanText(stream, func(raw io.Reader) error { return s.scanCompressed(raw, depth) })
 }
 
-// scanGzip searches the gzip streams at the start of reader, and leaves the bytes after them unread.
-func (s *keyScanner) scanGzip(reader *bufio.Reader, depth int) error {
-	streams := &gzipStreams{compressed: reader}
-	defer func() { s.hasUnfinishedGzip = s.hasUnfinishedGzip || (depth == 0 && streams.isInsideStream) }()
-	if err := streams.openNext(); err != nil {
-		return selectFileError(err)
+// scanText searches every byte of stream, also those that decode reads: a decoder consumes the text after a truncated stream.
+func (s *keyScanner) scanText(stream io.Reader, decode func(raw io.Reader) error) error {
+	buffer, _ := scanBuffers.Get().(*[scanBufferBytes]byte)
+	defer scanBuffers.Put(buffer)
+	text := &textScanner{scanner: s, window: buffer[:0]}
+	raw := io.TeeReader(stream, text)
+	if err := decode(raw); err != nil {
+		return err
 	}
-	return s.scanStream(expansionReader{s, streams}, depth+1)
+	_, err := io.Copy(io.Discard, raw)
+	text.scanPrefix(len(text.window))
+	return selectFileError(err)
 }
 
 // selectFileError returns err if it is a failure to read the file, and nil for any error of a decoder.
@@ -84,20 +75,29 @@ func selectFileError(err error) error {
 	return nil
 }
 
-// scanZip searches the smallest members first, so that large data hides no key file.
-func (s *keyScanner) scanZip() error {
+// listZipMembers returns the members in the file's zip directory, and the offset of the first one's data or else
+// the file's size. A zip file is identified by its end, and may follow other data.
+func (s *keyScanner) listZipMembers() (members []*zip.File, dataOffset int64, _ error) {
 	archive, err := zip.NewReader(s.file, s.file.Size())
-	if archive == nil {
-		return err
+	if archive == nil || len(archive.File) == 0 {
+		return nil, s.file.Size(), selectFileError(err)
 	}
-	slices.SortFunc(archive.File, func(left, right *zip.File) int { return cmp.Compare(left.UncompressedSize64, right.UncompressedSize64) })
-	for _, member := range archive.File {
-		if s.expandedBytes >= maxExpandedBytes {
+	if dataOffset, err = archive.File[0].DataOffset(); err != nil {
+		dataOffset = s.file.Size()
+	}
+	return archive.File, dataOffset, selectFileError(err)
+}
+
+// scanZip searches the smallest members first, so that large data hides no key file.
+func (s *keyScanner) scanZip(members []*zip.File) error {
+	slices.SortFunc(members, func(left, right *zip.File) int { return cmp.Compare(left.UncompressedSize64, right.UncompressedSize64) })
+	for _, member := range members {
+		if !s.canExpand(0) {
 			break
 		}
 		expanded, err := member.Open()
 		if err == nil {
-			err = errors.Join(s.scanStream(expansionReader{s, expanded}, 1), expanded.Close())
+			err = errors.Join(s.scanExpanded(expanded, 0), expanded.Close())
 		}
 		if err := selectFileError(err); err != nil {
 			return err
@@ -106,25 +106,32 @@ func (s *keyScanner) scanZip() error {
 	return nil
 }
 
-// scanText returns the error that ends reader, which may be [io.EOF].
-func (s *keyScanner) scanText(reader *bufio.Reader) error {
-	for {
-		window, err := reader.Peek(scanBufferBytes)
-		// A key that starts at or after limit may continue in the next window.
-		limit := len(window)
-		if err == nil {
-			limit -= maxScannedKeyBytes
+// textScanner searches the bytes that are written to it, without decompression.
+type textScanner struct {
+	scanner *keyScanner
+	// window has a capacity of scanBufferBytes.
+	window []byte
+}
+
+func (t *textScanner) Write(data []byte) (int, error) {
+	for rest := data; len(rest) > 0; {
+		count := min(len(rest), scanBufferBytes-len(t.window))
+		t.window, rest = append(t.window, rest[:count]...), rest[count:]
+		if len(t.window) == scanBufferBytes {
+			t.scanPrefix(scanBufferBytes - maxScannedKeyBytes) // A key that starts later may continue in the next window.
 		}
-		s.scanWindow(window, limit)
-		if bytes.Contains(window, []byte(utf16Keyword)) {
-			s.scanWindow(selectEvenBytes(window), limit/2)
-			s.scanWindow(selectEvenBytes(window[1:]), limit/2)
-		}
-		if err != nil {
-			return err
-		}
-		_, _ = reader.Discard(limit) // These bytes are buffered.
 	}
+	return len(data), nil
+}
+
+// scanPrefix adds the keys that start before limit, and removes those bytes from the window.
+func (t *textScanner) scanPrefix(limit int) {
+	t.scanner.scanWindow(t.window, limit)
+	if bytes.Contains(t.window, []byte(utf16Keyword)) {
+		t.scanner.scanWindow(selectEvenBytes(t.window), limit/2)
+		t.scanner.scanWindow(selectEvenBytes(t.window[1:]), limit/2)
+	}
+	t.window = append(t.window[:0], t.window[limit:]...)
 }
 
 // scanWindow adds the keys that start before limit.
@@ -167,46 +174,4 @@ func (s *keyScanner) addKeys(text []byte) {
 			s.blocks, s.isFound[string(block)] = append(s.blocks, block), true
 		}
 	}
-}
-
-// expansionReader ends once the file has yielded maxExpandedBytes.
-type expansionReader struct {
-	scanner  *keyScanner
-	expanded io.Reader
-}
-
-func (r expansionReader) Read(buffer []byte) (int, error) {
-	if r.scanner.expandedBytes >= maxExpandedBytes {
-		return 0, io.EOF
-	}
-	count, err := r.expanded.Read(buffer)
-	r.scanner.expandedBytes += count
-	return count, err
-}
-
-// gzipStreams expands consecutive streams. [gzip.Reader] would consume some of the bytes after the last one.
-type gzipStreams struct {
-	compressed     *bufio.Reader
-	current        gzip.Reader
-	isInsideStream bool
-}
-
-// openNext returns [io.EOF] if no stream follows.
-func (g *gzipStreams) openNext() error {
-	magic, err := g.compressed.Peek(len(gzipMagic))
-	if g.isInsideStream = string(magic) == gzipMagic; !g.isInsideStream {
-		return cmp.Or(err, io.EOF)
-	}
-	err = g.current.Reset(g.compressed)
-	g.current.Multistream(false)
-	return err
-}
-
-func (g *gzipStreams) Read(buffer []byte) (count int, err error) {
-	for count == 0 && err == nil && len(buffer) > 0 {
-		if count, err = g.current.Read(buffer); errors.Is(err, io.EOF) {
-			err = g.openNext()
-		}
-	}
-	return count, err
 }

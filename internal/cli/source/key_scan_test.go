@@ -18,8 +18,6 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/knownissue"
 )
 
-const zipMagic = "PK\x03\x04"
-
 const testKey = "-----BEGIN PRIVATE KEY-----\n" + testKeyBody + "\n-----END PRIVATE KEY-----\n"
 
 func requireNoError(t *testing.T, errs ...error) {
@@ -62,18 +60,70 @@ func encodeZip(t *testing.T, members fstest.MapFS) string {
 	return output.String()
 }
 
-func TestKnownIssueKeyInANestedZipFileIsMissed(t *testing.T) {
-	inner := encodeZip(t, fstest.MapFS{"key": {Data: []byte(strings.Repeat(testKey, 10))}})
-	keyCount := countKeys(t, encodeZip(t, fstest.MapFS{"inner.zip": {Data: []byte(inner)}}))
+func encodeTar(t *testing.T, members fstest.MapFS) string {
+	var output bytes.Buffer
+	writer := tar.NewWriter(&output)
+	requireNoError(t, writer.AddFS(members), writer.Close())
+	return output.String()
+}
+
+func TestKnownIssueKeyBeyondTheSearchDepthIsMissed(t *testing.T) {
+	contents := testKey
+	for range maxCompressionDepth + 1 {
+		contents = encodeGzip(t, contents+strings.Repeat("\n", 10_000)) // The padding prevents a stored block.
+	}
+	keyCount := countKeys(t, contents)
 	knownissue.ExpectFailure(t, keyCount > 0, "keyCount=%d", keyCount)
+}
+
+func TestKeyInNestedContainersIsFound(t *testing.T) {
+	padding := strings.Repeat("\n", 10_000) // It prevents a stored block.
+	listMembers := func(contents string) fstest.MapFS {
+		return fstest.MapFS{"a.gz": {Data: []byte(encodeGzip(t, padding))}, "b": {Data: []byte(contents + padding)}}
+	}
+	encoders := map[string]func(string) string{
+		"gzip": func(contents string) string { return encodeGzip(t, contents+padding) },
+		"tar":  func(contents string) string { return encodeTar(t, listMembers(contents)) },
+		"zip":  func(contents string) string { return encodeZip(t, listMembers(contents)) },
+		"truncated zip": func(contents string) string {
+			encoded := encodeZip(t, listMembers(contents))
+			return encoded[:len(encoded)-30]
+		},
+		"before a zip": func(contents string) string { return contents + encodeZip(t, listMembers("")) },
+	}
+	for outerName, encodeOuter := range encoders {
+		for middleName, encodeMiddle := range encoders {
+			for innerName, encodeInner := range encoders {
+				if keyCount := countKeys(t, encodeOuter(encodeMiddle(encodeInner(testKey)))); keyCount != 1 {
+					t.Errorf("outer=%q middle=%q inner=%q: keyCount=%d, expected 1", outerName, middleName, innerName, keyCount)
+				}
+			}
+		}
+	}
+	for _, name := range []string{"gzip", "truncated zip"} {
+		encoded := encoders[name](testKey)
+		for offset := headerWindowBytes - zipHeaderBytes - 1; offset <= headerWindowBytes; offset++ {
+			if keyCount := countKeys(t, padding[:offset]+encoded); keyCount != 1 {
+				t.Errorf("%s at offset=%d: keyCount=%d, expected 1", name, offset, keyCount)
+			}
+		}
+	}
+}
+
+func TestExhaustedInnerLimitHidesNoOuterKey(t *testing.T) {
+	scanner := keyScanner{isFound: map[string]bool{}}
+	scanner.expandedBytes[1] = maxExpandedBytes - scanBufferBytes
+	padding := strings.Repeat("0", 4*scanBufferBytes)
+	requireNoError(t, scanner.scanStream(strings.NewReader(encodeGzip(t, encodeGzip(t, padding)+padding+testKey)), 0))
+	if len(scanner.blocks) != 1 {
+		t.Errorf("keyCount=%d, expected 1", len(scanner.blocks))
+	}
 }
 
 func TestPrivateKeyIsFoundAnywhereInAFile(t *testing.T) {
 	padding := strings.Repeat("1.5,-2\n", scanBufferBytes/3)
 	members := fstest.MapFS{"a.csv": {Data: []byte(padding)}, "key": {Data: []byte(testKey + padding[:1000])}}
-	var tarred bytes.Buffer
-	tarWriter := tar.NewWriter(&tarred)
-	requireNoError(t, tarWriter.AddFS(members), tarWriter.Close())
+	tarred := encodeTar(t, members)
 	compressed := encodeGzip(t, padding+testKey)
 	utf16Key := strings.Join(strings.Split(testKey, ""), "\x00")
 	for name, contents := range map[string]string{
@@ -82,8 +132,8 @@ func TestPrivateKeyIsFoundAnywhereInAFile(t *testing.T) {
 		"truncated gzip":     compressed[:len(compressed)-4],
 		"second stream":      encodeGzip(t, padding) + compressed,
 		"nested gzip":        encodeGzip(t, compressed),
-		"tar":                tarred.String(),
-		"tar.gz":             encodeGzip(t, tarred.String()),
+		"tar":                tarred,
+		"tar.gz":             encodeGzip(t, tarred),
 		"zip":                encodeZip(t, members),
 		"zip after a script": "#!/bin/sh\n" + encodeZip(t, members),
 		"after gzip":         encodeGzip(t, "log") + testKey,
@@ -113,8 +163,14 @@ func TestKeyAfterATruncatedGzipStreamIsFound(t *testing.T) {
 	_, _ = rand.NewChaCha8([32]byte{}).Read(noise)
 	compressed := encodeGzip(t, hex.EncodeToString(noise))
 	for length := len(gzipMagic); length < len(compressed); length += 7 {
-		if keyCount := countKeys(t, compressed[:length]+testKey); keyCount != 1 {
-			t.Errorf("length=%d: keyCount=%d, expected 1", length, keyCount)
+		plain := compressed[:length] + testKey
+		padded := plain + strings.Repeat("\n", 10_000) // The padding prevents a stored block.
+		for name, contents := range map[string]string{
+			"plain": plain, "gzip": encodeGzip(t, padded), "zip": encodeZip(t, fstest.MapFS{"log": {Data: []byte(padded)}}),
+		} {
+			if keyCount := countKeys(t, contents); keyCount != 1 {
+				t.Errorf("%s, length=%d: keyCount=%d, expected 1", name, length, keyCount)
+			}
 		}
 	}
 }
@@ -146,9 +202,9 @@ func TestDataWithoutAKeyIsAccepted(t *testing.T) {
 }
 
 func TestDecompressionEndsAtItsLimit(t *testing.T) {
-	scanner := keyScanner{expandedBytes: maxExpandedBytes - 1}
+	scanner := keyScanner{expandedBytes: [maxCompressionDepth]int{maxExpandedBytes - decoderCostBytes - 1}}
 	requireNoError(t, scanner.scanStream(strings.NewReader(encodeGzip(t, strings.Repeat("0", 4*scanBufferBytes))), 0))
-	if excess := scanner.expandedBytes - maxExpandedBytes; excess < 0 || excess > scanBufferBytes {
-		t.Errorf("expandedBytes=%d, expected at most one buffer above %d", scanner.expandedBytes, maxExpandedBytes)
+	if excess := scanner.expandedBytes[0] - maxExpandedBytes; excess < 0 || excess > scanBufferBytes {
+		t.Errorf("expandedBytes=%d, expected at most one buffer above %d", scanner.expandedBytes[0], maxExpandedBytes)
 	}
 }

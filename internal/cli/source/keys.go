@@ -19,7 +19,7 @@ type PrivateKey struct {
 }
 
 // FindPrivateKeys reads every file, and returns its first private key and its Ed25519 keys, in the order of the files.
-// It also searches the first 256 MiB that a gzip or zip file expands to.
+// It also searches gzip and zip data, up to maxCompressionDepth and maxExpandedBytes.
 func (t *Tree) FindPrivateKeys(ctx context.Context) ([]PrivateKey, error) {
 	keys := make([][]PrivateKey, len(t.Files))
 	err := t.visitFiles(ctx, func(ctx context.Context, index int) (err error) {
