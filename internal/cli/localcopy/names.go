@@ -18,6 +18,14 @@ import (
 // windowsInvalidName is ERROR_INVALID_NAME.
 const windowsInvalidName = syscall.Errno(123)
 
+const (
+	// probeName starts the name of each directory that probeSameName creates.
+	probeName            = partialPrefix + "probe" + partialSuffix
+	maxProbeAttemptCount = 5
+)
+
+var errProbeRemoved = errors.New("another process removed the probe directory")
+
 // invalidNameErrors are the results with which drivers refuse to create a name. exfat-fuse uses ENOENT.
 var invalidNameErrors = []syscall.Errno{syscall.EINVAL, syscall.EILSEQ, syscall.ENAMETOOLONG, syscall.ENOENT}
 
@@ -83,16 +91,40 @@ func (d *collisionDetector) addName(level *directoryNames, directory, name strin
 
 // probeSameName creates first in a temporary subdirectory, which inherits the rules of directory,
 // and reports whether second then exists. Where it cannot write, no download overwrites a file either.
-func probeSameName(local *os.Root, directory, first, second string) (bool, error) {
+func probeSameName(local *os.Root, directory, first, second string) (isSame bool, err error) {
+	for range maxProbeAttemptCount {
+		if isSame, err = runNameProbe(local, directory, first, second); !errors.Is(err, errProbeRemoved) {
+			break
+		}
+	}
+	return isSame, err
+}
+
+// runNameProbe returns errProbeRemoved if a concurrent download took its directory for that of a killed run.
+func runNameProbe(local *os.Root, directory, first, second string) (bool, error) {
 	existing, _, _ := findFirstNonDirectory(local, path.Join(directory, generatePrivateName()))
-	probe := path.Join(path.Dir(existing), generatePrivateName())
+	probe := path.Join(path.Dir(existing), derivePrivateName(probeName))
 	defer func() { _ = local.RemoveAll(probe) }()
-	err := local.MkdirAll(path.Join(probe, first), 0o700)
+	err := local.Mkdir(probe, 0o700)
 	if err == nil {
-		_, err = local.Lstat(path.Join(probe, second))
+		err = lookupSecondName(local, probe, first, second)
 	}
 	if errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS) || errors.Is(convertNameError(err), errInvalidName) {
 		return false, nil
 	}
 	return err == nil, ignoreNotExist(err)
+}
+
+// lookupSecondName creates first in the directory probe, and returns nil if second then exists.
+func lookupSecondName(local *os.Root, probe, first, second string) error {
+	err := local.Mkdir(path.Join(probe, first), 0o700)
+	lastCreated := probe
+	if err == nil {
+		lastCreated = path.Join(probe, first)
+		_, err = local.Lstat(path.Join(probe, second))
+	}
+	if _, statErr := local.Lstat(lastCreated); errors.Is(statErr, fs.ErrNotExist) {
+		return errProbeRemoved
+	}
+	return err
 }

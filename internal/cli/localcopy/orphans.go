@@ -22,6 +22,7 @@ type orphanFinder struct {
 	// partialsByDirectory holds the result of listPartialFiles for each directory seen so far.
 	partialsByDirectory map[string]map[string][]string
 	orphanPaths         []string
+	probePaths          []string
 }
 
 // listPartialFiles returns the paths of the partial files in directory, by their shared name.
@@ -43,9 +44,8 @@ func listPartialFiles(local *os.Root, directory string) (pathsBySharedName map[s
 	return pathsBySharedName
 }
 
-// addFile records the partial files of the version id of filePath.
-func (f *orphanFinder) addFile(local *os.Root, filePath string, id client.Hash) {
-	directory := path.Dir(filePath)
+// addDirectory returns the partial files of directory, and records the probe directories in it and above it.
+func (f *orphanFinder) addDirectory(local *os.Root, directory string) map[string][]string {
 	partials, isListed := f.partialsByDirectory[directory]
 	if !isListed {
 		if f.partialsByDirectory == nil {
@@ -53,8 +53,15 @@ func (f *orphanFinder) addFile(local *os.Root, filePath string, id client.Hash) 
 		}
 		partials = listPartialFiles(local, directory)
 		f.partialsByDirectory[directory] = partials
+		f.probePaths = append(f.probePaths, partials[probeName]...)
+		f.addDirectory(local, path.Dir(directory))
 	}
-	if len(partials) > 0 {
+	return partials
+}
+
+// addFile records the partial files of the version id of filePath.
+func (f *orphanFinder) addFile(local *os.Root, filePath string, id client.Hash) {
+	if partials := f.addDirectory(local, path.Dir(filePath)); len(partials) > 0 {
 		f.orphanPaths = append(f.orphanPaths, partials[formatPartialName(id, client.Range{}, path.Base(filePath))]...)
 	}
 }
@@ -63,5 +70,8 @@ func (f *orphanFinder) addFile(local *os.Root, filePath string, id client.Hash) 
 func (f *orphanFinder) removeAll(local *os.Root) {
 	for _, orphanPath := range f.orphanPaths {
 		_ = local.Remove(orphanPath) // This run may have resumed it, or it may belong to another user.
+	}
+	for _, probePath := range f.probePaths {
+		_ = local.RemoveAll(probePath) // It may belong to another user.
 	}
 }

@@ -36,3 +36,34 @@ func TestCompleteDownloadRemovesThePartialFilesOfKilledRuns(t *testing.T) {
 		t.Errorf("paths=%q, expected %q", actual, expected)
 	}
 }
+
+func TestCompleteDownloadRemovesTheProbesOfKilledRuns(t *testing.T) {
+	local, err := os.OpenRoot(t.TempDir())
+	requireSuccess(t, err)
+	defer func() { requireSuccess(t, local.Close()) }()
+	// A probe is in the deepest directory that existed, which may have no file of its own.
+	for _, directory := range []string{".", "parent", "parent/child"} {
+		requireSuccess(t, local.MkdirAll(directory+"/"+derivePrivateName(probeName)+"/File", 0o755))
+	}
+	requireSuccess(t, local.WriteFile("parent/child/file", savedData, 0o644))
+	file := savedFile
+	file.Path = "tree/parent/child/file"
+	tree := Tree{Directory: "tree", Local: local, WorkerCount: 1, Observer: silentObserver{}}
+	tree.Files = func(yield func(client.File, error) bool) { yield(file, nil) }
+	_, err = tree.Download(t.Context(), nil, false)
+	requireSuccess(t, err)
+	expected := pathSet{}
+	expected.addFile("parent/child/file")
+	if extras, err := listExtra(t.Context(), local.FS(), expected); err != nil || len(extras) > 0 {
+		t.Errorf("listExtra = %v, %v; expected no entry", extras, err)
+	}
+}
+
+func TestRemovedProbeGivesNoResult(t *testing.T) {
+	local, err := os.OpenRoot(t.TempDir())
+	requireSuccess(t, err)
+	defer func() { requireSuccess(t, local.Close()) }()
+	if err := lookupSecondName(local, "removed", "a", "A"); !errors.Is(err, errProbeRemoved) {
+		t.Errorf("lookupSecondName = %v, expected %v", err, errProbeRemoved)
+	}
+}
