@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"slices"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
@@ -47,13 +48,18 @@ func (c *Client) Versions(ctx context.Context, path string, recursive bool) iter
 		if err != nil {
 			return err
 		}
+		header := c.checkpoint().Header
 		var history []manifest.Entry
+		var revertErr error
 		isOpen := true
 		// The zero entry ends the last path's history.
 		addEntry := func(entry manifest.Entry) bool {
 			// A long scan continues in the manifests of later epochs.
-			if entry.AddedEpoch > newest.Number {
+			if entry.AddedEpoch > header.Epoch {
 				return true
+			}
+			if entry, revertErr = c.revertEntry(ctx, entry, header); revertErr != nil {
+				return false
 			}
 			if len(history) > 0 && entry.Path != history[0].Path {
 				for _, version := range classifyVersions(history) {
@@ -61,16 +67,17 @@ func (c *Client) Versions(ctx context.Context, path string, recursive bool) iter
 				}
 				history = history[:0]
 			}
-			history = append(history, entry.RevertToEpoch(newest.Number))
+			history = append(history, entry)
 			return isOpen
 		}
 		if path != "" {
 			query := protocol.Query{Scan: &protocol.Scan{Prefix: path, ChangedOnly: true}}
 			err = c.scanManifest(ctx, query, func(entry manifest.Entry) bool { return entry.Path == path && addEntry(entry) })
 		}
-		if err == nil && recursive {
+		if err == nil && revertErr == nil && recursive {
 			err = c.scanManifest(ctx, protocol.Query{Scan: &protocol.Scan{Prefix: manifest.FormatPrefix(path), ChangedOnly: true}}, addEntry)
 		}
+		err = cmp.Or(err, revertErr)
 		if err == nil && len(history) == 0 && isOpen && newest.IsUnconfirmed {
 			return fmt.Errorf("path %q: %w", path, newUnconfirmedError(newest.Number))
 		}
@@ -79,6 +86,20 @@ func (c *Client) Versions(ctx context.Context, path string, recursive bool) iter
 		}
 		return err
 	})
+}
+
+// revertEntry returns entry as it was under header. A later restore has cleared its reason, and a later
+// purge may have overwritten an earlier one, so those take a lookup in the pages of header.
+func (c *Client) revertEntry(ctx context.Context, entry manifest.Entry, header certificate.Header) (manifest.Entry, error) {
+	reverted := entry.RevertToEpoch(header.Epoch)
+	if !reverted.IsRetired() || max(entry.RestoredEpoch, entry.PurgedEpoch) <= header.Epoch {
+		return reverted, nil
+	}
+	proof, err := c.lookupPaths(ctx, header, []string{entry.Path}, entry.AddedEpoch)
+	if err != nil {
+		return manifest.Entry{}, fmt.Errorf("a version of path %q was purged or restored during the listing; list it again: %w", entry.Path, err)
+	}
+	return proof.entries[0], nil
 }
 
 // classifyVersions converts every entry of one path, in ascending order.

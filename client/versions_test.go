@@ -1,9 +1,15 @@
 package client_test
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset/changesettest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/api/apitest"
 )
 
@@ -30,5 +36,71 @@ func TestVersionsListsOneEpochDuringAnUpdate(t *testing.T) {
 	}
 	if len(stateCounts) != 1 || stateCounts[client.StateLive] != len(files) {
 		t.Errorf("stateCounts=%v, expected only %d live versions", stateCounts, len(files))
+	}
+}
+
+// generateLongPathFiles returns files under "directory" whose pages exceed one answer.
+func generateLongPathFiles() map[string][]byte {
+	files := map[string][]byte{}
+	for index := range 800 {
+		files[fmt.Sprintf("directory/%d%s", index, strings.Repeat("x", 4000))] = []byte(storedText)
+	}
+	return files
+}
+
+// listLastVersionDuringChange returns the oldest version of the last path under "directory". It calls change after the first one.
+func listLastVersionDuringChange(t *testing.T, mesh *apitest.Mesh, change func()) (last client.Version) {
+	t.Helper()
+	reader := openReader(t, mesh, client.Options{})
+	for version, err := range reader.Versions(t.Context(), "directory", true) {
+		if err == nil && last.Path == "" {
+			change()
+			_, err = reader.Refresh(t.Context())
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		if version.Path != last.Path {
+			last = version
+		}
+	}
+	return last
+}
+
+func TestVersionsListsOneEpochDuringAPurge(t *testing.T) {
+	t.Parallel()
+	const path = "directory/~last"
+	mesh := apitest.Start(t, 4)
+	files := generateLongPathFiles()
+	files[path] = []byte("purged")
+	epoch := mesh.Publish(files)
+	mesh.Source.Retire("withdrawn", path)
+	for _, expectedEpoch := range []uint64{0, epoch + 2} {
+		version := listLastVersionDuringChange(t, mesh, func() { mesh.Source.Purge(path, epoch) })
+		if version.PurgedEpoch != expectedEpoch || (version.State == client.StatePurged) != (expectedEpoch != 0) {
+			t.Errorf("version=%+v, expected purgedEpoch=%d", version, expectedEpoch)
+		}
+	}
+}
+
+func TestVersionsListsOneEpochDuringARestore(t *testing.T) {
+	t.Parallel()
+	const path = "directory/~last"
+	archive := membershiptest.NewFormat1(4, 4)
+	mesh := apitest.StartArchive(t, archive)
+	mesh.Publish(generateLongPathFiles())
+	epoch := mesh.Publish(map[string][]byte{path: []byte("old")})
+	replacement := changesettest.Put(mesh.Source.Tree(), path, []byte("new"))
+	replacement.Reason = "replaced"
+	mesh.Source.Apply(replacement)
+	upgrade := membership.SignedChange{Change: membership.Change{Kind: membership.UpgradeFormat, Format: 2, LastValidEpoch: changesettest.NeverExpires}}
+	mesh.Source.Advance(changeset.Change{Membership: new(upgrade.Endorse(archive.ID, archive.AdminKey))})
+	entry, _, err := mesh.Source.Tree().Lookup(path, epoch)
+	if err != nil || entry.Reason == "" {
+		t.Fatalf("Lookup = %+v, %v; expected a reason", entry, err)
+	}
+	version := listLastVersionDuringChange(t, mesh, func() { mesh.Source.Apply(changesettest.Restore(entry)) })
+	if version.State != client.StateRestorable || version.Reason != entry.Reason {
+		t.Errorf("version=%+v, expected a restorable one with reason=%q", version, entry.Reason)
 	}
 }
