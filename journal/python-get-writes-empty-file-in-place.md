@@ -1,12 +1,19 @@
-# Python: a killed `get` leaves a prefix in a file that was empty
+# Python: a killed `get` left a prefix in a file that was empty
 
 **Found by** the clients tester, a model, as a lead.
 
-**Open.** An existing empty file is written directly. It is emptied after an exception, but not after SIGKILL.
+**Cause.** An existing empty file was written directly. It was emptied after an exception, but not after SIGKILL. The copy into a file that the process has open had the same fault.
 
-| Option | Why not |
+**Fix.** The inode gets a temporary hard link, and another file takes its name: an empty one, or the complete download. The inode is written and synced, and then gets its name back.
+
+| Rejected | Why |
 |---|---|
 | Rename a complete download over it | Such a file is usually a caller's temporary one, and [its open descriptors would stay empty](python-get-misses-open-file.md). Those of other processes cannot be detected |
 | Copy a complete download into it | A kill during the copy still leaves a prefix, and it [needs twice the space](python-get-needs-double-space.md) |
 
-**Test.** `test_get_into_an_empty_file_never_leaves_a_prefix` is expected to fail.
+**Open.** No portable call fills an inode atomically, so its other hard links and descriptors still see a prefix: `test_get_never_leaves_a_prefix_in_another_hard_link`.
+The file is written under its own name on Windows, without hard links, in a read-only directory, and if it is another user's in a sticky one.
+
+**Tests.** `test_get_into_an_empty_file_never_leaves_a_prefix` and `test_overwrite_of_an_open_file_never_leaves_a_prefix`, seen to fail without the fix.
+
+**Cost.** One sync, one link and two renames. A kill leaves a `.part` file, as for a new file.

@@ -10,6 +10,7 @@ import sys
 import time
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
+from contextvars import ContextVar
 from functools import wraps
 from pathlib import Path
 from typing import Any
@@ -33,6 +34,9 @@ BLOCK_FILE_SUFFIX = ".mirrormesh-blocks"
 MAX_ATTEMPT_COUNT = 3
 
 Method = Callable[..., Any]
+
+# The id of the cache of each running _open. That of fsspec 2024.12.0 calls itself after every download.
+_opening_cache_ids: ContextVar[tuple[int, ...]] = ContextVar("opening_cache_ids", default=())
 
 
 def _call_target(original: Method, cache: CachingFileSystem, *args: Any, **kwargs: Any) -> Any:
@@ -174,6 +178,9 @@ def _open_sparse_file(original: Method, cache: CachingFileSystem, path: str, mod
 def _decompress_file(original: Method, cache: CachingFileSystem, path: str, mode: str = "rb", **kwargs: Any) -> Any:
     """original decompresses into the final name, and takes a partial file there for the whole."""
     name = cache._strip_protocol(path)
+    eviction = FileNotFoundError(errno.ENOENT, f"no cached copy of path={name!r}", cache.storage[-1])
+    if _opening_cache_ids.get().count(id(cache)) > MAX_ATTEMPT_COUNT:
+        raise eviction
     if cache.compression and mode == "rb" and not cache._check_file(name):
         with (
             cache.fs.open(name) as compressed,
@@ -183,12 +190,15 @@ def _decompress_file(original: Method, cache: CachingFileSystem, path: str, mode
             shutil.copyfileobj(source, output, cache.fs.blocksize)
         cache.save_cache()
         cache._cache_size = None
+    token = _opening_cache_ids.set((*_opening_cache_ids.get(), id(cache)))
     try:
         return original(cache, path, mode, **kwargs)
     except TypeError as error:  # original uses the result of its second _check_file, which an eviction makes false.
         if mode != "rb":
             raise
-        raise FileNotFoundError(errno.ENOENT, f"no cached copy of path={name!r}", cache.storage[-1]) from error
+        raise eviction from error
+    finally:
+        _opening_cache_ids.reset(token)
 
 
 def _remove_outdated_file(original: Method, cache: CachingFileSystem, path: str) -> Any:

@@ -169,6 +169,13 @@ class CacheTest(unittest.TestCase):
                     with mock.patch.object(type(cache), "_check_file", lambda *_: None):
                         self.assertRaisesRegex(ArchiveError, "deleted", cache.cat_file, "data/large.bin")
 
+    def test_recursive_open_ends_beside_constant_eviction(self) -> None:
+        cache = fsspec.filesystem("simplecache", fs=self.fs, cache_storage=str(self.directory))
+        # The _open of fsspec 2024.12.0 calls itself after each download.
+        with mock.patch.object(type(self.fs), "get_file", side_effect=lambda path, _: cache._open(path)) as get_file:
+            self.assertRaisesRegex(ArchiveError, "deleted", cache.cat_file, "data/large.bin")
+        self.assertEqual(get_file.call_count, 4)
+
     def test_evicted_output_never_holds_a_prefix(self) -> None:
         def stat_and_evict(*args: Any, **kwargs: Any) -> os.stat_result:
             status = stat_file(*args, **kwargs)
@@ -233,13 +240,45 @@ class CacheTest(unittest.TestCase):
                 self.assertEqual(file.read(), b"100%.txt")
         self.assertEqual(list(self.directory.iterdir()), [])
 
-    @unittest.expectedFailure  # python-get-writes-empty-file-in-place
-    def test_get_into_an_empty_file_never_leaves_a_prefix(self) -> None:
-        path, sizes = self.directory / "copy", set()
-        path.touch()
-        callback = fsspec.Callback(hooks={"size": lambda *_: sizes.add(path.stat().st_size)})
+    def assert_get_shows_no_prefix(self, path: Path, observed_path: Path) -> None:
+        sizes = set()
+        callback = fsspec.Callback(hooks={"size": lambda *_: sizes.add(observed_path.stat().st_size)})
         self.fs.get_file("data/large.bin", path, callback)
         self.assertLessEqual(sizes, {0, len(LARGE_CONTENT)})
+
+    def test_get_into_an_empty_file_never_leaves_a_prefix(self) -> None:
+        path = self.directory / "copy"
+        path.touch(0o600)
+        earlier = path.stat()
+        with inject_outage(after_read_count=1):
+            self.assertRaises(UnavailableError, self.fs.get_file, "data/large.bin", path)
+        self.assertEqual(path.read_bytes(), b"")
+        self.assert_get_shows_no_prefix(path, path)
+        self.assertTrue(os.path.samestat(earlier, path.stat()))  # Another process may have it open.
+        self.assertTrue(path.read_bytes() == LARGE_CONTENT)
+        self.assertEqual(list(self.directory.iterdir()), [path])
+
+    @unittest.expectedFailure  # python-get-writes-empty-file-in-place
+    def test_get_never_leaves_a_prefix_in_another_hard_link(self) -> None:
+        path, link = self.directory / "copy", self.directory / "link"
+        path.touch()
+        link.hardlink_to(path)
+        self.assert_get_shows_no_prefix(path, link)
+
+    def test_overwrite_of_an_open_file_never_leaves_a_prefix(self) -> None:
+        def copy_in_parts(source: Any, output: Any) -> None:
+            while data := source.read(1 << 20):
+                output.write(data)
+                sizes.add(path.stat().st_size)
+
+        sizes: set[int] = set()
+        path = self.directory / "copy"
+        path.write_bytes(b"earlier")
+        with path.open("rb") as file, mock.patch("shutil.copyfileobj", copy_in_parts):
+            self.fs.get_file("data/large.bin", path)
+            self.assertTrue(file.read() == LARGE_CONTENT)
+            self.assertTrue(os.path.samestat(os.fstat(file.fileno()), path.stat()))
+        self.assertEqual((sizes, list(self.directory.iterdir())), ({len(LARGE_CONTENT)}, [path]))
 
     def test_get_never_truncates_a_file_that_others_may_read(self) -> None:
         path = self.directory / "cached"
