@@ -32,10 +32,12 @@ const (
 type batchUpload struct {
 	substitution *upload.Substitution
 	receipts     []changeset.AttachedReceipt
+	// stamp is that of the last receipts that were collected.
+	stamp *receiptStamp
 }
 
 func (p *publication) newBatchUpload() batchUpload {
-	return batchUpload{substitution: &upload.Substitution{Delay: min(maxSubstitutionDelay, p.Timeout/4)}}
+	return batchUpload{substitution: &upload.Substitution{Delay: min(maxSubstitutionDelay, p.Timeout/4)}, stamp: &receiptStamp{}}
 }
 
 // uploadBatch hashes and uploads files, which are no deletions, for a later [publication.completeBatch].
@@ -48,7 +50,7 @@ func (p *publication) uploadBatch(ctx context.Context, files []*plannedFile) (ba
 	err := p.replicateItems(ctx, items, p.Timeout, func(batch upload.Batch, ctx context.Context) error {
 		batch.Substitution = state.substitution
 		return batch.Run(ctx, func(receipts []changeset.AttachedReceipt) error {
-			state.receipts = receipts
+			state.receipts, *state.stamp = receipts, p.newReceiptStamp()
 			return checkSourceSizes(ctx, items)
 		})
 	})
@@ -88,6 +90,11 @@ func (p *publication) completeBatch(ctx context.Context, files []*plannedFile, s
 	substitution := state.substitution
 	if err := p.saveItems(ctx, operations, items, state); err != nil {
 		return err
+	}
+	if len(items) > 0 && state.stamp.needsRecheck(p.newReceiptStamp()) {
+		if err := p.recheckItems(ctx, items, substitution); err != nil {
+			return err
+		}
 	}
 	if substituted := substitution.ListItems(); len(substituted) > 0 {
 		// The ranked holders may have been down only while the mesh had no quorum, and readers and
@@ -217,6 +224,7 @@ func (p *publication) uploadAndCertify(ctx context.Context, operations []changes
 		return p.certifyOperations(ctx, operations, state.receipts)
 	}
 	certify := func(receipts []changeset.AttachedReceipt) error {
+		*state.stamp = p.newReceiptStamp()
 		if err := checkSourceSizes(ctx, items); err != nil {
 			return err
 		}

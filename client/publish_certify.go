@@ -26,7 +26,7 @@ func (p *publication) certifyOperations(ctx context.Context, operations []change
 	publication := changeset.Publication{LastValidEpoch: p.computeLastValidEpoch(), Operations: operations, Precondition: precondition}
 	change := changeset.Change{Files: &changeset.FileChange{Publication: signing.Sign(p.key, p.client.archiveID, publication), Receipts: receipts}}
 	closeRecord := p.client.pending.recordPublication(publication.LastValidEpoch)
-	err := p.client.certifyChangeOnLink(ctx, &p.uplink, change, p.Timeout, listPaths(operations), func(ctx context.Context) (bool, error) {
+	err := p.client.certifyChangeOnLink(ctx, &p.uplink, &p.submissionRetryCount, change, p.Timeout, listPaths(operations), func(ctx context.Context) (bool, error) {
 		states, err := p.findOperationStates(ctx, operations)
 		if err != nil {
 			return false, err

@@ -51,6 +51,8 @@ type publication struct {
 	receiptRejectionEpoch atomic.Uint64
 	// unrelatedChangeCount counts the preconditions that a path which cannot be a conflict has made false.
 	unrelatedChangeCount atomic.Int32
+	// submissionRetryCount counts the attempts in which no server decided a change.
+	submissionRetryCount atomic.Int64
 
 	appliedMutex sync.Mutex
 	// lastAppliedEpoch is the latest epoch in which an operation took effect.

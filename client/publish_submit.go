@@ -57,11 +57,12 @@ type submission struct {
 
 // certifyChange submits change until isCertified confirms it. No server's word is accepted for that.
 func (c *Client) certifyChange(ctx context.Context, change changeset.Change, timeout time.Duration, paths []string, isCertified func(context.Context) (bool, error)) error {
-	return c.certifyChangeOnLink(ctx, &upload.Link{}, change, timeout, paths, isCertified)
+	return c.certifyChangeOnLink(ctx, &upload.Link{}, new(atomic.Int64), change, timeout, paths, isCertified)
 }
 
 // certifyChangeOnLink is certifyChange beside the uploads on link. timeout starts when the change has been sent.
-func (c *Client) certifyChangeOnLink(ctx context.Context, link *upload.Link, change changeset.Change, timeout time.Duration, paths []string, isCertified func(context.Context) (bool, error)) error {
+// It increments totalRetryCount after each attempt without an outcome.
+func (c *Client) certifyChangeOnLink(ctx context.Context, link *upload.Link, totalRetryCount *atomic.Int64, change changeset.Change, timeout time.Duration, paths []string, isCertified func(context.Context) (bool, error)) error {
 	submitContext, cancel := context.WithCancel(ctx)
 	defer cancel()
 	timer := time.AfterFunc(timeout, cancel)
@@ -87,6 +88,7 @@ func (c *Client) certifyChangeOnLink(ctx context.Context, link *upload.Link, cha
 		} else if err == nil || errors.Is(outcome, errQuorumRefusal) {
 			return outcome
 		}
+		totalRetryCount.Add(1)
 		if wakeup.Sleep(submitContext, delay) != nil {
 			if ctx.Err() != nil {
 				return context.Cause(ctx)

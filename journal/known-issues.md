@@ -38,9 +38,8 @@ These are the fixers' results, and were not run again.
 | A server of an old release answers from its old epoch after `admin upgrade --force` | Seen with released programs, which the default tests lack |
 | A lying mirror is outvoted only if another server of the archive file answers within 3 s | Read from the code. A test would depend on real time, and was not tried |
 | Archive files cannot hold more than 256 MiB of changes of voters | A documented [limit](../docs/manual/limits.md#files). Not tried |
-| `versions` shows a version that is purged again during the listing as retired, and one that is restored meanwhile without its reason. A publisher that keeps a receipt across both a restore and a purge could add the purged file without its bytes | Read from the code, and not tried |
-| A large publish exited 5 three times after a large purge. A killed `get` can leave a probe directory. A rejected precondition makes the next command issue a cancellation | Testers' leads, not followed |
-| Beside constant eviction, a read through one of fsspec's caches can raise an error. A key after a truncated gzip stream inside another compressed file can be missed | Remainders of fixes. No test was written |
+| A rejected precondition makes the next command issue a cancellation | A tester's lead, not followed |
+| Beside constant eviction, a read through one of fsspec's caches can raise an error | The remainder of a fix. No test was written |
 | Formats 1 and 2 | `admin upgrade` is the fix. Ordinary tests pin several of the old rules |
 | Readers ask an unverified server when no verified holder is left | Intended: the bytes are verified. The promise that such a server gets no reads omits this |
 | Holders that refuse readers, cheats that stop after a partition, outsourcing, Byzantine auditor majorities, range reads by SHA-256, plain clients, old archive files, publishers' authority, bandwidth | Assumptions and limits of the [threat model](../docs/design/threat-model.md) |
