@@ -58,14 +58,16 @@ def _read_files(
     if not isinstance(results, dict):
         return results
     for result in results.values():
-        if isinstance(result, ArchiveError):
+        if isinstance(result, ArchiveError) or _is_eviction(cache, result):
             raise result
+        if isinstance(result, Exception) and not isinstance(result, FileNotFoundError | IsADirectoryError):
+            raise ArchiveError(f"a read through cache_storage={cache.storage} failed: {result!r}") from result
     return {name: data for name, data in results.items() if on_error == "return" or not isinstance(data, Exception)}
 
 
 def _is_eviction(cache: CachingFileSystem, error: object) -> bool:
-    """Report whether error concerns an absent file of the cache's storage, and not one of the archive."""
-    if not isinstance(error, FileNotFoundError) or not isinstance(error.filename, str):
+    """Report whether error results from a deletion in the cache's storage. os.makedirs raises FileExistsError then."""
+    if not isinstance(error, FileNotFoundError | FileExistsError) or not isinstance(error.filename, str):
         return False
     return any(Path(error.filename).resolve().is_relative_to(Path(storage).resolve()) for storage in cache.storage)
 
@@ -79,7 +81,7 @@ def _retry_after_eviction(cache: CachingFileSystem, call: Callable[[], Any]) -> 
                 if _is_eviction(cache, item):
                     raise item
             return result
-        except FileNotFoundError as error:
+        except OSError as error:
             if not _is_eviction(cache, error):
                 raise
             last_error = error

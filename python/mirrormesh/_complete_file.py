@@ -6,6 +6,8 @@ import tempfile
 from contextlib import ExitStack
 from typing import Any, cast
 
+from fsspec.spec import AbstractBufferedFile
+
 
 class _RawFile(io.RawIOBase):
     """Reads source, or after a call of fileno a temporary copy of it: the cache's own file ends with checksums."""
@@ -58,6 +60,13 @@ class CompleteFile(io.BufferedReader):
     def __init__(self, source: Any) -> None:
         self._source = source
         super().__init__(_RawFile(source))
+
+    @property
+    def loc(self) -> int:
+        return self.tell()  # The offset of source is at the end of the buffer.
+
+    def readuntil(self, char: bytes = b"\n", blocks: int | None = None) -> bytes:
+        return cast(bytes, AbstractBufferedFile.readuntil(self, char, blocks))
 
     def __getattr__(self, name: str) -> Any:
         return getattr(self._source, name)

@@ -213,6 +213,13 @@ class MirrorMeshFileSystem(AbstractFileSystem):
         """Report whether path looks like a pattern only in segments that name entries of the epoch."""
         return has_magic(path) and not has_magic(self._split_literal_prefix(path)[1])
 
+    def glob(self, path: Any, maxdepth: int | None = None, **kwargs: Any) -> Any:
+        """Expand a pattern, unless it is a name that exists. Dask, DuckDB and open_files pass plain names."""
+        name = self._strip_protocol(path)
+        if escape(name) != name and self._is_literal_name(name):
+            return {name: self.info(name)} if kwargs.get("detail") else [name]
+        return super().glob(path, maxdepth, **kwargs)
+
     def expand_path(self, path: Any, recursive: bool = False, maxdepth: int | None = None, **kwargs: Any) -> list[str]:
         """Expand patterns and directories. A name that exists is not a pattern."""
         paths = self._strip_protocol([path] if isinstance(path, str | os.PathLike) else list(path))

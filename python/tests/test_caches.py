@@ -176,6 +176,20 @@ class CacheTest(unittest.TestCase):
             self.assertRaisesRegex(ArchiveError, "deleted", cache.cat_file, "data/large.bin")
         self.assertEqual(get_file.call_count, 4)
 
+    def test_failed_cache_storage_omits_no_file(self) -> None:
+        for protocol, code in itertools.product(("blockcache", "filecache"), (errno.ENOSPC, errno.EEXIST)):
+            with self.subTest(protocol=protocol, code=code):
+                cache = fsspec.filesystem(protocol, fs=self.fs, cache_storage=str(self.directory))
+                error = OSError(code, "injected", str(self.directory))
+                with mock.patch.object(type(cache), "_check_file", autospec=True, side_effect=error):
+                    self.assertRaises(ArchiveError, cache.cat, ["data/large.bin", "data/empty"], on_error="omit")
+
+    def test_complete_block_cache_has_one_offset(self) -> None:
+        cache = fsspec.filesystem("blockcache", fs=self.fs, cache_storage=str(self.directory))
+        cache.cat_file("data/names/100%.txt")
+        with cache.open("data/names/100%.txt") as file:
+            self.assertEqual((file.read(1), file.readuntil(b"."), file.loc, file.read()), (b"1", b"00%.", 5, b"txt"))
+
     def test_evicted_output_never_holds_a_prefix(self) -> None:
         def stat_and_evict(*args: Any, **kwargs: Any) -> os.stat_result:
             status = stat_file(*args, **kwargs)

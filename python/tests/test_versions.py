@@ -115,6 +115,7 @@ class VersionTest(unittest.TestCase):
         self.assertEqual(fs.cat("brackets", recursive=True), expected)
         self.assertEqual(fs.get_mapper("brackets")["run[1].csv"], b"run[1].csv")
         self.assertEqual(list(fs.cat("brackets/run[0-9].csv")), ["brackets/run1.csv"])
+        self.assertEqual(fs.glob("brackets/run[1].csv"), ["brackets/run[1].csv"])
         fs.get("brackets/run[1].csv", f"{self.directory}/")
         fs.get("brackets/run[1].csv", f"{self.directory}/renamed")
         fs.get("brackets/raw[2]", str(self.directory), recursive=True)
