@@ -14,6 +14,9 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
+// versionsAnswerCount is the number of servers whose unproven lists of locations are merged.
+const versionsAnswerCount = 3
+
 // VersionState says what has become of a version.
 type VersionState string
 
@@ -148,10 +151,11 @@ func (c *Client) LocateContents(ctx context.Context, files []File) ([]File, erro
 	return located, nil
 }
 
-// fetchVersions returns the proven entries at the locations that one server names for query, up to limitPerID for each ID.
+// fetchVersions returns the proven entries at the locations that several servers name for query, up to limitPerID
+// for each ID and server. One server could omit a location.
 func (c *Client) fetchVersions(ctx context.Context, query protocol.VersionsQuery, limitPerID int) ([]manifest.Entry, error) {
 	route := fmt.Sprintf("%s?%s=%d", protocol.VersionsRoute, protocol.LocationLimitParameter, limitPerID)
-	keys, err := askServers(ctx, c, func(ctx context.Context, target *server) (keys []manifest.Key, _ error) {
+	fetchKeys := func(ctx context.Context, target *server) (keys []manifest.Key, _ error) {
 		data, err := c.callTarget(ctx, target, http.MethodPost, route, signing.Encode(query), protocol.MaxVersionsAnswerBytes)
 		if err != nil {
 			return nil, err
@@ -165,6 +169,17 @@ func (c *Client) fetchVersions(ctx context.Context, query protocol.VersionsQuery
 			keys = append(keys, manifest.Key{Path: location.Path, AddedEpoch: cmp.Or(location.AsOf, manifest.NewestEpoch)})
 		}
 		return keys, err
+	}
+	var keys []manifest.Key
+	isListed, neededCount := map[manifest.Key]bool{}, versionsAnswerCount
+	err := collectAnswers(ctx, c.servers, askPlan{answerCount: neededCount}, fetchKeys, func(answer []manifest.Key) int {
+		for _, key := range answer {
+			if !isListed[key] {
+				keys, isListed[key] = append(keys, key), true
+			}
+		}
+		neededCount--
+		return neededCount
 	})
 	if err != nil {
 		return nil, err

@@ -2,14 +2,19 @@ package client_test
 
 import (
 	"fmt"
+	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset/changesettest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/api/apitest"
 )
 
@@ -102,5 +107,28 @@ func TestVersionsListsOneEpochDuringARestore(t *testing.T) {
 	version := listLastVersionDuringChange(t, mesh, func() { mesh.Source.Apply(changesettest.Restore(entry)) })
 	if version.State != client.StateRestorable || version.Reason != entry.Reason {
 		t.Errorf("version=%+v, expected a restorable one with reason=%q", version, entry.Reason)
+	}
+}
+
+func TestOneServerHidesNoDuplicate(t *testing.T) {
+	t.Parallel()
+	mesh := apitest.Start(t, 4)
+	mesh.Publish(map[string][]byte{"file": []byte(storedText), "copy": []byte(storedText)})
+	reader := openReader(t, mesh, client.Options{})
+	file := collectValues(t, reader.Versions(t.Context(), "file", false))[0].File
+	var hasLied atomic.Bool
+	for _, server := range mesh.Servers {
+		server.SetFault(apitest.RewriteBody(func(request *http.Request, body []byte) []byte {
+			if request.URL.Path == protocol.VersionsRoute && !hasLied.Swap(true) {
+				return signing.Encode([]protocol.Location{})
+			}
+			return body
+		}))
+	}
+	startTime := time.Now()
+	duplicates, err := reader.FindDuplicates(t.Context(), []client.File{file}, "")
+	// The first answer may decide only after furtherAnswerTimeout.
+	if err != nil || (len(duplicates) != 1 && time.Since(startTime) < 3*time.Second) {
+		t.Errorf("FindDuplicates = %v, %v; expected the copy", duplicates, err)
 	}
 }
