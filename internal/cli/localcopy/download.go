@@ -212,7 +212,11 @@ func (d *treeDownload) downloadFile(ctx context.Context, parent *parentDirectory
 	}
 	name := path.Base(filePath)
 	// A link is replaced even if its target is correct, since the target may be replaced or deleted next.
-	if info, err := directory.Lstat(name); err == nil && info.Mode().IsRegular() {
+	info, err := directory.Lstat(name)
+	if ignoreNotExist(err) != nil {
+		return result, convertNameError(err)
+	}
+	if err == nil && info.Mode().IsRegular() {
 		if state, _ := CompareFile(directory, name, file); state == Equal {
 			d.Observer.AddDone(0, file.Size)
 			result.isUnchanged = true

@@ -1,6 +1,7 @@
 package localcopy
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,9 +25,10 @@ func CheckReplaceable(ctx context.Context, archive *client.Client, directory *os
 		return ignoreNotExist(fmt.Errorf("check whether the existing file is a private key: %w", err))
 	}
 	defer func() { _ = local.Close() }()
-	keys, err := source.ReadPrivateKeys(local)
+	defer context.AfterFunc(ctx, func() { _ = local.Close() })() // Closing ends the read of a large file.
+	keys, err := source.ReadPrivateKeys(io.NewSectionReader(local, 0, info.Size()))
 	if err != nil || len(keys) == 0 {
-		return err
+		return cmp.Or(context.Cause(ctx), err)
 	}
 	object, err := content.Describe(io.NewSectionReader(local, 0, info.Size()))
 	if err != nil {

@@ -78,8 +78,9 @@ func TestKnownIssueKeyBeyondTheSearchDepthIsMissed(t *testing.T) {
 
 func TestKeyInNestedContainersIsFound(t *testing.T) {
 	padding := strings.Repeat("\n", 10_000) // It prevents a stored block.
+	sibling := []byte(encodeGzip(t, padding))
 	listMembers := func(contents string) fstest.MapFS {
-		return fstest.MapFS{"a.gz": {Data: []byte(encodeGzip(t, padding))}, "b": {Data: []byte(contents + padding)}}
+		return fstest.MapFS{"a.gz": {Data: sibling}, "b": {Data: []byte(contents + padding)}}
 	}
 	encoders := map[string]func(string) string{
 		"gzip": func(contents string) string { return encodeGzip(t, contents+padding) },
@@ -206,5 +207,14 @@ func TestDecompressionEndsAtItsLimit(t *testing.T) {
 	requireNoError(t, scanner.scanStream(strings.NewReader(encodeGzip(t, strings.Repeat("0", 4*scanBufferBytes))), 0))
 	if excess := scanner.expandedBytes[0] - maxExpandedBytes; excess < 0 || excess > scanBufferBytes {
 		t.Errorf("expandedBytes=%d, expected at most one buffer above %d", scanner.expandedBytes[0], maxExpandedBytes)
+	}
+}
+
+func TestReadPrivateKeysSearchesTheWholeFile(t *testing.T) {
+	text := strings.Repeat("\n", 70_000) + testKey
+	for name, contents := range map[string]string{"plain": text, "gzip": encodeGzip(t, text), "zip": encodeZip(t, fstest.MapFS{"key": {Data: []byte(text)}})} {
+		if keys, err := ReadPrivateKeys(strings.NewReader(contents)); err != nil || len(keys) != 1 {
+			t.Errorf("%s: ReadPrivateKeys = %q, %v; expected one key", name, keys, err)
+		}
 	}
 }

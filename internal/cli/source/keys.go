@@ -5,8 +5,6 @@ import (
 	"io"
 	"os"
 	"slices"
-
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/textfile"
 )
 
 // maxScannedKeyBytes bounds the text of one private key, with its escapes.
@@ -44,11 +42,15 @@ func (t *Tree) scanFile(ctx context.Context, file File) ([]PrivateKey, error) {
 	return keys, nil
 }
 
-// ReadPrivateKeys returns the PEM block of each private key in the first 64 KiB of reader.
-func ReadPrivateKeys(reader io.Reader) ([][]byte, error) {
-	text, err := io.ReadAll(textfile.NewReader(io.LimitReader(reader, maxScannedKeyBytes)))
-	if err != nil {
-		return nil, err
-	}
-	return extractPrivateKeys(string(text)), nil
+// SizedReaderAt is the contents of a file.
+type SizedReaderAt interface {
+	io.ReaderAt
+	Size() int64
+}
+
+// ReadPrivateKeys returns the PEM blocks that [Tree.FindPrivateKeys] would find in file.
+func ReadPrivateKeys(file SizedReaderAt) ([][]byte, error) {
+	scanner := keyScanner{file: io.NewSectionReader(file, 0, file.Size()), isFound: map[string]bool{}}
+	err := scanner.scanContents(scanner.file)
+	return scanner.blocks, err
 }
