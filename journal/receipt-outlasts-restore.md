@@ -22,3 +22,4 @@ By the code, `publish` still exits 0 if all holders are restored within 10 s and
 **Test.** `TestPublishUploadsAgainAfterARestoreDuringItsSubmission`, seen to fail without the fix.
 
 **Cost.** For such a batch, that of publishing it again unchanged. An outage right after its certificate now gives exit code 5.
+With the fix, `cli/paused-server-stalls-publish` once took 28.6 s, above its limit of 25 s, on a heavily overloaded machine. Both builds then passed side by side. The check's share of that time is unknown.
