@@ -84,6 +84,24 @@ func TestVoterThatLostItsVotesConfirmsOnlyAfterAQuorumAnswered(t *testing.T) {
 	}
 }
 
+func TestLostVotesStayUnknownAcrossStartsUntilAQuorumAnswered(t *testing.T) {
+	runWithReplacedData(t, 2, selectBackup, func(c *cluster) {
+		restartVoter := func() { c.servers[2].stop(); c.start(2); time.Sleep(time.Minute) }
+		restartVoter()
+		if actual := c.findConfirmedEpoch(3); actual != 0 {
+			c.t.Errorf("confirmedEpoch=%d after a second start without a quorum, expected none", actual)
+		}
+		c.start(0)
+		c.saveFile(0, time.Minute)
+		time.Sleep(10 * time.Second)
+		c.servers[0].stop()
+		restartVoter()
+		if actual, expected := c.findConfirmedEpoch(3), c.servers[0].ledger.Current().Header.Epoch; actual != expected {
+			c.t.Errorf("confirmedEpoch=%d after a quorum answered and a further start, expected %d", actual, expected)
+		}
+	})
+}
+
 func TestKnownIssueVoterRestoredWithItsAnchorConfirmsAnOldEpoch(t *testing.T) {
 	runWithReplacedData(t, 1, selectBackup, func(c *cluster) {
 		confirmedEpoch := c.findConfirmedEpoch(3)

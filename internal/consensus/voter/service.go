@@ -162,6 +162,8 @@ type Service struct {
 	unsaved *epoch.State
 	// mayHaveLostVotes is set if the data directory was not known to be current at the start.
 	mayHaveLostVotes bool
+	// hasMarker is set while the file unknownVotesMarkerName exists.
+	hasMarker bool
 	// parent is the certified epoch that the machine builds on.
 	parent       *ledger.State
 	pool         pool

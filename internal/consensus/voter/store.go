@@ -127,14 +127,10 @@ func (s *stateStore) save(state epoch.State) error {
 }
 
 func (s *stateStore) writeSlot(slot uint64, frame []byte) error {
-	path, parent := s.fileSystem.PathJoin(s.directory, slotNames[slot]), s.fileSystem.PathDir(s.directory)
+	path := s.fileSystem.PathJoin(s.directory, slotNames[slot])
 	if _, err := s.fileSystem.Stat(path); err != nil {
 		s.hasDurableName[slot] = false
-		// A missing parent is an unmounted disk, and is never created.
-		if _, err := s.fileSystem.Stat(parent); err != nil {
-			return err
-		}
-		if err := s.fileSystem.MkdirAll(s.directory, 0o755); err != nil {
+		if err := s.createDirectory(); err != nil {
 			return err
 		}
 	}
@@ -150,7 +146,19 @@ func (s *stateStore) writeSlot(slot uint64, frame []byte) error {
 	if err != nil || s.hasDurableName[slot] {
 		return err
 	}
-	return errors.Join(s.syncDirectory(s.directory), s.syncDirectory(parent))
+	return s.syncNames()
+}
+
+// createDirectory never creates a missing parent, which is an unmounted disk.
+func (s *stateStore) createDirectory() error {
+	if _, err := s.fileSystem.Stat(s.fileSystem.PathDir(s.directory)); err != nil {
+		return err
+	}
+	return s.fileSystem.MkdirAll(s.directory, 0o755)
+}
+
+func (s *stateStore) syncNames() error {
+	return errors.Join(s.syncDirectory(s.directory), s.syncDirectory(s.fileSystem.PathDir(s.directory)))
 }
 
 func (s *stateStore) syncDirectory(path string) error {
