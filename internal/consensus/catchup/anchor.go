@@ -45,8 +45,10 @@ type AnchorStore struct {
 
 	// saveErr is nil before the first write.
 	saveErr atomic.Pointer[error]
-	// mutex serializes the writers of the atomic fields.
+	// mutex serializes the writers of the atomic fields, and guards pendingResetAt.
 	mutex sync.Mutex
+	// pendingResetAt is a reset time whose write has failed, or zero.
+	pendingResetAt time.Time
 }
 
 func newAnchorStore(path string, anchor trustfile.Anchor, logger *slog.Logger) *AnchorStore {
@@ -127,6 +129,7 @@ func (a *AnchorStore) saveWithCommits(ctx context.Context, checkpoint certificat
 	if a.path == "" || a.updateDeferral(checkpoint.Header.Epoch) {
 		return
 	}
+	a.storePendingReset()
 	err := anchor.Save(a.path)
 	if err != nil && a.GetSaveError() == nil {
 		a.logger.Error("cannot write the anchor file, which detects an old data directory; give the server write access to its directory",
@@ -170,6 +173,9 @@ func (a *AnchorStore) AcceptRestoredLedger(state *ledger.State, self signing.Pub
 	if isBehind {
 		anchor.LostHeaderHash = lost.Hash()
 	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.storePendingReset()
 	err := anchor.Save(a.path)
 	if err != nil && isBehind {
 		return false, err

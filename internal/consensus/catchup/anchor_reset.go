@@ -24,13 +24,23 @@ func (a *AnchorStore) loadReset() {
 	}
 }
 
-// recordReset does nothing if the directory cannot be written: the anchor is then absent without a recovery.
+// recordReset takes effect only once the directory can be written: until then the anchor is absent without a recovery too.
 func (a *AnchorStore) recordReset(resetAt time.Time) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	text := resetAt.UTC().AppendFormat(nil, time.RFC3339Nano)
+	a.pendingResetAt = resetAt
+	a.storePendingReset()
+}
+
+// storePendingReset requires a.mutex. Call it before each write of the anchor file, after which no start records a reset.
+func (a *AnchorStore) storePendingReset() {
+	if a.pendingResetAt.IsZero() {
+		return
+	}
+	text := a.pendingResetAt.UTC().AppendFormat(nil, time.RFC3339Nano)
 	if a.path == "" || (durable.MakeDirectory(filepath.Dir(a.path)) == nil && durable.WriteFile(a.path+resetSuffix, text, 0o644) == nil) {
-		a.resetUnixMilli.Store(resetAt.UnixMilli())
+		a.resetUnixMilli.Store(a.pendingResetAt.UnixMilli())
+		a.pendingResetAt = time.Time{}
 	}
 }
 
@@ -54,7 +64,7 @@ func (s *Service) checkEndedHistory(snapshot snapshotResponse, peer signing.Publ
 		return fmt.Errorf("%w: epoch=%d has other voters, predates the recovery of this server, and is not from one of them", errNoProof, header.Epoch)
 	}
 	s.anchor.clearConflicts(peer)
-	if s.isSuperseded(header) {
+	if s.isChainSuperseded(snapshot.Chain) {
 		return fmt.Errorf("%w: epoch=%d predates the recovery of this server, and files have changed since", errNoProof, header.Epoch)
 	}
 	return nil

@@ -3,6 +3,7 @@ package catchup
 import (
 	"context"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"sync"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger/ledgertest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
 )
 
 func TestRecoveredLedgerYieldsOnlyToAHistoryThatMayContinue(t *testing.T) {
@@ -72,6 +74,15 @@ func TestVoterChangeDuringAComparisonIsNoConflict(t *testing.T) {
 	})
 }
 
+func openAnchorFile(t *testing.T, path string, file trustfile.File) *AnchorStore {
+	t.Helper()
+	store, err := OpenAnchorStore(path, file, slog.New(slog.DiscardHandler))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return store
+}
+
 func TestResetTimeOutlastsARestart(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		file := trustfile.File{Genesis: archive.Genesis, ArchiveID: archive.ID, Checkpoint: certificate.GenesisCheckpoint(archive.Genesis)}
@@ -83,15 +94,47 @@ func TestResetTimeOutlastsARestart(t *testing.T) {
 				expected = time.Now().UnixMilli()
 			}
 			for startIndex := range 2 {
-				store, err := OpenAnchorStore(filepath.Join(directory, name), file, slog.New(slog.DiscardHandler))
-				if err != nil {
-					t.Fatal(err)
-				}
+				store := openAnchorFile(t, filepath.Join(directory, name), file)
 				if actual := store.resetUnixMilli.Load(); actual != expected {
 					t.Errorf("%s, startIndex=%d: resetUnixMilli=%d, expected %d", name, startIndex, actual, expected)
 				}
 				store.save(t.Context(), file.Checkpoint, nil)
 				time.Sleep(time.Second)
+			}
+		}
+		// An earlier release leaves an anchor file without a reset time.
+		path := filepath.Join(directory, "anchor/key.json")
+		if err := os.Remove(path + resetSuffix); err != nil {
+			t.Fatal(err)
+		}
+		if actual := openAnchorFile(t, path, file).resetUnixMilli.Load(); actual != 0 {
+			t.Errorf("resetUnixMilli=%d with an anchor file and no %s file, expected 0", actual, resetSuffix)
+		}
+	})
+}
+
+func TestResetTimeIsStoredOnceTheAnchorIsWritable(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		founded := membershiptest.New(1, 1)
+		file := trustfile.File{Genesis: founded.Genesis, ArchiveID: founded.ID, Checkpoint: certificate.GenesisCheckpoint(founded.Genesis)}
+		state := ledgertest.Open(t, founded).Advance()
+		for name, writeAnchor := range map[string]func(*AnchorStore){
+			"save":                 func(store *AnchorStore) { store.save(t.Context(), state.Checkpoint(), nil) },
+			"AcceptRestoredLedger": func(store *AnchorStore) { _, _ = store.AcceptRestoredLedger(state, state.Voters[0]) },
+		} {
+			parentDirectory, expected := filepath.Join(t.TempDir(), "absent"), time.Now().UnixMilli()
+			path := filepath.Join(parentDirectory, "anchor/key.json")
+			store := openAnchorFile(t, path, file)
+			time.Sleep(time.Second)
+			if err := os.Mkdir(parentDirectory, 0o755); err != nil {
+				t.Fatal(err)
+			}
+			writeAnchor(store)
+			if err := store.GetSaveError(); err != nil {
+				t.Fatalf("%s: %v", name, err)
+			}
+			if running, restarted := store.resetUnixMilli.Load(), openAnchorFile(t, path, file).resetUnixMilli.Load(); running != expected || restarted != expected {
+				t.Errorf("%s: resetUnixMilli=%d, and %d after a restart; expected %d", name, running, restarted, expected)
 			}
 		}
 	})

@@ -14,7 +14,22 @@ import (
 // such a change, following it loses no file and restores those that the recovery lost.
 func (s *Service) isSuperseded(header certificate.Header) bool {
 	state := s.ledger.Current()
-	if header.Epoch < state.Header.Epoch || header.NextVoterSetHash != state.Header.NextVoterSetHash ||
+	return header.Epoch >= state.Header.Epoch && s.predatesRecoveredFiles(state, header)
+}
+
+// isChainSuperseded is isSuperseded for a verified chain. It also covers a shorter history that changed
+// its voters and changed them back, to which checkBranch would otherwise yield.
+func (s *Service) isChainSuperseded(chain certificate.Chain) bool {
+	state := s.ledger.Current()
+	if count := len(chain.Transitions); count > 0 && chain.Transitions[count-1].Certificate.Header.Epoch > findLastVoterEpoch(state) {
+		return s.predatesRecoveredFiles(state, chain.Latest.Header)
+	}
+	return s.isSuperseded(chain.Latest.Header)
+}
+
+// predatesRecoveredFiles reports whether header has the voters of state, predates a recovery, and files have changed since.
+func (s *Service) predatesRecoveredFiles(state *ledger.State, header certificate.Header) bool {
+	if header.NextVoterSetHash != state.Header.NextVoterSetHash ||
 		!s.predatesRecovery(state, header) || state.Header.UnixMilli < s.anchor.resetUnixMilli.Load() {
 		return false
 	}

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger/ledgertest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 )
 
 // createRecovery returns a lost history and a shorter one that began after resetAt. It requires a synctest bubble.
@@ -40,6 +42,38 @@ func TestReturningServerUndoesNoSaveOfARecovery(t *testing.T) {
 			}
 			if voter.refuteClaim(t.Context(), peerStatus{sender.getStatus(), sender.self}); hasSave && voter.NewerEpoch() != nil {
 				t.Error("NewerEpoch is that of the lost history")
+			}
+		})
+	}
+}
+
+func TestRevertedVoterChangeUndoesNoSaveOfARecovery(t *testing.T) {
+	for _, test := range []struct{ hasReset, hasSave, isObsolete bool }{{true, true, false}, {true, false, true}, {false, true, true}} {
+		synctest.Test(t, func(t *testing.T) {
+			lost, recovered := ledgertest.Open(t, archive), ledgertest.Open(t, archive)
+			publishFiles(lost, "lost", 1)
+			replaceVoter(lost, 3)
+			operator := archive.Genesis.Members.Operators[3]
+			claim := membership.NewVoteClaim(archive.ID, archive.FindServerKey(operator.Voter), operator.Name, lost.Current().Header.Epoch)
+			lost.Advance(changeset.Change{Membership: &claim})
+			time.Sleep(time.Minute)
+			if test.hasSave {
+				publishFiles(recovered, "saved", 1)
+			}
+			for recovered.Current().Header.Epoch <= lost.Current().Header.Epoch {
+				recovered.Advance()
+			}
+			mesh := newMesh(t)
+			mirror, voter := joinMirror(t, mesh, 1, lost), joinServer(t, mesh, 0, recovered, nil)
+			if test.hasReset {
+				voter.anchor.recordReset(time.Now())
+			}
+			voter.ComparePeer(t.Context(), mirror.self)
+			if isObsolete := len(voter.obsolete) > 0; isObsolete != test.isObsolete || len(voter.anchor.listConflicts()) > 0 {
+				t.Errorf("%+v: isObsolete=%t conflicts=%v", test, isObsolete, voter.anchor.listConflicts())
+			}
+			if err := mirror.fetchFromPeer(t, voter); !test.isObsolete && !errors.Is(err, ErrObsoleteLedger) {
+				t.Errorf("%+v: fetchNewerEpoch = %v on the mirror, expected ErrObsoleteLedger", test, err)
 			}
 		})
 	}
