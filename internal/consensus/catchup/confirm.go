@@ -117,8 +117,12 @@ func (s *Service) isOnOtherHistory(answer status) bool {
 	if answer.HeaderHash == nil {
 		return false
 	}
-	localHash := s.findHeaderHash(answer.Epoch)
-	return localHash != nil && *localHash != *answer.HeaderHash
+	if localHash := s.findHeaderHash(answer.Epoch); localHash != nil {
+		return *localHash != *answer.HeaderHash
+	}
+	// An import has skipped an earlier epoch. Its header is taken for an ancestor unless it is dated after the newest.
+	newest := s.ledger.Current().Header
+	return answer.Epoch < newest.Epoch && answer.HeaderUnixMilli > newest.UnixMilli
 }
 
 // ruleOutNextEpoch is isNextEpochRuledOut. If answers do not suffice, it waits for the epoch

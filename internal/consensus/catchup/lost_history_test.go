@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/lease"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
@@ -150,5 +152,37 @@ func TestVotersOnAnotherHistoryConfirmNoMiss(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestMirrorThatSkippedEpochsConfirmsNoLostHistory(t *testing.T) {
+	for _, isSameHistory := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			source, behind, imported := ledgertest.Open(t, archive), ledgertest.Open(t, archive), ledgertest.Open(t, archive)
+			if isSameHistory {
+				source.Followers = []*ledger.Ledger{behind.Ledger}
+			}
+			publishFiles(source, "first", 1)
+			source.Followers = nil
+			time.Sleep(time.Minute)
+			source.Advance()
+			if err := imported.ImportLedger(t.Context(), source.Ledger); err != nil {
+				t.Fatal(err)
+			}
+			time.Sleep(time.Minute)
+			if !isSameHistory {
+				publishFiles(behind, "saved", 1)
+			}
+			mesh := newMesh(t)
+			for operator := range archive.Genesis.Members.Operators {
+				close(joinRecoveredVoter(t, mesh, operator, behind).ready)
+			}
+			mirror, state := joinMirror(t, mesh, 0, imported), imported.Current()
+			answers := mirror.pollForStart(t.Context(), state.Voters)
+			isConfirmed, isObsolete := mirror.isNextEpochRuledOut(state, answers), mirror.detectLostHistory(t.Context(), state, answers)
+			if isConfirmed != isSameHistory || isObsolete == isSameHistory {
+				t.Errorf("isSameHistory=%t: isConfirmed=%t isObsolete=%t", isSameHistory, isConfirmed, isObsolete)
+			}
+		})
 	}
 }

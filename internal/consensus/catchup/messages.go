@@ -42,6 +42,8 @@ type status struct {
 	HeaderHash *signing.Hash `cbor:"9,keyasint,omitempty"`
 	// MayBeRestored means that the server is in its restore delay. It too is present only in the answer to headerRequest.
 	MayBeRestored bool `cbor:"10,keyasint,omitempty"`
+	// HeaderUnixMilli is the time of the header with HeaderHash, and is present only with that.
+	HeaderUnixMilli int64 `cbor:"11,keyasint,omitempty"`
 
 	// latency is the time that the call took. It is not transmitted.
 	latency time.Duration
@@ -126,7 +128,10 @@ func (s *Service) answerStatus(request statusRequest) status {
 		answer.Lease = s.ledger.Leases().IssueGrant(time.Now(), answer.Epoch)
 	}
 	if slices.Equal(request, headerRequest) {
-		answer.HeaderHash, answer.MayBeRestored = s.findHeaderHash(answer.Epoch), s.mayBeRestored.Load()
+		answer.MayBeRestored = s.mayBeRestored.Load()
+		if stored, err := s.ledger.Certificate(answer.Epoch); err == nil {
+			answer.HeaderHash, answer.HeaderUnixMilli = new(stored.Header.Hash()), stored.Header.UnixMilli
+		}
 	}
 	return answer
 }
