@@ -14,4 +14,7 @@ recovered servers, and let a mirror move a server that joined after a recovery t
 
 **Test.** `TestVoterChangeDuringAComparisonIsNoConflict` holds the mirror's answer until the voters have changed. It was seen failing without the fix.
 
+**`doctor`** passed every check on a voter that refused changes. It now fails with the conflict's message:
+`TestHistoryConflictFailsACheck`, `TestControlStatusNamesTheHolderOfAnotherHistory`.
+
 **Cost.** No message or format changes.

@@ -60,6 +60,9 @@ func RunChecks(ctx context.Context, settings config.Config, serverKey signing.Pu
 		return append(results, newResult("server", Failed, "%v. Start it, or read its log.", err))
 	}
 	results = append(results, checkNodeStatus(status), checkDisk(status), checkClock(status))
+	if status.HistoryError != "" {
+		results = append(results, newResult("history", Failed, "The server refuses changes: %s.", status.HistoryError))
+	}
 	if limit := status.DescriptorLimit; limit > 0 && limit < descriptors.MinAdvisedLimit {
 		results = append(results, newResult("open files", Warning, "The server may open %d files, which limits its readers. Raise that to %d, as with LimitNOFILE.", limit, descriptors.FullLimit))
 	}

@@ -1,14 +1,17 @@
 package doctor
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/config"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/node"
 )
@@ -45,6 +48,20 @@ func TestChecksGradeTheirInput(t *testing.T) {
 	} {
 		if test.actual.Outcome != test.expectedOutcome || !strings.Contains(test.actual.Detail, test.expectedText) {
 			t.Errorf("result = %+v, expected %s with %q", test.actual, test.expectedOutcome, test.expectedText)
+		}
+	}
+}
+
+func TestHistoryConflictFailsACheck(t *testing.T) {
+	for _, historyError := range []string{"", "the archive has two histories"} {
+		results := RunChecks(t.Context(), config.Config{}, signing.PublicKey{}, func(context.Context) (node.ControlStatus, error) {
+			return node.ControlStatus{HistoryError: historyError}, nil
+		})
+		hasFailure := slices.ContainsFunc(results, func(result Result) bool {
+			return result.Name == "history" && result.Outcome == Failed && strings.Contains(result.Detail, historyError)
+		})
+		if hasFailure != (historyError != "") {
+			t.Errorf("historyError=%q: results=%+v", historyError, results)
 		}
 	}
 }

@@ -54,6 +54,8 @@ type ControlStatus struct {
 	AnchorError string `json:"anchor_error,omitempty"`
 	// DiskError is empty unless the disk keeps the server from voting.
 	DiskError string `json:"disk_error,omitempty"`
+	// HistoryError is empty unless the server refuses changes because a peer holds another history.
+	HistoryError string `json:"history_error,omitempty"`
 }
 
 func (n *node) registerControlRoutes(routes *http.ServeMux) {
@@ -158,6 +160,9 @@ func (n *node) buildControlStatus(_ context.Context, s *Services) (any, error) {
 	}
 	if err := n.anchor.GetSaveError(); err != nil {
 		result.AnchorError = err.Error()
+	}
+	if err := n.anchor.CheckConflict(s.transport.IsBlocked); err != nil {
+		result.HistoryError = err.Error()
 	}
 	if status := s.Auditor.Snapshot().Find(n.key.Public()); status != nil {
 		result.Cause, result.PassCount, result.AuditorCount = string(status.Cause), status.PassCount, status.AuditorCount

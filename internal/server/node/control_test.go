@@ -6,6 +6,8 @@ import (
 	"errors"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"strings"
 	"testing"
 	"testing/synctest"
 
@@ -52,4 +54,17 @@ func TestTaskFailsWhenTheServicesAreStopping(t *testing.T) {
 			t.Errorf("runTask = %v, expected errServicesStopping", err)
 		}
 	})
+}
+
+func TestControlStatusNamesTheHolderOfAnotherHistory(t *testing.T) {
+	t.Parallel()
+	m, holder := createMachine(t), membershiptest.DeriveKey("holder").Public().String()
+	m.require(os.WriteFile(m.getAnchorPath()+".conflict", []byte(holder), 0o600))
+	running := m.start(Options{})
+	m.waitUntil("the services run", func() bool { return running.services.Load() != nil })
+	status, err := running.buildControlStatus(t.Context(), running.services.Load())
+	m.require(err)
+	if actual := status.(ControlStatus).HistoryError; !strings.Contains(actual, holder) {
+		t.Errorf("HistoryError=%q, expected it to name holder=%s", actual, holder)
+	}
 }
