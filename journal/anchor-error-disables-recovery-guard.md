@@ -13,3 +13,5 @@ So a recovery is protected only once `anchor` is writable. `doctor` fails until 
 **Tests.** `TestResetTimeIsStoredOnceTheAnchorIsWritable` was seen to fail. `TestResetTimeOutlastsARestart` again checks that an anchor without a `.reset` file gives no reset time.
 
 **Cost.** One more failed write beside each failed write of the anchor.
+
+The script passes with and without `--control` (one run each).

@@ -14,3 +14,5 @@ its sender confirms nothing, and a starting server compares chains with it.
 
 **Cost.** 10 bytes in an answer that no earlier release requests. By reading: if the voters' clocks step back, a lagging voter may not count until it has caught up,
 and a recovery whose clock is behind the lost history's last epoch is not detected.
+
+The script passes with and without `--control` (one run each).

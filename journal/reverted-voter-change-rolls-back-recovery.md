@@ -12,3 +12,6 @@ A mirror returned with its epoch 8, and the recovered founder abandoned epoch 12
 **Test,** seen to fail: `TestRevertedVoterChangeUndoesNoSaveOfARecovery`. It also shows that the holder leaves its history.
 
 **Cost.** No message changes. By reading, a voter without a reset time still yields. If the others need it for a quorum, saving then stops until it is emptied, where formerly all of them lost the saves.
+
+The script passes with and without `--control` (one run each).
+In both runs its mirror, which joined after the backup and so is no member, stays on the lost history.
