@@ -13,6 +13,7 @@ import (
 
 const (
 	// maxExpandedBytes bounds the bytes that are decompressed from one file, at each depth.
+	// It applies separately to the members of an outermost zip file and to the rest of the file.
 	maxExpandedBytes = 256 << 20
 	// maxCompressionDepth bounds the compressed streams around a key.
 	maxCompressionDepth = 4
@@ -45,6 +46,10 @@ func (s *keyScanner) scanContents(contents io.Reader) error {
 	if err := s.scanText(contents, func(raw io.Reader) error { return s.scanCompressed(io.LimitReader(raw, dataOffset), 0) }); err != nil {
 		return err
 	}
+	if err := s.scanAfterZip(members); err != nil {
+		return err
+	}
+	clear(s.expandedBytes[:]) // The data around a zip file must not exhaust the limits for its members.
 	return s.scanZip(members)
 }
 
@@ -86,6 +91,23 @@ func (s *keyScanner) listZipMembers() (members []*zip.File, dataOffset int64, _ 
 		dataOffset = s.file.Size()
 	}
 	return archive.File, dataOffset, selectFileError(err)
+}
+
+// scanAfterZip searches the compressed data after the last of members, which are in directory order.
+// [zip.NewReader] accepts about 64 KiB after a directory, such as further members of a tar file.
+func (s *keyScanner) scanAfterZip(members []*zip.File) error {
+	if len(members) == 0 {
+		return nil
+	}
+	lastMember := members[len(members)-1]
+	offset, err := lastMember.DataOffset() // The offset is 0 for a malformed header.
+	if err := selectFileError(err); err != nil {
+		return err
+	}
+	if size := int64(lastMember.CompressedSize64); err == nil && size > 0 && size < s.file.Size()-offset {
+		offset += size
+	}
+	return s.scanCompressed(io.NewSectionReader(s.file, offset, max(s.file.Size()-offset, 0)), 0)
 }
 
 // scanZip searches the smallest members first, so that large data hides no key file.

@@ -91,6 +91,7 @@ func TestKeyInNestedContainersIsFound(t *testing.T) {
 			return encoded[:len(encoded)-30]
 		},
 		"before a zip": func(contents string) string { return contents + encodeZip(t, listMembers("")) },
+		"after a zip":  func(contents string) string { return encodeZip(t, listMembers("")) + contents },
 	}
 	for outerName, encodeOuter := range encoders {
 		for middleName, encodeMiddle := range encoders {
@@ -116,6 +117,17 @@ func TestExhaustedInnerLimitHidesNoOuterKey(t *testing.T) {
 	scanner.expandedBytes[1] = maxExpandedBytes - scanBufferBytes
 	padding := strings.Repeat("0", 4*scanBufferBytes)
 	requireNoError(t, scanner.scanStream(strings.NewReader(encodeGzip(t, encodeGzip(t, padding)+padding+testKey)), 0))
+	if len(scanner.blocks) != 1 {
+		t.Errorf("keyCount=%d, expected 1", len(scanner.blocks))
+	}
+}
+
+func TestExhaustedGzipLimitHidesNoZippedKey(t *testing.T) {
+	padding := strings.Repeat("\n", 4*scanBufferBytes)
+	file := strings.NewReader(encodeGzip(t, padding) + encodeZip(t, fstest.MapFS{"key": {Data: []byte(testKey + padding)}}))
+	scanner := keyScanner{file: io.NewSectionReader(file, 0, file.Size()), isFound: map[string]bool{}}
+	scanner.expandedBytes[0] = maxExpandedBytes - scanBufferBytes
+	requireNoError(t, scanner.scanContents(file))
 	if len(scanner.blocks) != 1 {
 		t.Errorf("keyCount=%d, expected 1", len(scanner.blocks))
 	}
