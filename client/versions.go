@@ -132,12 +132,13 @@ func (f File) key() manifest.Key { return manifest.Key{Path: f.Path, AddedEpoch:
 // if there is one, and otherwise one that was retired last. Each result is proven, but that choice is not.
 func (c *Client) LocateContents(ctx context.Context, files []File) ([]File, error) {
 	located := make([]File, 0, len(files))
+	search := c.newVersionSearch(1) // The first list with a location decides.
 	for part := range slices.Chunk(files, protocol.MaxVersionsQueryIDCount) {
 		query := protocol.VersionsQuery{MinEpoch: c.Epoch().Number}
 		for _, file := range part {
 			query.IDs = append(query.IDs, file.BLAKE3)
 		}
-		entries, err := c.fetchVersions(ctx, query, protocol.MaxLocationsPerID)
+		entries, err := search.fetchVersions(ctx, query, protocol.MaxLocationsPerID)
 		if err != nil {
 			return nil, fmt.Errorf("find other versions with the same content: %w", err)
 		}
@@ -151,12 +152,24 @@ func (c *Client) LocateContents(ctx context.Context, files []File) ([]File, erro
 	return located, nil
 }
 
+// versionSearch is the state of the sequential queries of one call.
+type versionSearch struct {
+	client *Client
+	// answerCount falls to the number of answers that a query received, but not below minAnswerCount,
+	// so that an unresponsive server does not delay every query by furtherAnswerTimeout.
+	answerCount, minAnswerCount int
+}
+
+func (c *Client) newVersionSearch(minAnswerCount int) *versionSearch {
+	return &versionSearch{client: c, answerCount: versionsAnswerCount, minAnswerCount: minAnswerCount}
+}
+
 // fetchVersions returns the proven entries at the locations that several servers name for query, up to limitPerID
 // for each ID and server. One server could omit a location.
-func (c *Client) fetchVersions(ctx context.Context, query protocol.VersionsQuery, limitPerID int) ([]manifest.Entry, error) {
+func (s *versionSearch) fetchVersions(ctx context.Context, query protocol.VersionsQuery, limitPerID int) ([]manifest.Entry, error) {
 	route := fmt.Sprintf("%s?%s=%d", protocol.VersionsRoute, protocol.LocationLimitParameter, limitPerID)
 	fetchKeys := func(ctx context.Context, target *server) (keys []manifest.Key, _ error) {
-		data, err := c.callTarget(ctx, target, http.MethodPost, route, signing.Encode(query), protocol.MaxVersionsAnswerBytes)
+		data, err := s.client.callTarget(ctx, target, http.MethodPost, route, signing.Encode(query), protocol.MaxVersionsAnswerBytes)
 		if err != nil {
 			return nil, err
 		}
@@ -171,8 +184,8 @@ func (c *Client) fetchVersions(ctx context.Context, query protocol.VersionsQuery
 		return keys, err
 	}
 	var keys []manifest.Key
-	isListed, neededCount := map[manifest.Key]bool{}, versionsAnswerCount
-	err := collectAnswers(ctx, c.servers, askPlan{answerCount: neededCount}, fetchKeys, func(answer []manifest.Key) int {
+	isListed, neededCount := map[manifest.Key]bool{}, s.answerCount
+	err := collectAnswers(ctx, s.client.servers, askPlan{answerCount: neededCount}, fetchKeys, func(answer []manifest.Key) int {
 		for _, key := range answer {
 			if !isListed[key] {
 				keys, isListed[key] = append(keys, key), true
@@ -184,5 +197,6 @@ func (c *Client) fetchVersions(ctx context.Context, query protocol.VersionsQuery
 	if err != nil {
 		return nil, err
 	}
-	return c.lookupVersions(ctx, keys)
+	s.answerCount = max(s.answerCount-neededCount, s.minAnswerCount)
+	return s.client.lookupVersions(ctx, keys)
 }
