@@ -16,6 +16,7 @@ const (
 	transferBytesPerSecond = 8 << 20
 	// A large proposal that times out multiplies the transfer time by 8, up to 2^maxCongestionShift
 	// and maxTransferAllowance, which bounds what a Byzantine proposer gains by naming a large size.
+	// Each stalled round of an epoch multiplies the result by 1.5, so that even slower links make progress.
 	maxCongestionShift   = 8
 	maxTransferAllowance = 40 * time.Second
 	// buildTimeFactor is the time to commit and to build a change set, in multiples of its transfer time.
@@ -36,6 +37,9 @@ type timeoutState struct {
 	isSkipped bool
 	// isDeclined is set if the proposer timed out without proposing.
 	isDeclined bool
+	// isAbandoned is set if the proposer timed out with another incarnation than that of its proposal.
+	// It has restarted, and will not aggregate the round's votes.
+	isAbandoned bool
 	// isBlocked is set once more voters have timed out than a quorum can do without.
 	isBlocked bool
 	// forwardAt is when an aggregator forwards such timeouts. It is 0 until they are known.
@@ -122,7 +126,8 @@ func (m *Machine) timeOut() {
 // shouldSkipRound reports whether waiting for the round's timer would gain nothing.
 func (m *Machine) shouldSkipRound() bool {
 	proposerIndex := m.getProposer(m.round.number)
-	if !m.mayVote() || m.round.timeout.isDeclined || m.round.isRefused || slices.Contains(m.round.checkedSenders, proposerIndex) {
+	if !m.mayVote() || m.round.timeout.isDeclined || m.round.timeout.isAbandoned || m.round.isRefused ||
+		slices.Contains(m.round.checkedSenders, proposerIndex) {
 		return true
 	}
 	// Suspicion may be wrong, and usually is while the proposer's links carry a large change set.
@@ -197,8 +202,12 @@ func (m *Machine) aggregateTimeouts() {
 		return
 	}
 	state := &m.round.timeout
-	if _, hasProposerTimedOut := t.searchVoter(m.getProposer(m.round.number)); hasProposerTimedOut && m.round.proposal == nil && state.vote == nil {
-		state.isDeclined = true
+	if position, hasProposerTimedOut := t.searchVoter(m.getProposer(m.round.number)); hasProposerTimedOut && state.vote == nil {
+		if m.round.proposal == nil {
+			state.isDeclined = true
+		} else if t.votes[position].Incarnation != m.round.proposal.vote.Vote.Incarnation {
+			state.isAbandoned = true
+		}
 	}
 	if !state.isBlocked && state.vote == nil {
 		state.isBlocked = m.assembleQuorum(certificate.Timeout, t.round, signing.Hash{}, m.getBlockingCount()) != nil
@@ -243,7 +252,7 @@ func (m *Machine) enterRound(entry *certificate.Quorum, isAggregator bool) {
 	} else if m.isActive {
 		m.stalledCount++
 	}
-	if m.hasLargeProposal() {
+	if m.hasLargeProposal() && !m.round.timeout.isAbandoned {
 		m.congestionShift = min(m.congestionShift+3, maxCongestionShift)
 	}
 	m.round = roundState{number: entry.Round + 1, entry: entry, startedAt: m.now, timerStartedAt: m.now}

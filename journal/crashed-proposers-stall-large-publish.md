@@ -1,0 +1,24 @@
+# Saving stopped for 95 s after proposers crashed during a large update
+
+Found by the second clients tester, a model (`clients2/crashed-proposers-stall-large-publish`).
+
+**Symptom.** Among 10 voters, three successive proposers of a 3 MB change were killed after they had proposed. Their rounds took 12, 64 and 96 s, the last with every voter online again.
+
+**Cause.** A round with a large proposal ended only by its timer, since a busy proposer also misses probes. The transfer allowance is capped at 40 s, and then multiplied by 1.5 for each stalled round.
+A restarted proposer broadcasts a timeout at once, but voters that had its proposal ignored that.
+
+**Fix.** A voter times out at once if the proposer's timeout has another incarnation than its proposal. Such a round does not count as congestion. No message changes, and a faulty proposer can end only its own round.
+
+**Rejected**, from the code:
+
+- Capping the allowance after the growth. A change that needs more than about 3 minutes on a slow link could then never be certified.
+- Ending the round on any timeout of its proposer. Its timer starts first, so it would shorten every other voter's allowance.
+
+**Test.** `TestRoundEndsAtOnceOnlyIfItsProposerHasRestarted`, seen failing without the fix.
+
+**Script.** The round ended 0 s after the restart. The script passes, also with `--control`. One run each.
+
+**Cost.** None known.
+
+**Open.** A proposer that stays offline still holds its round for the whole allowance: up to 60 s in the second such round of an epoch, and 90 s in the third.
+Probes cannot tell it from one whose uplink is full. `TestKnownIssueOfflineProposersOfALargeChangeDelaySaves`
