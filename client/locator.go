@@ -21,7 +21,10 @@ const (
 	independentSeedCount = 2
 )
 
-var _ download.HintLocator = (*locator)(nil)
+var (
+	_ download.HintLocator   = (*locator)(nil)
+	_ download.RemoteLocator = (*locator)(nil)
+)
 
 // locator is the download.Locator of a client. It names the servers that a read asks when the
 // mirrors that it started with have failed or are late.
@@ -81,9 +84,7 @@ func (l *locator) FindIndependentCandidates(ctx context.Context, object content.
 	return mirrors
 }
 
-// ListServers returns the active members at the URLs of the directory and of the holder map, and then the
-// seeds. Both lists are unsigned, so each may name only one URL for a member. The servers that placement ranks come first,
-// so that a search finds a holder in its first batch without any other server's view of the audits.
+// ListServers is ListKnownServers after the renewal of an expired or missing directory.
 func (l *locator) ListServers(ctx context.Context, object content.Object) []download.Mirror {
 	if renewed, hasDirectory := l.renewDirectory(); renewed != nil {
 		var timeout <-chan time.Time
@@ -97,6 +98,13 @@ func (l *locator) ListServers(ctx context.Context, object content.Object) []down
 		case <-l.client.lifetime.Done():
 		}
 	}
+	return l.ListKnownServers(object.ID)
+}
+
+// ListKnownServers returns the active members at the URLs of the directory and of the holder map, and then the
+// seeds. Both lists are unsigned, so each may name only one URL for a member. The servers that placement ranks come first,
+// so that a search finds a holder in its first batch without any other server's view of the audits.
+func (l *locator) ListKnownServers(id content.ID) []download.Mirror {
 	members, isURLListed := l.client.members.Load(), map[string]bool{}
 	var servers []download.Mirror
 	for _, reported := range [][]download.Mirror{l.loadDirectory(), l.client.listMappedMirrors()} {
@@ -112,7 +120,7 @@ func (l *locator) ListServers(ctx context.Context, object content.Object) []down
 			}
 		}
 	}
-	sortByRank(servers, members, l.client.genesis.Policy.ShardBits, object.ID)
+	sortByRank(servers, members, l.client.genesis.Policy.ShardBits, id)
 	for _, seed := range l.client.servers.seeds {
 		if !isURLListed[seed.URL] {
 			servers = append(servers, seed)

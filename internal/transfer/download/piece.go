@@ -46,6 +46,7 @@ func (p *piece) fetch(ctx context.Context) error {
 	}
 	if r.Locator != nil {
 		plan.locate = r.locate
+		plan.remoteLocator, _ = r.Locator.(RemoteLocator)
 	}
 	return r.downloader.runJob(ctx, plan)
 }

@@ -33,6 +33,12 @@ type HintLocator interface {
 	FindIndependentCandidates(ctx context.Context, object content.Object) []Mirror
 }
 
+// RemoteLocator is a Locator whose ListServers may wait for the network.
+type RemoteLocator interface {
+	// ListKnownServers is ListServers without a request or a wait. Its result may be incomplete.
+	ListKnownServers(id content.ID) []Mirror
+}
+
 // Request names a byte range of an object and the mirrors to read it from.
 type Request struct {
 	Object content.Object

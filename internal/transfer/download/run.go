@@ -9,9 +9,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/schedule"
 )
+
+// earlySearchDelay is how long a search waits for the list of all servers before it asks the known ones.
+const earlySearchDelay = 500 * time.Millisecond
 
 // errStopped is returned by a jobPlan's onStep to end the job as if no mirror were left.
 var errStopped = errors.New("stopped")
@@ -28,6 +32,8 @@ type jobPlan struct {
 	mirrors []Mirror
 	// locate, if set, returns the mirrors of a later stage. It must return when ctx ends.
 	locate func(ctx context.Context, key locationKey) []Mirror
+	// remoteLocator, if set, names the servers with which a search begins if locate is late.
+	remoteLocator RemoteLocator
 	// send makes one request. Calls may be concurrent.
 	send func(ctx context.Context, call *Call) schedule.Result
 	// onFinish, if set, is called with the mutex held after the scheduler has taken a result of send.
@@ -130,11 +136,24 @@ func (r *jobRun) applyStep(ctx context.Context, step schedule.Step) {
 		r.requests.Go(func() { r.finishCall(callContext, call, r.plan.send(callContext, call)) })
 	}
 	if step.Locate != schedule.Listed {
+		r.requests.Go(func() { r.locateMirrors(ctx, locationKey{step.Locate, step.IsOverloadCheck}) })
+	}
+}
+
+// locateMirrors gives the job the mirrors of its next stage.
+func (r *jobRun) locateMirrors(ctx context.Context, key locationKey) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if key.stage == schedule.Searched && r.plan.remoteLocator != nil {
 		r.requests.Go(func() {
-			mirrors := r.plan.locate(ctx, locationKey{step.Locate, step.IsOverloadCheck})
-			r.UseScheduler(func(*schedule.Scheduler) { r.job.AddMirrors(step.Locate, mirrors) })
+			if wakeup.Sleep(ctx, earlySearchDelay) == nil {
+				known := r.plan.remoteLocator.ListKnownServers(r.plan.task.Object)
+				r.UseScheduler(func(*schedule.Scheduler) { r.job.StartSearchEarly(known) })
+			}
 		})
 	}
+	mirrors := r.plan.locate(ctx, key)
+	r.UseScheduler(func(*schedule.Scheduler) { r.job.AddMirrors(key.stage, mirrors) })
 }
 
 func (r *jobRun) addCall(ctx context.Context, attempt *schedule.Attempt) (context.Context, *Call) {

@@ -62,6 +62,35 @@ func TestReadReachesTheOnlyHolderWhereverItIsListed(t *testing.T) {
 	}
 }
 
+// lateLocator answers ListServers only once release is closed.
+type lateLocator struct {
+	fakeLocator
+	known   []Mirror
+	release chan struct{}
+}
+
+func (l *lateLocator) ListKnownServers(content.ID) []Mirror { return slices.Clone(l.known) }
+
+func (l *lateLocator) ListServers(ctx context.Context, object content.Object) []Mirror {
+	select {
+	case <-l.release:
+	case <-ctx.Done():
+	}
+	return l.fakeLocator.ListServers(ctx, object)
+}
+
+func TestSearchAsksKnownServersWhileItWaitsForTheCompleteList(t *testing.T) {
+	t.Parallel()
+	object, locator := newTestObject(5000), &lateLocator{release: make(chan struct{})}
+	releaseList := sync.OnceFunc(func() { close(locator.release) })
+	locator.known, _ = object.startMirrors(t, 1, func(writer http.ResponseWriter, request *http.Request, body []byte) {
+		sendNotFound(writer, request, body)
+		releaseList()
+	})
+	locator.servers, _ = object.startMirrors(t, 1, sendBody)
+	expectRead(t, newTestDownloader(t, Options{}), object, Request{Locator: locator})
+}
+
 func TestReadsOfALocatedObjectAskOnlyItsHolder(t *testing.T) {
 	object := newTestObject(5000)
 	empty, countRequests := object.startMirrors(t, 30, sendNotFound)

@@ -125,6 +125,9 @@ type Job struct {
 	locatingCount int
 	locatingSince time.Time
 	search        *search
+	// exemptServers is nil until the search has its complete list. It then holds the list's first
+	// unreservedServerCount servers, which need no reservation even if an early start has asked as many.
+	exemptServers map[*server]bool
 	// hasCheckedOverload is set with Step.IsOverloadCheck.
 	hasCheckedOverload bool
 	// cacheCount caches are among the candidates, and a server has reported copyCount of them.
@@ -159,6 +162,9 @@ func (j *Job) isFirstOfRead() bool { return j.task.PieceIndex == j.task.Read.Fir
 // AddMirrors answers [Step.Locate]. The job retains mirrors, which may be empty.
 func (j *Job) AddMirrors(stage Stage, mirrors []Mirror) {
 	j.locatingCount--
+	if stage == Searched {
+		j.exemptFirstServers(mirrors)
+	}
 	j.addCandidates(stage, mirrors)
 	j.task.Wake()
 }

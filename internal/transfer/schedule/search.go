@@ -73,6 +73,22 @@ func (j *Job) joinSearch(now time.Time, step *Step) {
 	j.advanceStage(now, step)
 }
 
+// StartSearchEarly lets a job that waits for the mirrors of stage [Searched] ask known, which it retains.
+// The job still waits for [Job.AddMirrors] before it gives up.
+func (j *Job) StartSearchEarly(known []Mirror) {
+	if j.exemptServers == nil {
+		j.addCandidates(Searched, known)
+		j.task.Wake()
+	}
+}
+
+func (j *Job) exemptFirstServers(mirrors []Mirror) {
+	j.exemptServers = map[*server]bool{}
+	for index := range min(len(mirrors), unreservedServerCount) {
+		j.exemptServers[j.scheduler.findServer(&mirrors[index])] = true
+	}
+}
+
 // hasRejected reports whether holder, which may be nil, was the job's first candidate or is blocked.
 func (j *Job) hasRejected(holder *Mirror) bool {
 	return holder != nil && (j.scheduler.isBlocked(holder) || (len(j.candidates) > 0 && j.candidates[0].mirror == holder))
@@ -83,7 +99,7 @@ func (j *Job) findSearchState(target *candidate) searchState {
 		return unasked
 	}
 	state, isKnown := j.search.states[target.server]
-	if !isKnown && len(j.search.states) >= unreservedServerCount && !j.tryReserveSearch() {
+	if !isKnown && len(j.search.states) >= unreservedServerCount && !j.exemptServers[target.server] && !j.tryReserveSearch() {
 		return absent
 	}
 	return state

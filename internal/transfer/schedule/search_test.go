@@ -89,6 +89,28 @@ func TestSearchReachesTheLastOfFortySilentServersWithinTenSeconds(t *testing.T) 
 	}
 }
 
+func TestEarlyStartOfASearchHidesNoRankedServer(t *testing.T) {
+	f, servers := newFixture(), newMirrors("eu", 2*unreservedServerCount)
+	job, _ := f.startJob(Task{Object: content.ID{2}, ByteCount: 1, Waits: true, CanLocate: true}, nil)
+	job.scheduler.searches = searchTable{{1}: {reservedCount: maxSearchRequestCount, expiresAt: f.now.Add(searchLifetime)}}
+	job.AddMirrors(Located, nil)
+	job.Poll(f.now)
+	job.StartSearchEarly(servers[1:])
+	step := job.Poll(f.now)
+	for ; hasStart(step); step = job.Poll(f.now) {
+		for _, started := range step.Start {
+			f.refuse(started, Header{}, Absent)
+		}
+	}
+	if step.State != Waiting || job.attemptCount != unreservedServerCount {
+		t.Fatalf("step=%+v attemptCount=%d, expected a wait for the complete list after %d requests", step, job.attemptCount, unreservedServerCount)
+	}
+	job.AddMirrors(Searched, servers)
+	if step = job.Poll(f.now); len(step.Start) != 1 || step.Start[0].Mirror.URL != servers[0].URL {
+		t.Errorf("step=%+v, expected a request to the best-ranked server only", step)
+	}
+}
+
 func TestSearchTableIsBounded(t *testing.T) {
 	f, servers := newFixture(), newMirrors("eu", 1)
 	for index := range maxSharedSearchCount + 10 {
