@@ -10,17 +10,9 @@ import (
 )
 
 // DisableReadHedging keeps a read that a busy machine delays from asking for further mirrors. Call it before the first read.
-func (c *Client) DisableReadHedging() { c.replaceDownloader(download.Options{HedgeDelay: time.Minute}) }
-
-// DisableStallTimeout keeps each object request to a silent server open. Call it before the first read.
-func (c *Client) DisableStallTimeout() {
-	c.replaceDownloader(download.Options{StallTimeout: time.Hour})
-}
-
-func (c *Client) replaceDownloader(options download.Options) {
+func (c *Client) DisableReadHedging() {
 	c.downloader.Close()
-	options.OnWrongBytes = c.handleWrongBytes
-	c.downloader = download.New(options)
+	c.downloader = download.New(download.Options{OnWrongBytes: c.handleWrongBytes, HedgeDelay: time.Minute})
 	c.servers.downloader = c.downloader
 	c.downloader.UseScheduler(func(scheduler *schedule.Scheduler) { scheduler.SetSeeds(c.servers.seeds) })
 }
@@ -32,9 +24,6 @@ func (c *Client) ListSearchedServers(ctx context.Context, id Hash) []download.Mi
 
 // RefreshHolderMap runs the refresh that reads otherwise start in the background.
 func (c *Client) RefreshHolderMap(ctx context.Context) { c.refreshHolderMap(ctx) }
-
-// CallTimeout is the timeout of one metadata request.
-const CallTimeout = callTimeout
 
 // MaxReadLookupCount is the limit on the concurrent lookups of reads.
 const MaxReadLookupCount = maxReadLookupCount

@@ -25,12 +25,7 @@ const stallTimeout = 10 * time.Second
 
 func checkReadBeforeStallTimeout(t *testing.T, reader *client.Client, reference string, expected []byte) {
 	t.Helper()
-	checkReadWithin(t, stallTimeout, reader, reference, expected)
-}
-
-func checkReadWithin(t *testing.T, timeout time.Duration, reader *client.Client, reference string, expected []byte) {
-	t.Helper()
-	ctx, cancel := context.WithTimeout(t.Context(), timeout)
+	ctx, cancel := context.WithTimeout(t.Context(), stallTimeout)
 	defer cancel()
 	var actual bytes.Buffer
 	if _, err := reader.Read(ctx, reference, client.ReadOptions{}, &actual); err != nil || !bytes.Equal(actual.Bytes(), expected) {
@@ -107,15 +102,12 @@ func TestReadsInALargeMesh(t *testing.T) {
 	t.Run("find the only server that answers", func(t *testing.T) {
 		setOtherFaults(pauseRequest)
 		reader := openReader(t, mesh, client.Options{ServerURL: mesh.Servers[0].URL})
-		reader.DisableStallTimeout()
 		ctx, cancel := context.WithTimeout(t.Context(), stallTimeout)
 		defer cancel()
 		if _, err := reader.Resolve(ctx, "file", 0); err != nil {
 			t.Fatal(err)
 		}
-		// The read ends before any of its requests can time out. Its duration depends on the random order of the
-		// servers, so package schedule bounds the search for the worst order in virtual time.
-		checkReadWithin(t, client.CallTimeout-stallTimeout, reader, "file", []byte("data"))
+		checkReadBeforeStallTimeout(t, reader, "file", []byte("data"))
 	})
 	t.Run("ask each server once for a popular lost file", func(t *testing.T) {
 		var requestCount atomic.Int64

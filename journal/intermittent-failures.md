@@ -99,7 +99,7 @@ The test still uses real time, so a starved process can still fail it.
 The inferred cause: after one write took 1 s, as it can in a starved process, further lines were dropped at once. Up to 256 now wait.
 `TestBriefDelayOfTheLogOutputDropsNoLine` failed without that.
 
-## Three false premises
+## Two false premises
 
 A model repeated compiled tests on a loaded machine. In these cases the test was wrong.
 
@@ -107,6 +107,7 @@ A model repeated compiled tests on a loaded machine. In these cases the test was
 |---|---|---|---|
 | holdings: `InterruptedUploadYieldsTheLastByte…` | 9 of 209 | The collector also aborts an interrupted upload at 0 available bytes, and sometimes did so before the test had checked that none were left | No collector runs. 0 of 444, and it still fails without its fix |
 | holdings: `ResumedObjectWithAWrongPrefix…` | Once under load | Inferred from the code: the fixture keeps an interrupted upload for only 600 ms | This test and two with the same premise keep it for 10 hours |
-| client: `ReadsInALargeMesh`, the only server that answers | Once under load | The servers' order is random. In the worst one the search takes 8.9 s, and since 420af68 the directory waits 3 s for a second seed. The limit was the stall timeout, 10 s. The slowest of 72 reads took 9.4 s, and of 96 at 420af68 6.5 s | The reader has no stall timeout, so no read can pass by waiting for it, and the limit is 20 s. 0 of 28. `SearchReachesTheLastOfFortySilentServersWithinTenSeconds` keeps the 10 s for the search alone, in virtual time and the worst order. It fails with 42 s without batches |
+
+A failure of `ReadsInALargeMesh` in the same runs was [a bug of the system](search-waits-for-directory.md).
 
 **Left.** With about 4 cores for the whole suite, tests of `client`, `test/mesh` and `test/promises` miss their real-time limits.
