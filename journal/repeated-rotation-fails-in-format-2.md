@@ -13,4 +13,5 @@ Found by the second operations tester, a model (`operations2/repeated-rotation-f
 
 **Cost.** Before format 3, an operator with any earlier change that passes its first key by mistake gets "Certified". That key is in force, but nothing was rotated.
 
-**Limit.** A rotation in format 2 that is repeated only after `admin upgrade` still gets the error.
+**After `admin upgrade`,** the membership cannot tell a rotation in format 2 from a first key. Its repetition still exits 1, but now says that the key is already the current one and to keep it
+(`TestRotationToTheCurrentKeyAdvisesToKeepIt`, seen failing without that). Rejected: reporting "Certified", which would extend the cost above to every upgraded archive.

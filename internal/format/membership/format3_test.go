@@ -3,6 +3,7 @@ package membership_test
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
@@ -36,6 +37,17 @@ func (f *fixture) excludeServer(key signing.PublicKey, doubleVote bool) error {
 
 func newKeyRotation(key signing.PrivateKey) membership.Change {
 	return membership.Change{Kind: membership.RotateOperatorKey, Operator: "operator-3", Keys: []signing.PublicKey{key.Public()}}
+}
+
+func TestRotationToTheCurrentKeyAdvisesToKeepIt(t *testing.T) {
+	// A rotation before format 3 leaves no former key, like the first key here.
+	archive := membershiptest.New(4, 8)
+	change := newKeyRotation(archive.OperatorKeys[3])
+	change.LastValidEpoch = 1
+	err := membership.NewEditor(archive.ID, 1, archive.Genesis.Members).Preview(change)
+	if err == nil || !strings.Contains(err.Error(), `already the current key of operator "operator-3"; keep it`) {
+		t.Errorf("Preview: err=%v, expected the advice to keep the key", err)
+	}
 }
 
 func TestOperatorKeyCannotInvalidateADecisionOfGovernance(t *testing.T) {

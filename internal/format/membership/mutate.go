@@ -71,6 +71,9 @@ func (m *Membership) applyToOperator(index int, change Change, signedBy authorit
 		operator.CapacityBytes, operator.ServerQuota = change.CapacityBytes, change.ServerQuota
 		return m.validateLimits(index)
 	case RotateOperatorKey:
+		if change.Keys[0] == operator.Key {
+			return fmt.Errorf("key %s is already the current key of operator %q; keep it", operator.Key, operator.Name)
+		}
 		if err := m.validateOperatorKey(change.Keys[0]); err != nil {
 			return err
 		}
