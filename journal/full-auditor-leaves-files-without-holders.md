@@ -20,4 +20,4 @@ are no majority, an epoch counts once all of them have sampled it. With 7 audito
 **Script.** 2 audited holders after 120 s, in `status` and in `holders`, and after 20 s with `--control`. One run each.
 
 **Cost.** In a small archive, one auditor can then confirm a new file, as when the other is offline.
-Files that are saved just after the disk fills wait about 2 minutes, not one, since a server has 90 s to reach an epoch.
+Files that are saved just after the disk fills wait about 2 minutes, not one, since a server has 90 s to reach an epoch: `TestKnownIssueFullAuditorDelaysAuditedHolders`.

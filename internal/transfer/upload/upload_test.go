@@ -38,6 +38,7 @@ const (
 	// readsSlowly takes 10 s for the body, and makes progress throughout.
 	readsSlowly
 	draining
+	full
 )
 
 var archive = membershiptest.New(12, 12)
@@ -90,6 +91,8 @@ func (m *fakeMesh) RoundTrip(request *http.Request) (*http.Response, error) {
 		return nil, errors.New("connection refused")
 	case draining:
 		return &http.Response{StatusCode: http.StatusInsufficientStorage, Body: io.NopCloser(strings.NewReader("server is draining\n"))}, nil
+	case full:
+		return &http.Response{StatusCode: http.StatusInsufficientStorage, Body: http.NoBody}, nil
 	case paused:
 		<-request.Context().Done()
 		return nil, context.Cause(request.Context())

@@ -1,0 +1,38 @@
+package upload
+
+import (
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/knownissue"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
+)
+
+func TestKnownIssueFullSiblingDelaysAnUpload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		siblings := membershiptest.New(1, 2)
+		mesh := &fakeMesh{
+			largeArchive: &siblings, behaviors: []behavior{full}, substitution: &Substitution{Delay: substitutionDelay}, isVerified: func(int) bool { return true },
+		}
+		batch := mesh.newBatch(make([]byte, maxInlineSize+1))
+		mesh.ranking = append(mesh.ranking, 1-mesh.ranking[0])
+		siblingKey := siblings.ServerKeys[mesh.ranking[1]].Public()
+		batch.Mirrors[siblingKey] = download.Mirror{ID: siblingKey, URL: "http://1", Verified: true}
+		acceptReceipts := func([]changeset.AttachedReceipt) error { return nil }
+		startTime := time.Now()
+		err := batch.Run(t.Context(), acceptReceipts)
+		for errors.Is(err, ErrTooFewReceipts) && time.Since(startTime) < time.Minute {
+			time.Sleep(time.Second)
+			err = batch.Run(t.Context(), acceptReceipts)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		elapsed := time.Since(startTime)
+		knownissue.ExpectFailure(t, elapsed < substitutionDelay, "the operator's other server has the file after elapsed=%v", elapsed)
+	})
+}
