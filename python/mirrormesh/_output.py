@@ -11,6 +11,9 @@ from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from typing import BinaryIO
 
+if sys.platform != "win32":
+    import fcntl
+
 
 @contextmanager
 def open_output(path: str | os.PathLike[str]) -> Iterator[BinaryIO]:
@@ -66,9 +69,21 @@ def _can_substitute(target: str) -> bool:
     return stat.S_ISREG(status.st_mode) and (not is_sticky or os.geteuid() in (0, status.st_uid))
 
 
+def _has_exclusive_lock(target: str) -> bool:
+    """Report whether any descriptor holds flock(LOCK_EX) on target. A substitute would not share that lock."""
+    if sys.platform != "win32":
+        with suppress(OSError), open(target, "rb") as file:
+            try:
+                fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
+            except BlockingIOError:
+                return True
+            fcntl.flock(file, fcntl.LOCK_UN)  # After a concurrent fork, close would not release it.
+    return False
+
+
 @contextmanager
 def _substitute_file(path: str | os.PathLike[str], substitute_path: str | None) -> Iterator[str | os.PathLike[str]]:
-    """Yield a temporary name of the inode at path, or path itself if the directory allows none.
+    """Yield a temporary name of the inode at path, or path itself if it is locked or the directory allows none.
 
     Meanwhile path names the file at substitute_path, or else an empty file. Only the former stays after an exception.
     """
@@ -77,7 +92,7 @@ def _substitute_file(path: str | os.PathLike[str], substitute_path: str | None) 
     is_substituted = False
     with ExitStack() as cleanup:
         with suppress(OSError):
-            if _can_substitute(target) and os.access(target, os.W_OK):
+            if _can_substitute(target) and os.access(target, os.W_OK) and not _has_exclusive_lock(target):
                 os.link(target, link_path)
                 cleanup.callback(_remove_if_present, link_path)
                 if substitute_path is None:

@@ -23,6 +23,7 @@ from mirrormesh._chained_url import get_chained_options
 from mirrormesh._file import ArchiveFile
 from mirrormesh._output import open_output
 from mirrormesh._response import Response
+from mirrormesh.errors import RetiredError
 
 MAX_CONCURRENT_READ_COUNT = 32
 MAX_CACHED_ENTRY_COUNT = 50_000
@@ -198,14 +199,32 @@ class MirrorMeshFileSystem(AbstractFileSystem):
                     entries[name] = {"name": name, "type": "directory", "size": 0}
         return dict(sorted(entries.items())) if detail else sorted(entries)
 
-    def _split_literal_prefix(self, path: str) -> tuple[str, str]:
-        """Split path after the last segment that looks like a pattern, but names an entry of the epoch."""
+    def _has_entry(self, path: str) -> bool:
+        """Report whether the selected epoch has path. Unlike exists, this needs no proof that it is the newest."""
+        if not self._is_unconfirmed or path in self._entries:
+            return self.exists(path)
+        try:
+            with closing(self._session.send_request(operation="stat", epoch=self._epoch, path=path)) as response:
+                return bool(response.read_records())
+        except FileNotFoundError:
+            return False
+
+    def _split_literal_prefix(self, path: str, expand_retired: bool = False) -> tuple[str, str]:
+        """Split path after the last segment that looks like a pattern, but names an entry of the epoch.
+
+        A retired segment raises RetiredError, unless it contains "*" and expand_retired is set.
+        """
         prefix = path = self._strip_protocol(path)
         while has_magic(prefix):
             parent, _, name = prefix.rpartition("/")
-            with suppress(ValueError):
-                if has_magic(name) and self.exists(prefix):
+            try:
+                if has_magic(name) and self._has_entry(prefix):
                     return prefix, path.removeprefix(prefix)
+            except ValueError:  # A pattern need not be a valid path.
+                pass
+            except RetiredError:
+                if not (expand_retired and "*" in name):
+                    raise
             prefix = parent
         return "", path
 
@@ -216,16 +235,23 @@ class MirrorMeshFileSystem(AbstractFileSystem):
     def glob(self, path: Any, maxdepth: int | None = None, **kwargs: Any) -> Any:
         """Expand a pattern, unless it is a name that exists. Dask, DuckDB and open_files pass plain names."""
         name = self._strip_protocol(path)
-        if escape(name) != name and self._is_literal_name(name):
-            return {name: self.info(name)} if kwargs.get("detail") else [name]
-        return super().glob(path, maxdepth, **kwargs)
+        prefix, suffix = self._split_literal_prefix(name, expand_retired=True)
+        if prefix and not has_magic(suffix):
+            entries = {name: self.info(name)} if self.exists(name) else {}
+            return entries if kwargs.get("detail") else list(entries)
+        if prefix:
+            path = escape(prefix) + suffix + ("/" if path.endswith("/") else "")
+        matches = super().glob(path, maxdepth, **kwargs)
+        if not matches and has_magic(name):
+            with suppress(ValueError):
+                self.exists(name)  # Raises if name is retired, or if its absence is unconfirmed.
+        return matches
 
     def expand_path(self, path: Any, recursive: bool = False, maxdepth: int | None = None, **kwargs: Any) -> list[str]:
         """Expand patterns and directories. A name that exists is not a pattern."""
         paths = self._strip_protocol([path] if isinstance(path, str | os.PathLike) else list(path))
         names = set(filter(self._is_literal_name, paths))
-        splits = [self._split_literal_prefix(pattern) for pattern in paths if pattern not in names]
-        patterns = [escape(prefix) + suffix for prefix, suffix in splits]
+        patterns = [pattern for pattern in paths if pattern not in names]
         if recursive:
             names = set(filter(self.exists, names))
             names = names.union(*(self.find(name, maxdepth, withdirs=True) for name in names))

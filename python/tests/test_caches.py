@@ -1,6 +1,7 @@
 """fsspec's caches, threads and interrupts never produce wrong bytes."""
 
 import errno
+import fcntl
 import gzip
 import itertools
 import json
@@ -278,6 +279,31 @@ class CacheTest(unittest.TestCase):
         path.touch()
         link.hardlink_to(path)
         self.assert_get_shows_no_prefix(path, link)
+
+    @unittest.expectedFailure  # python-get-bypasses-file-lock
+    def test_get_never_leaves_a_prefix_in_a_locked_file(self) -> None:
+        path = self.directory / "copy"
+        with path.open("ab") as locked:
+            fcntl.flock(locked, fcntl.LOCK_EX)
+            self.assert_get_shows_no_prefix(path, path)
+
+    def test_get_preserves_an_exclusive_lock(self) -> None:
+        def assert_locked(*_: Any) -> None:
+            with path.open("rb") as reader:
+                self.assertRaises(BlockingIOError, fcntl.flock, reader, fcntl.LOCK_SH | fcntl.LOCK_NB)
+
+        def copy_file(source: Any, output: Any) -> None:
+            assert_locked()
+            output.write(source.read())
+
+        path = self.directory / "copy"
+        for content in (b"", b"earlier"):
+            path.write_bytes(content)
+            with self.subTest(content=content), path.open("ab") as locked, mock.patch("shutil.copyfileobj", copy_file):
+                fcntl.flock(locked, fcntl.LOCK_EX)
+                self.fs.get_file("data/large.bin", path, fsspec.Callback(hooks={"lock": assert_locked}))
+                assert_locked()
+                self.assertTrue(path.read_bytes() == LARGE_CONTENT)
 
     def test_overwrite_of_an_open_file_never_leaves_a_prefix(self) -> None:
         def copy_in_parts(source: Any, output: Any) -> None:

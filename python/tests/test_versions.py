@@ -18,7 +18,7 @@ import numpy
 import xarray
 from fixtures import publish_files, run_publisher_command
 
-from mirrormesh import ArchiveError, UnavailableError
+from mirrormesh import ArchiveError, RetiredError, UnavailableError
 
 
 def publish_store(directory: Path, path: str, value: int) -> None:
@@ -132,6 +132,38 @@ class VersionTest(unittest.TestCase):
             self.assertRaises(FileNotFoundError, fs.get, "runs/r[1]/y", f"{self.directory}/", recursive)
         self.assertEqual(fs.cat("runs/r[1]/x*"), {"runs/r[1]/x": b"r[1]/x"})
         self.assertEqual(fs.cat("runs/r[12]/y"), {"runs/r1/y": b"r1/y"})
+
+    def test_glob_does_not_expand_an_existing_directory(self) -> None:
+        publish_files("globs", dict.fromkeys(("r[1]/x", "r[1]/sub/z", "r1/x", "r1/y"), b"1"))
+        fs = fsspec.filesystem("mirrormesh")
+        for pattern, names in {"x*": ["x"], "*/": ["sub"], "**/z": ["sub/z"], "x": ["x"], "y": [], "y*": []}.items():
+            with self.subTest(pattern=pattern):
+                url, expected = f"mirrormesh://globs/r[1]/{pattern}", [f"globs/r[1]/{name}" for name in names]
+                self.assertEqual(fs.glob(url), expected)
+                self.assertEqual(list(fs.glob(url, detail=True).keys()), expected)
+
+    def test_glob_expands_a_retired_name_only_if_it_has_an_asterisk(self) -> None:
+        retired_names = ["*.csv", "*.txt", "run[1].csv", "run?.csv"]
+        publish_files("stray", {name: f"stray/{name}".encode() for name in [*retired_names, "run1.csv"]})
+        for name in retired_names:
+            run_publisher_command("retire", f"stray/{name}", "--reason", "published in error", "--yes")
+        fs = fsspec.filesystem("mirrormesh")
+        self.assertEqual(fs.glob("stray/*.csv"), ["stray/run1.csv"])
+        for name in retired_names[1:]:
+            self.assertRaises(RetiredError, fs.glob, f"stray/{name}")
+        for name in retired_names:
+            self.assertRaises(RetiredError, fs.cat, f"stray/{name}")
+
+    def test_pattern_expands_in_an_unconfirmed_epoch(self) -> None:
+        publish_files("unconfirmed", {"run1.csv": b"1", "run[1].csv": b"2"})
+        selection = {"epoch": fsspec.filesystem("mirrormesh").epoch, "unconfirmed": True}
+        fs = fsspec.filesystem("mirrormesh", _selection=selection)
+        self.assertEqual(fs.glob("unconfirmed/run[1].csv"), ["unconfirmed/run[1].csv"])
+        expected = {"unconfirmed/run1.csv": b"1", "unconfirmed/run[1].csv": b"2"}
+        self.assertEqual(fs.glob("unconfirmed/*.csv"), list(expected))
+        self.assertEqual(fs.cat("unconfirmed/*.csv"), expected)
+        for method in (fs.glob, fs.cat):  # A newer epoch may have this name.
+            self.assertRaises(UnavailableError, method, "unconfirmed/run[2].csv")
 
     def test_chained_url_uses_an_outer_epoch_option(self) -> None:
         publish_files("outer", {"file": b"first"})
