@@ -15,6 +15,6 @@ so no seed decides the result. The directory's first 32 servers need no reservat
 **Tests**, seen failing without the fix: `TestSearchAsksKnownServersWhileItWaitsForTheCompleteList`, `TestEarlyStartOfASearchHidesNoRankedServer`.
 `TestSearchReachesTheLastOfFortySilentServersWithinTenSeconds` bounds the worst order in virtual time, without the 500 ms.
 
-**Runs.** On four shared cores, the subtest passed 30 of 30 times with the race detector, and the slowest of 120 traced reads took 8.5 s.
+**Runs.** On four shared cores, the subtest passed 30 of 30 times with the race detector, and the slowest of 768 traced reads took 8.5 s, of which its lookup took 4 s.
 
 **Cost.** While the directory is late, a search may ask known servers that a better-ranked holder would have spared. A holder that only the directory names is still asked after 3 s.
