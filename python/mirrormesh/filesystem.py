@@ -212,7 +212,7 @@ class MirrorMeshFileSystem(AbstractFileSystem):
     def _split_literal_prefix(self, path: str, expand_retired: bool = False) -> tuple[str, str]:
         """Split path after the last segment that looks like a pattern, but names an entry of the epoch.
 
-        A retired segment raises RetiredError, unless it contains "*" and expand_retired is set.
+        A retired segment or path raises RetiredError, unless it contains "*" and expand_retired is set.
         """
         prefix = path = self._strip_protocol(path)
         while has_magic(prefix):
@@ -220,10 +220,12 @@ class MirrorMeshFileSystem(AbstractFileSystem):
             try:
                 if has_magic(name) and self._has_entry(prefix):
                     return prefix, path.removeprefix(prefix)
+                if prefix == path and not has_magic(name) and not self._has_entry(parent):
+                    self._has_entry(path)  # Raises if path is retired. A directory of retired files has no entry.
             except ValueError:  # A pattern need not be a valid path.
                 pass
             except RetiredError:
-                if not (expand_retired and "*" in name):
+                if not (expand_retired and "*" in (name if has_magic(name) else prefix)):
                     raise
             prefix = parent
         return "", path

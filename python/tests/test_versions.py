@@ -154,6 +154,20 @@ class VersionTest(unittest.TestCase):
         for name in retired_names:
             self.assertRaises(RetiredError, fs.cat, f"stray/{name}")
 
+    def test_last_retired_file_of_a_directory_is_not_a_pattern(self) -> None:
+        retired_names = ["r[1]/x", "r[1]/sub/x", "live[1]/r?/x", "*/x"]
+        live_names = ["r1/x", "r1/y", "r1/sub/x", "live[1]/r1/x"]
+        publish_files("emptied", {name: f"emptied/{name}".encode() for name in retired_names + live_names})
+        for name in retired_names:
+            run_publisher_command("retire", f"emptied/{name}", "--reason", "published in error", "--yes")
+        fs = fsspec.filesystem("mirrormesh")
+        for name in retired_names:
+            self.assertRaises(RetiredError, fs.cat, f"emptied/{name}")
+        for name in retired_names[:-1]:
+            self.assertRaises(RetiredError, fs.glob, f"emptied/{name}")
+        self.assertEqual(fs.glob("emptied/*/x"), ["emptied/r1/x"])
+        self.assertEqual(fs.glob("emptied/r[12]/y"), ["emptied/r1/y"])
+
     def test_pattern_expands_in_an_unconfirmed_epoch(self) -> None:
         publish_files("unconfirmed", {"run1.csv": b"1", "run[1].csv": b"2"})
         selection = {"epoch": fsspec.filesystem("mirrormesh").epoch, "unconfirmed": True}
