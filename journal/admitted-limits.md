@@ -45,7 +45,7 @@ mostly from the journal and the documents. It ran tests only for J53 to J63 and 
 | J30 | Repair stalls on full disks | Partly fixed | The script still stalls in 1 of 40 runs, after several attempts: [repair-stalls-on-full-disks](repair-stalls-on-full-disks.md) |
 | J31 | A second partition | Fixed | Except for the stall of J30: [second-partition-leaves-three-holders](second-partition-leaves-three-holders.md) |
 | J32 | Surplus in format 1 | Not settled | Only `admin upgrade` ends it |
-| J33 | Cold clients time out | Not settled | It needs a full soak |
+| J33 | Cold clients time out | Not settled | It reproduces, with far more failures: [soak-after-fixes](soak-after-fixes.md) |
 | J34 | A member stalls saves | Partly fixed | The pool flood is fixed. A withheld proposal and grants still delay saves: [invalid-receipts-fill-pools](invalid-receipts-fill-pools.md) |
 | J35 | An emptied sole server waits | No fix can exist | No copy of the later history exists. A returning server can still undo the recovery: [returning-mirror-rolls-back-recovery](returning-mirror-rolls-back-recovery.md) |
 | J36 | Unbounded growth | Not settled | Archive files still grow. The memory and the one object were not examined |
@@ -64,7 +64,7 @@ mostly from the journal and the documents. It ran tests only for J53 to J63 and 
 | J49 | Reads fail at 600 servers | Not settled | Not repeated |
 | J50 | An equivocator is not excluded | Not settled | No attempt |
 | J51 | Eviction differs from the design | Not settled | The delays and the stop at 5 holders remain |
-| J52 | No full soak has passed | Not settled | The journal has no later run. The cause of one failure was fixed: [dashboard-answers-from-old-disk](dashboard-answers-from-old-disk.md) |
+| J52 | No full soak has passed | Not settled | A later run failed too: [soak-after-fixes](soak-after-fixes.md). The cause of one earlier failure was fixed: [dashboard-answers-from-old-disk](dashboard-answers-from-old-disk.md) |
 | J53 | Refusals in a burst | Partly fixed | Two of three gaps are closed. No burst was run: [eased-rules-review](eased-rules-review.md) |
 | J54 | The rule for I2 | Not settled | Reviewed. Its gaps follow J21 and J41: [eased-rules-review](eased-rules-review.md) |
 | J55 | P3's final read | Fixed | [eased-rules-review](eased-rules-review.md) |

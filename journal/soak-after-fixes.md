@@ -1,0 +1,23 @@
+# The soak fails after the fixes
+
+The lead developer, a model, ran `make soak SOAK_SEED=30109 SOAK_FLAGS=-soak-tmpfs` on c61d724, for its full length and at its full read rate, on 32 vCPUs.
+Nothing else ran in the first 18 minutes, which hold the scheduled faults, except one profile at minute 7. Later, builds and tests ran on up to eight cores at the lowest priority.
+
+| Minutes | Failed reads of 2.4 million in each 2 minutes, outside the kill of all servers |
+|---|---|
+| 0 to 4 | 131; 2,873 |
+| 4 to 18 | 1,845,886; 1,822,712; 546,233; 52,276; 894,049; 210,142; 83,039 |
+| 18 to 24 | None |
+| 24 to 36, beside those builds | 30,272; 372,096; 965,012; 665,482; none; 13,373 |
+| From 36 | None |
+
+At minute 7 no CPU was idle: the servers had 55% and the generators 42%. The profiles of 16 servers and of the generators showed no dominant function.
+
+[Earlier runs](soak.md#the-failed-reads) saturated at the same moment, but failed at most 39,531 reads there. They had another seed and other machines, and 420af68 was not run beside this one.
+Servers now need [7% to 24% more CPU time](cost-of-correctness.md#after-the-later-fixes) for a read, so the fixes may have caused the difference. No fix was tried.
+
+None of the 74 million generated reads was wrong. Both records kept P1 to P6, and no honest server was excluded. These checks failed, and their causes were not traced:
+
+- The recorders had 12 and 714 failed reads that the checker requires to succeed. Some ended after 30 s with "no mirror is known".
+- In one record, a server that signs receipts without claiming the files was verified in 7.5% of the judged views. The limit is 3%.
+- The mean number of goroutines grew from 356 to 402 between the first two windows, where the limit is 391. It was 330 to 335 afterwards.
