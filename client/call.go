@@ -28,13 +28,14 @@ const (
 var errCallTimeout = fmt.Errorf("no complete answer within timeout=%v: %w", callTimeout, os.ErrDeadlineExceeded)
 
 func newHTTPClient(options Options, guard *dialguard.Guard) *http.Client {
+	findProxy := http.ProxyFromEnvironment
 	if options.DialContext == nil {
-		options.DialContext = guard.WrapDialer(net.Dialer{})
+		options.DialContext, findProxy = guard.WrapDialer(net.Dialer{}), guard.FindProxy
 	}
 	return &http.Client{
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 		Transport: &http.Transport{
-			Proxy: http.ProxyFromEnvironment, DialContext: options.DialContext, TLSClientConfig: options.TLS, DisableCompression: true,
+			Proxy: findProxy, DialContext: options.DialContext, TLSClientConfig: options.TLS, DisableCompression: true,
 			MaxIdleConns: descriptors.GetBudget().IdleConnectionCount, MaxIdleConnsPerHost: 16,
 			IdleConnTimeout: time.Minute, MaxResponseHeaderBytes: 16 << 10,
 		},

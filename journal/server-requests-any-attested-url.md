@@ -11,5 +11,10 @@
 **Private networks stay permitted.** The first version refused them too. The ledger tester, a model, showed that with split DNS an honest server then became unverified, and
 that an emptied founder had 0 of 20 files after 130 s. That was worse than the bug, so servers refuse only loopback and link-local addresses.
 
-**Open.** Peer links and dial-backs still go to any address: `TestKnownIssueMemberDirectsPeerHandshakesToAnyAddress`. A public archive may run its peer links over a private network,
-and the same guard would end its quorum in an upgrade. The member chooses no byte of the handshake and sees no answer, but the duration of a dial-back may show whether a port is open.
+**Peer links and dial-backs** refuse loopback and link-local addresses too, unless the server's own `peer.address` resolves to one. Debian's 127.0.1.1 permits only itself.
+`TestMemberCannotDirectAPeerHandshakeToTheLocalMachine` failed without that. It costs a setting for a server with a public name that reaches peers through tunnels on loopback.
+
+**Open.** `TestKnownIssueMemberDirectsPeerHandshakesToAPrivateNetwork`. The member chooses no byte of the handshake and sees no answer, but the duration of a dial-back may show whether a port is open.
+
+No fix can exist for the handshake: an honest peer at a private address and a member that names another host there sign the same attestation, and only the handshake tells them apart.
+The manual promises that a new peer address needs nobody's approval. For the GET, a fix is left to try: permit a private address only after that member has completed a peer handshake at it. That would fail a server behind a separate reverse proxy.

@@ -40,6 +40,8 @@ type Guard struct {
 
 	archiveHosts     []string
 	trustedAddresses map[string]bool
+	proxyAddresses   map[string]bool
+	proxiedLookups   lookupCache
 	lookUpHost       func(ctx context.Context, network, host string) ([]netip.Addr, error)
 
 	resolution singleflight.Group
@@ -68,7 +70,7 @@ func (a *privateArchive) permitsAddress(address netip.Addr) bool {
 // New returns the Guard of an archive file that lists archiveURLs. It also trusts serverURL, which
 // may be empty, and the proxies of HTTP_PROXY and HTTPS_PROXY. It resolves no name.
 func New(archiveURLs []string, serverURL string) *Guard {
-	guard := &Guard{trustedAddresses: map[string]bool{}, lookUpHost: net.DefaultResolver.LookupNetIP}
+	guard := &Guard{trustedAddresses: map[string]bool{}, proxyAddresses: map[string]bool{}, lookUpHost: net.DefaultResolver.LookupNetIP}
 	for index, rawURL := range append(slices.Clone(archiveURLs), serverURL) {
 		parsed, err := url.Parse(rawURL)
 		if err != nil || parsed.Host == "" {
@@ -82,7 +84,7 @@ func New(archiveURLs []string, serverURL string) *Guard {
 	}
 	for _, scheme := range []string{"http", "https"} {
 		if proxy, _ := http.ProxyFromEnvironment(&http.Request{URL: &url.URL{Scheme: scheme, Host: "mirror.invalid"}}); proxy != nil { // A request reports an invalid proxy.
-			guard.trustedAddresses[FormatAddress(proxy)] = true
+			guard.proxyAddresses[FormatAddress(proxy)] = true
 		}
 	}
 	return guard
@@ -107,7 +109,7 @@ func FormatAddress(target *url.URL) string {
 func (g *Guard) WrapDialer(dialer net.Dialer) func(ctx context.Context, network, address string) (net.Conn, error) {
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
 		guarded := dialer
-		if g != nil && !g.trustedAddresses[address] {
+		if g != nil && !g.trustedAddresses[address] && !g.proxyAddresses[address] {
 			guarded.ControlContext = func(ctx context.Context, network, resolved string, socket syscall.RawConn) error {
 				if err := g.checkAddress(ctx, resolved); err != nil || dialer.Control == nil {
 					return err
@@ -147,7 +149,9 @@ func (g *Guard) classifyArchive() {
 	var lookups sync.WaitGroup
 	for index, host := range g.archiveHosts {
 		lookups.Go(func() {
-			if addresses, err := g.lookUpHost(ctx, "ip", host); err == nil {
+			if len(g.proxyAddresses) > 0 && internalHostPattern.MatchString(host) {
+				results[index] = g.predictAddresses(ctx, host)
+			} else if addresses, err := g.lookUpHost(ctx, "ip", host); err == nil {
 				results[index] = addresses
 			}
 		})

@@ -18,6 +18,8 @@ func lookUpFakeHost(_ context.Context, _, host string) ([]netip.Addr, error) {
 		host = "192.0.2.1"
 	case strings.HasSuffix(host, ".private.test"):
 		host = "10.0.0.1"
+	case host == "debian.test":
+		host = "127.0.1.1"
 	}
 	address, err := netip.ParseAddr(host)
 	return []netip.Addr{address}, err

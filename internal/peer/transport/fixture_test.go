@@ -88,7 +88,7 @@ type faultyConnection struct {
 
 func (f *faultyLinks) install(config *Config) {
 	config.Dial = func(ctx context.Context, address string) (net.Conn, error) {
-		connection, err := dialTCP(ctx, address)
+		connection, err := Config{}.dialTCP(ctx, address)
 		if err != nil {
 			return nil, err
 		}

@@ -64,8 +64,8 @@ func readPeerKey(ctx context.Context, connection *tls.Conn) (signing.PublicKey, 
 	return signing.PublicKey(key), nil
 }
 
-func dialTCP(ctx context.Context, address string) (net.Conn, error) {
-	return (&net.Dialer{KeepAlive: -1}).DialContext(ctx, "tcp", address)
+func (c Config) dialTCP(ctx context.Context, address string) (net.Conn, error) {
+	return (&net.Dialer{KeepAlive: -1, ControlContext: c.CheckConnection}).DialContext(ctx, "tcp", address)
 }
 
 // dialPeer does not consult the membership: a server with an old ledger dials keys that

@@ -11,6 +11,7 @@ import (
 	"net"
 	"runtime/debug"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -37,6 +38,8 @@ type Config struct {
 	OnUnknownPeer func(ctx context.Context, peer signing.PublicKey)
 	// Dial opens a plain connection. Nil means TCP.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
+	// CheckConnection, if set, is the [net.Dialer.ControlContext] of the default Dial.
+	CheckConnection func(ctx context.Context, network, address string, socket syscall.RawConn) error
 	// IdleTimeout closes a link without traffic. Zero means 150 s, which outlasts the
 	// default audit and epoch intervals, so that routine traffic needs no new handshake.
 	IdleTimeout time.Duration
@@ -85,7 +88,7 @@ func New(config Config) (*Transport, error) {
 	config.SilenceTimeout = cmp.Or(config.SilenceTimeout, 10*time.Second)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	if config.Dial == nil {
-		config.Dial = dialTCP
+		config.Dial = config.dialTCP
 	}
 	certificate, err := newCertificate(config.Key)
 	if err != nil {

@@ -11,6 +11,6 @@ import (
 func newHTTPClient(guard *dialguard.Guard) *http.Client {
 	return &http.Client{
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-		Transport:     &http.Transport{Proxy: http.ProxyFromEnvironment, DialContext: guard.WrapDialer(net.Dialer{}), DisableKeepAlives: true},
+		Transport:     &http.Transport{Proxy: guard.FindProxy, DialContext: guard.WrapDialer(net.Dialer{}), DisableKeepAlives: true},
 	}
 }

@@ -12,7 +12,6 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/peer/gossip"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/knownissue"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
 
@@ -60,7 +59,7 @@ func TestBootstrapFollowsNoRedirect(t *testing.T) {
 	}
 }
 
-func TestKnownIssueMemberDirectsPeerHandshakesToAnyAddress(t *testing.T) {
+func TestMemberCannotDirectAPeerHandshakeToTheLocalMachine(t *testing.T) {
 	t.Parallel()
 	service, connectionCount := startPrivateService(t)
 	n := createMachine(t).start(Options{})
@@ -68,5 +67,7 @@ func TestKnownIssueMemberDirectsPeerHandshakesToAnyAddress(t *testing.T) {
 	network, peer := n.services.Load().transport, membershiptest.DeriveKey("peer").Public()
 	network.SetAddress(peer, service.Listener.Addr().String())
 	_, err := network.Call(t.Context(), peer, gossip.MethodExchange, nil)
-	knownissue.ExpectFailure(t, connectionCount.Load() == 0, "the server connected to a private peer address, with error=%v", err)
+	if connectionCount.Load() != 0 {
+		t.Errorf("the server connected to a loopback peer address, with error=%v", err)
+	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/auditor"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/violation"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/dialguard"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/catchup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/voter"
@@ -91,7 +92,7 @@ func (n *node) buildServices(store *ledger.Ledger, peerListener net.Listener, pu
 
 func (n *node) buildNetwork(s *Services, peerListener net.Listener) (err error) {
 	s.transport, err = transport.New(transport.Config{
-		Key: n.key, Listener: peerListener,
+		Key: n.key, Listener: peerListener, CheckConnection: dialguard.NewPeerGuard(n.config.Peer.Address).CheckConnection,
 		OnUnknownPeer: func(ctx context.Context, peer signing.PublicKey) { s.Catchup.ComparePeer(ctx, peer) },
 		Members:       func() *membership.Membership { return s.Ledger.Current().Members }, Logger: n.logger, Metrics: s.metrics,
 	})

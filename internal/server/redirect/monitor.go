@@ -29,7 +29,7 @@ const (
 func newCheckClient(guard *dialguard.Guard) *http.Client {
 	return &http.Client{
 		Transport: &http.Transport{
-			Proxy: http.ProxyFromEnvironment, DialContext: guard.WrapDialer(net.Dialer{}), ForceAttemptHTTP2: true,
+			Proxy: guard.FindProxy, DialContext: guard.WrapDialer(net.Dialer{}), ForceAttemptHTTP2: true,
 			IdleConnTimeout: time.Minute, MaxResponseHeaderBytes: maxCheckHeaderBytes,
 		},
 		Timeout:       checkTimeout,

@@ -78,6 +78,9 @@ func (f dialFunc) Dial(network, address string) (net.Conn, error) {
 func (p *connectionPool) dial(ctx context.Context, target *endpoint) (*connection, error) {
 	ctx, cancel := context.WithTimeout(ctx, p.stallTimeout)
 	defer cancel()
+	if err := p.guard.CheckTarget(ctx, target.url, target.proxy); err != nil {
+		return nil, err
+	}
 	segmentBytes := 0
 	direct := target.limitPending(func(ctx context.Context, network, address string) (net.Conn, error) {
 		socket, err := p.dialer(ctx, network, address)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/descriptors"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/dialguard"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/tcpsocket"
 )
 
@@ -35,6 +36,7 @@ type connectionPool struct {
 	dialer       dialFunc
 	stallTimeout time.Duration
 	findProxy    func(*http.Request) (*url.URL, error)
+	guard        *dialguard.Guard
 
 	mutex      sync.Mutex
 	endpoints  map[string]*endpoint
@@ -50,6 +52,7 @@ func newConnectionPool(options Options) *connectionPool {
 	}
 	pool.dialer = options.DialContext
 	if pool.dialer == nil {
+		pool.guard = options.Guard
 		// Idle connections are closed before a TCP keepalive would matter.
 		pool.dialer = options.Guard.WrapDialer(net.Dialer{KeepAlive: -1, Control: tcpsocket.EnlargeReceiveWindow})
 	}
