@@ -46,7 +46,7 @@ type fixture struct {
 	epochs map[int]uint64
 	// lost holds the files that every peer lists as missing, in ascending order.
 	lost []content.ID
-	// arePeersAttesting dates every attestation with the time of the snapshot.
+	// arePeersAttesting gives every attestation the time of the snapshot, and the ledger's epoch.
 	arePeersAttesting bool
 	// beforeRead may fail or delay a read.
 	beforeRead func(context.Context, download.Request) error
@@ -123,7 +123,7 @@ func (f *fixture) takeSnapshot() *audit.Snapshot {
 			status.Claimed.Missing, status.Audited.Missing = f.lost, f.lost
 		}
 		if f.arePeersAttesting {
-			status.AttestedAt = time.Now()
+			status.AttestedAt, status.Epoch = time.Now(), f.ledger.Current().Header.Epoch
 		}
 		if f.failed[index] {
 			status.State, status.UnverifiedSince, status.Audited = audit.Unverified, time.Now(), attestation.Inventory{}
