@@ -172,6 +172,7 @@ func (n *node) buildStorage(s *Services) (err error) {
 	}
 	s.Network.Handle(repairer.MethodReadDamaged, transport.Options{MaxBytes: len(content.ID{})}, s.Repairer.HandleReadDamaged)
 	s.Network.Handle(repairer.MethodReadProof, transport.Options{MaxBytes: repairer.ReadProofRequestBytes}, s.Repairer.HandleReadProof)
+	s.Network.Handle(repairer.MethodLease, transport.Options{MaxBytes: repairer.LeaseRequestBytes}, s.Repairer.HandleLease)
 	return nil
 }
 

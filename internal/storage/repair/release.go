@@ -60,7 +60,7 @@ func (v *view) countBetterRankedHolders(shard uint32, isHolder func(*audit.Serve
 type Checker struct {
 	view   *view
 	usable []bool
-	// isCurrent selects the servers whose statements [Checker.IsHeldElsewhere] and [Checker.IsDisplaceable] rely on.
+	// isCurrent selects the servers whose statements a drain and a displacement rely on.
 	isCurrent func(*audit.ServerStatus) bool
 }
 
@@ -95,13 +95,49 @@ func (c *Checker) IsReleasable(id content.ID, addedEpoch uint64) bool {
 
 // IsDisplaceable reports whether the server may give up its copy of shard to make space for one below the
 // threshold: at least the policy's threshold of better-ranked operators have own, audited copies of all files
-// through epoch. The best-ranked holders therefore never give theirs up, however old any snapshot is.
+// through epoch. It is never true for the best-ranked holders, which need [Checker.ListLeaseGrantors].
 func (c *Checker) IsDisplaceable(shard uint32, epoch uint64) bool {
 	v := c.view
 	copies := v.countBetterRankedHolders(shard, func(server *audit.ServerStatus) bool {
 		return v.holdsThrough(&server.Audited, shard, epoch) && c.isCurrent(server)
 	})
-	return v.Snapshot.Members.HasFormat(2) && copies.own.count() >= max(v.policy.RepairThreshold, v.policy.ReceiptCount)
+	return v.Snapshot.Members.HasFormat(2) && copies.own.count() >= v.getDisplacementThreshold()
+}
+
+// ListLeaseGrantors returns the best-ranked other servers that satisfy the threshold of [Checker.IsDisplaceable], whatever
+// the rank of this one, or nil if there are too few. The server may give up its copy while each has granted it a lease.
+func (c *Checker) ListLeaseGrantors(shard uint32, epoch uint64) (grantors []signing.PublicKey) {
+	v := c.view
+	if !v.Snapshot.Members.HasFormat(2) {
+		return nil
+	}
+	holders := holderSet{view: v}
+	for _, index := range v.table.RankFirst(shard, v.policy.RankedHolderCount) {
+		server := v.servers[index]
+		isHolder := server != v.self && server.State == audit.Verified && !server.Draining && v.holdsThrough(&server.Audited, shard, epoch)
+		if isHolder && hasOwnCopy(server, shard) && c.isCurrent(server) && holders.add(server) {
+			if grantors = append(grantors, server.Key); len(grantors) == v.getDisplacementThreshold() {
+				return grantors
+			}
+		}
+	}
+	return nil
+}
+
+// getDisplacementThreshold returns the number of own copies that a displacement leaves.
+func (v *view) getDisplacementThreshold() int {
+	return max(v.policy.RepairThreshold, v.policy.ReceiptCount)
+}
+
+// IsRankedAbove reports whether the server precedes other in the ranking of shard.
+func (c *Checker) IsRankedAbove(shard uint32, other signing.PublicKey) bool {
+	v := c.view
+	for _, index := range v.table.RankFirst(shard, v.policy.RankedHolderCount) {
+		if server := v.servers[index]; server == v.self || server.Key == other {
+			return server == v.self
+		}
+	}
+	return false
 }
 
 // IsHeldElsewhere reports whether the server may stop: the file has as many audited holders, and as

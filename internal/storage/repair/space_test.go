@@ -103,3 +103,20 @@ func TestDisplacementReliesOnNoDrainingOrLinkedHolder(t *testing.T) {
 		t.Error("isDisplaceable=true although one of the 4 has links")
 	}
 }
+
+func TestLeaseGrantorsAreVerifiedOwnCopiesThatStay(t *testing.T) {
+	for name, disqualify := range map[string]func(*audit.ServerStatus){
+		"draining":   func(server *audit.ServerStatus) { server.Draining = true },
+		"linked":     func(server *audit.ServerStatus) { server.ShardFlags = linkedFlags },
+		"unverified": func(server *audit.ServerStatus) { server.State = audit.Unverified },
+		"incomplete": func(server *audit.ServerStatus) { server.Audited.Missing = []content.ID{testFile} },
+	} {
+		s := newScenario(5, 5)
+		for _, expected := range []int{4, 0} {
+			if actual := len(NewChecker(s.policy, s.getInput().Snapshot, s.ranked[3].Key).ListLeaseGrantors(testShard, s.epoch)); actual != expected {
+				t.Errorf("%s: grantorCount=%d, expected %d", name, actual, expected)
+			}
+			disqualify(s.ranked[4])
+		}
+	}
+}

@@ -75,14 +75,16 @@ func (p *Planner) listTransfers(v *view) (shards []uint32) {
 type transferSource struct {
 	server       *audit.ServerStatus
 	isBestRanked bool
+	// needsLeases selects the shards for which it ranks above another holder, or above this server.
+	needsLeases bool
 }
 
 // chooseTransfer returns a transfer for shard, or nil. It prefers copies outside the best ranks, which get no uploads and
 // so are not pinned. transferable caches the results of listTransferable, without the shards that were chosen.
 func (p *Planner) chooseTransfer(v *view, shard uint32, blocked []*audit.ServerStatus, transferable map[transferSource][]uint32) *transfer {
-	for _, isBestRanked := range []bool{false, true} {
+	for _, source := range []transferSource{{}, {needsLeases: true}, {isBestRanked: true}, {isBestRanked: true, needsLeases: true}} {
 		for _, server := range blocked {
-			source := transferSource{server, isBestRanked}
+			source.server = server
 			if _, found := transferable[source]; !found {
 				transferable[source] = p.listTransferable(v, source)
 			}
@@ -95,8 +97,7 @@ func (p *Planner) chooseTransfer(v *view, shard uint32, blocked []*audit.ServerS
 	return nil
 }
 
-// listTransferable returns the shards of source that are at the threshold, and that a copy on this server would make
-// displaceable: this server and the other holders rank above source.server.
+// listTransferable returns the shards of source that are at the threshold, and that a copy on this server would make displaceable.
 func (p *Planner) listTransferable(v *view, source transferSource) (shards []uint32) {
 	server := source.server
 	var buffer [32]*audit.ServerStatus
@@ -114,7 +115,7 @@ func (p *Planner) listTransferable(v *view, source transferSource) (shards []uin
 		hasWorseRankedHolder := slices.ContainsFunc(window.servers[rank+1:], func(index placement.ServerIndex) bool {
 			return v.servers[index] == v.self || slices.Contains(holders, v.servers[index])
 		})
-		if (rank < v.target) == source.isBestRanked && slices.Contains(holders, server) && !hasWorseRankedHolder && counted.accepts(v.self) {
+		if (rank < v.target) == source.isBestRanked && slices.Contains(holders, server) && hasWorseRankedHolder == source.needsLeases && counted.accepts(v.self) {
 			shards = append(shards, window.shard)
 		}
 	}

@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -109,5 +110,19 @@ func TestEveryTransferMakesItsShardDisplaceable(t *testing.T) {
 				t.Errorf("serverIndex=%d cannot displace shard=%d after its transfer", blocked.Index, shard)
 			}
 		}
+	}
+}
+
+func TestTransferMakesSpaceOnABestRankedHolder(t *testing.T) {
+	s, planner, v := newTransferScenario()
+	blocked := v.servers[1]
+	maps.DeleteFunc(planner.emergencies, func(shard uint32, _ *emergencyState) bool { return slices.Index(v.table.RankAll(shard), 1) >= 4 })
+	chosen := planner.chooseTransfer(v, 0, v.servers[1:2], map[transferSource][]uint32{})
+	if chosen == nil {
+		t.Fatalf("no transfer among shardCount=%d", len(planner.emergencies))
+	}
+	v.self.Audited.Shards = attestation.NewShardSet(chosen.shards...)
+	if grantors := NewChecker(s.policy, v.Snapshot, blocked.Key).ListLeaseGrantors(chosen.shards[0], s.epoch); len(grantors) != 4 {
+		t.Errorf("grantorCount=%d after the transfer, expected 4", len(grantors))
 	}
 }

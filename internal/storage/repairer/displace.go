@@ -17,7 +17,8 @@ import (
 
 // displacer gives up copies of shards that keep the threshold without them, when this server lacks the space
 // for copies of shards below it. It unassigns a shard, retracts it, and deletes it. Before each of the last two
-// steps, enough better-ranked holders must attest again: one may have just stopped, or may use another ranking.
+// steps, enough holders must attest again: one may have just stopped, or may use another ranking. Unless all of them
+// rank above this server, the retraction also needs their leases.
 type displacer struct {
 	service *Service
 	// selected holds the shards that are being displaced.
@@ -26,6 +27,8 @@ type displacer struct {
 	deletedAt map[uint32]time.Time
 	// failedAt holds the shards that could not be deleted in full, for Policy.SurplusDelay.
 	failedAt map[uint32]time.Time
+	// refusedAt holds the shards for which a lease was not granted, for Policy.AttestationInterval.
+	refusedAt map[uint32]time.Time
 	// pinCounts is the result of Holdings.CountPins at pinsCountedAt.
 	pinCounts     map[uint32]int64
 	pinsCountedAt time.Time
@@ -38,7 +41,10 @@ type displacer struct {
 type displacement struct{ selection, retraction *stepStart }
 
 func newDisplacer(s *Service) *displacer {
-	return &displacer{service: s, selected: map[uint32]*displacement{}, deletedAt: map[uint32]time.Time{}, failedAt: map[uint32]time.Time{}}
+	return &displacer{
+		service: s, selected: map[uint32]*displacement{},
+		deletedAt: map[uint32]time.Time{}, failedAt: map[uint32]time.Time{}, refusedAt: map[uint32]time.Time{},
+	}
 }
 
 func (s *Service) runDisplacer(ctx context.Context) {
@@ -57,13 +63,15 @@ func (d *displacer) update(ctx context.Context) {
 		return
 	}
 	maps.DeleteFunc(d.failedAt, func(_ uint32, at time.Time) bool { return time.Since(at) > s.config.Policy.SurplusDelay })
+	maps.DeleteFunc(d.refusedAt, func(_ uint32, at time.Time) bool { return time.Since(at) > s.config.Policy.AttestationInterval })
 	maps.DeleteFunc(d.deletedAt, func(shard uint32, at time.Time) bool {
 		return plan.Required.IsEmpty() || plan.Required.Contains(shard) || time.Since(at) > s.config.Policy.UnavailableDelay
 	})
 	isDisplaceable := func(shard uint32) bool {
 		_, hasFailed := d.failedAt[shard]
-		return checker != nil && !hasFailed && checker.IsDisplaceable(shard, s.summarize(shard).LastAddedEpoch) &&
-			s.config.Holdings.IsRetractable(shard) && !d.isPinned(shard)
+		_, wasRefused := d.refusedAt[shard]
+		return checker != nil && !hasFailed && !wasRefused && checker.ListLeaseGrantors(shard, s.summarize(shard).LastAddedEpoch) != nil &&
+			s.config.Holdings.IsRetractable(shard) && !s.isLeased(shard) && !d.isPinned(shard)
 	}
 	deficitBytes := s.measureDeficit(isDisplaceable)
 	if deficitBytes <= 0 || checker == nil {
@@ -82,12 +90,33 @@ func (d *displacer) update(ctx context.Context) {
 		deficitBytes -= estimateFootprint(s.summarize(shard))
 	}
 	if deficitBytes > 0 {
-		d.selectShards(s.orderForDisplacement(s.listDisplaceable(plan, isDisplaceable), surplus), deficitBytes)
+		d.selectShards(s.orderForDisplacement(checker, s.listDisplaceable(plan, isDisplaceable), surplus), deficitBytes)
 	}
+	d.retractSelected(ctx, checker)
+}
+
+// retractSelected retracts the selected shards whose holders have attested again. It asks for leases
+// only on those that are not displaceable by rank in checker.
+func (d *displacer) retractSelected(ctx context.Context, checker *repair.Checker) {
+	s, grantors := d.service, map[uint32][]signing.PublicKey{}
 	for shard, steps := range d.selected {
-		if steps.retraction == nil && d.mayRetract(shard, steps.selection) && s.config.Holdings.RetractSurplus(shard) {
-			steps.retraction = s.markStepStart()
+		current, epoch := d.getRetractionChecker(steps.selection), s.summarize(shard).LastAddedEpoch
+		switch {
+		case steps.retraction != nil || current == nil:
+		case current.IsDisplaceable(shard, epoch):
+			if s.retractUnleased(shard) {
+				steps.retraction = s.markStepStart()
+			}
+		case !checker.IsDisplaceable(shard, epoch):
+			// A better-ranked holder that has not attested again must not be skipped, since it may rely on this server.
+			if servers := current.ListLeaseGrantors(shard, epoch); servers != nil && slices.Equal(servers, checker.ListLeaseGrantors(shard, epoch)) {
+				grantors[shard], d.refusedAt[shard] = servers, time.Now()
+			}
 		}
+	}
+	for _, shard := range s.retractWithLeases(ctx, grantors) {
+		d.selected[shard].retraction = s.markStepStart()
+		delete(d.refusedAt, shard)
 	}
 }
 
@@ -99,14 +128,17 @@ func (d *displacer) recordMembership() {
 	}
 }
 
-// mayRetract ranks by the ledger's membership, and counts only the holders that have attested an epoch with it since
-// selection. None of those can still retract by an earlier ranking, in which it would rely on this server.
-func (d *displacer) mayRetract(shard uint32, selection *stepStart) bool {
+// getRetractionChecker returns nil, or a checker that ranks by the ledger's membership and counts only the holders that have
+// attested an epoch with it since selection. None of those can still retract by an earlier ranking, in which it would rely on this server.
+func (d *displacer) getRetractionChecker(selection *stepStart) *repair.Checker {
 	checker := d.service.getChecker()
 	d.recordMembership()
-	return checker != nil && checker.GetMembersRoot() == d.membersRoot && checker.RequireStatements(func(server *audit.ServerStatus) bool {
+	if checker == nil || checker.GetMembersRoot() != d.membersRoot {
+		return nil
+	}
+	return checker.RequireStatements(func(server *audit.ServerStatus) bool {
 		return selection.precedes(server, 0) && server.Epoch >= d.membersEpoch
-	}).IsDisplaceable(shard, d.service.summarize(shard).LastAddedEpoch)
+	})
 }
 
 // isPinned reports whether shard has as many pins as files, so that its retraction may free no space.
@@ -138,15 +170,23 @@ func (s *Service) listDisplaceable(plan *repair.Plan, isDisplaceable func(shard 
 	})
 }
 
-// orderForDisplacement returns the surplus shards before the assigned ones. While a job runs it returns
-// only the former: the deficit then includes the bytes that the job has already stored.
-func (s *Service) orderForDisplacement(shards []uint32, surplus attestation.ShardSet) []uint32 {
+// orderForDisplacement returns the surplus shards before the assigned ones, and last those that need leases. While a job
+// runs it returns only surplus shards: the deficit then includes the bytes that the job has already stored.
+func (s *Service) orderForDisplacement(checker *repair.Checker, shards []uint32, surplus attestation.ShardSet) []uint32 {
 	candidates := attestation.NewShardSet(shards...)
-	unassigned := slices.Collect(candidates.Intersect(surplus).All())
-	if len(s.Repairs()) > 0 {
-		return unassigned
+	shards = slices.Collect(candidates.Intersect(surplus).All())
+	if len(s.Repairs()) == 0 {
+		shards = slices.AppendSeq(shards, candidates.Subtract(surplus).All())
 	}
-	return slices.AppendSeq(unassigned, candidates.Subtract(surplus).All())
+	var byRank, byLease []uint32
+	for _, shard := range shards {
+		if checker.IsDisplaceable(shard, s.summarize(shard).LastAddedEpoch) {
+			byRank = append(byRank, shard)
+		} else {
+			byLease = append(byLease, shard)
+		}
+	}
+	return append(byRank, byLease...)
 }
 
 // publishDisplaced sets the shards of [Service.omitDisplaced].
@@ -187,11 +227,12 @@ func (d *displacer) deleteShard(shard uint32, start *stepStart) {
 }
 
 // isDisplaceableSince checks the newest snapshot, and counts only the holders that have attested since start.
+// Of the servers that have retracted shard, the last therefore counts none of the others, whatever their ranks.
 func (s *Service) isDisplaceableSince(start *stepStart, shard uint32, epoch uint64) bool {
 	checker := s.getChecker()
 	return checker != nil && checker.RequireStatements(func(server *audit.ServerStatus) bool {
 		return start.precedes(server, s.config.Policy.AttestationMinInterval)
-	}).IsDisplaceable(shard, epoch)
+	}).ListLeaseGrantors(shard, epoch) != nil
 }
 
 // measureDeficit estimates the space that this server lacks for the shards of [repair.Plan.Required] that have a

@@ -80,6 +80,7 @@ type simulatedHoldings struct {
 	pinCounts           map[uint32]int64
 }
 
+func (h *simulatedHoldings) IsDraining() bool          { return false }
 func (h *simulatedHoldings) GetRepairBytes() int64     { return 0 }
 func (h *simulatedHoldings) SurplusShards() []uint32   { return []uint32{1} }
 func (h *simulatedHoldings) IsRetractable(uint32) bool { return h.isStored }
@@ -143,13 +144,13 @@ func newSimulatedServers(members *membership.Membership, now *time.Time, random 
 		offset := time.Duration(random.IntN(600)) * time.Second
 		service := &Service{queue: &queue{}, config: Config{
 			Server: member.Key, Policy: policy, Ledger: server.ledger, Holdings: server.storage, Logger: slog.New(slog.DiscardHandler),
-			Now: func() time.Time { return now.Add(offset) },
+			Network: simulatedNetwork{member.Key, servers}, Now: func() time.Time { return now.Add(offset) },
 			Snapshot: func() *audit.Snapshot {
 				var statuses []*audit.ServerStatus
 				for sender, receivedIndex := range server.receivedIndexes {
 					statuses = append(statuses, new(servers[sender].signed[receivedIndex]))
 				}
-				return audit.NewSnapshot(now.Add(offset), server.snapshotMembers, policy.ShardBits, statuses)
+				return audit.NewSnapshot(server.service.config.Now(), server.snapshotMembers, policy.ShardBits, statuses)
 			},
 		}}
 		service.latestPlan.Store(&repair.Plan{Required: attestation.NewShardSet(0), Emergencies: map[uint32]repair.Emergency{0: {HolderCount: 3}}})
@@ -184,7 +185,7 @@ func TestDisplacementsKeepTheThresholdWhileRankingsDiffer(t *testing.T) {
 }
 
 // simulateDisplacements lets servers act in random order, as with pauses of any length. Attestations arrive after any delay.
-// If isRetractedAtSelection, a claim ends earlier than in real storage, which keeps it until RetractSurplus.
+// If isRetractedAtSelection, a claim that needs no lease ends earlier than in real storage, which keeps it until RetractSurplus.
 func simulateDisplacements(t *testing.T, stepCount int, isRetractedAtSelection bool, beforeStep func(servers []*simulatedServer)) {
 	const trialCount = 40
 	random, deletedCount := rand.New(rand.NewPCG(3, 4)), 0
@@ -200,7 +201,8 @@ func simulateDisplacements(t *testing.T, stepCount int, isRetractedAtSelection b
 				switch server, action := servers[index], random.IntN(6); {
 				case action == 0 && index < displacerCount:
 					server.update(t.Context())
-					if isDisplaced := slices.Contains(*server.service.displacedShards.Load(), 1); isRetractedAtSelection || !isDisplaced {
+					isRetracted := isRetractedAtSelection && server.service.getChecker().IsDisplaceable(1, 0)
+					if isDisplaced := slices.Contains(*server.service.displacedShards.Load(), 1); isRetracted || !isDisplaced {
 						server.storage.isClaimed = server.storage.isStored && !isDisplaced
 					}
 				case action == 1:

@@ -99,7 +99,7 @@ type Config struct {
 	Inbound    *inbound.Limiter
 	// Locator names the servers to search for a file that its verified holders do not deliver.
 	Locator download.Locator
-	// Network exchanges the damaged copies of small files.
+	// Network exchanges leases, and the damaged copies of small files.
 	Network Network
 	// Snapshot returns the newest audit snapshot. It is polled, and may return nil at first.
 	Snapshot func() *audit.Snapshot
@@ -128,6 +128,7 @@ type Service struct {
 	// displacedShards stay unassigned to make space, and latestPlan is that of the last poll.
 	displacedShards atomic.Pointer[[]uint32]
 	latestPlan      atomic.Pointer[repair.Plan]
+	leases          leaseTable
 
 	plannerMutex sync.Mutex
 	planner      *repair.Planner
