@@ -90,3 +90,16 @@ func TestAuditedEpochNeedsAMajorityOrEveryAuditorThatIsNotBehind(t *testing.T) {
 	}
 	requireAuditedEpoch(t, "the only auditor is behind", f.snapshot, oldEpoch)
 }
+
+func TestFullAuditorDelaysAuditedHoldersByUnderAMinute(t *testing.T) {
+	const serverCount, currentCount = 3, 2
+	f := newFixture(t, serverCount, serverCount)
+	f.statements[currentCount].Full = true
+	f.runRound(0, 0, serverCount)
+	// The rounds are 10 s apart. A full auditor that attests the epoch within one round still counts.
+	for _, expected := range []uint64{oldEpoch, oldEpoch, newEpoch, newEpoch} {
+		signed := f.runRound(currentCount, currentCount, serverCount)
+		requireAuditedEpoch(t, "a full auditor lags", f.snapshot, expected)
+		requireAuditedEpoch(t, "without history", Evaluate(f.members, f.policy, signed, nil, f.now), newEpoch)
+	}
+}

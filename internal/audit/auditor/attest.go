@@ -155,6 +155,7 @@ func (s *Service) describeServer() attestation.Statement {
 		PublicURL: s.config.PublicURL, PeerAddress: s.config.PeerAddress, Inventory: s.config.Holdings.Inventory(),
 		Full: s.config.Holdings.IsFull(), Draining: s.config.Holdings.IsDraining(), Scrubbing: s.isScrubbing.Load(),
 	}
+	statement.Full = statement.Full || (s.config.IsLedgerFull != nil && s.config.IsLedgerFull())
 	if s.config.ShardFlags != nil {
 		statement.ShardFlags = s.config.ShardFlags()
 	}

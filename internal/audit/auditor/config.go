@@ -107,6 +107,8 @@ type Config struct {
 	DataDirectory string
 	// Ready is closed once the ledger has caught up. Until then the service signs nothing. Nil means ready.
 	Ready <-chan struct{}
+	// IsLedgerFull reports, without blocking, whether new epochs wait for disk space. It may be nil.
+	IsLedgerFull func() bool
 	// Repairs returns the repairs in progress, without blocking.
 	Repairs func() []attestation.Repair
 	// ShardFlags does not block, and may be nil. It is called after Holdings.Inventory, so it covers that claim.

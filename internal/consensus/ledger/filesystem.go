@@ -5,7 +5,6 @@ import (
 	"log/slog"
 	"os"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -47,13 +46,25 @@ type failStopFS struct {
 	logger  *slog.Logger
 	// waitsForSpace is false while the database opens or closes, so that neither blocks.
 	waitsForSpace atomic.Bool
+	// waitingCount is the number of modifications that wait for space.
+	waitingCount atomic.Int32
 	// hasCreatedFile is set before the last List of an opening, which has then created its log.
 	hasCreatedFile atomic.Bool
 }
 
+// IsDiskFull reports whether new epochs wait for free space. It does not block.
+func (l *Ledger) IsDiskFull() bool {
+	return l.database.options.ReadOnly || l.database.fileSystem.waitingCount.Load() > 0
+}
+
 // modify runs operation unless the database has failed, and reports whether it succeeded.
 func (f *failStopFS) modify(operation func() error) bool {
-	var warning sync.Once
+	var isWaiting bool
+	defer func() {
+		if isWaiting {
+			f.waitingCount.Add(-1)
+		}
+	}()
 	for f.failure.get() == nil {
 		err := operation()
 		if err == nil {
@@ -63,7 +74,11 @@ func (f *failStopFS) modify(operation func() error) bool {
 			_ = f.failure.set(fmt.Errorf("write to the ledger: %w", err))
 			break
 		}
-		warning.Do(func() { f.logger.Warn("the ledger's disk is full; new epochs wait for free space", "error", err) })
+		if !isWaiting {
+			isWaiting = true
+			f.waitingCount.Add(1)
+			f.logger.Warn("the ledger's disk is full; new epochs wait for free space", "error", err)
+		}
 		time.Sleep(diskFullRetryInterval)
 	}
 	return false

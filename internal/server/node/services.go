@@ -153,6 +153,7 @@ func (n *node) buildStorage(s *Services) (err error) {
 		FindNewerEntry: func(ctx context.Context, record ledger.ObjectRecord) (manifest.Entry, bool) {
 			return s.catalog.FindNewerEntry(ctx, record)
 		},
+		IsLedgerFull:  s.Ledger.IsDiskFull,
 		FetchObject:   func(ctx context.Context, object content.Object) error { return s.Repairer.FetchObject(ctx, object) },
 		DataDirectory: n.config.DataDirectory, Logger: n.logger, Metrics: s.metrics,
 	})
