@@ -78,7 +78,7 @@ func TestRestartRepeatsUnfinishedScanOfChangedDirectories(t *testing.T) {
 
 // purgeAfterLostHistory runs upload in epochs that a restore then loses. It publishes object and
 // another again, purges both, and returns once the collector has deleted the other.
-func (h *harness) purgeAfterLostHistory(object content.Object, upload func()) {
+func (h *harness) purgeAfterLostHistory(object content.Object, offlineEpochCount uint64, upload func()) {
 	for range 3 * h.config.Policy.ValidEpochCount {
 		h.ledger.Advance()
 	}
@@ -89,6 +89,9 @@ func (h *harness) purgeAfterLostHistory(object content.Object, upload func()) {
 	h.certify(object)
 	h.purge(object, 2)
 	h.purge(other, 1)
+	for range offlineEpochCount {
+		h.ledger.Advance()
+	}
 	h.start()
 	waitUntil(h.t, "the other object is deleted", func() bool { return !h.isStored(other) })
 	h.stop()
@@ -97,6 +100,20 @@ func (h *harness) purgeAfterLostHistory(object content.Object, upload func()) {
 func TestPurgeIgnoresAPinOfALostHistory(t *testing.T) {
 	h := newHarness(t).start()
 	object := h.newObjects(1, 100)[0]
-	h.purgeAfterLostHistory(object, func() { h.upload(object) })
+	h.purgeAfterLostHistory(object, 0, func() { h.upload(object) })
+	requireEqual(t, "isStored", h.isStored(object), false)
+}
+
+func (h *harness) uploadAllowingPurged(object content.Object) {
+	offer := h.newOffer(object)
+	offer.LastValidEpoch, offer.AllowsPurged = h.config.Policy.MaxReceiptEpoch(h.ledger.Current().Header.Epoch), true
+	_, result := h.post(h.encodeUpload(h.archive.PublisherKey, offer, 0))
+	requireEqual(h.t, "hasReceipt", result.Receipt != nil, true)
+}
+
+func TestPurgeIgnoresARepublicationOfALostHistory(t *testing.T) {
+	h := newHarness(t).start()
+	object := h.newObjects(1, 100)[0]
+	h.purgeAfterLostHistory(object, 0, func() { h.uploadAllowingPurged(object) })
 	requireEqual(t, "isStored", h.isStored(object), false)
 }

@@ -1,6 +1,8 @@
 package holdings_test
 
 import (
+	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -23,14 +25,25 @@ func TestKnownIssuePinnedCopyMakesNoRoomForARepair(t *testing.T) {
 	knownissue.ExpectFailure(t, isEmpty, "isEmpty=%t for a displaced shard", isEmpty)
 }
 
+// The server is offline from the restore until the archive has passed the epoch of the lost upload.
 func TestKnownIssueLostRepublicationDelaysAPurge(t *testing.T) {
 	h := newHarness(t).start()
 	object := h.newObjects(1, 100)[0]
-	h.purgeAfterLostHistory(object, func() {
-		offer := h.newOffer(object)
-		offer.AllowsPurged = true
-		_, result := h.post(h.encodeUpload(h.archive.PublisherKey, offer, 0))
-		requireEqual(t, "hasReceipt", result.Receipt != nil, true)
-	})
+	h.purgeAfterLostHistory(object, 3*h.config.Policy.ValidEpochCount, func() { h.uploadAllowingPurged(object) })
 	knownissue.ExpectFailure(t, !h.isStored(object), "the purged object %s is still stored", object.ID)
+}
+
+// The server lacks more new files of its claimed shards than an inventory lists, and completes another shard.
+func TestKnownIssueLaggingInventoryHidesARepairedCopy(t *testing.T) {
+	h := newHarness(t).start()
+	h.publish(100, 100)
+	added := h.newObjects(2*attestation.MaxMissingCount, 100)
+	h.certify(added...)
+	shard := h.getShard(added[0])
+	waitUntil(t, "the shard is repaired", func() bool {
+		missing, err := h.MissingObjects(shard, len(added))
+		requireError(t, errors.Join(err, h.Store(t.Context(), slices.Values(missing), h.openContents)), nil)
+		return len(missing) == 0 && h.isStored(added[0])
+	})
+	knownissue.ExpectFailure(t, h.countCovered(added[0]) == 1, "inventoryEpoch=%d does not cover the complete shard=%d", h.Inventory().Epoch, shard)
 }

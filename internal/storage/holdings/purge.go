@@ -41,6 +41,12 @@ func (s *Service) findVoidedEpoch(state *ledger.State, id content.ID) (uint64, e
 	return state.Header.Epoch, nil
 }
 
+// isReceiptVoid takes a result of findVoidedEpoch. An upload that the caught-up ledger could not have admitted yet belongs to a lost history.
+func (s *Service) isReceiptVoid(lastValidEpoch, voidedEpoch uint64) bool {
+	return lastValidEpoch <= voidedEpoch ||
+		(s.isCaughtUp() && s.config.Ledger.Current().Members.HasFormat(2) && lastValidEpoch > s.config.Policy.MaxReceiptEpoch(s.getLedgerEpoch()))
+}
+
 // deletePurgedBatch deletes those of ids for which a purge is in effect, and that no later upload has pinned.
 // Every writer calls it after its commit, so either it or the collector sees an object that a purge overtakes.
 func (s *Service) deletePurgedBatch(ids []content.ID) error {
@@ -58,7 +64,8 @@ func (s *Service) deletePurgedBatch(ids []content.ID) error {
 	}
 	var errs []error
 	for voidedEpoch, purged := range idsByVoidedEpoch {
-		errs = append(errs, s.afterRemoval(s.store.RemoveVoided(purged, voidedEpoch, s.isExpired)))
+		isVoid := func(lastValidEpoch uint64) bool { return s.isReceiptVoid(lastValidEpoch, voidedEpoch) }
+		errs = append(errs, s.afterRemoval(s.store.RemoveVoided(purged, isVoid, s.isExpired)))
 	}
 	return errors.Join(errs...)
 }
@@ -71,7 +78,7 @@ func (s *Service) cancelPurgedWrites() error {
 	}
 	return s.store.CancelWrites(func(id content.ID, lastValidEpoch uint64) (bool, error) {
 		voidedEpoch, err := s.findVoidedEpoch(state, id)
-		return voidedEpoch != 0 && lastValidEpoch <= voidedEpoch, err
+		return voidedEpoch != 0 && s.isReceiptVoid(lastValidEpoch, voidedEpoch), err
 	})
 }
 

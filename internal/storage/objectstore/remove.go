@@ -21,14 +21,14 @@ func (s *Store) Remove(ids []content.ID, epoch uint64, mayRemove func(content.ID
 	})
 }
 
-// RemoveVoided is [Store.Remove] for objects whose receipts up to epoch are void. It ignores those pins,
+// RemoveVoided is [Store.Remove] for objects whose receipts are void. It ignores the pins for which isVoid is true,
 // and every pin of [Store.PinUnpurged], even while their upload runs.
-func (s *Store) RemoveVoided(ids []content.ID, epoch uint64, mayRemove func(content.ID) (bool, error)) (removed []content.ID, err error) {
+func (s *Store) RemoveVoided(ids []content.ID, isVoid func(lastValidEpoch uint64) bool, mayRemove func(content.ID) (bool, error)) (removed []content.ID, err error) {
 	return s.removeUnpinned(ids, mayRemove, func() (names []string) {
 		s.pins.mutex.Lock()
 		defer s.pins.mutex.Unlock()
 		for name, entry := range s.pins.entries {
-			if entry.lastValidEpoch > epoch && !strings.HasSuffix(name, unpurgedSuffix) {
+			if !isVoid(entry.lastValidEpoch) && !strings.HasSuffix(name, unpurgedSuffix) {
 				names = append(names, name)
 			}
 		}
