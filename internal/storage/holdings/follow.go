@@ -334,13 +334,19 @@ func (s *Service) recount(ctx context.Context) error {
 func (s *Service) checkAtStart(ctx context.Context) error {
 	var needsRecount, isStateStale bool
 	s.withLock(func() { needsRecount, isStateStale = s.needsRecount, s.claimScanRequestCount > 0 })
+	var recovered []uint32
 	if needsRecount {
-		if err := s.recount(ctx); err != nil {
+		var err error
+		recovered, err = s.recoverOccupiedShards(ctx)
+		if err := errors.Join(err, s.recount(ctx)); err != nil {
 			return err
 		}
 	}
 	if isStateStale {
 		s.claimScanTrigger.fire()
+	}
+	if len(recovered) > 0 && s.IsFull() {
+		return s.recoverClaims(ctx, recovered)
 	}
 	return nil
 }
