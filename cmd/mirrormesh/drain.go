@@ -43,6 +43,9 @@ and neither does a restart; --cancel does.`,
 			default:
 				printLine(output, "Other servers hold all %d objects. This server is safe to switch off.", status.ObjectCount)
 			}
+			if !cancel && status.RetiredCount > 0 {
+				printLine(output, "It also stores %d retired objects, which were not handed over. Keep its disk if the owner may need them back.", status.RetiredCount)
+			}
 		})
 	})
 	command.Flags().BoolVar(&cancel, "cancel", false, "end the drain and take new files again")

@@ -64,6 +64,8 @@ type DrainStatus struct {
 	// RestorableCount are versions that a replacement at format 1 ended. Repair copies neither.
 	UncertifiedCount int64 `json:"uncertified_count,omitempty"`
 	RestorableCount  int64 `json:"restorable_count,omitempty"`
+	// RetiredCount further objects are retired, and neither purged nor past their retention. No server may fetch them.
+	RetiredCount int64 `json:"retired_count,omitempty"`
 	// AwaitedServerCount verified servers have not attested since the drain began, so their copies do not count yet.
 	AwaitedServerCount int `json:"awaited_server_count,omitempty"`
 	// MissingVoterCount is the number of voters that a quorum would lack without this server. IsVoteRequired
@@ -159,6 +161,12 @@ func (s *Service) measureDrainObject(status *DrainStatus, id content.ID, isUncer
 		status.RestorableCount++
 	case isUncertified:
 		status.UncertifiedCount++
+	case isKnown:
+		isExpired, err := s.isPastRetention(record)
+		if !isExpired {
+			status.RetiredCount++
+		}
+		return err
 	default:
 		return nil
 	}

@@ -151,3 +151,15 @@ func TestDrainDatesAnUploadThatAllowsPurgedByTheServersEpoch(t *testing.T) {
 	h.ledger.Retire("test", object.ID.String())
 	requireEqual(t, "isSafe", h.measureReplicatedDrain().IsSafeToStop(), true)
 }
+
+func TestDrainCountsRetiredObjectsUntilTheyArePurged(t *testing.T) {
+	h := newHarness(t)
+	h.open()
+	objects := h.newObjects(3, 100)
+	h.upload(objects...)
+	h.certify(objects...)
+	h.ledger.Retire("test", objects[0].ID.String())
+	h.purge(objects[1], 1)
+	status := h.measureReplicatedDrain()
+	requireEqual(t, "objectCount, retiredCount and neededCount", [3]int64{status.ObjectCount, status.RetiredCount, status.NeededCount}, [3]int64{1, 1, 0})
+}

@@ -91,7 +91,7 @@ func (s *Service) listMissing(j *job) (objects []content.Object, failed, skipped
 			failed[t.shard] = true
 		}
 		skipped[t.shard] = s.config.Holdings.HasSkippedObjects(t.shard)
-		if s.config.Holdings.IsFull() {
+		if s.config.Holdings.IsFull() || s.config.Holdings.IsDraining() {
 			neededCount := len(missing)
 			missing = s.selectForFullServer(t, missing)
 			skipped[t.shard] = skipped[t.shard] || len(missing) < neededCount

@@ -225,13 +225,14 @@ func (s *Service) poll(state *pollState) {
 
 // listIncomplete returns the shards to pull, and the emergencies among them. A full server
 // pulls only the files that it has lost, and the shards that would otherwise stay below the threshold.
+// A draining one pulls only the former, since its quarantined copy may be the last.
 func (s *Service) listIncomplete(plan repair.Plan) (incomplete []uint32, emergencies map[uint32]repair.Emergency) {
 	storage := s.config.Holdings
-	if storage.IsDraining() {
-		return nil, nil
+	isDraining := storage.IsDraining()
+	if !isDraining {
+		incomplete, emergencies = storage.IncompleteShards(), plan.Emergencies
 	}
-	incomplete, emergencies = storage.IncompleteShards(), plan.Emergencies
-	if storage.IsFull() {
+	if isDraining || storage.IsFull() {
 		emergencies = maps.Clone(emergencies)
 		maps.DeleteFunc(emergencies, func(shard uint32, _ repair.Emergency) bool { return !plan.Required.Contains(shard) })
 		incomplete = slices.DeleteFunc(incomplete, func(shard uint32) bool { return !plan.Required.Contains(shard) })

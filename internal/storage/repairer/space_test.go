@@ -153,3 +153,19 @@ func TestSurplusIsDisplacedForAnOversizedFileOnlyIfItThenFits(t *testing.T) {
 		}
 	}
 }
+
+func TestDrainingServerFetchesOnlyTheFilesThatItHasLost(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 7)
+	lost := f.publishInShard(0, 100)
+	f.waitUntilStored(lost)
+	if err := f.holdings.SetDraining(true); err != nil {
+		t.Fatal(err)
+	}
+	added := f.publishInShard(0, 200)
+	f.deleteObjects(lost[0])
+	f.waitUntil("the lost file is stored", func() bool { return f.countStored(lost) == 1 })
+	if actual := f.countStored(added); actual != 0 {
+		t.Errorf("the draining server stores %d new files, expected none", actual)
+	}
+}
