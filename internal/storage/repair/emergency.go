@@ -190,7 +190,9 @@ func (e *emergencyState) chooseRepairers(v *view, window shardWindow, holders []
 			continue // Another server of its operator may have the space.
 		}
 		chosen.add(server)
-		if !v.isStalled(server, window.shard, summary, v.Now.Sub(repairer.chosenAt)) {
+		elapsed := v.Now.Sub(repairer.chosenAt)
+		hasPostponed := !isCovered && e.isFirstCopyOverdue(v) && elapsed >= v.getStartTimeout() && !server.IsRepairing(window.shard)
+		if !hasPostponed && !v.isStalled(server, window.shard, summary, elapsed) {
 			effectiveCount++
 			isCovered = isCovered || v.Now.Sub(e.lostAt) < v.getStartTimeout() || server.IsRepairing(window.shard)
 		}
@@ -200,6 +202,12 @@ func (e *emergencyState) chooseRepairers(v *view, window shardWindow, holders []
 		e.blockedRepairers = e.listBlockedRepairers(v, candidates)
 	}
 	return own, includesSelf
+}
+
+// isFirstCopyOverdue reports whether the shard has been below the threshold, without a new copy, for the grace period.
+// Work on other shards then no longer counts as a start, however large this one is.
+func (e *emergencyState) isFirstCopyOverdue(v *view) bool {
+	return e.holderCount < v.threshold && !e.hasNewCopy && v.Now.Sub(e.lostAt) > v.getReportDelay()+v.policy.ReceiptGracePeriod
 }
 
 // appendCandidates appends the verified servers of window that are not draining: first regularCount

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
 )
 
 func (s *scenario) requireUrgent(t *testing.T, expected ...int) {
@@ -109,4 +111,29 @@ func TestRepairerThatBecomesFullCountsWhileItsCopiesRun(t *testing.T) {
 	s.ranked[7].Repairs = nil
 	s.advance(0)
 	s.requireRepairers(t, 8)
+}
+
+// newIdleRepairScenario returns a shard of 1 GiB at 3 holders. Ranks 7 to 10 attest a repair of reportedShard, and never finish.
+func newIdleRepairScenario(reportedShard uint32) *scenario {
+	s := newScenario(12, 12)
+	s.summary.ByteCount = 1 << 30
+	for _, server := range s.ranked[7:11] {
+		server.Repairs = []attestation.Repair{{Shard: reportedShard}}
+	}
+	s.fail(0, 1, 2, 3)
+	s.advance(0)
+	return s
+}
+
+func TestRepairOfAnotherShardPostponesAFirstCopyOnlyForTheGracePeriod(t *testing.T) {
+	s := newIdleRepairScenario(testShard + 1)
+	s.advance(55 * time.Second)
+	s.requireRepairers(t, 7, 8)
+	s.advance(10 * time.Second)
+	s.requireRepairers(t, 7, 8, 9, 10)
+	s.advance(20 * time.Second)
+	s.requireRepairers(t, 7, 8, 9, 10, 11)
+	s.reportRepair(7)
+	s.advance(0)
+	s.requireRepairers(t, 7, 8)
 }

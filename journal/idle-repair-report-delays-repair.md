@@ -1,0 +1,15 @@
+# A report of an unrelated repair delayed a large shard
+
+Found by the third core tester, a model: `core3/idle-repair-report-delays-repair`. Two mock mirrors always attested the repair of an empty shard, and an idle server did not copy a file at 3 holders.
+
+**Cause.** Work on any shard counted as a start, and earned the whole deadline: 60 s plus the waiting shard's size at 256 KiB/s.
+
+**Fix.** Once a shard has been below 4 holders for 60 s without a new copy, a repairer counts only if it, or a better-ranked one, reports that shard. Each further one has 15 s.
+
+**Test**, seen to fail without the fix: `TestRepairOfAnotherShardPostponesAFirstCopyOnlyForTheGracePeriod`.
+
+**Cost.** Honest repairers with over a minute of more urgent work are joined sooner. Small shards were already treated that way.
+
+**Open.** A liar that names the right shard, with no cursor, still gets the whole deadline: `TestKnownIssueFalseStartDelaysALargeRepair`. Its attestations equal those of an honest server in the middle of one large file.
+
+**A fix is left to try:** the holders know whether they are sending the shard, and the next repairer could ask them. Joining regardless would make every ranked server share 3 sources for each large shard.
