@@ -10,6 +10,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/challenge"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
@@ -89,6 +90,20 @@ func TestAuditorThatStaysBehindARetirementPassesOnlyHonestServers(t *testing.T) 
 		time.Sleep(4 * time.Minute)
 		if passCount := m.getStatus(1, 2).PassCount; passCount != 0 {
 			m.t.Errorf("server 2 has passCount=%d, expected 0", passCount)
+		}
+	})
+}
+
+func TestDenialInAnEpochThatNeverArrivesIsChallengedAgain(t *testing.T) {
+	runMesh(t, 2, func(m *testMesh) {
+		auditor, file := m.servers[0].service, testFiles()[2]
+		denied := deferredSample{sample: challenge.Sample{ID: file.object.ID}, drawEpoch: 1, denialEpoch: 1 << 40, deferredAt: time.Now()}
+		run := &auditRun{service: auditor, epoch: 1, progress: progress{deferred: []deferredSample{denied}}}
+		for index, expectedCount := range []int{0, 1, 0} { // Before its deadline, at it, and after the repetition.
+			run.open, run.startedAt = nil, denied.deferredAt.Add(time.Duration(index)*auditor.config.Policy.PassLifetime)
+			if !run.checkDeferredSamples() || len(run.open) != expectedCount {
+				m.t.Errorf("after %d pass lifetimes: open=%v, expected %d samples", index, run.open, expectedCount)
+			}
 		}
 	})
 }

@@ -20,6 +20,8 @@ type deferredSample struct {
 	// The file was live in drawEpoch.
 	drawEpoch, denialEpoch uint64
 	deferredAt             time.Time
+	// isReopened is set once the sample has been challenged again.
+	isReopened bool
 }
 
 // findNewerEntry returns the entry that a certified later epoch has for id, which is live in the ledger.
@@ -54,18 +56,22 @@ func (e *auditRun) deferDenials(batch []probe, assessment *audit.Assessment) boo
 	}
 	for _, p := range batch {
 		if slices.Contains(assessment.DeniedIDs, p.sample.ID) {
-			e.deferred = append(e.deferred, deferredSample{p.sample, e.epoch, assessment.DenialEpoch, e.startedAt})
+			e.deferred = append(e.deferred, deferredSample{p.sample, e.epoch, assessment.DenialEpoch, e.startedAt, false})
 		}
 	}
 	return true
 }
 
 // checkDeferredSamples ends the deferrals whose epoch has arrived. It reports false, with an audit
-// loss, if such a file was still live.
+// loss, if such a file was still live. It reopens a sample whose epoch is overdue, since that may not exist.
 func (e *auditRun) checkDeferredSamples() bool {
 	var remaining []deferredSample
 	for _, deferred := range e.deferred {
 		if deferred.denialEpoch > e.epoch {
+			if policy := &e.service.config.Policy; !deferred.isReopened && e.startedAt.Sub(deferred.deferredAt) >= policy.PassLifetime {
+				deferred.isReopened = true
+				e.addOpen([]challenge.Sample{deferred.sample}, policy, e.startedAt)
+			}
 			remaining = append(remaining, deferred)
 			continue
 		}

@@ -41,7 +41,8 @@ const (
 type NewerEpoch struct {
 	Epoch uint64
 	Tree  manifest.Tree
-	// FailFastTree is Tree, except that it asks no peer while the last search for a page has failed.
+	// FailFastTree is Tree, except that it asks no peer while the last search for a page has failed,
+	// and the voters have not answered since.
 	FailFastTree manifest.Tree
 	// Locate asks a few peers for a live path of digest, until isValid accepts one.
 	Locate func(ctx context.Context, digest protocol.Digest, isValid func(path string) bool)
@@ -113,15 +114,17 @@ type remoteManifest struct {
 	epoch   uint64
 	pages   *lru.Cache[signing.Hash, *manifest.Page]
 	// peer is the last one that answered, and is asked first.
-	peer      atomic.Pointer[signing.PublicKey]
-	fetches   singleflight.Group
-	hasFailed atomic.Bool
+	peer    atomic.Pointer[signing.PublicKey]
+	fetches singleflight.Group
+	// failedAt is nil unless the last search for a page failed.
+	failedAt atomic.Pointer[time.Time]
 }
 
 type failFastSource struct{ *remoteManifest }
 
 func (f failFastSource) Page(hash signing.Hash) (*manifest.Page, error) {
-	if !f.hasFailed.Load() {
+	failedAt, poll := f.failedAt.Load(), f.service.refreshers[ScopeQuorum].finished.Load()
+	if failedAt == nil || (poll != nil && poll.hasVoters && poll.requestedAt.After(*failedAt)) {
 		return f.remoteManifest.Page(hash)
 	}
 	page, err := f.findStoredPage(hash)
@@ -155,7 +158,11 @@ func (m *remoteManifest) Page(hash signing.Hash) (*manifest.Page, error) {
 			return err == nil
 		})
 		page, err := m.findStoredPage(hash)
-		m.hasFailed.Store(err != nil)
+		if err == nil {
+			m.failedAt.Store(nil)
+		} else {
+			m.failedAt.Store(new(time.Now()))
+		}
 		if errors.Is(err, manifest.ErrMissingPage) {
 			err = fmt.Errorf("page %s of epoch=%d: %w", hash, m.epoch, ErrNoPage)
 		}

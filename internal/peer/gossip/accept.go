@@ -47,6 +47,8 @@ type acceptance struct {
 	indexes []int
 	// hasNewServer means that one of them had none before.
 	hasNewServer bool
+	// excludedIndexes lists the servers that were excluded meanwhile.
+	excludedIndexes []int
 }
 
 // acceptUpdates verifies and stores the updates from peer.
@@ -59,6 +61,9 @@ func (s *Service) acceptUpdates(peer signing.PublicKey, updates []Update) accept
 			break
 		}
 		s.acceptBatch(members, peerOperator, batch, &result)
+	}
+	for _, index := range result.excludedIndexes {
+		s.syncReport(reportSlot{ReportEvidence, uint32(index)})
 	}
 	return result
 }
@@ -88,6 +93,9 @@ func (s *Service) acceptBatch(members *membership.Membership, peerOperator int, 
 			s.budgets.invalidCount.spend(peerOperator, 1)
 		}
 		held, isLatest := s.storeAttestation(members, verified, *update)
+		if index := int(update.ServerIndex); s.reports.isExcluded(index) {
+			result.excludedIndexes = append(result.excludedIndexes, index)
+		}
 		if !isLatest {
 			s.metrics.lateAttestations.Inc()
 			s.budgets.lateCount.spend(peerOperator, 1)

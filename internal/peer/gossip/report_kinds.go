@@ -117,8 +117,9 @@ func (s *Service) Evidence(key signing.PublicKey) (evidence.Evidence, bool) {
 	return r.evidence, found
 }
 
+// submitDetected runs under acceptMutex, so it leaves the write to disk to acceptUpdates.
 func (s *Service) submitDetected(e evidence.Evidence) {
-	if err := s.SubmitEvidence(e); err != nil {
+	if _, err := s.acceptReport(ReportEvidence, signing.Encode(e)); err != nil {
 		s.config.Logger.Error("detected evidence does not verify", "server", e.Server(), "error", err)
 	}
 }

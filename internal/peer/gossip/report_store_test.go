@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/challenge"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/evidence"
@@ -135,4 +136,31 @@ func FuzzStoredFiles(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestStalledWriteOfDetectedEvidenceDelaysNoOtherAttestation(t *testing.T) {
+	f := newReportFixture()
+	service, detected, finished := f.openService(t, t.TempDir()), make(chan struct{}), make(chan int, 3)
+	service.OnEvidence(func(evidence.Evidence, evidence.Finding) { close(detected) })
+	acceptAttestation := func(index int, isFull bool) {
+		verified := f.sign(index, signing.Incarnation{1}, 1, func(s *attestation.Statement) { s.Full = isFull })
+		service.acceptUpdates(f.accused, []Update{newFullUpdate(index, verified)})
+		finished <- index
+	}
+	acceptAttestation(1, false)
+	<-finished
+	service.reports.writeMutex.Lock() // A write to a stalled disk holds it.
+	go acceptAttestation(1, true)
+	<-detected
+	go acceptAttestation(2, false)
+	select {
+	case <-finished:
+	case <-time.After(time.Minute):
+		t.Fatal("another server's attestation waits for the write")
+	}
+	service.reports.writeMutex.Unlock()
+	<-finished
+	if !f.openService(t, service.config.DataDirectory).reports.isExcluded(1) {
+		t.Error("the evidence is not stored")
+	}
 }

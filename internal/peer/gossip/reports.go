@@ -19,18 +19,27 @@ const (
 )
 
 func (s *Service) submitReport(kind ReportKind, encoded []byte) error {
+	slot, err := s.acceptReport(kind, encoded)
+	if err == nil {
+		s.syncReport(slot)
+	}
+	return err
+}
+
+// acceptReport is submitReport without the write to disk.
+func (s *Service) acceptReport(kind ReportKind, encoded []byte) (reportSlot, error) {
 	r, err := verifyReport(s.config.ArchiveID, kind, encoded)
 	if err != nil {
-		return err
+		return reportSlot{}, err
 	}
 	members := s.config.Ledger.Current().Members
 	index, isMember := members.FindServer(r.server)
 	if !isMember {
-		return fmt.Errorf("%w: server %s is not in the membership", evidence.ErrInvalid, r.server)
+		return reportSlot{}, fmt.Errorf("%w: server %s is not in the membership", evidence.ErrInvalid, r.server)
 	}
 	id := ReportID{Kind: kind, ServerIndex: uint32(index), Rank: r.rank}
 	if s.isPostdated(id) {
-		return fmt.Errorf("loss of server %s: its time is more than %v ahead", r.server, maxLossLead)
+		return reportSlot{}, fmt.Errorf("loss of server %s: its time is more than %v ahead", r.server, maxLossLead)
 	}
 	if s.reports.add(id.getSlot(), &storedReport{server: r.server, rank: r.rank, unsynced: encoded}) {
 		s.announceReport(id)
@@ -43,8 +52,7 @@ func (s *Service) submitReport(kind ReportKind, encoded []byte) error {
 			callback(r)
 		}
 	}
-	s.syncReport(id.getSlot())
-	return nil
+	return id.getSlot(), nil
 }
 
 func (s *Service) isPostdated(id ReportID) bool {

@@ -53,6 +53,7 @@ func (l *Ledger) resolveAhead(ctx context.Context, newer *catchup.NewerEpoch, re
 	case !errors.Is(result.err, catchup.ErrNoPage) && !errors.Is(result.err, catchup.ErrBehind):
 		return result
 	case local.err == nil && errors.Is(result.err, catchup.ErrNoPage) && l.Ledger.Current().Header.Epoch < newer.Epoch:
+		local.file.IsUnconfirmed = true
 		return local // The server has been cut off since it saw the certificate, and reads need no quorum.
 	}
 	ctx, cancel := context.WithTimeout(ctx, importTimeout)

@@ -233,3 +233,32 @@ func TestLaggingServerFindsTheNewerEntryOfARecord(t *testing.T) {
 		}
 	}
 }
+
+func TestUnprovenFileIsMarkedUntilAReconnectedServerFetchesItsPage(t *testing.T) {
+	server := startLaggingServer(t, 0)
+	server.expect(t, byPath("absent", gateway.LatestEpoch), "", gateway.ErrNotFound)
+	server.source.Retire("withdrawn", "old/0599")
+	for server.Catchup.NewerEpoch().Epoch < server.source.Current().Header.Epoch {
+		server.waitForConfirmation(t)
+	}
+	server.network.isCutOff.Store(true)
+	retired := byPath("old/0599", gateway.LatestEpoch)
+	if file, _, err := server.ResolveLocally(retired); err != nil || !file.IsUnconfirmed {
+		t.Errorf("ResolveLocally without peers = %+v, %v; expected IsUnconfirmed", file, err)
+	}
+	server.network.isCutOff.Store(false)
+	server.waitForConfirmation(t)
+	if file, _, err := server.ResolveLocally(retired); !errors.Is(err, gateway.ErrRetired) {
+		t.Errorf("ResolveLocally after the reconnection = %+v, %v; expected ErrRetired", file, err)
+	}
+}
+
+func (s laggingServer) waitForConfirmation(t *testing.T) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); {
+		if _, isConfirmed, _ := s.ConfirmEpoch(t.Context()); isConfirmed {
+			return
+		}
+	}
+	t.Fatal("the voters confirm no epoch")
+}

@@ -63,6 +63,8 @@ type File struct {
 	Object       content.Object
 	AddedEpoch   uint64
 	ModifiedUnix int64
+	// IsUnconfirmed means that a newer epoch is known, in which the file could not be looked up.
+	IsUnconfirmed bool
 }
 
 // ListEntry is a file or a subdirectory.

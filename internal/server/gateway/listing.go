@@ -57,7 +57,7 @@ func (g *Gateway) runListing(r *request, epoch uint64, list func(epoch uint64, i
 
 // addConfirmation marks a response whose epoch may not be the newest.
 func (r *request) addConfirmation(isConfirmed bool) {
-	if !isConfirmed {
+	if !isConfirmed && !r.isUnconfirmed {
 		r.isUnconfirmed = true
 		r.addHeader(protocol.UnconfirmedHeader, "1")
 	}

@@ -49,6 +49,7 @@ func (g *Gateway) checkObjectQuery(r *request, query *download.ObjectQuery) (fil
 		file, epoch, err = g.replica.ResolveLocally(Reference{Kind: ByBLAKE3, Hash: query.Object.ID})
 	}
 	r.addHeader(download.EpochHeader, strconv.FormatUint(epoch, 10))
+	r.addConfirmation(!file.IsUnconfirmed)
 	switch {
 	case errors.Is(err, ErrNotFound):
 		return File{Object: query.Object}, nil

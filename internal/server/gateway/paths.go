@@ -39,7 +39,7 @@ func (g *Gateway) serveReference(r *request, reference Reference) error {
 	if err != nil {
 		return err
 	}
-	r.addConfirmation(g.config.Catalog.IsRecentlyConfirmed(r.ctx))
+	r.addConfirmation(g.config.Catalog.IsRecentlyConfirmed(r.ctx) && !file.IsUnconfirmed)
 	readError := g.serveFile(r, file, reference.Kind)
 	if !errors.Is(readError, download.ErrRetired) {
 		return readError
@@ -51,6 +51,7 @@ func (g *Gateway) serveReference(r *request, reference Reference) error {
 	if err != nil || current == file {
 		return cmp.Or(err, readError)
 	}
+	r.addConfirmation(!current.IsUnconfirmed)
 	return g.serveFile(r, current, reference.Kind)
 }
 

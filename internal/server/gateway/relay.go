@@ -88,6 +88,8 @@ func (r *relay) forward(writer http.ResponseWriter, request *http.Request, body 
 	}
 	if err == nil && response.StatusCode >= http.StatusInternalServerError {
 		err = errors.New(response.Status)
+	} else if err == nil && isForeignResponse(response) {
+		err = fmt.Errorf("status=%d is not a mirror's response", response.StatusCode)
 	}
 	if err != nil {
 		return fmt.Errorf("server %s: %w", serverURL, err)
@@ -105,6 +107,15 @@ func (r *relay) forward(writer http.ResponseWriter, request *http.Request, body 
 	writer.Header().Set(RelayHeader, serverURL)
 	writeRelayResponse(writer, response.StatusCode, contentType, answer)
 	return nil
+}
+
+// isForeignResponse recognizes a web server that has replaced a mirror. Under /v1/, a mirror sends
+// no HTML and no redirect, and marks its refusals of a GET as no-store.
+func isForeignResponse(response *http.Response) bool {
+	status, header := response.StatusCode, response.Header
+	isRefusedRead := response.Request.Method != http.MethodPost && status >= http.StatusBadRequest && status != http.StatusMethodNotAllowed
+	return status/100 == 3 || strings.HasPrefix(header.Get("Content-Type"), "text/html") ||
+		(isRefusedRead && !strings.Contains(header.Get("Cache-Control"), "no-store"))
 }
 
 func writeRelayError(writer http.ResponseWriter, status int, err error) {

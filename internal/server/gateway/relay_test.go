@@ -15,7 +15,7 @@ func TestRelaySkipsADeadServerAndNeverRelaysScript(t *testing.T) {
 	dead := httptest.NewServer(nil)
 	dead.Close()
 	hostile := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		writer.Header().Set("Content-Type", "text/html")
+		writer.Header().Set("Content-Type", "image/svg+xml")
 		_, _ = io.WriteString(writer, request.RequestURI)
 	}))
 	defer hostile.Close()
@@ -62,5 +62,23 @@ func TestRelayRepeatsThatAServerCannotConfirm(t *testing.T) {
 	actual := server.fetch("GET", "/v1/refused")
 	if actual.status != http.StatusServiceUnavailable || !strings.HasPrefix(string(actual.body), `{"error":"every server that answers `+protocol.UnconfirmedText) {
 		t.Errorf("status=%d body=%q, expected 503 with %q", actual.status, actual.body, protocol.UnconfirmedText)
+	}
+}
+
+func TestRelaySkipsAWebServerThatIsNoMirror(t *testing.T) {
+	mirror := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		writeRelayError(writer, http.StatusNotFound, ErrNotFound)
+	}))
+	defer mirror.Close()
+	for name, handler := range map[string]http.Handler{
+		"not found": http.NotFoundHandler(), "redirect": http.RedirectHandler("/", http.StatusMovedPermanently),
+		"home page": http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(writer, "<html>") }),
+	} {
+		former := httptest.NewServer(handler)
+		t.Cleanup(former.Close)
+		server := startServer(t, newFakeCatalog(), func(config *Config) { config.Fallback = NewRelay([]string{former.URL, mirror.URL}) })
+		if actual := server.fetch("GET", "/v1/epochs/9"); actual.status != http.StatusNotFound || actual.header.Get(RelayHeader) != mirror.URL {
+			t.Errorf("%s: status=%d header=%v, expected the 404 of %s", name, actual.status, actual.header, mirror.URL)
+		}
 	}
 }

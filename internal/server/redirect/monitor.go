@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -23,6 +24,8 @@ const (
 	// healthLifetime is how long after its last answer a silent mirror gets readers.
 	healthLifetime      = 2 * time.Second
 	maxCheckHeaderBytes = 16 << 10
+	// One check in reconnectOdds closes its connection, so that the next one verifies the current certificate.
+	reconnectOdds = 120
 )
 
 // newCheckClient returns a client that keeps a connection to every mirror.
@@ -65,16 +68,23 @@ func startMonitor(ctx context.Context, workers *sync.WaitGroup, checkClient *htt
 
 // checkHealth returns nil for a mirror that is down or starting.
 func checkHealth(ctx context.Context, checkClient *http.Client, url string) *health {
+	var connection net.Conn
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { connection = info.Conn }})
 	request, err := http.NewRequestWithContext(ctx, http.MethodHead, url+protocol.EpochRoute, nil)
 	if err != nil {
 		return nil
 	}
+	request.Close = rand.N(reconnectOdds) == 0
 	startedAt := time.Now()
 	response, err := checkClient.Do(request)
 	if err != nil {
 		return nil
 	}
 	if response.Body.Close() != nil || response.StatusCode != http.StatusOK {
+		return nil
+	}
+	if response.TLS != nil && startedAt.After(response.TLS.PeerCertificates[0].NotAfter) {
+		_ = connection.Close() // The mirror may have renewed its certificate since the handshake.
 		return nil
 	}
 	result := &health{

@@ -1,6 +1,8 @@
 package redirect
 
 import (
+	"crypto/tls"
+	"crypto/x509"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -38,4 +40,27 @@ func TestOnlyARecentSuccessfulCheckMakesAMirrorHealthy(t *testing.T) {
 	if actual := checkHealth(t.Context(), guarded, server.URL+"/ready"); actual != nil {
 		t.Errorf("health = %+v for a loopback mirror of a public archive, expected nil", actual)
 	}
+}
+
+func TestOpenConnectionHidesNoExpiredCertificate(t *testing.T) {
+	server := httptest.NewTLSServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	defer server.Close()
+	checkClient := &http.Client{Transport: expiringTransport{server.Client().Transport}}
+	if actual := checkHealth(t.Context(), checkClient, server.URL); actual != nil {
+		t.Errorf("health = %+v after the certificate's expiry, expected nil", actual)
+	}
+	if checkHealth(t.Context(), server.Client(), server.URL) == nil {
+		t.Error("a mirror with a valid certificate is not healthy")
+	}
+}
+
+// expiringTransport simulates a certificate that has expired since the handshake.
+type expiringTransport struct{ http.RoundTripper }
+
+func (e expiringTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	response, err := e.RoundTripper.RoundTrip(request)
+	if err == nil {
+		response.TLS = &tls.ConnectionState{PeerCertificates: []*x509.Certificate{{NotAfter: time.Unix(1, 0)}}}
+	}
+	return response, err
 }

@@ -7,6 +7,7 @@ import (
 	"encoding/base64"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"net/url"
@@ -133,7 +134,12 @@ func (p *connectionPool) secure(c *connection, peer *url.URL) error {
 	}
 	secured := tls.Client(c.stream, config)
 	c.stream = secured
-	return secured.Handshake()
+	if err := secured.Handshake(); err != nil {
+		return err
+	}
+	now := config.Time()
+	c.reusableUntil = now.Add(min(secured.ConnectionState().PeerCertificates[0].NotAfter.Sub(now), minTLSLifetime+rand.N(minTLSLifetime)))
+	return nil
 }
 
 func openTunnel(stream net.Conn, target *endpoint) error {

@@ -1,0 +1,11 @@
+# A denial that named a future epoch was never judged
+
+**Found by** the core tester, a model: `core3/future-epoch-denial-is-forgotten`. A mock mirror denied one claimed file "in epoch 2^40", and stayed its audited holder.
+
+**Cause.** The auditor kept the sample until that epoch arrived. The 90 s limited only further deferrals.
+
+**Fix.** After 90 s the sample is challenged again, and stays open until it is proven or a certified manifest retires its file.
+
+**Test.** `TestDenialInAnEpochThatNeverArrivesIsChallengedAgain` failed without the fix.
+
+**Cost.** An auditor that lags for 90 s repeats each deferred sample once.
