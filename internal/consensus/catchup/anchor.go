@@ -40,15 +40,15 @@ type AnchorStore struct {
 	archiveHeader certificate.Header
 	// resetUnixMilli is the time of the last known recovery, usually a start without an anchor file, or zero.
 	resetUnixMilli atomic.Int64
+	// pendingResetUnixMilli is a reset time whose write has failed, or zero.
+	pendingResetUnixMilli atomic.Int64
 	// conflictingPeers are the servers that hold a history with other voters, which that recovery lost.
 	conflictingPeers atomic.Pointer[[]signing.PublicKey]
 
 	// saveErr is nil before the first write.
 	saveErr atomic.Pointer[error]
-	// mutex serializes the writers of the atomic fields, and guards pendingResetAt.
+	// mutex serializes the writers of the atomic fields.
 	mutex sync.Mutex
-	// pendingResetAt is a reset time whose write has failed, or zero.
-	pendingResetAt time.Time
 }
 
 func newAnchorStore(path string, anchor trustfile.Anchor, logger *slog.Logger) *AnchorStore {

@@ -24,23 +24,25 @@ func (a *AnchorStore) loadReset() {
 	}
 }
 
-// recordReset takes effect only once the directory can be written: until then the anchor is absent without a recovery too.
+// recordReset affects a history with other voters only once the directory can be written: until then the anchor
+// is absent without a recovery too, and former voters must leave their fork.
 func (a *AnchorStore) recordReset(resetAt time.Time) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	a.pendingResetAt = resetAt
+	a.pendingResetUnixMilli.Store(resetAt.UnixMilli())
 	a.storePendingReset()
 }
 
 // storePendingReset requires a.mutex. Call it before each write of the anchor file, after which no start records a reset.
 func (a *AnchorStore) storePendingReset() {
-	if a.pendingResetAt.IsZero() {
+	unixMilli := a.pendingResetUnixMilli.Load()
+	if unixMilli == 0 {
 		return
 	}
-	text := a.pendingResetAt.UTC().AppendFormat(nil, time.RFC3339Nano)
+	text := time.UnixMilli(unixMilli).UTC().AppendFormat(nil, time.RFC3339Nano)
 	if a.path == "" || (durable.MakeDirectory(filepath.Dir(a.path)) == nil && durable.WriteFile(a.path+resetSuffix, text, 0o644) == nil) {
-		a.resetUnixMilli.Store(a.pendingResetAt.UnixMilli())
-		a.pendingResetAt = time.Time{}
+		a.resetUnixMilli.Store(unixMilli)
+		a.pendingResetUnixMilli.Store(0)
 	}
 }
 
@@ -65,7 +67,7 @@ func (s *Service) checkEndedHistory(snapshot snapshotResponse, peer signing.Publ
 	}
 	s.anchor.clearConflicts(peer)
 	if s.isChainSuperseded(snapshot.Chain) {
-		return fmt.Errorf("%w: epoch=%d predates the recovery of this server, and files have changed since", errNoProof, header.Epoch)
+		return newSupersededError(header.Epoch)
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package catchup
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -15,7 +16,6 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/knownissue"
 )
 
 func TestRecoveredLedgerYieldsOnlyToAHistoryThatMayContinue(t *testing.T) {
@@ -141,8 +141,8 @@ func TestResetTimeIsStoredOnceTheAnchorIsWritable(t *testing.T) {
 	})
 }
 
-func TestKnownIssueRestartAfterAnAnchorErrorUndoesARecovery(t *testing.T) {
-	for _, isSavedBeforeRestart := range []bool{true, false} {
+func TestAnchorErrorUndoesNoSaveOfARecovery(t *testing.T) {
+	for _, test := range []struct{ isRepaired, isSavedBeforeRestart bool }{{true, true}, {true, false}, {false, false}} {
 		synctest.Test(t, func(t *testing.T) {
 			lost, recovered, _ := createRecovery(t, true)
 			file := trustfile.File{Genesis: archive.Genesis, ArchiveID: archive.ID, Checkpoint: certificate.GenesisCheckpoint(archive.Genesis)}
@@ -150,20 +150,19 @@ func TestKnownIssueRestartAfterAnAnchorErrorUndoesARecovery(t *testing.T) {
 			path := filepath.Join(parentDirectory, "anchor/key.json")
 			store := openAnchorFile(t, path, file)
 			time.Sleep(30 * time.Second)
-			if err := os.Mkdir(parentDirectory, 0o755); err != nil {
-				t.Fatal(err)
+			if test.isRepaired {
+				if err := os.Mkdir(parentDirectory, 0o755); err != nil {
+					t.Fatal(err)
+				}
 			}
-			if isSavedBeforeRestart {
+			if test.isSavedBeforeRestart {
 				store.save(t.Context(), recovered.Current().Checkpoint(), nil)
 			}
 			mesh := newMesh(t)
 			mirror, voter := joinMirror(t, mesh, 1, lost), joinServer(t, mesh, 0, recovered, nil)
-			voter.anchor.resetUnixMilli.Store(openAnchorFile(t, path, file).resetUnixMilli.Load())
-			err := voter.fetchFromPeer(t, mirror)
-			if isLedgerKept := len(voter.obsolete) == 0; !isSavedBeforeRestart {
-				knownissue.ExpectFailure(t, isLedgerKept, "fetchNewerEpoch = %v", err)
-			} else if !isLedgerKept {
-				t.Errorf("fetchNewerEpoch = %v with an anchor that was saved before the restart", err)
+			voter.anchor = openAnchorFile(t, path, file)
+			if err := voter.fetchFromPeer(t, mirror); !errors.Is(err, errNoProof) || len(voter.obsolete) > 0 {
+				t.Errorf("%+v: fetchNewerEpoch = %v, expected errNoProof", test, err)
 			}
 		})
 	}

@@ -64,6 +64,9 @@ func (s *Service) fetchNextEpoch(ctx context.Context, state *ledger.State, peer 
 	if actual := response.Certificate.Header.Epoch; actual != epoch {
 		return fmt.Errorf("the answer has epoch=%d, expected %d", actual, epoch)
 	}
+	if s.isSuperseded(response.Certificate.Header) {
+		return newSupersededError(epoch)
+	}
 	defer time.AfterFunc(slowFetchDelay, func() {
 		if response.Certificate.Header.ParentHash == state.HeaderHash && response.Certificate.Verify(s.ledger.ArchiveID(), state.Voters) == nil {
 			s.recordCertifiedHeader(response.Certificate.Header, peer)

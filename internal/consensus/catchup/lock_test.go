@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger/ledgertest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
@@ -23,7 +24,7 @@ func TestVotersWithALockDoNotConfirmTheEpoch(t *testing.T) {
 			t.Parallel()
 			mesh, largerArchive := newMesh(t), membershiptest.New(test.voterCount, test.voterCount)
 			locked, unlocked := ledgertest.Open(t, largerArchive), ledgertest.Open(t, largerArchive)
-			locked.RecordLock(1)
+			locked.RecordLock(certificate.Header{Epoch: 1})
 			for operator := 1; operator < test.runningCount; operator++ {
 				store := unlocked
 				if operator < test.lockCount {

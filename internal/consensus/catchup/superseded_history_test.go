@@ -47,6 +47,34 @@ func TestReturningServerUndoesNoSaveOfARecovery(t *testing.T) {
 	}
 }
 
+func TestVoterWithALockedSaveRefusesTheLostHistory(t *testing.T) {
+	for _, lostEpochCount := range []int{1, 2 * maxReplayedEpochCount} {
+		for _, hasSave := range []bool{true, false} {
+			synctest.Test(t, func(t *testing.T) {
+				lost, proposer, restored := ledgertest.Open(t, archive), ledgertest.Open(t, archive), ledgertest.Open(t, archive)
+				lost.Followers = append(lost.Followers, proposer.Ledger, restored.Ledger)
+				lost.Advance()
+				lost.Followers = nil
+				for range lostEpochCount {
+					lost.Advance()
+				}
+				time.Sleep(time.Minute)
+				mesh := newMesh(t)
+				voter := joinRecoveredVoter(t, mesh, 0, restored)
+				if hasSave {
+					publishFiles(proposer, "saved", 1)
+				} else {
+					proposer.Advance()
+				}
+				restored.RecordLock(proposer.Current().Header)
+				if err := voter.fetchFromPeer(t, joinMirror(t, mesh, 1, lost)); (voter.getEpoch() == 1) != hasSave {
+					t.Errorf("lostEpochCount=%d hasSave=%t: fetchNewerEpoch = %v at epoch=%d", lostEpochCount, hasSave, err, voter.getEpoch())
+				}
+			})
+		}
+	}
+}
+
 func TestRevertedVoterChangeUndoesNoSaveOfARecovery(t *testing.T) {
 	for _, test := range []struct{ hasReset, hasSave, isObsolete bool }{{true, true, false}, {true, false, true}, {false, true, true}} {
 		synctest.Test(t, func(t *testing.T) {

@@ -21,8 +21,8 @@ const maxCachedProposalCount = 2
 type proposalCache struct {
 	mutex   sync.Mutex
 	results []*changeset.Result
-	// lockedEpoch is the epoch for which this server's voter holds a lock, or 0.
-	lockedEpoch atomic.Uint64
+	// lockedHeader is the header of the last lock of this server's voter, or nil.
+	lockedHeader atomic.Pointer[certificate.Header]
 	// hasUnknownVotes is the result of [Ledger.HasUnknownVotes].
 	hasUnknownVotes atomic.Bool
 }
@@ -103,11 +103,19 @@ func (l *Ledger) CheckProposal(header certificate.Header, set changeset.Set) err
 	return nil
 }
 
-// RecordLock is called before the voter sends a commit for epoch, and when it loads a saved lock.
-func (l *Ledger) RecordLock(epoch uint64) { l.proposals.lockedEpoch.Store(epoch) }
+// RecordLock is called before the voter sends a commit for header, and when it loads a saved lock.
+func (l *Ledger) RecordLock(header certificate.Header) { l.proposals.lockedHeader.Store(&header) }
+
+// GetLockedHeader returns the last argument of [Ledger.RecordLock], or the zero header.
+func (l *Ledger) GetLockedHeader() certificate.Header {
+	if header := l.proposals.lockedHeader.Load(); header != nil {
+		return *header
+	}
+	return certificate.Header{}
+}
 
 // HasLock reports whether the voter may have signed a commit for epoch. Another server may then hold its certificate.
-func (l *Ledger) HasLock(epoch uint64) bool { return l.proposals.lockedEpoch.Load() == epoch }
+func (l *Ledger) HasLock(epoch uint64) bool { return l.GetLockedHeader().Epoch == epoch }
 
 // SetUnknownVotes sets the result of [Ledger.HasUnknownVotes].
 func (l *Ledger) SetUnknownVotes(isUnknown bool) { l.proposals.hasUnknownVotes.Store(isUnknown) }

@@ -54,7 +54,7 @@ func (s *Service) saveState() bool {
 // recordLock reports the lock of a saved state to the ledger, whose readers must not rule out its epoch.
 func (s *Service) recordLock(state epoch.State) {
 	if state.Lock != nil {
-		s.config.Ledger.RecordLock(state.Epoch)
+		s.config.Ledger.RecordLock(state.Lock.Header)
 	}
 }
 

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
 )
 
 func TestLedgerKnowsTheLockOfARunningAndARestartedVoter(t *testing.T) {
@@ -17,7 +19,7 @@ func TestLedgerKnowsTheLockOfARunningAndARestartedVoter(t *testing.T) {
 		if !s.ledger.HasLock(lockedEpoch) {
 			t.Errorf("HasLock(%d) = false after a commit, expected true", lockedEpoch)
 		}
-		s.ledger.RecordLock(0)
+		s.ledger.RecordLock(certificate.Header{})
 		c.start(0)
 		if !s.ledger.HasLock(lockedEpoch) {
 			t.Errorf("HasLock(%d) = false after a restart, expected true", lockedEpoch)
