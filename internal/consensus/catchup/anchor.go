@@ -34,8 +34,8 @@ type AnchorStore struct {
 	deferral         atomic.Pointer[writeDeferral]
 	// isLost is set if the process started without an anchor file, and isAbsent if that was not damaged either.
 	isLost, isAbsent bool
-	// isEmptied is set from a start with neither an anchor file nor a ledger until the end of waitForAllServers.
-	isEmptied atomic.Bool
+	// emptiedMarkerPath is nil unless [AnchorStore.IsEmptied].
+	emptiedMarkerPath atomic.Pointer[string]
 	// archiveHeader is the header of the archive file's checkpoint.
 	archiveHeader certificate.Header
 	// resetUnixMilli is the time of the last known recovery, usually a start without an anchor file, or zero.

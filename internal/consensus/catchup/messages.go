@@ -117,7 +117,7 @@ func callPeer[Response any](ctx context.Context, s *Service, peer signing.Public
 func (s *Service) getStatus() status {
 	// This precedes the reads of the epoch and the lock, which the voter updates first. A sole voter has nobody to ask.
 	hasUnknownVotes, voters := s.ledger.HasUnknownVotes(), s.ledger.Current().Voters
-	isRecovering := hasUnknownVotes && len(voters) > 1 && slices.Contains(voters, s.self)
+	isRecovering := slices.Contains(voters, s.self) && ((len(voters) > 1 && hasUnknownVotes) || (len(voters) == 1 && s.anchor.IsEmptied()))
 	epoch := s.getEpoch()
 	return status{Epoch: epoch, IsReady: s.isReady() && !isRecovering, HasProposal: s.ledger.HasLock(epoch + 1)}
 }

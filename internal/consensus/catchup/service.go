@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"slices"
 	"sync"
@@ -43,6 +44,8 @@ type Config struct {
 	Prepare func(context.Context)
 	// Downtime is how long ago the data directory was last in use.
 	Downtime time.Duration
+	// DataDirectory holds the marker of an emptied server if the directory of Anchor cannot be written.
+	DataDirectory string
 }
 
 // Service is safe for concurrent use.
@@ -121,7 +124,9 @@ func New(config Config) (*Service, error) {
 	if s.anchor == nil {
 		s.anchor = newAnchorStore("", trustfile.Anchor{Checkpoint: certificate.GenesisCheckpoint(s.ledger.Genesis())}, s.logger)
 	}
-	s.anchor.detectEmptiedServer(s.getEpoch())
+	if err := s.anchor.detectEmptiedServer(s.getEpoch(), config.DataDirectory); err != nil {
+		return nil, fmt.Errorf("create the catch-up service: %w", err)
+	}
 	if s.addresses == nil {
 		s.addresses = emptyAddressBook{}
 	}
@@ -144,7 +149,7 @@ func (s *Service) Run(ctx context.Context) error {
 	workerCtx, cancel := context.WithCancel(ctx)
 	defer workers.Wait()
 	defer cancel()
-	for _, work := range []func(context.Context){s.followHints, s.serveRefreshes, s.becomeReady, s.maintainAnchor, s.comparePeers, s.contactOldestServer} {
+	for _, work := range []func(context.Context){s.followHints, s.serveRefreshes, s.becomeReady, s.confirmEmptiedLedger, s.maintainAnchor, s.comparePeers, s.contactOldestServer} {
 		workers.Go(func() { work(workerCtx) })
 	}
 	select {

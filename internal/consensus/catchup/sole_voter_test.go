@@ -19,7 +19,6 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/peer/transport/transporttest"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/knownissue"
 )
 
 // emptiedVoter is a sole voter without a ledger or an anchor. Every other server serves epoch 1, except
@@ -31,15 +30,20 @@ type emptiedVoter struct {
 	fetched, newest *ledgertest.Ledger
 	absentKey       signing.PublicKey
 	anchorPath      string
+	dataDirectory   string
 	stopService     func()
 }
 
 func startEmptiedVoter(t *testing.T) *emptiedVoter {
+	return startEmptiedVoterWithAnchor(t, "anchor.json")
+}
+
+func startEmptiedVoterWithAnchor(t *testing.T, anchorName string) *emptiedVoter {
 	founded := membershiptest.New(1, 3)
 	stale, operator := ledgertest.Open(t, founded), founded.Genesis.Members.Operators[0]
 	v := &emptiedVoter{
 		t: t, mesh: newMesh(t), fetched: ledgertest.Open(t, founded), newest: ledgertest.Open(t, founded),
-		absentKey: operator.VoterCandidates[1], anchorPath: filepath.Join(t.TempDir(), "anchor.json"), stopService: func() {},
+		absentKey: operator.VoterCandidates[1], anchorPath: filepath.Join(t.TempDir(), anchorName), dataDirectory: t.TempDir(), stopService: func() {},
 	}
 	stale.Followers = append(stale.Followers, v.newest.Ledger)
 	stale.Advance()
@@ -53,7 +57,7 @@ func startEmptiedVoter(t *testing.T) *emptiedVoter {
 }
 
 func (v *emptiedVoter) serveLedger(key signing.PublicKey, l *ledgertest.Ledger, anchor *AnchorStore) *Service {
-	service, err := New(Config{Self: key, Ledger: l.Ledger, Network: v.mesh.Join(key), Anchor: anchor, Downtime: time.Hour})
+	service, err := New(Config{Self: key, Ledger: l.Ledger, Network: v.mesh.Join(key), Anchor: anchor, Downtime: time.Hour, DataDirectory: v.dataDirectory})
 	if err != nil {
 		v.t.Fatal(err)
 	}
@@ -84,6 +88,15 @@ func (v *emptiedVoter) checkStateAfter(delay time.Duration, isReadyExpected bool
 	}
 }
 
+// checkAuthority compares with isExpected whether the sole voter may certify, and whether it confirms its epoch.
+func (v *emptiedVoter) checkAuthority(isExpected bool) {
+	v.t.Helper()
+	_, isConfirmed, err := v.ConfirmEpoch(v.t.Context())
+	if voteErr := v.CheckSoleVote(); err != nil || isConfirmed != isExpected || (voteErr == nil) != isExpected {
+		v.t.Fatalf("isConfirmed=%t err=%v CheckSoleVote=%v, isExpected=%t", isConfirmed, err, voteErr, isExpected)
+	}
+}
+
 func TestEmptiedSoleVoterWaitsForEveryServerAcrossRestarts(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		v := startEmptiedVoter(t)
@@ -96,9 +109,8 @@ func TestEmptiedSoleVoterWaitsForEveryServerAcrossRestarts(t *testing.T) {
 		}
 		v.serveLedger(v.absentKey, v.newest, nil)
 		v.checkStateAfter(10*time.Second, true, 2)
-		<-v.ReadyToVote()
-		if _, err := os.Stat(v.anchor.GetEmptiedMarkerPath()); err == nil || len(v.ListAwaitedServers()) > 0 {
-			t.Errorf("Stat of the marker = %v and ListAwaitedServers = %v, expected neither to remain", err, v.ListAwaitedServers())
+		if awaited := v.ListAwaitedServers(); len(awaited) > 0 {
+			t.Errorf("ListAwaitedServers = %v, expected none", awaited)
 		}
 	})
 }
@@ -119,8 +131,17 @@ func TestEmptiedFormerVoterWaitsOnlyForTheChangeOfVoters(t *testing.T) {
 		claim := membership.NewVoteClaim(founded.ID, founded.FindServerKey(v.absentKey), founded.Genesis.Members.Operators[0].Name, 1)
 		v.newest.Advance(changeset.Change{Membership: &claim})
 		v.checkStateAfter(10*time.Second, false, 1)
-		v.serveLedger(v.absentKey, v.newest, nil)
+		successor, markerPath := v.serveLedger(v.absentKey, v.newest, nil), v.anchor.GetEmptiedMarkerPath()
 		v.checkStateAfter(10*time.Second, true, 2)
+		// A later epoch may have returned the vote.
+		if !v.anchor.IsEmptied() {
+			t.Error("IsEmptied = false before the other voter has confirmed the ledger")
+		}
+		close(successor.ready)
+		time.Sleep(2 * time.Minute)
+		if _, err := os.Stat(markerPath); err == nil || v.anchor.IsEmptied() {
+			t.Errorf("Stat of the marker = %v and IsEmptied = %t after a confirmation", err, v.anchor.IsEmptied())
+		}
 	})
 }
 
@@ -134,10 +155,33 @@ func TestDeletedMarkerEndsTheWaitForALostServer(t *testing.T) {
 		v.restartService()
 		v.checkStateAfter(time.Minute, true, 1)
 		<-v.ReadyToVote()
+		v.checkAuthority(true)
 	})
 }
 
-func TestKnownIssueEmptiedSoleVoterMissesANewServer(t *testing.T) {
+func TestEmptiedSoleVoterWithAnUnwritableAnchorStaysEmptiedAcrossRestarts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v := startEmptiedVoterWithAnchor(t, "absent/anchor/key.json")
+		v.serveLedger(v.absentKey, v.newest, nil)
+		v.checkStateAfter(time.Minute, true, 1)
+		v.restartService()
+		v.checkStateAfter(time.Minute, true, 1)
+		v.checkAuthority(false)
+	})
+}
+
+func TestEmptiedSoleVoterAwaitsAServerWithAnotherHistory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v := startEmptiedVoter(t)
+		v.checkStateAfter(time.Minute, false, 1)
+		other := ledgertest.Open(t, v.newest.Archive)
+		publishFiles(other, "saved", 1)
+		v.serveLedger(v.absentKey, other, nil)
+		v.checkStateAfter(time.Minute, false, 1)
+	})
+}
+
+func TestEmptiedSoleVoterLosesNoEpochOfAnUnknownServer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		v := startEmptiedVoter(t)
 		founded, operatorKey, serverKey := v.newest.Archive, membershiptest.DeriveKey("new operator"), membershiptest.DeriveKey("new server")
@@ -149,7 +193,9 @@ func TestKnownIssueEmptiedSoleVoterMissesANewServer(t *testing.T) {
 		signed := membership.SignedChange{Change: change}.Endorse(founded.ID, founded.AdminKey, founded.OperatorKeys[0], operatorKey)
 		v.newest.Advance(changeset.Change{Membership: &signed})
 		v.serveLedger(v.absentKey, v.fetched, nil) // Only the new server, which is offline, has epoch 2.
-		time.Sleep(time.Minute)
-		knownissue.ExpectFailure(t, !v.isReady(), "ready at epoch=%d of an archive at epoch=%d", v.getEpoch(), v.newest.Current().Header.Epoch)
+		v.checkStateAfter(10*time.Minute, true, 1)
+		v.checkAuthority(false)
+		v.ComparePeer(t.Context(), v.serveLedger(serverKey.Public(), v.newest, nil).self)
+		v.checkStateAfter(time.Minute, true, 2)
 	})
 }

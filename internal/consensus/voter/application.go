@@ -16,6 +16,9 @@ const maxHeaderTimeOffset = 2 * time.Minute
 type application struct{ *Service }
 
 func (a application) BuildProposal(allowEmpty bool, targetBytes int) (certificate.Header, []byte, bool) {
+	if len(a.parent.Voters) == 1 && a.config.IsEmptied != nil && a.config.IsEmptied() {
+		return certificate.Header{}, nil, false
+	}
 	a.pool.removeIf(func(entry *poolEntry) bool {
 		return a.config.CheckHistory() != nil || a.refusals.checkChange(a.parent.Members, entry.change) != nil || a.hasStaleQuorumCheck(entry) || a.isAbandoned(entry)
 	})

@@ -73,8 +73,11 @@ func (s *Service) isClaimDue(members *membership.Membership, operator membership
 func (s *Service) submitClaim(ctx context.Context, operatorName string, caughtUpEpoch uint64) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	if s.config.CheckInbound != nil {
-		if err := s.config.CheckInbound(ctx); err != nil {
+	for _, check := range []func(context.Context) error{s.config.CheckInbound, s.config.ConfirmLedger} {
+		if check == nil {
+			continue
+		}
+		if err := check(ctx); err != nil {
 			s.config.Logger.Warn("not claiming the operator's vote", "operator", operatorName, "error", err)
 			return
 		}

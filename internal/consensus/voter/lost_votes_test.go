@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/knownissue"
 )
 
 // copyServer returns a backup of the data directory of a server, which it stops and starts.
@@ -57,19 +55,16 @@ func (c *cluster) findConfirmedEpoch(serverIndex int) uint64 {
 func selectBackup(_ *cluster, backup *server) *server { return backup }
 
 func TestVoterThatLostItsVotesConfirmsOnlyAfterAQuorumAnswered(t *testing.T) {
-	for name, test := range map[string]struct {
-		selectData    func(*cluster, *server) *server
-		expectedEpoch uint64
-	}{
-		"intact":                {func(c *cluster, _ *server) *server { return c.servers[2] }, 3},
-		"emptied":               {func(c *cluster, _ *server) *server { return c.newServer() }, 0},
-		"older than its anchor": {selectBackup, 0},
+	for name, selectData := range map[string]func(*cluster, *server) *server{
+		"intact":                func(c *cluster, _ *server) *server { return c.servers[2] },
+		"emptied":               func(c *cluster, _ *server) *server { return c.newServer() },
+		"older than its anchor": selectBackup,
 	} {
 		t.Run(name, func(t *testing.T) {
-			runWithReplacedData(t, 2, test.selectData, func(c *cluster) {
+			runWithReplacedData(t, 2, selectData, func(c *cluster) {
 				for _, index := range []int{2, 3} {
-					if actual := c.findConfirmedEpoch(index); actual != test.expectedEpoch {
-						c.t.Errorf("server %d: confirmedEpoch=%d without a quorum, expected %d", index, actual, test.expectedEpoch)
+					if actual := c.findConfirmedEpoch(index); actual != 0 {
+						c.t.Errorf("server %d: confirmedEpoch=%d without a quorum, expected none", index, actual)
 					}
 				}
 				c.start(0)
@@ -94,17 +89,18 @@ func TestLostVotesStayUnknownAcrossStartsUntilAQuorumAnswered(t *testing.T) {
 		c.start(0)
 		c.saveFile(0, time.Minute)
 		time.Sleep(10 * time.Second)
-		c.servers[0].stop()
 		restartVoter()
+		c.servers[0].stop()
 		if actual, expected := c.findConfirmedEpoch(3), c.servers[0].ledger.Current().Header.Epoch; actual != expected {
-			c.t.Errorf("confirmedEpoch=%d after a quorum answered and a further start, expected %d", actual, expected)
+			c.t.Errorf("confirmedEpoch=%d after a further start that a quorum answered, expected %d", actual, expected)
 		}
 	})
 }
 
-func TestKnownIssueVoterRestoredWithItsAnchorConfirmsAnOldEpoch(t *testing.T) {
+func TestVoterRestoredWithItsAnchorConfirmsNoOldEpoch(t *testing.T) {
 	runWithReplacedData(t, 1, selectBackup, func(c *cluster) {
-		confirmedEpoch := c.findConfirmedEpoch(3)
-		knownissue.ExpectFailure(c.t, confirmedEpoch != 2, "confirmedEpoch=%d, although epoch 3 is certified", confirmedEpoch)
+		if actual := c.findConfirmedEpoch(3); actual != 0 {
+			c.t.Errorf("confirmedEpoch=%d, although epoch 3 is certified", actual)
+		}
 	})
 }

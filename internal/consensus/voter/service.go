@@ -77,6 +77,10 @@ type Config struct {
 	CheckInbound func(ctx context.Context) error
 	// CheckHistory, if set, returns an error while another history may replace the ledger. No change is then accepted.
 	CheckHistory func() error
+	// IsEmptied, if set, reports whether this server may have certified epochs that its ledger lacks, and has no
+	// record of them. It then proposes nothing as the sole voter. ConfirmLedger, if set, waits until IsEmptied is false.
+	IsEmptied     func() bool
+	ConfirmLedger func(ctx context.Context) error
 	// FileSystem holds the voting state. The default is the operating system's.
 	FileSystem vfs.FS
 	Logger     *slog.Logger
@@ -160,10 +164,6 @@ type Service struct {
 	store   *stateStore
 	// unsaved is voting state that could not be synced. Nothing is sent while it is set.
 	unsaved *epoch.State
-	// mayHaveLostVotes is set if the data directory was not known to be current at the start.
-	mayHaveLostVotes bool
-	// hasMarker is set while the file unknownVotesMarkerName exists.
-	hasMarker bool
 	// parent is the certified epoch that the machine builds on.
 	parent       *ledger.State
 	pool         pool
@@ -193,7 +193,7 @@ func New(config Config) (*Service, error) {
 	}
 	s.store = store
 	s.recordLock(loaded)
-	s.detectLostVotes(loaded)
+	config.Ledger.SetUnknownVotes(true)
 	s.machine = epoch.New(epoch.Config{
 		Key: s.key, Incarnation: config.Incarnation, Application: application{s}, RequiredEpoch: config.RequiredEpoch,
 		Signatures:   epoch.Ed25519Signatures{ArchiveID: config.ArchiveID, Key: config.Key},

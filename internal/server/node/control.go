@@ -161,7 +161,7 @@ func (n *node) buildControlStatus(_ context.Context, s *Services) (any, error) {
 	if err := n.anchor.GetSaveError(); err != nil {
 		result.AnchorError = err.Error()
 	}
-	if err := n.anchor.CheckConflict(s.transport.IsBlocked); err != nil {
+	if err := n.checkHistory(s); err != nil {
 		result.HistoryError = err.Error()
 	}
 	if status := s.Auditor.Snapshot().Find(n.key.Public()); status != nil {

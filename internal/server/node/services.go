@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"net"
 	"net/http"
@@ -103,7 +104,7 @@ func (n *node) buildNetwork(s *Services, peerListener net.Listener) (err error) 
 	s.Network = applyWrapper(n.options.WrapNetwork, s.violations.WatchNetwork(s.transport, gossip.MethodExchange, gossip.MethodPush, auditor.MethodChallenge))
 	s.Catchup, err = catchup.New(catchup.Config{
 		Self: n.key.Public(), Ledger: s.Ledger, Network: s.Network, Anchor: n.anchor, Addresses: s.transport, Logger: n.logger, Metrics: s.metrics,
-		Prepare: s.restoreEvidence, Downtime: n.measureDowntime(s.Ledger.Current()),
+		Prepare: s.restoreEvidence, Downtime: n.measureDowntime(s.Ledger.Current()), DataDirectory: n.config.DataDirectory,
 	})
 	if err != nil {
 		return err
@@ -177,13 +178,22 @@ func (n *node) buildStorage(s *Services) (err error) {
 	return nil
 }
 
+// checkHistory returns an error while another history may replace the ledger. The removal of its holder counts as a block.
+func (n *node) checkHistory(s *Services) error {
+	return cmp.Or(s.Catchup.CheckSoleVote(), n.anchor.CheckConflict(func(holder signing.PublicKey) bool {
+		members := s.Ledger.Current().Members
+		index, isMember := members.FindServer(holder)
+		return s.transport.IsBlocked(holder) || (isMember && members.Servers[index].State == membership.ServerRemoved)
+	}))
+}
+
 func (n *node) buildVoter(s *Services) (err error) {
 	anchorCertificate, anchorPeers := n.anchor.GetCertificate()
 	s.Voter, err = voter.New(voter.Config{
 		DataDirectory: n.config.DataDirectory, ArchiveID: s.ArchiveID, Key: n.key, Incarnation: signing.NewIncarnation(),
 		Policy: s.policy, Ledger: s.Ledger, Network: s.Network,
-		CheckHistory: func() error { return n.anchor.CheckConflict(s.transport.IsBlocked) },
-		Ready:        s.Catchup.ReadyToVote(), RequiredEpoch: n.anchor.RequiredEpoch(), AnchorCertificate: anchorCertificate, AnchorPeers: anchorPeers,
+		CheckHistory: func() error { return n.checkHistory(s) }, IsEmptied: n.anchor.IsEmptied, ConfirmLedger: s.Catchup.ConfirmLedger,
+		Ready: s.Catchup.ReadyToVote(), RequiredEpoch: n.anchor.RequiredEpoch(), AnchorCertificate: anchorCertificate, AnchorPeers: anchorPeers,
 		Now: s.Gossip.GetVoterTime, NotifyEpoch: s.Catchup.Notify, Refresh: s.Catchup.Refresh,
 		SubmitEvidence: s.Gossip.SubmitEvidence, SubmitConflict: s.Gossip.SubmitConflict, LoadEvidence: s.Gossip.Evidence,
 		CheckInbound: func(ctx context.Context) error { return s.transport.CheckInbound(ctx, n.config.Peer.Address) },
