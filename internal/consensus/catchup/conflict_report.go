@@ -67,6 +67,31 @@ func (s *Service) handleConflictReport(ctx context.Context, sender signing.Publi
 	return nil, nil
 }
 
+// recordEmptyHolder ends the conflict with peer, which has answered from an empty ledger.
+func (s *Service) recordEmptyHolder(peer signing.PublicKey) {
+	if slices.Contains(s.anchor.listConflicts(), peer) {
+		s.anchor.clearConflicts(peer)
+		s.emptiedHolders.Store(peer, true)
+	}
+}
+
+// isHolderEmptied reports whether the conflict with holder has ended with its answer from an empty ledger.
+func (s *Service) isHolderEmptied(holder signing.PublicKey) bool {
+	_, isEmptied := s.emptiedHolders.Load(holder)
+	return isEmptied && !slices.Contains(s.anchor.listConflicts(), holder)
+}
+
+// recheckConflict compares with holder. An emptied holder knows only the voters of the genesis, so the conflict
+// also ends on the word of more voters than may be faulty.
+func (s *Service) recheckConflict(ctx context.Context, holder signing.PublicKey) {
+	if s.isAffirmedByVoters(ctx, s.ledger.Current().Voters, emptiedMethod, holder) {
+		s.anchor.clearConflicts(holder)
+	}
+	if s.network.IsReachable(holder) {
+		s.ComparePeer(ctx, holder)
+	}
+}
+
 // isOnLedgerHistory reports whether peer names a header of the ledger as its newest within hedgeDelay.
 func (s *Service) isOnLedgerHistory(ctx context.Context, peer signing.PublicKey) bool {
 	ctx, cancel := context.WithTimeout(ctx, hedgeDelay)

@@ -66,6 +66,41 @@ func TestConflictEndsOnlyOnceItsHolderIsEmptied(t *testing.T) {
 	})
 }
 
+// listConflictsAfterEmptying returns the conflicts of the voter of operator 1, after the emptied holder has
+// been connected only during one call to the voter of each of witnessOperators.
+func listConflictsAfterEmptying(t *testing.T, witnessOperators ...int) []signing.PublicKey {
+	mesh := newMesh(t)
+	holder, recovered := createConflict(t, mesh)
+	other := joinRecoveredVoter(t, mesh, 1, recovered).start(t)
+	var witnesses []server
+	for _, operator := range witnessOperators {
+		witness := joinRecoveredVoter(t, mesh, operator, recovered)
+		witness.ComparePeer(t.Context(), holder.self)
+		witnesses = append(witnesses, witness)
+	}
+	time.Sleep(time.Second)
+	mesh.Leave(holder.self)
+	time.Sleep(time.Minute)
+	if len(other.anchor.listConflicts()) == 0 {
+		t.Fatal("the other voter has no conflict while the holder is only offline")
+	}
+	emptied := joinServer(t, mesh, 3, ledgertest.Open(t, archive), nil)
+	for _, witness := range witnesses {
+		witness.ComparePeer(t.Context(), emptied.self)
+	}
+	mesh.Leave(holder.self)
+	time.Sleep(time.Minute)
+	return other.anchor.listConflicts()
+}
+
+func TestConflictEndsOnceEnoughVotersSawItsHolderEmptied(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		if conflicts := listConflictsAfterEmptying(t, 0, 2); len(conflicts) > 0 {
+			t.Errorf("conflicts=%v after two of four voters saw the emptied holder", conflicts)
+		}
+	})
+}
+
 func TestConflictReportIsVerified(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		mesh := newMesh(t)

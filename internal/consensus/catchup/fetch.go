@@ -126,7 +126,7 @@ func (s *Service) fetchSnapshot(ctx context.Context, state *ledger.State, base c
 			return snapshotResponse{}, err
 		}
 		if response.Chain.Latest.Header.Epoch == 0 {
-			s.anchor.clearConflicts(peer) // An emptied server outside the membership never gets an epoch to prove.
+			s.recordEmptyHolder(peer) // An emptied server outside the membership never gets an epoch to prove.
 		}
 		var part certificate.VerifiedChain
 		s.verifyAnswer(func() { part, err = s.ledger.VerifyChain(verified.Checkpoint, response.Chain) })

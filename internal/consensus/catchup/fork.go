@@ -144,6 +144,17 @@ func findAnswer[Response any](ctx context.Context, s *Service, peers []signing.P
 	return false
 }
 
+// isAffirmedByVoters reports whether every quorum of voters has another server that answers method with true.
+func (s *Service) isAffirmedByVoters(ctx context.Context, voters membership.VoterSet, method string, request any) bool {
+	affirmationCount := 0
+	return findAnswer(ctx, s, voters, method, request, func(isAffirmed bool) bool {
+		if isAffirmed {
+			affirmationCount++
+		}
+		return affirmationCount > len(voters)-voters.QuorumSize()
+	})
+}
+
 var errOtherHistory = errors.New("its voters have certified another history")
 
 // checkMembershipDescent returns an error if members, which the voters of state have certified for a later epoch, cannot
@@ -252,9 +263,7 @@ func (s *Service) comparePeers(ctx context.Context) {
 		case <-timer.C:
 			timer.Reset(interval)
 			for _, peer := range s.anchor.listConflicts() {
-				if s.network.IsReachable(peer) {
-					s.ComparePeer(ctx, peer)
-				}
+				s.recheckConflict(ctx, peer)
 			}
 			// The first peers are those without a recent failure, which on a fork share it.
 			if peers := s.pickPeers(membership.MaxOperatorCount); len(peers) > 0 {

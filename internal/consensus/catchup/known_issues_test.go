@@ -72,24 +72,21 @@ func TestKnownIssueReturningVoterUndoesARecovery(t *testing.T) {
 	})
 }
 
+func TestKnownIssueRecoveryWithAClockBehindIsUndone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		lost, recovered, resetAt := createRecovery(t, true)
+		mesh := newMesh(t)
+		voter := joinServer(t, mesh, 0, recovered, nil)
+		voter.anchor.recordReset(resetAt.Add(-time.Hour))
+		err := voter.fetchFromPeer(t, joinMirror(t, mesh, 1, lost))
+		knownissue.ExpectFailure(t, len(voter.obsolete) == 0, "fetchNewerEpoch = %v", err)
+	})
+}
+
 func TestKnownIssueConflictOutlastsAnUnreachableEmptiedHolder(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		mesh := newMesh(t)
-		holder, recovered := createConflict(t, mesh)
-		contacted, other := joinRecoveredVoter(t, mesh, 0, recovered), joinRecoveredVoter(t, mesh, 1, recovered).start(t)
-		contacted.ComparePeer(t.Context(), holder.self)
-		time.Sleep(time.Second)
-		if len(other.anchor.listConflicts()) == 0 {
-			t.Fatal("the report did not reach the other voter")
-		}
-		// The emptied holder is connected only during its call to one voter.
-		mesh.Leave(holder.self)
-		contacted.ComparePeer(t.Context(), joinServer(t, mesh, 3, ledgertest.Open(t, archive), nil).self)
-		mesh.Leave(holder.self)
-		contacted.start(t)
-		time.Sleep(time.Minute)
-		conflicts := other.anchor.listConflicts()
-		knownissue.ExpectFailure(t, len(conflicts) == 0, "conflicts=%v after another voter saw the emptied holder", conflicts)
+		conflicts := listConflictsAfterEmptying(t, 0)
+		knownissue.ExpectFailure(t, len(conflicts) == 0, "conflicts=%v after one of four voters saw the emptied holder", conflicts)
 	})
 }
 

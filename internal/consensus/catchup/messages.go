@@ -28,6 +28,7 @@ const (
 	locateMethod      = "catchup.locate/1"      // protocol.Digest -> a live path, or the empty string
 	conflictMethod    = "catchup.conflict/1"    // conflictReport, one-way
 	supersededMethod  = "catchup.superseded/1"  // certificate.Header -> bool
+	emptiedMethod     = "catchup.emptied/1"     // key of a lost history's holder -> bool
 )
 
 type status struct {
@@ -84,6 +85,7 @@ func (s *Service) registerHandlers() {
 	registerHandler(s.network, certificateMethod, transport.PriorityBulk, s.ledger.Certificate)
 	registerHandler(s.network, locateMethod, transport.PriorityNormal, s.serveLocation)
 	registerHandler(s.network, supersededMethod, transport.PriorityBulk, func(header certificate.Header) (bool, error) { return s.isSuperseded(header), nil })
+	registerHandler(s.network, emptiedMethod, transport.PriorityBulk, func(holder signing.PublicKey) (bool, error) { return s.isHolderEmptied(holder), nil })
 	s.network.Handle(conflictMethod, transport.Options{MaxBytes: maxConflictReportBytes, Priority: transport.PriorityBulk}, s.handleConflictReport)
 }
 

@@ -61,6 +61,8 @@ type Service struct {
 	obsolete chan obsoleteLedger
 	// conflictingPeers carries a peer whose epoch does not follow from the ledger's.
 	conflictingPeers chan signing.PublicKey
+	// emptiedHolders has the key of each holder of a lost history that has since answered from an empty ledger.
+	emptiedHolders sync.Map
 	// reportLimiter bounds the repetitions of a conflictReport.
 	reportLimiter *rate.Limiter
 	// comparisonCount is the number of running calls of ComparePeer.

@@ -71,14 +71,7 @@ func (s *Service) checkSuperseded(ctx context.Context, state *ledger.State, prov
 		!slices.Equal(proven.Voters, state.Voters) || s.hasHeader(header.Epoch, header.Hash()) {
 		return nil
 	}
-	refusalCount := 0
-	isRefused := findAnswer(ctx, s, state.Voters, supersededMethod, state.Header, func(isSuperseded bool) bool {
-		if isSuperseded {
-			refusalCount++
-		}
-		return refusalCount > len(state.Voters)-state.Voters.QuorumSize()
-	})
-	if !isRefused || s.ledger.Current() != state {
+	if !s.isAffirmedByVoters(ctx, state.Voters, supersededMethod, state.Header) || s.ledger.Current() != state {
 		return nil
 	}
 	s.anchor.recordReset(header.Time()) // Another server may return with the same history.
