@@ -11,7 +11,11 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger/ledgertest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
 func TestControlRoutesNeedTheTokenOfThisServer(t *testing.T) {
@@ -56,15 +60,49 @@ func TestTaskFailsWhenTheServicesAreStopping(t *testing.T) {
 	})
 }
 
+// fetchHistoryError starts the server of m, and returns the HistoryError of its status.
+func (m *machine) fetchHistoryError() string {
+	running := m.start(Options{})
+	m.waitUntil("the services run", func() bool { return running.services.Load() != nil })
+	status, err := running.buildControlStatus(m.t.Context(), running.services.Load())
+	m.require(err)
+	return status.(ControlStatus).HistoryError
+}
+
 func TestControlStatusNamesTheHolderOfAnotherHistory(t *testing.T) {
 	t.Parallel()
 	m, holder := createMachine(t), membershiptest.DeriveKey("holder").Public().String()
 	m.require(os.WriteFile(m.getAnchorPath()+".conflict", []byte(holder), 0o600))
-	running := m.start(Options{})
-	m.waitUntil("the services run", func() bool { return running.services.Load() != nil })
-	status, err := running.buildControlStatus(t.Context(), running.services.Load())
-	m.require(err)
-	if actual := status.(ControlStatus).HistoryError; !strings.Contains(actual, holder) {
+	if actual := m.fetchHistoryError(); !strings.Contains(actual, holder) {
 		t.Errorf("HistoryError=%q, expected it to name holder=%s", actual, holder)
+	}
+}
+
+func TestRemovedHolderOfAnotherHistoryStopsNoChange(t *testing.T) {
+	t.Parallel()
+	m, holder := createMachine(t), membershiptest.DeriveKey("holder").Public()
+	m.require(os.WriteFile(m.getAnchorPath()+".conflict", []byte(holder.String()), 0o600))
+	m.editLedger(func(l *ledgertest.Ledger) {
+		for _, change := range []membership.Change{{Servers: []membership.NewServer{{Key: holder, Name: "holder"}}}, {Keys: []signing.PublicKey{holder}}} {
+			state := l.Current()
+			change.Kind, change.Operator = membership.EditServers, state.Members.Operators[0].Name
+			change, err := state.Members.DraftChange(change, state.Header.Epoch)
+			m.require(err)
+			change.LastValidEpoch = 100
+			signed := membership.SignedChange{Change: change}.Endorse(soleArchive.ID, soleArchive.AdminKey, soleArchive.OperatorKeys[0])
+			l.Advance(changeset.Change{Membership: &signed})
+		}
+	})
+	if actual := m.fetchHistoryError(); actual != "" {
+		t.Errorf("HistoryError=%q, expected none", actual)
+	}
+}
+
+func TestControlStatusNamesTheMarkerOfAnEmptiedSoleVoter(t *testing.T) {
+	t.Parallel()
+	m := createMachine(t)
+	m.require(os.WriteFile(m.getAnchorPath()+".emptied", nil, 0o600))
+	if actual := m.fetchHistoryError(); !strings.Contains(actual, "server.key.json.emptied") {
+		t.Errorf("HistoryError=%q, expected it to name the marker", actual)
 	}
 }

@@ -61,12 +61,16 @@ func (n *node) describeNodeStatus() Status {
 		return Status{stateCatchingUp,
 			fmt.Sprintf("This server is the only voter, and has lost its data directory and its anchor, so any other server may hold its last epoch. "+
 				"It waits for %d of them, including server %s.", len(awaited), awaited[0]),
-			"Have those servers started. If they are lost for good, delete " + n.anchor.GetEmptiedMarkerPath() +
-				" and restart this server. Changes that only they hold are then lost."}
+			"Have those servers started. Then delete " + n.anchor.GetEmptiedMarkerPath() +
+				" and restart this server. Changes that only absent servers hold are lost with that step."}
 	}
 	select {
 	case <-s.Catchup.Ready():
-		return convertAuditStatus(status)
+		result := convertAuditStatus(status)
+		if err := s.Catchup.CheckSoleVote(); err != nil {
+			result.Remedy = fmt.Sprintf("Saving has stopped: %v.", err)
+		}
+		return result
 	default:
 		return Status{stateCatchingUp, "This server is fetching the newest epoch from its peers.",
 			"Wait. A voter that reaches no running server waits for as long as it was stopped, up to half an epoch interval. " +
