@@ -8,7 +8,7 @@ A mirror then returned with a longer lost history: three saved files became 404,
 **Fix,** by the recovery fixer, a model. The time stays pending, and is written before each write of the anchor until that succeeds.
 
 **Option not taken.** Using a time that is not stored: every start of a server that can never write there would [count as a recovery](longer-lost-history-rolls-back-recovery.md).
-So a recovery is protected only once `anchor` is writable. `doctor` fails until then. A restart before that write [leaves a gap](restart-after-anchor-error-undoes-recovery.md).
+A [later fix](restart-after-anchor-error-undoes-recovery.md) takes that option for histories with the same voters.
 
 **Tests.** `TestResetTimeIsStoredOnceTheAnchorIsWritable` was seen to fail. `TestResetTimeOutlastsARestart` again checks that an anchor without a `.reset` file gives no reset time.
 

@@ -35,6 +35,23 @@ The wait ends at once if the ledger names other voters, so `join` is unaffected.
 
 A server that claims an epoch which it cannot prove also prolongs the wait, with the same remedy.
 
-**Still open.** The voter can ask only the servers of the membership that it has fetched. If all of those missed the admission of every server with a later epoch, and none of these dials
-it within the restore delay, it forks: nothing that it can reach differs from an archive without those servers. `TestKnownIssueEmptiedSoleVoterMissesANewServer` shows that.
-From the code, it also skips the wait if its first peers predate its appointment as the sole voter, and a second stale server then supplies that appointment.
+## The wait was not enough
+
+The voter can ask only the servers of the membership that it has fetched. If all of those missed the admission of every server with a later epoch, it still forked.
+The second ledger tester, a model, also showed that it skipped the wait if its first peer predated its appointment as the sole voter, and read that an unwritable `anchor` or a holder of another history ended the wait.
+The threat model's promise, that such a founder never certifies, had been narrowed to match.
+
+**Fix,** by a later ledger fixer, a model: the second option above, since no wait can rule out an unknown server. The promise has its old text again.
+
+- The marker now stays until other voters confirm the ledger, in the way that they confirm a miss. While it exists, a sole voter proposes and confirms nothing. Deleting it is the operator's decision to recover from that ledger.
+- Every new server has the marker, so it claims a vote only after that confirmation. Otherwise the standby of a sole operator could take the vote and then not use it.
+- If `anchor` cannot be written, the marker is in the data directory. If neither can, the services do not start.
+- A server with another header of an epoch counts as absent.
+
+Rejected: ending the state at the first epoch that is dated after the start. A slow clock would end it early, and a fast one would stop a new voter.
+
+**Tests,** each seen to fail without its part: `TestEmptiedSoleVoterLosesNoEpochOfAnUnknownServer`, `TestEmptiedSoleVoterCertifiesNoEpoch`, `TestEmptiedSoleVoterWithAnUnwritableAnchorStaysEmptiedAcrossRestarts`
+and `TestEmptiedSoleVoterAwaitsAServerWithAnotherHistory`. On real processes, with the only current server unknown and stopped, the saved file was 503 and no save succeeded in 40 s.
+After that server's return, the deletion and a restart, two saves took 0.7 s and the file was 200 everywhere (one run).
+
+**Cost.** A sole voter that loses both directories needs its operator before it saves or answers 404 again. Beside other voters, an emptied founder votes as before.

@@ -12,9 +12,15 @@ Ending it on any answer without a proof was rejected: a lost history that is sho
 
 **Cost.** The holder's word is unproven. A dishonest holder could already hide its history.
 
-## What stays open
+## Several voters
 
-`TestKnownIssueConflictOutlastsAnUnreachableEmptiedHolder`: an emptied server knows only the genesis membership, so later voters never get its answer.
+An emptied server knows only the genesis membership, so later voters never get its answer.
 With two recovered voters on real processes, no save succeeded in 54 s, and `status` through the founder named no stall. One succeeded within 4 s of a block on the second voter.
 
-Neither option was built. If a voter took another's word that the holder is empty, one faulty voter could lift the refusal. If admissions were exempt, they could be confirmed and then lost.
+If a voter took any other's word that the holder is empty, one faulty voter could lift the refusal. If admissions were exempt, they could be confirmed and then lost.
+So a voter now asks the others at each comparison, with `catchup.emptied/1`, and ends the conflict if more than f have seen the empty ledger. The ledger fixer, a model, saw
+`TestConflictEndsOnceEnoughVotersSawItsHolderEmptied` fail without that.
+
+`TestKnownIssueConflictOutlastsAnUnreachableEmptiedHolder` remains: only the founder sees the holder, which suffices only if it is one of at most three voters.
+
+A fix is left to try: the holder signs its answer together with a nonce of each voter, and the founder relays that.

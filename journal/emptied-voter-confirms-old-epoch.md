@@ -12,5 +12,12 @@ The quorum that answers Restart includes another signer of each certificate, whi
 
 **Cost.** Such a voter counts for no confirmation until it has reached a quorum once. Misses that depend on it get 503, and reads are marked.
 
-**Still open.** A backup that is no older than the anchor looks like a restart: `TestKnownIssueVoterRestoredWithItsAnchorConfirmsAnOldEpoch`. Applying the rule to every start would close that.
-Without a quorum, a plain restart would then turn every miss into 503 in an archive of two voters, and each returning voter would serve only after its whole restore delay. That was not tried.
+## Every start
+
+A backup that is no older than the anchor looks like a restart, so that voter still confirmed an old epoch. The ledger fixer, a model, applied the rule to every start.
+That also removes the [marker file](second-start-forgets-lost-votes.md), and with it the case in which that could not be written.
+
+**Test:** `TestVoterRestoredWithItsAnchorConfirmsNoOldEpoch`, which was an expected failure. Two tests had expected a confirmation after a restart without a quorum, and now expect one only with a quorum.
+
+**Cost.** A voter that restarts while the archive has no quorum confirms nothing until one returns. With one of two voters stopped and the other restarted, `get` and `ls` succeeded with a warning, the first after 3 s,
+and a miss was 503. Such a voter does not end another's restore delay: the miss became 404 about 9 s after the second voter's start, which was as long as that had been stopped. The limit is 30 s.

@@ -15,3 +15,5 @@ since it would certify a second epoch 1.
 
 **Result.** The script still shows the hang, since it follows the old procedure. With `anchor` copied too, the server was verified in 2 of 2 runs.
 `publish` still failed there, because the script's client has an archive file with only the old URL. No Go test covers the move itself.
+
+No fix can exist for `TestKnownIssueMovedFounderFindsNoPeer`: neither side has an address of the other, and a founder without data or anchor must not certify.

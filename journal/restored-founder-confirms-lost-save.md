@@ -40,3 +40,6 @@ Only an input from outside decides: a server abandons a ledger that contradicts 
 **Cost.** After a stop of 30 s or more, a whole archive starts 30 s late, and so does a voter that reaches nobody. Every server writes 20 bytes every 2 s.
 
 The script passes with and without `--control` (one run each). It isolates the founder for about 18 s.
+
+No fix can exist for `TestKnownIssueIsolatedSnapshotForks` or `TestKnownIssueForkWithNewVotersOutlastsContact`. In each, two executions above give a server the same inputs.
+The promise that saving resumes by itself forbids waiting in the first. The promise that no current server follows a fork forbids yielding in the second.

@@ -32,3 +32,5 @@ The script passes with and without `--control` (two runs each).
 
 Since a save needs two copies, the script's default set-up is impossible: the voter cannot save while the other operator's only server is stopped.
 With `MIRROR_KIND=standby` it has the same trigger, and passes (one run). So does `TestImportOverAnotherHistoryReportsAnObsoleteLedger`.
+
+A fix is left to try: never prune the two certificates around a gap in time, which every recovery leaves, and let an importing server ask for the pair around its newest header. It was not built.

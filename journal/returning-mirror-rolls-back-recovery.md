@@ -39,3 +39,7 @@ A history with the same voters has [its own entry](longer-lost-history-rolls-bac
 
 `TestKnownIssueReturningVoterUndoesARecovery`: a voter of the lost history moves the archive back to it. To that voter the recovered servers are former voters, which must never move it.
 If they did not yield either, the fork could be permanent, as in the second option above.
+
+No fix can exist: both histories hold confirmed saves under the same epoch numbers, and an epoch has one root, so one side's certificates end on contact. The returning voter cannot yield, since no current server may follow former voters.
+The recovered servers have the same files and messages as former voters whose machines were restored from backups without `anchor` while the archive lived, and those are promised to return on first contact.
+Refusing saves until the lost voters answer would prevent it, but the backup does not name them.

@@ -14,3 +14,5 @@ After a restart or a reload it confirmed an old epoch, and `get -r --delete` del
 **Cost.** One empty file and two syncs of directories, not timed. A server that has never voted keeps that file. By reading, the old behavior remains if no attempt to create it succeeds while the ledger can be written.
 
 The script passes with and without `--control` (one run each).
+
+The rule now applies to [every start](emptied-voter-confirms-old-epoch.md#every-start), so the file is neither written nor read.

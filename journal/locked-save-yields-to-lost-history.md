@@ -1,0 +1,13 @@
+# A voter that had only locked a recovery's first save followed the lost history
+
+**Found by** a fixer, a model, from the code.
+
+**Cause.** The [guard of a recovery](longer-lost-history-rolls-back-recovery.md) looked for changed files only in the ledger. The proposer can report a save while the other signers hold only its lock.
+A returning mirror could then give them the lost epochs, which descend from their backup.
+
+**Fix,** by the ledger fixer, a model. The locked header counts as the newest one, and the fetch of a single epoch applies the guard too. Every signer of a save has its lock, so a quorum refuses the lost history.
+A voter that did not sign may follow it, and then leaves it as any other holder does.
+
+**Test,** seen to fail: `TestVoterWithALockedSaveRefusesTheLostHistory`. Not shown on real processes, where the window is one message. A certificate that a returning voter sends in the voting protocol does not pass this guard.
+
+**Cost.** One hash of a header for each fetched epoch. Not timed.
