@@ -14,3 +14,5 @@ A refusal is the smaller harm.
 
 The manual states the limit and the way back. `TestKnownIssueRollbackRefusesAnArchiveUpgradedToFormat2` shows it.
 The script shows the bug, and passes with `--control` (one run each).
+
+No fix can exist: both releases are published and apply the same checks, so any directory that 420af68 opens is one whose ledger 3b09a2e deletes. The promise that saved data is never lost forbids that.
