@@ -195,3 +195,16 @@ func TestScrubRestoresAQuarantinedObjectThatIsIntactAgain(t *testing.T) {
 	requireEqual(t, "damaged object is stored", h.isStored(objects[1]), false)
 	requireEqual(t, "usedBytes", h.Usage().UsedBytes, expectedBytes)
 }
+
+// The second scrub follows the retraction of shards, since more objects are lost than an inventory lists.
+func TestScrubCountsMissingObjects(t *testing.T) {
+	const lostCount = 90
+	h := newHarness(t).start()
+	for _, object := range h.publish(100, 100)[:lostCount] {
+		requireError(t, os.Remove(h.formatPath("objects", object)), nil)
+	}
+	for range 2 {
+		requireError(t, h.Scrub(t.Context()), nil)
+		requireEqual(t, "missingCount", h.ScrubStatus().MissingCount, lostCount)
+	}
+}

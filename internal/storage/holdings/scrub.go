@@ -39,6 +39,8 @@ type ScrubStatus struct {
 	ByteCount   int64   `json:"byte_count"`
 	// DamagedCount is the number of files that this scrub quarantined.
 	DamagedCount int64 `json:"damaged_count"`
+	// MissingCount is the number of live objects of the claimed and assigned shards that were absent before that.
+	MissingCount int64 `json:"missing_count"`
 }
 
 // IsScrubbing reports whether a call of [Service.Scrub] is in progress. The background scrub,
@@ -52,7 +54,7 @@ func (s *Service) ScrubStatus() (status ScrubStatus) {
 	return status
 }
 
-// Scrub looks for every claimed object and then hashes every stored one, at the disk's speed.
+// Scrub looks for every claimed or assigned object and then hashes every stored one, at the disk's speed.
 // When it returns nil, the inventory covers no object that was absent or damaged when it was
 // called. Concurrent calls run one after another.
 func (s *Service) Scrub(ctx context.Context) error {
@@ -63,7 +65,8 @@ func (s *Service) Scrub(ctx context.Context) error {
 	}
 	defer func() { <-s.scrubSlot }()
 	s.withLock(func() { s.scrubStatus = ScrubStatus{} })
-	if err := s.scanShards(ctx, isClaimed); err != nil {
+	countMissing := func(_ *claims, missing missingSet) { s.scrubStatus.MissingCount += int64(len(missing)) }
+	if err := s.scanShardsAndApply(ctx, isClaimed|isAssigned, countMissing); err != nil {
 		return fmt.Errorf("scrub: %w", err)
 	}
 	onRead := func(byteCount int) error {
