@@ -64,7 +64,7 @@ func (s *Service) isClaimDue(members *membership.Membership, operator membership
 		}
 	}
 	if !vacantSince.IsZero() {
-		return time.Since(vacantSince) >= stagger
+		return time.Since(vacantSince) >= stagger && (s.config.IsDraining == nil || !s.config.IsDraining())
 	}
 	// A standby that is unverified itself may be the one that is cut off.
 	return getUnverifiedFor(s.key) == 0 && getUnverifiedFor(operator.Voter)-stagger >= takeoverDelay // The sum may overflow.

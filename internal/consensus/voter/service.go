@@ -73,6 +73,8 @@ type Config struct {
 	UnverifiedFor func(serverIndex int) time.Duration
 	// IsBehind returns true for a server that runs, but does not reach the epoch of its peers.
 	IsBehind func(serverIndex int) bool
+	// IsDraining, if set, reports whether this server may be switched off. It then claims no vacant vote.
+	IsDraining func() bool
 	// CheckInbound, if set, returns an error while peers cannot dial this server. It then claims no vote.
 	CheckInbound func(ctx context.Context) error
 	// CheckHistory, if set, returns an error while another history may replace the ledger. No change is then accepted.
