@@ -95,7 +95,7 @@ func expandViews(events []Event) []*Event {
 			} else if states[view.Observer] == "" {
 				continue
 			}
-			event = &Event{Start: event.Start, End: event.End, View: &View{Observer: view.Observer, States: states[view.Observer]}}
+			event = &Event{Start: event.Start, End: event.End, View: &View{Observer: view.Observer, States: states[view.Observer], Causes: view.Causes}}
 		}
 		expanded = append(expanded, event)
 	}

@@ -50,6 +50,11 @@ func (c *checker) checkCheat(server int, fault *Event) {
 	}
 	if kind == unclaimedReceiptKind {
 		countingTime += c.scaleInterval(unclaimedReceiptDelay)
+		if index := slices.IndexFunc(c.views, func(event *Event) bool {
+			return event.End >= detectionTime && event.View.Causes[server] == "false_receipt" && !c.mayHaveTimedOut(server, fault, event)
+		}); index >= 0 {
+			countingTime = min(countingTime, c.views[index].End+exclusionDeadline)
+		}
 	}
 	detectionDeadline := cheatDetectionTime
 	if kind == outsourceKind {
@@ -105,6 +110,8 @@ func (c *checker) mayHaveTimedOut(server int, fault, view *Event) bool {
 	from, observer := view.Start-c.scaleInterval(passLifetime), view.View.Observer
 	switch {
 	case from < fault.Start || c.hasFault(server, from, view.End, FaultDown):
+		return true
+	case slices.ContainsFunc(c.partitions, func(partition *Event) bool { return partition.End >= from && partition.End < view.End }):
 		return true
 	case slices.ContainsFunc(c.partitions, func(partition *Event) bool { return overlapsInterval(partition, view.End, view.End) }):
 		return c.findSide(server, view.End) != c.findSide(observer, view.End)

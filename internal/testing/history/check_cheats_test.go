@@ -21,6 +21,10 @@ func TestOnlyARealDetectionObligesACheatToStayUnverified(t *testing.T) {
 	}{
 		{"timeout across a partition", dropperKind, addPartition(offlineServer), [][2]int{{520, 555}}, false},
 		{"timeout that arrives after a partition", dropperKind, addPartition(0, offlineServer), [][2]int{{551, 555}}, false},
+		{"timeout that arrives in the next partition", dropperKind, func(f *fixture) {
+			f.addFault(FaultPartition, "2", 500, 550, offlineServer)
+			f.addFault(FaultPartition, "3", 552, 580, 1)
+		}, [][2]int{{551, 555}}, false},
 		{"timeout during an outage", dropperKind, addOutage, [][2]int{{520, 555}}, false},
 		{"failure on its own side", dropperKind, addPartition(0, offlineServer), [][2]int{{520, 555}}, true},
 		{"failure that outlasts a partition", dropperKind, addPartition(offlineServer), [][2]int{{520, 565}}, true},
@@ -59,6 +63,30 @@ func TestATimeoutDoesNotCatchADropper(t *testing.T) {
 		f.setState(520, failureEnd, offlineServer, StateFailedAudit)
 		if actual := checkFixture(t, f).Verdicts[PromiseSampling].CaseCount; actual != expected {
 			t.Errorf("failed audits until %d s: P6 has %d cases, expected %d", failureEnd, actual, expected)
+		}
+	}
+}
+
+func TestSignerMayReturnAfterALossButNotAfterAFalseReceipt(t *testing.T) {
+	for cause, isViolated := range map[string]bool{"audit_loss": false, "false_receipt": true} {
+		f := newFixture()
+		f.addFault(FaultCheat, unclaimedReceiptKind, 400, fixtureSeconds, offlineServer)
+		f.setFailure(420, 430, offlineServer, cause)
+		f.setFailure(510, fixtureSeconds, offlineServer, "false_receipt")
+		if report := checkFixture(t, f); slices.Contains(report.ListViolated(), PromiseCheats) != isViolated {
+			t.Errorf("cause=%s: expected isViolated=%v:\n%s", cause, isViolated, report)
+		}
+	}
+}
+
+// In the fixture the two deadlines are 78 s and 120 s.
+func TestOnlyMissingFilesJustifyTheLongerRecovery(t *testing.T) {
+	for cause, isViolated := range map[string]bool{"audit_loss": false, "false_receipt": false, "open_challenge": true, "public_read": true} {
+		f := newFixture()
+		f.setState(400, 500, offlineServer, StateUnverified)
+		f.setFailure(410, 420, offlineServer, cause)
+		if report := checkFixture(t, f); slices.Contains(report.ListViolated(), ProgressVerified) != isViolated {
+			t.Errorf("cause=%s: expected isViolated=%v:\n%s", cause, isViolated, report)
 		}
 	}
 }

@@ -145,8 +145,7 @@ func (c *checker) measurePropagation(source int, first *Event, count int) {
 // checkServerStates checks how the observers judge offline, healthy and file-dropping servers.
 func (c *checker) checkServerStates() {
 	offlineDeadline := c.scaleInterval(90*second) + 30*second
-	recoveryDeadline := c.scaleInterval(10*minute) + minute
-	unverifiedSince := map[[2]int]Millis{}
+	unverifiedSince, mayLackFiles := map[[2]int]Millis{}, map[[2]int]bool{}
 	for _, event := range c.views {
 		observer := event.View.Observer
 		for server, state := range []byte(event.View.States) {
@@ -154,6 +153,7 @@ func (c *checker) checkServerStates() {
 			since, wasUnverified := unverifiedSince[key]
 			if state == StateVerified {
 				delete(unverifiedSince, key)
+				delete(mayLackFiles, key)
 				if wasUnverified && c.isHonest(server, event.End) {
 					c.report.addCase(ProgressVerified)
 				}
@@ -161,6 +161,14 @@ func (c *checker) checkServerStates() {
 					c.reportViolation(PromiseOffline, event, "%s shows %s as verified after %d s offline", c.getName(observer), c.getName(server), offlineDeadline/second)
 				}
 				continue
+			}
+			if cause := event.View.Causes[server]; state == StateFailedAudit && cause != "open_challenge" && cause != "public_read" {
+				mayLackFiles[key] = true
+			}
+			// Every other cause ends within one pass lifetime, and new passes take at most another.
+			recoveryDeadline := c.scaleInterval(2*passLifetime) + minute
+			if mayLackFiles[key] {
+				recoveryDeadline = c.scaleInterval(10*minute) + minute
 			}
 			if !wasUnverified {
 				unverifiedSince[key] = event.End

@@ -145,3 +145,12 @@ func newFixture() *fixture {
 	f.addEvent(165, Event{Holders: &Holders{Subject: "d/a", Count: 4, ClaimedCount: 5, Servers: []int{2, 3, 4, 5}}})
 	return f
 }
+
+func (f *fixture) setFailure(from, to, server int, cause string) {
+	f.setState(from, to, server, StateFailedAudit)
+	f.editEvents(from, to, func(event *Event) {
+		if event.View != nil {
+			event.View.Causes = map[int]string{server: cause}
+		}
+	})
+}

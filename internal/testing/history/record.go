@@ -180,6 +180,8 @@ type View struct {
 	Observer int `json:"observer"`
 	// States has one letter for each server. It is empty if it equals the observer's previous one.
 	States string `json:"states,omitempty"`
+	// Causes has the cause of each server in StateFailedAudit. Earlier recorders omit it.
+	Causes map[int]string `json:"causes,omitempty"`
 }
 
 // Evidence is an evidence file that Observer served against Accused.

@@ -72,6 +72,7 @@ func (o *observer) pollServers(ctx context.Context) bool {
 		return false
 	}
 	states, excludedCount := bytes.Repeat([]byte{history.StateRemoved}, len(o.state.Servers)), int64(0)
+	view := history.View{Observer: o.server, Causes: map[int]string{}}
 	for _, server := range answer.Servers {
 		index, ok := o.indexes[server.ID]
 		switch {
@@ -81,7 +82,7 @@ func (o *observer) pollServers(ctx context.Context) bool {
 		case server.State == testnet.StateExcluded:
 			states[index], excludedCount = history.StateExcluded, excludedCount+1
 		case slices.Contains(failedAuditCauses, server.Cause):
-			states[index] = history.StateFailedAudit
+			states[index], view.Causes[index] = history.StateFailedAudit, server.Cause
 		case slices.Contains(conductCauses, server.Cause):
 			states[index] = history.StateMisconduct
 		default:
@@ -89,7 +90,6 @@ func (o *observer) pollServers(ctx context.Context) bool {
 		}
 	}
 	raiseMaximum(&o.excludedCount, excludedCount)
-	view := history.View{Observer: o.server}
 	if string(states) != o.states {
 		o.states, view.States = string(states), string(states)
 	}
