@@ -101,6 +101,8 @@ func (e *auditRun) run(ctx context.Context) {
 	case !isProven:
 	case e.isDuplicated:
 		e.outcome, e.err = attestation.OutcomeDuplicate, errors.New("one incarnation answers challenges while another keeps attesting")
+	case publicErr == nil && e.service.attestsMinorityHeader(e.target.Statement):
+		e.err = errMinorityHeader
 	case publicErr == nil:
 		e.outcome, e.baseline, e.publicFailureCount = attestation.OutcomePass, e.inventory, 0
 	case errors.Is(publicErr, errChangedLater):

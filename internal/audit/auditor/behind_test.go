@@ -4,12 +4,14 @@ package auditor
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/challenge"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
@@ -105,5 +107,30 @@ func TestDenialInAnEpochThatNeverArrivesIsChallengedAgain(t *testing.T) {
 				m.t.Errorf("after %d pass lifetimes: open=%v, expected %d samples", index, run.open, expectedCount)
 			}
 		}
+	})
+}
+
+func (m *testMesh) attestOtherHeader(indexes ...int) {
+	for _, index := range indexes {
+		m.servers[index].rewriteAttestation.Store(new(func(statement *attestation.Statement) { statement.HeaderHash[0]++ }))
+	}
+}
+
+func TestServerThatAttestsAnUncertifiedHeaderIsUnverified(t *testing.T) {
+	runMesh(t, 4, func(m *testMesh) {
+		m.attestOtherHeader(0)
+		time.Sleep(3 * time.Minute)
+		m.checkThroughout(10*time.Minute, func() error {
+			return errors.Join(m.checkState(m.listRunning(0), audit.Unverified, []int{0}), m.checkState(m.listRunning(0), audit.Verified, m.listRunning(0)))
+		})
+		m.servers[0].rewriteAttestation.Store(nil)
+		m.waitForState(2*time.Minute, audit.Verified, 0)
+	})
+}
+
+func TestBothHalvesOfAForkStayVerified(t *testing.T) {
+	runMesh(t, 4, func(m *testMesh) {
+		m.attestOtherHeader(0, 1)
+		m.keepState(10*time.Minute, audit.Verified, m.listRunning()...)
 	})
 }

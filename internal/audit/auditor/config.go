@@ -58,6 +58,8 @@ type Gossip interface {
 	Latest(key signing.PublicKey) (attestation.Verified, bool)
 	Attestations() []attestation.Verified
 	PublishAttestation(verified attestation.Verified, urgent bool)
+	// ContradictsLedger reports whether the ledger has another header for the epoch of statement.
+	ContradictsLedger(statement *attestation.Statement) bool
 	// CheckRelay returns an error if peer does not serve gossip that this server sends it.
 	// It wraps gossip.ErrWithheld if peer answered.
 	CheckRelay(ctx context.Context, peer signing.PublicKey) error

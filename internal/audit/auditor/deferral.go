@@ -11,6 +11,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/challenge"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 )
 
 // deferredSample is one that a server denied in an epoch that this auditor lacks. No server proves
@@ -60,6 +61,15 @@ func (e *auditRun) deferDenials(batch []probe, assessment *audit.Assessment) boo
 		}
 	}
 	return true
+}
+
+// scheduleReopening requests an audit at the deadline of each deferral, which the next round may miss.
+func (d *auditAssignment) scheduleReopening(policy *membership.Policy) {
+	for _, deferred := range d.deferred {
+		if !deferred.isReopened {
+			d.auditAt(deferred.deferredAt.Add(policy.PassLifetime))
+		}
+	}
 }
 
 // checkDeferredSamples ends the deferrals whose epoch has arrived. It reports false, with an audit

@@ -306,6 +306,11 @@ func (g *fakeGossip) PublishAttestation(verified attestation.Verified, urgent bo
 	g.server.mesh.broadcast(g.server, urgent, func(peer *fakeGossip) { peer.receive(verified) })
 }
 
+func (g *fakeGossip) ContradictsLedger(statement *attestation.Statement) bool {
+	state := g.server.holdings.ledger.Current()
+	return statement.Epoch == state.Header.Epoch && statement.HeaderHash != state.Header.Hash()
+}
+
 func (g *fakeGossip) CheckRelay(_ context.Context, peer signing.PublicKey) error {
 	g.relayCheckCount.Add(1)
 	if err := g.server.mesh.getServer(g.server.mesh.findIndex(peer)).gossip.relayErr.Load(); err != nil {

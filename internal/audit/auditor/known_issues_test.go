@@ -48,3 +48,11 @@ func TestKnownIssueOversizedFileKeepsAnUpgradedServerUnverified(t *testing.T) {
 		knownissue.ExpectFailure(m.t, status.State == audit.Verified, "the upgraded server has cause=%s", status.Cause)
 	})
 }
+
+func TestKnownIssueInventedEpochLeavesAServerVerified(t *testing.T) {
+	runMesh(t, 4, func(m *testMesh) {
+		m.servers[0].rewriteAttestation.Store(new(func(statement *attestation.Statement) { statement.Epoch = 1 << 40 }))
+		time.Sleep(10 * time.Minute)
+		knownissue.ExpectFailure(m.t, m.getStatus(1, 0).State != audit.Verified, "a server that attests an uncertified epoch is verified")
+	})
+}

@@ -144,6 +144,7 @@ func (s *Service) finishAudit(ctx context.Context, e *auditRun, now time.Time) {
 		return
 	}
 	d.isRunning, d.finishedAt, d.progress = false, now, e.progress
+	d.scheduleReopening(policy)
 	target := s.tracker.getTarget(server.Index)
 	if e.outcome == attestation.OutcomePass {
 		proven := violation.ProvenAudit{Snapshot: s.Snapshot(), Target: target, Checks: &e.checks, WasPassing: e.wasPassing}

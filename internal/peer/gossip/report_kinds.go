@@ -134,6 +134,13 @@ func (s *Service) checkRoot(verified attestation.Verified) {
 	}
 }
 
+// ContradictsLedger reports whether the ledger has another header for the epoch of statement.
+// That is no evidence, since an honest server can be on a fork.
+func (s *Service) ContradictsLedger(statement *attestation.Statement) bool {
+	header, found := s.findHeader(statement.Epoch)
+	return found && header.Hash() != statement.HeaderHash
+}
+
 // headerCache holds recent headers by epoch, so that checking an attestation reads no disk.
 type headerCache struct {
 	mutex   sync.Mutex

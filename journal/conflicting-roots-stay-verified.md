@@ -1,0 +1,20 @@
+# A server that attested invented roots stayed verified
+
+**Found by** the core tester, a model: `core3/conflicting-roots-stay-verified`. A mock mirror signed an invented root and header hash in each attestation, and was verified after 300 s.
+
+**Cause.** A wrong root is evidence only beside the certified header's hash. Nothing compared that hash with the ledger.
+
+**Fix.** An auditor whose ledger has another header for the attested epoch gives no pass. It waives that while a third of the online operators differ from it.
+
+| Rejected | Why |
+|---|---|
+| Exclusion | An honest server can be on a fork |
+| No waiver | Two halves of a fork would leave no server verified, and the stable address would have no mirror |
+| A violation for each change of header within an epoch | Built, and it passed its test. One consistent lie escapes it |
+
+**Tests.** `TestServerThatAttestsAnUncertifiedHeaderIsUnverified` failed without the fix. `TestBothHalvesOfAForkStayVerified` covers the waiver.
+
+**Cost.** An honest server on a small fork is unverified until it leaves it.
+
+**Open.** `TestKnownIssueInventedEpochLeavesAServerVerified`: an auditor cannot compare an epoch whose certificate it lacks. Nobody acts on an attested root.
+A fix is left to try: demand that certificate from the server. It must not let auditors with full disks fail the current servers.
