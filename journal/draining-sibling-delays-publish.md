@@ -8,7 +8,10 @@ Found by the second operations tester, a model (`operations2/draining-sibling-de
 which is used after 5 s, and the files were then offered to the draining server for another 5 s.
 
 **Fix.** An upload extends its window past a server that answers "server is draining", as both releases do. The mirror list of a new file has the servers of both windows, since a draining server may also accept.
-**Rejected.** Doing so for every status 507: a server may refuse one file without attesting that it is full, so readers would not extend their window. A full server still causes the delay: `TestKnownIssueFullSiblingDelaysAnUpload` shows its first 5 s.
+**Rejected.** Doing so for every status 507: a server may refuse one file without attesting that it is full, so readers would not extend their window.
+
+**A full server** caused the same delay. The 5 s are for servers that are starting, so a window whose missing servers all answered 507 now gets its substitutes at once, and no second offer.
+They are the same substitutes as before. `TestFullSiblingDoesNotDelayAnUpload` was seen to fail. A server that gains space within those seconds now gets its copy from repair.
 
 **Tests**, seen failing without the fix: `TestWindowExtendsPastDrainingServersWithoutDelay`, `TestMirrorListOfANewFileHasTheSiblingOfADrainingServer`.
 

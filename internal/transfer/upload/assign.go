@@ -19,11 +19,11 @@ import (
 // must not run concurrently. See journal/stranded-file.md.
 type Substitution struct {
 	// Delay is how long a window must have had too few working servers before a substitute is used.
+	// It does not apply to a window that lacks only space.
 	Delay time.Duration
 
 	firstShortfallAt time.Time
-	// items have been offered to a substitute.
-	items map[content.Object]Item
+	items            map[content.Object]Item
 }
 
 // recordShortfall returns the time until substitutes may be used.
@@ -34,7 +34,14 @@ func (s *Substitution) recordShortfall() time.Duration {
 	return s.Delay - time.Since(s.firstShortfallAt)
 }
 
-// ListItems returns the items that have been offered to a substitute, for [Batch.Replicate].
+func (s *Substitution) addItem(item Item) {
+	if s.items == nil {
+		s.items = map[content.Object]Item{}
+	}
+	s.items[item.Object] = item
+}
+
+// ListItems returns the items that have been offered to a substitute although their window was not full, for [Batch.Replicate].
 func (s *Substitution) ListItems() []Item { return slices.Collect(maps.Values(s.items)) }
 
 // assignment is one round of new transfers.
@@ -77,7 +84,10 @@ func (c *collector) assignHolders(ctx context.Context) (substitutionTimer <-chan
 		if c.hasEnoughCandidates(index) || c.Substitution == nil {
 			continue
 		}
-		if delay := c.Substitution.recordShortfall(); delay <= 0 {
+		if a.isWindowFull(index) {
+			a.assignSubstitutes(index)
+		} else if delay := c.Substitution.recordShortfall(); delay <= 0 {
+			c.Substitution.addItem(c.Items[index])
 			a.assignSubstitutes(index)
 		} else if substitutionTimer == nil {
 			substitutionTimer = time.After(delay)
@@ -142,13 +152,18 @@ func (a assignment) assignExtension(index int) {
 	}
 }
 
+// isWindowFull reports whether each server of an item's window is a candidate's or has refused an upload
+// for lack of space. No server that is starting can then complete the quorum.
+func (a assignment) isWindowFull(index int) bool {
+	return !slices.ContainsFunc(a.table.FindWindow(a.getShard(index), &a.Policy, a.isVerified), func(serverIndex placement.ServerIndex) bool {
+		server := a.Members.Servers[serverIndex]
+		return !slices.Contains(a.states[index].candidates, server.OperatorIndex) && !errors.Is(a.failures[server.Key], errNoSpace)
+	})
+}
+
 // assignSubstitutes uses the rest of the ranking, and then the operators' other servers. The window
 // extends in the same order once the audits have found the failed servers.
 func (a assignment) assignSubstitutes(index int) {
-	if a.Substitution.items == nil {
-		a.Substitution.items = map[content.Object]Item{}
-	}
-	a.Substitution.items[a.Items[index].Object] = a.Items[index]
 	shard := a.getShard(index)
 	ranking := a.table.RankAll(shard)
 	for _, serverIndex := range ranking[a.states[index].nextRank:] {

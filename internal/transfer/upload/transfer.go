@@ -46,6 +46,8 @@ var errOutdatedOffer = errors.New("outdated offer")
 
 var errDraining = errors.New(protocol.DrainingMessage)
 
+var errNoSpace = errors.New("no space")
+
 // transfer sends some items of a batch to one holder.
 type transfer struct {
 	batch       *collector
@@ -55,6 +57,8 @@ type transfer struct {
 	renewalEpoch uint64
 	// mode, if not empty, is the query parameter of an offer that sends no bytes.
 	mode string
+	// isRetry is set for the repetition of an interrupted transfer.
+	isRetry bool
 	// isStalled and queuedAt belong to the collector's goroutine.
 	isStalled bool
 	queuedAt  time.Time
@@ -210,9 +214,13 @@ func (t *transfer) sendRequest(ctx context.Context, header protocol.UploadHeader
 			err = fmt.Errorf("%w: %w", ErrRejected, err)
 		case http.StatusConflict:
 			err = fmt.Errorf("%w: %w", errOutdatedOffer, err)
+		case http.StatusBadGateway, http.StatusServiceUnavailable:
+			err = fmt.Errorf("%w: %w", errNotReady, err)
 		case http.StatusInsufficientStorage:
 			if bytes.Contains(data, []byte(protocol.DrainingMessage)) {
 				err = fmt.Errorf("status=%d: %w", response.StatusCode, errDraining)
+			} else {
+				err = fmt.Errorf("%w: %w", errNoSpace, err)
 			}
 		}
 		return protocol.UploadResult{}, err

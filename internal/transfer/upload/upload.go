@@ -117,6 +117,8 @@ type collector struct {
 	running        map[*transfer]bool
 	failures       map[signing.PublicKey]error
 	stalledServers []int
+	// interrupted holds the failed transfers that may succeed if they are repeated.
+	interrupted []*transfer
 	// runningCount counts the transfers that have not ended, and progressingCount those that have not stalled either.
 	runningCount, progressingCount int
 	events                         chan event
@@ -197,10 +199,7 @@ func (b Batch) Run(ctx context.Context, certify func([]changeset.AttachedReceipt
 
 // waitForStragglers returns at the timeout, or once each running transfer is stalled or has never had a response.
 func (c *collector) waitForStragglers(ctx context.Context, timeout <-chan time.Time) {
-	isActive := func(t *transfer) bool {
-		return !t.isStalled && (t.hasResponse.Load() || time.Since(t.queuedAt) < stallTimeout)
-	}
-	for slices.ContainsFunc(slices.Collect(maps.Keys(c.running)), isActive) {
+	for slices.ContainsFunc(slices.Collect(maps.Keys(c.running)), (*transfer).isActive) {
 		select {
 		case next := <-c.events:
 			c.record(next)
@@ -216,6 +215,8 @@ func (c *collector) waitForStragglers(ctx context.Context, timeout <-chan time.T
 func (c *collector) collectQuorum(ctx context.Context, awaitedCount *int) error {
 	substitutionTimer := c.assignHolders(ctx)
 	var reassignment <-chan time.Time
+	retryTicker := time.NewTicker(retryInterval)
+	defer retryTicker.Stop()
 	for reassignmentCount := 0; ; {
 		lackingIndex := slices.IndexFunc(c.states, func(state itemState) bool { return !c.rule.IsMetBy(state.signers) })
 		if lackingIndex < 0 {
@@ -240,6 +241,8 @@ func (c *collector) collectQuorum(ctx context.Context, awaitedCount *int) error 
 			}
 		case <-reassignment:
 			reassignment, substitutionTimer = nil, c.assignHolders(ctx)
+		case <-retryTicker.C:
+			c.retryInterrupted(ctx)
 		case <-substitutionTimer:
 			substitutionTimer = c.assignHolders(ctx)
 		case <-ctx.Done():
@@ -294,6 +297,9 @@ func (c *collector) record(next event) {
 	}
 	if !t.isStalled {
 		c.progressingCount--
+		if isInterruption(next.err) {
+			c.interrupted = append(c.interrupted, t)
+		}
 	}
 	t.isStalled = next.isStalled
 	if t.isStalled {

@@ -39,6 +39,8 @@ const (
 	readsSlowly
 	draining
 	full
+	// restarting is offline until the mesh's restartTime.
+	restarting
 )
 
 var archive = membershiptest.New(12, 12)
@@ -54,6 +56,7 @@ type fakeMesh struct {
 	// largeArchive replaces archive if it is not nil.
 	largeArchive *membershiptest.Archive
 	substitution *Substitution
+	restartTime  time.Time
 	// isVerified is the directory's audit state of a rank. Nil means that no server is verified.
 	isVerified func(rank int) bool
 }
@@ -89,6 +92,10 @@ func (m *fakeMesh) RoundTrip(request *http.Request) (*http.Response, error) {
 	switch m.getBehavior(rank) {
 	case offline:
 		return nil, errors.New("connection refused")
+	case restarting:
+		if time.Now().Before(m.restartTime) {
+			return nil, errors.New("connection refused")
+		}
 	case draining:
 		return &http.Response{StatusCode: http.StatusInsufficientStorage, Body: io.NopCloser(strings.NewReader("server is draining\n"))}, nil
 	case full:

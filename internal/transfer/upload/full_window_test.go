@@ -8,11 +8,10 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/knownissue"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
 
-func TestKnownIssueFullSiblingDelaysAnUpload(t *testing.T) {
+func TestFullSiblingDoesNotDelayAnUpload(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		siblings := membershiptest.New(1, 2)
 		mesh := &fakeMesh{
@@ -32,7 +31,11 @@ func TestKnownIssueFullSiblingDelaysAnUpload(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		elapsed := time.Since(startTime)
-		knownissue.ExpectFailure(t, elapsed < substitutionDelay, "the operator's other server has the file after elapsed=%v", elapsed)
+		if elapsed := time.Since(startTime); elapsed >= substitutionDelay {
+			t.Errorf("the operator's other server has the file after elapsed=%v", elapsed)
+		}
+		if items := mesh.substitution.ListItems(); len(items) > 0 {
+			t.Errorf("itemCount=%d would be offered to the full server again, expected 0", len(items))
+		}
 	})
 }
