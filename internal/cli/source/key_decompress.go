@@ -41,12 +41,21 @@ func (s *keyScanner) scanCompressed(stream io.Reader, depth int) error {
 			return selectFileError(err)
 		}
 		s.expandedBytes[depth] += decoderCostBytes
-		expanded, err := openDecoder(reader)
+		input := &lookaheadReader{source: reader}
+		expanded, err := openDecoder(input)
 		if err == nil {
 			err = s.scanExpanded(expanded, depth)
 		}
-		if err := selectFileError(err); err != nil {
+		if err == nil {
+			_, err = expanded.Read(make([]byte, 1)) // A decoder repeats the error that ended it.
+		}
+		if err := selectFileError(cmp.Or(input.err, err)); err != nil {
 			return err
+		}
+		if errors.Is(err, io.EOF) {
+			input.commit()
+		} else { // A false header or a truncated stream may have consumed the next header.
+			s.expandedBytes[depth] += input.rewind()
 		}
 	}
 	return nil
@@ -57,8 +66,8 @@ func (s *keyScanner) scanExpanded(expanded io.Reader, depth int) error {
 	return s.scanStream(expansionReader{s, expanded, depth}, depth+1)
 }
 
-// decoderOpener consumes at least one byte of the header at the start of compressed.
-type decoderOpener func(compressed *bufio.Reader) (io.Reader, error)
+// decoderOpener reads the header at the start of compressed.
+type decoderOpener func(compressed *lookaheadReader) (io.Reader, error)
 
 // skipToHeader discards the bytes before the next magic number. Without one, it returns the error that ends reader.
 func skipToHeader(reader *bufio.Reader) (decoderOpener, error) {
@@ -86,19 +95,21 @@ func skipToHeader(reader *bufio.Reader) (decoderOpener, error) {
 }
 
 // openZipMember needs no directory, since a deflate stream marks its own end.
-func openZipMember(compressed *bufio.Reader) (io.Reader, error) {
+func openZipMember(compressed *lookaheadReader) (io.Reader, error) {
 	const methodOffset, nameLengthOffset, extraLengthOffset = 8, 26, 28
-	header, err := compressed.Peek(zipHeaderBytes)
+	header := make([]byte, zipHeaderBytes)
+	_, err := io.ReadFull(compressed, header)
 	if err != nil || binary.LittleEndian.Uint16(header[methodOffset:]) != zip.Deflate {
-		_, _ = compressed.Discard(len(zipMagic)) // These bytes are buffered.
-		return nil, cmp.Or(err, zip.ErrAlgorithm)
+		return nil, zip.ErrFormat
 	}
 	nameLength, extraLength := binary.LittleEndian.Uint16(header[nameLengthOffset:]), binary.LittleEndian.Uint16(header[extraLengthOffset:])
-	_, err = compressed.Discard(zipHeaderBytes + int(nameLength) + int(extraLength))
-	return flate.NewReader(compressed), err
+	if _, err := io.CopyN(io.Discard, compressed, int64(nameLength)+int64(extraLength)); err != nil {
+		return nil, zip.ErrFormat
+	}
+	return flate.NewReader(compressed), nil
 }
 
-func openGzipStreams(compressed *bufio.Reader) (io.Reader, error) {
+func openGzipStreams(compressed *lookaheadReader) (io.Reader, error) {
 	streams := &gzipStreams{compressed: compressed}
 	return streams, streams.openNext()
 }
@@ -121,26 +132,27 @@ func (r expansionReader) Read(buffer []byte) (int, error) {
 
 // gzipStreams expands consecutive streams. [gzip.Reader] would consume some of the bytes after the last one.
 type gzipStreams struct {
-	compressed *bufio.Reader
+	compressed *lookaheadReader
 	current    gzip.Reader
+	err        error
 }
 
 // openNext returns [io.EOF] if no stream follows.
 func (g *gzipStreams) openNext() error {
-	magic, err := g.compressed.Peek(len(gzipMagic))
-	if string(magic) != gzipMagic {
-		return cmp.Or(err, io.EOF)
+	if !g.compressed.hasPrefix(gzipMagic) {
+		return io.EOF
 	}
-	err = g.current.Reset(g.compressed)
+	g.compressed.commit()
+	err := g.current.Reset(g.compressed)
 	g.current.Multistream(false)
 	return err
 }
 
-func (g *gzipStreams) Read(buffer []byte) (count int, err error) {
-	for count == 0 && err == nil && len(buffer) > 0 {
-		if count, err = g.current.Read(buffer); errors.Is(err, io.EOF) {
-			err = g.openNext()
+func (g *gzipStreams) Read(buffer []byte) (count int, _ error) {
+	for count == 0 && g.err == nil && len(buffer) > 0 {
+		if count, g.err = g.current.Read(buffer); errors.Is(g.err, io.EOF) {
+			g.err = g.openNext()
 		}
 	}
-	return count, err
+	return count, g.err
 }

@@ -230,3 +230,19 @@ func TestReadPrivateKeysSearchesTheWholeFile(t *testing.T) {
 		}
 	}
 }
+
+func TestMalformedStreamHidesNoCompressedKey(t *testing.T) {
+	padding := strings.Repeat("\n", 2*scanBufferBytes)
+	falseGzipHeader := gzipMagic + "\x04\x00\x00\x00\x00\x00\x00\xff\xff"
+	for name, prefix := range map[string]string{
+		"gzip extra field":   falseGzipHeader,
+		"second gzip header": encodeGzip(t, "log") + falseGzipHeader,
+		"zip name and extra": zipMagic + "\x00\x00\x00\x00\x08" + strings.Repeat("\x00", 17) + "\xff\xff\xff\xff",
+	} {
+		for _, suffix := range []string{"", string(make([]byte, 2*scanBufferBytes))} {
+			if keyCount := countKeys(t, prefix+encodeGzip(t, testKey+padding)+suffix); keyCount != 1 {
+				t.Errorf("%s, suffixBytes=%d: keyCount=%d, expected 1", name, len(suffix), keyCount)
+			}
+		}
+	}
+}
