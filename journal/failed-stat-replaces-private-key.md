@@ -6,6 +6,6 @@
 
 **Fix.** Both return every other error.
 
-**Test.** `TestOutputGuardReportsAFailedStat`. Only the tester's script, which injects `EIO`, covers `get -r`.
+**Tests.** `TestOutputGuardReportsAFailedStat` and `TestFileIsNotReplaceableAfterAFailedLstat`.
 
 **Cost.** None.

@@ -22,7 +22,7 @@ func (s pathSet) addFile(filePath string) {
 	}
 }
 
-// extraEntry is a local file or directory that the archive lacks, or an unreadable directory.
+// extraEntry is a local file or directory that the archive lacks, or one that could not be examined.
 type extraEntry struct {
 	path        string
 	isDirectory bool
@@ -88,6 +88,8 @@ func (f *extraFinder) findArchivePath(localPath string, siblings []fs.DirEntry) 
 	if isSimilar && !isListed {
 		if _, err := fs.Lstat(f.local, archivePath); err == nil {
 			return archivePath
+		} else if ignoreNotExist(err) != nil {
+			f.extras = append(f.extras, extraEntry{path: localPath, err: err})
 		}
 	}
 	return localPath

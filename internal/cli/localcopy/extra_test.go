@@ -1,9 +1,12 @@
 package localcopy
 
 import (
+	"errors"
 	"io/fs"
+	"os"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"testing/fstest"
 )
@@ -40,5 +43,40 @@ func TestNameOfDotsOrSpacesIsNotTheRoot(t *testing.T) {
 	actual, err := listExtra(t.Context(), fstest.MapFS{" ": {}, ".../file": {}, "kept": {}}, listed)
 	if err != nil || !slices.Equal(actual, expected) {
 		t.Errorf("listExtra = %v, %v, expected %v", actual, err, expected)
+	}
+}
+
+// failedLookupFS fails with EIO for one name.
+type failedLookupFS struct {
+	files fs.FS
+	name  string
+}
+
+func (f failedLookupFS) Open(name string) (fs.File, error) {
+	if name == f.name {
+		return nil, syscall.EIO
+	}
+	return f.files.Open(name)
+}
+
+func TestFailedLookupOfAnotherSpellingIsReported(t *testing.T) {
+	listed := pathSet{}
+	listed.addFile("README")
+	actual, err := listExtra(t.Context(), failedLookupFS{fstest.MapFS{"readme": {}}, "README"}, listed)
+	if err != nil || len(actual) == 0 || !errors.Is(actual[0].err, syscall.EIO) {
+		t.Errorf("listExtra = %v, %v; expected a first entry with EIO", actual, err)
+	}
+}
+
+func TestFileIsNotReplaceableAfterAFailedLstat(t *testing.T) {
+	directory, err := os.OpenRoot(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := directory.Close(); err != nil {
+		t.Fatal(err)
+	}
+	if err := CheckReplaceable(t.Context(), nil, directory, "admin.key"); !errors.Is(err, fs.ErrClosed) {
+		t.Errorf("CheckReplaceable = %v, expected the error of Lstat", err)
 	}
 }
