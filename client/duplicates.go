@@ -35,7 +35,7 @@ func (c *Client) FindDuplicates(ctx context.Context, files []File, excludedDirec
 	}
 	var duplicates []File
 	duplicateCounts := map[Hash]int{}
-	search := c.newVersionSearch(2) // One server could omit a duplicate.
+	search := c.newVersionSearch()
 	for _, limit := range slices.Sorted(maps.Keys(idsByLimit)) {
 		for part := range slices.Chunk(idsByLimit[limit], protocol.MaxLocationCount/limit) {
 			query := protocol.VersionsQuery{IDs: part, MinEpoch: c.Epoch().Number, ExcludedPrefix: manifest.FormatPrefix(strings.TrimSuffix(excludedDirectory, "/"))}

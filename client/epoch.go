@@ -77,7 +77,16 @@ func (c *Client) checkpoint() certificate.Checkpoint { return *c.epochs.newest.L
 // isStale reports whether a newer header should exist by the local clock. It only ever causes
 // further queries, so a wrong clock or a mesh without a quorum fails no read.
 func (c *Client) isStale(header certificate.Header) bool {
-	return time.Since(header.Time()) > staleEpochCount*c.genesis.Policy.EpochInterval
+	return time.Now().After(c.computeStaleTime(header))
+}
+
+// IsStaleAt returns the value that [Epoch.IsStale] of the newest verified epoch has at checkTime.
+func (c *Client) IsStaleAt(checkTime time.Time) bool {
+	return checkTime.After(c.computeStaleTime(c.checkpoint().Header))
+}
+
+func (c *Client) computeStaleTime(header certificate.Header) time.Time {
+	return header.Time().Add(staleEpochCount * c.genesis.Policy.EpochInterval)
 }
 
 // epochTracker holds the newest verified checkpoint. It only moves forward.

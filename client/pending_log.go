@@ -2,23 +2,31 @@ package client
 
 import (
 	"crypto/rand"
+	"errors"
 	"fmt"
+	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"strconv"
 	"strings"
 	"sync"
+	"syscall"
 
 	"github.com/gofrs/flock"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/durable"
 )
 
+// unknownEpoch stands for the last valid epoch of records that cannot be listed.
+const unknownEpoch = math.MaxUint64
+
 // pendingLog records the last valid epoch of each publication whose outcome is unknown. One is
 // abandoned once no call waits for it. It is safe for concurrent use, also by several processes.
 type pendingLog struct {
 	// directory, if set, has an empty file for each publication, which is locked while a call waits for it.
-	directory string
+	directory     string
+	readDirectory func(name string) ([]os.DirEntry, error)
 
 	mutex sync.Mutex
 	// abandonedEpoch is the highest last valid epoch that this client has abandoned.
@@ -26,10 +34,11 @@ type pendingLog struct {
 }
 
 func newPendingLog(archiveID Hash, stateDirectory string) *pendingLog {
-	if stateDirectory == "" {
-		return &pendingLog{}
+	log := &pendingLog{readDirectory: os.ReadDir}
+	if stateDirectory != "" {
+		log.directory = filepath.Join(stateDirectory, archiveID.String()+".pending")
 	}
-	return &pendingLog{directory: filepath.Join(stateDirectory, archiveID.String()+".pending")}
+	return log
 }
 
 // recordPublication precedes a submission, so that the record outlasts a killed process.
@@ -60,11 +69,15 @@ func (l *pendingLog) recordPublication(lastValidEpoch uint64) (closeRecord func(
 }
 
 // findAbandoned returns the highest last valid epoch of the abandoned publications, or 0, and their files.
+// The epoch is unknownEpoch if the directory may have records, but cannot be read.
 func (l *pendingLog) findAbandoned() (lastValidEpoch uint64, filePaths []string) {
 	l.mutex.Lock()
 	lastValidEpoch = l.abandonedEpoch
 	l.mutex.Unlock()
-	entries, _ := os.ReadDir(l.directory) // It is absent before the first record.
+	entries, err := l.readDirectory(l.directory)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && l.mayHaveRecords() {
+		return unknownEpoch, nil
+	}
 	for _, entry := range entries {
 		epochText, _, _ := strings.Cut(entry.Name(), "-")
 		filePath := filepath.Join(l.directory, entry.Name())
@@ -75,6 +88,15 @@ func (l *pendingLog) findAbandoned() (lastValidEpoch uint64, filePaths []string)
 	return lastValidEpoch, filePaths
 }
 
+// mayHaveRecords is false if this user cannot have created a file in the directory.
+func (l *pendingLog) mayHaveRecords() bool {
+	info, err := os.Stat(l.directory)
+	if err == nil {
+		return info.IsDir()
+	}
+	return !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrPermission) && !errors.Is(err, syscall.ENOTDIR)
+}
+
 // removeAbandoned takes the results of findAbandoned, once no later epoch can have those publications.
 func (l *pendingLog) removeAbandoned(lastValidEpoch uint64, filePaths []string) {
 	for _, filePath := range filePaths {
@@ -82,7 +104,7 @@ func (l *pendingLog) removeAbandoned(lastValidEpoch uint64, filePaths []string) 
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.abandonedEpoch <= lastValidEpoch {
+	if l.abandonedEpoch <= lastValidEpoch && lastValidEpoch != unknownEpoch {
 		l.abandonedEpoch = 0
 	}
 }
@@ -95,5 +117,5 @@ func isUnlockedFile(filePath string) bool {
 		return false
 	}
 	_, err := os.Stat(filePath)
-	return err == nil
+	return !errors.Is(err, fs.ErrNotExist)
 }

@@ -1,6 +1,10 @@
 package client
 
-import "testing"
+import (
+	"os"
+	"path/filepath"
+	"testing"
+)
 
 func TestPendingLogListsOnlyAbandonedPublications(t *testing.T) {
 	t.Parallel()
@@ -26,5 +30,16 @@ func TestPendingLogListsOnlyAbandonedPublications(t *testing.T) {
 		requireAbandoned(30)
 		reader.removeAbandoned(reader.findAbandoned())
 		requireAbandoned(0)
+	}
+}
+
+func TestUnusableStateDirectoryHasNoAbandonedPublication(t *testing.T) {
+	t.Parallel()
+	filePath := filepath.Join(t.TempDir(), "file")
+	if err := os.WriteFile(filePath, nil, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if lastValidEpoch, _ := newPendingLog(Hash{}, filePath).findAbandoned(); lastValidEpoch != 0 {
+		t.Errorf("lastValidEpoch=%d, expected 0", lastValidEpoch)
 	}
 }

@@ -147,12 +147,14 @@ func (p *publication) saveItems(ctx context.Context, operations []changeset.Oper
 		err := p.uploadAndCertify(ctx, operations, items, state)
 		state.receipts = nil
 		rejection, isRejected := errors.AsType[*changeset.Rejection](err)
-		if !errors.Is(err, upload.ErrTooFewReceipts) && !errors.Is(err, errPartlyApplied) &&
-			(!isRejected || (rejection.Code != changeset.CodeExpired && rejection.Code != changeset.CodeReceipts && rejection.Code != changeset.CodePrecondition)) {
+		if !errors.Is(err, upload.ErrTooFewReceipts) && !errors.Is(err, errPartlyApplied) && !isRetryableRejection(err) {
 			return err
 		}
 		if isRejected {
 			p.recordRejection(rejection)
+			if rejection.Code == changeset.CodePrecondition { // The mesh is saving, and a longer wait ends no contention.
+				delay = firstRetryDelay
+			}
 		}
 		if errors.Is(err, upload.ErrRejected) {
 			if err := checkSourcesUnchanged(ctx, items); err != nil {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 )
 
 // cancelAbandonedChanges returns nil once no epoch after the newest verified one can have a publication
@@ -27,22 +28,29 @@ func (p *Publisher) cancelAbandonedChanges(ctx context.Context) error {
 			return err
 		}
 	}
-	lastValidEpoch := min(abandonedEpoch, p.computeLastValidEpoch())
+	isCancelled, err := p.cancelPublications(ctx, members, min(abandonedEpoch, p.computeLastValidEpoch()))
+	if err != nil {
+		return fmt.Errorf("cancel the undecided change of an earlier command: %w", err)
+	}
+	if isCancelled {
+		c.pending.removeAbandoned(abandonedEpoch, filePaths)
+	}
+	return nil
+}
+
+// cancelPublications expires every publisher's publications up to lastValidEpoch, if the format of members allows it.
+// It reports whether a verified epoch proves that they have expired.
+func (p *Publisher) cancelPublications(ctx context.Context, members *membership.Membership, lastValidEpoch uint64) (bool, error) {
+	c := p.client
 	isCancelled := func(ctx context.Context) (bool, error) {
 		members, err := retryUnavailable(ctx, p.Timeout, c.fetchMembership)
 		return err == nil && lastValidEpoch <= max(members.CancelledLastValidEpoch, c.Epoch().Number), err
 	}
-	isDone, err := isCancelled(ctx)
-	if err != nil || (!isDone && !members.HasFormat(3)) {
-		return err
+	if isDone, err := isCancelled(ctx); isDone || err != nil || !members.HasFormat(3) {
+		return isDone, err
 	}
-	if !isDone {
-		if err := c.certifyChange(ctx, changeset.NewCancellation(c.archiveID, p.key, lastValidEpoch), p.Timeout, nil, isCancelled); err != nil {
-			return fmt.Errorf("cancel the undecided change of an earlier command: %w", err)
-		}
-	}
-	c.pending.removeAbandoned(abandonedEpoch, filePaths)
-	return nil
+	err := c.certifyChange(ctx, changeset.NewCancellation(c.archiveID, p.key, lastValidEpoch), p.Timeout, nil, isCancelled)
+	return err == nil, err
 }
 
 // isDecided reports whether err, the result of a submission, proves that a prior of the publication

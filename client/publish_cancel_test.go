@@ -118,3 +118,14 @@ func TestRunningPublishRepeatsACancelledChange(t *testing.T) {
 		t.Errorf("Publish = %+v, %v; expected epoch 3", result, err)
 	}
 }
+
+func TestUnreadablePendingLogSkipsNoCancellation(t *testing.T) {
+	t.Parallel()
+	f := newAbandonedChangeFixture(t, "directory/file")
+	reader := openReader(t, f.mesh, client.Options{StateDirectory: f.stateDirectory})
+	reader.FailPendingLogReads()
+	publishStoredFile(t, reader.NewPublisher(f.mesh.Source.Archive.PublisherKey), client.PublishOptions{})
+	if f.isChangeValid() {
+		t.Error("the abandoned change is valid after a publish that could not list its record")
+	}
+}

@@ -1,4 +1,16 @@
 package client
 
+import (
+	"os"
+	"syscall"
+)
+
 // HasConfirmedCache reports whether a path is resolved from the cache without a request.
 func (c *Client) HasConfirmedCache() bool { return c.isConfirmed() }
+
+// FailPendingLogReads makes each listing of the pending publications fail with EIO.
+func (c *Client) FailPendingLogReads() {
+	c.pending.readDirectory = func(string) ([]os.DirEntry, error) { return nil, syscall.EIO }
+}
+
+const MaxCancellationCount = maxCancellationCount

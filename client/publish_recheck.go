@@ -2,10 +2,13 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/upload"
 )
 
@@ -34,13 +37,16 @@ func (s receiptStamp) needsRecheck(now receiptStamp) bool {
 // A receipt stays valid when its signer is restored from a backup that lacks the bytes.
 func (p *publication) recheckItems(ctx context.Context, items []upload.Item, substitution *upload.Substitution) error {
 	err := p.replicateItems(ctx, items, p.Timeout, func(batch upload.Batch, ctx context.Context) error {
-		isUnconfirmed, err := batch.FindUnconfirmed(ctx)
-		batch.Items, batch.Substitution = nil, substitution
-		for index, item := range items {
-			if err != nil || isUnconfirmed[index] {
-				batch.Items = append(batch.Items, item)
+		var unconfirmed []upload.Item
+		for batch.Items = range slices.Chunk(items, protocol.MaxUploadObjects) {
+			isUnconfirmed, err := batch.FindUnconfirmed(ctx)
+			for index, item := range batch.Items {
+				if err != nil || isUnconfirmed[index] {
+					unconfirmed = append(unconfirmed, item)
+				}
 			}
 		}
+		batch.Items, batch.Substitution = unconfirmed, substitution
 		if len(batch.Items) == 0 {
 			return nil
 		}
@@ -48,6 +54,9 @@ func (p *publication) recheckItems(ctx context.Context, items []upload.Item, sub
 	})
 	if err = explainUploadFailure(ctx, items, err); err == nil || ctx.Err() != nil {
 		return err
+	}
+	if errors.Is(err, ErrPurged) {
+		return fmt.Errorf("the files were saved, but one has since lost its bytes: %w", err)
 	}
 	// Any other error of an upload would mean that the change had no effect.
 	return fmt.Errorf("%w: the files are in the manifest, but their holders do not confirm the bytes; publish them again: %s", ErrUnavailable, err.Error())

@@ -53,6 +53,8 @@ type submission struct {
 	rejection                          error
 	rejectionCount, seedRejectionCount int
 	timeoutCount                       int
+	// failureCount counts the requests that ended without a result. Their servers may have forwarded the change.
+	failureCount int
 }
 
 // certifyChange submits change until isCertified confirms it. No server's word is accepted for that.
@@ -76,12 +78,15 @@ func (c *Client) certifyChangeOnLink(ctx context.Context, link *upload.Link, tot
 		isRandom:         sender.isLarge(),
 	}
 	var rejectionEpoch atomic.Pointer[uint64]
+	var rejectionText string
 	for retryCount := 0; ; retryCount++ {
 		delay := backoff.ComputeDelay(firstRetryDelay, maxRetryDelay, retryCount)
 		s := &submission{client: c, sender: sender, paths: paths, isCertified: isCertified, hasPriors: change.Files != nil, rejectionEpoch: &rejectionEpoch}
 		outcome, err := askFirst(submitContext, c, plan, s.submitTo)
-		if err != nil {
-			outcome = s.getFinalRejection()
+		if isFinal, rejection := s.getRejection(); err != nil && isFinal {
+			outcome = rejection
+		} else if rejection != nil {
+			rejectionText = fmt.Sprintf("; a server's unconfirmed answer was %q", rejection)
 		}
 		if _, isRejected := errors.AsType[*changeset.Rejection](outcome); isRejected {
 			return explainRejection(outcome)
@@ -93,7 +98,7 @@ func (c *Client) certifyChangeOnLink(ctx context.Context, link *upload.Link, tot
 			if ctx.Err() != nil {
 				return context.Cause(ctx)
 			}
-			return fmt.Errorf("%w: the change was not certified within timeout=%v, and may still be; `mirrormesh status` says whether the mesh has a quorum", ErrUnavailable, timeout)
+			return fmt.Errorf("%w: the change was not certified within timeout=%v, and may still be; `mirrormesh status` says whether the mesh has a quorum%s", ErrUnavailable, timeout, rejectionText)
 		}
 	}
 }
@@ -106,10 +111,11 @@ func (s *submission) submitTo(ctx context.Context, target *server) (outcome, err
 		if hasStatus && status.Status == http.StatusConflict {
 			return s.countRejection(target, fmt.Errorf("%w: %w: %w", ErrUnavailable, errQuorumRefusal, status))
 		}
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.failureCount++
 		if hasStatus && status.Status == http.StatusServiceUnavailable {
-			s.mutex.Lock()
 			s.timeoutCount++
-			s.mutex.Unlock()
 		}
 		return nil, err
 	}
@@ -190,14 +196,19 @@ func (c *Client) fetchServerEpoch(ctx context.Context, target *server) (uint64, 
 	return report.Epoch, err
 }
 
-// getFinalRejection returns the rejection of a mesh too small to confirm it, if no server disagreed.
-func (s *submission) getFinalRejection() error {
+// getRejection returns the last rejection of an attempt in which too few servers confirmed it. It is final if no
+// server disagreed, except that one server cannot end a publication that another may have received.
+func (s *submission) getRejection() (isFinal bool, rejection error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.rejection == nil || s.timeoutCount > 0 {
-		return nil
-	}
-	return s.rejection
+	isUnsupported := s.hasPriors && s.rejectionCount == 1 && s.failureCount > 0 && !isRetryableRejection(s.rejection)
+	return s.rejection != nil && s.timeoutCount == 0 && !isUnsupported, s.rejection
+}
+
+// isRetryableRejection reports whether err is a rejection that a new publication of the same operations can avoid.
+func isRetryableRejection(err error) bool {
+	rejection, isRejection := errors.AsType[*changeset.Rejection](err)
+	return isRejection && (rejection.Code == changeset.CodeExpired || rejection.Code == changeset.CodeReceipts || rejection.Code == changeset.CodePrecondition)
 }
 
 func explainRejection(rejection error) error {

@@ -73,13 +73,7 @@ func (c *Client) Versions(ctx context.Context, path string, recursive bool) iter
 			history = append(history, entry)
 			return isOpen
 		}
-		if path != "" {
-			query := protocol.Query{Scan: &protocol.Scan{Prefix: path, ChangedOnly: true}}
-			err = c.scanManifest(ctx, query, func(entry manifest.Entry) bool { return entry.Path == path && addEntry(entry) })
-		}
-		if err == nil && revertErr == nil && recursive {
-			err = c.scanManifest(ctx, protocol.Query{Scan: &protocol.Scan{Prefix: manifest.FormatPrefix(path), ChangedOnly: true}}, addEntry)
-		}
+		err = c.scanVersions(ctx, path, recursive, addEntry)
 		err = cmp.Or(err, revertErr)
 		if err == nil && len(history) == 0 && isOpen && newest.IsUnconfirmed {
 			return fmt.Errorf("path %q: %w", path, newUnconfirmedError(newest.Number))
@@ -89,6 +83,39 @@ func (c *Client) Versions(ctx context.Context, path string, recursive bool) iter
 		}
 		return err
 	})
+}
+
+// HasVersion reports, with proof, whether an epoch up to epoch had a file at path or under it.
+// The client must have verified epoch.
+func (c *Client) HasVersion(ctx context.Context, path string, epoch uint64) (isFound bool, _ error) {
+	path, err := parseDirectory(path)
+	if err != nil {
+		return false, err
+	}
+	err = c.scanVersions(ctx, path, true, func(entry manifest.Entry) bool {
+		isFound = entry.AddedEpoch <= epoch
+		return !isFound
+	})
+	return isFound, err
+}
+
+// scanVersions calls visit, until it returns false, with each entry of path and, if recursive is set, under it.
+func (c *Client) scanVersions(ctx context.Context, path string, recursive bool, visit func(manifest.Entry) bool) (err error) {
+	isOpen := true
+	if path != "" {
+		query := protocol.Query{Scan: &protocol.Scan{Prefix: path, ChangedOnly: true}}
+		err = c.scanManifest(ctx, query, func(entry manifest.Entry) bool {
+			if entry.Path != path {
+				return false
+			}
+			isOpen = visit(entry)
+			return isOpen
+		})
+	}
+	if err == nil && isOpen && recursive {
+		err = c.scanManifest(ctx, protocol.Query{Scan: &protocol.Scan{Prefix: manifest.FormatPrefix(path), ChangedOnly: true}}, visit)
+	}
+	return err
 }
 
 // revertEntry returns entry as it was under header. A later restore has cleared its reason, and a later
@@ -132,7 +159,7 @@ func (f File) key() manifest.Key { return manifest.Key{Path: f.Path, AddedEpoch:
 // if there is one, and otherwise one that was retired last. Each result is proven, but that choice is not.
 func (c *Client) LocateContents(ctx context.Context, files []File) ([]File, error) {
 	located := make([]File, 0, len(files))
-	search := c.newVersionSearch(1) // The first list with a location decides.
+	search := c.newVersionSearch()
 	for part := range slices.Chunk(files, protocol.MaxVersionsQueryIDCount) {
 		query := protocol.VersionsQuery{MinEpoch: c.Epoch().Number}
 		for _, file := range part {
@@ -142,9 +169,15 @@ func (c *Client) LocateContents(ctx context.Context, files []File) ([]File, erro
 		if err != nil {
 			return nil, fmt.Errorf("find other versions with the same content: %w", err)
 		}
+		selected := make(map[Hash]manifest.Entry, len(part))
+		for _, entry := range entries {
+			if other, isFound := selected[entry.Object.ID]; !isFound || compareRetirements(entry, other) > 0 {
+				selected[entry.Object.ID] = entry
+			}
+		}
 		for _, file := range part {
-			if index := slices.IndexFunc(entries, func(entry manifest.Entry) bool { return entry.Object.ID == file.BLAKE3 }); index >= 0 {
-				file = newFile(entries[index])
+			if entry, isFound := selected[file.BLAKE3]; isFound {
+				file = newFile(entry)
 			}
 			located = append(located, file)
 		}
@@ -152,16 +185,25 @@ func (c *Client) LocateContents(ctx context.Context, files []File) ([]File, erro
 	return located, nil
 }
 
+// compareRetirements orders versions by their retired epoch and then their purged epoch. A readable one is last.
+func compareRetirements(left, right manifest.Entry) int {
+	return cmp.Or(
+		cmp.Compare(cmp.Or(left.RetiredEpoch, manifest.NewestEpoch), cmp.Or(right.RetiredEpoch, manifest.NewestEpoch)),
+		cmp.Compare(left.PurgedEpoch, right.PurgedEpoch),
+	)
+}
+
 // versionSearch is the state of the sequential queries of one call.
 type versionSearch struct {
 	client *Client
-	// answerCount falls to the number of answers that a query received, but not below minAnswerCount,
-	// so that an unresponsive server does not delay every query by furtherAnswerTimeout.
-	answerCount, minAnswerCount int
+	// answerCount falls to the number of answers that a query received, so that an unresponsive server does
+	// not delay every query by furtherAnswerTimeout. It falls to 1 only after two consecutive queries with one answer.
+	answerCount     int
+	hadSingleAnswer bool
 }
 
-func (c *Client) newVersionSearch(minAnswerCount int) *versionSearch {
-	return &versionSearch{client: c, answerCount: versionsAnswerCount, minAnswerCount: minAnswerCount}
+func (c *Client) newVersionSearch() *versionSearch {
+	return &versionSearch{client: c, answerCount: versionsAnswerCount}
 }
 
 // fetchVersions returns the proven entries at the locations that several servers name for query, up to limitPerID
@@ -197,6 +239,10 @@ func (s *versionSearch) fetchVersions(ctx context.Context, query protocol.Versio
 	if err != nil {
 		return nil, err
 	}
-	s.answerCount = max(s.answerCount-neededCount, s.minAnswerCount)
+	receivedCount := s.answerCount - neededCount
+	if s.answerCount = receivedCount; !s.hadSingleAnswer {
+		s.answerCount = max(receivedCount, 2)
+	}
+	s.hadSingleAnswer = receivedCount == 1
 	return s.client.lookupVersions(ctx, keys)
 }

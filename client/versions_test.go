@@ -132,3 +132,30 @@ func TestOneServerHidesNoDuplicate(t *testing.T) {
 		t.Errorf("FindDuplicates = %v, %v; expected the copy", duplicates, err)
 	}
 }
+
+func TestLocateContentsIgnoresTheOrderOfLocations(t *testing.T) {
+	t.Parallel()
+	mesh := apitest.Start(t, 4)
+	purgedEpoch := mesh.Publish(map[string][]byte{"purged": []byte(storedText)})
+	mesh.Source.Retire("withdrawn", "purged")
+	mesh.Source.Purge("purged", purgedEpoch)
+	copyEpoch := mesh.Publish(map[string][]byte{"copy": []byte(storedText)})
+	for _, server := range mesh.Servers {
+		server.SetFault(apitest.RewriteBody(func(request *http.Request, body []byte) []byte {
+			if request.URL.Path == protocol.VersionsRoute {
+				return signing.Encode([]protocol.Location{{Path: "purged", AsOf: purgedEpoch}, {Path: "copy", AsOf: copyEpoch}})
+			}
+			return body
+		}))
+	}
+	for _, isCopyRetired := range []bool{false, true} {
+		if isCopyRetired {
+			mesh.Source.Retire("withdrawn", "copy")
+		}
+		reader := openReader(t, mesh, client.Options{})
+		file := collectValues(t, reader.Versions(t.Context(), "purged", false))[0].File
+		if located, err := reader.LocateContents(t.Context(), []client.File{file}); err != nil || located[0].Path != "copy" {
+			t.Errorf("isCopyRetired=%t: LocateContents = %+v, %v; expected the copy", isCopyRetired, located, err)
+		}
+	}
+}

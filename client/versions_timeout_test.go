@@ -62,6 +62,8 @@ func TestPausedServerDelaysAVersionSearchOnce(t *testing.T) {
 		"LocateContents":                         {(*Client).LocateContents, time.Millisecond, 0, 3 * furtherAnswerTimeout},
 		"LocateContents with two paused servers": {(*Client).LocateContents, time.Hour, 0, 4 * furtherAnswerTimeout},
 		"FindDuplicates":                         {findDuplicates, time.Millisecond, 0, 3 * furtherAnswerTimeout},
+		"FindDuplicates with two paused servers": {findDuplicates, time.Hour, 0, 4 * furtherAnswerTimeout},
+		"LocateContents waits for two answers":   {(*Client).LocateContents, 2 * time.Second, queryCount * 2 * time.Second, queryCount * furtherAnswerTimeout},
 		"FindDuplicates waits for two answers":   {findDuplicates, 2 * time.Second, duplicateQueryCount * 2 * time.Second, duplicateQueryCount * furtherAnswerTimeout},
 	} {
 		synctest.Test(t, func(t *testing.T) {

@@ -24,3 +24,9 @@ waits in a paused server's socket, or is kept by a faulty server: `TestKnownIssu
 and after "not found" from `retire`. Now it does in none of these, and still does with another cache directory.
 
 **Cost.** One directory sync for each submission. After an abandoned change, one more epoch, and running commands whose changes are no newer submit them again.
+
+**Attempt failed:** cancelling in every command was built again, since another machine cannot see a change in a paused server's socket. On loopback an update of 15,000 files still succeeded (4 of 4 runs).
+A `publish` of 5,000 files over 2 Mbit/s did not, beside a publisher that repeated an unchanged file every 3 s: it exited 5 after 84, 65 and 82 s with nothing saved, against success after 23, 24 and 23 s.
+That breaks saving with a quorum and no fault.
+
+**A fix is left to try:** a publisher could register each submission with a quorum of voters before it sends it, so that any command can find an abandoned one. That needs a new request, durable state and a round trip for each save.

@@ -12,14 +12,12 @@ and reports a conflict or submits again. A false precondition stays false, so a 
 |---|---|
 | One operation for each unchanged file | It covers no new path, and a million files fit no change |
 | A hash of the directory's live files | It can become true again, and costs each voter a full scan |
-| Always the whole directory | A steady writer of excluded paths would block the update for as long as it runs |
 
-**Open.** For the last reason, once an excluded path has caused a refusal, the precondition names only the source paths. A new extra path between the client's next check and
-the certificate is then missed: `TestKnownIssueWriterOfExcludedPathsLetsADirectoryMix`. The voters cannot evaluate `IsExcluded`, which is a function of the caller.
+**Limits.** The voters cannot evaluate `IsExcluded`, so a writer of excluded paths [must be preempted](narrowed-precondition-mixes-a-directory.md).
 An update of several epochs has no precondition, since its batches would refuse each other.
 
 **Tests.** `TestConcurrentPublishersNeverMixADirectory` was seen to fail without the fix. `TestPreconditionIsJudgedAgainstTheParentEpoch` and `TestPreconditionDefersAConflictInOneSet` cover the rules,
 and `TestSteadyWriterOfExcludedPathsBlocksNoUpdate` and `TestChangesOfOtherPathsNeverDelayAPublication` the availability.
 
 **Cost.** Up to 16 KiB in one change, and one descent of the manifest for each range. An update shares no epoch with another change in its directory.
-Where the source paths exceed 16 KiB, a range covers several, and another publisher's path between them causes a retry, and then [a narrower precondition](unrelated-writer-starves-publish.md). Not measured.
+Where the source paths exceed 16 KiB, a range covers several, and another publisher's path between them causes a retry. Not measured.

@@ -23,3 +23,12 @@ By the code, `publish` still exits 0 if all holders are restored within 10 s and
 
 **Cost.** For such a batch, that of publishing it again unchanged. An outage right after its certificate now gives exit code 5.
 With the fix, `cli/paused-server-stalls-publish` once took 28.6 s, above its limit of 25 s, on a heavily overloaded machine. Both builds then passed side by side. The check's share of that time is unknown.
+
+The second publish reviewer, a model, read two faults in the check. It now asks about 5,000 files at a time, which is a server's limit, and no longer advises publishing a purged file again:
+`TestRecheckKeepsTheLimitOfAnOffer` and `TestRecheckReportsAPurge`.
+
+**No fix can exist** for the voters' decision. Take two executions that are equal until each holder has sent its last message before the certificate. In one, every holder is then restored.
+The voters receive the same messages in both, and must certify in the other, since a quorum must be able to save. The loss is that of restoring every holder just after the certificate.
+
+Two ways to shorten the window were not built. Voters could ask the holders before they sign, which repeats the publisher's check. They could also refuse a receipt that is too far ahead of their epoch, as the test's is.
+That would pass the test, but only postpones: once the archive reaches that epoch, the receipt equals a good one byte for byte.

@@ -1,0 +1,28 @@
+# A narrowed precondition let two updates mix
+
+**Found by** the models that added [preconditions](concurrent-publishers-mix-a-directory.md) and [narrowed them](unrelated-writer-starves-publish.md).
+
+**Cause.** Ranges cannot separate excluded paths from extra ones, or more than 1,024 source paths from those between them. After refusals for unrelated paths the client
+therefore named fewer paths. A conflict on another one was then saved beside the update, and `publish` exited 1.
+
+**Fix.** The precondition always covers every path. After two refusals for unrelated paths, each attempt first certifies cancellations, up to 8, until an epoch passes without a change
+in the directory. The other writers are then waiting to retry. The client checks only the paths that changed meanwhile, and repeats a refused attempt after 250 ms.
+
+The tester's update of 20,000 files, with `--exclude`, beside writers that never pause. Seconds for each run, on 4 servers of a shared machine whose load varied between 7 and over 200:
+
+| Option | 3 writers | 8 | 16 | 32 |
+|---|---|---|---|---|
+| Narrow the precondition (before) | | 6.9 | 9.8 | |
+| One cancellation for each attempt | 14.3, 1.8, 2.6 | 26.9, exit 5, 46.0 | exit 5 twice | |
+| Cancel until the manifest is unchanged twice, with a growing delay | | 3.2, 19.1, 8.4 | 27.5, 31.3, 15.4 | |
+| The fix | 26.0, 2.1 | 25.5 | 50.7, 3.7 | 17.5 |
+| The fix, without `--exclude` | 25.3, 1.9 | 15.2 | 56.5, 6.7 | 8.3 |
+
+No command of the other writers failed. Patterns that the voters evaluate would need a new format.
+
+**Tests,** seen to fail: `TestWriterOfExcludedPathsLetsNoDirectoryMix` and `TestWriterBetweenSourcePathsLetsNoUpdateMix`.
+The writer of `TestSteadyWriterOfExcludedPathsBlocksNoUpdate` and `TestWriterBetweenSourcePathsBlocksNoUpdate` now loses its next change to a cancellation.
+It used to save a new name before every change, which only a precondition that omits possible conflicts can pass.
+
+**Cost.** A writer that wins every race for 45 s makes the update exit 5. The cancellations expire the pending changes of all publishers, which send them again.
+A large change on a slow link can exit 5 if that goes on for 45 s. Not measured on a wide-area network.
