@@ -39,7 +39,10 @@ for the other versions that were retired after N and up to M. Epoch 0 is the emp
 				if directory != "" && isOnlyFile(command.Context(), archive, directory, epochs) {
 					return newUsageError("%q is a file, but diff compares a directory; name its parent", directory)
 				}
-				return printDiff(command, global, archive, directory, epochs[0], epochs[1])
+				if err := printDiff(command, global, archive, directory, epochs[0], epochs[1]); err != nil || directory == "" {
+					return err
+				}
+				return warnOfUnknownDirectory(command, archive, directory, max(epochs[0], epochs[1]))
 			})
 		},
 	}
@@ -84,4 +87,13 @@ func isOnlyFile(ctx context.Context, archive *client.Client, path string, epochs
 		isFile = isFile || err == nil
 	}
 	return isFile
+}
+
+// warnOfUnknownDirectory explains the empty diff of a misspelled directory.
+func warnOfUnknownDirectory(command *cobra.Command, archive *client.Client, directory string, epoch uint64) error {
+	isKnown, err := archive.HasVersion(command.Context(), directory, epoch)
+	if err == nil && !isKnown {
+		printLine(command.ErrOrStderr(), "warning: no epoch up to %d has the directory %q", epoch, directory)
+	}
+	return err
 }

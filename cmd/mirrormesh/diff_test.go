@@ -1,7 +1,10 @@
 package main
 
 import (
+	"bytes"
 	"fmt"
+	"io"
+	"strings"
 	"testing"
 )
 
@@ -43,4 +46,18 @@ func TestDirectoryWithAnEmptySegmentIsRefused(t *testing.T) {
 		f.run(exitUsage, "ls", directory)
 	}
 	f.run(exitSuccess, "verify", output, "--as", "a")
+}
+
+func TestDiffWarnsOnlyOfADirectoryThatNeverExisted(t *testing.T) {
+	f := newReaderFixture(t, 1)
+	f.Publish(map[string][]byte{"survey/file": {1}})
+	f.Source.Retire("gone", "survey/file")
+	f.Publish(map[string][]byte{"later/file": {2}})
+	for directory, expected := range map[string]bool{"survey": false, "surve": true, "later": true} {
+		var stderr bytes.Buffer
+		exitCode := runCommandLine(t.Context(), []string{"diff", "0", "2", directory}, io.Discard, &stderr)
+		if exitCode != exitSuccess || strings.Contains(stderr.String(), "no epoch up to 2") != expected {
+			t.Errorf("directory=%q: exitCode=%d stderr=%q, expected hasWarning=%t", directory, exitCode, &stderr, expected)
+		}
+	}
 }

@@ -47,8 +47,10 @@ func (g *globalOptions) runWithClient(diagnostics io.Writer, run func(*client.Cl
 	if err != nil {
 		return err
 	}
+	startTime := time.Now()
 	err = run(archive)
-	if epoch := archive.Epoch(); err == nil && epoch.IsStale && epoch.Number > 0 {
+	// An epoch that was recent at the start ages during a long download, also in a healthy mesh.
+	if epoch := archive.Epoch(); err == nil && archive.IsStaleAt(startTime) && epoch.Number > 0 {
 		printLine(diagnostics, "warning: the newest epoch found, %d, is %v old; run 'mirrormesh status'",
 			epoch.Number, time.Since(epoch.Time).Round(time.Second))
 	}
