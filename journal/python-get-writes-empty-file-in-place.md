@@ -11,9 +11,13 @@
 | Rename a complete download over it | Such a file is usually a caller's temporary one, and [its open descriptors would stay empty](python-get-misses-open-file.md). Those of other processes cannot be detected |
 | Copy a complete download into it | A kill during the copy still leaves a prefix, and it [needs twice the space](python-get-needs-double-space.md) |
 
-**Open.** No portable call fills an inode atomically, so its other hard links and descriptors still see a prefix: `test_get_never_leaves_a_prefix_in_another_hard_link`.
+**Open.** No portable call fills an inode atomically, so its descriptors still see a prefix. An empty file with another hard link is filled from a complete download,
+which needs twice the space, and shortens the time in which that link has a prefix from the download to a local copy: `test_get_never_leaves_a_prefix_in_another_hard_link`.
 The file is written under its own name on Windows, without hard links, in a read-only directory, and if it is another user's in a sticky one.
 
 **Tests.** `test_get_into_an_empty_file_never_leaves_a_prefix` and `test_overwrite_of_an_open_file_never_leaves_a_prefix`, seen to fail without the fix.
 
 **Cost.** One sync, one link and two renames. A kill leaves a `.part` file, as for a new file.
+
+**No fix can exist** for other hard links. They get the bytes only through writes to the inode, and SIGKILL can end any process between two pages of a write. A rename would leave them with the old content
+after every successful `get`. **A fix is left to try** on Windows, where nothing was tested.

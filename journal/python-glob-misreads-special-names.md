@@ -6,10 +6,10 @@
 |---|---|---|
 | `raw[2]/*.csv` matched `raw2/a.csv` | Only `expand_path` escaped an existing directory | `glob` escapes it for both |
 | `raw[2]/absent.csv` was listed | Only the directory was looked up | The whole name is looked up |
-| `*.csv` raised `RetiredError` | A file of that name was retired | `glob` expands a retired name that has `*`, and raises if nothing matches |
+| `*.csv` raised `RetiredError` | A file of that name was retired | None: the manual promises that error from `glob`. Expanding such a name narrowed the promise, and was undone |
 
-**Rejected.** Expanding every retired name: Dask would read `run1.csv` for a retired `run[1].csv`. `cat` still raises for every retired name, because a mapper passes its keys to it.
+**Rejected.** Expanding every retired name: Dask would read `run1.csv` for a retired `run[1].csv`.
 
-**Tests.** `test_glob_does_not_expand_an_existing_directory` and `test_glob_expands_a_retired_name_only_if_it_has_an_asterisk`.
+**Tests.** `test_glob_does_not_expand_an_existing_directory` and `test_retired_name_is_not_a_pattern`.
 
-**Cost.** A caller of `glob` that means a retired file with `*` in its name gets the matches instead of the error.
+**Cost.** After a stray `*.csv` is retired, that pattern needs another spelling in its directory, such as `?*.csv`.

@@ -4,11 +4,12 @@
 
 **Cause.** The [earlier fix](python-glob-misreads-special-names.md) looked up only the prefixes whose last segment has a pattern character. A directory without live files has no entry, so the path was expanded.
 
-**Fix.** If the parent directory is absent, the whole path is looked up too, which raises `RetiredError`. `glob` still expands a retired path that has `*`.
+**Fix.** If the parent directory is absent, the whole path is looked up too, which raises `RetiredError`.
 
 **Rejected.** Always looking up the whole path: `cat` would make one more sequential lookup for each chunk of a store in `run[1]`. The parent's entry is cached.
 
-**Limit.** Only a retired file's own path is recognized. `run[1]` and `run[1]/*.csv` are patterns once that directory has no live file, like any absent name.
+`run[1]` and `run[1]/*.csv` still read `run1` once that directory had no live file. A segment without `*` is now literal if any epoch up to the selected one had that name, which costs one scan
+(`test_former_name_is_not_a_pattern`, seen to fail). With `*` it stays a pattern, or one deleted stray file would silently empty every later `glob("*.csv")`.
 
 **Test.** `test_last_retired_file_of_a_directory_is_not_a_pattern`.
 

@@ -8,7 +8,7 @@ import os
 import shutil
 import sys
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from contextvars import ContextVar
 from functools import wraps
@@ -40,7 +40,7 @@ _opening_cache_ids: ContextVar[tuple[int, ...]] = ContextVar("opening_cache_ids"
 
 
 def _call_target(original: Method, cache: CachingFileSystem, *args: Any, **kwargs: Any) -> Any:
-    """Bypass original, which returns False after any exception."""
+    """Bypass original, which returns False after any exception, or takes a name with "[" for a pattern."""
     return getattr(cache.fs, original.__name__)(*args, **kwargs)
 
 
@@ -57,12 +57,35 @@ def _read_files(
     results = original(cache, path, recursive, "raise" if on_error == "raise" else "return", *args, **kwargs)
     if not isinstance(results, dict):
         return results
-    for result in results.values():
-        if isinstance(result, ArchiveError) or _is_eviction(cache, result):
+    _raise_read_errors(cache, results.values())
+    return {name: data for name, data in results.items() if on_error == "return" or not isinstance(data, Exception)}
+
+
+def _read_ranges(
+    original: Method,
+    cache: CachingFileSystem,
+    paths: list[str],
+    starts: Any,
+    ends: Any,
+    max_gap: int | None = None,
+    on_error: str = "return",
+    **kwargs: Any,
+) -> Any:
+    """Call cat_ranges so that on_error applies to absent files, and only to them."""
+    try:
+        results = original(cache, paths, starts, ends, max_gap, on_error, **kwargs)
+    except FileNotFoundError:  # simplecache downloads all files first, and ignores on_error for that.
+        results = AbstractFileSystem.cat_ranges(cache, paths, starts, ends, max_gap, on_error, **kwargs)
+    _raise_read_errors(cache, results)
+    return results
+
+
+def _raise_read_errors(cache: CachingFileSystem, results: Iterable[Any]) -> None:
+    for result in results:
+        if isinstance(result, ArchiveError | ValueError) or _is_eviction(cache, result):
             raise result
         if isinstance(result, Exception) and not isinstance(result, FileNotFoundError | IsADirectoryError):
             raise ArchiveError(f"a read through cache_storage={cache.storage} failed: {result!r}") from result
-    return {name: data for name, data in results.items() if on_error == "return" or not isinstance(data, Exception)}
 
 
 def _is_eviction(cache: CachingFileSystem, error: object) -> bool:
@@ -73,14 +96,10 @@ def _is_eviction(cache: CachingFileSystem, error: object) -> bool:
 
 
 def _retry_after_eviction(cache: CachingFileSystem, call: Callable[[], Any]) -> Any:
-    """Never pass on a local FileNotFoundError, raised or in a list of results: Zarr would use the fill value."""
+    """Never pass on a local FileNotFoundError: Zarr would use the fill value."""
     for _ in range(MAX_ATTEMPT_COUNT):
         try:
-            result = call()
-            for item in result if isinstance(result, list) else ():
-                if _is_eviction(cache, item):
-                    raise item
-            return result
+            return call()
         except OSError as error:
             if not _is_eviction(cache, error):
                 raise
@@ -239,4 +258,8 @@ def install_cache_guards(target_type: type) -> None:
     wrap_method(SimpleCacheFileSystem, "_open", _decompress_file)
     wrap_method(WholeFileCacheFileSystem, "_make_local_details", _remove_outdated_file)
     wrap_method(WholeFileCacheFileSystem, "open_many", _call_original)
-    wrap_method(SimpleCacheFileSystem, "cat_ranges", _call_original)
+    for cache_type in (SimpleCacheFileSystem, WholeFileCacheFileSystem):
+        if "cat_ranges" in vars(cache_type):
+            wrap_method(cache_type, "cat_ranges", _read_ranges)
+    wrap_method(CachingFileSystem, "cat_ranges", _read_ranges)
+    wrap_method(CachingFileSystem, "get", _call_target)

@@ -116,12 +116,17 @@ def _substitute_file(path: str | os.PathLike[str], substitute_path: str | None) 
 
 
 def _needs_direct_write(path: str | os.PathLike[str]) -> bool:
-    """Report whether path is an empty or a special file, from one stat call: an eviction may delete it at any time."""
+    """Report whether path is a special file, or an empty one without another hard link or an exclusive lock.
+
+    It makes one stat call, since an eviction may delete path at any time.
+    """
     try:
         status = os.stat(path)
     except OSError:
         return False
-    return not stat.S_ISREG(status.st_mode) or status.st_size == 0
+    if not stat.S_ISREG(status.st_mode):
+        return True
+    return status.st_size == 0 and status.st_nlink <= 1 and not _has_exclusive_lock(os.fspath(path))
 
 
 def _open_existing(path: str, flags: int) -> int:
@@ -129,9 +134,9 @@ def _open_existing(path: str, flags: int) -> int:
 
 
 def _is_shared(path: str | os.PathLike[str]) -> bool:
-    """Report whether a rename would hide new content from a hard link, or from a descriptor of this process."""
+    """Report whether a rename would hide new content from a hard link, a lock's holder or an own descriptor."""
     status = os.stat(path)
-    if status.st_nlink > 1 or not os.path.isdir("/dev/fd"):
+    if status.st_nlink > 1 or not os.path.isdir("/dev/fd") or _has_exclusive_lock(os.fspath(path)):
         return True
     for descriptor in os.listdir("/dev/fd"):
         with suppress(OSError):  # The listing's own descriptor is closed.

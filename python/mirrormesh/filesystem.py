@@ -23,7 +23,7 @@ from mirrormesh._chained_url import get_chained_options
 from mirrormesh._file import ArchiveFile
 from mirrormesh._output import open_output
 from mirrormesh._response import Response
-from mirrormesh.errors import RetiredError
+from mirrormesh._xarray_guard import install_xarray_guard
 
 MAX_CONCURRENT_READ_COUNT = 32
 MAX_CACHED_ENTRY_COUNT = 50_000
@@ -59,6 +59,7 @@ class MirrorMeshFileSystem(AbstractFileSystem):
         **kwargs: Any,
     ) -> None:
         super().__init__(**kwargs)
+        install_xarray_guard(self.protocol)
         archive = archive or os.environ.get("MIRRORMESH_ARCHIVE")
         if not archive:
             raise ValueError("no archive file: pass the storage option archive=FILE or set MIRRORMESH_ARCHIVE")
@@ -209,24 +210,27 @@ class MirrorMeshFileSystem(AbstractFileSystem):
         except FileNotFoundError:
             return False
 
-    def _split_literal_prefix(self, path: str, expand_retired: bool = False) -> tuple[str, str]:
+    def _has_version(self, path: str) -> bool:
+        """Report whether an epoch up to the selected one had a file at path or under it."""
+        with closing(self._send_request("history", path)) as response:
+            [history] = response.read_records()
+        return bool(history["has_version"])
+
+    def _split_literal_prefix(self, path: str) -> tuple[str, str]:
         """Split path after the last segment that looks like a pattern, but names an entry of the epoch.
 
-        A retired segment or path raises RetiredError, unless it contains "*" and expand_retired is set.
+        A segment without "*" may also name an entry of an earlier epoch. A retired segment or path raises RetiredError.
         """
         prefix = path = self._strip_protocol(path)
         while has_magic(prefix):
             parent, _, name = prefix.rpartition("/")
             try:
-                if has_magic(name) and self._has_entry(prefix):
+                if has_magic(name) and (self._has_entry(prefix) or ("*" not in name and self._has_version(prefix))):
                     return prefix, path.removeprefix(prefix)
                 if prefix == path and not has_magic(name) and not self._has_entry(parent):
                     self._has_entry(path)  # Raises if path is retired. A directory of retired files has no entry.
             except ValueError:  # A pattern need not be a valid path.
                 pass
-            except RetiredError:
-                if not (expand_retired and "*" in (name if has_magic(name) else prefix)):
-                    raise
             prefix = parent
         return "", path
 
@@ -237,7 +241,7 @@ class MirrorMeshFileSystem(AbstractFileSystem):
     def glob(self, path: Any, maxdepth: int | None = None, **kwargs: Any) -> Any:
         """Expand a pattern, unless it is a name that exists. Dask, DuckDB and open_files pass plain names."""
         name = self._strip_protocol(path)
-        prefix, suffix = self._split_literal_prefix(name, expand_retired=True)
+        prefix, suffix = self._split_literal_prefix(name)
         if prefix and not has_magic(suffix):
             entries = {name: self.info(name)} if self.exists(name) else {}
             return entries if kwargs.get("detail") else list(entries)
@@ -246,7 +250,7 @@ class MirrorMeshFileSystem(AbstractFileSystem):
         matches = super().glob(path, maxdepth, **kwargs)
         if not matches and has_magic(name):
             with suppress(ValueError):
-                self.exists(name)  # Raises if name is retired, or if its absence is unconfirmed.
+                self.exists(name)  # Raises if the absence of name is unconfirmed.
         return matches
 
     def expand_path(self, path: Any, recursive: bool = False, maxdepth: int | None = None, **kwargs: Any) -> list[str]:

@@ -20,7 +20,7 @@ import fsspec
 import numpy
 from fixtures import LARGE_CONTENT
 
-from mirrormesh import ArchiveError, UnavailableError
+from mirrormesh import ArchiveError, RetiredError, UnavailableError
 from mirrormesh._output import open_output
 from mirrormesh._response import Response
 
@@ -273,19 +273,55 @@ class CacheTest(unittest.TestCase):
         self.assertTrue(path.read_bytes() == LARGE_CONTENT)
         self.assertEqual(list(self.directory.iterdir()), [path])
 
+    def test_download_shows_no_prefix_in_another_hard_link(self) -> None:
+        path, link = self.directory / "copy", self.directory / "link"
+        path.touch()
+        link.hardlink_to(path)
+        self.assert_get_shows_no_prefix(path, link)
+        self.assertTrue(link.read_bytes() == LARGE_CONTENT)
+
+    def test_download_shows_no_prefix_in_a_locked_file(self) -> None:
+        path = self.directory / "copy"
+        with path.open("ab") as locked:
+            fcntl.flock(locked, fcntl.LOCK_EX)
+            self.assert_get_shows_no_prefix(path, path)
+            self.assertEqual(os.fstat(locked.fileno()).st_size, len(LARGE_CONTENT))
+
+    def assert_final_copy_shows_no_prefix(self, path: Path, observed_path: Path) -> None:
+        def copy_in_parts(source: Any, output: Any) -> None:
+            while data := source.read(1 << 20):
+                output.write(data)
+                self.assertIn(observed_path.stat().st_size, {0, len(LARGE_CONTENT)})
+
+        with mock.patch("shutil.copyfileobj", copy_in_parts):
+            self.assert_get_shows_no_prefix(path, observed_path)
+
     @unittest.expectedFailure  # python-get-writes-empty-file-in-place
     def test_get_never_leaves_a_prefix_in_another_hard_link(self) -> None:
         path, link = self.directory / "copy", self.directory / "link"
         path.touch()
         link.hardlink_to(path)
-        self.assert_get_shows_no_prefix(path, link)
+        self.assert_final_copy_shows_no_prefix(path, link)
 
     @unittest.expectedFailure  # python-get-bypasses-file-lock
     def test_get_never_leaves_a_prefix_in_a_locked_file(self) -> None:
         path = self.directory / "copy"
         with path.open("ab") as locked:
             fcntl.flock(locked, fcntl.LOCK_EX)
-            self.assert_get_shows_no_prefix(path, path)
+            self.assert_final_copy_shows_no_prefix(path, path)
+
+    def test_on_error_of_a_cache_applies_only_to_absent_files(self) -> None:
+        path, retired_path = "data/names/100%.txt", "data/retired.zarr/depth/c/0/0"
+        for protocol in ("simplecache", "filecache", "blockcache"):
+            fs = fsspec.filesystem(protocol, fs=self.fs, cache_storage=str(self.directory / protocol))
+            with self.subTest(protocol=protocol, path="absent"):
+                error, data = fs.cat_ranges(["absent", path], [0, 0], [3, 3])
+                self.assertEqual((type(error), data), (FileNotFoundError, b"100"))
+                self.assertRaises(FileNotFoundError, fs.cat_ranges, ["absent"], [0], [3], on_error="raise")
+            with self.subTest(protocol=protocol, path="retired"):
+                self.assertRaises(RetiredError, fs.cat_ranges, [path, retired_path], [0, 0], [3, 3])
+            with self.subTest(protocol=protocol, path="malformed"):
+                self.assertRaises(ValueError, fs.cat, [path, "data/../empty"], on_error="omit")
 
     def test_get_preserves_an_exclusive_lock(self) -> None:
         def assert_locked(*_: Any) -> None:

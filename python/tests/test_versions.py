@@ -142,16 +142,15 @@ class VersionTest(unittest.TestCase):
                 self.assertEqual(fs.glob(url), expected)
                 self.assertEqual(list(fs.glob(url, detail=True).keys()), expected)
 
-    def test_glob_expands_a_retired_name_only_if_it_has_an_asterisk(self) -> None:
+    def test_retired_name_is_not_a_pattern(self) -> None:
         retired_names = ["*.csv", "*.txt", "run[1].csv", "run?.csv"]
         publish_files("stray", {name: f"stray/{name}".encode() for name in [*retired_names, "run1.csv"]})
         for name in retired_names:
             run_publisher_command("retire", f"stray/{name}", "--reason", "published in error", "--yes")
         fs = fsspec.filesystem("mirrormesh")
-        self.assertEqual(fs.glob("stray/*.csv"), ["stray/run1.csv"])
-        for name in retired_names[1:]:
-            self.assertRaises(RetiredError, fs.glob, f"stray/{name}")
+        self.assertEqual(fs.glob("stray/?*.csv"), ["stray/run1.csv"])
         for name in retired_names:
+            self.assertRaises(RetiredError, fs.glob, f"stray/{name}")
             self.assertRaises(RetiredError, fs.cat, f"stray/{name}")
 
     def test_last_retired_file_of_a_directory_is_not_a_pattern(self) -> None:
@@ -163,10 +162,34 @@ class VersionTest(unittest.TestCase):
         fs = fsspec.filesystem("mirrormesh")
         for name in retired_names:
             self.assertRaises(RetiredError, fs.cat, f"emptied/{name}")
-        for name in retired_names[:-1]:
             self.assertRaises(RetiredError, fs.glob, f"emptied/{name}")
-        self.assertEqual(fs.glob("emptied/*/x"), ["emptied/r1/x"])
+        self.assertEqual(fs.glob("emptied/*/y"), ["emptied/r1/y"])
         self.assertEqual(fs.glob("emptied/r[12]/y"), ["emptied/r1/y"])
+
+    def test_former_name_is_not_a_pattern(self) -> None:
+        live_files = {"run1/a": b"1", "run2/a": b"2", "run3": b"3"}
+        publish_files("former", live_files)
+        earlier = fsspec.filesystem("mirrormesh")
+        publish_files("former", live_files | dict.fromkeys(("run[1]/a", "run[2]/a", "run[3]", "*"), b"former"))
+        run_publisher_command("retire", "former/run[1]/a", "--reason", "published in error", "--yes")
+        publish_files("former", live_files)
+        fs = fsspec.filesystem("mirrormesh")
+        for name in ("former/run[1]", "former/run[2]", "former/run[3]"):
+            with self.subTest(name=name):
+                self.assertEqual(fs.glob(name) + fs.glob(f"{name}/*"), [])
+                self.assertRaises(FileNotFoundError, fs.cat, name, recursive=True)
+                self.assertRaises(FileNotFoundError, fs.get, name, str(self.directory), recursive=True)
+                self.assertEqual(len(earlier.glob(name)), 1)
+        self.assertEqual(len(fs.glob("former/*")), 3)
+
+    def test_get_through_a_cache_keeps_a_literal_name(self) -> None:
+        publish_files("literal", {"run[1].csv": b"1", "z[1]/a": b"2", "z[1]/b": b"3"})
+        for protocol in ("simplecache", "filecache", "blockcache"):
+            with self.subTest(protocol=protocol), tempfile.TemporaryDirectory() as directory:
+                fs, _ = fsspec.url_to_fs(f"{protocol}::mirrormesh://literal")
+                fs.get("literal/run[1].csv", f"{directory}/out.csv")
+                fs.get("literal/z[1]", directory, recursive=True)
+                self.assertEqual([Path(directory, name).read_bytes() for name in ("out.csv", "z[1]/a")], [b"1", b"2"])
 
     def test_pattern_expands_in_an_unconfirmed_epoch(self) -> None:
         publish_files("unconfirmed", {"run1.csv": b"1", "run[1].csv": b"2"})
@@ -214,10 +237,15 @@ class VersionTest(unittest.TestCase):
             datasets.append(variables["ocean"])
         self.assertEqual((datasets[1] - datasets[0])["value"].values.tolist(), [1] * 4)
 
-    @unittest.expectedFailure  # xarray-mixes-two-epochs: xarray derives Dask keys from the URL and the options alone.
     def test_url_opens_each_epoch_as_a_distinct_dataset(self) -> None:
         datasets = []
         for value in (1, 2):
             publish_store(self.directory, "url.zarr", value)
             datasets.append(xarray.open_zarr("mirrormesh://url.zarr", consolidated=False))
         self.assertEqual((datasets[1] - datasets[0])["value"].values.tolist(), [1] * 4)
+
+    def test_local_dataset_keeps_its_dask_keys(self) -> None:
+        publish_store(self.directory, "local.zarr", 1)
+        fsspec.filesystem("mirrormesh")
+        names = {xarray.open_zarr(str(self.directory / "store"), consolidated=False)["value"].data.name for _ in "ab"}
+        self.assertEqual(len(names), 1)

@@ -77,6 +77,12 @@ func (s Server) runOperation(ctx context.Context, r request, output responseWrit
 		return s.describePath(ctx, r, encoder)
 	case "date":
 		return s.describeDate(ctx, r, encoder)
+	case "history":
+		hasVersion, err := s.Archive.HasVersion(ctx, r.Path, r.Epoch)
+		if err != nil {
+			return err
+		}
+		return encoder.Encode(map[string]bool{"has_version": hasVersion})
 	case "list", "walk":
 		return s.listDirectory(ctx, r, encoder)
 	default:
