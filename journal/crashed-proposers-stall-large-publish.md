@@ -20,5 +20,9 @@ A restarted proposer broadcasts a timeout at once, but voters that had its propo
 
 **Cost.** None known.
 
-**Open.** A proposer that stays offline still holds its round for the whole allowance: up to 60 s in the second such round of an epoch, and 90 s in the third.
-Probes cannot tell it from one whose uplink is full. `TestKnownIssueOfflineProposersOfALargeChangeDelaySaves`
+## Proposers that stay offline
+
+One held its round for the whole allowance: up to 60 s in the second such round of an epoch, and 90 s in the third. A late probe cannot tell it from one whose uplink is full, but a failed link can.
+Voters now probe the proposer of a large change every second, and time out once its link fails: at once after a crash, and by the transport's timeouts about 12 s after a pause or a cut.
+
+**Test.** `TestOfflineProposersOfALargeChangeAreSkipped`, seen failing without the fix. It replaces a test of the state machine alone, which had no links, and allows 10 s for three rounds where that allowed 45 s for one.

@@ -21,5 +21,5 @@ Seven voters in one process, in real time, with 8 saves of 1 or 5,000 files (one
 ## Two related suspicions
 
 - **A withheld large proposal** delays saves, but starves none. In virtual time, one faulty voter of 13 held each of its rounds for 4 s, and one of 4 for 3 to 33 s, since its
-  timeouts raise the allowance. All 68 saves succeeded. [The fix](bulk-epochs.md#the-cost) needs a new peer protocol and was not tried: `TestKnownIssueWithheldLargeProposalDelaysSaves`.
+  timeouts raise the allowance. All 68 saves succeeded. It was [narrowed later](withheld-large-proposal.md).
 - **A starved publisher** was not reproduced on one machine. Eight commands with 10,000 files each, against seven server processes, all succeeded after 55 to 62 s. Loopback has no distant publisher.

@@ -1,4 +1,4 @@
-# On slow peer links, a large change stops other saves (open)
+# On slow peer links, a large change stopped other saves
 
 Found by the core tester, a model (`core/large-publish-stalls-on-shaped-peer-port`).
 
@@ -19,6 +19,28 @@ send queues, fetches add more, and epochs with small changes lower the allowance
 | Rounds assume 64 KiB/s, capped at 400 s | 109 s | 16 | 74 s |
 
 Only the last one certifies the change, and small saves still exceed their 45 s. It would also let a proposer that crashes, or names a large size, stop every archive for over 3 minutes.
-None was kept. A fix needs change sets that spread in pieces before they are proposed, which is a new protocol.
+None was kept.
 
-**Test.** `TestKnownIssueLargeChangeDelaysSmallOnesOnSlowLinks`.
+**Fix.** The transfer no longer happens within a round: see [replication](../docs/design/epochs.md#replication). In that test the large change took 82 s and 17 copies.
+The rules of voting and the signed messages are unchanged, and a voter of an earlier release fetches the change set.
+
+Replication starts only after a large proposal has timed out, because it sends more copies and was not measured on separate machines.
+Changes of 600 kB on uplinks of 8 MiB/s with a round trip of 90 ms, in virtual time without CPU cost, one run each:
+
+| Voters, changes | Relays: time, copies of each | Replication |
+|---|---|---|
+| 7, 24 | 6.8 s, 10 | 3.7 s, 8 |
+| 31, 1 | 1.2 s, 37 | 1.7 s, 109 |
+| 31, 24 | 13.1 s, 39 | 8.6 s, 70 |
+
+Random receivers measured the same as the chosen ones, which make the doubling certain. Rejected from the code: replicating into the pools, where voters would keep an abandoned change alive for each other.
+
+**Tests,** each seen to fail without its part of the fix: `TestLargeChangeDelaysNoSmallOneOnSlowLinks`, `TestReplicatedChangeIsProposedWithoutItsBytes`, `TestLargeChangeIsCertifiedWithoutReplication`,
+`TestReplicatedChangeIsNotProposedWithoutASubmission` and `TestCacheEvictsFromTheLargestAccount`.
+
+My first version crashed a voter that cached a change before its first epoch. Repeated runs of the package found that, and `TestVoterStartsWithACachedChange` keeps it.
+
+**Script.** It passes, and so does its control. The update took 131 and 151 s, and the slowest small save of the first run 6.8 s.
+
+**Cost.** Four peer methods, up to 32 MiB of memory, and one round trip before each large submission. A faulty voter can keep replication active.
+A member that fills the caches with variants of a publication returns it to the earlier behavior.

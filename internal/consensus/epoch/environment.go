@@ -25,6 +25,12 @@ type Config struct {
 	EpochInterval time.Duration
 	// CommitDelay, if set, returns how long this voter must still wait before it signs a commit.
 	CommitDelay func() time.Duration
+	// IsDisconnected, if set, reports whether the link to voter has failed. A full uplink causes
+	// suspicion, but no disconnection. It affects latency only.
+	IsDisconnected func(voter signing.PublicKey) bool
+	// IsReplicating, if set, reports whether large changes reach the voters before they are proposed.
+	// A round then allows no time for the transfer of a missing change set. It affects latency only.
+	IsReplicating func() bool
 }
 
 // Application supplies the contents of epochs. Change sets are opaque, non-empty byte strings.
@@ -113,4 +119,6 @@ type Effects struct {
 	Decisions   []Decision
 	EpochHints  []Hint
 	DoubleVotes []DoubleVote
+	// IsCongested is set if a round with a large proposal has timed out although its proposer runs.
+	IsCongested bool
 }

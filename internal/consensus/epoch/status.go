@@ -32,6 +32,11 @@ func (m *Machine) Position() Position {
 	return Position{Epoch: m.epoch, Round: m.round.number, HasProposal: m.round.proposal != nil || m.lock != nil}
 }
 
+// IsAwaitingLargeProposal reports whether the round has a change set above [MaxInlineBytes], and this voter has not timed out.
+func (m *Machine) IsAwaitingLargeProposal() bool {
+	return m.hasLargeProposal() && m.round.timeout.vote == nil
+}
+
 // Phase returns the current phase.
 func (m *Machine) Phase() Phase {
 	switch {

@@ -19,6 +19,9 @@ const (
 	// Each stalled round of an epoch multiplies the result by 1.5, so that even slower links make progress.
 	maxCongestionShift   = 8
 	maxTransferAllowance = 40 * time.Second
+	// replicatedRoundCount is the number of stalled rounds after which [Config.IsReplicating] has no effect,
+	// so that a change set that cannot be replicated still gets its transfer allowance.
+	replicatedRoundCount = 2
 	// buildTimeFactor is the time to commit and to build a change set, in multiples of its transfer time.
 	buildTimeFactor = 8
 	// resendAggregatorCount is the number of later proposers that receive the first resend.
@@ -71,6 +74,16 @@ func (m *Machine) getTransferAllowance() time.Duration {
 	return m.growTimeout(min(allowance<<m.congestionShift, maxTransferAllowance))
 }
 
+// getRoundDeadline returns the time at which this voter signs a timeout of an active round.
+func (m *Machine) getRoundDeadline() time.Duration {
+	deadline := m.round.timerStartedAt + m.getRoundTimeout()
+	if m.hasLargeProposal() && m.stalledCount < replicatedRoundCount && m.findBody(m.round.proposal.vote.Vote.HeaderHash) == nil &&
+		m.config.IsReplicating != nil && m.config.IsReplicating() {
+		return deadline
+	}
+	return deadline + m.getTransferAllowance()
+}
+
 func (m *Machine) hasLargeProposal() bool {
 	return m.round.proposal != nil && m.round.proposal.changeSetBytes > MaxInlineBytes
 }
@@ -98,7 +111,7 @@ func (m *Machine) timeOut() {
 	if state.vote == nil {
 		state.isSkipped = m.shouldSkipRound()
 		if !state.isSkipped && !state.isBlocked &&
-			(!m.isActive || !m.hasElapsed(m.round.timerStartedAt+m.getRoundTimeout()+m.getTransferAllowance())) {
+			(!m.isActive || !m.hasElapsed(m.getRoundDeadline())) {
 			return
 		}
 		state.vote, state.aggregatorIndex = m.signVote(certificate.Timeout, signing.Hash{}), -1
@@ -132,7 +145,8 @@ func (m *Machine) shouldSkipRound() bool {
 	}
 	// Suspicion may be wrong, and usually is while the proposer's links carry a large change set.
 	// Its limits keep it from ending every round.
-	if m.hasLargeProposal() || proposerIndex == m.selfIndex || m.skippedCount >= maxSkipCount || !m.config.Application.IsSuspected(m.voters[proposerIndex]) {
+	if (m.hasLargeProposal() && !m.isProposerDisconnected()) ||
+		proposerIndex == m.selfIndex || m.skippedCount >= maxSkipCount || !m.config.Application.IsSuspected(m.voters[proposerIndex]) {
 		return false
 	}
 	suspectedCount := 0
@@ -142,6 +156,10 @@ func (m *Machine) shouldSkipRound() bool {
 		}
 	}
 	return suspectedCount < m.getBlockingCount()
+}
+
+func (m *Machine) isProposerDisconnected() bool {
+	return m.config.IsDisconnected != nil && !m.isProposer() && m.config.IsDisconnected(m.voters[m.getProposer(m.round.number)])
 }
 
 // listAggregators returns the next count proposers that are not suspected. The list is not empty.
@@ -252,8 +270,9 @@ func (m *Machine) enterRound(entry *certificate.Quorum, isAggregator bool) {
 	} else if m.isActive {
 		m.stalledCount++
 	}
-	if m.hasLargeProposal() && !m.round.timeout.isAbandoned {
+	if m.hasLargeProposal() && !m.round.timeout.isAbandoned && !m.isProposerDisconnected() {
 		m.congestionShift = min(m.congestionShift+3, maxCongestionShift)
+		m.effects.IsCongested = true
 	}
 	m.round = roundState{number: entry.Round + 1, entry: entry, startedAt: m.now, timerStartedAt: m.now}
 	m.votes.setRound(m.round.number)

@@ -2,11 +2,9 @@ package epoch
 
 import (
 	"testing"
-	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/knownissue"
 )
 
 // proposeLargeChangeSet delivers a proposal that names the largest size.
@@ -46,12 +44,15 @@ func TestRoundEndsAtOnceOnlyIfItsProposerHasRestarted(t *testing.T) {
 	}
 }
 
-func TestKnownIssueOfflineProposersOfALargeChangeDelaySaves(t *testing.T) {
-	const publishTimeout = 45 * time.Second
+func TestReplicationRemovesTheAllowanceOfTwoRounds(t *testing.T) {
 	m := newReadyMachine(t)
+	m.config.IsReplicating = func() bool { return true }
 	for round := range uint64(3) {
-		proposeLargeChangeSet(t, m, round)
+		proposer, message := newProposal(1, round, nil)
+		message.ChangeSet, message.ChangeSetBytes = nil, MaxChangeSetBytes
+		receive(t, m, proposer, message)
+		if hasAllowance := m.getRoundDeadline() > m.getRoundTimeout(); hasAllowance != (round == 2) {
+			t.Errorf("round=%d: hasAllowance=%t", round, hasAllowance)
+		}
 	}
-	hasTimedOut := hasVote(m.Tick(publishTimeout).Messages, certificate.Timeout)
-	knownissue.ExpectFailure(t, hasTimedOut, "the round of the third silent proposer has deadline=%v", m.Deadline())
 }

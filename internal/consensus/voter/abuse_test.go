@@ -255,7 +255,7 @@ func TestOperatorCannotDeferItsRemoval(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
-		proposal, err := c.servers[0].ledger.BuildProposal(p.listOldestChanges(changeset.MaxSetBytes), time.Now())
+		proposal, err := c.servers[0].ledger.BuildProposal(listOldestChanges(p.entries, changeset.MaxSetBytes), time.Now())
 		if err != nil || len(proposal.Set) != 1 || proposal.Set[0].Hash() != removal.Hash() || len(p.entries) != 1+maxSubjectEntryCount {
 			t.Errorf("set=%+v entryCount=%d error=%v, expected the removal, and %d edits in the pool", proposal.Set, len(p.entries), err, maxSubjectEntryCount)
 		}

@@ -23,7 +23,10 @@ func (a application) BuildProposal(allowEmpty bool, targetBytes int) (certificat
 		return a.config.CheckHistory() != nil || a.refusals.checkChange(a.parent.Members, entry.change) != nil || a.hasStaleQuorumCheck(entry) || a.isAbandoned(entry)
 	})
 	for len(a.pool.entries) > 0 || allowEmpty {
-		entryCount, changes := len(a.pool.entries), a.pool.listOldestChanges(targetBytes)
+		entryCount, changes := len(a.pool.entries), listOldestChanges(a.listProposableEntries(), targetBytes)
+		if len(changes) == 0 && !allowEmpty {
+			break
+		}
 		proposal, err := a.config.Ledger.BuildProposal(changes, a.config.Now())
 		if err != nil {
 			a.config.Logger.Error("could not build a proposal", "error", err)

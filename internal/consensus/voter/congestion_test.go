@@ -44,7 +44,7 @@ func (n *congestedNetwork) Send(to signing.PublicKey, method string, data []byte
 }
 
 func (n *congestedNetwork) Call(ctx context.Context, to signing.PublicKey, method string, data []byte) ([]byte, error) {
-	if method == MethodBulkSubmit {
+	if method == MethodBulkSubmit || method == MethodReplicate {
 		select {
 		case <-time.After(n.reserveUplink(len(data))):
 		case <-ctx.Done():

@@ -13,6 +13,9 @@ import (
 
 // perform carries out the effects of one step, in the order that [epoch.Effects] requires.
 func (s *Service) perform(effects epoch.Effects) {
+	if effects.IsCongested {
+		s.replicator.recordCongestion()
+	}
 	if s.unsaved == nil {
 		s.sendAll(effects.Messages)
 	}
@@ -59,7 +62,18 @@ func (s *Service) recordLock(state epoch.State) {
 }
 
 func (s *Service) sendAll(envelopes []epoch.Envelope) {
+	// The envelopes for the relays of one proposal are consecutive, and share its vote.
+	var proposalVote *epoch.SignedVote
+	isCompact := false
 	for _, envelope := range envelopes {
+		if message := envelope.Message; message.Kind == epoch.KindProposal && message.Vote.Voter == s.key && len(message.ChangeSet) > epoch.MaxInlineBytes {
+			if message.Vote != proposalVote {
+				proposalVote, isCompact = message.Vote, s.sendCompactProposal(message)
+			}
+			if isCompact {
+				continue
+			}
+		}
 		method, data := MethodMessage, signing.Encode(envelope.Message)
 		if len(envelope.Message.ChangeSet) > epoch.MaxInlineBytes {
 			method = MethodBulkMessage

@@ -55,7 +55,7 @@ func TestOlderPublicationIsProposedFirstWheneverItArrives(t *testing.T) {
 		}
 	}
 	var actual []uint64
-	for _, change := range p.listOldestChanges(2 * changeBytes) {
+	for _, change := range listOldestChanges(p.entries, 2*changeBytes) {
 		publication, _ := change.Files.Publication.DecodeUnverified()
 		actual = append(actual, publication.LastValidEpoch)
 	}

@@ -24,6 +24,15 @@ const (
 	MethodSubmit = "voter.submit/1"
 	// MethodBulkSubmit is MethodSubmit for a larger request.
 	MethodBulkSubmit = "voter.bulk-submit/1"
+	// MethodSubmitByHash is MethodBulkSubmit with a hash in place of the change. It fails unless the receiver has cached that,
+	// and returns nothing if the receiver refuses it.
+	MethodSubmitByHash = "voter.submit-by-hash/1"
+	// MethodQueryChanges takes a list of hashes, and returns one byte for each: 1 if that change is cached, and otherwise 0.
+	MethodQueryChanges = "voter.query-changes/1"
+	// MethodReplicate takes a [SubmitRequest] from a voter, and caches its change without submitting it.
+	MethodReplicate = "voter.replicate/1"
+	// MethodCompactProposal is one-way, and carries a proposal that names cached changes by their hashes.
+	MethodCompactProposal = "epoch.compact-proposal/1"
 	// MethodDelegate takes a [changeset.Change] of at most [epoch.MaxInlineBytes] from a server
 	// without a vote, submits it, and returns the number of the epoch that has its effect.
 	MethodDelegate = "voter.delegate/1"
@@ -64,6 +73,11 @@ func (s *Service) registerHandlers() {
 	network.Handle(MethodBulkMessage, bulk(epoch.MaxControlBytes+epoch.MaxChangeSetBytes), s.handleMessage)
 	network.Handle(MethodSubmit, high(epoch.MaxInlineBytes), s.handleSubmit)
 	network.Handle(MethodBulkSubmit, bulk(changeset.MaxChangeBytes+envelopeBytes), s.handleSubmit)
+	network.Handle(MethodReplicate, bulk(changeset.MaxChangeBytes+envelopeBytes), s.handleReplicate)
+	network.Handle(MethodCompactProposal, high(epoch.MaxControlBytes), s.handleCompactProposal)
+	// These two have the normal priority, so that they wait for no change on the same link.
+	network.Handle(MethodSubmitByHash, transport.Options{MaxBytes: envelopeBytes}, s.handleSubmitByHash)
+	network.Handle(MethodQueryChanges, transport.Options{}, s.handleQueryChanges)
 	// A delegated change waits for a whole epoch, so it must not hold the budget of votes.
 	network.Handle(MethodDelegate, bulk(epoch.MaxInlineBytes), s.handleDelegate)
 	network.Handle(MethodWake, high(envelopeBytes), s.handleWake)
@@ -80,13 +94,17 @@ func (s *Service) handleMessage(ctx context.Context, from signing.PublicKey, req
 	s.detector.recordContact(from)
 	return nil, s.post(ctx, func() {
 		s.followLedger()
-		effects, err := s.machine.Receive(s.getElapsed(), from, message)
-		if err != nil {
-			s.metrics.invalidMessages.Inc()
-			s.config.Logger.Warn("ignoring a peer that sent an invalid message", "peer", from, "error", err)
-		}
-		s.perform(effects)
+		s.receiveMessage(from, message)
 	})
+}
+
+func (s *Service) receiveMessage(from signing.PublicKey, message *epoch.Message) {
+	effects, err := s.machine.Receive(s.getElapsed(), from, message)
+	if err != nil {
+		s.metrics.invalidMessages.Inc()
+		s.config.Logger.Warn("ignoring a peer that sent an invalid message", "peer", from, "error", err)
+	}
+	s.perform(effects)
 }
 
 func (s *Service) handleSubmit(ctx context.Context, from signing.PublicKey, data []byte) ([]byte, error) {
@@ -94,17 +112,24 @@ func (s *Service) handleSubmit(ctx context.Context, from signing.PublicKey, data
 	if err != nil {
 		return nil, err
 	}
+	return s.serveSubmission(ctx, from, request, len(data))
+}
+
+// canScreen reports whether [changeset.State.Screen] suffices for a change that arrived in byteCount bytes.
+func canScreen(change changeset.Change, byteCount int) bool {
+	return isLargePublication(change, byteCount) && byteCount <= maxScreenedSizeFactor*len(change.Files.Publication.Payload)
+}
+
+func (s *Service) serveSubmission(ctx context.Context, from signing.PublicKey, request SubmitRequest, byteCount int) ([]byte, error) {
 	if request.Epoch > s.config.Ledger.Current().Header.Epoch {
 		s.config.NotifyEpoch(from, request.Epoch)
 		waitCtx, cancel := context.WithTimeout(ctx, s.config.Policy.RoundTimeout)
 		defer cancel()
 		_ = s.config.Ledger.WaitForEpoch(waitCtx, request.Epoch) // The check below decides.
 	}
-	files := request.Change.Files
-	isScreened := files != nil && len(data) > epoch.MaxInlineBytes && len(data) <= maxScreenedSizeFactor*len(files.Publication.Payload)
-	position, err := s.admitRequest(ctx, from, request, len(data), isScreened)
+	position, err := s.admitRequest(ctx, from, request, byteCount, canScreen(request.Change, byteCount))
 	if errors.Is(err, errDuplicatePublication) {
-		position, err = s.admitRequest(ctx, from, request, len(data), false)
+		position, err = s.admitRequest(ctx, from, request, byteCount, false)
 	}
 	if err != nil {
 		return nil, err
@@ -123,6 +148,7 @@ func (s *Service) admitRequest(ctx context.Context, from signing.PublicKey, requ
 	state := s.config.Ledger.Current()
 	_, entry.endsVote = s.previewVoters(state, request.Change)
 	entry.checkedEpoch, entry.isScreened = min(request.Epoch, state.Header.Epoch), isScreened
+	s.cacheChange(entry)
 	return s.admitChange(ctx, entry)
 }
 

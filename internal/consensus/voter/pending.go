@@ -105,7 +105,7 @@ func (s *Service) admitChange(ctx context.Context, entry *poolEntry) (epoch.Posi
 // removeCertifiedChanges drops the large changes that the epochs after s.parent, up to newestEpoch,
 // certified. They are the oldest of the pool, so they would displace pending ones from a proposal.
 func (s *Service) removeCertifiedChanges(newestEpoch uint64) {
-	if s.pool.total.byteCount <= epoch.MaxInlineBytes {
+	if s.parent == nil || (s.pool.total.byteCount <= epoch.MaxInlineBytes && len(s.cache.listChanges()) == 0) {
 		return
 	}
 	isCertified := map[signing.Hash]bool{}
@@ -116,6 +116,7 @@ func (s *Service) removeCertifiedChanges(newestEpoch uint64) {
 		}
 	}
 	s.pool.removeIf(func(entry *poolEntry) bool { return isCertified[entry.hash] })
+	s.cache.removeIf(func(cached *cachedChange) bool { return isCertified[cached.hash] })
 }
 
 func (s *Service) isRejected(entry *poolEntry) bool {
@@ -149,6 +150,16 @@ func (s *Service) probeProposers() {
 	}
 	s.probed = position
 	s.probeLookahead(s.config.Policy.RoundTimeout)
+}
+
+// probeLargeProposer probes the proposer of a large change set once per round timeout, since only traffic
+// reveals a failed link. It returns the deadline of its next call.
+func (s *Service) probeLargeProposer() time.Duration {
+	if !s.machine.IsAwaitingLargeProposal() {
+		return epoch.Never
+	}
+	s.probeProposer(0, s.config.Policy.RoundTimeout)
+	return s.getElapsed() + s.config.Policy.RoundTimeout
 }
 
 func (s *Service) probeLookahead(maxAge time.Duration) {

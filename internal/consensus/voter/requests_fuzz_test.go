@@ -19,13 +19,18 @@ import (
 // FuzzRequestsCertifyOnlyTheSignedChange passes each input to every peer method and to the HTTP route.
 func FuzzRequestsCertifyOnlyTheSignedChange(f *testing.F) {
 	signed := changesettest.Sign(membershiptest.New(1, 2), changesettest.Add("signed", []byte("signed")))
-	for _, seed := range []any{signed, SubmitRequest{Change: signed}, SubmitRequest{Epoch: 1<<64 - 1}, epoch.Position{Epoch: 1}, epoch.Message{}, changeset.Change{}} {
+	for _, seed := range []any{
+		signed, SubmitRequest{Change: signed}, SubmitRequest{Epoch: 1<<64 - 1}, epoch.Position{Epoch: 1}, epoch.Message{}, changeset.Change{},
+		compactProposal{Parts: []changeSetPart{{Change: &signed}}}, compactProposal{Parts: []changeSetPart{{}}}, submitByHashRequest{}, []signing.Hash{{}},
+	} {
 		f.Add(signing.Encode(seed))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		runCluster(t, 1, 2, nil, func(c *cluster) {
 			voter := c.servers[0]
-			for _, handle := range []func(context.Context, signing.PublicKey, []byte) ([]byte, error){voter.handleMessage, voter.handleSubmit, voter.handleWake} {
+			for _, handle := range []func(context.Context, signing.PublicKey, []byte) ([]byte, error){
+				voter.handleMessage, voter.handleSubmit, voter.handleWake, voter.handleSubmitByHash, voter.handleQueryChanges, voter.handleReplicate, voter.handleCompactProposal,
+			} {
 				_, _ = handle(c.t.Context(), c.getKey(1), data) // Most inputs are refused.
 			}
 			response := httptest.NewRecorder()

@@ -42,8 +42,7 @@ func (e *poolEntry) classify(members *membership.Membership) {
 
 // listOldestChanges returns the first change, and each later one that still fits targetBytes and has
 // a new subject. The oldest publication precedes the operators' edits, since it may need a whole set.
-func (p *pool) listOldestChanges(targetBytes int) (changes []changeset.Change) {
-	entries := p.entries
+func listOldestChanges(entries []*poolEntry, targetBytes int) (changes []changeset.Change) {
 	if oldest := slices.IndexFunc(entries, func(entry *poolEntry) bool { return entry.priority == priorityPublication }); oldest > 0 {
 		firstEdit := slices.IndexFunc(entries, func(entry *poolEntry) bool { return entry.priority >= prioritySmallEdit })
 		entries = slices.Concat(entries[:firstEdit], entries[oldest:oldest+1], entries[firstEdit:oldest], entries[oldest+1:])

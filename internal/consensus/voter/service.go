@@ -153,6 +153,8 @@ type Service struct {
 	// accountSlots holds, by account, the channel that admits one waiter for bulkCheckSlot.
 	accountSlots sync.Map
 	refusals     *refusalPolicy
+	cache        changeCache
+	replicator   *replicator
 	// droppedEvidence has the key of each server whose evidence did not fit the pool.
 	droppedEvidence sync.Map
 	workers         sync.WaitGroup
@@ -172,6 +174,8 @@ type Service struct {
 	watchdog     watchdog
 	probed       epoch.Position
 	wakeLimiters map[signing.PublicKey]*rate.Limiter
+	// expansionLimiters holds, by voter, the limiter of expansionBytesPerSecond.
+	expansionLimiters map[signing.PublicKey]*rate.Limiter
 }
 
 // New loads the voting state and registers the peer handlers.
@@ -186,6 +190,7 @@ func New(config Config) (*Service, error) {
 		requestSlots: newRequestLimiter(), bulkCheckSlot: make(chan struct{}, 1), wakeLimiters: map[signing.PublicKey]*rate.Limiter{},
 	}
 	s.diskFailures.reports = map[signing.PublicKey]diskReport{}
+	s.replicator, s.expansionLimiters = newReplicator(config, &s.cache), map[signing.PublicKey]*rate.Limiter{}
 	s.refusals = newRefusalPolicy(config.Policy.TakeoverDelay)
 	s.detector = newDetector(config.Network, config.Policy.RoundTimeout/5)
 	s.metrics = newMetrics(config.Metrics, s)
@@ -200,7 +205,9 @@ func New(config Config) (*Service, error) {
 		Key: s.key, Incarnation: config.Incarnation, Application: application{s}, RequiredEpoch: config.RequiredEpoch,
 		Signatures:   epoch.Ed25519Signatures{ArchiveID: config.ArchiveID, Key: config.Key},
 		RoundTimeout: config.Policy.RoundTimeout, EpochInterval: config.Policy.EpochInterval,
-		CommitDelay: func() time.Duration { return config.Ledger.Leases().ComputeCommitDelay(time.Now()) },
+		CommitDelay:    func() time.Duration { return config.Ledger.Leases().ComputeCommitDelay(time.Now()) },
+		IsDisconnected: func(voter signing.PublicKey) bool { return !config.Network.IsReachable(voter) },
+		IsReplicating:  s.replicator.isEnabled,
 	}, loaded)
 	s.registerHandlers()
 	return s, nil
@@ -219,6 +226,8 @@ func (s *Service) Run(ctx context.Context) error {
 	}
 	s.workers.Go(func() { s.claimVotes(ctx) })
 	s.workers.Go(func() { s.watchDisk(ctx) })
+	s.workers.Go(func() { s.replicator.queryVoters(ctx) })
+	s.workers.Go(func() { s.replicator.forwardChanges(ctx) })
 	performTick := func() { s.perform(s.machine.Tick(s.getElapsed())) }
 	timer := time.NewTimer(0)
 	defer timer.Stop()
@@ -229,7 +238,7 @@ func (s *Service) Run(ctx context.Context) error {
 		s.probeProposers()
 		s.watchPool()
 		s.publishStatus()
-		timer.Reset(min(s.machine.Deadline(), s.watchdog.deadline) - s.getElapsed())
+		timer.Reset(min(s.machine.Deadline(), s.watchdog.deadline, s.probeLargeProposer()) - s.getElapsed())
 		var event func()
 		s.loopSequence.Add(1)
 		select {
@@ -241,6 +250,8 @@ func (s *Service) Run(ctx context.Context) error {
 		case <-ledgerChanged:
 			event = s.followLedger
 		case <-s.detector.suspicions:
+			event = performTick
+		case <-s.replicator.progress:
 			event = performTick
 		case <-timer.C:
 			event = performTick
@@ -282,6 +293,7 @@ func (s *Service) followLedger() {
 		s.removeCertifiedChanges(current.Header.Epoch)
 		s.parent, s.watchdog = current, watchdog{deadline: epoch.Never, followsWake: s.watchdog.wakeCount > 0}
 		s.pool.removeExpired(current.Header.Epoch)
+		s.cache.removeIf(func(cached *cachedChange) bool { return time.Since(cached.addedAt) > cacheLifetime })
 		s.pool.removeIf(func(entry *poolEntry) bool { return entry.isLocal && s.isRejected(entry) })
 		s.perform(s.machine.Advance(s.getElapsed(), current.Header.Epoch, current.Voters, age))
 		if s.pool.hasLocalEntry() {

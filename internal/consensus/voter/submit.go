@@ -90,7 +90,9 @@ type submission struct {
 	// requestEpoch is that of request. A membership change has passed checkRemainingQuorum in it.
 	requestEpoch uint64
 	request      []byte
-	checkCount   int
+	// cached is nil unless the change is a large publication.
+	cached     *cachedChange
+	checkCount int
 	// isCheckSkipped is set if the change was not checked in the newest epoch, and isCheckDue if it must be.
 	isCheckSkipped, isCheckDue bool
 	// sentEpochs holds the certified epoch at which each voter was last sent the change.
@@ -169,6 +171,9 @@ func (u *submission) checkQuorum(ctx context.Context) error {
 		return err
 	}
 	u.requestEpoch, u.request = state.Header.Epoch, signing.Encode(SubmitRequest{Epoch: state.Header.Epoch, Change: u.change})
+	if s := u.service; u.cached == nil && isLargePublication(u.change, len(u.request)) {
+		u.cached = s.cacheChange(newPoolEntry(u.change, u.change.Files.GetLastValidEpoch(), len(u.request), s.key, state.Members.FindAccount(s.key)))
+	}
 	clear(u.sentEpochs)
 	return nil
 }
@@ -259,19 +264,41 @@ func (u *submission) sendToProposers(ctx context.Context, state *ledger.State, p
 		}
 		if sentEpoch, wasSent := u.sentEpochs[voter]; !wasSent || sentEpoch+entryEpochCount/2 < state.Header.Epoch {
 			u.sentEpochs[voter] = state.Header.Epoch
-			request := u.request
-			u.calls.Go(func() { u.callVoter(ctx, voter, request) })
+			requestEpoch, request := u.requestEpoch, u.request
+			u.calls.Go(func() { u.callVoter(ctx, voter, requestEpoch, request) })
 		}
 	}
 }
 
-func (u *submission) callVoter(ctx context.Context, voter signing.PublicKey, request []byte) {
-	method := MethodSubmit
-	if len(request) > epoch.MaxInlineBytes {
-		method = MethodBulkSubmit
+// sendRequest sends a large publication only to a voter that does not accept its hash.
+func (u *submission) sendRequest(ctx context.Context, voter signing.PublicKey, requestEpoch uint64, request []byte) ([]byte, error) {
+	network := u.service.config.Network
+	if len(request) <= epoch.MaxInlineBytes {
+		return network.Call(ctx, voter, MethodSubmit, request)
 	}
+	if u.cached == nil {
+		return network.Call(ctx, voter, MethodBulkSubmit, request)
+	}
+	submitByHash := func(fallback func() ([]byte, error)) ([]byte, error) {
+		response, err := network.Call(ctx, voter, MethodSubmitByHash, signing.Encode(submitByHashRequest{Epoch: requestEpoch, Hash: u.hash}))
+		if _, isRemote := errors.AsType[*transport.RemoteError](err); isRemote {
+			return fallback() // The voter lacks the change or the method.
+		}
+		return response, err
+	}
+	sendChange := func() ([]byte, error) { return network.Call(ctx, voter, MethodBulkSubmit, request) }
+	return submitByHash(func() ([]byte, error) {
+		if len(u.cached.transferSlot) == 0 {
+			return u.cached.runTransfer(ctx, sendChange)
+		}
+		// The voter may receive a copy while this one waits.
+		return u.cached.runTransfer(ctx, func() ([]byte, error) { return submitByHash(sendChange) })
+	})
+}
+
+func (u *submission) callVoter(ctx context.Context, voter signing.PublicKey, requestEpoch uint64, request []byte) {
 	reply := submitReply{voter: voter}
-	response, err := u.service.config.Network.Call(ctx, voter, method, request)
+	response, err := u.sendRequest(ctx, voter, requestEpoch, request)
 	reply.err = err
 	if err == nil {
 		reply.position, reply.err = signing.Decode[epoch.Position](response)

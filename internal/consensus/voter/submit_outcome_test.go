@@ -10,6 +10,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset/changesettest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
 func TestServerThatCannotRefreshReturnsNoRejection(t *testing.T) {
@@ -42,5 +43,23 @@ func TestRedundantLargeChangeIsAnsweredOnAQuietMesh(t *testing.T) {
 			})
 		}
 		submitters.Wait()
+	})
+}
+
+func TestVoterStartsWithACachedChange(t *testing.T) {
+	var ready chan struct{}
+	configure := func(serverIndex int, config *Config) {
+		if serverIndex == 1 {
+			ready = make(chan struct{})
+			config.Ready = ready
+		}
+	}
+	runCluster(t, 2, 2, configure, func(c *cluster) {
+		change := c.newLargeChange(100)
+		if _, err := c.servers[0].config.Network.Call(c.t.Context(), c.getKey(1), MethodReplicate, signing.Encode(SubmitRequest{Change: change})); err != nil {
+			c.t.Fatal(err)
+		}
+		close(ready)
+		c.submit(0, change, 10*time.Second)
 	})
 }

@@ -68,6 +68,7 @@ func (p *process) start() {
 	p.machine = epoch.New(epoch.Config{
 		Key: p.key, Incarnation: incarnation, Signatures: p, Application: p, RequiredEpoch: p.anchorEpoch,
 		RoundTimeout: roundTimeout, EpochInterval: w.scenario.epochInterval,
+		IsDisconnected: p.isDisconnected, IsReplicating: func() bool { return p.disk.epoch%3 == 2 },
 	}, p.disk.state)
 	age := w.now + p.wallOffset - time.Duration(w.chain[p.disk.epoch].header.UnixMilli)*time.Millisecond
 	if p.disk.epoch == 0 {
@@ -248,7 +249,10 @@ func (p *process) IsRefused([]byte) bool { return false }
 
 // IsSuspected implements [epoch.Application].
 func (p *process) IsSuspected(voter signing.PublicKey) bool {
-	serverIndex := p.world.archive.serverIndexes[voter]
-	peer := p.world.findProcess(serverIndex)
-	return p.wronglySuspected>>serverIndex&1 == 1 || peer != nil && peer.machine == nil
+	return p.wronglySuspected>>p.world.archive.serverIndexes[voter]&1 == 1 || p.isDisconnected(voter)
+}
+
+func (p *process) isDisconnected(voter signing.PublicKey) bool {
+	peer := p.world.findProcess(p.world.archive.serverIndexes[voter])
+	return peer != nil && peer.machine == nil
 }
