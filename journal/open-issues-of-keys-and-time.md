@@ -18,3 +18,13 @@ signed before it. Every rule therefore bars both or neither, and only the [lengt
 **Non-voters set a sole voter's time** (`TestKnownIssueNonVotersSetASoleVotersHeaderTime`). The voter sees the same offsets when it is 9 hours behind and when the others lie by 9 hours.
 Trusting its own clock was our earlier rule, and [deleted retired bytes early](wrong-clock-shortens-retention.md) after one ordinary fault. The present rule needs a conspiracy, stops no epoch,
 and deletes nothing before a holder's own clock agrees.
+
+## Verdicts
+
+Another model later asked whether voters could refuse any of the three, without a rule. It built nothing. A refusal sees the same inputs as a rule, plus the voter's clock.
+
+- **The copied key.** No fix can exist while the documented `server rotate-key NAME PUBLIC_KEY` keeps working (G4, O8): the new key has signed nothing and runs nowhere yet, so an honest rotation and the theft
+  send the same bytes. Breaking that command would fix it, as in the first option above.
+- **The rotated key.** No fix can exist: an operator that double-votes and rotates before the evidence spreads, and an honest one whose thief signs afterwards, give each voter the same messages at the same times.
+  The first must be barred (C22, C24). A refusal by the voter's clock [was built and withdrawn](removed-key-bars-vote.md).
+- **The sole voter's time.** No fix can exist: the voter gets the same samples when its clock is wrong and when the others lie, and C39 requires it to follow them in the first case.

@@ -7,6 +7,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset/changesettest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/knownissue"
 )
 
 func TestReceiptsOfTheVotingOperatorsSuffice(t *testing.T) {
@@ -43,4 +44,20 @@ func TestReceiptsOfTheVotingOperatorsSuffice(t *testing.T) {
 			t.Errorf("%+v: code=%q", test, actual)
 		}
 	}
+}
+
+func TestKnownIssueOfflineOperatorWithoutAVoterStopsSaving(t *testing.T) {
+	tested := membershiptest.NewCustom(3, 3, membership.DefaultPolicy(), func(founding *membership.Founding) {
+		founding.Operators[2].Prefix = founding.Operators[0].Prefix
+	})
+	if voterCount := len(tested.Genesis.Members.VoterSet()); voterCount != 2 {
+		t.Fatalf("voterCount=%d, expected 2", voterCount)
+	}
+	change := changesettest.Sign(tested, add("file"))
+	change.Files.Receipts = nil
+	for _, key := range tested.ServerKeys[:2] {
+		change.Files.Receipts = append(change.Files.Receipts, changesettest.SignReceipt(tested, key, changesettest.NeverExpires, []changeset.Operation{add("file")}))
+	}
+	err := changesettest.NewMemoryState(tested.Genesis).Check(change)
+	knownissue.ExpectFailure(t, err == nil, "error=%v with a receipt of every voter", err)
 }

@@ -1,0 +1,20 @@
+# A voter that denies its commit causes a false 404 (open)
+
+**Found by** the model that listed the admitted limits (J12). `TestKnownIssueVoterDeniesItsCommit` shows it.
+
+**Cause.** A [confirmation](../docs/design/misses.md#confirmation) needs f + 1 voters that deny a later commit. The certificate's only signer among them may be the liar.
+
+**Attempt.** The consensus fixer, a model, required 2f + 1 denials, which always include an honest signer. Leases were not changed. One run each:
+
+| Case | f + 1 | 2f + 1 |
+|---|---|---|
+| The liar of the test | Confirms the old epoch | Does not |
+| An absent path with 2 of 4 voters killed, on real processes | 404 | 503 |
+| A confirmation beside 2 silent voters of 4, in virtual time | Within 0.5 s | Refused after 6.2 s |
+| Peer calls for 2,000 misses, in virtual time | At most 289 | 715 |
+
+The second row ends reads that depend on a miss, such as those of a sparse Zarr store, whenever the quorum is lost. The attempt was not kept.
+Waiting longer for silent voters before accepting f + 1 would only raise the delay that the liar needs.
+
+No fix can exist: of four voters, A hears a denial from B and nothing from C and D. Either C and D are offline and B is honest, or they are delayed and have certified an epoch with B.
+A sees the same in both. Reads need no quorum (C3), so it must answer 404 in the first, and therefore does in the second.
