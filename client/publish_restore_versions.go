@@ -21,6 +21,9 @@ func (e *UnansweredError) Error() string {
 // Unwrap returns [ErrUnavailable].
 func (e *UnansweredError) Unwrap() error { return ErrUnavailable }
 
+// MayHaveRestorableVersions reports whether the archive was created in format 1. It contacts no server.
+func (c *Client) MayHaveRestorableVersions() bool { return !c.genesis.Members.HasFormat(2) }
+
 // RestoreVersions makes versions in [StateRestorable] superseded, so that they are readable, audited
 // and repaired again. It returns those that no reachable server stores, which it leaves as they are.
 // If a server that might store them gave no answer, the error is an [*UnansweredError], and the others are restored.

@@ -50,6 +50,8 @@ type purgeDraft struct {
 	versions  []membership.PurgedVersion
 	isListed  map[manifest.Key]bool
 	pathBytes int
+	// restorable has a restorable version of each content. No publisher has retired such a version.
+	restorable map[client.Hash]client.File
 	// isFull is set once a version has been left for a further purge.
 	isFull bool
 }
@@ -57,6 +59,9 @@ type purgeDraft struct {
 func (d *purgeDraft) build(state changeContext, references []string) (membership.Change, error) {
 	d.changeContext = state
 	change := membership.Change{Kind: membership.PurgeObjects}
+	if err := d.loadRestorableVersions(); err != nil {
+		return change, err
+	}
 	for _, reference := range references {
 		if err := d.addReference(reference); err != nil {
 			return change, err
@@ -78,7 +83,19 @@ func (d *purgeDraft) build(state changeContext, references []string) (membership
 	return change, nil
 }
 
-// addReference adds the retired versions of reference whose content no readable version has, and warns of
+func (d *purgeDraft) loadRestorableVersions() error {
+	if !d.archive.MayHaveRestorableVersions() {
+		return nil
+	}
+	files, err := listRestorableVersions(d.command.Context(), d.archive, "")
+	d.restorable = make(map[client.Hash]client.File, len(files))
+	for _, file := range files {
+		d.restorable[file.BLAKE3] = file
+	}
+	return err
+}
+
+// addReference adds the retired versions of reference whose content no readable or restorable version has, and warns of
 // the others. It fails if that leaves none, and some bytes are kept.
 func (d *purgeDraft) addReference(reference string) error {
 	retired, kept, err := d.listVersions(reference)
@@ -90,10 +107,15 @@ func (d *purgeDraft) addReference(reference string) error {
 		return err
 	}
 	hasPurgeable := false
+	// Format 1 cannot retire a restorable version, so its hash purges it.
+	keepsRestorable := d.members.HasFormat(2) || !isHashReference(reference)
 	for index, file := range retired {
+		restorable, isRestorable := d.restorable[file.BLAKE3]
 		switch newest := located[index]; {
 		case newest.RetiredEpoch == 0:
 			kept = append(kept, newest)
+		case isRestorable && keepsRestorable && !d.isPurged(newest):
+			kept = append(kept, restorable)
 		case !d.isPurged(file):
 			hasPurgeable = true
 			d.addVersions(file, newest) // A lookup by hash then proves the purge.
@@ -102,14 +124,43 @@ func (d *purgeDraft) addReference(reference string) error {
 			d.addVersions(newest)
 		}
 	}
-	if len(kept) > 0 && !hasPurgeable {
-		return fmt.Errorf("the content of %q is readable at %s; retire that first", reference, formatVersion(kept[0]))
-	}
-	if len(kept) > 0 {
-		printVersionSample(d.command.ErrOrStderr(), "warning: files that are not retired, and whose bytes are kept", kept)
+	return d.reportKeptVersions(fmt.Sprintf("%q", reference), kept, hasPurgeable)
+}
+
+// reportKeptVersions names the versions that keep the bytes of subject: in a warning if hasPurgeable is set, and otherwise in an error.
+func (c changeContext) reportKeptVersions(subject string, kept []client.File, hasPurgeable bool) error {
+	switch {
+	case len(kept) == 0:
+	case hasPurgeable:
+		printVersionSample(c.command.ErrOrStderr(), "warning: files that are not retired, and whose bytes are kept", kept)
+	case kept[0].RetiredEpoch == 0:
+		return fmt.Errorf("the content of %s is readable at %s; retire that first", subject, formatVersion(kept[0]))
+	case c.members.HasFormat(2):
+		return fmt.Errorf("the content of %s is restorable at %s; retire that first", subject, formatVersion(kept[0]))
+	default:
+		return fmt.Errorf("the content of %s is restorable at %s; to purge it anyway, name blake3:%s", subject, formatVersion(kept[0]), kept[0].BLAKE3)
 	}
 	return nil
 }
+
+// checkPurge reports the bytes of a drafted purge that have been published again since.
+func (c changeContext) checkPurge(change membership.Change) error {
+	var contents []client.File
+	for _, id := range change.IDs {
+		contents = append(contents, client.File{BLAKE3: id})
+	}
+	for _, version := range change.Versions {
+		contents = append(contents, client.File{BLAKE3: version.ID})
+	}
+	located, err := c.archive.LocateContents(c.command.Context(), contents)
+	if err != nil {
+		return err
+	}
+	kept := slices.DeleteFunc(located, func(file client.File) bool { return file.AddedEpoch == 0 || file.RetiredEpoch != 0 })
+	return c.reportKeptVersions("the purge", kept, len(kept) < len(contents))
+}
+
+func isHashReference(reference string) bool { return escapedPathPattern.MatchString("/" + reference) }
 
 func (d *purgeDraft) isPurged(file client.File) bool {
 	return d.members.FindPurgeEpoch(file.BLAKE3, file.RetiredEpoch, file.PurgedEpoch) != 0
@@ -119,7 +170,7 @@ func (d *purgeDraft) isPurged(file client.File) bool {
 func (d *purgeDraft) listVersions(reference string) (retired, readable []client.File, _ error) {
 	ctx := d.command.Context()
 	versions := d.archive.Versions(ctx, unescapePath(reference), true)
-	if isHash := escapedPathPattern.MatchString("/" + reference); isHash || reference == "" {
+	if isHashReference(reference) || reference == "" {
 		versions = func(yield func(client.Version, error) bool) {
 			file, err := resolveRetiredOrReadable(ctx, d.archive, reference)
 			yield(client.Version{File: file}, err)

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"io"
 
 	"github.com/spf13/cobra"
@@ -42,7 +43,7 @@ func newChangeCommand(global *globalOptions) *cobra.Command {
 		if err != nil {
 			return file, err
 		}
-		return file, state.checkUpgrade(file.Change)
+		return file, errors.Join(state.checkUpgrade(file.Change), state.checkPurge(file.Change))
 	})))
 	return group
 }

@@ -26,7 +26,10 @@ type readerFixture struct {
 }
 
 func newReaderFixture(t *testing.T, serverCount int) readerFixture {
-	mesh := apitest.Start(t, serverCount)
+	return attachReaderFixture(t, apitest.Start(t, serverCount))
+}
+
+func attachReaderFixture(t *testing.T, mesh *apitest.Mesh) readerFixture {
 	t.Setenv(archiveVariable, mesh.ArchiveFile)
 	t.Setenv(cacheDirectoryVariable, t.TempDir())
 	t.Chdir(t.TempDir())

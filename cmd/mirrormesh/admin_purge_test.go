@@ -1,0 +1,48 @@
+package main
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset/changesettest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/api/apitest"
+)
+
+func TestPurgeKeepsTheBytesOfARestorableVersion(t *testing.T) {
+	archive := membershiptest.NewFormat1(1, 1)
+	f := attachReaderFixture(t, apitest.StartArchive(t, archive))
+	f.Publish(map[string][]byte{"survey/results": {1}, "survey/personal": {2}, "copy": {1}})
+	replacement := changesettest.Put(f.Source.Tree(), "survey/results", []byte{3})
+	replacement.Reason = "replaced"
+	f.Source.Apply(replacement)
+	f.Source.Retire("withdrawn", "survey/personal", "copy")
+	restorableID := content.DescribeBytes([]byte{1}).ID.String()
+	checkPaths := func() {
+		output := f.run(exitSuccess, "admin", "purge", "survey", "--dry-run")
+		f.checkContains(output, content.DescribeBytes([]byte{2}).ID.String())
+		if strings.Contains(output, restorableID) {
+			t.Errorf("the purge of a directory lists a restorable version:\n%s", output)
+		}
+		f.checkContains(f.run(exitFailure, "admin", "purge", "copy", "--dry-run"), "restorable at survey/results")
+	}
+	checkPaths()
+	f.checkContains(f.run(exitSuccess, "admin", "purge", "blake3:"+restorableID, "--dry-run"), restorableID)
+	upgrade := membership.SignedChange{Change: membership.Change{Kind: membership.UpgradeFormat, Format: 2, LastValidEpoch: changesettest.NeverExpires}}
+	f.Source.Advance(changeset.Change{Membership: new(upgrade.Endorse(archive.ID, archive.AdminKey))})
+	checkPaths()
+	f.checkContains(f.run(exitFailure, "admin", "purge", "blake3:"+restorableID, "--dry-run"), "retire that first")
+}
+
+func TestSubmittedPurgeNamesBytesThatWerePublishedAgain(t *testing.T) {
+	f := newReaderFixture(t, 1)
+	f.Publish(map[string][]byte{"personal": {1}})
+	f.Source.Retire("withdrawn", "personal")
+	f.run(exitSuccess, "admin", "purge", "personal", "--output", "purge.json")
+	f.run(exitSuccess, "change", "submit", "purge.json", "--dry-run")
+	f.Publish(map[string][]byte{"appendix": {1}})
+	f.checkContains(f.run(exitFailure, "change", "submit", "purge.json", "--dry-run"), "readable at appendix")
+}
