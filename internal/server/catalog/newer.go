@@ -18,6 +18,9 @@ import (
 // importTimeout is how long a lookup that no proof answers waits for the ledger.
 const importTimeout = 5 * time.Second
 
+// maxSearchedVersionCount bounds the work for a hash at a path that a peer names without an epoch.
+const maxSearchedVersionCount = 64
+
 // resolution is the answer to a reference in one epoch.
 type resolution struct {
 	file  gateway.File
@@ -47,7 +50,7 @@ func (l *Ledger) resolveAhead(ctx context.Context, newer *catchup.NewerEpoch, re
 	if reference.Kind == gateway.ByPath {
 		result.file, result.err = resolvePath(tree, newer.Epoch, reference.Path, reference.Epoch)
 	} else {
-		result.file, result.err = locateHash(ctx, newer, tree, reference, local.file.Path)
+		result.file, result.err = l.locateHash(ctx, newer, tree, reference)
 	}
 	switch {
 	case !errors.Is(result.err, catchup.ErrNoPage) && !errors.Is(result.err, catchup.ErrBehind):
@@ -76,20 +79,36 @@ func (l *Ledger) FindNewerEntry(ctx context.Context, record ledger.ObjectRecord)
 	return entry, err == nil && found && entry.Object.ID == record.Object.ID
 }
 
-// locateHash proves that a hash is live in tree, at knownPath or at a path that a peer names. The
-// manifest is ordered by path, so nothing proves the opposite: the error is then catchup.ErrBehind.
-func locateHash(ctx context.Context, newer *catchup.NewerEpoch, tree manifest.Tree, reference gateway.Reference, knownPath string) (file gateway.File, err error) {
-	digest := protocol.Digest{Hash: reference.Hash, IsSHA256: reference.Kind == gateway.BySHA256}
-	isValid := func(path string) bool {
-		entry, exists, lookupErr := tree.Latest(path)
-		if exists && entry.IsLive() && digest.Matches(entry) {
-			file = gateway.File{Path: path, Object: entry.Object, AddedEpoch: entry.AddedEpoch}
+// findReadableVersion returns a version of path that has digest and is not retired, or the zero file.
+// It examines the newest maxSearchedVersionCount of those that were added up to epoch.
+func findReadableVersion(tree manifest.Tree, digest protocol.Digest, path string, epoch uint64) (gateway.File, error) {
+	for range maxSearchedVersionCount {
+		entry, exists, err := tree.Lookup(path, epoch)
+		if err != nil || !exists {
+			return gateway.File{}, err
 		}
-		err = lookupErr
-		return file.Path != ""
+		if !entry.IsRetired() && digest.Matches(entry) {
+			return gateway.File{Path: path, Object: entry.Object, AddedEpoch: entry.AddedEpoch}, nil
+		}
+		epoch = entry.AddedEpoch - 1
 	}
-	if knownPath != "" && (isValid(knownPath) || err != nil) {
+	return gateway.File{}, nil
+}
+
+// locateHash proves that a hash is readable in tree, at the ledger's version or at a path that a peer names. The
+// manifest is ordered by path, so nothing proves the opposite: the error is then catchup.ErrBehind.
+func (l *Ledger) locateHash(ctx context.Context, newer *catchup.NewerEpoch, tree manifest.Tree, reference gateway.Reference) (file gateway.File, err error) {
+	digest := protocol.Digest{Hash: reference.Hash, IsSHA256: reference.Kind == gateway.BySHA256}
+	record, exists, err := l.Ledger.LookupHash(digest.Hash, digest.IsSHA256)
+	if exists && record.IsLive() {
+		file, err = findReadableVersion(tree, digest, record.Path, cmp.Or(record.LookupEpoch(), l.Ledger.Current().Header.Epoch))
+	}
+	if file.Path != "" || err != nil {
 		return file, err
+	}
+	isValid := func(path string) bool {
+		file, _ = findReadableVersion(tree, digest, path, manifest.NewestEpoch) // After an error, another path may do.
+		return file.Path != ""
 	}
 	newer.Locate(ctx, digest, isValid)
 	if file.Path == "" {

@@ -262,3 +262,14 @@ func (s laggingServer) waitForConfirmation(t *testing.T) {
 	}
 	t.Fatal("the voters confirm no epoch")
 }
+
+func TestLaggingServerResolvesAReplacedVersionByHash(t *testing.T) {
+	server := startLaggingServer(t, 10)
+	server.source.Publish(map[string][]byte{"new/0001": []byte("replaced after the ledger's epoch")})
+	for newer := server.Catchup.NewerEpoch(); newer == nil || newer.Epoch < server.source.Current().Header.Epoch; newer = server.Catchup.NewerEpoch() {
+		server.waitForConfirmation(t)
+	}
+	for _, text := range []string{"old/0002", "new/0001"} {
+		server.expect(t, byContent(text), text, nil)
+	}
+}
