@@ -42,6 +42,9 @@ type AnchorStore struct {
 	resetUnixMilli atomic.Int64
 	// pendingResetUnixMilli is a reset time whose write has failed, or zero.
 	pendingResetUnixMilli atomic.Int64
+	// restoredEpoch is the ledger's epoch at the last start with a ledger and without an anchor file, or zero.
+	restoredEpoch     uint64
+	restoredEpochOnce sync.Once
 	// conflictingPeers are the servers that hold a history with other voters, which that recovery lost.
 	conflictingPeers atomic.Pointer[[]signing.PublicKey]
 

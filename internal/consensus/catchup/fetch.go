@@ -164,6 +164,9 @@ func (s *Service) fetchSnapshot(ctx context.Context, state *ledger.State, base c
 		if err := s.checkEndedHistory(response, peer); err != nil {
 			return snapshotResponse{}, err
 		}
+		if err := s.checkRestoredEpoch(ctx, response.Chain.Latest, peer); err != nil {
+			return snapshotResponse{}, err
+		}
 		if err := s.checkSuperseded(ctx, state, checkpoint); err != nil {
 			return snapshotResponse{}, err
 		}

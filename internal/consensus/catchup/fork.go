@@ -35,7 +35,6 @@ const (
 // voters. It trusts no other signer, so former voters cannot move a server to another branch.
 func detectObsoleteLedger(state *ledger.State, self signing.PublicKey, first certificate.Certificate) error {
 	header, nextEpoch := first.Header, state.Header.Epoch+1
-	isSigner := func(share certificate.VoteSignature) bool { return state.Voters[share.VoterIndex] == self }
 	isConflict := header.Epoch < nextEpoch || (header.Epoch == nextEpoch && header.ParentHash != state.HeaderHash)
 	// A server that has signed a later epoch was restored. It may have certified other epochs since if its
 	// voters tolerate no lost disk, or if they have been replaced and so are outside the fault bound.
@@ -46,7 +45,7 @@ func detectObsoleteLedger(state *ledger.State, self signing.PublicKey, first cer
 	case isConflict && header.ChangesVoters():
 		// A change of voters prevails over whatever the former voters have signed instead of it.
 		return fmt.Errorf("%w: it has forked, and lacks the change of its voters in epoch=%d", ErrObsoleteLedger, header.Epoch)
-	case mayHaveForked && header.Epoch >= nextEpoch && header.ParentHash != state.HeaderHash && slices.ContainsFunc(first.Commits.Signatures, isSigner):
+	case mayHaveForked && header.Epoch >= nextEpoch && header.ParentHash != state.HeaderHash && hasSigner(first, state.Voters, self):
 		// An import cannot always check the descent of the membership.
 		return fmt.Errorf("%w: it ends at epoch=%d, and this server has signed epoch=%d", ErrObsoleteLedger, state.Header.Epoch, header.Epoch)
 	}

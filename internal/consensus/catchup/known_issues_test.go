@@ -74,11 +74,8 @@ func TestKnownIssueReturningVoterUndoesARecovery(t *testing.T) {
 
 func TestKnownIssueRecoveryWithAClockBehindIsUndone(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		lost, recovered, resetAt := createRecovery(t, true)
-		mesh := newMesh(t)
-		voter := joinServer(t, mesh, 0, recovered, nil)
-		voter.anchor.recordReset(resetAt.Add(-time.Hour))
-		err := voter.fetchFromPeer(t, joinMirror(t, mesh, 1, lost))
+		voter, mirror := recoverWithClockBehind(t, clockRecovery{hasSave: true, isCertificateSkipped: true})
+		err := voter.fetchFromPeer(t, mirror)
 		knownissue.ExpectFailure(t, len(voter.obsolete) == 0, "fetchNewerEpoch = %v", err)
 	})
 }

@@ -84,7 +84,7 @@ func (s *Service) registerHandlers() {
 	registerHandler(s.network, pagesMethod, transport.PriorityBulk, s.servePages)
 	registerHandler(s.network, certificateMethod, transport.PriorityBulk, s.ledger.Certificate)
 	registerHandler(s.network, locateMethod, transport.PriorityNormal, s.serveLocation)
-	registerHandler(s.network, supersededMethod, transport.PriorityBulk, func(header certificate.Header) (bool, error) { return s.isSuperseded(header), nil })
+	registerHandler(s.network, supersededMethod, transport.PriorityBulk, s.answerSuperseded)
 	registerHandler(s.network, emptiedMethod, transport.PriorityBulk, func(holder signing.PublicKey) (bool, error) { return s.isHolderEmptied(holder), nil })
 	s.network.Handle(conflictMethod, transport.Options{MaxBytes: maxConflictReportBytes, Priority: transport.PriorityBulk}, s.handleConflictReport)
 }

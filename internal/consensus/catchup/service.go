@@ -63,6 +63,8 @@ type Service struct {
 	conflictingPeers chan signing.PublicKey
 	// emptiedHolders has the key of each holder of a lost history that has since answered from an empty ledger.
 	emptiedHolders sync.Map
+	// refusedHeaders has each header that checkRestoredEpoch has refused.
+	refusedHeaders sync.Map
 	// reportLimiter bounds the repetitions of a conflictReport.
 	reportLimiter *rate.Limiter
 	// comparisonCount is the number of running calls of ComparePeer.
@@ -129,6 +131,7 @@ func New(config Config) (*Service, error) {
 	if err := s.anchor.detectEmptiedServer(s.getEpoch(), config.DataDirectory); err != nil {
 		return nil, fmt.Errorf("create the catch-up service: %w", err)
 	}
+	s.anchor.loadRestoredEpoch(s.getEpoch())
 	if s.addresses == nil {
 		s.addresses = emptyAddressBook{}
 	}
