@@ -53,8 +53,11 @@ func (c *Client) listClaimedObjects(ctx context.Context, inventory *attestation.
 	}
 	var objects []content.Object
 	scanFrom := func(after manifest.Key, limit int) (entryCount int, err error) {
-		scan := &protocol.Scan{Prefix: manifest.FormatPrefix(directory), AfterPath: after.Path, AfterAddedEpoch: after.AddedEpoch}
-		err = c.scanManifest(ctx, protocol.Query{Scan: scan, AsOf: epoch.Number}, func(entry manifest.Entry) bool {
+		scan := &protocol.Scan{Prefix: manifest.FormatPrefix(directory), AfterPath: after.Path, AfterAddedEpoch: after.AddedEpoch, ChangedOnly: true}
+		err = c.scanManifest(ctx, protocol.Query{Scan: scan}, func(entry manifest.Entry) bool {
+			if entry.IsRetired() {
+				return true
+			}
 			if inventory.Covers(entry.Object.ID, entry.AddedEpoch, c.genesis.Policy.ShardBits) {
 				objects = append(objects, entry.Object)
 			}
@@ -64,16 +67,21 @@ func (c *Client) listClaimedObjects(ctx context.Context, inventory *attestation.
 		return entryCount, err
 	}
 	header := c.checkpoint().Header
-	if directory != "" || header.FileCount <= auditScanCount*auditScanEntryCount {
+	if directory != "" {
 		entryCount, err := scanFrom(manifest.Key{}, -1)
-		if err == nil && entryCount == 0 && directory != "" {
+		if err == nil && entryCount == 0 {
 			err = checkEmptyDirectory(directory, epoch)
 		}
 		return objects, err
 	}
-	if _, err := scanFrom(manifest.Key{}, 1); err != nil { // Caches the root page.
-		return nil, err
+	firstLimit := 1 // Caches the root page.
+	if header.FileCount <= auditScanCount*auditScanEntryCount {
+		firstLimit += auditScanCount * auditScanEntryCount // FileCount omits old versions.
 	}
+	if entryCount, err := scanFrom(manifest.Key{}, firstLimit); err != nil || entryCount < firstLimit {
+		return objects, err
+	}
+	objects = nil
 	for range auditScanCount {
 		if _, err := scanFrom(c.drawManifestKey(header.ManifestRoot), auditScanEntryCount); err != nil {
 			return nil, err

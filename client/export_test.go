@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/schedule"
@@ -49,3 +50,13 @@ func (c *Client) MarkUnconfirmed() { c.markUnconfirmed() }
 
 // ExpireConfirmation has the effect of an epoch interval without a confirmation.
 func (c *Client) ExpireConfirmation() { c.epochs.confirmedAt.Store(nil) }
+
+// ListAuditedObjects returns the objects that an audit samples if inventory has every shard.
+func (c *Client) ListAuditedObjects(ctx context.Context, inventory attestation.Inventory) ([]content.Object, error) {
+	var shards []uint32
+	for shard := range c.genesis.Policy.ShardCount() {
+		shards = append(shards, uint32(shard))
+	}
+	inventory.Shards = attestation.NewShardSet(shards...)
+	return c.listClaimedObjects(ctx, &inventory, "")
+}

@@ -1,12 +1,12 @@
 # A mirror with an expired certificate stayed verified
 
-**Found by** the clients tester, a model: `clients3/expired-certificate-stays-verified`. The stable address kept redirecting to such a mirror.
+**Found by** the clients tester, a model: `clients3/expired-certificate-stays-verified`. The stable address kept redirecting to it.
 
-**Cause.** Audits and the redirector's checks kept their connections open for ever, and only a handshake verifies a certificate.
+**Cause.** Audits and the redirector's checks kept their connections open, and only a handshake verifies a certificate.
 
-**Fix.** Neither trusts a connection after its certificate's expiry. A certificate can also be replaced by an invalid one, so reads and audits reuse a TLS connection for 10 to 20 minutes,
-and the redirector reconnects every 2 minutes on average.
+**Fix.** Both [reconnect](firewalled-mirror-stays-verified.md), and the redirector compares the expiry in each check.
+The first fix, e4ac2bd, limited the age of TLS connections, which missed a firewall before a plain port.
 
-**Tests.** `TestConnectionIsNotReusedAfterItsCertificateExpires` and `TestOpenConnectionHidesNoExpiredCertificate` failed without the fix. The redirector's periodic reconnection has no test.
+**Tests.** `TestOpenConnectionHidesNoExpiredCertificate` failed without the fix.
 
-**Cost.** Those handshakes, and a new slow start for each. Not measured.
+**Cost.** That of the reconnections.

@@ -59,7 +59,9 @@ func newGatewayProcess(command *cobra.Command, options *gatewayOptions, archive 
 		if err != nil {
 			return nil, err
 		}
-		p.selector = redirect.New(redirect.Config{Archive: archive, Regions: regions, Logger: logger, Metrics: p.metrics, Guard: guard})
+		p.selector = redirect.New(redirect.Config{
+			Archive: archive, Regions: regions, Logger: logger, Metrics: p.metrics, Guard: guard, RequiresHTTPS: certificates.TLS != nil,
+		})
 		settings.Selector = p.selector
 		archiveCatalog.MaxEpochAge = redirect.MaxEpochAge
 		routes.HandleFunc("GET /archive.json", p.selector.ServeArchiveFile)

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"iter"
+	"slices"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
@@ -59,11 +60,18 @@ func (t *Tracker) ListTargets(auditor int) []int {
 	return targets
 }
 
-// ListVerdicts yields each current or recent auditor of server with the verdict in its latest attestation.
+// ListVerdicts yields current and recent auditors of server with the verdict in their latest attestations.
+// It yields only the latest such auditor of each operator.
 func (t *Tracker) ListVerdicts(server int) iter.Seq2[int, *attestation.Verdict] {
 	return func(yield func(int, *attestation.Verdict) bool) {
+		operators := make([]int, 0, maxSlotCount)
 		for _, s := range t.records[server].slots {
-			if verdict := t.records[s.auditor].latest.FindVerdict(server); verdict != nil && !yield(s.auditor, verdict) {
+			verdict := t.records[s.auditor].latest.FindVerdict(server)
+			if verdict == nil || slices.Contains(operators, s.operator) {
+				continue
+			}
+			operators = append(operators, s.operator)
+			if !yield(s.auditor, verdict) {
 				return
 			}
 		}

@@ -400,3 +400,27 @@ func TestEpochDeadlineStartsWhenMostAuditorsAttestTheEpoch(t *testing.T) {
 	f.advance(10 * time.Second)
 	f.checkCause(CauseBehind)
 }
+
+func TestOperatorThatRotatesItsServersHasOneVerdict(t *testing.T) {
+	f := newFixture(t, 4, 32)
+	siblings := f.members.ActiveServers(f.members.Servers[f.listAuditors()[0]].OperatorIndex)
+	f.report(attestation.OutcomeOpen, siblings...)
+	for _, online := range siblings {
+		for _, server := range siblings {
+			f.attest(server, func(s *attestation.Statement) {
+				if server != online {
+					s.UnixMilli -= time.Minute.Milliseconds()
+				}
+			})
+		}
+		f.now = f.now.Add(time.Second)
+		f.Update(f.now)
+	}
+	verdictCount := 0
+	for range f.ListVerdicts(0) {
+		verdictCount++
+	}
+	if verdictCount != 1 {
+		t.Errorf("verdictCount=%d of one operator, expected 1", verdictCount)
+	}
+}

@@ -57,7 +57,7 @@ func (p *progress) addOpen(samples []challenge.Sample, policy *membership.Policy
 	}
 }
 
-// forwardedChallenge identifies the open challenge last taken over from one other auditor.
+// forwardedChallenge identifies the open challenge last taken over from one operator.
 type forwardedChallenge struct {
 	samples []challenge.Sample
 	at      time.Time
@@ -229,12 +229,12 @@ func (s *Service) observeClaim(d *auditAssignment, target *audit.Target, now tim
 // forwardChallenge takes over the open challenge in another auditor's verdict. That auditor may be
 // lying, so forwarding it never fails the server by itself, and its cost is bounded.
 func (s *Service) forwardChallenge(server int, d *auditAssignment, auditor int, samples []challenge.Sample, now time.Time) {
-	policy := &s.config.Policy
-	previous, isKnown := d.forwarded[auditor]
+	policy, operator := &s.config.Policy, s.Snapshot().Servers[auditor].OperatorIndex
+	previous, isKnown := d.forwarded[operator]
 	if isKnown && (slices.Equal(previous.samples, samples) || (now.Sub(previous.at) < policy.AttestationMinInterval && len(previous.samples) > 0)) {
 		return
 	}
-	d.forwarded[auditor] = forwardedChallenge{samples: samples, at: now}
+	d.forwarded[operator] = forwardedChallenge{samples: samples, at: now}
 	if len(samples) == 0 {
 		if d.passedAt.IsZero() && len(d.open) == 0 {
 			d.requireRecovery(policy, now)

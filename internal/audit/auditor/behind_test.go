@@ -134,3 +134,15 @@ func TestBothHalvesOfAForkStayVerified(t *testing.T) {
 		m.keepState(10*time.Minute, audit.Verified, m.listRunning()...)
 	})
 }
+
+func TestServersOfOneOperatorShareTheLimitOnForwardedSamples(t *testing.T) {
+	runMeshOf(t, 2, 8, time.Minute, func(m *testMesh) {
+		assignment := &auditAssignment{forwarded: map[int]forwardedChallenge{}}
+		for _, auditor := range m.archive.Genesis.Members.ActiveServers(1) {
+			m.servers[0].service.forwardChallenge(0, assignment, auditor, []challenge.Sample{{ID: testFiles()[auditor].object.ID}}, time.Now())
+		}
+		if len(assignment.open) != 1 {
+			m.t.Errorf("openCount=%d, expected 1", len(assignment.open))
+		}
+	})
+}

@@ -31,6 +31,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/evidence"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/schedule"
 )
 
@@ -168,6 +169,9 @@ func (h *Handler) callIfReady(serve endpoint, request *http.Request) (any, error
 }
 
 func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	if request.URL.Path == protocol.EpochRoute {
+		writer.Header().Set(download.EpochHeader, strconv.FormatUint(h.config.Ledger.Current().Header.Epoch, 10))
+	}
 	h.mux.ServeHTTP(writer, request)
 }
 

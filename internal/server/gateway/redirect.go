@@ -17,7 +17,7 @@ import (
 // MirrorSelector chooses the mirror to which a reader is redirected.
 type MirrorSelector interface {
 	// SelectMirror returns a valid base URL without a trailing slash.
-	SelectMirror(object content.Object, reader netip.Addr, requiresHTTPS bool) (string, error)
+	SelectMirror(object content.Object, addedEpoch uint64, reader netip.Addr, requiresHTTPS bool) (string, error)
 }
 
 // shouldRedirect is false for S3 clients, which do not follow redirects.
@@ -30,7 +30,7 @@ func (g *Gateway) redirectToMirror(r *request, file File, kind ReferenceKind, de
 	reader := g.findClientAddress(r)
 	// Any sender may narrow the choice, so this field needs no trusted proxy.
 	requiresHTTPS := g.config.TLS != nil || strings.Contains(strings.ToLower(r.requestHeader("X-Forwarded-Proto")), "https")
-	location, err := g.config.Selector.SelectMirror(file.Object, reader.Addr().Unmap(), requiresHTTPS)
+	location, err := g.config.Selector.SelectMirror(file.Object, file.AddedEpoch, reader.Addr().Unmap(), requiresHTTPS)
 	if err != nil {
 		return err
 	}

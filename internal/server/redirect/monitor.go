@@ -24,8 +24,8 @@ const (
 	// healthLifetime is how long after its last answer a silent mirror gets readers.
 	healthLifetime      = 2 * time.Second
 	maxCheckHeaderBytes = 16 << 10
-	// One check in reconnectOdds closes its connection, so that the next one verifies the current certificate.
-	reconnectOdds = 120
+	// One check in reconnectOdds closes its connection, so that the next one connects as a new reader does.
+	reconnectOdds = 30
 )
 
 // newCheckClient returns a client that keeps a connection to every mirror.
@@ -51,8 +51,10 @@ type health struct {
 	load download.Load
 	// remainingBytes is nil without a monthly cap.
 	remainingBytes *int64
-	roundTrip      time.Duration
-	expiresAt      time.Time
+	// epoch is nil for a release that does not report it.
+	epoch     *uint64
+	roundTrip time.Duration
+	expiresAt time.Time
 }
 
 func startMonitor(ctx context.Context, workers *sync.WaitGroup, checkClient *http.Client, url string) *monitor {
@@ -93,6 +95,9 @@ func checkHealth(ctx context.Context, checkClient *http.Client, url string) *hea
 	}
 	if remainder, err := strconv.ParseInt(response.Header.Get(download.RemainderHeader), 10, 64); err == nil {
 		result.remainingBytes = &remainder
+	}
+	if epoch, err := strconv.ParseUint(response.Header.Get(download.EpochHeader), 10, 64); err == nil {
+		result.epoch = &epoch
 	}
 	return result
 }

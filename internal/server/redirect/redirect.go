@@ -38,7 +38,7 @@ const (
 
 var errNoView = errors.New("the states of the mirrors are unknown for now")
 
-// Config configures a Selector. Every field but Guard is required.
+// Config configures a Selector. The fields before Guard are required.
 type Config struct {
 	Archive *client.Client
 	Regions *RegionMap
@@ -46,6 +46,8 @@ type Config struct {
 	Metrics prometheus.Registerer
 	// Guard restricts the connections of health checks.
 	Guard *dialguard.Guard
+	// RequiresHTTPS is set if the listener uses TLS.
+	RequiresHTTPS bool
 }
 
 // Selector is a gateway.MirrorSelector. It stores nothing, and is safe for concurrent use.

@@ -34,6 +34,7 @@ type selection struct {
 	view          *view
 	now           time.Time
 	requiresHTTPS bool
+	minEpoch      uint64
 	// acceptsSaturated is set once no mirror has spare capacity.
 	acceptsSaturated bool
 	// candidates has one mirror of each operator, so that more servers attract no more readers.
@@ -46,7 +47,7 @@ type candidate struct {
 }
 
 // SelectMirror implements gateway.MirrorSelector.
-func (s *Selector) SelectMirror(object content.Object, reader netip.Addr, requiresHTTPS bool) (string, error) {
+func (s *Selector) SelectMirror(object content.Object, addedEpoch uint64, reader netip.Addr, requiresHTTPS bool) (string, error) {
 	now := time.Now()
 	current, err := s.loadView(now)
 	if err != nil {
@@ -56,8 +57,13 @@ func (s *Selector) SelectMirror(object content.Object, reader netip.Addr, requir
 	if region == "" {
 		region = s.findOwnRegion(current, now)
 	}
-	choice := selection{objectSize: object.Size, view: current, now: now, requiresHTTPS: requiresHTTPS || current.requiresHTTPS}
-	mirror := choice.selectMirror(object.ID, region, s.countCopies(now, object, region))
+	choice := selection{objectSize: object.Size, view: current, now: now, minEpoch: addedEpoch, requiresHTTPS: requiresHTTPS || current.requiresHTTPS}
+	copyCount := s.countCopies(now, object, region)
+	mirror := choice.selectMirror(object.ID, region, copyCount)
+	if mirror == nil { // The file may be newer than every health check.
+		choice.minEpoch, choice.acceptsSaturated = 0, false
+		mirror = choice.selectMirror(object.ID, region, copyCount)
+	}
 	if mirror == nil {
 		return "", fmt.Errorf("%w: requiresHTTPS=%t", errNoMirror, choice.requiresHTTPS)
 	}
@@ -121,7 +127,7 @@ func (s *selection) offerFallback(mirrors []schedule.Mirror) {
 // offerMirror reports whether mirror is usable.
 func (s *selection) offerMirror(mirror *schedule.Mirror) bool {
 	health := s.view.monitors[mirror.URL].loadHealth(s.now)
-	if health == nil || (s.requiresHTTPS && !httpwire.IsHTTPS(mirror.URL)) {
+	if health == nil || (s.requiresHTTPS && !httpwire.IsHTTPS(mirror.URL)) || (health.epoch != nil && *health.epoch < s.minEpoch) {
 		return false
 	}
 	linkRate := int64(cmp.Or(mirror.LinkMbit, defaultLinkMbit)) * bytesPerMegabit

@@ -16,6 +16,8 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/schedule"
 )
 
+const testAddedEpoch = 7
+
 // newTestSelector has the holders 0 and 1 and the caches 2 and 3 in eu, the holder 4 in us, and the cache 5 in asia.
 func newTestSelector(region string) (*Selector, *view) {
 	current := &view{monitors: map[string]*monitor{}, expiresAt: time.Now().Add(time.Hour)}
@@ -55,7 +57,7 @@ func (v *view) saturateLinks(indexes ...int) {
 func countSelections(selector *Selector, sizeBytes int64) (map[int]int, error) {
 	counts := map[int]int{}
 	for range 2000 {
-		url, err := selector.SelectMirror(content.Object{Size: sizeBytes}, netip.Addr{}, false)
+		url, err := selector.SelectMirror(content.Object{Size: sizeBytes}, testAddedEpoch, netip.Addr{}, false)
 		if err != nil {
 			return nil, err
 		}
@@ -110,5 +112,28 @@ func TestMirrorGetsNoFileAboveItsMonthlyRemainder(t *testing.T) {
 		if counts, err := countSelections(selector, size); err != nil || (counts[0] > 0) != isExpected {
 			t.Errorf("size=%d: counts = %v, %v; expected reads of mirror 0: %v", size, counts, err, isExpected)
 		}
+	}
+}
+
+func TestMirrorThatLacksTheEpochOfAFileIsTheLastResort(t *testing.T) {
+	selector, current := newTestSelector("eu")
+	current.getHealth(0).epoch, current.getHealth(1).epoch = new(uint64(testAddedEpoch-1)), new(uint64(testAddedEpoch))
+	if counts, err := countSelections(selector, 1); err != nil || counts[0] != 0 || counts[1] == 0 {
+		t.Errorf("counts=%v error=%v, expected mirror 1 and not mirror 0", counts, err)
+	}
+	for index := range current.mirrors {
+		current.getHealth(index).epoch = new(uint64(testAddedEpoch - 1))
+	}
+	if _, err := countSelections(selector, 1); err != nil {
+		t.Errorf("a file that is newer than every check: %v", err)
+	}
+}
+
+func TestTLSListenerCountsOnlyHTTPSMirrorsAsUsable(t *testing.T) {
+	selector, current := newTestSelector("eu")
+	selector.config.RequiresHTTPS = true
+	current.expireHealth(1, 2, 3, 4, 5)
+	if count := selector.countUsableMirrors(); count != 0 {
+		t.Errorf("count=%d with only an HTTP mirror, expected 0", count)
 	}
 }

@@ -21,7 +21,7 @@ func (s *Selector) countUsableMirrors() (count int) {
 	if err != nil {
 		return 0
 	}
-	choice := selection{view: current, now: now, requiresHTTPS: current.requiresHTTPS, acceptsSaturated: true}
+	choice := selection{view: current, now: now, requiresHTTPS: s.config.RequiresHTTPS || current.requiresHTTPS, acceptsSaturated: true}
 	for index := range current.mirrors {
 		if choice.offerMirror(&current.mirrors[index]) {
 			count++

@@ -7,12 +7,12 @@ import (
 	"encoding/base64"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"net"
 	"net/http"
 	"net/url"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/net/proxy"
 
@@ -29,6 +29,8 @@ type endpoint struct {
 	requestPrefix, requestSuffix string
 	// pendingCount counts the pending connections within reservedPendingCount.
 	pendingCount atomic.Int32
+	// dialedAt is the time of the last successful dial, or nil.
+	dialedAt atomic.Pointer[time.Time]
 }
 
 func newEndpoint(baseURL string, findProxy func(*http.Request) (*url.URL, error)) (*endpoint, error) {
@@ -120,6 +122,7 @@ func (p *connectionPool) dial(ctx context.Context, target *endpoint) (*connectio
 		c.close()
 		return nil, err
 	}
+	target.dialedAt.Store(new(time.Now()))
 	return c, nil
 }
 
@@ -134,12 +137,7 @@ func (p *connectionPool) secure(c *connection, peer *url.URL) error {
 	}
 	secured := tls.Client(c.stream, config)
 	c.stream = secured
-	if err := secured.Handshake(); err != nil {
-		return err
-	}
-	now := config.Time()
-	c.reusableUntil = now.Add(min(secured.ConnectionState().PeerCertificates[0].NotAfter.Sub(now), minTLSLifetime+rand.N(minTLSLifetime)))
-	return nil
+	return secured.Handshake()
 }
 
 func openTunnel(stream net.Conn, target *endpoint) error {

@@ -59,23 +59,19 @@ func relayTunnel(t *testing.T, writer http.ResponseWriter, address string) {
 	_, _ = upstream.Close(), client.Close()
 }
 
-func TestConnectionIsNotReusedAfterItsCertificateExpires(t *testing.T) {
-	server := httptest.NewTLSServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
-	defer server.Close()
-	config := server.Client().Transport.(*http.Transport).TLSClientConfig.Clone()
-	now := server.Certificate().NotAfter.Add(-time.Hour)
-	config.Time = func() time.Time { return now }
-	pool, dialCount := newConnectionPool(Options{TLS: config, StallTimeout: time.Minute}), 0
-	defer pool.closeIdle(0)
-	for _, step := range []struct {
-		delay     time.Duration
-		dialCount int
-		isValid   bool
-	}{{0, 1, true}, {time.Minute, 1, true}, {58 * time.Minute, 2, true}, {2 * time.Minute, 2, false}} {
-		now = now.Add(step.delay)
-		err := pool.get(t.Context(), server.URL, routeRequest{route: "/"}, func(int) bool { dialCount++; return true }, func(responseHeader, io.Reader) error { return nil })
-		if (err == nil) != step.isValid || dialCount != step.dialCount {
-			t.Errorf("%+v: dialCount=%d error=%v", step, dialCount, err)
-		}
+func TestProbeFailsAMirrorThatAcceptsNoNewConnection(t *testing.T) {
+	object := newTestObject(1000)
+	server := httptest.NewServer(object.newHandler(t, new(mockMirror), sendBody))
+	t.Cleanup(server.Close)
+	downloader, mirror := newTestDownloader(t, Options{}), Mirror{URL: server.URL}
+	query := ObjectQuery{Object: object.Object}
+	query.Span.Length = object.Size
+	if err := downloader.Probe(t.Context(), mirror, query, false); err != nil {
+		t.Fatal(err)
+	}
+	_ = server.Listener.Close()
+	downloader.pool.endpoints[server.URL].dialedAt.Store(new(time.Now().Add(-probeDialInterval)))
+	if downloader.Probe(t.Context(), mirror, query, false) == nil {
+		t.Error("Probe passed on an old connection")
 	}
 }

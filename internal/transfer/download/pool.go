@@ -24,9 +24,6 @@ const (
 	// An idle connection is closed after between one and two of these intervals,
 	// which is before the mirror closes it.
 	idleSweepInterval = 45 * time.Second
-	// A TLS connection is reused for between one and two of these intervals, and not after its
-	// certificate expires, so that audits see the certificate that a new reader gets.
-	minTLSLifetime = 10 * time.Minute
 )
 
 // openConnectionCount counts the connections of the process, idle or not.
@@ -62,9 +59,6 @@ func newConnectionPool(options Options) *connectionPool {
 	if pool.tlsConfig == nil {
 		pool.tlsConfig = new(tls.Config)
 	}
-	if pool.tlsConfig.Time == nil {
-		pool.tlsConfig.Time = time.Now
-	}
 	pool.tlsConfig.NextProtos = []string{"http/1.1"}
 	return pool
 }
@@ -86,19 +80,8 @@ func (p *connectionPool) findEndpoint(baseURL string) (*endpoint, error) {
 	return created, nil
 }
 
-// takeIdle returns a connection that may be reused, or nil.
+// takeIdle returns the connection with the largest TCP window, and of those the one that was used last, or nil.
 func (p *connectionPool) takeIdle(baseURL string) *connection {
-	for {
-		idle := p.takeBestIdle(baseURL)
-		if idle == nil || idle.reusableUntil.IsZero() || p.tlsConfig.Time().Before(idle.reusableUntil) {
-			return idle
-		}
-		idle.close()
-	}
-}
-
-// takeBestIdle returns the connection with the largest TCP window, and of those the one that was used last, or nil.
-func (p *connectionPool) takeBestIdle(baseURL string) *connection {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	target := p.endpoints[baseURL]

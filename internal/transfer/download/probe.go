@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
@@ -18,6 +19,9 @@ import (
 // maxRequiredPathBytes is the longest encoded path for which a mirror may not answer 414. With a URL prefix
 // and the other parameters it fits the request line of 8,000 bytes that RFC 9110 recommends and nginx allows.
 const maxRequiredPathBytes = 7000
+
+// probeDialInterval makes every second audit of the default policy open a connection.
+const probeDialInterval = 45 * time.Second
 
 // RedirectedQuery marks a plain request that has been redirected once, and so is not redirected again.
 const RedirectedQuery = "redirected"
@@ -45,12 +49,34 @@ func (d *Downloader) ReadSpan(ctx context.Context, mirror Mirror, object content
 // ID, and compares them. A cap, a block or an overload may refuse that read. If they
 // redirect it, the error is a *[RedirectError], which the caller judges.
 func (d *Downloader) Probe(ctx context.Context, mirror Mirror, query ObjectQuery, isPlain bool) error {
+	if !d.isBlocked(mirror) {
+		if err := d.pool.checkListener(ctx, mirror.URL); err != nil {
+			return &Error{ID: query.Object.ID, Failures: []Failure{{Mirror: mirror, Err: err}}}
+		}
+	}
 	err := d.probe(ctx, d.options.AuditKey, mirror, query, isPlain)
 	if failed, ok := errors.AsType[*Error](err); ok && measureEncodedPath(query.Path) > maxRequiredPathBytes {
 		if refusal, ok := errors.AsType[*StatusError](failed.Failures[0].Err); ok && refusal.Status == http.StatusRequestURITooLong {
 			query.Path, query.Epoch = "", 0
 			return d.probe(ctx, d.options.AuditKey, mirror, query, isPlain)
 		}
+	}
+	return err
+}
+
+// checkListener dials baseURL if the last dial is older than probeDialInterval. An open connection
+// outlasts a firewall rule, a DNS record and a certificate.
+func (p *connectionPool) checkListener(ctx context.Context, baseURL string) error {
+	target, err := p.findEndpoint(baseURL)
+	if err != nil {
+		return err
+	}
+	if dialedAt := target.dialedAt.Load(); dialedAt == nil || time.Since(*dialedAt) < probeDialInterval {
+		return nil
+	}
+	fresh, err := p.dial(ctx, target)
+	if err == nil {
+		p.putIdle(fresh)
 	}
 	return err
 }

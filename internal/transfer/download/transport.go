@@ -108,8 +108,6 @@ type connection struct {
 	// maxResponseBytes is its longest response, to which its TCP window has grown.
 	maxResponseBytes int64
 	idleSince        time.Time
-	// reusableUntil is zero without TLS.
-	reusableUntil time.Time
 }
 
 // close skips the TLS close notification, whose write could block.

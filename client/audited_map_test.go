@@ -1,0 +1,45 @@
+package client_test
+
+import (
+	"testing"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/client"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/api/apitest"
+)
+
+func TestClientThatFetchesAuditedMapsOutlastsItsOnlySeed(t *testing.T) {
+	t.Parallel()
+	mesh := apitest.Start(t, 4)
+	mesh.Publish(map[string][]byte{"file": []byte("data")})
+	archive, err := trustfile.Load(mesh.ArchiveFile)
+	if err != nil {
+		t.Fatal(err)
+	}
+	archive.ServerURLs, archive.ServerRegions = []string{mesh.Servers[0].URL}, nil
+	if err := archive.Save(mesh.ArchiveFile); err != nil {
+		t.Fatal(err)
+	}
+	reader := openReader(t, mesh, client.Options{})
+	if _, err := reader.FetchAuditedMap(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	mesh.Servers[0].Kill()
+	if _, err := reader.FetchAuditedMap(t.Context()); err != nil {
+		t.Errorf("FetchAuditedMap without the seed: %v", err)
+	}
+}
+
+func TestAuditSamplesEveryVersionThatIsNotRetired(t *testing.T) {
+	t.Parallel()
+	mesh := apitest.Start(t, 1)
+	mesh.Publish(map[string][]byte{"file": []byte("old"), "retired": []byte("withdrawn")})
+	mesh.Source.Retire("obsolete", "retired")
+	inventory := attestation.Inventory{Epoch: mesh.Publish(map[string][]byte{"file": []byte("new")})}
+	objects, err := openReader(t, mesh, client.Options{}).ListAuditedObjects(t.Context(), inventory)
+	if err != nil || len(objects) != 2 || objects[0] != content.DescribeBytes([]byte("old")) {
+		t.Errorf("objects=%v error=%v, expected the old and the new version", objects, err)
+	}
+}

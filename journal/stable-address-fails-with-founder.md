@@ -1,0 +1,11 @@
+# The stable address failed when the founder's server stopped
+
+**Found by** the clients tester, a model: `clients3/stable-address-fails-with-founder`. The redirector had the archive file from `init`.
+
+**Cause.** A client learned further servers only by reading bytes, which a redirector never does.
+
+**Fix.** Fetching the audited map also keeps a holder map. The relay of `/v1` still uses only the servers of the archive file.
+
+**Tests.** `TestClientThatFetchesAuditedMapsOutlastsItsOnlySeed` failed without the fix.
+
+**Cost.** A redirector fetches a holder map about every 20 s.
