@@ -29,11 +29,6 @@ func (c *Client) FetchAuditedMap(ctx context.Context) (*AuditedMap, error) {
 	if err != nil {
 		return nil, err
 	}
-	// A caller that reads no bytes would otherwise know only the seeds.
-	if c.holders.Load() == nil {
-		c.fetchHolderMap(ctx)
-	}
-	c.scheduleRefresh()
 	members := mesh.snapshot.Members
 	audited := &AuditedMap{
 		Members: newMembership(members), RefreshInterval: members.ResolvePolicy(c.genesis.Policy).AttestationMinInterval,
@@ -46,6 +41,11 @@ func (c *Client) FetchAuditedMap(ctx context.Context) (*AuditedMap, error) {
 			audited.Mirrors = append(audited.Mirrors, newMirror(mirror))
 		}
 	}
+	// A caller that reads no bytes would otherwise know only the seeds.
+	if len(c.listMappedMirrors()) < max(len(audited.Mirrors), 1) {
+		c.fetchHolderMap(ctx)
+	}
+	c.scheduleRefresh()
 	return audited, nil
 }
 

@@ -4,7 +4,8 @@
 
 **Cause.** A client learned further servers only by reading bytes, which a redirector never does.
 
-**Fix.** Fetching the audited map also keeps a holder map. The relay of `/v1` still uses only the servers of the archive file.
+**Fix.** Fetching the audited map also keeps a holder map, and renews it at once if it has fewer servers. Without that renewal the script still failed.
+The relay of `/v1` still uses only the servers of the archive file.
 
 **Tests.** `TestClientThatFetchesAuditedMapsOutlastsItsOnlySeed` failed without the fix.
 
