@@ -41,7 +41,7 @@ Random receivers measured the same as the chosen ones, which make the doubling c
 My first version crashed a voter that cached a change before its first epoch. Repeated runs of the package found that, and `TestVoterStartsWithACachedChange` keeps it.
 
 **Script.** It passes, and so does its control. The update took 131 and 151 s, and the slowest small save of the first run 6.8 s.
-With two of the seven servers on 8c0cff3, which lacks the methods, it took 127 s and no save failed (one run). Shaped downlinks were not tested.
+With two of the seven servers on 8c0cff3, which lacks the methods, it took 127 s and no save failed (one run). With shaped downlinks too, it took 89 s (one run).
 
 **Cost.** Four peer methods, up to 32 MiB of memory, and one round trip before each large submission. A faulty voter can keep replication active.
 Six concurrent publishes of 8,000 files among seven unshaped servers took 4.2, 4.9 and 4.4 s, against 4.7, 4.1 and 3.8 s before, alternately on a loaded machine.

@@ -47,6 +47,8 @@ type Consensus struct {
 	LacksReceiptQuorum bool `json:"lacks_receipt_quorum,omitempty"`
 	// FullOperators names the operators whose online servers are all full, if a new file needs a copy at one of them.
 	FullOperators []string `json:"full_operators,omitempty"`
+	// UnavailableOperators is the same for those whose servers with space all drain or fail reads of their public URL.
+	UnavailableOperators []string `json:"unavailable_operators,omitempty"`
 }
 
 // Repair describes the replication of the archive. Holders are audited, distinct operators.

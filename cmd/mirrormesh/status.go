@@ -73,6 +73,9 @@ func printEpochStatus(output io.Writer, status client.Status) {
 	if len(consensus.FullOperators) > 0 {
 		printLine(output, "Publishing\tBLOCKED unless a file still fits on the full servers of: %s", escapeText(strings.Join(consensus.FullOperators, ", ")))
 	}
+	if len(consensus.UnavailableOperators) > 0 {
+		printLine(output, "Publishing\tBLOCKED unless uploads still succeed on the draining or unreachable servers of: %s", escapeText(strings.Join(consensus.UnavailableOperators, ", ")))
+	}
 	if consensus.IsStalled {
 		printLine(output, "Stalled\t%s", escapeText(consensus.Explanation))
 	}

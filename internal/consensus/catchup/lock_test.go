@@ -87,3 +87,14 @@ func TestRecentConfirmationEndsWithAPartition(t *testing.T) {
 		}
 	})
 }
+
+// A status reads the epoch and then the lock. In between, the voter may commit one epoch and lock the next.
+func TestLockOfALaterEpochPreventsAConfirmation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := ledgertest.Open(t, archive)
+		store.RecordLock(certificate.Header{Epoch: 2})
+		if answer := joinServer(t, newMesh(t), 0, store, nil).getStatus(); answer.Epoch != 0 || !answer.HasProposal {
+			t.Errorf("status=%+v, expected Epoch=0 with HasProposal=true", answer)
+		}
+	})
+}

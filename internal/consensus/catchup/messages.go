@@ -121,7 +121,9 @@ func (s *Service) getStatus() status {
 	hasUnknownVotes, voters := s.ledger.HasUnknownVotes(), s.ledger.Current().Voters
 	isRecovering := slices.Contains(voters, s.self) && ((len(voters) > 1 && hasUnknownVotes) || (len(voters) == 1 && s.anchor.IsEmptied()))
 	epoch := s.getEpoch()
-	return status{Epoch: epoch, IsReady: s.isReady() && !isRecovering, HasProposal: s.ledger.HasLock(epoch + 1)}
+	// Since that read, the voter may have committed an epoch that a peer had already certified, and locked the next.
+	hasLock := s.ledger.HasLock(epoch+1) || (len(voters) > 1 && s.ledger.GetLockedHeader().Epoch > epoch)
+	return status{Epoch: epoch, IsReady: s.isReady() && !isRecovering, HasProposal: hasLock}
 }
 
 func (s *Service) answerStatus(request statusRequest) status {

@@ -62,3 +62,18 @@ func TestStatusAppliesAChangedReceiptCount(t *testing.T) {
 		}
 	}
 }
+
+func TestStatusNamesDrainingAndUnreachableOperatorsThatASaveNeeds(t *testing.T) {
+	mesh := apitest.Start(t, 4)
+	for unreachableCount, expected := range [][]string{nil, {"operator-0", "operator-3"}} {
+		mesh.SetStatuses(func(status *audit.ServerStatus) {
+			status.Draining = status.Index == 3
+			if status.Index < unreachableCount {
+				status.State, status.Cause = audit.Unverified, audit.CausePublicRead
+			}
+		})
+		if actual := getJSON[protocol.StatusReport](t, mesh, protocol.StatusRoute).Consensus.UnavailableOperators; !slices.Equal(actual, expected) {
+			t.Errorf("unreachableCount=%d: unavailableOperators=%q, expected %q", unreachableCount, actual, expected)
+		}
+	}
+}

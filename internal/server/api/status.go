@@ -84,12 +84,12 @@ func (h *Handler) describeConsensus(state *ledger.State, snapshot *audit.Snapsho
 			missingVoters[index].Reason = "It does not answer in this epoch."
 		}
 	}
-	hasReceiptQuorum, fullOperators := h.checkReceiptQuorum(state, snapshot)
+	hasReceiptQuorum, fullOperators, unavailableOperators := h.checkReceiptQuorum(state, snapshot)
 	return protocol.ConsensusReport{
 		Phase: string(status.Phase), Round: status.Round, IsStalled: status.IsStalled, Explanation: status.Explanation,
 		PendingChangeCount: status.PendingCount, VoterCount: len(state.Voters), QuorumSize: state.Voters.QuorumSize(),
 		QuorumMargin: len(state.Voters) - len(missing) - state.Voters.QuorumSize(), MissingVoters: missingVoters,
-		LacksReceiptQuorum: !hasReceiptQuorum, FullOperators: fullOperators,
+		LacksReceiptQuorum: !hasReceiptQuorum, FullOperators: fullOperators, UnavailableOperators: unavailableOperators,
 	}
 }
 
@@ -98,31 +98,38 @@ func isMissing(server *audit.ServerStatus) bool {
 }
 
 // checkReceiptQuorum reports whether the receipts of the operators that are online would save a file.
-// If that needs an operator whose online servers are all full, it also returns the names of all such operators.
-func (h *Handler) checkReceiptQuorum(state *ledger.State, snapshot *audit.Snapshot) (hasQuorum bool, fullOperators []string) {
-	var onlineIndexes, writableIndexes []int
-	for _, member := range state.Members.Servers {
-		server := snapshot.Find(member.Key)
-		if member.State != membership.ServerActive || (server != nil && isMissing(server)) {
-			continue
+// If so, it also returns the lists FullOperators and UnavailableOperators of the report.
+func (h *Handler) checkReceiptQuorum(state *ledger.State, snapshot *audit.Snapshot) (hasQuorum bool, fullOperators, unavailableOperators []string) {
+	listOperators := func(isIncluded func(*audit.ServerStatus) bool) (indexes []int) {
+		for _, member := range state.Members.Servers {
+			server := snapshot.Find(member.Key)
+			if member.State == membership.ServerActive && (server == nil || (!isMissing(server) && isIncluded(server))) && !slices.Contains(indexes, member.OperatorIndex) {
+				indexes = append(indexes, member.OperatorIndex)
+			}
 		}
-		if !slices.Contains(onlineIndexes, member.OperatorIndex) {
-			onlineIndexes = append(onlineIndexes, member.OperatorIndex)
-		}
-		if (server == nil || !server.Full) && !slices.Contains(writableIndexes, member.OperatorIndex) {
-			writableIndexes = append(writableIndexes, member.OperatorIndex)
-		}
+		return indexes
 	}
 	rule := changeset.NewReceiptRule(state.Members.ResolvePolicy(h.config.Ledger.Genesis().Policy), state.Members)
-	if hasQuorum = rule.Accepts(onlineIndexes); !hasQuorum || rule.Accepts(writableIndexes) {
-		return hasQuorum, nil
+	onlineIndexes := listOperators(func(*audit.ServerStatus) bool { return true })
+	if !rule.Accepts(onlineIndexes) {
+		return false, nil, nil
 	}
-	for _, index := range onlineIndexes {
-		if !slices.Contains(writableIndexes, index) {
-			fullOperators = append(fullOperators, state.Members.Operators[index].Name)
+	listNeededNames := func(indexes, subset []int) (names []string) {
+		if rule.Accepts(subset) {
+			return nil
 		}
+		for _, index := range indexes {
+			if !slices.Contains(subset, index) {
+				names = append(names, state.Members.Operators[index].Name)
+			}
+		}
+		return names
 	}
-	return true, fullOperators
+	writableIndexes := listOperators(func(server *audit.ServerStatus) bool { return !server.Full })
+	availableIndexes := listOperators(func(server *audit.ServerStatus) bool {
+		return !server.Full && !server.Draining && server.Cause != audit.CausePublicRead
+	})
+	return true, listNeededNames(onlineIndexes, writableIndexes), listNeededNames(writableIndexes, availableIndexes)
 }
 
 // shardPaths holds the objects that the last status named for each shard that is at risk as a whole, under manifestRoot.
