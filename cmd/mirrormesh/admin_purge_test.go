@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset/changesettest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
@@ -20,6 +21,8 @@ func TestPurgeKeepsTheBytesOfARestorableVersion(t *testing.T) {
 	replacement.Reason = "replaced"
 	f.Source.Apply(replacement)
 	f.Source.Retire("withdrawn", "survey/personal", "copy")
+	f.checkNoError(trustfile.SaveKey("publisher.key", archive.PublisherKey))
+	f.checkContains(f.run(exitSuccess, "retire", "survey/results", "--reason", "test", "--key", "publisher.key", "--dry-run"), "Restorable versions that are retired with them: 1")
 	restorableID := content.DescribeBytes([]byte{1}).ID.String()
 	checkPaths := func() {
 		output := f.run(exitSuccess, "admin", "purge", "survey", "--dry-run")

@@ -63,6 +63,8 @@ type retirementReport struct {
 	// OtherVersions and SameContent stay readable.
 	OtherVersions []client.File `json:"other_versions"`
 	SameContent   []client.File `json:"same_content"`
+	// Unrestorable are the restorable versions that the retirement of their path's live version ends.
+	Unrestorable []client.File `json:"unrestorable,omitempty"`
 
 	// isRetired is set once Files are retired. The servers then leave them out of a search by content.
 	isRetired bool
@@ -144,12 +146,15 @@ func (r *retirementReport) retireLateVersions(command *cobra.Command, global *gl
 	}
 }
 
-// findReadableVersions sets OtherVersions and SameContent.
+// findReadableVersions sets OtherVersions and SameContent, and adds to Unrestorable.
 func (r *retirementReport) findReadableVersions(ctx context.Context, archive *client.Client, path string, options client.RetireOptions) error {
 	otherVersions := []client.File{}
-	isRetired := map[manifest.Key]bool{}
+	isRetired, isPathRetired := map[manifest.Key]bool{}, map[string]bool{}
 	for _, file := range r.Files {
 		isRetired[getVersionKey(file)] = true
+		if file.SupersededEpoch == 0 && file.RetiredEpoch == 0 {
+			isPathRetired[file.Path] = true
+		}
 	}
 	for version, err := range archive.Versions(ctx, path, options.Recursive) {
 		if err != nil {
@@ -157,6 +162,9 @@ func (r *retirementReport) findReadableVersions(ctx context.Context, archive *cl
 		}
 		if version.State == client.StateSuperseded && !isRetired[getVersionKey(version.File)] {
 			otherVersions = append(otherVersions, version.File)
+		}
+		if version.State == client.StateRestorable && isPathRetired[version.Path] && !isRetired[getVersionKey(version.File)] {
+			r.Unrestorable = append(r.Unrestorable, version.File)
 		}
 	}
 	r.OtherVersions = otherVersions
@@ -173,6 +181,9 @@ func (r *retirementReport) findReadableVersions(ctx context.Context, archive *cl
 
 func (r *retirementReport) printPreview(output io.Writer) {
 	printVersionSample(output, "Files to retire", r.Files)
+	if len(r.Unrestorable) > 0 {
+		printVersionSample(output, "Restorable versions that are retired with them", r.Unrestorable)
+	}
 	r.printReadableVersions(output)
 }
 

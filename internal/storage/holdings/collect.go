@@ -67,7 +67,7 @@ func (s *Service) isExpired(id content.ID) (bool, error) {
 }
 
 // isPastRetention needs both the certified time and the local clock to have passed the period, so neither alone causes a deletion.
-// Nobody decided to retire a version that a format 1 replacement ended, so only a purge deletes it.
+// Nobody decided to retire a version that a format 1 replacement ended, so its period starts when its path is retired.
 func (s *Service) isPastRetention(record ledger.ObjectRecord) (bool, error) {
 	if !s.isCaughtUp() {
 		return false, nil
@@ -76,12 +76,17 @@ func (s *Service) isPastRetention(record ledger.ObjectRecord) (bool, error) {
 	if state.FindPurgeEpoch(record) != 0 {
 		return true, nil
 	}
-	retiredAt := time.Unix(record.RetiredUnix, 0)
-	if record.IsLive() || min(state.Header.Time().Sub(retiredAt), time.Since(retiredAt)) <= state.Members.ResolvePolicy(s.config.Policy).RetentionPeriod {
+	hasElapsed := func(start time.Time) bool {
+		return min(state.Header.Time().Sub(start), time.Since(start)) > state.Members.ResolvePolicy(s.config.Policy).RetentionPeriod
+	}
+	if record.IsLive() || !hasElapsed(time.Unix(record.RetiredUnix, 0)) {
 		return false, nil
 	}
-	isRestorable, err := s.config.Ledger.IsRestorable(record)
-	return err == nil && !isRestorable, err
+	if isRestorable, err := s.config.Ledger.IsRestorable(record); err != nil || isRestorable {
+		return false, err
+	}
+	start, err := s.config.Ledger.FindRetentionStart(record)
+	return err == nil && hasElapsed(start), err
 }
 
 // remove deletes the unpinned objects among ids for which mayRemove is true.

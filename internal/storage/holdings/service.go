@@ -46,6 +46,7 @@ type Ledger interface {
 	ShardSummary(shard uint32) ledger.ShardSummary
 	ScanPurged(visit func(content.ID) bool) error
 	IsRestorable(record ledger.ObjectRecord) (bool, error)
+	FindRetentionStart(record ledger.ObjectRecord) (time.Time, error)
 }
 
 // Config configures a [Service].
