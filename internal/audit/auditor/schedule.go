@@ -103,12 +103,16 @@ func (s *Service) startAudits(ctx context.Context, now time.Time) {
 }
 
 func (s *Service) hasCapacity(target *audit.ServerStatus) bool {
-	return s.schedule.runningCount < maxRunningCount && s.schedule.runningCountByOperator[target.OperatorIndex] < maxOperatorRunningCount
+	return s.schedule.runningCount < maxRunningCount && s.schedule.runningCountByOperator[target.AuditingOperator()] < maxOperatorRunningCount
+}
+
+func (c *schedule) addRunningCount(target *audit.ServerStatus, count int) {
+	c.runningCount += count
+	c.runningCountByOperator[target.AuditingOperator()] += count
 }
 
 func (s *Service) startAuditRun(ctx context.Context, e *auditRun) {
-	s.schedule.runningCount++
-	s.schedule.runningCountByOperator[e.target.Status.OperatorIndex]++
+	s.schedule.addRunningCount(e.target.Status, 1)
 	e.service, e.startedAt = s, time.Now()
 	s.startTask(func() completion {
 		e.run(ctx)
@@ -137,8 +141,7 @@ func (s *Service) queueSuspicions(suspicions []suspicion, now time.Time) {
 // finishAudit turns the result of an audit run into a verdict.
 func (s *Service) finishAudit(ctx context.Context, e *auditRun, now time.Time) {
 	server, policy := e.target.Status, &s.config.Policy
-	s.schedule.runningCount--
-	s.schedule.runningCountByOperator[server.OperatorIndex]--
+	s.schedule.addRunningCount(server, -1)
 	d := e.assignment
 	if d == nil {
 		return
