@@ -1,21 +1,21 @@
 # The limits that 420af68 admitted
 
 The journal and the documents of that release admitted 77 limits, weak tests and unconfirmed fixes. A reviewer, a model, judged each at 9886d40,
-mostly from the journal and the documents. It ran tests only for J53 to J63 and J75.
+mostly from the journal and the documents. It ran tests only for J53 to J63 and J75. Fixers, also models, revised rows since.
 
 | State | Rows | Meaning |
 |---|---|---|
 | Fixed | 13 | |
-| No fix can exist | 8 | The row or its link has the argument. Those of J17, J20, J35 and J38 are the reviewer's |
-| Does not reproduce | 5 | Under the stated conditions |
-| Partly fixed | 17 | The remainder is not settled, unless the row says why it stays |
-| Not settled | 34 | |
+| No fix can exist | 13 | The row or its link has the argument. Those of J17, J20, J35 and J38 are the reviewer's |
+| Does not reproduce | 7 | Under the stated conditions |
+| Partly fixed | 18 | The remainder is not settled, unless the row says why it stays |
+| Not settled | 26 | |
 
 | ID | Limit | State | Evidence and remainder |
 |---|---|---|---|
 | J1 | Restored voters fork | No fix can exist | They wait up to 30 s, and keep and list the lost saves. A longer isolation still forks: [restored-founder-confirms-lost-save](restored-founder-confirms-lost-save.md) |
 | J2 | A fork outlasts contact | No fix can exist | In general, for servers and for caches. A rule that would free some clients was not built: [restored-founder-confirms-lost-save](restored-founder-confirms-lost-save.md), [client-cache-keeps-fork](client-cache-keeps-fork.md) |
-| J3 | Gaps in the anchor | Not settled | All three remain assumptions. A related stall was fixed: [undelivered-anchor-epoch](undelivered-anchor-epoch.md) |
+| J3 | Gaps in the anchor | No fix can exist | A voter that has lost every record of a change has the state of one that restarted before it, and a quorum of those must resume. Writing the anchor before the commit would narrow only the third gap, and was not tried. See also [undelivered-anchor-epoch](undelivered-anchor-epoch.md) |
 | J4 | A holder serves nobody | Partly fixed | Caps and blocks are attested. A silent refusal still counts: [refusing-holders-block-repair](refusing-holders-block-repair.md). One further attempt failed: [capped-holder-overcounted](capped-holder-overcounted.md) |
 | J5 | Replaced versions in format 1 | Not settled | Only `admin upgrade` protects them. Restorable bytes are kept: [restorable-duplicate-deleted](restorable-duplicate-deleted.md) |
 | J6 | Adopted links count | Fixed | `status` cannot see links in format 1: [adopted-links-lose-saved-files](adopted-links-lose-saved-files.md) |
@@ -26,20 +26,20 @@ mostly from the journal and the documents. It ran tests only for J53 to J63 and 
 | J11 | "Unchanged" for a lost file | Fixed | [publish-unchanged-for-lost-file](publish-unchanged-for-lost-file.md) |
 | J12 | False 404 for a new file | Partly fixed | Open for a voter that denies its commit. Leases still assume clock rates: [confirmation](confirmation.md) |
 | J13 | A listing lacks a new file | Fixed | [confirmation](confirmation.md) |
-| J14 | Stale version, or false 410 | Partly fixed | The 410 is fixed. A liar can still win: [lying-server-confirms-old-version](lying-server-confirms-old-version.md) |
+| J14 | Stale version, or false 410 | Partly fixed | The 410 is fixed. No fix can exist for a liar that alone answers: [lying-server-confirms-old-version](lying-server-confirms-old-version.md) |
 | J15 | Retired bytes are served | Partly fixed | A cut-off server marks its answer, and cannot refuse while reads need no quorum: [confirmation](confirmation.md) |
 | J16 | One operator poses as three | Partly fixed | Operators are authenticated. A liar decides if nobody else answers in 3 s: [authenticated-polls](authenticated-polls.md) |
 | J17 | Plain clients trust a mirror | No fix can exist | A client that checks no hash cannot tell wrong bytes. The 10 s of redirects after an exclusion had no attempt |
 | J18 | Rotten copies count | Not settled | No attempt |
-| J19 | Outsourcers count | Not settled | No attempt at the six kinds. Two lost verdicts were fixed: [intermittent-failures](intermittent-failures.md) |
+| J19 | Outsourcers count | Not settled | No fix can exist for a nearby outside copy, whose answers equal those of a slow disk. The other five kinds had no attempt. Two lost verdicts were fixed: [intermittent-failures](intermittent-failures.md) |
 | J20 | Ranges by SHA-256 | No fix can exist | SHA-256 has no proof for a range, so a check needs the whole file |
-| J21 | False receipts escape | Not settled | No attempt |
+| J21 | False receipts escape | Not settled | No fix can exist for the excused restart, which an honest server with a replaced disk shows too. A fix is left to try for changing auditors: hand over pending receipts. The last soak's case was [the checker's](checker-takes-timeout-for-detection.md) |
 | J22 | A power loss clears droppers | Fixed | [power-loss-clears-dropper](power-loss-clears-dropper.md) |
-| J23 | Byzantine auditor majority | Not settled | No attempt |
-| J24 | Holder counts lag | Not settled | No attempt |
+| J23 | Byzantine auditor majority | No fix can exist | A timeout has no proof, so observers must count verdicts. Any 7 operators can include 4 Byzantine ones, and a group that cannot needs 2f+1 auditors for each server. The further 11 minutes are the price of inheritance (J41) |
+| J24 | Holder counts lag | Not settled | No fix can exist for the minute: until a timeout, a failed mirror looks like a slow one. The 15 s of the status cache had no attempt |
 | J25 | 176 absent files | Partly fixed | The list is still bounded: [lost-files-uncount-intact-files](lost-files-uncount-intact-files.md) |
 | J26 | False regions and rates | Not settled | No attempt |
-| J27 | Third-party clients | Not settled | Python's caches were fixed: [python-cached-url-keeps-first-epoch](python-cached-url-keeps-first-epoch.md). The other listed cases had no attempt |
+| J27 | Third-party clients | Not settled | Python's caches were fixed: [python-cached-url-keeps-first-epoch](python-cached-url-keeps-first-epoch.md). No fix can exist in a server for curl, wget or rclone, whose requests equal those of a correct run. The cases of names had no attempt |
 | J28 | A mix of versions | Not settled | No attempt at these three cases. A fourth was fixed: [concurrent-publishers-mix-a-directory](concurrent-publishers-mix-a-directory.md) |
 | J29 | Refusals on idle links | Fixed | The original benchmark was not repeated: [idle-link-refuses-reads](idle-link-refuses-reads.md) |
 | J30 | Repair stalls on full disks | Partly fixed | The script still stalls in 1 of 40 runs, after several attempts: [repair-stalls-on-full-disks](repair-stalls-on-full-disks.md) |
@@ -51,41 +51,41 @@ mostly from the journal and the documents. It ran tests only for J53 to J63 and 
 | J36 | Unbounded growth | Not settled | Archive files still grow. The memory and the one object were not examined |
 | J37 | A lookup server fails a read | Fixed | [lookup-server-fails-read](lookup-server-fails-read.md) |
 | J38 | An old archive file | No fix can exist | A client that knows only old keys cannot tell their thief from their owners |
-| J39 | A publisher's authority | Not settled | No attempt. Keys for a part of the namespace would be a new feature |
+| J39 | A publisher's authority | No fix can exist | A thief's change has the publisher's signature, and the certified formats give that key the whole namespace. Narrower keys would be a new feature and format |
 | J40 | A thief blocks a rotation | Fixed | In format 3: [stolen-key-blocks-rotation](stolen-key-blocks-rotation.md) |
 | J41 | Careful cheats | Not settled | Only J22 and J42 had an attempt |
 | J42 | Cheats return after a partition | Partly fixed | Fixed for one that goes on violating, in simulation: [cheats-return-after-partition](cheats-return-after-partition.md) |
 | J43 | Keys and withdrawn content | Partly fixed | Whole files are searched, and some compressed ones: [key-guard-reads-whole-files](key-guard-reads-whole-files.md). Auditors can still read blocked files |
-| J44 | Sybils and floods | Not settled | No attempt. They remain assumptions |
+| J44 | Sybils and floods | No fix can exist | Two admitted operators send the same messages whether or not one party runs both, and a flood fills a link before the server sees it. The absent cap on the peer port had no attempt |
 | J45 | P4 needs bandwidth | Not settled | Read, not measured: [storage-leads](storage-leads.md) |
 | J46 | P1 needs bandwidth | No fix can exist | P1 held at 1 Mbit/s. The collapse at a tenth of that had no attempt: [exclusion-at-low-bandwidth](exclusion-at-low-bandwidth.md) |
 | J47 | A cloned snapshot | No fix can exist | Narrowed. The rest needs a counter outside the snapshot: [cloned-snapshot](cloned-snapshot.md) |
 | J48 | Load unverifies servers | Partly fixed | Fixed for slow disks. Not repeated with 600 servers: [slow-server-mostly-unverified](slow-server-mostly-unverified.md) |
 | J49 | Reads fail at 600 servers | Not settled | Not repeated |
-| J50 | An equivocator is not excluded | Not settled | No attempt |
+| J50 | An equivocator is not excluded | No fix can exist | An honest server whose key runs twice signs the same two inventories, and I1 forbids its exclusion. The variant that answers under its attested incarnation is still untested |
 | J51 | Eviction differs from the design | Not settled | The delays and the stop at 5 holders remain |
 | J52 | No full soak has passed | Not settled | A later run failed too: [soak-after-fixes](soak-after-fixes.md). The cause of one earlier failure was fixed: [dashboard-answers-from-old-disk](dashboard-answers-from-old-disk.md) |
 | J53 | Refusals in a burst | Partly fixed | Two of three gaps are closed. No burst was run: [eased-rules-review](eased-rules-review.md) |
-| J54 | The rule for I2 | Not settled | Reviewed. Its gaps follow J21 and J41: [eased-rules-review](eased-rules-review.md) |
+| J54 | The rule for I2 | Partly fixed | The 5 further minutes end at a false receipt. The other gaps follow J21 and J41: [eased-rules-review](eased-rules-review.md) |
 | J55 | P3's final read | Fixed | [eased-rules-review](eased-rules-review.md) |
-| J56 | The soak's conditions | Not settled | Reviewed, and unchanged: [eased-rules-review](eased-rules-review.md) |
+| J56 | The soak's conditions | Not settled | Three conditions are justified. The 75 s cannot shrink while the soak [fails reads after them](soak-after-fixes.md): [eased-rules-review](eased-rules-review.md) |
 | J57 | The upgrade test | Fixed | [upgrade-test](upgrade-test.md), [planned-stop-recorded-late](planned-stop-recorded-late.md) |
 | J58 | The partition test | Fixed | It passed 48 of 48 runs under load: [repair-stalls-on-full-disks](repair-stalls-on-full-disks.md) |
 | J59 | A broken lease is missed | Fixed | [eased-rules-review](eased-rules-review.md) |
-| J60 | The checker's blind spots | Partly fixed | One of five is narrowed: [eased-rules-review](eased-rules-review.md) |
+| J60 | The checker's blind spots | Partly fixed | Two of five are narrowed: [eased-rules-review](eased-rules-review.md) |
 | J61 | False violations | Not settled | Reviewed, and unchanged: [eased-rules-review](eased-rules-review.md) |
 | J62 | CI cannot break a deadline | Partly fixed | Faults last 170 s. Overload and real disks are still absent: [eased-rules-review](eased-rules-review.md) |
 | J63 | Relaxed tests | Fixed | One is restored, and three are justified: [eased-rules-review](eased-rules-review.md) |
-| J64 | Never checked | Not settled | The journal has no run of these |
+| J64 | Never checked | Not settled | DuckDB 1.5.1's `httpfs` read a Parquet file over HTTP, and summed a million rows correctly over S3. The others have no run |
 | J65 | Read collapse in a region | Not settled | Not repeated |
-| J66 | Cold clients after a partition | Not settled | Not repeated |
+| J66 | Cold clients after a partition | Does not reproduce | On 32 servers without other load: after two partitions of 150 s with two small sides, 600 of 600 new clients read correctly, the slowest in 74 ms. The original run was saturated, as in J33 |
 | J67 | False-receipt cheats return | Does not reproduce | One run of 38 minutes with 32 servers: [repeated-cheat-runs](repeated-cheat-runs.md) |
 | J68 | Outsourcers stay verified | Does not reproduce | The same run, in the easy case: [repeated-cheat-runs](repeated-cheat-runs.md) |
 | J69 | False capacity estimates | Partly fixed | As J29. The soak was not repeated: [idle-link-refuses-reads](idle-link-refuses-reads.md) |
 | J70 | A stranded saved file | Partly fixed | As J8. Run A was not repeated: [stranded-file-read-fails](stranded-file-read-fails.md) |
 | J71 | Power loss and disk errors | Not settled | No real power loss or device error. Three faults in the order of syncs were fixed: [receipt-sync-order](receipt-sync-order.md) |
 | J72 | P4 without inodes | Not settled | Not repeated. A related bug was fixed: [inode-reserve-exhausted](inode-reserve-exhausted.md) |
-| J73 | 503 behind a retirement | Not settled | Not repeated at that size |
+| J73 | 503 behind a retirement | Does not reproduce | On 32 servers: none of 320 plain reads just after 40 retirements got 503. Half went to servers that were paused during the retirement. 316 got 410, and 4 got 200 |
 | J74 | A starved publisher | Does not reproduce | On one machine, which has no distant publisher: [invalid-receipts-fill-pools](invalid-receipts-fill-pools.md) |
 | J75 | A read failed on 40 servers | Does not reproduce | 0 of 20 runs of that test with `-race` failed. It had failed only once, so that is weak evidence |
 | J76 | Race detector crash | Does not reproduce | 0 of 40 runs of the package: [repeated-cheat-runs](repeated-cheat-runs.md) |

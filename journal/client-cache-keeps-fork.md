@@ -14,3 +14,5 @@ It would then report a saved file as absent, where it now fails. The cache exist
 | Follow the later header time | An isolated fork has the current time too |
 | The servers' rule: a change of the cached voters prevails | It needs the epoch that appointed those voters, or an earlier term of the same voters lets former keys move the client. A server has that in its membership, and a reader's checkpoint does not. It would cover only forks that kept their voters while the archive changed them. Not built |
 | Follow a quorum of the cached voters' signed statements | Restored voters would sign them for the fork too |
+
+No fix can exist for the tested case, whose two histories are interchangeable. For a fork that kept voters which the archive replaced, a fix is left to try: the third row.

@@ -9,7 +9,7 @@ A model that wrote none of them judged each from the code. The verdicts are mode
 | | A 429 excuses a library read | Too weak; restored | `TestRefusalIsPermittedOnlyUnderEveryCondition` |
 | | One busy mirror suffices | Justified | The others may be offline, and the share is bounded |
 | J54 | A timeout is no detection | Justified | Honest servers have them too, and no deadline moves |
-| | 15 minutes for `outsource`; 10 for `false-repair`; 5 more for `receipt-without-claiming`; no rule for `receipt-failing-spot-check` | Justified as rules | They match the product's documented limits (J19, J21, J41), which stay open |
+| | 15 minutes for `outsource`; 10 for `false-repair`; 5 more for `receipt-without-claiming`; no rule for `receipt-failing-spot-check` | Justified as rules | They match the product's documented limits (J19, J21, J41), which stay open. The 5 minutes now end at a false receipt: `TestSignerMayReturnAfterALossButNotAfterAFalseReceipt` |
 | | No deadline for five kinds | Too weak; not restored | One that is never detected is only undecided. The cheats would have to record when they lie |
 | J55 | "Not found" after an unacknowledged deletion | Justified; tightened | The deletion may be certified. The checker now requires the read by epoch: `TestFinalReadAllowsForAnUnacknowledgedDeletion` |
 | J56 | Generators at nice -15 | Justified | It raises the load |
@@ -18,7 +18,7 @@ A model that wrote none of them judged each from the code. The verdicts are mode
 | | Any read may fail for 75 s after a restart of all servers | Too weak; not restored | The limit comes from a result, not a promise. A new one needs soak runs, and none was made |
 | J59 | A broken lease is missed | Too weak; fixed | See below |
 | J60 | One reset suspends "reads succeed" | Too weak; narrowed | It excuses only its own server. Two servers still suspend the rule: `TestOneUndeclaredRestartExcusesOnlyItsOwnServer` |
-| | An honest server may be unverified for 11 minutes | Too weak; not restored | The record lacks the injected damage that justifies it. The upgrade tests in CI allow no unverified server under replacements |
+| | An honest server may be unverified for 11 minutes | Too weak; narrowed | It gets 4 minutes unless an audit found a file missing: `TestOnlyMissingFilesJustifyTheLongerRecovery` |
 | | Holders of 256 files; no purges or `/v1/challenge`; excused plain errors | Too weak; not restored | These need more in the record |
 | J61 | False violations | Justified | They fail a correct mesh, and hide nothing. Not fixed |
 | J62 | CI is too brief for a deadline | Too weak; restored | `TestDeadlinesHoldUnderLastingFaults`. P6's deadline is still longer |
@@ -29,6 +29,15 @@ A model that wrote none of them judged each from the code. The verdicts are mode
 | | The scheduler's tests have no slow start | Too weak; restored | The fixture has the product's window. Five tests whose expected values assume a full window ask for it |
 
 The changes of J53 and J60 ran only on synthetic records.
+
+## The changes of ba4d08d
+
+Another model, which wrote neither, judged these from the code.
+
+| Change | Verdict | Reason |
+|---|---|---|
+| The upgrade test excuses a restarted server's missed audits | Justified | An audit during a stop must fail, and its verdict arrives at a random time. The earlier wait accepted any state of any server; this one fails on another server or cause. The two pass lifetimes afterwards are unchanged |
+| The checker accepts a `Get "URL": ` prefix | Justified | The anchored list of errors after it is the same, and applies only to a stopping server that sent no byte. A timeout with the prefix is still a violation |
 
 ## Leases
 

@@ -21,3 +21,6 @@ If every other seed is silent, it takes 1.25 s longer.
 
 **Open.** `TestKnownIssueLyingServerConfirmsAReplacedVersion`: the liar still wins if no other seed answers in time, if the archive file has one seed, or if the second seed lies too. Below 32 operators, `operator invite` can list two servers of one. A running client
 trusts one holder's word on a cached path until its next refresh, about 20 s later. Closing that needs a second request for every read.
+
+No fix can exist for the old bytes: if only the liar answers, the client sees the same messages as in a mesh where nothing changed and the others are down, and reads need no quorum.
+For the missing mark, a fix is left to try: voters sign the reader's nonce. That is a poll for each new reader, and earlier releases cannot answer it.

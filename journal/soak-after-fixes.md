@@ -19,5 +19,5 @@ Servers now need [7% to 24% more CPU time](cost-of-correctness.md#after-the-late
 None of the 74 million generated reads was wrong. Both records kept P1 to P6, and no honest server was excluded. These checks failed, and their causes were not traced:
 
 - The recorders had 12 and 714 failed reads that the checker requires to succeed. Some ended after 30 s with "no mirror is known".
-- In one record, a server that signs receipts without claiming the files was verified in 7.5% of the judged views. The limit is 3%.
+- In one record, a server that signs receipts without claiming the files was verified in 7.5% of the judged views. The limit is 3%. That was later traced to [the checker](checker-takes-timeout-for-detection.md).
 - The mean number of goroutines grew from 356 to 402 between the first two windows, where the limit is 391. It was 330 to 335 afterwards.

@@ -17,3 +17,4 @@ It also requires that a second read of the same object sends none. `TestSearchTa
 **Cost.** Past the limit, each further unreachable object costs up to 32 requests in 10 s, in place of none.
 
 **Limit.** A file more than 32 ranks beyond its listed servers still depends on the shared limit.
+A fix is left to try: queue such searches in order of arrival, which would help after a finite burst. Not attempted.
