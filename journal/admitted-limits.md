@@ -6,16 +6,16 @@ mostly from the journal and the documents. It ran tests only for J53 to J63 and 
 | State | Rows | Meaning |
 |---|---|---|
 | Fixed | 13 | |
-| No fix can exist | 13 | The row or its link has the argument. Those of J17, J20, J35 and J38 are the reviewer's |
+| No fix can exist | 12 | The row or its link has the argument. Those of J17, J20, J35 and J38 are the reviewer's |
 | Does not reproduce | 7 | Under the stated conditions |
 | Partly fixed | 18 | The remainder is not settled, unless the row says why it stays |
-| Not settled | 26 | |
+| Not settled | 27 | |
 
 | ID | Limit | State | Evidence and remainder |
 |---|---|---|---|
 | J1 | Restored voters fork | No fix can exist | They wait up to 30 s, and keep and list the lost saves. A longer isolation still forks: [restored-founder-confirms-lost-save](restored-founder-confirms-lost-save.md) |
 | J2 | A fork outlasts contact | No fix can exist | In general, for servers and for caches. A rule that would free some clients was not built: [restored-founder-confirms-lost-save](restored-founder-confirms-lost-save.md), [client-cache-keeps-fork](client-cache-keeps-fork.md) |
-| J3 | Gaps in the anchor | No fix can exist | A voter that has lost every record of a change has the state of one that restarted before it, and a quorum of those must resume. Writing the anchor before the commit would narrow only the third gap, and was not tried. See also [undelivered-anchor-epoch](undelivered-anchor-epoch.md) |
+| J3 | Gaps in the anchor | Not settled | No fix can exist for a lost anchor: a voter that has lost every record of a change has the state of one that restarted before it, and a quorum of those must resume. Writing the anchor before the commit would narrow only the third gap, and was not tried. See also [undelivered-anchor-epoch](undelivered-anchor-epoch.md) |
 | J4 | A holder serves nobody | Partly fixed | Caps and blocks are attested. A silent refusal still counts: [refusing-holders-block-repair](refusing-holders-block-repair.md). One further attempt failed: [capped-holder-overcounted](capped-holder-overcounted.md) |
 | J5 | Replaced versions in format 1 | Not settled | Only `admin upgrade` protects them. Restorable bytes are kept: [restorable-duplicate-deleted](restorable-duplicate-deleted.md) |
 | J6 | Adopted links count | Fixed | `status` cannot see links in format 1: [adopted-links-lose-saved-files](adopted-links-lose-saved-files.md) |

@@ -10,4 +10,4 @@
 
 **Cost.** At most 32 servers of one prefix are audited at once.
 
-**Not attempted.** By reading, four prefixes with hundreds of silent servers each can still take every slot.
+**Open.** Four prefixes with many silent servers can still take every slot: `TestKnownIssueFourSilentOperatorsTakeEveryAuditSlot`. A fix is left to try: reserve a slot for each operator.

@@ -56,3 +56,15 @@ func TestKnownIssueInventedEpochLeavesAServerVerified(t *testing.T) {
 		knownissue.ExpectFailure(m.t, m.getStatus(1, 0).State != audit.Verified, "a server that attests an uncertified epoch is verified")
 	})
 }
+
+func TestKnownIssueFourSilentOperatorsTakeEveryAuditSlot(t *testing.T) {
+	genesis := newTestArchive(5, 5*maxOperatorRunningCount).Genesis
+	servers := audit.Evaluate(genesis.Members, genesis.Policy, nil, nil, time.Now()).Servers
+	service := &Service{schedule: newSchedule(genesis.Policy)}
+	for _, silent := range servers {
+		if silent.OperatorIndex != servers[0].OperatorIndex && service.hasCapacity(silent) {
+			service.schedule.addRunningCount(silent, 1)
+		}
+	}
+	knownissue.ExpectFailure(t, service.hasCapacity(servers[0]), "four operators have runningCount=%d", service.schedule.runningCount)
+}
