@@ -40,8 +40,19 @@ func (c *Client) HasEffect(ctx context.Context, members *Membership, change Memb
 
 func (c *Client) hasEffect(ctx context.Context, members *membership.Membership, change membership.Change) (bool, error) {
 	hasEffect := members.HasEffect(change)
-	if !hasEffect || len(change.Versions) == 0 {
+	if !hasEffect || change.Kind != membership.PurgeObjects {
 		return hasEffect, nil
+	}
+	if len(change.Versions) == 0 { // An earlier purge of an ID does not cover a later retirement.
+		contents := make([]File, len(change.IDs))
+		for index, id := range change.IDs {
+			contents[index].BLAKE3 = id
+		}
+		located, err := c.LocateContents(ctx, contents)
+		isKept := func(file File) bool {
+			return file.RetiredEpoch != 0 && !members.IsPurged(file.BLAKE3, file.RetiredEpoch)
+		}
+		return err == nil && !slices.ContainsFunc(located, isKept), err
 	}
 	var keys []manifest.Key
 	for _, version := range change.Versions {
