@@ -110,11 +110,13 @@ func (n *node) runServices(ctx context.Context, dataVolume *volume.Volume, store
 	return errors.Join(context.Cause(ctx), ledgerErr)
 }
 
-// openPublicTLS reuses a source of certificate files, so that the previous certificate outlasts a
+// openPublicTLS reuses the source, so that the previous certificate outlasts a
 // restart of the services while the files are unreadable. ACME renewal ends with ctx.
 func (n *node) openPublicTLS(ctx context.Context) (source publictls.Source, err error) {
-	if n.config.Public.CertificateFile == "" || n.publicTLS.TLS == nil {
+	if n.publicTLS.TLS == nil {
 		n.publicTLS, err = publictls.New(ctx, n.config.Public, n.config.DataDirectory, n.logger)
+	} else {
+		n.publicTLS = n.publicTLS.Resume(ctx)
 	}
 	return n.publicTLS, err
 }

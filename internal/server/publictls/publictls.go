@@ -9,17 +9,9 @@ import (
 	"crypto/tls"
 	"fmt"
 	"log/slog"
-	"net"
-	"net/url"
 	"path/filepath"
-	"strconv"
-	"strings"
 	"sync"
 	"time"
-
-	"github.com/caddyserver/certmagic"
-	"go.uber.org/zap"
-	"go.uber.org/zap/zapcore"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/config"
 )
@@ -32,6 +24,17 @@ type Source struct {
 	TLS *tls.Config
 	// FindExpiry returns when the current certificate expires, or the zero time if there is none yet.
 	FindExpiry func() time.Time
+
+	acme *acmeManager
+}
+
+// Resume returns a source whose renewal runs until ctx ends, after the context of s has ended.
+// It supplies the certificate of s until it has loaded one.
+func (s Source) Resume(ctx context.Context) Source {
+	if s.acme == nil {
+		return s
+	}
+	return startACME(ctx, s.acme.acmeOptions, s.acme.findCertificate())
 }
 
 // New returns the source that public configures. ACME state is kept under
@@ -43,7 +46,7 @@ func New(ctx context.Context, public config.Public, dataDirectory string, logger
 		if _, err := files.getCertificate(nil); err != nil {
 			return Source{}, err
 		}
-		return Source{&tls.Config{MinVersion: tls.VersionTLS12, NextProtos: []string{"http/1.1"}, GetCertificate: files.getCertificate}, files.findExpiry}, nil
+		return Source{TLS: &tls.Config{MinVersion: tls.VersionTLS12, NextProtos: []string{"http/1.1"}, GetCertificate: files.getCertificate}, FindExpiry: files.findExpiry}, nil
 	case public.ACMEDirectory != "":
 		return manageWithACME(ctx, public, filepath.Join(dataDirectory, "acme"), logger)
 	default:
@@ -82,48 +85,4 @@ func (f *certificateFiles) getCertificate(*tls.ClientHelloInfo) (*tls.Certificat
 func (f *certificateFiles) findExpiry() time.Time {
 	certificate, _ := f.getCertificate(nil) // It fails only before the first load, which New has made.
 	return certificate.Leaf.NotAfter
-}
-
-// manageWithACME uses the TLS-ALPN challenge, so the public port is the only one that must be open.
-func manageWithACME(ctx context.Context, public config.Public, storageDirectory string, logger *slog.Logger) (Source, error) {
-	publicURL, err := url.Parse(public.URL)
-	if err != nil {
-		return Source{}, err
-	}
-	warnings := zapcore.AddSync(slog.NewLogLogger(logger.Handler(), slog.LevelWarn).Writer())
-	acmeLogger := zap.New(zapcore.NewCore(zapcore.NewConsoleEncoder(zapcore.EncoderConfig{MessageKey: "message"}), warnings, zapcore.WarnLevel))
-	var manager *certmagic.Config
-	cache := certmagic.NewCache(certmagic.CacheOptions{
-		GetConfigForCert: func(certmagic.Certificate) (*certmagic.Config, error) { return manager, nil },
-		Logger:           acmeLogger,
-	})
-	context.AfterFunc(ctx, cache.Stop)
-	manager = certmagic.New(cache, certmagic.Config{
-		Storage: &certmagic.FileStorage{Path: storageDirectory}, DefaultServerName: publicURL.Hostname(), Logger: acmeLogger,
-	})
-	manager.Issuers = []certmagic.Issuer{certmagic.NewACMEIssuer(manager, certmagic.ACMEIssuer{
-		CA: public.ACMEDirectory, TestCA: public.ACMEDirectory, Email: public.ACMEEmail, Agreed: true,
-		DisableHTTPChallenge: true, AltTLSALPNPort: parseListenPort(public.Listen), Logger: acmeLogger,
-	})}
-	if err := manager.ManageAsync(ctx, []string{publicURL.Hostname()}); err != nil {
-		return Source{}, fmt.Errorf("manage the certificate of %s: %w", publicURL.Hostname(), err)
-	}
-	tlsConfig := manager.TLSConfig()
-	tlsConfig.NextProtos = append([]string{"http/1.1"}, tlsConfig.NextProtos...)
-	// CertMagic's GetCertificate needs a real connection, so the expiry comes from its cache.
-	return Source{tlsConfig, func() (expiry time.Time) {
-		for _, certificate := range cache.AllMatchingCertificates(strings.ToLower(publicURL.Hostname())) {
-			if certificate.Leaf.NotAfter.After(expiry) {
-				expiry = certificate.Leaf.NotAfter
-			}
-		}
-		return expiry
-	}}, nil
-}
-
-// parseListenPort returns the port of a validated listen address.
-func parseListenPort(address string) int {
-	_, text, _ := net.SplitHostPort(address)
-	port, _ := strconv.Atoi(text)
-	return port
 }
