@@ -8,4 +8,6 @@ Found by the third operations tester, a model: `operations3/scrub-omits-lost-fil
 
 **Test**, seen to fail without the fix: `TestScrubCountsMissingObjects`.
 
+The first fix counted a truncated file as both damaged and missing, which the script's control showed: `TestScrubCountsATruncatedObjectOnce`.
+
 **Cost.** A server that is still filling also reports the files that it has yet to fetch.

@@ -208,3 +208,11 @@ func TestScrubCountsMissingObjects(t *testing.T) {
 		requireEqual(t, "missingCount", h.ScrubStatus().MissingCount, lostCount)
 	}
 }
+
+func TestScrubCountsATruncatedObjectOnce(t *testing.T) {
+	h := newHarness(t).start()
+	requireError(t, os.Truncate(h.formatPath("objects", h.publish(1, 100)[0]), 0), nil)
+	requireError(t, h.Scrub(t.Context()), nil)
+	status := h.ScrubStatus()
+	requireEqual(t, "damagedCount and missingCount", [2]int64{status.DamagedCount, status.MissingCount}, [2]int64{1, 0})
+}

@@ -198,14 +198,9 @@ func (s *Service) listShards(flags shardFlags) (shards []uint32) {
 
 // scanShards scans every shard that has one of flags.
 func (s *Service) scanShards(ctx context.Context, flags shardFlags) error {
-	return s.scanShardsAndApply(ctx, flags, func(*claims, missingSet) {})
-}
-
-// scanShardsAndApply is scanShards with the apply of scanShardAndApply.
-func (s *Service) scanShardsAndApply(ctx context.Context, flags shardFlags, apply func(*claims, missingSet)) error {
 	defer s.announce()
 	for index, shard := range s.listShards(flags) {
-		if _, _, err := s.scanShardAndApply(shard, 0, apply); err != nil || ctx.Err() != nil {
+		if _, _, err := s.scanShard(shard, 0); err != nil || ctx.Err() != nil {
 			return errors.Join(err, ctx.Err())
 		}
 		if (index+1)%announceShardCount == 0 {

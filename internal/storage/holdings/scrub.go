@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
 )
@@ -65,8 +66,7 @@ func (s *Service) Scrub(ctx context.Context) error {
 	}
 	defer func() { <-s.scrubSlot }()
 	s.withLock(func() { s.scrubStatus = ScrubStatus{} })
-	countMissing := func(_ *claims, missing missingSet) { s.scrubStatus.MissingCount += int64(len(missing)) }
-	if err := s.scanShardsAndApply(ctx, isClaimed|isAssigned, countMissing); err != nil {
+	if err := s.countMissingObjects(ctx); err != nil {
 		return fmt.Errorf("scrub: %w", err)
 	}
 	onRead := func(byteCount int) error {
@@ -90,6 +90,24 @@ func (s *Service) Scrub(ctx context.Context) error {
 	s.updateFull()
 	if err := cmp.Or(ctx.Err(), firstErr); err != nil {
 		return fmt.Errorf("scrub: %w", err)
+	}
+	return nil
+}
+
+// countMissingObjects scans the claimed and assigned shards, and sets ScrubStatus.MissingCount. A file of the wrong size counts as damaged instead.
+func (s *Service) countMissingObjects(ctx context.Context) error {
+	if err := s.scanShards(ctx, isClaimed|isAssigned); err != nil {
+		return err
+	}
+	for _, shard := range s.IncompleteShards() {
+		err := s.visitLive(shard, func(record ledger.ObjectRecord, isPresent bool) {
+			if !isPresent && s.store.IsAbsent(record.Object.ID) {
+				s.withLock(func() { s.scrubStatus.MissingCount++ })
+			}
+		})
+		if err := errors.Join(err, ctx.Err()); err != nil {
+			return err
+		}
 	}
 	return nil
 }

@@ -211,6 +211,12 @@ func (s *Store) Has(object content.Object) (bool, error) {
 	return info.Mode().IsRegular() && info.Size() == object.Size && !isUnmovable, nil
 }
 
+// IsAbsent reports whether nothing has the name of id, not even a file of the wrong size.
+func (s *Store) IsAbsent(id content.ID) bool {
+	_, err := s.fileSystem.Stat(s.formatPath(objectsName, id))
+	return errors.Is(err, fs.ErrNotExist)
+}
+
 // Fingerprint summarizes the modification times of the object directories, without listing them.
 // It changes when any program adds, removes or replaces an object's file.
 func (s *Store) Fingerprint() signing.Hash {
