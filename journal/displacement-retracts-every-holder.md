@@ -25,8 +25,7 @@ Two options were not built. A delay by rank fails when a server is paused. An at
 
 `TestPartitionsLeaveNoExtraHoldersAndBlockNoSave` passed unchanged in 24 of 24 runs, 4 at a time.
 
-**Cost.** A displacement takes up to 70 s instead of 40 s. The 4 best-ranked holders give up no copy, so a [repair can stall](repair-stalls-on-full-disks.md) on them:
-`TestKnownIssueBestRankedCopyMakesNoRoomForARepair`.
+**Cost.** A displacement takes up to 70 s instead of 40 s. The 4 best-ranked holders gave up no copy, so a repair could stall on them until [leases](repair-stalls-on-full-disks.md#leases).
 
 Servers with different memberships needed [a further rule](differing-rankings-retract-one-shard.md).
 

@@ -10,5 +10,7 @@ It still takes over from an unverified voter: that needed a quorum without the o
 
 **Test**, seen to fail without the fix: `TestDrainingStandbyClaimsNoVacantVote`.
 
+**Script.** It passes.
+
 **Cost.** The next candidate still waits its 75 s. Among 3f+1 voters, format 3's certified rule can still transfer a removed server's vote to a drained one.
 By the code, switching that off uses up one tolerated fault until a takeover.

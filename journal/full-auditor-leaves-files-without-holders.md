@@ -20,4 +20,16 @@ are no majority, an epoch counts once all of them have sampled it. With 7 audito
 **Script.** 2 audited holders after 120 s, in `status` and in `holders`, and after 20 s with `--control`. One run each.
 
 **Cost.** In a small archive, one auditor can then confirm a new file, as when the other is offline.
-Files that are saved just after the disk fills wait about 2 minutes, not one, since a server has 90 s to reach an epoch: `TestKnownIssueFullAuditorDelaysAuditedHolders`.
+
+## The first two minutes
+
+A server has 90 s to reach an epoch, so a file that was saved just after the disk filled still waited about 2 minutes.
+
+**Fix.** A server whose ledger waits for space attests that it is full. A full auditor counts as lagging once it attests an old epoch over 10 s after most of its own auditors had the new one.
+Shortening the 90 s instead would unverify honest servers during a large import.
+
+**Test.** `TestFullAuditorDelaysAuditedHoldersByUnderAMinute`, seen to fail without the fix, replaces the known issue's test, whose auditor did not attest that it was full. `TestDiskIsFullOnlyWhileAWriteWaits` covers the ledger.
+
+**Script.** 2 audited holders after 40 s, in 2 runs.
+
+**Cost.** `holders` has no history, so among up to 8 operators it skips a full auditor that is only seconds behind. An auditor that lags for another reason, such as a hung disk, or runs an earlier release, still has 90 s.

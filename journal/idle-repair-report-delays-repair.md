@@ -8,6 +8,8 @@ Found by the third core tester, a model: `core3/idle-repair-report-delays-repair
 
 **Test**, seen to fail without the fix: `TestRepairOfAnotherShardPostponesAFirstCopyOnlyForTheGracePeriod`.
 
+**Script.** The fourth copy appeared after 76 s, and after 28 s with `--control`. The tester reports about 5 minutes before.
+
 **Cost.** Honest repairers with over a minute of more urgent work are joined sooner. Small shards were already treated that way.
 
 **Open.** A liar that names the right shard, with no cursor, still gets the whole deadline: `TestKnownIssueFalseStartDelaysALargeRepair`. Its attestations equal those of an honest server in the middle of one large file.

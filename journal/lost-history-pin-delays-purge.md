@@ -11,5 +11,10 @@ Ignoring the pins that are too far ahead of the ledger would miss a server that 
 
 **Cost.** Voters still accept the lost history's receipt. A publisher that kept one across the restore and the purge could [add the purged file without its bytes](receipt-outlasts-restore.md).
 
-**Open.** Pins of earlier releases, of format 1 and of `--allow-purged` have no suffix, and cannot be told from those of a valid later upload: `TestKnownIssueLostRepublicationDelaysAPurge`.
-By the code, the part of an interrupted upload is also judged by its epoch, and stays for up to 17 hours.
+**Pins without the suffix,** of earlier releases or of `--allow-purged`, and the parts of interrupted uploads, are void if they end over 2,000 epochs after a caught-up ledger, which could not have admitted them.
+`TestPurgeIgnoresARepublicationOfALostHistory` failed without that rule. It was not run on real processes. A server that is isolated with a ledger older than its pins, between a purge and a republication, now deletes its copy.
+
+**Open.** A server that stays offline until the archive has passed the lost upload's epoch keeps the bytes until the pin expires: `TestKnownIssueLostRepublicationDelaysAPurge`.
+For a pin of an earlier release no fix can exist: its name and content equal those of a valid upload after the purge, which must be kept.
+
+**A fix is left to try:** a new `--allow-purged` pin could record the header of its upload's epoch, to be compared with the archive's.

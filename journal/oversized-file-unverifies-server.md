@@ -24,3 +24,6 @@ A second model considered three narrower excuses from the code, and built none:
 | While the server attests the shard as oversized | No auditor can check that flag. A cheat sets it after each detection, and reports false progress in the next shard |
 | For failures that 420af68 stored | During a rolling upgrade, an upgraded auditor inherits the failure again from the others' verdicts, which name no release |
 | Only before format 3 | Archives of format 2 would detect less than under 420af68 |
+
+**No fix can exist:** take the honest server, and a cheat that signs the same false cursor, withdraws it, restarts and attests the same flags. Their auditors receive the same messages, and nothing proves free space or a release.
+The design promises that a false repair report fails a server until it proves the file, so the cheat must stay failed, and with it the honest server. Proving the file from another server's bytes would be outsourcing.

@@ -16,7 +16,13 @@ Testers, all models, read these from the code.
 | The displacer ignores claimed shards, and shards with an oversized file | Fixed with [the large file](large-file-blocks-full-server-repair.md). A lost file displaces only while its shard is below 4 holders | `TestSurplusIsDisplacedForAnOversizedFileOnlyIfItThenFits` |
 | At format 1, the warning of `drain` names only adopted trees | It names blocks and caps too | |
 | Several drains together stop saves | Confirmed, and [fixed](drains-refuse-needed-receipts.md) | `TestDrainOfAWholeOperatorStopsNoSave` |
-| A holder whose cap covers one shard counts as an own copy of all | Open. Comparing the sum [was tried, and is worse](capped-holder-overcounted.md). The flags are set once the budget is used | Known issue: `TestKnownIssueCappedHolderCountsForMoreThanItCanSend` |
+| A holder whose cap covers one shard counts as an own copy of all | Confirmed, and [fixed](capped-holder-overcounted.md) | `TestCappedHolderCountsForNoMoreThanItCanSend` |
+| A full server that loses `holdings.state` never claims its shards again | Confirmed on 6 processes with 40,000 files: it held 138 of 200 sampled files, and 200 with the fix. A start without that file lists the objects, and a full server claims the complete shards | `TestStoredShardsAreRecoveredWithoutTheStateFileOrAnAssignment` |
+| A full server's inventory epoch stops, so its emergency copies do not count | Confirmed, and [open](lagging-inventory-hides-repaired-copy.md) | See there |
+| A draining server does not restore a quarantined file | Confirmed for a deleted one: it fetched nothing. It now fetches what it has lost | `TestDrainingServerFetchesOnlyTheFilesThatItHasLost` |
+| `drain` ignores retired files within their 30 days | True, and documented: no server may send a retired file, and a drain deletes nothing. It said that others hold all objects, and now prints how many retired ones remain | `TestDrainCountsRetiredObjectsUntilTheyArePurged` |
+| `drain` gives a sole operator wrong advice | [Fixed](draining-sibling-delays-publish.md) | See there |
+| A damaged pin expires without its list, so its uncertified objects stay | True, as read. They cannot be told from the objects of a server with an old ledger, which must be kept | |
 | The README allowed the first copies 2 minutes on the link, and the design about 1 | The design is right, and the README now agrees: replacing a silent repairer takes up to 45 s of the 2 minutes. Starting every shard at once would meet the bound only in name, and finish each copy later. Read, not measured | |
 | The documented move to another machine omits `anchor` | The manual names it | |
 | The runbook's move to a new archive drops old versions | True of `get -r`, as read from the manual. The runbook now says so | |
