@@ -64,3 +64,33 @@ Relying only on holders that are not full is no safer, since a server that is no
 Ending a pin when its file is certified was not built: a receipt names no change set, so it stays valid for another.
 
 **Cost.** A full server may take a shard from 7 holders to 6. If a transfer does not help, each holder has copied up to twice the stalled shard's size, once in 30 minutes.
+
+## Leases
+
+A holder among the 4 best ranks could not displace its copy. It now asks the 4 best-ranked other holders for a lease, by a new peer method, so attestations do not change.
+
+**Why 4 claims remain.** A grant and a retraction exclude each other on the grantor, and the requester retracts within 15 s of asking. The lease lasts 90 s, and a grantor then needs new attestations, which show the retraction.
+Holders that granted nothing rank below all grantors, so no grantor relies on them. The deletion still waits for later attestations, which covers a pause between the last check and the retraction.
+
+| Real processes | Before | After |
+|---|---|---|
+| 5 servers, of which 2 have room for one file: runs in which another file stayed at 3 copies | 2 of 4 | 0 of 4 |
+| The script at 85%, with the pins deleted: runs that stalled | 0 of 3 | 0 of 3 |
+| The unchanged script: runs that stalled | 1 of 23 | 0 of 13 |
+| `storage-review/displacement-retracts-every-holder`: files that fell below 4 | 0 | 0 of 42 |
+
+No file fell below 4 copies in the first two rows. `TestPartitionsLeaveNoExtraHoldersAndBlockNoSave` passed unchanged in 24 of 24 runs at 6bc006b, 4 at a time, at load averages of about 30 to 55.
+
+**Tests.** `TestExactlyOneOfFiveHoldersDisplacesWhateverTheirRanks`, `TestBestRankedCopyStaysWithoutFourUnexpiredLeases`, `TestLeaseIsGrantedOnlyToABestRankedHolderAndExpires`, `TestDisplacementsKeepTheThresholdWhileLeasesExpire`
+and `TestTransferMakesSpaceOnABestRankedHolder` each failed with one rule removed. `TestSimultaneousDisplacementsKeepTheThreshold` ended every claim at its selection, and now does so only where no lease is needed, as in all its earlier cases.
+`TestServerWithoutSpaceDisplacesAnAssignedCopyForARepair` timed out at 8c0cff3 too, whenever its publish preceded the displacer's first poll: its peers attested epoch 0. They now attest the ledger's.
+
+**Cost.** A faulty server among a shard's 5 best-ranked holders can renew leases, and so keep the others from displacing that shard.
+
+## Pins
+
+A model of the script's placement counted what each side needs: 4 copies of each file, or all of its pinned ones. That exceeded the side's quotas in 11 of 1,500 trials.
+
+**No fix can exist:** such a side can reach 4 copies only by deleting a pinned object, which the design promises that only a purge does. Nor can the pin end early. In one execution the publisher has discarded its receipt.
+In another, a second `publish` of the same bytes holds the identical receipt and submits it later. The signer cannot tell them apart, and in the second, auditors would fail it for a false receipt. Revoking the receipt needs a quorum, and repair may need none.
+Fewer pins for each upload would make it rarer, and were not tried.

@@ -110,11 +110,11 @@ func (r Repair) DescribeProgress() string {
 		} else if r.LacksOperators {
 			state = "Waiting for mirrors of more operators"
 		}
-		return fmt.Sprintf("%s: %s of %s safe again, %s copied and awaiting an audit, %s copies.", state,
+		return fmt.Sprintf("%s: %s of %s no longer at risk, %s copied and awaiting an audit, %s copies.", state,
 			humanize.Comma(totalCount-r.AtRiskFileCount), formatQuantity(totalCount, "file", "files"),
 			humanize.Comma(r.CopiedFileCount), formatQuantity(r.AtRiskFileCount-r.CopiedFileCount, "still needs", "still need"))
 	case incident.PeakFileCount > 0:
-		return fmt.Sprintf("Finished at %s UTC, after %v: %s safe again.", incident.FinishedAt.UTC().Format(time.DateTime),
+		return fmt.Sprintf("Finished at %s UTC, after %v: %s no longer at risk.", incident.FinishedAt.UTC().Format(time.DateTime),
 			incident.FinishedAt.Sub(incident.StartedAt).Round(time.Second), formatQuantity(incident.PeakFileCount, "file is", "files are"))
 	}
 	return "No file needs an urgent repair."

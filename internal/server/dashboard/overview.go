@@ -38,7 +38,7 @@ type repairRow struct {
 type overview struct {
 	Risk             riskList
 	UnavailableDelay string
-	// RecoveredCount of IncidentCount files are safe again.
+	// RecoveredCount of IncidentCount files are no longer at risk.
 	RecoveredCount, IncidentCount          int64
 	AvailableVoterCount, LackingVoterCount int
 	// UnverifiedVoterCount of the available voters fail their audits, which is the first sign of an outage.

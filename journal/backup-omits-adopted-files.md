@@ -1,0 +1,9 @@
+# The documented backup lacked adopted files
+
+Found by the third operations tester, a model: `operations3/backup-omits-adopted-files`.
+
+**Cause.** The manual said that any copy of the data directory holds the server's files. An adopted file is a symbolic link there.
+
+**Fix.** The procedure now follows links. With `tar -h`, the restored directory had all 20 files as regular files, and served them.
+In both runs the first request did not succeed within the script's 2 s, and a repeated one did in the run that repeated it.
+The unchanged script uses the old procedure, so it still shows. There is no test in the repository.
