@@ -5,5 +5,5 @@ Found by the third operations tester, a model: `operations3/backup-omits-adopted
 **Cause.** The manual said that any copy of the data directory holds the server's files. An adopted file is a symbolic link there.
 
 **Fix.** The procedure now follows links. With `tar -h`, the restored directory had all 20 files as regular files, and served them.
-In both runs the first request did not succeed within the script's 2 s, and a repeated one did in the run that repeated it.
+Its first request exceeded the script's timeout of 2 s. Another run, without diagnostics, read 19 of 20.
 The unchanged script uses the old procedure, so it still shows. There is no test in the repository.
