@@ -106,6 +106,8 @@ type epochTracker struct {
 	verifyMutex sync.Mutex
 	// coldQuery is the query that confirms the checkpoint.
 	coldQuery singleFlight
+	// liveFilePoll is the poll of a lookup that has found a live file without a confirmation.
+	liveFilePoll singleFlight
 	// isolationProbe is the probe that lookups share while they wait for a confirmation.
 	isolationProbe singleFlight
 	filePath       string
@@ -169,15 +171,7 @@ func (t *epochTracker) adopt(next certificate.Checkpoint) {
 // first reads do not each download a certificate. If none runs, the caller's query is that one,
 // until it calls finish.
 func (t *epochTracker) waitForColdQuery(ctx context.Context) (finish func()) {
-	done, finish := t.coldQuery.join()
-	if finish != nil {
-		return finish
-	}
-	select {
-	case <-done:
-	case <-ctx.Done():
-	}
-	return func() {}
+	return t.coldQuery.waitOrStart(ctx)
 }
 
 // load returns the saved checkpoint. The file is a cache: if it is absent or damaged, the result

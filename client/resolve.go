@@ -12,6 +12,9 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
 
+// maxMarkedAnswerCount bounds the search for a server with a recent confirmation that precedes a poll.
+const maxMarkedAnswerCount = 4
+
 // File is one version of a path, as the certified manifest describes it.
 type File struct {
 	Path     string    `json:"path"`
@@ -128,7 +131,7 @@ func (c *Client) resolveRemotely(ctx context.Context, target target, epoch uint6
 	return c.lookUpTarget(ctx, target, epoch, isRead, relay, func() {})
 }
 
-// lookUpTarget is resolveRemotely. It calls afterAnswer before it asks several operators, which can take seconds.
+// lookUpTarget is resolveRemotely. It calls afterAnswer before it asks several operators about a miss, which can take seconds.
 func (c *Client) lookUpTarget(ctx context.Context, target target, epoch uint64, isRead bool, relay *relayPlan, afterAnswer func()) (resolution, error) {
 	query := newLookupQuery(target, epoch)
 	query.WithMirrors = isRead && (c.holders.Load() == nil || target.path == "")
@@ -161,16 +164,52 @@ func (c *Client) lookUpTarget(ctx context.Context, target target, epoch uint64, 
 		default:
 			result, err = askServer(requireConfirmation(query))
 		}
-		afterAnswer()
-		if err == nil && (result == nil || !isReadable(target, result) || (!isFailing && (result.answer.IsUnconfirmed || !c.isConfirmed()))) {
-			result, err = c.pollOperators(ctx, query, func(answer *view) bool { return answer.isConfirmed && isReadable(target, answer) })
+		if err != nil {
+			return nil, err
 		}
-		return result, err
+		if result != nil && isReadable(target, result) && result.answer.IsUnconfirmed && c.isConfirmed() {
+			result = cmp.Or(c.findUnmarkedAnswer(ctx, query), result)
+		}
+		switch {
+		case result == nil || !isReadable(target, result):
+			afterAnswer()
+		case isFailing || (!result.answer.IsUnconfirmed && c.isConfirmed()):
+			return result, nil
+		default:
+			// A poll that no server confirms asks all of them, so one such poll decides for all concurrent reads.
+			defer c.epochs.liveFilePoll.waitOrStart(ctx)()
+			if c.isConfirmationFailing() {
+				query.Newest = true
+				if result, err = askServer(query); err != nil || isReadable(target, result) {
+					return result, err
+				}
+			}
+		}
+		return c.pollOperators(ctx, query, func(answer *view) bool { return answer.isConfirmed && isReadable(target, answer) })
 	})
 	if err != nil {
 		return resolution{}, fmt.Errorf("resolve %s: %w", target, err)
 	}
 	return c.interpretLookup(target, query.AsOf, result)
+}
+
+// findUnmarkedAnswer returns the answer to query of a server that has a recent confirmation, or nil after
+// maxMarkedAnswerCount others. Unlike a poll, it makes no server call the voters.
+func (c *Client) findUnmarkedAnswer(ctx context.Context, query protocol.Query) (result *view) {
+	pending, markedCount := c.prepareQuery(query, c.checkpoint(), nil), 0
+	call := func(ctx context.Context, target *server) (*view, error) { return c.sendQuery(ctx, target, pending) }
+	plan := askPlan{answerCount: 1, isSmall: true, isSettled: func() bool { return true }}
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	_ = collectAnswers(ctx, c.servers, plan, call, func(next *view) int { // A poll follows a failure.
+		if !next.answer.IsUnconfirmed {
+			result = next
+			return 0
+		}
+		markedCount++
+		return min(maxMarkedAnswerCount-markedCount, 1)
+	})
+	return result
 }
 
 // lookUpVersion answers query, which selects an epoch. Whether that version has been retired depends on

@@ -1,6 +1,9 @@
 package client
 
-import "sync"
+import (
+	"context"
+	"sync"
+)
 
 // singleFlight lets one caller run a task while the others wait for it. Unlike x/sync/singleflight it
 // shares no result and starts no goroutine, so the task keeps its caller's context and owner.
@@ -25,4 +28,17 @@ func (f *singleFlight) join() (done <-chan struct{}, finish func()) {
 		close(f.done)
 		f.done = nil
 	}
+}
+
+// waitOrStart waits until the running task or ctx ends. If none runs, the caller's task is that one, until it calls finish.
+func (f *singleFlight) waitOrStart(ctx context.Context) (finish func()) {
+	done, finish := f.join()
+	if finish != nil {
+		return finish
+	}
+	select {
+	case <-done:
+	case <-ctx.Done():
+	}
+	return func() {}
 }

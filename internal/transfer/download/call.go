@@ -71,7 +71,7 @@ func (c *Call) readAnswer(header responseHeader, body io.Reader, maxBytes int64)
 		refusal.Text = readErrorText(body)
 		return nil, refusal
 	}
-	c.IsUnconfirmed = header.isUnconfirmed
+	c.IsUnconfirmed = header.IsUnconfirmed
 	return readBody(&countedBody{body, c}, header.contentLength, maxBytes)
 }
 

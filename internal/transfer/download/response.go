@@ -25,11 +25,10 @@ type responseHeader struct {
 	// answerLength is 0 unless an object follows the answer to a lookup.
 	answerLength int64
 	// isLast is set if the mirror closes the connection after this response.
-	isLast        bool
-	epoch         uint64
-	retryAfter    time.Duration
-	hasLoad       bool
-	isUnconfirmed bool
+	isLast     bool
+	epoch      uint64
+	retryAfter time.Duration
+	hasLoad    bool
 	// location is set for status 307.
 	location string
 }
@@ -48,7 +47,7 @@ func (h *responseHeader) parseFields(getField func(name string) string) {
 	loadText := getField(LoadHeader)
 	load := ParseLoad(loadText)
 	h.Load, h.hasLoad = schedule.Load{Wait: min(load.Wait, maxReportedWait), FreeRate: load.FreeBytesPerSecond}, loadText != ""
-	h.isUnconfirmed = getField(protocol.UnconfirmedHeader) != ""
+	h.IsUnconfirmed = getField(protocol.UnconfirmedHeader) != ""
 	h.IsFetching = getField(FetchingHeader) != ""
 	if h.status == http.StatusTemporaryRedirect {
 		h.location = getField("Location")

@@ -41,7 +41,7 @@ func (s *spanResponse) readResponse(header responseHeader, body io.Reader) error
 	if header.status != http.StatusOK {
 		return header.describeRefusal()
 	}
-	if header.isUnconfirmed && s.query.RequiresConfirmation {
+	if header.IsUnconfirmed && s.query.RequiresConfirmation {
 		return &StaleError{Mirror: *s.call.Mirror, Epoch: header.epoch, IsUnconfirmed: true}
 	}
 	object, span := s.query.Object, s.query.Span

@@ -41,6 +41,8 @@ type Header struct {
 	IsFetching bool
 	// IsRelayed means that the response began before the attempt, as the answer to a lookup.
 	IsRelayed bool
+	// IsUnconfirmed means that the server has no recent confirmation of its epoch.
+	IsUnconfirmed bool
 	// CopyCount is the number of caches in the reader's region that should share the piece.
 	CopyCount int
 }
@@ -120,6 +122,9 @@ func (a *Attempt) RecordHeader(now time.Time, header Header) {
 		s.distances.recordLatency(source, a.sentAt, now)
 	}
 	source.respondedAt, source.failure = now, nil
+	if header.IsUnconfirmed {
+		source.unconfirmedUntil = now.Add(unconfirmedDuration)
+	}
 	source.load, source.loadAt, source.loadBytes = header.Load, now, max(a.pendingBytes, 1)
 	a.respondedAt, a.progressAt, a.load, a.isFetching, a.isRacing = now, now, header.Load, header.IsFetching, false
 	a.reduceShare(now)

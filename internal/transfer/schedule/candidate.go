@@ -40,12 +40,16 @@ type choice struct {
 	// cost adds the delay of other readers to finishTime.
 	finishTime, cost time.Duration
 	// isLimited means that the request would wait for the congestion limit.
-	isLimited bool
+	isLimited     bool
+	isUnconfirmed bool
 }
 
 func (c choice) precedes(other choice) bool {
 	if other.candidate != nil && c.tier == other.tier && c.isLimited != other.isLimited {
 		return other.isLimited
+	}
+	if other.candidate != nil && c.tier == other.tier && c.isUnconfirmed != other.isUnconfirmed {
+		return other.isUnconfirmed
 	}
 	return other.candidate == nil || c.tier < other.tier || (c.tier == other.tier && c.cost < other.cost)
 }
@@ -99,6 +103,7 @@ func (j *Job) chooseCandidates(now time.Time) (best, second choice) {
 			option.tier = distrustedTier
 		}
 		if option.tier != searchedTier {
+			option.isUnconfirmed = now.Before(next.server.unconfirmedUntil)
 			option.finishTime = j.predictFinishTime(now, next)
 			option.cost = option.finishTime + next.server.predictDelayOfOthers(now, j.countRemainingBytes())/otherReadersDivisor
 		}

@@ -118,3 +118,19 @@ func TestCopyCountFollowsDemand(t *testing.T) {
 		t.Errorf("copy counts for a read a minute, a second and 10 ms = %v, expected %v", actual, expected)
 	}
 }
+
+func TestServerThatMarkedAResponseIsTheLastOfItsTier(t *testing.T) {
+	f, near, far := newFixture(), newMirrors("eu", 1)[0], newMirrors("us", 1)[0]
+	f.measure(testRoundTrip, near)
+	f.measure(10*testRoundTrip, far)
+	for index, expected := range []Mirror{near, far, near} {
+		job, step := f.startJob(newPieceTask(1), []Mirror{near, far})
+		if actual := step.Start[0].Mirror.URL; actual != expected.URL {
+			t.Errorf("read %d asks %s, expected %s", index, actual, expected.URL)
+		}
+		f.advance(testRoundTrip)
+		step.Start[0].RecordHeader(f.now, Header{IsUnconfirmed: expected.URL == near.URL, IsRelayed: true})
+		job.Close(f.now)
+		f.advance(unconfirmedDuration / 2)
+	}
+}

@@ -14,6 +14,9 @@ const (
 	maxFailureBackoff = time.Minute
 	// distrustDuration is how long a server that failed a verification is asked last.
 	distrustDuration = 10 * time.Minute
+	// unconfirmedDuration is how long a server that has marked a response as unconfirmed is the last of its tier.
+	// Each such response costs the reader further lookups.
+	unconfirmedDuration = 10 * time.Second
 )
 
 // isHealthy reports whether the server is neither down nor distrusted.

@@ -65,6 +65,8 @@ type server struct {
 	incompleteCount int
 	incompleteAt    time.Time
 	distrustedUntil time.Time
+	// unconfirmedUntil is unconfirmedDuration after its last response with [Header.IsUnconfirmed].
+	unconfirmedUntil time.Time
 }
 
 // Load is a server's report of its own link.

@@ -1,0 +1,78 @@
+package client_test
+
+import (
+	"encoding/base64"
+	"io"
+	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/client"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/api/apitest"
+)
+
+// countPolls returns the number of polls that reach servers. Each poll has its own nonce, and each of its requests takes delay.
+func countPolls(delay time.Duration, servers ...*apitest.Server) *atomic.Int32 {
+	var pollCount atomic.Int32
+	var nonces sync.Map
+	for _, server := range servers {
+		server.SetFault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+			encoded, _ := base64.RawURLEncoding.DecodeString(strings.TrimPrefix(request.URL.Path, protocol.SmallQueryRoute))
+			query, err := protocol.ParseQuery(encoded)
+			if nonce := request.URL.Query().Get("nonce"); err == nil && nonce != "" && len(query.Paths) > 0 {
+				if _, isCounted := nonces.LoadOrStore(nonce, true); !isCounted {
+					pollCount.Add(1)
+				}
+				time.Sleep(delay)
+			}
+			honest.ServeHTTP(writer, request)
+		})
+	}
+	return &pollCount
+}
+
+func TestConfirmedReaderDoesNotPollBesideAnIsolatedServer(t *testing.T) {
+	t.Parallel()
+	mesh := apitest.Start(t, 4)
+	mesh.Publish(map[string][]byte{"file": []byte("old")})
+	reader := openReader(t, mesh, client.Options{ServerURL: mesh.Servers[0].URL})
+	if _, err := reader.Refresh(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	isolateServers(mesh.Servers[0])
+	pollCount := countPolls(0, mesh.Servers...)
+	expected := mesh.Publish(map[string][]byte{"file": []byte("new")})
+	if file, err := reader.Resolve(t.Context(), "file", 0); err != nil || file.AddedEpoch != expected || pollCount.Load() != 0 {
+		t.Errorf("Resolve = %+v, %v after pollCount=%d; expected epoch=%d and no poll", file, err, pollCount.Load(), expected)
+	}
+}
+
+func TestConcurrentReadsShareAPollThatNoServerConfirms(t *testing.T) {
+	t.Parallel()
+	mesh := apitest.Start(t, 6)
+	files := generateFiles("data", 40)
+	mesh.Publish(files)
+	reader := openReader(t, mesh, client.Options{})
+	if _, err := reader.Refresh(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	isolateServers(mesh.Servers...)
+	pollCount := countPolls(300*time.Millisecond, mesh.Servers...)
+	var reads sync.WaitGroup
+	for path := range files {
+		reads.Go(func() {
+			if _, err := reader.Read(t.Context(), path, client.ReadOptions{}, io.Discard); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	reads.Wait()
+	// A further poll is due whenever the last failed confirmation is 10 s old.
+	if actual := pollCount.Load(); actual > 3 || !reader.Epoch().IsUnconfirmed {
+		t.Errorf("pollCount=%d epoch=%+v for %d reads, expected at most 3 polls and an unconfirmed epoch", actual, reader.Epoch(), len(files))
+	}
+}
