@@ -14,6 +14,13 @@ const (
 	unconfirmedLifetime = 10 * time.Second
 	// confirmationRetryInterval is the delay before they start one in the background.
 	confirmationRetryInterval = time.Second
+	// While lookups get marked answers, that delay is retryIntervalPerServer for each known server, up to
+	// maxConfirmationRetryInterval. A failing attempt asks every server, and each of those asks the voters.
+	retryIntervalPerServer       = 20 * time.Millisecond
+	maxConfirmationRetryInterval = unconfirmedLifetime / 2
+	// markedLookupLifetime is how long the marked answer to one such read's lookup stands for those of the others.
+	// A server without a confirmation waits longer than this before it asks the voters again.
+	markedLookupLifetime = 100 * time.Millisecond
 	// probePath is what a probe looks up for a request that names no file. It need not exist.
 	probePath = "probe"
 )
@@ -129,6 +136,33 @@ func (c *Client) isConfirmationFailing() bool {
 	return c.retryAfterRecentFailure(c.epochs.unconfirmedAt.Load())
 }
 
+// hasRecentMarkedLookup reports whether a read may use the checkpoint without a lookup, although it is unconfirmed.
+func (c *Client) hasRecentMarkedLookup() bool {
+	return c.epochs.isLastLookupMarked(markedLookupLifetime) && c.isConfirmationFailing()
+}
+
+func (c *Client) computeRetryInterval() time.Duration {
+	learned := c.servers.learned.Load()
+	if learned == nil || !c.epochs.isLastLookupMarked(confirmationRetryInterval) {
+		return confirmationRetryInterval
+	}
+	return min(max(time.Duration(len(learned.all))*retryIntervalPerServer, confirmationRetryInterval), maxConfirmationRetryInterval)
+}
+
+// recordLookup takes the answer to a lookup that follows a failed confirmation.
+func (t *epochTracker) recordLookup(isMarked bool) {
+	var markedAt *time.Time
+	if isMarked {
+		markedAt = new(time.Now())
+	}
+	t.markedLookupAt.Store(markedAt)
+}
+
+func (t *epochTracker) isLastLookupMarked(maxAge time.Duration) bool {
+	markedAt := t.markedLookupAt.Load()
+	return markedAt != nil && time.Since(*markedAt) < maxAge
+}
+
 // isRetryUnanswered reports whether the background attempt after a failed confirmation is still running, or
 // has just ended without an answer. Silent servers make it last longer than unconfirmedLifetime.
 func (c *Client) isRetryUnanswered() bool {
@@ -136,12 +170,12 @@ func (c *Client) isRetryUnanswered() bool {
 }
 
 // retryAfterRecentFailure reports whether failedAt, which may be nil, is within unconfirmedLifetime.
-// If so, it starts a confirmation in the background once confirmationRetryInterval has passed.
+// If so, it starts a confirmation in the background once the retry interval has passed.
 func (c *Client) retryAfterRecentFailure(failedAt *time.Time) bool {
 	if failedAt == nil || time.Since(*failedAt) > unconfirmedLifetime {
 		return false
 	}
-	if time.Since(*failedAt) > confirmationRetryInterval && c.epochs.isRetrying.CompareAndSwap(false, true) {
+	if time.Since(*failedAt) > c.computeRetryInterval() && c.epochs.isRetrying.CompareAndSwap(false, true) {
 		c.startBackground(func(ctx context.Context) {
 			defer c.epochs.isRetrying.Store(false)
 			if _, err := c.FindNewestEpoch(ctx); err != nil {

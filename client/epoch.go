@@ -95,6 +95,8 @@ type epochTracker struct {
 	newest    atomic.Pointer[certificate.Checkpoint]
 	// At most one of confirmedAt and unconfirmedAt is set, by the last search for the newest epoch.
 	confirmedAt, unconfirmedAt atomic.Pointer[time.Time]
+	// markedLookupAt is the time of the last lookup after a failed confirmation, or nil if its answer was unmarked.
+	markedLookupAt atomic.Pointer[time.Time]
 	// isRetrying is set while a search runs in the background.
 	isRetrying atomic.Bool
 	// retryFailedAt is when such a search last ended without an answer.

@@ -76,3 +76,15 @@ func TestConcurrentReadsShareAPollThatNoServerConfirms(t *testing.T) {
 		t.Errorf("pollCount=%d epoch=%+v for %d reads, expected at most 3 polls and an unconfirmed epoch", actual, reader.Epoch(), len(files))
 	}
 }
+
+func TestReadsWithoutAConfirmationShareTheirLookups(t *testing.T) {
+	t.Parallel()
+	mesh := apitest.Start(t, 4)
+	mesh.Publish(map[string][]byte{"file": []byte("old")})
+	isolateServers(mesh.Servers...)
+	reader := openReader(t, mesh, client.Options{})
+	warmUp(t, mesh, reader, "file")
+	if !reader.Epoch().IsUnconfirmed {
+		t.Errorf("epoch=%+v, expected an unconfirmed one", reader.Epoch())
+	}
+}

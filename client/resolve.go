@@ -74,7 +74,7 @@ type resolution struct {
 	file File
 	// epoch is that of the header that proves file.
 	epoch uint64
-	// isCached means that no server was asked, so a holder must confirm file.
+	// isCached means that no server was asked under a confirmed checkpoint, so a holder must confirm file.
 	isCached bool
 	// mirrors is empty unless a server listed them.
 	mirrors []download.Mirror
@@ -84,11 +84,21 @@ type resolution struct {
 
 // resolveLocally returns the live file of target if the cache proves it under a confirmed checkpoint.
 func (c *Client) resolveLocally(target target) (resolution, bool) {
+	if !c.isConfirmed() {
+		return resolution{}, false
+	}
+	resolved, ok := c.resolveInCheckpoint(target)
+	resolved.isCached = ok
+	return resolved, ok
+}
+
+// resolveInCheckpoint returns the file of target if the cache proves it live in the checkpoint.
+func (c *Client) resolveInCheckpoint(target target) (resolution, bool) {
 	path, ok := target.path, true
 	if path == "" {
 		path, ok = c.pages.findPath(target.digest)
 	}
-	if !ok || !c.isConfirmed() {
+	if !ok {
 		return resolution{}, false
 	}
 	header := &c.epochs.newest.Load().Header
@@ -96,7 +106,7 @@ func (c *Client) resolveLocally(target target) (resolution, bool) {
 	if err != nil || !ok || !entry.IsLive() || target.path == "" && !target.digest.Matches(entry) {
 		return resolution{}, false
 	}
-	return resolution{file: newFile(entry), epoch: header.Epoch, isCached: true}, true
+	return resolution{file: newFile(entry), epoch: header.Epoch}, true
 }
 
 // resolveForRead returns the file of target from the cache if it can, and otherwise from a server.
@@ -118,6 +128,9 @@ func (c *Client) resolveForRead(ctx context.Context, target target, options Read
 // resolveReadLocally is resolveLocally for the version and the range that options select.
 func (c *Client) resolveReadLocally(target target, options ReadOptions) (resolution, bool) {
 	resolved, ok := c.resolveLocally(target)
+	if !ok && c.hasRecentMarkedLookup() {
+		resolved, ok = c.resolveInCheckpoint(target) // A holder with a later epoch still reports a change.
+	}
 	isSelected := options.Epoch == 0 || (resolved.file.AddedEpoch <= options.Epoch && options.Epoch <= resolved.epoch)
 	// No holder confirms a read of no bytes, or a refusal of its range.
 	_, length, err := options.Range.Clamp(resolved.file.Size)
@@ -166,6 +179,9 @@ func (c *Client) lookUpTarget(ctx context.Context, target target, epoch uint64, 
 		}
 		if err != nil {
 			return nil, err
+		}
+		if isFailing {
+			c.epochs.recordLookup(result.answer.IsUnconfirmed)
 		}
 		if result != nil && isReadable(target, result) && result.answer.IsUnconfirmed && c.isConfirmed() {
 			result = cmp.Or(c.findUnmarkedAnswer(ctx, query), result)

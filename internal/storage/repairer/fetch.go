@@ -45,13 +45,10 @@ func (p *puller) downloadRange(ctx context.Context, object content.Object, offse
 // counts toward a stall, and not the wait for the receive cap.
 func (p *puller) readRange(ctx context.Context, request download.Request, output io.Writer) (download.Result, error) {
 	s := p.service
-	request.Mirrors = s.listMirrors(request.Object)
-	request.Locator = s.config.Locator
-	request.IsRepair = true
 	request.OnProgress = func() { p.stalls.recordActivity(0) }
 	p.stalls.recordActivity(1)
 	defer p.stalls.recordActivity(-1)
-	result, err := s.config.Downloader.Read(ctx, request, output)
+	result, err := s.readFromPeers(ctx, request, output)
 	s.metrics.fetchedBytes.Add(float64(result.ByteCount))
 	return result, err
 }
