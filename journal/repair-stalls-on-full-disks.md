@@ -79,7 +79,7 @@ Holders that granted nothing rank below all grantors, so no grantor relies on th
 | The unchanged script: runs that stalled | 1 of 23 | 0 of 13 |
 | `storage-review/displacement-retracts-every-holder`: files that fell below 4 | 0 | 0 of 42 |
 
-No file fell below 4 copies in the first two rows. `TestPartitionsLeaveNoExtraHoldersAndBlockNoSave` passed unchanged in 24 of 24 runs at 6bc006b, 4 at a time, at load averages of about 30 to 55.
+No file fell below 4 copies in the first two rows. `TestPartitionsLeaveNoExtraHoldersAndBlockNoSave` passed unchanged in two series of 24 runs, the second after the last change to the storage. They ran 4 at a time with `-race`, at load averages of about 30 to 80.
 
 **Tests.** `TestExactlyOneOfFiveHoldersDisplacesWhateverTheirRanks`, `TestBestRankedCopyStaysWithoutFourUnexpiredLeases`, `TestLeaseIsGrantedOnlyToABestRankedHolderAndExpires`, `TestDisplacementsKeepTheThresholdWhileLeasesExpire`
 and `TestTransferMakesSpaceOnABestRankedHolder` each failed with one rule removed. `TestSimultaneousDisplacementsKeepTheThreshold` ended every claim at its selection, and now does so only where no lease is needed, as in all its earlier cases.
