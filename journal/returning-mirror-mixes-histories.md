@@ -21,8 +21,12 @@ If the membership differs, the server also asks the peer for the certificate of 
 and equal revisions have equal settings. The server also asks six other peers for the certificate. `TestImportOverALostChangeOfMembersNeedsNoCertificateOfItsEpoch` (10 cases) and two new cases of the test above
 were seen failing without that. The editor's test fixture asserts the converse after every edit. It costs up to 2 s more before an import if a peer is silent, and was not run on real processes.
 
-**Open.** The archive has advanced the same revision further than the lost change did, and no peer has the certificate, as after a week (`TestKnownIssueImportHidesALostChangeOfMembers`). The server follows the archive, and only
-the report is missing. A revision does not say which changes advanced it, so the same import can be a true descendant. Rejected: a list of past roots in the membership, which every client downloads and an operator
+**Passed revisions.** The archive may have advanced the same revision further than the lost change did, while no peer has the certificate, as after a week. Each ledger therefore records the membership root
+on both sides of a change. The importing server asks its voters for that of its epoch (`catchup.descent/1`), and abandons its ledger if more than f reached the imported membership through another.
+`TestVotersShowALostChangeOfMembersWithoutItsCertificate` was seen failing without that. It costs 86 bytes for each change, and up to 2 s before such an import if voters are silent.
+This path was not run on real processes, which would need 10,080 epochs.
+Considered first: keeping the certificates around each gap in time. A quick restore leaves no gap, and header times can go backwards.
+Rejected: a list of past roots in the membership, which every client downloads and an operator
 could grow without bound, and abandoning the ledger when in doubt, which any long outage would then cause.
 For a gap of fewer than 9 epochs, see [returning-mirror-stays-on-lost-history](returning-mirror-stays-on-lost-history.md).
 
@@ -33,4 +37,8 @@ The script passes with and without `--control` (two runs each).
 Since a save needs two copies, the script's default set-up is impossible: the voter cannot save while the other operator's only server is stopped.
 With `MIRROR_KIND=standby` it has the same trigger, and passes (one run). So does `TestImportOverAnotherHistoryReportsAnObsoleteLedger`.
 
-A fix is left to try: never prune the two certificates around a gap in time, which every recovery leaves, and let an importing server ask for the pair around its newest header. It was not built.
+**Open.** At most f of the server's voters know its epoch's membership, since the others have left, imported across it or ran an earlier release (`TestKnownIssueImportHidesALostChangeOfMembers`).
+The server follows the archive, and only the report is missing.
+
+No fix can exist in formats 1 to 3: a revision does not say which changes advanced it, so a history with the lost change and one with another change that later ones overwrote reach the same membership.
+With the certificates gone, the two differ only in the word of at most f voters, or of mirrors, who may lie.

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/synctest"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger/ledgertest"
@@ -72,6 +73,7 @@ var addressChange = membership.Change{Kind: membership.SetAddress, Address: "htt
 
 // importOverLostChange returns the result of an import by a server with lost, from a history with later instead.
 // Operator 1 supplies the import, and only certificateOperator has the certificate of the server's epoch.
+// No voter answers descentMethod, as in an earlier release.
 func importOverLostChange(t *testing.T, certificateOperator int, lost membership.Change, later ...membership.Change) error {
 	mesh, source, fork := newMesh(t), ledgertest.Open(t, archive), ledgertest.Open(t, archive)
 	changeMembers(fork, lost)
@@ -83,7 +85,7 @@ func importOverLostChange(t *testing.T, certificateOperator int, lost membership
 	}
 	for operator := 1; operator < 4; operator++ {
 		joinServer(t, mesh, operator, source, func(_ context.Context, method string, response []byte) ([]byte, error) {
-			if method == certificateMethod && operator != certificateOperator {
+			if method == descentMethod || (method == certificateMethod && operator != certificateOperator) {
 				return nil, ledger.ErrNotStored
 			}
 			return response, nil
@@ -124,9 +126,72 @@ func TestImportOverALostChangeOfMembersReportsAnObsoleteLedger(t *testing.T) {
 	}
 }
 
+// importWithoutCertificate returns the result of an import over addressChange, whose certificate no peer has.
+// Of the 3 other voters, recordingCount have committed each epoch, and the rest have imported the last.
+func importWithoutCertificate(t *testing.T, isLost bool, recordingCount int) error {
+	mesh, source, local := newMesh(t), ledgertest.Open(t, archive), ledgertest.Open(t, archive)
+	if !isLost {
+		local.Followers = []*ledger.Ledger{source.Ledger}
+	}
+	changeMembers(local, addressChange)
+	local.Advance()
+	for range 3 {
+		source.Advance()
+	}
+	for _, change := range regionChanges {
+		changeMembers(source, change)
+	}
+	imported := ledgertest.Open(t, archive)
+	chain, err := source.Chain(0)
+	if err := errors.Join(err, imported.Import(t.Context(), chain, source.Current().Members, nil)); err != nil {
+		t.Fatal(err)
+	}
+	for operator := 1; operator < 4; operator++ {
+		store := imported
+		if operator <= recordingCount {
+			store = source
+		}
+		joinServer(t, mesh, operator, store, func(_ context.Context, method string, response []byte) ([]byte, error) {
+			if method == certificateMethod {
+				return nil, ledger.ErrNotStored
+			}
+			return response, nil
+		})
+	}
+	return joinServer(t, mesh, 0, local, nil).importSnapshot(t.Context(), local.Current(), archive.Genesis.Members.Operators[1].Voter)
+}
+
+func TestVotersShowALostChangeOfMembersWithoutItsCertificate(t *testing.T) {
+	t.Parallel()
+	for _, isLost := range []bool{false, true} {
+		for recordingCount := 1; recordingCount < 4; recordingCount++ {
+			synctest.Test(t, func(t *testing.T) {
+				var expected error
+				if isLost && recordingCount > 1 { // One of 4 voters may lie.
+					expected = ErrObsoleteLedger
+				}
+				if err := importWithoutCertificate(t, isLost, recordingCount); !errors.Is(err, expected) {
+					t.Errorf("isLost=%t recordingCount=%d: importSnapshot = %v, expected %v", isLost, recordingCount, err, expected)
+				}
+			})
+		}
+	}
+}
+
+func TestVoterOnAnotherHistoryThanTheImportDeniesNoDescent(t *testing.T) {
+	t.Parallel()
+	source, fork := ledgertest.Open(t, archive), ledgertest.Open(t, archive)
+	base := source.Advance().Header
+	changeMembers(source, regionChanges[0])
+	changeMembers(fork, addressChange)
+	if _, err := joinServer(t, newMesh(t), 0, fork, nil).answerDescent(descentRequest{base, source.Current().Header}); !errors.Is(err, ledger.ErrNotStored) {
+		t.Errorf("answerDescent = %v, expected ErrNotStored", err)
+	}
+}
+
 func TestKnownIssueImportHidesALostChangeOfMembers(t *testing.T) {
 	t.Parallel()
-	err := importOverLostChange(t, membership.UnknownOperator, addressChange, regionChanges...)
+	err := importWithoutCertificate(t, true, 0)
 	knownissue.ExpectFailure(t, errors.Is(err, ErrObsoleteLedger), "importSnapshot = %v", err)
 }
 

@@ -96,7 +96,7 @@ func (s *Service) importSnapshot(ctx context.Context, state *ledger.State, peer 
 	defer s.importCount.Add(-1)
 	defer time.AfterFunc(slowFetchDelay, func() { s.recordCertifiedHeader(snapshot.Chain.Latest.Header, peer) }).Stop()
 	startedAt, source := time.Now(), &pageFetcher{service: s, peer: peer, timeout: firstPageTimeout}
-	err = s.checkMembershipDescent(ctx, state, snapshot.Members, peer)
+	err = s.checkMembershipDescent(ctx, state, snapshot, peer)
 	if err == nil {
 		err = s.ledger.Import(ctx, snapshot.Chain, snapshot.Members, source.fetch)
 	}

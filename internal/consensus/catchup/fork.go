@@ -156,11 +156,11 @@ func (s *Service) isAffirmedByVoters(ctx context.Context, voters membership.Vote
 
 var errOtherHistory = errors.New("its voters have certified another history")
 
-// checkMembershipDescent returns an error if members, which the voters of state have certified for a later epoch, cannot
+// checkMembershipDescent returns an error if the membership of snapshot, which is verified from state, cannot
 // descend from state, or if peer or one of a few others proves that they have certified another header of its epoch.
-// A membership has no history, so only that header shows a lost change whose revision has since been passed.
-func (s *Service) checkMembershipDescent(ctx context.Context, state *ledger.State, members *membership.Membership, peer signing.PublicKey) error {
-	epoch := state.Header.Epoch
+// A membership has no history, so only that header or the voters' records show a lost change whose revision has since been passed.
+func (s *Service) checkMembershipDescent(ctx context.Context, state *ledger.State, snapshot snapshotResponse, peer signing.PublicKey) error {
+	epoch, members := state.Header.Epoch, snapshot.Members
 	if epoch == 0 || members.Root() == state.Header.MembershipRoot {
 		return nil
 	}
@@ -178,6 +178,7 @@ func (s *Service) checkMembershipDescent(ctx context.Context, state *ledger.Stat
 	// Another peer may be on the ledger's history, so its answer must not preempt that of peer.
 	if !s.findCertificate(ctx, []signing.PublicKey{peer}, epoch, isConclusive) {
 		s.findCertificate(ctx, s.pickPeers(certificatePeerCount), epoch, isConclusive)
+		isConflict = isConflict || s.isMembershipLost(ctx, state, snapshot.Chain.Latest.Header)
 	}
 	if isConflict {
 		return fmt.Errorf("%w, with another header of epoch=%d", errOtherHistory, epoch)

@@ -29,6 +29,7 @@ const (
 	conflictMethod    = "catchup.conflict/1"    // conflictReport, one-way
 	supersededMethod  = "catchup.superseded/1"  // certificate.Header -> bool
 	emptiedMethod     = "catchup.emptied/1"     // key of a lost history's holder -> bool
+	descentMethod     = "catchup.descent/1"     // descentRequest -> bool
 )
 
 type status struct {
@@ -85,6 +86,7 @@ func (s *Service) registerHandlers() {
 	registerHandler(s.network, certificateMethod, transport.PriorityBulk, s.ledger.Certificate)
 	registerHandler(s.network, locateMethod, transport.PriorityNormal, s.serveLocation)
 	registerHandler(s.network, supersededMethod, transport.PriorityBulk, s.answerSuperseded)
+	registerHandler(s.network, descentMethod, transport.PriorityBulk, s.answerDescent)
 	registerHandler(s.network, emptiedMethod, transport.PriorityBulk, func(holder signing.PublicKey) (bool, error) { return s.isHolderEmptied(holder), nil })
 	s.network.Handle(conflictMethod, transport.Options{MaxBytes: maxConflictReportBytes, Priority: transport.PriorityBulk}, s.handleConflictReport)
 }

@@ -113,6 +113,7 @@ func (l *Ledger) install(ctx context.Context, verified certificate.VerifiedChain
 			writeCertificate(writes, transition)
 		}
 		writeCertificate(writes, certificate.Transition{Certificate: latest, NextVoters: verified.Checkpoint.Voters})
+		writeMembershipRoots(writes, state.Header, latest.Header)
 		if err := l.pruneCertificates(writes, state.Header.Epoch, latest.Header.Epoch); err != nil {
 			return err
 		}

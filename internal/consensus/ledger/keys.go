@@ -22,6 +22,8 @@ const (
 	pagePrefix        = "p"  // hash -> manifest page
 	setPrefix         = "s"  // epoch -> changeset.Set, if it is recent and not empty
 	transitionPrefix  = "t"  // epoch -> certificate.Transition
+
+	membershipRootPrefix = "m" // epoch -> membership root, before and after each change of it
 )
 
 var (
