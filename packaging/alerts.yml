@@ -11,6 +11,11 @@ groups:
         expr: mirrormesh_server_state{state="excluded"} == 1
         labels: {severity: critical}
         annotations: {summary: "This server's key signed a false statement. Treat the machine as compromised."}
+      - alert: MirrormeshRemoved
+        expr: mirrormesh_server_state{state="removed"} == 1
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "This server runs with a removed key. After a rotation, restart it with the new key."}
       - alert: MirrormeshNotVerified
         expr: mirrormesh_server_state{state=~"unverified|catching_up|not_admitted"} == 1
         for: 15m

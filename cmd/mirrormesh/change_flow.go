@@ -173,6 +173,12 @@ func (f changeFlags) run(global *globalOptions, state changeContext, file govern
 	if err != nil {
 		return err
 	}
+	if file.Change.Kind == membership.EditServers && len(file.Change.Servers) == 0 {
+		// A rotation also removes the key, but leaves the server active.
+		if err := governance.CheckNotRotated(state.members, file.Change.Keys, signing.PublicKey{}); err != nil {
+			return err
+		}
+	}
 	isCertified = isCertified || governance.IsRepeatedRotation(state.members, file.Change)
 	preview := newEditor()
 	var signatureErr error

@@ -3,6 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/cli/governance"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
@@ -34,6 +35,8 @@ func newServerCommand(global *globalOptions) *cobra.Command {
 			change, err := draftNewServer(state.members.Operators[server.OperatorIndex].Name, server.Profile(), arguments[1])
 			if server.State == membership.ServerActive {
 				change.Keys = []signing.PublicKey{server.Key}
+			} else if err == nil {
+				err = governance.CheckNotRotated(state.members, []signing.PublicKey{server.Key}, change.Servers[0].Key)
 			}
 			return change, err
 		}),

@@ -121,10 +121,18 @@ func TestARotatedKeyLosesItsPowerAndTheNewOneHasIt(t *testing.T) {
 	serverFile, serverKey := generateKey("server")
 	mesh.run("operator", "rotate-key", voter.Operator, operatorKey, "--key", oldOperatorFile, "--key", operatorFile, "--yes")
 	mesh.requireExitCode(1, "operator", "server", "rotate-key", voter.Name, serverKey, "--key", oldOperatorFile, "--yes")
+	removalFile := filepath.Join(directory, "removal.json")
+	mesh.run("server", "remove", voter.Name, "--key", operatorFile, "--output", removalFile)
 	mesh.run("server", "rotate-key", voter.Name, serverKey, "--key", operatorFile, "--yes")
 	// Both are harmless to repeat.
 	mesh.run("operator", "rotate-key", voter.Operator, operatorKey, "--key", oldOperatorFile, "--key", operatorFile, "--yes")
 	mesh.run("server", "rotate-key", voter.Name, serverKey, "--key", operatorFile, "--yes")
+	// The former ID repeats that rotation, and neither removes the server nor adds a second one.
+	formerID := string(bytes.TrimSpace(mesh.run("keygen", "--show", voter.KeyFile)))
+	_, otherKey := generateKey("other-server")
+	mesh.run("server", "rotate-key", formerID, serverKey, "--key", operatorFile, "--yes")
+	mesh.requireExitCode(1, "is active with ID", "change", "submit", removalFile, "--yes")
+	mesh.requireExitCode(1, "is active with ID", "server", "rotate-key", formerID, otherKey, "--key", operatorFile, "--yes")
 
 	// The process with the old key still runs, and counts for nothing.
 	mesh.require(testnet.WaitForState(mesh.newContext(), mesh.selectServers(0, 1, 2), []testnet.Server{voter}, "removed"))

@@ -119,5 +119,5 @@ var explanations = map[Cause]struct {
 		Excluded, "It signed a statement that is provably false.",
 		"The exclusion of this key is permanent. Check the evidence with `mirrormesh evidence verify`; a replacement server needs the admins' approval.",
 	},
-	CauseRemoved: {Removed, "A certified decision removed it from the archive.", "To return, its operator adds a server with a new key."},
+	CauseRemoved: {Removed, "A certified decision removed it from the archive.", "After a rotation, restart it with the new key. Otherwise its operator adds a server with a new key."},
 }

@@ -1,10 +1,28 @@
 package governance
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
+
+// CheckNotRotated returns an error if one of serverKeys is inactive, and a later server of
+// the same operator and name is active, unless that has expectedKey.
+func CheckNotRotated(members *membership.Membership, serverKeys []signing.PublicKey, expectedKey signing.PublicKey) error {
+	for index, former := range members.Servers {
+		if former.State == membership.ServerActive || !slices.Contains(serverKeys, former.Key) {
+			continue
+		}
+		for _, later := range members.Servers[index+1:] {
+			if later.State == membership.ServerActive && later.OperatorIndex == former.OperatorIndex && later.Name == former.Name && later.Key != expectedKey {
+				return fmt.Errorf("ID %s is no longer active, and server %q is active with ID %s; repeat the command with that ID to change it", former.Key, later.Name, later.Key)
+			}
+		}
+	}
+	return nil
+}
 
 // IsRepeatedRotation reports whether change gives an operator or a server the key that an earlier rotation has given it.
 // A repeated command drafts such a change for the current revision, so [membership.Membership.HasEffect] is false.
