@@ -39,7 +39,12 @@ func (s *Service) handlePeerChallenge(ctx context.Context, from signing.PublicKe
 		admit: func(sampleCount int) (func(), error) {
 			return s.limits.admitOperator(status.OperatorIndex, sampleCount)
 		},
-		onInvalid: func(violation error) { s.config.Monitor.ReportViolation(from, violation) },
+		onInvalid: func(violation error) {
+			// An auditor that returns with a lost history draws from another manifest.
+			if latest, found := s.config.Gossip.Latest(from); !found || !s.config.Gossip.ContradictsLedger(latest.Statement()) {
+				s.config.Monitor.ReportViolation(from, violation)
+			}
+		},
 		isAuditor: s.IsAuditor(from),
 	})
 }

@@ -242,3 +242,27 @@ func TestRestartsOfMinorityDoNotShortenLossDelay(t *testing.T) {
 		}
 	})
 }
+
+func TestUnknownSamplesOfAnAuditorOnAnotherHistoryAreNoViolation(t *testing.T) {
+	for _, hasSameHeader := range []bool{false, true} {
+		server, archive := newIdleServer(t), newTestArchive(2, 2)
+		s, header := server.service, server.holdings.ledger.Current().Header
+		if !hasSameHeader {
+			header.UnixMilli++
+		}
+		latest, err := attestation.Sign(archive.ServerKeys[1], archive.ID, attestation.Statement{Epoch: header.Epoch, HeaderHash: header.Hash()})
+		if err != nil {
+			t.Fatal(err)
+		}
+		s.config.Gossip = &fakeGossip{server: server, latest: map[signing.PublicKey]attestation.Verified{latest.Signer(): latest}}
+		question := challenge.New(s.key, s.incarnation, 1, []challenge.Sample{{ID: testFiles()[199].object.ID}})
+		for range 3 {
+			if _, err := s.handlePeerChallenge(t.Context(), latest.Signer(), signing.Encode(question)); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if actual := s.config.Monitor.CheckPeer(latest.Signer()); (actual != nil) != hasSameHeader {
+			t.Errorf("hasSameHeader=%t: CheckPeer = %v, expected a violation only with the same header", hasSameHeader, actual)
+		}
+	}
+}
