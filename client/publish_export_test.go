@@ -12,5 +12,3 @@ func (c *Client) HasConfirmedCache() bool { return c.isConfirmed() }
 func (c *Client) FailPendingLogReads() {
 	c.pending.readDirectory = func(string) ([]os.DirEntry, error) { return nil, syscall.EIO }
 }
-
-const MaxCancellationCount = maxCancellationCount

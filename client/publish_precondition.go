@@ -2,8 +2,6 @@ package client
 
 import (
 	"context"
-	"fmt"
-	"path"
 	"slices"
 	"strings"
 
@@ -16,15 +14,13 @@ const (
 	maxPreconditionBytes = 16 << 10
 	// maxRangeBytes bounds the encoding of a range without its two paths.
 	maxRangeBytes = 16
-	// maxUnrelatedChangeCount is the number of refusals for other paths after which cancellations precede each attempt.
+	// maxUnrelatedChangeCount is the number of refusals for other paths after which each range holds one source path.
 	maxUnrelatedChangeCount = 2
-	// maxCancellationCount bounds the cancellations of one attempt.
-	maxCancellationCount = 8
 )
 
 // guardUpdate precedes each submission of an update that takes one epoch. It is checkUntouchedPaths, and returns the
 // precondition with which the voters refuse operations after a later change, or nil if none is needed or possible.
-func (p *publication) guardUpdate(ctx context.Context, operations []changeset.Operation) (*changeset.Precondition, error) {
+func (p *publication) guardUpdate(ctx context.Context, operations []changeset.Operation) (precondition *changeset.Precondition, _ error) {
 	isTouched := make(map[string]bool, len(operations))
 	for _, operation := range operations {
 		isTouched[operation.Path] = true
@@ -33,56 +29,16 @@ func (p *publication) guardUpdate(ctx context.Context, operations []changeset.Op
 	if err != nil || !p.members.HasFormat(3) {
 		return nil, err
 	}
-	directory, err := parseDirectory(p.options.Directory)
-	if err != nil {
-		return nil, err
+	// The voters cannot tell an excluded path from an extra one, so a steady writer of excluded paths would block the update.
+	unrelatedCount := p.unrelatedChangeCount.Load()
+	if p.options.Directory != "" && unrelatedCount == 0 {
+		directory, err := parseDirectory(p.options.Directory)
+		return &changeset.Precondition{Epoch: epoch, Ranges: []manifest.PathRange{manifest.NewDirectoryRange(directory)}}, err
 	}
-	precondition := &changeset.Precondition{Epoch: epoch, Ranges: []manifest.PathRange{manifest.NewDirectoryRange(directory)}}
-	if p.options.Directory == "" {
-		untouched := p.selectUntouchedFiles(isTouched)
-		if len(untouched) == 0 {
-			return nil, nil //nolint:nilnil // The priors cover every path.
-		}
-		precondition.Ranges = computePathRanges(untouched)
-		directory = findCommonDirectory(untouched[0].Path, untouched[len(untouched)-1].Path)
+	if untouched := p.selectUntouchedFiles(isTouched); len(untouched) > 0 {
+		precondition = &changeset.Precondition{Epoch: epoch, Ranges: computePathRanges(untouched, unrelatedCount < maxUnrelatedChangeCount)}
 	}
-	if p.unrelatedChangeCount.Load() >= maxUnrelatedChangeCount {
-		precondition.Epoch, err = p.preemptOtherWriters(ctx, directory, epoch)
-	}
-	return precondition, err
-}
-
-// preemptOtherWriters cancels the pending publications until an epoch passes without a change under directory. The voters
-// cannot tell an unrelated path from a conflict, so a steady writer would otherwise block the update. It returns
-// the last epoch up to which only unrelated paths have changed since checkedEpoch.
-func (p *publication) preemptOtherWriters(ctx context.Context, directory string, checkedEpoch uint64) (uint64, error) {
-	for range maxCancellationCount {
-		if _, err := p.cancelPublications(ctx, p.members, p.computeLastValidEpoch()); err != nil {
-			return 0, fmt.Errorf("cancel the changes that block the update: %w", err)
-		}
-		epoch, hasChange, isUnrelated := p.client.Epoch().Number, false, true
-		err := p.client.scanChangedPaths(ctx, directory, checkedEpoch, epoch, func(history []manifest.Entry) bool {
-			hasChange, isUnrelated = true, p.isUnrelatedPath(history[0].Path)
-			return isUnrelated
-		})
-		if err != nil || !isUnrelated {
-			break // The voters judge the later epochs.
-		}
-		if checkedEpoch = epoch; !hasChange {
-			break
-		}
-	}
-	return checkedEpoch, nil
-}
-
-// findCommonDirectory returns the deepest directory above both paths, or "" for the root.
-func findCommonDirectory(first, last string) string {
-	for directory := path.Dir(first); directory != "."; directory = path.Dir(directory) {
-		if strings.HasPrefix(last, directory+"/") {
-			return directory
-		}
-	}
-	return ""
+	return precondition, nil
 }
 
 // isUnrelatedPath reports whether path, which a server has named, is neither a source path nor an extra one.
@@ -101,11 +57,15 @@ func (p *publication) selectUntouchedFiles(isTouched map[string]bool) []*planned
 	return p.selectFiles(func(file *plannedFile) bool { return !isTouched[file.Path] })
 }
 
-// computePathRanges sorts files, and returns a range for each. If those do not fit, it returns one for each run of files.
-func computePathRanges(files []*plannedFile) (ranges []manifest.PathRange) {
+// computePathRanges sorts files, and returns a range for each. If those do not fit, it returns one for
+// each run of files if allowsRuns is set, and otherwise those that fit.
+func computePathRanges(files []*plannedFile, allowsRuns bool) (ranges []manifest.PathRange) {
 	slices.SortFunc(files, func(left, right *plannedFile) int { return strings.Compare(left.Path, right.Path) })
 	longest := slices.MaxFunc(files, func(left, right *plannedFile) int { return len(left.Path) - len(right.Path) })
 	maxRangeCount := maxPreconditionBytes / (maxRangeBytes + 2*len(longest.Path))
+	if !allowsRuns {
+		files = files[:min(len(files), maxRangeCount)]
+	}
 	for run := range slices.Chunk(files, (len(files)+maxRangeCount-1)/maxRangeCount) {
 		ranges = append(ranges, manifest.NewPathRange(run[0].Path, run[len(run)-1].Path))
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/api/apitest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/knownissue"
 )
 
 func newDirectoryUpdate() []client.SourceFile {
@@ -32,18 +33,14 @@ func TestConcurrentPublishersNeverMixADirectory(t *testing.T) {
 }
 
 // startBusyMesh is startWritableMesh with another publisher, who changes the paths that listPaths returns before each distinct change.
-// It drafts that change when the previous one arrives, so a cancellation expires it, unless isImmune is set.
-func startBusyMesh(t *testing.T, isImmune bool, listPaths func(changeIndex int) []string) (*apitest.Mesh, *client.Publisher) {
-	isSeen, isCancelled := map[client.Hash]bool{}, false
+func startBusyMesh(t *testing.T, listPaths func(changeIndex int) []string) (*apitest.Mesh, *client.Publisher) {
+	isSeen := map[client.Hash]bool{}
 	mesh, _, publisher := startWritableMesh(t, func(mesh *apitest.Mesh, serverIndex int, change changeset.Change) protocol.ChangeResult {
 		if !isSeen[change.Hash()] {
 			for _, path := range listPaths(len(isSeen)) {
-				if isImmune || !isCancelled {
-					newPublishStep(path, fmt.Sprint(len(isSeen)))(mesh)
-				}
+				newPublishStep(path, fmt.Sprint(len(isSeen)))(mesh)
 			}
-			publication, err := change.Files.Publication.DecodeUnverified()
-			isSeen[change.Hash()], isCancelled = true, err == nil && publication.IsCancellation
+			isSeen[change.Hash()] = true
 		}
 		return certifyChange(mesh, serverIndex, change)
 	})
@@ -54,22 +51,21 @@ func isLogPath(path string) bool { return strings.HasSuffix(path, ".log") }
 
 func TestSteadyWriterOfExcludedPathsBlocksNoUpdate(t *testing.T) {
 	t.Parallel()
-	_, publisher := startBusyMesh(t, false, func(changeIndex int) []string { return []string{fmt.Sprintf("directory/%d.log", changeIndex)} })
+	_, publisher := startBusyMesh(t, func(changeIndex int) []string { return []string{fmt.Sprintf("directory/%d.log", changeIndex)} })
 	options := client.PublishOptions{Directory: "directory", Delete: true, IsExcluded: isLogPath}
-	if result, err := publisher.Publish(t.Context(), newDirectoryUpdate(), options); err != nil || result.Epoch.Number != 7 {
-		t.Errorf("Publish = %+v, %v; expected epoch 7, after three other changes and two cancellations", result, err)
+	if result, err := publisher.Publish(t.Context(), newDirectoryUpdate(), options); err != nil || result.Epoch.Number != 4 {
+		t.Errorf("Publish = %+v, %v; expected epoch 4", result, err)
 	}
 }
 
 // publishBesideWriter adds a file to more unchanged ones than a precondition can name. Before each attempt another
 // publisher adds a path between two of them, and before attempt conflictIndex it also replaces the last one.
-// With such an attempt, cancellations do not stop that publisher, and count as attempts.
 func publishBesideWriter(t *testing.T, options client.PublishOptions, conflictIndex int) (isSaved bool, _ error) {
 	var files []client.SourceFile
 	for index := range 50 {
 		files = append(files, newSourceFile(fmt.Sprintf("table/%0200d", index), storedText))
 	}
-	mesh, publisher := startBusyMesh(t, conflictIndex >= 0, func(changeIndex int) []string {
+	mesh, publisher := startBusyMesh(t, func(changeIndex int) []string {
 		paths := []string{fmt.Sprintf("%s-%d.log", files[0].Path, changeIndex)}
 		if changeIndex == conflictIndex {
 			paths = append(paths, files[len(files)-1].Path)
@@ -104,39 +100,38 @@ func TestOneUnrelatedChangeKeepsThePrecondition(t *testing.T) {
 	}
 }
 
-func TestWriterBetweenSourcePathsLetsNoUpdateMix(t *testing.T) {
+func TestKnownIssueWriterBetweenSourcePathsLetsALargeUpdateMix(t *testing.T) {
 	t.Parallel()
-	for _, conflictIndex := range []int{2, 2 + client.MaxCancellationCount} {
-		if isSaved, err := publishBesideWriter(t, client.PublishOptions{}, conflictIndex); !errors.Is(err, client.ErrConflict) || isSaved {
-			t.Errorf("conflictIndex=%d: Publish = %v with isSaved=%t, expected ErrConflict and false", conflictIndex, err, isSaved)
-		}
+	isSaved, err := publishBesideWriter(t, client.PublishOptions{}, 2)
+	if !errors.Is(err, client.ErrConflict) {
+		t.Fatalf("Publish = %v, expected ErrConflict", err)
 	}
+	knownissue.ExpectFailure(t, !isSaved, "isSaved=%t for a file of the publish that reported a conflict", isSaved)
 }
 
 func TestChangesOfOtherPathsNeverDelayAPublication(t *testing.T) {
 	t.Parallel()
 	for directory, otherPaths := range map[string][]string{"directory": {"directory.", "directory0"}, "": {"directory/fil", "directory/file2"}} {
-		_, publisher := startBusyMesh(t, true, func(int) []string { return otherPaths })
+		_, publisher := startBusyMesh(t, func(int) []string { return otherPaths })
 		if result, err := publisher.Publish(t.Context(), newDirectoryUpdate(), client.PublishOptions{Directory: directory}); err != nil || result.Epoch.Number != 4 {
 			t.Errorf("directory=%q: Publish = %+v, %v; expected epoch 4", directory, result, err)
 		}
 	}
 }
 
-func TestWriterOfExcludedPathsLetsNoDirectoryMix(t *testing.T) {
+func TestKnownIssueWriterOfExcludedPathsLetsADirectoryMix(t *testing.T) {
 	t.Parallel()
-	for _, conflictIndex := range []int{1, 2, 2 + client.MaxCancellationCount} {
-		mesh, publisher := startBusyMesh(t, true, func(changeIndex int) []string {
-			if changeIndex == conflictIndex {
-				return []string{"directory/0.log", "directory/extra"}
-			}
-			return []string{"directory/0.log"}
-		})
-		_, publishErr := publisher.Publish(t.Context(), newDirectoryUpdate(), client.PublishOptions{Directory: "directory", IsExcluded: isLogPath})
-		if _, isSaved, err := mesh.Source.Current().Tree.Latest("directory/new"); !errors.Is(publishErr, client.ErrConflict) || isSaved || err != nil {
-			t.Errorf("conflictIndex=%d: Publish = %v with isSaved=%t (error=%v), expected ErrConflict and false", conflictIndex, publishErr, isSaved, err)
-		}
+	mesh, publisher := startBusyMesh(t, func(changeIndex int) []string {
+		return []string{"directory/0.log", "directory/extra"}[:min(changeIndex+1, 2)]
+	})
+	if _, err := publisher.Publish(t.Context(), newDirectoryUpdate(), client.PublishOptions{Directory: "directory", IsExcluded: isLogPath}); !errors.Is(err, client.ErrConflict) {
+		t.Fatalf("Publish = %v, expected ErrConflict", err)
 	}
+	_, isSaved, err := mesh.Source.Current().Tree.Latest("directory/new")
+	if err != nil {
+		t.Fatal(err)
+	}
+	knownissue.ExpectFailure(t, !isSaved, "isSaved=%t for a file of the publish that reported a conflict", isSaved)
 }
 
 func TestFileAndDirectoryReplaceEachOtherInOneEpoch(t *testing.T) {

@@ -1,28 +1,37 @@
-# A narrowed precondition let two updates mix
+# A narrowed precondition lets two updates mix (open)
 
 **Found by** the models that added [preconditions](concurrent-publishers-mix-a-directory.md) and [narrowed them](unrelated-writer-starves-publish.md).
 
 **Cause.** Ranges cannot separate excluded paths from extra ones, or more than 1,024 source paths from those between them. After refusals for unrelated paths the client
 therefore named fewer paths. A conflict on another one was then saved beside the update, and `publish` exited 1.
 
-**Fix.** The precondition always covers every path. After two refusals for unrelated paths, each attempt first certifies cancellations, up to 8, until an epoch passes without a change
+**Attempt** (1e62a2a, undone). The precondition always covers every path. After two refusals for unrelated paths, each attempt first certifies cancellations, up to 8, until an epoch passes without a change
 in the directory. The other writers are then waiting to retry. The client checks only the paths that changed meanwhile, and repeats a refused attempt after 250 ms.
 
 The tester's update of 20,000 files, with `--exclude`, beside writers that never pause. Seconds for each run, on 4 servers of a shared machine whose load varied between 7 and over 200:
 
 | Option | 3 writers | 8 | 16 | 32 |
 |---|---|---|---|---|
-| Narrow the precondition (before) | | 6.9 | 9.8 | |
+| Narrow the precondition (kept) | | 6.9 | 9.8 | |
 | One cancellation for each attempt | 14.3, 1.8, 2.6 | 26.9, exit 5, 46.0 | exit 5 twice | |
 | Cancel until the manifest is unchanged twice, with a growing delay | | 3.2, 19.1, 8.4 | 27.5, 31.3, 15.4 | |
-| The fix | 26.0, 2.1 | 25.5 | 50.7, 3.7 | 17.5 |
-| The fix, without `--exclude` | 25.3, 1.9 | 15.2 | 56.5, 6.7 | 8.3 |
+| The attempt | 26.0, 2.1 | 25.5 | 50.7, 3.7 | 17.5 |
+| The attempt, without `--exclude` | 25.3, 1.9 | 15.2 | 56.5, 6.7 | 8.3 |
 
 No command of the other writers failed. Patterns that the voters evaluate would need a new format.
 
-**Tests,** seen to fail: `TestWriterOfExcludedPathsLetsNoDirectoryMix` and `TestWriterBetweenSourcePathsLetsNoUpdateMix`.
-The writer of `TestSteadyWriterOfExcludedPathsBlocksNoUpdate` and `TestWriterBetweenSourcePathsBlocksNoUpdate` now loses its next change to a cancellation.
-It used to save a new name before every change, which only a precondition that omits possible conflicts can pass.
+**Why it was undone.** The third publish tester, a model, limited the uplink to 2 Mbit/s, with 5,000 files and no fault. One run each:
 
-**Cost.** A writer that wins every race for 45 s makes the update exit 5. The cancellations expire the pending changes of all publishers, which send them again.
-A large change on a slow link can exit 5 if that goes on for 45 s. Not measured on a wide-area network.
+| Case | Narrowed | The attempt |
+|---|---|---|
+| An update beside one excluded save every 2 s | 28 s | exit 5 after 73 s |
+| A publish to another directory than the contended one | 11 s | exit 5 after 80 s |
+
+A cancellation reserves nothing, so an update loses whenever it takes longer to send than the writer's interval. It also expires the changes of every other publisher.
+The attempt's tests passed only because their writer had been changed to lose its next change to a cancellation.
+The open bug is the lesser: it needs both an unrelated and a conflicting save, loses no version, and `publish` reports it.
+
+**Tests.** `TestSteadyWriterOfExcludedPathsBlocksNoUpdate` and `TestWriterBetweenSourcePathsBlocksNoUpdate` have their first writer again, and were seen to fail with the attempt.
+`TestKnownIssueWriterOfExcludedPathsLetsADirectoryMix` and `TestKnownIssueWriterBetweenSourcePathsLetsALargeUpdateMix` show the bug.
+
+Attempt failed: cancellations prevented the mix, but made plain updates and unrelated publishes exit 5. Patterns in the precondition are left to try in a later format.

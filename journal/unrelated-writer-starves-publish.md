@@ -4,7 +4,7 @@
 
 **Cause.** A regression of [preconditions](concurrent-publishers-mix-a-directory.md). Where the source paths exceed 16 KiB, each range covers a run of them, and any path in between.
 
-**First fix.** After two refusals for paths that cannot be a conflict, each range holds one source path, for as many as fit. The client still checks all of them before and after the change.
+**Fix.** After two refusals for paths that cannot be a conflict, each range holds one source path, for as many as fit. The client still checks all of them before and after the change.
 
 | Rejected | Why |
 |---|---|
@@ -12,6 +12,6 @@
 | One range for each file | The format allows 1,024 |
 | Narrow after the first refusal | A single unrelated save would remove the protection |
 
-That let an update be saved after a change of an uncovered file, so [cancellations replaced it](narrowed-precondition-mixes-a-directory.md).
+**Cost.** An update can be saved after a change of an uncovered file. [Cancellations did not replace this fix](narrowed-precondition-mixes-a-directory.md).
 
-**Tests.** `TestWriterBetweenSourcePathsBlocksNoUpdate`, seen to fail without the fix, and `TestOneUnrelatedChangeKeepsThePrecondition`. The tester's update took 3.7 s with the first fix (one run).
+**Tests.** `TestWriterBetweenSourcePathsBlocksNoUpdate`, seen to fail without the fix, and `TestOneUnrelatedChangeKeepsThePrecondition`. The tester's update took 3.7 s with the fix (one run).
