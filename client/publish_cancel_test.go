@@ -106,14 +106,16 @@ func TestRetirementCancelsAnAbandonedAddition(t *testing.T) {
 	}
 }
 
+func certifyAfterOneCancellation(mesh *apitest.Mesh, serverIndex int, change changeset.Change) protocol.ChangeResult {
+	if mesh.Source.Current().Members.CancelledLastValidEpoch == 0 {
+		mesh.Source.Advance(changesettest.SignCancellation(mesh.Source.Archive, change.Files.GetLastValidEpoch()))
+	}
+	return certifyChange(mesh, serverIndex, change)
+}
+
 func TestRunningPublishRepeatsACancelledChange(t *testing.T) {
 	t.Parallel()
-	_, _, publisher := startWritableMesh(t, func(mesh *apitest.Mesh, serverIndex int, change changeset.Change) protocol.ChangeResult {
-		if mesh.Source.Current().Members.CancelledLastValidEpoch == 0 {
-			mesh.Source.Advance(changesettest.SignCancellation(mesh.Source.Archive, change.Files.GetLastValidEpoch()))
-		}
-		return certifyChange(mesh, serverIndex, change)
-	})
+	_, _, publisher := startWritableMesh(t, certifyAfterOneCancellation)
 	if result, err := publisher.Publish(t.Context(), []client.SourceFile{newSourceFile("new", storedText)}, client.PublishOptions{}); err != nil || result.Epoch.Number != 3 {
 		t.Errorf("Publish = %+v, %v; expected epoch 3", result, err)
 	}

@@ -4,7 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/backoff"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/upload"
 )
@@ -39,7 +42,7 @@ func (p *Publisher) RestoreVersions(ctx context.Context, files []File) (missing 
 	measure := func(file File) (int, int64) { return maxOperationBytes + len(file.Path), file.Size }
 	var unanswered []error
 	for _, batch := range splitBatches(files, streamingLimits, measure) {
-		batchMissing, batchUnanswered, err := restoration.restoreVersionBatch(ctx, batch)
+		batchMissing, batchUnanswered, err := restoration.restoreVersionBatchWithRetry(ctx, batch)
 		if err != nil {
 			return nil, err
 		}
@@ -52,6 +55,24 @@ func (p *Publisher) RestoreVersions(ctx context.Context, files []File) (missing 
 		return missing, &UnansweredError{unanswered}
 	}
 	return missing, nil
+}
+
+// restoreVersionBatchWithRetry repeats restoreVersionBatch for p.Timeout after the first retryable rejection.
+func (p *publication) restoreVersionBatchWithRetry(ctx context.Context, files []File) (missing []File, unanswered []error, err error) {
+	missing, unanswered, err = p.restoreVersionBatch(ctx, files)
+	deadline := time.Now().Add(p.Timeout)
+	for retryCount := 0; isRetryableRejection(err); retryCount++ {
+		delay := backoff.ComputeDelay(firstRetryDelay, maxRetryDelay, retryCount)
+		if time.Until(deadline) < delay {
+			return nil, nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
+		}
+		if err := wakeup.Sleep(ctx, delay); err != nil {
+			return nil, nil, err
+		}
+		p.expireDirectory()
+		missing, unanswered, err = p.restoreVersionBatch(ctx, files)
+	}
+	return missing, unanswered, err
 }
 
 func (p *publication) restoreVersionBatch(ctx context.Context, files []File) (missing []File, unanswered []error, err error) {

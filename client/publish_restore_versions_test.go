@@ -49,6 +49,20 @@ func TestRestoreVersionsAsksEveryServerAndReportsTheSilentOnes(t *testing.T) {
 	}
 }
 
+func TestRestoreVersionsRepeatsACancelledChange(t *testing.T) {
+	t.Parallel()
+	archive := membershiptest.NewFormat1(4, 4)
+	mesh, reader, publisher := makeMeshWritable(t, apitest.StartArchive(t, archive), certifyAfterOneCancellation)
+	newPublishStep("directory/file", "other")(mesh)
+	upgrade := membership.SignedChange{Change: membership.Change{Kind: membership.UpgradeFormat, Format: 3, LastValidEpoch: changesettest.NeverExpires}}
+	mesh.Source.Advance(changeset.Change{Membership: new(upgrade.Endorse(archive.ID, archive.AdminKey))})
+	files := []client.File{collectValues(t, reader.Versions(t.Context(), "directory/file", false))[0].File}
+	missing, err := publisher.RestoreVersions(t.Context(), files)
+	if state := collectValues(t, reader.Versions(t.Context(), "directory/file", false))[0].State; len(missing) != 0 || err != nil || state != client.StateSuperseded {
+		t.Errorf("RestoreVersions = %v, %v with state=%s, expected no missing version and %s", missing, err, state, client.StateSuperseded)
+	}
+}
+
 // newEmptyHolderFault reports the first object of an offer missing, unless storedText is included.
 func newEmptyHolderFault(serveWritable apitest.Fault) apitest.Fault {
 	return func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {

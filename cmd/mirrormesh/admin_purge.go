@@ -59,7 +59,8 @@ type purgeDraft struct {
 func (d *purgeDraft) build(state changeContext, references []string) (membership.Change, error) {
 	d.changeContext = state
 	change := membership.Change{Kind: membership.PurgeObjects}
-	if err := d.loadRestorableVersions(); err != nil {
+	var err error
+	if d.restorable, err = d.loadRestorableVersions(0); err != nil {
 		return change, err
 	}
 	for _, reference := range references {
@@ -83,16 +84,19 @@ func (d *purgeDraft) build(state changeContext, references []string) (membership
 	return change, nil
 }
 
-func (d *purgeDraft) loadRestorableVersions() error {
-	if !d.archive.MayHaveRestorableVersions() {
-		return nil
+// loadRestorableVersions returns, for each content, a restorable version that was replaced after afterEpoch.
+func (c changeContext) loadRestorableVersions(afterEpoch uint64) (map[client.Hash]client.File, error) {
+	restorable := map[client.Hash]client.File{}
+	if !c.archive.MayHaveRestorableVersions() {
+		return restorable, nil
 	}
-	files, err := listRestorableVersions(d.command.Context(), d.archive, "")
-	d.restorable = make(map[client.Hash]client.File, len(files))
+	files, err := listRestorableVersions(c.command.Context(), c.archive, "")
 	for _, file := range files {
-		d.restorable[file.BLAKE3] = file
+		if file.RetiredEpoch > afterEpoch {
+			restorable[file.BLAKE3] = file
+		}
 	}
-	return err
+	return restorable, err
 }
 
 // addReference adds the retired versions of reference whose content no readable or restorable version has, and warns of
@@ -156,8 +160,31 @@ func (c changeContext) checkPurge(change membership.Change) error {
 	if err != nil {
 		return err
 	}
+	if err := c.checkReplacedSinceDraft(change, located); err != nil {
+		return err
+	}
 	kept := slices.DeleteFunc(located, func(file client.File) bool { return file.AddedEpoch == 0 || file.RetiredEpoch != 0 })
 	return c.reportKeptVersions("the purge", kept, len(kept) < len(contents))
+}
+
+// checkReplacedSinceDraft refuses a purge of contents if one has become restorable after the draft. Servers
+// keep only readable bytes. A version that was restorable before the draft was named by its hash.
+func (c changeContext) checkReplacedSinceDraft(change membership.Change, contents []client.File) error {
+	if len(contents) == 0 {
+		return nil
+	}
+	draftEpoch := change.LastValidEpoch - min(change.LastValidEpoch, membership.DraftValidEpochCount)
+	restorable, err := c.loadRestorableVersions(draftEpoch)
+	if err != nil {
+		return err
+	}
+	for _, file := range contents {
+		version, isRestorable := restorable[file.BLAKE3]
+		if isRestorable && file.RetiredEpoch != 0 && c.members.FindPurgeEpoch(file.BLAKE3, file.RetiredEpoch, file.PurgedEpoch) == 0 {
+			return c.reportKeptVersions("the purge", []client.File{version}, false)
+		}
+	}
+	return nil
 }
 
 func isHashReference(reference string) bool { return escapedPathPattern.MatchString("/" + reference) }

@@ -49,3 +49,17 @@ func TestSubmittedPurgeNamesBytesThatWerePublishedAgain(t *testing.T) {
 	f.Publish(map[string][]byte{"appendix": {1}})
 	f.checkContains(f.run(exitFailure, "change", "submit", "purge.json", "--dry-run"), "readable at appendix")
 }
+
+func TestSubmittedPurgeKeepsAVersionThatWasReplacedAfterTheDraft(t *testing.T) {
+	f := attachReaderFixture(t, apitest.StartArchive(t, membershiptest.NewFormat1(1, 1)))
+	f.Publish(map[string][]byte{"personal/first": {1}, "personal/second": {2}})
+	f.Source.Retire("withdrawn", "personal/first", "personal/second")
+	f.run(exitSuccess, "admin", "purge", "personal", "--output", "purge.json")
+	f.Publish(map[string][]byte{"appendix": {1}})
+	replacement := changesettest.Put(f.Source.Tree(), "appendix", []byte{3})
+	replacement.Reason = "replaced"
+	f.Source.Apply(replacement)
+	f.checkContains(f.run(exitFailure, "change", "submit", "purge.json", "--dry-run"), "restorable at appendix")
+	f.run(exitSuccess, "admin", "purge", "blake3:"+content.DescribeBytes([]byte{1}).ID.String(), "--output", "hash.json")
+	f.run(exitSuccess, "change", "submit", "hash.json", "--dry-run")
+}
