@@ -21,11 +21,16 @@ The IDs are those of the round's list of promises. "Ordered" means that one of t
 ## Slow readers
 
 420af68 refused nobody only because its listings had no bound: 800 readers took 750 MiB. A bound was ordered, but the promise is still broken.
-Readers above 21 kB/s keep their memory, so the 49th client of a large listing gets 503. `TestKnownIssueSteadyListingReadersRefuseAnother` shows that on the budget alone.
+Readers above 21 kB/s keep their memory, so the 49th client of a large listing got 503.
+
+**Fixed for listings.** Without memory, a listing is read and sent in batches of 8 KiB, and an S3 page has at most 48 keys. Such a listing is always rendered twice, and its speed was not measured.
+`TestListingsAreCompleteWhileOthersHoldAllResponseMemory` failed without the fix. `TestStalledReadersOfBufferedResponsesYieldToOthers` expected 503 for listings, and now expects a complete one without a charge.
+
+**Open** for `/v1` answers and dashboard pages: `TestKnownIssueSteadyReadersRefuseALargeAnswer`.
 
 Halving both budgets would restore the 32 MiB, and double the refusals. Temporary files would need a bound too, and would make listings depend on a full or stalled disk.
 
-A fix is left to try: render listings, S3 pages and `/v1` answers in resumable pieces of 16 KiB.
+A fix is left to try: render dashboard pages and `/v1` answers in resumable pieces of 16 KiB.
 
 ## Governance
 

@@ -16,5 +16,8 @@
 
 **Cost.** An honest server on a small fork is unverified until it leaves it.
 
-**Open.** `TestKnownIssueInventedEpochLeavesAServerVerified`: an auditor cannot compare an epoch whose certificate it lacks. Nobody acts on an attested root.
-A fix is left to try: demand that certificate from the server. It must not let auditors with full disks fail the current servers.
+**Invented epochs** escaped that comparison. An auditor whose ledger lacks the attested epoch now asks the voters for the newest one, and gives no pass if they rule it out.
+That costs a poll in each such audit. A timeout on the ledger instead would let auditors with full disks fail the current servers.
+`TestServerAheadOfItsAuditorsIsUnverifiedOnlyIfTheVotersDenyItsEpoch` failed without it.
+
+**Limit.** Nothing is compared while the voters confirm no epoch, or for an epoch that the auditor's ledger has skipped. Nobody acts on an attested root.

@@ -10,4 +10,5 @@
 
 **Cost.** At most 32 servers of one prefix are audited at once.
 
-**Open.** Four prefixes with many silent servers can still take every slot: `TestKnownIssueFourSilentOperatorsTakeEveryAuditSlot`. A fix is left to try: reserve a slot for each operator.
+**Four such prefixes** could still take every slot. An operator without a running audit is now exempt from the limit of 128, so the bound is the 1,024 assignments.
+`TestFourSilentOperatorsLeaveEachOtherOneAnAuditSlot` failed without that.

@@ -86,6 +86,8 @@ func (e *auditRun) run(ctx context.Context) {
 	var publicErr error
 	var reader sync.WaitGroup
 	reader.Go(func() { e.failedRead, publicErr = e.readPublicURL(ctx, reads) })
+	var maxEpoch uint64
+	reader.Go(func() { maxEpoch = e.findMaxEpoch(ctx) })
 	if e.checks.HasRelayCheck {
 		reader.Go(func() { e.checkRelay(ctx) })
 	}
@@ -101,7 +103,7 @@ func (e *auditRun) run(ctx context.Context) {
 	case !isProven:
 	case e.isDuplicated:
 		e.outcome, e.err = attestation.OutcomeDuplicate, errors.New("one incarnation answers challenges while another keeps attesting")
-	case publicErr == nil && e.service.attestsMinorityHeader(e.target.Statement):
+	case publicErr == nil && e.service.attestsMinorityHeader(e.target.Statement, maxEpoch):
 		e.err = errMinorityHeader
 	case publicErr == nil:
 		e.outcome, e.baseline, e.publicFailureCount = attestation.OutcomePass, e.inventory, 0

@@ -146,3 +146,35 @@ func TestServersOfOneOperatorShareTheLimitOnForwardedSamples(t *testing.T) {
 		}
 	})
 }
+
+func TestServerAheadOfItsAuditorsIsUnverifiedOnlyIfTheVotersDenyItsEpoch(t *testing.T) {
+	const attestedEpoch = 1 << 40
+	for name, test := range map[string]struct {
+		newestEpoch uint64
+		isConfirmed bool
+		expected    audit.State
+	}{
+		"invented epoch":   {1, true, audit.Unverified},
+		"lagging auditors": {attestedEpoch, true, audit.Verified},
+		"no quorum":        {1, false, audit.Verified},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runMesh(t, 4, func(m *testMesh) {
+				for _, index := range m.listRunning(0) {
+					m.killServers(index)
+					m.startServer(index, func(s *testServer) {
+						s.service.config.ConfirmEpoch = func(context.Context) (uint64, bool, error) { return test.newestEpoch, test.isConfirmed, nil }
+					})
+				}
+				time.Sleep(2 * time.Minute)
+				m.servers[0].rewriteAttestation.Store(new(func(statement *attestation.Statement) { statement.Epoch = attestedEpoch }))
+				time.Sleep(3 * time.Minute)
+				m.checkThroughout(5*time.Minute, func() error {
+					return errors.Join(m.checkState(m.listRunning(0), test.expected, []int{0}), m.checkState(m.listRunning(0), audit.Verified, m.listRunning(0)))
+				})
+				m.servers[0].rewriteAttestation.Store(nil)
+				m.waitForState(2*time.Minute, audit.Verified, 0)
+			})
+		})
+	}
+}

@@ -1,17 +1,36 @@
 package auditor
 
 import (
+	"context"
 	"errors"
+	"math"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
 )
 
-var errMinorityHeader = errors.New("it attests a header that differs from the certified one")
+var errMinorityHeader = errors.New("it attests a header that is not certified")
 
-// attestsMinorityHeader reports whether statement contradicts the ledger, and under a third of the online
-// operators do. Without that bound, the two sides of a fork would leave no server verified.
-func (s *Service) attestsMinorityHeader(statement *attestation.Statement) bool {
-	if !s.config.Gossip.ContradictsLedger(statement) {
+// findMaxEpoch returns an upper bound on the epochs that were certified before this audit. It asks the
+// voters only if the target attests an epoch that the ledger lacks.
+func (e *auditRun) findMaxEpoch(ctx context.Context) uint64 {
+	if confirmEpoch := e.service.config.ConfirmEpoch; confirmEpoch != nil && e.target.Statement.Epoch > e.epoch {
+		ctx, cancel := context.WithTimeout(ctx, e.timeout)
+		defer cancel()
+		if epoch, isConfirmed, err := confirmEpoch(ctx); isConfirmed && err == nil {
+			return epoch
+		}
+	}
+	return math.MaxUint64
+}
+
+// attestsMinorityHeader reports whether statement contradicts the ledger or exceeds maxEpoch, and under a third
+// of the online operators do. Without that bound, the two sides of a fork would leave no server verified.
+func (s *Service) attestsMinorityHeader(statement *attestation.Statement, maxEpoch uint64) bool {
+	maxEpoch = max(maxEpoch, s.config.Ledger.Current().Header.Epoch)
+	isUncertified := func(attested *attestation.Statement) bool {
+		return attested.Epoch > maxEpoch || s.config.Gossip.ContradictsLedger(attested)
+	}
+	if !isUncertified(statement) {
 		return false
 	}
 	snapshot, online, contradicting := s.Snapshot(), map[int]bool{}, map[int]bool{}
@@ -21,7 +40,7 @@ func (s *Service) attestsMinorityHeader(statement *attestation.Statement) bool {
 			continue
 		}
 		online[status.OperatorIndex] = true
-		if s.config.Gossip.ContradictsLedger(verified.Statement()) {
+		if isUncertified(verified.Statement()) {
 			contradicting[status.OperatorIndex] = true
 		}
 	}

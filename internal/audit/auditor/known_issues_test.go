@@ -48,23 +48,3 @@ func TestKnownIssueOversizedFileKeepsAnUpgradedServerUnverified(t *testing.T) {
 		knownissue.ExpectFailure(m.t, status.State == audit.Verified, "the upgraded server has cause=%s", status.Cause)
 	})
 }
-
-func TestKnownIssueInventedEpochLeavesAServerVerified(t *testing.T) {
-	runMesh(t, 4, func(m *testMesh) {
-		m.servers[0].rewriteAttestation.Store(new(func(statement *attestation.Statement) { statement.Epoch = 1 << 40 }))
-		time.Sleep(10 * time.Minute)
-		knownissue.ExpectFailure(m.t, m.getStatus(1, 0).State != audit.Verified, "a server that attests an uncertified epoch is verified")
-	})
-}
-
-func TestKnownIssueFourSilentOperatorsTakeEveryAuditSlot(t *testing.T) {
-	genesis := newTestArchive(5, 5*maxOperatorRunningCount).Genesis
-	servers := audit.Evaluate(genesis.Members, genesis.Policy, nil, nil, time.Now()).Servers
-	service := &Service{schedule: newSchedule(genesis.Policy)}
-	for _, silent := range servers {
-		if silent.OperatorIndex != servers[0].OperatorIndex && service.hasCapacity(silent) {
-			service.schedule.addRunningCount(silent, 1)
-		}
-	}
-	knownissue.ExpectFailure(t, service.hasCapacity(servers[0]), "four operators have runningCount=%d", service.schedule.runningCount)
-}

@@ -16,7 +16,8 @@ import (
 )
 
 // maxRunningCount bounds concurrent audits, and maxOperatorRunningCount those of one operator's
-// servers, so that its timeouts cannot delay the audits of the others.
+// servers, so that its timeouts cannot delay the audits of the others. An operator's first audit
+// is exempt from maxRunningCount, which a few silent operators can exhaust.
 const (
 	maxRunningCount         = 128
 	maxOperatorRunningCount = 32
@@ -103,7 +104,8 @@ func (s *Service) startAudits(ctx context.Context, now time.Time) {
 }
 
 func (s *Service) hasCapacity(target *audit.ServerStatus) bool {
-	return s.schedule.runningCount < maxRunningCount && s.schedule.runningCountByOperator[target.AuditingOperator()] < maxOperatorRunningCount
+	operatorRunningCount := s.schedule.runningCountByOperator[target.AuditingOperator()]
+	return operatorRunningCount == 0 || (s.schedule.runningCount < maxRunningCount && operatorRunningCount < maxOperatorRunningCount)
 }
 
 func (c *schedule) addRunningCount(target *audit.ServerStatus, count int) {

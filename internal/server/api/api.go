@@ -29,6 +29,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/evidence"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
@@ -76,7 +77,7 @@ type Gossip interface {
 	Now() time.Time
 }
 
-// Config holds the dependencies of a [Handler]. Only SigningKey, MeasureDistances, MaxChainBytes, Logger and Metrics are optional.
+// Config holds the dependencies of a [Handler]. Only SigningKey, FindNewerEntry, MeasureDistances, MaxChainBytes, Logger and Metrics are optional.
 type Config struct {
 	// ServerKey, PublicURL and PeerAddress identify this server.
 	ServerKey              signing.PublicKey
@@ -92,6 +93,8 @@ type Config struct {
 	VoterStatus  func() VoterStatus
 	RepairStatus func() protocol.RepairReport
 
+	// FindNewerEntry returns the entry of record in a certified epoch that Ledger lacks.
+	FindNewerEntry func(ctx context.Context, record ledger.ObjectRecord) (manifest.Entry, bool)
 	// MeasureDistances returns the round trips from this server to the regions of caches.
 	MeasureDistances func(caches map[string][]schedule.Mirror) []protocol.Distance
 	// MaxChainBytes bounds the transitions of one answer. Zero means [certificate.MaxChainPartBytes].

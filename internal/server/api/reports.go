@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"net/http"
@@ -81,13 +82,21 @@ func (h *Handler) getServers(*http.Request) (any, error) {
 	return protocol.ServersReport{Servers: audit.DescribeServers(snapshot, snapshot.Servers...)}, nil
 }
 
+func (h *Handler) isRetiredInNewerEpoch(ctx context.Context, record ledger.ObjectRecord) bool {
+	if h.config.FindNewerEntry == nil {
+		return false
+	}
+	entry, found := h.config.FindNewerEntry(ctx, record)
+	return found && entry.IsRetired()
+}
+
 func (h *Handler) getHolders(request *http.Request) (any, error) {
 	id, err := signing.ParseHash(request.PathValue("id"))
 	if err != nil {
 		return nil, &statusError{http.StatusBadRequest, err}
 	}
 	record, ok, err := h.config.Ledger.LookupID(id)
-	if err == nil && (!ok || !record.IsLive()) {
+	if err == nil && (!ok || !record.IsLive() || h.isRetiredInNewerEpoch(request.Context(), record)) {
 		if err := h.refreshForQuery(request.Context(), protocol.Query{Digest: &protocol.Digest{Hash: id}}); err != nil {
 			return nil, err
 		}

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -51,6 +52,7 @@ type Ledger struct {
 
 	resolutions resolutionCache
 	pauses      pauseDetector
+	purges      purgeSearch
 }
 
 func (l *Ledger) checkReady() error {
@@ -79,8 +81,12 @@ func (l *Ledger) Resolve(ctx context.Context, reference gateway.Reference) (gate
 	var result resolution
 	result.file, result.epoch, result.err = l.ResolveLocally(reference)
 	if result.err == nil {
-		if knownEpoch, _ := l.Catchup.FindRecentEpoch(ctx); knownEpoch > result.epoch {
+		knownEpoch, isConfirmed := l.Catchup.FindRecentEpoch(ctx)
+		if knownEpoch > result.epoch {
 			result.file, result.epoch, result.err = l.ResolveLocally(reference)
+		}
+		if result.err == nil && !isConfirmed {
+			result.file.IsUnconfirmed = true // A later confirmation may be that of a later epoch.
 		}
 	}
 	if !result.isMiss() || l.isMissFinal(ctx, reference, result) {
@@ -247,6 +253,7 @@ func (l *Ledger) List(ctx context.Context, query gateway.ListQuery, visit func(g
 	if query.Directory != "" && manifest.ValidatePath(query.Directory) != nil {
 		return nil
 	}
+	query.BatchSize = cmp.Or(query.BatchSize, listBatchSize)
 	for ctx.Err() == nil {
 		children, err := l.listChildren(query)
 		if err != nil {
@@ -260,7 +267,7 @@ func (l *Ledger) List(ctx context.Context, query gateway.ListQuery, visit func(g
 			}
 			query.AfterName = child.Name
 		}
-		if len(children) < listBatchSize {
+		if len(children) < query.BatchSize {
 			return nil
 		}
 	}

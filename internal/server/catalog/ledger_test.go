@@ -20,13 +20,14 @@ type fakeCatchup struct {
 	onRefresh func()
 	err       error
 	store     *ledgertest.Ledger
+	newer     *catchup.NewerEpoch
 	// isIsolated makes ConfirmEpoch report that too few voters answered.
 	isIsolated bool
 }
 
 func (c *fakeCatchup) Ready() <-chan struct{} { return c.ready }
 
-func (c *fakeCatchup) NewerEpoch() *catchup.NewerEpoch { return nil }
+func (c *fakeCatchup) NewerEpoch() *catchup.NewerEpoch { return c.newer }
 
 func (c *fakeCatchup) IsUnchangedSince(context.Context, lease.Key, uint64) bool { return false }
 
@@ -184,6 +185,17 @@ func TestIsolatedServerReportsOnlyTheAbsenceThatItKnows(t *testing.T) {
 		_, err := catalog.Resolve(t.Context(), reference)
 		if err == nil || errors.Is(err, gateway.ErrNotFound) || errors.Is(err, gateway.ErrRetired) || errors.Is(err, gateway.ErrIsDirectory) {
 			t.Errorf("Resolve(%+v) = %v, expected an error that means unavailable", reference, err)
+		}
+	}
+}
+
+func TestFileKeepsTheConfirmationOfItsResolution(t *testing.T) {
+	catalog, store, catchup := newTestCatalog(t)
+	store.Publish(map[string][]byte{"file": {1}})
+	for _, catchup.isIsolated = range []bool{true, false} {
+		file, err := catalog.Resolve(t.Context(), byPath("file", gateway.LatestEpoch))
+		if err != nil || file.IsUnconfirmed != catchup.isIsolated {
+			t.Errorf("isUnconfirmed=%t error=%v, expected %t", file.IsUnconfirmed, err, catchup.isIsolated)
 		}
 	}
 }

@@ -130,13 +130,13 @@ func (l *Ledger) listChildren(query gateway.ListQuery) ([]manifest.Child, error)
 
 func listBatch(tree manifest.Tree, query gateway.ListQuery) (children []manifest.Child, err error) {
 	if !query.IsRecursive {
-		return tree.List(query.Directory, query.AfterName, query.Epoch, listBatchSize)
+		return tree.List(query.Directory, query.AfterName, query.Epoch, query.BatchSize)
 	}
 	prefix := strings.TrimPrefix(query.Directory+"/", "/")
 	after := manifest.Key{Path: prefix + query.AfterName, AddedEpoch: manifest.NewestEpoch}
 	err = tree.ScanLive(prefix, after, query.Epoch, func(entry manifest.Entry) bool {
 		children = append(children, manifest.Child{Name: entry.Path[len(prefix):], Entry: entry})
-		return len(children) < listBatchSize
+		return len(children) < query.BatchSize
 	})
 	return children, err
 }

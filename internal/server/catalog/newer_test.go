@@ -273,3 +273,47 @@ func TestLaggingServerResolvesAReplacedVersionByHash(t *testing.T) {
 		server.expect(t, byContent(text), text, nil)
 	}
 }
+
+func TestLaggingServerFindsOnlyThePurgesThatAreInEffect(t *testing.T) {
+	archive := membershiptest.New(1, 1)
+	source, local := ledgertest.Open(t, archive), ledgertest.Open(t, archive)
+	peers := &fakeCatchup{store: source}
+	catalog := &Ledger{Ledger: local.Ledger, Catchup: peers}
+	publish := func(path, data string) { source.Publish(map[string][]byte{path: []byte(data)}) }
+	expectPurged := func(expected ...string) {
+		t.Helper()
+		peers.newer = &catchup.NewerEpoch{Epoch: source.Current().Header.Epoch, Tree: source.Current().Tree}
+		actual, err := catalog.FindNewerPurges(t.Context(), local.Current())
+		isAbsent := func(data string) bool { return actual[content.DescribeBytes([]byte(data)).ID] == 0 }
+		if err != nil || len(actual) != len(expected) || slices.ContainsFunc(expected, isAbsent) {
+			t.Fatalf("purges=%v error=%v, expected those of %q", actual, err, expected)
+		}
+	}
+	paths := []string{"retired early", "single", "stored duplicate", "stored original", "later duplicate", "old version", "republished"}
+	source.Followers = []*ledger.Ledger{local.Ledger}
+	publish("first", "stored duplicate")
+	for _, path := range paths {
+		publish(path, path)
+	}
+	publishedEpoch := source.Current().Header.Epoch
+	publish("second", "stored original")
+	publish("replaced", "old version")
+	publish("replaced", "only retired")
+	source.Retire("withdrawn", paths[0])
+	source.Followers = nil
+
+	publish("third", "later duplicate")
+	source.Retire("withdrawn", paths[1:]...)
+	expectPurged()
+	for _, path := range paths {
+		source.Purge(path, publishedEpoch)
+	}
+	expectPurged("retired early", "single", "republished")
+	peers.isIsolated = true
+	expectPurged()
+	peers.isIsolated = false
+	publish("fourth", "republished")
+	expectPurged("retired early", "single")
+	source.Retire("withdrawn", "first", "third", "fourth")
+	expectPurged("retired early", "single")
+}

@@ -63,7 +63,7 @@ type File struct {
 	Object       content.Object
 	AddedEpoch   uint64
 	ModifiedUnix int64
-	// IsUnconfirmed means that a newer epoch is known, in which the file could not be looked up.
+	// IsUnconfirmed means that a newer epoch may exist, in which the file has not been looked up.
 	IsUnconfirmed bool
 }
 
@@ -85,6 +85,8 @@ type ListQuery struct {
 	AfterName string
 	// IsRecursive selects the files at every depth instead of the children.
 	IsRecursive bool
+	// BatchSize, if positive, suggests how many entries to read at one time.
+	BatchSize int
 }
 
 // Catalog is the verified manifest and the holder map. An error that wraps none

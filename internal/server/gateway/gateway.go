@@ -19,6 +19,7 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/delivery"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/blocklist"
@@ -97,8 +98,9 @@ type Gateway struct {
 	demand  schedule.Demand
 	blocked atomic.Pointer[blocklist.List]
 
-	memory      bandwidth.Memory
-	connections *connectionTable
+	memory       bandwidth.Memory
+	connections  *connectionTable
+	smallBatches smallBatchCatalog
 }
 
 // New returns a Gateway.
@@ -120,6 +122,7 @@ func New(config Config) (*Gateway, error) {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
 	g := &Gateway{config: config, pieces: newPieceHasher(), connections: newConnectionTable()}
+	g.smallBatches = smallBatchCatalog{config.Catalog, semaphore.NewWeighted(maxBatchReadCount)}
 	g.replica, _ = config.Catalog.(Replica)
 	config.Cache.HasProofs = g.replica != nil
 	g.cache = cache.New(config.Cache)

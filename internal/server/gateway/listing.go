@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"html"
 	"io"
@@ -74,10 +75,15 @@ func (g *Gateway) serveListing(r *request, page listingPage) error {
 // The page is measured first: rclone sync deletes the files that a truncated
 // listing lacks, and only Content-Length reveals truncation through every proxy.
 func (g *Gateway) sendListing(r *request, page listingPage, isConfirmed bool) error {
-	page.catalog = g.config.Catalog
+	page.catalog, page.bufferBytes = g.config.Catalog, 32<<10
 	page.linkSuffix = r.formatEpochQuery()
 	measured := measuringBuffer{socket: r.socket}
 	entryCount, err := page.render(r.ctx, &measured)
+	isBuffered := err == nil && measured.length <= maxBufferedListing
+	if errors.Is(err, errResponseMemoryFull) {
+		page.catalog, page.bufferBytes, measured = g.smallBatches, smallBatchBytes, measuringBuffer{countsOnly: true}
+		entryCount, err = page.render(r.ctx, &measured)
+	}
 	if err != nil {
 		return err
 	}
@@ -96,7 +102,7 @@ func (g *Gateway) sendListing(r *request, page listingPage, isConfirmed bool) er
 	switch {
 	case r.isHead:
 		body.begin()
-	case measured.length <= maxBufferedListing:
+	case isBuffered:
 		_, err = body.Write(measured.prefix.Bytes())
 	default:
 		_, err = page.render(r.ctx, body)
@@ -104,15 +110,19 @@ func (g *Gateway) sendListing(r *request, page listingPage, isConfirmed bool) er
 	return g.finishBody(body, err)
 }
 
-// measuringBuffer counts bytes and keeps them while they are at most maxBufferedListing.
+// measuringBuffer counts bytes and keeps them while they are at most maxBufferedListing, unless countsOnly is set.
 type measuringBuffer struct {
-	socket *clientSocket
-	length int64
-	prefix bytes.Buffer
+	socket     *clientSocket
+	length     int64
+	prefix     bytes.Buffer
+	countsOnly bool
 }
 
 func (b *measuringBuffer) Write(data []byte) (int, error) {
 	b.length += int64(len(data))
+	if b.countsOnly {
+		return len(data), nil
+	}
 	if b.length > maxBufferedListing {
 		b.prefix = bytes.Buffer{}
 		return len(data), b.socket.chargeResponse(streamedListingBytes)
@@ -123,9 +133,10 @@ func (b *measuringBuffer) Write(data []byte) (int, error) {
 
 // listingPage is a directory in one epoch, so it renders the same every time.
 type listingPage struct {
-	catalog   Catalog
-	directory string
-	epoch     uint64
+	catalog     Catalog
+	bufferBytes int
+	directory   string
+	epoch       uint64
 	// linkPrefixes is not empty. Each entry has a link for each, of which the first is visible.
 	linkPrefixes []string
 	linkSuffix   string
@@ -174,7 +185,7 @@ const listingHeader = `<!DOCTYPE html>
 // render writes bare, percent-encoded, relative links and no others: fsspec
 // keeps a "./" in a name, and wget saves a query link as a file.
 func (p *listingPage) render(ctx context.Context, output io.Writer) (entryCount int, err error) {
-	writer := bufio.NewWriterSize(output, 32<<10)
+	writer := bufio.NewWriterSize(output, p.bufferBytes)
 	heading := html.EscapeString(strings.TrimSuffix("/"+p.directory, "/") + "/")
 	fmt.Fprintf(writer, listingHeader, heading, p.epoch, strings.ReplaceAll(heading, ":", "&#58;"))
 	if p.directory != "" {

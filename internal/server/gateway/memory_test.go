@@ -47,7 +47,7 @@ func TestStalledReadersOfBufferedResponsesYieldToOthers(t *testing.T) {
 				defer budget.mutex.Unlock()
 				budget.stallTimeout = timeout
 			}
-			// The body is nil after a refusal.
+			// The body is nil if the response got no memory. A listing is then sent without, and an answer is refused.
 			startReader := func(sourceAddress string) io.Reader {
 				client := server.dialFrom(sourceAddress)
 				_ = errors.Join(client.SetDeadline(time.Now().Add(5*time.Minute)), client.Conn.(*net.TCPConn).SetReadBuffer(128<<10))
@@ -55,6 +55,12 @@ func TestStalledReadersOfBufferedResponsesYieldToOthers(t *testing.T) {
 				response, err := http.ReadResponse(client.reader, nil) //nolint:bodyclose // Closing would read the body.
 				if err != nil {
 					t.Fatal(err)
+				}
+				if strings.HasPrefix(target, "/files") && !server.hasResponseCharge(client.LocalAddr()) {
+					if response.StatusCode != http.StatusOK || isClosedEarly(t, response.Body) {
+						t.Fatalf("status=%d, expected a complete listing", response.StatusCode)
+					}
+					return nil
 				}
 				if response.StatusCode == http.StatusServiceUnavailable && response.Header.Get("Retry-After") != "" && !isClosedEarly(t, response.Body) {
 					return nil

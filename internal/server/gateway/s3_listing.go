@@ -21,6 +21,8 @@ import (
 const (
 	// maxKeyCount is S3's limit on the keys and common prefixes of one page.
 	maxKeyCount = 1000
+	// smallPageKeyCount keys usually fit smallResponseBytes. S3 lets a truncated page have fewer keys than requested.
+	smallPageKeyCount = 48
 	// tokenEpochBytes is the size of the epoch that precedes the last key in a continuation token.
 	tokenEpochBytes = 8
 	s3TimeFormat    = "2006-01-02T15:04:05.000Z"
@@ -105,7 +107,22 @@ func (g *Gateway) serveS3Listing(r *request, parameters url.Values, epoch uint64
 	if err != nil {
 		return newStatusError(http.StatusBadRequest, "%v", err)
 	}
-	page := &listBucketResult{
+	for {
+		page, err := g.buildS3Page(r, parameters, query)
+		if err != nil {
+			return err
+		}
+		keyCount := page.KeyCount // The page can be collected while its encoding is sent.
+		query.epoch = page.epoch
+		if err := r.writeXML(http.StatusOK, page); !errors.Is(err, errResponseMemoryFull) || keyCount <= 1 {
+			return err
+		}
+		query.maxKeyCount = min(keyCount/2, smallPageKeyCount)
+	}
+}
+
+func (g *Gateway) buildS3Page(r *request, parameters url.Values, query keyQuery) (page *listBucketResult, err error) {
+	page = &listBucketResult{
 		Name: bucketName, Delimiter: parameters.Get("delimiter"), EncodingType: parameters.Get("encoding-type"), MaxKeys: query.maxKeyCount,
 	}
 	if query.maxKeyCount > 0 {
@@ -115,11 +132,11 @@ func (g *Gateway) serveS3Listing(r *request, parameters url.Values, epoch uint64
 		})
 	}
 	if err != nil && !errors.Is(err, errNoKeys) {
-		return err
+		return nil, err
 	}
 	page.Prefix = page.encodeKey(query.prefix)
 	page.setPositions(parameters)
-	return r.writeXML(http.StatusOK, page)
+	return page, nil
 }
 
 func (p *listBucketResult) setPositions(parameters url.Values) {

@@ -125,6 +125,11 @@ func (n *node) buildNetwork(s *Services, peerListener net.Listener) (err error) 
 	return err
 }
 
+// findNewerEntry is for the services that are built before the catalog.
+func (s *Services) findNewerEntry(ctx context.Context, record ledger.ObjectRecord) (manifest.Entry, bool) {
+	return s.catalog.FindNewerEntry(ctx, record)
+}
+
 // buildStorage builds the services that hold, audit and repair files.
 func (n *node) buildStorage(s *Services) (err error) {
 	s.storage = n.reloaded.Load().Storage
@@ -133,6 +138,12 @@ func (n *node) buildStorage(s *Services) (err error) {
 	s.Holdings, err = holdings.New(holdings.Config{
 		DataDirectory: n.config.DataDirectory, ArchiveID: s.ArchiveID, Key: n.key, Policy: policy, Ledger: s.Ledger,
 		QuotaBytes: int64(storage.Quota), AdoptDirectories: storage.AdoptDirectories, ScrubBytesPerSecond: int64(storage.ScrubBytesPerSecond),
+		FindUncommittedPurges: func(ctx context.Context, state *ledger.State) (map[content.ID]uint64, error) {
+			if !s.Ledger.IsDiskFull() {
+				return nil, nil
+			}
+			return s.catalog.FindNewerPurges(ctx, state)
+		},
 		Ready: s.Catchup.Ready(), Inbound: s.inbound, FileSystem: n.options.ObjectFileSystem, Logger: n.logger, Metrics: s.metrics,
 	})
 	if err != nil {
@@ -147,16 +158,15 @@ func (n *node) buildStorage(s *Services) (err error) {
 	s.Auditor, err = auditor.New(auditor.Config{
 		ArchiveID: s.ArchiveID, Key: n.key, Policy: policy, PublicURL: n.config.Public.URL, PeerAddress: n.config.Peer.Address,
 		Ledger: s.Ledger, Network: s.Network, Monitor: s.violations, ReadPublic: s.downloader.Probe, Ready: s.Catchup.Ready(),
-		Gossip:     applyWrapper[auditor.Gossip](n.options.WrapAuditorGossip, s.Gossip),
-		Holdings:   applyWrapper[auditor.Holdings](n.options.WrapAuditedHoldings, s.Holdings),
-		ShardFlags: func() attestation.ShardFlags { return s.Repairer.MarkRefusedShards(s.Holdings.ShardFlags()) },
-		Repairs:    func() []attestation.Repair { return s.Repairer.Repairs() },
-		FindNewerEntry: func(ctx context.Context, record ledger.ObjectRecord) (manifest.Entry, bool) {
-			return s.catalog.FindNewerEntry(ctx, record)
-		},
-		IsLedgerFull:  s.Ledger.IsDiskFull,
-		FetchObject:   func(ctx context.Context, object content.Object) error { return s.Repairer.FetchObject(ctx, object) },
-		DataDirectory: n.config.DataDirectory, Logger: n.logger, Metrics: s.metrics,
+		Gossip:         applyWrapper[auditor.Gossip](n.options.WrapAuditorGossip, s.Gossip),
+		Holdings:       applyWrapper[auditor.Holdings](n.options.WrapAuditedHoldings, s.Holdings),
+		ShardFlags:     func() attestation.ShardFlags { return s.Repairer.MarkRefusedShards(s.Holdings.ShardFlags()) },
+		Repairs:        func() []attestation.Repair { return s.Repairer.Repairs() },
+		FindNewerEntry: s.findNewerEntry,
+		IsLedgerFull:   s.Ledger.IsDiskFull,
+		ConfirmEpoch:   s.Catchup.ConfirmEpochWithoutLease,
+		FetchObject:    func(ctx context.Context, object content.Object) error { return s.Repairer.FetchObject(ctx, object) },
+		DataDirectory:  n.config.DataDirectory, Logger: n.logger, Metrics: s.metrics,
 	})
 	if err != nil {
 		return err
@@ -226,7 +236,7 @@ func (n *node) buildVoter(s *Services) (err error) {
 func (n *node) buildGateway(s *Services) (err error) {
 	apiHandler := api.New(api.Config{
 		ServerKey: n.key.Public(), SigningKey: &n.key, PublicURL: n.config.Public.URL, PeerAddress: n.config.Peer.Address,
-		Ledger: s.Ledger, Catchup: s.Catchup, Gossip: s.Gossip, Snapshot: s.Auditor.Snapshot,
+		Ledger: s.Ledger, Catchup: s.Catchup, Gossip: s.Gossip, Snapshot: s.Auditor.Snapshot, FindNewerEntry: s.findNewerEntry,
 		VoterStatus: s.Voter.Status, RepairStatus: s.Repairer.Status, MeasureDistances: s.downloader.MeasureDistances,
 		Logger: n.logger, Metrics: s.metrics,
 	})

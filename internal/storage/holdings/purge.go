@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
@@ -118,4 +119,36 @@ func (s *Service) findPurged(objects []content.Object) ([]uint32, error) {
 		}
 	}
 	return purged, nil
+}
+
+// runUncommittedPurges is separate from the collector, since its search waits for peers.
+func (s *Service) runUncommittedPurges(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(s.config.Policy.AttestationInterval):
+		}
+		if s.config.FindUncommittedPurges != nil {
+			s.logFailure("delete purged objects ahead of the ledger", s.deleteUncommittedPurges(ctx))
+		}
+	}
+}
+
+// deleteUncommittedPurges applies the purges of epochs for which the ledger has no space. Every receipt
+// that this server has signed predates those purges, so no voter counts it.
+func (s *Service) deleteUncommittedPurges(ctx context.Context) error {
+	state := s.config.Ledger.Current()
+	purgeEpochs, err := s.config.FindUncommittedPurges(ctx, state)
+	idsByPurgeEpoch := map[uint64][]content.ID{}
+	for id, purgeEpoch := range purgeEpochs {
+		idsByPurgeEpoch[purgeEpoch] = append(idsByPurgeEpoch[purgeEpoch], id)
+	}
+	// A ledger that has advanced may have an epoch that published the object again.
+	isLedgerUnchanged := func(content.ID) (bool, error) { return s.config.Ledger.Current() == state, nil }
+	for purgeEpoch, ids := range idsByPurgeEpoch {
+		isVoid := func(lastValidEpoch uint64) bool { return lastValidEpoch < s.config.Policy.MaxReceiptEpoch(purgeEpoch) }
+		err = errors.Join(err, s.afterRemoval(s.store.RemoveVoided(ids, isVoid, isLedgerUnchanged)))
+	}
+	return err
 }

@@ -60,6 +60,8 @@ type Config struct {
 	Ledger Ledger
 	// Ready, if set, is closed when the ledger has caught up. No retired or purged object is deleted before.
 	Ready <-chan struct{}
+	// FindUncommittedPurges, if set, returns the purges that are in effect in a certified epoch after that of state, with their epochs.
+	FindUncommittedPurges func(ctx context.Context, state *ledger.State) (map[content.ID]uint64, error)
 	// QuotaBytes bounds the space of objects and temporary files; 0 is the disk, less a reserve.
 	QuotaBytes int64
 	// AdoptDirectories are existing trees whose files are served in place and never modified.
@@ -196,6 +198,7 @@ func (s *Service) Run(ctx context.Context) error {
 	group.Go(func() { s.runScrubber(ctx) })
 	group.Go(func() { s.runAdopter(ctx) })
 	group.Go(func() { s.runCollector(ctx) })
+	group.Go(func() { s.runUncommittedPurges(ctx) })
 	group.Go(func() { s.runOnTrigger(ctx, s.damageTrigger, 0, "check reported damage", s.checkSuspects) })
 	group.Go(func() {
 		s.runOnTrigger(ctx, s.claimScanTrigger, policy.AttestationMinInterval, "look for lost files", s.scanClaimedObjects)

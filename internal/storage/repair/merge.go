@@ -8,12 +8,24 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 )
 
-// maxMergeAttemptCount bounds the combinations of chunks that [MergeCopies] hashes.
+// maxMergeAttemptCount bounds the combinations of chunks that are hashed for one set of copies.
 const maxMergeAttemptCount = 1024
 
 // MergeCopies combines the chunks of untrusted copies, at least one and each of the object's size, until
-// the result has the object's hash. It starts with the most frequent version of each chunk.
+// the result has the object's hash. It tries all copies together and then each pair, since one heavily
+// damaged copy can exhaust the attempts.
 func MergeCopies(object content.Object, copies [][]byte) (data []byte, isIntact bool) {
+	data, isIntact = searchCombinations(object, copies)
+	for second := 1; second < len(copies) && len(copies) > 2; second++ {
+		for first := 0; first < second && !isIntact; first++ {
+			data, isIntact = searchCombinations(object, [][]byte{copies[first], copies[second]})
+		}
+	}
+	return data, isIntact
+}
+
+// searchCombinations starts with the most frequent version of each chunk.
+func searchCombinations(object content.Object, copies [][]byte) (data []byte, isIntact bool) {
 	var chunkVersions [][]string
 	for offset := int64(0); offset < object.Size; offset += content.ChunkSize {
 		counts := map[string]int{}

@@ -131,9 +131,10 @@ func TestMergeCopiesReturnsOnlyTheIntactObject(t *testing.T) {
 		copies   [][]byte
 		isIntact bool
 	}{
-		"no majority":       {[][]byte{damage(0, 5000), damage(2000, 59_999)}, true},
-		"one invented copy": {[][]byte{damage(0), make([]byte, len(expected)), damage(2000)}, true},
-		"common damage":     {[][]byte{damage(0), damage(0, 2000)}, false},
+		"no majority":                         {[][]byte{damage(0, 5000), damage(2000, 59_999)}, true},
+		"one invented copy":                   {[][]byte{damage(0), make([]byte, len(expected)), damage(2000)}, true},
+		"late damage beside an invented copy": {[][]byte{damage(50_000), make([]byte, len(expected)), damage(59_999)}, true},
+		"common damage":                       {[][]byte{damage(0), damage(0, 2000)}, false},
 	} {
 		actual, isIntact := MergeCopies(content.DescribeBytes(expected), test.copies)
 		if isIntact != test.isIntact || isIntact != bytes.Equal(actual, expected) {
