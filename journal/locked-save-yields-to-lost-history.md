@@ -8,6 +8,10 @@ A returning mirror could then give them the lost epochs, which descend from thei
 **Fix,** by the ledger fixer, a model. The locked header counts as the newest one, and the fetch of a single epoch applies the guard too. Every signer of a save has its lock, so a quorum refuses the lost history.
 A voter that did not sign may follow it, and then leaves it as any other holder does.
 
-**Test,** seen to fail: `TestVoterWithALockedSaveRefusesTheLostHistory`. Not shown on real processes, where the window is one message. A certificate that a returning voter sends in the voting protocol does not pass this guard.
+**Test,** seen to fail: `TestVoterWithALockedSaveRefusesTheLostHistory`. Not shown on real processes, where the window is one message.
 
-**Cost.** One hash of a header for each fetched epoch. Not timed.
+**The voting protocol.** A certificate that a returning voter sent there bypassed the guard. The consensus fixer, a model, applied it there too, and saw `TestVoterIgnoresTheDecisionOfASupersededHeader` fail without that.
+The guard does not apply to a returning voter's lock of a later round: two groups of voters that refuse each other's lock would never certify that epoch.
+By reading, that needs a voter that stopped within the first lost epoch, and returns while the signers of the first save lack its certificate. Not reproduced.
+
+**Cost.** One hash of a header for each fetched or decided epoch. Not timed.

@@ -64,7 +64,7 @@ func (s *Service) fetchNextEpoch(ctx context.Context, state *ledger.State, peer 
 	if actual := response.Certificate.Header.Epoch; actual != epoch {
 		return fmt.Errorf("the answer has epoch=%d, expected %d", actual, epoch)
 	}
-	if s.isSuperseded(response.Certificate.Header) {
+	if s.IsSuperseded(response.Certificate.Header) {
 		return newSupersededError(epoch)
 	}
 	defer time.AfterFunc(slowFetchDelay, func() {

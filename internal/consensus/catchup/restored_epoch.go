@@ -33,7 +33,7 @@ func hasSigner(verified certificate.Certificate, voters membership.VoterSet, key
 	return slices.ContainsFunc(verified.Commits.Signatures, func(share certificate.VoteSignature) bool { return voters[share.VoterIndex] == key })
 }
 
-// checkRestoredEpoch replaces isSuperseded for a clock that was behind at the recovery. It returns an error if files
+// checkRestoredEpoch replaces IsSuperseded for a clock that was behind at the recovery. It returns an error if files
 // have changed since the backup, and latest, which is verified and which this server has signed, ends a
 // history that continued that backup differently. This server can have signed that only before its restore.
 func (s *Service) checkRestoredEpoch(ctx context.Context, latest certificate.Certificate, peer signing.PublicKey) error {
@@ -61,8 +61,8 @@ func (s *Service) checkRestoredEpoch(ctx context.Context, latest certificate.Cer
 	return nil
 }
 
-// answerSuperseded reports whether isSuperseded or checkRestoredEpoch refuses the history that ends at header.
+// answerSuperseded reports whether IsSuperseded or checkRestoredEpoch refuses the history that ends at header.
 func (s *Service) answerSuperseded(header certificate.Header) (bool, error) {
 	_, isRefused := s.refusedHeaders.Load(header)
-	return isRefused || s.isSuperseded(header), nil
+	return isRefused || s.IsSuperseded(header), nil
 }

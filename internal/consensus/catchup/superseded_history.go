@@ -13,10 +13,10 @@ import (
 // maxProposerClockSkew is how far an epoch may be dated before its ancestor without a step of a clock.
 const maxProposerClockSkew = time.Second
 
-// isSuperseded reports whether this server refuses the history that ends at header although it is not shorter
+// IsSuperseded reports whether this server refuses the history that ends at header although it is not shorter
 // than the ledger's: it has the same voters, predates a recovery, and files have changed since. Without
 // such a change, following it loses no file and restores those that the recovery lost.
-func (s *Service) isSuperseded(header certificate.Header) bool {
+func (s *Service) IsSuperseded(header certificate.Header) bool {
 	newest := s.getNewestHeader(s.ledger.Current())
 	return header.Epoch >= newest.Epoch && s.predatesRecoveredFiles(newest, header)
 }
@@ -33,14 +33,14 @@ func (s *Service) getNewestHeader(state *ledger.State) certificate.Header {
 	return state.Header
 }
 
-// isChainSuperseded is isSuperseded for a verified chain. It also covers a shorter history that changed
+// isChainSuperseded is IsSuperseded for a verified chain. It also covers a shorter history that changed
 // its voters and changed them back, to which checkBranch would otherwise yield.
 func (s *Service) isChainSuperseded(chain certificate.Chain) bool {
 	state := s.ledger.Current()
 	if count := len(chain.Transitions); count > 0 && chain.Transitions[count-1].Certificate.Header.Epoch > findLastVoterEpoch(state) {
 		return s.predatesRecoveredFiles(s.getNewestHeader(state), chain.Latest.Header)
 	}
-	return s.isSuperseded(chain.Latest.Header)
+	return s.IsSuperseded(chain.Latest.Header)
 }
 
 // predatesRecoveredFiles reports whether header has the voters of newest, predates a recovery, and files have changed since.

@@ -86,7 +86,7 @@ func (s *Service) sendAll(envelopes []epoch.Envelope) {
 
 func (s *Service) commitDecision(decision epoch.Decision) {
 	header := decision.Certificate.Header
-	if header.Epoch <= s.config.Ledger.Current().Header.Epoch {
+	if header.Epoch <= s.config.Ledger.Current().Header.Epoch || (s.config.IsSuperseded != nil && s.config.IsSuperseded(header)) {
 		return
 	}
 	if decision.From == s.key {

@@ -79,6 +79,8 @@ type Config struct {
 	CheckInbound func(ctx context.Context) error
 	// CheckHistory, if set, returns an error while another history may replace the ledger. No change is then accepted.
 	CheckHistory func() error
+	// IsSuperseded, if set, reports whether a recovery has lost header and saved files since. Its certificate is then ignored.
+	IsSuperseded func(header certificate.Header) bool
 	// IsEmptied, if set, reports whether this server may have certified epochs that its ledger lacks, and has no
 	// record of them. It then proposes nothing as the sole voter. ConfirmLedger, if set, waits until IsEmptied is false.
 	IsEmptied     func() bool

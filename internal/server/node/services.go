@@ -204,7 +204,7 @@ func (n *node) buildVoter(s *Services) (err error) {
 		Policy: s.policy, Ledger: s.Ledger, Network: s.Network,
 		CheckHistory: func() error { return n.checkHistory(s) }, IsEmptied: n.anchor.IsEmptied, ConfirmLedger: s.Catchup.ConfirmLedger,
 		Ready: s.Catchup.ReadyToVote(), RequiredEpoch: n.anchor.RequiredEpoch(), AnchorCertificate: anchorCertificate, AnchorPeers: anchorPeers,
-		Now: s.Gossip.GetVoterTime, NotifyEpoch: s.Catchup.Notify, Refresh: s.Catchup.Refresh,
+		Now: s.Gossip.GetVoterTime, NotifyEpoch: s.Catchup.Notify, Refresh: s.Catchup.Refresh, IsSuperseded: s.Catchup.IsSuperseded,
 		SubmitEvidence: s.Gossip.SubmitEvidence, SubmitConflict: s.Gossip.SubmitConflict, LoadEvidence: s.Gossip.Evidence,
 		IsDraining:   s.Holdings.IsDraining,
 		CheckInbound: func(ctx context.Context) error { return s.transport.CheckInbound(ctx, n.config.Peer.Address) },
