@@ -46,3 +46,8 @@ With two of the seven servers on 8c0cff3, which lacks the methods, it took 127 s
 **Cost.** Four peer methods, up to 32 MiB of memory, and one round trip before each large submission. A faulty voter can keep replication active.
 Six concurrent publishes of 8,000 files among seven unshaped servers took 4.2, 4.9 and 4.4 s, against 4.7, 4.1 and 3.8 s before, alternately on a loaded machine.
 A member that fills the caches with variants of a publication returns it to the earlier behavior.
+
+## A quorum that needs an earlier release
+
+The third consensus tester, a model, suspected a stall during a rolling upgrade. A voter that had stopped still counted as having the methods, so proposals waited for a quorum of copies that could not form.
+An unreachable voter no longer counts. `TestReplicationEndsWhenTheQuorumNeedsAnEarlierRelease` was seen to fail without that. Not shown on real processes.

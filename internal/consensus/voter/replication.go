@@ -48,7 +48,7 @@ type replicator struct {
 
 	mutex       sync.Mutex
 	activeUntil time.Time
-	// hasMethods is set for the voters whose release has [MethodQueryChanges]. isQueried marks an open call.
+	// hasMethods is set for the reachable voters whose release has [MethodQueryChanges]. isQueried marks an open call.
 	hasMethods, isQueried map[signing.PublicKey]bool
 }
 
@@ -78,7 +78,7 @@ func (r *replicator) recordCongestion() {
 	wakeup.Signal(r.queryRequests)
 }
 
-// isEnabled reports whether replication is active, and a quorum of the voters supports it.
+// isEnabled reports whether replication is active, and a quorum of the voters is reachable and supports it.
 func (r *replicator) isEnabled() bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -176,11 +176,12 @@ func (r *replicator) queryVoter(ctx context.Context, voter signing.PublicKey, ch
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	response, err := r.network.Call(ctx, voter, MethodQueryChanges, signing.Encode(hashes))
+	isReachable := r.network.IsReachable(voter)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	delete(r.isQueried, voter)
 	isValid := err == nil && len(response) == len(changes)
-	if _, isRemote := errors.AsType[*transport.RemoteError](err); isRemote || err == nil {
+	if _, isRemote := errors.AsType[*transport.RemoteError](err); isRemote || err == nil || !isReachable {
 		r.hasMethods[voter] = isValid
 	}
 	for index, cached := range changes {

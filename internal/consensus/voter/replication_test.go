@@ -90,9 +90,13 @@ func TestReplicatedChangeIsProposedWithoutItsBytes(t *testing.T) {
 	})
 }
 
+var newMethods = []string{MethodSubmitByHash, MethodQueryChanges, MethodReplicate, MethodCompactProposal}
+
+func failRequest(context.Context, signing.PublicKey, []byte) ([]byte, error) {
+	return nil, errors.ErrUnsupported
+}
+
 func TestLargeChangeIsCertifiedWithoutReplication(t *testing.T) {
-	newMethods := []string{MethodSubmitByHash, MethodQueryChanges, MethodReplicate, MethodCompactProposal}
-	failRequest := func(context.Context, signing.PublicKey, []byte) ([]byte, error) { return nil, errors.ErrUnsupported }
 	answerQueries := func(flag byte) transport.Handler {
 		return func(_ context.Context, _ signing.PublicKey, request []byte) ([]byte, error) {
 			hashes, err := signing.Decode[[]signing.Hash](request)
@@ -225,6 +229,21 @@ func TestOfflineProposersOfALargeChangeAreSkipped(t *testing.T) {
 		c.saveFile(c.findProposer(crashCount), timeout)
 		if count := crashedCount.Load(); count <= crashCount {
 			c.t.Errorf("proposerCount=%d, expected more than crashCount=%d", count, crashCount)
+		}
+	})
+}
+
+func TestReplicationEndsWhenTheQuorumNeedsAnEarlierRelease(t *testing.T) {
+	configure := func(serverIndex int, config *Config) {
+		if serverIndex == 3 {
+			config.Network = replaceHandlers(config.Network, failRequest, newMethods...)
+		}
+	}
+	runCluster(t, 4, 4, configure, func(c *cluster) {
+		c.activateReplication()
+		c.servers[2].stop()
+		for range c.servers {
+			c.submit(0, c.newLargeChange(100), noTimeout)
 		}
 	})
 }
