@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
@@ -31,6 +32,8 @@ const (
 	maxPageTimeout   = 2 * time.Minute
 	// maxPageSourceCount is the number of peers that an import tries for one batch before it fails.
 	maxPageSourceCount = 8
+	// pageHedgeDelay is the time after which a batch of pages is also requested from another peer.
+	pageHedgeDelay = time.Second
 
 	maxCertificateFetchCount = 4
 	certificatePeerCount     = 6
@@ -95,7 +98,7 @@ func (s *Service) importSnapshot(ctx context.Context, state *ledger.State, peer 
 	s.importCount.Add(1)
 	defer s.importCount.Add(-1)
 	defer time.AfterFunc(slowFetchDelay, func() { s.recordCertifiedHeader(snapshot.Chain.Latest.Header, peer) }).Stop()
-	startedAt, source := time.Now(), &pageFetcher{service: s, peer: peer, timeout: firstPageTimeout}
+	startedAt, source := time.Now(), &pageFetcher{service: s, peer: peer, timeout: firstPageTimeout, hedgePeers: s.pickPeers(maxPageSourceCount)}
 	err = s.checkMembershipDescent(ctx, state, snapshot, peer)
 	if err == nil {
 		err = s.ledger.Import(ctx, snapshot.Chain, snapshot.Members, source.fetch)
@@ -175,7 +178,7 @@ func (s *Service) fetchSnapshot(ctx context.Context, state *ledger.State, base c
 	return snapshotResponse{}, fmt.Errorf("the chain has more than %d short parts", certificate.MaxChainPartCount)
 }
 
-// pageFetcher fetches the pages of one import. It stays with a peer until that peer fails.
+// pageFetcher fetches the pages of one import. It stays with a peer until that peer fails, or another overtakes it.
 type pageFetcher struct {
 	service *Service
 
@@ -184,6 +187,10 @@ type pageFetcher struct {
 	timeout time.Duration
 	// spares are the peers to try next.
 	spares []signing.PublicKey
+	// hedgePeers each get one hedged request, which bounds the extra traffic on a slow local link.
+	hedgePeers []signing.PublicKey
+	// hedgeMutex admits one hedged request, and guards hedgePeers.
+	hedgeMutex sync.Mutex
 }
 
 func (f *pageFetcher) fetch(ctx context.Context, hashes []signing.Hash) (pages []*manifest.Page, err error) {
@@ -220,8 +227,40 @@ func (f *pageFetcher) replacePeer(failed signing.PublicKey, timeout time.Duratio
 
 func (f *pageFetcher) fetchFrom(ctx context.Context, peer signing.PublicKey, timeout time.Duration, hashes []signing.Hash) ([]*manifest.Page, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	return f.service.fetchPages(ctx, peer, hashes)
+	hedged := make(chan []*manifest.Page, 1)
+	go func() {
+		pages := f.fetchHedged(ctx, peer, hashes)
+		if hedged <- pages; pages != nil {
+			cancel()
+		}
+	}()
+	pages, err := f.service.fetchPages(ctx, peer, hashes)
+	cancel()
+	if hedgedPages := <-hedged; hedgedPages != nil {
+		return hedgedPages, nil
+	}
+	return pages, err
+}
+
+// fetchHedged returns nil unless another peer supplies the pages before ctx ends. That peer then replaces slowPeer.
+func (f *pageFetcher) fetchHedged(ctx context.Context, slowPeer signing.PublicKey, hashes []signing.Hash) []*manifest.Page {
+	if wakeup.Sleep(ctx, pageHedgeDelay) != nil || !f.hedgeMutex.TryLock() {
+		return nil
+	}
+	defer f.hedgeMutex.Unlock()
+	f.hedgePeers = slices.DeleteFunc(f.hedgePeers, func(peer signing.PublicKey) bool { return peer == slowPeer })
+	if len(f.hedgePeers) == 0 {
+		return nil
+	}
+	peer := f.hedgePeers[0]
+	f.hedgePeers = f.hedgePeers[1:]
+	pages, err := f.service.fetchPages(ctx, peer, hashes)
+	if err == nil {
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		f.peer = peer
+	}
+	return pages
 }
 
 // fetchPages returns the pages with the given hashes, verified.

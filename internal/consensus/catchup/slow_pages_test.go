@@ -1,0 +1,36 @@
+package catchup
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger/ledgertest"
+)
+
+func TestImportReplacesAPeerThatAnswersJustBeforeTheTimeout(t *testing.T) {
+	delayPages := func(ctx context.Context, method string, response []byte) ([]byte, error) {
+		if method != pagesMethod {
+			return response, nil
+		}
+		return response, wakeup.Sleep(ctx, firstPageTimeout-time.Millisecond)
+	}
+	for _, hasOtherSource := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			mesh, source, other := newMesh(t), ledgertest.Open(t, archive), ledgertest.Open(t, archive)
+			publishFiles(source, "files", 2000)
+			if hasOtherSource {
+				other = source
+			}
+			joinServer(t, mesh, 2, other, nil)
+			slowPeer, importer := joinServer(t, mesh, 1, source, delayPages), joinServer(t, mesh, 0, ledgertest.Open(t, archive), nil)
+			startedAt := time.Now()
+			err := importer.importSnapshot(t.Context(), importer.ledger.Current(), slowPeer.self)
+			if elapsed := time.Since(startedAt); err != nil || (elapsed < 2*time.Second) != hasOtherSource {
+				t.Errorf("hasOtherSource=%t: importSnapshot = %v, elapsed=%v", hasOtherSource, err, elapsed)
+			}
+		})
+	}
+}
