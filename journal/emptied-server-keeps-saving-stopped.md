@@ -21,6 +21,8 @@ If a voter took any other's word that the holder is empty, one faulty voter coul
 So a voter now asks the others at each comparison, with `catchup.emptied/1`, and ends the conflict if more than f have seen the empty ledger. The ledger fixer, a model, saw
 `TestConflictEndsOnceEnoughVotersSawItsHolderEmptied` fail without that.
 
-`TestKnownIssueConflictOutlastsAnUnreachableEmptiedHolder` remains: only the founder sees the holder, which suffices only if it is one of at most three voters.
+That left four or more voters, and a founder without a vote, since only the founder sees the holder. The consensus fixer, a model, added `catchup.empty-proof/1`:
+each voter sends a nonce through the voters of the genesis, and the holder signs it while its ledger is empty. A relay can neither forge nor replay that.
+`TestConflictEndsOnlyWithARelayedProofOfAnEmptyLedger` was seen to fail without it.
 
-A fix is left to try: the holder signs its answer together with a nonce of each voter, and the founder relays that.
+It costs one call to each voter of the genesis at each comparison, only during a conflict. If none of them runs, the holder reaches nobody and must still be blocked.

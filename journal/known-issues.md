@@ -40,7 +40,6 @@ These are the fixers' results, and were not run again.
 | A rejected precondition makes the next command issue a cancellation | A tester's lead, not followed |
 | Beside constant eviction, a read through one of fsspec's caches can raise an error | The remainder of a fix. No test was written |
 | Reads time out in the [soak](soak-after-fixes.md) | `make soak` shows it, and takes an hour and the whole machine |
-| A recovery is unprotected while `anchor` is unwritable, or if its clock is behind the lost history. A voter that has not committed a recovery's first save still yields to the lost history | Remainders of fixes, read from the code |
 | Formats 1 and 2 | `admin upgrade` is the fix. Ordinary tests pin several of the old rules |
 | Readers ask an unverified server when no verified holder is left | Intended: the bytes are verified. The promise that such a server gets no reads omits this |
 | Holders that refuse readers, cheats that stop after a partition, outsourcing, Byzantine auditor majorities, range reads by SHA-256, plain clients, old archive files, publishers' authority, bandwidth | Assumptions and limits of the [threat model](../docs/design/threat-model.md) |

@@ -43,7 +43,9 @@ type AnchorStore struct {
 	// pendingResetUnixMilli is a reset time whose write has failed, or zero.
 	pendingResetUnixMilli atomic.Int64
 	// restoredEpoch is the ledger's epoch at the last start with a ledger and without an anchor file, or zero.
-	restoredEpoch     uint64
+	restoredEpoch uint64
+	// restoreID is a random number of that start, or zero.
+	restoreID         uint32
 	restoredEpochOnce sync.Once
 	// conflictingPeers are the servers that hold a history with other voters, which that recovery lost.
 	conflictingPeers atomic.Pointer[[]signing.PublicKey]

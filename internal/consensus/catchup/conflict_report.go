@@ -82,9 +82,9 @@ func (s *Service) isHolderEmptied(holder signing.PublicKey) bool {
 }
 
 // recheckConflict compares with holder. An emptied holder knows only the voters of the genesis, so the conflict
-// also ends on the word of more voters than may be faulty.
+// also ends on the word of more voters than may be faulty, or on a relayed proof.
 func (s *Service) recheckConflict(ctx context.Context, holder signing.PublicKey) {
-	if s.isAffirmedByVoters(ctx, s.ledger.Current().Voters, emptiedMethod, holder) {
+	if s.isAffirmedByVoters(ctx, s.ledger.Current().Voters, emptiedMethod, holder) || s.hasEmptyProof(ctx, holder) {
 		s.anchor.clearConflicts(holder)
 	}
 	if s.network.IsReachable(holder) {

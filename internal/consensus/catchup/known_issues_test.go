@@ -74,16 +74,12 @@ func TestKnownIssueReturningVoterUndoesARecovery(t *testing.T) {
 
 func TestKnownIssueRecoveryWithAClockBehindIsUndone(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		voter, mirror := recoverWithClockBehind(t, clockRecovery{hasSave: true, isCertificateSkipped: true})
-		err := voter.fetchFromPeer(t, mirror)
-		knownissue.ExpectFailure(t, len(voter.obsolete) == 0, "fetchNewerEpoch = %v", err)
-	})
-}
-
-func TestKnownIssueConflictOutlastsAnUnreachableEmptiedHolder(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		conflicts := listConflictsAfterEmptying(t, 0)
-		knownissue.ExpectFailure(t, len(conflicts) == 0, "conflicts=%v after one of four voters saw the emptied holder", conflicts)
+		mesh := newMesh(t)
+		holder, recovered := createConflict(t, mesh)
+		voter := joinServer(t, mesh, 0, recovered, nil)
+		voter.anchor.recordReset(time.Now().Add(-time.Hour))
+		voter.ComparePeer(t.Context(), holder.self)
+		knownissue.ExpectFailure(t, len(voter.obsolete) == 0, "obsoleteCount=%d after a comparison with a lost history of other voters", len(voter.obsolete))
 	})
 }
 

@@ -29,8 +29,11 @@ const (
 	conflictMethod    = "catchup.conflict/1"    // conflictReport, one-way
 	supersededMethod  = "catchup.superseded/1"  // certificate.Header -> bool
 	emptiedMethod     = "catchup.emptied/1"     // key of a lost history's holder -> bool
+	emptyProofMethod  = "catchup.empty-proof/1" // emptyLedgerClaim -> its holder's signature
 	descentMethod     = "catchup.descent/1"     // descentRequest -> bool
 )
+
+const maxRequestBytes = 16 << 10
 
 type status struct {
 	Epoch uint64 `cbor:"1,keyasint"`
@@ -88,11 +91,12 @@ func (s *Service) registerHandlers() {
 	registerHandler(s.network, supersededMethod, transport.PriorityBulk, s.answerSuperseded)
 	registerHandler(s.network, descentMethod, transport.PriorityBulk, s.answerDescent)
 	registerHandler(s.network, emptiedMethod, transport.PriorityBulk, func(holder signing.PublicKey) (bool, error) { return s.isHolderEmptied(holder), nil })
+	s.network.Handle(emptyProofMethod, transport.Options{MaxBytes: maxRequestBytes}, s.handleEmptyProof)
 	s.network.Handle(conflictMethod, transport.Options{MaxBytes: maxConflictReportBytes, Priority: transport.PriorityBulk}, s.handleConflictReport)
 }
 
 func registerHandler[Request, Response any](network transport.Network, method string, priority transport.Priority, serve func(Request) (Response, error)) {
-	options := transport.Options{MaxBytes: 16 << 10, Priority: priority}
+	options := transport.Options{MaxBytes: maxRequestBytes, Priority: priority}
 	network.Handle(method, options, func(_ context.Context, _ signing.PublicKey, data []byte) ([]byte, error) {
 		request, err := signing.Decode[Request](data)
 		if err != nil {

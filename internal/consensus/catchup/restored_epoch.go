@@ -2,30 +2,64 @@ package catchup
 
 import (
 	"context"
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
 	"os"
 	"slices"
-	"strconv"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/durable"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
-// restoredSuffix names the file beside the anchor that stores restoredEpoch.
+// restoredSuffix names the file beside the anchor that stores restoredEpoch and restoreID.
 const restoredSuffix = ".restored"
 
-// loadRestoredEpoch sets restoredEpoch. Only the ledgerEpoch of the process's first call can be that of a backup.
+// maxSearchedEpochCount bounds the certificates that hasSignedSinceRestore reads.
+const maxSearchedEpochCount = 32
+
+// loadRestoredEpoch sets restoredEpoch and restoreID. Only the ledgerEpoch of the process's first call can be that of a backup.
 func (a *AnchorStore) loadRestoredEpoch(ledgerEpoch uint64) {
 	a.restoredEpochOnce.Do(func() {
 		if a.isAbsent && ledgerEpoch > 0 {
-			a.restoredEpoch = ledgerEpoch
-			_ = durable.WriteFile(a.path+restoredSuffix, strconv.AppendUint(nil, ledgerEpoch, 10), 0o644) // The anchor's own write reports the failure.
+			a.restoredEpoch, a.restoreID = ledgerEpoch, max(1, rand.Uint32())
+			_ = durable.WriteFile(a.path+restoredSuffix, fmt.Appendln(nil, ledgerEpoch, a.restoreID), 0o644) // The anchor's own write reports the failure.
 		} else if a.path != "" {
 			text, _ := os.ReadFile(a.path + restoredSuffix) // Without a valid file, no restore is known.
-			a.restoredEpoch, _ = strconv.ParseUint(string(text), 10, 64)
+			_, _ = fmt.Sscan(string(text), &a.restoredEpoch, &a.restoreID)
 		}
 	})
+}
+
+// NewVoterIncarnation returns a random incarnation. After a restore it starts with restoreID, so that a
+// certificate shows without a clock whether this server signed it since. Call it after [New].
+func (a *AnchorStore) NewVoterIncarnation() signing.Incarnation {
+	incarnation := signing.NewIncarnation()
+	if a.restoreID != 0 {
+		binary.BigEndian.PutUint32(incarnation[:], a.restoreID)
+	}
+	return incarnation
+}
+
+// isSignedSinceRestore reports whether the voters of state certified verified, with a vote of this server that has restoreID.
+func (s *Service) isSignedSinceRestore(state *ledger.State, verified certificate.Certificate) bool {
+	return s.anchor.restoreID != 0 && verified.Header.VoterSetHash == state.Header.NextVoterSetHash &&
+		slices.ContainsFunc(verified.Commits.Signatures, func(share certificate.VoteSignature) bool {
+			return state.Voters[share.VoterIndex] == s.self && binary.BigEndian.Uint32(share.Incarnation[:]) == s.anchor.restoreID
+		})
+}
+
+// hasSignedSinceRestore reports whether isSignedSinceRestore holds for a recent epoch up to state.
+func (s *Service) hasSignedSinceRestore(state *ledger.State) bool {
+	for offset := range min(state.Header.Epoch, maxSearchedEpochCount) {
+		if stored, err := s.ledger.Certificate(state.Header.Epoch - offset); err == nil && s.isSignedSinceRestore(state, stored) {
+			return true
+		}
+	}
+	return false
 }
 
 // hasSigner reports whether key has signed verified, a verified certificate of voters.
@@ -33,7 +67,7 @@ func hasSigner(verified certificate.Certificate, voters membership.VoterSet, key
 	return slices.ContainsFunc(verified.Commits.Signatures, func(share certificate.VoteSignature) bool { return voters[share.VoterIndex] == key })
 }
 
-// checkRestoredEpoch replaces IsSuperseded for a clock that was behind at the recovery. It returns an error if files
+// checkRestoredEpoch replaces IsSuperseded for a wrong clock or a backdated header. It returns an error if files
 // have changed since the backup, and latest, which is verified and which this server has signed, ends a
 // history that continued that backup differently. This server can have signed that only before its restore.
 func (s *Service) checkRestoredEpoch(ctx context.Context, latest certificate.Certificate, peer signing.PublicKey) error {
@@ -42,8 +76,7 @@ func (s *Service) checkRestoredEpoch(ctx context.Context, latest certificate.Cer
 		return newSupersededError(header.Epoch)
 	}
 	if epoch == 0 || header.Epoch < state.Header.Epoch || header == state.Header || header.ParentHash == state.HeaderHash ||
-		header.UnixMilli < s.anchor.resetUnixMilli.Load() || header.VoterSetHash != state.Header.NextVoterSetHash || header.ChangesVoters() ||
-		!hasSigner(latest, state.Voters, s.self) {
+		header.VoterSetHash != state.Header.NextVoterSetHash || header.ChangesVoters() || !hasSigner(latest, state.Voters, s.self) {
 		return nil
 	}
 	restored, _ := s.ledger.Certificate(epoch) // After an error, its epoch is 0.
@@ -51,14 +84,18 @@ func (s *Service) checkRestoredEpoch(ctx context.Context, latest certificate.Cer
 	if firstHash == nil || restored.Header.Epoch != epoch || restored.Header.ManifestRoot == state.Header.ManifestRoot {
 		return nil
 	}
-	// The peer may have imported that history without this certificate.
-	if s.findCertificate(ctx, append(s.pickPeers(certificatePeerCount), peer), epoch+1, func(other certificate.Certificate) bool {
-		return other.Header.Hash() != *firstHash && other.Verify(s.ledger.ArchiveID(), state.Voters) == nil
-	}) {
+	isShared := func(other certificate.Certificate) bool { return other.Header.Hash() == *firstHash }
+	isConflict := func(other certificate.Certificate) bool {
+		return !isShared(other) && other.Verify(s.ledger.ArchiveID(), state.Voters) == nil
+	}
+	// The peer may have imported that history without this certificate. Then restoreID orders this server's votes,
+	// unless the peer shares that epoch: a machine snapshot can have the ID of an earlier restore.
+	if (header.UnixMilli >= s.anchor.resetUnixMilli.Load() && s.findCertificate(ctx, append(s.pickPeers(certificatePeerCount), peer), epoch+1, isConflict)) ||
+		(!s.isSignedSinceRestore(state, latest) && s.hasSignedSinceRestore(state) && !s.findCertificate(ctx, []signing.PublicKey{peer}, epoch+1, isShared) && ctx.Err() == nil) {
 		s.refusedHeaders.Store(header, true)
 		return newSupersededError(header.Epoch)
 	}
-	return nil
+	return ctx.Err()
 }
 
 // answerSuperseded reports whether IsSuperseded or checkRestoredEpoch refuses the history that ends at header.

@@ -19,6 +19,10 @@ type clockRecovery struct {
 	isLaterSnapshot bool
 	// isCertificateSkipped makes the mirror import the lost history.
 	isCertificateSkipped bool
+	// hasOtherRestoreID makes the votes after a later snapshot lack the ID of its restore.
+	hasOtherRestoreID bool
+	// isBackdated dates the reset correctly, and the recovered epochs before the last lost one.
+	isBackdated bool
 }
 
 // recoverWithClockBehind returns a restarted voter whose reset is dated before the lost history, and a mirror with that history.
@@ -26,8 +30,18 @@ func recoverWithClockBehind(t *testing.T, recovery clockRecovery) (voter, mirror
 	lost, recovered := ledgertest.Open(t, archive), ledgertest.Open(t, archive)
 	lost.Followers = []*ledger.Ledger{recovered.Ledger}
 	backup, path := lost.Advance(), filepath.Join(t.TempDir(), "anchor.json")
+	file := trustfile.File{Genesis: archive.Genesis, ArchiveID: archive.ID, Checkpoint: certificate.GenesisCheckpoint(archive.Genesis)}
+	store := openAnchorFile(t, path, file)
+	store.recordReset(time.Now().Add(-time.Hour))
+	store.loadRestoredEpoch(backup.Header.Epoch)
+	store.save(t.Context(), backup.Checkpoint(), nil)
+	recovered.Incarnation = store.NewVoterIncarnation()
 	if recovery.isLaterSnapshot {
+		lost.Incarnation = store.NewVoterIncarnation()
 		lost.Advance()
+	}
+	if recovery.hasOtherRestoreID {
+		lost.Incarnation[0]++
 	}
 	lost.Followers = nil
 	publishFiles(lost, "lost", 1)
@@ -41,16 +55,16 @@ func recoverWithClockBehind(t *testing.T, recovery clockRecovery) (voter, mirror
 		}
 		lost = imported
 	}
-	file := trustfile.File{Genesis: archive.Genesis, ArchiveID: archive.ID, Checkpoint: certificate.GenesisCheckpoint(archive.Genesis)}
-	store := openAnchorFile(t, path, file)
-	store.recordReset(time.Now().Add(-time.Hour))
-	store.loadRestoredEpoch(backup.Header.Epoch)
-	store.save(t.Context(), backup.Checkpoint(), nil)
 	time.Sleep(time.Minute)
 	if recovery.hasSave {
 		publishFiles(recovered, "saved", 1)
 	}
 	recovered.Advance()
+	if recovery.isBackdated {
+		time.Sleep(time.Minute)
+		lost.Advance()
+		store.recordReset(time.Now().Add(time.Second))
+	}
 	mesh := newMesh(t)
 	for _, operator := range []int{2, 0} {
 		voter = joinServer(t, mesh, operator, recovered, nil)
@@ -65,11 +79,20 @@ func recoverWithClockBehind(t *testing.T, recovery clockRecovery) (voter, mirror
 }
 
 func TestRecoveryWithAClockBehindKeepsItsSaves(t *testing.T) {
-	for recovery, isKept := range map[clockRecovery]bool{{hasSave: true}: true, {}: false, {hasSave: true, isLaterSnapshot: true}: false} {
+	for recovery, isKept := range map[clockRecovery]bool{
+		{hasSave: true}: true, {}: false, {hasSave: true, isLaterSnapshot: true}: false,
+		{hasSave: true, isBackdated: true}:                                 true,
+		{hasSave: true, isCertificateSkipped: true}:                        true,
+		{hasSave: true, isCertificateSkipped: true, isLaterSnapshot: true}: false,
+		{hasSave: true, isLaterSnapshot: true, hasOtherRestoreID: true}:    false,
+	} {
 		synctest.Test(t, func(t *testing.T) {
 			voter, mirror := recoverWithClockBehind(t, recovery)
 			if err := voter.fetchFromPeer(t, mirror); errors.Is(err, errNoProof) != isKept || (isKept && len(voter.obsolete) > 0) {
 				t.Errorf("%+v: fetchNewerEpoch = %v, expected isKept=%t", recovery, err, isKept)
+			}
+			if recovery.isBackdated {
+				return // The mirror leaves its history only for an epoch with a later time.
 			}
 			if mirror.ComparePeer(t.Context(), voter.self); (len(mirror.obsolete) > 0) != isKept {
 				t.Errorf("%+v: obsoleteCount=%d on the mirror", recovery, len(mirror.obsolete))

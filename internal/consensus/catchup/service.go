@@ -39,6 +39,8 @@ type Config struct {
 	Addresses AddressBook
 	Logger    *slog.Logger
 	Metrics   prometheus.Registerer
+	// Key is the private key of Self. Without it, the server cannot prove that its ledger is empty.
+	Key *signing.PrivateKey
 	// Prepare runs once the ledger has caught up, and restores whatever else answers depend on.
 	// [Service.Ready] is closed after it.
 	Prepare func(context.Context)
@@ -51,6 +53,7 @@ type Config struct {
 // Service is safe for concurrent use.
 type Service struct {
 	self      signing.PublicKey
+	key       *signing.PrivateKey
 	ledger    *ledger.Ledger
 	network   transport.Network
 	anchor    *AnchorStore
@@ -109,7 +112,7 @@ func New(config Config) (*Service, error) {
 	}
 	metrics := promauto.With(config.Metrics)
 	s := &Service{
-		self: config.Self, ledger: config.Ledger, network: config.Network, logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
+		self: config.Self, key: config.Key, ledger: config.Ledger, network: config.Network, logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		anchor: config.Anchor, addresses: config.Addresses, obsolete: make(chan obsoleteLedger, 1), conflictingPeers: make(chan signing.PublicKey, 1),
 		peers:  peerTable{operators: map[int]*operatorRecord{}},
 		hinted: make(chan struct{}, 1), ready: make(chan struct{}), stopped: make(chan struct{}),

@@ -104,7 +104,7 @@ func (n *node) buildNetwork(s *Services, peerListener net.Listener) (err error) 
 	s.Network = applyWrapper(n.options.WrapNetwork, s.violations.WatchNetwork(s.transport, gossip.MethodExchange, gossip.MethodPush, auditor.MethodChallenge))
 	s.Catchup, err = catchup.New(catchup.Config{
 		Self: n.key.Public(), Ledger: s.Ledger, Network: s.Network, Anchor: n.anchor, Addresses: s.transport, Logger: n.logger, Metrics: s.metrics,
-		Prepare: s.restoreEvidence, Downtime: n.measureDowntime(s.Ledger.Current()), DataDirectory: n.config.DataDirectory,
+		Key: &n.key, Prepare: s.restoreEvidence, Downtime: n.measureDowntime(s.Ledger.Current()), DataDirectory: n.config.DataDirectory,
 	})
 	if err != nil {
 		return err
@@ -200,7 +200,7 @@ func (n *node) checkHistory(s *Services) error {
 func (n *node) buildVoter(s *Services) (err error) {
 	anchorCertificate, anchorPeers := n.anchor.GetCertificate()
 	s.Voter, err = voter.New(voter.Config{
-		DataDirectory: n.config.DataDirectory, ArchiveID: s.ArchiveID, Key: n.key, Incarnation: signing.NewIncarnation(),
+		DataDirectory: n.config.DataDirectory, ArchiveID: s.ArchiveID, Key: n.key, Incarnation: n.anchor.NewVoterIncarnation(),
 		Policy: s.policy, Ledger: s.Ledger, Network: s.Network,
 		CheckHistory: func() error { return n.checkHistory(s) }, IsEmptied: n.anchor.IsEmptied, ConfirmLedger: s.Catchup.ConfirmLedger,
 		Ready: s.Catchup.ReadyToVote(), RequiredEpoch: n.anchor.RequiredEpoch(), AnchorCertificate: anchorCertificate, AnchorPeers: anchorPeers,

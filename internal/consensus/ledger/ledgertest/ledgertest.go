@@ -16,6 +16,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset/changesettest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
 // Ledger is a real ledger whose epochs a test certifies directly. Its methods fail the test on an error.
@@ -24,6 +25,8 @@ type Ledger struct {
 	Archive membershiptest.Archive
 	// Followers receive every epoch that this ledger certifies.
 	Followers []*ledger.Ledger
+	// Incarnation is that of every vote.
+	Incarnation signing.Incarnation
 
 	t testing.TB
 }
@@ -59,7 +62,8 @@ func (l *Ledger) Certify(changes ...changeset.Change) (certificate.Certificate, 
 	for _, rejection := range proposal.Rejections {
 		l.t.Fatal(rejection)
 	}
-	return certificatetest.Certify(l.Archive, l.Current().Voters, proposal.Header), proposal.Set
+	vote := certificate.Vote{Type: certificate.Commit, Incarnation: l.Incarnation, Epoch: proposal.Header.Epoch, HeaderHash: proposal.Header.Hash()}
+	return certificate.Certificate{Header: proposal.Header, Commits: certificatetest.SignQuorum(l.Archive, l.Current().Voters, vote)}, proposal.Set
 }
 
 // Advance commits a next epoch with all of changes, which may be none, and returns it.
