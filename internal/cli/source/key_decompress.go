@@ -96,17 +96,22 @@ func skipToHeader(reader *bufio.Reader) (decoderOpener, error) {
 
 // openZipMember needs no directory, since a deflate stream marks its own end.
 func openZipMember(compressed *lookaheadReader) (io.Reader, error) {
-	const methodOffset, nameLengthOffset, extraLengthOffset = 8, 26, 28
+	const methodOffset = 8
 	header := make([]byte, zipHeaderBytes)
 	_, err := io.ReadFull(compressed, header)
 	if err != nil || binary.LittleEndian.Uint16(header[methodOffset:]) != zip.Deflate {
 		return nil, zip.ErrFormat
 	}
-	nameLength, extraLength := binary.LittleEndian.Uint16(header[nameLengthOffset:]), binary.LittleEndian.Uint16(header[extraLengthOffset:])
-	if _, err := io.CopyN(io.Discard, compressed, int64(nameLength)+int64(extraLength)); err != nil {
+	if _, err := io.CopyN(io.Discard, compressed, measureZipHeaderFields(header)); err != nil {
 		return nil, zip.ErrFormat
 	}
 	return flate.NewReader(compressed), nil
+}
+
+// measureZipHeaderFields returns the length of the name and the extra field, which follow header.
+func measureZipHeaderFields(header []byte) int64 {
+	const nameLengthOffset, extraLengthOffset = 26, 28
+	return int64(binary.LittleEndian.Uint16(header[nameLengthOffset:])) + int64(binary.LittleEndian.Uint16(header[extraLengthOffset:]))
 }
 
 func openGzipStreams(compressed *lookaheadReader) (io.Reader, error) {

@@ -46,6 +46,7 @@ func (s *keyScanner) scanContents(contents io.Reader) error {
 	if err := s.scanText(contents, func(raw io.Reader) error { return s.scanCompressed(io.LimitReader(raw, dataOffset), 0) }); err != nil {
 		return err
 	}
+	clear(s.expandedBytes[:]) // An embedded zip file must not exhaust the limits for the data after it.
 	if err := s.scanAfterZip(members); err != nil {
 		return err
 	}
@@ -80,14 +81,18 @@ func selectFileError(err error) error {
 	return nil
 }
 
-// listZipMembers returns the members in the file's zip directory, and the offset of the first one's data or else
-// the file's size. A zip file is identified by its end, and may follow other data.
+// listZipMembers returns the members in the file's zip directory, and the offset of the first one's data if its header starts the file,
+// or else the file's size. A zip file is identified by its end, so it may follow other data, or be in a stored block of a gzip stream.
 func (s *keyScanner) listZipMembers() (members []*zip.File, dataOffset int64, _ error) {
 	archive, err := zip.NewReader(s.file, s.file.Size())
 	if archive == nil || len(archive.File) == 0 {
 		return nil, s.file.Size(), selectFileError(err)
 	}
-	if dataOffset, err = archive.File[0].DataOffset(); err != nil {
+	header := make([]byte, zipHeaderBytes)
+	if dataOffset, err = archive.File[0].DataOffset(); err == nil {
+		_, err = s.file.ReadAt(header, 0)
+	}
+	if err != nil || !bytes.HasPrefix(header, []byte(zipMagic)) || dataOffset != zipHeaderBytes+measureZipHeaderFields(header) {
 		dataOffset = s.file.Size()
 	}
 	return archive.File, dataOffset, selectFileError(err)

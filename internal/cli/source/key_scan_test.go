@@ -5,6 +5,7 @@ import (
 	"archive/zip"
 	"bytes"
 	"compress/gzip"
+	"encoding/binary"
 	"encoding/hex"
 	"errors"
 	"io"
@@ -243,6 +244,20 @@ func TestMalformedStreamHidesNoCompressedKey(t *testing.T) {
 			if keyCount := countKeys(t, prefix+encodeGzip(t, testKey+padding)+suffix); keyCount != 1 {
 				t.Errorf("%s, suffixBytes=%d: keyCount=%d, expected 1", name, len(suffix), keyCount)
 			}
+		}
+	}
+}
+
+func TestZipInAStoredBlockHidesNoKeyOfItsGzipStream(t *testing.T) {
+	var output bytes.Buffer
+	zipFile := encodeZip(t, fstest.MapFS{"photo": {}})
+	output.WriteString(gzipMagic + string(make([]byte, 8))) // The last byte starts a stored block.
+	requireNoError(t, binary.Write(&output, binary.LittleEndian, []uint16{uint16(len(zipFile)), ^uint16(len(zipFile))}))
+	const gzipHeaderBytes = 10
+	output.WriteString(zipFile + encodeGzip(t, testKey+strings.Repeat("\n", 10_000))[gzipHeaderBytes:])
+	for _, prefix := range []string{"", zipFile} {
+		if keyCount := countKeys(t, prefix+output.String()); keyCount != 1 {
+			t.Errorf("prefixBytes=%d: keyCount=%d, expected 1", len(prefix), keyCount)
 		}
 	}
 }
