@@ -6,10 +6,13 @@
 |---|---|---|
 | `raw[2]/*.csv` matched `raw2/a.csv` | Only `expand_path` escaped an existing directory | `glob` escapes it for both |
 | `raw[2]/absent.csv` was listed | Only the directory was looked up | The whole name is looked up |
-| `*.csv` raised `RetiredError` | A file of that name was retired | None: the manual promises that error from `glob`. Expanding such a name narrowed the promise, and was undone |
+| `*.csv` raised `RetiredError` | A file of that name was retired | `glob` expands a retired name that has `*`, and raises if nothing matches |
+
+The last fix was undone in 1ba07d9, in the belief that it narrowed a promise. The third publish tester, a model, showed that the released 420af68 returns the matches,
+so that the error broke working programs. The fix and its test are restored.
 
 **Rejected.** Expanding every retired name: Dask would read `run1.csv` for a retired `run[1].csv`.
 
-**Tests.** `test_glob_does_not_expand_an_existing_directory` and `test_retired_name_is_not_a_pattern`.
+**Tests.** `test_glob_does_not_expand_an_existing_directory` and `test_glob_expands_a_retired_name_only_if_it_has_an_asterisk`.
 
-**Cost.** After a stray `*.csv` is retired, that pattern needs another spelling in its directory, such as `?*.csv`.
+**Cost.** As in 420af68, a library that passes a retired name with `*` to `glob` gets its matches.

@@ -24,6 +24,7 @@ from mirrormesh._file import ArchiveFile
 from mirrormesh._output import open_output
 from mirrormesh._response import Response
 from mirrormesh._xarray_guard import install_xarray_guard
+from mirrormesh.errors import RetiredError
 
 MAX_CONCURRENT_READ_COUNT = 32
 MAX_CACHED_ENTRY_COUNT = 50_000
@@ -216,10 +217,11 @@ class MirrorMeshFileSystem(AbstractFileSystem):
             [history] = response.read_records()
         return bool(history["has_version"])
 
-    def _split_literal_prefix(self, path: str) -> tuple[str, str]:
+    def _split_literal_prefix(self, path: str, expand_retired: bool = False) -> tuple[str, str]:
         """Split path after the last segment that looks like a pattern, but names an entry of the epoch.
 
-        A segment without "*" may also name an entry of an earlier epoch. A retired segment or path raises RetiredError.
+        A segment without "*" may also name an entry of an earlier epoch.
+        A retired segment or path raises RetiredError, unless it contains "*" and expand_retired is set.
         """
         prefix = path = self._strip_protocol(path)
         while has_magic(prefix):
@@ -231,6 +233,9 @@ class MirrorMeshFileSystem(AbstractFileSystem):
                     self._has_entry(path)  # Raises if path is retired. A directory of retired files has no entry.
             except ValueError:  # A pattern need not be a valid path.
                 pass
+            except RetiredError:
+                if not (expand_retired and "*" in (name if has_magic(name) else prefix)):
+                    raise
             prefix = parent
         return "", path
 
@@ -241,7 +246,7 @@ class MirrorMeshFileSystem(AbstractFileSystem):
     def glob(self, path: Any, maxdepth: int | None = None, **kwargs: Any) -> Any:
         """Expand a pattern, unless it is a name that exists. Dask, DuckDB and open_files pass plain names."""
         name = self._strip_protocol(path)
-        prefix, suffix = self._split_literal_prefix(name)
+        prefix, suffix = self._split_literal_prefix(name, expand_retired=True)
         if prefix and not has_magic(suffix):
             entries = {name: self.info(name)} if self.exists(name) else {}
             return entries if kwargs.get("detail") else list(entries)
@@ -250,7 +255,7 @@ class MirrorMeshFileSystem(AbstractFileSystem):
         matches = super().glob(path, maxdepth, **kwargs)
         if not matches and has_magic(name):
             with suppress(ValueError):
-                self.exists(name)  # Raises if the absence of name is unconfirmed.
+                self.exists(name)  # Raises if name is retired, or if its absence is unconfirmed.
         return matches
 
     def expand_path(self, path: Any, recursive: bool = False, maxdepth: int | None = None, **kwargs: Any) -> list[str]:
