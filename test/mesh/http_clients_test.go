@@ -105,7 +105,8 @@ func TestThirdPartyClientsGetTheRightBytesDespiteALiar(t *testing.T) {
 			}
 		})
 		t.Run("rclone from the "+name, func(t *testing.T) {
-			directory := runClient(t, t.TempDir(), findManualCommand(t, "Copy or update a tree with rclone", baseURL)...)
+			directory := runClient(t, t.TempDir(), buildRcloneHTTPCommand(baseURL, "copy")...)
+			runClient(t, directory, buildRcloneHTTPCommand(baseURL, "check", "--download")...)
 			runClient(t, directory, findManualCommand(t, "Compare a copy", baseURL)...)
 			if err := dataset.CompareTrees(source, filepath.Join(directory, "tree")); err != nil {
 				t.Error(err)

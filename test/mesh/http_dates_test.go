@@ -25,6 +25,11 @@ func findManualCommand(t *testing.T, task, baseURL string) []string {
 	return strings.Fields(strings.NewReplacer("URL", baseURL, "DIRECTORY", "tree", "OUTPUT", "tree", "'", "").Replace(string(match[1])))
 }
 
+// buildRcloneHTTPCommand is findManualCommand for rclone's HTTP backend, which the manuals of earlier releases recommend.
+func buildRcloneHTTPCommand(baseURL, subcommand string, flags ...string) []string {
+	return append([]string{"rclone", subcommand, "--no-unicode-normalization", "--http-url", baseURL + "/files/tree", ":http:", "tree"}, flags...)
+}
+
 // buildDatedTree returns files whose sizes are the same in every version.
 func buildDatedTree(version int) map[string][]byte {
 	tree := map[string][]byte{}
@@ -55,6 +60,7 @@ func TestClientsThatRelyOnDatesSeeEveryReplacement(t *testing.T) {
 			for client, command := range map[string][]string{
 				"wget":       findManualCommand(t, "Copy or update a tree with wget", baseURL),
 				"rclone":     findManualCommand(t, "Copy or update a tree with rclone", baseURL),
+				"copy":       buildRcloneHTTPCommand(baseURL, "copy"),
 				"sync":       {"rclone", "sync", "--http-url", baseURL + "/files/tree", ":http:", "tree"},
 				"curl -z":    {"curl", "-f", "-z", "./file", "-o", "file", fileURL},
 				"curl -R -z": {"curl", "-fR", "-z", "./file", "-o", "file", fileURL},

@@ -62,9 +62,13 @@ func TestStableAddressRedirectsOnlyToNearUsableMirrors(t *testing.T) {
 	if metalink := mesh.runCurl(address + "/metalink/tree/sizes/1"); !bytes.Contains(metalink, []byte(address+"/blake3/")) {
 		t.Errorf("the Metalink lacks address=%s: %s", address, metalink)
 	}
-	for _, program := range []string{"wget", "rclone"} {
+	for program, command := range map[string][]string{
+		"wget":             findManualCommand(t, "Copy or update a tree with wget", address),
+		"rclone":           findManualCommand(t, "Copy or update a tree with rclone", address),
+		"rclone over HTTP": buildRcloneHTTPCommand(address, "copy"),
+	} {
 		t.Run(program, func(t *testing.T) {
-			directory := runClient(t, t.TempDir(), findManualCommand(t, "Copy or update a tree with "+program, address)...)
+			directory := runClient(t, t.TempDir(), command...)
 			_ = os.Rename(filepath.Join(directory, "tree/A.txt"), filepath.Join(directory, "tree/%41.txt")) // wget 1.21 decodes twice.
 			if err := dataset.CompareTrees(source, filepath.Join(directory, "tree")); err != nil {
 				t.Error(err)

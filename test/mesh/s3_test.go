@@ -35,7 +35,7 @@ func TestS3ClientsListAndReadTheArchive(t *testing.T) {
 			runClient(t, "testdata", python, "s3_clients.py", "check", source, endpoint)
 		})
 		t.Run("rclone from the "+name, func(t *testing.T) {
-			directory := runClient(t, t.TempDir(), findManualCommand(t, "Copy a tree with rclone over S3", endpoint)...)
+			directory := runClient(t, t.TempDir(), findManualCommand(t, "Copy or update a tree with rclone", endpoint)...)
 			if err := dataset.CompareTrees(source, filepath.Join(directory, "tree")); err != nil {
 				t.Error(err)
 			}

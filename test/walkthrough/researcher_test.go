@@ -28,7 +28,6 @@ func runClientCommands(reader *machine, page *manual) {
 		"Resume a file":                          {"head -c 1234567 ../survey/large.bin > large.bin", compareFile},
 		"Copy or update a tree with wget":        {writeOutdatedTree, compareTree},
 		"Copy or update a tree with rclone":      {writeOutdatedTree, compareTree},
-		"Copy a tree with rclone over S3":        {"", compareTree},
 		"Compare a copy":                         {"mkdir surveys && cp -r ../survey surveys/2026", ""},
 		"Update a tree and delete removed files": {writeOutdatedTree + " && touch surveys/2026/obsolete", compareTree},
 		"Read from the holders directly":         {"", compareFile},
