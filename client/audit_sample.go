@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"math"
 	"math/rand/v2"
 	"slices"
 
@@ -12,7 +13,8 @@ import (
 )
 
 // A reader has no index by shard, so it finds a server's files by scanning the manifest: all of a
-// small one, and auditScanCount runs from random positions in a large one.
+// small one, and auditScanCount runs from random positions in a large one. Runs can miss the loss of a
+// directory whatever the number of samples, so more than DefaultAuditSampleCount need the whole manifest.
 const (
 	auditScanCount      = 8
 	auditScanEntryCount = 4096
@@ -20,7 +22,7 @@ const (
 
 // drawSamples draws chunks of the files that inventory covers, alternately uniform by file and by byte.
 func (c *Client) drawSamples(ctx context.Context, inventory *attestation.Inventory, options AuditOptions) ([]chunkSample, error) {
-	objects, err := c.listClaimedObjects(ctx, inventory, options.Directory)
+	objects, err := c.listClaimedObjects(ctx, inventory, options)
 	if err != nil || len(objects) == 0 {
 		return nil, err
 	}
@@ -42,8 +44,8 @@ func (c *Client) drawSamples(ctx context.Context, inventory *attestation.Invento
 	return samples, nil
 }
 
-func (c *Client) listClaimedObjects(ctx context.Context, inventory *attestation.Inventory, directory string) ([]content.Object, error) {
-	directory, err := parseDirectory(directory)
+func (c *Client) listClaimedObjects(ctx context.Context, inventory *attestation.Inventory, options AuditOptions) ([]content.Object, error) {
+	directory, err := parseDirectory(options.Directory)
 	if err != nil {
 		return nil, err
 	}
@@ -75,7 +77,9 @@ func (c *Client) listClaimedObjects(ctx context.Context, inventory *attestation.
 		return objects, err
 	}
 	firstLimit := 1 // Caches the root page.
-	if header.FileCount <= auditScanCount*auditScanEntryCount {
+	if options.SampleCount > DefaultAuditSampleCount {
+		firstLimit = math.MaxInt
+	} else if header.FileCount <= auditScanCount*auditScanEntryCount {
 		firstLimit += auditScanCount * auditScanEntryCount // FileCount omits old versions.
 	}
 	if entryCount, err := scanFrom(manifest.Key{}, firstLimit); err != nil || entryCount < firstLimit {

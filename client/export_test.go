@@ -52,11 +52,11 @@ func (c *Client) MarkUnconfirmed() { c.markUnconfirmed() }
 func (c *Client) ExpireConfirmation() { c.epochs.confirmedAt.Store(nil) }
 
 // ListAuditedObjects returns the objects that an audit samples if inventory has every shard.
-func (c *Client) ListAuditedObjects(ctx context.Context, inventory attestation.Inventory) ([]content.Object, error) {
+func (c *Client) ListAuditedObjects(ctx context.Context, inventory attestation.Inventory, options AuditOptions) ([]content.Object, error) {
 	var shards []uint32
 	for shard := range c.genesis.Policy.ShardCount() {
 		shards = append(shards, uint32(shard))
 	}
 	inventory.Shards = attestation.NewShardSet(shards...)
-	return c.listClaimedObjects(ctx, &inventory, "")
+	return c.listClaimedObjects(ctx, &inventory, options)
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -138,8 +139,9 @@ func (p *Publisher) expireDirectory() {
 }
 
 // selectAddress returns the archive's address or else the URL of its oldest active server, a verified one if possible.
+// Without a list of servers it returns the first seed.
 func (p *Publisher) selectAddress(ctx context.Context, members *membership.Membership) string {
-	directory, _ := p.getDirectory(ctx) // The files are saved, so a failure only leaves the URL without a host.
+	directory, _ := p.getDirectory(ctx) // The files are saved, so a failure is no error.
 	address, _ := selectAddress(members, directory)
-	return address
+	return cmp.Or(address, p.client.servers.seeds[0].URL)
 }

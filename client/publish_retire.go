@@ -97,7 +97,8 @@ func (p *Publisher) PlanRetirement(ctx context.Context, path string, options Ret
 	}
 	var files []File
 	var isKnown, hasSelection bool
-	for history, err := range groupByPath(p.client.Versions(ctx, path, options.Recursive)) {
+	// The rules can restore a version that format 1 purged, once its bytes are published again.
+	for history, err := range groupByPath(p.client.iterateVersions(ctx, path, options.Recursive, false)) {
 		if err != nil {
 			return nil, err
 		}

@@ -171,7 +171,7 @@ func (c *Client) readResolved(ctx context.Context, resolved resolution, options 
 	if err != nil || request.Length == 0 {
 		return result, err
 	}
-	if confirmPath {
+	if confirmPath && !download.IsLongPath(resolved.file.Path) {
 		request.Path, request.Epoch = resolved.file.Path, resolved.epoch
 	}
 	request.Mirrors, request.Locator, request.StopsAtRetirement = resolved.mirrors, &c.locator, true

@@ -132,9 +132,9 @@ func (c *Client) resolveReadLocally(target target, options ReadOptions) (resolut
 		resolved, ok = c.resolveInCheckpoint(target) // A holder with a later epoch still reports a change.
 	}
 	isSelected := options.Epoch == 0 || (resolved.file.AddedEpoch <= options.Epoch && options.Epoch <= resolved.epoch)
-	// No holder confirms a read of no bytes, or a refusal of its range.
+	// No holder confirms a read of no bytes, a refusal of its range, or a long path.
 	_, length, err := options.Range.Clamp(resolved.file.Size)
-	return resolved, ok && isSelected && err == nil && length > 0
+	return resolved, ok && isSelected && err == nil && length > 0 && !download.IsLongPath(target.path)
 }
 
 // resolveRemotely asks one server, and several operators unless its answer is a live, fresh file.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
@@ -42,6 +43,11 @@ type Version struct {
 // Versions and states are those of the epoch that is the newest when the sequence starts.
 // The sequence is empty for a path that a confirmed newest epoch does not know. An error ends it.
 func (c *Client) Versions(ctx context.Context, path string, recursive bool) iter.Seq2[Version, error] {
+	return c.iterateVersions(ctx, path, recursive, c.MayHaveRestorableVersions())
+}
+
+// iterateVersions is [Client.Versions]. It shows the purges of format 1, which only the membership records, if usesMembership is set.
+func (c *Client) iterateVersions(ctx context.Context, path string, recursive, usesMembership bool) iter.Seq2[Version, error] {
 	return newSequence(func(yield func(Version) bool) error {
 		path, err := parseDirectory(path)
 		if err != nil {
@@ -52,6 +58,12 @@ func (c *Client) Versions(ctx context.Context, path string, recursive bool) iter
 			return err
 		}
 		header := c.checkpoint().Header
+		var members *membership.Membership
+		if usesMembership {
+			if members, err = c.fetchCheckpointMembership(ctx); err != nil {
+				return err
+			}
+		}
 		var history []manifest.Entry
 		var revertErr error
 		isOpen := true
@@ -66,7 +78,7 @@ func (c *Client) Versions(ctx context.Context, path string, recursive bool) iter
 			}
 			if len(history) > 0 && entry.Path != history[0].Path {
 				for _, version := range classifyVersions(history) {
-					isOpen = yield(version)
+					isOpen = yield(markFormat1Purge(version, members, header.Epoch))
 				}
 				history = history[:0]
 			}
@@ -83,6 +95,16 @@ func (c *Client) Versions(ctx context.Context, path string, recursive bool) iter
 		}
 		return err
 	})
+}
+
+// markFormat1Purge returns version as purged if members, which may be nil, records its purge by lastEpoch.
+func markFormat1Purge(version Version, members *membership.Membership, lastEpoch uint64) Version {
+	if members != nil && version.PurgedEpoch == 0 {
+		if epoch := members.FindPurgeEpoch(version.BLAKE3, version.RetiredEpoch, 0); epoch != 0 && epoch <= lastEpoch {
+			version.State, version.PurgedEpoch = StatePurged, epoch
+		}
+	}
+	return version
 }
 
 // HasVersion reports, with proof, whether an epoch up to epoch had a file at path or under it.

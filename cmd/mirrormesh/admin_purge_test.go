@@ -63,3 +63,16 @@ func TestSubmittedPurgeKeepsAVersionThatWasReplacedAfterTheDraft(t *testing.T) {
 	f.run(exitSuccess, "admin", "purge", "blake3:"+content.DescribeBytes([]byte{1}).ID.String(), "--output", "hash.json")
 	f.run(exitSuccess, "change", "submit", "hash.json", "--dry-run")
 }
+
+func TestVersionsShowsAPurgeOfFormat1(t *testing.T) {
+	archive := membershiptest.NewFormat1(1, 1)
+	f := attachReaderFixture(t, apitest.StartArchive(t, archive))
+	f.Publish(map[string][]byte{"first": {1}, "second": {2}})
+	f.Source.Retire("withdrawn", "first", "second")
+	purge := membership.SignedChange{Change: membership.Change{Kind: membership.PurgeObjects, LastValidEpoch: changesettest.NeverExpires}}
+	purge.Change.IDs = append(purge.Change.IDs, content.DescribeBytes([]byte{1}).ID)
+	f.Source.Advance(changeset.Change{Membership: new(purge.Endorse(archive.ID, archive.AdminKey))})
+	for path, expected := range map[string]string{"first": `"purged"`, "second": `"retired"`} {
+		f.checkContains(f.run(exitSuccess, "versions", path, "--json"), expected)
+	}
+}

@@ -12,6 +12,9 @@ import (
 )
 
 func isInteractive(stream any) bool {
+	if checked, isChecked := stream.(*checkedWriter); isChecked {
+		stream = checked.writer
+	}
 	file, isFile := stream.(*os.File)
 	return isFile && term.IsTerminal(int(file.Fd()))
 }

@@ -6,6 +6,7 @@ import (
 	"io"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"text/tabwriter"
 	"unicode"
 
@@ -28,6 +29,20 @@ func printJSON(output io.Writer, value any) error {
 	encoder.SetEscapeHTML(false)
 	encoder.SetIndent("", "  ")
 	return encoder.Encode(value)
+}
+
+// checkedWriter records the first error of writer, which [printLine] and a tabwriter discard.
+type checkedWriter struct {
+	writer   io.Writer
+	firstErr atomic.Pointer[error]
+}
+
+func (w *checkedWriter) Write(data []byte) (int, error) {
+	count, err := w.writer.Write(data)
+	if err != nil {
+		w.firstErr.CompareAndSwap(nil, new(err))
+	}
+	return count, err
 }
 
 // printLine writes one formatted line. It is for printText callbacks and diagnostics,

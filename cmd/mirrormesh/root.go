@@ -137,11 +137,15 @@ func readVersion() string {
 func runCommandLine(ctx context.Context, arguments []string, stdout, stderr io.Writer) int {
 	root := newRootCommand()
 	root.SetArgs(arguments)
-	root.SetOut(stdout)
+	output := &checkedWriter{writer: stdout}
+	root.SetOut(output)
 	root.SetErr(stderr)
 	started := false
 	trackStart(root, &started)
 	command, err := root.ExecuteContextC(ctx)
+	if writeErr := output.firstErr.Load(); err == nil && writeErr != nil {
+		started, err = true, fmt.Errorf("the output is incomplete: %w", *writeErr)
+	}
 	if err == nil {
 		return exitSuccess
 	}

@@ -65,9 +65,13 @@ func checkPublicURL(ctx context.Context, publicURL string, serverKey signing.Pub
 	case response.StatusCode != http.StatusOK:
 		return []Result{newResult(name, Failed, "%s answered %s. It must reach public.listen without a redirect.", response.Request.URL, response.Status)}
 	case encoding != "":
-		return []Result{newResult("proxy", Failed, "The proxy applies Content-Encoding %q. Turn compression off for %s.", encoding, publicURL)}
+		return []Result{newCompressionFailure(publicURL, encoding)}
 	case json.Unmarshal(response.body, &identity) != nil || identity.ID != serverKey:
 		return []Result{newResult(name, Failed, "%s is answered by something other than this server.", publicURL)}
+	}
+	// A proxy may leave the short identity uncompressed. The dashboard's first page has several kilobytes.
+	if page, err := callPublicURL(ctx, http.MethodGet, publicURL+"/", nil, 0); err == nil && page.Header.Get("Content-Encoding") != "" {
+		return []Result{newCompressionFailure(publicURL, page.Header.Get("Content-Encoding"))}
 	}
 	results := []Result{newResult(name, Passed, "%s reaches this server.", publicURL), checkProxy(ctx, publicURL)}
 	target := response.Request.URL
@@ -82,6 +86,10 @@ func checkPublicURL(ctx context.Context, publicURL string, serverKey signing.Pub
 		results = append(results, newResult("TLS certificate", outcome, "It expires on %s.", expiry.Format(time.DateOnly)))
 	}
 	return results
+}
+
+func newCompressionFailure(publicURL, encoding string) Result {
+	return newResult("proxy", Failed, "The proxy applies Content-Encoding %q. Turn compression off for %s.", encoding, publicURL)
 }
 
 // checkProxy announces an upload of the largest file, and sends only an invalid start. It passes
@@ -101,7 +109,7 @@ func checkProxy(ctx context.Context, publicURL string) Result {
 	case response.StatusCode == http.StatusRequestEntityTooLarge:
 		return newResult(name, Failed, "The proxy limits request sizes, so publishers cannot upload large files. In nginx, set client_max_body_size 0.")
 	case response.StatusCode == http.StatusBadRequest && bytes.Contains(response.body, []byte(expectedRefusal.Error())):
-		return newResult(name, Passed, "Responses are not recoded, and an upload of any announced size reaches this server.")
+		return newResult(name, Passed, "The tested responses are not recoded, and an upload of any announced size reaches this server.")
 	case response.StatusCode >= http.StatusInternalServerError || response.StatusCode == http.StatusTooManyRequests:
 		return newResult(name, Warning, "An upload was answered with %s, so uploads were not checked. Run doctor again when the server is ready.", response.Status)
 	}

@@ -1,10 +1,13 @@
 package doctor
 
 import (
+	"encoding/json"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"testing"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 )
 
@@ -32,5 +35,20 @@ func TestProxyCheckPassesOnlyIfUploadsReachTheServer(t *testing.T) {
 			t.Errorf("maxBodyBytes=%d refusalStatus=%d: result = %+v, expected %s", test.maxBodyBytes, test.refusalStatus, actual, test.expected)
 		}
 		server.Close()
+	}
+}
+
+func TestProxyThatCompressesOnlyLongResponsesFails(t *testing.T) {
+	serverKey := membershiptest.New(1, 1).Genesis.Members.Servers[0].Key
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path != protocol.IdentityRoute {
+			writer.Header().Set("Content-Encoding", "gzip")
+		}
+		_ = json.NewEncoder(writer).Encode(protocol.IdentityReport{ID: serverKey})
+	}))
+	defer server.Close()
+	expected := newResult("proxy", Failed, `The proxy applies Content-Encoding "gzip". Turn compression off for %s.`, server.URL)
+	if results := checkPublicURL(t.Context(), server.URL, serverKey); !slices.Contains(results, expected) {
+		t.Errorf("results=%+v, expected %+v", results, expected)
 	}
 }

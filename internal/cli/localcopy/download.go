@@ -89,13 +89,17 @@ func (t Tree) Download(ctx context.Context, archive *client.Client, deletesExtra
 	if err != nil {
 		return d.summary, fmt.Errorf("%w\n%d files are complete, and nothing was deleted; repeat the command to resume", err, d.summary.FileCount)
 	}
-	if err := d.deleteExtra(extras); err != nil {
+	directoryErr, err := d.deleteExtra(extras)
+	if err != nil {
 		return d.summary, err
 	}
 	if err := d.commitStaged(); err != nil {
 		return d.summary, err
 	}
 	d.orphans.removeAll(t.Local)
+	if directoryErr != nil {
+		return d.summary, fmt.Errorf("delete a directory that the archive lacks: %w", directoryErr)
+	}
 	return d.summary, nil
 }
 

@@ -1,6 +1,7 @@
 package localcopy
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -122,16 +123,20 @@ func (d *treeDownload) planDeletion(ctx context.Context) ([]extraEntry, error) {
 	return extras, nil
 }
 
-func (d *treeDownload) deleteExtra(extras []extraEntry) error {
+// deleteExtra stops at a file that it cannot delete. It continues after such a directory, and returns the first one's error in directoryErr.
+func (d *treeDownload) deleteExtra(extras []extraEntry) (directoryErr, _ error) {
 	for _, extra := range extras {
 		err := d.Local.Remove(extra.path)
 		switch {
-		case extra.isDirectory: // Another program may have added a file since the plan.
+		case errors.Is(err, fs.ErrNotExist):
+		case extra.isDirectory && errors.Is(err, fs.ErrExist): // It is not empty: a file may have been added since the plan.
+		case extra.isDirectory:
+			directoryErr = cmp.Or(directoryErr, err)
 		case err == nil:
 			d.summary.DeletedCount++
-		case !errors.Is(err, fs.ErrNotExist):
-			return fmt.Errorf("delete files that the archive lacks: %w", err)
+		default:
+			return directoryErr, fmt.Errorf("delete files that the archive lacks: %w", err)
 		}
 	}
-	return nil
+	return directoryErr, nil
 }

@@ -80,3 +80,20 @@ func TestFileIsNotReplaceableAfterAFailedLstat(t *testing.T) {
 		t.Errorf("CheckReplaceable = %v, expected the error of Lstat", err)
 	}
 }
+
+func TestFailedRemovalOfADirectoryIsReportedUnlessItHasANewFile(t *testing.T) {
+	local, err := os.OpenRoot(t.TempDir())
+	if err == nil {
+		err = local.MkdirAll("extra/new", 0o700)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	download, extras := &treeDownload{Tree: Tree{Local: local}}, []extraEntry{{path: "extra", isDirectory: true}, {path: "absent", isDirectory: true}}
+	if err := errors.Join(errors.Join(download.deleteExtra(extras)), local.Close()); err != nil {
+		t.Fatal(err)
+	}
+	if directoryErr, err := download.deleteExtra(extras); !errors.Is(directoryErr, fs.ErrClosed) || err != nil {
+		t.Errorf("deleteExtra = %v, %v; expected the error of Remove, and nil", directoryErr, err)
+	}
+}

@@ -55,7 +55,7 @@ func (d *Downloader) Probe(ctx context.Context, mirror Mirror, query ObjectQuery
 		}
 	}
 	err := d.probe(ctx, d.options.AuditKey, mirror, query, isPlain)
-	if failed, ok := errors.AsType[*Error](err); ok && measureEncodedPath(query.Path) > maxRequiredPathBytes {
+	if failed, ok := errors.AsType[*Error](err); ok && IsLongPath(query.Path) {
 		if refusal, ok := errors.AsType[*StatusError](failed.Failures[0].Err); ok && refusal.Status == http.StatusRequestURITooLong {
 			query.Path, query.Epoch = "", 0
 			return d.probe(ctx, d.options.AuditKey, mirror, query, isPlain)
@@ -79,6 +79,11 @@ func (p *connectionPool) checkListener(ctx context.Context, baseURL string) erro
 		p.putIdle(fresh)
 	}
 	return err
+}
+
+// IsLongPath reports whether a proxy may refuse a request that names path.
+func IsLongPath(path string) bool {
+	return len("%00")*len(path) > maxRequiredPathBytes && measureEncodedPath(path) > maxRequiredPathBytes
 }
 
 // measureEncodedPath returns the length of the longer encoding of path: as a query parameter, or in the plain route.
