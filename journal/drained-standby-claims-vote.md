@@ -6,7 +6,7 @@ The drained server claimed the vacant vote, and switching it off ended the quoru
 **Cause.** A claim ignored the drain.
 
 **Fix.** A draining server claims no vacant vote, since that claim can add a voter that the quorum then needs.
-It still takes over from an unverified voter: that needed a quorum without the operator, which switching it off leaves intact.
+It still [takes over](drained-standby-takes-over-vote.md) from an unverified voter.
 
 **Test**, seen to fail without the fix: `TestDrainingStandbyClaimsNoVacantVote`.
 

@@ -63,11 +63,19 @@ func (s *Service) isClaimDue(members *membership.Membership, operator membership
 			stagger += takeoverDelay / 4
 		}
 	}
+	isDraining := s.config.IsDraining != nil && s.config.IsDraining()
 	if !vacantSince.IsZero() {
-		return time.Since(vacantSince) >= stagger && (s.config.IsDraining == nil || !s.config.IsDraining())
+		return time.Since(vacantSince) >= stagger && !isDraining
 	}
+	isVoterLost := getUnverifiedFor(operator.Voter)-stagger >= takeoverDelay // The sum may overflow.
 	// A standby that is unverified itself may be the one that is cut off.
-	return getUnverifiedFor(s.key) == 0 && getUnverifiedFor(operator.Voter)-stagger >= takeoverDelay // The sum may overflow.
+	return getUnverifiedFor(s.key) == 0 && (isVoterLost || (!isDraining && s.precedesDrainingVoter(operator)))
+}
+
+// precedesDrainingVoter reports whether the operator's voter is a later candidate than this server, and may be switched off.
+func (s *Service) precedesDrainingVoter(operator membership.Operator) bool {
+	return slices.Index(operator.VoterCandidates, s.key) < slices.Index(operator.VoterCandidates, operator.Voter) &&
+		s.config.IsPeerDraining != nil && s.config.IsPeerDraining(operator.Voter)
 }
 
 func (s *Service) submitClaim(ctx context.Context, operatorName string, caughtUpEpoch uint64) {

@@ -75,6 +75,8 @@ type Config struct {
 	IsBehind func(serverIndex int) bool
 	// IsDraining, if set, reports whether this server may be switched off. It then claims no vacant vote.
 	IsDraining func() bool
+	// IsPeerDraining, if set, is IsDraining for another server. An earlier candidate claims that server's vote.
+	IsPeerDraining func(key signing.PublicKey) bool
 	// CheckInbound, if set, returns an error while peers cannot dial this server. It then claims no vote.
 	CheckInbound func(ctx context.Context) error
 	// CheckHistory, if set, returns an error while another history may replace the ledger. No change is then accepted.

@@ -212,6 +212,10 @@ func (n *node) buildVoter(s *Services) (err error) {
 			servers := s.Auditor.Snapshot().Servers
 			return index >= len(servers) || servers[index].State != audit.Excluded
 		},
+		IsPeerDraining: func(key signing.PublicKey) bool {
+			server := s.Auditor.Snapshot().Find(key)
+			return server != nil && server.Draining
+		},
 		IsBehind: func(index int) bool {
 			servers := s.Auditor.Snapshot().Servers
 			return index < len(servers) && servers[index].Cause == audit.CauseBehind
