@@ -109,9 +109,20 @@ func TestEmptiedSoleVoterWaitsForEveryServerAcrossRestarts(t *testing.T) {
 		}
 		v.serveLedger(v.absentKey, v.newest, nil)
 		v.checkStateAfter(10*time.Second, true, 2)
+		<-v.ReadyToVote()
 		if awaited := v.ListAwaitedServers(); len(awaited) > 0 {
 			t.Errorf("ListAwaitedServers = %v, expected none", awaited)
 		}
+		// An unknown server may hold a later epoch, so the marker remains until the operator deletes it.
+		v.checkStateAfter(time.Minute, true, 2)
+		v.checkAuthority(false)
+		if err := os.Remove(v.anchor.GetEmptiedMarkerPath()); err != nil {
+			t.Fatal(err)
+		}
+		v.restartService()
+		v.checkStateAfter(time.Minute, true, 2)
+		<-v.ReadyToVote()
+		v.checkAuthority(true)
 	})
 }
 
