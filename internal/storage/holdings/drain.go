@@ -33,7 +33,10 @@ func (s *Service) SetDraining(isDraining bool) error {
 		s.claims.markChanged()
 	})
 	s.announce()
-	return errors.Join(err, s.saveState())
+	if err := errors.Join(err, s.saveState()); err != nil {
+		return fmt.Errorf("draining=%t is in effect, but may not survive a restart; make the disk writable and repeat the command: %w", isDraining, err)
+	}
+	return nil
 }
 
 // refusesUploads reports whether the server is draining, and saves can do without it. After [Service.FinishDrain] only

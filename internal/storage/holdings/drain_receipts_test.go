@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger/ledgertest"
@@ -71,4 +72,13 @@ func TestDrainWithoutARecordSignsNoReceipt(t *testing.T) {
 	requireError(t, os.Remove(filepath.Join(h.config.DataDirectory, "drain.state")), nil)
 	h.open()
 	h.requireUploadStatus(true, http.StatusInsufficientStorage)
+}
+
+func TestUnsavedDrainReportsThatItIsInEffect(t *testing.T) {
+	h := newHarness(t)
+	h.open()
+	requireError(t, os.Mkdir(filepath.Join(h.config.DataDirectory, "drain.state"), 0o755), nil)
+	if err := h.SetDraining(true); err == nil || !strings.HasPrefix(err.Error(), "draining=true is in effect") || !h.IsDraining() {
+		t.Errorf("SetDraining = %v with IsDraining=%t, expected an error that reports the drain", err, h.IsDraining())
+	}
 }
