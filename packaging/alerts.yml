@@ -41,6 +41,11 @@ groups:
         for: 1h
         labels: {severity: warning}
         annotations: {summary: "The quota or the disk is full, so this server takes no new files."}
+      - alert: MirrormeshAnchorUnwritable
+        expr: mirrormesh_anchor_write_failed == 1
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "The anchor file cannot be written, so an old data directory would go undetected. Run `mirrormesh doctor`."}
       - alert: MirrormeshDamagedObjects
         expr: increase(mirrormesh_storage_damaged_objects_total[1d]) > 0
         labels: {severity: warning}

@@ -100,6 +100,12 @@ func (n *node) registerMetrics(s *Services) {
 		}
 		return 0
 	})
+	registerGauge("mirrormesh_anchor_write_failed", "1 if the latest write of the anchor file failed.", func() float64 {
+		if n.anchor.GetSaveError() != nil {
+			return 1
+		}
+		return 0
+	})
 	if s.publicTLS.TLS == nil {
 		return
 	}
