@@ -201,8 +201,7 @@ func (p *publication) recordRejection(rejection *changeset.Rejection) {
 }
 
 func (p *publication) prepareUpload(ctx context.Context, items []upload.Item) (upload.Batch, error) {
-	c := p.client
-	members, err := retryUnavailable(ctx, p.Timeout, c.fetchMembership)
+	members, err := p.fetchAuthorizedMembership(ctx)
 	if err != nil {
 		return upload.Batch{}, err
 	}
