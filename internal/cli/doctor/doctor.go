@@ -63,6 +63,9 @@ func RunChecks(ctx context.Context, settings config.Config, serverKey signing.Pu
 	if status.HistoryError != "" {
 		results = append(results, newResult("history", Failed, "The server refuses changes: %s.", status.HistoryError))
 	}
+	if len(status.AdoptDirectories) > 0 {
+		results = append(results, checkAdoption(status))
+	}
 	if limit := status.DescriptorLimit; limit > 0 && limit < descriptors.MinAdvisedLimit {
 		results = append(results, newResult("open files", Warning, "The server may open %d files, which limits its readers. Raise that to %d, as with LimitNOFILE.", limit, descriptors.FullLimit))
 	}
@@ -117,6 +120,21 @@ func checkDisk(status node.ControlStatus) Result {
 		return newResult("disk", Warning, "%s The server is full and takes no new files. Raise storage.quota or free space.", usage)
 	}
 	return newResult("disk", Passed, "%s", usage)
+}
+
+// checkAdoption uses the server's last walk, since this process may run as another user.
+func checkAdoption(status node.ControlStatus) Result {
+	const remedy = "Check that the server's user can read storage.adopt_directories, and repeat 'mirrormesh adopt'."
+	last := status.LastAdoption
+	switch {
+	case last.Error != "":
+		return newResult("adoption", Failed, "%s. %s", last.Error, remedy)
+	case last.SkippedCount > 0 && last.FileCount == 0:
+		return newResult("adoption", Failed, "No file was found, and %d directories are unreadable. %s", last.SkippedCount, remedy)
+	case last.SkippedCount > 0:
+		return newResult("adoption", Warning, "%d files or directories were unreadable or being written. %s", last.SkippedCount, remedy)
+	}
+	return newResult("adoption", Passed, "The last finished walk found %d files.", last.FileCount)
 }
 
 func checkClock(status node.ControlStatus) Result {

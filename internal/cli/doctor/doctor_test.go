@@ -14,6 +14,8 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/config"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/node"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/holdings"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
 )
 
 func TestChecksGradeTheirInput(t *testing.T) {
@@ -40,6 +42,10 @@ func TestChecksGradeTheirInput(t *testing.T) {
 		{checkDisk(node.ControlStatus{IsDraining: true}), Warning, "drain --cancel"},
 		{checkDisk(node.ControlStatus{AnchorError: "permission denied"}), Failed, "permission denied"},
 		{checkDisk(node.ControlStatus{DiskError: "input/output error"}), Failed, "input/output error"},
+		{checkAdoption(node.ControlStatus{LastAdoption: holdings.AdoptResult{Error: "permission denied"}}), Failed, "permission denied"},
+		{checkAdoptCounts(0, 1), Failed, "1 directories are unreadable"},
+		{checkAdoptCounts(5, 2), Warning, "2 files or directories"},
+		{checkAdoptCounts(5, 0), Passed, "5 files"},
 		{checkClock(node.ControlStatus{ClockOffsetSeconds: 1}), Passed, "-1.0 s"},
 		{checkClock(node.ControlStatus{ClockOffsetSeconds: -60}), Warning, "+60.0 s"},
 		{checkReachability(node.ControlStatus{PassCount: 4, AuditorCount: 7}), Passed, "4 of 7"},
@@ -64,4 +70,9 @@ func TestHistoryConflictFailsACheck(t *testing.T) {
 			t.Errorf("historyError=%q: results=%+v", historyError, results)
 		}
 	}
+}
+
+func checkAdoptCounts(fileCount, skippedCount int64) Result {
+	counts := objectstore.AdoptCounts{FileCount: fileCount, SkippedCount: skippedCount}
+	return checkAdoption(node.ControlStatus{LastAdoption: holdings.AdoptResult{AdoptCounts: counts}})
 }

@@ -48,6 +48,8 @@ type ControlStatus struct {
 	IsFull             bool              `json:"full"`
 	IsDraining         bool              `json:"draining"`
 	AdoptDirectories   []string          `json:"adopt_directories"`
+	// LastAdoption shows what the server's user can read of AdoptDirectories.
+	LastAdoption holdings.AdoptResult `json:"last_adoption"`
 	// DescriptorLimit is the limit on open files of the process.
 	DescriptorLimit int `json:"descriptor_limit"`
 	// AnchorError is empty unless the latest write of the anchor file failed.
@@ -154,6 +156,7 @@ func (n *node) buildControlStatus(_ context.Context, s *Services) (any, error) {
 		Status: n.describeNodeStatus(), Epoch: s.Ledger.Current().Header.Epoch, ClockOffsetSeconds: s.Gossip.ClockOffset().Seconds(),
 		Disk: s.Holdings.Usage(), IsFull: s.Holdings.IsFull(), IsDraining: s.Holdings.IsDraining(), AdoptDirectories: s.storage.AdoptDirectories,
 	}
+	result.LastAdoption = s.Holdings.GetAdoptResult()
 	result.DescriptorLimit = descriptors.ReadBudget().Limit
 	if err := s.Voter.GetDiskError(); err != nil {
 		result.DiskError = err.Error()

@@ -30,6 +30,18 @@ func (s *Service) AdoptStatus() (status AdoptStatus) {
 	return status
 }
 
+// AdoptResult describes the last finished [Service.Adopt]. Error is empty unless that failed.
+type AdoptResult struct {
+	objectstore.AdoptCounts
+	Error string `json:"error,omitempty"`
+}
+
+// GetAdoptResult returns the zero value until the first [Service.Adopt] has finished.
+func (s *Service) GetAdoptResult() (result AdoptResult) {
+	s.withLock(func() { result = s.adoptResult })
+	return result
+}
+
 // Adopt reads the configured directories now: it hashes new and changed files, serves them in
 // place, and retracts those that changed or disappeared. [Service.Run] also does so periodically.
 func (s *Service) Adopt(ctx context.Context) error {
@@ -40,7 +52,7 @@ func (s *Service) Adopt(ctx context.Context) error {
 	s.withLock(func() { s.adoptStatus = AdoptStatus{IsRunning: true} })
 	defer s.withLock(func() { s.adoptStatus.IsRunning = false })
 	defer s.scanTrigger.fire()
-	return s.store.Adopt(ctx, s.config.AdoptDirectories, objectstore.AdoptHooks{
+	err := s.store.Adopt(ctx, s.config.AdoptDirectories, objectstore.AdoptHooks{
 		IsExpired: s.isExpired,
 		OnLink:    s.recordLink,
 		OnUnlink: func(id content.ID) error {
@@ -49,6 +61,12 @@ func (s *Service) Adopt(ctx context.Context) error {
 		},
 		OnProgress: func(counts objectstore.AdoptCounts) { s.withLock(func() { s.adoptStatus.AdoptCounts = counts }) },
 	})
+	result := AdoptResult{AdoptCounts: s.AdoptStatus().AdoptCounts}
+	if err != nil {
+		result.Error = err.Error()
+	}
+	s.withLock(func() { s.adoptResult = result })
+	return err
 }
 
 // checkAdopted refuses an adopted file that the archive does not have, or that has become a link

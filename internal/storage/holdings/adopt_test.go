@@ -199,3 +199,14 @@ func TestAdoptedFileThatBecameALinkOutOfTheTreeIsNotServed(t *testing.T) {
 	requireError(t, errors.Join(os.Rename(root, root+"-moved"), os.Symlink(root+"-moved", root)), nil)
 	requireEqual(t, "served from a moved tree", h.isStored(objects[2]), true)
 }
+
+func TestAdoptResultDescribesTheLastWalk(t *testing.T) {
+	h, root := newHarness(t), filepath.Join(t.TempDir(), "tree")
+	h.config.AdoptDirectories = []string{root}
+	h.open()
+	requireError(t, h.Adopt(t.Context()), fs.ErrNotExist)
+	requireEqual(t, "hasError", h.GetAdoptResult().Error != "", true)
+	requireError(t, errors.Join(os.Mkdir(root, 0o755), os.WriteFile(filepath.Join(root, "file"), []byte{1}, 0o644)), nil)
+	requireError(t, h.Adopt(t.Context()), nil)
+	requireEqual(t, "result", h.GetAdoptResult(), holdings.AdoptResult{AdoptCounts: objectstore.AdoptCounts{FileCount: 1, ByteCount: 1, HashedCount: 1}})
+}

@@ -111,6 +111,7 @@ type Service struct {
 	scrubPosition     scrubPosition
 	scrubStatus       ScrubStatus
 	adoptStatus       AdoptStatus
+	adoptResult       AdoptResult
 	allocationFailure allocationFailure
 	isDraining        bool
 	drainReceipts     drainReceipts
