@@ -138,6 +138,10 @@ func (c *Client) findCachedMirrors(id Hash) []download.Mirror {
 	return mirrors
 }
 
+// DiscoverServers keeps the list of servers current in the background, as reads do. A program that only
+// lists or resolves calls it before each request, so that it outlasts the servers of its archive file.
+func (c *Client) DiscoverServers() { c.scheduleRefresh() }
+
 // scheduleRefresh counts a read, and starts a background refresh if one is due.
 func (c *Client) scheduleRefresh() {
 	dueAt := c.refresher.dueAt.Load()

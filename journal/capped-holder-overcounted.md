@@ -14,7 +14,7 @@ under a cap of about half of what each stores. Nobody had read anything. One run
 
 The sum is worse than the bug. A flagged copy also permits no eviction or displacement, and each repair uses budget and so flags further shards.
 
-**Fix.** A file is safe with 4 own copies, so each holder budgets a quarter of the shard. Any 4 that count can then send every shard once, with no new field in attestations.
+**Tried, in 988da4d.** A file is safe with 4 own copies, so each holder budgets a quarter of the shard. Any 4 that count can then send every shard once, with no new field in attestations.
 The budget goes to the best ranks first. In shard order, all holders would flag the same shards.
 
 Nine real servers held 200 files of 1 MB, each under the same cap. One run of each:
@@ -27,7 +27,14 @@ Nine real servers held 200 files of 1 MB, each under the same cap. One run of ea
 
 Without a drain, no further copy was made in any row. With files of 200 kB, 25% left 174 files at risk, probably because audits used a larger part of the budget.
 
-**Tests.** `TestCappedHolderCountsForNoMoreThanItCanSend`, seen to fail without the fix, and `TestOwnCopiesFitInTheirBudgetsTogether`.
-
 **Cost.** Where every holder has under about a seventh of its stored bytes left for the month, files are at risk, evictions stop, and a drain can wait for the next month or a higher cap.
 Fewer than 4 own copies, as a drain may accept, cover only their quarters.
+
+**Undone.** The storage tester, a model, found two regressions without any fault or reader. Each sent byte uncovered four, which started further repairs.
+
+| Script of `storage-review3` | With 988da4d |
+|---|---|
+| `caps-start-repair-that-exhausts-them` | At caps of 13%, repair made 107 copies, and 6 of 8 servers refused their first reader of the month |
+| `drain-never-ends-under-caps` | At 20%, a drain put all 200 files at risk, and did not end |
+
+**Open:** `TestKnownIssueCappedHolderCountsForMoreThanItCanSend`. Attempt failed: both rules were worse than the bug.

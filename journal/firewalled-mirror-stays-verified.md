@@ -5,7 +5,7 @@
 **Cause.** Audits and the redirector's checks reused one connection for ever.
 
 **Fix.** An audit first dials the mirror, unless a dial has succeeded in the last 45 s. The redirector reconnects every 30 s on average.
-Closing the open connections instead would cost that server's other reads a slow start.
+The new connection [replaces the idle ones](repointed-mirror-stays-verified.md).
 
 **Tests.** `TestProbeFailsAMirrorThatAcceptsNoNewConnection` failed without the fix. The redirector's reconnection has no test.
 

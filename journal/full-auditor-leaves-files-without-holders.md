@@ -32,4 +32,9 @@ Shortening the 90 s instead would unverify honest servers during a large import.
 
 **Script.** 2 audited holders after 40 s, in 2 runs.
 
-**Cost.** `holders` has no history, so among up to 8 operators it skips a full auditor that is only seconds behind. An auditor that lags for another reason, such as a hung disk, or runs an earlier release, still has 90 s.
+**Cost.** An auditor that lags for another reason, such as a hung disk, or runs an earlier release, still has 90 s.
+
+**Undone for `holders`**, which has no history and skipped a full auditor at once. The storage tester, a model, showed that it then counted a file
+that only 1 of 2 auditors had sampled: `storage-review3/holders-counts-minority-sample`. The test above now refuses that.
+
+**Open:** `TestKnownIssueFullAuditorDelaysHoldersWithoutHistory`. A fix is left to try: measure the auditor's lag from the certified time of the epoch that it lacks.

@@ -10,3 +10,6 @@ The relay of `/v1` still uses only the servers of the archive file.
 **Tests.** `TestClientThatFetchesAuditedMapsOutlastsItsOnlySeed` failed without the fix.
 
 **Cost.** A redirector fetches a holder map about every 20 s.
+
+**Gateways** that served only listings or `HEAD` had the same bug, as that tester read from the code. They now keep a holder map too, from their fourth request.
+`TestGatewayThatReadsNoBytesLearnsFurtherServers` failed without that.

@@ -16,7 +16,7 @@ Testers, all models, read these from the code.
 | The displacer ignores claimed shards, and shards with an oversized file | Fixed with [the large file](large-file-blocks-full-server-repair.md). A lost file displaces only while its shard is below 4 holders | `TestSurplusIsDisplacedForAnOversizedFileOnlyIfItThenFits` |
 | At format 1, the warning of `drain` names only adopted trees | It names blocks and caps too | |
 | Several drains together stop saves | Confirmed, and [fixed](drains-refuse-needed-receipts.md) | `TestDrainOfAWholeOperatorStopsNoSave` |
-| A holder whose cap covers one shard counts as an own copy of all | Confirmed, and [fixed](capped-holder-overcounted.md) | `TestCappedHolderCountsForNoMoreThanItCanSend` |
+| A holder whose cap covers one shard counts as an own copy of all | Confirmed, and [open](capped-holder-overcounted.md) | `TestKnownIssueCappedHolderCountsForMoreThanItCanSend` |
 | A full server that loses `holdings.state` never claims its shards again | Confirmed on 6 processes with 40,000 files: it held 138 of 200 sampled files, and 200 with the fix. A start without that file lists the objects, and a full server claims the complete shards | `TestStoredShardsAreRecoveredWithoutTheStateFileOrAnAssignment` |
 | A full server's inventory epoch stops, so its emergency copies do not count | Confirmed, and [open](lagging-inventory-hides-repaired-copy.md) | See there |
 | A draining server does not restore a quarantined file | Confirmed for a deleted one: it fetched nothing. It now fetches what it has lost | `TestDrainingServerFetchesOnlyTheFilesThatItHasLost` |

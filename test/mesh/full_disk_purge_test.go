@@ -15,11 +15,13 @@ func TestMirrorWithAFullDiskDeletesPurgedBytes(t *testing.T) {
 		t.Skip("FillDisk needs Linux")
 	}
 	mesh := startMesh(t, testnet.Topology{OperatorCount: 4})
-	files, state := mesh.publishAndWait("purged", 2, dataset.FixedSize(1000)), mesh.State()
+	files, state := mesh.publishAndWait("purged", 3, dataset.FixedSize(1000)), mesh.State()
 	purged, live := files[0], files[1]
 	mesh.files = nil
 	full := state.Servers[3]
 	mesh.require(mesh.FillDisk(full.Name))
+	// The ledger's index can show the first epoch that waits for space.
+	mesh.run("retire", files[2].Path, "--key", state.PublisherKey, "--reason", "obsolete", "--yes")
 	mesh.run("retire", purged.Path, "--key", state.PublisherKey, "--reason", "personal data", "--yes")
 	mesh.run("admin", "purge", purged.Path, "--key", state.AdminKey, "--yes")
 	mesh.waitForDeletion(purged, func() {})

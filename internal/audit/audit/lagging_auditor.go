@@ -24,13 +24,9 @@ func (t *Tracker) recordMissedEpochs(buffer []*auditorSlot, now time.Time) {
 }
 
 // isStalledByFullDisk reports whether r, which lacks an epoch of most of its auditors, is full and has had the time to attest it.
-// A node without history cannot measure that time. It omits the condition only if every operator audits every other, so that
-// a server and the auditors that confirm its epoch are still half of the operators.
+// A node without history cannot measure that time.
 func (t *Tracker) isStalledByFullDisk(r *record) bool {
-	if r.status == nil {
-		return r.latest.Full && t.members.StoringOperatorCount() <= t.policy.AuditorCount+1
-	}
-	return r.latest.Full && r.latest.Epoch < r.requiredEpoch && r.latest.Time().Sub(r.requiredAt) > t.policy.AttestationMinInterval
+	return r.status != nil && r.latest.Full && r.latest.Epoch < r.requiredEpoch && r.latest.Time().Sub(r.requiredAt) > t.policy.AttestationMinInterval
 }
 
 // countLaggingPasses returns the number of current auditors whose pass precedes their missedEpoch.

@@ -12,7 +12,8 @@ import (
 // ErrLocalPeerAddress is the error of a refused peer connection.
 var ErrLocalPeerAddress = errors.New("the address is loopback or link-local, and this server's peer.address is not")
 
-// hostNameAlias is the address that Debian gives a machine's own name, even a public one.
+// hostNameAlias is the address that Debian gives a machine's own name, even a public one. It reaches
+// no service that listens only on 127.0.0.1 or ::1.
 var hostNameAlias = netip.AddrFrom4([4]byte{127, 0, 1, 1})
 
 // PeerGuard keeps peer connections from loopback and link-local addresses, unless the server is itself
@@ -32,12 +33,12 @@ func NewPeerGuard(ownAddress string) *PeerGuard {
 func (g *PeerGuard) CheckConnection(ctx context.Context, _, resolved string, _ syscall.RawConn) error {
 	parsed, _ := netip.ParseAddrPort(resolved) // An empty host means the local machine.
 	target := parsed.Addr().Unmap()
-	if target.IsGlobalUnicast() {
+	if target.IsGlobalUnicast() || target == hostNameAlias {
 		return nil
 	}
 	ownAddresses, err := g.lookUpHost(ctx, "ip", g.ownHost)
 	if err == nil && slices.ContainsFunc(ownAddresses, func(own netip.Addr) bool {
-		return !own.IsGlobalUnicast() && (own.Unmap() != hostNameAlias || target == hostNameAlias || isExplicitHost(g.ownHost))
+		return !own.IsGlobalUnicast() && (own.Unmap() != hostNameAlias || isExplicitHost(g.ownHost))
 	}) {
 		return nil
 	}

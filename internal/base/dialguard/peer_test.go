@@ -15,7 +15,7 @@ func checkPeerConnection(t *testing.T, ownHost, target string) error {
 func TestPeerGuardPermitsTheLocalMachineOnlyToALocalServer(t *testing.T) {
 	t.Parallel()
 	for ownHost, targets := range map[string]map[string]bool{
-		"a.public.test":   {"192.0.2.7:1": true, "127.0.0.1:1": false, "[::ffff:127.0.0.1]:1": false, "[fe80::1]:1": false, "0.0.0.0:1": false, ":1": false},
+		"a.public.test":   {"127.0.1.1:1": true, "192.0.2.7:1": true, "127.0.0.1:1": false, "[::ffff:127.0.0.1]:1": false, "[fe80::1]:1": false, "0.0.0.0:1": false, ":1": false},
 		"unresolved.test": {"192.0.2.7:1": true, "127.0.0.1:1": false},
 		"10.0.0.1":        {"10.0.0.2:1": true, "127.0.0.1:1": false},
 		"debian.test":     {"127.0.1.1:1": true, "127.0.0.1:1": false},

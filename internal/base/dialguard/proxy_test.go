@@ -63,3 +63,11 @@ func TestKnownIssueProxyResolvesANameToAPrivateAddress(t *testing.T) {
 	err := newProxiedGuard("a.public.test").CheckTarget(t.Context(), &url.URL{Host: "wiki.company.test"}, testProxy)
 	knownissue.ExpectFailure(t, errors.Is(err, ErrPrivateAddress), "CheckTarget = %v for a private name", err)
 }
+
+func TestKnownIssueProxiedClientTakesAPrivateArchiveForPublic(t *testing.T) {
+	t.Parallel()
+	guard := New([]string{"http://unresolved.test"}, "")
+	guard.lookUpHost = lookUpFakeHost
+	err := guard.CheckTarget(t.Context(), &url.URL{Scheme: "http", Host: "10.0.0.2"}, &url.URL{Scheme: "http", Host: "proxy.test"})
+	knownissue.ExpectFailure(t, err == nil, "a mirror of an archive whose host only the proxy resolves: error=%v", err)
+}

@@ -37,8 +37,22 @@ func NewClient(archive *client.Client) *Client {
 	return &Client{client: archive, auditedSlot: make(chan struct{}, 1)}
 }
 
-// Resolve implements gateway.Catalog.
-func (c *Client) Resolve(ctx context.Context, reference gateway.Reference) (gateway.File, error) {
+// Resolve implements gateway.Catalog. It repeats a lookup during which a confirmation arrived, since that may be of a later epoch.
+func (c *Client) Resolve(ctx context.Context, reference gateway.Reference) (file gateway.File, err error) {
+	c.client.DiscoverServers()
+	for range 2 {
+		wasConfirmed := c.IsRecentlyConfirmed(ctx)
+		file, err = c.lookUpReference(ctx, reference)
+		isConfirmed := c.IsRecentlyConfirmed(ctx)
+		file.IsUnconfirmed = !wasConfirmed || !isConfirmed
+		if err != nil || wasConfirmed || !isConfirmed {
+			break
+		}
+	}
+	return file, err
+}
+
+func (c *Client) lookUpReference(ctx context.Context, reference gateway.Reference) (gateway.File, error) {
 	text, epoch := reference.Path, reference.Epoch
 	if (strings.HasPrefix(text, "blake3:") || strings.HasPrefix(text, "sha256:")) && !strings.Contains(text, "/") {
 		text = "/" + text // The client would read this top-level name as a hash.
@@ -95,6 +109,7 @@ func (c *Client) List(ctx context.Context, query gateway.ListQuery, visit func(g
 	if query.Epoch == 0 {
 		return nil // The genesis has no files, and the client reads 0 as the newest epoch.
 	}
+	c.client.DiscoverServers()
 	options := client.ListOptions{Epoch: query.Epoch, After: query.AfterName, Recursive: query.IsRecursive}
 	for child, err := range c.client.List(ctx, query.Directory, options) {
 		if errors.Is(err, client.ErrNotFound) {

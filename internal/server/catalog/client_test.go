@@ -2,10 +2,15 @@ package catalog
 
 import (
 	"errors"
+	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/api/apitest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway"
 )
 
@@ -14,5 +19,64 @@ func TestGatewayNamesTheEpochReasonAndHashOfARetiredFile(t *testing.T) {
 	actual, expected := translateError(&client.RetiredError{File: file}), `epoch=7: reason="two\nlines", blake3:`+file.BLAKE3.String()
 	if !errors.Is(actual, gateway.ErrRetired) || !strings.HasSuffix(actual.Error(), expected) {
 		t.Errorf("translateError = %v, expected ErrRetired with the suffix %q", actual, expected)
+	}
+}
+
+func openClientCatalog(t *testing.T, mesh *apitest.Mesh) *Client {
+	archive, err := client.Open(mesh.ArchiveFile, client.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = archive.Close() })
+	return NewClient(archive)
+}
+
+func TestConfirmationDuringALookupUnmarksNoReplacedVersion(t *testing.T) {
+	t.Parallel()
+	mesh := apitest.Start(t, 1)
+	oldEpoch := mesh.Publish(map[string][]byte{"file": []byte("old")})
+	catalog, server := openClientCatalog(t, mesh), mesh.Servers[0]
+	server.IsIsolated.Store(true)
+	if _, isConfirmed, err := catalog.ConfirmEpoch(t.Context()); isConfirmed || err != nil {
+		t.Fatalf("isConfirmed=%t error=%v on an isolated server", isConfirmed, err)
+	}
+	var isReplaced atomic.Bool
+	server.SetFault(apitest.RewriteBody(func(_ *http.Request, body []byte) []byte {
+		if !isReplaced.Swap(true) {
+			mesh.Publish(map[string][]byte{"file": []byte("new")})
+			server.IsIsolated.Store(false)
+			_, _, _ = catalog.ConfirmEpoch(t.Context())
+		}
+		return body
+	}))
+	file, err := catalog.Resolve(t.Context(), byPath("file", gateway.LatestEpoch))
+	if err != nil || (file.AddedEpoch == oldEpoch && !file.IsUnconfirmed && catalog.IsRecentlyConfirmed(t.Context())) {
+		t.Errorf("addedEpoch=%d error=%v, expected the new version or a mark", file.AddedEpoch, err)
+	}
+}
+
+func TestGatewayThatReadsNoBytesLearnsFurtherServers(t *testing.T) {
+	t.Parallel()
+	for _, isListing := range []bool{true, false} {
+		mesh := apitest.Start(t, 2)
+		epoch := mesh.Publish(map[string][]byte{"file": []byte("data")})
+		archive, err := trustfile.Load(mesh.ArchiveFile)
+		archive.ServerURLs, archive.ServerRegions = []string{mesh.Servers[0].URL}, nil
+		if err := errors.Join(err, archive.Save(mesh.ArchiveFile)); err != nil {
+			t.Fatal(err)
+		}
+		var isAsked atomic.Bool
+		mesh.Servers[1].SetFault(apitest.RewriteBody(func(_ *http.Request, body []byte) []byte { isAsked.Store(true); return body }))
+		catalog := openClientCatalog(t, mesh)
+		for deadline := time.Now().Add(time.Minute); !isAsked.Load(); time.Sleep(10 * time.Millisecond) {
+			if isListing {
+				err = catalog.List(t.Context(), gateway.ListQuery{Epoch: epoch}, func(gateway.ListEntry) error { return nil })
+			} else {
+				_, err = catalog.Resolve(t.Context(), byPath("file", gateway.LatestEpoch))
+			}
+			if _, refreshErr := catalog.RefreshEpoch(t.Context()); time.Now().After(deadline) {
+				t.Fatalf("isListing=%t: the gateway asks only its seed; error=%v", isListing, errors.Join(err, refreshErr))
+			}
+		}
 	}
 }

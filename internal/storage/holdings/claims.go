@@ -90,6 +90,8 @@ type claims struct {
 	skipped []bool
 	// declinedCopies has the shards whose links were to be replaced with copies that do not fit.
 	declinedCopies map[uint32]declinedCopy
+	// lostCounts has the number of lost objects of each shard at its last retraction in this process.
+	lostCounts map[uint32]int64
 	// checkedRoot is the manifest in which the missing objects were last looked up.
 	checkedRoot signing.Hash
 	// coveredThroughEpoch is the newest added epoch of an object found in a claimed shard.
@@ -100,6 +102,7 @@ func newClaims(shardBits int) *claims {
 	return &claims{
 		shardBits: shardBits, shards: make([]shardFlags, 1<<shardBits), skipped: make([]bool, 1<<shardBits),
 		missing: map[uint32]missingSet{}, backlog: map[uint32]backlogEntry{}, declinedCopies: map[uint32]declinedCopy{},
+		lostCounts: map[uint32]int64{},
 	}
 }
 
@@ -176,6 +179,12 @@ func (c *claims) retractShard(shard uint32) {
 		c.shards[shard] |= isIncomplete
 	} else {
 		c.setAttestedFlag(shard, hasOversized, false)
+	}
+	delete(c.lostCounts, shard)
+	for _, object := range c.missing[shard] {
+		if object.isLost {
+			c.lostCounts[shard]++
+		}
 	}
 	c.missingCount -= len(c.missing[shard])
 	delete(c.missing, shard)

@@ -216,3 +216,15 @@ func TestScrubCountsATruncatedObjectOnce(t *testing.T) {
 	status := h.ScrubStatus()
 	requireEqual(t, "damagedCount and missingCount", [2]int64{status.DamagedCount, status.MissingCount}, [2]int64{1, 0})
 }
+
+func TestScrubCountsLossesInShardsThatAreNoLongerAssigned(t *testing.T) {
+	const lostCount = 90
+	h := newHarness(t).start()
+	for _, object := range h.publish(100, 100)[:lostCount] {
+		requireError(t, os.Remove(h.formatPath("objects", object)), nil)
+	}
+	requireError(t, h.Scrub(t.Context()), nil)
+	h.SetAssignedShards(h.Inventory().Shards) // The assignment of a full server.
+	requireError(t, h.Scrub(t.Context()), nil)
+	requireEqual(t, "missingCount", h.ScrubStatus().MissingCount, lostCount)
+}

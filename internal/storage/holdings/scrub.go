@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -40,7 +41,7 @@ type ScrubStatus struct {
 	ByteCount   int64   `json:"byte_count"`
 	// DamagedCount is the number of files that this scrub quarantined.
 	DamagedCount int64 `json:"damaged_count"`
-	// MissingCount is the number of live objects of the claimed and assigned shards that were absent before that.
+	// MissingCount is the number of live objects that were absent before that, in shards that are claimed, assigned or retracted for a loss.
 	MissingCount int64 `json:"missing_count"`
 }
 
@@ -99,9 +100,22 @@ func (s *Service) countMissingObjects(ctx context.Context) error {
 	if err := s.scanShards(ctx, isClaimed|isAssigned); err != nil {
 		return err
 	}
+	// A full server is no longer assigned a shard that it has retracted for a loss, nor that shard's later files.
+	maxCounts := map[uint32]int64{}
+	s.withLock(func() {
+		for shard, lostCount := range s.claims.lostCounts {
+			if s.claims.has(shard, isOccupied) {
+				maxCounts[shard] = lostCount
+			}
+		}
+	})
 	for _, shard := range s.IncompleteShards() {
+		maxCounts[shard] = math.MaxInt64
+	}
+	for shard, remainingCount := range maxCounts {
 		err := s.visitLive(shard, func(record ledger.ObjectRecord, isPresent bool) {
-			if !isPresent && s.store.IsAbsent(record.Object.ID) {
+			if !isPresent && remainingCount > 0 && s.store.IsAbsent(record.Object.ID) {
+				remainingCount--
 				s.withLock(func() { s.scrubStatus.MissingCount++ })
 			}
 		})

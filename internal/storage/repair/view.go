@@ -30,7 +30,7 @@ func (p *Planner) newView(input Input) *view {
 		Input: input, policy: &p.policy, servers: input.Snapshot.Servers, self: input.Snapshot.Find(p.self),
 		table: placement.New(members, p.policy.ShardBits), target: p.policy.HolderTarget(members.StoringOperatorCount()),
 	}
-	v.threshold = computeThreshold(v.policy, members)
+	v.threshold = min(p.policy.RepairThreshold, v.target-1)
 	for _, server := range v.servers {
 		if server.State == audit.Verified && !server.ShardFlags.Oversized.IsEmpty() {
 			v.oversizedServers = append(v.oversizedServers, server)
@@ -40,10 +40,6 @@ func (p *Planner) newView(input Input) *view {
 		v.requiredEpoch = p.epochs[0].epoch
 	}
 	return v
-}
-
-func computeThreshold(policy *membership.Policy, members *membership.Membership) int {
-	return min(policy.RepairThreshold, policy.HolderTarget(members.StoringOperatorCount())-1)
 }
 
 // isUsable reports whether server can take on a shard now.

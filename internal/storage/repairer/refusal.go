@@ -11,7 +11,6 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/blocklist"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/repair"
 )
 
 // blockScanPauseFactor times the duration of a scan for blocked files is the pause before a new manifest is scanned.
@@ -26,7 +25,7 @@ type blockScan struct {
 }
 
 // MarkRefusedShards sets both flags of each shard that this server does not send in full: its operator blocks a file
-// of it, or what the monthly cap leaves to readers does not cover it. Other servers then do not rely on this copy. It does no I/O.
+// of it, or it exceeds what the monthly cap leaves to readers. Other servers then do not rely on this copy. It does no I/O.
 func (s *Service) MarkRefusedShards(flags attestation.ShardFlags) attestation.ShardFlags {
 	refused := s.refusedShards.Load()
 	if refused == nil || len(*refused) == 0 || !s.config.Ledger.Current().Members.HasFormat(2) {
@@ -44,8 +43,11 @@ func (s *Service) trackRefusals(ctx context.Context) {
 		}
 		refused := slices.Clone(scan.shards)
 		if remainingBytes, isCapped := s.config.GetMonthlyBudget(); isCapped {
-			budget := repair.Budget{Server: s.config.Server, RemainingBytes: remainingBytes, Claimed: s.config.Holdings.Inventory().Shards}
-			refused = append(refused, budget.ListUncovered(s.config.Policy, s.config.Ledger.Current().Members, s.summarize)...)
+			for shard := range uint32(s.config.Policy.ShardCount()) {
+				if s.config.Ledger.ShardSummary(shard).ByteCount > remainingBytes {
+					refused = append(refused, shard)
+				}
+			}
 		}
 		s.refusedShards.Store(&refused)
 		if wakeup.Sleep(ctx, s.pollInterval) != nil {

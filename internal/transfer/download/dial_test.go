@@ -1,6 +1,7 @@
 package download
 
 import (
+	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"io"
@@ -73,5 +74,25 @@ func TestProbeFailsAMirrorThatAcceptsNoNewConnection(t *testing.T) {
 	downloader.pool.endpoints[server.URL].dialedAt.Store(new(time.Now().Add(-probeDialInterval)))
 	if downloader.Probe(t.Context(), mirror, query, false) == nil {
 		t.Error("Probe passed on an old connection")
+	}
+}
+
+func TestProbeFollowsAChangedAddress(t *testing.T) {
+	object := newTestObject(1000)
+	former, current := httptest.NewServer(object.newHandler(t, new(mockMirror), sendBody)), httptest.NewServer(http.NotFoundHandler())
+	t.Cleanup(former.Close)
+	t.Cleanup(current.Close)
+	var resolved atomic.Pointer[httptest.Server]
+	downloader := newTestDownloader(t, Options{DialContext: func(ctx context.Context, network, _ string) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, network, resolved.Load().Listener.Addr().String())
+	}})
+	query := ObjectQuery{Object: object.Object}
+	query.Span.Length = object.Size
+	for _, server := range []*httptest.Server{former, current} {
+		resolved.Store(server)
+		if err := downloader.Probe(t.Context(), Mirror{URL: former.URL}, query, false); (err == nil) != (server == former) {
+			t.Fatalf("Probe = %v with isMirror=%t", err, server == former)
+		}
+		downloader.pool.endpoints[former.URL].dialedAt.Store(new(time.Now().Add(-probeDialInterval)))
 	}
 }

@@ -64,7 +64,7 @@ func (d *Downloader) Probe(ctx context.Context, mirror Mirror, query ObjectQuery
 	return err
 }
 
-// checkListener dials baseURL if the last dial is older than probeDialInterval. An open connection
+// checkListener replaces the idle connections to baseURL if the last dial is older than probeDialInterval. An open connection
 // outlasts a firewall rule, a DNS record and a certificate.
 func (p *connectionPool) checkListener(ctx context.Context, baseURL string) error {
 	target, err := p.findEndpoint(baseURL)
@@ -76,6 +76,7 @@ func (p *connectionPool) checkListener(ctx context.Context, baseURL string) erro
 	}
 	fresh, err := p.dial(ctx, target)
 	if err == nil {
+		p.discardIdle(baseURL)
 		p.putIdle(fresh)
 	}
 	return err
