@@ -198,3 +198,31 @@ func TestDamagedACMEAccountIsReportedAsAbsent(t *testing.T) {
 		})
 	}
 }
+
+func TestTruncatedACMEChainIsReplaced(t *testing.T) {
+	runWithCertificate(t, "intermediate", false, func(f *acmeFixture) {
+		leaf, err := f.Load(f.t.Context(), testFilePrefix+".crt")
+		if err != nil {
+			f.t.Fatal(err)
+		}
+		f.writeFile(testFilePrefix+".crt", append(leaf, leaf[:len(leaf)/2]...))
+		f.restartProcess()
+		f.requireSerialNumber(0, 2)
+	})
+}
+
+func TestDefaultACMEAccountIsListedOnlyIfIntact(t *testing.T) {
+	key, err := certmagic.PEMEncodePrivateKey(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	runWithCertificate(t, "default", false, func(f *acmeFixture) {
+		f.writeFile("acme/mock/users/default/default.key", key)
+		for expectedCount, registration := range []string{"", "{}"} {
+			f.writeFile("acme/mock/users/default/default.json", []byte(registration))
+			if names, err := f.source.acme.config.Storage.List(f.t.Context(), "acme/mock/users", false); err != nil || len(names) != expectedCount {
+				f.t.Errorf("registration=%q: names=%v error=%v, expected %d accounts", registration, names, err, expectedCount)
+			}
+		}
+	})
+}

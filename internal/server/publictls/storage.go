@@ -1,14 +1,18 @@
 package publictls
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"encoding/json"
+	"encoding/pem"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"path"
+	"slices"
 	"strings"
 
 	"github.com/caddyserver/certmagic"
@@ -45,11 +49,41 @@ func (s validatingStorage) Load(ctx context.Context, name string) ([]byte, error
 		switch path.Ext(name) {
 		case ".json":
 			err = json.Unmarshal(data, &struct{}{})
+		case ".crt":
+			err = validateChain(data)
 		case ".key":
 			_, err = certmagic.PEMDecodePrivateKey(data)
 		}
 		return err
 	})
+}
+
+// validateChain refuses what [tls.X509KeyPair] ignores: an incomplete PEM block, and a wrong signature.
+func validateChain(data []byte) error {
+	var child *x509.Certificate
+	block, rest := pem.Decode(data)
+	for ; block != nil; block, rest = pem.Decode(rest) {
+		parent, err := x509.ParseCertificate(block.Bytes)
+		if err == nil && child != nil && len(child.AuthorityKeyId) > 0 && bytes.Equal(child.AuthorityKeyId, parent.SubjectKeyId) {
+			err = parent.CheckSignature(child.SignatureAlgorithm, child.RawTBSCertificate, child.Signature)
+		}
+		if err != nil && !errors.Is(err, x509.ErrUnsupportedAlgorithm) {
+			return err
+		}
+		child = parent
+	}
+	if bytes.HasPrefix(bytes.TrimSpace(rest), []byte("-")) {
+		return errors.New("the last PEM block is incomplete")
+	}
+	return nil
+}
+
+// List omits a damaged account without an address. CertMagic would register its directory's name as one.
+func (s validatingStorage) List(ctx context.Context, prefix string, isRecursive bool) ([]string, error) {
+	names, err := s.Storage.List(ctx, prefix, isRecursive)
+	return slices.DeleteFunc(names, func(name string) bool {
+		return strings.HasSuffix(name, "/users/default") && (!s.Exists(ctx, name+"/default.json") || !s.Exists(ctx, name+"/default.key"))
+	}), err
 }
 
 func (s validatingStorage) loadMatchingKey(ctx context.Context, name string) ([]byte, error) {
