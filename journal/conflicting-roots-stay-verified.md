@@ -20,4 +20,6 @@
 That costs a poll in each such audit. A timeout on the ledger instead would let auditors with full disks fail the current servers.
 `TestServerAheadOfItsAuditorsIsUnverifiedOnlyIfTheVotersDenyItsEpoch` failed without it.
 
+**One of three operators** could waive the check alone, as the audit tester, a model, read from the code. It no longer can: `TestOneOfThreeOperatorsCannotWaiveTheHeaderCheck`.
+
 **Limit.** Nothing is compared while the voters confirm no epoch, or for an epoch that the auditor's ledger has skipped. Nobody acts on an attested root.

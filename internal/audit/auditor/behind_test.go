@@ -178,3 +178,13 @@ func TestServerAheadOfItsAuditorsIsUnverifiedOnlyIfTheVotersDenyItsEpoch(t *test
 		})
 	}
 }
+
+func TestOneOfThreeOperatorsCannotWaiveTheHeaderCheck(t *testing.T) {
+	runMesh(t, 3, func(m *testMesh) {
+		m.attestOtherHeader(0)
+		time.Sleep(3 * time.Minute)
+		m.checkThroughout(5*time.Minute, func() error {
+			return errors.Join(m.checkState(m.listRunning(0), audit.Unverified, []int{0}), m.checkState(m.listRunning(0), audit.Verified, m.listRunning(0)))
+		})
+	})
+}

@@ -24,7 +24,7 @@ func (e *auditRun) findMaxEpoch(ctx context.Context) uint64 {
 }
 
 // attestsMinorityHeader reports whether statement contradicts the ledger or exceeds maxEpoch, and under a third
-// of the online operators do. Without that bound, the two sides of a fork would leave no server verified.
+// of the online operators do, or one of three. Without that bound, the two sides of a fork would leave no server verified.
 func (s *Service) attestsMinorityHeader(statement *attestation.Statement, maxEpoch uint64) bool {
 	maxEpoch = max(maxEpoch, s.config.Ledger.Current().Header.Epoch)
 	isUncertified := func(attested *attestation.Statement) bool {
@@ -44,5 +44,5 @@ func (s *Service) attestsMinorityHeader(statement *attestation.Statement, maxEpo
 			contradicting[status.OperatorIndex] = true
 		}
 	}
-	return 3*len(contradicting) < len(online)
+	return 3*len(contradicting) < len(online) || (len(contradicting) == 1 && len(online) == 3)
 }
