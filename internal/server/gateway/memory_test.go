@@ -56,7 +56,8 @@ func TestStalledReadersOfBufferedResponsesYieldToOthers(t *testing.T) {
 				if err != nil {
 					t.Fatal(err)
 				}
-				if strings.HasPrefix(target, "/files") && !server.hasResponseCharge(client.LocalAddr()) {
+				isShortPage := target == "/files?list-type=2" && response.ContentLength < 1<<20 // It may have a small charge.
+				if isShortPage || (target == "/files/" && !server.hasResponseCharge(client.LocalAddr())) {
 					if response.StatusCode != http.StatusOK || isClosedEarly(t, response.Body) {
 						t.Fatalf("status=%d, expected a complete listing", response.StatusCode)
 					}
