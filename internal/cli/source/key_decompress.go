@@ -9,6 +9,7 @@ import (
 	"compress/gzip"
 	"encoding/binary"
 	"errors"
+	"hash/crc32"
 	"io"
 	"sync"
 )
@@ -18,6 +19,9 @@ const (
 	// zipMagic starts the local header of a member, whose fixed part has zipHeaderBytes.
 	zipMagic       = "PK\x03\x04"
 	zipHeaderBytes = 30
+	// A member's CRC-32 is at zipChecksumOffset of its header, or follows its data and an optional zipDescriptorMagic.
+	zipChecksumOffset  = 14
+	zipDescriptorMagic = "PK\x07\x08"
 	// headerWindowBytes bounds the bytes that are searched again after each header.
 	headerWindowBytes = 4 << 10
 	// decoderCostBytes counts toward maxExpandedBytes for each header, which bounds the time for a file of false headers.
@@ -105,7 +109,31 @@ func openZipMember(compressed *lookaheadReader) (io.Reader, error) {
 	if _, err := io.CopyN(io.Discard, compressed, measureZipHeaderFields(header)); err != nil {
 		return nil, zip.ErrFormat
 	}
-	return flate.NewReader(compressed), nil
+	return &zipMemberReader{compressed: compressed, expanded: flate.NewReader(compressed), header: header}, nil
+}
+
+// zipMemberReader ends with [io.EOF] only if a CRC-32 confirms the member: the bytes after a false header can be a valid deflate stream.
+type zipMemberReader struct {
+	compressed *lookaheadReader
+	expanded   io.Reader
+	header     []byte
+	checksum   uint32
+}
+
+func (r *zipMemberReader) Read(buffer []byte) (int, error) {
+	count, err := r.expanded.Read(buffer)
+	r.checksum = crc32.Update(r.checksum, crc32.IEEETable, buffer[:count])
+	if errors.Is(err, io.EOF) && !r.hasMatchingChecksum() {
+		err = zip.ErrChecksum
+	}
+	return count, err
+}
+
+// hasMatchingChecksum is false for the checksum 0 of an empty stream, which any padding matches.
+func (r *zipMemberReader) hasMatchingChecksum() bool {
+	encoded := binary.LittleEndian.AppendUint32(nil, r.checksum)
+	return r.checksum != 0 && (bytes.HasPrefix(r.header[zipChecksumOffset:], encoded) ||
+		r.compressed.hasPrefix(string(encoded)) || r.compressed.hasPrefix(zipDescriptorMagic+string(encoded)))
 }
 
 // measureZipHeaderFields returns the length of the name and the extra field, which follow header.

@@ -3,6 +3,7 @@ package source
 import (
 	"archive/tar"
 	"archive/zip"
+	"bufio"
 	"bytes"
 	"compress/gzip"
 	"encoding/binary"
@@ -258,6 +259,39 @@ func TestZipInAStoredBlockHidesNoKeyOfItsGzipStream(t *testing.T) {
 	for _, prefix := range []string{"", zipFile} {
 		if keyCount := countKeys(t, prefix+output.String()); keyCount != 1 {
 			t.Errorf("prefixBytes=%d: keyCount=%d, expected 1", len(prefix), keyCount)
+		}
+	}
+}
+
+func TestFalseZipHeaderWithAValidStreamHidesNoKey(t *testing.T) {
+	const gzipHeaderBytes, emptyStream, oneByteStream = 10, "\x03\x00", "\x73\x04\x00"
+	headerStart := zipMagic + "\x14\x00\x00\x00\x08" + strings.Repeat("\x00", 9)
+	deflated := encodeGzip(t, testKey+strings.Repeat("\n", 10_000))[gzipHeaderBytes:]
+	// The data of a false header of 20 bytes starts at the next header's compressed size.
+	for _, compressedSize := range []string{emptyStream, oneByteStream} {
+		header := make([]byte, zipHeaderBytes)
+		copy(header, headerStart+compressedSize)
+		if keyCount := countKeys(t, headerStart+"\x00\x00"+string(header)+deflated); keyCount != 1 {
+			t.Errorf("compressedSize=%q: keyCount=%d, expected 1", compressedSize, keyCount)
+		}
+	}
+}
+
+func TestZipMemberEndsCleanlyOnlyWithItsChecksum(t *testing.T) {
+	encoded := encodeZip(t, fstest.MapFS{"a": {Data: []byte(testKey)}})
+	member, descriptor, _ := strings.Cut(encoded, zipDescriptorMagic)
+	for contents, expected := range map[string]error{
+		encoded:             nil,
+		member + descriptor: nil,
+		member[:zipChecksumOffset] + descriptor[:4] + member[zipChecksumOffset+4:]: nil,
+		member: zip.ErrChecksum,
+	} {
+		expanded, err := openZipMember(&lookaheadReader{source: bufio.NewReaderSize(strings.NewReader(contents), scanBufferBytes)})
+		requireNoError(t, err)
+		for range 2 {
+			if _, err := io.ReadAll(expanded); !errors.Is(err, expected) {
+				t.Errorf("contents=%q: error=%v, expected %v", contents, err, expected)
+			}
 		}
 	}
 }
