@@ -37,7 +37,6 @@ These are the fixers' results, and were not run again.
 | A server of an old release answers from its old epoch after `admin upgrade --force` | Seen with released programs, which the default tests lack |
 | A lying mirror is outvoted only if another server of the archive file answers within 3 s | Read from the code. A test would depend on real time, and was not tried |
 | Archive files cannot hold more than 256 MiB of changes of voters | A documented [limit](../docs/manual/limits.md#files). Not tried |
-| Beside a paused holder, an upload to one whose disk was briefly full is retried late (25 s against 6 s) | A tester's lead, not followed |
 | A rejected precondition makes the next command issue a cancellation | A tester's lead, not followed |
 | Beside constant eviction, a read through one of fsspec's caches can raise an error | The remainder of a fix. No test was written |
 | Reads time out in the [soak](soak-after-fixes.md) | `make soak` shows it, and takes an hour and the whole machine |

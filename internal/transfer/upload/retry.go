@@ -13,10 +13,10 @@ const retryInterval = 2 * time.Second
 
 var errNotReady = errors.New("not ready")
 
-// isInterruption reports whether err is one that a restart of the holder causes.
+// isInterruption reports whether err is one that a restart of the holder or a temporary lack of space causes.
 func isInterruption(err error) bool {
 	_, isTransportError := errors.AsType[*url.Error](err)
-	return isTransportError || errors.Is(err, errNotReady)
+	return isTransportError || errors.Is(err, errNotReady) || errors.Is(err, errNoSpace)
 }
 
 // isActive is false for a transfer that is stalled, or has waited stallTimeout for its first response.

@@ -9,9 +9,9 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
 )
 
-func uploadBesidePausedHolder(t *testing.T, restartDelay time.Duration) (time.Duration, error) {
+func uploadBesidePausedHolder(t *testing.T, failure behavior, restartDelay time.Duration) (time.Duration, error) {
 	members, startTime := membershiptest.New(4, 4), time.Now()
-	mesh := &fakeMesh{largeArchive: &members, behaviors: []behavior{paused, restarting}, restartTime: startTime.Add(restartDelay)}
+	mesh := &fakeMesh{largeArchive: &members, behaviors: []behavior{paused, failure}, restartTime: startTime.Add(restartDelay)}
 	_, err := mesh.upload(t.Context(), make([]byte, maxInlineSize+1))
 	return time.Since(startTime), err
 }
@@ -19,16 +19,20 @@ func uploadBesidePausedHolder(t *testing.T, restartDelay time.Duration) (time.Du
 func TestPausedHolderDelaysNoRetry(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const restartDelay = 5 * time.Second
-		if elapsed, err := uploadBesidePausedHolder(t, restartDelay); err != nil || elapsed > restartDelay+retryInterval {
-			t.Errorf("upload = %v after elapsed=%v, expected nil within %v", err, elapsed, restartDelay+retryInterval)
+		for _, failure := range []behavior{restarting, temporarilyFull} {
+			if elapsed, err := uploadBesidePausedHolder(t, failure, restartDelay); err != nil || elapsed > restartDelay+retryInterval {
+				t.Errorf("failure=%d: upload = %v after elapsed=%v, expected nil within %v", failure, err, elapsed, restartDelay+retryInterval)
+			}
 		}
 	})
 }
 
 func TestRetriesEndWithThePausedTransfer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		if elapsed, err := uploadBesidePausedHolder(t, time.Hour); !errors.Is(err, ErrTooFewReceipts) || elapsed > 2*failureTimeout {
-			t.Errorf("upload = %v after elapsed=%v, expected ErrTooFewReceipts within %v", err, elapsed, 2*failureTimeout)
+		for _, failure := range []behavior{restarting, temporarilyFull} {
+			if elapsed, err := uploadBesidePausedHolder(t, failure, time.Hour); !errors.Is(err, ErrTooFewReceipts) || elapsed > 2*failureTimeout {
+				t.Errorf("failure=%d: upload = %v after elapsed=%v, expected ErrTooFewReceipts within %v", failure, err, elapsed, 2*failureTimeout)
+			}
 		}
 	})
 }

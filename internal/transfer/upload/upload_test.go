@@ -41,6 +41,8 @@ const (
 	full
 	// restarting is offline until the mesh's restartTime.
 	restarting
+	// temporarilyFull is full until the mesh's restartTime.
+	temporarilyFull
 )
 
 var archive = membershiptest.New(12, 12)
@@ -98,6 +100,11 @@ func (m *fakeMesh) RoundTrip(request *http.Request) (*http.Response, error) {
 		}
 	case draining:
 		return &http.Response{StatusCode: http.StatusInsufficientStorage, Body: io.NopCloser(strings.NewReader("server is draining\n"))}, nil
+	case temporarilyFull:
+		if !time.Now().Before(m.restartTime) {
+			break
+		}
+		fallthrough
 	case full:
 		return &http.Response{StatusCode: http.StatusInsufficientStorage, Body: http.NoBody}, nil
 	case paused:
