@@ -12,6 +12,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset/changesettest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/api/apitest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/knownissue"
 )
 
 // abandonedChangeFixture is a mesh with an undecided change, which stays with a voter whose status no client receives.
@@ -130,4 +131,16 @@ func TestUnreadablePendingLogSkipsNoCancellation(t *testing.T) {
 	if f.isChangeValid() {
 		t.Error("the abandoned change is valid after a publish that could not list its record")
 	}
+}
+
+func TestKnownIssueUnreadablePendingLogCancelsInEveryCommand(t *testing.T) {
+	t.Parallel()
+	f := newAbandonedChangeFixture(t, "directory/file")
+	var epochs [2]uint64
+	for index := range epochs {
+		reader := openReader(t, f.mesh, client.Options{StateDirectory: f.stateDirectory})
+		reader.FailPendingLogReads()
+		epochs[index] = publishStoredFile(t, reader.NewPublisher(f.mesh.Source.Archive.PublisherKey), client.PublishOptions{})
+	}
+	knownissue.ExpectFailure(t, epochs[0] == epochs[1], "epochs=%v after two publications of an unchanged file", epochs)
 }
