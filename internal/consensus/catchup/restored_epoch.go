@@ -18,7 +18,7 @@ import (
 // restoredSuffix names the file beside the anchor that stores restoredEpoch and restoreID.
 const restoredSuffix = ".restored"
 
-// maxSearchedEpochCount bounds the certificates that hasSignedSinceRestore reads.
+// maxSearchedEpochCount bounds the certificates in which hasSavedSinceRestore searches for a vote.
 const maxSearchedEpochCount = 32
 
 // loadRestoredEpoch sets restoredEpoch and restoreID. Only the ledgerEpoch of the process's first call can be that of a backup.
@@ -52,10 +52,22 @@ func (s *Service) isSignedSinceRestore(state *ledger.State, verified certificate
 		})
 }
 
-// hasSignedSinceRestore reports whether isSignedSinceRestore holds for a recent epoch up to state.
-func (s *Service) hasSignedSinceRestore(state *ledger.State) bool {
-	for offset := range min(state.Header.Epoch, maxSearchedEpochCount) {
-		if stored, err := s.ledger.Certificate(state.Header.Epoch - offset); err == nil && s.isSignedSinceRestore(state, stored) {
+// findLastSaveEpoch returns the last epoch up to header that changed files, or whose parent's certificate is not stored.
+func (s *Service) findLastSaveEpoch(header certificate.Header) uint64 {
+	for epoch := header.Epoch; epoch > 0; epoch-- {
+		if parent, err := s.ledger.Certificate(epoch - 1); err != nil || parent.Header.ManifestRoot != header.ManifestRoot {
+			return epoch
+		}
+	}
+	return 0
+}
+
+// hasSavedSinceRestore reports whether isSignedSinceRestore holds for the last save up to state, or an epoch shortly before it.
+// A save that precedes every such vote may belong to the lost history.
+func (s *Service) hasSavedSinceRestore(state *ledger.State) bool {
+	saveEpoch := s.findLastSaveEpoch(state.Header)
+	for offset := range min(saveEpoch, maxSearchedEpochCount) {
+		if stored, err := s.ledger.Certificate(saveEpoch - offset); err == nil && s.isSignedSinceRestore(state, stored) {
 			return true
 		}
 	}
@@ -91,7 +103,7 @@ func (s *Service) checkRestoredEpoch(ctx context.Context, latest certificate.Cer
 	// The peer may have imported that history without this certificate. Then restoreID orders this server's votes,
 	// unless the peer shares that epoch: a machine snapshot can have the ID of an earlier restore.
 	if (header.UnixMilli >= s.anchor.resetUnixMilli.Load() && s.findCertificate(ctx, append(s.pickPeers(certificatePeerCount), peer), epoch+1, isConflict)) ||
-		(!s.isSignedSinceRestore(state, latest) && s.hasSignedSinceRestore(state) && !s.findCertificate(ctx, []signing.PublicKey{peer}, epoch+1, isShared) && ctx.Err() == nil) {
+		(!s.isSignedSinceRestore(state, latest) && s.hasSavedSinceRestore(state) && !s.findCertificate(ctx, []signing.PublicKey{peer}, epoch+1, isShared) && ctx.Err() == nil) {
 		s.refusedHeaders.Store(header, true)
 		return newSupersededError(header.Epoch)
 	}

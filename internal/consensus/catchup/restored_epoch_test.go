@@ -23,6 +23,8 @@ type clockRecovery struct {
 	hasOtherRestoreID bool
 	// isBackdated dates the reset correctly, and the recovered epochs before the last lost one.
 	isBackdated bool
+	// hasLostPrefix gives the voter a save of the lost history before its first vote.
+	hasLostPrefix bool
 }
 
 // recoverWithClockBehind returns a restarted voter whose reset is dated before the lost history, and a mirror with that history.
@@ -42,6 +44,9 @@ func recoverWithClockBehind(t *testing.T, recovery clockRecovery) (voter, mirror
 	}
 	if recovery.hasOtherRestoreID {
 		lost.Incarnation[0]++
+	}
+	if recovery.hasLostPrefix {
+		publishFiles(lost, "prefix", 1)
 	}
 	lost.Followers = nil
 	publishFiles(lost, "lost", 1)
@@ -96,6 +101,17 @@ func TestRecoveryWithAClockBehindKeepsItsSaves(t *testing.T) {
 			}
 			if mirror.ComparePeer(t.Context(), voter.self); (len(mirror.obsolete) > 0) != isKept {
 				t.Errorf("%+v: obsoleteCount=%d on the mirror", recovery, len(mirror.obsolete))
+			}
+		})
+	}
+}
+
+func TestRecoveredPrefixOfALostHistoryCountsAsNoSave(t *testing.T) {
+	for _, hasSave := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			voter, mirror := recoverWithClockBehind(t, clockRecovery{hasSave: hasSave, hasLostPrefix: true, isCertificateSkipped: true})
+			if err := voter.fetchFromPeer(t, mirror); errors.Is(err, errNoProof) != hasSave {
+				t.Errorf("hasSave=%t: fetchNewerEpoch = %v, expected a refusal only after a save", hasSave, err)
 			}
 		})
 	}
