@@ -78,7 +78,9 @@ func (l *Ledger) findPurgeEpoch(state *ledger.State, id content.ID, changed []ma
 		return 0, err
 	}
 	retiredEpoch, purgedEpoch, isRetired := record.RetiredEpoch, record.PurgedEpoch, map[manifest.Key]bool{}
+	isChangedPath := map[string]bool{}
 	for _, entry := range changed {
+		isChangedPath[entry.Path] = true
 		if !entry.IsRetired() {
 			return 0, nil
 		}
@@ -89,7 +91,9 @@ func (l *Ledger) findPurgeEpoch(state *ledger.State, id content.ID, changed []ma
 	scanErr := l.Ledger.ScanLocations(id, func(path string, epoch uint64) bool {
 		var entry manifest.Entry
 		entry, _, lookupErr = state.Tree.Lookup(path, cmp.Or(epoch, state.Header.Epoch))
-		isReadable = record.IsLive() && !isRetired[entry.Key()]
+		// The index may already have the epoch that waits for space. Its versions are in changed, and not in state.
+		isNewerVersion := entry.Object.ID != id && isChangedPath[path]
+		isReadable = record.IsLive() && !isNewerVersion && !isRetired[entry.Key()]
 		return lookupErr == nil && !isReadable
 	})
 	// A commit during the scan can move a location from the aliases into the record.

@@ -317,3 +317,25 @@ func TestLaggingServerFindsOnlyThePurgesThatAreInEffect(t *testing.T) {
 	source.Retire("withdrawn", "first", "third", "fourth")
 	expectPurged("retired early", "single")
 }
+
+func TestPurgeIsFoundWhileTheIndexIsAheadOfTheState(t *testing.T) {
+	for _, secondPath := range []string{"added", "replaced"} {
+		for _, retiredPaths := range [][]string{{"first", secondPath}, {"first"}, {secondPath}} {
+			archive := membershiptest.New(1, 1)
+			source, local := ledgertest.Open(t, archive), ledgertest.Open(t, archive)
+			source.Followers = []*ledger.Ledger{local.Ledger}
+			source.Publish(map[string][]byte{"first": []byte("private"), "replaced": []byte("other")})
+			state := local.Current()
+			source.Publish(map[string][]byte{secondPath: []byte("private")})
+			source.Followers = nil
+			source.Retire("withdrawn", retiredPaths...)
+			addedEpochs := map[string]uint64{"first": state.Header.Epoch, secondPath: state.Header.Epoch + 1}
+			source.Purge(retiredPaths[0], addedEpochs[retiredPaths[0]])
+			peers := &fakeCatchup{store: source, newer: &catchup.NewerEpoch{Epoch: source.Current().Header.Epoch, Tree: source.Current().Tree}}
+			purges, err := (&Ledger{Ledger: local.Ledger, Catchup: peers}).FindNewerPurges(t.Context(), state)
+			if expectedCount := len(retiredPaths) - 1; err != nil || len(purges) != expectedCount {
+				t.Errorf("secondPath=%q retiredPaths=%q: purges=%v error=%v, expected %d", secondPath, retiredPaths, purges, err, expectedCount)
+			}
+		}
+	}
+}
