@@ -6,6 +6,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/epoch"
@@ -21,6 +22,8 @@ const (
 	maxVariantCount = 2
 	// transferTimeoutFactor times getSubmitTime covers one copy at 0.7 Mbit/s.
 	transferTimeoutFactor = 3
+	// maxHedgedTransferCount bounds the slow copies of a change that are attributed to their receivers, and not to the uplink.
+	maxHedgedTransferCount = 2
 )
 
 // cachedChange is a large publication that has passed at least [changeset.State.Screen].
@@ -33,6 +36,8 @@ type cachedChange struct {
 	addedAt        time.Time
 	// transferSlot admits one outgoing copy. Concurrent copies would all arrive as late as the last.
 	transferSlot chan struct{}
+	// slowTransferCount is the number of copies that have held transferSlot until its timeout.
+	slowTransferCount atomic.Int32
 	// replicas is guarded by the replicator's mutex.
 	replicas replicaState
 }
@@ -52,7 +57,7 @@ func (c *cachedChange) getTransferTimeout() time.Duration {
 	return transferTimeoutFactor * getSubmitTime(c.byteCount)
 }
 
-// runTransfer calls transfer while it holds transferSlot, for at most the transfer timeout. The transport
+// runTransfer calls transfer while it holds transferSlot, up to a timeout. The transport
 // finishes a message whose ctx has ended, so the slot is then held until that timeout.
 func (c *cachedChange) runTransfer(ctx context.Context, transfer func() ([]byte, error)) ([]byte, error) {
 	select {
@@ -61,7 +66,14 @@ func (c *cachedChange) runTransfer(ctx context.Context, transfer func() ([]byte,
 		return nil, ctx.Err()
 	}
 	releaseSlot := sync.OnceFunc(func() { <-c.transferSlot })
-	timer := time.AfterFunc(c.getTransferTimeout(), releaseSlot)
+	timeout := c.getTransferTimeout()
+	if c.slowTransferCount.Load() < maxHedgedTransferCount {
+		timeout = getSubmitTime(c.byteCount)
+	}
+	timer := time.AfterFunc(timeout, func() {
+		c.slowTransferCount.Add(1)
+		releaseSlot()
+	})
 	response, err := transfer()
 	if ctx.Err() == nil {
 		timer.Stop()

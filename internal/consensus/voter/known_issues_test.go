@@ -25,3 +25,8 @@ func TestKnownIssueWithheldLargeProposalDelaysSaves(t *testing.T) {
 	maxDuration := slices.Max(measureWithheldProposals(t))
 	knownissue.ExpectFailure(t, maxDuration < 2*time.Second, "maxDuration=%v of a small save", maxDuration)
 }
+
+func TestKnownIssueStalledProposersDelayALargePublish(t *testing.T) {
+	elapsed := submitBesideStalledReceivers(t)
+	knownissue.ExpectFailure(t, elapsed < 10*time.Second, "elapsed=%v for a change of 3 MB", elapsed)
+}

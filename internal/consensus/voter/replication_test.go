@@ -247,3 +247,37 @@ func TestReplicationEndsWhenTheQuorumNeedsAnEarlierRelease(t *testing.T) {
 		}
 	})
 }
+
+// submitBesideStalledReceivers submits 3 MB while the next two proposers among seven voters answer no transfer.
+func submitBesideStalledReceivers(t *testing.T) (elapsed time.Duration) {
+	var isStalled [7]atomic.Bool
+	configure := func(serverIndex int, config *Config) {
+		config.Network = interceptingNetwork{Network: config.Network, wrap: func(method string, handler transport.Handler) transport.Handler {
+			return func(ctx context.Context, from signing.PublicKey, request []byte) ([]byte, error) {
+				if isStalled[serverIndex].Load() && (method == MethodBulkSubmit || method == MethodReplicate) {
+					<-ctx.Done()
+					return nil, ctx.Err()
+				}
+				return handler(ctx, from, request)
+			}
+		}}
+	}
+	runCluster(t, len(isStalled), len(isStalled), configure, func(c *cluster) {
+		c.saveFile(0, noTimeout)
+		c.saveFile(0, noTimeout)
+		time.Sleep(time.Second)
+		isStalled[c.findProposer(0)].Store(true)
+		isStalled[c.findProposer(1)].Store(true)
+		startedAt := time.Now()
+		c.submit(c.findProposer(5), c.newLargeChange(3000), 3*time.Minute)
+		elapsed = time.Since(startedAt)
+	})
+	return elapsed
+}
+
+func TestStalledReceiversDoNotBlockOtherTransfers(t *testing.T) {
+	const publishTimeout = 45 * time.Second
+	if elapsed := submitBesideStalledReceivers(t); elapsed >= publishTimeout {
+		t.Errorf("elapsed=%v, expected less than %v", elapsed, publishTimeout)
+	}
+}
