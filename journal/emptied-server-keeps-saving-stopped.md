@@ -24,5 +24,7 @@ So a voter now asks the others at each comparison, with `catchup.emptied/1`, and
 That left four or more voters, and a founder without a vote, since only the founder sees the holder. The consensus fixer, a model, added `catchup.empty-proof/1`:
 each voter sends a nonce through the voters of the genesis, and the holder signs it while its ledger is empty. A relay can neither forge nor replay that.
 `TestConflictEndsOnlyWithARelayedProofOfAnEmptyLedger` was seen to fail without it.
+The first version passed a test, but not on real processes: it relayed each call at once, and a server outside the membership can be called only while it is connecting.
+The relay now stores the requests until then. With four recovered voters, saving resumed after 14 s, against not within 150 s (one run each).
 
 It costs one call to each voter of the genesis at each comparison, only during a conflict. If none of them runs, the holder reaches nobody and must still be blocked.

@@ -16,3 +16,5 @@ After a restart or a reload it confirmed an old epoch, and `get -r --delete` del
 The script passes with and without `--control` (one run each).
 
 The rule now applies to [every start](emptied-voter-confirms-old-epoch.md#every-start), so the file is neither written nor read.
+
+The script later failed its set-up once, and no log of that run was found. Nine further runs passed, so the cause is unknown.

@@ -49,6 +49,8 @@ type AnchorStore struct {
 	restoredEpochOnce sync.Once
 	// conflictingPeers are the servers that hold a history with other voters, which that recovery lost.
 	conflictingPeers atomic.Pointer[[]signing.PublicKey]
+	// conflictNonce is a random number that changes with conflictingPeers.
+	conflictNonce atomic.Uint64
 
 	// saveErr is nil before the first write.
 	saveErr atomic.Pointer[error]

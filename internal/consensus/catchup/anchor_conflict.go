@@ -3,6 +3,7 @@ package catchup
 import (
 	"bytes"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"slices"
 
@@ -46,6 +47,7 @@ func (a *AnchorStore) loadConflicts() {
 			peers = append(peers, peer)
 		}
 	}
+	a.conflictNonce.Store(rand.Uint64())
 	a.conflictingPeers.Store(&peers)
 }
 
@@ -73,6 +75,7 @@ func (a *AnchorStore) clearConflicts(peers ...signing.PublicKey) {
 
 // storeConflicts requires a.mutex.
 func (a *AnchorStore) storeConflicts(peers []signing.PublicKey) {
+	a.conflictNonce.Store(rand.Uint64())
 	a.conflictingPeers.Store(&peers)
 	var text []byte
 	for _, peer := range peers {

@@ -1,45 +1,46 @@
 package catchup
 
 import (
-	"context"
 	"testing"
 	"testing/synctest"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger/ledgertest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/peer/transport"
 )
 
 func TestConflictEndsOnlyWithARelayedProofOfAnEmptyLedger(t *testing.T) {
-	for _, test := range []struct{ isEmptied, isReplayed bool }{{true, false}, {false, false}, {false, true}} {
+	for _, isEmptied := range []bool{true, false} {
 		synctest.Test(t, func(t *testing.T) {
 			mesh := newMesh(t)
 			holder, recovered := createConflict(t, mesh)
-			if test.isEmptied {
+			if isEmptied {
 				holder = joinServer(t, mesh, 3, ledgertest.Open(t, archive), nil)
 			}
 			holder.key = new(archive.FindServerKey(holder.self))
-			founder := joinServer(t, mesh, 0, recovered, nil)
-			if test.isReplayed {
-				founder.network = replayingNetwork{founder.network, signing.Sign(*holder.key, archive.ID, emptyLedgerClaim{Holder: holder.self}).Signature}
+			founder, voter := joinServer(t, mesh, 0, recovered, nil), joinRecoveredVoter(t, mesh, 1, recovered)
+			// The holder is outside the membership, so it is connected only during the founder's comparison.
+			isolateHolder := func(from, to signing.PublicKey, _ string) bool { return from != holder.self && to != holder.self }
+			checkConflict := func(step string, isExpected bool) {
+				mesh.SetFilter(isolateHolder)
+				voter.anchor.recordConflict(holder.self)
+				voter.recheckConflict(t.Context(), holder.self)
+				if conflicts := voter.anchor.listConflicts(); (len(conflicts) > 0) != isExpected {
+					t.Errorf("isEmptied=%t, %s: conflicts=%v", isEmptied, step, conflicts)
+				}
 			}
-			voter := joinRecoveredVoter(t, mesh, 1, recovered)
-			mesh.SetFilter(func(from, to signing.PublicKey, _ string) bool { return from == founder.self || to == founder.self })
-			voter.anchor.recordConflict(holder.self)
-			voter.recheckConflict(t.Context(), holder.self)
-			if conflicts := voter.anchor.listConflicts(); (len(conflicts) == 0) != test.isEmptied {
-				t.Errorf("%+v: conflicts=%v", test, conflicts)
+			checkConflict("before the holder connects", true)
+			mesh.SetFilter(func(_, _ signing.PublicKey, _ string) bool { return true })
+			if isEmptied {
+				founder.ComparePeer(t.Context(), holder.self)
+			} else {
+				founder.fetchEmptyProofs(t.Context(), holder.self)
 			}
+			checkConflict("after the holder has connected", !isEmptied)
+			checkConflict("in a later conflict", true)
+			for _, stored := range founder.relay.listUnsignedClaims(holder.self) {
+				stored.signature.Store(new(signing.Sign(*holder.key, archive.ID, emptyLedgerClaim{holder.self, stored.claim.Nonce + 1}).Signature))
+			}
+			checkConflict("with the signature of another nonce", true)
 		})
 	}
-}
-
-// replayingNetwork answers every call with signature.
-type replayingNetwork struct {
-	transport.Network
-	signature signing.Signature
-}
-
-func (n replayingNetwork) Call(context.Context, signing.PublicKey, string, []byte) ([]byte, error) {
-	return signing.Encode(n.signature), nil
 }

@@ -130,6 +130,7 @@ func (s *Service) fetchSnapshot(ctx context.Context, state *ledger.State, base c
 		}
 		if response.Chain.Latest.Header.Epoch == 0 {
 			s.recordEmptyHolder(peer) // An emptied server outside the membership never gets an epoch to prove.
+			s.fetchEmptyProofs(ctx, peer)
 		}
 		var part certificate.VerifiedChain
 		s.verifyAnswer(func() { part, err = s.ledger.VerifyChain(verified.Checkpoint, response.Chain) })

@@ -66,6 +66,7 @@ type Service struct {
 	conflictingPeers chan signing.PublicKey
 	// emptiedHolders has the key of each holder of a lost history that has since answered from an empty ledger.
 	emptiedHolders sync.Map
+	relay          claimRelay
 	// refusedHeaders has each header that checkRestoredEpoch has refused.
 	refusedHeaders sync.Map
 	// reportLimiter bounds the repetitions of a conflictReport.
@@ -115,6 +116,7 @@ func New(config Config) (*Service, error) {
 		self: config.Self, key: config.Key, ledger: config.Ledger, network: config.Network, logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		anchor: config.Anchor, addresses: config.Addresses, obsolete: make(chan obsoleteLedger, 1), conflictingPeers: make(chan signing.PublicKey, 1),
 		peers:  peerTable{operators: map[int]*operatorRecord{}},
+		relay:  claimRelay{claims: map[signing.PublicKey]map[signing.PublicKey]*relayedClaim{}},
 		hinted: make(chan struct{}, 1), ready: make(chan struct{}), stopped: make(chan struct{}),
 		readyToVote: make(chan struct{}), downtime: config.Downtime, prepare: config.Prepare,
 		newer: newerEpochTracker{changed: make(chan struct{})}, lookups: make(chan struct{}, maxLookupCount),
