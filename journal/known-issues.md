@@ -38,7 +38,6 @@ These are the fixers' results, and were not run again.
 | A lying mirror is outvoted only if another server of the archive file answers within 3 s | Read from the code. A test would depend on real time, and was not tried |
 | Archive files cannot hold more than 256 MiB of changes of voters | A documented [limit](../docs/manual/limits.md#files). Not tried |
 | A rejected precondition makes the next command issue a cancellation | A tester's lead, not followed |
-| Beside 70 slow readers, an S3 listing of 6,000 long names takes 11 to 19 s, against 0.4 s | A tester's lead, not followed |
 | `doctor` repeats the error of an adoption walk until the next walk | A tester's lead from the code, not followed |
 | Some files answered 503 just after a restored voter had followed their lost history | A tester's lead from one run of an earlier commit, not followed |
 | Beside constant eviction, a read through one of fsspec's caches can raise an error | The remainder of a fix. No test was written |

@@ -7,13 +7,12 @@ import (
 	"time"
 )
 
-// byteBudget bounds the memory that connections hold for their clients. Below the limit it restricts no client.
+// byteBudget bounds the memory or disk space that connections hold for their clients. Below the limit it restricts no client.
 // Above it, it closes the longest stalled of the connections that have to yield, of the client that holds the most.
 type byteBudget struct {
+	mutex sync.Mutex
 	// Only an answer under /v1/ may use the last reservedBytes of limit.
 	limit, reservedBytes int64
-
-	mutex sync.Mutex
 	// stallTimeout is the time without progress after which a connection has to yield to any other.
 	// Before that, it yields only to a client that would still hold less than its own.
 	stallTimeout time.Duration
@@ -32,6 +31,19 @@ type byteCharge struct {
 
 func newByteBudget(limit, reservedBytes int64, stallTimeout time.Duration) *byteBudget {
 	return &byteBudget{limit: limit, reservedBytes: reservedBytes, stallTimeout: stallTimeout, charges: map[*clientSocket]byteCharge{}}
+}
+
+// setLimit applies to the charges that grow afterwards.
+func (b *byteBudget) setLimit(limit, reservedBytes int64) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.limit, b.reservedBytes = limit, reservedBytes
+}
+
+func (b *byteBudget) getTotalBytes() int64 {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.totalBytes
 }
 
 // setCharge records that socket has made progress and holds byteCount, which may be 0. It reports false, and

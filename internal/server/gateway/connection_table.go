@@ -31,6 +31,7 @@ const (
 type connectionTable struct {
 	idleCounter         atomic.Int64
 	requests, responses *byteBudget
+	spills              *spillStore
 
 	mutex            sync.Mutex
 	connectionLimit  int

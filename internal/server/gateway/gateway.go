@@ -56,6 +56,7 @@ type Config struct {
 	// proxy has left it in.
 	PublicURL string
 	// Cache configures the cache of pieces that Local lacks. New sets its HasProofs.
+	// Responses for which there is no memory use its Directory and its spare space too.
 	Cache cache.Config
 	// Inbound, if set, caps what is fetched from holders.
 	Inbound *inbound.Limiter
@@ -125,7 +126,12 @@ func New(config Config) (*Gateway, error) {
 	g.smallBatches = smallBatchCatalog{config.Catalog, semaphore.NewWeighted(maxBatchReadCount)}
 	g.replica, _ = config.Catalog.(Replica)
 	config.Cache.HasProofs = g.replica != nil
+	spills := newSpillStore(config.Cache.Directory, config.Cache.GetSpareBytes)
+	if config.Cache.GetSpareBytes != nil {
+		config.Cache.GetSpareBytes = spills.getCacheSpareBytes
+	}
 	g.cache = cache.New(config.Cache)
+	spills.trimCache, g.connections.spills = g.cache.Trim, spills
 	g.dates, _ = lru.New[string, versionDate](maxRememberedDates) // It fails only for a size below 1.
 	// A prefix such as /files is also a route; the proxy has to remove that one.
 	if prefix := strings.TrimRight(publicURL.Path, "/"); findRoute(prefix+"/") == nil {

@@ -39,6 +39,7 @@ func TestStalledReadersOfBufferedResponsesYieldToOthers(t *testing.T) {
 	} {
 		t.Run(target, func(t *testing.T) {
 			server := startServer(t, catalog, func(config *Config) {
+				config.Cache.Directory = "" // No response is spilled.
 				config.Fallback = http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { _, _ = writer.Write(make([]byte, bodyBytes)) })
 			})
 			setStallTimeout := func(timeout time.Duration) {
@@ -96,6 +97,7 @@ func TestStalledReadersOfBufferedResponsesYieldToOthers(t *testing.T) {
 
 func TestListingsLeaveMemoryForTheAnswersThatCommandsNeed(t *testing.T) {
 	server := startServer(t, newFakeCatalog(), func(config *Config) {
+		config.Cache.Directory = "" // No response is spilled.
 		config.Fallback = http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { _, _ = writer.Write(make([]byte, 4<<20)) })
 	})
 	budget := server.gateway.connections.responses

@@ -73,7 +73,7 @@ func (g *Gateway) serveFallback(r *request, path string, writer http.ResponseWri
 			return
 		}
 		paced := &pacedResponseWriter{ResponseWriter: writer, gateway: g, request: r}
-		defer paced.begin()
+		defer paced.finish()
 		writer = paced
 	}
 	if r.socket != nil && path == protocol.UploadRoute {

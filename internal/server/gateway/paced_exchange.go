@@ -103,7 +103,7 @@ func (e *pacedExchange) writeFile(file *os.File, start, length int64) error {
 }
 
 // pacedResponseWriter lets an [http.Handler] send through a pacedExchange on the same connection.
-// It holds the header back until the first write, which gets 503 instead if there is no memory for it.
+// It holds the header back until the first write, which gets 503 instead if there is no memory or disk space for it.
 type pacedResponseWriter struct {
 	http.ResponseWriter
 	gateway *Gateway
@@ -111,7 +111,9 @@ type pacedResponseWriter struct {
 	// status is 0 until the handler sets one.
 	status   int
 	hasBegun bool
-	err      error
+	// spilled is sent at the next write, or after the handler has returned and dropped its copy.
+	spilled retainedBody
+	err     error
 }
 
 func (w *pacedResponseWriter) WriteHeader(status int) { w.status = cmp.Or(w.status, status) }
@@ -134,14 +136,32 @@ func (w *pacedResponseWriter) begin() {
 }
 
 func (w *pacedResponseWriter) Write(data []byte) (int, error) {
+	w.sendSpilled()
+	var body retainedBody
 	if w.err == nil {
-		w.err = w.request.socket.chargeResponse(len(data))
+		body, w.err = w.request.retainBody(data)
 	}
 	w.begin()
 	if w.err != nil {
 		return 0, w.err
 	}
+	if body.file != nil {
+		w.spilled = body
+		return len(data), nil
+	}
 	return w.request.paced.Write(data)
+}
+
+func (w *pacedResponseWriter) sendSpilled() {
+	if w.spilled.file != nil {
+		w.err = w.spilled.send(w.request)
+	}
+}
+
+// finish sends what the handler's last call has left unsent.
+func (w *pacedResponseWriter) finish() {
+	w.begin()
+	w.sendSpilled()
 }
 
 // Unwrap is for [http.ResponseController].

@@ -13,19 +13,22 @@ func (g *Gateway) serveQuery(r *request, encodedQuery string) error {
 	forwarded := &http.Request{Method: http.MethodGet, URL: &url.URL{Path: protocol.SmallQueryRoute + encodedQuery, RawQuery: r.rawQuery}, Header: http.Header{}, Body: http.NoBody}
 	response := &bufferedResponse{header: http.Header{}, status: http.StatusOK}
 	g.config.Fallback.ServeHTTP(response, forwarded.WithContext(r.ctx))
-	if err := r.socket.chargeResponse(len(response.body)); err != nil {
+	body, err := r.retainBody(response.body)
+	if err != nil {
 		return err
 	}
-	if response.status == http.StatusOK && g.relayAfterAnswer(r, response.body) {
+	defer body.release()
+	response.body = nil
+	if response.status == http.StatusOK && body.file == nil && g.relayAfterAnswer(r, body.data) {
 		return nil
 	}
 	delete(response.header, "Content-Length")
 	for name, values := range response.header {
 		r.addHeader(name, values[0])
 	}
-	r.writeHeader(response.status, int64(len(response.body)))
+	r.writeHeader(response.status, body.length)
 	if !r.isHead {
-		_, _ = r.Write(response.body) // The server closes a broken connection.
+		_ = body.send(r) // The server closes a broken connection.
 	}
 	return nil
 }

@@ -54,7 +54,7 @@ func TestListingsAreCompleteWhileOthersHoldAllResponseMemory(t *testing.T) {
 		catalog.epochs[0][path] = File{Path: path}
 	}
 	expected := startServer(t, catalog).fetch(http.MethodGet, "/files/").body
-	server := startServer(t, catalog)
+	server := startServer(t, catalog, func(config *Config) { config.Cache.Directory = "" }) // No page is spilled.
 	server.exhaustResponseBudget()
 	server.expectBody("/files/", expected)
 
@@ -69,8 +69,9 @@ func TestListingsAreCompleteWhileOthersHoldAllResponseMemory(t *testing.T) {
 	}
 }
 
-func TestKnownIssueSteadyReadersRefuseALargeAnswer(t *testing.T) {
+func TestKnownIssueSteadyReadersRefuseALargeAnswerOnAFullDisk(t *testing.T) {
 	server := startServer(t, newFakeCatalog(), func(config *Config) {
+		config.Cache.GetSpareBytes = func() int64 { return 0 }
 		config.Fallback = http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
 			_, _ = writer.Write(make([]byte, streamedListingBytes))
 		})

@@ -95,20 +95,22 @@ func (r *request) writeS3Error(status int, message string) {
 }
 
 // writeXML forbids caching, because other clients get another response from the same URL.
-// It fails, before the response begins, if there is no memory for the document.
+// It fails, before the response begins, if there is no memory or disk space for the document.
 func (r *request) writeXML(status int, document any) error {
-	body, err := xml.Marshal(document)
+	encoded, err := xml.Marshal(document)
 	if err != nil {
 		panic(err) // Only an unsupported type fails.
 	}
-	if err := r.socket.chargeResponse(len(body)); err != nil {
+	body, err := r.retainBody(append([]byte(xml.Header), encoded...))
+	if err != nil {
 		return err
 	}
+	defer body.release()
 	r.addContentType("application/xml")
 	r.addHeader("Cache-Control", "no-store")
-	r.writeHeader(status, int64(len(xml.Header)+len(body)))
+	r.writeHeader(status, body.length)
 	if !r.isHead {
-		_, _ = r.Write(append([]byte(xml.Header), body...)) // The server closes a broken connection.
+		_ = body.send(r) // The server closes a broken connection.
 	}
 	return nil
 }
