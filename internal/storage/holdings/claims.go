@@ -70,8 +70,10 @@ type claims struct {
 	shards    []shardFlags
 	// followedEpoch is the last epoch whose additions were looked for in the claimed shards.
 	followedEpoch uint64
-	// epoch is the inventory's epoch. It is at most followedEpoch, and decreases only while isUnconfirmed is set.
+	// epoch is the inventory's epoch. It is at most followedEpoch, and decreases only while isUnconfirmed or isEpochHeld is set.
 	epoch uint64
+	// isEpochHeld keeps epoch from advancing while claims are recovered.
+	isEpochHeld bool
 	// isUnconfirmed means that the claims were loaded for epochs that the ledger lacked. They cover no object until they are scanned.
 	isUnconfirmed bool
 	// missing has entries for claimed shards only.

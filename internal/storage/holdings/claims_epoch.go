@@ -53,6 +53,9 @@ func (c *claims) boundList(staleTime time.Time, partial shardFlags, limit int) (
 
 // advanceEpoch moves the epoch forward past at most newCount missing objects.
 func (c *claims) advanceEpoch(newCount int) {
+	if c.isEpochHeld {
+		return
+	}
 	var addedEpochs []uint64
 	for _, objects := range c.missing {
 		for _, object := range objects {

@@ -24,16 +24,15 @@ func (s *Service) IsDraining() (isDraining bool) {
 func (s *Service) SetDraining(isDraining bool) error {
 	s.drainMutex.Lock()
 	defer s.drainMutex.Unlock()
-	var err error
-	if isDraining && !s.IsDraining() {
-		err = s.markDrainPending()
-	}
 	s.withLock(func() {
+		if isDraining && !s.isDraining {
+			s.drainReceipts.isPending = true
+		}
 		s.isDraining = isDraining
 		s.claims.markChanged()
 	})
 	s.announce()
-	if err := errors.Join(err, s.saveState()); err != nil {
+	if err := errors.Join(s.saveDrainRecord(), s.saveState()); err != nil {
 		return fmt.Errorf("draining=%t is in effect, but may not survive a restart; make the disk writable and repeat the command: %w", isDraining, err)
 	}
 	return nil

@@ -1,15 +1,5 @@
 package holdings
 
-import (
-	"bytes"
-
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
-)
-
-// drainRecordName holds one byte: 1 from the start of a drain until it is reported as safe, and otherwise 0.
-// It is no part of the state file, which earlier releases refuse if it has an unknown field.
-const drainRecordName = "drain.state"
-
 // drainReceipts decides whether a draining server signs the receipts that saves lack. Service.mutex guards it.
 type drainReceipts struct {
 	// isPending means that the drain was never reported as safe.
@@ -50,25 +40,9 @@ func (s *Service) FinishDrain(status DrainStatus) (isFinished bool, err error) {
 	if !isFinished || !wasPending {
 		return isFinished, nil
 	}
-	if err := s.store.SaveRecord(drainRecordName, []byte{0}); err != nil {
+	if err := s.saveDrainRecord(); err != nil {
 		s.withLock(func() { s.drainReceipts.isPending = true })
 		return false, err
 	}
 	return true, nil
-}
-
-// markDrainPending records the start of a drain. The caller holds s.drainMutex.
-func (s *Service) markDrainPending() error {
-	s.withLock(func() { s.drainReceipts.isPending = true })
-	return s.store.SaveRecord(drainRecordName, []byte{1})
-}
-
-// loadDrainRecord takes a drain without an intact record for one that was reported as safe.
-func (s *Service) loadDrainRecord() error {
-	data, err := s.store.LoadRecord(drainRecordName)
-	if objectstore.IsLost(err) {
-		return nil
-	}
-	s.drainReceipts.isPending = bytes.Equal(data, []byte{1})
-	return err
 }

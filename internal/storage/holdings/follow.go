@@ -332,21 +332,13 @@ func (s *Service) recount(ctx context.Context) error {
 // checkAtStart scans the store if its directories changed after the state was saved: files were
 // deleted or restored while the server was down, or it crashed with writes that it had not counted.
 func (s *Service) checkAtStart(ctx context.Context) error {
-	var needsRecount, isStateStale bool
-	s.withLock(func() { needsRecount, isStateStale = s.needsRecount, s.claimScanRequestCount > 0 })
-	var recovered []uint32
-	if needsRecount {
-		var err error
-		recovered, err = s.recoverOccupiedShards(ctx)
-		if err := errors.Join(err, s.recount(ctx)); err != nil {
-			return err
-		}
-	}
+	var needsRecovery, isStateStale bool
+	s.withLock(func() { needsRecovery, isStateStale = s.needsRecovery, s.claimScanRequestCount > 0 })
 	if isStateStale {
 		s.claimScanTrigger.fire()
 	}
-	if len(recovered) > 0 && s.IsFull() {
-		return s.recoverClaims(ctx, recovered)
+	if needsRecovery {
+		return s.recoverState(ctx)
 	}
 	return nil
 }

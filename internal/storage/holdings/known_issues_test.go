@@ -1,17 +1,12 @@
 package holdings_test
 
 import (
-	"cmp"
 	"errors"
-	"os"
-	"path/filepath"
 	"slices"
-	"sync"
 	"testing"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/knownissue"
 )
@@ -51,25 +46,4 @@ func TestKnownIssueLaggingInventoryHidesARepairedCopy(t *testing.T) {
 		return len(missing) == 0 && h.isStored(added[0])
 	})
 	knownissue.ExpectFailure(t, h.countCovered(added[0]) == 1, "inventoryEpoch=%d does not cover the complete shard=%d", h.Inventory().Epoch, shard)
-}
-
-func TestKnownIssueStateLossUnclaimsAFullServersShard(t *testing.T) {
-	h := newHarness(t).start()
-	stored := h.publish(100, 100)
-	slices.SortFunc(stored, func(a, b content.Object) int { return cmp.Compare(h.getShard(a), h.getShard(b)) })
-	first, last := stored[0], stored[len(stored)-1]
-	h.stop()
-	added := h.newObjects(1, 100)[0]
-	for h.getShard(added) != h.getShard(first) {
-		added = h.newObjects(1, 100)[0]
-	}
-	h.certify(added)
-	requireError(t, os.Remove(filepath.Join(h.config.DataDirectory, "holdings.state")), nil)
-	h.config.QuotaBytes = 4096
-	h.open()
-	var running sync.WaitGroup
-	running.Go(func() { _ = h.Run(t.Context()) })
-	h.stop = running.Wait
-	h.waitForCoverage(true, last) // Shards are recovered in ascending order.
-	knownissue.ExpectFailure(t, h.countCovered(first) == 1, "the inventory omits the stored object %s", first.ID)
 }

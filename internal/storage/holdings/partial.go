@@ -29,13 +29,7 @@ func (s *Service) ClaimPartially(shard uint32, isFirstCopy bool) (hasClaim bool,
 // claimPartially follows applyScan with the same missing. It claims an incomplete shard if the partly claimed
 // shards then list at most limit IDs, and if no missing object would hold the inventory's epoch back.
 func (c *claims) claimPartially(shard uint32, missing missingSet, limit int) {
-	listedCount := len(missing)
-	for other, objects := range c.missing {
-		if c.has(other, isPartial) {
-			listedCount += len(objects)
-		}
-	}
-	if !c.has(shard, isIncomplete) || !c.has(shard, isOccupied) || listedCount > limit {
+	if !c.has(shard, isIncomplete) || !c.has(shard, isOccupied) || c.countPartialMissing()+len(missing) > limit {
 		return
 	}
 	for _, object := range missing {
@@ -46,6 +40,16 @@ func (c *claims) claimPartially(shard uint32, missing missingSet, limit int) {
 	c.shards[shard] = c.shards[shard]&^isIncomplete | isClaimed | isPartial
 	c.missing[shard], c.missingCount = maps.Clone(missing), c.missingCount+len(missing)
 	c.markChanged()
+}
+
+// countPartialMissing returns the number of missing IDs of the partly claimed shards.
+func (c *claims) countPartialMissing() (count int) {
+	for shard, objects := range c.missing {
+		if c.has(shard, isPartial) {
+			count += len(objects)
+		}
+	}
+	return count
 }
 
 // skipOversized ends applyScan. It claims a shard that lacks only oversized objects, so that they block no other.

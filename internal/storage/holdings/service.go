@@ -116,6 +116,7 @@ type Service struct {
 	isDraining        bool
 	drainReceipts     drainReceipts
 	needsRecount      bool
+	needsRecovery     bool // It lasts from a start without saved counters until checkAtStart has finished.
 	ownCopyShards     attestation.ShardSet
 	// urgentOwnCopyShards is a subset of ownCopyShards.
 	urgentOwnCopyShards attestation.ShardSet
@@ -179,7 +180,7 @@ func New(config Config) (*Service, error) {
 		adoptTrigger: make(trigger, 1), saveTrigger: make(trigger, 1), evictTrigger: make(trigger, 1), ownCopyTrigger: make(trigger, 1),
 	}
 	s.isAdopting.Store(!store.HasAdopted(config.AdoptDirectories))
-	if err := errors.Join(s.loadState(), s.loadDrainRecord()); err != nil {
+	if err := s.loadState(); err != nil {
 		return nil, err
 	}
 	s.logFailure("save storage state", s.saveState()) // Unconfirmed claims are marked before the ledger can advance.

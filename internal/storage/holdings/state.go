@@ -28,7 +28,7 @@ type savedState struct {
 	// Shards has one byte of savedFlags for each shard.
 	Shards  []byte       `cbor:"4,keyasint"`
 	Missing []content.ID `cbor:"5,keyasint"`
-	// Counters is nil if they were never counted.
+	// Counters is nil if they were never counted, or the recovery of the claims has not finished.
 	Counters   *objectstore.Counters `cbor:"6,keyasint,omitempty"`
 	Scrub      scrubPosition         `cbor:"7,keyasint"`
 	IsDraining bool                  `cbor:"8,keyasint"`
@@ -38,7 +38,7 @@ type savedState struct {
 
 // loadState starts without claims if the file is absent or damaged: scans then restore them.
 func (s *Service) loadState() error {
-	s.needsRecount = true
+	s.needsRecount, s.needsRecovery = true, true
 	// A random first scrub keeps servers that start together from reading their disks together.
 	s.scrubPosition.StartUnix = time.Now().Add(rand.N(s.getScrubInterval())).Unix()
 	data, err := s.store.LoadRecord(stateName)
@@ -46,7 +46,7 @@ func (s *Service) loadState() error {
 		if !errors.Is(err, objectstore.ErrNotFound) {
 			s.logger.Warn("storage state is damaged and will be rebuilt", "error", err)
 		}
-		return nil
+		return s.loadDrainRecord(false)
 	} else if err != nil {
 		return err
 	}
@@ -73,6 +73,10 @@ func (s *Service) loadState() error {
 		s.claims.isUnconfirmed, s.claims.isUnsaved = true, true
 	}
 	s.scrubPosition, s.isDraining, s.needsRecount = state.Scrub, state.IsDraining, state.Counters == nil
+	s.needsRecovery = s.needsRecount
+	if err := s.loadDrainRecord(true); err != nil {
+		return err
+	}
 	if state.Fingerprint != s.store.Fingerprint() {
 		s.claimScanRequestCount++
 	}
@@ -116,7 +120,7 @@ func (s *Service) captureState(fingerprint signing.Hash) *savedState {
 	if !s.claims.isUnconfirmed {
 		state.Fingerprint = fingerprint
 	}
-	if !s.needsRecount {
+	if !s.needsRecount && !s.needsRecovery {
 		counters := s.store.Counters()
 		state.Counters = &counters
 	}

@@ -3,32 +3,48 @@ package holdings
 import (
 	"context"
 	"errors"
+	"maps"
+	"math"
+	"slices"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
 )
 
-// recoverOccupiedShards marks, and returns, the shards that have objects although the state does not say so.
-func (s *Service) recoverOccupiedShards(ctx context.Context) (shards []uint32, _ error) {
+// recoverState rebuilds what the state file held. Until it succeeds, each start repeats it.
+func (s *Service) recoverState(ctx context.Context) error {
+	if err := errors.Join(s.recoverOccupiedShards(ctx), s.recount(ctx)); err != nil {
+		return err
+	}
+	if len(s.listShards(isOccupied)) > 0 && (s.IsFull() || s.IsDraining()) {
+		if err := s.recoverClaims(ctx); err != nil {
+			return err
+		}
+	}
+	s.withLock(func() { s.needsRecovery, s.claims.isUnsaved = false, true })
+	s.announce()
+	return nil
+}
+
+// recoverOccupiedShards marks the shards that have objects.
+func (s *Service) recoverOccupiedShards(ctx context.Context) error {
 	for prefix := range objectstore.PrefixCount {
 		ids, err := s.store.List(byte(prefix))
 		if err := errors.Join(err, ctx.Err()); err != nil {
-			return nil, err
+			return err
 		}
 		s.withLock(func() {
 			for _, id := range ids {
-				if shard := s.getShard(id); !s.claims.has(shard, isOccupied) {
-					s.claims.markOccupied(shard)
-					shards = append(shards, shard)
-				}
+				s.claims.markOccupied(s.getShard(id))
 			}
 		})
 	}
-	return shards, nil
+	return nil
 }
 
-// recoverClaims claims those of shards that are complete, once the ledger has caught up. A full server needs it
-// after the loss of its state, since it is assigned only the shards that it claims.
-func (s *Service) recoverClaims(ctx context.Context, shards []uint32) error {
+// recoverClaims claims the occupied shards, once the ledger has caught up. A full or draining server needs it
+// after the loss of its state, since it is assigned no shard that it does not claim, and fetches no new files.
+func (s *Service) recoverClaims(ctx context.Context) error {
 	if !s.isCaughtUp() {
 		select {
 		case <-s.config.Ready:
@@ -37,17 +53,86 @@ func (s *Service) recoverClaims(ctx context.Context, shards []uint32) error {
 		}
 	}
 	defer s.announce()
-	err := s.followLedger(ctx)
+	if err := s.followLedger(ctx); err != nil {
+		return err
+	}
+	shards, epoch, err := s.planRecovery(ctx)
+	if err != nil {
+		return err
+	}
+	s.withLock(func() {
+		s.claims.epoch, s.claims.isEpochHeld = min(s.claims.epoch, epoch), true
+		s.claims.markChanged()
+	})
+	defer s.updateClaims(func(c *claims) { c.isEpochHeld = false })
 	for _, shard := range shards {
+		_, _, err := s.scanShardAndApply(shard, 0, func(c *claims, missing missingSet) {
+			if c.has(shard, isOccupied) && !c.has(shard, isClaimed) && s.surplus[shard] == nil {
+				c.claimRecovered(shard, missing)
+			}
+		})
 		if err := errors.Join(err, ctx.Err()); err != nil {
 			return err
 		}
-		_, _, err = s.scanShardAndApply(shard, 0, func(c *claims, missing missingSet) {
-			if len(missing) == 0 && c.has(shard, isOccupied) && !c.has(shard, isClaimed) && s.surplus[shard] == nil {
-				c.shards[shard] |= isClaimed
-				c.markChanged()
+	}
+	return nil
+}
+
+// planRecovery returns the occupied shards that have a live object or lack none, and the epoch
+// through which the complete ones among them have the most objects.
+func (s *Service) planRecovery(ctx context.Context) (shards []uint32, bestEpoch uint64, _ error) {
+	countChanges := map[uint64]int{} // By epoch, the change in that number of objects.
+	for _, shard := range s.listShards(isOccupied) {
+		var storedEpochs []uint64
+		missingEpoch := uint64(math.MaxUint64)
+		err := s.visitLive(shard, func(record ledger.ObjectRecord, isPresent bool) {
+			if isPresent {
+				storedEpochs = append(storedEpochs, record.AddedEpoch)
+			} else {
+				missingEpoch = min(missingEpoch, record.AddedEpoch)
 			}
 		})
+		if err := errors.Join(err, ctx.Err()); err != nil {
+			return nil, 0, err
+		}
+		if len(storedEpochs) > 0 || missingEpoch == math.MaxUint64 {
+			shards = append(shards, shard)
+		}
+		for _, epoch := range storedEpochs {
+			if epoch < missingEpoch {
+				countChanges[epoch]++
+				countChanges[missingEpoch]--
+			}
+		}
 	}
-	return err
+	var count, bestCount int
+	for _, epoch := range slices.Sorted(maps.Keys(countChanges)) {
+		count += countChanges[epoch]
+		if count > bestCount {
+			bestEpoch, bestCount = epoch, count
+		}
+	}
+	return shards, bestEpoch, nil
+}
+
+// claimRecovered follows applyScan with the same missing. It claims shard unless the inventory would have to list too
+// many of its objects. Like [Service.ClaimPartially], it leaves half of the room to first copies.
+func (c *claims) claimRecovered(shard uint32, missing missingSet) {
+	listedCount := 0
+	for _, object := range missing {
+		if c.isListed(object) {
+			listedCount++
+		}
+	}
+	if listedCount > 0 {
+		if c.countPartialMissing()+listedCount > maxPartialListedCount/2 {
+			return
+		}
+		c.shards[shard] |= isPartial
+	}
+	c.shards[shard] = c.shards[shard]&^isIncomplete | isClaimed
+	for id, object := range missing {
+		c.addMissing(id, object)
+	}
+	c.markChanged()
 }
