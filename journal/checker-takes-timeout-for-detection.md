@@ -20,3 +20,6 @@ The records do not list receipts, so they cannot exclude an earlier false one th
 **Test.** The new case of `TestOnlyARealDetectionObligesACheatToStayUnverified` failed without the fix. Its other cases are unchanged.
 
 **Cost.** None to the product.
+
+**Narrowed.** That fix also ignored failures that no timeout explains, such as `audit_loss`. They count again inside the later partition.
+`TestEarlierPartitionExcusesOnlyATimeoutInTheNext` failed before. Records without causes, as those of that soak, are judged as above.

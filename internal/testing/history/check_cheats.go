@@ -108,10 +108,12 @@ func (c *checker) findDetectionTime(server int, fault *Event) Millis {
 // its auditors. Inside a declared partition, its own side has only the verdicts of auditors that reach it.
 func (c *checker) mayHaveTimedOut(server int, fault, view *Event) bool {
 	from, observer := view.Start-c.scaleInterval(passLifetime), view.View.Observer
+	cause := view.View.Causes[server]
+	hasRecentlyEnded := func(partition *Event) bool { return partition.End >= from && partition.End < view.End }
 	switch {
 	case from < fault.Start || c.hasFault(server, from, view.End, FaultDown):
 		return true
-	case slices.ContainsFunc(c.partitions, func(partition *Event) bool { return partition.End >= from && partition.End < view.End }):
+	case (cause == "" || isTimeoutCause(cause)) && slices.ContainsFunc(c.partitions, hasRecentlyEnded):
 		return true
 	case slices.ContainsFunc(c.partitions, func(partition *Event) bool { return overlapsInterval(partition, view.End, view.End) }):
 		return c.findSide(server, view.End) != c.findSide(observer, view.End)
@@ -119,3 +121,6 @@ func (c *checker) mayHaveTimedOut(server int, fault, view *Event) bool {
 		return c.mayBePartitioned(observer, from, view.End)
 	}
 }
+
+// isTimeoutCause reports whether an unanswered request suffices for a failed audit with cause.
+func isTimeoutCause(cause string) bool { return cause == "open_challenge" || cause == "public_read" }

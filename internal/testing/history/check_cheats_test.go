@@ -90,3 +90,16 @@ func TestOnlyMissingFilesJustifyTheLongerRecovery(t *testing.T) {
 		}
 	}
 }
+
+func TestEarlierPartitionExcusesOnlyATimeoutInTheNext(t *testing.T) {
+	for cause, isViolated := range map[string]bool{"open_challenge": false, "public_read": false, "audit_loss": true, "false_progress": true, "false_receipt": true} {
+		f := newFixture()
+		f.addFault(FaultCheat, "drop-files-silent", 400, fixtureSeconds, offlineServer)
+		f.addFault(FaultPartition, "2", 500, 550, offlineServer)
+		f.addFault(FaultPartition, "3", 552, 580, 1)
+		f.setFailure(551, 555, offlineServer, cause)
+		if report := checkFixture(t, f); slices.Contains(report.ListViolated(), PromiseCheats) != isViolated {
+			t.Errorf("cause=%s: expected isViolated=%v:\n%s", cause, isViolated, report)
+		}
+	}
+}

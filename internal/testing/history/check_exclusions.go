@@ -162,7 +162,7 @@ func (c *checker) checkServerStates() {
 				}
 				continue
 			}
-			if cause := event.View.Causes[server]; state == StateFailedAudit && cause != "open_challenge" && cause != "public_read" {
+			if state == StateFailedAudit && !isTimeoutCause(event.View.Causes[server]) {
 				mayLackFiles[key] = true
 			}
 			// Every other cause ends within one pass lifetime, and new passes take at most another.
