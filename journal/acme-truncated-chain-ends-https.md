@@ -6,6 +6,6 @@
 
 **Fix.** Such a chain counts as absent, and is replaced. That costs a few signature checks for each load.
 
-**Test.** `TestTruncatedACMEChainIsReplaced` failed without the fix. The signature check has no test.
+**Test.** `TestTruncatedACMEChainIsReplaced` failed without the fix. `TestACMEChainIsReplacedOnlyIfItsSignatureIsWrong` failed without the signature check.
 
 **Limit.** A chain that is cut exactly between two certificates looks whole.

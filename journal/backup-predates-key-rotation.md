@@ -8,4 +8,6 @@ The rotated server was `not_admitted`, and `publish` exited 5.
 **Fix.** The steps keep the old key, and the recovery table says to start with it. In the same run, `publish` then succeeded.
 The program is unchanged: only the old key can sign for that voter, and the certificate of the rotation is among the lost epochs.
 
-**Test.** None, since only the manual changed. An archive that has already deleted such a key has lost that vote.
+**Test.** `TestTheDocumentedRotationKeepsTheKeyThatAnEarlierBackupNeeds` runs the manual's rotation and recovery on two real servers. It failed without `--backup=numbered`.
+
+**Limit.** An archive that has already deleted such a key has lost that vote.

@@ -11,7 +11,6 @@ A sole voter was restored to epoch 13, followed a mirror to epoch 16, and certif
 
 **Test,** seen to fail: `TestRecoveredPrefixOfALostHistoryCountsAsNoSave`.
 
-**Real processes.** The 12 files now answer 200. The reviewer also restored four voters, one from a backup that was two epochs newer.
-They disagreed about the returning history in 4 of 4 runs before the fix, and in 0 of 3 after it.
+**Real processes.** The 12 files now answer 200. [Voters with unequal backups](unequal-backups-split-voters.md) had the same cause.
 
 **Cost.** Among several voters, one whose vote is in none of those certificates has only the rules that compare times and certificates.

@@ -29,7 +29,7 @@ trap 'kill $(jobs -p) 2>/dev/null || true; wait' EXIT
 sudo() { "$@"; }
 apt() { :; }
 systemctl() { :; }
-install() { cp "${@: -2}"; }
+install() { cp $(printf '%s\n' "$@" | grep ^--backup) "${@: -2}"; }
 `
 
 var blockPattern = regexp.MustCompile("(?ms)^```(\\w+)\n(.*?)^```$")

@@ -1,0 +1,84 @@
+package walkthrough
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/config"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet"
+)
+
+const restoreHeading = "Replace a disk or restore a backup"
+
+// findBackupCommand returns the last form of program that the manual's section on backups names.
+func findBackupCommand(t *testing.T, program string) string {
+	t.Helper()
+	section := loadManual(t, "docs/manual/operating.md").sections[restoreHeading]
+	matches := regexp.MustCompile("`("+program+"(?: -\\w+)*)`").FindAllStringSubmatch(section, -1)
+	if len(matches) == 0 {
+		t.Fatalf("section %q does not name program=%s", restoreHeading, program)
+	}
+	return matches[len(matches)-1][1]
+}
+
+// eraseServers stops every server, and empties its data directory and anchor.
+func (m *mesh) eraseServers() {
+	m.t.Helper()
+	servers := m.network.State().Servers
+	requireSuccess(m.t, m.network.Stop(testnet.Names(servers)...))
+	for _, server := range servers {
+		m.runScript(fmt.Sprintf("find %q %q -mindepth 1 -delete", server.DataDirectory, filepath.Join(filepath.Dir(server.KeyFile), "anchor")))
+	}
+}
+
+func TestTheDocumentedBackupRestoresAdoptedFiles(t *testing.T) {
+	t.Parallel()
+	m := startMesh(t, 5)
+	requireSuccess(t, m.network.Stop(m.own.Name))
+	m.runScript(createFiles + `mirrormesh publish tree --as tree --key "$KEY"; cp -r tree rsync`)
+	m.restartWith(func(settings *config.Config) { settings.Storage.AdoptDirectories = []string{m.joinPath("rsync")} })
+	m.waitUntil(`test "$(find "$DATA/objects" -type l | wc -l)" -ge 40`)
+	// Exit code 1 reports changed files.
+	m.runScript(findBackupCommand(t, "tar") + ` -cf backup.tar -C "$DATA" . || test $? = 1`)
+
+	m.eraseServers()
+	m.runScript(`rm rsync/*; tar -xf backup.tar -C "$DATA"`)
+	m.runScript(`test "$(find -L "$DATA/objects" -type f -size +99999c | wc -l)" -ge 40`)
+	requireSuccess(t, m.network.Start(testnet.Names(m.network.State().Servers)...))
+	m.waitUntil("mirrormesh get -r tree -o copy; diff -r tree copy")
+}
+
+func TestTheDocumentedRotationKeepsTheKeyThatAnEarlierBackupNeeds(t *testing.T) {
+	t.Parallel()
+	m := startMesh(t, 2)
+	state, operating := m.network.State(), loadManual(t, "docs/manual/operating.md")
+	names := testnet.Names(state.Servers)
+	m.replacements = append([]string{"mirror.example.org", m.own.Name, "/etc/mirrormesh", filepath.Dir(m.own.KeyFile)}, m.replacements...)
+	m.writeFile("operator.key", string(state.Topology.DeriveKey("operator/"+m.own.Operator).EncodePEM()))
+	requireSuccess(t, os.Chmod(m.joinPath("operator.key"), 0o600))
+	restartAndSave := func(path string) {
+		requireSuccess(t, m.network.Stop(m.own.Name))
+		requireSuccess(t, m.network.Start(m.own.Name))
+		m.waitUntil(strings.ReplaceAll(`echo NAME > NAME; mirrormesh publish NAME --as NAME --key "$KEY"`, "NAME", path))
+	}
+	m.runScript(`echo before > before; mirrormesh publish before --as before --key "$KEY"`)
+	m.waitForHolders("before", 2)
+	requireSuccess(t, m.network.Backup(names...))
+	m.runSection(operating, "Rotate the server key", "Certified as of")
+	restartAndSave("lost")
+
+	m.eraseServers()
+	requireSuccess(t, m.network.Restore(names...))
+	m.runScript("rm -r cache")
+	m.waitUntil(`test "$(curl -s "$ADMIN_URL/readyz" | grep -c not_admitted)" -gt 0`)
+	m.runScript("cp /etc/mirrormesh/server.key.~1~ /etc/mirrormesh/server.key")
+	restartAndSave("recovered")
+	m.runScript("rm new-server.key")
+	m.runSection(operating, "Rotate the server key", "Certified as of")
+	restartAndSave("rotated")
+	m.runScript("mirrormesh get before -o copy; cmp before copy")
+}
