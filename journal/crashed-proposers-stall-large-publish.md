@@ -26,3 +26,6 @@ One held its round for the whole allowance: up to 60 s in the second such round 
 Voters now probe the proposer of a large change every second, and time out once its link fails: at once after a crash, and by the transport's timeouts about 12 s after a pause or a cut.
 
 **Test.** `TestOfflineProposersOfALargeChangeAreSkipped`, seen failing without the fix. It replaces a test of the state machine alone, which had no links, and allows 10 s for three rounds where that allowed 45 s for one.
+
+Its links fail at once, which the replaced test did not assume. `TestPausedProposersOfALargeChangeAreSkipped` lets them fail after 12 s, allows 45 s, and took 100 s without the fix.
+**Open** for proposers that still answer probes: `TestKnownIssueThirdSilentProposerDelaysSaves` takes 100 s in virtual time. That is the [withheld proposal](withheld-large-proposal.md) after two stalled rounds.

@@ -21,3 +21,6 @@ That also removes the [marker file](second-start-forgets-lost-votes.md), and wit
 
 **Cost.** A voter that restarts while the archive has no quorum confirms nothing until one returns. With one of two voters stopped and the other restarted, `get` and `ls` succeeded with a warning, the first after 3 s,
 and a miss was 503. Such a voter does not end another's restore delay: the miss became 404 about 9 s after the second voter's start, which was as long as that had been stopped. The limit is 30 s.
+
+**Open.** `TestKnownIssueRestartedVoterConfirmsNothingWithoutAQuorum` has the two earlier expectations. Meeting them would fail `TestVoterRestoredWithItsAnchorConfirmsNoOldEpoch`:
+a restart and such a restore leave the voter the same files.

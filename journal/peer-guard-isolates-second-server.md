@@ -9,3 +9,6 @@
 **Test.** `TestPeerGuardPermitsTheLocalMachineOnlyToALocalServer` failed without the fix.
 
 **Cost.** A member can direct a TLS handshake at a service that listens on 127.0.1.1.
+
+**Open.** `TestKnownIssueMemberDirectsPeerHandshakesToTheHostNameAlias` shows that cost. `TestPeerGuardRefusesTheNeighborsOfTheHostNameAlias` keeps the exception to one address.
+An honest peer on the same machine and a member that names another port there give the guard the same input. Asking the operator to permit the address was not tried.

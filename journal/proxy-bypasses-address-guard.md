@@ -20,10 +20,4 @@ A mirror could also name the proxy's own port.
 
 **Open.** `TestKnownIssueProxyResolvesANameToAPrivateAddress`. No fix can exist in a client that must send names to its proxy: neither HTTP nor SOCKS shows it the address before the proxy connects.
 
-## Private archives
-
-The audit tester, a model, found a regression: `audit-review3/proxy-guard-stalls-private-publish`. If the client resolves no host of its archive file, a private archive counts as public.
-`publish` then exits 5 after 44 s, and names the remedy. **Open:** `TestKnownIssueProxiedClientTakesAPrivateArchiveForPublic`.
-
-A fix is left to try for the delay: `publish` should not retry this refusal.
-No fix can exist for the refusal: the client sees the same in a public archive whose mirror names a private host, which it must refuse.
+The fix has [a regression](proxy-guard-stalls-private-publish.md) in private archives.

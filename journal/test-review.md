@@ -131,3 +131,18 @@ Both findings of the fourth review are closed:
 |---|---|
 | `TestBacklogOfColdReadsSendsABoundedNumberOfLookups` | As in 3a8ba66. It **failed**. A slot's timeout now [depends on a faster read](soak.md), and has its own test |
 | `TestNoTestimonyIsExpectedToRaiseTheScore` | Enumerates one challenge and two. For two, offsets with equal coincidences are scored once and weighted. It passes with `Score` unchanged |
+
+## Sixth review
+
+A model that wrote none of these changes read their diffs. The verdicts are model-labelled.
+
+| Change | Verdict | Result |
+|---|---|---|
+| 23665e6: two tests in `lost_votes_test.go` expect no confirmation after a restart without a quorum | **Weaker**, as the product is | Their earlier expectations are `TestKnownIssueRestartedVoterConfirmsNothingWithoutAQuorum` |
+| 5ded993: the offline proposers' links fail at once | **Weaker.** The replaced test assumed only silence | Paused proposers meet its 45 s in `TestPausedProposersOfALargeChangeAreSkipped`. Connected ones do not: `TestKnownIssueThirdSilentProposerDelaysSaves` |
+| dfe4783: the peer guard permits 127.0.1.1 | **Weaker**, as the product is. No earlier case changed | `TestKnownIssueMemberDirectsPeerHandshakesToTheHostNameAlias`, and a test of the neighboring addresses |
+| 6db527d: I2 ignores a failed audit after a partition, also inside the next | Right for timeouts, **weaker** for other causes | Restored for those: `TestEarlierPartitionExcusesOnlyATimeoutInTheNext` |
+| 991be19: in `TestKnownIssueImportHidesALostChangeOfMembers` the voters have imported the history | As strict. The earlier case, with voters that committed each epoch, is fixed and an ordinary test | With such voters it reports the issue as gone, so its set-up is what decides |
+| 1ba07d9: the two expected failures of a killed Python `get` also watch the final copy | Stricter, and the earlier assertions became ordinary tests. Neither kills a process, and `expectedFailure` would accept a failed set-up | `open_output` alone showed prefixes of 1 and 2 MiB in both cases, so they fail for the stated reason |
+| 27647d2, c628c14: the test of a certificate's expiry uses an audit, not any pooled request | As strict for audits, and **narrower**: ordinary reads may keep an older connection, and no dials are counted. Accepted, since the bug was the verdict | It failed with the reconnection disabled |
+| 23665e6, 1134fc7: an emptied sole voter keeps its marker | The old test was wrong: such a founder is promised never to certify. Now stricter, with its authority checked before and after the marker's deletion | It failed with `CheckSoleVote` disabled |
