@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -21,6 +22,15 @@ func TestFailingConfirmationIsRepeatedLessOftenInALargeMesh(t *testing.T) {
 			c.epochs.recordLookup(test.isMarked)
 			if actual := c.computeRetryInterval(); actual != test.expected {
 				t.Errorf("%+v: interval=%v", test, actual)
+			}
+			// A closed client runs no background task, so isRetrying stays set once a retry is due.
+			c.lifetime, c.cancel = context.WithCancel(t.Context())
+			c.cancel()
+			for _, failureAge := range []time.Duration{test.expected, test.expected + time.Millisecond} {
+				c.epochs.unconfirmedAt.Store(new(time.Now().Add(-failureAge)))
+				if isFailing, isRetrying := c.isConfirmationFailing(), c.epochs.isRetrying.Load(); !isFailing || isRetrying != (failureAge > test.expected) {
+					t.Errorf("%+v: failureAge=%v isFailing=%t isRetrying=%t", test, failureAge, isFailing, isRetrying)
+				}
 			}
 		}
 	})

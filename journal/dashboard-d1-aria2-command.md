@@ -9,5 +9,6 @@ with a tab, both with exit code 0. The page omits the command for such names. A 
 
 **Test.** `TestDashboardCommandsWriteTheFile` runs the commands of the overview, a directory and 7 file pages in `sh`, against real servers.
 It failed for all 7 names before. The commands of an exclusion are not run.
+Another model saw it fail without the flag, and again with the command shown for every name.
 
 **Cost.** None.

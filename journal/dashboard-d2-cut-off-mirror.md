@@ -14,6 +14,7 @@ that test, since the repairer would have to poll the voters.
 
 **Tests.** `TestDashboardOfACutOffOrFullMirrorWarns` (real servers) and `TestStatusWarnsOfAnUnreliableView` failed before the fix.
 `TestEveryPageWarnsOfAnUnreliableView`, `TestCutOffMirrorStatesNothingAboutTheArchive` and `TestIsolationIsNotRecordedAsAnIncident` fail with it disabled.
+Another model saw each of the five fail with its part undone: the confirmation, its use in the status and in pages, and the test for isolation.
 
 **Cost.** A page or status can wait 0.5 s for the voters and 0.5 s for an import, and makes an idle server poll. If most operators really fail, the
 progress of that repair is not kept. A partition shows after the confirmation's age, about 2 s.

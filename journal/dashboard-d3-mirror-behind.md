@@ -10,5 +10,6 @@ Reading pages from peers, as `/files/` does, was rejected: a search would fetch 
 
 **Tests.** The second half of `TestDashboardOfACutOffOrFullMirrorWarns` fills a real server's disk; the old code failed before it reached that half.
 `TestEveryPageWarnsOfAnUnreliableView` and `TestFullMirrorHasARemedy` fail with the fix disabled.
+Another model saw that second half fail with no missing epoch reported, and the other two without the warning and the remedy.
 
 **Cost.** As for the cut-off mirror.

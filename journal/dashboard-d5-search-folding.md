@@ -8,5 +8,6 @@ Found by the dashboard tester, a model, in a browser on 24 servers. It has no sc
 match `İ` with `i`. With NFC last, `cafe` would no longer find a decomposed `café`.
 
 **Test.** `TestSearchIgnoresCaseAndNormalization` failed before the fix.
+Another model saw it fail with `strings.ToLower` everywhere, and again with that only in the filters.
 
 **Cost.** Paths that are not ASCII take longer to scan, which was not measured. A word without its last accent also matches.

@@ -8,5 +8,6 @@ Found by the dashboard tester, a model, in a browser on 24 servers. It has no sc
 a page, within the budget of searches. An index of all paths was rejected as a change of stored data. The summary says that equal contents count once.
 
 **Tests.** `TestRiskPageListsUpToItsLimit` and `TestRiskPageNamesEveryPathWithTheContent` fail with the cut at 100 shards and without the scan.
+Another model saw both fail that way. Neither reaches the repairer's own cut at 100 shards, so it added `TestStatusHasTheShardsForAWholeListOfFilesAtRisk`, which fails with that cut.
 
 **Cost.** An open page uses up to 1 s of the search budget every 15 s, while files are at risk. Only the first 1,024 objects of a shard are examined, as before.

@@ -8,5 +8,6 @@ Found by the dashboard tester, a model, in a browser on 24 servers. It has no sc
 A superseded version is "old version retired", "purged" or "restored". No total is shown, since it needs a scan of the manifest.
 
 **Tests.** `TestPagingListsEveryChangeOnce` (100 of 500 changes) and `TestRetiringAnOldVersionDoesNotListThePathAsRetired` failed before the fix.
+Another model saw the first fail without the link to the next page, and the second without the prefix "old version".
 
 **Cost.** A later page reads the changes of all pages before it, so it counts as a search and ends with 503 after 5 s.

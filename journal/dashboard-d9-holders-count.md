@@ -16,5 +16,6 @@ up to twice the number of servers in all. Taking a server's own count was reject
 | After | 7 5 5 5 4 4 4 4 4 4 5 5 5 5 | 7 5 5 5 5 4 4 4 4 4 5 5 5 5 |
 
 **Test.** `TestClientKeepsHolderCreditWhileAClaimGrows` fails if no earlier attestation is kept.
+Another model saw that too. The tests of the API passed when the route omitted those attestations, so it added `TestAttestationsIncludeTheAuditedPredecessors`, which fails then.
 
 **Cost.** A server keeps up to 7 more attestations of each server whose claim changed in the last 90 s. The count stays low if all servers asked run an earlier release.

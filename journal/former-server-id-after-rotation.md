@@ -9,6 +9,6 @@ Found by the third operations tester, a model, as leads.
 **Fix.** They exit 1 and name the current ID if a later server of that operator and name is active. Repeating the same rotation still succeeds.
 The manual's rotations replace a key file only after exit code 0, and `MirrormeshRemoved` alerts on a server that still runs with its former key.
 
-**Test.** `TestARotatedKeyLosesItsPowerAndTheNewOneHasIt`, on real processes, was seen failing without the check.
+**Test.** `TestARotatedKeyLosesItsPowerAndTheNewOneHasIt`, on real processes, was seen failing without the check, also by another model.
 
 **Cost.** Submitting a certified removal again exits 1 once another server has taken that name.

@@ -10,7 +10,7 @@ The lead developer, a model, traced this from the [failed soak](soak-after-fixes
 | Without a confirmation, every read sent a lookup | A marked answer stands for 100 ms. The holder still checks the path | `TestReadsWithoutAConfirmationShareTheirLookups` |
 | Repair searched all servers for each file without a source, on every retry. 420af68 did so too, within a limit that [a later fix](false-holder-map-fails-reads.md) loosened | A budget for failed searches | `TestOnlyFailedSearchesForUnclaimedFilesAreLimited` |
 
-A failing client also repeats its poll less often in a large mesh. `TestFailingConfirmationIsRepeatedLessOftenInALargeMesh` checks only the interval's computation.
+A failing client also repeats its poll less often in a large mesh. `TestFailingConfirmationIsRepeatedLessOftenInALargeMesh` fails with a constant interval. It passed when the retry ignored the computed one, and now fails then too.
 
 ## Measurements
 

@@ -29,3 +29,5 @@ Formats 1 and 2 behave as in the release, and so have this bug until `admin upgr
 certifying the evidence empties a released voter's pool.
 
 **Tests,** seen to fail: `TestRemovedKeyBarsItsOperatorOnlyIfItJustVoted` (rewritten) and `TestFormat2CertifiesEvidenceAgainstARemovedKey`. The script still passes, with and without `--control`. We did not rerun the mixed mesh.
+
+Another model saw `TestRemovedKeyBarsItsOperatorOnlyIfItJustVoted` fail with the rule of format 3 disabled.

@@ -9,4 +9,7 @@ Found by the operations tester, a model (`operations/repeated-rotation-reports-f
 **Fix.** The command reports "Certified" if the operator, or the server of that name, has the key and had another before.
 **Rejected.** Accepting any current key: passing a first key by mistake would then look like a rotation.
 
-**Tests.** `TestOnlyTheKeyOfAnEarlierRotationCountsAsRepeated`. The mesh test of key rotation now repeats both commands. **Cost.** None.
+**Tests.** `TestOnlyTheKeyOfAnEarlierRotationCountsAsRepeated`. The mesh test of key rotation now repeats both commands.
+Another model saw both fail with `IsRepeatedRotation` disabled.
+
+**Cost.** None.

@@ -8,6 +8,7 @@
 operator could grow the membership to its size limit. Rejected: documenting the limit, which would have weakened the promise.
 
 **Tests:** `TestReplacedOperatorKeyIsNeverAcceptedAgain`, seen to fail with the check removed, and `TestOperatorAloneAddsAtMost16FormerKeys`.
+Another model saw both fail when no former key is recorded.
 
 **Script:** passes, with and without `--control`.
 

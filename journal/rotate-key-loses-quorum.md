@@ -13,6 +13,7 @@ Rejected: a check in the command from `status`, which names a dead voter only af
 Also rejected: a final rejection, which would be wrong if another server reached those voters.
 
 **Tests,** seen to fail with each rule disabled: `TestRemovingAVoterKeepsTheOfflineTolerance` and `TestRemovingAVoterWhileAnotherIsOfflineKeepsTheQuorum`.
+Another model saw the first fail without the transfer, and the second without the probes.
 
 **Script:** passes, with and without `--control`.
 

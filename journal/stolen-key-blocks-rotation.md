@@ -11,6 +11,7 @@ Rejected: any earlier revision, as for a removal. An abandoned rotation would st
 Also rejected: a separate counter that the change names. The drafter would have to know who will sign.
 
 **Test:** `TestOperatorKeyCannotInvalidateADecisionOfGovernance`, seen to fail with the rule disabled.
+Another model saw that too. With any earlier revision accepted, it and `TestLaterAdminSignatureOrUpgradeInvalidatesAnEarlierDecision` failed.
 
 **Script:** passes, with and without `--control`.
 
