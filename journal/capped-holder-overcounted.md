@@ -30,11 +30,6 @@ Without a drain, no further copy was made in any row. With files of 200 kB, 25% 
 **Cost.** Where every holder has under about a seventh of its stored bytes left for the month, files are at risk, evictions stop, and a drain can wait for the next month or a higher cap.
 Fewer than 4 own copies, as a drain may accept, cover only their quarters.
 
-**Undone.** The storage tester, a model, found two regressions without any fault or reader. Each sent byte uncovered four, which started further repairs.
-
-| Script of `storage-review3` | With 988da4d |
-|---|---|
-| `caps-start-repair-that-exhausts-them` | At caps of 13%, repair made 107 copies, and 6 of 8 servers refused their first reader of the month |
-| `drain-never-ends-under-caps` | At 20%, a drain put all 200 files at risk, and did not end |
+**Undone.** The storage tester, a model, found two regressions without any fault or reader: [needless repairs](caps-start-repair-that-exhausts-them.md) and [an endless drain](drain-never-ends-under-caps.md).
 
 **Open:** `TestKnownIssueCappedHolderCountsForMoreThanItCanSend`. Attempt failed: both rules were worse than the bug.

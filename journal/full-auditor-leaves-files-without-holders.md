@@ -34,7 +34,6 @@ Shortening the 90 s instead would unverify honest servers during a large import.
 
 **Cost.** An auditor that lags for another reason, such as a hung disk, or runs an earlier release, still has 90 s.
 
-**Undone for `holders`**, which has no history and skipped a full auditor at once. The storage tester, a model, showed that it then counted a file
-that only 1 of 2 auditors had sampled: `storage-review3/holders-counts-minority-sample`. The test above now refuses that.
+**Undone for `holders`**, which then [counted a minority's sample](holders-counts-minority-sample.md).
 
 **Open:** `TestKnownIssueFullAuditorDelaysHoldersWithoutHistory`. A fix is left to try: measure the auditor's lag from the certified time of the epoch that it lacks.

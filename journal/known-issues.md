@@ -46,3 +46,22 @@ These are the fixers' results, and were not run again.
 | Readers ask an unverified server when no verified holder is left | Intended: the bytes are verified. The promise that such a server gets no reads omits this |
 | Holders that refuse readers, cheats that stop after a partition, outsourcing, Byzantine auditor majorities, range reads by SHA-256, plain clients, old archive files, publishers' authority, bandwidth | Assumptions and limits of the [threat model](../docs/design/threat-model.md) |
 | Rot that stays counted until a scrub, lagging holder counts, false link rates, small files that are damaged on every holder, updates that take several epochs, third-party clients | Limits that their pages document. Not tried |
+
+## Second opinion on "no fix can exist"
+
+A model that wrote none of the arguments read those behind the lost changes and wrong answers, as of ef5c8d4. It built none of the ideas. The verdicts are model-labelled.
+
+| Test, without its prefix | Verdict | Reason, or what is left to try |
+|---|---|---|
+| `IsolatedSnapshotForks`, `ForkWithNewVotersOutlastsContact` | Holds | The inputs are equal, and a snapshot is restored without any step that could mark it |
+| `ReturningVoterUndoesARecovery`, `RecoveryWithAClockBehindIsUndone` | Holds only for today's procedure | A deliberate recovery has an operator, who could declare it. Such a server would keep its ledger and stop saving beside the lost history, whatever the sender and the time. An accidental restore lacks the declaration, and still returns. A mistaken one would leave a fork until data is replaced |
+| `ImportHidesALostChangeOfMembers` | Holds for a certain report | The server could list its former settings and keys as possibly lost, which would mostly be a false alarm |
+| `VotersAcceptAReceiptOfALostHistory` | **Proves too little** | It covers a restore after the holder's last message. The bug is a restore before the submission, which a restored holder can tell the voters. Their asking would also cover a publisher that has ended. It costs a round trip for each save |
+| `PinnedCopyMakesNoRoomForARepair` | Holds during the partition | The pin could end before it, while there is a quorum: voters would durably refuse a receipt whose file is certified, and a second `publish` would fetch another. That needs voters of one release |
+| `IsolatedServerServesARetiredFile`; the bytes of `LyingServerConfirmsAReplacedVersion` | Holds | Reads are promised without a quorum |
+| `VoterDeniesItsCommit` | **Does not hold** | The attempt with 2f + 1 denials ended the false 404, at a cost in availability. The argument takes a 404 for a read that must succeed, but a miss already gets 503 [after a restart without a quorum](emptied-voter-confirms-old-epoch.md#every-start). Left to try: 2f + 1, also for leases, or marking a 404 that has only f + 1 |
+| Both tests of a killed Python `get` | **Proves too little** | It shows that the copying process can be killed, but that need not be Python. A detached process could finish the copy of a complete download. A kill of both, or a power loss, would remain. `get` could also refuse such a file |
+| `RcloneOverHTTPSkipsAFileAfterAFailedHead`, the retired chunk over s3fs | Holds | The client decides without an answer from a server. The accounts of their source were not checked |
+
+The other lines claim no impossibility. One idea is not in their files: voters may refuse to sign what the rules accept, so the patterns of a
+[narrowed precondition](narrowed-precondition-mixes-a-directory.md) could accompany a submission, uncertified and without a new format.

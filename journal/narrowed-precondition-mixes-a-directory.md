@@ -20,14 +20,7 @@ The tester's update of 20,000 files, with `--exclude`, beside writers that never
 
 No command of the other writers failed. Patterns that the voters evaluate would need a new format.
 
-**Why it was undone.** The third publish tester, a model, limited the uplink to 2 Mbit/s, with 5,000 files and no fault. One run each:
-
-| Case | Narrowed | The attempt |
-|---|---|---|
-| An update beside one excluded save every 2 s | 28 s | exit 5 after 73 s |
-| A publish to another directory than the contended one | 11 s | exit 5 after 80 s |
-
-A cancellation reserves nothing, so an update loses whenever it takes longer to send than the writer's interval. It also expires the changes of every other publisher.
+**Why it was undone.** On a slow uplink it [starved an update](excluded-writer-starves-publish.md) and [other publishers](cancellations-starve-publishers.md).
 The attempt's tests passed only because their writer had been changed to lose its next change to a cancellation.
 The open bug is the lesser: it needs both an unrelated and a conflicting save, loses no version, and `publish` reports it.
 

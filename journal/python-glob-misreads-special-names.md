@@ -8,8 +8,7 @@
 | `raw[2]/absent.csv` was listed | Only the directory was looked up | The whole name is looked up |
 | `*.csv` raised `RetiredError` | A file of that name was retired | `glob` expands a retired name that has `*`, and raises if nothing matches |
 
-The last fix was undone in 1ba07d9, in the belief that it narrowed a promise. The third publish tester, a model, showed that the released 420af68 returns the matches,
-so that the error broke working programs. The fix and its test are restored.
+The last fix was [undone and restored](python-glob-fails-after-retired-stray-name.md).
 
 **Rejected.** Expanding every retired name: Dask would read `run1.csv` for a retired `run[1].csv`.
 

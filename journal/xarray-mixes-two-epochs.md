@@ -18,7 +18,6 @@ An earlier verdict, that no fix exists, assumed that a patch must change the key
 
 **Tests.** `test_url_opens_each_epoch_as_a_distinct_dataset`, seen to fail, and `test_local_dataset_keeps_its_dask_keys`.
 
-**Kerchunk.** The third publish tester, a model, got the same result from `reference://`, which names the archive only in its options or its references.
-The wrapper now searches the options too, and gives every `reference` URL a token, also one of another store. `test_references_open_each_epoch_as_a_distinct_dataset` was seen to fail.
+**Kerchunk.** [Reference URLs](xarray-reference-url-mixes-epochs.md) had the same fault.
 
 **Cost.** Dask shares no chunks between two openings of one URL. The function is private: a release of xarray that renames it brings the bug back, so the manual's example still passes the epoch. Tested with 2026.9.0.
