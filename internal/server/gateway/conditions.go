@@ -25,7 +25,7 @@ func evaluatePreconditions(r *request, entityTag string, date versionDate) int {
 		if containsEntityTag(tags, entityTag, true) {
 			return http.StatusNotModified
 		}
-	} else if limit, ok := parseDate(r.requestHeader("If-Modified-Since")); ok && date.isCurrentCopy(limit) {
+	} else if limit, ok := parseDate(r.requestHeader("If-Modified-Since")); ok && date.isCurrentCopy(r, limit) {
 		return http.StatusNotModified
 	}
 	return http.StatusOK

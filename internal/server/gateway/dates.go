@@ -64,18 +64,22 @@ func (g *Gateway) findDate(ctx context.Context, file File, kind ReferenceKind) (
 }
 
 // isCurrentCopy reports whether a client's copy with this time can only be of d's version. A later
-// time is that of a download, which may have been of any other version.
-func (d versionDate) isCurrentCopy(copyUnix int64) bool {
-	return d.isKnown() && (copyUnix == d.unixSeconds || (copyUnix > d.unixSeconds && !d.isReplacement && !d.isReplaced))
+// time is that of a download, which may have been of any other version, or interrupted. wget compares
+// the size of its copy only after a 200.
+func (d versionDate) isCurrentCopy(r *request, copyUnix int64) bool {
+	return d.isKnown() && (copyUnix == d.unixSeconds || (copyUnix > d.unixSeconds && d.isOnlyVersion() && !r.isWget()))
 }
+
+func (d versionDate) isOnlyVersion() bool { return !d.isReplacement && !d.isReplaced }
 
 // formatLastModified returns the field for a response with a body, or "" to omit it.
 func (d versionDate) formatLastModified(r *request) string {
 	// RFC 9110, section 8.8.2.1, forbids a date in the future.
 	unixSeconds := min(d.unixSeconds, r.getDate().Unix())
-	// curl -z and wget -N discard a response whose date is not after that of their copy.
+	// curl -z and wget -N discard a response whose date is not after that of their copy. wget does so only
+	// at an equal size, and otherwise needs the date for its new copy.
 	copyUnix, hasCopy := parseDate(r.requestHeader("If-Modified-Since"))
-	if !d.isKnown() || (hasCopy && unixSeconds <= copyUnix) {
+	if !d.isKnown() || (hasCopy && unixSeconds <= copyUnix && (!d.isOnlyVersion() || !r.isWget())) {
 		return ""
 	}
 	return time.Unix(unixSeconds, 0).UTC().Format(http.TimeFormat)

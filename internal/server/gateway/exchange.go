@@ -183,6 +183,9 @@ func (r *request) writeText(status int, message string) {
 // isRclone reports whether the client is rclone, which needs other answers for directories.
 func (r *request) isRclone() bool { return strings.HasPrefix(r.requestHeader("User-Agent"), "rclone/") }
 
+// isWget reports whether the client is wget, whose dates and ranges need further checks.
+func (r *request) isWget() bool { return strings.HasPrefix(r.requestHeader("User-Agent"), "Wget/") }
+
 // addContentType also forbids a browser to guess another type.
 func (r *request) addContentType(contentType string) {
 	r.addHeader("Content-Type", contentType)

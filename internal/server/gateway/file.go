@@ -37,6 +37,10 @@ func (g *Gateway) serveFile(r *request, file File, kind ReferenceKind) error {
 		return g.redirectToMirror(r, file, kind, &described)
 	}
 
+	key := g.findDownloadKey(r, file, kind)
+	if err := g.checkResume(r, key, file); err != nil {
+		return err
+	}
 	var ranges []byteRange
 	if !r.isHead && evaluateIfRange(r, described.entityTag, date) {
 		var isSatisfiable bool
@@ -75,7 +79,7 @@ func (g *Gateway) serveFile(r *request, file File, kind ReferenceKind) error {
 		body.begin()
 		return nil
 	}
-	return g.finishBody(body, g.copyVerified(r.ctx, file, selected, body))
+	return g.finishBody(body, g.trackDownload(key, file, func() error { return g.copyVerified(r.ctx, file, selected, body) }))
 }
 
 // serveMultipart sends several ranges as multipart/byteranges.
