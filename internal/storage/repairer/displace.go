@@ -27,7 +27,7 @@ type displacer struct {
 	deletedAt map[uint32]time.Time
 	// failedAt holds the shards that could not be deleted in full, for Policy.SurplusDelay.
 	failedAt map[uint32]time.Time
-	// refusedAt holds the shards for which a lease was not granted, for Policy.AttestationInterval.
+	// refusedAt holds the last time at which a lease on a shard was not granted. The shard then waits for Policy.AttestationInterval.
 	refusedAt map[uint32]time.Time
 	// pinCounts is the result of Holdings.CountPins at pinsCountedAt.
 	pinCounts     map[uint32]int64
@@ -63,13 +63,12 @@ func (d *displacer) update(ctx context.Context) {
 		return
 	}
 	maps.DeleteFunc(d.failedAt, func(_ uint32, at time.Time) bool { return time.Since(at) > s.config.Policy.SurplusDelay })
-	maps.DeleteFunc(d.refusedAt, func(_ uint32, at time.Time) bool { return time.Since(at) > s.config.Policy.AttestationInterval })
 	maps.DeleteFunc(d.deletedAt, func(shard uint32, at time.Time) bool {
 		return plan.Required.IsEmpty() || plan.Required.Contains(shard) || time.Since(at) > s.config.Policy.UnavailableDelay
 	})
 	isDisplaceable := func(shard uint32) bool {
 		_, hasFailed := d.failedAt[shard]
-		_, wasRefused := d.refusedAt[shard]
+		wasRefused := time.Since(d.refusedAt[shard]) <= s.config.Policy.AttestationInterval
 		return checker != nil && !hasFailed && !wasRefused && checker.ListLeaseGrantors(shard, s.summarize(shard).LastAddedEpoch) != nil &&
 			s.config.Holdings.IsRetractable(shard) && !s.isLeased(shard) && !d.isPinned(shard)
 	}
@@ -90,7 +89,7 @@ func (d *displacer) update(ctx context.Context) {
 		deficitBytes -= estimateFootprint(s.summarize(shard))
 	}
 	if deficitBytes > 0 {
-		d.selectShards(s.orderForDisplacement(checker, s.listDisplaceable(plan, isDisplaceable), surplus), deficitBytes)
+		d.selectShards(d.orderForDisplacement(checker, s.listDisplaceable(plan, isDisplaceable), surplus), deficitBytes)
 	}
 	d.retractSelected(ctx, checker)
 }
@@ -170,10 +169,10 @@ func (s *Service) listDisplaceable(plan *repair.Plan, isDisplaceable func(shard 
 	})
 }
 
-// orderForDisplacement returns the surplus shards before the assigned ones, and last those that need leases. While a job
-// runs it returns only surplus shards: the deficit then includes the bytes that the job has already stored.
-func (s *Service) orderForDisplacement(checker *repair.Checker, shards []uint32, surplus attestation.ShardSet) []uint32 {
-	candidates := attestation.NewShardSet(shards...)
+// orderForDisplacement returns the surplus shards before the assigned ones, and last those that need leases, by the time of
+// their last refusal. While a job runs it returns only surplus shards: the deficit then includes the bytes that the job has already stored.
+func (d *displacer) orderForDisplacement(checker *repair.Checker, shards []uint32, surplus attestation.ShardSet) []uint32 {
+	s, candidates := d.service, attestation.NewShardSet(shards...)
 	shards = slices.Collect(candidates.Intersect(surplus).All())
 	if len(s.Repairs()) == 0 {
 		shards = slices.AppendSeq(shards, candidates.Subtract(surplus).All())
@@ -186,6 +185,7 @@ func (s *Service) orderForDisplacement(checker *repair.Checker, shards []uint32,
 			byLease = append(byLease, shard)
 		}
 	}
+	slices.SortStableFunc(byLease, func(a, b uint32) int { return d.refusedAt[a].Compare(d.refusedAt[b]) })
 	return append(byRank, byLease...)
 }
 

@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
@@ -169,5 +170,64 @@ func TestDisplacementsKeepTheThresholdWhileLeasesExpire(t *testing.T) {
 				}}
 			}
 		})
+	})
+}
+
+// multiShardHoldings stores and claims shards, and has no space.
+type multiShardHoldings struct {
+	simulatedHoldings
+	shards attestation.ShardSet
+}
+
+func (h *multiShardHoldings) SurplusShards() []uint32 { return nil }
+
+func (h *multiShardHoldings) Inventory() attestation.Inventory {
+	return attestation.Inventory{Shards: h.shards}
+}
+
+func (h *multiShardHoldings) RetractSurplus(shard uint32) bool {
+	h.shards = h.shards.Without(shard)
+	return true
+}
+
+// grantingNetwork grants the leases on shards, and no others.
+type grantingNetwork struct{ shards attestation.ShardSet }
+
+func (n grantingNetwork) Call(context.Context, signing.PublicKey, string, []byte) ([]byte, error) {
+	return signing.Encode(n.shards), nil
+}
+
+func TestRefusedLeasesDoNotHideAGrantableOne(t *testing.T) {
+	const shardBits = 4
+	synctest.Test(t, func(t *testing.T) {
+		r := newRankedServers(5)
+		server := r.servers[0]
+		table := placement.New(server.snapshotMembers, shardBits)
+		var shards []uint32
+		for shard := uint32(1); shard < 1<<shardBits; shard++ {
+			if slices.Index(table.RankAll(shard), placement.ServerIndex(server.signed[0].Index)) < 4 {
+				shards = append(shards, shard)
+			}
+		}
+		storage := &multiShardHoldings{simulatedHoldings{isStored: true}, attestation.NewShardSet(shards...)}
+		grantable, config := shards[len(shards)-1], &server.service.config
+		config.Policy.ShardBits, config.Holdings, config.Now = shardBits, storage, time.Now
+		config.Network = grantingNetwork{attestation.NewShardSet(grantable)}
+		config.Snapshot = func() *audit.Snapshot {
+			statuses := make([]*audit.ServerStatus, len(r.servers))
+			for _, peer := range r.servers {
+				status := peer.signed[0]
+				status.AttestedAt, status.Claimed, status.Audited = time.Now(), storage.Inventory(), storage.Inventory()
+				statuses[status.Index] = &status
+			}
+			return audit.NewSnapshot(time.Now(), server.snapshotMembers, shardBits, statuses)
+		}
+		for roundCount := 0; storage.shards.Contains(grantable); roundCount++ {
+			if roundCount > 4*len(shards) {
+				t.Fatalf("shard=%d of %v is not retracted after roundCount=%d", grantable, shards, roundCount)
+			}
+			server.update(t.Context())
+			time.Sleep(config.Policy.AttestationInterval / 2)
+		}
 	})
 }
