@@ -3,7 +3,8 @@ package repairer
 import (
 	"context"
 	"io"
-	"sync/atomic"
+	"maps"
+	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -17,34 +18,123 @@ import (
 const (
 	failedSearchBurst = 4096
 	failedSearchRate  = 256
+	// failedSearchLifetime is how long the failed search for a file is remembered after its last fetch.
+	failedSearchLifetime = 10 * time.Minute
 )
 
-// budgetedLocator lists only the probable holders while budget is exhausted.
+// searchBudget limits the failed searches. A file's first search, and a repeated one that is due, may overdraw it by
+// failedSearchBurst. Repeats become due at half of failedSearchRate in total, so lost files starve no other.
+type searchBudget struct {
+	limiter *rate.Limiter
+
+	mutex sync.Mutex
+	// failures holds the files whose last search failed, by shard.
+	failures     map[uint32]map[content.ID]failedSearch
+	failureCount int
+	prunedAt     time.Time
+	// reservedCount is the number of servers that the running repeats cover. They will probably fail too.
+	reservedCount int
+}
+
+type failedSearch struct {
+	failedAt, requestedAt time.Time
+	serverCount           int
+}
+
+func newSearchBudget() *searchBudget {
+	return &searchBudget{limiter: rate.NewLimiter(failedSearchRate, failedSearchBurst), failures: map[uint32]map[content.ID]failedSearch{}}
+}
+
+// admitSearch reports whether a search for id may start. The caller passes reservedCount to finishSearch.
+func (b *searchBudget) admitSearch(shard uint32, id content.ID) (reservedCount int, isAdmitted bool) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	last, isRepeat := b.failures[shard][id]
+	if isRepeat {
+		last.requestedAt = time.Now()
+		b.failures[shard][id] = last
+	}
+	availableCount := b.limiter.Tokens() - float64(b.reservedCount)
+	if !isRepeat || time.Since(last.failedAt).Seconds()*failedSearchRate >= 2*float64(b.failureCount*last.serverCount) {
+		availableCount += failedSearchBurst
+	}
+	if availableCount < 1 {
+		return 0, false
+	}
+	b.reservedCount += last.serverCount
+	return last.serverCount, true
+}
+
+// finishSearch records a search of serverCount servers. A success suggests a source for the other files of shard too.
+func (b *searchBudget) finishSearch(shard uint32, id content.ID, reservedCount, serverCount int, err error) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.reservedCount -= reservedCount
+	b.failureCount -= len(b.failures[shard])
+	if err == nil {
+		delete(b.failures, shard)
+		return
+	}
+	now := time.Now()
+	b.limiter.ReserveN(now, min(serverCount, failedSearchBurst))
+	if b.failures[shard] == nil {
+		b.failures[shard] = map[content.ID]failedSearch{}
+	}
+	b.failures[shard][id] = failedSearch{failedAt: now, requestedAt: now, serverCount: serverCount}
+	b.failureCount += len(b.failures[shard])
+	if now.Sub(b.prunedAt) < failedSearchLifetime {
+		return
+	}
+	b.prunedAt, b.failureCount = now, 0
+	for _, failures := range b.failures {
+		maps.DeleteFunc(failures, func(_ content.ID, last failedSearch) bool { return now.Sub(last.requestedAt) > failedSearchLifetime })
+		b.failureCount += len(failures)
+	}
+}
+
+// budgetedLocator serves one read. It lists only the probable holders unless budget admits a search.
 type budgetedLocator struct {
 	download.Locator
-	budget      *rate.Limiter
-	listedCount atomic.Int64
+	budget *searchBudget
+	shard  uint32
+
+	mutex                      sync.Mutex
+	isAdmitted, isFinished     bool
+	reservedCount, serverCount int
 }
 
 func (l *budgetedLocator) ListServers(ctx context.Context, object content.Object) []download.Mirror {
-	if l.budget.Tokens() < 1 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if !l.isAdmitted && !l.isFinished {
+		l.reservedCount, l.isAdmitted = l.budget.admitSearch(l.shard, object.ID)
+	}
+	if !l.isAdmitted {
 		return nil
 	}
 	servers := l.Locator.ListServers(ctx, object)
-	l.listedCount.Store(int64(len(servers)))
+	l.serverCount = len(servers)
 	return servers
+}
+
+// finishRead takes the result of the read of id.
+func (l *budgetedLocator) finishRead(id content.ID, err error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.isAdmitted {
+		l.budget.finishSearch(l.shard, id, l.reservedCount, l.serverCount, err)
+	}
+	l.isAdmitted, l.isFinished = false, true
 }
 
 // readFromPeers sends request to the verified claimants of its object, and then to further servers.
 func (s *Service) readFromPeers(ctx context.Context, request download.Request, output io.Writer) (download.Result, error) {
 	request.Mirrors, request.Locator, request.IsRepair = s.listMirrors(request.Object), s.config.Locator, true
-	locator := &budgetedLocator{Locator: s.config.Locator, budget: s.searchBudget}
+	locator := &budgetedLocator{Locator: s.config.Locator, budget: s.searchBudget, shard: s.getShard(request.Object)}
 	if len(request.Mirrors) == 0 {
 		request.Locator = locator
 	}
 	result, err := s.config.Downloader.Read(ctx, request, output)
-	if err != nil {
-		s.searchBudget.ReserveN(time.Now(), min(int(locator.listedCount.Load()), failedSearchBurst))
-	}
+	locator.finishRead(request.Object.ID, err)
 	return result, err
 }

@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
@@ -51,5 +52,64 @@ func TestOnlyFailedSearchesForUnclaimedFilesAreLimited(t *testing.T) {
 		checkSearches("a second later", errAbsent, failedSearchRate)
 		clear(f.failed)
 		checkSearches("a file with verified claimants", errAbsent, fetchCount*peerCount)
+	})
+}
+
+// lossyDownloader finds only recoverable, and only by a search.
+type lossyDownloader struct {
+	recoverable content.ID
+	listedCount int
+}
+
+func (d *lossyDownloader) Read(ctx context.Context, request download.Request, _ io.Writer) (download.Result, error) {
+	servers := request.Locator.ListServers(ctx, request.Object)
+	d.listedCount += len(servers)
+	if len(servers) == 0 || request.Object.ID != d.recoverable {
+		return download.Result{}, download.ErrUnavailable
+	}
+	return download.Result{}, nil
+}
+
+// Every retry asks for the lost files first, and they suffice to exhaust the budget.
+func TestLostFilesDoNotStarveTheSearchForARecoverableFile(t *testing.T) {
+	const peerCount, retryInterval = 16, 10 * time.Second
+	policy := membership.DefaultPolicy()
+	policy.ShardBits = testShardBits
+	f := openFixture(t, membershiptest.NewWithPolicy(1+peerCount, 1+peerCount, policy), 0, 0)
+	objects := f.publish(601)
+	for index := range peerCount {
+		f.failed[1+index] = true
+	}
+	downloader, last := &lossyDownloader{}, objects[len(objects)-1]
+	f.config.Downloader = downloader
+	synctest.Test(t, func(t *testing.T) {
+		start := time.Now()
+		retry := func(objects []content.Object) (lastErr error) {
+			time.Sleep(retryInterval)
+			for _, object := range objects {
+				_, lastErr = f.readFromPeers(t.Context(), download.Request{Object: object}, io.Discard)
+			}
+			return lastErr
+		}
+		requireRecovery := func(description string) {
+			downloader.recoverable = last.ID
+			for deadline := time.Now().Add(2 * time.Minute); retry(objects) != nil; {
+				if time.Now().After(deadline) {
+					t.Fatalf("%s is not found within 2 minutes", description)
+				}
+			}
+		}
+		for range 6 {
+			_ = retry(objects[:len(objects)-1])
+		}
+		requireRecovery("a file without an earlier search")
+		downloader.recoverable = content.ID{}
+		for range 6 {
+			_ = retry(objects)
+		}
+		requireRecovery("a file whose source has returned")
+		if limit := 2*failedSearchBurst + failedSearchRate*int(time.Since(start).Seconds()); downloader.listedCount > limit {
+			t.Errorf("listedCount=%d, expected at most %d", downloader.listedCount, limit)
+		}
 	})
 }

@@ -19,7 +19,6 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/time/rate"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
@@ -122,7 +121,7 @@ type Service struct {
 	metrics       *metrics
 	queue         *queue
 	pacer         *pacer
-	searchBudget  *rate.Limiter
+	searchBudget  *searchBudget
 	changes       chan struct{}
 	blocked       atomic.Pointer[blocklist.List]
 	refusedShards atomic.Pointer[[]uint32]
@@ -162,7 +161,7 @@ func New(config Config) (*Service, error) {
 		changes:      make(chan struct{}, 1), pacer: newPacer(readCPUWaitTime), planner: repair.NewPlanner(config.Policy, config.Server, time.Now()),
 	}
 	s.queue = newQueue(config.Policy.ConcurrentRepairCount, s.pollInterval, s.summarize, config.Holdings.GetRepairBytes)
-	s.searchBudget = rate.NewLimiter(failedSearchRate, failedSearchBurst)
+	s.searchBudget = newSearchBudget()
 	s.metrics = newMetrics(config.Metrics, s)
 	s.drainStart.Store(&stepStart{at: config.Now()})
 	return s, nil
