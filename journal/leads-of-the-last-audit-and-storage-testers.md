@@ -1,6 +1,6 @@
 # Leads of the last audit and storage testers
 
-Two models read these from the code. None was reproduced. Not attempted.
+Two models read these from the code. Those of the first table were not reproduced or attempted.
 
 | Commit | Lead |
 |---|---|
@@ -8,8 +8,13 @@ Two models read these from the code. None was reproduced. Not attempted.
 | 27647d2 | A proxy's 408 on a pooled connection without a request may be read as a later response |
 | e4ac2bd | The relay accepts another web server's plain-text 404 for a POST |
 | 42ca51f | Ranking marked servers last favors an isolated server that never marks |
-| 67cf3ce | Searches for lost files share one budget with those for recoverable files |
-| 4fad1cd | A server may cycle among shards whose lease is refused, and never try a grantable one |
-| bc2baec | A draining server fetches at most the 64 losses that its inventory lists |
-| 98af29f | The loss of `holdings.state` ends a drain. A stop before `recoverClaims` may skip it permanently |
-| ded45ec | A ledger that is rebuilt from a lagging peer may void a valid `--allow-purged` pin |
+
+These leads were reproduced in package tests, and fixed:
+
+| Commit | Bug |
+|---|---|
+| 67cf3ce | [Lost files starved the search for a recoverable one](lost-files-starve-searches.md) |
+| 4fad1cd | [A full server cycled among refused leases](refused-leases-hide-grantable-one.md) |
+| bc2baec | [A draining server fetched at most 64 of its lost files](drain-skips-quarantined-files.md) |
+| 98af29f | [The loss of `holdings.state` ended a drain](state-loss-ends-drain.md), and [a restart ended the recovery](state-loss-uncounts-full-server.md#a-restart-ended-the-recovery) |
+| ded45ec | [A lagging ledger voided the pin of a valid upload](lagging-ledger-voids-pin.md) |

@@ -12,9 +12,11 @@ Ignoring the pins that are too far ahead of the ledger would miss a server that 
 **Cost.** Voters still accept the lost history's receipt. A publisher that kept one across the restore and the purge could [add the purged file without its bytes](receipt-outlasts-restore.md).
 
 **Pins without the suffix,** of earlier releases or of `--allow-purged`, and the parts of interrupted uploads, are void if they end over 2,000 epochs after a caught-up ledger, which could not have admitted them.
-`TestPurgeIgnoresARepublicationOfALostHistory` failed without that rule. It was not run on real processes. A server that is isolated with a ledger older than its pins, between a purge and a republication, now deletes its copy.
+`TestPurgeIgnoresARepublicationOfALostHistory` failed without that rule. It was not run on real processes.
 
-**Open.** A server that stays offline until the archive has passed the lost upload's epoch keeps the bytes until the pin expires: `TestKnownIssueLostRepublicationDelaysAPurge`.
-For a pin of an earlier release no fix can exist: its name and content equal those of a valid upload after the purge, which must be kept.
+**A pin of `--allow-purged`** also records the time of its epoch's header. The server compares it with the archive's certificate of that epoch, which it fetches if an import skipped it.
+`TestPurgeIgnoresARepublicationWhoseEpochHasAnotherHeader` has the steps of the former expected failure, and `TestRepublicationOfTheSameHistoryKeepsItsPin` is its control. Neither was run on real processes.
+The same time [protects the pin from a ledger that lags](lagging-ledger-voids-pin.md). The cost is one certificate lookup for each such pin in 30 s.
 
-**A fix is left to try:** a new `--allow-purged` pin could record the header of its upload's epoch, to be compared with the archive's.
+**Open.** A server that stays offline until the archive has passed the lost upload's epoch keeps a part, or an upload under an earlier release, until it expires: `TestKnownIssueLostRepublicationDelaysAPurge`.
+For a pin of an earlier release no fix can exist: its name and content equal those of a valid upload after the purge, which must be kept. A part could record its header too; that was not built.

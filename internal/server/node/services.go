@@ -144,7 +144,8 @@ func (n *node) buildStorage(s *Services) (err error) {
 			}
 			return s.catalog.FindNewerPurges(ctx, state)
 		},
-		Ready: s.Catchup.Ready(), Inbound: s.inbound, FileSystem: n.options.ObjectFileSystem, Logger: n.logger, Metrics: s.metrics,
+		FindCertificate: s.Catchup.Certificate,
+		Ready:           s.Catchup.Ready(), Inbound: s.inbound, FileSystem: n.options.ObjectFileSystem, Logger: n.logger, Metrics: s.metrics,
 	})
 	if err != nil {
 		return err

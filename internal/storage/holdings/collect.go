@@ -20,6 +20,7 @@ func (s *Service) runCollector(ctx context.Context) {
 		s.logFailure("delete orphans", s.afterRemoval(s.store.ExpirePins(state.Header.Epoch, s.isDisposable)))
 		s.suspended.abortIf(s.isAbandoned)
 		s.collectPurges(ctx)
+		s.logFailure("list quarantined objects", s.findQuarantined())
 		s.store.ShrinkCache()
 		s.updateClaims(func(*claims) {}) // A shard may have held the epoch back for too long.
 		s.updateFull()

@@ -8,7 +8,6 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
 )
 
@@ -115,17 +114,31 @@ func (s *Service) MeasureDrain(ctx context.Context, isHeldElsewhere func(id cont
 	return status, nil
 }
 
+// findQuarantined sets quarantinedIDs. The claims forget the losses of a retracted shard, and no repair assigns it to a draining server.
+func (s *Service) findQuarantined() error {
+	ids := map[content.ID]bool{}
+	for prefix := 0; prefix < objectstore.PrefixCount && s.IsDraining(); prefix++ {
+		quarantined, err := s.store.ListQuarantined(byte(prefix))
+		if err != nil {
+			return err
+		}
+		for _, id := range quarantined {
+			record, isKnown, err := s.config.Ledger.LookupID(id)
+			if err != nil {
+				return err
+			}
+			if isKnown && record.IsLive() {
+				ids[id] = true
+			}
+		}
+	}
+	s.withLock(func() { s.quarantinedIDs = ids })
+	return nil
+}
+
 // estimatePublisherEpoch returns the epoch at which a publisher asks for a receipt with lastValidEpoch.
 func (s *Service) estimatePublisherEpoch(lastValidEpoch uint64) uint64 {
 	return lastValidEpoch - min(lastValidEpoch, s.config.Policy.ValidEpochCount)
-}
-
-// getUploadEpoch returns the newest epoch that is known to precede offer. The publisher may be ahead of this server.
-func (s *Service) getUploadEpoch(offer protocol.UploadOffer) uint64 {
-	if offer.AllowsPurged { // Its receipt lasts longer, and is refused by a server that is behind.
-		return s.getLedgerEpoch()
-	}
-	return max(s.getLedgerEpoch(), s.estimatePublisherEpoch(offer.LastValidEpoch))
 }
 
 // findUncertified returns the objects that are pinned at epoch and are not live. It omits

@@ -180,6 +180,7 @@ func (s *Service) followObject(record ledger.ObjectRecord) error {
 func (s *Service) recordStored(id content.ID) {
 	s.storeCount++
 	s.claims.addPresent(id)
+	delete(s.quarantinedIDs, id)
 	s.claims.isUnsaved = true // The usage counters changed.
 	if s.duringScan != nil {
 		s.duringScan[id] = nil

@@ -1,13 +1,17 @@
 package holdings_test
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger/ledgertest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 )
 
@@ -16,6 +20,7 @@ func (h *harness) replaceLedger() (ready chan struct{}) {
 	h.stop()
 	h.ledger, ready = ledgertest.Open(h.t, h.archive), make(chan struct{})
 	h.config.Ledger, h.config.Ready = h.ledger, ready
+	h.useCertificates()
 	return ready
 }
 
@@ -116,4 +121,68 @@ func TestPurgeIgnoresARepublicationOfALostHistory(t *testing.T) {
 	object := h.newObjects(1, 100)[0]
 	h.purgeAfterLostHistory(object, 0, func() { h.uploadAllowingPurged(object) })
 	requireEqual(t, "isStored", h.isStored(object), false)
+}
+
+// The rebuilt ledger counts as caught up, and has the purge but not the epoch of the upload.
+func TestLaggingLedgerKeepsAnUploadThatAllowsPurged(t *testing.T) {
+	h := newHarness(t).start()
+	objects := h.publish(2, 100)
+	h.stop()
+	h.purge(objects[0], 1)
+	h.purge(objects[1], 2)
+	lagging := laggingLedger{h.ledger, h.ledger.Current()}
+	h.ledger.Advance()
+	h.open()
+	h.uploadAllowingPurged(objects[0])
+	h.config.Ledger = lagging
+	h.start()
+	waitUntil(t, "the other object is deleted", func() bool { return !h.isStored(objects[1]) })
+	h.stop()
+	requireEqual(t, "isStored", h.isStored(objects[0]), true)
+}
+
+// laggingLedger stays at state.
+type laggingLedger struct {
+	*ledgertest.Ledger
+	state *ledger.State
+}
+
+func (l laggingLedger) Current() *ledger.State { return l.state }
+
+func (h *harness) useCertificates() {
+	source := h.ledger
+	h.config.FindCertificate = func(_ context.Context, epoch uint64) (certificate.Certificate, error) {
+		return source.Certificate(epoch)
+	}
+}
+
+// The server is offline from the restore until the archive has passed the epoch of the lost upload.
+func TestPurgeIgnoresARepublicationWhoseEpochHasAnotherHeader(t *testing.T) {
+	h := newHarness(t).start()
+	object := h.newObjects(1, 100)[0]
+	h.purgeAfterLostHistory(object, 3*h.config.Policy.ValidEpochCount, func() { h.uploadAllowingPurged(object) })
+	h.start()
+	waitUntil(t, "the object is deleted", func() bool { return !h.isStored(object) })
+}
+
+func TestRepublicationOfTheSameHistoryKeepsItsPin(t *testing.T) {
+	h := newHarness(t).start()
+	objects := h.publish(2, 100)
+	h.stop()
+	h.purge(objects[0], 1)
+	h.uploadAllowingPurged(objects[0])
+	h.ledger.Advance()
+	var searchCount atomic.Int64
+	h.config.FindCertificate = func(_ context.Context, epoch uint64) (certificate.Certificate, error) {
+		if searchCount.Add(1) == 1 {
+			return certificate.Certificate{}, ledger.ErrNotStored
+		}
+		return h.ledger.Certificate(epoch)
+	}
+	h.start()
+	waitUntil(t, "two searches have ended", func() bool { return searchCount.Load() > 2 })
+	h.purge(objects[1], 2)
+	waitUntil(t, "the other object is deleted", func() bool { return !h.isStored(objects[1]) })
+	h.stop()
+	requireEqual(t, "isStored", h.isStored(objects[0]), true)
 }

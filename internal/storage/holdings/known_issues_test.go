@@ -2,7 +2,9 @@ package holdings_test
 
 import (
 	"errors"
+	"os"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -25,11 +27,15 @@ func TestKnownIssuePinnedCopyMakesNoRoomForARepair(t *testing.T) {
 	knownissue.ExpectFailure(t, isEmpty, "isEmpty=%t for a displaced shard", isEmpty)
 }
 
-// The server is offline from the restore until the archive has passed the epoch of the lost upload.
+// The server is offline from the restore until the archive has passed the epoch of the lost upload, whose pin is of an earlier release.
 func TestKnownIssueLostRepublicationDelaysAPurge(t *testing.T) {
 	h := newHarness(t).start()
 	object := h.newObjects(1, 100)[0]
-	h.purgeAfterLostHistory(object, 3*h.config.Policy.ValidEpochCount, func() { h.uploadAllowingPurged(object) })
+	h.purgeAfterLostHistory(object, 3*h.config.Policy.ValidEpochCount, func() {
+		h.uploadAllowingPurged(object)
+		path := h.listPins()[0]
+		requireError(t, os.Rename(path, path[:strings.LastIndex(path, "-")]), nil)
+	})
 	knownissue.ExpectFailure(t, !h.isStored(object), "the purged object %s is still stored", object.ID)
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
 )
 
 // purgeBatchCount is the number of purged objects that are checked against the pins together.
@@ -65,7 +66,7 @@ func (s *Service) deletePurgedBatch(ids []content.ID) error {
 	}
 	var errs []error
 	for voidedEpoch, purged := range idsByVoidedEpoch {
-		isVoid := func(lastValidEpoch uint64) bool { return s.isReceiptVoid(lastValidEpoch, voidedEpoch) }
+		isVoid := func(pin objectstore.PinEpochs) bool { return s.isPinVoid(pin, voidedEpoch) }
 		errs = append(errs, s.afterRemoval(s.store.RemoveVoided(purged, isVoid, s.isExpired)))
 	}
 	return errors.Join(errs...)
@@ -121,13 +122,16 @@ func (s *Service) findPurged(objects []content.Object) ([]uint32, error) {
 	return purged, nil
 }
 
-// runUncommittedPurges is separate from the collector, since its search waits for peers.
+// runUncommittedPurges is separate from the collector, since its searches wait for peers.
 func (s *Service) runUncommittedPurges(ctx context.Context) {
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-time.After(s.config.Policy.AttestationInterval):
+		}
+		if s.config.FindCertificate != nil && s.isCaughtUp() {
+			s.findLostPins(ctx)
 		}
 		if s.config.FindUncommittedPurges != nil {
 			s.logFailure("delete purged objects ahead of the ledger", s.deleteUncommittedPurges(ctx))
@@ -147,7 +151,9 @@ func (s *Service) deleteUncommittedPurges(ctx context.Context) error {
 	// A ledger that has advanced may have an epoch that published the object again.
 	isLedgerUnchanged := func(content.ID) (bool, error) { return s.config.Ledger.Current() == state, nil }
 	for purgeEpoch, ids := range idsByPurgeEpoch {
-		isVoid := func(lastValidEpoch uint64) bool { return lastValidEpoch < s.config.Policy.MaxReceiptEpoch(purgeEpoch) }
+		isVoid := func(pin objectstore.PinEpochs) bool {
+			return pin.LastValidEpoch < s.config.Policy.MaxReceiptEpoch(purgeEpoch)
+		}
 		err = errors.Join(err, s.afterRemoval(s.store.RemoveVoided(ids, isVoid, isLedgerUnchanged)))
 	}
 	return err

@@ -8,6 +8,7 @@ import (
 	"io"
 	"iter"
 	"maps"
+	"slices"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
@@ -78,12 +79,14 @@ func (s *Service) MeasureMissing(shard uint32) (byteCount int64) {
 	return byteCount
 }
 
-// ListLostObjects returns the missing objects of claimed shards that this server has held. It does no I/O.
+// ListLostObjects returns the missing objects of claimed shards that this server has held, and during a drain
+// the quarantined ones of any shard. It may repeat an ID. It does no I/O.
 func (s *Service) ListLostObjects() (ids []content.ID) {
 	if s.isAdopting.Load() {
 		return nil
 	}
 	s.withLock(func() {
+		ids = slices.Collect(maps.Keys(s.quarantinedIDs))
 		for _, objects := range s.claims.missing {
 			for id, object := range objects {
 				if object.isLost {

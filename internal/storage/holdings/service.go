@@ -23,6 +23,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
@@ -62,6 +63,8 @@ type Config struct {
 	Ready <-chan struct{}
 	// FindUncommittedPurges, if set, returns the purges that are in effect in a certified epoch after that of state, with their epochs.
 	FindUncommittedPurges func(ctx context.Context, state *ledger.State) (map[content.ID]uint64, error)
+	// FindCertificate, if set, returns the certificate of a past epoch, also of one that the ledger skipped.
+	FindCertificate func(ctx context.Context, epoch uint64) (certificate.Certificate, error)
 	// QuotaBytes bounds the space of objects and temporary files; 0 is the disk, less a reserve.
 	QuotaBytes int64
 	// AdoptDirectories are existing trees whose files are served in place and never modified.
@@ -123,6 +126,8 @@ type Service struct {
 	// firstCopyShards and uncopiedShards are the arguments of SetFirstCopyShards.
 	firstCopyShards []uint32
 	uncopiedShards  attestation.ShardSet
+	// quarantinedIDs holds the live objects in the quarantine of a draining server, as of the collector's last pass.
+	quarantinedIDs map[content.ID]bool
 	// requiredShards is the argument of [Service.SetRequiredShards].
 	requiredShards attestation.ShardSet
 	surplus        map[uint32]*surplusShard
@@ -132,6 +137,8 @@ type Service struct {
 	// uploadTimes holds the time of the last upload to each shard, for Policy.SurplusDelay.
 	uploadTimes map[uint32]time.Time
 
+	// lostPins holds the pins whose recorded header is not that of the archive.
+	lostPins atomic.Pointer[map[objectstore.PinEpochs]bool]
 	// purgedRevision is the admin revision whose purges have all been carried out, or 0.
 	purgedRevision atomic.Uint64
 	isFull         atomic.Bool

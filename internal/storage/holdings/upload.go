@@ -147,11 +147,7 @@ func (s *Service) storeOffer(offer protocol.UploadOffer, header protocol.UploadH
 	for index, object := range offer.Objects {
 		ids[index] = object.ID
 	}
-	addPin := s.store.Pin
-	if !offer.AllowsPurged && s.config.Ledger.Current().Members.HasFormat(2) {
-		addPin = s.store.PinUnpurged
-	}
-	pin := addPin(s.getUploadEpoch(offer), offer.LastValidEpoch, ids)
+	pin := s.pinOffer(offer, ids)
 	defer pin.Close()
 	writer := s.newWriter(pin)
 	receipt := changeset.Receipt{LastValidEpoch: offer.LastValidEpoch, ObjectsHash: changeset.HashObjects(offer.Objects)}
@@ -186,6 +182,19 @@ func (s *Service) storeOffer(offer protocol.UploadOffer, header protocol.UploadH
 	signature := signing.Sign(s.config.Key, s.config.ArchiveID, receipt).Signature
 	s.metrics.receipts.Inc()
 	return protocol.UploadResult{Receipt: &signature}, nil
+}
+
+// pinOffer pins ids from the newest epoch that is known to precede offer. The publisher may be ahead of this server.
+func (s *Service) pinOffer(offer protocol.UploadOffer, ids []content.ID) *objectstore.Pin {
+	state := s.config.Ledger.Current()
+	if offer.AllowsPurged { // Its receipt lasts longer, and is refused by a server that is behind.
+		return s.store.PinAtHeader(state.Header.Epoch, state.Header.UnixMilli, offer.LastValidEpoch, ids)
+	}
+	uploadEpoch := max(state.Header.Epoch, s.estimatePublisherEpoch(offer.LastValidEpoch))
+	if state.Members.HasFormat(2) {
+		return s.store.PinUnpurged(uploadEpoch, offer.LastValidEpoch, ids)
+	}
+	return s.store.Pin(uploadEpoch, offer.LastValidEpoch, ids)
 }
 
 // admitUpload checks everything that can be checked before the disk is touched.

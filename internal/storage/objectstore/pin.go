@@ -23,6 +23,8 @@ const (
 	unsyncedSuffix = ".new"
 	// unpurgedSuffix marks a pin of [Store.PinUnpurged].
 	unpurgedSuffix = "-unpurged"
+	// headerTimePrefix starts the last field in the name of a pin of [Store.PinAtHeader].
+	headerTimePrefix = "t"
 )
 
 // pinTable indexes the pin files. Their IDs stay on disk: only deletion, which is rare, reads them.
@@ -104,6 +106,11 @@ func (s *Store) Pin(uploadEpoch, lastValidEpoch uint64, ids []content.ID) *Pin {
 // is therefore later than its receipt, so [Store.RemoveVoided] ignores the pin whatever its epochs.
 func (s *Store) PinUnpurged(uploadEpoch, lastValidEpoch uint64, ids []content.ID) *Pin {
 	return s.addPin(uploadEpoch, lastValidEpoch, ids, unpurgedSuffix)
+}
+
+// PinAtHeader is [Store.Pin] that also records the time of the header of uploadEpoch, which tells histories apart.
+func (s *Store) PinAtHeader(uploadEpoch uint64, headerUnixMilli int64, lastValidEpoch uint64, ids []content.ID) *Pin {
+	return s.addPin(uploadEpoch, lastValidEpoch, ids, fmt.Sprintf("-%s%d", headerTimePrefix, headerUnixMilli))
 }
 
 func (s *Store) addPin(uploadEpoch, lastValidEpoch uint64, ids []content.ID, nameSuffix string) *Pin {
@@ -276,6 +283,8 @@ type PinEpochs struct {
 	LastValidEpoch, UploadEpoch uint64
 	// HasUploadEpoch is false for a pin whose name has only two fields, as earlier releases write it.
 	HasUploadEpoch bool
+	// HeaderUnixMilli is 0 unless the pin is of [Store.PinAtHeader].
+	HeaderUnixMilli int64
 }
 
 func parsePinName(name string) (epochs PinEpochs, err error) {
@@ -284,8 +293,27 @@ func parsePinName(name string) (epochs PinEpochs, err error) {
 		epochs.UploadEpoch, err = strconv.ParseUint(fields[2], 10, 64)
 		epochs.HasUploadEpoch = err == nil
 	}
+	if len(fields) == 4 && epochs.HasUploadEpoch && strings.HasPrefix(fields[3], headerTimePrefix) {
+		epochs.HeaderUnixMilli, _ = strconv.ParseInt(strings.TrimPrefix(fields[3], headerTimePrefix), 10, 64) // It is 0 for other text.
+	}
 	epochs.LastValidEpoch, err = strconv.ParseUint(fields[0], 10, 64)
 	return epochs, err
+}
+
+// ListPinHeaders returns the distinct epochs of the pins of [Store.PinAtHeader]. It does no I/O.
+func (s *Store) ListPinHeaders() map[PinEpochs]bool {
+	s.pins.mutex.Lock()
+	defer s.pins.mutex.Unlock()
+	pins := map[PinEpochs]bool{}
+	for name := range s.pins.entries {
+		if !strings.Contains(name, "-"+headerTimePrefix) {
+			continue
+		}
+		if epochs, _ := parsePinName(name); epochs.HeaderUnixMilli != 0 { // The table has only names that parse.
+			pins[epochs] = true
+		}
+	}
+	return pins
 }
 
 // VisitPinned calls visit with each ID of the pins that have not expired at epoch. It stops at the first error.

@@ -17,6 +17,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/catalog"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/holdings"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/placement"
@@ -25,8 +26,12 @@ import (
 
 const testShardBits = 4
 
-// unusedNetwork is never called, since no test here damages a small file.
-type unusedNetwork struct{ Network }
+// failingNetwork reaches no peer.
+type failingNetwork struct{}
+
+func (failingNetwork) Call(context.Context, signing.PublicKey, string, []byte) ([]byte, error) {
+	return nil, io.ErrClosedPipe
+}
 
 // fixture runs server 0 with a real ledger and real storage. Its peers exist only in the
 // snapshot, where each is an audited holder of its own shards unless it has failed.
@@ -84,7 +89,7 @@ func openFixture(t *testing.T, archive membershiptest.Archive, serverIndex int, 
 	f.holdings = storage
 	f.Service, err = New(Config{
 		Server: key.Public(), Policy: policy, Ledger: f.ledger, Holdings: f.holdings, Downloader: f, Snapshot: f.takeSnapshot,
-		Network: unusedNetwork{},
+		Network: failingNetwork{},
 		Locator: &catalog.Locator{Self: key.Public(), ShardBits: testShardBits, Snapshot: f.takeSnapshot},
 	})
 	if err != nil {
@@ -121,6 +126,8 @@ func (f *fixture) takeSnapshot() *audit.Snapshot {
 		status := &audit.ServerStatus{Index: index, Key: server.Key, OperatorIndex: index, State: audit.Verified, PublicURL: "http://" + server.Name, Claimed: inventory, Audited: inventory}
 		if index != 0 {
 			status.Claimed.Missing, status.Audited.Missing = f.lost, f.lost
+		} else {
+			status.Draining = f.holdings.IsDraining()
 		}
 		if f.arePeersAttesting {
 			status.AttestedAt, status.Epoch = time.Now(), f.ledger.Current().Header.Epoch

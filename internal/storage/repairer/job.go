@@ -126,8 +126,13 @@ func (s *Service) selectForFullServer(t task, missing []content.Object) []conten
 	if t.isEmergency && sumFootprints(missing) <= s.config.Holdings.GetRepairBytes() {
 		return missing
 	}
-	lost := s.config.Holdings.ListLostObjects()
-	return slices.DeleteFunc(missing, func(object content.Object) bool { return !slices.Contains(lost, object.ID) })
+	isLost := map[content.ID]bool{}
+	for _, id := range s.config.Holdings.ListLostObjects() {
+		if content.Shard(id, s.config.Policy.ShardBits) == t.shard {
+			isLost[id] = true
+		}
+	}
+	return slices.DeleteFunc(missing, func(object content.Object) bool { return !isLost[object.ID] })
 }
 
 func sumFootprints(objects []content.Object) (byteCount int64) {

@@ -169,3 +169,25 @@ func TestDrainingServerFetchesOnlyTheFilesThatItHasLost(t *testing.T) {
 		t.Errorf("the draining server stores %d new files, expected none", actual)
 	}
 }
+
+// The losses exceed what an inventory lists, so the server retracts their shards.
+func TestDrainingServerFetchesEveryQuarantinedFile(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 7)
+	objects := f.publish(100)
+	f.waitUntilStored(objects)
+	f.edit(func() {
+		f.beforeRead = func(context.Context, download.Request) error { return download.ErrUnavailable }
+	})
+	err := f.holdings.SetDraining(true)
+	for _, object := range objects {
+		name := object.ID.String()
+		err = errors.Join(err, os.WriteFile(filepath.Join(f.dataDirectory, "objects", name[:2], name), make([]byte, object.Size), 0o600))
+	}
+	f.waitUntil("no shard is assigned", func() bool { return len(f.holdings.SurplusShards()) > 0 })
+	if err := errors.Join(err, f.holdings.Scrub(t.Context())); err != nil {
+		t.Fatal(err)
+	}
+	f.edit(func() { f.beforeRead = nil })
+	f.waitUntil("the files are stored", func() bool { return f.countStored(objects) == len(objects) })
+}
