@@ -15,4 +15,5 @@ Rejected: no takeover after a safe drain, since it would narrow the promise that
 **Open.** Saving still stops if the standby and another voter stop before the former voter has returned: `TestKnownIssueDrainedStandbyStopsWithATakenOverVote`.
 By the code, a drained standby that precedes the former voter on the list also keeps the vote. A repeated `drain` checks the quorum again.
 
-A fix is left to try: make no takeover once a drain was reported as safe, if the promise of a takeover may exclude such a server.
+**No fix can exist** within the promises. When the voter stops, the standby cannot know whether it will be switched off, and the manual promises that the next verified standby takes the vote.
+If the voter never returns and another operator stops, only that takeover keeps the quorum. After it, two of the four voters are offline in the test, and any progress could fork.

@@ -36,4 +36,8 @@ Shortening the 90 s instead would unverify honest servers during a large import.
 
 **Undone for `holders`**, which then [counted a minority's sample](holders-counts-minority-sample.md).
 
-**Open:** `TestKnownIssueFullAuditorDelaysHoldersWithoutHistory`. A fix is left to try: measure the auditor's lag from the certified time of the epoch that it lacks.
+**Open:** `TestKnownIssueFullAuditorDelaysHoldersWithoutHistory`.
+
+**No fix can exist** within the minute, for a reader without history. It must tell an auditor that has lacked an epoch for a minute from one that has lacked it for a second, whose sample still counts.
+The newest attestations can be equal in both cases. The time of that epoch's header does not separate them: it is set at the proposal, and a locked header can be certified any time later.
+Only the following header bounds the certificate's time, and in an idle archive that comes a minute later. Waiting in `holders` for a further attestation would only move the delay into the command.

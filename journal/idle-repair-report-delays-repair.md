@@ -14,4 +14,5 @@ Found by the third core tester, a model: `core3/idle-repair-report-delays-repair
 
 **Open.** A liar that names the right shard, with no cursor, still gets the whole deadline: `TestKnownIssueFalseStartDelaysALargeRepair`. Its attestations equal those of an honest server in the middle of one large file.
 
-**A fix is left to try:** the holders know whether they are sending the shard, and the next repairer could ask them. Joining regardless would make every ranked server share 3 sources for each large shard.
+**No fix can exist** that tells the two apart. Asking the holders whether they are sending the shard fails against a liar that downloads it at 256 KiB/s and discards it at the end:
+until the deadline, every server receives the same messages as from an honest repairer on a slow link. Joining regardless would make every ranked server share 3 sources for each large shard.

@@ -11,6 +11,9 @@ A shard that it then repairs counts only for the files up to that epoch.
 |---|---|
 | An epoch for each shard | Released servers reject an attestation with an unknown field |
 | Retract the shards that hold the epoch back | Their older files lose an audited holder, perhaps their last. A full server cannot complete those shards to claim them again |
+| Retract only those that 4 other operators hold completely | Their older files then show one holder too few, which is the same error for more files |
+| List more new files | It moves the bound from 16 to at most 256, and takes the room for damage |
 
-**A fix is left to try:** retract only those shards that 4 other operators hold completely, as a displacement does. One shard without such holders would still hold the epoch back,
-so a complete fix needs a new attestation format.
+**No fix can exist** in this format. Let the server store an old file of shard A and a new file of shard B, and lack 257 files of A that were added between the two.
+An inventory that covers both stored files names A, and an epoch at or after the new file. It then covers at least one absent file, which is a false claim.
+So every true inventory omits a stored file. Released servers reject an attestation with more IDs or another field.

@@ -48,3 +48,21 @@ func TestKnownIssueOversizedFileKeepsAnUpgradedServerUnverified(t *testing.T) {
 		knownissue.ExpectFailure(m.t, status.State == audit.Verified, "the upgraded server has cause=%s", status.Cause)
 	})
 }
+
+// Every signer is restored from a backup between its receipt and the certificate, so no server can fetch the files.
+func TestKnownIssueReceiptsOfALostHistoryUnverifyEveryHolder(t *testing.T) {
+	runMesh(t, 4, func(m *testMesh) {
+		files, all := testFiles()[150:154], m.listRunning()
+		for _, index := range all {
+			m.servers[index].holdings.edit(func(h *fakeHoldings) { h.deleteFiles(files) })
+			m.restartServer(index)
+		}
+		time.Sleep(time.Minute)
+		m.waitForState(time.Minute, audit.Verified, all...)
+		m.commitReceipts(files, nil, all...)
+		time.Sleep(30 * time.Minute)
+		status := m.getStatus(1, 0)
+		knownissue.ExpectFailure(m.t, status.State == audit.Verified, "the restored server has cause=%s", status.Cause)
+		m.requireCause(all, audit.CauseFalseReceipt, all...)
+	})
+}
