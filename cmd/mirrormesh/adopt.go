@@ -6,7 +6,6 @@ import (
 	"io"
 	"net/http"
 	"os"
-	"path/filepath"
 	"slices"
 	"time"
 
@@ -50,7 +49,7 @@ run; the server also notices changes by itself. For a new server, use 'mirrormes
 
 // addAdoptDirectory returns once the server runs with directory in its configuration.
 func (s *localServer) addAdoptDirectory(ctx context.Context, directory string) error {
-	directory, err := filepath.Abs(directory)
+	directory, err := makeAbsolute(directory)
 	if err != nil {
 		return err
 	}

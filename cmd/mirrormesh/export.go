@@ -77,7 +77,11 @@ func (f exportFlags) selectBaseURL(ctx context.Context, archive *client.Client, 
 	return address, nil
 }
 
-func (f exportFlags) run(command *cobra.Command, archive *client.Client, format, directory string) error {
+func (f exportFlags) run(command *cobra.Command, archive *client.Client, format, directory string) (err error) {
+	f.output, err = resolveParentSegments(f.output)
+	if err != nil {
+		return fmt.Errorf("find the output directory: %w", err)
+	}
 	baseURL, err := f.selectBaseURL(command.Context(), archive, format)
 	if err != nil {
 		return err

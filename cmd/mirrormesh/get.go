@@ -110,6 +110,10 @@ func (o *getOptions) downloadFile(command *cobra.Command, archive *client.Client
 	var result client.ReadResult
 	var outputPath string
 	var err error
+	o.output, err = resolveParentSegments(o.output)
+	if err != nil {
+		return fmt.Errorf("find the output directory: %w", err)
+	}
 	if o.output == "-" {
 		_, err = read(ctx, o.read, command.OutOrStdout())
 	} else {

@@ -112,6 +112,10 @@ func drawFirstRevision() (uint64, error) {
 }
 
 func runInit(command *cobra.Command, global *globalOptions, flags *initFlags, directory string) error {
+	directory, err := resolveParentSegments(directory)
+	if err != nil {
+		return err
+	}
 	if err := flags.complete(directory); err != nil {
 		return err
 	}

@@ -65,6 +65,10 @@ func (f *joinFlags) buildRequest(state changeContext, serverKey signing.PublicKe
 }
 
 func runJoin(global *globalOptions, state changeContext, flags *joinFlags, directory string) error {
+	directory, err := resolveParentSegments(directory)
+	if err != nil {
+		return err
+	}
 	ctx, serverKey := state.command.Context(), signing.GenerateKey()
 	change, signers, err := flags.buildRequest(state, serverKey.Public())
 	if err != nil {

@@ -142,6 +142,7 @@ func runCommandLine(ctx context.Context, arguments []string, stdout, stderr io.W
 	root.SetErr(stderr)
 	started := false
 	trackStart(root, &started)
+	addCompletionCommand(root)
 	command, err := root.ExecuteContextC(ctx)
 	if writeErr := output.firstErr.Load(); err == nil && writeErr != nil {
 		started, err = true, fmt.Errorf("the output is incomplete: %w", *writeErr)

@@ -103,13 +103,13 @@ func (f *setupFlags) complete(directory string) error {
 	} else if settings.DataDirectory == "" {
 		settings.DataDirectory = "data"
 	} else {
-		settings.DataDirectory, err = filepath.Abs(settings.DataDirectory)
+		settings.DataDirectory, err = makeAbsolute(settings.DataDirectory)
 		if err != nil {
 			return err
 		}
 	}
 	for index, directory := range settings.Storage.AdoptDirectories {
-		settings.Storage.AdoptDirectories[index], err = filepath.Abs(directory)
+		settings.Storage.AdoptDirectories[index], err = makeAbsolute(directory)
 		if err != nil {
 			return err
 		}

@@ -323,6 +323,16 @@ class CacheTest(unittest.TestCase):
             with self.subTest(protocol=protocol, path="malformed"):
                 self.assertRaises(ValueError, fs.cat, [path, "data/../empty"], on_error="omit")
 
+    def test_full_volume_raises_in_a_sparse_file_cache(self) -> None:
+        cached = fsspec.filesystem("blockcache", fs=self.fs, cache_storage=str(self.directory))
+        write_part = os.pwrite
+        for name, fs, options in (("blockcache", cached, {}), ("mmap", self.fs, {"cache_type": "mmap"})):
+            with self.subTest(name), fs.open("data/large.bin", **options) as file:
+                with mock.patch("os.pwrite", side_effect=OSError(errno.ENOSPC, "injected")):
+                    self.assertRaisesRegex(OSError, "injected", file.read)  # A write to a mapping would get SIGBUS.
+                with mock.patch("os.pwrite", lambda output, data, offset: write_part(output, data[:99999], offset)):
+                    self.assertTrue(file.read() == LARGE_CONTENT)
+
     def test_get_preserves_an_exclusive_lock(self) -> None:
         def assert_locked(*_: Any) -> None:
             with path.open("rb") as reader:

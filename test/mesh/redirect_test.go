@@ -75,6 +75,13 @@ func TestStableAddressRedirectsOnlyToNearUsableMirrors(t *testing.T) {
 			}
 		})
 	}
+	for _, task := range []string{"Update a file", "Resume a file"} {
+		t.Run(task, func(t *testing.T) {
+			replacer := strings.NewReplacer("FILE", "16385", "PATH", "tree/sizes/16385", "/epochs/N", "")
+			command := strings.Fields(replacer.Replace(strings.Join(findManualCommand(t, task, address), " ")))
+			requireFile(t, filepath.Join(runClient(t, t.TempDir(), command...), "16385"), tree["sizes/16385"])
+		})
+	}
 	t.Run("aria2", func(t *testing.T) {
 		directory := runClient(t, t.TempDir(), "aria2c", fileURL)
 		requireFile(t, filepath.Join(directory, "16385"), tree["sizes/16385"])

@@ -1,0 +1,27 @@
+package main
+
+import (
+	"io"
+	"os/exec"
+	"strings"
+	"testing"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testprogram"
+)
+
+func TestBashCompletionQuotesEveryName(t *testing.T) {
+	testprogram.Require(t, "bash")
+	var script strings.Builder
+	if exitCode := runCommandLine(t.Context(), []string{"completion", "bash"}, &script, io.Discard); exitCode != exitSuccess {
+		t.Fatalf("exitCode=%d, expected 0", exitCode)
+	}
+	const complete = `completions=("$@") cur=d/; __mirrormesh_handle_standard_completion_case; printf '<%s>' "${COMPREPLY[@]}"`
+	for expected, names := range map[string][]string{
+		"<d/\\`a\\ b\\`1><d/\\`a\\ b\\`2>": {"d/`a b`1", "d/`a b`2"}, `<d/\$\(a\)\;>`: {"d/$(a);"}, "<d/a><d/b/>": {"d/a", "d/b/"}, "<>": {"other"},
+	} {
+		command := exec.CommandContext(t.Context(), "bash", append([]string{"-c", script.String() + complete, "bash"}, names...)...)
+		if actual, err := command.Output(); string(actual) != expected || err != nil {
+			t.Errorf("names=%q: replies=%s error=%v, expected %s", names, actual, err, expected)
+		}
+	}
+}
