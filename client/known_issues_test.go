@@ -10,13 +10,6 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/knownissue"
 )
 
-func TestKnownIssueAbandonedChangeUndoesAnotherMachinesPublish(t *testing.T) {
-	t.Parallel()
-	f := newAbandonedChangeFixture(t, "directory/file")
-	publishStoredFile(t, f.openPublisher(t, t.TempDir()), client.PublishOptions{})
-	knownissue.ExpectFailure(t, !f.isChangeValid(), "the abandoned change is valid after a publish with another state directory")
-}
-
 func TestKnownIssueIsolatedServerServesARetiredFile(t *testing.T) {
 	t.Parallel()
 	mesh := apitest.Start(t, 4)

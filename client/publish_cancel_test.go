@@ -11,6 +11,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset/changesettest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/peer/transport/transporttest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/api/apitest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/knownissue"
 )
@@ -18,6 +19,7 @@ import (
 // abandonedChangeFixture is a mesh with an undecided change, which stays with a voter whose status no client receives.
 type abandonedChangeFixture struct {
 	mesh           *apitest.Mesh
+	network        *transporttest.Mesh
 	stateDirectory string
 	publisher      *client.Publisher
 	change         changeset.Change
@@ -36,6 +38,7 @@ func newAbandonedChangeFixture(t *testing.T, path string) *abandonedChangeFixtur
 		cancel()
 		return protocol.ChangeResult{}
 	})
+	f.network = serveIntents(t, f.mesh)
 	newPublishStep("other", "wrong")(f.mesh) // The mock holders pass a spot check only of published bytes.
 	f.publisher = f.openPublisher(t, f.stateDirectory)
 	if _, err := f.publisher.Publish(ctx, []client.SourceFile{newSourceFile(path, "wrong")}, client.PublishOptions{Replace: true}); err == nil || pending.Load() == nil {

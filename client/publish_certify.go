@@ -25,8 +25,12 @@ func (p *publication) certifyOperations(ctx context.Context, operations []change
 	}
 	publication := changeset.Publication{LastValidEpoch: p.computeLastValidEpoch(), Operations: operations, Precondition: precondition}
 	change := changeset.Change{Files: &changeset.FileChange{Publication: signing.Sign(p.key, p.client.archiveID, publication), Receipts: receipts}}
+	closeIntent, err := p.registerIntent(ctx, publication, change.Files.Publication.Payload)
+	if err != nil {
+		return err
+	}
 	closeRecord := p.client.pending.recordPublication(publication.LastValidEpoch)
-	err := p.client.certifyChangeOnLink(ctx, &p.uplink, &p.submissionRetryCount, change, p.Timeout, listPaths(operations), func(ctx context.Context) (bool, error) {
+	err = p.client.certifyChangeOnLink(ctx, &p.uplink, &p.submissionRetryCount, change, p.Timeout, listPaths(operations), func(ctx context.Context) (bool, error) {
 		states, err := p.findOperationStates(ctx, operations)
 		if err != nil {
 			return false, err
@@ -38,6 +42,7 @@ func (p *publication) certifyOperations(ctx context.Context, operations []change
 		return pendingCount == 0, err
 	})
 	closeRecord(isDecided(err))
+	closeIntent(err)
 	return err
 }
 

@@ -20,11 +20,22 @@ const (
 	minorityWaitTimeout = 5 * time.Second
 )
 
-// isOvertaken reports, for a plan with an unchanged file, whether a change that was pending has made it wrong.
-// Such a file has no operation, so no prior keeps an earlier command that failed from changing it later.
+// isOvertaken reports, for a plan with an unchanged file or a directory, whether a change that was pending has made it wrong.
+// Such a file, or an absent path, has no operation, so no prior keeps an earlier command that failed from changing it later.
 func (p *publication) isOvertaken(ctx context.Context) (bool, error) {
-	if p.options.DryRun || !slices.ContainsFunc(p.files, func(file plannedFile) bool { return file.Action == ActionUnchanged }) {
+	hasUnchanged := slices.ContainsFunc(p.files, func(file plannedFile) bool { return file.Action == ActionUnchanged })
+	if p.options.DryRun || (!hasUnchanged && p.options.Directory == "") {
 		return false, nil
+	}
+	paths, err := p.computeCoveringRange()
+	if err == nil {
+		err = p.resolveIntents(ctx, p.members, paths)
+	}
+	if err != nil {
+		return false, err
+	}
+	if !hasUnchanged {
+		return p.isOutdated(ctx, p.client.Epoch().Number)
 	}
 	for startTime := time.Now(); ; {
 		poll, err := retryUnavailable(ctx, p.Timeout, p.client.pollPendingChanges)
@@ -48,6 +59,23 @@ func (p *publication) isOvertaken(ctx context.Context) (bool, error) {
 			return false, err
 		}
 	}
+}
+
+// computeCoveringRange returns the least range that holds the source paths and the directory. The plan has either.
+func (p *publication) computeCoveringRange() (paths manifest.PathRange, _ error) {
+	if p.options.Directory == "" {
+		paths = manifest.NewPathRange(p.files[0].Path, p.files[0].Path)
+	} else if directory, err := parseDirectory(p.options.Directory); err != nil {
+		return paths, err
+	} else {
+		paths = manifest.NewDirectoryRange(directory)
+	}
+	for _, file := range p.files {
+		if paths.Start = min(paths.Start, file.Path); paths.IsBefore(file.Path) {
+			paths = manifest.NewPathRange(paths.Start, file.Path)
+		}
+	}
+	return paths, nil
 }
 
 // isOutdated reports whether a path of the plan, or the set of extra paths, has changed by epoch or later.

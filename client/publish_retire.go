@@ -89,6 +89,13 @@ func (p *Publisher) PlanRetirement(ctx context.Context, path string, options Ret
 	if err == nil && !options.DryRun {
 		err = p.cancelAbandonedChanges(ctx)
 	}
+	if err == nil && !options.DryRun {
+		paths := manifest.NewPathRange(path, path)
+		if options.Recursive {
+			paths.End = manifest.NewDirectoryRange(path).End
+		}
+		err = p.resolveIntents(ctx, members, paths)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -14,14 +14,14 @@ a record too, and the next command cancels it before it plans. No voter's honest
 | Cancellations by path | The paths would be certified state, which every client fetches with the membership |
 | A short validity that the command renews | In epochs, a busy mesh expires a large change on its way. In header time, a locked proposal outlasts it |
 
-**Still open.** A command with another state directory, or an unwritable one, has no record. It can be undone by a change that was submitted in the last minute, is in a locked proposal,
-waits in a paused server's socket, or is kept by a faulty server: `TestKnownIssueAbandonedChangeUndoesAnotherMachinesPublish`. When to cancel is the client's decision, so a better rule needs no new format.
+**Another machine** has no record. Its command could be undone by a change that was submitted in the last minute, was in a locked proposal,
+waited in a paused server's socket, or was kept by a faulty server. [Intents](#intents) cover that case.
 
 **Tests,** seen to fail: `TestUnchangedPublishCancelsAnAbandonedChange`, `TestRetirementCancelsAnAbandonedAddition` and `TestVotersDropAChangeThatNobodyResubmits`.
 `TestCancellationExpiresEarlierPublications` has the rule.
 
 **Real processes,** with a proxy that delivers the change after the later command (one run each): before the fix it took effect after exit code 5, after SIGKILL,
-and after "not found" from `retire`. Now it does in none of these, and still does with another cache directory.
+and after "not found" from `retire`. Now it does in none of these.
 
 **Cost.** One directory sync for each submission. After an abandoned change, one more epoch, and running commands whose changes are no newer submit them again.
 
@@ -29,4 +29,32 @@ and after "not found" from `retire`. Now it does in none of these, and still doe
 A `publish` of 5,000 files over 2 Mbit/s did not, beside a publisher that repeated an unchanged file every 3 s: it exited 5 after 84, 65 and 82 s with nothing saved, against success after 23, 24 and 23 s.
 That breaks saving with a quorum and no fault.
 
-**A fix is left to try:** a publisher could register each submission with a quorum of voters before it sends it, so that any command can find an abandoned one. That needs a new request, durable state and a round trip for each save.
+## Intents
+
+**Fix,** by the publishing fixer, a model. A client [registers](../docs/design/uploads.md#intents) each publication with more voters than a quorum can do without, and only then sends it. A later command lists those of its paths at a quorum,
+and cancels only if one is no longer renewed. So it finds the change wherever that waits, and leaves running commands alone. No certified rule changes, and no intent affects a vote.
+
+| Rejected | Why |
+|---|---|
+| Voters refuse a change whose submitter has left | A locked proposal is never refused, and a request in a paused server's socket looks new |
+| Voters refuse a change that is older than a later one of its paths | Priors do that already. The later command has no change |
+| A precondition that a running command renews | Only a change makes it false |
+| Register with a quorum | A client can save through a server that reaches only a proposer and a third of the voters |
+
+**Tests.** `TestPublishCancelsTheAbandonedChangeOfAnotherMachine` is the former expected failure, in a mesh that serves the route. `client/publish_intent_test.go` and `internal/consensus/intent` have the others.
+
+**Real processes,** 4 servers, one run each. A proxy delivered the change after a command with another cache directory:
+
+| Case | Before | Now |
+|---|---|---|
+| Exit code 5, a restart of every server, `publish` | Undone | Kept |
+| The same with `retire` | The file appeared | It stayed absent |
+| SIGKILL, `publish` | Undone | Kept; the command took 7.7 s |
+| 5,000 files over 2 Mbit/s, beside an unchanged `publish` every 3 s | 30 s | 31 s |
+| The same, with that file between the 5,000 | 32 s | 31 s; the other commands took up to 4.5 s |
+
+**Cost.** Each save takes one more round trip to a server and from it to a third of the voters, and a synced file on each voter. Not measured on a wide-area network.
+A listing takes another, and about 4 s beside a slow change of the same range of paths. Without a quorum, the `publish` of a directory now waits before its upload.
+
+**Still open.** The answers are one server's word, and the two sets of voters may share only one: `TestKnownIssueLyingServerHidesAnAbandonedChange`. An intent is also missed if those voters have lost their disks or votes,
+or if the client or the server is an earlier build. Answers that a quorum signs would cover the liar, and were not tried.

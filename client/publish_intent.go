@@ -1,0 +1,96 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/backoff"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
+)
+
+const (
+	// intentRenewalInterval separates the renewals that show that a call still waits for its publication.
+	intentRenewalInterval = 2 * time.Second
+	// intentReleaseTimeout bounds a release. A lost one costs a later call a wait and a cancellation.
+	intentReleaseTimeout = time.Second
+)
+
+// registerIntent returns once the voters can name publication to any later call, also on another machine. It precedes
+// the submission, and closeIntent takes its result. Before format 3 nothing could cancel the publication, so it does nothing.
+func (p *publication) registerIntent(ctx context.Context, publication changeset.Publication, payload []byte) (closeIntent func(error), _ error) {
+	if !p.client.members.Load().HasFormat(3) {
+		return func(error) {}, nil
+	}
+	paths := listPaths(publication.Operations)
+	request := protocol.IntentRequest{
+		Action: protocol.RegisterIntent, LastValidEpoch: publication.LastValidEpoch, Paths: manifest.NewPathRange(slices.Min(paths), slices.Max(paths)),
+		PublicationHash: signing.HashBytes("publication/1", payload), Operation: publication.Operations[0],
+	}
+	if _, err := p.retryIntentRequest(ctx, request, p.Timeout, func() { p.submissionRetryCount.Add(1) }); err != nil {
+		return nil, err
+	}
+	var renewals sync.WaitGroup
+	renewalContext, stopRenewals := context.WithCancel(ctx)
+	renewals.Go(func() {
+		for wakeup.Sleep(renewalContext, intentRenewalInterval) == nil {
+			_, _ = p.sendIntentRequest(renewalContext, request) // At worst another call cancels the publication, which is then signed again.
+		}
+	})
+	return func(err error) {
+		stopRenewals()
+		renewals.Wait()
+		// After these errors the prior of request.Operation may still match. A false precondition stays false.
+		if rejection, isRejected := errors.AsType[*changeset.Rejection](err); (err != nil && isDecided(err)) || (isRejected && rejection.Code == changeset.CodePrecondition) {
+			releaseContext, cancel := context.WithTimeout(ctx, intentReleaseTimeout)
+			defer cancel()
+			request.Action = protocol.ReleaseIntent
+			_, _ = p.sendIntentRequest(releaseContext, request)
+		}
+	}, nil
+}
+
+// retryIntentRequest is sendIntentRequest with retries for timeout, and calls onFailure before each.
+func (p *Publisher) retryIntentRequest(ctx context.Context, request protocol.IntentRequest, timeout time.Duration, onFailure func()) (protocol.IntentResult, error) {
+	requestContext, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for retryCount := 0; ; retryCount++ {
+		result, err := p.sendIntentRequest(requestContext, request)
+		if err == nil {
+			return result, nil
+		}
+		onFailure()
+		if wakeup.Sleep(requestContext, backoff.ComputeDelay(firstRetryDelay, maxRetryDelay, retryCount)) != nil {
+			if ctx.Err() != nil {
+				return result, context.Cause(ctx)
+			}
+			return result, fmt.Errorf("%w: the change was not certified, since no server reached the voters within timeout=%v; `mirrormesh status` says whether the mesh has a quorum", ErrUnavailable, timeout)
+		}
+	}
+}
+
+// sendIntentRequest returns an empty result if a server lacks the route, or refuses the key, which a submission then reports.
+func (p *Publisher) sendIntentRequest(ctx context.Context, request protocol.IntentRequest) (protocol.IntentResult, error) {
+	c := p.client
+	body := signing.Encode(signing.Sign(p.key, c.archiveID, request))
+	return askServers(ctx, c, func(ctx context.Context, target *server) (protocol.IntentResult, error) {
+		data, err := c.callTarget(ctx, target, http.MethodPost, protocol.IntentsRoute, body, protocol.MaxIntentResultBytes)
+		if err == nil {
+			return signing.Decode[protocol.IntentResult](data)
+		}
+		if refusal, isRefusal := errors.AsType[*download.StatusError](err); isRefusal &&
+			slices.Contains([]int{http.StatusForbidden, http.StatusNotFound, http.StatusMethodNotAllowed}, refusal.Status) {
+			err = nil
+		}
+		return protocol.IntentResult{}, err
+	})
+}
