@@ -142,6 +142,8 @@ func (p *publication) replicateItems(ctx context.Context, items []upload.Item, t
 // kept, when receipts are too few or have expired, or the precondition has failed.
 func (p *publication) saveItems(ctx context.Context, operations []changeset.Operation, items []upload.Item, state batchUpload) error {
 	var deadline time.Time
+	var reserved reservation
+	defer reserved.releasePaths()
 	for retryCount := 0; ; retryCount++ {
 		delay := backoff.ComputeDelay(firstRetryDelay, maxRetryDelay, retryCount)
 		err := p.uploadAndCertify(ctx, operations, items, state)
@@ -150,10 +152,13 @@ func (p *publication) saveItems(ctx context.Context, operations []changeset.Oper
 		if !errors.Is(err, upload.ErrTooFewReceipts) && !errors.Is(err, errPartlyApplied) && !isRetryableRejection(err) {
 			return err
 		}
-		if isRejected {
-			p.recordRejection(rejection)
-			if rejection.Code == changeset.CodePrecondition { // The mesh is saving, and a longer wait ends no contention.
-				delay = firstRetryDelay
+		if isRejected && rejection.Code == changeset.CodeReceipts {
+			p.receiptRejectionEpoch.Store(p.client.Epoch().Number)
+		}
+		if isPreconditionRejection(err) {
+			delay = firstRetryDelay // The mesh is saving, and a longer wait ends no contention.
+			if err := reserved.reservePaths(ctx, p, operations[0]); err != nil {
+				return err
 			}
 		}
 		if errors.Is(err, upload.ErrRejected) {
@@ -187,16 +192,6 @@ func (p *publication) saveItems(ctx context.Context, operations []changeset.Oper
 		if len(operations) == 0 {
 			return nil
 		}
-	}
-}
-
-// recordRejection keeps what the next attempt needs in order to avoid rejection.
-func (p *publication) recordRejection(rejection *changeset.Rejection) {
-	switch {
-	case rejection.Code == changeset.CodeReceipts:
-		p.receiptRejectionEpoch.Store(p.client.Epoch().Number)
-	case rejection.Code == changeset.CodePrecondition && p.isUnrelatedPath(rejection.Path):
-		p.unrelatedChangeCount.Add(1)
 	}
 }
 

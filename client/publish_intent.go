@@ -36,8 +36,25 @@ func (p *publication) registerIntent(ctx context.Context, publication changeset.
 		Action: protocol.RegisterIntent, LastValidEpoch: publication.LastValidEpoch, Paths: manifest.NewPathRange(slices.Min(paths), slices.Max(paths)),
 		PublicationHash: signing.HashBytes("publication/1", payload), Operation: publication.Operations[0],
 	}
-	if _, err := p.retryIntentRequest(ctx, request, p.Timeout, func() { p.submissionRetryCount.Add(1) }); err != nil {
+	result, endIntent, err := p.holdIntent(ctx, request)
+	if err != nil {
 		return nil, err
+	}
+	if err := p.waitForReservations(ctx, request, result); err != nil {
+		endIntent(true)
+		return nil, err
+	}
+	return func(err error) {
+		// After these errors the prior of request.Operation may still match. A false precondition stays false.
+		endIntent((err != nil && isDecided(err)) || isPreconditionRejection(err))
+	}, nil
+}
+
+// holdIntent registers request, and renews it until endIntent is called.
+func (p *publication) holdIntent(ctx context.Context, request protocol.IntentRequest) (_ protocol.IntentResult, endIntent func(isReleased bool), _ error) {
+	result, err := p.retryIntentRequest(ctx, request, p.Timeout, func() { p.submissionRetryCount.Add(1) })
+	if err != nil {
+		return result, nil, err
 	}
 	var renewals sync.WaitGroup
 	renewalContext, stopRenewals := context.WithCancel(ctx)
@@ -46,11 +63,10 @@ func (p *publication) registerIntent(ctx context.Context, publication changeset.
 			_, _ = p.sendIntentRequest(renewalContext, request) // At worst another call cancels the publication, which is then signed again.
 		}
 	})
-	return func(err error) {
+	return result, func(isReleased bool) {
 		stopRenewals()
 		renewals.Wait()
-		// After these errors the prior of request.Operation may still match. A false precondition stays false.
-		if rejection, isRejected := errors.AsType[*changeset.Rejection](err); (err != nil && isDecided(err)) || (isRejected && rejection.Code == changeset.CodePrecondition) {
+		if isReleased {
 			releaseContext, cancel := context.WithTimeout(ctx, intentReleaseTimeout)
 			defer cancel()
 			request.Action = protocol.ReleaseIntent

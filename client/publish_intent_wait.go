@@ -56,12 +56,14 @@ func (p *Publisher) waitForIntents(ctx context.Context, members *membership.Memb
 		if err != nil {
 			return request.LastValidEpoch, context.Cause(ctx)
 		}
-		listed, err := p.selectUndecidedIntents(ctx, members, request, result)
+		listed, err := p.selectUndecidedIntents(ctx, members, request.Paths, result)
 		if err != nil {
 			return 0, err
 		}
 		if waiting == nil { // A later registration is that of a concurrent call.
 			waiting = maps.Clone(listed)
+			// So is one with a later last valid epoch, unless it is of a lost history.
+			maps.DeleteFunc(waiting, func(_ Hash, intent undecidedIntent) bool { return intent.lastValidEpoch > request.LastValidEpoch })
 		}
 		for hash, previous := range waiting {
 			current, isUndecided := listed[hash]
@@ -85,8 +87,8 @@ func (p *Publisher) waitForIntents(ctx context.Context, members *membership.Memb
 	}
 }
 
-// selectUndecidedIntents verifies the result of request, and returns its undecided intents by the hash of their publications.
-func (p *Publisher) selectUndecidedIntents(ctx context.Context, members *membership.Membership, request protocol.IntentRequest, result protocol.IntentResult) (map[Hash]undecidedIntent, error) {
+// selectUndecidedIntents verifies result, and returns its undecided intents for paths by the hash of their publications.
+func (p *Publisher) selectUndecidedIntents(ctx context.Context, members *membership.Membership, paths manifest.PathRange, result protocol.IntentResult) (map[Hash]undecidedIntent, error) {
 	c, listTime := p.client, time.Now()
 	if result.Epoch > c.Epoch().Number {
 		if _, err := retryUnavailable(ctx, p.Timeout, c.Refresh); err != nil {
@@ -98,9 +100,8 @@ func (p *Publisher) selectUndecidedIntents(ctx context.Context, members *members
 	var keys []manifest.Key
 	for _, intent := range result.Intents {
 		registered, err := intent.Request.Verify(c.archiveID)
-		// A later last valid epoch is that of a concurrent call, or of a lost history.
-		if err != nil || registered.Action != protocol.RegisterIntent || !members.IsPublisher(intent.Request.Signer) || !registered.Overlaps(request.Paths) ||
-			registered.LastValidEpoch > request.LastValidEpoch || registered.LastValidEpoch <= max(members.CancelledLastValidEpoch, c.Epoch().Number) {
+		if err != nil || registered.Action != protocol.RegisterIntent || !members.IsPublisher(intent.Request.Signer) || !registered.Overlaps(paths) ||
+			registered.LastValidEpoch <= max(members.CancelledLastValidEpoch, c.Epoch().Number) {
 			continue
 		}
 		undecided[registered.PublicationHash] = undecidedIntent{lastValidEpoch: registered.LastValidEpoch, renewalTime: listTime.Add(-time.Duration(intent.AgeMilli) * time.Millisecond)}

@@ -49,8 +49,8 @@ type publication struct {
 
 	// receiptRejectionEpoch is the newest epoch when receipts were last rejected, as a purge after startEpoch causes.
 	receiptRejectionEpoch atomic.Uint64
-	// unrelatedChangeCount counts the preconditions that a path which cannot be a conflict has made false.
-	unrelatedChangeCount atomic.Int32
+	// hasReservation is set once the call has reserved its paths.
+	hasReservation atomic.Bool
 	// submissionRetryCount counts the attempts in which no server decided a change.
 	submissionRetryCount atomic.Int64
 

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strings"
 
@@ -14,8 +15,6 @@ const (
 	maxPreconditionBytes = 16 << 10
 	// maxRangeBytes bounds the encoding of a range without its two paths.
 	maxRangeBytes = 16
-	// maxUnrelatedChangeCount is the number of refusals for other paths after which each range holds one source path.
-	maxUnrelatedChangeCount = 2
 )
 
 // guardUpdate precedes each submission of an update that takes one epoch. It is checkUntouchedPaths, and returns the
@@ -29,43 +28,30 @@ func (p *publication) guardUpdate(ctx context.Context, operations []changeset.Op
 	if err != nil || !p.members.HasFormat(3) {
 		return nil, err
 	}
-	// The voters cannot tell an excluded path from an extra one, so a steady writer of excluded paths would block the update.
-	unrelatedCount := p.unrelatedChangeCount.Load()
-	if p.options.Directory != "" && unrelatedCount == 0 {
+	if p.options.Directory != "" {
 		directory, err := parseDirectory(p.options.Directory)
 		return &changeset.Precondition{Epoch: epoch, Ranges: []manifest.PathRange{manifest.NewDirectoryRange(directory)}}, err
 	}
 	if untouched := p.selectUntouchedFiles(isTouched); len(untouched) > 0 {
-		precondition = &changeset.Precondition{Epoch: epoch, Ranges: computePathRanges(untouched, unrelatedCount < maxUnrelatedChangeCount)}
+		precondition = &changeset.Precondition{Epoch: epoch, Ranges: computePathRanges(untouched)}
 	}
 	return precondition, nil
 }
 
-// isUnrelatedPath reports whether path, which a server has named, is neither a source path nor an extra one.
-func (p *publication) isUnrelatedPath(path string) bool {
-	if manifest.ValidatePath(path) != nil || slices.ContainsFunc(p.files, func(file plannedFile) bool { return file.Path == path }) {
-		return false
-	}
-	if p.options.Directory == "" {
-		return true
-	}
-	directory, err := parseDirectory(p.options.Directory)
-	return err == nil && p.options.IsExcluded != nil && strings.HasPrefix(path, manifest.FormatPrefix(directory)) && p.options.IsExcluded(path)
+func isPreconditionRejection(err error) bool {
+	rejection, isRejection := errors.AsType[*changeset.Rejection](err)
+	return isRejection && rejection.Code == changeset.CodePrecondition
 }
 
 func (p *publication) selectUntouchedFiles(isTouched map[string]bool) []*plannedFile {
 	return p.selectFiles(func(file *plannedFile) bool { return !isTouched[file.Path] })
 }
 
-// computePathRanges sorts files, and returns a range for each. If those do not fit, it returns one for
-// each run of files if allowsRuns is set, and otherwise those that fit.
-func computePathRanges(files []*plannedFile, allowsRuns bool) (ranges []manifest.PathRange) {
+// computePathRanges sorts files, and returns a range for each. If those do not fit, it returns one for each run of files.
+func computePathRanges(files []*plannedFile) (ranges []manifest.PathRange) {
 	slices.SortFunc(files, func(left, right *plannedFile) int { return strings.Compare(left.Path, right.Path) })
 	longest := slices.MaxFunc(files, func(left, right *plannedFile) int { return len(left.Path) - len(right.Path) })
 	maxRangeCount := maxPreconditionBytes / (maxRangeBytes + 2*len(longest.Path))
-	if !allowsRuns {
-		files = files[:min(len(files), maxRangeCount)]
-	}
 	for run := range slices.Chunk(files, (len(files)+maxRangeCount-1)/maxRangeCount) {
 		ranges = append(ranges, manifest.NewPathRange(run[0].Path, run[len(run)-1].Path))
 	}

@@ -1,9 +1,14 @@
 package client_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"io"
+	"net/http"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -11,8 +16,8 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/api/apitest"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/knownissue"
 )
 
 func newDirectoryUpdate() []client.SourceFile {
@@ -49,22 +54,96 @@ func startBusyMesh(t *testing.T, listPaths func(changeIndex int) []string) (*api
 
 func isLogPath(path string) bool { return strings.HasSuffix(path, ".log") }
 
+// startWriter makes another client publish a new path, by pathFormat, before each distinct change with a precondition. That change is held until
+// the client has saved, or has repeated its registration. waitForWriter returns the number of its saves.
+func startWriter(t *testing.T, mesh *apitest.Mesh, pathFormat string) (waitForWriter func() int) {
+	serveIntents(t, mesh)
+	writer := openReader(t, mesh, client.Options{}).NewPublisher(mesh.Source.Archive.PublisherKey)
+	writer.Timeout = 5 * time.Minute
+	var writes sync.WaitGroup
+	var mutex sync.Mutex
+	saves, registrationCounts := map[client.Hash]func(){}, map[string]int{}
+	startSave := func(path string) (waitForSave func()) {
+		var isDone atomic.Bool
+		writes.Go(func() {
+			defer isDone.Store(true)
+			if _, err := writer.Publish(t.Context(), []client.SourceFile{newSourceFile(path, storedText)}, client.PublishOptions{}); err != nil {
+				t.Errorf("path=%q: Publish = %v", path, err)
+			}
+		})
+		return func() {
+			for isWaiting := false; !isWaiting && !isDone.Load(); time.Sleep(10 * time.Millisecond) {
+				mutex.Lock()
+				isWaiting = registrationCounts[path] > 2*len(mesh.Servers) // More than the hedges of one registration.
+				mutex.Unlock()
+			}
+		}
+	}
+	for _, server := range mesh.Servers {
+		interceptRoute(server, protocol.IntentsRoute, func(_ http.ResponseWriter, request *http.Request, serveNext func()) {
+			registered, _ := peekBody[signing.Signed[protocol.IntentRequest]](request).DecodeUnverified()
+			mutex.Lock()
+			registrationCounts[registered.Operation.Path]++
+			mutex.Unlock()
+			serveNext()
+		})
+		interceptRoute(server, protocol.ChangesRoute, func(_ http.ResponseWriter, request *http.Request, serveNext func()) {
+			defer serveNext()
+			change := peekBody[changeset.Change](request)
+			if change.Files == nil {
+				return
+			}
+			if publication, _ := change.Files.Publication.DecodeUnverified(); publication.Precondition != nil {
+				mutex.Lock()
+				if saves[change.Hash()] == nil {
+					saves[change.Hash()] = startSave(fmt.Sprintf(pathFormat, len(saves)))
+				}
+				waitForSave := saves[change.Hash()]
+				mutex.Unlock()
+				waitForSave()
+			}
+		})
+	}
+	return func() int {
+		mutex.Lock()
+		saveCount := len(saves)
+		mutex.Unlock()
+		writes.Wait()
+		return saveCount
+	}
+}
+
+// peekBody decodes the body of request, and leaves it readable. The result is zero for a cancelled request.
+func peekBody[T any](request *http.Request) T {
+	body, _ := io.ReadAll(request.Body)
+	request.Body = io.NopCloser(bytes.NewReader(body))
+	value, _ := signing.Decode[T](body)
+	return value
+}
+
 func TestSteadyWriterOfExcludedPathsBlocksNoUpdate(t *testing.T) {
 	t.Parallel()
-	_, publisher := startBusyMesh(t, func(changeIndex int) []string { return []string{fmt.Sprintf("directory/%d.log", changeIndex)} })
-	options := client.PublishOptions{Directory: "directory", Delete: true, IsExcluded: isLogPath}
-	if result, err := publisher.Publish(t.Context(), newDirectoryUpdate(), options); err != nil || result.Epoch.Number != 4 {
-		t.Errorf("Publish = %+v, %v; expected epoch 4", result, err)
+	mesh, _, publisher := startWritableMesh(t, certifyChange)
+	waitForWriter := startWriter(t, mesh, "directory/%d.log")
+	publisher.Timeout = time.Minute
+	_, err := publisher.Publish(t.Context(), newDirectoryUpdate(), client.PublishOptions{Directory: "directory", Delete: true, IsExcluded: isLogPath})
+	if attemptCount := waitForWriter(); err != nil || attemptCount != 2 {
+		t.Errorf("Publish = %v with attemptCount=%d, expected nil and 2", err, attemptCount)
 	}
+}
+
+// listTableFiles returns more files than a precondition can name.
+func listTableFiles() (files []client.SourceFile) {
+	for index := range 50 {
+		files = append(files, newSourceFile(fmt.Sprintf("table/%0200d", index), storedText))
+	}
+	return files
 }
 
 // publishBesideWriter adds a file to more unchanged ones than a precondition can name. Before each attempt another
 // publisher adds a path between two of them, and before attempt conflictIndex it also replaces the last one.
-func publishBesideWriter(t *testing.T, options client.PublishOptions, conflictIndex int) (isSaved bool, _ error) {
-	var files []client.SourceFile
-	for index := range 50 {
-		files = append(files, newSourceFile(fmt.Sprintf("table/%0200d", index), storedText))
-	}
+func publishBesideWriter(t *testing.T, conflictIndex int) (isSaved bool, _ error) {
+	files := listTableFiles()
 	mesh, publisher := startBusyMesh(t, func(changeIndex int) []string {
 		paths := []string{fmt.Sprintf("%s-%d.log", files[0].Path, changeIndex)}
 		if changeIndex == conflictIndex {
@@ -76,7 +155,7 @@ func publishBesideWriter(t *testing.T, options client.PublishOptions, conflictIn
 		newPublishStep(file.Path, storedText)(mesh)
 	}
 	publisher.Timeout = 30 * time.Second
-	_, publishErr := publisher.Publish(t.Context(), append(files, newSourceFile("table/new", storedText)), options)
+	_, publishErr := publisher.Publish(t.Context(), append(files, newSourceFile("table/new", storedText)), client.PublishOptions{})
 	_, isSaved, err := mesh.Source.Current().Tree.Latest("table/new")
 	if err != nil {
 		t.Fatal(err)
@@ -87,26 +166,36 @@ func publishBesideWriter(t *testing.T, options client.PublishOptions, conflictIn
 func TestWriterBetweenSourcePathsBlocksNoUpdate(t *testing.T) {
 	t.Parallel()
 	for _, options := range []client.PublishOptions{{}, {Directory: "table", Delete: true, IsExcluded: isLogPath}} {
-		if isSaved, err := publishBesideWriter(t, options, -1); err != nil || !isSaved {
-			t.Errorf("directory=%q: Publish = %v with isSaved=%t", options.Directory, err, isSaved)
+		mesh, _, publisher := startWritableMesh(t, certifyChange)
+		files := listTableFiles()
+		for _, file := range files {
+			newPublishStep(file.Path, storedText)(mesh)
+		}
+		waitForWriter := startWriter(t, mesh, files[0].Path+"-%d.log")
+		publisher.Timeout = time.Minute
+		_, err := publisher.Publish(t.Context(), append(files, newSourceFile("table/new", storedText)), options)
+		if attemptCount := waitForWriter(); err != nil || attemptCount != 2 {
+			t.Errorf("directory=%q: Publish = %v with attemptCount=%d, expected nil and 2", options.Directory, err, attemptCount)
 		}
 	}
 }
 
 func TestOneUnrelatedChangeKeepsThePrecondition(t *testing.T) {
 	t.Parallel()
-	if isSaved, err := publishBesideWriter(t, client.PublishOptions{}, 1); !errors.Is(err, client.ErrConflict) || isSaved {
+	if isSaved, err := publishBesideWriter(t, 1); !errors.Is(err, client.ErrConflict) || isSaved {
 		t.Errorf("Publish = %v with isSaved=%t, expected ErrConflict and false", err, isSaved)
 	}
 }
 
-func TestKnownIssueWriterBetweenSourcePathsLetsALargeUpdateMix(t *testing.T) {
+func TestWriterBetweenSourcePathsLetsNoLargeUpdateMix(t *testing.T) {
 	t.Parallel()
-	isSaved, err := publishBesideWriter(t, client.PublishOptions{}, 2)
+	isSaved, err := publishBesideWriter(t, 2)
 	if !errors.Is(err, client.ErrConflict) {
 		t.Fatalf("Publish = %v, expected ErrConflict", err)
 	}
-	knownissue.ExpectFailure(t, !isSaved, "isSaved=%t for a file of the publish that reported a conflict", isSaved)
+	if isSaved {
+		t.Error("a file of the publish that reported a conflict is saved")
+	}
 }
 
 func TestChangesOfOtherPathsNeverDelayAPublication(t *testing.T) {
@@ -119,7 +208,7 @@ func TestChangesOfOtherPathsNeverDelayAPublication(t *testing.T) {
 	}
 }
 
-func TestKnownIssueWriterOfExcludedPathsLetsADirectoryMix(t *testing.T) {
+func TestWriterOfExcludedPathsLetsNoDirectoryMix(t *testing.T) {
 	t.Parallel()
 	mesh, publisher := startBusyMesh(t, func(changeIndex int) []string {
 		return []string{"directory/0.log", "directory/extra"}[:min(changeIndex+1, 2)]
@@ -131,7 +220,9 @@ func TestKnownIssueWriterOfExcludedPathsLetsADirectoryMix(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	knownissue.ExpectFailure(t, !isSaved, "isSaved=%t for a file of the publish that reported a conflict", isSaved)
+	if isSaved {
+		t.Error("a file of the publish that reported a conflict is saved")
+	}
 }
 
 func TestFileAndDirectoryReplaceEachOtherInOneEpoch(t *testing.T) {

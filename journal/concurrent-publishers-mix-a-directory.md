@@ -13,7 +13,7 @@ and reports a conflict or submits again. A false precondition stays false, so a 
 | One operation for each unchanged file | It covers no new path, and a million files fit no change |
 | A hash of the directory's live files | It can become true again, and costs each voter a full scan |
 
-**Limits.** The voters cannot evaluate `IsExcluded`, so a writer of excluded paths [narrows the precondition](narrowed-precondition-mixes-a-directory.md).
+**Limits.** The voters cannot evaluate `IsExcluded`, so a writer of excluded paths [is asked to wait](narrowed-precondition-mixes-a-directory.md#reservations).
 An update of several epochs has no precondition, since its batches would refuse each other.
 
 **Tests.** `TestConcurrentPublishersNeverMixADirectory` was seen to fail without the fix. `TestPreconditionIsJudgedAgainstTheParentEpoch` and `TestPreconditionDefersAConflictInOneSet` cover the rules,

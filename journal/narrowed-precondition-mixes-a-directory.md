@@ -1,4 +1,4 @@
-# A narrowed precondition lets two updates mix (open)
+# A narrowed precondition let two updates mix
 
 **Found by** the models that added [preconditions](concurrent-publishers-mix-a-directory.md) and [narrowed them](unrelated-writer-starves-publish.md).
 
@@ -12,7 +12,7 @@ The tester's update of 20,000 files, with `--exclude`, beside writers that never
 
 | Option | 3 writers | 8 | 16 | 32 |
 |---|---|---|---|---|
-| Narrow the precondition (kept) | | 6.9 | 9.8 | |
+| Narrow the precondition | | 6.9 | 9.8 | |
 | One cancellation for each attempt | 14.3, 1.8, 2.6 | 26.9, exit 5, 46.0 | exit 5 twice | |
 | Cancel until the manifest is unchanged twice, with a growing delay | | 3.2, 19.1, 8.4 | 27.5, 31.3, 15.4 | |
 | The attempt | 26.0, 2.1 | 25.5 | 50.7, 3.7 | 17.5 |
@@ -22,9 +22,17 @@ No command of the other writers failed. Patterns that the voters evaluate would 
 
 **Why it was undone.** On a slow uplink it [starved an update](excluded-writer-starves-publish.md) and [other publishers](cancellations-starve-publishers.md).
 The attempt's tests passed only because their writer had been changed to lose its next change to a cancellation.
-The open bug is the lesser: it needs both an unrelated and a conflicting save, loses no version, and `publish` reports it.
 
-**Tests.** `TestSteadyWriterOfExcludedPathsBlocksNoUpdate` and `TestWriterBetweenSourcePathsBlocksNoUpdate` have their first writer again, and were seen to fail with the attempt.
-`TestKnownIssueWriterOfExcludedPathsLetsADirectoryMix` and `TestKnownIssueWriterBetweenSourcePathsLetsALargeUpdateMix` show the bug.
+## Reservations
 
-Attempt failed: cancellations prevented the mix, but made plain updates and unrelated publishes exit 5. Patterns in the precondition are left to try in a later format.
+**Fix,** by the publishing fixer, a model. The precondition always covers every path, so the voters refuse every mix. After a refusal the update [reserves its paths](../docs/design/uploads.md#intents).
+Other commands see that when they [register](abandoned-change-undoes-publish.md#intents) a change, and wait. It expires no change, and concerns no other directory.
+
+Rejected: uncertified patterns on which voters refuse. They do not cover source paths, and no refusal applies to a locked proposal.
+
+TABLE
+
+**Cost.** Writers of those paths wait for one attempt of the update. Beside a steady writer that does not wait, such as an earlier build or one whose timeout is shorter than an attempt, the update exits 5 without its last change.
+
+**Tests.** `TestWriterOfExcludedPathsLetsNoDirectoryMix` and `TestWriterBetweenSourcePathsLetsNoLargeUpdateMix` are the former expected failures.
+The writer of `TestSteadyWriterOfExcludedPathsBlocksNoUpdate` and `TestWriterBetweenSourcePathsBlocksNoUpdate` used to edit the ledger. It is now a client, which starts a save before each attempt. Both were seen to fail if it ignores reservations.

@@ -12,6 +12,6 @@
 | One range for each file | The format allows 1,024 |
 | Narrow after the first refusal | A single unrelated save would remove the protection |
 
-**Cost.** An update can be saved after a change of an uncovered file. [Cancellations did not replace this fix](narrowed-precondition-mixes-a-directory.md).
+**Cost.** An update can be saved after a change of an uncovered file. [Reservations have since replaced this fix](narrowed-precondition-mixes-a-directory.md#reservations).
 
 **Tests.** `TestWriterBetweenSourcePathsBlocksNoUpdate`, seen to fail without the fix, and `TestOneUnrelatedChangeKeepsThePrecondition`. The tester's update took 3.7 s with the fix (one run).

@@ -92,14 +92,15 @@ func (s *Service) handleRequest(_ context.Context, _ signing.PublicKey, data []b
 	switch request.Action {
 	case protocol.RegisterIntent:
 		s.store.addRecord(received)
+		result.Intents = s.store.listIntents(request.Paths, true)
 	case protocol.ReleaseIntent:
 		s.store.removeRecord(request.PublicationHash)
 	case protocol.ListIntents:
-		result.Intents = s.store.listIntents(request.Paths)
-		result.Epoch = s.config.Ledger.Current().Header.Epoch // Another request may have pruned by a later epoch than state.
+		result.Intents = s.store.listIntents(request.Paths, false)
 	default:
 		return nil, nil
 	}
+	result.Epoch = s.config.Ledger.Current().Header.Epoch // Another request may have pruned by a later epoch than state.
 	return signing.Encode(result), nil
 }
 
@@ -126,7 +127,7 @@ func (s *Service) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 		received, err = parseRecord(data, s.config.Ledger.ArchiveID())
 	}
 	if err != nil {
-		http.Error(w, "read intent: "+err.Error(), http.StatusBadRequest)
+		http.Error(w, fmt.Sprintf("read an intent of at most %d bytes: %v", protocol.MaxIntentRequestBytes, err), http.StatusBadRequest)
 		return
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), requestTimeout)

@@ -125,11 +125,11 @@ func (s *store) removeIf(isRemoved func(protocol.IntentRequest) bool) {
 	}
 }
 
-func (s *store) listIntents(paths manifest.PathRange) (intents []protocol.Intent) {
+func (s *store) listIntents(paths manifest.PathRange, isReservation bool) (intents []protocol.Intent) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, stored := range s.records {
-		if stored.request.Overlaps(paths) {
+		if stored.request.IsReservation == isReservation && stored.request.Overlaps(paths) {
 			intents = append(intents, protocol.Intent{Request: stored.signed, AgeMilli: uint32(min(time.Since(stored.renewalTime).Milliseconds(), math.MaxUint32))})
 		}
 	}

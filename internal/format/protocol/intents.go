@@ -25,10 +25,11 @@ type IntentAction uint8
 // The actions.
 const (
 	// RegisterIntent stores or renews an intent: the announcement of a publication that is not yet sent.
+	// It returns the reservations whose paths overlap those of the request.
 	RegisterIntent IntentAction = iota + 1
 	// ReleaseIntent deletes the intent of a publication that no later epoch can have.
 	ReleaseIntent
-	// ListIntents returns the intents whose paths overlap those of the request.
+	// ListIntents returns the intents whose paths overlap those of the request, except reservations.
 	ListIntents
 )
 
@@ -43,6 +44,8 @@ type IntentRequest struct {
 	PublicationHash signing.Hash `cbor:"4,keyasint,omitzero"`
 	// Operation is any one of the publication, which is decided once its prior has ceased to match.
 	Operation changeset.Operation `cbor:"5,keyasint,omitzero"`
+	// IsReservation marks an intent without a publication. It asks other calls to postpone their changes of Paths.
+	IsReservation bool `cbor:"6,keyasint,omitempty"`
 }
 
 // MessageType implements [signing.Message].
@@ -66,7 +69,7 @@ type Intent struct {
 	AgeMilli uint32 `cbor:"2,keyasint,omitempty"`
 }
 
-// IntentResult is unsigned, and empty except for ListIntents.
+// IntentResult is unsigned.
 type IntentResult struct {
 	// Epoch is the newest epoch of the voters that answered. They omit the intents that it has decided.
 	Epoch   uint64   `cbor:"1,keyasint,omitempty"`
