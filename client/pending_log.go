@@ -102,6 +102,10 @@ func (l *pendingLog) removeAbandoned(lastValidEpoch uint64, filePaths []string) 
 	for _, filePath := range filePaths {
 		_ = os.Remove(filePath) // Another process may have removed it.
 	}
+	if lastValidEpoch == unknownEpoch {
+		// Later calls start a new directory. A record that was added since the cancellation is found by its intent.
+		_ = os.Rename(l.directory, l.directory+"-unreadable-"+rand.Text()) // After a failure the next call cancels again.
+	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.abandonedEpoch <= lastValidEpoch && lastValidEpoch != unknownEpoch {

@@ -13,7 +13,6 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/peer/transport/transporttest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/api/apitest"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/knownissue"
 )
 
 // abandonedChangeFixture is a mesh with an undecided change, which stays with a voter whose status no client receives.
@@ -136,7 +135,7 @@ func TestUnreadablePendingLogSkipsNoCancellation(t *testing.T) {
 	}
 }
 
-func TestKnownIssueUnreadablePendingLogCancelsInEveryCommand(t *testing.T) {
+func TestUnreadablePendingLogCausesOneCancellation(t *testing.T) {
 	t.Parallel()
 	f := newAbandonedChangeFixture(t, "directory/file")
 	var epochs [2]uint64
@@ -145,5 +144,7 @@ func TestKnownIssueUnreadablePendingLogCancelsInEveryCommand(t *testing.T) {
 		reader.FailPendingLogReads()
 		epochs[index] = publishStoredFile(t, reader.NewPublisher(f.mesh.Source.Archive.PublisherKey), client.PublishOptions{})
 	}
-	knownissue.ExpectFailure(t, epochs[0] == epochs[1], "epochs=%v after two publications of an unchanged file", epochs)
+	if epochs[0] != epochs[1] {
+		t.Errorf("epochs=%v after two publications of an unchanged file, expected equal ones", epochs)
+	}
 }
