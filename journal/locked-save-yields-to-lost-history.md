@@ -12,6 +12,7 @@ A voter that did not sign may follow it, and then leaves it as any other holder 
 
 **The voting protocol.** A certificate that a returning voter sent there bypassed the guard. The consensus fixer, a model, applied it there too, and saw `TestVoterIgnoresTheDecisionOfASupersededHeader` fail without that.
 The guard does not apply to a returning voter's lock of a later round: two groups of voters that refuse each other's lock would never certify that epoch.
-By reading, that needs a voter that stopped within the first lost epoch, and returns while the signers of the first save lack its certificate. Not reproduced.
+That needs a voter that stopped within the first lost epoch, and returns while the signers of the first save lack its certificate.
+The publishing fixer, a model, reproduced it from written voting states, but not on real processes: `TestKnownIssueReturningVotersLockUndoesARecoveredSave`. No fix was tried. Refusing the later lock changes the rule on which the protocol's progress rests.
 
 **Cost.** One hash of a header for each fetched or decided epoch. Not timed.

@@ -7,6 +7,8 @@ Found by the third operations tester, a model, as a lead: it showed once, and no
 **Cause.** A server counted each challenge for a file outside its manifest as a violation, as if every auditor had its history.
 
 **Fix.** It counts none while the challenger's last attestation contradicts its ledger. A cheat that attests a false header is failed for that instead.
-**Rejected.** Also excusing a challenger that attests a later epoch than the ledger's, which a longer lost history does: any cheat could claim one.
+
+**A longer lost history** attests a later epoch than the ledger's, and was still failed. The publishing fixer, a model, excused that too: an audit fails a cheat that attests an uncertified epoch, as it does one with a false header.
+`TestUnknownSamplesOfAnAuditorOnALongerHistoryAreNoViolation` was seen failing without that. It was not reproduced on real processes.
 
 **Test.** `TestUnknownSamplesOfAnAuditorOnAnotherHistoryAreNoViolation` was seen failing without the fix. **Cost.** None measured.

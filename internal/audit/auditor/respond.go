@@ -40,8 +40,9 @@ func (s *Service) handlePeerChallenge(ctx context.Context, from signing.PublicKe
 			return s.limits.admitOperator(status.OperatorIndex, sampleCount)
 		},
 		onInvalid: func(violation error) {
-			// An auditor that returns with a lost history draws from another manifest.
-			if latest, found := s.config.Gossip.Latest(from); !found || !s.config.Gossip.ContradictsLedger(latest.Statement()) {
+			// An auditor that returns with a lost history draws from another manifest. A false claim of one fails its own audits.
+			latest, found := s.config.Gossip.Latest(from)
+			if !found || (latest.Statement().Epoch <= s.config.Ledger.Current().Header.Epoch && !s.config.Gossip.ContradictsLedger(latest.Statement())) {
 				s.config.Monitor.ReportViolation(from, violation)
 			}
 		},

@@ -266,3 +266,22 @@ func TestUnknownSamplesOfAnAuditorOnAnotherHistoryAreNoViolation(t *testing.T) {
 		}
 	}
 }
+
+func TestUnknownSamplesOfAnAuditorOnALongerHistoryAreNoViolation(t *testing.T) {
+	server, archive := newIdleServer(t), newTestArchive(2, 2)
+	s := server.service
+	latest, err := attestation.Sign(archive.ServerKeys[1], archive.ID, attestation.Statement{Epoch: server.holdings.ledger.Current().Header.Epoch + 10, HeaderHash: signing.Hash{1}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	s.config.Gossip = &fakeGossip{server: server, latest: map[signing.PublicKey]attestation.Verified{latest.Signer(): latest}}
+	question := challenge.New(s.key, s.incarnation, 1, []challenge.Sample{{ID: testFiles()[199].object.ID}})
+	for range 3 {
+		if _, err := s.handlePeerChallenge(t.Context(), latest.Signer(), signing.Encode(question)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := s.config.Monitor.CheckPeer(latest.Signer()); err != nil {
+		t.Errorf("CheckPeer = %v, expected no violation", err)
+	}
+}
