@@ -30,7 +30,13 @@ Other commands see that when they [register](abandoned-change-undoes-publish.md#
 
 Rejected: uncertified patterns on which voters refuse. They do not cover source paths, and no refusal applies to a locked proposal.
 
-TABLE
+Real processes, 4 servers on a loaded machine, one run each. No command failed:
+
+| Update | Narrowed | Reserved | Slowest other writer, before and now |
+|---|---|---|---|
+| 20,000 files with `--exclude`, 8 writers that never pause | 11.6 s | 8.4 s | 1.0 and 1.4 s |
+| The same with `--keep-extra`, 16 writers | 11.7 s | 8.2 s | 1.1 and 1.5 s |
+| 5,000 replacements over 2 Mbit/s, one excluded save every 2 s | 39.9 s | 39.1 s | 3.8 and 10.1 s |
 
 **Cost.** Writers of those paths wait for one attempt of the update. Beside a steady writer that does not wait, such as an earlier build or one whose timeout is shorter than an attempt, the update exits 5 without its last change.
 
