@@ -13,6 +13,8 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
+	"time"
 
 	"github.com/gofrs/flock"
 
@@ -29,6 +31,8 @@ const (
 	markerName     = "volume.json"
 	lockName       = "volume.lock"
 	maxMarkerBytes = 4096
+	// timeTolerance covers the resolution of modification times.
+	timeTolerance = 2 * time.Second
 	// These files show that a server has used a directory whose marker and lock were deleted.
 	holdingsStateName, ledgerBackupName = "holdings.state", "ledger.backup"
 )
@@ -63,6 +67,8 @@ type Volume struct {
 	marker   marker
 	// directory is nil until the marker is written. While it is open, no other directory has its inode.
 	directory *os.File
+	// checkedAt is a time at which the path still named that directory.
+	checkedAt atomic.Pointer[time.Time]
 }
 
 // Open locks directory and marks it as belonging to archiveID. It never creates directory.
@@ -74,6 +80,7 @@ func Open(directory string, archiveID signing.Hash) (*Volume, error) {
 		return nil, err
 	}
 	volume := &Volume{lock: flock.New(filepath.Join(directory, lockName))}
+	volume.checkedAt.Store(new(time.Now()))
 	isLocked, err := volume.lock.TryLock()
 	if err == nil && !isLocked {
 		err = errors.New("another mirrormesh process is using it")
@@ -96,27 +103,35 @@ func Open(directory string, archiveID signing.Hash) (*Volume, error) {
 // CheckOwnership refuses a directory that has other files and that no server has used, since a server
 // deletes and replaces files there. It allows hidden names, and objects restored from a backup.
 func CheckOwnership(directory string) error {
-	entries, err := os.ReadDir(directory)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	entries, err := listForeignEntries(directory)
+	if err != nil {
 		return fmt.Errorf("data_directory=%s: %w", directory, err)
 	}
-	var foreignName string
+	if len(entries) > 0 {
+		return fmt.Errorf("data_directory=%s contains %q and no %s, so the server could delete files that are not its own; use an empty directory, such as %s",
+			directory, entries[len(entries)-1].Name(), markerName, filepath.Join(directory, "mirrormesh"))
+	}
+	return nil
+}
+
+// listForeignEntries returns the entries for which [CheckOwnership] refuses directory.
+func listForeignEntries(directory string) (foreign []fs.DirEntry, _ error) {
+	entries, err := os.ReadDir(directory)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
 	for _, entry := range entries {
 		switch name := entry.Name(); name {
 		case markerName, lockName, holdingsStateName, ledgerBackupName:
-			return nil
+			return nil, nil
 		case "lost+found", "objects", "trees":
 		default:
 			if !strings.HasPrefix(name, ".") {
-				foreignName = name
+				foreign = append(foreign, entry)
 			}
 		}
 	}
-	if foreignName != "" {
-		return fmt.Errorf("data_directory=%s contains %q and no %s, so the server could delete files that are not its own; use an empty directory, such as %s",
-			directory, foreignName, markerName, filepath.Join(directory, "mirrormesh"))
-	}
-	return nil
+	return foreign, nil
 }
 
 // claimMarker refuses an intact marker of another archive or version, and rewrites a damaged one.
@@ -160,13 +175,28 @@ func (v *Volume) MarkUpgraded() error {
 
 // Check returns an error that wraps [ErrMissing] if the directory is no longer the one that was opened.
 func (v *Volume) Check() error {
+	now := time.Now()
 	if info, err := os.Stat(v.lock.Path()); err != nil || !os.SameFile(info, v.lockInfo) {
 		return fmt.Errorf("data_directory=%s: %w", filepath.Dir(v.lock.Path()), ErrMissing)
 	}
+	v.checkedAt.Store(&now)
 	return nil
 }
 
-// Close releases the lock. If the directory was emptied meanwhile, it marks it again, since the server
+// hasOnlyNewForeignEntries reports whether the directory at the path would be refused, but only for entries that were
+// written since the last successful [Volume.Check].
+func (v *Volume) hasOnlyNewForeignEntries() bool {
+	entries, _ := listForeignEntries(v.directory.Name()) // The next start reports the error.
+	for _, entry := range entries {
+		info, err := entry.Info()
+		if err != nil || v.checkedAt.Load().Sub(info.ModTime()) > timeTolerance || time.Until(info.ModTime()) > timeTolerance {
+			return false
+		}
+	}
+	return len(entries) > 0
+}
+
+// Close releases the lock. If the directory was emptied or replaced with an empty one meanwhile, it marks it again, since the server
 // may have written further files before it noticed.
 func (v *Volume) Close() error {
 	if v.directory == nil {
@@ -178,6 +208,8 @@ func (v *Volume) Close() error {
 		if _, statErr := os.Lstat(path); errors.Is(statErr, fs.ErrNotExist) {
 			err = v.marker.save(path)
 		}
+	} else if v.hasOnlyNewForeignEntries() {
+		err = errors.Join(err, v.marker.save(path))
 	}
 	return errors.Join(err, v.directory.Close(), v.lock.Close())
 }

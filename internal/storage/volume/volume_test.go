@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
@@ -113,6 +114,28 @@ func TestOwnDirectoryIsAcceptedAfterItsFilesWereDeleted(t *testing.T) {
 		}
 		if err != nil || volume.Close() != nil {
 			t.Errorf("Open beside %s = %v, expected nil", name, err)
+		}
+	}
+}
+
+func TestReplacedDirectoryIsAcceptedOnlyWithFilesWrittenSinceTheLastCheck(t *testing.T) {
+	for age, isAccepted := range map[time.Duration]bool{0: true, time.Hour: false} {
+		directory := filepath.Join(t.TempDir(), "data")
+		if err := os.Mkdir(directory, 0o755); err != nil {
+			t.Fatal(err)
+		}
+		volume, err := Open(directory, signing.Hash{1})
+		if err != nil {
+			t.Fatal(err)
+		}
+		path := filepath.Join(directory, "bandwidth.json")
+		err = errors.Join(os.Rename(directory, directory+".old"), os.Mkdir(directory, 0o755), os.WriteFile(path, nil, 0o644),
+			os.Chtimes(path, time.Time{}, time.Now().Add(-age)), volume.Close())
+		if err != nil {
+			t.Fatal(err)
+		}
+		if err := CheckOwnership(directory); (err == nil) != isAccepted {
+			t.Errorf("age=%v: CheckOwnership = %v, expected isAccepted=%t", age, err, isAccepted)
 		}
 	}
 }
