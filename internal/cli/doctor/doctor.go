@@ -63,7 +63,7 @@ func RunChecks(ctx context.Context, settings config.Config, serverKey signing.Pu
 	if status.HistoryError != "" {
 		results = append(results, newResult("history", Failed, "The server refuses changes: %s.", status.HistoryError))
 	}
-	if len(status.AdoptDirectories) > 0 {
+	if len(status.AdoptDirectories) > 0 || status.LastAdoption.Error != "" {
 		results = append(results, checkAdoption(status))
 	}
 	if limit := status.DescriptorLimit; limit > 0 && limit < descriptors.MinAdvisedLimit {
@@ -113,6 +113,9 @@ func checkDisk(status node.ControlStatus) Result {
 	if status.AnchorError != "" {
 		return newResult("disk", Failed, "%s The server cannot write its anchor file, which detects an old data directory: %s. Give it write access.", usage, status.AnchorError)
 	}
+	if status.StorageError != "" {
+		return newResult("disk", Failed, "%s The server can neither store nor delete files: %s. Give its user write access to the whole data directory.", usage, status.StorageError)
+	}
 	if status.IsDraining {
 		return newResult("disk", Warning, "%s The server is draining and takes no new files. 'mirrormesh drain --cancel' ends that.", usage)
 	}
@@ -127,6 +130,8 @@ func checkAdoption(status node.ControlStatus) Result {
 	const remedy = "Check that the server's user can read storage.adopt_directories, and repeat 'mirrormesh adopt'."
 	last := status.LastAdoption
 	switch {
+	case last.IsFull:
+		return newResult("adoption", Failed, "%s. Raise storage.quota, free space or adopt fewer files.", last.Error)
 	case last.Error != "":
 		return newResult("adoption", Failed, "%s. %s", last.Error, remedy)
 	case last.SkippedCount > 0 && last.FileCount == 0:

@@ -41,6 +41,8 @@ func TestChecksGradeTheirInput(t *testing.T) {
 		{checkFiles(config.Config{ArchiveFile: archiveFile, DataDirectory: directory, StateHook: "/bin/echo changed"}), Warning, "state_hook cannot run"},
 		{checkDisk(node.ControlStatus{IsDraining: true}), Warning, "drain --cancel"},
 		{checkDisk(node.ControlStatus{AnchorError: "permission denied"}), Failed, "permission denied"},
+		{checkDisk(node.ControlStatus{StorageError: "permission denied", IsFull: true}), Failed, "permission denied"},
+		{checkAdoption(node.ControlStatus{LastAdoption: holdings.AdoptResult{Error: "storage is full", IsFull: true}}), Failed, "storage.quota"},
 		{checkDisk(node.ControlStatus{DiskError: "input/output error"}), Failed, "input/output error"},
 		{checkAdoption(node.ControlStatus{LastAdoption: holdings.AdoptResult{Error: "permission denied"}}), Failed, "permission denied"},
 		{checkAdoptCounts(0, 1), Failed, "1 directories are unreadable"},

@@ -54,6 +54,8 @@ type ControlStatus struct {
 	DescriptorLimit int `json:"descriptor_limit"`
 	// AnchorError is empty unless the latest write of the anchor file failed.
 	AnchorError string `json:"anchor_error,omitempty"`
+	// StorageError is empty unless the server may not write to a directory of its objects.
+	StorageError string `json:"storage_error,omitempty"`
 	// DiskError is empty unless the disk keeps the server from voting.
 	DiskError string `json:"disk_error,omitempty"`
 	// HistoryError is empty unless the server refuses changes because a peer holds another history.
@@ -160,6 +162,9 @@ func (n *node) buildControlStatus(_ context.Context, s *Services) (any, error) {
 	result.DescriptorLimit = descriptors.ReadBudget().Limit
 	if err := s.Voter.GetDiskError(); err != nil {
 		result.DiskError = err.Error()
+	}
+	if err := s.Holdings.GetAccessError(); err != nil {
+		result.StorageError = err.Error()
 	}
 	if err := n.anchor.GetSaveError(); err != nil {
 		result.AnchorError = err.Error()

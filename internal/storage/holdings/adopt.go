@@ -2,9 +2,11 @@ package holdings
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/durable"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
@@ -34,6 +36,8 @@ func (s *Service) AdoptStatus() (status AdoptStatus) {
 type AdoptResult struct {
 	objectstore.AdoptCounts
 	Error string `json:"error,omitempty"`
+	// IsFull means that it failed for lack of space.
+	IsFull bool `json:"full,omitempty"`
 }
 
 // GetAdoptResult returns the zero value until the first [Service.Adopt] has finished.
@@ -63,9 +67,12 @@ func (s *Service) Adopt(ctx context.Context) error {
 	})
 	result := AdoptResult{AdoptCounts: s.AdoptStatus().AdoptCounts}
 	if err != nil {
-		result.Error = err.Error()
+		result.Error, result.IsFull = err.Error(), errors.Is(err, objectstore.ErrFull) || durable.IsDiskFull(err)
 	}
 	s.withLock(func() { s.adoptResult = result })
+	if err == nil {
+		s.mayHaveStaleLinks.Store(false)
+	}
 	return err
 }
 
@@ -85,7 +92,7 @@ func (s *Service) checkAdopted(id content.ID, reader *objectstore.Reader) error 
 }
 
 func (s *Service) runAdopter(ctx context.Context) {
-	if len(s.config.AdoptDirectories) == 0 && !s.isAdopting.Load() {
+	if !s.mayHaveLinks() {
 		return
 	}
 	for {
@@ -100,7 +107,7 @@ func (s *Service) runAdopter(ctx context.Context) {
 		}
 		s.updateClaims(func(*claims) {})
 		s.announce()
-		if len(s.config.AdoptDirectories) == 0 || wakeup.Sleep(ctx, min(adoptLossPauseFactor*duration, maxAdoptPause)) != nil {
+		if !s.mayHaveLinks() || wakeup.Sleep(ctx, min(adoptLossPauseFactor*duration, maxAdoptPause)) != nil {
 			return
 		}
 		select {

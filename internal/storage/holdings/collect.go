@@ -21,6 +21,7 @@ func (s *Service) runCollector(ctx context.Context) {
 		s.suspended.abortIf(s.isAbandoned)
 		s.collectPurges(ctx)
 		s.logFailure("list quarantined objects", s.findQuarantined())
+		s.checkAccess()
 		s.store.ShrinkCache()
 		s.updateClaims(func(*claims) {}) // A shard may have held the epoch back for too long.
 		s.updateFull()
@@ -41,6 +42,18 @@ func (s *Service) isCaughtUp() bool {
 		return true
 	default:
 		return s.config.Ready == nil
+	}
+}
+
+func (s *Service) waitUntilCaughtUp(ctx context.Context) error {
+	if s.isCaughtUp() {
+		return nil
+	}
+	select {
+	case <-s.config.Ready:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
 	}
 }
 

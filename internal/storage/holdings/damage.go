@@ -83,6 +83,9 @@ func (s *Service) checkSuspects(ctx context.Context) error {
 	var suspects map[content.ID]bool
 	s.withLock(func() { suspects, s.suspects = s.suspects, map[content.ID]bool{} })
 	for id := range suspects {
+		if s.lacksTree(id) {
+			s.treeTrigger.fire()
+		}
 		err := s.checkObject(id, writerFunc(func(int) error { return ctx.Err() }))
 		if err != nil && !objectstore.IsLost(err) {
 			return err

@@ -16,7 +16,7 @@ import (
 
 // mayHaveLinks reports whether an object's name can be a link into an adopted tree.
 func (s *Service) mayHaveLinks() bool {
-	return len(s.config.AdoptDirectories) > 0 || s.isAdopting.Load()
+	return len(s.config.AdoptDirectories) > 0 || s.isAdopting.Load() || s.mayHaveStaleLinks.Load()
 }
 
 // isLink does not rely on mayHaveLinks, since a restored directory may have links that no setting names.

@@ -128,6 +128,8 @@ type Service struct {
 	uncopiedShards  attestation.ShardSet
 	// quarantinedIDs holds the live objects in the quarantine of a draining server, as of the collector's last pass.
 	quarantinedIDs map[content.ID]bool
+	// accessErr is the result of [Service.GetAccessError].
+	accessErr error
 	// requiredShards is the argument of [Service.SetRequiredShards].
 	requiredShards attestation.ShardSet
 	surplus        map[uint32]*surplusShard
@@ -142,6 +144,8 @@ type Service struct {
 	// purgedRevision is the admin revision whose purges have all been carried out, or 0.
 	purgedRevision atomic.Uint64
 	isFull         atomic.Bool
+	// mayHaveStaleLinks is set from a change of the adopted directories until a walk has succeeded.
+	mayHaveStaleLinks atomic.Bool
 	// isAdopting holds repairs back until the adopted trees were read, to avoid second copies.
 	isAdopting     atomic.Bool
 	scrubCount     atomic.Int32
@@ -152,7 +156,7 @@ type Service struct {
 	suspended      suspendedObjects
 	receipted      receiptedLists
 
-	scanTrigger, damageTrigger, claimScanTrigger, adoptTrigger, saveTrigger, evictTrigger, ownCopyTrigger trigger
+	scanTrigger, damageTrigger, claimScanTrigger, adoptTrigger, saveTrigger, evictTrigger, ownCopyTrigger, treeTrigger trigger
 }
 
 // trigger wakes one goroutine. Wake-ups that arrive while it works are merged into one.
@@ -185,8 +189,10 @@ func New(config Config) (*Service, error) {
 		scrubSlot: make(chan struct{}, 1), adoptSlot: make(chan struct{}, 1), uploadSlots: make(chan struct{}, maxUploadCount),
 		scanTrigger: make(trigger, 1), damageTrigger: make(trigger, 1), claimScanTrigger: make(trigger, 1),
 		adoptTrigger: make(trigger, 1), saveTrigger: make(trigger, 1), evictTrigger: make(trigger, 1), ownCopyTrigger: make(trigger, 1),
+		treeTrigger: make(trigger, 1),
 	}
 	s.isAdopting.Store(!store.HasAdopted(config.AdoptDirectories))
+	s.mayHaveStaleLinks.Store(s.isAdopting.Load())
 	if err := s.loadState(); err != nil {
 		return nil, err
 	}
@@ -217,6 +223,9 @@ func (s *Service) Run(ctx context.Context) error {
 	})
 	group.Go(func() { s.runOnTrigger(ctx, s.evictTrigger, 0, "evict surplus copies", s.evictInBackground) })
 	group.Go(func() { s.runOnTrigger(ctx, s.ownCopyTrigger, 0, "copy adopted files", s.replaceLinks) })
+	group.Go(func() {
+		s.runOnTrigger(ctx, s.treeTrigger, policy.AttestationInterval, "rebuild absent trees", s.rebuildTrees)
+	})
 	group.Go(func() { s.logFailure("check storage at start", s.checkAtStart(ctx)) })
 	group.Wait()
 	s.logFailure("save storage state", s.saveState())

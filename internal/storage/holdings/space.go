@@ -32,6 +32,18 @@ func (s *Service) Usage() objectstore.Usage { return s.store.Usage() }
 // serves, answers audits and keeps its claims.
 func (s *Service) IsFull() bool { return s.isFull.Load() }
 
+// GetAccessError returns why the server could not write to its directories at the collector's last pass. It is full meanwhile.
+func (s *Service) GetAccessError() (err error) {
+	s.withLock(func() { err = s.accessErr })
+	return err
+}
+
+func (s *Service) checkAccess() {
+	err := s.store.CheckAccess()
+	s.logFailure("check write access", err)
+	s.withLock(func() { s.accessErr = err })
+}
+
 // SpareBytes returns the total space that the cache of [Service.SetCache] may occupy now. It does no I/O.
 func (s *Service) SpareBytes() int64 { return s.store.Usage().AvailableBytes }
 
@@ -103,7 +115,7 @@ func (s *Service) updateFull() {
 		if s.isFull.Load() {
 			requiredBytes *= 2
 		}
-		isFull := min(s.GetRepairBytes(), s.allocationFailure.getMaxWriteBytes()) < requiredBytes
+		isFull := s.accessErr != nil || min(s.GetRepairBytes(), s.allocationFailure.getMaxWriteBytes()) < requiredBytes
 		if s.isFull.Swap(isFull) != isFull {
 			s.claims.isChanged = true
 			s.logger.Warn("storage state changed", "full", isFull, "used_bytes", usage.UsedBytes, "available_bytes", usage.AvailableBytes)

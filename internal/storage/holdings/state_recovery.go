@@ -16,7 +16,11 @@ func (s *Service) recoverState(ctx context.Context) error {
 	if err := errors.Join(s.recoverOccupiedShards(ctx), s.recount(ctx)); err != nil {
 		return err
 	}
-	if len(s.listShards(isOccupied)) > 0 && (s.IsFull() || s.IsDraining()) {
+	hasObjects := len(s.listShards(isOccupied)) > 0
+	if hasObjects {
+		s.treeTrigger.fire()
+	}
+	if hasObjects && (s.IsFull() || s.IsDraining()) {
 		if err := s.recoverClaims(ctx); err != nil {
 			return err
 		}
@@ -45,12 +49,8 @@ func (s *Service) recoverOccupiedShards(ctx context.Context) error {
 // recoverClaims claims the occupied shards, once the ledger has caught up. A full or draining server needs it
 // after the loss of its state, since it is assigned no shard that it does not claim, and fetches no new files.
 func (s *Service) recoverClaims(ctx context.Context) error {
-	if !s.isCaughtUp() {
-		select {
-		case <-s.config.Ready:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
+	if err := s.waitUntilCaughtUp(ctx); err != nil {
+		return err
 	}
 	defer s.announce()
 	if err := s.followLedger(ctx); err != nil {

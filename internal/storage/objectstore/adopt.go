@@ -44,20 +44,23 @@ func (s *Store) IsAdopted(id content.ID) bool {
 // name, unless the store has that object already. It hashes only files whose size or modification
 // time changed since the last call, and removes the links of changed and vanished files. It opens
 // the directories only for reading. If one of them is missing it walks the others, keeps the
-// hashes of the missing one, and returns an error. One call runs at a time.
+// hashes of the missing one, and returns an error. It skips the files whose links and trees would exceed
+// the quota or the reserve, and the error then wraps [ErrFull]. One call runs at a time.
 func (s *Store) Adopt(ctx context.Context, directories []string, hooks AdoptHooks) error {
 	isNewList := !s.HasAdopted(directories)
-	if isNewList {
-		if err := s.SaveRecord(adoptedRootsName, []byte(unfinishedRoots)); err != nil {
-			return fmt.Errorf("adopt: %w", err)
+	roots, rootsErr := resolveRoots(directories)
+	walk := &adoptWalk{ctx: ctx, store: s, hooks: hooks, roots: roots, missingRoots: locateMissingRoots(directories)}
+	err := walk.begin(isNewList)
+	if err != nil && isNewList { // The links of a removed directory may be what fills the volume.
+		err = walk.withdrawOutsideRoots()
+		if err == nil {
+			err = walk.begin(isNewList)
 		}
 	}
-	index, err := s.openAdoptIndex()
 	if err != nil {
 		return fmt.Errorf("adopt: %w", err)
 	}
-	roots, rootsErr := resolveRoots(directories)
-	walk := &adoptWalk{ctx: ctx, store: s, hooks: hooks, index: index, roots: roots, missingRoots: locateMissingRoots(directories)}
+	index := walk.index
 	walk.storeInfo, err = os.Stat(s.directory)
 	for _, root := range roots {
 		if err == nil {
@@ -75,6 +78,9 @@ func (s *Store) Adopt(ctx context.Context, directories []string, hooks AdoptHook
 	err = errors.Join(err, index.finish(walk.isChanged))
 	if err == nil && isNewList {
 		err = s.SaveRecord(adoptedRootsName, encodeRoots(directories))
+	}
+	if walk.spaceErr != nil {
+		err = errors.Join(err, fmt.Errorf("fileCount=%d files have no space for their links or trees: %w", walk.unlinkedCount, walk.spaceErr))
 	}
 	if err != nil {
 		return fmt.Errorf("adopt: %w", err)
@@ -94,6 +100,32 @@ type adoptWalk struct {
 	roots []string
 	// missingRoots are the paths at which the missing directories would reappear.
 	missingRoots []string
+	// unlinkedCount files were skipped for lack of space, the last with spaceErr.
+	unlinkedCount int64
+	spaceErr      error
+}
+
+// begin records that a new list is being walked, and opens the index.
+func (w *adoptWalk) begin(isNewList bool) (err error) {
+	if isNewList {
+		if err := w.store.SaveRecord(adoptedRootsName, []byte(unfinishedRoots)); err != nil {
+			return err
+		}
+	}
+	w.index, err = w.store.openAdoptIndex()
+	return err
+}
+
+// reserveSpace reports whether a link and a tree of treeBytes fit. The caller then releases treeBytes.
+func (w *adoptWalk) reserveSpace(treeBytes int64) bool {
+	err := w.store.CheckReserve()
+	if err == nil {
+		err = w.store.reserve(treeBytes)
+	}
+	if err != nil {
+		w.unlinkedCount, w.spaceErr = w.unlinkedCount+1, err
+	}
+	return err == nil
 }
 
 func (w *adoptWalk) visit(path string, entry fs.DirEntry, err error) error {
@@ -132,8 +164,23 @@ func (f *adoptedFile) matches(info fs.FileInfo) bool {
 	return f.Size == info.Size() && f.ModifiedUnixNano == info.ModTime().UnixNano()
 }
 
-// adoptFile hashes a new or changed file. One that cannot be read now is tried at the next walk.
+// adoptFile hashes and links a new or changed file.
 func (w *adoptWalk) adoptFile(file *adoptedFile) error {
+	return w.hashFile(file, func(id content.ID, treePath string) error {
+		file.ID, w.isChanged = id, true
+		w.index.add(file)
+		return w.link(file, treePath)
+	})
+}
+
+// hashFile passes the ID of file, and the temporary file of its tree if it has one, to onHashed.
+// A file that cannot be read now, or has no space, is tried at the next walk.
+func (w *adoptWalk) hashFile(file *adoptedFile, onHashed func(id content.ID, treePath string) error) error {
+	treeBytes := Footprint(file.Size) - roundToBlocks(file.Size)
+	if !w.reserveSpace(treeBytes) {
+		return nil
+	}
+	defer w.store.space.reservedBytes.Add(-treeBytes)
 	source, err := w.store.fileSystem.Open(string(file.Path))
 	if err != nil {
 		w.counts.SkippedCount++
@@ -141,24 +188,23 @@ func (w *adoptWalk) adoptFile(file *adoptedFile) error {
 	}
 	defer func() { _ = source.Close() }() // Read-only.
 	data := &observedReader{source: io.NewSectionReader(source, 0, file.Size), observer: contextWriter{w.ctx}}
+	var id content.ID
 	var treePath string
 	if file.Size > maxTreelessSize {
 		treePath = w.store.newTemporaryPath()
 		defer func() { _ = w.store.fileSystem.Remove(treePath) }() // Absent after the rename.
 		writes := writeSet{store: w.store}
-		file.ID, err = writes.writeTree(treePath, data, file.Size)
+		id, err = writes.writeTree(treePath, data, file.Size)
 		writes.close()
 	} else {
-		file.ID, err = content.BuildTree(&treeComparer{}, data, file.Size)
+		id, err = content.BuildTree(&treeComparer{}, data, file.Size)
 	}
 	if info, statErr := source.Stat(); err != nil || statErr != nil || !file.matches(info) {
 		w.counts.SkippedCount++
 		return w.ctx.Err()
 	}
 	w.counts.HashedCount++
-	w.isChanged = true
-	w.index.add(file)
-	return w.link(file, treePath)
+	return onHashed(id, treePath)
 }
 
 // contextWriter fails every write once its context has ended.
@@ -179,6 +225,17 @@ func (w *adoptWalk) link(file *adoptedFile, treePath string) error {
 	}
 	if isExpired, err := w.hooks.IsExpired(id); isExpired || err != nil {
 		return err
+	}
+	if treePath == "" && HasStoredTree(file.Size) && s.IsTreeAbsent(id) { // It was deleted with the link to a duplicate.
+		return w.hashFile(file, func(actualID content.ID, treePath string) error {
+			if actualID != id {
+				return nil // Its bytes changed, although its size and time did not.
+			}
+			return w.link(file, treePath)
+		})
+	}
+	if treePath == "" && !w.reserveSpace(0) {
+		return nil
 	}
 	if err := s.installLink(file, treePath); err != nil {
 		return fmt.Errorf("link %s: %w", file.Path, markFull(err))

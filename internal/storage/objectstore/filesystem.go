@@ -39,6 +39,8 @@ type FileSystem interface {
 	Mkdir(path string) error
 	Symlink(target, path string) error
 	Readlink(path string) (string, error)
+	// CheckWritable is access(2) for writing to a directory. It may fail although a write would succeed.
+	CheckWritable(directory string) error
 	// List returns the names in a directory, in any order.
 	List(path string) ([]string, error)
 	// Sync opens and syncs these files and directories. It may miss the failure of an earlier write.

@@ -4,3 +4,5 @@ package objectstore
 
 // noFollowFlag does not exist here. Only the client runs on such a system.
 const noFollowFlag = 0
+
+func (osFileSystem) CheckWritable(string) error { return nil }

@@ -122,6 +122,22 @@ func (s *Store) ShrinkCache() {
 	}
 }
 
+// CheckReserve returns an error that wraps [ErrFull] unless the volume has a block beyond its reserve, and twice its reserve
+// of inodes. It precedes the writes that reserveObject does not count.
+func (s *Store) CheckReserve() error {
+	if err := s.RefreshSpace(); err != nil {
+		return err
+	}
+	freeCount, totalCount := s.fileSystem.CountInodes(s.directory)
+	s.space.mutex.Lock()
+	defer s.space.mutex.Unlock()
+	availableBytes := s.space.diskLimitBytes - s.space.computeUsage().UsedBytes
+	if availableBytes < blockSize || isInodeReserveReached(freeCount/2, totalCount) {
+		return fmt.Errorf("%w: the volume is at its reserve, with availableBytes=%d and freeInodeCount=%d", ErrFull, max(0, availableBytes), freeCount)
+	}
+	return nil
+}
+
 // reserveObject reserves the space of object. Near the reserve of inodes it also counts those, after
 // it has created the directories that a commit would, so that each writer exceeds the reserve by at most one object.
 func (s *Store) reserveObject(object content.Object) error {

@@ -217,6 +217,12 @@ func (s *Store) IsAbsent(id content.ID) bool {
 	return errors.Is(err, fs.ErrNotExist)
 }
 
+// IsTreeAbsent reports whether no tree of id is stored, as for every small object.
+func (s *Store) IsTreeAbsent(id content.ID) bool {
+	_, err := s.fileSystem.Lstat(s.formatPath(treesName, id))
+	return errors.Is(err, fs.ErrNotExist)
+}
+
 // Fingerprint summarizes the modification times of the object directories, without listing them.
 // It changes when any program adds, removes or replaces an object's file.
 func (s *Store) Fingerprint() signing.Hash {

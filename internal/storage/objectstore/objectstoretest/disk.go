@@ -98,6 +98,9 @@ func (d *Disk) OpenForWrite(path string) (objectstore.File, error) {
 // CountInodes implements [objectstore.FileSystem].
 func (d *Disk) CountInodes(string) (freeCount, totalCount uint64) { return 0, 0 }
 
+// CheckWritable implements [objectstore.FileSystem].
+func (d *Disk) CheckWritable(string) error { return nil }
+
 // Stat implements [objectstore.FileSystem].
 func (d *Disk) Stat(path string) (fs.FileInfo, error) { return runFor(d, "Stat", path, d.Memory.Stat) }
 

@@ -1,0 +1,139 @@
+package holdings_test
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
+)
+
+// limitedFileSystem has totalInodeCount inodes and 4 KiB for each, of which only links use any.
+// It creates no file while isExhausted.
+type limitedFileSystem struct {
+	objectstore.FileSystem
+	hasInodeLimit bool
+	linkCount     atomic.Int64
+	isExhausted   atomic.Bool
+}
+
+const totalInodeCount = 40
+
+func (f *limitedFileSystem) Symlink(target, path string) error {
+	err := f.FileSystem.Symlink(target, path)
+	if err == nil {
+		f.linkCount.Add(1)
+	}
+	return err
+}
+
+func (f *limitedFileSystem) Create(path string) (objectstore.File, error) {
+	if f.isExhausted.Load() {
+		return nil, syscall.ENOSPC
+	}
+	return f.FileSystem.Create(path)
+}
+
+func (f *limitedFileSystem) CountInodes(string) (freeCount, totalCount uint64) {
+	if !f.hasInodeLimit {
+		return 0, 0
+	}
+	return uint64(max(0, totalInodeCount-f.linkCount.Load())), totalInodeCount
+}
+
+func (f *limitedFileSystem) DiskSpace(string) (availableBytes, totalBytes int64, _ error) {
+	if f.hasInodeLimit {
+		return 1 << 30, 1 << 30, nil
+	}
+	return 4096 * (totalInodeCount - f.linkCount.Load()), 4096 * totalInodeCount, nil
+}
+
+// writeAdoptedFiles makes directory hold objects.
+func (h *harness) writeAdoptedFiles(directory string, objects []content.Object) {
+	requireError(h.t, os.MkdirAll(directory, 0o755), nil)
+	for index, object := range objects {
+		requireError(h.t, os.WriteFile(filepath.Join(directory, fmt.Sprint(index)), h.contents[object.ID], 0o644), nil)
+	}
+}
+
+func (h *harness) countFiles(kind string) int {
+	paths, err := filepath.Glob(filepath.Join(h.config.DataDirectory, kind, "*", "*"))
+	requireError(h.t, err, nil)
+	return len(paths)
+}
+
+func TestAdoptionLeavesTheReserveOfBytesAndInodes(t *testing.T) {
+	for _, hasInodeLimit := range []bool{false, true} {
+		h, root := newHarness(t), t.TempDir()
+		h.writeAdoptedFiles(root, h.newObjects(2*totalInodeCount, 100))
+		h.config.AdoptDirectories, h.config.FileSystem = []string{root}, &limitedFileSystem{FileSystem: objectstore.OS, hasInodeLimit: hasInodeLimit}
+		h.open()
+		err := h.Adopt(t.Context())
+		if count := h.countFiles("objects"); count < totalInodeCount/2 || count > totalInodeCount*19/20 || !errors.Is(err, objectstore.ErrFull) {
+			t.Errorf("hasInodeLimit=%t: linkCount=%d of %d and err=%v, expected a stop at the reserve", hasInodeLimit, count, totalInodeCount, err)
+		}
+	}
+}
+
+func TestAdoptionKeepsTheQuotaAndContinuesUnderAHigherOne(t *testing.T) {
+	h, root := newHarness(t), t.TempDir()
+	objects := append(h.newObjects(4, largeSize), h.newObjects(1, 100)...)
+	h.writeAdoptedFiles(root, objects)
+	h.config.AdoptDirectories, h.config.QuotaBytes = []string{root}, 2*objectstore.Footprint(0)
+	h.open()
+	requireError(t, h.Adopt(t.Context()), objectstore.ErrFull)
+	requireEqual(t, "usedBytes", h.Usage().UsedBytes, h.config.QuotaBytes)
+	requireEqual(t, "linkCount", h.countFiles("objects"), 3)
+	h.config.QuotaBytes = 0
+	h.open()
+	requireError(t, h.Adopt(t.Context()), nil)
+	requireEqual(t, "linkCount without a quota", h.countFiles("objects"), len(objects))
+}
+
+func TestRemovedDirectoryLosesItsLinksOnAFullVolume(t *testing.T) {
+	h, root, disk := newHarness(t), t.TempDir(), &limitedFileSystem{FileSystem: objectstore.OS, hasInodeLimit: true}
+	h.writeAdoptedFiles(root, h.newObjects(2, 100))
+	h.config.AdoptDirectories, h.config.FileSystem = []string{root}, disk
+	h.open()
+	requireError(t, h.Adopt(t.Context()), nil)
+	h.config.AdoptDirectories = nil
+	disk.isExhausted.Store(true)
+	h.start()
+	waitUntil(t, "the links are removed", func() bool { return h.countFiles("objects") == 0 })
+	waitUntil(t, "the walk has failed", func() bool { return h.GetAdoptResult().Error != "" })
+	disk.isExhausted.Store(false)
+	waitUntil(t, "the walk is repeated", func() bool { return h.GetAdoptResult().Error == "" })
+}
+
+func TestDuplicateOfAWithdrawnFileGetsATree(t *testing.T) {
+	h, root := newHarness(t), t.TempDir()
+	objects := h.newObjects(1, largeSize)
+	h.writeAdoptedFiles(filepath.Join(root, "1"), objects)
+	h.writeAdoptedFiles(filepath.Join(root, "2"), objects)
+	h.config.AdoptDirectories = []string{root}
+	h.open()
+	requireError(t, errors.Join(h.Adopt(t.Context()), os.RemoveAll(filepath.Join(root, "1")), h.Adopt(t.Context())), nil)
+	requireEqual(t, "linkCount and treeCount", [2]int{h.countFiles("objects"), h.countFiles("trees")}, [2]int{1, 1})
+}
+
+func TestEveryAbsentTreeIsRebuilt(t *testing.T) {
+	for name, trigger := range map[string]func(*harness, content.ID){
+		"after a failed read": func(h *harness, id content.ID) { h.ReportDamage(id) },
+		"after a restore":     func(h *harness, _ content.ID) { h.deleteState(); h.start() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t).start()
+			objects := h.publish(5, largeSize)
+			time.Sleep(100 * time.Millisecond) // The checks of the first start end.
+			requireError(t, os.RemoveAll(filepath.Join(h.config.DataDirectory, "trees")), nil)
+			trigger(h, objects[0].ID)
+			waitUntil(t, "every object has a tree", func() bool { return h.countFiles("trees") == len(objects) })
+		})
+	}
+}

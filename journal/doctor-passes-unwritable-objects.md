@@ -1,0 +1,11 @@
+# `doctor` passed a server that could not store a file
+
+Found by the fourth operations tester, a model. After root had restored `objects` with `cp -r`, every `publish` failed and purged bytes stayed. `doctor` and `status` reported nothing.
+
+**Cause.** Only a lack of space made a server full.
+
+**Fix.** Every 30 s the server checks its access to the object directories, and confirms a refusal by trying to create a file. It is full while one refuses, so `status`, repair and the alert see it, and `doctor` fails with the path.
+
+**Test.** `TestServerIsFullWhileAnObjectDirectoryRefusesWrites` uses the new check, so it does not compile without the fix. The script showed the bug for the tester, and passes with and without `--control`.
+
+**Cost.** 773 `access` calls in 30 s.
