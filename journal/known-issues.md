@@ -13,7 +13,6 @@ Rejected: `t.Skip`, which would never notice a fix, and inverting a whole test, 
 | `IsolatedSnapshotForks`, `MovedFounderFindsNoPeer` | Whether catch-up lets the server vote. No epoch is certified, and no address changes |
 | `ClonedProcessSignsEvidence` | The test signs the copy's attestation. No snapshot is resumed |
 | `IsolatedServerServesARetiredFile` | The Go client with only isolated servers, in place of a plain HTTP client |
-| `ShutdownCutsALongDownload` | The shutdown's wait in virtual time |
 
 The partial file of a cache with `compression` had only been read from fsspec's source. Its test reproduces it.
 
@@ -38,7 +37,6 @@ These are the fixers' results, and were not run again.
 | A lying mirror is outvoted only if another server of the archive file answers within 3 s | Read from the code. A test would depend on real time, and was not tried |
 | Archive files cannot hold more than 256 MiB of changes of voters | A documented [limit](../docs/manual/limits.md#files). Not tried |
 | A rejected precondition makes the next command issue a cancellation | A tester's lead, not followed |
-| `doctor` repeats the error of an adoption walk until the next walk | A tester's lead from the code, not followed |
 | Some files answered 503 just after a restored voter had followed their lost history | A tester's lead from one run of an earlier commit, not followed |
 | Beside constant eviction, a read through one of fsspec's caches can raise an error | The remainder of a fix. No test was written |
 | Reads time out in the [soak](soak-after-fixes.md) | `make soak` shows it, and takes an hour and the whole machine |

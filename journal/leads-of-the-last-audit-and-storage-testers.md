@@ -5,14 +5,14 @@ Two models read these from the code. Those of the first table were not reproduce
 | Commit | Lead |
 |---|---|
 | dbd9147 | Operators of one prefix count separately toward the third that waives the header check |
-| 27647d2 | A proxy's 408 on a pooled connection without a request may be read as a later response |
-| e4ac2bd | The relay accepts another web server's plain-text 404 for a POST |
 | 42ca51f | Ranking marked servers last favors an isolated server that never marks |
 
 These leads were reproduced in package tests, and fixed:
 
 | Commit | Bug |
 |---|---|
+| 27647d2 | [A proxy's 408 on an idle connection failed the next request](idle-connection-408-fails-request.md) |
+| e4ac2bd | [The relay accepted another web server's 404 for a POST](relay-accepts-foreign-404-for-post.md) |
 | 67cf3ce | [Lost files starved the search for a recoverable one](lost-files-starve-searches.md) |
 | 4fad1cd | [A full server cycled among refused leases](refused-leases-hide-grantable-one.md) |
 | bc2baec | [A draining server fetched at most 64 of its lost files](drain-skips-quarantined-files.md) |

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"net/http"
 
 	"github.com/spf13/cobra"
 
@@ -22,9 +21,8 @@ func newDoctorCommand(global *globalOptions) *cobra.Command {
 		Example: "  mirrormesh doctor --config /etc/mirrormesh/config.toml",
 		Args:    cobra.NoArgs,
 	}, func(command *cobra.Command, server *localServer, _ []string) error {
-		results := doctor.RunChecks(command.Context(), server.config, server.key.Public(), func(ctx context.Context) (status node.ControlStatus, err error) {
-			err = server.call(ctx, http.MethodGet, node.ControlStatusRoute, &status)
-			return status, err
+		results := doctor.RunChecks(command.Context(), server.config, server.key.Public(), func(ctx context.Context) (node.ControlStatus, error) {
+			return doctor.FetchStatus(ctx, server.call)
 		})
 		failedCount := 0
 		for _, result := range results {

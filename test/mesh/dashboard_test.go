@@ -48,6 +48,10 @@ func TestDashboardCommandsWriteTheFile(t *testing.T) {
 		return directories
 	}
 	runCommands("/", 1)
+	mesh.run("publish", mesh.writeTree(map[string][]byte{"layer": {1}}), "--as", "sha256:0a", "--key", mesh.State().PublisherKey)
+	mesh.waitForPage(baseURL+"/metalink/sha256:0a/layer", "<url")
+	requireFile(t, filepath.Join(runCommands("/dashboard/files?path=sha256:0a", 1)[0], "download/layer"), []byte{1})
+	requireFile(t, filepath.Join(runCommands("/dashboard/files?path=sha256:0a/layer", 3)[0], "layer"), []byte{1})
 	download := filepath.Join(runCommands("/dashboard/files?path=tree", 1)[0], "download")
 	for name, expected := range tree {
 		requireFile(t, filepath.Join(download, name), expected)

@@ -73,9 +73,9 @@ func formatAge(now, instant time.Time) string {
 	return humanize.RelTime(instant, now, "ago", "from now")
 }
 
-// formatReference returns the argument of `get` for path, which could otherwise be read as a hash.
+// formatReference returns the argument of `get` for the file at path. A top-level one could otherwise be read as a hash.
 func formatReference(path string) string {
-	if path == "" || strings.HasPrefix(path, "blake3:") || strings.HasPrefix(path, "sha256:") {
+	if !strings.Contains(path, "/") && (strings.HasPrefix(path, "blake3:") || strings.HasPrefix(path, "sha256:")) {
 		path = "/" + path
 	}
 	return quoteShell(path)

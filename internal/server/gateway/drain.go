@@ -9,29 +9,54 @@ import (
 )
 
 const (
-	// A stop waits for each request that has transferred something within drainStallTimeout, for up to maxDrainDuration.
-	drainStallTimeout, maxDrainDuration = 10 * time.Second, time.Minute
-	drainPollInterval                   = 20 * time.Millisecond
+	// A stop waits for each request that has transferred something within drainStallTimeout.
+	drainStallTimeout = 10 * time.Second
+	drainPollInterval = 20 * time.Millisecond
 )
 
-// WaitForRequests returns once the requests that are in progress have ended or stalled, after a minute, or when
-// ctx ends. Call it before the context of [Gateway.Serve] ends, so that the server stays available meanwhile.
+// drainedRequest is a request that was in progress when a stop began.
+type drainedRequest struct {
+	requestCount int64
+	// acknowledgedBytes is the kernel's count at sampledAt, which is zero before the first sample.
+	acknowledgedBytes int64
+	sampledAt         time.Time
+}
+
+// WaitForRequests returns once the requests that are in progress have ended or stalled, or when ctx ends.
+// Call it before the context of [Gateway.Serve] ends, so that the server stays available meanwhile.
 func (g *Gateway) WaitForRequests(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, maxDrainDuration)
-	defer cancel()
-	requestCounts := map[*clientSocket]int64{}
+	requests := map[*clientSocket]*drainedRequest{}
 	g.connections.mutex.Lock()
 	for socket := range g.connections.sockets {
-		requestCounts[socket] = socket.requestCount.Load()
+		requests[socket] = &drainedRequest{requestCount: socket.requestCount.Load()}
 	}
 	g.connections.mutex.Unlock()
-	for {
-		maps.DeleteFunc(requestCounts, func(socket *clientSocket, requestCount int64) bool {
-			hasEnded := socket.isClosed.Load() || socket.idleOrder.Load() != 0 || socket.requestCount.Load() != requestCount
-			return hasEnded || time.Since(time.Unix(0, socket.progressUnixNano.Load())) > drainStallTimeout
+	for isFirst := true; ; isFirst = false {
+		maps.DeleteFunc(requests, func(socket *clientSocket, request *drainedRequest) bool {
+			hasEnded := socket.isClosed.Load() || socket.idleOrder.Load() != 0 || socket.requestCount.Load() != request.requestCount
+			return hasEnded || request.isStalled(socket, time.Now())
 		})
-		if len(requestCounts) == 0 || wakeup.Sleep(ctx, drainPollInterval) != nil {
+		if len(requests) > 0 && isFirst {
+			g.config.Logger.Info("stopping after the requests in progress; a second signal stops at once", "request_count", len(requests))
+		}
+		if len(requests) == 0 || wakeup.Sleep(ctx, drainPollInterval) != nil {
 			return
 		}
 	}
+}
+
+// isStalled also asks the kernel, since one write to a slow reader can take longer than drainStallTimeout.
+func (r *drainedRequest) isStalled(socket *clientSocket, now time.Time) bool {
+	if now.Sub(time.Unix(0, socket.progressUnixNano.Load())) <= drainStallTimeout || now.Sub(r.sampledAt) <= drainStallTimeout {
+		return false
+	}
+	if socket.tcp == nil {
+		return true
+	}
+	progress, err := socket.tcp.ReadProgress()
+	if err != nil || progress.QueuedBytes == 0 || (!r.sampledAt.IsZero() && progress.AcknowledgedBytes == r.acknowledgedBytes) {
+		return true
+	}
+	r.acknowledgedBytes, r.sampledAt = progress.AcknowledgedBytes, now
+	return false
 }

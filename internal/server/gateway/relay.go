@@ -88,7 +88,7 @@ func (r *relay) forward(writer http.ResponseWriter, request *http.Request, body 
 	}
 	if err == nil && response.StatusCode >= http.StatusInternalServerError {
 		err = errors.New(response.Status)
-	} else if err == nil && isForeignResponse(response) {
+	} else if err == nil && isForeignResponse(request, response) {
 		err = fmt.Errorf("status=%d is not a mirror's response", response.StatusCode)
 	}
 	if err != nil {
@@ -110,12 +110,13 @@ func (r *relay) forward(writer http.ResponseWriter, request *http.Request, body 
 }
 
 // isForeignResponse recognizes a web server that has replaced a mirror. Under /v1/, a mirror sends
-// no HTML and no redirect, and marks its refusals of a GET as no-store.
-func isForeignResponse(response *http.Response) bool {
+// no HTML and no redirect, and marks its refusals as no-store, except on the routes that it always admits, which have no 404.
+func isForeignResponse(request *http.Request, response *http.Response) bool {
 	status, header := response.StatusCode, response.Header
-	isRefusedRead := response.Request.Method != http.MethodPost && status >= http.StatusBadRequest && status != http.StatusMethodNotAllowed
+	_, isAdmitted := admittedRouteClasses[request.URL.Path]
+	mayLackMark := status == http.StatusMethodNotAllowed || (request.Method == http.MethodPost && isAdmitted && status != http.StatusNotFound)
 	return status/100 == 3 || strings.HasPrefix(header.Get("Content-Type"), "text/html") ||
-		(isRefusedRead && !strings.Contains(header.Get("Cache-Control"), "no-store"))
+		(status >= http.StatusBadRequest && !mayLackMark && !strings.Contains(header.Get("Cache-Control"), "no-store"))
 }
 
 func writeRelayError(writer http.ResponseWriter, status int, err error) {

@@ -82,3 +82,23 @@ func TestRelaySkipsAWebServerThatIsNoMirror(t *testing.T) {
 		}
 	}
 }
+
+func TestRelaySkipsAWebServerThatRefusesAPost(t *testing.T) {
+	former := httptest.NewServer(http.NotFoundHandler())
+	defer former.Close()
+	mirror := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == protocol.ChangesRoute {
+			http.Error(writer, "rejected", http.StatusConflict)
+		} else {
+			writeRelayError(writer, http.StatusConflict, ErrNotFound)
+		}
+	}))
+	defer mirror.Close()
+	for _, route := range []string{protocol.QueryRoute, protocol.ChangesRoute} {
+		recorder := httptest.NewRecorder()
+		NewRelay([]string{former.URL, mirror.URL}).ServeHTTP(recorder, httptest.NewRequest(http.MethodPost, route, nil))
+		if recorder.Code != http.StatusConflict || recorder.Header().Get(RelayHeader) != mirror.URL {
+			t.Errorf("POST %s: status=%d header=%v, expected the 409 of %s", route, recorder.Code, recorder.Header(), mirror.URL)
+		}
+	}
+}

@@ -20,6 +20,8 @@ type Options struct {
 	LogOutput io.Writer
 	// Now replaces the local clock as the input of mesh time.
 	Now func() time.Time
+	// StopTimeout, unless it is 0, bounds the wait for the requests in progress after the context of Run has ended.
+	StopTimeout time.Duration
 	// PublicListen replaces public.listen, for a proxy that takes the configured address.
 	PublicListen string
 	// ObjectFileSystem and LedgerFileSystem replace the operating system's.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"net"
 	"reflect"
 	"sync"
@@ -36,7 +37,9 @@ func (n *node) runServices(ctx context.Context, dataVolume *volume.Volume, store
 	var serving atomic.Pointer[gateway.Gateway]
 	defer context.AfterFunc(signalCtx, func() {
 		if server := serving.Load(); server != nil {
-			server.WaitForRequests(ctx)
+			waitContext, cancel := context.WithTimeout(ctx, cmp.Or(n.options.StopTimeout, math.MaxInt64))
+			defer cancel()
+			server.WaitForRequests(waitContext)
 		}
 		stop(context.Cause(signalCtx))
 	})()

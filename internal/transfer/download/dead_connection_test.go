@@ -2,8 +2,11 @@ package download
 
 import (
 	"context"
+	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -49,4 +52,27 @@ func TestReadSurvivesDeadPooledConnections(t *testing.T) {
 	reads.Wait()
 	generation.Add(1)
 	expectRead(t, downloader, object, request)
+}
+
+func TestRequestTimeoutOfAnIdleConnectionIsNoResponse(t *testing.T) {
+	t.Parallel()
+	var seenAddresses sync.Map
+	// To the client, a 408 after its request is the same as one that was sent while the connection was idle.
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if _, isReused := seenAddresses.LoadOrStore(request.RemoteAddr, true); isReused {
+			writer.WriteHeader(http.StatusRequestTimeout)
+		}
+	}))
+	defer server.Close()
+	pool := newTestDownloader(t, Options{}).pool
+	for index := range 3 {
+		var statuses []int
+		err := pool.get(t.Context(), server.URL, routeRequest{route: "/v1/epoch"}, nil, func(header responseHeader, _ io.Reader) error {
+			statuses = append(statuses, header.status)
+			return nil
+		})
+		if err != nil || !slices.Equal(statuses, []int{http.StatusOK}) {
+			t.Errorf("request %d: statuses=%v error=%v, expected only 200", index, statuses, err)
+		}
+	}
 }

@@ -48,7 +48,12 @@ func (q *ObjectQuery) maxBodyLength() int64 { return q.Span.Length + content.Max
 // ready, and reports whether the request is still needed.
 func (p *connectionPool) get(ctx context.Context, baseURL string, query outgoingRequest, onConnection func(segmentBytes int) bool, consume consumer) error {
 	if idle := p.takeIdle(baseURL); idle != nil {
-		err := p.exchange(ctx, idle, query, consume)
+		err := p.exchange(ctx, idle, query, func(header responseHeader, body io.Reader) error {
+			if header.status == http.StatusRequestTimeout { // A proxy may send it before it closes an idle connection.
+				return errNoResponse
+			}
+			return consume(header, body)
+		})
 		if errors.Is(err, errNoResponse) && errors.Is(err, errStalled) {
 			p.discardIdle(baseURL) // The other idle connections may be dead too.
 		}
@@ -167,7 +172,7 @@ func (c *connection) exchange(reader *responseReader, query outgoingRequest, con
 	c.readLimit = 2*query.maxBodyLength() + maxDrainedBytes
 	c.maxResponseBytes = max(c.maxResponseBytes, header.contentLength)
 	err = consume(header, body)
-	if header.isLast || header.status < http.StatusOK || err != nil && header.status < http.StatusMultipleChoices {
+	if header.isLast || header.status == http.StatusRequestTimeout || header.status < http.StatusOK || err != nil && header.status < http.StatusMultipleChoices {
 		return false, err
 	}
 	// Waiting for the rest of a refusal would delay the request to the next mirror.
