@@ -104,7 +104,7 @@ func (c *Client) callQuery(ctx context.Context, target *server, query []byte, pe
 	if len(query) > protocol.MaxSmallQueryBytes {
 		var header http.Header
 		answer, header, err = c.sendRequest(target.call.TraceHTTP(ctx), http.MethodPost, target.url+protocol.QueryRoute+"?"+parameters, query, maxBytes)
-		target.call.IsUnconfirmed = header.Get(protocol.UnconfirmedHeader) != ""
+		target.call.IsUnconfirmed, target.call.IsIsolated = header.Get(protocol.UnconfirmedHeader) != "", header.Get(protocol.IsolatedHeader) != ""
 		return answer, nil, err
 	}
 	route := protocol.SmallQueryRoute + base64.RawURLEncoding.EncodeToString(query) + "?"

@@ -6,6 +6,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/schedule"
 )
@@ -25,6 +26,17 @@ func (c *Client) ListSearchedServers(ctx context.Context, id Hash) []download.Mi
 
 // RefreshHolderMap runs the refresh that reads otherwise start in the background.
 func (c *Client) RefreshHolderMap(ctx context.Context) { c.refreshHolderMap(ctx) }
+
+// HasHolderMap reports whether c routes reads by a holder map.
+func (c *Client) HasHolderMap() bool { return c.holders.Load() != nil }
+
+// DetectIsolation runs the probes of a read that waits for a confirmation.
+func (c *Client) DetectIsolation(ctx context.Context) bool {
+	return c.detectIsolation(ctx, protocol.Query{Paths: []string{probePath}})
+}
+
+// ProbeTimeout bounds one of those probes.
+const ProbeTimeout = probeTimeout
 
 // MaxReadLookupCount is the limit on the concurrent lookups of reads.
 const MaxReadLookupCount = maxReadLookupCount

@@ -157,27 +157,45 @@ func (c *Client) scheduleRefresh() {
 
 // refreshHolderMap renews the checkpoint and the holder map. After a failure the old ones remain;
 // reads that they mislead ask a server.
-//
-// A first map that omits many seeds may come from one side of a partition, which lacks many files
-// and may be behind. The maps of further servers are then added at once.
 func (c *Client) refreshHolderMap(ctx context.Context) {
 	isFirst := c.holders.Load() == nil
-	c.fetchHolderMap(ctx)
-	for count := 1; isFirst && count < maxFirstMapCount && c.servers.areSeedsOmitted(c.listMappedMirrors()); count++ {
-		c.fetchHolderMap(ctx)
+	if isFirst {
+		c.fetchFirstHolderMaps(ctx)
+	}
+	c.confirmWithHolderMap(ctx, !isFirst || c.holders.Load() == nil)
+}
+
+// confirmWithHolderMap renews the checkpoint, the list of servers and, if isMapNeeded, the holder map.
+func (c *Client) confirmWithHolderMap(ctx context.Context, isMapNeeded bool) {
+	result, err := c.askQuery(ctx, requireConfirmation(protocol.Query{WithHolderMap: isMapNeeded}))
+	if err == nil && isMapNeeded {
+		c.storeHolderMap(result.answer)
+	}
+	if err == nil && (!result.isConfirmed || c.isStale(result.header)) {
+		_, _ = c.FindNewestEpoch(ctx) // If it fails, the checkpoint expires and a read reports the cause.
+	}
+	// A poll discovers the servers that a cut-off server's map omits only while c has learned none, so this follows it.
+	if holders := c.holders.Load(); holders != nil && (err == nil || c.servers.learned.Load() == nil) {
+		c.servers.setLearned(holders.mirrors, schedule.SelectCaches(holders.mirrors))
 	}
 }
 
-func (c *Client) fetchHolderMap(ctx context.Context) {
-	result, err := c.askQuery(ctx, requireConfirmation(protocol.Query{WithHolderMap: true}))
-	if err != nil {
-		return
+// fetchFirstHolderMaps asks for no confirmation, which can take seconds: until c has a map, each read needs a lookup.
+//
+// A first map that omits many seeds may come from one side of a partition, which lacks many files
+// and may be behind. The maps of further servers are then added at once.
+func (c *Client) fetchFirstHolderMaps(ctx context.Context) {
+	for count := 0; count == 0 || (count < maxFirstMapCount && c.servers.areSeedsOmitted(c.listMappedMirrors())); count++ {
+		if result, err := c.askQuery(ctx, protocol.Query{Newest: true, WithHolderMap: true}); err == nil {
+			c.storeHolderMap(result.answer)
+		}
 	}
-	if !result.isConfirmed || c.isStale(result.header) {
-		_, _ = c.FindNewestEpoch(ctx) // If it fails, the checkpoint expires and a read reports the cause.
-	}
+}
+
+// storeHolderMap routes reads by the map of answer, unless that is malformed.
+func (c *Client) storeHolderMap(answer protocol.Answer) {
 	policy := &c.genesis.Policy
-	holders, err := newHolderMap(result.answer.HolderMap, policy.ShardCount(), c.holders.Load(), formerHolderEpochCount*policy.EpochInterval)
+	holders, err := newHolderMap(answer.HolderMap, policy.ShardCount(), c.holders.Load(), formerHolderEpochCount*policy.EpochInterval)
 	if err != nil {
 		return
 	}
@@ -185,12 +203,11 @@ func (c *Client) fetchHolderMap(ctx context.Context) {
 	caches := schedule.SelectCaches(holders.mirrors)
 	c.downloader.UseScheduler(func(scheduler *schedule.Scheduler) {
 		scheduler.SetCaches(caches)
-		if result.answer.Routing != nil { // A server of the first release states no region or link.
+		if answer.Routing != nil { // A server of the first release states no region or link.
 			for _, mirror := range holders.mirrors[:holders.reportedCount] {
 				scheduler.ReplaceMirror(mirror)
 			}
 		}
 	})
 	c.downloader.MeasureDistances(caches)
-	c.servers.setLearned(holders.mirrors, caches)
 }

@@ -2,11 +2,14 @@ package client
 
 import (
 	"context"
+	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
 
 const (
@@ -69,40 +72,67 @@ func (c *Client) waitForIsolation(ctx context.Context, query protocol.Query) boo
 	return false
 }
 
-// detectIsolation reports whether every server that answers lacks a recent confirmation. If enough
-// servers answer to give one, the voters may only be slow to commit, so a second probe must agree.
-func (c *Client) detectIsolation(ctx context.Context, query protocol.Query) bool {
-	voters := c.checkpoint().Voters
-	var answerCount int
-	var isIsolated bool
-	c.askWithDiscovery(ctx, func() bool {
-		answerCount, isIsolated = c.probeServers(ctx, query)
-		return !isIsolated
-	})
-	if isIsolated && answerCount > max(len(voters)-voters.QuorumSize(), 1) {
-		_, isIsolated = c.probeServers(ctx, query)
-	}
-	return isIsolated
+// probeResult summarizes the answers to one probe.
+type probeResult struct {
+	answerCount int
+	// isUnconfirmed means that there are answers, all marked as unconfirmed.
+	isUnconfirmed bool
+	// mayBeSlow means that an answer lacks protocol.IsolatedHeader, so its server may still obtain a confirmation.
+	mayBeSlow bool
+	// isPartial means that the probe has not waited for every server.
+	isPartial bool
 }
 
-// probeServers looks up the path or the digest of query without Refresh, which a server answers within 0.5 s. isIsolated
-// means that there are answers after probeTimeout, all marked as unconfirmed. The client adopts their newest epoch.
-func (c *Client) probeServers(ctx context.Context, query protocol.Query) (answerCount int, isIsolated bool) {
+// detectIsolation reports whether every server that answers lacks a recent confirmation. If enough servers answer to
+// give one, the voters may only be slow to commit, so a second probe must agree unless the answers rule that out.
+func (c *Client) detectIsolation(ctx context.Context, query protocol.Query) bool {
+	voters := c.checkpoint().Voters
+	var result probeResult
+	// The probe of the discovered servers includes the seeds, so the one before it need not wait for silent seeds.
+	c.askWithDiscovery(ctx, func() bool {
+		result = c.probeServers(ctx, query, c.servers.learned.Load() == nil)
+		return !result.isUnconfirmed
+	})
+	if result.isPartial {
+		result = c.probeServers(ctx, query, false)
+	}
+	if result.isUnconfirmed && result.mayBeSlow && result.answerCount > max(len(voters)-voters.QuorumSize(), 1) {
+		result = c.probeServers(ctx, query, false)
+	}
+	return result.isUnconfirmed
+}
+
+// probeServers looks up the path or the digest of query without Refresh, which a server answers within 0.5 s. Marked answers
+// count after probeTimeout, or once every server has reported isolation or is down. The client adopts their newest epoch.
+func (c *Client) probeServers(ctx context.Context, query protocol.Query, endsAtIsolatedServer bool) (result probeResult) {
 	probeContext, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	pending := c.prepareQuery(protocol.Query{Paths: query.Paths, Digest: query.Digest, Newest: true}, c.checkpoint(), nil)
-	call := func(ctx context.Context, target *server) (*view, error) { return c.sendQuery(ctx, target, pending) }
+	var hasRefusal atomic.Bool
+	call := func(ctx context.Context, target *server) (*view, error) {
+		answer, err := c.sendQuery(ctx, target, pending)
+		if _, isRefusal := errors.AsType[*download.StatusError](err); isRefusal {
+			hasRefusal.Store(true) // A busy or starting server may confirm within probeTimeout.
+		}
+		return answer, err
+	}
 	plan, hasConfirmation := askPlan{answerCount: polledOperatorCount, isSettled: func() bool { return false }}, false
 	_ = collectAnswers(probeContext, c.servers, plan, call, func(next *view) int { // The lookup reports failures.
-		answerCount++
-		if hasConfirmation = !next.answer.IsUnconfirmed; hasConfirmation {
+		result.answerCount++
+		result.mayBeSlow = result.mayBeSlow || !next.answer.IsIsolated
+		hasConfirmation = !next.answer.IsUnconfirmed
+		result.isPartial = endsAtIsolatedServer && !hasConfirmation && !result.mayBeSlow
+		if hasConfirmation || result.isPartial {
 			return 0
 		}
 		return polledOperatorCount
 	})
-	if hasConfirmation || answerCount == 0 {
-		return answerCount, false
+	if hasConfirmation || result.answerCount == 0 {
+		return result
 	}
-	<-probeContext.Done()
-	return answerCount, ctx.Err() == nil
+	if !result.isPartial && (result.mayBeSlow || hasRefusal.Load()) {
+		<-probeContext.Done()
+	}
+	result.isUnconfirmed = ctx.Err() == nil
+	return result
 }

@@ -3,7 +3,6 @@ package client_test
 import (
 	"bytes"
 	"testing"
-	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/api/apitest"
@@ -47,16 +46,4 @@ func TestKnownIssueClientCacheKeepsAnAbandonedFork(t *testing.T) {
 	checkRead(t, openReader(t, original, client.Options{}), "saved", []byte{1})
 	_, err := openReader(t, original, options).Resolve(t.Context(), "saved", 0)
 	knownissue.ExpectFailure(t, err == nil, "Resolve with the fork's cache = %v", err)
-}
-
-func TestKnownIssueNewClientStallsBesideSlowlyRefusingServers(t *testing.T) {
-	t.Parallel()
-	mesh := apitest.Start(t, 4)
-	mesh.Publish(map[string][]byte{"file": {1}})
-	isolateServers(mesh.Servers...)
-	delayConfirmations(time.Hour, mesh.Servers...)
-	reader, startedAt := openReader(t, mesh, client.Options{}), time.Now()
-	checkRead(t, reader, "file", []byte{1})
-	elapsed := time.Since(startedAt)
-	knownissue.ExpectFailure(t, elapsed < time.Second, "the first read took %v, although every server answers a plain lookup at once", elapsed)
 }

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"encoding/base64"
 	"io"
 	"net/http"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/api/apitest"
 )
@@ -86,5 +88,59 @@ func TestReadsWithoutAConfirmationShareTheirLookups(t *testing.T) {
 	warmUp(t, mesh, reader, "file")
 	if !reader.Epoch().IsUnconfirmed {
 		t.Errorf("epoch=%+v, expected an unconfirmed one", reader.Epoch())
+	}
+}
+
+func TestNewClientDoesNotWaitForIsolatedServersToRefuse(t *testing.T) {
+	t.Parallel()
+	mesh := apitest.Start(t, 4)
+	mesh.Publish(map[string][]byte{"file": {1}})
+	isolateServers(mesh.Servers...)
+	delayConfirmations(time.Hour, mesh.Servers...)
+	// Two probes take 2.75 s, and one that waits for its timeout 1.5 s. A busy machine may delay some attempts.
+	var elapsed time.Duration
+	for range 5 {
+		reader, startedAt := openReader(t, mesh, client.Options{}), time.Now()
+		checkRead(t, reader, "file", []byte{1})
+		if !reader.Epoch().IsUnconfirmed {
+			t.Fatalf("epoch=%+v, expected an unconfirmed one", reader.Epoch())
+		}
+		if elapsed = time.Since(startedAt); elapsed < time.Second {
+			return
+		}
+	}
+	t.Errorf("the first read took %v, although every server reports its isolation at once", elapsed)
+}
+
+func TestFirstHolderMapDoesNotWaitForAConfirmation(t *testing.T) {
+	t.Parallel()
+	mesh := apitest.Start(t, 4)
+	mesh.Publish(map[string][]byte{"file": {1}})
+	delayConfirmations(time.Hour, mesh.Servers...)
+	reader := openReader(t, mesh, client.Options{})
+	var refresh sync.WaitGroup
+	defer refresh.Wait()
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	refresh.Go(func() { reader.RefreshHolderMap(ctx) })
+	for !reader.HasHolderMap() {
+		if wakeup.Sleep(ctx, 10*time.Millisecond) != nil {
+			t.Fatal("the client has no holder map while its confirmation is pending")
+		}
+	}
+}
+
+func TestProbeWaitsForAMarkedServerThatIsNotIsolated(t *testing.T) {
+	t.Parallel()
+	mesh := apitest.Start(t, 4)
+	mesh.Publish(map[string][]byte{"file": {1}})
+	isolateServers(mesh.Servers[1:]...)
+	mesh.Servers[0].SetFault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+		writer.Header().Set(protocol.UnconfirmedHeader, "1") // Its poll is slow, and has not failed.
+		honest.ServeHTTP(writer, request)
+	})
+	startedAt := time.Now()
+	if isIsolated := openReader(t, mesh, client.Options{}).DetectIsolation(t.Context()); isIsolated && time.Since(startedAt) < 2*client.ProbeTimeout {
+		t.Errorf("isolation was detected after %v, expected two probes of %v", time.Since(startedAt), client.ProbeTimeout)
 	}
 }

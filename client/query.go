@@ -85,7 +85,7 @@ func (c *Client) sendQuery(ctx context.Context, target *server, pending *pending
 		if err != nil {
 			return nil, err
 		}
-		answer.IsUnconfirmed = isRefused || target.call.IsUnconfirmed
+		answer.IsUnconfirmed, answer.IsIsolated = isRefused || target.call.IsUnconfirmed, target.call.IsIsolated
 		var result *view
 		if answer.IsPartial {
 			pending, err = c.advanceQuery(pending, answer.Chain)

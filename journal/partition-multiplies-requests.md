@@ -39,10 +39,31 @@ The runs took 9% more CPU time than those of 420af68. **The soak still fails, an
 - A busy client in a large mesh can need 5 s, not 1 s, to find a distant server with a confirmation. Its answers are marked meanwhile.
 - While many files lack a source, one whose only holder is neither ranked for its shard nor claims it is found only by a later retry.
 
-## Open
+## Clients that start in a partition
 
-At second 240 all clients start cold in the partition, and each waits about 3 s for a confirmation before its first read. The reads of those seconds then meet a saturated machine.
-That cause is inferred from the latencies and the times of the last errors. `TestKnownIssueNewClientStallsBesideSlowlyRefusingServers` shows the wait, not the failed reads.
-The longer outage was not traced; the voters' slower start is the likely cause.
+At second 240 all clients start cold in the partition. The read fixer, a model, reproduced their stall on a shortened soak: 58 servers, 2,000 reads a second, and four sides of a quarter each, so that none can confirm.
+With the soak's own sides, of which the largest confirms at that size, there was no stall.
 
-A fix is left to try: a server whose last polls have failed could refuse a confirmation at once, and poll less often.
+| Cause | Fix | Test, seen to fail without it |
+|---|---|---|
+| A client could not tell a slow poll from a failed one, so it waited out two probes of 1.25 s, and one more before it discovered servers | A server sends `Mirrormesh-Isolated` once its polls have failed for 3 s. Such answers need one probe, which waits only for silent or refusing servers | `TestNewClientDoesNotWaitForIsolatedServersToRefuse`, which was the expected failure |
+| The first holder map asked for a confirmation, and was stored only after a further poll. Until then every read sent a lookup | It comes from a plain query, as in 420af68. The confirmation follows | `TestFirstHolderMapDoesNotWaitForAConfirmation` |
+
+`TestProbeWaitsForAMarkedServerThatIsNotIsolated` and `TestServerIsIsolatedOnlyJustAfterPollsThatReachTooFewVoters` cover the cases that must still wait.
+Refusing a confirmation at once was rejected, by reading: a `publish` or a miss just after a partition's end would fail where it now succeeds.
+
+One run each, on a machine with a load average of 30 to 75. One server was paused. No read failed outside the kill of all servers.
+
+| | 420af68 | ef5c8d4 | Fixed |
+|---|---|---|---|
+| Median latency in the first second of new clients, in the partition | 29 ms | 5,175 ms | 1,495 ms |
+| Seconds of that round with a median above 100 ms | 0 | 7 | 2 |
+| The worst second's median for running clients, as the partition begins | Under 150 ms | 2,951 ms | 2,865 ms |
+| Failed reads around the kill of all servers | 8,289 | 15,043 | 10,260 |
+| Seconds from their restart to a median under 100 ms | 11 | 13 | 9 |
+
+The last two rows vary with the machine's load: another run of ef5c8d4 had 10,599 and 7. In its logs a non-voter served 2 s after its start, and voters after 5.5 and 6.5 s, since they wait out their downtime.
+
+**Cost.** One more request in a client's first refresh. For about 2 s after a partition's end, a new client that reaches only servers which have not yet noticed it gets a marked answer, where it could have waited for a confirmation.
+
+**Limits.** The waits that remain are those in which a confirmation may still come: 1.5 s beside a silent server, and 2.75 s before servers know that they are isolated. The full soak was not run with this fix.

@@ -49,6 +49,13 @@ func (t *isolationTimer) recordInconclusivePoll(now time.Time) bool {
 	return now.Sub(t.firstPollAt) >= isolationTimeout
 }
 
+// hasExpired reports whether polls were inconclusive for isolationTimeout, the last of them within maxAge.
+func (t *isolationTimer) hasExpired(maxAge time.Duration) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.lastPollAt.Sub(t.firstPollAt) >= isolationTimeout && time.Since(t.lastPollAt).Abs() < maxAge
+}
+
 // refreshUntilConfirmed polls until a poll is conclusive or the server is isolated. One failed poll
 // does not show isolation: after a pause, every call fails on a link that the peer has closed.
 func (s *Service) refreshUntilConfirmed(ctx context.Context, r *refresher) (hasVoters bool, err error) {

@@ -40,9 +40,21 @@ func (s *Service) WaitForRecentEpoch(ctx context.Context) (epoch uint64, isConfi
 	return s.findRecentEpoch(ctx, baseConfirmationAge)
 }
 
+// IsIsolated reports whether the last confirmation has just failed because polls reached too few voters for
+// isolationTimeout. It is false while they are only slow, or hold a lock. It does not wait.
+func (s *Service) IsIsolated() bool {
+	r, maxAge := s.refreshers[ScopeQuorum], s.computeMaxConfirmationAge()
+	last := r.finished.Load()
+	return last != nil && !last.hasVoters && (s.isolation.hasExpired(maxAge) || r.voterShortage.hasExpired(maxAge))
+}
+
+func (s *Service) computeMaxConfirmationAge() time.Duration {
+	return baseConfirmationAge + time.Duration(len(s.ledger.Current().Voters))*confirmationAgePerVoter
+}
+
 func (s *Service) findRecentEpoch(ctx context.Context, timeout time.Duration) (epoch uint64, isConfirmed bool) {
 	r, now := s.refreshers[ScopeQuorum], time.Now()
-	maxAge := baseConfirmationAge + time.Duration(len(s.ledger.Current().Voters))*confirmationAgePerVoter
+	maxAge := s.computeMaxConfirmationAge()
 	running := r.running.Load()
 	last := r.finished.Load()
 	switch {

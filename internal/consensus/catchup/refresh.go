@@ -78,10 +78,11 @@ type refresher struct {
 	next      *refresh
 	running   atomic.Pointer[refresh]
 	finished  atomic.Pointer[refresh]
+	// voterShortage times the polls that too few voters answer.
+	voterShortage isolationTimer
 
 	// The remaining fields belong to its goroutine.
-	voterShortage isolationTimer
-	minInterval   time.Duration
+	minInterval time.Duration
 	// order lists the operator indexes of a poll of many voters. It rarely changes, so that polls reuse their links.
 	order []int
 	// latencies has the shortest call to each region.

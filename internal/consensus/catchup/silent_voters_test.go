@@ -81,3 +81,27 @@ func TestLongRoundTripIsNotReportedAsALostQuorum(t *testing.T) {
 		}
 	})
 }
+
+func TestServerIsIsolatedOnlyJustAfterPollsThatReachTooFewVoters(t *testing.T) {
+	for _, test := range []struct {
+		voterCount, answeringCount int
+		expected                   bool
+	}{{4, 1, true}, {10, 3, true}, {4, 2, false}, {4, 4, false}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s := startBesideSilentVoters(t, test.voterCount, test.answeringCount)
+				s.FindRecentEpoch(t.Context())
+				if s.IsIsolated() {
+					t.Error("IsIsolated() = true during the first poll")
+				}
+				if _, _, err := s.ConfirmEpochWithoutLease(t.Context()); err != nil || s.IsIsolated() != test.expected {
+					t.Errorf("IsIsolated() = %t, err=%v after a confirmation; expected %t", s.IsIsolated(), err, test.expected)
+				}
+				time.Sleep(s.computeMaxConfirmationAge())
+				if s.IsIsolated() {
+					t.Error("IsIsolated() = true without a recent poll")
+				}
+			})
+		})
+	}
+}

@@ -10,6 +10,9 @@ import (
 const (
 	// UnconfirmedHeader is present if the server could not rule out a later epoch than that of its response.
 	UnconfirmedHeader = "Mirrormesh-Unconfirmed"
+	// IsolatedHeader accompanies UnconfirmedHeader on the answer to a lookup if the server's polls have reached too few
+	// voters for seconds. Without it, a confirmation may only be slow.
+	IsolatedHeader = "Mirrormesh-Isolated"
 	// UnconfirmedText is part of every 503 that has this cause.
 	UnconfirmedText = "reaches too few voters"
 

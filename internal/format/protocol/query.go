@@ -129,6 +129,8 @@ type Answer struct {
 	Statement *signing.Signed[Statement] `cbor:"11,keyasint,omitempty"`
 	// IsUnconfirmed travels as [UnconfirmedHeader], since a client of an earlier release refuses unknown keys.
 	IsUnconfirmed bool `cbor:"-"`
+	// IsIsolated travels as [IsolatedHeader].
+	IsIsolated bool `cbor:"-"`
 }
 
 // Location names the lookup that proves a digest. AsOf is zero for a live file.

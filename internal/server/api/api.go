@@ -62,6 +62,8 @@ type Catchup interface {
 	FindRecentEpoch(ctx context.Context) (epoch uint64, isConfirmed bool)
 	// WaitForRecentEpoch is FindRecentEpoch that waits up to 2 s for a running poll.
 	WaitForRecentEpoch(ctx context.Context) (epoch uint64, isConfirmed bool)
+	// IsIsolated reports whether the polls of the last seconds have reached too few voters.
+	IsIsolated() bool
 	// IsUnchangedSince reports whether no certified epoch after epoch changes key. False proves nothing.
 	IsUnchangedSince(ctx context.Context, key lease.Key, epoch uint64) bool
 	// Certificate returns the certificate of a past epoch.
@@ -210,6 +212,9 @@ func (h *Handler) handleCBOR(pattern string, serve endpoint) {
 		} else {
 			if answer, ok := value.(*protocol.Answer); ok && answer.IsUnconfirmed {
 				writer.Header().Set(protocol.UnconfirmedHeader, "1")
+				if answer.IsIsolated {
+					writer.Header().Set(protocol.IsolatedHeader, "1")
+				}
 			}
 			h.writeResponse(writer, pattern, http.StatusOK, protocol.ContentType, signing.Encode(value))
 		}

@@ -45,6 +45,7 @@ func (h *Handler) buildAnswer(request *http.Request, encodedQuery []byte) (*prot
 		err = h.refreshForQuery(ctx, query)
 	} else {
 		answer.IsUnconfirmed, err = h.checkRecentEpoch(ctx, query)
+		answer.IsIsolated = answer.IsUnconfirmed && h.config.Catchup.IsIsolated()
 	}
 	if err != nil {
 		return nil, err

@@ -12,8 +12,8 @@ import (
 // Call is one request to one mirror. It reports its progress to the scheduler.
 type Call struct {
 	Mirror *Mirror
-	// IsUnconfirmed means that the last answer had the header protocol.UnconfirmedHeader.
-	IsUnconfirmed bool
+	// IsUnconfirmed and IsIsolated mean that the last answer had protocol.UnconfirmedHeader and protocol.IsolatedHeader.
+	IsUnconfirmed, IsIsolated bool
 
 	downloader *Downloader
 	// attempt is nil for a request that the scheduler has not chosen.
@@ -71,7 +71,7 @@ func (c *Call) readAnswer(header responseHeader, body io.Reader, maxBytes int64)
 		refusal.Text = readErrorText(body)
 		return nil, refusal
 	}
-	c.IsUnconfirmed = header.IsUnconfirmed
+	c.IsUnconfirmed, c.IsIsolated = header.IsUnconfirmed, header.isIsolated
 	return readBody(&countedBody{body, c}, header.contentLength, maxBytes)
 }
 

@@ -279,6 +279,8 @@ func (p peers) WaitForRecentEpoch(ctx context.Context) (epoch uint64, isConfirme
 	return p.FindRecentEpoch(ctx)
 }
 
+func (p peers) IsIsolated() bool { return p.server.IsIsolated.Load() }
+
 func (peers) IsUnchangedSince(context.Context, lease.Key, uint64) bool { return false }
 
 func (p peers) Ready() <-chan struct{} {
