@@ -25,6 +25,9 @@ const (
 	smallPageKeyCount = 48
 	// tokenEpochBytes is the size of the epoch that precedes the last key in a continuation token.
 	tokenEpochBytes = 8
+	// markerSeparator lies between the last key and the epoch in NextMarker. No key has two successive slashes. The tab is
+	// the first character that XML permits, so a server of 420af68, which takes the marker for a key, continues after the last key.
+	markerSeparator = "\t//"
 	s3TimeFormat    = "2006-01-02T15:04:05.000Z"
 )
 
@@ -75,8 +78,9 @@ func parseKeyQuery(parameters url.Values, epoch uint64) (keyQuery, error) {
 			return keyQuery{}, fmt.Errorf("%s=%q must be %q or empty", name, value, supported)
 		}
 	}
+	markerKey, epoch := parseMarker(parameters.Get("marker"), epoch)
 	query := keyQuery{
-		prefix: parameters.Get("prefix"), afterKey: max(parameters.Get("marker"), parameters.Get("start-after")),
+		prefix: parameters.Get("prefix"), afterKey: max(markerKey, parameters.Get("start-after")),
 		epoch: epoch, isRecursive: parameters.Get("delimiter") == "", maxKeyCount: maxKeyCount,
 	}
 	if text := parameters.Get("max-keys"); text != "" {
@@ -101,7 +105,17 @@ func parseKeyQuery(parameters url.Values, epoch uint64) (keyQuery, error) {
 	return query, nil
 }
 
-// serveS3Listing sends one page. A continuation token holds the epoch, so all pages describe the same one.
+// parseMarker returns the key and epoch of a NextMarker. Any other marker is a key in defaultEpoch.
+func parseMarker(marker string, defaultEpoch uint64) (key string, epoch uint64) {
+	key, epochText, _ := strings.Cut(marker, markerSeparator)
+	epoch, err := strconv.ParseUint(epochText, 10, 64)
+	if err != nil {
+		return marker, defaultEpoch
+	}
+	return key, epoch
+}
+
+// serveS3Listing sends one page. A continuation token or NextMarker holds the epoch, so all pages describe the same one.
 func (g *Gateway) serveS3Listing(r *request, parameters url.Values, epoch uint64) error {
 	query, err := parseKeyQuery(parameters, epoch)
 	if err != nil {
@@ -143,7 +157,7 @@ func (p *listBucketResult) setPositions(parameters url.Values) {
 	if parameters.Get("list-type") == "" {
 		p.Marker = new(p.encodeKey(parameters.Get("marker")))
 		if p.IsTruncated {
-			p.NextMarker = p.encodeKey(p.lastKey)
+			p.NextMarker = p.encodeKey(p.lastKey + markerSeparator + strconv.FormatUint(p.epoch, 10))
 		}
 		return
 	}

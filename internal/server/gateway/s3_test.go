@@ -10,6 +10,8 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
 )
 
 // fetchKeys returns the keys and common prefixes of one page in order.
@@ -79,6 +81,28 @@ func TestS3ContinuationStaysInOneEpoch(t *testing.T) {
 	actual, _ := server.fetchKeys(url.Values{"list-type": {"2"}, "continuation-token": {first.NextContinuationToken}})
 	if !slices.Equal(actual, []string{"c"}) {
 		t.Errorf("second page = %q, expected only c", actual)
+	}
+}
+
+func TestS3MarkerStaysInOneEpoch(t *testing.T) {
+	for _, firstKey := range []string{"a", "a\t", "a/", strings.Repeat("a", manifest.MaxPathBytes)} {
+		for _, encoding := range []string{"", "url"} {
+			catalog := newFakeCatalog()
+			catalog.commit(strings.Replace(firstKey, "/", "/file", 1), []byte("a"))
+			catalog.commit("c", []byte("c"))
+			server := startServer(t, catalog)
+			_, first := server.fetchKeys(url.Values{"max-keys": {"1"}, "delimiter": {"/"}, "encoding-type": {encoding}})
+			catalog.commit("b", []byte("b"))
+			nextMarker, err := url.QueryUnescape(first.NextMarker)
+			if err != nil {
+				t.Fatal(err)
+			}
+			for marker, expected := range map[string][]string{firstKey: {"b", "c"}, nextMarker: {"c"}} {
+				if actual, _ := server.fetchKeys(url.Values{"marker": {marker}, "delimiter": {"/"}}); !slices.Equal(actual, expected) {
+					t.Errorf("encoding=%q marker=%.20q: second page = %q, expected %q", encoding, marker, actual, expected)
+				}
+			}
+		}
 	}
 }
 

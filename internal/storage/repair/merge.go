@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"bytes"
 	"cmp"
 	"maps"
 	"slices"
@@ -13,7 +14,7 @@ const maxMergeAttemptCount = 1024
 
 // MergeCopies combines the chunks of untrusted copies, at least one and each of the object's size, until
 // the result has the object's hash. It tries all copies together and then each pair, since one heavily
-// damaged copy can exhaust the attempts.
+// damaged copy can exhaust the attempts. It always succeeds if two copies have one damaged range each, in different chunks.
 func MergeCopies(object content.Object, copies [][]byte) (data []byte, isIntact bool) {
 	data, isIntact = searchCombinations(object, copies)
 	for second := 1; second < len(copies) && len(copies) > 2; second++ {
@@ -21,7 +22,28 @@ func MergeCopies(object content.Object, copies [][]byte) (data []byte, isIntact 
 			data, isIntact = searchCombinations(object, [][]byte{copies[first], copies[second]})
 		}
 	}
+	for _, head := range copies {
+		for index := 0; index < len(copies) && !isIntact; index++ {
+			data, isIntact = searchSplitOffsets(object, head, copies[index])
+		}
+	}
 	return data, isIntact
+}
+
+// searchSplitOffsets joins a prefix of head to the rest of tail, at each chunk in which they differ.
+func searchSplitOffsets(object content.Object, head, tail []byte) (data []byte, isIntact bool) {
+	data = bytes.Clone(tail)
+	for offset := int64(0); offset < object.Size; offset += content.ChunkSize {
+		end := min(offset+content.ChunkSize, object.Size)
+		if bytes.Equal(data[offset:end], head[offset:end]) {
+			continue
+		}
+		copy(data[offset:end], head[offset:end])
+		if content.VerifyBytes(object.ID, data) == nil {
+			return data, true
+		}
+	}
+	return nil, false
 }
 
 // searchCombinations starts with the most frequent version of each chunk.
