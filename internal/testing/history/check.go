@@ -95,7 +95,9 @@ func expandViews(events []Event) []*Event {
 			} else if states[view.Observer] == "" {
 				continue
 			}
-			event = &Event{Start: event.Start, End: event.End, View: &View{Observer: view.Observer, States: states[view.Observer], Causes: view.Causes}}
+			complete := *view
+			complete.States = states[view.Observer]
+			event = &Event{Start: event.Start, End: event.End, View: &complete}
 		}
 		expanded = append(expanded, event)
 	}

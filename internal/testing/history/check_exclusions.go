@@ -146,8 +146,12 @@ func (c *checker) measurePropagation(source int, first *Event, count int) {
 func (c *checker) checkServerStates() {
 	offlineDeadline := c.scaleInterval(90*second) + 30*second
 	unverifiedSince, mayLackFiles := map[[2]int]Millis{}, map[[2]int]bool{}
+	relocatedAnswerTimes := map[int]Millis{}
 	for _, event := range c.views {
 		observer := event.View.Observer
+		for _, server := range event.View.Relocated {
+			relocatedAnswerTimes[server] = event.End
+		}
 		for server, state := range []byte(event.View.States) {
 			key := [2]int{observer, server}
 			since, wasUnverified := unverifiedSince[key]
@@ -157,7 +161,7 @@ func (c *checker) checkServerStates() {
 				if wasUnverified && c.isHonest(server, event.End) {
 					c.report.addCase(ProgressVerified)
 				}
-				if c.isOffline(server, event.Start-offlineDeadline, event.End) && c.isUp(observer, event.Start-offlineDeadline, event.End) {
+				if from := event.Start - offlineDeadline; relocatedAnswerTimes[server] < from && c.isOffline(server, from, event.End) && c.isUp(observer, from, event.End) {
 					c.reportViolation(PromiseOffline, event, "%s shows %s as verified after %d s offline", c.getName(observer), c.getName(server), offlineDeadline/second)
 				}
 				continue

@@ -223,6 +223,21 @@ func TestExternalFaultsAreDerivedFromTheRecord(t *testing.T) {
 	}
 }
 
+func TestKeyThatAnswersAtAnotherURLIsNotOffline(t *testing.T) {
+	for lastAnswerSeconds, isViolated := range map[int]bool{300: false, 270: false, 200: true} {
+		f := newFixture()
+		f.setState(100, 305, offlineServer, StateVerified)
+		f.editEvents(100, lastAnswerSeconds, func(event *Event) {
+			if event.View != nil {
+				event.View.Relocated = []int{offlineServer}
+			}
+		})
+		if report := checkFixture(t, f); slices.Contains(report.ListViolated(), PromiseOffline) != isViolated {
+			t.Errorf("lastAnswerSeconds=%d: expected isViolated=%t:\n%s", lastAnswerSeconds, isViolated, report)
+		}
+	}
+}
+
 func TestPermittedBehaviorIsAccepted(t *testing.T) {
 	for name, edit := range map[string]func(*fixture){
 		"exclusion just within its deadline": delayExclusion(80),

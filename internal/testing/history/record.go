@@ -182,6 +182,8 @@ type View struct {
 	States string `json:"states,omitempty"`
 	// Causes has the cause of each server in StateFailedAudit. Earlier recorders omit it.
 	Causes map[int]string `json:"causes,omitempty"`
+	// Relocated has the servers whose key answered the recorder at an attested URL other than the planned one.
+	Relocated []int `json:"relocated,omitempty"`
 }
 
 // Evidence is an evidence file that Observer served against Accused.

@@ -3,7 +3,9 @@ package recorder
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"fmt"
+	"net/url"
 	"reflect"
 	"slices"
 	"time"
@@ -31,10 +33,11 @@ var (
 )
 
 type serverAnswer struct {
-	ID       client.ServerID `json:"id"`
-	Operator string          `json:"operator"`
-	State    string          `json:"state"`
-	Cause    string          `json:"cause"`
+	ID        client.ServerID `json:"id"`
+	Operator  string          `json:"operator"`
+	State     string          `json:"state"`
+	Cause     string          `json:"cause"`
+	PublicURL string          `json:"public_url"`
 }
 
 // observer polls one server in detail, and records what changes.
@@ -71,6 +74,7 @@ func (o *observer) pollServers(ctx context.Context) bool {
 	if !o.fetchJSON(ctx, o.server, "/v1/servers", &answer) {
 		return false
 	}
+	end := readClock()
 	states, excludedCount := bytes.Repeat([]byte{history.StateRemoved}, len(o.state.Servers)), int64(0)
 	view := history.View{Observer: o.server, Causes: map[int]string{}}
 	for _, server := range answer.Servers {
@@ -79,6 +83,9 @@ func (o *observer) pollServers(ctx context.Context) bool {
 		case !ok || server.State == "removed":
 		case server.State == testnet.StateVerified:
 			states[index] = history.StateVerified
+			if o.isRelocated(ctx, index, server.PublicURL) {
+				view.Relocated = append(view.Relocated, index)
+			}
 		case server.State == testnet.StateExcluded:
 			states[index], excludedCount = history.StateExcluded, excludedCount+1
 		case slices.Contains(failedAuditCauses, server.Cause):
@@ -93,8 +100,28 @@ func (o *observer) pollServers(ctx context.Context) bool {
 	if string(states) != o.states {
 		o.states, view.States = string(states), string(states)
 	}
-	o.emit(history.Event{Start: start, End: readClock(), View: &view})
+	o.emit(history.Event{Start: start, End: end, View: &view})
 	return true
+}
+
+// isRelocated reports whether the key of server answers at attestedURL, and that is not its planned URL.
+// It contacts only hosts of the plan.
+func (r *recorder) isRelocated(ctx context.Context, server int, attestedURL string) bool {
+	if attestedURL == r.state.Servers[server].PublicURL {
+		return false
+	}
+	attested, err := url.Parse(attestedURL)
+	if err != nil || !slices.ContainsFunc(r.state.Servers, func(member testnet.Server) bool {
+		planned, err := url.Parse(member.PublicURL)
+		return err == nil && planned.Hostname() == attested.Hostname()
+	}) {
+		return false
+	}
+	var answer struct {
+		Server serverAnswer `json:"server"`
+	}
+	body, err := r.fetchURL(ctx, attestedURL+"/v1/status")
+	return err == nil && json.Unmarshal(body, &answer) == nil && answer.Server.ID == r.state.Servers[server].ID
 }
 
 // pollEvidence fetches and verifies, once, the evidence against each cheat and excluded server.

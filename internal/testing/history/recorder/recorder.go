@@ -218,16 +218,20 @@ func (r *recorder) scaleInterval(interval time.Duration) time.Duration {
 
 // fetchBody returns the body of a route of server. Any status except 200 is an error.
 func (r *recorder) fetchBody(ctx context.Context, server int, route string) ([]byte, error) {
+	return r.fetchURL(ctx, r.state.Servers[server].PublicURL+route)
+}
+
+func (r *recorder) fetchURL(ctx context.Context, url string) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
-	response, err := r.sendRequest(ctx, r.state.Servers[server].PublicURL+route, nil)
+	response, err := r.sendRequest(ctx, url, nil)
 	if err != nil {
 		return nil, err
 	}
 	defer func() { _ = response.Body.Close() }() // It is only read.
 	body, err := io.ReadAll(io.LimitReader(response.Body, maxAnswerBytes))
 	if err == nil && response.StatusCode != http.StatusOK {
-		err = fmt.Errorf("GET %s: %s", route, response.Status)
+		err = fmt.Errorf("GET %s: %s", url, response.Status)
 	}
 	return body, err
 }
