@@ -39,9 +39,13 @@ and neither does a restart; --cancel does.`,
 				printLine(output, "The drain is cancelled.")
 			case status.AreLinksUnknown:
 				printLine(output, "Other servers hold all %d objects. This server is safe to switch off only if they serve no adopted trees, block no files and are below their monthly caps.", status.ObjectCount)
-				printLine(output, "To have that checked, ask the admins to run 'mirrormesh admin upgrade', and repeat this command.")
+			case status.AreRefusalsUnknown:
+				printLine(output, "Other servers hold all %d objects. This server is safe to switch off only if those of an earlier release block no files and are below their monthly caps.", status.ObjectCount)
 			default:
 				printLine(output, "Other servers hold all %d objects. This server is safe to switch off.", status.ObjectCount)
+			}
+			if !cancel && status.AreRefusalsUnknown {
+				printLine(output, "To have that checked, ask the admins to run 'mirrormesh admin upgrade', and repeat this command.")
 			}
 			if !cancel && status.RetiredCount > 0 {
 				printLine(output, "It also stores %d retired objects, which were not handed over. Keep its disk if the owner may need them back.", status.RetiredCount)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/durable"
@@ -57,8 +58,9 @@ func (s *Service) Adopt(ctx context.Context) error {
 	defer s.withLock(func() { s.adoptStatus.IsRunning = false })
 	defer s.scanTrigger.fire()
 	err := s.store.Adopt(ctx, s.config.AdoptDirectories, objectstore.AdoptHooks{
-		IsExpired: s.isExpired,
-		OnLink:    s.recordLink,
+		IsExpired:       s.isExpired,
+		OnLink:          s.recordLink,
+		OnRestoredLinks: s.deleteRestoredLinks,
 		OnUnlink: func(id content.ID) error {
 			_, err := s.retractObject(id)
 			return err
@@ -74,6 +76,21 @@ func (s *Service) Adopt(ctx context.Context) error {
 		s.mayHaveStaleLinks.Store(false)
 	}
 	return err
+}
+
+// deleteRestoredLinks deletes those of ids that neither the caught-up ledger nor a pin names. The adopted
+// tree has their bytes, and the next walk links them again.
+func (s *Service) deleteRestoredLinks(ids []content.ID) error {
+	isUnrelated := func(id content.ID) (bool, error) {
+		_, isKnown, err := s.config.Ledger.LookupID(id)
+		return err == nil && !isKnown && s.isCaughtUp(), err
+	}
+	ids = slices.DeleteFunc(ids, func(id content.ID) bool {
+		isSelected, _ := isUnrelated(id) // After an error, the next walk asks again.
+		return !isSelected
+	})
+	defer s.updateFull()
+	return s.remove(ids, isUnrelated)
 }
 
 // checkAdopted refuses an adopted file that the archive does not have, or that has become a link

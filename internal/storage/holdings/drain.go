@@ -81,6 +81,8 @@ type DrainStatus struct {
 	IsCatchingUp bool `json:"catching_up,omitempty"`
 	// AreLinksUnknown means that the archive is at format 1, in which other holders cannot report adopted links.
 	AreLinksUnknown bool `json:"links_unknown,omitempty"`
+	// AreRefusalsUnknown means that the archive is below format 3, so other holders may run a release that reports no blocks or caps.
+	AreRefusalsUnknown bool `json:"refusals_unknown,omitempty"`
 	// admissionCount is that of drainReceipts before the measurement.
 	admissionCount uint64
 }
@@ -95,7 +97,7 @@ func (d DrainStatus) IsSafeToStop() bool {
 // It reads the directories, since the isOccupied flags are lost with the state file.
 func (s *Service) MeasureDrain(ctx context.Context, isHeldElsewhere func(id content.ID, addedEpoch uint64) bool) (DrainStatus, error) {
 	state := s.config.Ledger.Current()
-	status := DrainStatus{IsDraining: s.IsDraining(), AreLinksUnknown: !state.Members.HasFormat(2)}
+	status := DrainStatus{IsDraining: s.IsDraining(), AreLinksUnknown: !state.Members.HasFormat(2), AreRefusalsUnknown: !state.Members.HasFormat(3)}
 	s.withLock(func() { status.admissionCount = s.drainReceipts.admissionCount })
 	uncertified, err := s.findUncertified(state.Header.Epoch)
 	for prefix := 0; err == nil && prefix < objectstore.PrefixCount; prefix++ {

@@ -163,3 +163,15 @@ func TestDrainCountsRetiredObjectsUntilTheyArePurged(t *testing.T) {
 	status := h.measureReplicatedDrain()
 	requireEqual(t, "objectCount, retiredCount and neededCount", [3]int64{status.ObjectCount, status.RetiredCount, status.NeededCount}, [3]int64{1, 1, 0})
 }
+
+func TestDrainReportsWhichFlagsOtherHoldersMayOmit(t *testing.T) {
+	for format, expected := range map[int][2]bool{1: {true, true}, 2: {false, true}, 3: {false, false}} {
+		h := newHarness(t)
+		h.archive = membershiptest.NewCustom(1, 1, h.config.Policy, func(founding *membership.Founding) { founding.Format = format })
+		h.ledger = ledgertest.Open(t, h.archive)
+		h.config.ArchiveID, h.config.Ledger = h.archive.ID, h.ledger
+		h.open()
+		status := h.measureReplicatedDrain()
+		requireEqual(t, "areLinksUnknown and areRefusalsUnknown", [2]bool{status.AreLinksUnknown, status.AreRefusalsUnknown}, expected)
+	}
+}

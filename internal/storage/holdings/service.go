@@ -4,7 +4,7 @@
 // Invariants: a chunk proof leaves this package only after it was verified, and a failure to make
 // one is returned only after the inventory has stopped covering the object. A receipt is signed only
 // after its objects are checked, synced and pinned. An object that the ledger does not know is
-// deleted only when its pin expires, so an old or empty ledger deletes nothing.
+// deleted only when its pin expires or an adopted tree has it, so an old or empty ledger loses nothing.
 package holdings
 
 import (

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 )
@@ -25,19 +26,34 @@ type AdoptCounts struct {
 	SkippedCount int64 `json:"skipped_count"`
 }
 
-// AdoptHooks connects a walk to the store's owner. All are required.
+// AdoptHooks connects a walk to the store's owner. All but the last are required.
 type AdoptHooks struct {
 	// IsExpired reports whether the object is to be deleted, and so must not be linked.
 	IsExpired  func(content.ID) (bool, error)
 	OnLink     func(content.ID)
 	OnUnlink   func(content.ID) error
 	OnProgress func(AdoptCounts)
+	// OnRestoredLinks takes objects that were links when a backup copied their files. It may be nil.
+	OnRestoredLinks func([]content.ID) error
 }
 
-// IsAdopted reports whether the object's name is a link into an adopted tree.
+// IsAdopted reports whether the object's name is a link into an adopted tree, or may be one after a read error.
 func (s *Store) IsAdopted(id content.ID) bool {
-	_, err := s.fileSystem.Readlink(s.formatPath(objectsName, id))
-	return err == nil
+	target, err := s.readLink(objectsName, id)
+	if err == nil {
+		return target != ""
+	}
+	info, err := s.fileSystem.Lstat(s.formatPath(objectsName, id))
+	return err != nil || !info.Mode().IsRegular()
+}
+
+// readLink returns the target of one name of id, or "" if that name is absent or no link.
+func (s *Store) readLink(kind string, id content.ID) (string, error) {
+	target, err := s.fileSystem.Readlink(s.formatPath(kind, id))
+	if errors.Is(err, syscall.EINVAL) || errors.Is(err, fs.ErrInvalid) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) {
+		return "", nil
+	}
+	return target, err
 }
 
 // Adopt makes each regular file under directories an object, by a symbolic link from the object's
@@ -73,7 +89,7 @@ func (s *Store) Adopt(ctx context.Context, directories []string, hooks AdoptHook
 	if err == nil && isNewList {
 		err = walk.withdrawOutsideRoots()
 	}
-	err = errors.Join(err, rootsErr)
+	err = errors.Join(err, rootsErr, walk.reportRestoredLinks())
 	hooks.OnProgress(walk.counts)
 	err = errors.Join(err, index.finish(walk.isChanged))
 	if err == nil && isNewList {
@@ -103,6 +119,8 @@ type adoptWalk struct {
 	// unlinkedCount files were skipped for lack of space, the last with spaceErr.
 	unlinkedCount int64
 	spaceErr      error
+	// restoredIDs is the next argument of AdoptHooks.OnRestoredLinks.
+	restoredIDs []content.ID
 }
 
 // begin records that a new list is being walked, and opens the index.
@@ -138,7 +156,10 @@ func (w *adoptWalk) visit(path string, entry fs.DirEntry, err error) error {
 		return w.ctx.Err()
 	case err != nil:
 		w.counts.SkippedCount++
-		return nil
+		if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) {
+			return nil
+		}
+		return w.keepEntries(path, entry)
 	case os.SameFile(info, w.storeInfo):
 		return fs.SkipDir
 	case !info.Mode().IsRegular():
@@ -158,6 +179,22 @@ func (w *adoptWalk) visit(path string, entry fs.DirEntry, err error) error {
 		}
 	}
 	return w.adoptFile(&adoptedFile{Path: []byte(path), Size: info.Size(), ModifiedUnixNano: info.ModTime().UnixNano()})
+}
+
+// keepEntries leaves the indexed files at and below path as they are, after a read error that says nothing about them.
+func (w *adoptWalk) keepEntries(path string, entry fs.DirEntry) error {
+	for w.index.head != nil && comparePaths(string(w.index.head.Path), path) < 0 {
+		if err := w.discardEntry(w.index.advance()); err != nil {
+			return err
+		}
+	}
+	for w.index.head != nil && isInsideRoots(string(w.index.head.Path), []string{path}) {
+		w.index.add(w.index.advance())
+	}
+	if entry != nil && entry.IsDir() {
+		return fs.SkipDir
+	}
+	return nil
 }
 
 func (f *adoptedFile) matches(info fs.FileInfo) bool {
@@ -217,7 +254,9 @@ func (w contextWriter) Write(data []byte) (int, error) { return len(data), w.ctx
 func (w *adoptWalk) link(file *adoptedFile, treePath string) error {
 	s, id := w.store, file.ID
 	path := s.formatPath(objectsName, id)
-	if _, err := s.fileSystem.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+	if info, err := s.fileSystem.Stat(path); err == nil {
+		return w.recordRestoredLink(file, info)
+	} else if !errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
 	if target, _ := s.fileSystem.Readlink(s.formatPath(quarantineName, id)); target == string(file.Path) {
@@ -248,7 +287,7 @@ func (s *Store) installLink(file *adoptedFile, treePath string) error {
 	id, path := file.ID, s.formatPath(objectsName, file.ID)
 	s.prefixLocks[id[0]].Lock()
 	defer s.prefixLocks[id[0]].Unlock()
-	if s.IsAdopted(id) { // A dangling link.
+	if target, _ := s.readLink(objectsName, id); target != "" { // A dangling link. After an error, the next walk replaces it.
 		if err := s.fileSystem.Remove(path); err != nil {
 			return err
 		}
@@ -289,7 +328,9 @@ func (s *Store) removeLinks(file *adoptedFile) (wasLinked bool, err error) {
 	s.prefixLocks[id[0]].Lock()
 	defer s.prefixLocks[id[0]].Unlock()
 	for _, kind := range []string{quarantineName, objectsName} {
-		if target, _ := s.fileSystem.Readlink(s.formatPath(kind, id)); target == string(file.Path) {
+		target, readErr := s.readLink(kind, id)
+		err = errors.Join(err, readErr)
+		if target == string(file.Path) {
 			wasLinked = kind == objectsName
 			err = errors.Join(err, s.unlink(kind, id))
 		}

@@ -95,8 +95,11 @@ func (w *adoptWalk) withdrawOutsideRoots() error {
 			return err
 		}
 		for _, id := range ids {
-			target, err := w.store.fileSystem.Readlink(w.store.formatPath(objectsName, id))
-			if err != nil || isInsideRoots(target, w.roots) || isInsideRoots(target, w.missingRoots) {
+			target, err := w.store.readLink(objectsName, id)
+			if err != nil {
+				return err
+			}
+			if target == "" || isInsideRoots(target, w.roots) || isInsideRoots(target, w.missingRoots) {
 				continue
 			}
 			if err := w.withdraw(&adoptedFile{Path: []byte(target), ID: id}); err != nil {

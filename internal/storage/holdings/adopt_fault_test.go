@@ -1,0 +1,81 @@
+package holdings_test
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
+)
+
+// readlinkFailingFileSystem fails each Readlink.
+type readlinkFailingFileSystem struct{ objectstore.FileSystem }
+
+func (readlinkFailingFileSystem) Readlink(string) (string, error) { return "", syscall.EIO }
+
+func TestFailedReadlinkChangesNoLinkFlag(t *testing.T) {
+	h, objects, _ := newAdoptingHarness(t)
+	own := h.publish(20, 100)
+	h.config.FileSystem = readlinkFailingFileSystem{objectstore.OS}
+	h.open()
+	requireError(t, h.Scrub(t.Context()), nil)
+	var expected []uint32
+	for _, object := range objects {
+		expected = append(expected, h.getShard(object))
+	}
+	for _, object := range slices.Concat(objects, own) {
+		shard := h.getShard(object)
+		requireEqual(t, "isLinked", h.ShardFlags().Linked.Contains(shard), slices.Contains(expected, shard))
+	}
+}
+
+func TestFailedReadlinkFailsTheRemovalOfADirectory(t *testing.T) {
+	h, _, _ := newAdoptingHarness(t)
+	h.config.AdoptDirectories, h.config.FileSystem = nil, readlinkFailingFileSystem{objectstore.OS}
+	h.open()
+	requireError(t, h.Adopt(t.Context()), syscall.EIO)
+	h.config.FileSystem = nil
+	h.start()
+	waitUntil(t, "the links are removed", func() bool { return h.countFiles("objects") == 0 })
+}
+
+// The objects are a live file, an upload, a file with another modification time, and an unrelated file.
+func TestRestoredLinkOfAnUnrelatedFileBecomesALinkAgain(t *testing.T) {
+	h, root := newHarness(t), t.TempDir()
+	objects, ready := h.newObjects(4, 100), make(chan struct{})
+	h.writeAdoptedFiles(root, objects)
+	h.certify(objects[0])
+	h.config.AdoptDirectories, h.config.Ready = []string{root}, ready
+	h.open()
+	requireError(t, h.Adopt(t.Context()), nil)
+	h.upload(objects[1])
+	for index, object := range objects {
+		info, err := os.Stat(filepath.Join(root, strconv.Itoa(index)))
+		requireError(t, err, nil)
+		path, modifiedAt := h.formatPath("objects", object), info.ModTime().Truncate(time.Second)
+		if index == 2 {
+			modifiedAt = modifiedAt.Add(time.Hour)
+		}
+		requireError(t, errors.Join(os.Remove(path), os.WriteFile(path, h.contents[object.ID], 0o644), os.Chtimes(path, time.Time{}, modifiedAt)), nil)
+	}
+	requireLinks := func(expected [4]bool) {
+		t.Helper()
+		requireError(t, errors.Join(h.Adopt(t.Context()), h.Adopt(t.Context())), nil)
+		var actual [4]bool
+		for index, object := range objects {
+			info, err := os.Lstat(h.formatPath("objects", object))
+			requireError(t, err, nil)
+			actual[index] = info.Mode()&fs.ModeSymlink != 0
+		}
+		requireEqual(t, "links", actual, expected)
+	}
+	requireLinks([4]bool{})
+	close(ready)
+	requireLinks([4]bool{3: true})
+}
