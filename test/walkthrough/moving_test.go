@@ -14,8 +14,7 @@ func TestAnArchiveWithoutAQuorumMovesToANewOne(t *testing.T) {
 	mirror := requestAdmission(owner, owning, operating, "Second Institute")
 	owner.runSection(owning, "Admit an operator", "Certified as of")
 	waitForVoters(owner, 2)
-	owner.runScript(`mirrormesh operator invite "$MIRRORMESH_ARCHIVE"
-mkdir -p code/.git; echo old > code/.git/HEAD; echo secret > code/retired; touch code/empty
+	owner.runScript(`mkdir -p code/.git; echo old > code/.git/HEAD; echo secret > code/retired; touch code/empty
 mirrormesh publish code --as code --include-vcs --key publisher.key
 echo new > code/.git/HEAD
 mirrormesh publish code --as code --include-vcs --replace --key publisher.key
@@ -25,10 +24,11 @@ mirrormesh get -r / -o expected; rm -r cache`)
 
 	// The owner's server, one of two voters, is lost for good.
 	owner.stopServer()
+	owner.replacements = append(owner.replacements, "survivor.example.org", mirror.host)
 	owner.runSection(moving, "Download the old archive")
 	owner.runScript(`diff -r expected old-files
 epoch=$(awk '$2 == "superseded" { print $1 }' old-versions.txt)
-mirrormesh get code/.git/HEAD --epoch "$epoch" -o old-files/old-head
+mirrormesh get code/.git/HEAD --epoch "$epoch" -o old-files/old-head --server http://survivor.example.org:8470
 echo old > expected/old-head`)
 
 	successor := newMachine(t, "Second Institute")
