@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unicode"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/errgroup"
@@ -122,13 +123,21 @@ func (g *Gateway) serveMetalink(r *request, rawPath string) error {
 // formatMetalinkHeader lists hash URLs, which never return other bytes than the file's.
 func formatMetalinkHeader(file File, mirrors []download.Mirror, pieceLength int64) string {
 	var header strings.Builder
-	fmt.Fprintf(&header, "%s<metalink xmlns=\"urn:ietf:params:xml:ns:metalink\">\n  <file name=\"%s\">\n", xml.Header, escapeXML(path.Base(file.Path)))
+	fmt.Fprintf(&header, "%s<metalink xmlns=\"urn:ietf:params:xml:ns:metalink\">\n  <file name=\"%s\">\n", xml.Header, escapeXML(strings.Map(replaceControlCharacter, path.Base(file.Path))))
 	fmt.Fprintf(&header, "    <size>%d</size>\n    <hash type=\"sha-256\">%s</hash>\n", file.Object.Size, file.Object.SHA256)
 	for rank, mirror := range mirrors {
 		fmt.Fprintf(&header, "    <url priority=\"%d\">%s</url>\n", rank+1, escapeXML(formatHashURL(mirror, file)))
 	}
 	fmt.Fprintf(&header, "    <pieces length=\"%d\" type=\"sha-256\">\n", pieceLength)
 	return header.String()
+}
+
+// replaceControlCharacter maps those of ASCII to U+FFFD. aria2 skips a file with one in its name, and exits 0.
+func replaceControlCharacter(character rune) rune {
+	if character <= unicode.MaxASCII && unicode.IsControl(character) {
+		return unicode.ReplacementChar
+	}
+	return character
 }
 
 func escapeXML(text string) string {
