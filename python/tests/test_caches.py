@@ -7,7 +7,10 @@ import itertools
 import json
 import os
 import random
+import signal
 import stat
+import subprocess
+import sys
 import tempfile
 import unittest
 from concurrent.futures import ThreadPoolExecutor
@@ -308,7 +311,25 @@ class CacheTest(unittest.TestCase):
         path = self.directory / "copy"
         with path.open("ab") as locked:
             fcntl.flock(locked, fcntl.LOCK_EX)
-            self.assert_final_copy_shows_no_prefix(path, path)
+            with mock.patch("os.posix_spawn", side_effect=OSError):  # The copy in this process shows each step.
+                self.assert_final_copy_shows_no_prefix(path, path)
+
+    def test_locked_file_is_complete_after_a_kill_during_the_copy(self) -> None:
+        script = """if True:
+            import fcntl, os, shutil, signal, sys
+            from mirrormesh._output import open_output
+            os.waitpid = shutil.copyfileobj = lambda *_: os.kill(os.getpid(), signal.SIGKILL)
+            locked = open(sys.argv[1], "ab")
+            fcntl.flock(locked, fcntl.LOCK_EX)
+            with open_output(sys.argv[1]) as output:
+                output.write(bytes(32 << 20))
+        """
+        path = self.directory / "copy"
+        path.write_bytes(b"earlier")
+        self.assertEqual(subprocess.run([sys.executable, "-c", script, path], check=False).returncode, -signal.SIGKILL)
+        with path.open("rb") as reader:
+            fcntl.flock(reader, fcntl.LOCK_SH)
+            self.assertEqual(len(reader.read()), 32 << 20)
 
     def test_on_error_of_a_cache_applies_only_to_absent_files(self) -> None:
         path, retired_path = "data/names/100%.txt", "data/retired.zarr/depth/c/0/0"

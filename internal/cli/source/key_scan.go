@@ -51,7 +51,11 @@ func (s *keyScanner) scanContents(contents io.Reader) error {
 		return err
 	}
 	clear(s.expandedBytes[:]) // The data around a zip file must not exhaust the limits for its members.
-	return s.scanZip(members)
+	if err := s.scanZip(members); err != nil {
+		return err
+	}
+	clear(s.expandedBytes[:]) // Chance headers in compressed bytes must not exhaust the limits for their contents.
+	return s.scanCompressedFile()
 }
 
 // scanStream searches stream, which is inside depth compressed streams.

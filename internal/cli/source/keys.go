@@ -17,7 +17,7 @@ type PrivateKey struct {
 }
 
 // FindPrivateKeys reads every file, and returns its first private key and its Ed25519 keys, in the order of the files.
-// It also searches gzip and zip data, up to maxCompressionDepth and maxExpandedBytes.
+// It also searches gzip and zip data, and bzip2 and Zstandard files, up to maxCompressionDepth and maxExpandedBytes.
 func (t *Tree) FindPrivateKeys(ctx context.Context) ([]PrivateKey, error) {
 	keys := make([][]PrivateKey, len(t.Files))
 	err := t.visitFiles(ctx, func(ctx context.Context, index int) (err error) {
