@@ -2,6 +2,7 @@ package durable
 
 import (
 	"errors"
+	"io/fs"
 	"syscall"
 	"time"
 )
@@ -29,6 +30,11 @@ func ClassifyReadError(err error) ReadFault {
 		return ReadPostponed // Temporary covers EMFILE, EINTR, EAGAIN and ETIMEDOUT.
 	}
 	return ReadRefused
+}
+
+// MayBeIntact reports whether a file whose read failed with err, which is not nil, may exist and have valid bytes.
+func MayBeIntact(err error) bool {
+	return ClassifyReadError(err) != ReadDamaged && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.EISDIR) && !errors.Is(err, syscall.ENOTDIR)
 }
 
 const (

@@ -11,7 +11,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/durable"
@@ -34,6 +33,8 @@ type AnchorStore struct {
 	deferral         atomic.Pointer[writeDeferral]
 	// isLost is set if the process started without an anchor file, and isAbsent if that was not damaged either.
 	isLost, isAbsent bool
+	// mayBeRecovery is set if the file was absent or had invalid bytes. The server then continues from a ledger of any age.
+	mayBeRecovery bool
 	// emptiedMarkerPath is nil unless [AnchorStore.IsEmptied].
 	emptiedMarkerPath atomic.Pointer[string]
 	// archiveHeader is the header of the archive file's checkpoint.
@@ -71,7 +72,7 @@ func OpenAnchorStore(path string, archive trustfile.File, logger *slog.Logger) (
 	err := durable.RetryRead(func() (err error) { anchor, err = trustfile.LoadAnchor(path, archive.ArchiveID); return err })
 	isLoaded, isAbsent := err == nil, errors.Is(err, fs.ErrNotExist)
 	if !isLoaded && !isAbsent {
-		if durable.ClassifyReadError(err) != durable.ReadDamaged && !errors.Is(err, syscall.EISDIR) && !errors.Is(err, syscall.ENOTDIR) {
+		if durable.MayBeIntact(err) {
 			return nil, fmt.Errorf("%w; give the server access to the file", err)
 		}
 		logger.Warn("ignoring the anchor file", "error", err)
@@ -87,14 +88,31 @@ func OpenAnchorStore(path string, archive trustfile.File, logger *slog.Logger) (
 	}
 	store := newAnchorStore(path, anchor, logger)
 	store.isLost, store.isAbsent, store.archiveHeader = !isLoaded, isAbsent, archive.Checkpoint.Header
-	store.loadReset()
-	if isAbsent {
+	store.mayBeRecovery = isAbsent || (!isLoaded && durable.ClassifyReadError(err) == durable.ReadDamaged)
+	if err := errors.Join(store.loadReset(), store.loadRestore(), store.loadConflicts()); err != nil {
+		return nil, fmt.Errorf("%w; give the server access to the file", err)
+	}
+	if store.mayBeRecovery {
 		store.recordReset(time.Now())
 	}
-	store.loadConflicts()
 	store.isGenesisCurrent = isLoaded || len(archive.Genesis.Members.VoterSet()) > 1
 	return store, nil
 }
+
+// readSideFile returns the file beside the anchor that has suffix, or nothing if that is absent or lost.
+func (a *AnchorStore) readSideFile(suffix string) (text []byte, _ error) {
+	err := durable.RetryRead(func() (err error) { text, err = os.ReadFile(a.path + suffix); return err })
+	if err != nil && !durable.MayBeIntact(err) {
+		if !errors.Is(err, fs.ErrNotExist) {
+			a.logger.Warn("ignoring a file beside the anchor", "error", err)
+		}
+		return nil, nil
+	}
+	return text, err
+}
+
+// IsLost reports whether the process started without a valid anchor file.
+func (a *AnchorStore) IsLost() bool { return a.isLost }
 
 // RequiredEpoch returns the epoch that the ledger must reach before the server votes or answers.
 func (a *AnchorStore) RequiredEpoch() uint64 {

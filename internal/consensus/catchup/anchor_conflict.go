@@ -38,8 +38,8 @@ func (a *AnchorStore) listConflicts() []signing.PublicKey {
 	return nil
 }
 
-func (a *AnchorStore) loadConflicts() {
-	text, _ := os.ReadFile(a.path + conflictSuffix) // Without the file, no conflict is known.
+func (a *AnchorStore) loadConflicts() error {
+	text, err := a.readSideFile(conflictSuffix) // Without the file, no conflict is known.
 	var peers []signing.PublicKey
 	for field := range bytes.FieldsSeq(text) {
 		var peer signing.PublicKey
@@ -49,6 +49,7 @@ func (a *AnchorStore) loadConflicts() {
 	}
 	a.conflictNonce.Store(rand.Uint64())
 	a.conflictingPeers.Store(&peers)
+	return err
 }
 
 // recordConflict reports whether peer was not recorded before.

@@ -2,7 +2,6 @@ package catchup
 
 import (
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -17,11 +16,12 @@ import (
 // release 420af68 ignores an anchor with an unknown field.
 const resetSuffix = ".reset"
 
-func (a *AnchorStore) loadReset() {
-	text, _ := os.ReadFile(a.path + resetSuffix) // Without a valid file, no reset is known.
+func (a *AnchorStore) loadReset() error {
+	text, readErr := a.readSideFile(resetSuffix) // Without a valid file, no reset is known.
 	if resetAt, err := time.Parse(time.RFC3339Nano, string(text)); err == nil {
 		a.resetUnixMilli.Store(resetAt.UnixMilli())
 	}
+	return readErr
 }
 
 // recordReset affects a history with other voters only once the directory can be written: until then the anchor
@@ -49,6 +49,16 @@ func (a *AnchorStore) storePendingReset() {
 // predatesRecovery reports whether header is older than both state and the anchor's reset.
 func (s *Service) predatesRecovery(state *ledger.State, header certificate.Header) bool {
 	return header.UnixMilli < min(s.anchor.resetUnixMilli.Load(), state.Header.UnixMilli)
+}
+
+// checkAnchorDescent returns an error if header, a later epoch of the anchor's voters, is dated before both the anchor and a recovery.
+// It then ends a history that this recovery has lost, and does not extend the anchor.
+func (a *AnchorStore) checkAnchorDescent(header certificate.Header) error {
+	anchor, resetUnixMilli := a.getCheckpoint().Header, max(a.pendingResetUnixMilli.Load(), a.resetUnixMilli.Load())
+	if header.UnixMilli < resetUnixMilli && anchor.Time().Sub(header.Time()) > maxProposerClockSkew && header.ParentHash != anchor.Hash() {
+		return fmt.Errorf("%w: epoch=%d predates the recovery of this server, and its anchor's epoch=%d", errNoProof, header.Epoch, anchor.Epoch)
+	}
+	return nil
 }
 
 // contradictsVoters reports whether header, which is older than state, names other voters after those of state were appointed.

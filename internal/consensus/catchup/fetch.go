@@ -163,7 +163,7 @@ func (s *Service) fetchSnapshot(ctx context.Context, state *ledger.State, base c
 		}
 		if anchor := s.anchor.getCheckpoint(); s.getEpoch() < anchor.Header.Epoch {
 			s.verifyAnswer(func() { _, err = anchor.Advance(s.ledger.ArchiveID(), response.Chain) })
-			return response, err
+			return response, cmp.Or(err, s.anchor.checkAnchorDescent(checkpoint.Header))
 		}
 		if err := s.checkEndedHistory(response, peer); err != nil {
 			return snapshotResponse{}, err
@@ -303,10 +303,27 @@ func (s *Service) Certificate(ctx context.Context, epoch uint64) (certificate.Ce
 	for _, peer := range s.pickPeers(certificatePeerCount) {
 		callCtx, cancel := context.WithTimeout(ctx, certificateTimeout)
 		fetched, err := callPeer[certificate.Certificate](callCtx, s, peer, certificateMethod, epoch)
+		isUsable := err == nil && fetched.Header.Epoch == epoch && s.hasSameHistory(callCtx, peer)
 		cancel()
-		if err == nil && fetched.Header.Epoch == epoch && s.ledger.AddCertificate(fetched) == nil {
+		if isUsable && s.ledger.AddCertificate(fetched) == nil {
 			break
 		}
 	}
 	return s.ledger.Certificate(epoch)
+}
+
+// hasSameHistory reports whether peer states a newest header that the ledger has, or that may follow the ledger's.
+// A history that a recovery has lost has certificates of the same voters, so their signatures do not show that.
+func (s *Service) hasSameHistory(ctx context.Context, peer signing.PublicKey) bool {
+	answer, err := callPeer[status](ctx, s, peer, statusMethod, headerRequest)
+	switch newest := s.ledger.Current().Header; {
+	case err != nil:
+		return false
+	case answer.HeaderHash == nil: // It has an earlier release.
+		return answer.Epoch > newest.Epoch || s.findHeaderHash(answer.Epoch) != nil
+	case answer.Epoch > newest.Epoch:
+		return newest.Time().Sub(time.UnixMilli(answer.HeaderUnixMilli)) <= maxProposerClockSkew
+	default:
+		return s.hasHeader(answer.Epoch, *answer.HeaderHash)
+	}
 }

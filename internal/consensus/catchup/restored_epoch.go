@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"slices"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/durable"
@@ -21,15 +20,19 @@ const restoredSuffix = ".restored"
 // maxSearchedEpochCount bounds the certificates in which hasSavedSinceRestore searches for a vote.
 const maxSearchedEpochCount = 32
 
-// loadRestoredEpoch sets restoredEpoch and restoreID. Only the ledgerEpoch of the process's first call can be that of a backup.
+// loadRestore sets restoredEpoch and restoreID to those of the last restore.
+func (a *AnchorStore) loadRestore() error {
+	text, err := a.readSideFile(restoredSuffix) // Without a valid file, no restore is known.
+	_, _ = fmt.Sscan(string(text), &a.restoredEpoch, &a.restoreID)
+	return err
+}
+
+// loadRestoredEpoch replaces restoredEpoch and restoreID if this start may be a restore. Only the ledgerEpoch of the process's first call can be that of a backup.
 func (a *AnchorStore) loadRestoredEpoch(ledgerEpoch uint64) {
 	a.restoredEpochOnce.Do(func() {
-		if a.isAbsent && ledgerEpoch > 0 {
+		if a.mayBeRecovery && ledgerEpoch > 0 {
 			a.restoredEpoch, a.restoreID = ledgerEpoch, max(1, rand.Uint32())
 			_ = durable.WriteFile(a.path+restoredSuffix, fmt.Appendln(nil, ledgerEpoch, a.restoreID), 0o644) // The anchor's own write reports the failure.
-		} else if a.path != "" {
-			text, _ := os.ReadFile(a.path + restoredSuffix) // Without a valid file, no restore is known.
-			_, _ = fmt.Sscan(string(text), &a.restoredEpoch, &a.restoreID)
 		}
 	})
 }

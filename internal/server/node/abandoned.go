@@ -71,7 +71,7 @@ func (n *node) reportAbandonedLedgers(ctx context.Context, s *Services) {
 	}
 }
 
-// reportAbandonedLedger deletes the ledger at path if the archive has its last epoch. Otherwise it lists
+// reportAbandonedLedger deletes the ledger at path if the archive has its last epoch and its files. Otherwise it lists
 // the changes that the archive lacks, and links their bytes, which expiring pins would delete.
 func (n *node) reportAbandonedLedger(ctx context.Context, s *Services, path string) error {
 	abandoned, err := ledger.OpenReadOnly(path, n.archive.Genesis, n.getLedgerOptions())
@@ -81,9 +81,6 @@ func (n *node) reportAbandonedLedger(ctx context.Context, s *Services, path stri
 	defer func() { _ = abandoned.Close() }() // It is read-only.
 	last := abandoned.Current().Header
 	certified, certificateErr := s.Catchup.Certificate(ctx, last.Epoch)
-	if certificateErr == nil && certified.Header == last {
-		return errors.Join(abandoned.Close(), n.getLedgerDirectory().DeleteSetAside(path))
-	}
 	changes := []lostChange{}
 	var entryErr error
 	err = abandoned.Tree().Scan("", manifest.Key{}, func(entry manifest.Entry) bool {
@@ -99,6 +96,10 @@ func (n *node) reportAbandonedLedger(ctx context.Context, s *Services, path stri
 	})
 	if err := errors.Join(err, entryErr, ctx.Err()); err != nil {
 		return fmt.Errorf("ledger %s: %w", path, err)
+	}
+	// The certificate alone may be one that a peer has kept from the same lost history.
+	if certificateErr == nil && certified.Header == last && len(changes) == 0 {
+		return errors.Join(abandoned.Close(), n.getLedgerDirectory().DeleteSetAside(path))
 	}
 	reportPath := filepath.Join(path, lostChangesName)
 	if err := durable.WriteFile(reportPath, textfile.EncodeJSON(changes), 0o644); err != nil {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"sync"
@@ -124,7 +125,9 @@ func (n *node) openLedger(ctx context.Context) (*ledger.Ledger, error) {
 		}
 		epoch = store.Current().Header.Epoch
 	}
-	n.importLocalCopies(ctx, store)
+	if err := n.importLocalCopies(ctx, store); err != nil {
+		return nil, errors.Join(err, store.Close())
+	}
 	if epoch == 0 {
 		n.recovery.copiedEpoch = store.Current().Header.Epoch
 	} else if path != "" {
@@ -137,7 +140,8 @@ func (n *node) openLedger(ctx context.Context) (*ledger.Ledger, error) {
 }
 
 // importLocalCopies advances store with the backup, and then with what is intact in the damaged ledgers.
-func (n *node) importLocalCopies(ctx context.Context, store *ledger.Ledger) {
+// It fails only if the backup may be intact and cannot be read, and no anchor would show that store is behind it.
+func (n *node) importLocalCopies(ctx context.Context, store *ledger.Ledger) error {
 	// An import waits while the disk is full, and only closing the ledger ends that.
 	defer context.AfterFunc(ctx, func() { _ = store.Close() })()
 	importCopy := func(path string, run func() error) {
@@ -148,10 +152,23 @@ func (n *node) importLocalCopies(ctx context.Context, store *ledger.Ledger) {
 			n.logger.Info("imported a local copy of the ledger", "path", path, "from_epoch", epoch, "epoch", imported)
 		}
 	}
-	importCopy(n.getBackupPath(), func() error { return store.ImportBackup(ctx, n.getBackupPath()) })
+	readErr := durable.RetryRead(func() (readErr error) {
+		importCopy(n.getBackupPath(), func() error {
+			err := store.ImportBackup(ctx, n.getBackupPath())
+			if failed, isFileError := errors.AsType[*fs.PathError](err); isFileError && failed.Path == n.getBackupPath() {
+				readErr = failed
+			}
+			return err
+		})
+		return readErr
+	})
+	if readErr != nil && durable.MayBeIntact(readErr) && n.anchor.IsLost() {
+		return fmt.Errorf("%w; give the server access to the file, which may have later epochs than its ledger", readErr)
+	}
 	n.visitDamagedLedgers(func(path string, damaged *ledger.Ledger) {
 		importCopy(path, func() error { return store.ImportLedger(ctx, damaged) })
 	})
+	return nil
 }
 
 // acceptRestoredLedger lets a server whose anchor was deleted continue from state. A backup of a

@@ -3,12 +3,15 @@ package node
 import (
 	"errors"
 	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger/ledgertest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/voter"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
 )
 
@@ -82,5 +85,50 @@ func TestDamagedLedgersOfAForkAreAbandonedWithIt(t *testing.T) {
 	expected := []string{m.joinPath("data", "ledger.abandoned-1"), m.joinPath("data", "ledger.abandoned-2"), m.joinPath("data", "ledger.damaged-1")}
 	if actual := m.listPaths("ledger*"); !slices.Equal(actual, expected) {
 		t.Errorf("paths=%v, expected %v", actual, expected)
+	}
+}
+
+func TestUnreadableBackupFailsOnlyAStartWithoutAnAnchor(t *testing.T) {
+	t.Parallel()
+	used, _ := createUsedMachine(t)
+	for _, hasAnchor := range []bool{true, false} {
+		m := used.copyTo(t)
+		path := m.joinPath("data", backupName)
+		m.require(errors.Join(os.RemoveAll(path), os.Symlink(path, path))) // Every opening fails with ELOOP.
+		if !hasAnchor {
+			m.require(os.Remove(m.getAnchorPath()))
+		}
+		n, err := newNode(m.joinPath("config.toml"), Options{LogOutput: m})
+		m.require(err)
+		store, err := n.openLedger(t.Context())
+		if err == nil {
+			m.require(store.Close())
+		}
+		if _, anchorErr := os.Stat(m.getAnchorPath()); (err == nil) != hasAnchor || (anchorErr == nil) != hasAnchor {
+			t.Errorf("hasAnchor=%t: openLedger = %v, and Stat of the anchor = %v", hasAnchor, err, anchorErr)
+		}
+	}
+}
+
+func TestAbandonedLedgerIsReportedDespiteAStoredCertificateOfIt(t *testing.T) {
+	t.Parallel()
+	m := createMachine(t)
+	fork := m.copyTo(t)
+	var last certificate.Certificate
+	fork.editLedger(func(l *ledgertest.Ledger) { last = l.Publish(map[string][]byte{"fork/new": []byte("new")}).Certificate })
+	m.editLedger(func(l *ledgertest.Ledger) {
+		l.Publish(map[string][]byte{"other": nil})
+		m.require(trustfile.Anchor{ArchiveID: soleArchive.ID, Checkpoint: l.Advance().Checkpoint()}.Save(m.getAnchorPath()))
+		m.require(l.AddCertificate(last))
+	})
+	directory := m.joinPath("data", ledgerDirectory+".abandoned-1")
+	m.require(os.Rename(fork.joinPath("data", ledgerDirectory), directory))
+	m.start(Options{})
+	m.waitUntil("the ledger is reported or deleted", func() bool {
+		_, err := os.Stat(directory)
+		return err != nil || strings.Contains(m.readLog(), lostChangesName)
+	})
+	if _, err := os.Stat(filepath.Join(directory, lostChangesName)); err != nil {
+		t.Error(err)
 	}
 }
