@@ -37,7 +37,7 @@ These are the fixers' results, and were not run again.
 | A lying mirror is outvoted only if another server of the archive file answers within 3 s | Read from the code. A test would depend on real time, and was not tried |
 | Archive files cannot hold more than 256 MiB of changes of voters | A documented [limit](../docs/manual/limits.md#files). Not tried |
 | A rejected precondition makes the next command issue a cancellation | A tester's lead, not followed |
-| Some files answered 503 just after a restored voter had followed their lost history | A tester's lead from one run of an earlier commit, not followed |
+| Some files answered 503 just after a restored voter had followed their lost history | Not reproduced: in 4 runs with a sole voter and a mirror, every read of 20 lost files succeeded for 60 s. A file that only restored servers held has no bytes, and would answer 503 |
 | Beside constant eviction, a read through one of fsspec's caches can raise an error | The remainder of a fix. No test was written |
 | Reads time out in the [soak](soak-after-fixes.md) | `make soak` shows it, and takes an hour and the whole machine |
 | Formats 1 and 2 | `admin upgrade` is the fix. Ordinary tests pin several of the old rules |
