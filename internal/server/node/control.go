@@ -93,14 +93,26 @@ func (n *node) registerControlRoutes(routes *http.ServeMux) {
 	}
 	handle("GET "+ControlScrubRoute, func(_ context.Context, s *Services) (any, error) { return s.Holdings.ScrubStatus(), nil })
 	handle("POST "+ControlScrubRoute, func(ctx context.Context, s *Services) (any, error) {
-		err := s.runTask(ctx, s.Holdings.Scrub)
-		return s.Holdings.ScrubStatus(), err
+		return runReportingTask(ctx, s, s.Holdings.ScrubAndReport)
 	})
 	handle("GET "+ControlAdoptRoute, func(_ context.Context, s *Services) (any, error) { return s.Holdings.AdoptStatus(), nil })
 	handle("POST "+ControlAdoptRoute, func(ctx context.Context, s *Services) (any, error) {
-		err := s.runTask(ctx, s.Holdings.Adopt)
-		return s.Holdings.AdoptStatus(), err
+		return runReportingTask(ctx, s, s.Holdings.AdoptAndReport)
 	})
+}
+
+// runReportingTask is [Services.runTask] for a task with a result.
+func runReportingTask[T any](ctx context.Context, s *Services, task func(context.Context) (T, error)) (result T, _ error) {
+	results := make(chan T, 1)
+	err := s.runTask(ctx, func(ctx context.Context) error {
+		result, err := task(ctx)
+		results <- result
+		return err
+	})
+	if err != nil {
+		return result, err
+	}
+	return <-results, nil
 }
 
 // reportDrain returns a safe status only once the server has stopped signing the receipts that would invalidate it.

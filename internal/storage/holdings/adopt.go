@@ -33,6 +33,9 @@ func (s *Service) AdoptStatus() (status AdoptStatus) {
 	return status
 }
 
+// IsAdopting reports whether the first walk of the adopted directories has yet to end.
+func (s *Service) IsAdopting() bool { return s.isAdopting.Load() }
+
 // AdoptResult describes the last finished [Service.Adopt]. Error is empty unless that failed.
 type AdoptResult struct {
 	objectstore.AdoptCounts
@@ -50,8 +53,14 @@ func (s *Service) GetAdoptResult() (result AdoptResult) {
 // Adopt reads the configured directories now: it hashes new and changed files, serves them in
 // place, and retracts those that changed or disappeared. [Service.Run] also does so periodically.
 func (s *Service) Adopt(ctx context.Context) error {
+	_, err := s.AdoptAndReport(ctx)
+	return err
+}
+
+// AdoptAndReport is [Service.Adopt], and returns the status of this walk, which the next one resets.
+func (s *Service) AdoptAndReport(ctx context.Context) (AdoptStatus, error) {
 	if err := acquireSlot(ctx, s.adoptSlot); err != nil {
-		return err
+		return AdoptStatus{}, err
 	}
 	defer func() { <-s.adoptSlot }()
 	s.withLock(func() { s.adoptStatus = AdoptStatus{IsRunning: true} })
@@ -75,7 +84,7 @@ func (s *Service) Adopt(ctx context.Context) error {
 	if err == nil {
 		s.mayHaveStaleLinks.Store(false)
 	}
-	return err
+	return AdoptStatus{AdoptCounts: result.AdoptCounts}, err
 }
 
 // deleteRestoredLinks deletes those of ids that neither the caught-up ledger nor a pin names. The adopted

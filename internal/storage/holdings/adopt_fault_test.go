@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -78,4 +79,38 @@ func TestRestoredLinkOfAnUnrelatedFileBecomesALinkAgain(t *testing.T) {
 	requireLinks([4]bool{})
 	close(ready)
 	requireLinks([4]bool{3: true})
+}
+
+func TestMovedTreeKeepsEveryLinkWhateverItsName(t *testing.T) {
+	for _, name := range []string{"a", "c"} {
+		h, root := newHarness(t), t.TempDir()
+		objects := append(h.newObjects(2, 100), h.newObjects(1, largeSize)...)
+		h.certify(objects...)
+		for _, directory := range []string{filepath.Join(root, "b"), filepath.Join(root, name)} {
+			h.writeAdoptedFiles(directory, objects)
+			h.config.AdoptDirectories = []string{directory}
+			h.open()
+			h.isStored(objects[0]) // It caches the descriptor of the former target.
+			requireError(t, h.Adopt(t.Context()), nil)
+			for _, object := range objects {
+				requireEqual(t, "isStored in "+directory, h.isStored(object), true)
+			}
+			requireEqual(t, "treeCount", h.countFiles("trees"), 1)
+		}
+	}
+}
+
+func TestConcurrentScrubsAndWalksReportTheirOwnCounts(t *testing.T) {
+	h, objects, _ := newAdoptingHarness(t)
+	var calls sync.WaitGroup
+	for range 20 {
+		calls.Go(func() {
+			scrub, scrubErr := h.ScrubAndReport(t.Context())
+			walk, walkErr := h.AdoptAndReport(t.Context())
+			if err, expected := errors.Join(scrubErr, walkErr), int64(len(objects)); err != nil || scrub.ObjectCount != expected || walk.FileCount != expected {
+				t.Errorf("objectCount=%d fileCount=%d err=%v, expected %d", scrub.ObjectCount, walk.FileCount, err, expected)
+			}
+		})
+	}
+	calls.Wait()
 }

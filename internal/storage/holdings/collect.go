@@ -112,6 +112,7 @@ func (s *Service) remove(ids []content.ID, mayRemove func(content.ID) (bool, err
 func (s *Service) afterRemoval(removed []content.ID, err error) error {
 	s.metrics.deletedObjects.Add(float64(len(removed)))
 	for _, id := range removed {
+		s.withLock(func() { delete(s.quarantinedIDs, id) })
 		_, retractErr := s.retractObject(id)
 		err = errors.Join(err, retractErr)
 	}

@@ -156,3 +156,25 @@ func (s *Service) retractObject(id content.ID) (wasCovered bool, err error) {
 	s.announce()
 	return wasCovered, nil
 }
+
+// findQuarantined sets quarantinedIDs. The claims forget the losses of a retracted shard, and no repair assigns it to a full or draining server.
+func (s *Service) findQuarantined() error {
+	ids := map[content.ID]bool{}
+	for prefix := 0; prefix < objectstore.PrefixCount && (s.IsDraining() || s.IsFull()); prefix++ {
+		quarantined, err := s.store.ListQuarantined(byte(prefix))
+		if err != nil {
+			return err
+		}
+		for _, id := range quarantined {
+			record, isKnown, err := s.config.Ledger.LookupID(id)
+			if err != nil {
+				return err
+			}
+			if isKnown && record.IsLive() && s.store.MeasureQuarantined(record.Object) > 0 {
+				ids[id] = true
+			}
+		}
+	}
+	s.withLock(func() { s.quarantinedIDs = ids })
+	return nil
+}

@@ -116,28 +116,6 @@ func (s *Service) MeasureDrain(ctx context.Context, isHeldElsewhere func(id cont
 	return status, nil
 }
 
-// findQuarantined sets quarantinedIDs. The claims forget the losses of a retracted shard, and no repair assigns it to a draining server.
-func (s *Service) findQuarantined() error {
-	ids := map[content.ID]bool{}
-	for prefix := 0; prefix < objectstore.PrefixCount && s.IsDraining(); prefix++ {
-		quarantined, err := s.store.ListQuarantined(byte(prefix))
-		if err != nil {
-			return err
-		}
-		for _, id := range quarantined {
-			record, isKnown, err := s.config.Ledger.LookupID(id)
-			if err != nil {
-				return err
-			}
-			if isKnown && record.IsLive() {
-				ids[id] = true
-			}
-		}
-	}
-	s.withLock(func() { s.quarantinedIDs = ids })
-	return nil
-}
-
 // estimatePublisherEpoch returns the epoch at which a publisher asks for a receipt with lastValidEpoch.
 func (s *Service) estimatePublisherEpoch(lastValidEpoch uint64) uint64 {
 	return lastValidEpoch - min(lastValidEpoch, s.config.Policy.ValidEpochCount)

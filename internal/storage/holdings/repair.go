@@ -79,7 +79,7 @@ func (s *Service) MeasureMissing(shard uint32) (byteCount int64) {
 	return byteCount
 }
 
-// ListLostObjects returns the missing objects of claimed shards that this server has held, and during a drain
+// ListLostObjects returns the missing objects of claimed shards that this server has held, and while it is full or draining,
 // the quarantined ones of any shard. It may repeat an ID. It does no I/O.
 func (s *Service) ListLostObjects() (ids []content.ID) {
 	if s.isAdopting.Load() {

@@ -60,12 +60,25 @@ func (s *Service) ScrubStatus() (status ScrubStatus) {
 // When it returns nil, the inventory covers no object that was absent or damaged when it was
 // called. Concurrent calls run one after another.
 func (s *Service) Scrub(ctx context.Context) error {
+	_, err := s.ScrubAndReport(ctx)
+	return err
+}
+
+// ScrubAndReport is [Service.Scrub], and returns the status of this scrub, which the next one resets.
+func (s *Service) ScrubAndReport(ctx context.Context) (status ScrubStatus, err error) {
 	s.scrubCount.Add(1)
 	defer s.scrubCount.Add(-1)
 	if err := acquireSlot(ctx, s.scrubSlot); err != nil {
-		return err
+		return status, err
 	}
 	defer func() { <-s.scrubSlot }()
+	err = s.scrubObjects(ctx)
+	s.withLock(func() { status = s.scrubStatus })
+	return status, err
+}
+
+// scrubObjects runs one scrub. The caller holds scrubSlot.
+func (s *Service) scrubObjects(ctx context.Context) error {
 	s.withLock(func() { s.scrubStatus = ScrubStatus{} })
 	if err := s.countMissingObjects(ctx); err != nil {
 		return fmt.Errorf("scrub: %w", err)

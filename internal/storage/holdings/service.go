@@ -126,7 +126,7 @@ type Service struct {
 	// firstCopyShards and uncopiedShards are the arguments of SetFirstCopyShards.
 	firstCopyShards []uint32
 	uncopiedShards  attestation.ShardSet
-	// quarantinedIDs holds the live objects in the quarantine of a draining server, as of the collector's last pass.
+	// quarantinedIDs holds the live objects in the quarantine of a full or draining server, as of the collector's last pass.
 	quarantinedIDs map[content.ID]bool
 	// accessErr is the result of [Service.GetAccessError].
 	accessErr error

@@ -65,12 +65,12 @@ func (s *Store) readLink(kind string, id content.ID) (string, error) {
 func (s *Store) Adopt(ctx context.Context, directories []string, hooks AdoptHooks) error {
 	isNewList := !s.HasAdopted(directories)
 	roots, rootsErr := resolveRoots(directories)
-	walk := &adoptWalk{ctx: ctx, store: s, hooks: hooks, roots: roots, missingRoots: locateMissingRoots(directories)}
-	err := walk.begin(isNewList)
+	walk := &adoptWalk{ctx: ctx, store: s, hooks: hooks, isNewList: isNewList, roots: roots, missingRoots: locateMissingRoots(directories)}
+	err := walk.begin()
 	if err != nil && isNewList { // The links of a removed directory may be what fills the volume.
 		err = walk.withdrawOutsideRoots()
 		if err == nil {
-			err = walk.begin(isNewList)
+			err = walk.begin()
 		}
 	}
 	if err != nil {
@@ -112,6 +112,8 @@ type adoptWalk struct {
 	index     *adoptIndex
 	counts    AdoptCounts
 	isChanged bool
+	// isNewList means that other directories were walked last.
+	isNewList bool
 	// roots are the resolved directories, without the missing ones.
 	roots []string
 	// missingRoots are the paths at which the missing directories would reappear.
@@ -124,8 +126,8 @@ type adoptWalk struct {
 }
 
 // begin records that a new list is being walked, and opens the index.
-func (w *adoptWalk) begin(isNewList bool) (err error) {
-	if isNewList {
+func (w *adoptWalk) begin() (err error) {
+	if w.isNewList {
 		if err := w.store.SaveRecord(adoptedRootsName, []byte(unfinishedRoots)); err != nil {
 			return err
 		}
@@ -249,14 +251,15 @@ type contextWriter struct{ ctx context.Context }
 
 func (w contextWriter) Write(data []byte) (int, error) { return len(data), w.ctx.Err() }
 
-// link gives file its object name, if that is free. Neither the link nor the tree is synced: the
+// link gives file its object name, if that is free or leads into a removed directory.
+// Neither the link nor the tree is synced: the
 // next walk restores a lost link, and [Store.Check] a lost tree.
 func (w *adoptWalk) link(file *adoptedFile, treePath string) error {
 	s, id := w.store, file.ID
 	path := s.formatPath(objectsName, id)
-	if info, err := s.fileSystem.Stat(path); err == nil {
+	if info, err := s.fileSystem.Stat(path); err == nil && !w.isLinkedOutsideRoots(id) {
 		return w.recordRestoredLink(file, info)
-	} else if !errors.Is(err, fs.ErrNotExist) {
+	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
 	if target, _ := s.fileSystem.Readlink(s.formatPath(quarantineName, id)); target == string(file.Path) {
@@ -287,7 +290,8 @@ func (s *Store) installLink(file *adoptedFile, treePath string) error {
 	id, path := file.ID, s.formatPath(objectsName, file.ID)
 	s.prefixLocks[id[0]].Lock()
 	defer s.prefixLocks[id[0]].Unlock()
-	if target, _ := s.readLink(objectsName, id); target != "" { // A dangling link. After an error, the next walk replaces it.
+	if target, _ := s.readLink(objectsName, id); target != "" { // After an error, the next walk replaces it.
+		defer s.openFiles.remove(id)
 		if err := s.fileSystem.Remove(path); err != nil {
 			return err
 		}

@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 )
 
 const (
@@ -85,6 +87,20 @@ func isInsideRoots(path string, roots []string) bool {
 	})
 }
 
+// isOutsideRoots takes a result of [Store.readLink].
+func (w *adoptWalk) isOutsideRoots(target string) bool {
+	return target != "" && !isInsideRoots(target, w.roots) && !isInsideRoots(target, w.missingRoots)
+}
+
+// isLinkedOutsideRoots reports whether withdrawOutsideRoots will remove the link of id.
+func (w *adoptWalk) isLinkedOutsideRoots(id content.ID) bool {
+	if !w.isNewList {
+		return false
+	}
+	target, _ := w.store.readLink(objectsName, id) // After an error, the next walk links the file.
+	return w.isOutsideRoots(target)
+}
+
 // withdrawOutsideRoots removes every link to a file outside the walk's roots. The index does not
 // name the links of a walk that was killed.
 func (w *adoptWalk) withdrawOutsideRoots() error {
@@ -99,7 +115,7 @@ func (w *adoptWalk) withdrawOutsideRoots() error {
 			if err != nil {
 				return err
 			}
-			if target == "" || isInsideRoots(target, w.roots) || isInsideRoots(target, w.missingRoots) {
+			if !w.isOutsideRoots(target) {
 				continue
 			}
 			if err := w.withdraw(&adoptedFile{Path: []byte(target), ID: id}); err != nil {

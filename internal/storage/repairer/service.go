@@ -57,6 +57,7 @@ type Holdings interface {
 	GetRepairBytes() int64
 	HeadroomBytes() int64
 	IsDraining() bool
+	IsAdopting() bool
 	SetReceiptNeeded(isNeeded bool)
 	SetAssignedShards(assigned attestation.ShardSet)
 	IncompleteShards() []uint32
@@ -227,14 +228,14 @@ func (s *Service) poll(state *pollState) {
 
 // listIncomplete returns the shards to pull, and the emergencies among them. A full server
 // pulls only the files that it has lost, and the shards that would otherwise stay below the threshold.
-// A draining one pulls only the former, since its quarantined copy may be the last.
+// A draining one pulls only the former, since its quarantined copy may be the last, and one in its first walk only the latter.
 func (s *Service) listIncomplete(plan repair.Plan) (incomplete []uint32, emergencies map[uint32]repair.Emergency) {
 	storage := s.config.Holdings
 	isDraining := storage.IsDraining()
 	if !isDraining {
 		incomplete, emergencies = storage.IncompleteShards(), plan.Emergencies
 	}
-	if isDraining || storage.IsFull() {
+	if isDraining || storage.IsFull() || storage.IsAdopting() {
 		emergencies = maps.Clone(emergencies)
 		maps.DeleteFunc(emergencies, func(shard uint32, _ repair.Emergency) bool { return !plan.Required.Contains(shard) })
 		incomplete = slices.DeleteFunc(incomplete, func(shard uint32) bool { return !plan.Required.Contains(shard) })

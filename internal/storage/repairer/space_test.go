@@ -179,15 +179,64 @@ func TestDrainingServerFetchesEveryQuarantinedFile(t *testing.T) {
 	f.edit(func() {
 		f.beforeRead = func(context.Context, download.Request) error { return download.ErrUnavailable }
 	})
-	err := f.holdings.SetDraining(true)
-	for _, object := range objects {
-		name := object.ID.String()
-		err = errors.Join(err, os.WriteFile(filepath.Join(f.dataDirectory, "objects", name[:2], name), make([]byte, object.Size), 0o600))
-	}
+	err := errors.Join(f.holdings.SetDraining(true), f.zeroObjects(objects))
 	f.waitUntil("no shard is assigned", func() bool { return len(f.holdings.SurplusShards()) > 0 })
 	if err := errors.Join(err, f.holdings.Scrub(t.Context())); err != nil {
 		t.Fatal(err)
 	}
 	f.edit(func() { f.beforeRead = nil })
 	f.waitUntil("the files are stored", func() bool { return f.countStored(objects) == len(objects) })
+}
+
+func (f *fixture) zeroObjects(objects []content.Object) (err error) {
+	for _, object := range objects {
+		name := object.ID.String()
+		err = errors.Join(err, os.WriteFile(filepath.Join(f.dataDirectory, "objects", name[:2], name), make([]byte, object.Size), 0o600))
+	}
+	return err
+}
+
+// The quota leaves 2 blocks, and the losses exceed what an inventory lists.
+func TestFullServerFetchesEveryQuarantinedFile(t *testing.T) {
+	t.Parallel()
+	const fileCount = 100
+	f := newFixtureWithQuota(t, 7, (fileCount+2)*objectstore.Footprint(0))
+	objects := f.publish(fileCount)
+	open := func(object content.Object) (io.ReadCloser, error) {
+		return io.NopCloser(bytes.NewReader(f.contents[object.ID])), nil
+	}
+	f.waitUntil("the files are stored", func() bool {
+		_ = f.holdings.Store(t.Context(), slices.Values(slices.DeleteFunc(slices.Clone(objects), func(object content.Object) bool {
+			return f.countStored([]content.Object{object}) == 1
+		})), open) // A concurrent repair may have reserved the space.
+		return f.countStored(objects) == fileCount
+	})
+	f.waitUntilStored(objects)
+	f.waitUntil("the server is full", f.holdings.IsFull)
+	f.edit(func() {
+		f.beforeRead = func(context.Context, download.Request) error { return download.ErrUnavailable }
+	})
+	if err := errors.Join(f.zeroObjects(objects), f.holdings.Scrub(t.Context())); err != nil {
+		t.Fatal(err)
+	}
+	f.edit(func() { f.beforeRead = nil })
+	f.waitUntil("the files are stored again", func() bool { return f.countStored(objects) == fileCount })
+}
+
+// adoptingHoldings is in its first walk, and claims nothing.
+type adoptingHoldings struct{ simulatedHoldings }
+
+func (*adoptingHoldings) IsAdopting() bool              { return true }
+func (*adoptingHoldings) IsFull() bool                  { return false }
+func (*adoptingHoldings) IncompleteShards() []uint32    { return nil }
+func (*adoptingHoldings) ListLostObjects() []content.ID { return nil }
+
+func TestAdopterFetchesOnlyRequiredShardsDuringItsFirstWalk(t *testing.T) {
+	s := &Service{config: Config{Holdings: &adoptingHoldings{}}}
+	actual, _ := s.listIncomplete(repair.Plan{
+		Required: attestation.NewShardSet(1), Emergencies: map[uint32]repair.Emergency{0: {HolderCount: 4}, 1: {HolderCount: 3}},
+	})
+	if expected := []uint32{1}; !slices.Equal(actual, expected) {
+		t.Errorf("shards=%v, expected %v", actual, expected)
+	}
 }
