@@ -37,6 +37,7 @@ def _stop_process(process: "subprocess.Popen[bytes]", connections: list[socket.s
             descriptor.close()
     if os.getpid() != parent_pid:
         process.returncode = 0  # A forked process is not the bridge's parent.
+        return  # gevent's wait would ignore returncode, and run the parent's greenlets here.
     with suppress(subprocess.TimeoutExpired):
         process.wait(EXIT_TIMEOUT_SECONDS)
 
@@ -108,7 +109,7 @@ class Bridge:
 
 _started_bridges: weakref.WeakSet[Bridge] = weakref.WeakSet()
 _bridges: dict[tuple[str, ...], Bridge] = {}
-_bridges_lock = threading.Lock()
+_bridges_lock = threading.RLock()  # gevent's Popen calls os.fork, whose handlers take it again.
 
 
 def _hash_archive_file(flags: tuple[str, ...]) -> bytes:
@@ -148,6 +149,9 @@ class Session:
             try:
                 return bridge.send_request({**request, "archive_id": self.archive_id})
             except (OSError, UnavailableError) as error:
+                # A signal handler's TimeoutError has no errno. As an OSError, it would pass for a missing file.
+                if isinstance(error, TimeoutError) and error.errno is None:
+                    raise UnavailableError(f"the caller's timeout ended the request: {error}") from error
                 bridge.is_usable = False
                 failure = error
         raise UnavailableError(f"contact the mirrormesh process: {failure}") from failure

@@ -158,8 +158,10 @@ def _copy_under_lock(source_path: str, target: str) -> bool:
     """
     if not _has_exclusive_lock(target):
         return False
-    with suppress(OSError, NotImplementedError), open(source_path, "rb") as source:
-        if descriptors := _list_descriptors(os.stat(target)):
+    try:
+        if not (descriptors := _list_descriptors(os.stat(target))):
+            return False
+        with open(source_path, "rb") as source:
             unused = max(2, source.fileno(), *descriptors) + 1
             actions: list[tuple[Any, ...]] = [
                 (os.POSIX_SPAWN_DUP2, descriptor, unused + index) for index, descriptor in enumerate(descriptors)
@@ -167,13 +169,16 @@ def _copy_under_lock(source_path: str, target: str) -> bool:
             actions += [(os.POSIX_SPAWN_DUP2, source.fileno(), 0), (os.POSIX_SPAWN_OPEN, 2, os.devnull, os.O_WRONLY, 0)]
             arguments = ["sh", "-c", 'exec cat >"$0"', target]
             pid = os.posix_spawn("/bin/sh", arguments, {"PATH": os.defpath}, file_actions=actions, setpgroup=0)
-            try:
-                return os.waitpid(pid, 0)[1] == 0
-            except BaseException:
-                with suppress(OSError):
-                    os.waitpid(pid, 0)  # The caller may release the lock next.
-                raise
-    return False
+    except OSError:
+        return False
+    try:
+        return os.waitpid(pid, 0)[1] == 0
+    except ChildProcessError:  # SIGCHLD is ignored, so the process has ended with an unknown status.
+        return False
+    except BaseException:
+        with suppress(ChildProcessError):
+            os.waitpid(pid, 0)  # The caller may release the lock next.
+        raise
 
 
 def _copy_in_place(source_path: str, path: str | os.PathLike[str]) -> None:

@@ -11,6 +11,7 @@ import unittest
 from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from typing import Any
+from unittest import mock
 
 import fsspec
 import numpy
@@ -28,6 +29,18 @@ bridge = get_bridge(fsspec.filesystem("mirrormesh")._flags)
 if os.fork() == 0:
     print(bridge.process.pid, flush=True)
 sys.stdin.read()
+"""
+
+# Its Popen calls os.fork, as that of gevent does.
+FORKING_POPEN_PROGRAM = """
+import os, subprocess, fsspec
+class ForkingPopen(subprocess.Popen):
+    def __init__(self, *arguments, **options):
+        if os.fork() == 0:
+            os._exit(0)
+        super().__init__(*arguments, **options)
+subprocess.Popen = ForkingPopen
+fsspec.filesystem("mirrormesh").cat_file("data/empty")
 """
 
 
@@ -111,6 +124,16 @@ class ProcessTest(unittest.TestCase):
             process.kill()
             wait_until(lambda: not is_running(process.pid))
             self.assertEqual(fs.cat_file("data/large.bin", 0, 10), LARGE_CONTENT[:10])
+
+    def test_bridge_starts_if_popen_runs_the_fork_handlers(self) -> None:
+        subprocess.run([sys.executable, "-c", FORKING_POPEN_PROGRAM], check=True, timeout=60)
+
+    def test_callers_timeout_ends_the_request_and_keeps_the_bridge(self) -> None:
+        fs = fsspec.filesystem("mirrormesh")
+        bridge = get_bridge(fs._flags)
+        with mock.patch.object(Bridge, "send_request", side_effect=TimeoutError("deadline")) as send_request:
+            self.assertRaisesRegex(UnavailableError, "deadline", fs.cat_file, "data/large.bin")
+        self.assertEqual((send_request.call_count, bridge.is_usable), (1, True))
 
     def test_killed_bridge_is_replaced(self) -> None:
         fs = fsspec.filesystem("mirrormesh")
