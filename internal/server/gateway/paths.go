@@ -25,9 +25,14 @@ func (g *Gateway) serveHash(r *request, kind ReferenceKind, text string) error {
 	}
 	r.isBySHA256 = kind == BySHA256
 	if file, isNamed := g.findNamedVersion(r, hash); isNamed {
-		return g.serveNamedVersion(r, file)
+		err = g.serveNamedVersion(r, file)
+	} else {
+		err = g.serveReference(r, Reference{Kind: kind, Hash: hash})
 	}
-	return g.serveReference(r, Reference{Kind: kind, Hash: hash})
+	if errors.Is(err, ErrRetired) {
+		return g.checkRetiredRedirect(r, err)
+	}
+	return err
 }
 
 // serveReference resolves reference and serves its file. If the holders call the file
@@ -41,7 +46,8 @@ func (g *Gateway) serveReference(r *request, reference Reference) error {
 	}
 	r.addConfirmation(g.config.Catalog.IsRecentlyConfirmed(r.ctx) && !file.IsUnconfirmed)
 	readError := g.serveFile(r, file, reference.Kind)
-	if !errors.Is(readError, download.ErrRetired) {
+	mayBeReplaced := reference.Kind == ByPath && reference.Epoch == LatestEpoch && errors.Is(readError, ErrRetired)
+	if !errors.Is(readError, download.ErrRetired) && !mayBeReplaced {
 		return readError
 	}
 	if _, err := g.config.Catalog.RefreshEpoch(r.ctx); err != nil {

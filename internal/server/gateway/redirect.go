@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"errors"
+	"fmt"
 	"mime"
 	"net/http"
 	"net/netip"
@@ -13,6 +15,9 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/httpwire"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
+
+// liveParameter marks the redirect of a request for the live file of a path.
+const liveParameter = "live"
 
 // MirrorSelector chooses the mirror to which a reader is redirected.
 type MirrorSelector interface {
@@ -42,6 +47,9 @@ func (g *Gateway) redirectToMirror(r *request, file File, kind ReferenceKind, de
 	if kind == ByPath {
 		location += "?epoch=" + strconv.FormatUint(file.AddedEpoch, 10) + "&path=" + httpwire.EscapePath(file.Path)
 	}
+	if kind == ByPath && !r.isPinned {
+		location += "&" + liveParameter + "=1"
+	}
 	r.addHeader("Location", location)
 	r.addHeader("Digest", described.legacyDigest) // aria2 checks the download against it.
 	r.addHeader("Cache-Control", "no-store")
@@ -69,6 +77,23 @@ func (g *Gateway) findNamedVersion(r *request, hash signing.Hash) (File, bool) {
 		return file, err == nil && file.Object.SHA256 == hash
 	}
 	return file, err == nil && file.Object.ID == hash
+}
+
+// checkRetiredRedirect returns the error for a hash URL whose version is retired. If the redirector took that version
+// for the live one and the path has another now, the reader must retry. Serving that one could splice a resumed download.
+func (g *Gateway) checkRetiredRedirect(r *request, retiredError error) error {
+	parameters, _ := url.ParseQuery(r.rawQuery) // A malformed parameter is ignored.
+	if !parameters.Has(liveParameter) {
+		return retiredError
+	}
+	_, err := g.config.Catalog.Resolve(r.ctx, Reference{Path: parameters.Get("path"), Epoch: LatestEpoch})
+	switch {
+	case err == nil:
+		return fmt.Errorf("path=%q was replaced after the redirect; request the original URL again", parameters.Get("path"))
+	case errors.Is(err, ErrRetired), errors.Is(err, ErrNotFound), errors.Is(err, ErrIsDirectory):
+		return retiredError
+	}
+	return err
 }
 
 // serveNamedVersion gives a redirected reader the file's name, type and date.
