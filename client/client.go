@@ -118,11 +118,15 @@ func New(archive *Archive, options Options) (*Client, error) {
 	if options.CacheBytes == 0 {
 		options.CacheBytes = defaultCacheBytes
 	}
+	epochs, err := newEpochTracker(archive.file.ArchiveID, archive.file.Checkpoint, options.StateDirectory)
+	if err != nil {
+		return nil, err
+	}
 	guard := dialguard.New(archive.file.ServerURLs, options.ServerURL)
 	c := &Client{
 		archiveID: archive.file.ArchiveID, genesis: archive.file.Genesis,
 		httpClient: newHTTPClient(options, guard),
-		epochs:     newEpochTracker(archive.file.ArchiveID, archive.file.Checkpoint, options.StateDirectory),
+		epochs:     epochs,
 		pending:    newPendingLog(archive.file.ArchiveID, options.StateDirectory),
 		pages:      newPageCache(options.CacheBytes), readLookups: newLookupLimiter(), onUnconfirmed: options.OnUnconfirmed,
 	}

@@ -47,11 +47,14 @@ func FuzzDamagedCheckpointFileIsIgnored(f *testing.F) {
 	header := certificate.Header{Epoch: 7, NextVoterSetHash: voters.Hash()}
 	f.Add(signing.Encode(checkpointFile{Version: checkpointFileVersion, Header: header, Voters: voters, HeaderHash: header.Hash()}))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		tracker := newEpochTracker(signing.Hash{}, certificate.Checkpoint{}, t.TempDir())
+		tracker, err := newEpochTracker(signing.Hash{}, certificate.Checkpoint{}, t.TempDir())
+		if err != nil {
+			t.Fatal(err)
+		}
 		if err := os.WriteFile(tracker.filePath, data, 0o600); err != nil {
 			t.Fatal(err)
 		}
-		if actual := tracker.load(); actual.Header != (certificate.Header{}) && (actual.Header != header || actual.Voters.Hash() != voters.Hash()) {
+		if actual, err := tracker.load(); err != nil || (actual.Header != (certificate.Header{}) && (actual.Header != header || actual.Voters.Hash() != voters.Hash())) {
 			t.Errorf("checkpoint=%+v, expected none or header=%+v with its voters", actual, header)
 		}
 	})

@@ -2,11 +2,15 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/gofrs/flock"
@@ -26,6 +30,9 @@ const (
 	epochPollInterval = 100 * time.Millisecond
 	// saveLockTimeout bounds the wait for a suspended process that holds the lock of the checkpoint file.
 	saveLockTimeout = time.Second
+	// A failed read of that file is repeated, since Windows refuses one during another process's rename.
+	maxLoadRetryCount = 3
+	loadRetryDelay    = 10 * time.Millisecond
 )
 
 // Epoch describes a certified epoch.
@@ -126,18 +133,21 @@ type checkpointFile struct {
 	Distances  []protocol.Distance `cbor:"5,keyasint,omitempty"`
 }
 
-func newEpochTracker(archiveID signing.Hash, checkpoint certificate.Checkpoint, stateDirectory string) *epochTracker {
+func newEpochTracker(archiveID signing.Hash, checkpoint certificate.Checkpoint, stateDirectory string) (*epochTracker, error) {
 	tracker := &epochTracker{archiveID: archiveID}
 	if stateDirectory != "" {
 		tracker.filePath = filepath.Join(stateDirectory, archiveID.String()+".checkpoint")
-		saved := tracker.load()
+		saved, err := tracker.load()
+		if err != nil {
+			return nil, err
+		}
 		tracker.savedDistances = saved.Distances
 		if saved.Header.Epoch > checkpoint.Header.Epoch {
 			checkpoint = certificate.Checkpoint{Header: saved.Header, Voters: saved.Voters}
 		}
 	}
 	tracker.newest.Store(&checkpoint)
-	return tracker
+	return tracker, nil
 }
 
 // verify returns the header that chain proves from base, and adopts it if it is the newest.
@@ -176,19 +186,29 @@ func (t *epochTracker) waitForColdQuery(ctx context.Context) (finish func()) {
 	return t.coldQuery.waitOrStart(ctx)
 }
 
-// load returns the saved checkpoint. The file is a cache: if it is absent or damaged, the result
-// is the zero checkpoint, and the client starts from the archive file.
-func (t *epochTracker) load() checkpointFile {
+// load returns the saved checkpoint. The file is a cache: if it is absent, damaged or another user's, the result
+// is the zero checkpoint, and the client starts from the archive file. After any other error it may hold a later epoch.
+func (t *epochTracker) load() (checkpointFile, error) {
 	data, err := os.ReadFile(t.filePath)
-	if err != nil {
-		return checkpointFile{}
+	for retryCount := 0; mayHideCheckpoint(err) && retryCount < maxLoadRetryCount; retryCount++ {
+		time.Sleep(loadRetryDelay)
+		data, err = os.ReadFile(t.filePath)
+	}
+	if mayHideCheckpoint(err) {
+		return checkpointFile{}, fmt.Errorf("read the newest known epoch: %w", err)
 	}
 	saved, err := signing.Decode[checkpointFile](data)
 	if err != nil || saved.Version != checkpointFileVersion || saved.HeaderHash != saved.Header.Hash() || saved.Header.NextVoterSetHash != saved.Voters.Hash() {
-		return checkpointFile{}
+		return checkpointFile{}, nil
 	}
 	saved.Distances = protocol.FilterDistances(saved.Distances)
-	return saved
+	return saved, nil
+}
+
+// mayHideCheckpoint reports whether err, from reading a file, leaves open that this user has saved one at its path.
+func mayHideCheckpoint(err error) bool {
+	absenceErrors := []error{fs.ErrNotExist, fs.ErrPermission, syscall.ENOTDIR, syscall.EISDIR, syscall.ENAMETOOLONG, syscall.ELOOP}
+	return err != nil && !slices.ContainsFunc(absenceErrors, func(target error) bool { return errors.Is(err, target) })
 }
 
 // save writes the checkpoint unless the file has a newer one. The write survives a power loss.
@@ -201,8 +221,8 @@ func (t *epochTracker) save(distances []protocol.Distance) error {
 	isSaved := func(saved checkpointFile) bool {
 		return saved.Header.Epoch > newest.Header.Epoch || (saved.Header.Epoch == newest.Header.Epoch && len(saved.Distances) >= len(distances))
 	}
-	if isSaved(t.load()) {
-		return nil
+	if saved, err := t.load(); err != nil || isSaved(saved) {
+		return err
 	}
 	directory := filepath.Dir(t.filePath)
 	if _, err := os.Stat(directory); err != nil {
@@ -217,9 +237,9 @@ func (t *epochTracker) save(distances []protocol.Distance) error {
 	defer cancel()
 	_, _ = lock.TryLockContext(ctx, time.Millisecond)
 	defer func() { _ = lock.Close() }()
-	saved := t.load()
-	if isSaved(saved) {
-		return nil
+	saved, err := t.load()
+	if err != nil || isSaved(saved) {
+		return err
 	}
 	if distances == nil {
 		distances = saved.Distances
