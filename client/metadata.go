@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"net/netip"
 	"strconv"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
@@ -123,4 +124,30 @@ func (c *Client) lookupPaths(ctx context.Context, header certificate.Header, pat
 		}
 	}
 	return proof, nil
+}
+
+// listVoterPrefixes returns the network prefixes of the checkpoint's voters, or nil if no server sends the membership
+// within furtherAnswerTimeout. A request to a private address waits for this call, so its hedge to a seed answers.
+func (c *Client) listVoterPrefixes() (prefixes []netip.Prefix) {
+	fetched := make(chan *membership.Membership, 1)
+	c.startBackground(func(ctx context.Context) {
+		ctx, cancel := context.WithTimeout(ctx, furtherAnswerTimeout)
+		defer cancel()
+		members, _ := c.fetchCheckpointMembership(ctx) // The guard then reports its refusal.
+		fetched <- members
+	})
+	var members *membership.Membership
+	select {
+	case members = <-fetched:
+	case <-c.lifetime.Done():
+	}
+	if members == nil {
+		return nil
+	}
+	for _, operator := range members.Operators {
+		if prefix, err := netip.ParsePrefix(operator.Prefix); err == nil && operator.HasVoter() {
+			prefixes = append(prefixes, prefix)
+		}
+	}
+	return prefixes
 }

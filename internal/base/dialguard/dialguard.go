@@ -37,6 +37,9 @@ var sharedAddressSpace = netip.MustParsePrefix("100.64.0.0/10")
 type Guard struct {
 	// PermitsPrivateNetworks limits the refusals to the local machine and link-local addresses. Set it before the first use.
 	PermitsPrivateNetworks bool
+	// ListVoterPrefixes, if not nil, returns the certified network prefixes of the archive's voters, or none if they
+	// are unknown. They classify an archive whose hosts only a proxy resolves. Set it before the first use.
+	ListVoterPrefixes func() []netip.Prefix
 
 	archiveHosts     []string
 	trustedAddresses map[string]bool
@@ -141,7 +144,7 @@ func (g *Guard) checkAddress(ctx context.Context, resolved string) error {
 }
 
 // classifyArchive marks the archive as private if over half of the hosts that resolve have a private address.
-// Operators choose their hosts, so one among several decides nothing.
+// Operators choose their hosts, so one among several decides nothing. If none resolves, the voters' prefixes decide.
 func (g *Guard) classifyArchive() {
 	ctx, cancel := context.WithTimeout(context.Background(), resolveTimeout)
 	defer cancel()
@@ -176,7 +179,23 @@ func (g *Guard) classifyArchive() {
 		g.privateArchive.Store(&privateArchive{isExplicit: 2*explicitCount > resolvedCount, hostAddresses: hostAddresses})
 	} else if resolvedCount > 0 {
 		g.foundPublicAt.Store(new(time.Now()))
+	} else if len(g.proxyAddresses) > 0 && g.areVotersPrivate() {
+		g.privateArchive.Store(&privateArchive{})
 	}
+}
+
+// areVotersPrivate reports whether over half of the voters are in private networks, not counting loopback or link-local ones.
+func (g *Guard) areVotersPrivate() bool {
+	if g.ListVoterPrefixes == nil {
+		return false
+	}
+	prefixes, privateCount := g.ListVoterPrefixes(), 0
+	for _, prefix := range prefixes {
+		if isPrivate(prefix.Addr()) && prefix.Addr().IsGlobalUnicast() {
+			privateCount++
+		}
+	}
+	return 2*privateCount > len(prefixes)
 }
 
 // isExplicitHost reports whether host is an IP address or a localhost name of RFC 6761.

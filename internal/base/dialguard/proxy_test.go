@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/netip"
 	"net/url"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -64,10 +65,29 @@ func TestKnownIssueProxyResolvesANameToAPrivateAddress(t *testing.T) {
 	knownissue.ExpectFailure(t, errors.Is(err, ErrPrivateAddress), "CheckTarget = %v for a private name", err)
 }
 
-func TestKnownIssueProxiedClientTakesAPrivateArchiveForPublic(t *testing.T) {
+func TestVoterPrefixesClassifyAnArchiveThatOnlyTheProxyResolves(t *testing.T) {
 	t.Parallel()
-	guard := New([]string{"http://unresolved.test"}, "")
-	guard.lookUpHost = lookUpFakeHost
-	err := guard.CheckTarget(t.Context(), &url.URL{Scheme: "http", Host: "10.0.0.2"}, &url.URL{Scheme: "http", Host: "proxy.test"})
-	knownissue.ExpectFailure(t, err == nil, "a mirror of an archive whose host only the proxy resolves: error=%v", err)
+	for _, test := range []struct {
+		archiveHost, prefixes, targetHost string
+		isPermitted                       bool
+	}{
+		{"unresolved.test", "10.0.0.0/24 10.0.1.0/24 192.0.2.0/24", "10.0.0.2", true},
+		{"unresolved.test", "10.0.0.0/24", "127.0.0.1", false},
+		{"unresolved.test", "10.0.0.0/24", "[fe80::1]", false},
+		{"unresolved.test", "10.0.0.0/24 192.0.2.0/24", "10.0.0.2", false},
+		{"unresolved.test", "127.0.0.0/24", "10.0.0.2", false},
+		{"unresolved.test", "", "10.0.0.2", false},
+		{"a.public.test", "10.0.0.0/24", "10.0.0.2", false},
+	} {
+		guard := newProxiedGuard(test.archiveHost)
+		guard.ListVoterPrefixes = func() (prefixes []netip.Prefix) {
+			for text := range strings.FieldsSeq(test.prefixes) {
+				prefixes = append(prefixes, netip.MustParsePrefix(text))
+			}
+			return prefixes
+		}
+		if err := guard.CheckTarget(t.Context(), &url.URL{Scheme: "http", Host: test.targetHost}, testProxy); (err == nil) != test.isPermitted {
+			t.Errorf("%+v: CheckTarget = %v", test, err)
+		}
+	}
 }
