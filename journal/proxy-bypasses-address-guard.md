@@ -20,4 +20,4 @@ A mirror could also name the proxy's own port.
 
 **Open.** `TestKnownIssueProxyResolvesANameToAPrivateAddress`. No fix can exist in a client that must send names to its proxy: neither HTTP nor SOCKS shows it the address before the proxy connects.
 
-The fix has [a regression](proxy-guard-stalls-private-publish.md) in private archives.
+The fix had [a regression](proxy-guard-stalls-private-publish.md) in private archives.
