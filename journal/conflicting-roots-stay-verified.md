@@ -22,4 +22,8 @@ That costs a poll in each such audit. A timeout on the ledger instead would let 
 
 **One of three operators** could waive the check alone, as the audit tester, a model, read from the code. It no longer can: `TestOneOfThreeOperatorsCannotWaiveTheHeaderCheck`.
 
-**Limit.** Nothing is compared while the voters confirm no epoch, or for an epoch that the auditor's ledger has skipped. Nobody acts on an attested root.
+**Without a confirmation** an invented epoch still passed, which was a recorded limit. The auditor now asks the server itself for that epoch's certificate, and gives no pass without it.
+That costs one more request in such an audit. An honest server that is ahead but cannot send its chain in time fails that audit.
+`TestServerMustProveItsEpochWhileTheVotersConfirmNone` failed without it, and `TestOnlyAPeerWithTheCertificateProvesALaterEpoch` covers the request. It was not run with a liar on real processes.
+
+**Limit.** Nothing is compared for an epoch that the auditor's ledger has skipped. Nobody acts on an attested root.

@@ -14,6 +14,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/challenge"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
 
@@ -174,6 +175,29 @@ func TestServerAheadOfItsAuditorsIsUnverifiedOnlyIfTheVotersDenyItsEpoch(t *test
 				})
 				m.servers[0].rewriteAttestation.Store(nil)
 				m.waitForState(2*time.Minute, audit.Verified, 0)
+			})
+		})
+	}
+}
+
+func TestServerMustProveItsEpochWhileTheVotersConfirmNone(t *testing.T) {
+	const attestedEpoch = 1 << 40
+	for provenEpoch, expected := range map[uint64]audit.State{1: audit.Unverified, attestedEpoch: audit.Verified} {
+		t.Run(fmt.Sprint(provenEpoch), func(t *testing.T) {
+			runMesh(t, 4, func(m *testMesh) {
+				for _, index := range m.listRunning(0) {
+					m.killServers(index)
+					m.startServer(index, func(s *testServer) {
+						s.service.config.ConfirmEpoch = func(context.Context) (uint64, bool, error) { return 1, false, nil }
+						s.service.config.FetchProvenEpoch = func(context.Context, signing.PublicKey) uint64 { return provenEpoch }
+					})
+				}
+				time.Sleep(2 * time.Minute)
+				m.servers[0].rewriteAttestation.Store(new(func(statement *attestation.Statement) { statement.Epoch = attestedEpoch }))
+				time.Sleep(3 * time.Minute)
+				m.checkThroughout(5*time.Minute, func() error {
+					return errors.Join(m.checkState(m.listRunning(0), expected, []int{0}), m.checkState(m.listRunning(0), audit.Verified, m.listRunning(0)))
+				})
 			})
 		})
 	}

@@ -98,6 +98,16 @@ func (s *Service) refuteClaim(ctx context.Context, claim peerStatus) bool {
 	return snapshot.Chain.Latest.Header.Epoch < claim.Epoch
 }
 
+// FetchProvenEpoch returns the newest epoch whose certificate this server knows or peer sends. It needs no voter.
+func (s *Service) FetchProvenEpoch(ctx context.Context, peer signing.PublicKey) uint64 {
+	state := s.ledger.Current()
+	snapshot, err := s.fetchSnapshot(ctx, state, state.Checkpoint(), peer)
+	if err != nil {
+		return s.getKnownEpoch()
+	}
+	return max(snapshot.Chain.Latest.Header.Epoch, s.getKnownEpoch())
+}
+
 // waitForProposedEpoch waits for the next epoch if one of answers has a proposal for it, since a
 // publisher may already hold its certificate. It asks a few of those peers again until one has
 // committed it: an epoch that only adds files is not announced.

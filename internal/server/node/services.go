@@ -166,9 +166,9 @@ func (n *node) buildStorage(s *Services) (err error) {
 		Repairs:        func() []attestation.Repair { return s.Repairer.Repairs() },
 		FindNewerEntry: s.findNewerEntry,
 		IsLedgerFull:   s.Ledger.IsDiskFull,
-		ConfirmEpoch:   s.Catchup.ConfirmEpochWithoutLease,
-		FetchObject:    func(ctx context.Context, object content.Object) error { return s.Repairer.FetchObject(ctx, object) },
-		DataDirectory:  n.config.DataDirectory, Logger: n.logger, Metrics: s.metrics,
+		ConfirmEpoch:   s.Catchup.ConfirmEpochWithoutLease, FetchProvenEpoch: s.Catchup.FetchProvenEpoch,
+		FetchObject:   func(ctx context.Context, object content.Object) error { return s.Repairer.FetchObject(ctx, object) },
+		DataDirectory: n.config.DataDirectory, Logger: n.logger, Metrics: s.metrics,
 	})
 	if err != nil {
 		return err
