@@ -13,6 +13,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger/ledgertest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/knownissue"
 )
 
 func newGenesisFile() trustfile.File {
@@ -84,4 +85,62 @@ func TestNoCertificateIsFetchedFromALostHistory(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestFutureDatedBackupSupersedesNoHistory(t *testing.T) {
+	restored := ledgertest.Open(t, archive)
+	publishFiles(restored, "saved", 1)
+	backup := restored.Current().Header
+	voter := joinServer(t, newMesh(t), 0, restored, nil)
+	voter.anchor.restoredEpoch = backup.Epoch
+	voter.anchor.recordReset(backup.Time().Add(-time.Hour))
+	descendant := backup
+	descendant.Epoch, descendant.UnixMilli = backup.Epoch+10, backup.Time().Add(-2*time.Hour).UnixMilli()
+	if voter.IsSuperseded(descendant) {
+		t.Error("IsSuperseded = true, although no file has changed since the restore")
+	}
+}
+
+func TestServerThatLeavesItsHistoryNeitherSavesNorRefusesAnother(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		lost, recovered, resetAt := createRecovery(t, false)
+		mesh := newMesh(t)
+		voter := joinServer(t, mesh, 0, recovered, nil)
+		voter.anchor.recordReset(resetAt)
+		if err := voter.fetchFromPeer(t, joinMirror(t, mesh, 1, lost)); !errors.Is(err, ErrObsoleteLedger) {
+			t.Fatalf("fetchNewerEpoch = %v, expected ErrObsoleteLedger", err)
+		}
+		publishFiles(recovered, "in-progress", 1)
+		if isRefused, _ := voter.answerSuperseded(lost.Current().Header); isRefused || voter.CheckObsolete() == nil {
+			t.Errorf("isRefused=%t CheckObsolete = %v, expected false and an error", isRefused, voter.CheckObsolete())
+		}
+	})
+}
+
+func TestRecoveredVotersConfirmNoLostNewerEpoch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		lost, recovered, _ := createRecovery(t, true)
+		mesh := newMesh(t)
+		mirror := joinMirror(t, mesh, 0, ledgertest.Open(t, archive))
+		mirror.recordCertifiedHeader(lost.Current().Header, mirror.self)
+		var answers []peerStatus
+		for operator := range 4 {
+			voter := joinServer(t, mesh, operator, recovered, nil)
+			answer := voter.answerStatus(headerRequest)
+			answer.IsReady = true
+			answers = append(answers, peerStatus{answer, voter.self})
+		}
+		if mirror.isNextEpochRuledOut(mirror.ledger.Current(), answers) {
+			t.Error("the voters of the recovered history confirm an epoch of the lost one")
+		}
+	})
+}
+
+func TestKnownIssueLostNewerEpochOutlastsARecovery(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		lost, recovered, _ := createRecovery(t, true)
+		mirror := joinMirror(t, newMesh(t), 0, recovered)
+		mirror.recordCertifiedHeader(lost.Current().Header, mirror.self)
+		knownissue.ExpectFailure(t, mirror.NewerEpoch() == nil, "a mirror with the recovered ledger still waits for epoch=%d", mirror.getKnownEpoch())
+	})
 }

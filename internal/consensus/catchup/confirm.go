@@ -118,11 +118,15 @@ func (s *Service) isNextEpochRuledOut(state *ledger.State, answerLists ...[]peer
 	return len(nonSigners) > len(state.Voters)-state.Voters.QuorumSize()
 }
 
-// isOnOtherHistory reports whether answer names a header that the ledger contradicts. The claim is unproven,
+// isOnOtherHistory reports whether answer names a header that the ledger or the newer epoch contradicts. The claim is unproven,
 // so it only keeps its sender from counting for a confirmation.
 func (s *Service) isOnOtherHistory(answer status) bool {
 	if answer.HeaderHash == nil {
 		return false
+	}
+	// An ancestor of the newer epoch is not dated after it, so a recovery has lost that epoch.
+	if newer := s.NewerEpoch(); newer != nil && answer.Epoch <= newer.Epoch && answer.HeaderUnixMilli > newer.unixMilli+maxProposerClockSkew.Milliseconds() {
+		return true
 	}
 	if localHash := s.findHeaderHash(answer.Epoch); localHash != nil {
 		return *localHash != *answer.HeaderHash

@@ -189,6 +189,7 @@ func (s *Service) checkMembershipDescent(ctx context.Context, state *ledger.Stat
 // reportObsolete returns err, and ends Run with it unless it is nil.
 func (s *Service) reportObsolete(proven certificate.Checkpoint, err error) error {
 	if err != nil {
+		s.isObsolete.Store(true)
 		s.anchor.clearConflicts(s.anchor.listConflicts()...)
 		select {
 		case s.obsolete <- obsoleteLedger{proven, err}:
@@ -196,6 +197,14 @@ func (s *Service) reportObsolete(proven certificate.Checkpoint, err error) error
 		}
 	}
 	return err
+}
+
+// CheckObsolete returns an error once the service has decided to leave the ledger's history, which then loses any further change.
+func (s *Service) CheckObsolete() error {
+	if s.isObsolete.Load() {
+		return errors.New("the server is leaving its history for another")
+	}
+	return nil
 }
 
 // obsoleteLedger is the reason for which Run ends, with a checkpoint of the archive's own branch.

@@ -48,8 +48,9 @@ type NewerEpoch struct {
 	Locate func(ctx context.Context, digest protocol.Digest, isValid func(path string) bool)
 
 	pages *lru.Cache[signing.Hash, *manifest.Page]
-	// nextVoterSetHash is that of the epoch's header.
+	// nextVoterSetHash and unixMilli are those of the epoch's header.
 	nextVoterSetHash signing.Hash
+	unixMilli        int64
 }
 
 // newerEpochTracker holds the newest certified epoch that is ahead of the ledger.
@@ -102,7 +103,7 @@ func (s *Service) recordCertifiedHeader(header certificate.Header, peer signing.
 	s.newer.current.Store(&NewerEpoch{
 		Epoch: header.Epoch, Tree: manifest.Tree{Root: header.ManifestRoot, Source: source},
 		FailFastTree: manifest.Tree{Root: header.ManifestRoot, Source: failFastSource{source}}, Locate: source.locate, pages: source.pages,
-		nextVoterSetHash: header.NextVoterSetHash,
+		nextVoterSetHash: header.NextVoterSetHash, unixMilli: header.UnixMilli,
 	})
 	close(s.newer.changed)
 	s.newer.changed = make(chan struct{})

@@ -116,5 +116,6 @@ func (s *Service) checkRestoredEpoch(ctx context.Context, latest certificate.Cer
 // answerSuperseded reports whether IsSuperseded or checkRestoredEpoch refuses the history that ends at header.
 func (s *Service) answerSuperseded(header certificate.Header) (bool, error) {
 	_, isRefused := s.refusedHeaders.Load(header)
-	return isRefused || s.IsSuperseded(header), nil
+	// A server that leaves its own history may be about to need that one.
+	return (isRefused || s.IsSuperseded(header)) && !s.isObsolete.Load(), nil
 }

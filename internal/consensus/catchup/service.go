@@ -61,7 +61,8 @@ type Service struct {
 	logger    *slog.Logger
 
 	// obsolete ends Run.
-	obsolete chan obsoleteLedger
+	obsolete   chan obsoleteLedger
+	isObsolete atomic.Bool
 	// conflictingPeers carries a peer whose epoch does not follow from the ledger's.
 	conflictingPeers chan signing.PublicKey
 	// emptiedHolders has the key of each holder of a lost history that has since answered from an empty ledger.

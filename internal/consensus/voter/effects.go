@@ -89,12 +89,17 @@ func (s *Service) commitDecision(decision epoch.Decision) {
 	if header.Epoch <= s.config.Ledger.Current().Header.Epoch || (s.config.IsSuperseded != nil && s.config.IsSuperseded(header)) {
 		return
 	}
-	if decision.From == s.key {
+	// No other voter remembers a sole voter's epoch, and its anchor follows its ledger. So nobody learns of one that the ledger lacks.
+	isSoleVoter := len(s.parent.Voters) == 1
+	if decision.From == s.key && !isSoleVoter {
 		s.notifySubmitters(decision)
 	}
 	set, err := signing.Decode[changeset.Set](decision.ChangeSet)
 	if err == nil {
 		err = s.config.Ledger.Commit(decision.Certificate, set)
+	}
+	if decision.From == s.key && isSoleVoter && err == nil {
+		s.notifySubmitters(decision)
 	}
 	if err != nil {
 		s.config.Logger.Warn("could not commit an epoch", "epoch", header.Epoch, "peer", decision.From, "error", err)

@@ -192,7 +192,7 @@ func (n *node) buildStorage(s *Services) (err error) {
 
 // checkHistory returns an error while another history may replace the ledger. The removal of its holder counts as a block.
 func (n *node) checkHistory(s *Services) error {
-	return cmp.Or(s.Catchup.CheckSoleVote(), n.anchor.CheckConflict(func(holder signing.PublicKey) bool {
+	return cmp.Or(s.Catchup.CheckObsolete(), s.Catchup.CheckSoleVote(), n.anchor.CheckConflict(func(holder signing.PublicKey) bool {
 		members := s.Ledger.Current().Members
 		index, isMember := members.FindServer(holder)
 		return s.transport.IsBlocked(holder) || (isMember && members.Servers[index].State == membership.ServerRemoved)
