@@ -25,10 +25,11 @@ type directoryTally struct {
 	reportCounts map[download.Mirror]int
 	// verifiedCounts and unverifiedCounts are the answers that report each state.
 	verifiedCounts, unverifiedCounts map[ServerID]int
-	seedAnswerCount                  int
+	answerCount, seedAnswerCount     int
 }
 
 func (t *directoryTally) addAnswer(reports []protocol.Mirror) {
+	t.answerCount++
 	isReported := map[ServerID]bool{}
 	for _, reported := range reports {
 		mirror, err := convertMirror(protocol.Mirror{ID: reported.ID, URL: reported.URL})
@@ -87,14 +88,24 @@ func (c *Client) fetchDirectory(ctx context.Context) (map[ServerID]download.Mirr
 		mesh, _ := c.fetchMeshView(ctx) // After a failure, mesh has no attestations.
 		return mesh
 	})
-	for id, mirror := range tally.directory {
-		mirror.Verified = tally.verifiedCounts[id] > tally.unverifiedCounts[id]
-		if isURLDisputed, isStateDisputed := tally.isDisputed(id); isURLDisputed || isStateDisputed {
+	return tally.resolveDisputes(fetchSigned), ctx.Err()
+}
+
+// resolveDisputes returns the directory. fetchSigned is called only if the answers disagree.
+func (t *directoryTally) resolveDisputes(fetchSigned func() meshView) map[ServerID]download.Mirror {
+	for id, mirror := range t.directory {
+		mirror.Verified = t.verifiedCounts[id] > t.unverifiedCounts[id]
+		isURLDisputed, isStateDisputed := t.isDisputed(id)
+		// An answer omits a server that has no attestation, so one list alone could invent its URL and state.
+		if mirror.Verified && 2*t.verifiedCounts[id] <= t.answerCount && len(fetchSigned().latest) > 0 {
+			mirror.Verified, isStateDisputed = false, true
+		}
+		if isURLDisputed || isStateDisputed {
 			mirror = fetchSigned().correctMirror(mirror, isStateDisputed)
 		}
-		tally.directory[id] = mirror
+		t.directory[id] = mirror
 	}
-	return tally.directory, ctx.Err()
+	return t.directory
 }
 
 // correctMirror returns mirror with the URL that its server has signed and, if withState is set, with its audited state.
