@@ -65,7 +65,7 @@ func (s *Service) AdoptAndReport(ctx context.Context) (AdoptStatus, error) {
 	defer func() { <-s.adoptSlot }()
 	s.withLock(func() { s.adoptStatus = AdoptStatus{IsRunning: true} })
 	defer s.withLock(func() { s.adoptStatus.IsRunning = false })
-	defer s.scanTrigger.fire()
+	defer s.requestReclaimScan()
 	err := s.store.Adopt(ctx, s.config.AdoptDirectories, objectstore.AdoptHooks{
 		IsExpired:       s.isExpired,
 		OnLink:          s.recordLink,

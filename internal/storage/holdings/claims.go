@@ -94,6 +94,9 @@ type claims struct {
 	declinedCopies map[uint32]declinedCopy
 	// lostCounts has the number of lost objects of each shard at its last retraction in this process.
 	lostCounts map[uint32]int64
+	// reclaimable has the shards whose last retraction was for their losses. Each is claimed again when
+	// those have returned, whether or not it is assigned: a full server is assigned only what it claims.
+	reclaimable map[uint32]bool
 	// checkedRoot is the manifest in which the missing objects were last looked up.
 	checkedRoot signing.Hash
 	// coveredThroughEpoch is the newest added epoch of an object found in a claimed shard.
@@ -104,7 +107,7 @@ func newClaims(shardBits int) *claims {
 	return &claims{
 		shardBits: shardBits, shards: make([]shardFlags, 1<<shardBits), skipped: make([]bool, 1<<shardBits),
 		missing: map[uint32]missingSet{}, backlog: map[uint32]backlogEntry{}, declinedCopies: map[uint32]declinedCopy{},
-		lostCounts: map[uint32]int64{},
+		lostCounts: map[uint32]int64{}, reclaimable: map[uint32]bool{},
 	}
 }
 
@@ -157,7 +160,10 @@ func (c *claims) listShards(isSelected func(shard uint32) bool) (shards []uint32
 func (c *claims) assign(shard uint32, isNowAssigned bool) {
 	switch {
 	case !isNowAssigned:
-		c.shards[shard] &^= isAssigned | isIncomplete | needsScan
+		c.shards[shard] &^= isAssigned | isIncomplete
+		if !c.isReclaimable(shard) {
+			c.shards[shard] &^= needsScan
+		}
 		if !c.has(shard, isOccupied) {
 			c.retractShard(shard)
 		}
@@ -171,8 +177,14 @@ func (c *claims) assign(shard uint32, isNowAssigned bool) {
 	}
 }
 
+func (c *claims) isReclaimable(shard uint32) bool {
+	return c.shards[shard]&(isOccupied|isClaimed) == isOccupied && c.reclaimable[shard]
+}
+
 // retractShard stops claiming shard.
 func (c *claims) retractShard(shard uint32) {
+	c.isUnsaved = c.isUnsaved || c.reclaimable[shard]
+	delete(c.reclaimable, shard)
 	if !c.has(shard, isClaimed) {
 		return
 	}
@@ -240,7 +252,7 @@ func (c *claims) addPresent(id content.ID) {
 	shard := content.Shard(id, c.shardBits)
 	c.markOccupied(shard)
 	c.forgetMissing(shard, id)
-	if _, hasBacklog := c.backlog[shard]; hasBacklog || c.has(shard, isIncomplete|hasOversized) {
+	if _, hasBacklog := c.backlog[shard]; hasBacklog || c.has(shard, isIncomplete|hasOversized) || c.isReclaimable(shard) {
 		c.shards[shard] |= needsScan
 	}
 }
@@ -277,6 +289,9 @@ func (c *claims) applyScan(shard uint32, missing missingSet) (wasCovered bool) {
 			wasCovered = c.addMissing(id, object) || wasCovered
 		}
 	case !c.has(shard, isAssigned):
+		if c.isReclaimable(shard) {
+			c.claimStored(shard, missing, 0)
+		}
 	case len(missing) > 0:
 		c.shards[shard] |= isIncomplete
 	default:

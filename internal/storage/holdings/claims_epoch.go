@@ -46,6 +46,7 @@ func (c *claims) boundList(staleTime time.Time, partial shardFlags, limit int) (
 			}
 			listedCount -= listedCounts[shard]
 			c.retractShard(shard)
+			c.reclaimable[shard] = true
 		}
 	}
 	return listedCount

@@ -300,6 +300,16 @@ func (s *Service) visitLive(shard uint32, visit func(record ledger.ObjectRecord,
 	return nil
 }
 
+// requestReclaimScan looks for the lost files of retracted shards, which may have returned without a write of this server.
+func (s *Service) requestReclaimScan() {
+	s.withLock(func() {
+		for _, shard := range s.claims.listShards(s.claims.isReclaimable) {
+			s.claims.shards[shard] |= needsScan
+		}
+	})
+	s.scanTrigger.fire()
+}
+
 // requestClaimScan starts scanClaimedObjects, in this process or else in the next one.
 func (s *Service) requestClaimScan() {
 	s.withLock(func() { s.claimScanRequestCount, s.claims.isUnsaved = s.claimScanRequestCount+1, true })

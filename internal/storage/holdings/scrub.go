@@ -80,6 +80,7 @@ func (s *Service) ScrubAndReport(ctx context.Context) (status ScrubStatus, err e
 // scrubObjects runs one scrub. The caller holds scrubSlot.
 func (s *Service) scrubObjects(ctx context.Context) error {
 	s.withLock(func() { s.scrubStatus = ScrubStatus{} })
+	s.requestReclaimScan()
 	if err := s.countMissingObjects(ctx); err != nil {
 		return fmt.Errorf("scrub: %w", err)
 	}
@@ -207,6 +208,7 @@ func (s *Service) runScrubber(ctx context.Context) {
 		if position.Prefix == 0 {
 			position.StartUnix = time.Now().Unix()
 			s.requestClaimScan()
+			s.requestReclaimScan()
 		}
 		err := s.scrubPrefix(byte(position.Prefix), throttle, func(bool) error { return throttle(seekCostBytes) })
 		// A prefix that fails is left for the next pass, so that it does not block the others.

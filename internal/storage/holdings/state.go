@@ -14,6 +14,8 @@ import (
 const (
 	stateName    = "holdings.state"
 	stateVersion = 1
+	// reclaimableBit marks the saved flags of a shard of claims.reclaimable. It is none of savedFlags, so earlier releases ignore it.
+	reclaimableBit = byte(isAssigned)
 )
 
 // staleFingerprint matches no directories, so the next start repeats a scan that has not finished.
@@ -59,6 +61,10 @@ func (s *Service) loadState() error {
 	}
 	for shard, flags := range state.Shards {
 		s.claims.shards[shard] = shardFlags(flags) & savedFlags
+		if flags&reclaimableBit != 0 {
+			s.claims.reclaimable[uint32(shard)] = true
+			s.claims.shards[shard] |= needsScan
+		}
 		if s.claims.has(uint32(shard), isClaimed) && (s.mayHaveLinks() || s.claims.has(uint32(shard), hasLinks)) {
 			s.claims.shards[shard] |= hasLinks | needsScan
 		}
@@ -113,6 +119,9 @@ func (s *Service) captureState(fingerprint signing.Hash) *savedState {
 	}
 	for shard, flags := range s.claims.shards {
 		state.Shards[shard] = byte(flags & savedFlags)
+		if s.claims.isReclaimable(uint32(shard)) {
+			state.Shards[shard] |= reclaimableBit
+		}
 	}
 	if s.claimScanRequestCount > 0 {
 		fingerprint = staleFingerprint

@@ -68,7 +68,7 @@ func (s *Service) recoverClaims(ctx context.Context) error {
 	for _, shard := range shards {
 		_, _, err := s.scanShardAndApply(shard, 0, func(c *claims, missing missingSet) {
 			if c.has(shard, isOccupied) && !c.has(shard, isClaimed) && s.surplus[shard] == nil {
-				c.claimRecovered(shard, missing)
+				c.claimStored(shard, missing, maxPartialListedCount/2) // The other half is for first copies.
 			}
 		})
 		if err := errors.Join(err, ctx.Err()); err != nil {
@@ -115,9 +115,9 @@ func (s *Service) planRecovery(ctx context.Context) (shards []uint32, bestEpoch 
 	return shards, bestEpoch, nil
 }
 
-// claimRecovered follows applyScan with the same missing. It claims shard unless the inventory would have to list too
-// many of its objects. Like [Service.ClaimPartially], it leaves half of the room to first copies.
-func (c *claims) claimRecovered(shard uint32, missing missingSet) {
+// claimStored takes the missing objects of a scan. It claims shard if the inventory then lists
+// none of them, or the partly claimed shards list at most limit IDs.
+func (c *claims) claimStored(shard uint32, missing missingSet, limit int) {
 	listedCount := 0
 	for _, object := range missing {
 		if c.isListed(object) {
@@ -125,7 +125,7 @@ func (c *claims) claimRecovered(shard uint32, missing missingSet) {
 		}
 	}
 	if listedCount > 0 {
-		if c.countPartialMissing()+listedCount > maxPartialListedCount/2 {
+		if c.countPartialMissing()+listedCount > limit {
 			return
 		}
 		c.shards[shard] |= isPartial

@@ -340,7 +340,7 @@ func (s *Store) VisitPinned(epoch uint64, visit func(id content.ID, epochs PinEp
 func (s *Store) ExpirePins(epoch uint64, isOrphan func(content.ID) (bool, error)) (removed []content.ID, err error) {
 	expired, _ := s.listPins(epoch)
 	for _, name := range expired {
-		ids, err := s.readPin(name)
+		ids, err := retryRead(s.readPin, name)
 		if err != nil && !IsLost(err) {
 			return removed, err
 		}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/durable"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
@@ -41,10 +42,19 @@ func (s *Store) readRecord(path string) ([]byte, error) {
 	return unsealRecord(sealed)
 }
 
+// retryRead is [durable.RetryRead] for a caller that discards a damaged record. It returns the last result of read.
+func retryRead[T any](read func(string) (T, error), name string) (result T, err error) {
+	_ = durable.RetryRead(func() error { // Its own error would not wrap ErrDamaged.
+		result, err = read(name)
+		return err
+	})
+	return result, err
+}
+
 // LoadRecord returns what [Store.SaveRecord] saved under name. The error wraps [ErrNotFound] if
 // there is nothing, and [ErrDamaged] if the checksum fails.
 func (s *Store) LoadRecord(name string) ([]byte, error) {
-	data, err := s.readRecord(s.join(name))
+	data, err := retryRead(s.readRecord, s.join(name))
 	if err != nil {
 		return nil, fmt.Errorf("load %s: %w", s.join(name), err)
 	}

@@ -1,0 +1,65 @@
+package holdings_test
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
+)
+
+// A full server is assigned no shard that it has retracted. The losses exceed what an inventory lists.
+func TestUnassignedShardIsClaimedAgainOnceItsLostFilesReturn(t *testing.T) {
+	for name, restarts := range map[string]bool{"scrub": false, "restart": true} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t).start()
+			objects := h.publish(150, 100)
+			h.SetAssignedShards(attestation.ShardSet{})
+			directory, moved := filepath.Join(h.config.DataDirectory, "objects"), filepath.Join(t.TempDir(), "objects")
+			requireError(t, errors.Join(os.Rename(directory, moved), h.Scrub(t.Context())), nil)
+			unclaimed := slices.Collect(h.getAllShards().Subtract(h.Inventory().Shards).All())
+			released := unclaimed[0]
+			h.SetReleasableShards(attestation.NewShardSet(released), func(content.ID) bool { return false })
+			if restarts {
+				h.stop()
+			}
+			requireError(t, os.Rename(moved, directory), nil)
+			if restarts {
+				h.startUnassigned()
+			} else {
+				requireError(t, h.Scrub(t.Context()), nil)
+			}
+			h.waitForCoverage(true, slices.DeleteFunc(objects, func(object content.Object) bool { return h.getShard(object) == released })...)
+			requireEqual(t, "the released shard is claimed", h.Inventory().Shards.Contains(released), false)
+		})
+	}
+}
+
+// flakyFileSystem fails the first Open of the state file.
+type flakyFileSystem struct {
+	objectstore.FileSystem
+	hasFailed atomic.Bool
+}
+
+func (f *flakyFileSystem) Open(path string) (objectstore.File, error) {
+	if filepath.Base(path) == "holdings.state" && !f.hasFailed.Swap(true) {
+		return nil, syscall.EIO
+	}
+	return f.FileSystem.Open(path)
+}
+
+func TestOneFailedReadLosesNoState(t *testing.T) {
+	h := newHarness(t).start()
+	objects := h.publish(5, 100)
+	requireError(t, h.SetDraining(true), nil)
+	h.config.FileSystem = &flakyFileSystem{FileSystem: objectstore.OS}
+	h.open()
+	requireEqual(t, "isDraining", h.IsDraining(), true)
+	requireEqual(t, "coveredCount", h.countCovered(objects...), len(objects))
+}
