@@ -24,3 +24,10 @@ trusts one holder's word on a cached path until its next refresh, about 20 s lat
 
 No fix can exist for the old bytes: if only the liar answers, the client sees the same messages as in a mesh where nothing changed and the others are down, and reads need no quorum.
 For the missing mark, a fix is left to try: voters sign the reader's nonce. That is a poll for each new reader, and earlier releases cannot answer it.
+
+**Attempt at the mark.** The read fixer, a model, marked the answer if no other seed answered within 1.25 s, in an archive of four voters or more. The test's read was then marked, but the client's next poll accepted the liar's
+confirmation and removed the mark. With two answers required in a poll as well, the mark stayed, and the other tests of the client passed. It was not kept, for reasons read from the code:
+
+- The old bytes are still returned. The liar also evades the mark, by naming a second URL of its own in its directory, or if any cut-off seed answers.
+- Closing that needs signed answers of two operators, which 420af68 cannot give.
+- A client that reaches one server, as behind a firewall, could no longer publish or learn that a path is absent.

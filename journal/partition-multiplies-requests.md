@@ -48,6 +48,7 @@ With the soak's own sides, of which the largest confirms at that size, there was
 |---|---|---|
 | A client could not tell a slow poll from a failed one, so it waited out two probes of 1.25 s, and one more before it discovered servers | A server sends `Mirrormesh-Isolated` once its polls have failed for 3 s. Such answers need one probe, which waits only for silent or refusing servers | `TestNewClientDoesNotWaitForIsolatedServersToRefuse`, which was the expected failure |
 | The first holder map asked for a confirmation, and was stored only after a further poll. Until then every read sent a lookup | It comes from a plain query, as in 420af68. The confirmation follows | `TestFirstHolderMapDoesNotWaitForAConfirmation` |
+| Reads made an isolated server poll 4 times a second, and a connected one less than once | Its interval grows with the voters, from 17 of them. At 68 it is 1 s | `TestIsolatedServerOfALargeMeshPollsNoMoreThanOnceASecond`, in virtual time. The runs below precede this fix |
 
 `TestProbeWaitsForAMarkedServerThatIsNotIsolated` and `TestServerIsIsolatedOnlyJustAfterPollsThatReachTooFewVoters` cover the cases that must still wait.
 Refusing a confirmation at once was rejected, by reading: a `publish` or a miss just after a partition's end would fail where it now succeeds.
@@ -65,5 +66,6 @@ One run each, on a machine with a load average of 30 to 75. One server was pause
 The last two rows vary with the machine's load: another run of ef5c8d4 had 10,599 and 7. In its logs a non-voter served 2 s after its start, and voters after 5.5 and 6.5 s, since they wait out their downtime.
 
 **Cost.** One more request in a client's first refresh. For about 2 s after a partition's end, a new client that reaches only servers which have not yet noticed it gets a marked answer, where it could have waited for a confirmation.
+With 68 voters, a server marks its answers for up to 0.8 s longer after a partition, unless a request asks for a confirmation.
 
 **Limits.** The waits that remain are those in which a confirmation may still come: 1.5 s beside a silent server, and 2.75 s before servers know that they are isolated. The full soak was not run with this fix.

@@ -16,5 +16,9 @@
 The second row ends reads that depend on a miss, such as those of a sparse Zarr store, whenever the quorum is lost. The attempt was not kept.
 Waiting longer for silent voters before accepting f + 1 would only raise the delay that the liar needs.
 
-No fix can exist: of four voters, A hears a denial from B and nothing from C and D. Either C and D are offline and B is honest, or they are delayed and have certified an epoch with B.
-A sees the same in both. Reads need no quorum (C3), so it must answer 404 in the first, and therefore does in the second.
+No fix keeps both properties: of four voters, A hears a denial from B and nothing from C and D. Either C and D are offline and B is honest, or they are delayed and have certified an epoch with B.
+A sees the same in both, so it answers 404 in both or 503 in both.
+
+**A fix is left:** 503 in both, which is the attempt above. The read fixer, a model, judged it again by reading, and did not build it. It must cover leases too, which would then need two thirds of the voters within 190 ms.
+Servers that are farther from them would poll for every miss, although a run of misses is promised not to. If it also covered live files, no side of a partition without a quorum could confirm, and [every new client would wait](partition-multiplies-requests.md#clients-that-start-in-a-partition).
+Marking a 404 that has only f + 1 denials would mark nearly every 404 of a large mesh, whose polls ask about that many voters, and plain clients ignore the mark.

@@ -14,6 +14,8 @@ const (
 	confirmationTimeout = 500 * time.Millisecond
 	// confirmationRetryInterval follows a poll that has confirmed nothing.
 	confirmationRetryInterval = 250 * time.Millisecond
+	// An isolated server waits isolatedRetryIntervalPerVoter for each voter if that is longer, but no longer than between renewals.
+	isolatedRetryIntervalPerVoter = 15 * time.Millisecond
 )
 
 // measureAge also compares wall clocks, since the monotonic one stops on a suspended machine.
@@ -52,6 +54,12 @@ func (s *Service) computeMaxConfirmationAge() time.Duration {
 	return baseConfirmationAge + time.Duration(len(s.ledger.Current().Voters))*confirmationAgePerVoter
 }
 
+// isRetryDue reports whether reads start another poll, elapsed after one that has confirmed nothing.
+func (s *Service) isRetryDue(elapsed, maxAge time.Duration) bool {
+	isolatedInterval := min(time.Duration(len(s.ledger.Current().Voters))*isolatedRetryIntervalPerVoter, maxAge/2)
+	return elapsed > confirmationRetryInterval && (elapsed > isolatedInterval || !s.IsIsolated())
+}
+
 func (s *Service) findRecentEpoch(ctx context.Context, timeout time.Duration) (epoch uint64, isConfirmed bool) {
 	r, now := s.refreshers[ScopeQuorum], time.Now()
 	maxAge := s.computeMaxConfirmationAge()
@@ -65,7 +73,7 @@ func (s *Service) findRecentEpoch(ctx context.Context, timeout time.Duration) (e
 		}
 		return s.getKnownEpoch(), true
 	case !last.hasVoters && measureAge(now, last.finishedAt) < maxAge:
-		if running == nil && now.Sub(last.finishedAt) > confirmationRetryInterval {
+		if running == nil && s.isRetryDue(now.Sub(last.finishedAt), maxAge) {
 			r.requestRefresh()
 		}
 		return s.getKnownEpoch(), false

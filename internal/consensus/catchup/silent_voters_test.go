@@ -105,3 +105,28 @@ func TestServerIsIsolatedOnlyJustAfterPollsThatReachTooFewVoters(t *testing.T) {
 		})
 	}
 }
+
+func TestIsolatedServerOfALargeMeshPollsNoMoreThanOnceASecond(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const voterCount, seconds = 70, 10
+		mesh, store := newMesh(t), ledgertest.Open(t, membershiptest.New(voterCount, voterCount))
+		for operator := 1; operator < 10; operator++ {
+			close(joinServer(t, mesh, operator, store, nil).ready)
+		}
+		s := joinServer(t, mesh, 0, store, nil).startWithoutInitialPoll(t)
+		if _, isConfirmed, err := s.ConfirmEpochWithoutLease(t.Context()); err != nil || isConfirmed {
+			t.Fatalf("isConfirmed=%t, err=%v; expected false", isConfirmed, err)
+		}
+		polls := map[*refresh]bool{}
+		for range 100 * seconds {
+			if _, isConfirmed := s.FindRecentEpoch(t.Context()); isConfirmed || !s.IsIsolated() {
+				t.Fatalf("isConfirmed=%t isIsolated=%t, expected false and true", isConfirmed, s.IsIsolated())
+			}
+			polls[s.refreshers[ScopeQuorum].finished.Load()] = true
+			time.Sleep(10 * time.Millisecond)
+		}
+		if len(polls) > seconds+1 || len(polls) < seconds/2 {
+			t.Errorf("pollCount=%d in %d s of reads", len(polls), seconds)
+		}
+	})
+}
