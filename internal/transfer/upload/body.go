@@ -76,10 +76,11 @@ func (r *bodyReader) openNextItem() error {
 		return nil
 	}
 	if seeker, ok := file.(io.Seeker); ok {
-		_, err = seeker.Seek(offset, io.SeekCurrent)
-	} else {
-		_, err = io.CopyN(io.Discard, file, offset)
+		if _, err := seeker.Seek(offset, io.SeekCurrent); err == nil { // A pipe has a Seek method that fails.
+			return nil
+		}
 	}
+	_, err = io.CopyN(io.Discard, file, offset)
 	return err
 }
 
