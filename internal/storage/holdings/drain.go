@@ -100,13 +100,17 @@ func (s *Service) MeasureDrain(ctx context.Context, isHeldElsewhere func(id cont
 	status := DrainStatus{IsDraining: s.IsDraining(), AreLinksUnknown: !state.Members.HasFormat(2), AreRefusalsUnknown: !state.Members.HasFormat(3)}
 	s.withLock(func() { status.admissionCount = s.drainReceipts.admissionCount })
 	uncertified, err := s.findUncertified(state.Header.Epoch)
+	hasDamagedPin := objectstore.IsLost(err) // It could name any own copy.
+	if hasDamagedPin {
+		err = nil
+	}
 	for prefix := 0; err == nil && prefix < objectstore.PrefixCount; prefix++ {
 		stored, listErr := s.store.List(byte(prefix))
 		quarantined, quarantineErr := s.store.ListQuarantined(byte(prefix))
 		err = errors.Join(listErr, quarantineErr, ctx.Err())
 		for _, id := range attestation.SortIDs(append(stored, quarantined...)) {
 			if err == nil {
-				err = s.measureDrainObject(&status, id, uncertified[id], isHeldElsewhere)
+				err = s.measureDrainObject(&status, id, uncertified[id] || (hasDamagedPin && !s.isLink(id)), isHeldElsewhere)
 			}
 		}
 	}
@@ -137,7 +141,7 @@ func (s *Service) findUncertified(epoch uint64) (map[content.ID]bool, error) {
 	})
 }
 
-// measureDrainObject adds one stored object to status. isUncertified is its value in findUncertified.
+// measureDrainObject adds one stored object to status. isUncertified counts only for one that is not live.
 func (s *Service) measureDrainObject(status *DrainStatus, id content.ID, isUncertified bool, isHeldElsewhere func(content.ID, uint64) bool) error {
 	record, isKnown, err := s.config.Ledger.LookupID(id)
 	isRestorable := false

@@ -175,3 +175,15 @@ func TestDrainReportsWhichFlagsOtherHoldersMayOmit(t *testing.T) {
 		requireEqual(t, "areLinksUnknown and areRefusalsUnknown", [2]bool{status.AreLinksUnknown, status.AreRefusalsUnknown}, expected)
 	}
 }
+
+func TestDrainTakesADamagedPinForOneOfEveryObjectThatIsNotLive(t *testing.T) {
+	h := newHarness(t)
+	h.open()
+	objects := h.newObjects(2, 100)
+	h.upload(objects...)
+	h.certify(objects[0])
+	requireError(t, os.WriteFile(h.listPins()[0], []byte("damaged"), 0o644), nil)
+	requireEqual(t, "uncertifiedCount", h.measureReplicatedDrain().UncertifiedCount, 1)
+	h.certify(objects[1])
+	requireEqual(t, "isSafe", h.measureReplicatedDrain().IsSafeToStop(), true)
+}
