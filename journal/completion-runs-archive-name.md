@@ -4,7 +4,7 @@
 
 **Cause.** Cobra's bash script quotes a completion only if it is the only one. bash inserted the common prefix unquoted, and the next Tab passed the line to `eval`.
 
-**Fix.** `completion bash` prints a script that quotes every completion. Omitting such names was rejected, since those with a space are ordinary. zsh, fish and PowerShell were not tested.
+**Fix.** `completion bash` prints a script that quotes every completion. Omitting such names was rejected, since those with a space are ordinary. fish had [a similar fault](fish-completion-runs-archive-name.md). PowerShell was not tested.
 
 **Test.** `TestBashCompletionQuotesEveryName` failed without the fix. It runs the script, so it also fails if another version of Cobra defeats the replacement.
 

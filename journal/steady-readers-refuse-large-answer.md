@@ -20,3 +20,6 @@ An answer that cannot be computed again must be stored until its reader takes it
 Three earlier tests of the memory bound now run without a cache directory, with their assertions unchanged.
 
 **Cost.** Only while the memory is full: one file for each response, and up to 32 MiB for the bodies that are being written. On a stalled file system, those requests wait, and later ones get 503.
+
+**Measured.** On 4 real servers beside 70 steady readers of a listing, in one run each: an S3 listing of 6,000 long names took 5.6 s in 249 pages before, and 0.09 s in 6 now, as without those readers. A dashboard page got 503 before, and 200 now.
+`trust/slow-readers-exhaust-memory` still passes, with 70 and 85 MiB.

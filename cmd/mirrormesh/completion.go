@@ -21,17 +21,28 @@ const (
 `
 )
 
+// Cobra's fish script evaluates the earlier words without their escapes. The replacement restores them, except for "~/".
+const (
+	listUnescapedWords = "set -l args (commandline -opc)\n"
+	listEscapedWords   = `set -l args (string escape --no-quoted -- (commandline -opc) | string replace -r '^\\\\~/' '~/')` + "\n"
+)
+
 // addCompletionCommand must follow root.SetOut, since Cobra's commands keep that writer.
 func addCompletionCommand(root *cobra.Command) {
 	root.InitDefaultCompletionCmd()
-	bash, _, _ := root.Find([]string{"completion", "bash"}) // It has just been added.
-	bash.RunE = func(command *cobra.Command, _ []string) error {
+	patchCompletionScript(root, "bash", root.GenBashCompletionV2, quoteSoleCompletion, quoteEveryCompletion)
+	patchCompletionScript(root, "fish", root.GenFishCompletion, listUnescapedWords, listEscapedWords)
+}
+
+func patchCompletionScript(root *cobra.Command, shell string, generate func(io.Writer, bool) error, original, replacement string) {
+	subcommand, _, _ := root.Find([]string{"completion", shell}) // Cobra has added it.
+	subcommand.RunE = func(command *cobra.Command, _ []string) error {
 		omitsDescriptions, _ := command.Flags().GetBool("no-descriptions") // Cobra defines that flag.
 		var script strings.Builder
-		if err := root.GenBashCompletionV2(&script, !omitsDescriptions); err != nil {
+		if err := generate(&script, !omitsDescriptions); err != nil {
 			return err
 		}
-		_, err := io.WriteString(command.OutOrStdout(), strings.Replace(script.String(), quoteSoleCompletion, quoteEveryCompletion, 1))
+		_, err := io.WriteString(command.OutOrStdout(), strings.Replace(script.String(), original, replacement, 1))
 		return err
 	}
 }

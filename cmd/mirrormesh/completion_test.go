@@ -25,3 +25,11 @@ func TestBashCompletionQuotesEveryName(t *testing.T) {
 		}
 	}
 }
+
+func TestFishCompletionEscapesEarlierWords(t *testing.T) {
+	var script strings.Builder
+	exitCode := runCommandLine(t.Context(), []string{"completion", "fish"}, &script, io.Discard)
+	if exitCode != exitSuccess || !strings.Contains(script.String(), listEscapedWords) {
+		t.Errorf("exitCode=%d, expected 0 and a script with %q", exitCode, listEscapedWords)
+	}
+}
