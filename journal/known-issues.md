@@ -58,7 +58,7 @@ A model that wrote none of the arguments read those behind the lost changes and 
 | `PinnedCopyMakesNoRoomForARepair` | Holds during the partition | The pin could end before it, while there is a quorum: voters would durably refuse a receipt whose file is certified, and a second `publish` would fetch another. That needs voters of one release |
 | `IsolatedServerServesARetiredFile`; the bytes of `LyingServerConfirmsAReplacedVersion` | Holds | Reads are promised without a quorum |
 | `VoterDeniesItsCommit` | **Does not hold** | The attempt with 2f + 1 denials ended the false 404, at a cost in availability. The argument takes a 404 for a read that must succeed, but a miss already gets 503 [after a restart without a quorum](emptied-voter-confirms-old-epoch.md#every-start). Left to try: 2f + 1, also for leases, or marking a 404 that has only f + 1 |
-| Both tests of a killed Python `get` | **Proves too little** | It shows that the copying process can be killed, but that need not be Python. A detached process could finish the copy of a complete download. A kill of both, or a power loss, would remain. `get` could also refuse such a file |
+| Both tests of a killed Python `get` | **Proves too little** | It shows that the copying process can be killed, but that need not be Python. A detached process could finish the copy of a complete download. A kill of both, or a power loss, would remain. `get` could also refuse such a file. **Since tried:** it is used [under a lock](python-get-bypasses-file-lock.md), and [corrupted a later download](python-get-writes-empty-file-in-place.md) without one |
 | `RcloneOverHTTPSkipsAFileAfterAFailedHead`, the retired chunk over s3fs | Holds | The client decides without an answer from a server. The accounts of their source were not checked |
 
 The other lines claim no impossibility. One idea is not in their files: voters may refuse to sign what the rules accept, so the patterns of a
