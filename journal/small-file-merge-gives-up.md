@@ -5,11 +5,11 @@ The file was still unreadable after 120 s.
 
 **Cause.** Two copies have no majority, and 16 differing chunks have 65,536 combinations. The merge tries 1,024.
 
-**Fix.** It then joins a prefix of each copy to the rest of each other one, at every chunk in which they differ. That repairs one damaged range of any length in each copy.
+**Fix.** For each pair it also combines 4 KiB pages, which repairs up to 10 damaged ones. It then joins a prefix of one copy to the rest of the other, at every chunk in which they differ. That repairs one damaged range of any length in each copy.
 
-**Test.** `TestMergeCopiesRepairsOneDamagedRangeInEachOfTwoCopies` failed without the fix. The script passes in 8 s, and so does its control.
+**Test.** `TestMergeCopiesRepairsOneDamagedRangeInEachOfTwoCopies` and `TestMergeCopiesRepairsTenAlternatingPages` failed without the fix. The script passes in 8 s, and so does its control.
 
-**Cost.** At most 256 more hashes for each pair of copies, after the earlier 1,024 have failed.
+**Cost.** At most 1,280 more hashes for each pair of copies, after the earlier 1,024 have failed.
 
-**Left.** Damage that alternates between all pairs of copies, in over 10 chunks without a majority. The file's hash is the only check, so each further chunk doubles the search.
+**Left.** Damage that alternates between all pairs of copies, in over 10 pages without a majority. The file's hash is the only check, so each further page doubles the search.
 A stored tree for each small file would avoid that, at twice the inodes, and was not tried.

@@ -24,3 +24,14 @@ func TestMergeCopiesRepairsOneDamagedRangeInEachOfTwoCopies(t *testing.T) {
 		}
 	}
 }
+
+func TestMergeCopiesRepairsTenAlternatingPages(t *testing.T) {
+	expected := bytes.Repeat([]byte("mirror"), 21_800)
+	copies := [][]byte{bytes.Clone(expected), bytes.Clone(expected)}
+	for index := range 10 {
+		clear(copies[index%2][3*index*4096:][:4096])
+	}
+	if actual, isIntact := MergeCopies(content.DescribeBytes(expected), copies); !isIntact || !bytes.Equal(actual, expected) {
+		t.Errorf("isIntact=%t byteCount=%d, expected the intact object", isIntact, len(actual))
+	}
+}
