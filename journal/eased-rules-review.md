@@ -20,7 +20,7 @@ A model that wrote none of them judged each from the code. The verdicts are mode
 | J60 | One reset suspends "reads succeed" | Too weak; narrowed | It excuses only its own server. Two servers still suspend the rule: `TestOneUndeclaredRestartExcusesOnlyItsOwnServer` |
 | | An honest server may be unverified for 11 minutes | Too weak; narrowed | It gets 4 minutes unless an audit found a file missing: `TestOnlyMissingFilesJustifyTheLongerRecovery` |
 | | Holders of 256 files; no purges or `/v1/challenge`; excused plain errors | Too weak; not restored | These need more in the record |
-| J61 | False violations | Justified | They fail a correct mesh, and hide nothing. Not fixed |
+| J61 | False violations | Justified | They fail a correct mesh, and hide nothing. That of a key in two processes was fixed since |
 | J62 | CI is too brief for a deadline | Too weak; restored | `TestDeadlinesHoldUnderLastingFaults`. P6's deadline is still longer |
 | | No overload, lost writes or `ENOSPC`; few Sybils; skipped suites | Too weak; not restored | Only the upgrade tests have joined CI |
 | J63 | 10 minutes for the publish order test | Justified | It asserts an order, and 45 s measured the machine's load |

@@ -43,3 +43,7 @@ independent failures, which is why holders are in distinct operators and prefixe
   traffic would then level off higher.
 
 My first churn test ran 6 simulated hours and gave 8, 0, 24, 1, 4, 10: it passed, but showed nothing. The 96-hour run replaced it.
+
+## Changed since
+
+An emergency now ends at 5 holders, as [the design](../docs/design/repair.md#emergency-repair) states. A stalled repairer leaves no file at risk, since the next one joins.

@@ -112,7 +112,7 @@ The tmpfs, both priorities, the end of an outage and two changes of rules were r
 ## A key in two processes
 
 In derived mode the checker infers "offline" from the silence of a server's planned URL. If a second process with that key takes over at another URL, the key is
-rightly verified, and the checker reports a violation. The soak declares its faults and has no such key, so this stays open. The proposal: the observers already fetch each server's
+rightly verified, and the checker reports a violation. The soak declares its faults and has no such key, so it was fixed only later, and tested on synthetic records (`TestKeyThatAnswersAtAnotherURLIsNotOffline`). The fix: the observers already fetch each server's
 `public_url`. Record it when it differs from the plan, poll that URL too, and count a key as offline only if all of its URLs are silent. That keeps the rule as strict, whereas an exemption for the key would not.
 
 ## With the scheduler

@@ -146,3 +146,17 @@ A model that wrote none of these changes read their diffs. The verdicts are mode
 | 1ba07d9: the two expected failures of a killed Python `get` also watch the final copy | Stricter, and the earlier assertions became ordinary tests. Neither kills a process, and `expectedFailure` would accept a failed set-up | `open_output` alone showed prefixes of 1 and 2 MiB in both cases, so they fail for the stated reason |
 | 27647d2, c628c14: the test of a certificate's expiry uses an audit, not any pooled request | As strict for audits, and **narrower**: ordinary reads may keep an older connection, and no dials are counted. Accepted, since the bug was the verdict | It failed with the reconnection disabled |
 | 23665e6, 1134fc7: an emptied sole voter keeps its marker | The old test was wrong: such a founder is promised never to certify. Now stricter, with its authority checked before and after the marker's deletion | It failed with `CheckSoleVote` disabled |
+
+## Seventh review
+
+A model that wrote none of these changes read 3b38925 to 172bd08. The verdicts are model-labelled.
+
+| Change | Verdict | Result |
+|---|---|---|
+| 0bcf314: `TestFailingConfirmationIsRepeatedLessOftenInALargeMesh` checks when a retry starts | Stricter. The earlier assertion is unchanged. It has a fake clock and starts no goroutine | It passed 50 of 50 runs, and failed with a constant interval in `retryAfterRecentFailure` |
+| 7303390: the walkthrough's `install` passes `--backup` to `cp` | As strict. It still ignores the owner and the mode | Under `set -euo pipefail` it copied with and without the flag, kept `.~1~`, and failed for a missing source |
+| 3b38925: in a later partition, `mayHaveTimedOut` excuses only timeouts | Stricter for I2, whose count can only start earlier. P6 accepts such a detection again, as before 6db527d | See below |
+
+The checker's change can report a false violation in a narrow case, found by reading. `false_receipt` needs no signed denial: an auditor whose challenge of a receipted file times out,
+just after its other challenges passed, also gives that verdict. If that decides the state on the cheat's side of a second partition, the checker takes it for a detection.
+That is unlikely to affect `TestPromisesHoldUnderFaults`: counting starts 60 s after a detection, and by its planned durations that schedule ends about 30 s after its second partition begins. The test passed with it.

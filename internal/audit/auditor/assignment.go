@@ -115,6 +115,7 @@ func (s *Service) updateAssignments(self int, suspicions []suspicion, now time.T
 			}
 			if d := assignments[server]; !d.releasedAt.IsZero() {
 				d.releasedAt, d.nextAt = time.Time{}, now
+				s.inheritReceipts(server, d, now)
 			}
 		}
 		for server, d := range assignments {

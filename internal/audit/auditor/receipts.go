@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
@@ -21,6 +22,13 @@ type receiptSample struct {
 	Server signing.PublicKey `cbor:"1,keyasint"`
 	Epoch  uint64            `cbor:"2,keyasint"`
 	IDs    []content.ID      `cbor:"3,keyasint"`
+}
+
+// drawnReceipt is a sample, with the time of its draw and its signer's incarnation at that time.
+type drawnReceipt struct {
+	receiptSample
+	drawnAt     time.Time
+	incarnation signing.Incarnation
 }
 
 // observeReceipts draws files from the receipts in each new change set. A server that does not vote
@@ -66,10 +74,6 @@ func (s *Service) drawReceiptedFiles(own *audit.ServerStatus, change *changeset.
 		if signer == nil || len(receipt.OperationIndexes) == 0 || now.Sub(s.schedule.receiptDrawTimes[signer.Index]) < s.config.Policy.AuditInterval {
 			continue
 		}
-		auditor := s.findReceiptAuditor(own, signer)
-		if auditor == nil {
-			continue
-		}
 		if operations == nil {
 			publication, err := change.Publication.DecodeUnverified()
 			if err != nil {
@@ -86,10 +90,36 @@ func (s *Service) drawReceiptedFiles(own *audit.ServerStatus, change *changeset.
 		for range min(receiptSampleCount, len(receipt.OperationIndexes)) {
 			sample.IDs = append(sample.IDs, operations[receipt.OperationIndexes[rand.IntN(len(receipt.OperationIndexes))]].Object.ID)
 		}
-		if auditor.Index == own.Index {
+		if statement := s.tracker.getTarget(signer.Index).Statement; statement != nil {
+			s.schedule.drawnReceipts[signer.Index] = append(s.listRecentReceipts(signer.Index, now), drawnReceipt{sample, now, statement.Incarnation})
+		}
+		switch auditor := s.findReceiptAuditor(own, signer); {
+		case auditor == nil:
+		case auditor.Index == own.Index:
 			s.requireReceiptedFiles(sample, now)
-		} else {
+		default:
 			s.config.Network.Send(auditor.Key, methodReceiptSample, signing.Encode(sample))
+		}
+	}
+}
+
+// listRecentReceipts returns the samples of server that its auditors may not have judged yet.
+func (s *Service) listRecentReceipts(server int, now time.Time) []drawnReceipt {
+	return slices.DeleteFunc(slices.Clone(s.schedule.drawnReceipts[server]), func(drawn drawnReceipt) bool {
+		return now.Sub(drawn.drawnAt) >= s.config.Policy.ReceiptGracePeriod+s.config.Policy.PassLifetime
+	})
+}
+
+// inheritReceipts gives a new auditor of server the required files that it would have had as an earlier one.
+// It omits those from before a restart, which this auditor may have excused already in an earlier assignment.
+func (s *Service) inheritReceipts(server int, d *auditAssignment, now time.Time) {
+	statement := s.tracker.getTarget(server).Statement
+	for _, drawn := range s.listRecentReceipts(server, now) {
+		if statement == nil || statement.Incarnation != drawn.incarnation {
+			continue
+		}
+		for _, id := range drawn.IDs {
+			s.violations.RequireReceiptedFile(&d.violations, id, drawn.Epoch, drawn.incarnation, drawn.drawnAt)
 		}
 	}
 }

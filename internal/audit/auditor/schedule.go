@@ -32,6 +32,8 @@ type schedule struct {
 	// receiptEpoch is the last epoch whose receipts were read, and receiptDrawTimes holds the last draw for each signer.
 	receiptEpoch     uint64
 	receiptDrawTimes map[int]time.Time
+	// drawnReceipts holds the last samples of every signer, in case this server becomes its auditor.
+	drawnReceipts map[int][]drawnReceipt
 	// roundDeadline is when the round's attestation stops waiting for audits. It is zero between rounds.
 	roundDeadline          time.Time
 	runningCount           int
@@ -47,7 +49,7 @@ type schedule struct {
 
 func newSchedule(policy membership.Policy) schedule {
 	return schedule{
-		assignments: map[int]*auditAssignment{}, runningCountByOperator: map[int]int{}, receiptDrawTimes: map[int]time.Time{},
+		assignments: map[int]*auditAssignment{}, runningCountByOperator: map[int]int{}, receiptDrawTimes: map[int]time.Time{}, drawnReceipts: map[int][]drawnReceipt{},
 		earlyLimiter: rate.NewLimiter(rate.Every(4*policy.AuditInterval), 3), earlyPeriod: policy.AttestationMinInterval,
 		readerLimiter: rate.NewLimiter(rate.Every(policy.AttestationMinInterval), 4),
 	}
