@@ -275,7 +275,7 @@ func (n *node) buildGateway(s *Services) (err error) {
 		Downloader: s.downloader, Local: s.Holdings, ServerID: n.key.Public(), PublicURL: n.config.Public.URL,
 		Cache: cache.Config{
 			Directory: filepath.Join(n.config.DataDirectory, "cache"), CapacityBytes: int64(n.config.Cache.Size),
-			GetSpareBytes: s.Holdings.SpareBytes,
+			GetSpareBytes: s.Holdings.SpareBytes, HasSpareInodes: s.Holdings.HasSpareInodes,
 		},
 		Inbound: s.inbound, AllowsUnsignedSpotChecks: func() bool { return !s.Ledger.Current().Members.HasFormat(2) },
 		Fallback: refuseUntilReady(routes, s.Catchup.Ready()), TLS: s.publicTLS.TLS, Logger: n.logger, Metrics: s.metrics,

@@ -39,6 +39,8 @@ type Config struct {
 	CapacityBytes int64
 	// GetSpareBytes, if set, returns a second limit: the space that assigned copies do not use.
 	GetSpareBytes func() int64
+	// HasSpareInodes, if set, reports whether the volume has an inode for another piece. It may do I/O.
+	HasSpareInodes func() bool
 	// HasProofs means that each fetch writes the piece's proof before its bytes.
 	HasProofs bool
 	// IdleTimeout, if not 0, makes [Cache.Trim] remove pieces that were not read for this long.

@@ -24,6 +24,9 @@ func (c *Cache) startFetchLocked(target *entry, fetch FetchFunc, evicted []*entr
 }
 
 func (c *Cache) writePiece(ctx context.Context, target *entry, fetch FetchFunc) error {
+	if c.config.HasSpareInodes != nil && !c.config.HasSpareInodes() {
+		return fmt.Errorf("%w: the volume has no spare inodes", ErrUnavailable)
+	}
 	file, err := target.createFile()
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrUnavailable, err)

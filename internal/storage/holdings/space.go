@@ -47,6 +47,9 @@ func (s *Service) checkAccess() {
 // SpareBytes returns the total space that the cache of [Service.SetCache] may occupy now. It does no I/O.
 func (s *Service) SpareBytes() int64 { return s.store.Usage().AvailableBytes }
 
+// HasSpareInodes reports whether the cache may create another file.
+func (s *Service) HasSpareInodes() bool { return s.store.HasSpareInodes() }
+
 // GetRepairBytes returns the space that a write can get at once: what is available, and that of interrupted uploads. It does no I/O.
 func (s *Service) GetRepairBytes() int64 {
 	return s.store.Usage().AvailableBytes + s.suspended.reservedBytes.Load()

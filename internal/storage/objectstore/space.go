@@ -122,18 +122,24 @@ func (s *Store) ShrinkCache() {
 	}
 }
 
-// CheckReserve returns an error that wraps [ErrFull] unless the volume has a block beyond its reserve, and twice its reserve
-// of inodes. It precedes the writes that reserveObject does not count.
+// HasSpareInodes reports whether twice the reserve of inodes is free. Optional files leave that, so that they do not make the server full.
+func (s *Store) HasSpareInodes() bool {
+	freeCount, totalCount := s.fileSystem.CountInodes(s.directory)
+	return !isInodeReserveReached(freeCount/2, totalCount)
+}
+
+// CheckReserve returns an error that wraps [ErrFull] unless the volume has a block beyond its reserve, and spare inodes.
+// It precedes the writes that reserveObject does not count.
 func (s *Store) CheckReserve() error {
 	if err := s.RefreshSpace(); err != nil {
 		return err
 	}
-	freeCount, totalCount := s.fileSystem.CountInodes(s.directory)
+	hasSpareInodes := s.HasSpareInodes()
 	s.space.mutex.Lock()
 	defer s.space.mutex.Unlock()
 	availableBytes := s.space.diskLimitBytes - s.space.computeUsage().UsedBytes
-	if availableBytes < blockSize || isInodeReserveReached(freeCount/2, totalCount) {
-		return fmt.Errorf("%w: the volume is at its reserve, with availableBytes=%d and freeInodeCount=%d", ErrFull, max(0, availableBytes), freeCount)
+	if availableBytes < blockSize || !hasSpareInodes {
+		return fmt.Errorf("%w: the volume is at its reserve, with availableBytes=%d and hasSpareInodes=%t", ErrFull, max(0, availableBytes), hasSpareInodes)
 	}
 	return nil
 }
