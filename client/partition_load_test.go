@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"encoding/base64"
+	"errors"
 	"io"
 	"net/http"
 	"strings"
@@ -142,5 +143,29 @@ func TestProbeWaitsForAMarkedServerThatIsNotIsolated(t *testing.T) {
 	startedAt := time.Now()
 	if isIsolated := openReader(t, mesh, client.Options{}).DetectIsolation(t.Context()); isIsolated && time.Since(startedAt) < 2*client.ProbeTimeout {
 		t.Errorf("isolation was detected after %v, expected two probes of %v", time.Since(startedAt), client.ProbeTimeout)
+	}
+}
+
+func TestFailedReadDoesNotPollWhileEveryServerIsDown(t *testing.T) {
+	t.Parallel()
+	mesh := apitest.Start(t, 4)
+	mesh.Publish(map[string][]byte{"file": []byte("data")})
+	reader := openReader(t, mesh, client.Options{})
+	file, err := reader.Resolve(t.Context(), "file", 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var pollRequestCount atomic.Int32
+	for _, server := range mesh.Servers {
+		server.SetFault(func(_ http.ResponseWriter, request *http.Request, _ http.Handler) {
+			encoded, _ := base64.RawURLEncoding.DecodeString(strings.TrimPrefix(request.URL.Path, protocol.SmallQueryRoute))
+			if query, err := protocol.ParseQuery(encoded); err == nil && query.Refresh && query.Digest != nil {
+				pollRequestCount.Add(1)
+			}
+			panic(http.ErrAbortHandler)
+		})
+	}
+	if _, err := reader.ReadFile(t.Context(), file, client.ReadOptions{}, io.Discard); !errors.Is(err, client.ErrUnavailable) || pollRequestCount.Load() != 0 {
+		t.Errorf("ReadFile: err=%v after pollRequestCount=%d, expected ErrUnavailable and no poll", err, pollRequestCount.Load())
 	}
 }

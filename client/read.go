@@ -189,7 +189,8 @@ func (c *Client) readResolved(ctx context.Context, resolved resolution, options 
 		return result, err
 	}
 	isCalledRetired := errors.Is(err, download.ErrRetired)
-	if isCalledRetired || RetryAfter(err) == 0 {
+	// In an outage, a poll for each failed read would dial every server.
+	if isCalledRetired || (RetryAfter(err) == 0 && !c.servers.areAllDown()) {
 		if pollError := c.checkRetirement(ctx, resolved.file); pollError != nil {
 			return result, pollError
 		}

@@ -158,6 +158,15 @@ func (l *serverList) planLookup(plan askPlan) download.Lookup {
 	return lookup
 }
 
+// areAllDown reports whether the last request or probe has failed at every server that a lookup could ask.
+func (l *serverList) areAllDown() bool {
+	all := l.seeds
+	if learned := l.learned.Load(); learned != nil {
+		all = learned.all
+	}
+	return !slices.ContainsFunc(all, func(server download.Mirror) bool { return !l.downloader.IsDown(server.URL) })
+}
+
 func (l *serverList) isSeed(url string) bool {
 	return slices.ContainsFunc(l.seeds, func(seed download.Mirror) bool { return seed.URL == url })
 }

@@ -65,6 +65,10 @@ One run each, on a machine with a load average of 30 to 75. One server was pause
 
 The last two rows vary with the machine's load: another run of ef5c8d4 had 10,599 and 7. In its logs a non-voter served 2 s after its start, and voters after 5.5 and 6.5 s, since they wait out their downtime.
 
+A profile of the clients in that outage had half of their CPU time in polls: each failed read asked whether its file was retired, and dialed every server again. 420af68 does so too, so this is no regression.
+A read now omits that poll while every known server is down (`TestFailedReadDoesNotPollWhileEveryServerIsDown`, seen to fail without it). The clients then took 3.4 cores in the outage, in one run, against 8.4 and 11.4.
+They recovered no sooner at this rate, in 7 s, where another run of 420af68 took about 4 s. The voters' wait protects against restored machines, and stays.
+
 **Cost.** One more request in a client's first refresh. For about 2 s after a partition's end, a new client that reaches only servers which have not yet noticed it gets a marked answer, where it could have waited for a confirmation.
 With 68 voters, a server marks its answers for up to 0.8 s longer after a partition, unless a request asks for a confirmation.
 
