@@ -144,3 +144,19 @@ func TestKnownIssueLostNewerEpochOutlastsARecovery(t *testing.T) {
 		knownissue.ExpectFailure(t, mirror.NewerEpoch() == nil, "a mirror with the recovered ledger still waits for epoch=%d", mirror.getKnownEpoch())
 	})
 }
+
+func TestLostLedgerWithoutTheAnchorsCertificateIsObsolete(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		lost, recovered, resetAt := createRecovery(t, true)
+		mesh := newMesh(t)
+		voter := joinServer(t, mesh, 0, ledgertest.Open(t, archive), nil)
+		if err := voter.fetchFromPeer(t, joinMirror(t, mesh, 1, lost)); err != nil { // The import skips the anchor's epoch.
+			t.Fatal(err)
+		}
+		voter.anchor.recordReset(resetAt)
+		voter.anchor.save(t.Context(), recovered.Current().Checkpoint(), nil)
+		if err := voter.checkAnchor(); !errors.Is(err, ErrObsoleteLedger) {
+			t.Errorf("checkAnchor = %v, expected ErrObsoleteLedger", err)
+		}
+	})
+}

@@ -226,7 +226,9 @@ func (a *AnchorStore) CheckLedger(store *ledger.Ledger) error {
 		return err
 	}
 	stored, err := store.Certificate(anchor.Header.Epoch)
-	if !slices.Equal(voters, anchor.Voters) || (err == nil && stored.Header != anchor.Header) {
+	// A ledger that was rebuilt from its backup file lacks most certificates.
+	isLost := errors.Is(err, ledger.ErrNotStored) && a.checkAnchorDescent(store.Current().Header) != nil
+	if isLost || !slices.Equal(voters, anchor.Voters) || (err == nil && stored.Header != anchor.Header) {
 		return fmt.Errorf("%w: its epoch=%d differs from that of the anchor file or the archive file", ErrObsoleteLedger, anchor.Header.Epoch)
 	}
 	return nil
