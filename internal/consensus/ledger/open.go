@@ -75,7 +75,7 @@ func newPebbleOptions(fileSystem *failStopFS, cache *blockCache) *pebble.Options
 // openDatabase falls back to read-only mode on a full disk, since opening for writing needs space.
 func openDatabase(directory string, options Options) (*database, error) {
 	db, err := openPebble(directory, options, false)
-	if durable.IsDiskFull(err) {
+	if durable.IsDiskFull(err) && syncLogs(options.FileSystem, directory) == nil {
 		if readOnly, readOnlyErr := openPebble(directory, options, true); readOnlyErr == nil {
 			options.Logger.Warn("the ledger's disk is full; it serves its stored epoch until there is free space", "error", err)
 			return readOnly, nil

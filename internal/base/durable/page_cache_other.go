@@ -1,0 +1,6 @@
+//go:build !linux
+
+package durable
+
+// DropPageCache does nothing outside Linux.
+func DropPageCache(uintptr) error { return nil }
