@@ -9,7 +9,7 @@ and the voters never certified another: one run waited 6 minutes.
 writing it anywhere. The server showed that epoch, and its voter replaced the lock, which held the only durable copy, with the state of the next epoch. That overwrite needs no space.
 
 **Fix.** Before the read-only opening, each log is synced and dropped from the page cache. A sync alone is not enough, since Linux marks the pages clean after the first failure.
-An opening for writing copies the logs to synced tables, and the voting state is saved again before each vote, so neither has this fault.
+An opening for writing copies the logs to synced tables, and a restarted voter saves its state again before it votes, so neither has this fault.
 
 **Cost.** While the sync of a log fails, the ledger does not open. The page cache is dropped only on Linux.
 
