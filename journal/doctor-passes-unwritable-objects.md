@@ -8,4 +8,4 @@ Found by the fourth operations tester, a model. After root had restored `objects
 
 **Test.** `TestServerIsFullWhileAnObjectDirectoryRefusesWrites` uses the new check, so it does not compile without the fix. The script showed the bug for the tester, and passes with and without `--control`.
 
-**Cost.** 773 `access` calls in 30 s.
+**Cost.** 773 `access` calls in 30 s. One such directory of 256 makes the server full. Among 3 operators it then still stored 10 of 10 new files, and every `publish` succeeded.

@@ -131,7 +131,7 @@ func checkAdoption(status node.ControlStatus) Result {
 	last := status.LastAdoption
 	switch {
 	case last.IsFull:
-		return newResult("adoption", Failed, "%s. Raise storage.quota, free space or adopt fewer files.", last.Error)
+		return newResult("adoption", Failed, "%s. Free space on the volume of the data directory, or adopt fewer files.", last.Error)
 	case last.Error != "":
 		return newResult("adoption", Failed, "%s. %s", last.Error, remedy)
 	case last.SkippedCount > 0 && last.FileCount == 0:

@@ -42,7 +42,7 @@ func TestChecksGradeTheirInput(t *testing.T) {
 		{checkDisk(node.ControlStatus{IsDraining: true}), Warning, "drain --cancel"},
 		{checkDisk(node.ControlStatus{AnchorError: "permission denied"}), Failed, "permission denied"},
 		{checkDisk(node.ControlStatus{StorageError: "permission denied", IsFull: true}), Failed, "permission denied"},
-		{checkAdoption(node.ControlStatus{LastAdoption: holdings.AdoptResult{Error: "storage is full", IsFull: true}}), Failed, "storage.quota"},
+		{checkAdoption(node.ControlStatus{LastAdoption: holdings.AdoptResult{Error: "storage is full", IsFull: true}}), Failed, "Free space on the volume"},
 		{checkDisk(node.ControlStatus{DiskError: "input/output error"}), Failed, "input/output error"},
 		{checkAdoption(node.ControlStatus{LastAdoption: holdings.AdoptResult{Error: "permission denied"}}), Failed, "permission denied"},
 		{checkAdoptCounts(0, 1), Failed, "1 directories are unreadable"},

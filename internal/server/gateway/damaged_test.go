@@ -1,7 +1,9 @@
 package gateway
 
 import (
+	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"testing"
 
@@ -27,5 +29,33 @@ func TestFileWithADifferentDamagedGroupOnEachHolderStaysReadable(t *testing.T) {
 		}
 		catalog.setMirrors(holders...)
 		startServer(t, catalog).expectBody("/files/file", data)
+	}
+}
+
+// The stored file stands for a link out of an adopted tree, which a backup has followed.
+func TestAdopterSendsOnlyIntactGroupsOfItsOwnCopy(t *testing.T) {
+	catalog, data := newFakeCatalog(), generateData(200_000)
+	server := startServer(t, catalog)
+	object := publish(catalog, "file", data, server)
+	if err := server.Adopt(t.Context(), []string{t.TempDir()}, objectstore.AdoptHooks{OnProgress: func(objectstore.AdoptCounts) {}}); err != nil {
+		t.Fatal(err)
+	}
+	restored := startServer(t, catalog, func(config *Config) {
+		config.Local = &testServer{Store: openStore(t, server.directory)}
+	})
+	target := fmt.Sprintf("/v1/objects/%s?size=%d&length=%d", object.ID, object.Size, object.Size)
+	proofSize := content.ProofSize(object.Size, content.Span{Length: object.Size})
+	for _, intactLength := range []int{len(data), 3 * content.GroupSize} {
+		if intactLength < len(data) {
+			server.corrupt(data, intactLength)
+		}
+		for _, holder := range []*testServer{server, restored} {
+			if body := holder.fetch("GET", target).body; len(body) < proofSize || !bytes.Equal(body[proofSize:], data[:intactLength]) {
+				t.Errorf("bodyLength=%d, expected proofSize=%d and intactLength=%d", len(body), proofSize, intactLength)
+			}
+		}
+	}
+	if _, isReported := server.damagedID.Load(object.ID); !isReported {
+		t.Errorf("the damage of id=%s was not reported", object.ID)
 	}
 }

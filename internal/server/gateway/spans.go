@@ -7,6 +7,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/cache"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
 
@@ -75,7 +76,7 @@ func (g *Gateway) sendIntactSpan(r *request, response spanResponse) error {
 	return nil
 }
 
-// sendLocalSpan sends this server's own copy without verifying it: the client does.
+// sendLocalSpan sends this server's own copy without verifying it, unless it may have private bytes: the client does.
 func (g *Gateway) sendLocalSpan(r *request, response spanResponse) error {
 	object, span := response.file.Object, response.span
 	local, err := g.openLocal(object)
@@ -91,9 +92,40 @@ func (g *Gateway) sendLocalSpan(r *request, response spanResponse) error {
 		_ = g.reportDamage(object.ID, err)
 		return errNotHeld
 	}
-	if g.beginSpan(r, response) {
-		r.bufferBody(proof)
+	if !g.beginSpan(r, response) {
+		return nil
+	}
+	r.bufferBody(proof)
+	if local.MayBeRestoredLink() {
+		if err := g.sendIntactGroups(r, local, response, proof); err != nil {
+			_ = g.reportDamage(object.ID, err) // The client sees a short body.
+		}
+	} else {
 		_ = r.writeFile(local.File(), span.Offset, span.Length) // The client sees a short body.
+	}
+	return nil
+}
+
+// sendIntactGroups sends the span up to its first damaged group, which the error describes. A failed write only ends it.
+func (g *Gateway) sendIntactGroups(r *request, local *objectstore.Reader, response spanResponse, proof []byte) error {
+	object, span := response.file.Object, response.span
+	verifier, err := content.NewSpanVerifier(object.ID, object.Size, span, proof)
+	if err != nil {
+		return err
+	}
+	buffer := g.memory.GetBuffer(content.GroupSize)
+	defer g.memory.PutBuffer(buffer)
+	for offset := span.Offset; offset < span.End(); offset += content.GroupSize {
+		group := (*buffer)[:min(content.GroupSize, span.End()-offset)]
+		if count, err := local.ReadAt(group, offset); count < len(group) {
+			return fmt.Errorf("read offset=%d: %w", offset, err)
+		}
+		if err := verifier.Verify(offset, group); err != nil {
+			return err
+		}
+		if _, err := r.Write(group); err != nil {
+			break
+		}
 	}
 	return nil
 }

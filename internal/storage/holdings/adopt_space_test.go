@@ -81,19 +81,42 @@ func TestAdoptionLeavesTheReserveOfBytesAndInodes(t *testing.T) {
 	}
 }
 
-func TestAdoptionKeepsTheQuotaAndContinuesUnderAHigherOne(t *testing.T) {
+// fixedVolume has a constant size, of which only the trees in dataDirectory use any.
+type fixedVolume struct {
+	objectstore.FileSystem
+	dataDirectory string
+	totalBytes    int64
+}
+
+func (v fixedVolume) DiskSpace(string) (availableBytes, totalBytes int64, err error) {
+	paths, err := filepath.Glob(filepath.Join(v.dataDirectory, "trees", "*", "*"))
+	return v.totalBytes - int64(len(paths))*objectstore.Footprint(0), v.totalBytes, err
+}
+
+func TestAdoptedTreesKeepTheReserveAndContinueOnALargerVolume(t *testing.T) {
 	h, root := newHarness(t), t.TempDir()
 	objects := append(h.newObjects(4, largeSize), h.newObjects(1, 100)...)
 	h.writeAdoptedFiles(root, objects)
-	h.config.AdoptDirectories, h.config.QuotaBytes = []string{root}, 2*objectstore.Footprint(0)
+	h.config.AdoptDirectories = []string{root}
+	h.config.FileSystem = fixedVolume{objectstore.OS, h.config.DataDirectory, 4 * objectstore.Footprint(0)}
 	h.open()
 	requireError(t, h.Adopt(t.Context()), objectstore.ErrFull)
-	requireEqual(t, "usedBytes", h.Usage().UsedBytes, h.config.QuotaBytes)
+	requireEqual(t, "usedBytes", h.Usage().UsedBytes, 2*objectstore.Footprint(0))
 	requireEqual(t, "linkCount", h.countFiles("objects"), 3)
-	h.config.QuotaBytes = 0
+	h.config.FileSystem = nil
 	h.open()
 	requireError(t, h.Adopt(t.Context()), nil)
-	requireEqual(t, "linkCount without a quota", h.countFiles("objects"), len(objects))
+	requireEqual(t, "linkCount on a larger volume", h.countFiles("objects"), len(objects))
+}
+
+func TestQuotaDoesNotLimitAdoption(t *testing.T) {
+	h, root := newHarness(t), t.TempDir()
+	objects := h.newObjects(4, largeSize)
+	h.writeAdoptedFiles(root, objects)
+	h.config.AdoptDirectories, h.config.QuotaBytes = []string{root}, 2*objectstore.Footprint(0)
+	h.open()
+	requireError(t, h.Adopt(t.Context()), nil)
+	requireEqual(t, "linkCount", h.countFiles("objects"), len(objects))
 }
 
 func TestRemovedDirectoryLosesItsLinksOnAFullVolume(t *testing.T) {

@@ -29,7 +29,7 @@ func (s *Service) rebuildTrees(ctx context.Context) error {
 			if !s.lacksTree(id) {
 				continue
 			}
-			err := s.store.CheckReserve()
+			err := s.store.CheckReserve(0)
 			if err == nil {
 				err = s.checkObject(id, writerFunc(func(int) error { return ctx.Err() }))
 			}

@@ -61,7 +61,7 @@ func (s *Store) readLink(kind string, id content.ID) (string, error) {
 // time changed since the last call, and removes the links of changed and vanished files. It opens
 // the directories only for reading. If one of them is missing it walks the others, keeps the
 // hashes of the missing one, and returns an error. It skips the files whose links and trees would exceed
-// the quota or the reserve, and the error then wraps [ErrFull]. One call runs at a time.
+// the volume's reserve, and the error then wraps [ErrFull]. One call runs at a time.
 func (s *Store) Adopt(ctx context.Context, directories []string, hooks AdoptHooks) error {
 	isNewList := !s.HasAdopted(directories)
 	roots, rootsErr := resolveRoots(directories)
@@ -128,6 +128,7 @@ type adoptWalk struct {
 // begin records that a new list is being walked, and opens the index.
 func (w *adoptWalk) begin() (err error) {
 	if w.isNewList {
+		w.store.hasEverAdopted.Store(true)
 		if err := w.store.SaveRecord(adoptedRootsName, []byte(unfinishedRoots)); err != nil {
 			return err
 		}
@@ -136,16 +137,16 @@ func (w *adoptWalk) begin() (err error) {
 	return err
 }
 
-// reserveSpace reports whether a link and a tree of treeBytes fit. The caller then releases treeBytes.
+// reserveSpace reports whether a link and a tree of treeBytes fit on the volume. The caller then releases treeBytes.
+// The quota does not apply, since an adopter chooses it without regard to its adopted files.
 func (w *adoptWalk) reserveSpace(treeBytes int64) bool {
-	err := w.store.CheckReserve()
-	if err == nil {
-		err = w.store.reserve(treeBytes)
-	}
-	if err != nil {
+	if err := w.store.CheckReserve(treeBytes); err != nil {
 		w.unlinkedCount, w.spaceErr = w.unlinkedCount+1, err
+		return false
 	}
-	return err == nil
+	w.store.space.reservedBytes.Add(treeBytes)
+	w.store.ShrinkCache()
+	return true
 }
 
 func (w *adoptWalk) visit(path string, entry fs.DirEntry, err error) error {

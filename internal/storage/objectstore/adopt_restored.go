@@ -9,6 +9,12 @@ import (
 // restoredBatchCount is the number of objects in one call of [AdoptHooks.OnRestoredLinks].
 const restoredBatchCount = 4096
 
+// MayBeRestoredLink reports whether the open file may have the bytes of any other file, and so must not be sent unverified.
+// A backup follows links, also one out of an adopted tree. [Reader.Tree] verifies an object that has no stored tree.
+func (r *Reader) MayBeRestoredLink() bool {
+	return r.store.hasEverAdopted.Load() && HasStoredTree(r.object.Size) && r.IsOwnCopy()
+}
+
 // recordRestoredLink takes the stored object of file. One that is another file with the same size and modification
 // time comes from a backup that followed its link: the store dates its own copies by their arrival.
 func (w *adoptWalk) recordRestoredLink(file *adoptedFile, stored fs.FileInfo) error {

@@ -128,9 +128,9 @@ func (s *Store) HasSpareInodes() bool {
 	return !isInodeReserveReached(freeCount/2, totalCount)
 }
 
-// CheckReserve returns an error that wraps [ErrFull] unless the volume has a block beyond its reserve, and spare inodes.
+// CheckReserve returns an error that wraps [ErrFull] unless the volume has byteCount and one block beyond its reserve, and spare inodes.
 // It precedes the writes that reserveObject does not count.
-func (s *Store) CheckReserve() error {
+func (s *Store) CheckReserve(byteCount int64) error {
 	if err := s.RefreshSpace(); err != nil {
 		return err
 	}
@@ -138,8 +138,9 @@ func (s *Store) CheckReserve() error {
 	s.space.mutex.Lock()
 	defer s.space.mutex.Unlock()
 	availableBytes := s.space.diskLimitBytes - s.space.computeUsage().UsedBytes
-	if availableBytes < blockSize || !hasSpareInodes {
-		return fmt.Errorf("%w: the volume is at its reserve, with availableBytes=%d and hasSpareInodes=%t", ErrFull, max(0, availableBytes), hasSpareInodes)
+	if availableBytes < byteCount+blockSize || !hasSpareInodes {
+		return fmt.Errorf("%w: the volume is at its reserve, with requiredBytes=%d, availableBytes=%d and hasSpareInodes=%t",
+			ErrFull, byteCount+blockSize, max(0, availableBytes), hasSpareInodes)
 	}
 	return nil
 }

@@ -85,6 +85,8 @@ type Store struct {
 	parts []Part
 	// partPaths has the temporary file of each [Part] and resumable write.
 	partPaths sync.Map
+	// hasEverAdopted means that this directory, or the one that it was copied from, may have had links.
+	hasEverAdopted atomic.Bool
 }
 
 // Open opens the store in an existing directory, and deletes the temporary files of an earlier
@@ -119,6 +121,8 @@ func Open(directory string, options Options) (*Store, error) {
 	if err := store.loadPins(); err != nil {
 		return nil, fmt.Errorf("open object store: %w", err)
 	}
+	_, err = store.fileSystem.Lstat(store.join(adoptedRootsName))
+	store.hasEverAdopted.Store(!errors.Is(err, fs.ErrNotExist))
 	return store, store.RefreshSpace()
 }
 
