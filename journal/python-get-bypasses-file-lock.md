@@ -5,14 +5,15 @@
 **Cause.** An [earlier fix](python-get-writes-empty-file-in-place.md) gave the name to another inode during the download.
 
 **Fix.** A file with an exclusive `flock` is written under its own name, from a complete download.
-If Python has the file open, `cat` makes that copy in its own process group, and shares the lock. It outlasts a kill of Python, and whoever waits for the lock gets the whole file. After a failure, Python makes the copy.
 
 **Rejected.** Locking the substitute too: a reader that waits for that lock has opened an inode that never gets the bytes.
 
-**Open.** A kill of both processes, as of a container, left 128 KiB of 256 MiB in 3 of 3 runs of a prototype. A kill of Python under another process's lock leaves a prefix too: `test_get_never_leaves_a_prefix_in_a_locked_file`.
+**Open.** A kill during that local copy leaves a prefix in a locked file: `test_get_never_leaves_a_prefix_in_a_locked_file`.
 
-**Tests.** `test_locked_file_is_complete_after_a_kill_during_the_copy`, which failed without the second process, `test_get_preserves_an_exclusive_lock` and `test_download_shows_no_prefix_in_a_locked_file`.
+**Tests.** `test_get_preserves_an_exclusive_lock` and `test_download_shows_no_prefix_in_a_locked_file`.
 
 **Cost.** The probe holds a shared lock between two system calls. A locked file needs twice its space.
 
-**No complete fix can exist,** except to refuse every locked file: the lock needs the name to stay with its inode, no portable call fills an inode atomically, and SIGKILL can end any process between two pages of a write.
+**No fix can exist:** the lock needs the name to stay with its inode, no portable call fills an inode atomically, and SIGKILL can end any process between two pages of a write.
+
+A second process that finishes the copy [was tried and reverted](python-orphan-copy-corrupts-next-get.md).

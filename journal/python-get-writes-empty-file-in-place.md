@@ -22,5 +22,5 @@ The file is written under its own name on Windows, without hard links, in a read
 **No fix can exist** for other hard links. They get the bytes only through writes to the inode, and SIGKILL can end any process between two pages of a write. A rename would leave them with the old content
 after every successful `get`.
 A detached process that finishes the copy was tried, with 256 MiB and 3 runs of each case. It completed the link after a kill of Python, and left 128 KiB after a kill of both.
-While it was paused, a new download of 1,000 bytes succeeded, and the process then extended that file to 256 MiB. That is worse than a prefix after a kill, so it is used only [under a lock](python-get-bypasses-file-lock.md).
+While it was paused, a new download of 1,000 bytes succeeded, and the process then extended that file to 256 MiB. That is worse than a prefix after a kill, and [a lock does not prevent it](python-orphan-copy-corrupts-next-get.md).
 Refusing such files would fail every `get` into a tree of hard links. **A fix is left to try** on Windows, where nothing was tested.

@@ -9,7 +9,7 @@ import sys
 import tempfile
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
-from typing import Any, BinaryIO
+from typing import BinaryIO
 
 if sys.platform != "win32":
     import fcntl
@@ -45,7 +45,7 @@ def open_output(path: str | os.PathLike[str]) -> Iterator[BinaryIO]:
         elif directory == os.path.dirname(target) and not _is_shared(path):
             shutil.copymode(path, temporary_path)
             os.replace(temporary_path, target)
-        elif not filecmp.cmp(temporary_path, path, shallow=False) and not _copy_under_lock(temporary_path, target):
+        elif not filecmp.cmp(temporary_path, path, shallow=False):
             _copy_in_place(temporary_path, path)
     finally:
         _remove_if_present(temporary_path)
@@ -138,47 +138,11 @@ def _is_shared(path: str | os.PathLike[str]) -> bool:
     status = os.stat(path)
     if status.st_nlink > 1 or not os.path.isdir("/dev/fd") or _has_exclusive_lock(os.fspath(path)):
         return True
-    return bool(_list_descriptors(status))
-
-
-def _list_descriptors(status: os.stat_result) -> list[int]:
-    """Return the descriptors of this process for the inode of status."""
-    descriptors = []
-    for descriptor in map(int, os.listdir("/dev/fd")):
+    for descriptor in os.listdir("/dev/fd"):
         with suppress(OSError):  # The listing's own descriptor is closed.
-            if os.path.samestat(status, os.fstat(descriptor)):
-                descriptors.append(descriptor)
-    return descriptors
-
-
-def _copy_under_lock(source_path: str, target: str) -> bool:
-    """Report whether target is locked and has been filled by another process, which outlasts a kill of this one.
-
-    That process shares this one's lock, so whoever waits for the lock gets the complete file.
-    """
-    if not _has_exclusive_lock(target):
-        return False
-    try:
-        if not (descriptors := _list_descriptors(os.stat(target))):
-            return False
-        with open(source_path, "rb") as source:
-            unused = max(2, source.fileno(), *descriptors) + 1
-            actions: list[tuple[Any, ...]] = [
-                (os.POSIX_SPAWN_DUP2, descriptor, unused + index) for index, descriptor in enumerate(descriptors)
-            ]
-            actions += [(os.POSIX_SPAWN_DUP2, source.fileno(), 0), (os.POSIX_SPAWN_OPEN, 2, os.devnull, os.O_WRONLY, 0)]
-            arguments = ["sh", "-c", 'exec cat >"$0"', target]
-            pid = os.posix_spawn("/bin/sh", arguments, {"PATH": os.defpath}, file_actions=actions, setpgroup=0)
-    except OSError:
-        return False
-    try:
-        return os.waitpid(pid, 0)[1] == 0
-    except ChildProcessError:  # SIGCHLD is ignored, so the process has ended with an unknown status.
-        return False
-    except BaseException:
-        with suppress(ChildProcessError):
-            os.waitpid(pid, 0)  # The caller may release the lock next.
-        raise
+            if os.path.samestat(status, os.fstat(int(descriptor))):
+                return True
+    return False
 
 
 def _copy_in_place(source_path: str, path: str | os.PathLike[str]) -> None:

@@ -306,15 +306,7 @@ class CacheTest(unittest.TestCase):
         link.hardlink_to(path)
         self.assert_final_copy_shows_no_prefix(path, link)
 
-    @unittest.expectedFailure  # python-get-bypasses-file-lock
-    def test_get_never_leaves_a_prefix_in_a_locked_file(self) -> None:
-        path = self.directory / "copy"
-        with path.open("ab") as locked:
-            fcntl.flock(locked, fcntl.LOCK_EX)
-            with mock.patch("os.posix_spawn", side_effect=OSError):  # The copy in this process shows each step.
-                self.assert_final_copy_shows_no_prefix(path, path)
-
-    def test_locked_file_is_complete_after_a_kill_during_the_copy(self) -> None:
+    def test_no_write_follows_a_kill_during_the_copy(self) -> None:
         script = """if True:
             import fcntl, os, shutil, signal, sys
             from mirrormesh._output import open_output
@@ -322,14 +314,21 @@ class CacheTest(unittest.TestCase):
             locked = open(sys.argv[1], "ab")
             fcntl.flock(locked, fcntl.LOCK_EX)
             with open_output(sys.argv[1]) as output:
-                output.write(bytes(32 << 20))
+                output.write(bytes(1 << 20))
         """
         path = self.directory / "copy"
         path.write_bytes(b"earlier")
         self.assertEqual(subprocess.run([sys.executable, "-c", script, path], check=False).returncode, -signal.SIGKILL)
         with path.open("rb") as reader:
-            fcntl.flock(reader, fcntl.LOCK_SH)
-            self.assertEqual(len(reader.read()), 32 << 20)
+            fcntl.flock(reader, fcntl.LOCK_SH)  # It waits for any process that has inherited the lock.
+            self.assertEqual(len(reader.read()), 0)
+
+    @unittest.expectedFailure  # python-get-bypasses-file-lock
+    def test_get_never_leaves_a_prefix_in_a_locked_file(self) -> None:
+        path = self.directory / "copy"
+        with path.open("ab") as locked:
+            fcntl.flock(locked, fcntl.LOCK_EX)
+            self.assert_final_copy_shows_no_prefix(path, path)
 
     def test_on_error_of_a_cache_applies_only_to_absent_files(self) -> None:
         path, retired_path = "data/names/100%.txt", "data/retired.zarr/depth/c/0/0"
