@@ -8,6 +8,6 @@
 
 **Test.** `TestManualCommandsNeverJoinTwoVersions` failed with the earlier command.
 
-**Cost.** A resumed run hashes the existing file. An existing file of that name is overwritten, as by `curl -O`.
+**Cost.** A resumed run hashes the existing file. An existing file of that name is overwritten, so the command has [its own directory](aria2-overwrites-file-named-by-mirror.md).
 
-**Script.** It passes, and so does its control.
+**Script.** It passes, and so does its control. Both now need that directory in their output path.

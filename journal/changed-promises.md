@@ -11,7 +11,7 @@ The IDs are those of the round's list of promises. "Ordered" means that one of t
 | C50: a copy is retracted only when 7 better-ranked operators hold it | A full server displaces one at 4, for a file below 4 holders | Yes, on full servers | It contradicts B8, which is in the brief. Ordered. Kept |
 | O12: adoption makes no second copy | Links are copied until 4 real copies exist, not 1 | Yes, in disk space, within the quota | It contradicts G3: one upstream deletion lost every file. Ordered. Kept |
 | O14: links are replaced when no server has a real copy | Not if that would make the adopter full. Other servers then copy the shard | Only if no server has the space | It contradicts C2: [full adopters stopped saving](adopters-fill-quota-and-stop-saves.md). Not ordered. Kept |
-| C59: slow readers refuse nobody; 32 MiB of response buffers | 64 MiB, and 32 MiB on their way to temporary files. 503 once those are at their bound too | Yes | [Narrowed](#slow-readers) |
+| C59: slow readers refuse nobody; 32 MiB of response buffers | 96 MiB: 64 MiB, and 32 MiB on their way to temporary files. 503 once those are at their bound too | Yes | [Narrowed](#slow-readers) |
 | S5: governance needs two other operators | Operators without an active server do not raise that number | Yes, where fewer than two others have a server | [Kept](#governance), although not ordered |
 | C39: a wrong clock breaks nothing; the median over prefixes | The median of three or more voters, and otherwise over prefixes | No. The manual's new limits held at 420af68 too | Ordered, since non-voters could stop all epochs. Kept |
 | K8, G4: `publish` copies the target of an inner link | It refuses a link to excluded content | Yes: such a command now fails | It contradicts K7 and G5, since the copy publishes what was excluded, for good. Not ordered. The changelog has the upgrade step. Kept |
@@ -28,7 +28,7 @@ Readers above 21 kB/s keep their memory, so the 49th client of a large listing g
 
 **Fixed for `/v1` answers and dashboard pages** while there is disk space: they are [sent from temporary files](steady-readers-refuse-large-answer.md).
 
-**Open:** a server without spare space still refuses them, and the memory bound is above 32 MiB. Halving both budgets would double those refusals.
+**Open:** a server without spare space still refuses them, and response memory is bounded at 96 MiB where 32 MiB was promised. Halving both budgets would double those refusals.
 
 ## Governance
 

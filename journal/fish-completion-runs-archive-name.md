@@ -6,8 +6,8 @@
 
 **Fix.** `completion fish` prints a script that escapes them again.
 
-**Test.** `TestFishCompletionEscapesEarlierWords` failed without the fix. It checks only the script's text, since the tests have no fish.
+**Test.** `TestFishCompletionEscapesEarlierWords` failed without the fix. It checks only the script's text. `TestFishCompletionExpandsOnlyALeadingVariable` runs that line in fish.
 
-**Cost.** During completion, a variable in an earlier word is no longer expanded. `~/` still is.
+**Cost.** During completion, a variable in an earlier word is no longer expanded. `~/` and a leading variable still are.
 
 **Script.** It passes, and so does its control.

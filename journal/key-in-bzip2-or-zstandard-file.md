@@ -11,4 +11,4 @@ Refusing every file that reaches a limit would refuse ordinary large data: `Test
 
 **Test.** `TestKeyInABzip2OrZstandardFileIsFound` failed without the fix.
 
-**Cost.** One search of 64 MiB of source code took 4.7 s in bzip2, 0.16 s in Zstandard and 0.36 s in gzip, on a loaded machine. It stops at 256 MiB of each file.
+**Cost.** One search of 64 MiB of source code took 4.7 s in bzip2, 0.16 s in Zstandard and 0.36 s in gzip, on a loaded machine. It stops at 256 MiB of each file, and at [16 MiB of bzip2](bzip2-search-stalls-get-and-publish.md).

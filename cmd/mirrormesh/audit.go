@@ -38,6 +38,9 @@ the mesh excludes the server. Exit code 0 is a pass, 5 no answer, 6 a failure.`,
 			if options.SampleCount < 1 {
 				return newUsageError("--samples=%d must be from 1 to %d", options.SampleCount, client.MaxAuditSampleCount)
 			}
+			if err := checkOutputFile(evidencePath); err != nil {
+				return err
+			}
 			return global.runWithClient(command.ErrOrStderr(), func(archive *client.Client) error {
 				result, err := archive.Audit(command.Context(), arguments[0], options)
 				if err != nil {

@@ -21,10 +21,10 @@ const (
 `
 )
 
-// Cobra's fish script evaluates the earlier words without their escapes. The replacement restores them, except for "~/".
+// Cobra's fish script evaluates the earlier words without their escapes. The replacement restores them, except for a leading "~/" or variable.
 const (
 	listUnescapedWords = "set -l args (commandline -opc)\n"
-	listEscapedWords   = `set -l args (string escape --no-quoted -- (commandline -opc) | string replace -r '^\\\\~/' '~/')` + "\n"
+	listEscapedWords   = `set -l args (string escape --no-quoted -- (commandline -opc) | string replace -r '^\\\\~/' '~/' | string replace -r '^\\\\(\$\w+)(?=/|$)' '$1')` + "\n"
 )
 
 // addCompletionCommand must follow root.SetOut, since Cobra's commands keep that writer.

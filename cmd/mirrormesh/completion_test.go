@@ -33,3 +33,14 @@ func TestFishCompletionEscapesEarlierWords(t *testing.T) {
 		t.Errorf("exitCode=%d, expected 0 and a script with %q", exitCode, listEscapedWords)
 	}
 }
+
+func TestFishCompletionExpandsOnlyALeadingVariable(t *testing.T) {
+	testprogram.Require(t, "fish")
+	const program = "set value '(echo unsafe)'; function commandline; printf '%s\\n' $words; end; set words $argv; " + listEscapedWords + `eval "printf '<%s>' $args"`
+	const expected = "<(echo unsafe)/a><(echo unsafe)><$value[(echo 1)]><a$value><(echo unsafe)/(echo b)><$(echo c)>"
+	words := []string{"$value/a", "$value", "$value[(echo 1)]", "a$value", "$value/(echo b)", "$(echo c)"}
+	command := exec.CommandContext(t.Context(), "fish", append([]string{"--no-config", "-c", program}, words...)...)
+	if actual, err := command.Output(); string(actual) != expected || err != nil {
+		t.Errorf("words=%s error=%v, expected %s", actual, err, expected)
+	}
+}

@@ -134,7 +134,7 @@ func runGateway(command *cobra.Command, global *globalOptions, options *gatewayO
 	defer stop()
 	group, ctx := errgroup.WithContext(ctx)
 	defer context.AfterFunc(command.Context(), func() {
-		process.server.WaitForRequests(ctx)
+		waitForGatewayRequests(ctx, process.server.WaitForRequests)
 		stop()
 	})()
 	group.Go(func() error { return process.server.Serve(ctx, listener) })
@@ -145,4 +145,13 @@ func runGateway(command *cobra.Command, global *globalOptions, options *gatewayO
 		group.Go(func() error { return process.selector.Run(ctx) })
 	}
 	return group.Wait()
+}
+
+// gatewayStopTimeout keeps one slow reader from blocking a stop.
+const gatewayStopTimeout = time.Minute
+
+func waitForGatewayRequests(ctx context.Context, waitForRequests func(context.Context)) {
+	ctx, cancel := context.WithTimeout(ctx, gatewayStopTimeout)
+	defer cancel()
+	waitForRequests(ctx)
 }

@@ -75,6 +75,7 @@ func TestOutputFileNeverReplacesAPrivateKey(t *testing.T) {
 	for _, arguments := range [][]string{
 		{"operator", "invite", "publisher.key"},
 		{"export", "sha256sum", "-o", "publisher.key"},
+		{"audit", "server", "-o", "publisher.key"},
 		{"publisher", "add", signing.GenerateKey().Public().String(), "-o", "publisher.key"},
 		{"publish", "source", "--as", "new", "--key", "publisher.key", "--certificate", "publisher.key", "--dry-run"},
 	} {

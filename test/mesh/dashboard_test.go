@@ -32,15 +32,19 @@ func TestDashboardCommandsWriteTheFile(t *testing.T) {
 	testprogram.Require(t, "aria2c")
 	testprogram.Require(t, "curl")
 	tree := map[string][]byte{}
-	for _, name := range []string{"plain.csv", "-a b'#1 $x [1-2] é%41.csv", "a&b=c", "tab\tname", "a<b>\".csv", "back\\slash", "list.meta4"} {
+	for _, name := range []string{"plain.csv", "-a b'#1 $x [1-2] é%41.csv", "a&b=c", "tab\tname", "a<b>\".csv", "back\\slash", "list.meta4", "list.torrent"} {
 		tree[name] = []byte("content of " + name)
 	}
 	mesh.run("publish", mesh.writeTree(tree), "--as", "tree", "--key", mesh.State().PublisherKey)
 	baseURL, commandPattern := mesh.State().Servers[0].PublicURL, regexp.MustCompile(`(?s)<pre>(.*?)</pre>`)
 	runCommands := func(route string, minCount int) (directories []string) {
 		for _, match := range commandPattern.FindAllStringSubmatch(mesh.waitForPage(baseURL+route, "<pre>"), -1) {
-			directories = append(directories, runClient(t, t.TempDir(), "env", "PATH="+binaryDirectory+":"+os.Getenv("PATH"), "MIRRORMESH_CACHE="+t.TempDir(),
-				"MIRRORMESH_ARCHIVE="+mesh.State().ArchiveFile, "sh", "-ec", html.UnescapeString(match[1])))
+			directory := runClient(t, t.TempDir(), "env", "PATH="+binaryDirectory+":"+os.Getenv("PATH"), "MIRRORMESH_CACHE="+t.TempDir(),
+				"MIRRORMESH_ARCHIVE="+mesh.State().ArchiveFile, "sh", "-ec", html.UnescapeString(match[1]))
+			if strings.HasPrefix(match[1], "aria2c") {
+				directory = filepath.Join(directory, aria2Directory)
+			}
+			directories = append(directories, directory)
 		}
 		if len(directories) < minCount {
 			t.Fatalf("route=%s has %d commands, expected at least %d", route, len(directories), minCount)

@@ -11,8 +11,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
-	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/iotest"
@@ -78,13 +76,12 @@ func TestManualCommandsNeverJoinTwoVersions(t *testing.T) {
 			Bitfield                               byte
 			InFlightPieceCount                     uint32
 		}{Version: 1, PieceLength: resumedPieceBytes, TotalLength: uint64(len(earlier)), BitfieldLength: 1, Bitfield: 0x80})
-		directory := t.TempDir()
+		directory := filepath.Join(t.TempDir(), aria2Directory)
 		mesh.require(err)
+		mesh.require(os.Mkdir(directory, 0o700))
 		mesh.require(os.WriteFile(filepath.Join(directory, "file"), earlier, 0o600))
 		mesh.require(os.WriteFile(filepath.Join(directory, "file.aria2"), control, 0o600))
-		arguments := findManualCommand(t, "Read from the holders directly", serverURL)
-		index := slices.IndexFunc(arguments, func(argument string) bool { return strings.HasSuffix(argument, "PATH") })
-		arguments[index] = serverURL + "/metalink/tree/file"
-		requireFile(t, filepath.Join(runClient(t, directory, arguments...), "file"), expected)
+		runClient(t, filepath.Dir(directory), buildAria2Command(t, serverURL, "tree/file")...)
+		requireFile(t, filepath.Join(directory, "file"), expected)
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"compress/bzip2"
+	"encoding/binary"
 	"io"
 
 	"github.com/klauspost/compress/zstd"
@@ -11,6 +12,10 @@ import (
 
 const (
 	bzip2Magic, zstandardMagic = "BZh", "\x28\xb5\x2f\xfd"
+	// maxBzip2Bytes bounds the expanded bytes of a decoder that is over 10 times slower than that of gzip.
+	maxBzip2Bytes = 16 << 20
+	// skippableFrameMagic is the first of 16 that start a Zstandard frame without contents, as in every file of pzstd.
+	skippableFrameMagic = 0x184d2a50
 	// maxZstandardWindowBytes bounds the memory of each concurrent search.
 	maxZstandardWindowBytes = 32 << 20
 )
@@ -24,8 +29,8 @@ func (s *keyScanner) scanCompressedFile() error {
 	compressed := io.NewSectionReader(s.file, 0, s.file.Size())
 	switch {
 	case bytes.HasPrefix(magic, []byte(bzip2Magic)):
-		return s.scanExpanded(bzip2.NewReader(compressed), 0)
-	case string(magic) == zstandardMagic:
+		return s.scanExpanded(io.LimitReader(bzip2.NewReader(compressed), maxBzip2Bytes), 0)
+	case string(magic) == zstandardMagic, binary.LittleEndian.Uint32(magic)&^0xf == skippableFrameMagic:
 		decoder, err := zstd.NewReader(bufio.NewReader(compressed), zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(maxZstandardWindowBytes))
 		if err != nil {
 			return err

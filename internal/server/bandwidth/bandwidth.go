@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"errors"
 	"log/slog"
+	"os"
 	"sync"
 	"time"
 
@@ -70,7 +71,7 @@ type Limiter struct {
 // New returns a Limiter, whose rate follows the link while Run runs.
 func New(config Config) *Limiter {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	l := &Limiter{config: config, month: newMonthlyCap(config)}
+	l := &Limiter{config: config, month: newMonthlyCap(config, os.ReadFile)}
 	l.sockets = socketSet{sending: map[*Socket]struct{}{}, activity: make(chan struct{}, 1)}
 	l.timer = time.AfterFunc(time.Hour, func() {
 		l.mutex.Lock()

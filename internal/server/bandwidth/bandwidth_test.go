@@ -1,12 +1,15 @@
 package bandwidth
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -117,6 +120,34 @@ func TestMonthlyCapSurvivesACrashKeepsAReserveAndEndsWithTheMonth(t *testing.T) 
 		time.Sleep(31 * 24 * time.Hour)
 		if _, _, err := restarted.Admit(describeFile(pacing.Plain, 900)); err != nil {
 			t.Errorf("Admit in the next month: %v", err)
+		}
+	})
+}
+
+func TestPostponedReadKeepsTheMonthlyCount(t *testing.T) {
+	config := Config{BytesPerMonth: 1000, UsageFile: filepath.Join(t.TempDir(), "usage"), Logger: slog.New(slog.DiscardHandler)}
+	synctest.Test(t, func(t *testing.T) {
+		var readError error
+		chargeAndSave := func(byteCount int64) *monthlyCap {
+			month := newMonthlyCap(config, func(name string) ([]byte, error) {
+				data, err := os.ReadFile(name)
+				return data, cmp.Or(readError, err)
+			})
+			if err := month.charge(pacing.Plain, byteCount); err != nil {
+				t.Fatal(err)
+			}
+			month.save()
+			return month
+		}
+		chargeAndSave(800)
+		readError = syscall.EMFILE
+		month := chargeAndSave(50)
+		readError = nil
+		if actual := month.readUsedBytes(); actual != 850 {
+			t.Errorf("usedBytes=%d after the read succeeded, expected 850", actual)
+		}
+		if actual := chargeAndSave(0).readUsedBytes(); actual != 800 {
+			t.Errorf("saved usedBytes=%d, expected the 800 from before the failed read", actual)
 		}
 	})
 }

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
+	"math"
 	"sync"
 	"time"
 
@@ -30,40 +30,52 @@ type usage struct {
 // monthlyCap counts the file bytes of a calendar month. The count survives a restart; a crash
 // forgets at most the last saveInterval of it. It is safe for concurrent use.
 type monthlyCap struct {
-	config Config
+	config   Config
+	readFile func(string) ([]byte, error)
 
 	mutex     sync.Mutex
 	usage     usage
 	saveTimer *time.Timer
+	// isLoadPending is set while usage lacks the count in UsageFile, which must then not be overwritten.
+	isLoadPending bool
 	// saveMutex orders the writes of UsageFile.
 	saveMutex sync.Mutex
 }
 
-// newMonthlyCap logs an unreadable UsageFile, and counts it as an unused month.
-func newMonthlyCap(config Config) *monthlyCap {
-	m := &monthlyCap{config: config}
-	if config.BytesPerMonth <= 0 {
-		return m
-	}
-	if err := m.load(); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		m.usage = usage{}
-		config.Logger.Warn("the monthly bandwidth count starts at 0", "file", config.UsageFile, "error", err)
-	}
+func newMonthlyCap(config Config, readFile func(string) ([]byte, error)) *monthlyCap {
+	m := &monthlyCap{config: config, readFile: readFile, isLoadPending: config.BytesPerMonth > 0}
+	m.startMonthLocked()
 	return m
 }
 
-func (m *monthlyCap) load() error {
-	data, err := os.ReadFile(m.config.UsageFile)
+// loadLocked adds the saved count of this month. It logs an unreadable UsageFile, and counts it
+// as an unused month, unless the read only lacked a resource.
+func (m *monthlyCap) loadLocked() {
+	saved, err := m.readUsage()
+	m.isLoadPending = err != nil && durable.ClassifyReadError(err) == durable.ReadPostponed
+	if err == nil && saved.Month == m.usage.Month {
+		m.usage.ByteCount += min(saved.ByteCount, math.MaxInt64-m.usage.ByteCount)
+	} else if err != nil && !m.isLoadPending && !errors.Is(err, fs.ErrNotExist) {
+		m.config.Logger.Warn("the monthly bandwidth count starts at 0", "file", m.config.UsageFile, "error", err)
+	}
+}
+
+func (m *monthlyCap) readUsage() (saved usage, err error) {
+	var data []byte
+	err = durable.RetryRead(func() (err error) {
+		data, err = m.readFile(m.config.UsageFile)
+		return err
+	})
 	if err == nil {
-		err = json.Unmarshal(data, &m.usage)
+		err = json.Unmarshal(data, &saved)
 	}
-	if err == nil && m.usage.Version != usageVersion {
-		err = fmt.Errorf("version=%d, expected %d", m.usage.Version, usageVersion)
+	if err == nil && saved.Version != usageVersion {
+		err = fmt.Errorf("version=%d, expected %d", saved.Version, usageVersion)
 	}
-	if err == nil && m.usage.ByteCount < 0 {
-		err = fmt.Errorf("byte_count=%d must not be negative", m.usage.ByteCount)
+	if err == nil && saved.ByteCount < 0 {
+		err = fmt.Errorf("byte_count=%d must not be negative", saved.ByteCount)
 	}
-	return err
+	return saved, err
 }
 
 // fitsLocked reports whether class may send byteCount more bytes.
@@ -124,6 +136,9 @@ func (m *monthlyCap) startMonthLocked() {
 	if month := time.Now().UTC().Format(monthLayout); month != m.usage.Month {
 		m.usage = usage{Version: usageVersion, Month: month}
 	}
+	if m.isLoadPending {
+		m.loadLocked()
+	}
 }
 
 // save writes the monthly count if it has changed. A failure is logged.
@@ -131,6 +146,14 @@ func (m *monthlyCap) save() {
 	m.saveMutex.Lock()
 	defer m.saveMutex.Unlock()
 	m.mutex.Lock()
+	if m.isLoadPending {
+		m.startMonthLocked()
+	}
+	if m.isLoadPending {
+		m.saveTimer = nil // The next charge sets another.
+		m.mutex.Unlock()
+		return
+	}
 	current, timer := m.usage, m.saveTimer
 	m.saveTimer = nil
 	m.mutex.Unlock()

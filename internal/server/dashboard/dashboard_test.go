@@ -79,6 +79,15 @@ func TestAPastedPathIsOneShellWord(t *testing.T) {
 	}
 }
 
+func TestAPastedPathIsOneWordOfFish(t *testing.T) {
+	testprogram.Require(t, "fish")
+	for _, expected := range []string{hostilePath, `a\'(echo b)\'`, `a\\b`, `a\`} {
+		if actual, err := exec.Command("fish", "--no-config", "-c", "printf '[%s]' "+quoteShell(expected)).Output(); err != nil || string(actual) != "["+expected+"]" {
+			t.Errorf("fish read %q as %q: %v", expected, actual, err)
+		}
+	}
+}
+
 func TestPagingListsEveryNameOnce(t *testing.T) {
 	namePattern, nextPattern := regexp.MustCompile(`<td class="name">.*<bdi>(.*)</bdi>`), regexp.MustCompile(`rel="next" href="([^"]*)"`)
 	for _, fileCount := range []int{listingPageSize - 1, listingPageSize, 2*listingPageSize + 1} {

@@ -89,10 +89,11 @@ func isSafeForAria2(name string) bool {
 
 var plainWordPattern = regexp.MustCompile(`^[A-Za-z0-9_./:%+=,@-]+$`)
 
-// quoteShell returns text as one word of a POSIX shell, so that a pasted path cannot run a command.
+// quoteShell returns text as one word of a POSIX shell or fish, so that a pasted path cannot run a command.
+// In fish, a backslash is an escape inside quotation marks too.
 func quoteShell(text string) string {
 	if plainWordPattern.MatchString(text) {
 		return text
 	}
-	return "'" + strings.ReplaceAll(text, "'", `'\''`) + "'"
+	return "'" + strings.NewReplacer("'", `'\''`, `\`, `'\\'`).Replace(text) + "'"
 }

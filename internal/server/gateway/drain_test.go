@@ -5,15 +5,41 @@ import (
 	"io"
 	"log/slog"
 	"maps"
+	"math"
 	"net/http"
+	"os"
+	"regexp"
 	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/knownissue"
 )
 
+const downloadDuration = 10 * time.Minute
+
 func TestShutdownWaitsForALongDownload(t *testing.T) {
-	const downloadDuration = 10 * time.Minute
+	if waited := measureShutdownWait(t, math.MaxInt64); waited < downloadDuration {
+		t.Errorf("the shutdown waited %v for downloadDuration=%v", waited, downloadDuration)
+	}
+}
+
+func TestKnownIssueSystemdUnitCutsALongDownload(t *testing.T) {
+	unit, err := os.ReadFile("../../../packaging/mirrormesh.service")
+	stopTimeout := time.Duration(math.MaxInt64)
+	if match := regexp.MustCompile(`(?m)^ExecStart=.* --stop-timeout (\S+)`).FindSubmatch(unit); match != nil {
+		stopTimeout, err = time.ParseDuration(string(match[1]))
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	waited := measureShutdownWait(t, stopTimeout)
+	knownissue.ExpectFailure(t, waited >= downloadDuration, "the shutdown waited %v for downloadDuration=%v", waited, downloadDuration)
+}
+
+// measureShutdownWait returns the virtual time for which a stop waits for a download of downloadDuration.
+func measureShutdownWait(t *testing.T, stopTimeout time.Duration) (waited time.Duration) {
 	gateway := &Gateway{config: Config{Logger: slog.New(slog.DiscardHandler)}, connections: newConnectionTable()}
 	socket := new(clientSocket)
 	gateway.connections.add(socket)
@@ -32,11 +58,12 @@ func TestShutdownWaitsForALongDownload(t *testing.T) {
 		}()
 		synctest.Wait()
 		startedAt := time.Now()
-		gateway.WaitForRequests(t.Context())
-		if download.Err() == nil {
-			t.Errorf("the shutdown waited %v for downloadDuration=%v", time.Since(startedAt), downloadDuration)
-		}
+		ctx, cancelWait := context.WithTimeout(t.Context(), stopTimeout)
+		defer cancelWait()
+		gateway.WaitForRequests(ctx)
+		waited = time.Since(startedAt)
 	})
+	return waited
 }
 
 func TestSlowReaderInOneLongWriteIsNotStalled(t *testing.T) {

@@ -94,7 +94,7 @@ type Gateway struct {
 	pieces     *pieceHasher
 	cache      *cache.Cache
 	dates      *lru.Cache[string, versionDate]
-	downloads  *lru.Cache[downloadKey, unfinishedDownload]
+	downloads  downloadTable
 	// replica is nil unless Catalog is one.
 	replica Replica
 	demand  schedule.Demand
@@ -134,7 +134,7 @@ func New(config Config) (*Gateway, error) {
 	g.cache = cache.New(config.Cache)
 	spills.trimCache, g.connections.spills = g.cache.Trim, spills
 	g.dates, _ = lru.New[string, versionDate](maxRememberedDates) // It fails only for a size below 1.
-	g.downloads, _ = lru.New[downloadKey, unfinishedDownload](maxUnfinishedDownloadCount)
+	g.downloads.entries, _ = lru.New[downloadKey, map[content.ID]unfinishedVersion](maxUnfinishedDownloadCount)
 	// A prefix such as /files is also a route; the proxy has to remove that one.
 	if prefix := strings.TrimRight(publicURL.Path, "/"); findRoute(prefix+"/") == nil {
 		g.pathPrefix = prefix

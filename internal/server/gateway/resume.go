@@ -1,10 +1,14 @@
 package gateway
 
 import (
+	"maps"
 	"net/http"
 	"net/netip"
 	"strings"
+	"sync"
 	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 )
@@ -23,11 +27,56 @@ type downloadKey struct {
 	path     string
 }
 
-// unfinishedDownload is a response that is in progress, or has ended early.
-type unfinishedDownload struct {
-	object content.ID
-	// expiresAt is zero while the response is in progress.
+// unfinishedVersion describes the responses with one version that are in progress, or have ended early.
+type unfinishedVersion struct {
+	activeCount int
+	// expiresAt is resumeTimeout after the last response that ended early.
 	expiresAt time.Time
+}
+
+func (v unfinishedVersion) isResumable() bool {
+	return v.activeCount > 0 || time.Now().Before(v.expiresAt)
+}
+
+// downloadTable remembers unfinished responses. A complete one cancels no other, since several processes may share an address.
+type downloadTable struct {
+	// mutex guards the maps in entries.
+	mutex   sync.Mutex
+	entries *lru.Cache[downloadKey, map[content.ID]unfinishedVersion]
+}
+
+// update adds activeDelta to the active responses with object, and remembers it at least until expiresAt.
+func (d *downloadTable) update(key downloadKey, object content.ID, activeDelta int, expiresAt time.Time) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	versions, exists := d.entries.Get(key)
+	if !exists {
+		versions = map[content.ID]unfinishedVersion{}
+	}
+	version := versions[object]
+	version.activeCount = max(0, version.activeCount+activeDelta) // The entry may have been evicted during the response.
+	if expiresAt.After(version.expiresAt) {
+		version.expiresAt = expiresAt
+	}
+	versions[object] = version
+	maps.DeleteFunc(versions, func(_ content.ID, version unfinishedVersion) bool { return !version.isResumable() })
+	if len(versions) == 0 {
+		d.entries.Remove(key)
+	} else {
+		d.entries.Add(key, versions)
+	}
+}
+
+func (d *downloadTable) hasOtherVersion(key downloadKey, object content.ID) bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	versions, _ := d.entries.Get(key)
+	for other, version := range versions {
+		if other != object && version.isResumable() {
+			return true
+		}
+	}
+	return false
 }
 
 func (g *Gateway) findDownloadKey(r *request, file File, kind ReferenceKind) downloadKey {
@@ -47,11 +96,10 @@ func (g *Gateway) checkResume(r *request, key downloadKey, file File) error {
 	if field == "" || strings.HasPrefix(field, "bytes=0-") || r.requestHeader("If-Range") != "" || r.requestHeader("If-Match") != "" {
 		return nil
 	}
-	earlier, exists := g.downloads.Get(key)
-	if !exists || earlier.object == file.Object.ID || (!earlier.expiresAt.IsZero() && time.Now().After(earlier.expiresAt)) {
+	if !g.downloads.hasOtherVersion(key, file.Object.ID) {
 		return nil
 	}
-	return newStatusError(http.StatusPreconditionFailed, "path=%q was replaced during this client's download: read it from the start", file.Path)
+	return newStatusError(http.StatusPreconditionFailed, "path=%q was replaced during a download from this address: read it from the start without ranges, or from /epochs/N/", file.Path)
 }
 
 // trackDownload calls send, and remembers the version of file until send has succeeded.
@@ -59,12 +107,12 @@ func (g *Gateway) trackDownload(key downloadKey, file File, send func() error) e
 	if key.path == "" {
 		return send()
 	}
-	g.downloads.Add(key, unfinishedDownload{object: file.Object.ID})
+	g.downloads.update(key, file.Object.ID, 1, time.Time{})
 	err := send()
-	if err == nil {
-		g.downloads.Remove(key)
-	} else {
-		g.downloads.Add(key, unfinishedDownload{object: file.Object.ID, expiresAt: time.Now().Add(resumeTimeout)})
+	var expiresAt time.Time
+	if err != nil {
+		expiresAt = time.Now().Add(resumeTimeout)
 	}
+	g.downloads.update(key, file.Object.ID, -1, expiresAt)
 	return err
 }

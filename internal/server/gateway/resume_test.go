@@ -5,6 +5,9 @@ import (
 	"net/netip"
 	"testing"
 	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/knownissue"
 )
 
 const wgetAgent, rcloneAgent = "Wget/1.21.3", "rclone/v1.60.1"
@@ -33,6 +36,7 @@ func TestAutomaticResumeNeverContinuesAnotherVersion(t *testing.T) {
 		}
 		expectStatus("/files/f", http.StatusPartialContent, "Range", "bytes=3-", "If-Range", `"`+second.ID.String()+`"`)
 		expectStatus("/files/f", http.StatusOK)
+		expectStatus("/files/f", http.StatusPreconditionFailed, "Range", "bytes=3-") // The complete response may have been another process's.
 	}
 }
 
@@ -41,10 +45,13 @@ func TestResumeIsAcceptedUnlessAnotherVersionIsUnfinished(t *testing.T) {
 	server := startServer(t, catalog)
 	first := publish(catalog, "f", []byte("first"), server)
 	key := downloadKey{client: netip.MustParseAddr("127.0.0.1"), path: "f"}
-	server.gateway.downloads.Add(key, unfinishedDownload{object: first.ID})
+	server.gateway.downloads.update(key, first.ID, 1, time.Time{})
 	for _, version := range []string{"the same version", "after a complete response", "after the timeout"} {
-		if version == "after the timeout" {
-			server.gateway.downloads.Add(key, unfinishedDownload{object: first.ID, expiresAt: time.Now().Add(-time.Second)})
+		switch version {
+		case "after a complete response":
+			server.gateway.downloads.update(key, first.ID, -1, time.Time{})
+		case "after the timeout":
+			server.gateway.downloads.entries.Add(key, map[content.ID]unfinishedVersion{first.ID: {expiresAt: time.Now().Add(-time.Second)}})
 		}
 		if actual := server.fetch("GET", "/files/f", "User-Agent", wgetAgent, "Range", "bytes=3-4").status; actual != http.StatusPartialContent {
 			t.Errorf("%s: status=%d, expected 206", version, actual)
@@ -66,4 +73,20 @@ func TestLaterDateDoesNotValidateACopyOfWget(t *testing.T) {
 	if status := server.fetch("GET", "/files/f", "User-Agent", wgetAgent, "If-Modified-Since", exactDate).status; status != http.StatusNotModified {
 		t.Errorf("the exact date: status=%d, expected 304", status)
 	}
+}
+
+func TestKnownIssueResumeAfterARestartContinuesAnotherVersion(t *testing.T) {
+	catalog := newFakeCatalog()
+	server := startServer(t, catalog)
+	publish(catalog, "f", generateData(32<<20), server)
+	client := server.dialFrom("127.0.0.1")
+	client.requestHeader("/files/f HTTP/1.1\r\nUser-Agent: "+wgetAgent+"\r\nX-Ignored:", http.StatusOK)
+	_ = client.Close()
+	restarted := startServer(t, catalog)
+	publish(catalog, "f", []byte("second"), restarted)
+	status := restarted.fetch("GET", "/files/f", "User-Agent", wgetAgent, "Range", "bytes=3-").status
+	if status != http.StatusPartialContent && status != http.StatusPreconditionFailed {
+		t.Fatalf("status=%d, expected 206 or 412", status)
+	}
+	knownissue.ExpectFailure(t, status == http.StatusPreconditionFailed, "the resumed download of the first version got status=%d", status)
 }

@@ -1,0 +1,13 @@
+# fish completed no path after `--archive $HOME/archive.json`
+
+**Found by** the serving reviewer, a model: `serving-review/fish-completion-ignores-variable`.
+
+**Cause.** bedd6c4 escaped every `$` of the earlier words.
+
+**Fix.** A variable that is a whole word, or precedes its first slash, stays unescaped. Its value is not evaluated again.
+
+**Test.** `TestFishCompletionExpandsOnlyALeadingVariable` runs fish, and failed without the fix.
+
+**Cost.** None. A variable elsewhere in a word is still not expanded.
+
+**Script.** It passes, and so does its control.
