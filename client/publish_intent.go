@@ -60,6 +60,7 @@ func (p *publication) holdIntent(ctx context.Context, request protocol.IntentReq
 	renewalContext, stopRenewals := context.WithCancel(ctx)
 	renewals.Go(func() {
 		for wakeup.Sleep(renewalContext, intentRenewalInterval) == nil {
+			request.RenewalCount++
 			_, _ = p.sendIntentRequest(renewalContext, request) // At worst another call cancels the publication, which is then signed again.
 		}
 	})
@@ -94,19 +95,32 @@ func (p *Publisher) retryIntentRequest(ctx context.Context, request protocol.Int
 	}
 }
 
-// sendIntentRequest returns an empty result if a server lacks the route, or refuses the key, which a submission then reports.
-func (p *Publisher) sendIntentRequest(ctx context.Context, request protocol.IntentRequest) (protocol.IntentResult, error) {
+// sendIntentRequest returns an empty result if every server that answers lacks the route, or refuses the key, which a submission then reports.
+func (p *Publisher) sendIntentRequest(ctx context.Context, request protocol.IntentRequest) (result protocol.IntentResult, _ error) {
 	c := p.client
 	body := signing.Encode(signing.Sign(p.key, c.archiveID, request))
-	return askServers(ctx, c, func(ctx context.Context, target *server) (protocol.IntentResult, error) {
+	call := func(ctx context.Context, target *server) (*protocol.IntentResult, error) {
 		data, err := c.callTarget(ctx, target, http.MethodPost, protocol.IntentsRoute, body, protocol.MaxIntentResultBytes)
 		if err == nil {
-			return signing.Decode[protocol.IntentResult](data)
+			answer, err := signing.Decode[protocol.IntentResult](data)
+			return &answer, err
 		}
 		if refusal, isRefusal := errors.AsType[*download.StatusError](err); isRefusal &&
 			slices.Contains([]int{http.StatusForbidden, http.StatusNotFound, http.StatusMethodNotAllowed}, refusal.Status) {
 			err = nil
 		}
-		return protocol.IntentResult{}, err
+		return nil, err
+	}
+	hasAnswer := false
+	err := collectAnswers(ctx, c.servers, askPlan{answerCount: 1}, call, func(answer *protocol.IntentResult) (neededCount int) {
+		if hasAnswer = true; answer == nil {
+			return 1
+		}
+		result = *answer
+		return 0
 	})
+	if hasAnswer && errors.Is(ctx.Err(), context.DeadlineExceeded) { // The deadline has only ended the search for a server with the route.
+		err = nil
+	}
+	return result, err
 }

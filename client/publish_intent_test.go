@@ -107,6 +107,47 @@ func TestPublishCancelsIfNoServerListsTheIntents(t *testing.T) {
 	}
 }
 
+func TestDelayedListingsCountAsNoRenewals(t *testing.T) {
+	t.Parallel()
+	f := newAbandonedChangeFixture(t, "directory/file")
+	startTime := time.Now()
+	for _, server := range f.mesh.Servers {
+		previous := server.GetFault()
+		server.SetFault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+			if request.URL.Path == protocol.IntentsRoute {
+				writer = delayedWriter{writer, min(8*time.Since(startTime), 1500*time.Millisecond+time.Since(startTime))}
+			}
+			previous(writer, request, honest)
+		})
+	}
+	publisher := f.openPublisher(t, t.TempDir())
+	publisher.Timeout = time.Minute
+	if publishStoredFile(t, publisher, client.PublishOptions{}); f.isChangeValid() {
+		t.Error("the abandoned change is valid after a publish whose listings were delayed")
+	}
+}
+
+type delayedWriter struct {
+	http.ResponseWriter
+	delay time.Duration
+}
+
+func (w delayedWriter) Write(data []byte) (int, error) {
+	time.Sleep(w.delay)
+	return w.ResponseWriter.Write(data)
+}
+
+func TestServersWithoutTheRouteHideNoIntent(t *testing.T) {
+	t.Parallel()
+	f := newAbandonedChangeFixture(t, "directory/file")
+	for _, server := range f.mesh.Servers[1:] {
+		interceptRoute(server, protocol.IntentsRoute, func(writer http.ResponseWriter, request *http.Request, _ func()) { http.NotFound(writer, request) })
+	}
+	if publishStoredFile(t, f.openPublisher(t, t.TempDir()), client.PublishOptions{}); f.isChangeValid() {
+		t.Error("the abandoned change is valid after a publish, although one server lists its intent")
+	}
+}
+
 func TestPublishCancelsNoRunningPublish(t *testing.T) {
 	t.Parallel()
 	mesh, _, publisher := startWritableMesh(t, certifyChange)

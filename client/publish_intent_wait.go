@@ -18,7 +18,7 @@ const (
 	// runningRenewalCount renewals prove that a call is still running. One may have waited in a paused server's socket.
 	runningRenewalCount = 2
 	// intentListTimeout bounds the wait for a listing. A cancellation then replaces it.
-	intentListTimeout = 10 * time.Second
+	intentListTimeout, minIntentListTimeout = 10 * time.Second, 2 * time.Second
 	// maxIntentWait bounds the wait for intents whose ages, which are unsigned, never settle it.
 	maxIntentWait = (runningRenewalCount + 1) * maxIntentAge
 )
@@ -26,7 +26,8 @@ const (
 // undecidedIntent is a verified intent whose publication a later epoch can still have.
 type undecidedIntent struct {
 	lastValidEpoch uint64
-	renewalTime    time.Time
+	// renewalTime is the latest possible time of the last renewal, since its age was measured before the answer arrived.
+	renewalTime time.Time
 	// renewalCount counts the renewals that resolveIntents has seen.
 	renewalCount int
 }
@@ -52,7 +53,8 @@ func (p *Publisher) waitForIntents(ctx context.Context, members *membership.Memb
 	request := protocol.IntentRequest{Action: protocol.ListIntents, LastValidEpoch: p.computeLastValidEpoch(), Paths: paths}
 	var waiting map[Hash]undecidedIntent
 	for startTime := time.Now(); ; {
-		result, err := p.retryIntentRequest(ctx, request, min(intentListTimeout, p.Timeout/2), func() {})
+		requestTime := time.Now()
+		result, err := p.retryIntentRequest(ctx, request, min(intentListTimeout, max(minIntentListTimeout, p.Timeout/2)), func() {})
 		if err != nil {
 			return request.LastValidEpoch, context.Cause(ctx)
 		}
@@ -60,6 +62,7 @@ func (p *Publisher) waitForIntents(ctx context.Context, members *membership.Memb
 		if err != nil {
 			return 0, err
 		}
+		maxAnswerDelay := time.Since(requestTime)
 		if waiting == nil { // A later registration is that of a concurrent call.
 			waiting = maps.Clone(listed)
 			// So is one with a later last valid epoch, unless it is of a lost history.
@@ -67,7 +70,8 @@ func (p *Publisher) waitForIntents(ctx context.Context, members *membership.Memb
 		}
 		for hash, previous := range waiting {
 			current, isUndecided := listed[hash]
-			if current.renewalTime.After(startTime) && current.renewalTime.Sub(previous.renewalTime) > intentRenewalInterval/2 {
+			earliestTime := current.renewalTime.Add(-maxAnswerDelay)
+			if earliestTime.After(startTime) && earliestTime.Sub(previous.renewalTime) > intentRenewalInterval/2 {
 				current.renewalCount = previous.renewalCount + 1
 				waiting[hash] = current
 			}
@@ -101,10 +105,13 @@ func (p *Publisher) selectUndecidedIntents(ctx context.Context, members *members
 	for _, intent := range result.Intents {
 		registered, err := intent.Request.Verify(c.archiveID)
 		if err != nil || registered.Action != protocol.RegisterIntent || !members.IsPublisher(intent.Request.Signer) || !registered.Overlaps(paths) ||
-			registered.LastValidEpoch <= max(members.CancelledLastValidEpoch, c.Epoch().Number) {
+			registered.IsExpired(c.Epoch().Number, members.CancelledLastValidEpoch) {
 			continue
 		}
-		undecided[registered.PublicationHash] = undecidedIntent{lastValidEpoch: registered.LastValidEpoch, renewalTime: listTime.Add(-time.Duration(intent.AgeMilli) * time.Millisecond)}
+		// Voters may have stored different renewals of one intent.
+		if renewalTime := listTime.Add(-time.Duration(intent.AgeMilli) * time.Millisecond); renewalTime.After(undecided[registered.PublicationHash].renewalTime) {
+			undecided[registered.PublicationHash] = undecidedIntent{lastValidEpoch: registered.LastValidEpoch, renewalTime: renewalTime}
+		}
 		requests, keys = append(requests, registered), append(keys, manifest.Key{Path: registered.Operation.Path, AddedEpoch: registered.Operation.LookupEpoch()})
 	}
 	if len(keys) == 0 {

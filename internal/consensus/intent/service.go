@@ -91,10 +91,13 @@ func (s *Service) handleRequest(_ context.Context, _ signing.PublicKey, data []b
 	var result protocol.IntentResult
 	switch request.Action {
 	case protocol.RegisterIntent:
-		s.store.addRecord(received)
+		if err := s.store.addRecord(received); err != nil {
+			s.config.Logger.Warn("refusing an intent that cannot be stored", "error", err)
+			return nil, nil
+		}
 		result.Intents = s.store.listIntents(request.Paths, true)
 	case protocol.ReleaseIntent:
-		s.store.removeRecord(request.PublicationHash)
+		s.store.releaseRecord(request.PublicationHash)
 	case protocol.ListIntents:
 		result.Intents = s.store.listIntents(request.Paths, false)
 	default:
@@ -111,7 +114,7 @@ func (s *Service) hasDraftEpoch(state *ledger.State, request protocol.IntentRequ
 
 // isDecided reports whether state proves that no later epoch can have the publication of request.
 func (s *Service) isDecided(state *ledger.State, request protocol.IntentRequest) bool {
-	if request.LastValidEpoch <= max(state.Header.Epoch, state.Members.CancelledLastValidEpoch) {
+	if request.IsExpired(state.Header.Epoch, state.Members.CancelledLastValidEpoch) {
 		return true
 	}
 	entry, _, err := state.Tree.Lookup(request.Operation.Path, request.Operation.LookupEpoch())

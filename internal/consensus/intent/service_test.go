@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/intent"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger/ledgertest"
@@ -130,4 +131,61 @@ func TestVotersOfAnEarlierReleaseFailNoRequest(t *testing.T) {
 	}
 	c.sendRequest(0, c.ledger.Archive.PublisherKey, c.newRegistration("file"), http.StatusOK)
 	c.sendRequest(0, c.ledger.Archive.PublisherKey, protocol.IntentRequest{Action: protocol.ListIntents}, http.StatusOK)
+}
+
+func TestVoterAcknowledgesOnlyASyncedIntent(t *testing.T) {
+	c := newCluster(t)
+	key, obstacle := c.ledger.Archive.PublisherKey, filepath.Join(c.directories[1], "intents")
+	if err := os.WriteFile(obstacle, nil, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	c.restartVoters(0, 1)
+	c.sendRequest(0, key, c.newRegistration("file"), http.StatusServiceUnavailable)
+	if err := os.Remove(obstacle); err != nil {
+		t.Fatal(err)
+	}
+	c.sendRequest(0, key, c.newRegistration("file"), http.StatusOK)
+	c.restartVoters(1, 2, 3)
+	c.requireIntentCount(3, manifest.PathRange{}, 1)
+}
+
+func TestCancellationEndsNoReservation(t *testing.T) {
+	c := newCluster(t)
+	c.restartVoters(0, 1)
+	key, reservation := c.ledger.Archive.PublisherKey, c.newRegistration("file")
+	reservation.IsReservation, reservation.PublicationHash = true, signing.Hash{1}
+	c.sendRequest(0, key, reservation, http.StatusOK)
+	c.ledger.Advance(changesettest.SignCancellation(c.ledger.Archive, reservation.LastValidEpoch))
+	if result := c.sendRequest(0, key, c.newRegistration("file"), http.StatusOK); len(result.Intents) == 0 {
+		t.Error("a registration returns no reservation after a cancellation")
+	}
+}
+
+func TestReplayRenewsNoReservation(t *testing.T) {
+	c := newCluster(t)
+	c.restartVoters(0, 1)
+	key, reservation := c.ledger.Archive.PublisherKey, c.newRegistration("file")
+	reservation.IsReservation = true
+	register := func() (age time.Duration) {
+		return time.Duration(c.sendRequest(0, key, reservation, http.StatusOK).Intents[0].AgeMilli) * time.Millisecond
+	}
+	const delay = 100 * time.Millisecond
+	register()
+	time.Sleep(delay)
+	if age := register(); age < delay {
+		t.Errorf("age=%v after a replay, expected at least %v", age, delay)
+	}
+	c.restartVoters(0, 1)
+	reservation.RenewalCount++
+	if age := register(); age > time.Hour {
+		t.Errorf("age=%v after a renewal, expected under an hour", age)
+	}
+	release := reservation
+	release.Action = protocol.ReleaseIntent
+	c.sendRequest(0, key, release, http.StatusOK)
+	for deadline := time.Now().Add(20 * time.Second); register() < time.Hour; time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("a replay has registered a released reservation again")
+		}
+	}
 }

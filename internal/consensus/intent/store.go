@@ -20,16 +20,18 @@ import (
 type record struct {
 	signed  signing.Signed[protocol.IntentRequest]
 	request protocol.IntentRequest
-	// renewalTime is zero if the record was loaded, and not renewed since. The store's mutex guards it.
-	renewalTime time.Time
-	// writeOnce writes the file, unless it was loaded or the record is already removed.
-	writeOnce sync.Once
+	// renewalTime is zero if the record was loaded and not renewed since, or is released. The store's mutex guards it and renewalCount.
+	renewalTime  time.Time
+	renewalCount uint64
+
+	// fileMutex guards needsWrite, which is false once the file is synced or the record is removed.
+	fileMutex  sync.Mutex
+	needsWrite bool
 }
 
 // store keeps a voter's intents, each in a file of directory. It is safe for concurrent use.
 type store struct {
 	directory string
-	logger    *slog.Logger
 
 	mutex   sync.Mutex
 	records map[signing.Hash]*record
@@ -37,7 +39,7 @@ type store struct {
 
 // openStore skips what it cannot read, since other voters have the intents too.
 func openStore(directory string, archiveID signing.Hash, logger *slog.Logger) *store {
-	s := &store{directory: directory, logger: logger, records: map[signing.Hash]*record{}}
+	s := &store{directory: directory, records: map[signing.Hash]*record{}}
 	entries, _ := os.ReadDir(directory) // It is absent before the first registration.
 	for _, entry := range entries {
 		filePath := filepath.Join(directory, entry.Name())
@@ -51,7 +53,6 @@ func openStore(directory string, archiveID signing.Hash, logger *slog.Logger) *s
 			_ = os.Remove(filePath) // The next start tries again.
 			continue
 		}
-		loaded.writeOnce.Do(func() {})
 		s.records[loaded.request.PublicationHash] = loaded
 	}
 	return s
@@ -64,20 +65,24 @@ func parseRecord(data []byte, archiveID signing.Hash) (*record, error) {
 		return nil, err
 	}
 	request, err := signed.Verify(archiveID)
-	return &record{signed: signed, request: request}, err
+	return &record{signed: signed, request: request, renewalCount: request.RenewalCount}, err
 }
 
 func (s *store) getFilePath(stored *record) string {
 	return filepath.Join(s.directory, stored.request.PublicationHash.String())
 }
 
-// addRecord stores or renews added, and returns once it is synced. After a failed write it is only in memory.
-func (s *store) addRecord(added *record) {
+// addRecord stores or renews added, and returns nil once it is synced. The next call repeats a failed write.
+func (s *store) addRecord(added *record) error {
 	s.mutex.Lock()
-	if existing := s.records[added.request.PublicationHash]; existing != nil {
+	if existing := s.records[added.request.PublicationHash]; existing == nil {
+		added.renewalTime, added.needsWrite, s.records[added.request.PublicationHash] = time.Now(), true, added
+	} else {
+		if added.renewalCount > existing.renewalCount {
+			existing.renewalTime, existing.renewalCount = time.Now(), added.renewalCount
+		}
 		added = existing
 	}
-	added.renewalTime, s.records[added.request.PublicationHash] = time.Now(), added
 	var evicted *record
 	if len(s.records) > protocol.MaxIntentCount {
 		evicted = slices.MinFunc(slices.Collect(maps.Values(s.records)), func(left, right *record) int { return left.renewalTime.Compare(right.renewalTime) })
@@ -86,11 +91,14 @@ func (s *store) addRecord(added *record) {
 	if evicted != nil {
 		s.removeRecord(evicted.request.PublicationHash)
 	}
-	added.writeOnce.Do(func() {
-		if err := s.writeFile(added); err != nil {
-			s.logger.Warn("could not store an intent", "error", err)
-		}
-	})
+	added.fileMutex.Lock()
+	defer added.fileMutex.Unlock()
+	if !added.needsWrite {
+		return nil
+	}
+	err := s.writeFile(added)
+	added.needsWrite = err != nil
+	return err
 }
 
 func (s *store) writeFile(added *record) error {
@@ -102,13 +110,29 @@ func (s *store) writeFile(added *record) error {
 	return durable.WriteFile(s.getFilePath(added), signing.Encode(added.signed), 0o644)
 }
 
+// releaseRecord removes an intent. A reservation stays as one that cannot be renewed, or a replay would register it again.
+func (s *store) releaseRecord(publicationHash signing.Hash) {
+	s.mutex.Lock()
+	released := s.records[publicationHash]
+	isReservation := released != nil && released.request.IsReservation
+	if isReservation {
+		released.renewalTime, released.renewalCount = time.Time{}, math.MaxUint64
+	}
+	s.mutex.Unlock()
+	if !isReservation {
+		s.removeRecord(publicationHash)
+	}
+}
+
 func (s *store) removeRecord(publicationHash signing.Hash) {
 	s.mutex.Lock()
 	removed := s.records[publicationHash]
 	delete(s.records, publicationHash)
 	s.mutex.Unlock()
 	if removed != nil {
-		removed.writeOnce.Do(func() {})       // It waits for a write in progress.
+		removed.fileMutex.Lock()
+		defer removed.fileMutex.Unlock()
+		removed.needsWrite = false
 		_ = os.Remove(s.getFilePath(removed)) // A file that stays is judged again after a restart.
 	}
 }

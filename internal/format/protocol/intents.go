@@ -46,10 +46,17 @@ type IntentRequest struct {
 	Operation changeset.Operation `cbor:"5,keyasint,omitzero"`
 	// IsReservation marks an intent without a publication. It asks other calls to postpone their changes of Paths.
 	IsReservation bool `cbor:"6,keyasint,omitempty"`
+	// RenewalCount increases with each renewal, so that a replayed request renews nothing.
+	RenewalCount uint64 `cbor:"7,keyasint,omitempty"`
 }
 
 // MessageType implements [signing.Message].
 func (IntentRequest) MessageType() string { return "intent/1" }
+
+// IsExpired reports whether no epoch after epoch can have the publication. A cancellation does not end a reservation.
+func (r IntentRequest) IsExpired(epoch, cancelledLastValidEpoch uint64) bool {
+	return r.LastValidEpoch <= epoch || (!r.IsReservation && r.LastValidEpoch <= cancelledLastValidEpoch)
+}
 
 // IsDecidedIn reports whether entry proves that no later epoch can have the publication. entry is that at
 // [changeset.Operation.LookupEpoch], in the epoch in which the publication was drafted or in a later one.
