@@ -13,6 +13,9 @@ A voter that did not sign may follow it, and then leaves it as any other holder 
 **The voting protocol.** A certificate that a returning voter sent there bypassed the guard. The consensus fixer, a model, applied it there too, and saw `TestVoterIgnoresTheDecisionOfASupersededHeader` fail without that.
 The guard does not apply to a returning voter's lock of a later round: two groups of voters that refuse each other's lock would never certify that epoch.
 That needs a voter that stopped within the first lost epoch, and returns while the signers of the first save lack its certificate.
-The publishing fixer, a model, reproduced it from written voting states, but not on real processes: `TestKnownIssueReturningVotersLockUndoesARecoveredSave`. No fix was tried. Refusing the later lock changes the rule on which the protocol's progress rests.
+The publishing fixer, a model, reproduced it from written voting states, but not on real processes: `TestKnownIssueReturningVotersLockUndoesARecoveredSave`.
+
+**Attempt failed,** by the saving fixer, a model. A voter treated a superseded header as an invalid proposal, and so adopted no lock on it. In that test, with the guard simulated on the two signers, no epoch was certified within a simulated hour (5 of 5 runs).
+The same held with a fourth voter that had no lock (5 of 5). So a lock that was never a save would stop saving with every voter online.
 
 **Cost.** One hash of a header for each fetched or decided epoch. Not timed.

@@ -6,9 +6,11 @@
 
 **Fix,** by the publishing fixer, a model. A voter does not count if its epoch is no higher, and is dated over 1 s after the newer one. The mirror then answers 503.
 
-**Test,** seen to fail: `TestRecoveredVotersConfirmNoLostNewerEpoch`. The script now shows 503 in place of 404, and so still fails. Its `--control` passes (one run each).
+**Test,** seen to fail: `TestRecoveredVotersConfirmNoLostNewerEpoch`.
 
 **Cost.** None known.
 
-**Open.** The mirror keeps that epoch until it restarts, or the archive reaches its number: `TestKnownIssueLostNewerEpochOutlastsARecovery`. Dropping it by the headers' times was rejected by reading:
-confirmations rely on the known epoch never decreasing, and a proposer's wrong clock would lower it without a recovery.
+**The 503s,** by the saving fixer, a model. Confirmations rely on the known epoch never decreasing, so the mirror restarts its services instead. It does so once its own ledger has an earlier epoch that is dated after the lost one,
+and so does a quorum of that epoch's voters that has not signed it. A wrong clock alone cannot cause that. `TestOnlyAQuorumEndsTheWaitForALostNewerEpoch` was seen to fail. With `--import` the script showed the bug, and now passes, as does its `--control` (one run each).
+
+**Open** while the disk is full, as in the unchanged script, or if the lost epoch named other voters: `TestKnownIssueLostNewerEpochOutlastsARecovery`. A restart on the voters' word alone was tried: the full mirror then answered nothing.

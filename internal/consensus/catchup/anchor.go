@@ -92,8 +92,8 @@ func OpenAnchorStore(path string, archive trustfile.File, logger *slog.Logger) (
 	if err := errors.Join(store.loadReset(), store.loadRestore(), store.loadConflicts()); err != nil {
 		return nil, fmt.Errorf("%w; give the server access to the file", err)
 	}
-	if store.mayBeRecovery {
-		store.recordReset(time.Now())
+	if now := time.Now(); isAbsent || (store.mayBeRecovery && now.UnixMilli() > store.resetUnixMilli.Load()) {
+		store.recordReset(now)
 	}
 	store.isGenesisCurrent = isLoaded || len(archive.Genesis.Members.VoterSet()) > 1
 	return store, nil

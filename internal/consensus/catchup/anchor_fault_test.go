@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"context"
 	"errors"
 	"log/slog"
 	"os"
@@ -29,6 +30,31 @@ func TestDamagedAnchorCountsAsARecovery(t *testing.T) {
 	store.loadRestoredEpoch(5)
 	if store.resetUnixMilli.Load() == 0 || store.restoreID == 0 {
 		t.Errorf("resetUnixMilli=%d restoreID=%d, expected neither to be 0", store.resetUnixMilli.Load(), store.restoreID)
+	}
+}
+
+func TestDamagedAnchorKeepsTheRecordOfAnEarlierRecovery(t *testing.T) {
+	path, resetAt := filepath.Join(t.TempDir(), "key.json"), time.Now().Add(time.Hour)
+	earlier := openAnchorFile(t, path, newGenesisFile())
+	earlier.recordReset(resetAt)
+	earlier.loadRestoredEpoch(5)
+	if err := os.WriteFile(path, nil, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	store := openAnchorFile(t, path, newGenesisFile())
+	store.loadRestoredEpoch(8)
+	if store.restoredEpoch != 5 || store.restoreID != earlier.restoreID || store.resetUnixMilli.Load() != resetAt.UnixMilli() {
+		t.Errorf("restoredEpoch=%d restoreID=%d resetUnixMilli=%d, expected 5, %d and %d",
+			store.restoredEpoch, store.restoreID, store.resetUnixMilli.Load(), earlier.restoreID, resetAt.UnixMilli())
+	}
+}
+
+func TestFutureDatedArchiveFileRefusesNoDescendant(t *testing.T) {
+	file := newGenesisFile()
+	file.Checkpoint.Header.Epoch, file.Checkpoint.Header.UnixMilli = 3, time.Now().Add(5*time.Hour).UnixMilli()
+	store := openAnchorFile(t, filepath.Join(t.TempDir(), "key.json"), file)
+	if err := store.checkAnchorDescent(certificate.Header{Epoch: 9, UnixMilli: time.Now().Add(-time.Minute).UnixMilli()}); err != nil {
+		t.Errorf("checkAnchorDescent = %v, expected nil", err)
 	}
 }
 
@@ -87,7 +113,7 @@ func TestNoCertificateIsFetchedFromALostHistory(t *testing.T) {
 	}
 }
 
-func TestFutureDatedBackupSupersedesNoHistory(t *testing.T) {
+func TestKnownIssueFutureDatedBackupRefusesItsDescendants(t *testing.T) {
 	restored := ledgertest.Open(t, archive)
 	publishFiles(restored, "saved", 1)
 	backup := restored.Current().Header
@@ -96,9 +122,19 @@ func TestFutureDatedBackupSupersedesNoHistory(t *testing.T) {
 	voter.anchor.recordReset(backup.Time().Add(-time.Hour))
 	descendant := backup
 	descendant.Epoch, descendant.UnixMilli = backup.Epoch+10, backup.Time().Add(-2*time.Hour).UnixMilli()
-	if voter.IsSuperseded(descendant) {
-		t.Error("IsSuperseded = true, although no file has changed since the restore")
-	}
+	knownissue.ExpectFailure(t, !voter.IsSuperseded(descendant), "IsSuperseded = true, although no file has changed since the restore")
+}
+
+func TestRestoredEpochReadmitsNoLostHistory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		lost, recovered, resetAt := createRecovery(t, true)
+		mirror := joinMirror(t, newMesh(t), 0, recovered)
+		mirror.anchor.restoredEpoch = lost.Current().Header.Epoch
+		mirror.anchor.recordReset(resetAt)
+		if !mirror.IsSuperseded(lost.Current().Header) {
+			t.Error("IsSuperseded = false after a start without an anchor on the lost history")
+		}
+	})
 }
 
 func TestServerThatLeavesItsHistoryNeitherSavesNorRefusesAnother(t *testing.T) {
@@ -136,12 +172,40 @@ func TestRecoveredVotersConfirmNoLostNewerEpoch(t *testing.T) {
 	})
 }
 
+func TestOnlyAQuorumEndsTheWaitForALostNewerEpoch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		lost, recovered, _ := createRecovery(t, true)
+		mesh := newMesh(t)
+		mirror := joinMirror(t, mesh, 0, recovered)
+		mirror.recordCertifiedHeader(lost.Current().Header, mirror.self)
+		state := recovered.Current()
+		for operator := range state.Voters.QuorumSize() {
+			if len(mirror.newer.lost) != 0 {
+				t.Fatalf("the epoch is lost with voterCount=%d, expected a quorum", operator)
+			}
+			close(joinServer(t, mesh, operator, recovered, nil).ready)
+			_, _ = mirror.ruleOutNextEpoch(t.Context(), state, nil)
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		if err := mirror.Run(ctx); !errors.Is(err, errNewerEpochLost) {
+			t.Errorf("Run = %v, expected errNewerEpochLost", err)
+		}
+	})
+}
+
+// The mirror's ledger stays at the genesis, as on a full disk.
 func TestKnownIssueLostNewerEpochOutlastsARecovery(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		lost, recovered, _ := createRecovery(t, true)
-		mirror := joinMirror(t, newMesh(t), 0, recovered)
+		mesh := newMesh(t)
+		mirror := joinMirror(t, mesh, 0, ledgertest.Open(t, archive))
 		mirror.recordCertifiedHeader(lost.Current().Header, mirror.self)
-		knownissue.ExpectFailure(t, mirror.NewerEpoch() == nil, "a mirror with the recovered ledger still waits for epoch=%d", mirror.getKnownEpoch())
+		for operator := range 4 {
+			close(joinServer(t, mesh, operator, recovered, nil).ready)
+		}
+		_, _ = mirror.ruleOutNextEpoch(t.Context(), mirror.ledger.Current(), nil)
+		knownissue.ExpectFailure(t, mirror.NewerEpoch() == nil || len(mirror.newer.lost) != 0, "the mirror still waits for epoch=%d", mirror.getKnownEpoch())
 	})
 }
 

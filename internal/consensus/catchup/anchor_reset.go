@@ -55,7 +55,8 @@ func (s *Service) predatesRecovery(state *ledger.State, header certificate.Heade
 // It then ends a history that this recovery has lost, and does not extend the anchor.
 func (a *AnchorStore) checkAnchorDescent(header certificate.Header) error {
 	anchor, resetUnixMilli := a.getCheckpoint().Header, max(a.pendingResetUnixMilli.Load(), a.resetUnixMilli.Load())
-	if header.UnixMilli < resetUnixMilli && anchor.Time().Sub(header.Time()) > maxProposerClockSkew && header.ParentHash != anchor.Hash() {
+	// The archive file's checkpoint need not follow any recovery, and a wrong clock may have dated it after its descendants.
+	if !a.IsFromArchiveFile() && header.UnixMilli < resetUnixMilli && anchor.Time().Sub(header.Time()) > maxProposerClockSkew && header.ParentHash != anchor.Hash() {
 		return fmt.Errorf("%w: epoch=%d predates the recovery of this server, and its anchor's epoch=%d", errNoProof, header.Epoch, anchor.Epoch)
 	}
 	return nil

@@ -124,8 +124,7 @@ func (s *Service) isOnOtherHistory(answer status) bool {
 	if answer.HeaderHash == nil {
 		return false
 	}
-	// An ancestor of the newer epoch is not dated after it, so a recovery has lost that epoch.
-	if newer := s.NewerEpoch(); newer != nil && answer.Epoch <= newer.Epoch && answer.HeaderUnixMilli > newer.unixMilli+maxProposerClockSkew.Milliseconds() {
+	if newer := s.NewerEpoch(); newer != nil && newer.isContradictedBy(answer.Epoch, answer.HeaderUnixMilli) {
 		return true
 	}
 	if localHash := s.findHeaderHash(answer.Epoch); localHash != nil {
@@ -147,9 +146,13 @@ func (s *Service) ruleOutNextEpoch(ctx context.Context, state *ledger.State, ans
 		return err == nil, err
 	}
 	voters := slices.DeleteFunc(slices.Clone(state.Voters), func(key signing.PublicKey) bool { return key == s.self })
+	newer := s.NewerEpoch()
 	further := s.pollUntil(ctx, headerRequest, voters, len(voters), isRuledOut, isRuledOut)
 	if isRuledOut(further) {
 		return true, nil
+	}
+	if newer != nil && newer.isLost(state, further) {
+		wakeup.Signal(s.newer.lost)
 	}
 	err := s.confirmClaims(ctx, further)
 	return err == nil && isRuledOut(further), err

@@ -12,6 +12,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/singleflight"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
@@ -20,6 +21,8 @@ import (
 
 // ErrNoPage is wrapped by the error of a [NewerEpoch] tree for a page that no peer has supplied.
 var ErrNoPage = errors.New("no peer has supplied a manifest page of the newest epoch")
+
+var errNewerEpochLost = errors.New("a recovery has lost an epoch that this server had verified, but not stored")
 
 const (
 	// slowFetchDelay is how long a fetch of a certified epoch runs before reads consult that epoch.
@@ -53,12 +56,34 @@ type NewerEpoch struct {
 	unixMilli        int64
 }
 
+// isContradictedBy reports whether a header of epoch is dated too late for an ancestor of n, as after a recovery that lost n.
+func (n *NewerEpoch) isContradictedBy(epoch uint64, unixMilli int64) bool {
+	return epoch <= n.Epoch && unixMilli > n.unixMilli+maxProposerClockSkew.Milliseconds()
+}
+
+// isLost reports whether a quorum of the voters of both state and n contradicts n, and has not signed it. The answers were
+// requested after n was verified, so no clock alone has that result.
+func (n *NewerEpoch) isLost(state *ledger.State, answers []peerStatus) bool {
+	nonSigners := map[signing.PublicKey]bool{}
+	for _, answer := range answers {
+		hasNotSigned := answer.Epoch+1 < n.Epoch || (answer.Epoch < n.Epoch && !answer.HasProposal)
+		if hasNotSigned && answer.IsReady && slices.Contains(state.Voters, answer.peer) && n.isContradictedBy(answer.Epoch, answer.HeaderUnixMilli) {
+			nonSigners[answer.peer] = true
+		}
+	}
+	// A ledger that has stored no such epoch may be on a full disk, where the services would not start again.
+	return n.isContradictedBy(state.Header.Epoch, state.Header.UnixMilli) && len(nonSigners) >= state.Voters.QuorumSize() &&
+		n.nextVoterSetHash == state.Header.NextVoterSetHash
+}
+
 // newerEpochTracker holds the newest certified epoch that is ahead of the ledger.
 type newerEpochTracker struct {
 	current atomic.Pointer[NewerEpoch]
 	// mutex serializes the writers of current, and guards changed.
 	mutex   sync.Mutex
 	changed chan struct{}
+	// lost ends the service, since the known epoch of a running one never decreases.
+	lost chan struct{}
 }
 
 func (t *newerEpochTracker) getChanged() <-chan struct{} {

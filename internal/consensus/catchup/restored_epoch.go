@@ -30,7 +30,9 @@ func (a *AnchorStore) loadRestore() error {
 // loadRestoredEpoch replaces restoredEpoch and restoreID if this start may be a restore. Only the ledgerEpoch of the process's first call can be that of a backup.
 func (a *AnchorStore) loadRestoredEpoch(ledgerEpoch uint64) {
 	a.restoredEpochOnce.Do(func() {
-		if a.mayBeRecovery && ledgerEpoch > 0 {
+		// A damaged anchor file proves no new restore, so it leaves the record of one that the ledger may continue.
+		isRecordKept := !a.isAbsent && a.restoreID != 0 && ledgerEpoch > a.restoredEpoch
+		if a.mayBeRecovery && ledgerEpoch > 0 && !isRecordKept {
 			a.restoredEpoch, a.restoreID = ledgerEpoch, max(1, rand.Uint32())
 			_ = durable.WriteFile(a.path+restoredSuffix, fmt.Appendln(nil, ledgerEpoch, a.restoreID), 0o644) // The anchor's own write reports the failure.
 		}

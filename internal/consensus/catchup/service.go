@@ -120,7 +120,7 @@ func New(config Config) (*Service, error) {
 		relay:  claimRelay{claims: map[signing.PublicKey]map[signing.PublicKey]*relayedClaim{}},
 		hinted: make(chan struct{}, 1), ready: make(chan struct{}), stopped: make(chan struct{}),
 		readyToVote: make(chan struct{}), downtime: config.Downtime, prepare: config.Prepare,
-		newer: newerEpochTracker{changed: make(chan struct{})}, lookups: make(chan struct{}, maxLookupCount),
+		newer: newerEpochTracker{changed: make(chan struct{}), lost: make(chan struct{}, 1)}, lookups: make(chan struct{}, maxLookupCount),
 		locationLimiter:    rate.NewLimiter(maxLocationsPerSecond, maxLocationsPerSecond),
 		reportLimiter:      rate.NewLimiter(rate.Every(comparisonIntervalPerVoter), 1),
 		certificateFetches: make(chan struct{}, maxCertificateFetchCount),
@@ -149,7 +149,7 @@ func New(config Config) (*Service, error) {
 	return s, nil
 }
 
-// Run fetches newer epochs until ctx ends or [ErrObsoleteLedger] is detected, and returns after its
+// Run fetches newer epochs until ctx ends, [ErrObsoleteLedger] is detected or the [NewerEpoch] is lost, and returns after its
 // goroutines have. Call it once.
 func (s *Service) Run(ctx context.Context) error {
 	defer close(s.stopped)
@@ -170,6 +170,8 @@ func (s *Service) Run(ctx context.Context) error {
 			s.anchor.saveWithCommits(context.WithoutCancel(ctx), state.Checkpoint(), state.Certificate.Commits, anchor.PeerAddresses)
 		}
 		return nil
+	case <-s.newer.lost:
+		return errNewerEpochLost
 	case obsolete := <-s.obsolete:
 		cancel() // maintainAnchor must not overwrite the proven checkpoint.
 		// That is before the anchor only if the ledger's own voters have certified that the anchor is on a fork.

@@ -53,9 +53,6 @@ func (s *Service) predatesRecoveredFiles(newest, header certificate.Header) bool
 		return false
 	}
 	for later := newest; later.Epoch > 0 && later.UnixMilli > header.UnixMilli; {
-		if later.Epoch <= s.anchor.restoredEpoch && later.UnixMilli >= resetUnixMilli {
-			return false // It is from the backup, and only a wrong clock has dated it after the recovery.
-		}
 		earlier, err := s.ledger.Certificate(later.Epoch - 1)
 		// An epoch that an import skipped, or that was pruned, may have changed files.
 		if err != nil || earlier.Header.ManifestRoot != later.ManifestRoot {

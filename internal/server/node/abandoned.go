@@ -126,6 +126,7 @@ func findLostChange(archive, branch manifest.Tree, entry manifest.Entry) (lostCh
 		if !entry.IsRetired() {
 			change.Change, change.Epoch = "saved", entry.AddedEpoch
 		}
+	case kept.RestoredEpoch != 0 && kept.SupersededEpoch == entry.RetiredEpoch: // The archive had this retirement, and has converted it.
 	case entry.IsRetired() && !kept.IsRetired():
 		change.Change, change.Epoch = "retired", entry.RetiredEpoch
 	case !entry.IsLive() && kept.IsLive():

@@ -147,6 +147,17 @@ func TestSoleServerSurvivesReadErrorsOfAnyOneFile(t *testing.T) {
 	})
 }
 
+func TestSoleServerImportsABackupThatBecomesReadable(t *testing.T) {
+	t.Parallel()
+	m, epoch := createUsedMachine(t)
+	path, intactPath := m.joinPath("data", backupName), m.joinPath("intact")
+	m.require(errors.Join(os.RemoveAll(m.joinPath("data", ledgerDirectory)), os.Rename(path, intactPath), os.Symlink(path, path)))
+	n := m.start(Options{})
+	m.waitUntil("the services have started", func() bool { return n.services.Load() != nil })
+	m.require(os.Rename(intactPath, path))
+	n.requireRecovery(epoch)
+}
+
 // A link to itself fails every opening with ELOOP, also in code that has no file system to replace.
 func TestSoleServerReplacesNoUnreadableState(t *testing.T) {
 	t.Parallel()

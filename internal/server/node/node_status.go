@@ -55,7 +55,7 @@ func (n *node) describeNodeStatus() Status {
 			fmt.Sprintf("The data directory is empty or old: it has epoch %d, and this server needs at least epoch %d.", epoch, requiredEpoch),
 			"Wait until another server is reachable. If " + n.config.ArchiveFile + " names none that runs, as after a move to another address, " +
 				"replace it with a current archive file and restart. If no other server has the archive, " + remedy +
-				". If the archive has never been started, run `mirrormesh init` again in a new directory."}
+				", and restart. If the archive has never been started, run `mirrormesh init` again in a new directory."}
 	}
 	if awaited := s.Catchup.ListAwaitedServers(); len(awaited) > 0 {
 		return Status{stateCatchingUp,

@@ -53,6 +53,8 @@ type recoveryState struct {
 	retryCount int
 	// copiedEpoch is the epoch to which the last start brought an empty ledger from other files, which remain.
 	copiedEpoch uint64
+	// isBackupUnread is set if the last start could not read the backup.
+	isBackupUnread bool
 }
 
 func (n *node) getLedgerDirectory() ledger.Directory {
@@ -162,6 +164,7 @@ func (n *node) importLocalCopies(ctx context.Context, store *ledger.Ledger) erro
 		})
 		return readErr
 	})
+	n.recovery.isBackupUnread = readErr != nil
 	if readErr != nil && durable.MayBeIntact(readErr) && n.anchor.IsLost() {
 		return fmt.Errorf("%w; give the server access to the file, which may have later epochs than its ledger", readErr)
 	}
@@ -250,7 +253,7 @@ func (n *node) recoverLedger(ctx context.Context, state *ledger.State, cause err
 }
 
 // finishRecovery deletes the ledgers that were set aside once the ledger is known to be the
-// archive's. Until then it ends the services if a damaged ledger is the only source of a later epoch.
+// archive's. Until then it ends the services if a damaged ledger or an unread backup is the only source of a later epoch.
 func (n *node) finishRecovery(ctx context.Context, s *Services) error {
 	for isReady := false; !isReady; {
 		select {
@@ -263,7 +266,7 @@ func (n *node) finishRecovery(ctx context.Context, s *Services) error {
 			if epoch >= n.anchor.RequiredEpoch() {
 				continue
 			}
-			if path := n.findLaterLedger(ctx, epoch, false); path != "" && !s.Catchup.IsImporting() && s.Ledger.Current().Header.Epoch == epoch {
+			if path := n.findLaterLedger(ctx, epoch, false); (path != "" || n.recovery.isBackupUnread) && !s.Catchup.IsImporting() && s.Ledger.Current().Header.Epoch == epoch {
 				n.recovery.retryPath, n.recovery.retryCount = path, n.recovery.retryCount+1
 				return errRetryDamagedLedger
 			}
