@@ -131,7 +131,7 @@ func New(archive *Archive, options Options) (*Client, error) {
 		pages:      newPageCache(options.CacheBytes), readLookups: newLookupLimiter(), onUnconfirmed: options.OnUnconfirmed,
 	}
 	c.members.Store(c.genesis.Members)
-	guard.ListVoterPrefixes = c.listVoterPrefixes
+	guard.ListVoterPrefixes = c.ListVoterPrefixes
 	c.downloader = download.New(download.Options{
 		ArchiveID: c.archiveID, TLS: options.TLS, DialContext: options.DialContext, Guard: guard, BusyTimeout: options.BusyTimeout, OnWrongBytes: c.handleWrongBytes,
 	})

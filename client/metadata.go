@@ -126,9 +126,9 @@ func (c *Client) lookupPaths(ctx context.Context, header certificate.Header, pat
 	return proof, nil
 }
 
-// listVoterPrefixes returns the network prefixes of the checkpoint's voters, or nil if no server sends the membership
+// ListVoterPrefixes returns the network prefixes of the checkpoint's voters, or nil if no server sends the membership
 // within furtherAnswerTimeout. A request to a private address waits for this call, so its hedge to a seed answers.
-func (c *Client) listVoterPrefixes() (prefixes []netip.Prefix) {
+func (c *Client) ListVoterPrefixes() (prefixes []netip.Prefix) {
 	fetched := make(chan *membership.Membership, 1)
 	c.startBackground(func(ctx context.Context) {
 		ctx, cancel := context.WithTimeout(ctx, furtherAnswerTimeout)

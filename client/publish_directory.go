@@ -91,12 +91,19 @@ func (c *Client) fetchDirectory(ctx context.Context) (map[ServerID]download.Mirr
 	return tally.resolveDisputes(fetchSigned), ctx.Err()
 }
 
-// resolveDisputes returns the directory. fetchSigned is called only if the answers disagree.
+// resolveDisputes returns the directory. fetchSigned is called only if the answers disagree, or most of them omit a server.
 func (t *directoryTally) resolveDisputes(fetchSigned func() meshView) map[ServerID]download.Mirror {
 	for id, mirror := range t.directory {
 		mirror.Verified = t.verifiedCounts[id] > t.unverifiedCounts[id]
 		isURLDisputed, isStateDisputed := t.isDisputed(id)
 		// An answer omits a server that has no attestation, so one list alone could invent its URL and state.
+		if 2*(t.verifiedCounts[id]+t.unverifiedCounts[id]) <= t.answerCount && len(fetchSigned().latest) > 0 {
+			if _, isAttested := fetchSigned().latest[id]; !isAttested {
+				delete(t.directory, id)
+				continue
+			}
+			isURLDisputed = true
+		}
 		if mirror.Verified && 2*t.verifiedCounts[id] <= t.answerCount && len(fetchSigned().latest) > 0 {
 			mirror.Verified, isStateDisputed = false, true
 		}

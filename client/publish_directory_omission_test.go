@@ -5,6 +5,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
 
@@ -21,6 +22,29 @@ func TestOneListCannotVerifyAServerThatOthersOmit(t *testing.T) {
 		}
 		if actual := tally.resolveDisputes(func() meshView { return signed }); actual[forged.ID].Verified || !actual[online.ID].Verified {
 			t.Errorf("answers=%v: directory=%v, expected only the online server to be verified", answers, actual)
+		}
+	}
+}
+
+func TestOneListCannotSupplyTheURLOfAServerWithoutAnAttestation(t *testing.T) {
+	online := protocol.Mirror{ID: ServerID{1}, URL: "https://online.example", Verified: true}
+	joined := protocol.Mirror{ID: ServerID{2}, URL: "https://joined.example"}
+	statement := attestation.Statement{UnixMilli: 1, PublicURL: "https://signed.example"}
+	attested, err := attestation.Sign(signing.GenerateKey(), signing.Hash{}, statement)
+	if err != nil {
+		t.Fatal(err)
+	}
+	signed := meshView{latest: map[ServerID]attestation.Verified{online.ID: {}, joined.ID: attested}}
+	for _, isVerified := range []bool{false, true} {
+		forged := protocol.Mirror{ID: ServerID{3}, URL: "https://forged.example", Verified: isVerified}
+		tally := directoryTally{
+			directory: map[ServerID]download.Mirror{}, reportCounts: map[download.Mirror]int{}, verifiedCounts: map[ServerID]int{}, unverifiedCounts: map[ServerID]int{},
+		}
+		for _, answer := range [][]protocol.Mirror{{forged, online}, {online, joined}, {online}} {
+			tally.addAnswer(answer)
+		}
+		if actual := tally.resolveDisputes(func() meshView { return signed }); len(actual) != 2 || actual[joined.ID].URL != statement.PublicURL {
+			t.Errorf("forged=%v: directory=%v, expected only the servers with an attestation, at their signed URLs", forged, actual)
 		}
 	}
 }

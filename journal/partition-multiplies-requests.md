@@ -73,3 +73,9 @@ They recovered no sooner at this rate, in 7 s, where another run of 420af68 took
 With 68 voters, a server marks its answers for up to 0.8 s longer after a partition, unless a request asks for a confirmation.
 
 **Limits.** The waits that remain are those in which a confirmation may still come: 1.5 s beside a silent server, and 2.75 s before servers know that they are isolated. The full soak was not run with this fix.
+
+## Running clients
+
+When a partition begins in which no side can confirm, a running client's reads stall for about 3 s: `TestKnownIssueRunningClientStallsWhenAPartitionBegins`.
+The servers do not know yet that they are isolated, so the client cannot tell a failing poll from a slow one.
+A shorter wait was rejected, by reading: beside one cut-off server and slow honest ones, the client would return a replaced version that it now avoids.

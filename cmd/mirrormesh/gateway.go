@@ -90,7 +90,7 @@ func configureGatewayCache(size config.ByteSize) cache.Config {
 }
 
 // listServerURLs returns --server, if it is set, and then the servers of the archive file, with the guard that trusts them.
-func listServerURLs(global *globalOptions) ([]string, *dialguard.Guard, error) {
+func listServerURLs(global *globalOptions, archive *client.Client) ([]string, *dialguard.Guard, error) {
 	path, err := global.requireArchiveFile()
 	if err != nil {
 		return nil, nil, err
@@ -100,6 +100,7 @@ func listServerURLs(global *globalOptions) ([]string, *dialguard.Guard, error) {
 		return nil, nil, err
 	}
 	guard := dialguard.New(file.ServerURLs, global.serverURL)
+	guard.ListVoterPrefixes = archive.ListVoterPrefixes
 	if global.serverURL == "" {
 		return file.ServerURLs, guard, nil
 	}

@@ -98,7 +98,7 @@ func (p *gatewayProcess) serveAdmin(ctx context.Context, listener net.Listener) 
 }
 
 func runGateway(command *cobra.Command, global *globalOptions, options *gatewayOptions, archive *client.Client) error {
-	serverURLs, guard, err := listServerURLs(global)
+	serverURLs, guard, err := listServerURLs(global, archive)
 	if err != nil {
 		return err
 	}

@@ -240,3 +240,12 @@ func TestStatusExplainsStallAndRisk(t *testing.T) {
 		"operator-3, server server-3: No recent attestation.", "fragile (2 holders", "1 shard copies running")
 	f.checkContains(f.run(exitSuccess, "status", "--json"), `"quorum_margin": -1`, `"epoch": 1`)
 }
+
+func TestGetTreeRefusesADirectoryThatItWouldRemoveAsAProbe(t *testing.T) {
+	f := newReaderFixture(t, 1)
+	f.publishUnder("tree", map[string][]byte{"a/.mirrormesh-probe.part/file": {1}, "a/.mirrormesh-other.part/file": {2}})
+	for range 2 {
+		f.checkContains(f.run(exitFailure, "get", "-r", "tree", "-o", "copy"), "reserved")
+		f.checkTree("copy", map[string][]byte{"a/.mirrormesh-other.part/file": {2}})
+	}
+}

@@ -203,6 +203,11 @@ func (d *treeDownload) downloadFile(ctx context.Context, parent *parentDirectory
 	if topName, _, _ := strings.Cut(filePath, "/"); source.IsPartialName(topName) {
 		return result, newReservedNameError(topName)
 	}
+	for name := range strings.SplitSeq(filePath, "/") {
+		if strings.HasPrefix(name, probeName) && source.IsPartialName(name) { // orphanFinder would remove it.
+			return result, newReservedNameError(name)
+		}
+	}
 	result.isStaged, err = d.needsStaging(filePath)
 	if err != nil {
 		return result, convertNameError(err)

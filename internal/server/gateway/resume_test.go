@@ -90,3 +90,12 @@ func TestKnownIssueResumeAfterARestartContinuesAnotherVersion(t *testing.T) {
 	}
 	knownissue.ExpectFailure(t, status == http.StatusPreconditionFailed, "the resumed download of the first version got status=%d", status)
 }
+
+func TestKnownIssueWgetIsSentACopyWithALaterDateAgain(t *testing.T) {
+	catalog := newFakeCatalog()
+	server := startServer(t, catalog)
+	publish(catalog, "f", []byte("unchanged"), server)
+	server.expectStatus("/files/f", http.StatusOK)
+	actual := server.fetch("GET", "/files/f", "User-Agent", wgetAgent, "If-Modified-Since", time.Now().UTC().Format(http.TimeFormat))
+	knownissue.ExpectFailure(t, len(actual.body) == 0, "status=%d body=%q for a complete copy", actual.status, actual.body)
+}

@@ -107,9 +107,14 @@ func parseKeyQuery(parameters url.Values, epoch uint64) (keyQuery, error) {
 
 // parseMarker returns the key and epoch of a NextMarker. Any other marker is a key in defaultEpoch.
 func parseMarker(marker string, defaultEpoch uint64) (key string, epoch uint64) {
-	key, epochText, _ := strings.Cut(marker, markerSeparator)
+	key, epochText, isFound := strings.Cut(marker, markerSeparator)
+	var unescapeErr error
+	if !isFound { // boto3 returns NextMarker without decoding it if its caller has chosen the encoding.
+		key, epochText, _ = strings.Cut(marker, httpwire.EscapePath(markerSeparator))
+		key, unescapeErr = url.PathUnescape(key)
+	}
 	epoch, err := strconv.ParseUint(epochText, 10, 64)
-	if err != nil {
+	if err != nil || unescapeErr != nil {
 		return marker, defaultEpoch
 	}
 	return key, epoch

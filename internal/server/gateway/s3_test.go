@@ -97,7 +97,8 @@ func TestS3MarkerStaysInOneEpoch(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			for marker, expected := range map[string][]string{firstKey: {"b", "c"}, nextMarker: {"c"}} {
+			// boto3 does not decode NextMarker if its caller has chosen the encoding.
+			for marker, expected := range map[string][]string{firstKey: {"b", "c"}, nextMarker: {"c"}, first.NextMarker: {"c"}} {
 				if actual, _ := server.fetchKeys(url.Values{"marker": {marker}, "delimiter": {"/"}}); !slices.Equal(actual, expected) {
 					t.Errorf("encoding=%q marker=%.20q: second page = %q, expected %q", encoding, marker, actual, expected)
 				}
