@@ -109,6 +109,63 @@ func TestAdoptedTreesKeepTheReserveAndContinueOnALargerVolume(t *testing.T) {
 	requireEqual(t, "linkCount on a larger volume", h.countFiles("objects"), len(objects))
 }
 
+func TestChangedTimesAndPathsKeepTheirLinksAtTheReserve(t *testing.T) {
+	h, root := newHarness(t), t.TempDir()
+	objects := append(h.newObjects(3, largeSize), h.newObjects(2, 100)...)
+	directory := filepath.Join(root, "2")
+	h.writeAdoptedFiles(directory, objects)
+	h.config.AdoptDirectories = []string{root}
+	h.open()
+	requireError(t, h.Adopt(t.Context()), nil)
+	h.config.FileSystem = exhaustedVolume{objectstore.OS}
+	h.open()
+	for index := range objects {
+		requireError(t, os.Chtimes(filepath.Join(directory, fmt.Sprint(index)), time.Time{}, time.Now().Add(time.Hour)), nil)
+	}
+	requireError(t, h.Adopt(t.Context()), nil)
+	for _, name := range []string{"1", "3"} {
+		requireError(t, os.Rename(directory, filepath.Join(root, name)), nil)
+		directory = filepath.Join(root, name)
+		requireError(t, h.Adopt(t.Context()), nil)
+		requireEqual(t, "linkCount and treeCount in "+name, [2]int{h.countFiles("objects"), h.countFiles("trees")}, [2]int{5, 3})
+	}
+	requireError(t, os.Remove(filepath.Join(directory, "4")), nil)
+	h.writeAdoptedFiles(filepath.Join(root, "4"), append(h.newObjects(1, largeSize), h.newObjects(2, 100)...))
+	requireError(t, h.Adopt(t.Context()), objectstore.ErrFull)
+	requireEqual(t, "linkCount and treeCount with new files", [2]int{h.countFiles("objects"), h.countFiles("trees")}, [2]int{5, 3})
+}
+
+// exhaustedVolume has no space beyond its reserve.
+type exhaustedVolume struct{ objectstore.FileSystem }
+
+func (exhaustedVolume) DiskSpace(string) (availableBytes, totalBytes int64, _ error) {
+	return 1 << 20, 1 << 30, nil
+}
+
+// inodeCache takes the spare inodes of disk until it is emptied.
+type inodeCache struct {
+	disk       *limitedFileSystem
+	inodeCount int64
+}
+
+func (c *inodeCache) DiskBytes() int64 { return c.inodeCount * 4096 }
+
+func (c *inodeCache) Shrink(maxBytes int64) {
+	for ; c.DiskBytes() > maxBytes; c.inodeCount-- {
+		c.disk.linkCount.Add(-1)
+	}
+}
+
+func TestCacheYieldsItsInodesToAdoption(t *testing.T) {
+	h, root, disk := newHarness(t), t.TempDir(), &limitedFileSystem{FileSystem: objectstore.OS, hasInodeLimit: true}
+	h.writeAdoptedFiles(root, h.newObjects(5, 100))
+	h.config.AdoptDirectories, h.config.FileSystem = []string{root}, disk
+	h.open()
+	h.SetCache(&inodeCache{disk, disk.linkCount.Add(totalInodeCount - 3)})
+	requireError(t, h.Adopt(t.Context()), nil)
+	requireEqual(t, "linkCount", h.countFiles("objects"), 5)
+}
+
 func TestQuotaDoesNotLimitAdoption(t *testing.T) {
 	h, root := newHarness(t), t.TempDir()
 	objects := h.newObjects(4, largeSize)

@@ -63,9 +63,18 @@ func (s *Store) readLink(kind string, id content.ID) (string, error) {
 // hashes of the missing one, and returns an error. It skips the files whose links and trees would exceed
 // the volume's reserve, and the error then wraps [ErrFull]. One call runs at a time.
 func (s *Store) Adopt(ctx context.Context, directories []string, hooks AdoptHooks) error {
+	var freed freedReserve
+	err := s.walkDirectories(ctx, directories, hooks, &freed)
+	if errors.Is(err, ErrFull) && freed.linkCount > 0 { // A moved file may precede its old path.
+		err = s.walkDirectories(ctx, directories, hooks, &freed)
+	}
+	return err
+}
+
+func (s *Store) walkDirectories(ctx context.Context, directories []string, hooks AdoptHooks, freed *freedReserve) error {
 	isNewList := !s.HasAdopted(directories)
 	roots, rootsErr := resolveRoots(directories)
-	walk := &adoptWalk{ctx: ctx, store: s, hooks: hooks, isNewList: isNewList, roots: roots, missingRoots: locateMissingRoots(directories)}
+	walk := &adoptWalk{ctx: ctx, store: s, hooks: hooks, isNewList: isNewList, roots: roots, missingRoots: locateMissingRoots(directories), freed: freed}
 	err := walk.begin()
 	if err != nil && isNewList { // The links of a removed directory may be what fills the volume.
 		err = walk.withdrawOutsideRoots()
@@ -121,6 +130,9 @@ type adoptWalk struct {
 	// unlinkedCount files were skipped for lack of space, the last with spaceErr.
 	unlinkedCount int64
 	spaceErr      error
+	freed         *freedReserve
+	// isInReserve means that the last call of reserveSpace found no space beyond the volume's reserve.
+	isInReserve bool
 	// restoredIDs is the next argument of AdoptHooks.OnRestoredLinks.
 	restoredIDs []content.ID
 }
@@ -135,18 +147,6 @@ func (w *adoptWalk) begin() (err error) {
 	}
 	w.index, err = w.store.openAdoptIndex()
 	return err
-}
-
-// reserveSpace reports whether a link and a tree of treeBytes fit on the volume. The caller then releases treeBytes.
-// The quota does not apply, since an adopter chooses it without regard to its adopted files.
-func (w *adoptWalk) reserveSpace(treeBytes int64) bool {
-	if err := w.store.CheckReserve(treeBytes); err != nil {
-		w.unlinkedCount, w.spaceErr = w.unlinkedCount+1, err
-		return false
-	}
-	w.store.space.reservedBytes.Add(treeBytes)
-	w.store.ShrinkCache()
-	return true
 }
 
 func (w *adoptWalk) visit(path string, entry fs.DirEntry, err error) error {
@@ -216,7 +216,7 @@ func (w *adoptWalk) adoptFile(file *adoptedFile) error {
 // hashFile passes the ID of file, and the temporary file of its tree if it has one, to onHashed.
 // A file that cannot be read now, or has no space, is tried at the next walk.
 func (w *adoptWalk) hashFile(file *adoptedFile, onHashed func(id content.ID, treePath string) error) error {
-	treeBytes := Footprint(file.Size) - roundToBlocks(file.Size)
+	treeBytes := computeTreeBytes(file.Size)
 	if !w.reserveSpace(treeBytes) {
 		return nil
 	}
@@ -283,6 +283,7 @@ func (w *adoptWalk) link(file *adoptedFile, treePath string) error {
 	if err := s.installLink(file, treePath); err != nil {
 		return fmt.Errorf("link %s: %w", file.Path, markFull(err))
 	}
+	w.recordUsedSpace(file, treePath != "")
 	w.hooks.OnLink(id)
 	return nil
 }
@@ -320,9 +321,14 @@ func (w *adoptWalk) discardEntry(file *adoptedFile) error {
 // withdraw removes the links to a file that changed or disappeared.
 func (w *adoptWalk) withdraw(file *adoptedFile) error {
 	w.isChanged = true
+	freed := w.measureFreedReserve(file.ID)
 	wasLinked, err := w.store.removeLinks(file)
 	if !wasLinked {
 		return err
+	}
+	if err == nil {
+		w.freed.linkCount += freed.linkCount
+		w.freed.treeBytes += freed.treeBytes
 	}
 	w.counts.WithdrawnCount++
 	return errors.Join(err, w.hooks.OnUnlink(file.ID))

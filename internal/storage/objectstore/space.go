@@ -131,6 +131,9 @@ func (s *Store) HasSpareInodes() bool {
 // CheckReserve returns an error that wraps [ErrFull] unless the volume has byteCount and one block beyond its reserve, and spare inodes.
 // It precedes the writes that reserveObject does not count.
 func (s *Store) CheckReserve(byteCount int64) error {
+	if s.space.getCacheBytes() > 0 && !s.HasSpareInodes() { // The cache grows to the same limit.
+		(*s.space.cache.Load()).Shrink(0)
+	}
 	if err := s.RefreshSpace(); err != nil {
 		return err
 	}
