@@ -6,6 +6,6 @@ Found by the fourth operations tester, a model. After root had restored `objects
 
 **Fix.** Every 30 s the server checks its access to the object directories, and confirms a refusal by trying to create a file. It is full while one refuses, so `status`, repair and the alert see it, and `doctor` fails with the path.
 
-**Test.** `TestServerIsFullWhileAnObjectDirectoryRefusesWrites` uses the new check, so it does not compile without the fix. The script showed the bug for the tester, and passes with and without `--control`.
+**Test.** `TestServerIsFullWhileAnObjectDirectoryRefusesWrites` was seen to fail when a refusal no longer made the server full. The script showed the bug for the tester, and passes with and without `--control`.
 
 **Cost.** 773 `access` calls in 30 s. One such directory of 256 makes the server full. Among 3 operators it then still stored 10 of 10 new files, and every `publish` succeeded.

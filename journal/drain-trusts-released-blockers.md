@@ -1,13 +1,15 @@
-# `drain` trusted holders of 420af68 that block a file
+# `drain` trusts holders of 420af68 that block a file (open)
 
 Found by the fourth operations tester, a model. In an archive of format 2, three holders ran 420af68 and blocked a file. `drain` called the only other one safe to switch off.
 
-**Cause.** That release attests no blocks or caps, and the command stated that condition only in format 1.
+**Cause.** That release attests no blocks or caps, so the attestation of such a holder equals that of one without a block.
 
-**Fix.** It states the condition below format 3, as `refusals_unknown` in JSON, and names the upgrade that ends it. An attestation of such a holder equals that of one without a block.
-Not counting any holder below format 3 would keep every drain from finishing.
+**What changed.** Below format 3 the command states that condition, as `refusals_unknown` in JSON, and names the upgrade that ends it (`TestDrainReportsWhichFlagsOtherHoldersMayOmit`).
+The script passes for that reason alone. The exit code stays 0, and the file is unreadable once the server stops, until a holder lifts its block.
 
-**Test.** `TestDrainReportsWhichFlagsOtherHoldersMayOmit` uses the new field, so it does not compile without the fix. The script passes with and without `--control`.
+**Why it stays open.** These were argued, and not built:
 
-**Cost.** The condition is also printed when every server is upgraded and the format is not. The exit code stays 0, as in format 1.
-If the operator then stops the server, the script's file is still unreadable: only the upgrade has the blocks checked.
+- Not counting holders that may run that release keeps every drain among them from finishing, although it finished before the upgrade.
+- Asking each holder for each file takes up to 2 million requests a holder, and does not show how much of a monthly cap is left.
+
+`TestKnownIssueDrainReliesOnBlockersOfAnEarlierRelease` shows it.

@@ -4,5 +4,5 @@ Found by the fourth operations tester, a model. After one `ENOSPC` during the re
 
 **Cause.** The server stopped checking links after the first walk of an empty list, even a failed one.
 
-**Fix** and test are those of [the full volume](full-volume-keeps-adoption.md): the links are removed, and reads check them until a walk succeeds. No test covers that check alone.
+**Fix** and test are those of [the full volume](full-volume-keeps-adoption.md): the links are removed, and reads check them until a walk succeeds. `TestLinkIsNotReadAfterItsDirectoryFailedToBeRemoved` was seen to fail without that check.
 The script passes with and without `--control`.

@@ -6,4 +6,4 @@ Found by the fourth operations tester, a model. With two `scrub` commands at onc
 
 **Fix.** Each call returns the status that it read while it held the slot.
 
-**Test.** `TestConcurrentScrubsAndWalksReportTheirOwnCounts` uses the new results, so it does not compile without the fix. The script passes with and without `--control`. **Cost.** None.
+**Test.** `TestConcurrentScrubsAndWalksReportTheirOwnCounts` depends on a race. With the status read after the slot's release, it failed in 6 of 20 runs, and in 8 of 10 with `-race`. The script passes with and without `--control`. **Cost.** None.

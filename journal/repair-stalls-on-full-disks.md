@@ -94,3 +94,14 @@ A model of the script's placement counted what each side needs: 4 copies of each
 **No fix can exist:** such a side can reach 4 copies only by deleting a pinned object, which the design promises that only a purge does. Nor can the pin end early. In one execution the publisher has discarded its receipt.
 In another, a second `publish` of the same bytes holds the identical receipt and submits it later. The signer cannot tell them apart, and in the second, auditors would fail it for a false receipt. Revoking the receipt needs a quorum, and repair may need none.
 Fewer pins for each upload would make it rarer, and were not tried.
+
+### Releasing the pin of a certified upload
+
+A later build released each pin whose objects were all live, before a displacement. `TestKnownIssuePinnedCopyMakesNoRoomForARepair` then passed. But the ledger accepted the same receipt for a second path after the deletion,
+so that save counted a copy that did not exist. `TestReceiptOfACertifiedUploadCanSaveAnotherPath` failed with that build, which was not kept.
+
+These variants were argued, and not built:
+
+- **After a cancellation.** It expires publications, and no receipt. A new publication may carry the old receipts.
+- **Voters refuse a used receipt.** The rules accept it, so a quorum of voters of an earlier build would still certify it, and a holder cannot tell what they run.
+  A voter that imported its ledger has not seen the earlier change sets either. It takes a certified rule, and so a new format.

@@ -145,8 +145,8 @@ func (n *node) buildStorage(s *Services) (err error) {
 			}
 			return s.catalog.FindNewerPurges(ctx, state)
 		},
-		FindCertificate: s.Catchup.Certificate,
-		Ready:           s.Catchup.Ready(), Inbound: s.inbound, FileSystem: n.options.ObjectFileSystem, Logger: n.logger, Metrics: s.metrics,
+		FindCertificate: s.Catchup.Certificate, HasUnlinkedLostFiles: n.hasUnreportedLedger,
+		Ready: s.Catchup.Ready(), Inbound: s.inbound, FileSystem: n.options.ObjectFileSystem, Logger: n.logger, Metrics: s.metrics,
 	})
 	if err != nil {
 		return err

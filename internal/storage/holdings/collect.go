@@ -16,8 +16,9 @@ func (s *Service) runCollector(ctx context.Context) {
 	ready := s.config.Ready
 	for {
 		s.logFailure("measure free space", s.store.RefreshSpace())
-		state := s.config.Ledger.Current()
-		s.logFailure("delete orphans", s.afterRemoval(s.store.ExpirePins(state.Header.Epoch, s.isDisposable)))
+		if s.config.HasUnlinkedLostFiles == nil || !s.config.HasUnlinkedLostFiles() {
+			s.logFailure("delete orphans", s.afterRemoval(s.store.ExpirePins(s.getLedgerEpoch(), s.isDisposable)))
+		}
 		s.suspended.abortIf(s.isAbandoned)
 		s.collectPurges(ctx)
 		s.logFailure("list quarantined objects", s.findQuarantined())

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/backoff"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
@@ -342,14 +344,15 @@ func (s *Service) recount(ctx context.Context) error {
 
 // checkAtStart scans the store if its directories changed after the state was saved: files were
 // deleted or restored while the server was down, or it crashed with writes that it had not counted.
-func (s *Service) checkAtStart(ctx context.Context) error {
+func (s *Service) checkAtStart(ctx context.Context) {
 	var needsRecovery, isStateStale bool
 	s.withLock(func() { needsRecovery, isStateStale = s.needsRecovery, s.claimScanRequestCount > 0 })
 	if isStateStale {
 		s.claimScanTrigger.fire()
 	}
-	if needsRecovery {
-		return s.recoverState(ctx)
+	for failureCount := 0; needsRecovery && s.logFailure("check storage at start", s.recoverState(ctx)); failureCount++ {
+		if wakeup.Sleep(ctx, backoff.ComputeDelay(s.config.Policy.AttestationInterval, maxRecoveryRetryDelay, failureCount)) != nil {
+			return
+		}
 	}
-	return nil
 }

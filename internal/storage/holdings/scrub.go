@@ -176,6 +176,9 @@ func (s *Service) scrubPrefix(prefix byte, onRead writerFunc, onObject func(isDa
 			return err
 		} else if isRestored {
 			s.logger.Info("quarantined object is intact and was restored", "id", id)
+			if s.isLink(id) {
+				s.recordLink(id)
+			}
 			s.updateClaims(func(*claims) { s.recordStored(id) })
 			s.scanTrigger.fire()
 		}

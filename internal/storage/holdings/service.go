@@ -65,6 +65,9 @@ type Config struct {
 	FindUncommittedPurges func(ctx context.Context, state *ledger.State) (map[content.ID]uint64, error)
 	// FindCertificate, if set, returns the certificate of a past epoch, also of one that the ledger skipped.
 	FindCertificate func(ctx context.Context, epoch uint64) (certificate.Certificate, error)
+	// HasUnlinkedLostFiles, if set, reports whether the objects of expired pins may be saves of an abandoned history
+	// that have no other name yet. No pin is released meanwhile.
+	HasUnlinkedLostFiles func() bool
 	// QuotaBytes bounds the space of objects and temporary files; 0 is the disk, less a reserve.
 	QuotaBytes int64
 	// AdoptDirectories are existing trees whose files are served in place and never modified.
@@ -226,7 +229,7 @@ func (s *Service) Run(ctx context.Context) error {
 	group.Go(func() {
 		s.runOnTrigger(ctx, s.treeTrigger, policy.AttestationInterval, "rebuild absent trees", s.rebuildTrees)
 	})
-	group.Go(func() { s.logFailure("check storage at start", s.checkAtStart(ctx)) })
+	group.Go(func() { s.checkAtStart(ctx) })
 	group.Wait()
 	s.logFailure("save storage state", s.saveState())
 	return nil

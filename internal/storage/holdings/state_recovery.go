@@ -6,12 +6,16 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
 )
 
-// recoverState rebuilds what the state file held. Until it succeeds, each start repeats it.
+// maxRecoveryRetryDelay keeps a lasting error from making recoverState read the store continuously.
+const maxRecoveryRetryDelay = time.Hour
+
+// recoverState rebuilds what the state file held. It is repeated until it succeeds, also by each start.
 func (s *Service) recoverState(ctx context.Context) error {
 	if err := errors.Join(s.recoverOccupiedShards(ctx), s.recount(ctx)); err != nil {
 		return err

@@ -19,7 +19,11 @@ type drainFixture struct {
 }
 
 func newDrainFixture(operatorCount int) *drainFixture {
-	genesis := membershiptest.New(operatorCount, operatorCount).Genesis
+	return newDrainFixtureOf(membershiptest.New(operatorCount, operatorCount))
+}
+
+func newDrainFixtureOf(archive membershiptest.Archive) *drainFixture {
+	genesis := archive.Genesis
 	f := &drainFixture{now: time.Unix(1e9, 0)}
 	inventory := attestation.Inventory{Shards: attestation.NewShardSet(0)}
 	for index, server := range genesis.Members.Servers {

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger/ledgertest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
@@ -41,4 +42,12 @@ func TestKnownIssueMemberReadsASmallRestoredLink(t *testing.T) {
 	}
 	actual, _ := f.HandleReadDamaged(t.Context(), f.config.Server, object.ID[:])
 	knownissue.ExpectFailure(t, !bytes.Equal(actual, privateBytes), "a member got byteCount=%d of a private file", len(actual))
+}
+
+// The other holders run 420af68 and block the file. That release attests no flags for a block.
+func TestKnownIssueDrainReliesOnBlockersOfAnEarlierRelease(t *testing.T) {
+	f := newDrainFixtureOf(membershiptest.NewFormat2(4, 4))
+	f.attestAfter(time.Minute, 1, 2, 3)
+	isHeld := f.CheckDrain().IsHeldElsewhere(content.ID{}, 0)
+	knownissue.ExpectFailure(t, !isHeld, "isHeldElsewhere=%t for a file that no other holder sends", isHeld)
 }

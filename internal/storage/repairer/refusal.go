@@ -28,7 +28,13 @@ type blockScan struct {
 // of it, or it exceeds what the monthly cap leaves to readers. Other servers then do not rely on this copy. It does no I/O.
 func (s *Service) MarkRefusedShards(flags attestation.ShardFlags) attestation.ShardFlags {
 	refused := s.refusedShards.Load()
-	if refused == nil || len(*refused) == 0 || !s.config.Ledger.Current().Members.HasFormat(2) {
+	if refused == nil { // Until the first scan has succeeded, any shard may have a blocked file.
+		refused = new(s.listCappedShards())
+		if s.blocked.Load() != nil {
+			refused = new(s.listShardsAbove(-1))
+		}
+	}
+	if len(*refused) == 0 || !s.config.Ledger.Current().Members.HasFormat(2) {
 		return flags
 	}
 	return attestation.ShardFlags{Linked: flags.Linked.With(*refused...), Oversized: flags.Oversized.With(*refused...)}
@@ -38,22 +44,34 @@ func (s *Service) MarkRefusedShards(flags attestation.ShardFlags) attestation.Sh
 func (s *Service) trackRefusals(ctx context.Context) {
 	var scan blockScan
 	for {
-		if err := s.updateBlockScan(ctx, &scan); err != nil && ctx.Err() == nil {
+		err := s.updateBlockScan(ctx, &scan)
+		if err != nil && ctx.Err() == nil {
 			s.config.Logger.Warn("cannot find the blocked files", "error", err)
 		}
-		refused := slices.Clone(scan.shards)
-		if remainingBytes, isCapped := s.config.GetMonthlyBudget(); isCapped {
-			for shard := range uint32(s.config.Policy.ShardCount()) {
-				if s.config.Ledger.ShardSummary(shard).ByteCount > remainingBytes {
-					refused = append(refused, shard)
-				}
-			}
+		if err == nil || s.refusedShards.Load() != nil {
+			s.refusedShards.Store(new(slices.Concat(scan.shards, s.listCappedShards())))
 		}
-		s.refusedShards.Store(&refused)
 		if wakeup.Sleep(ctx, s.pollInterval) != nil {
 			return
 		}
 	}
+}
+
+func (s *Service) listCappedShards() []uint32 {
+	if remainingBytes, isCapped := s.config.GetMonthlyBudget(); isCapped {
+		return s.listShardsAbove(remainingBytes)
+	}
+	return nil
+}
+
+// listShardsAbove returns the shards whose live files exceed byteCount.
+func (s *Service) listShardsAbove(byteCount int64) (shards []uint32) {
+	for shard := range uint32(s.config.Policy.ShardCount()) {
+		if s.config.Ledger.ShardSummary(shard).ByteCount > byteCount {
+			shards = append(shards, shard)
+		}
+	}
+	return shards
 }
 
 // updateBlockScan leaves scan unchanged after an error.
