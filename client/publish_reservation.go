@@ -13,6 +13,9 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
+// reservationTimeoutFactor covers one attempt of an update on a slow link, which no timeout ends while it progresses.
+const reservationTimeoutFactor = 10
+
 // reservation asks other calls to postpone their changes of an update's paths. A precondition also covers excluded paths and those
 // between source paths, so their writers could otherwise refuse every attempt. It only ends contention, and protects nothing.
 type reservation struct {
@@ -43,10 +46,10 @@ func (r *reservation) releasePaths() {
 	}
 }
 
-// waitForReservations repeats request, a registration with result, while a running call reserves its paths, for at most p.Timeout.
+// waitForReservations repeats request, a registration with result, while a running call reserves its paths, for at most reservationTimeoutFactor times p.Timeout.
 // A call that has a reservation waits for none, so no two wait for each other.
 func (p *publication) waitForReservations(ctx context.Context, request protocol.IntentRequest, result protocol.IntentResult) error {
-	waitContext, cancel := context.WithTimeout(ctx, p.Timeout)
+	waitContext, cancel := context.WithTimeout(ctx, max(p.Timeout, reservationTimeoutFactor*p.Timeout)) // The product may overflow.
 	defer cancel()
 	isRenewed := func(intent undecidedIntent) bool { return time.Since(intent.renewalTime) < maxIntentAge }
 	// No failure stops the save.

@@ -8,4 +8,4 @@
 
 **Test,** seen to fail: `TestReplayRenewsNoReservation`. The script passes unchanged, with and without `--control` (one run each).
 
-**Cost.** None known. By reading, a voter or server that lies about the age can still delay such a command by its timeout.
+**Cost.** None known. By reading, a voter or server that lies about the age can still delay such a command, for [10 times its timeout](writer-starves-slow-update.md).

@@ -88,6 +88,19 @@ func TestVoterBehindItsAnchorImportsNoLostHistory(t *testing.T) {
 	})
 }
 
+func TestVoterBehindItsAnchorFollowsAnotherVoter(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		followed, recovered, resetAt := createRecovery(t, false)
+		mesh := newMesh(t)
+		voter := joinServer(t, mesh, 0, ledgertest.Open(t, archive), nil)
+		voter.anchor.recordReset(resetAt)
+		voter.anchor.save(t.Context(), recovered.Current().Checkpoint(), nil)
+		if err := voter.fetchFromPeer(t, joinServer(t, mesh, 1, followed, nil)); err != nil || voter.ledger.Current().Header != followed.Current().Header {
+			t.Errorf("fetchNewerEpoch = %v at epoch=%d, expected the other voter's history", err, voter.getEpoch())
+		}
+	})
+}
+
 func TestNoCertificateIsFetchedFromALostHistory(t *testing.T) {
 	for _, lostEpochCount := range []int{3, 2 * maxReplayedEpochCount, 3 * maxReplayedEpochCount} {
 		synctest.Test(t, func(t *testing.T) {

@@ -163,7 +163,11 @@ func (s *Service) fetchSnapshot(ctx context.Context, state *ledger.State, base c
 		}
 		if anchor := s.anchor.getCheckpoint(); s.getEpoch() < anchor.Header.Epoch {
 			s.verifyAnswer(func() { _, err = anchor.Advance(s.ledger.ArchiveID(), response.Chain) })
-			return response, cmp.Or(err, s.anchor.checkAnchorDescent(checkpoint.Header))
+			// The voters may have followed that history, or have a wrong clock. A refusal could then keep them from a quorum.
+			if err == nil && !slices.Contains(anchor.Voters, peer) {
+				err = s.anchor.checkAnchorDescent(checkpoint.Header)
+			}
+			return response, err
 		}
 		if err := s.checkEndedHistory(response, peer); err != nil {
 			return snapshotResponse{}, err

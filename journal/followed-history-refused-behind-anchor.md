@@ -1,0 +1,11 @@
+# A voter behind its anchor refused the history that the other voter had followed
+
+**Found by** the recovery reviewer, a model, on real processes. After a recovery without a save, one of two voters followed the returning history. The other had a new data disk, and refused it for good, which stopped saving. A regression of db79d18.
+
+**Cause.** The [test for a lost history](voter-behind-anchor-imports-lost-history.md) cannot see whether files have changed since the recovery.
+
+**Fix,** by the saving fixer, a model. It does not apply if one of the anchor's voters sends the history.
+
+**Test,** seen to fail: `TestVoterBehindItsAnchorFollowsAnotherVoter`. The script passes unchanged, with and without `--control` (one run each).
+
+**Cost.** By reading, a voter that missed the recovery can give such a server the lost history, as before db79d18. It leaves that if enough other voters refuse it. A sole voter is not affected.
