@@ -27,6 +27,8 @@ type discovery struct {
 	request   singleFlight
 	// requestedAt belongs to the caller that runs request.
 	requestedAt time.Time
+	// mirrors holds the discovered servers until a holder map comes with a confirmation.
+	mirrors atomic.Pointer[[]download.Mirror]
 }
 
 // askWithDiscovery calls ask. If that reports !isCurrent and the seeds name further servers, it calls ask again.
@@ -70,6 +72,20 @@ func (c *Client) discoverServers(ctx context.Context) {
 	answer, err := protocol.ParseAnswer(data)
 	mirrors := convertMirrors(answer.Directory, len(answer.Directory))
 	if err == nil && slices.ContainsFunc(mirrors, func(mirror download.Mirror) bool { return !c.servers.isSeed(mirror.URL) }) {
+		c.discovery.mirrors.Store(&mirrors)
 		c.servers.setLearned(mirrors, schedule.SelectCaches(mirrors))
 	}
+}
+
+// appendDiscovered returns mapped, followed by the discovered servers that it omits, as a cut-off server's map does.
+func (d *discovery) appendDiscovered(mapped []download.Mirror) []download.Mirror {
+	discovered := d.mirrors.Load()
+	if discovered == nil {
+		return mapped
+	}
+	isMapped := map[string]bool{}
+	for _, mirror := range mapped {
+		isMapped[mirror.URL] = true
+	}
+	return slices.Concat(mapped, slices.DeleteFunc(slices.Clone(*discovered), func(mirror download.Mirror) bool { return isMapped[mirror.URL] }))
 }

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -59,5 +60,25 @@ func TestServersThatSignNothingConfirmWhileTheSeedIsDown(t *testing.T) {
 	mesh.Servers[0].Kill()
 	if _, err := reader.Resolve(t.Context(), "absent", 0); !errors.Is(err, client.ErrNotFound) {
 		t.Errorf("Resolve: err=%v, expected ErrNotFound", err)
+	}
+}
+
+func TestMapOfACutOffSeedKeepsTheDiscoveredServers(t *testing.T) {
+	t.Parallel()
+	mesh := startWithOneSeed(t)
+	seed := mesh.Servers[0]
+	mesh.Publish(map[string][]byte{"file": {1}})
+	isolateServers(seed)
+	seed.SetFault(rewriteAnswer(func(answer *protocol.Answer) {
+		answer.HolderMap = slices.DeleteFunc(answer.HolderMap, func(report protocol.MirrorShards) bool { return report.Mirror.URL != seed.URL })
+	}))
+	reader := openReader(t, mesh, client.Options{})
+	for version := range byte(3) {
+		reader.RefreshHolderMap(t.Context())
+		mesh.Publish(map[string][]byte{"file": {2 + version}})
+		if _, err := reader.Refresh(t.Context()); err != nil {
+			t.Fatalf("Refresh after mapCount=%d: %v", version+1, err)
+		}
+		checkRead(t, reader, "file", []byte{2 + version})
 	}
 }

@@ -170,13 +170,16 @@ func (c *Client) confirmWithHolderMap(ctx context.Context, isMapNeeded bool) {
 	result, err := c.askQuery(ctx, requireConfirmation(protocol.Query{WithHolderMap: isMapNeeded}))
 	if err == nil && isMapNeeded {
 		c.storeHolderMap(result.answer)
+		if result.isConfirmed && !c.isStale(result.header) {
+			c.discovery.mirrors.Store(nil)
+		}
 	}
 	if err == nil && (!result.isConfirmed || c.isStale(result.header)) {
 		_, _ = c.FindNewestEpoch(ctx) // If it fails, the checkpoint expires and a read reports the cause.
 	}
 	// A poll discovers the servers that a cut-off server's map omits only while c has learned none, so this follows it.
 	if holders := c.holders.Load(); holders != nil && (err == nil || c.servers.learned.Load() == nil) {
-		c.servers.setLearned(holders.mirrors, schedule.SelectCaches(holders.mirrors))
+		c.servers.setLearned(c.discovery.appendDiscovered(holders.mirrors), schedule.SelectCaches(holders.mirrors))
 	}
 }
 

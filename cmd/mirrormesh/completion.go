@@ -18,6 +18,14 @@ const (
         if (( ${#COMPREPLY[@]} > 0 )); then
             IFS=$'\n' read -ra COMPREPLY -d '' < <(printf "%q\n" "${COMPREPLY[@]}")
         fi
+        # A further entry keeps that prefix from ending inside an escape.
+        local prefix=${COMPREPLY[0]-} reply openEscape='(^|[^\\])(\\\\)*\\$'
+        for reply in "${COMPREPLY[@]}"; do
+            while [[ $reply != "$prefix"* ]]; do prefix=${prefix%?}; done
+        done
+        if [[ $prefix =~ $openEscape ]]; then
+            COMPREPLY+=("${prefix%?}")
+        fi
 `
 )
 

@@ -18,6 +18,7 @@ func TestBashCompletionQuotesEveryName(t *testing.T) {
 	const complete = `completions=("$@") cur=d/; __mirrormesh_handle_standard_completion_case; printf '<%s>' "${COMPREPLY[@]}"`
 	for expected, names := range map[string][]string{
 		"<d/\\`a\\ b\\`1><d/\\`a\\ b\\`2>": {"d/`a b`1", "d/`a b`2"}, `<d/\$\(a\)\;>`: {"d/$(a);"}, "<d/a><d/b/>": {"d/a", "d/b/"}, "<>": {"other"},
+		`<d/a\ ><d/a\(><d/a>`: {"d/a ", "d/a("}, `<d/\\a><d/\\b>`: {`d/\a`, `d/\b`},
 	} {
 		command := exec.CommandContext(t.Context(), "bash", append([]string{"-c", script.String() + complete, "bash"}, names...)...)
 		if actual, err := command.Output(); string(actual) != expected || err != nil {

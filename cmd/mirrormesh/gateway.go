@@ -86,7 +86,10 @@ func configureGatewayCache(size config.ByteSize) cache.Config {
 	if os.MkdirAll(directory, 0o700) != nil {
 		return cache.Config{} // Reads need no cache.
 	}
-	return cache.Config{Directory: filepath.Join(directory, "pieces"), CapacityBytes: int64(size), IdleTimeout: 10 * time.Minute}
+	return cache.Config{
+		Directory: filepath.Join(directory, "pieces"), CapacityBytes: int64(size), IdleTimeout: 10 * time.Minute,
+		GetSpareBytes: func() int64 { return int64(size) }, // The temporary files of responses count too.
+	}
 }
 
 // listServerURLs returns --server, if it is set, and then the servers of the archive file, with the guard that trusts them.

@@ -17,3 +17,10 @@ func TestGatewaysGuardKnowsTheVotersPrefixes(t *testing.T) {
 		t.Error("the guard has no prefixes, so behind a proxy it takes a private archive for public")
 	}
 }
+
+func TestCacheFlagBoundsAGatewaysTemporaryFiles(t *testing.T) {
+	t.Setenv(cacheDirectoryVariable, t.TempDir())
+	if actual := configureGatewayCache(1000); actual.GetSpareBytes == nil || actual.GetSpareBytes() != 1000 {
+		t.Error("expected spareBytes=1000, which the cache and the temporary files share")
+	}
+}
