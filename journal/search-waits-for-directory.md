@@ -18,3 +18,6 @@ so no seed decides the result. The directory's first 32 servers need no reservat
 **Runs.** On four shared cores, the subtest passed 30 of 30 times with the race detector, and the slowest of 768 traced reads took 8.5 s, of which its lookup took 4 s.
 
 **Cost.** While the directory is late, a search may ask known servers that a better-ranked holder would have spared. A holder that only the directory names is still asked after 3 s.
+
+**Left.** The worst order leaves about 0.6 s of the test's limit. The subtest later failed once under the race detector, at a load average of 50 to 90 on 32 cores.
+It then passed 38 of 38 runs, with the same range of times as ef5c8d4. The cause of that failure was not traced.
