@@ -24,7 +24,18 @@ type abandonedChangeFixture struct {
 	change         changeset.Change
 }
 
+// newAbandonedChangeFixture serves no intents, so only the pending log has the change.
 func newAbandonedChangeFixture(t *testing.T, path string) *abandonedChangeFixture {
+	t.Helper()
+	return abandonChange(t, path, false)
+}
+
+func newRegisteredChangeFixture(t *testing.T, path string) *abandonedChangeFixture {
+	t.Helper()
+	return abandonChange(t, path, true)
+}
+
+func abandonChange(t *testing.T, path string, hasIntents bool) *abandonedChangeFixture {
 	t.Helper()
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
@@ -37,7 +48,9 @@ func newAbandonedChangeFixture(t *testing.T, path string) *abandonedChangeFixtur
 		cancel()
 		return protocol.ChangeResult{}
 	})
-	f.network = serveIntents(t, f.mesh)
+	if hasIntents {
+		f.network = serveIntents(t, f.mesh)
+	}
 	newPublishStep("other", "wrong")(f.mesh) // The mock holders pass a spot check only of published bytes.
 	f.publisher = f.openPublisher(t, f.stateDirectory)
 	if _, err := f.publisher.Publish(ctx, []client.SourceFile{newSourceFile(path, "wrong")}, client.PublishOptions{Replace: true}); err == nil || pending.Load() == nil {

@@ -63,7 +63,7 @@ func interceptRoute(server *apitest.Server, route string, serve func(writer http
 
 func TestPublishCancelsTheAbandonedChangeOfAnotherMachine(t *testing.T) {
 	t.Parallel()
-	f := newAbandonedChangeFixture(t, "directory/file")
+	f := newRegisteredChangeFixture(t, "directory/file")
 	publishStoredFile(t, f.openPublisher(t, t.TempDir()), client.PublishOptions{})
 	if f.isChangeValid() {
 		t.Error("the abandoned change is valid after a publish with another state directory")
@@ -72,7 +72,7 @@ func TestPublishCancelsTheAbandonedChangeOfAnotherMachine(t *testing.T) {
 
 func TestDirectoryUpdateCancelsTheAbandonedAdditionOfAnotherMachine(t *testing.T) {
 	t.Parallel()
-	f := newAbandonedChangeFixture(t, "table/secret")
+	f := newRegisteredChangeFixture(t, "table/secret")
 	_, err := f.openPublisher(t, t.TempDir()).Publish(t.Context(), []client.SourceFile{newSourceFile("table/new", storedText)}, client.PublishOptions{Directory: "table"})
 	if err != nil || f.isChangeValid() {
 		t.Errorf("Publish = %v with isChangeValid=%t, expected nil and false", err, f.isChangeValid())
@@ -81,7 +81,7 @@ func TestDirectoryUpdateCancelsTheAbandonedAdditionOfAnotherMachine(t *testing.T
 
 func TestRetirementCancelsTheAbandonedAdditionOfAnotherMachine(t *testing.T) {
 	t.Parallel()
-	f := newAbandonedChangeFixture(t, "table/secret")
+	f := newRegisteredChangeFixture(t, "table/secret")
 	_, err := f.openPublisher(t, t.TempDir()).PlanRetirement(t.Context(), "table", client.RetireOptions{Recursive: true})
 	if !errors.Is(err, client.ErrNotFound) || f.isChangeValid() {
 		t.Errorf("PlanRetirement = %v with isChangeValid=%t, expected ErrNotFound and false", err, f.isChangeValid())
@@ -90,7 +90,7 @@ func TestRetirementCancelsTheAbandonedAdditionOfAnotherMachine(t *testing.T) {
 
 func TestPublishCancelsNothingForTheIntentOfOtherPaths(t *testing.T) {
 	t.Parallel()
-	f := newAbandonedChangeFixture(t, "secret")
+	f := newRegisteredChangeFixture(t, "secret")
 	if publishStoredFile(t, f.openPublisher(t, t.TempDir()), client.PublishOptions{}); !f.isChangeValid() {
 		t.Error("the publish cancelled a change of another path")
 	}
@@ -98,7 +98,7 @@ func TestPublishCancelsNothingForTheIntentOfOtherPaths(t *testing.T) {
 
 func TestPublishCancelsIfNoServerListsTheIntents(t *testing.T) {
 	t.Parallel()
-	f := newAbandonedChangeFixture(t, "directory/file")
+	f := newRegisteredChangeFixture(t, "directory/file")
 	for _, key := range f.mesh.Source.Archive.ServerKeys[:2] {
 		f.network.Leave(key.Public())
 	}
@@ -109,7 +109,7 @@ func TestPublishCancelsIfNoServerListsTheIntents(t *testing.T) {
 
 func TestDelayedListingsCountAsNoRenewals(t *testing.T) {
 	t.Parallel()
-	f := newAbandonedChangeFixture(t, "directory/file")
+	f := newRegisteredChangeFixture(t, "directory/file")
 	startTime := time.Now()
 	for _, server := range f.mesh.Servers {
 		previous := server.GetFault()
@@ -139,7 +139,7 @@ func (w delayedWriter) Write(data []byte) (int, error) {
 
 func TestServersWithoutTheRouteHideNoIntent(t *testing.T) {
 	t.Parallel()
-	f := newAbandonedChangeFixture(t, "directory/file")
+	f := newRegisteredChangeFixture(t, "directory/file")
 	for _, server := range f.mesh.Servers[1:] {
 		interceptRoute(server, protocol.IntentsRoute, func(writer http.ResponseWriter, request *http.Request, _ func()) { http.NotFound(writer, request) })
 	}
@@ -197,7 +197,7 @@ func TestPublishSendsNoUnregisteredChange(t *testing.T) {
 
 func TestKnownIssueLyingServerHidesAnAbandonedChange(t *testing.T) {
 	t.Parallel()
-	f := newAbandonedChangeFixture(t, "directory/file")
+	f := newRegisteredChangeFixture(t, "directory/file")
 	for _, server := range f.mesh.Servers { // Only the first answer counts.
 		interceptRoute(server, protocol.IntentsRoute, func(writer http.ResponseWriter, _ *http.Request, _ func()) {
 			_, _ = writer.Write(signing.Encode(protocol.IntentResult{}))

@@ -18,6 +18,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/api/apitest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/knownissue"
 )
 
 func newDirectoryUpdate() []client.SourceFile {
@@ -130,6 +131,14 @@ func TestSteadyWriterOfExcludedPathsBlocksNoUpdate(t *testing.T) {
 	if attemptCount := waitForWriter(); err != nil || attemptCount != 2 {
 		t.Errorf("Publish = %v with attemptCount=%d, expected nil and 2", err, attemptCount)
 	}
+}
+
+func TestKnownIssueWriterThatIgnoresReservationsBlocksAnUpdate(t *testing.T) {
+	t.Parallel()
+	_, publisher := startBusyMesh(t, func(changeIndex int) []string { return []string{fmt.Sprintf("directory/%d.log", changeIndex)} })
+	publisher.Timeout = 10 * time.Second
+	_, err := publisher.Publish(t.Context(), newDirectoryUpdate(), client.PublishOptions{Directory: "directory", Delete: true, IsExcluded: isLogPath})
+	knownissue.ExpectFailure(t, err == nil, "Publish = %v beside a writer of excluded paths", err)
 }
 
 // listTableFiles returns more files than a precondition can name.

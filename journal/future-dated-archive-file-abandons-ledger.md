@@ -4,7 +4,7 @@
 
 **Cause.** The [test for a lost history](voter-behind-anchor-imports-lost-history.md) compared times with the archive file's checkpoint, which a wrong clock had dated after its descendants.
 
-**Fix,** by the saving fixer, a model. The test does not apply while the anchor is that checkpoint.
+**Fix,** by the saving fixer, a model. The test does not apply while that checkpoint stands in for a lost anchor file.
 
 **Test,** seen to fail: `TestFutureDatedArchiveFileRefusesNoDescendant`. The script passes unchanged, with and without `--control` (one run each).
 

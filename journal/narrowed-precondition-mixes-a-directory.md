@@ -38,7 +38,7 @@ Real processes, 4 servers on a loaded machine, one run each. No command failed:
 | The same with `--keep-extra`, 16 writers | 11.7 s | 8.2 s | 1.1 and 1.5 s |
 | 5,000 replacements over 2 Mbit/s, one excluded save every 2 s | 39.9 s | 39.1 s | 3.8 and 10.1 s |
 
-**Cost.** Writers of those paths wait for one attempt of the update. Beside a steady writer that does not wait, such as an earlier build or one whose timeout is shorter than an attempt, the update exits 5 without its last change.
+**Cost.** Writers of those paths wait for one attempt of the update. Beside a steady writer that does not wait, such as an earlier build or one whose timeout is under [a tenth](writer-starves-slow-update.md) of an attempt, the update exits 5 without its last change: `TestKnownIssueWriterThatIgnoresReservationsBlocksAnUpdate`.
 
 **Tests.** `TestWriterOfExcludedPathsLetsNoDirectoryMix` and `TestWriterBetweenSourcePathsLetsNoLargeUpdateMix` are the former expected failures.
 The writer of `TestSteadyWriterOfExcludedPathsBlocksNoUpdate` and `TestWriterBetweenSourcePathsBlocksNoUpdate` used to edit the ledger. It is now a client, which starts a save before each attempt. Both were seen to fail if it ignores reservations.

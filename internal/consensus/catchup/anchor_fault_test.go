@@ -58,6 +58,21 @@ func TestFutureDatedArchiveFileRefusesNoDescendant(t *testing.T) {
 	}
 }
 
+func TestArchiveFileOfTheAnchorsEpochKeepsTheGuard(t *testing.T) {
+	recovered := ledgertest.Open(t, archive)
+	recovered.Advance()
+	path, file := filepath.Join(t.TempDir(), "key.json"), newGenesisFile()
+	file.Checkpoint = recovered.Current().Checkpoint()
+	if err := (trustfile.Anchor{ArchiveID: archive.ID, Checkpoint: file.Checkpoint}).Save(path); err != nil {
+		t.Fatal(err)
+	}
+	store := openAnchorFile(t, path, file)
+	store.recordReset(file.Checkpoint.Header.Time())
+	if store.checkAnchorDescent(certificate.Header{Epoch: 9, UnixMilli: file.Checkpoint.Header.Time().Add(-time.Hour).UnixMilli()}) == nil {
+		t.Error("checkAnchorDescent = nil beside an intact anchor file, expected an error")
+	}
+}
+
 func TestUnreadableFileBesideTheAnchorFailsTheStart(t *testing.T) {
 	for _, suffix := range []string{resetSuffix, restoredSuffix, conflictSuffix} {
 		path, file := filepath.Join(t.TempDir(), "key.json"), newGenesisFile()

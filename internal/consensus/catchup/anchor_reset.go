@@ -56,7 +56,8 @@ func (s *Service) predatesRecovery(state *ledger.State, header certificate.Heade
 func (a *AnchorStore) checkAnchorDescent(header certificate.Header) error {
 	anchor, resetUnixMilli := a.getCheckpoint().Header, max(a.pendingResetUnixMilli.Load(), a.resetUnixMilli.Load())
 	// The archive file's checkpoint need not follow any recovery, and a wrong clock may have dated it after its descendants.
-	if !a.IsFromArchiveFile() && header.UnixMilli < resetUnixMilli && anchor.Time().Sub(header.Time()) > maxProposerClockSkew && header.ParentHash != anchor.Hash() {
+	isAnchorKnown := !a.isLost || !a.IsFromArchiveFile()
+	if isAnchorKnown && header.UnixMilli < resetUnixMilli && anchor.Time().Sub(header.Time()) > maxProposerClockSkew && header.ParentHash != anchor.Hash() {
 		return fmt.Errorf("%w: epoch=%d predates the recovery of this server, and its anchor's epoch=%d", errNoProof, header.Epoch, anchor.Epoch)
 	}
 	return nil
