@@ -9,4 +9,6 @@ An eviction or a displacement clears the record first, so neither deletes from a
 
 **Test**, seen to fail without the fix: `TestUnassignedShardIsClaimedAgainOnceItsLostFilesReturn`. The script passes with and without `--control`.
 
-**Cost.** Those scans. A shard that also lacks a file that the server never had, and that its epoch has passed, stays unclaimed until it is at risk.
+**Cost.** Those scans. Shards that also lack [many later files](full-server-omits-grown-shards.md) stay unclaimed until they are at risk.
+
+In 1 of 5 later runs, `status` counted all 150 files within 6 s of their return and then 18, which ended the script as a failure. The cause is unknown. Six runs that sampled for 60 s showed no such fall.

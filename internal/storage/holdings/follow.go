@@ -273,6 +273,9 @@ func (s *Service) scanShardAndApply(shard uint32, limit int, apply func(*claims,
 		c.setAttestedFlag(shard, hasLinks, isLinked)
 		wasIncomplete := c.has(shard, isIncomplete)
 		wasCovered = c.applyScan(shard, missing)
+		if hasObjects && c.isReclaimable(shard) && !c.has(shard, isAssigned) { // It may have gained files that a full server cannot fetch.
+			c.claimStored(shard, missing, maxRecoveredListedCount)
+		}
 		apply(c, missing)
 		c.isChanged = c.isChanged || wasIncomplete != c.has(shard, isIncomplete)
 	})

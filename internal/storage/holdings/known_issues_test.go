@@ -53,3 +53,15 @@ func TestKnownIssueLaggingInventoryHidesARepairedCopy(t *testing.T) {
 	})
 	knownissue.ExpectFailure(t, h.countCovered(added[0]) == 1, "inventoryEpoch=%d does not cover the complete shard=%d", h.Inventory().Epoch, shard)
 }
+
+// The shards gain more files than an inventory can list while their stored files are absent.
+func TestKnownIssueReturnedShardsWithManyNewFilesStayUnclaimed(t *testing.T) {
+	h := newHarness(t).start()
+	objects := h.returnAfterGrowth(4 * attestation.MaxMissingCount)
+	for shard := range h.getAllShards().All() {
+		_, err := h.ClaimPartially(shard, true) // It scans the shard.
+		requireError(t, err, nil)
+	}
+	coveredCount := h.countCovered(objects...)
+	knownissue.ExpectFailure(t, coveredCount == len(objects), "coveredCount=%d of %d stored objects", coveredCount, len(objects))
+}

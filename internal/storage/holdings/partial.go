@@ -10,6 +10,9 @@ import (
 // other shards, and for newly added files.
 const maxPartialListedCount = attestation.MaxMissingCount - maxListedCount - maxListedNewCount
 
+// maxRecoveredListedCount is the share of that for shards that are claimed again. The rest is for first copies.
+const maxRecoveredListedCount = maxPartialListedCount / 2
+
 // ClaimPartially claims an assigned shard whose remaining objects no server can supply, and lists those as
 // missing, so that the stored ones are audited and counted. It does nothing if the list has no room, or the
 // inventory's epoch is behind those objects. Half of the room is kept for claims with isFirstCopy.

@@ -41,6 +41,24 @@ func TestUnassignedShardIsClaimedAgainOnceItsLostFilesReturn(t *testing.T) {
 	}
 }
 
+// returnAfterGrowth removes 150 stored objects of unassigned shards, certifies addedCount others, and restores the former.
+func (h *harness) returnAfterGrowth(addedCount int) []content.Object {
+	objects := h.publish(150, 100)
+	h.SetAssignedShards(attestation.ShardSet{})
+	directory, moved := filepath.Join(h.config.DataDirectory, "objects"), filepath.Join(h.t.TempDir(), "objects")
+	requireError(h.t, errors.Join(os.Rename(directory, moved), h.Scrub(h.t.Context())), nil)
+	claimed := h.Inventory().Shards
+	h.certify(slices.DeleteFunc(h.newObjects(addedCount, 100), func(object content.Object) bool { return claimed.Contains(h.getShard(object)) })...)
+	waitUntil(h.t, "the inventory has passed the new files", func() bool { return h.Inventory().Epoch == h.ledger.Current().Header.Epoch })
+	requireError(h.t, errors.Join(os.Rename(moved, directory), h.Scrub(h.t.Context())), nil)
+	return objects
+}
+
+func TestReturnedShardIsClaimedAlthoughItHasGainedFiles(t *testing.T) {
+	h := newHarness(t).start()
+	h.waitForCoverage(true, h.returnAfterGrowth(48)...)
+}
+
 // flakyFileSystem fails the first Open of the state file.
 type flakyFileSystem struct {
 	objectstore.FileSystem

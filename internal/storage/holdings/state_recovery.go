@@ -72,7 +72,7 @@ func (s *Service) recoverClaims(ctx context.Context) error {
 	for _, shard := range shards {
 		_, _, err := s.scanShardAndApply(shard, 0, func(c *claims, missing missingSet) {
 			if c.has(shard, isOccupied) && !c.has(shard, isClaimed) && s.surplus[shard] == nil {
-				c.claimStored(shard, missing, maxPartialListedCount/2) // The other half is for first copies.
+				c.claimStored(shard, missing, maxRecoveredListedCount)
 			}
 		})
 		if err := errors.Join(err, ctx.Err()); err != nil {
