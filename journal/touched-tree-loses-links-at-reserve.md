@@ -8,4 +8,4 @@ Found by the reviewer of the read path's fixes, a model. No release had it. On a
 
 **Test**, seen to fail without the fix: `TestChangedTimesAndPathsKeepTheirLinksAtTheReserve`. The script passes with `--move`, with `--control` and with neither.
 
-**Cost.** The volume is measured for each withdrawn file. Files that return only for a later walk need space beyond the reserve, like new ones.
+**Cost.** The volume is measured for each withdrawn file. Files that return only for a later walk have [further limits](returned-tree-at-reserve.md).

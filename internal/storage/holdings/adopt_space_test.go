@@ -117,7 +117,7 @@ func TestChangedTimesAndPathsKeepTheirLinksAtTheReserve(t *testing.T) {
 	h.config.AdoptDirectories = []string{root}
 	h.open()
 	requireError(t, h.Adopt(t.Context()), nil)
-	h.config.FileSystem = exhaustedVolume{objectstore.OS}
+	h.config.FileSystem = &measuredVolume{objectstore.OS, 1 << 20}
 	h.open()
 	for index := range objects {
 		requireError(t, os.Chtimes(filepath.Join(directory, fmt.Sprint(index)), time.Time{}, time.Now().Add(time.Hour)), nil)
@@ -135,11 +135,30 @@ func TestChangedTimesAndPathsKeepTheirLinksAtTheReserve(t *testing.T) {
 	requireEqual(t, "linkCount and treeCount with new files", [2]int{h.countFiles("objects"), h.countFiles("trees")}, [2]int{5, 3})
 }
 
-// exhaustedVolume has no space beyond its reserve.
-type exhaustedVolume struct{ objectstore.FileSystem }
+// measuredVolume has 1 GiB, of which availableBytes are free.
+type measuredVolume struct {
+	objectstore.FileSystem
+	availableBytes int64
+}
 
-func (exhaustedVolume) DiskSpace(string) (availableBytes, totalBytes int64, _ error) {
-	return 1 << 20, 1 << 30, nil
+func (v *measuredVolume) DiskSpace(string) (availableBytes, totalBytes int64, _ error) {
+	return v.availableBytes, 1 << 30, nil
+}
+
+func TestReturnedTreeReusesItsSpaceDownToHalfOfTheReserve(t *testing.T) {
+	for availableBytes, expected := range map[int64]int{40 << 20: 5, 20 << 20: 0} {
+		h, root, volume := newHarness(t), t.TempDir(), &measuredVolume{objectstore.OS, 1 << 30}
+		objects := append(h.newObjects(3, largeSize), h.newObjects(2, 100)...)
+		h.writeAdoptedFiles(root, objects)
+		h.config.AdoptDirectories, h.config.FileSystem = []string{root}, volume
+		h.open()
+		requireError(t, h.Adopt(t.Context()), nil)
+		volume.availableBytes = availableBytes
+		requireError(t, errors.Join(os.RemoveAll(root), os.Mkdir(root, 0o755), h.Adopt(t.Context())), nil)
+		h.writeAdoptedFiles(root, append(objects, h.newObjects(1, 100)...))
+		requireError(t, h.Adopt(t.Context()), objectstore.ErrFull)
+		requireEqual(t, "linkCount", h.countFiles("objects"), expected)
+	}
 }
 
 // inodeCache takes the spare inodes of disk until it is emptied.

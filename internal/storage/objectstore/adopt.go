@@ -63,18 +63,18 @@ func (s *Store) readLink(kind string, id content.ID) (string, error) {
 // hashes of the missing one, and returns an error. It skips the files whose links and trees would exceed
 // the volume's reserve, and the error then wraps [ErrFull]. One call runs at a time.
 func (s *Store) Adopt(ctx context.Context, directories []string, hooks AdoptHooks) error {
-	var freed freedReserve
-	err := s.walkDirectories(ctx, directories, hooks, &freed)
-	if errors.Is(err, ErrFull) && freed.linkCount > 0 { // A moved file may precede its old path.
-		err = s.walkDirectories(ctx, directories, hooks, &freed)
+	s.limitFreedReserve()
+	err := s.walkDirectories(ctx, directories, hooks)
+	if errors.Is(err, ErrFull) && s.freed.hasGrown && s.freed.linkCount > 0 { // A moved file may precede its old path.
+		err = s.walkDirectories(ctx, directories, hooks)
 	}
 	return err
 }
 
-func (s *Store) walkDirectories(ctx context.Context, directories []string, hooks AdoptHooks, freed *freedReserve) error {
+func (s *Store) walkDirectories(ctx context.Context, directories []string, hooks AdoptHooks) error {
 	isNewList := !s.HasAdopted(directories)
 	roots, rootsErr := resolveRoots(directories)
-	walk := &adoptWalk{ctx: ctx, store: s, hooks: hooks, isNewList: isNewList, roots: roots, missingRoots: locateMissingRoots(directories), freed: freed}
+	walk := &adoptWalk{ctx: ctx, store: s, hooks: hooks, isNewList: isNewList, roots: roots, missingRoots: locateMissingRoots(directories)}
 	err := walk.begin()
 	if err != nil && isNewList { // The links of a removed directory may be what fills the volume.
 		err = walk.withdrawOutsideRoots()
@@ -130,7 +130,6 @@ type adoptWalk struct {
 	// unlinkedCount files were skipped for lack of space, the last with spaceErr.
 	unlinkedCount int64
 	spaceErr      error
-	freed         *freedReserve
 	// isInReserve means that the last call of reserveSpace found no space beyond the volume's reserve.
 	isInReserve bool
 	// restoredIDs is the next argument of AdoptHooks.OnRestoredLinks.
@@ -326,9 +325,10 @@ func (w *adoptWalk) withdraw(file *adoptedFile) error {
 	if !wasLinked {
 		return err
 	}
-	if err == nil {
-		w.freed.linkCount += freed.linkCount
-		w.freed.treeBytes += freed.treeBytes
+	if err == nil && freed.linkCount > 0 {
+		w.store.freed.hasGrown = true
+		w.store.freed.linkCount += freed.linkCount
+		w.store.freed.treeBytes += freed.treeBytes
 	}
 	w.counts.WithdrawnCount++
 	return errors.Join(err, w.hooks.OnUnlink(file.ID))

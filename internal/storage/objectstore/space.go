@@ -23,6 +23,10 @@ const (
 	maxPendingInodeCount = 1 << 18
 )
 
+func computeReserveBytes(totalBytes int64) int64 {
+	return min(totalBytes/reserveDivisor, maxReserveBytes)
+}
+
 func isInodeReserveReached(freeCount, totalCount uint64) bool {
 	return freeCount < min(totalCount/reserveDivisor, maxReserveInodeCount)
 }
@@ -77,7 +81,7 @@ func (s *Store) RefreshSpace() error {
 	s.space.isLowOnInodes.Store(totalCount > 0 && freeCount < maxReserveInodeCount+maxPendingInodeCount)
 	s.space.mutex.Lock()
 	defer s.space.mutex.Unlock()
-	s.space.diskLimitBytes = storedBytes + cacheBytes + partBytes + availableBytes - min(totalBytes/reserveDivisor, maxReserveBytes)
+	s.space.diskLimitBytes = storedBytes + cacheBytes + partBytes + availableBytes - computeReserveBytes(totalBytes)
 	return nil
 }
 

@@ -87,6 +87,8 @@ type Store struct {
 	partPaths sync.Map
 	// hasEverAdopted means that this directory, or the one that it was copied from, may have had links.
 	hasEverAdopted atomic.Bool
+	// freed belongs to the running call of [Store.Adopt].
+	freed freedReserve
 }
 
 // Open opens the store in an existing directory, and deletes the temporary files of an earlier
