@@ -4,7 +4,7 @@
 
 **Cause.** The [test for a lost history](voter-behind-anchor-imports-lost-history.md) took those epochs for lost ones, by their times.
 
-**Fix,** by the saving fixer, a model. It does not apply to what [a voter sends](followed-history-refused-behind-anchor.md).
+**Fix,** by the saving fixer, a model. It does not apply to what [one of at most three voters sends](followed-history-refused-behind-anchor.md).
 
 **Test,** seen to fail: `TestVoterBehindItsAnchorFollowsAnotherVoter`. The script passes unchanged, with and without `--control` (one run each).
 

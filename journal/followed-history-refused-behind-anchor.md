@@ -4,8 +4,8 @@
 
 **Cause.** The [test for a lost history](voter-behind-anchor-imports-lost-history.md) cannot see whether files have changed since the recovery.
 
-**Fix,** by the saving fixer, a model. It does not apply if one of the anchor's voters sends the history.
+**Fix,** by the saving fixer, a model. It does not apply if the anchor has at most three voters, and one of them sends the history.
 
 **Test,** seen to fail: `TestVoterBehindItsAnchorFollowsAnotherVoter`. The script passes unchanged, with and without `--control` (one run each).
 
-**Cost.** By reading, a voter that missed the recovery can give such a server the lost history, as before db79d18. It leaves that if enough other voters refuse it. A sole voter is not affected.
+**Cost.** None known. With more voters the bug [stays open](absent-voter-passes-intact-anchor.md).

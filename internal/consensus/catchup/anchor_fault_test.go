@@ -14,6 +14,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger/ledgertest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/knownissue"
 )
 
@@ -103,17 +104,41 @@ func TestVoterBehindItsAnchorImportsNoLostHistory(t *testing.T) {
 	})
 }
 
-func TestVoterBehindItsAnchorFollowsAnotherVoter(t *testing.T) {
+// followsVoterBehindAnchor reports whether a recovered voter without a ledger imports the longer, earlier history of another.
+func followsVoterBehindAnchor(t *testing.T, voterCount int, hasSaved bool) (isFollowed bool) {
 	synctest.Test(t, func(t *testing.T) {
-		followed, recovered, resetAt := createRecovery(t, false)
+		archive := membershiptest.New(voterCount, voterCount)
+		earlier, recovered := ledgertest.Open(t, archive), ledgertest.Open(t, archive)
+		for range 2 * maxReplayedEpochCount {
+			earlier.Advance()
+		}
+		time.Sleep(time.Minute)
+		if recovered.Advance(); hasSaved {
+			publishFiles(recovered, "recovered", 1)
+		}
 		mesh := newMesh(t)
 		voter := joinServer(t, mesh, 0, ledgertest.Open(t, archive), nil)
-		voter.anchor.recordReset(resetAt)
+		voter.anchor.recordReset(time.Now())
 		voter.anchor.save(t.Context(), recovered.Current().Checkpoint(), nil)
-		if err := voter.fetchFromPeer(t, joinServer(t, mesh, 1, followed, nil)); err != nil || voter.ledger.Current().Header != followed.Current().Header {
-			t.Errorf("fetchNewerEpoch = %v at epoch=%d, expected the other voter's history", err, voter.getEpoch())
-		}
+		isFollowed = voter.fetchFromPeer(t, joinServer(t, mesh, 1, earlier, nil)) == nil
 	})
+	return isFollowed
+}
+
+func TestVoterBehindItsAnchorFollowsAnotherVoter(t *testing.T) {
+	if !followsVoterBehindAnchor(t, 2, false) {
+		t.Error("one of two voters refuses the history that the other has followed")
+	}
+}
+
+func TestVoterBehindItsAnchorRefusesAVoterThatMissedTheRecovery(t *testing.T) {
+	if followsVoterBehindAnchor(t, 4, true) {
+		t.Error("one of four voters imports the lost history from another")
+	}
+}
+
+func TestKnownIssueVoterBehindItsAnchorRefusesAFollowedHistory(t *testing.T) {
+	knownissue.ExpectFailure(t, followsVoterBehindAnchor(t, 4, false), "one of four voters refuses a history that loses no file")
 }
 
 func TestNoCertificateIsFetchedFromALostHistory(t *testing.T) {

@@ -163,8 +163,9 @@ func (s *Service) fetchSnapshot(ctx context.Context, state *ledger.State, base c
 		}
 		if anchor := s.anchor.getCheckpoint(); s.getEpoch() < anchor.Header.Epoch {
 			s.verifyAnswer(func() { _, err = anchor.Advance(s.ledger.ArchiveID(), response.Chain) })
-			// The voters may have followed that history, or have a wrong clock. A refusal could then keep them from a quorum.
-			if err == nil && !slices.Contains(anchor.Voters, peer) {
+			// If the quorum needs every voter, none has missed a recovery. One may have followed that history, or have a wrong clock.
+			isTrusted := anchor.Voters.QuorumSize() == len(anchor.Voters) && slices.Contains(anchor.Voters, peer)
+			if err == nil && !isTrusted {
 				err = s.anchor.checkAnchorDescent(checkpoint.Header)
 			}
 			return response, err
