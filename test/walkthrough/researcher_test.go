@@ -30,7 +30,7 @@ func runClientCommands(reader *machine, page *manual) {
 		"Copy or update a tree with rclone":      {writeOutdatedTree, compareTree},
 		"Compare a copy":                         {"mkdir surveys && cp -r ../survey surveys/2026", ""},
 		"Update a tree and delete removed files": {writeOutdatedTree + " && touch surveys/2026/obsolete", compareTree},
-		"Read from the holders directly":         {"", compareFile},
+		"Read from the holders directly":         {"", "cmp aria2-downloads/large.bin ../survey/large.bin"},
 	}
 	placeholders := strings.NewReplacer("URL", "$OTHER_URL", "/N/", "/$(getEpoch)/", "FILE", "large.bin",
 		"PATH", "surveys/2026/large.bin", "DIRECTORY", "surveys/2026", "OUTPUT", "surveys/2026")
