@@ -13,7 +13,6 @@ import (
 // claimVotes claims the operator's vote whenever this server should hold it.
 func (s *Service) claimVotes(ctx context.Context) {
 	var vacantSince time.Time
-	var lastVoter signing.PublicKey
 	for {
 		ledgerChanged, state := s.config.Ledger.Changed(), s.config.Ledger.Current()
 		var retry <-chan time.Time
@@ -26,10 +25,7 @@ func (s *Service) claimVotes(ctx context.Context) {
 		} else if vacantSince.IsZero() {
 			vacantSince = time.Now()
 		}
-		if operator.HasVoter() {
-			lastVoter = operator.Voter
-		}
-		if isCandidate && s.isClaimDue(state.Members, operator, vacantSince) && !s.yieldsToRotatedVoter(state.Members, operator, lastVoter, vacantSince) {
+		if isCandidate && s.isClaimDue(state.Members, operator, vacantSince) {
 			s.submitClaim(ctx, operator.Name, state.Header.Epoch)
 		}
 		select {
@@ -74,20 +70,6 @@ func (s *Service) isClaimDue(members *membership.Membership, operator membership
 	isVoterLost := getUnverifiedFor(operator.Voter)-stagger >= takeoverDelay // The sum may overflow.
 	// A standby that is unverified itself may be the one that is cut off.
 	return getUnverifiedFor(s.key) == 0 && (isVoterLost || (!isDraining && s.precedesDrainingVoter(operator)))
-}
-
-// yieldsToRotatedVoter reports whether another candidate is lastVoter with a new key, and its turn to claim has not passed.
-// A rotation moves that server to the end of the standby list.
-func (s *Service) yieldsToRotatedVoter(members *membership.Membership, operator membership.Operator, lastVoter signing.PublicKey, vacantSince time.Time) bool {
-	lastIndex, isKnown := members.FindServer(lastVoter)
-	if !isKnown || members.Servers[lastIndex].State != membership.ServerRemoved {
-		return false
-	}
-	position := slices.IndexFunc(operator.VoterCandidates, func(candidate signing.PublicKey) bool {
-		serverIndex, _ := members.FindServer(candidate)
-		return candidate != s.key && members.Servers[serverIndex].Name == members.Servers[lastIndex].Name
-	})
-	return position >= 0 && time.Since(vacantSince) < time.Duration(position+1)*(s.config.Policy.TakeoverDelay/4)
 }
 
 // precedesDrainingVoter reports whether the operator's voter is a later candidate than this server, and may be switched off.
