@@ -141,7 +141,7 @@ func (p *publication) replicateItems(ctx context.Context, items []upload.Item, t
 // It uploads again with a new directory, which costs little for objects that the holders
 // kept, when receipts are too few or have expired, or the precondition has failed.
 func (p *publication) saveItems(ctx context.Context, operations []changeset.Operation, items []upload.Item, state batchUpload) error {
-	var deadline time.Time
+	var deadline, contentionDeadline time.Time
 	var reserved reservation
 	defer reserved.releasePaths()
 	for retryCount := 0; ; retryCount++ {
@@ -167,6 +167,10 @@ func (p *publication) saveItems(ctx context.Context, operations []changeset.Oper
 			}
 		}
 		if deadline.IsZero() {
+			deadline, contentionDeadline = time.Now().Add(p.Timeout), time.Now().Add(p.computeContentionTimeout())
+		}
+		// Among updates with reservations each round saves one, so such a refusal is progress.
+		if isPreconditionRejection(err) && p.isContended.Load() && time.Now().Before(contentionDeadline) {
 			deadline = time.Now().Add(p.Timeout)
 		}
 		if time.Until(deadline) < delay {

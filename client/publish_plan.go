@@ -51,6 +51,8 @@ type publication struct {
 	receiptRejectionEpoch atomic.Uint64
 	// hasReservation is set once the call has reserved its paths.
 	hasReservation atomic.Bool
+	// isContended is set once it has then seen the reservation of another update.
+	isContended atomic.Bool
 	// submissionRetryCount counts the attempts in which no server decided a change.
 	submissionRetryCount atomic.Int64
 

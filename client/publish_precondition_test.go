@@ -60,7 +60,6 @@ func isLogPath(path string) bool { return strings.HasSuffix(path, ".log") }
 func startWriter(t *testing.T, mesh *apitest.Mesh, pathFormat string) (waitForWriter func() int) {
 	serveIntents(t, mesh)
 	writer := openReader(t, mesh, client.Options{}).NewPublisher(mesh.Source.Archive.PublisherKey)
-	writer.Timeout = 5 * time.Minute
 	var writes sync.WaitGroup
 	var mutex sync.Mutex
 	saves, registrationCounts := map[client.Hash]func(){}, map[string]int{}
@@ -126,7 +125,6 @@ func TestSteadyWriterOfExcludedPathsBlocksNoUpdate(t *testing.T) {
 	t.Parallel()
 	mesh, _, publisher := startWritableMesh(t, certifyChange)
 	waitForWriter := startWriter(t, mesh, "directory/%d.log")
-	publisher.Timeout = time.Minute
 	_, err := publisher.Publish(t.Context(), newDirectoryUpdate(), client.PublishOptions{Directory: "directory", Delete: true, IsExcluded: isLogPath})
 	if attemptCount := waitForWriter(); err != nil || attemptCount != 2 {
 		t.Errorf("Publish = %v with attemptCount=%d, expected nil and 2", err, attemptCount)
@@ -181,7 +179,6 @@ func TestWriterBetweenSourcePathsBlocksNoUpdate(t *testing.T) {
 			newPublishStep(file.Path, storedText)(mesh)
 		}
 		waitForWriter := startWriter(t, mesh, files[0].Path+"-%d.log")
-		publisher.Timeout = time.Minute
 		_, err := publisher.Publish(t.Context(), append(files, newSourceFile("table/new", storedText)), options)
 		if attemptCount := waitForWriter(); err != nil || attemptCount != 2 {
 			t.Errorf("directory=%q: Publish = %v with attemptCount=%d, expected nil and 2", options.Directory, err, attemptCount)

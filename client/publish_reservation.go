@@ -46,13 +46,22 @@ func (r *reservation) releasePaths() {
 	}
 }
 
+// computeContentionTimeout bounds the time that a call spends on the reservations of others.
+func (p *publication) computeContentionTimeout() time.Duration {
+	return max(p.Timeout, reservationTimeoutFactor*p.Timeout) // The product may overflow.
+}
+
 // waitForReservations repeats request, a registration with result, while a running call reserves its paths, for at most reservationTimeoutFactor times p.Timeout.
 // A call that has a reservation waits for none, so no two wait for each other.
 func (p *publication) waitForReservations(ctx context.Context, request protocol.IntentRequest, result protocol.IntentResult) error {
-	waitContext, cancel := context.WithTimeout(ctx, max(p.Timeout, reservationTimeoutFactor*p.Timeout)) // The product may overflow.
+	waitContext, cancel := context.WithTimeout(ctx, p.computeContentionTimeout())
 	defer cancel()
 	isRenewed := func(intent undecidedIntent) bool { return time.Since(intent.renewalTime) < maxIntentAge }
 	// No failure stops the save.
+	if len(result.Intents) > 1 && p.hasReservation.Load() && !p.isContended.Load() {
+		reservations, _ := p.selectUndecidedIntents(waitContext, p.client.members.Load(), request.Paths, result)
+		p.isContended.Store(len(reservations) > 1) // One is that of p.
+	}
 	for len(result.Intents) > 0 && !p.hasReservation.Load() {
 		reservations, _ := p.selectUndecidedIntents(waitContext, p.client.members.Load(), request.Paths, result)
 		if !slices.ContainsFunc(slices.Collect(maps.Values(reservations)), isRenewed) || wakeup.Sleep(waitContext, firstRetryDelay) != nil {

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"bytes"
+	"fmt"
 	"net/http"
 	"sync/atomic"
 	"testing"
@@ -15,24 +16,57 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/knownissue"
 )
 
+func newReservation(mesh *apitest.Mesh) protocol.IntentRequest {
+	return protocol.IntentRequest{
+		Action: protocol.RegisterIntent, LastValidEpoch: mesh.Source.Archive.Genesis.Policy.ValidEpochCount, IsReservation: true,
+		Operation: changeset.Operation{Kind: changeset.Add, Path: "reserved"},
+	}
+}
+
+func postIntentRequest(t *testing.T, mesh *apitest.Mesh, request protocol.IntentRequest) {
+	archive := mesh.Source.Archive
+	body := bytes.NewReader(signing.Encode(signing.Sign(archive.PublisherKey, archive.ID, request)))
+	post, _ := http.NewRequestWithContext(t.Context(), http.MethodPost, mesh.Servers[0].URL+protocol.IntentsRoute, body)
+	response, err := http.DefaultClient.Do(post)
+	if err != nil {
+		t.Error(err)
+		return
+	}
+	_ = response.Body.Close()
+}
+
+// The changes of excluded paths stand for other updates, one of which has a reservation.
+func TestUpdateRetriesBeyondItsTimeoutBesideAnotherReservation(t *testing.T) {
+	t.Parallel()
+	const timeout = 15 * time.Second
+	var mesh *apitest.Mesh
+	var endTime time.Time
+	mesh, publisher := startBusyMesh(t, func(changeIndex int) []string {
+		switch {
+		case changeIndex == 0:
+			postIntentRequest(t, mesh, newReservation(mesh))
+		case changeIndex == 1:
+			endTime = time.Now().Add(timeout + time.Second)
+		case time.Now().After(endTime):
+			return nil
+		}
+		return []string{fmt.Sprintf("directory/%d.log", changeIndex)}
+	})
+	serveIntents(t, mesh)
+	publisher.Timeout = timeout
+	if _, err := publisher.Publish(t.Context(), newDirectoryUpdate(), client.PublishOptions{Directory: "directory", IsExcluded: isLogPath}); err != nil {
+		t.Errorf("Publish = %v, expected nil after the other updates", err)
+	}
+}
+
 func TestWriterWaitsBeyondItsTimeoutForARenewedReservation(t *testing.T) {
 	t.Parallel()
 	mesh, _, publisher := startWritableMesh(t, certifyChange)
 	serveIntents(t, mesh)
-	archive := mesh.Source.Archive
-	request := protocol.IntentRequest{
-		Action: protocol.RegisterIntent, LastValidEpoch: archive.Genesis.Policy.ValidEpochCount, IsReservation: true,
-		Operation: changeset.Operation{Kind: changeset.Add, Path: "reserved"},
-	}
+	request := newReservation(mesh)
 	sendRequest := func() {
 		request.RenewalCount++
-		body := bytes.NewReader(signing.Encode(signing.Sign(archive.PublisherKey, archive.ID, request)))
-		post, _ := http.NewRequestWithContext(t.Context(), http.MethodPost, mesh.Servers[0].URL+protocol.IntentsRoute, body)
-		response, err := http.DefaultClient.Do(post)
-		if err != nil {
-			t.Fatal(err)
-		}
-		_ = response.Body.Close()
+		postIntentRequest(t, mesh, request)
 	}
 	sendRequest()
 	publisher.Timeout = 15 * time.Second
