@@ -52,8 +52,9 @@ func (g *Gateway) maintainCache(ctx context.Context) {
 // checkWithdrawn returns an error if file, which was live, has been blocked or its bytes retired.
 func (g *Gateway) checkWithdrawn(file File) error {
 	if g.replica != nil {
-		current, _, err := g.replica.ResolveLocally(Reference{Kind: ByBLAKE3, Hash: file.Object.ID})
-		if errors.Is(err, ErrRetired) {
+		current, epoch, err := g.replica.ResolveLocally(Reference{Kind: ByBLAKE3, Hash: file.Object.ID})
+		// A ledger that lacks file.AddedEpoch can have only the retirement of an earlier version.
+		if errors.Is(err, ErrRetired) && epoch >= file.AddedEpoch {
 			return err
 		}
 		if file.Path == "" {

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -158,5 +159,17 @@ func TestShortRangesFetchAPieceOnlyOnceItIsPopular(t *testing.T) {
 	}
 	if !server.gateway.cache.Contains(object, 0) {
 		t.Error("the piece is not cached after reads of more than its length")
+	}
+}
+
+func TestEarlierRetirementWithdrawsNoRepublishedFile(t *testing.T) {
+	behind := newFakeCatalog()
+	object := behind.commit("table.csv", []byte("table"))
+	behind.commit("table.csv", nil)
+	server := startServer(t, behind)
+	for addedEpoch, expected := range map[uint64]error{0: ErrRetired, 1: ErrRetired, 2: ErrRetired, 3: nil} {
+		if err := server.gateway.checkWithdrawn(File{Path: "table.csv", Object: object, AddedEpoch: addedEpoch}); !errors.Is(err, expected) {
+			t.Errorf("addedEpoch=%d: checkWithdrawn = %v, expected %v", addedEpoch, err, expected)
+		}
 	}
 }
