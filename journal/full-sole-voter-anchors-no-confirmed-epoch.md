@@ -7,5 +7,6 @@
 **Fix,** by the publishing fixer, a model. A sole voter sends it only after that commit.
 
 **Test,** seen to fail: `TestSoleVoterReportsNoEpochBeforeItsCommit`. The script's set-up now fails, since its `publish` exits 5. Its `--control` passes (one run each).
+The test shows the trigger without a full disk: it counts the messages that leave the voter before its commit. Another model saw it fail with only the fix reverted.
 
 **Cost.** A save through another server waits for the sole voter's sync, and fails while that voter's ledger cannot grow. Not timed.

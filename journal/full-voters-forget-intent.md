@@ -8,4 +8,4 @@
 
 **Test,** seen to fail: `TestVoterAcknowledgesOnlyASyncedIntent`. The script passes unchanged, with and without `--control` (one run each).
 
-**Cost.** No publication is sent while a quorum of voters cannot create a file in `intents`. Their logs give the cause.
+**Cost.** No publication is sent while a quorum of voters [cannot create a file](full-voter-refuses-retirement.md) in `intents`. Their logs give the cause.

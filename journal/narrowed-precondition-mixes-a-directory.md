@@ -40,5 +40,8 @@ Real processes, 4 servers on a loaded machine, one run each. No command failed:
 
 **Cost.** Writers of those paths wait for one attempt of the update. Beside a steady writer that does not wait, such as an earlier build or one whose timeout is under [a tenth](writer-starves-slow-update.md) of an attempt, the update exits 5 without its last change: `TestKnownIssueWriterThatIgnoresReservationsBlocksAnUpdate`.
 
+That is a regression of c00520d, which stays, by the judgement of the last saving fixer, a model. The old bug was worse: readers got a certified mix of two updates that no publisher had sent, until someone published again.
+Now the last change is refused, the exit code says so, and pausing or upgrading the writer ends it.
+
 **Tests.** `TestWriterOfExcludedPathsLetsNoDirectoryMix` and `TestWriterBetweenSourcePathsLetsNoLargeUpdateMix` are the former expected failures.
-The writer of `TestSteadyWriterOfExcludedPathsBlocksNoUpdate` and `TestWriterBetweenSourcePathsBlocksNoUpdate` used to edit the ledger. It is now a client, which starts a save before each attempt. Both were seen to fail if it ignores reservations.
+The writer of `TestSteadyWriterOfExcludedPathsBlocksNoUpdate` and `TestWriterBetweenSourcePathsBlocksNoUpdate` used to edit the ledger. It is now a client with the default timeout, which starts a save before each attempt. Both were seen to fail if it ignores reservations.

@@ -160,3 +160,23 @@ A model that wrote none of these changes read 3b38925 to 172bd08. The verdicts a
 The checker's change can report a false violation in a narrow case, found by reading. `false_receipt` needs no signed denial: an auditor whose challenge of a receipted file times out,
 just after its other challenges passed, also gives that verdict. If that decides the state on the cheat's side of a second partition, the checker takes it for a detection.
 That is unlikely to affect `TestPromisesHoldUnderFaults`: counting starts 60 s after a detection, and by its planned durations that schedule ends about 30 s after its second partition begins. The test passed with it.
+
+## Review of the tests of saving and recovery
+
+Two models reviewed the changes of a third. The verdicts are model-labelled. The first read e1b430e, 68756b7, c00520d and f109ae0:
+
+| Change | Verdict |
+|---|---|
+| 68756b7: the fixture for abandoned changes serves intents | **Weaker.** Intents hid every fault of the pending log |
+| c00520d: the writer of both `...BlocksNoUpdate` tests cooperates, with a timeout of 5 minutes | **Weaker**, as the product is, and the old case had no test |
+| `TestOneUnrelatedChangeKeepsThePrecondition`; the replaced expected failure for another machine's change | As strict; replaced by a passing test |
+| The two `...Mix` tests, `TestUnreadablePendingLogCausesOneCancellation` | Stricter. e1b430e only adds a test |
+
+The second read the later ones:
+
+| Change | Verdict | Result |
+|---|---|---|
+| 1cd3335: `TestFutureDatedBackupSupersedesNoHistory` became an expected failure | Accepted. Its set-up and condition are unchanged, and its fix was undone | It has a README line. `TestRestoredEpochReadmitsNoLostHistory` forbids what that fix had allowed |
+| 1cd3335: `TestKnownIssueLostNewerEpochOutlastsARecovery` keeps the ledger at the genesis | **Narrower.** The earlier case is fixed, and is `TestOnlyAQuorumEndsTheWaitForALostNewerEpoch`. The open case with other voters had no test | It now has both open cases |
+| ec25b44: that fixture serves intents only for another machine | As strict as before 68756b7 | `...CausesOneCancellation` failed with f109ae0's fix reverted, and `...SkipsNoCancellation` with an unreadable log taken for an empty one |
+| The `...BlocksNoUpdate` tests | Their timeouts were longer than needed | Both clients have the default again, and exactly 2 attempts are required. Both tests failed with a writer that does not wait, which is `TestKnownIssueWriterThatIgnoresReservationsBlocksAnUpdate` |

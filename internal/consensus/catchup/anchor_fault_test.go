@@ -166,6 +166,23 @@ func TestNoCertificateIsFetchedFromALostHistory(t *testing.T) {
 	}
 }
 
+func TestSkippedCertificateIsFetchedOverASlowLink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		newest, mesh := ledgertest.Open(t, archive), newMesh(t)
+		for range 2 * maxReplayedEpochCount {
+			newest.Advance()
+		}
+		importer := joinServer(t, mesh, 0, ledgertest.Open(t, archive), nil)
+		if err := importer.fetchFromPeer(t, joinServer(t, mesh, 1, newest, nil)); err != nil {
+			t.Fatal(err)
+		}
+		mesh.SetDelay(certificateTimeout / 3)
+		if _, err := importer.Certificate(t.Context(), 3); err != nil {
+			t.Errorf("Certificate = %v with a round trip below certificateTimeout, expected nil", err)
+		}
+	})
+}
+
 func TestKnownIssueFutureDatedBackupRefusesItsDescendants(t *testing.T) {
 	restored := ledgertest.Open(t, archive)
 	publishFiles(restored, "saved", 1)
@@ -176,6 +193,19 @@ func TestKnownIssueFutureDatedBackupRefusesItsDescendants(t *testing.T) {
 	descendant := backup
 	descendant.Epoch, descendant.UnixMilli = backup.Epoch+10, backup.Time().Add(-2*time.Hour).UnixMilli()
 	knownissue.ExpectFailure(t, !voter.IsSuperseded(descendant), "IsSuperseded = true, although no file has changed since the restore")
+}
+
+func TestKnownIssueDamagedAnchorRefusesDescendantsOfAFutureDatedBackup(t *testing.T) {
+	restored, path := ledgertest.Open(t, archive), filepath.Join(t.TempDir(), "key.json")
+	publishFiles(restored, "saved", 1)
+	voter := joinServer(t, newMesh(t), 0, restored, nil)
+	descendant := restored.Current().Header
+	descendant.Epoch, descendant.UnixMilli = descendant.Epoch+10, descendant.Time().Add(-2*time.Hour).UnixMilli()
+	if err := os.WriteFile(path, nil, 0o600); err != nil || voter.IsSuperseded(descendant) {
+		t.Fatalf("WriteFile = %v, or IsSuperseded = true with an intact anchor", err)
+	}
+	voter.anchor = openAnchorFile(t, path, newGenesisFile())
+	knownissue.ExpectFailure(t, !voter.IsSuperseded(descendant), "IsSuperseded = true beside a damaged anchor")
 }
 
 func TestRestoredEpochReadmitsNoLostHistory(t *testing.T) {
@@ -247,18 +277,29 @@ func TestOnlyAQuorumEndsTheWaitForALostNewerEpoch(t *testing.T) {
 	})
 }
 
-// The mirror's ledger stays at the genesis, as on a full disk.
+// With isDiskFull the mirror's ledger stays at the genesis. Otherwise it is recovered, and the lost epoch names other voters.
 func TestKnownIssueLostNewerEpochOutlastsARecovery(t *testing.T) {
+	for _, isDiskFull := range []bool{true, false} {
+		checkLostNewerEpoch(t, isDiskFull)
+	}
+}
+
+func checkLostNewerEpoch(t *testing.T, isDiskFull bool) {
 	synctest.Test(t, func(t *testing.T) {
 		lost, recovered, _ := createRecovery(t, true)
-		mesh := newMesh(t)
-		mirror := joinMirror(t, mesh, 0, ledgertest.Open(t, archive))
-		mirror.recordCertifiedHeader(lost.Current().Header, mirror.self)
+		mesh, stored, lostHeader := newMesh(t), recovered, lost.Current().Header
+		if isDiskFull {
+			stored = ledgertest.Open(t, archive)
+		} else {
+			lostHeader.NextVoterSetHash[0]++
+		}
+		mirror := joinMirror(t, mesh, 0, stored)
+		mirror.recordCertifiedHeader(lostHeader, mirror.self)
 		for operator := range 4 {
 			close(joinServer(t, mesh, operator, recovered, nil).ready)
 		}
 		_, _ = mirror.ruleOutNextEpoch(t.Context(), mirror.ledger.Current(), nil)
-		knownissue.ExpectFailure(t, mirror.NewerEpoch() == nil || len(mirror.newer.lost) != 0, "the mirror still waits for epoch=%d", mirror.getKnownEpoch())
+		knownissue.ExpectFailure(t, mirror.NewerEpoch() == nil || len(mirror.newer.lost) != 0, "isDiskFull=%t: the mirror still waits for epoch=%d", isDiskFull, mirror.getKnownEpoch())
 	})
 }
 

@@ -308,9 +308,8 @@ func (s *Service) Certificate(ctx context.Context, epoch uint64) (certificate.Ce
 	for _, peer := range s.pickPeers(certificatePeerCount) {
 		callCtx, cancel := context.WithTimeout(ctx, certificateTimeout)
 		fetched, err := callPeer[certificate.Certificate](callCtx, s, peer, certificateMethod, epoch)
-		isUsable := err == nil && fetched.Header.Epoch == epoch && s.hasSameHistory(callCtx, peer)
 		cancel()
-		if isUsable && s.ledger.AddCertificate(fetched) == nil {
+		if err == nil && fetched.Header.Epoch == epoch && s.hasSameHistory(ctx, peer) && s.ledger.AddCertificate(fetched) == nil {
 			break
 		}
 	}
@@ -320,6 +319,8 @@ func (s *Service) Certificate(ctx context.Context, epoch uint64) (certificate.Ce
 // hasSameHistory reports whether peer states a newest header that the ledger has, or that may follow the ledger's.
 // A history that a recovery has lost has certificates of the same voters, so their signatures do not show that.
 func (s *Service) hasSameHistory(ctx context.Context, peer signing.PublicKey) bool {
+	ctx, cancel := context.WithTimeout(ctx, certificateTimeout)
+	defer cancel()
 	answer, err := callPeer[status](ctx, s, peer, statusMethod, headerRequest)
 	switch newest := s.ledger.Current().Header; {
 	case err != nil:

@@ -20,6 +20,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/peer/transport/transporttest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/knownissue"
 )
 
 // cluster has four voters that share a ledger. None runs at first.
@@ -62,10 +63,15 @@ func (c *cluster) newRegistration(path string) protocol.IntentRequest {
 	}
 }
 
-func (c *cluster) sendRequest(serverIndex int, key signing.PrivateKey, request protocol.IntentRequest, expectedStatus int) protocol.IntentResult {
-	c.t.Helper()
+func (c *cluster) postRequest(serverIndex int, key signing.PrivateKey, request protocol.IntentRequest) *httptest.ResponseRecorder {
 	recorder, body := httptest.NewRecorder(), signing.Encode(signing.Sign(key, c.ledger.Archive.ID, request))
 	c.services[serverIndex].ServeHTTP(recorder, httptest.NewRequest(http.MethodPost, protocol.IntentsRoute, bytes.NewReader(body)))
+	return recorder
+}
+
+func (c *cluster) sendRequest(serverIndex int, key signing.PrivateKey, request protocol.IntentRequest, expectedStatus int) protocol.IntentResult {
+	c.t.Helper()
+	recorder := c.postRequest(serverIndex, key, request)
 	if recorder.Code != expectedStatus {
 		c.t.Fatalf("action=%d: status=%d body=%q, expected %d", request.Action, recorder.Code, recorder.Body, expectedStatus)
 	}
@@ -188,4 +194,15 @@ func TestReplayRenewsNoReservation(t *testing.T) {
 			t.Fatal("a replay has registered a released reservation again")
 		}
 	}
+}
+
+// The obstacle appears after the start, and fails only the creation of a file, as a volume without inodes does.
+func TestKnownIssueFullVoterRefusesEveryIntent(t *testing.T) {
+	c := newCluster(t)
+	c.restartVoters(0, 1)
+	if err := os.WriteFile(filepath.Join(c.directories[1], "intents"), nil, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	status := c.postRequest(0, c.ledger.Archive.PublisherKey, c.newRegistration("file")).Code
+	knownissue.ExpectFailure(t, status == http.StatusOK, "status=%d for a registration beside a voter that can create no file", status)
 }

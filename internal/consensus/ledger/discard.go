@@ -18,11 +18,16 @@ var (
 func Discard(directory string) error { return discard(vfs.Default, directory) }
 
 func discard(fileSystem vfs.FS, directory string) error {
-	discarded := directory + ".discarded"
+	return discardPath(fileSystem, directory, directory)
+}
+
+// discardPath renames the ledger at path, and then deletes it. Files of other programs move to directory.
+func discardPath(fileSystem vfs.FS, path, directory string) error {
+	discarded := path + ".discarded"
 	if err := deleteDiscarded(fileSystem, discarded, directory); err != nil {
 		return err
 	}
-	if err := fileSystem.Rename(directory, discarded); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := fileSystem.Rename(path, discarded); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return deleteDiscarded(fileSystem, discarded, directory)

@@ -5,6 +5,8 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
 )
@@ -18,5 +20,25 @@ func TestDiscardDeletesOnlyTheLedgersFiles(t *testing.T) {
 	requireNoError(t, ledger.Discard(directory))
 	if entries, err := os.ReadDir(directory); err != nil || len(entries) != 1 || entries[0].Name() != "accounts.csv" {
 		t.Errorf("entries=%v err=%v, expected only accounts.csv", entries, err)
+	}
+}
+
+type failingRemovalFS struct{ vfs.FS }
+
+func (f failingRemovalFS) RemoveAll(path string) error {
+	if _, err := f.Stat(path); err == nil {
+		return os.ErrPermission
+	}
+	return nil
+}
+
+func TestInterruptedDeletionLeavesNoLedgerSetAside(t *testing.T) {
+	directory := ledger.Directory{Path: filepath.Join(t.TempDir(), "ledger"), FileSystem: failingRemovalFS{vfs.Default}}
+	requireNoError(t, os.Mkdir(directory.Path, 0o755))
+	path, err := directory.SetAside(ledger.ReasonAbandoned)
+	requireNoError(t, err)
+	deleteErr := directory.DeleteSetAside(path)
+	if paths, err := directory.ListSetAside(ledger.ReasonAbandoned); deleteErr == nil || err != nil || len(paths) > 0 {
+		t.Errorf("DeleteSetAside = %v, and ListSetAside = %v, %v; expected a failure and no path", deleteErr, paths, err)
 	}
 }

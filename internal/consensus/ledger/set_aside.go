@@ -91,7 +91,7 @@ func (d Directory) Reinstate(path string, isRedundant bool) (err error) {
 
 // DeleteSetAside deletes the ledger at path. Files of other programs move to the current ledger's directory.
 func (d Directory) DeleteSetAside(path string) error {
-	return deleteDiscarded(d.FileSystem, path, d.Path)
+	return discardPath(d.FileSystem, path, d.Path)
 }
 
 func (d Directory) rename(oldPath, newPath string) error {

@@ -67,7 +67,7 @@ func (n *node) reportAbandonedLedgers(ctx context.Context, s *Services) {
 		}
 	}
 	if err != nil && ctx.Err() == nil {
-		n.logger.Error("cannot compare an abandoned ledger with the archive; the next start tries again", "error", err)
+		n.logger.Error("cannot compare an abandoned ledger with the archive; the next start tries again, and no uncertified upload is deleted until it succeeds or that directory is deleted", "error", err)
 	}
 }
 
@@ -94,11 +94,15 @@ func (n *node) reportAbandonedLedger(ctx context.Context, s *Services, path stri
 		}
 		return entryErr == nil && ctx.Err() == nil
 	})
+	// The certificate alone may be one that a peer has kept from the same lost history.
+	isRedundant := certificateErr == nil && certified.Header == last && len(changes) == 0
+	if isRedundant && errors.Is(err, ledger.ErrCorrupt) { // No later scan would pass the damaged page.
+		err = nil
+	}
 	if err := errors.Join(err, entryErr, ctx.Err()); err != nil {
 		return fmt.Errorf("ledger %s: %w", path, err)
 	}
-	// The certificate alone may be one that a peer has kept from the same lost history.
-	if certificateErr == nil && certified.Header == last && len(changes) == 0 {
+	if isRedundant {
 		return errors.Join(abandoned.Close(), n.getLedgerDirectory().DeleteSetAside(path))
 	}
 	reportPath := filepath.Join(path, lostChangesName)

@@ -1,10 +1,14 @@
 package node
 
 import (
+	"os"
+	"strings"
 	"testing"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger/ledgertest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/knownissue"
 )
 
 func TestRestoredVersionIsNoLostRetirement(t *testing.T) {
@@ -26,4 +30,34 @@ func buildTree(t *testing.T, entry manifest.Entry) manifest.Tree {
 		t.Fatal(err)
 	}
 	return manifest.Tree{Root: delta.Root, Source: manifest.PageSet{delta.Root: delta.NewPages[0]}}
+}
+
+// isDamagedLedgerResolved starts a server with an abandoned ledger whose manifest is damaged, and reports whether its pins may expire.
+func isDamagedLedgerResolved(t *testing.T, isFork bool) bool {
+	m, _ := createUsedMachine(t)
+	abandoned := m.copyTo(t)
+	blobPath := abandoned.listPaths("ledger/*.blob")[0]
+	if isFork {
+		abandoned.editLedger(func(l *ledgertest.Ledger) { l.Advance() })
+	}
+	m.editLedger(func(l *ledgertest.Ledger) { l.Publish(map[string][]byte{"other": nil}) })
+	m.require(flipBit(blobPath, func(int) int { return 0 }))
+	m.require(os.Rename(abandoned.joinPath("data", ledgerDirectory), m.joinPath("data", ledgerDirectory+".abandoned-1")))
+	n := m.start(Options{})
+	m.waitUntil("the comparison ends", func() bool {
+		return !n.hasUnreportedLedger() || strings.Contains(m.readLog(), "cannot compare an abandoned ledger")
+	})
+	return !n.hasUnreportedLedger()
+}
+
+func TestDamagedAbandonedLedgerOfTheSameHistoryIsDeleted(t *testing.T) {
+	t.Parallel()
+	if !isDamagedLedgerResolved(t, false) {
+		t.Error("the ledger is kept without a report, although the archive has its last header")
+	}
+}
+
+func TestKnownIssueDamagedForkKeepsUncertifiedUploads(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, isDamagedLedgerResolved(t, true), "the ledger is kept without a report, so no pin expires")
 }
