@@ -135,6 +135,30 @@ func TestChangedTimesAndPathsKeepTheirLinksAtTheReserve(t *testing.T) {
 	requireEqual(t, "linkCount and treeCount with new files", [2]int{h.countFiles("objects"), h.countFiles("trees")}, [2]int{5, 3})
 }
 
+func TestMovedFilesPrecedeUnrelatedOnesAtTheReserve(t *testing.T) {
+	h, root, volume := newHarness(t), t.TempDir(), &measuredVolume{objectstore.OS, 1 << 30}
+	objects, directory := append(h.newObjects(2, largeSize), h.newObjects(2, 100)...), filepath.Join(root, "2")
+	h.writeAdoptedFiles(directory, objects)
+	h.config.AdoptDirectories, h.config.FileSystem = []string{root}, volume
+	h.open()
+	requireError(t, h.Adopt(t.Context()), nil)
+	volume.availableBytes = 40 << 20
+	h.writeAdoptedFiles(filepath.Join(root, "0"), h.newObjects(2, 200))
+	h.writeAdoptedFiles(filepath.Join(root, "3"), h.newObjects(2, 300))
+	for _, name := range []string{"1", "4"} {
+		requireError(t, os.Rename(directory, filepath.Join(root, name)), nil)
+		directory = filepath.Join(root, name)
+		requireError(t, h.Adopt(t.Context()), objectstore.ErrFull)
+		requireError(t, os.Chtimes(filepath.Join(directory, "3"), time.Time{}, time.Now().Add(time.Hour)), nil)
+		requireError(t, h.Adopt(t.Context()), objectstore.ErrFull)
+		requireEqual(t, "linkCount in "+name, h.countFiles("objects"), len(objects))
+		for _, object := range objects {
+			_, err := os.Stat(objectstore.FormatObjectPath(h.config.DataDirectory, object.ID))
+			requireError(t, err, nil)
+		}
+	}
+}
+
 // measuredVolume has 1 GiB, of which availableBytes are free.
 type measuredVolume struct {
 	objectstore.FileSystem

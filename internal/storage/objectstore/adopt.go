@@ -64,17 +64,20 @@ func (s *Store) readLink(kind string, id content.ID) (string, error) {
 // the volume's reserve, and the error then wraps [ErrFull]. One call runs at a time.
 func (s *Store) Adopt(ctx context.Context, directories []string, hooks AdoptHooks) error {
 	s.limitFreedReserve()
-	err := s.walkDirectories(ctx, directories, hooks)
+	err := s.walkDirectories(ctx, directories, hooks, false)
 	if errors.Is(err, ErrFull) && s.freed.hasGrown && s.freed.linkCount > 0 { // A moved file may precede its old path.
-		err = s.walkDirectories(ctx, directories, hooks)
+		err = s.walkDirectories(ctx, directories, hooks, false)
+	}
+	if errors.Is(err, ErrFull) && s.freed.hasDeferredFiles && s.freed.linkCount > 0 {
+		err = s.walkDirectories(ctx, directories, hooks, true)
 	}
 	return err
 }
 
-func (s *Store) walkDirectories(ctx context.Context, directories []string, hooks AdoptHooks) error {
+func (s *Store) walkDirectories(ctx context.Context, directories []string, hooks AdoptHooks, isLast bool) error {
 	isNewList := !s.HasAdopted(directories)
 	roots, rootsErr := resolveRoots(directories)
-	walk := &adoptWalk{ctx: ctx, store: s, hooks: hooks, isNewList: isNewList, roots: roots, missingRoots: locateMissingRoots(directories)}
+	walk := &adoptWalk{ctx: ctx, store: s, hooks: hooks, isNewList: isNewList, roots: roots, missingRoots: locateMissingRoots(directories), isLast: isLast}
 	err := walk.begin()
 	if err != nil && isNewList { // The links of a removed directory may be what fills the volume.
 		err = walk.withdrawOutsideRoots()
@@ -132,6 +135,9 @@ type adoptWalk struct {
 	spaceErr      error
 	// isInReserve means that the last call of reserveSpace found no space beyond the volume's reserve.
 	isInReserve bool
+	// isLast lets any file use Store.freed, to which the file at lastWithdrawnPath has added last.
+	isLast            bool
+	lastWithdrawnPath string
 	// restoredIDs is the next argument of AdoptHooks.OnRestoredLinks.
 	restoredIDs []content.ID
 }
@@ -216,7 +222,7 @@ func (w *adoptWalk) adoptFile(file *adoptedFile) error {
 // A file that cannot be read now, or has no space, is tried at the next walk.
 func (w *adoptWalk) hashFile(file *adoptedFile, onHashed func(id content.ID, treePath string) error) error {
 	treeBytes := computeTreeBytes(file.Size)
-	if !w.reserveSpace(treeBytes) {
+	if !w.reserveSpace(file, treeBytes) {
 		return nil
 	}
 	defer w.store.space.reservedBytes.Add(-treeBytes)
@@ -276,7 +282,7 @@ func (w *adoptWalk) link(file *adoptedFile, treePath string) error {
 			return w.link(file, treePath)
 		})
 	}
-	if treePath == "" && !w.reserveSpace(0) {
+	if treePath == "" && !w.reserveSpace(file, 0) {
 		return nil
 	}
 	if err := s.installLink(file, treePath); err != nil {
@@ -326,9 +332,7 @@ func (w *adoptWalk) withdraw(file *adoptedFile) error {
 		return err
 	}
 	if err == nil && freed.linkCount > 0 {
-		w.store.freed.hasGrown = true
-		w.store.freed.linkCount += freed.linkCount
-		w.store.freed.treeBytes += freed.treeBytes
+		w.recordFreedReserve(file, freed)
 	}
 	w.counts.WithdrawnCount++
 	return errors.Join(err, w.hooks.OnUnlink(file.ID))

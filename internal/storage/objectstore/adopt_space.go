@@ -8,6 +8,41 @@ type freedReserve struct {
 	linkCount, treeBytes int64
 	// hasGrown means that the current call of [Store.Adopt] has added to it.
 	hasGrown bool
+	// hasDeferredFiles means that it has refused a file that would fit.
+	hasDeferredFiles bool
+}
+
+// maxWithdrawnVersionCount bounds the memory of Store.withdrawnVersions.
+const maxWithdrawnVersionCount = 1 << 20
+
+// fileVersion is what a rename or a remount preserves of an adopted file.
+type fileVersion struct{ size, modifiedUnixNano int64 }
+
+func (f *adoptedFile) getVersion() fileVersion { return fileVersion{f.Size, f.ModifiedUnixNano} }
+
+// recordFreedReserve adds what the withdrawal of file has freed.
+func (w *adoptWalk) recordFreedReserve(file *adoptedFile, freed freedReserve) {
+	s := w.store
+	s.freed.hasGrown = true
+	s.freed.linkCount += freed.linkCount
+	s.freed.treeBytes += freed.treeBytes
+	if len(s.withdrawnVersions) < maxWithdrawnVersionCount {
+		s.withdrawnVersions[file.getVersion()] = true
+	}
+	w.lastWithdrawnPath = string(file.Path)
+}
+
+// mayUseFreedReserve defers a file that has neither the version nor the path of a withdrawn one to the last walk.
+func (w *adoptWalk) mayUseFreedReserve(file *adoptedFile, treeBytes int64) bool {
+	s := w.store
+	if s.freed.linkCount == 0 || s.freed.treeBytes < treeBytes {
+		return false
+	}
+	if w.isLast || s.withdrawnVersions[file.getVersion()] || string(file.Path) == w.lastWithdrawnPath {
+		return true
+	}
+	s.freed.hasDeferredFiles = true
+	return false
 }
 
 // limitFreedReserve reduces what earlier walks have freed so that it leaves half of the reserve. Other writers may have used it since.
@@ -15,16 +50,19 @@ func (s *Store) limitFreedReserve() {
 	availableBytes, totalBytes, _ := s.fileSystem.DiskSpace(s.directory)     // An error leaves nothing.
 	maxBytes := max(0, availableBytes-computeReserveBytes(totalBytes)/2) / 2 // For links, and for trees.
 	s.freed = freedReserve{linkCount: min(s.freed.linkCount, maxBytes/blockSize), treeBytes: min(s.freed.treeBytes, maxBytes)}
+	if s.freed.linkCount == 0 {
+		s.withdrawnVersions = map[fileVersion]bool{}
+	}
 }
 
 func computeTreeBytes(size int64) int64 { return Footprint(size) - roundToBlocks(size) }
 
 // reserveSpace reports whether a link and a tree of treeBytes fit on the volume. The caller then releases treeBytes.
 // The quota does not apply, since an adopter chooses it without regard to its adopted files.
-func (w *adoptWalk) reserveSpace(treeBytes int64) bool {
+func (w *adoptWalk) reserveSpace(file *adoptedFile, treeBytes int64) bool {
 	err := w.store.CheckReserve(treeBytes)
 	w.isInReserve = err != nil
-	if w.isInReserve && (w.store.freed.linkCount == 0 || w.store.freed.treeBytes < treeBytes) {
+	if w.isInReserve && !w.mayUseFreedReserve(file, treeBytes) {
 		w.unlinkedCount, w.spaceErr = w.unlinkedCount+1, err
 		return false
 	}

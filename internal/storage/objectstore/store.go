@@ -87,8 +87,9 @@ type Store struct {
 	partPaths sync.Map
 	// hasEverAdopted means that this directory, or the one that it was copied from, may have had links.
 	hasEverAdopted atomic.Bool
-	// freed belongs to the running call of [Store.Adopt].
-	freed freedReserve
+	// freed and withdrawnVersions, the files that have added to it, belong to the running call of [Store.Adopt].
+	freed             freedReserve
+	withdrawnVersions map[fileVersion]bool
 }
 
 // Open opens the store in an existing directory, and deletes the temporary files of an earlier
