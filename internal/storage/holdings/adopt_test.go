@@ -200,6 +200,24 @@ func TestAdoptedFileThatBecameALinkOutOfTheTreeIsNotServed(t *testing.T) {
 	requireEqual(t, "served from a moved tree", h.isStored(objects[2]), true)
 }
 
+func TestOpenCopyStaysUntrustedAfterItsQuarantine(t *testing.T) {
+	h, root := newHarness(t), t.TempDir()
+	objects := h.newObjects(2, largeSize)
+	h.writeAdoptedFiles(root, objects)
+	h.certify(objects...)
+	h.config.AdoptDirectories = []string{root}
+	h.open()
+	requireError(t, h.Adopt(t.Context()), nil)
+	path := h.formatPath("objects", objects[0])
+	requireError(t, errors.Join(os.Remove(path), os.WriteFile(path, make([]byte, largeSize), 0o644)), nil)
+	restored, restoredErr := h.Open(objects[0])
+	linked, linkedErr := h.Open(objects[1])
+	requireError(t, errors.Join(restoredErr, linkedErr, os.Rename(path, filepath.Join(h.config.DataDirectory, "moved"))), nil)
+	requireEqual(t, "MayBeRestoredLink of the moved copy", restored.MayBeRestoredLink(), true)
+	requireEqual(t, "MayBeRestoredLink of the adopted file", linked.MayBeRestoredLink(), false)
+	requireError(t, errors.Join(restored.Close(), linked.Close()), nil)
+}
+
 func TestAdoptResultDescribesTheLastWalk(t *testing.T) {
 	h, root := newHarness(t), filepath.Join(t.TempDir(), "tree")
 	h.config.AdoptDirectories = []string{root}

@@ -11,8 +11,9 @@ const restoredBatchCount = 4096
 
 // MayBeRestoredLink reports whether the open file may have the bytes of any other file, and so must not be sent unverified.
 // A backup follows links, also one out of an adopted tree. [Reader.Tree] verifies an object that has no stored tree.
+// Only a file that has passed [Reader.IsInside] is exempt: any other may have lost its name since it was opened.
 func (r *Reader) MayBeRestoredLink() bool {
-	return r.store.hasEverAdopted.Load() && HasStoredTree(r.object.Size) && r.IsOwnCopy()
+	return r.store.hasEverAdopted.Load() && HasStoredTree(r.object.Size) && !r.isAdopted.Load()
 }
 
 // recordRestoredLink takes the stored object of file. One that is another file with the same size and modification

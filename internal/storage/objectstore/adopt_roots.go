@@ -134,7 +134,9 @@ func (r *Reader) IsOwnCopy() bool { return r.hasName(r.store.formatPath(objectsN
 func (r *Reader) IsInside(directories []string) bool {
 	path, err := filepath.EvalSymlinks(r.store.formatPath(objectsName, r.object.ID))
 	roots, _ := resolveRoots(directories) // A missing directory contains nothing.
-	return err == nil && isInsideRoots(path, roots) && r.hasName(path)
+	isInside := err == nil && isInsideRoots(path, roots) && r.hasName(path)
+	r.isAdopted.Store(isInside)
+	return isInside
 }
 
 func (r *Reader) hasName(path string) bool {

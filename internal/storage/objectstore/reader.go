@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"sync"
+	"sync/atomic"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 )
@@ -23,6 +24,8 @@ type Reader struct {
 	file   *sharedFile
 	// wasOpen means that file was read recently.
 	wasOpen bool
+	// isAdopted means that [Reader.IsInside] has found file in an adopted tree.
+	isAdopted atomic.Bool
 
 	treeMutex sync.Mutex
 	tree      io.ReaderAt // Nil until first use.
