@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,6 +24,8 @@ const (
 	lostChangesName = "lost-changes.json"
 	lostFilesName   = "files"
 	lostObjectsName = "objects"
+	// failedLinksName is present while the report lacks a file that could not be linked.
+	failedLinksName = "failed-links.txt"
 )
 
 // lostChange is a version that an abandoned branch has saved or retired, and the archive has not.
@@ -60,7 +63,7 @@ func (n *node) abandonLedger() error {
 func (n *node) reportAbandonedLedgers(ctx context.Context, s *Services) {
 	paths, err := n.getLedgerDirectory().ListSetAside(ledger.ReasonAbandoned)
 	for _, path := range paths {
-		if _, statErr := os.Stat(filepath.Join(path, lostChangesName)); statErr == nil {
+		if hasCompleteReport(path) {
 			n.logger.Warn("an abandoned history is kept until its directory is deleted", "report", filepath.Join(path, lostChangesName))
 		} else {
 			err = errors.Join(err, n.reportAbandonedLedger(ctx, s, path))
@@ -82,12 +85,14 @@ func (n *node) reportAbandonedLedger(ctx context.Context, s *Services, path stri
 	last := abandoned.Current().Header
 	certified, certificateErr := s.Catchup.Certificate(ctx, last.Epoch)
 	changes := []lostChange{}
-	var entryErr error
+	var entryErr, linkErr error
 	err = abandoned.Tree().Scan("", manifest.Key{}, func(entry manifest.Entry) bool {
 		var change lostChange
 		change, entryErr = findLostChange(s.Ledger.Tree(), abandoned.Tree(), entry)
 		if change.Change == "saved" {
-			change.File = n.linkLostFile(path, entry)
+			var err error
+			change.File, err = n.linkLostFile(path, entry)
+			linkErr = cmp.Or(linkErr, err)
 		}
 		if change.Change != "" {
 			changes = append(changes, change)
@@ -106,8 +111,11 @@ func (n *node) reportAbandonedLedger(ctx context.Context, s *Services, path stri
 		return errors.Join(abandoned.Close(), n.getLedgerDirectory().DeleteSetAside(path))
 	}
 	reportPath := filepath.Join(path, lostChangesName)
-	if err := durable.WriteFile(reportPath, textfile.EncodeJSON(changes), 0o644); err != nil {
+	if err := writeLostChanges(path, changes, linkErr); err != nil {
 		return err
+	}
+	if linkErr != nil {
+		n.logger.Error("cannot link every lost save; uploads do not expire until a retry succeeds or the abandoned history is deleted", "error", linkErr)
 	}
 	if certificateErr != nil && len(changes) == 0 {
 		n.logger.Warn("the archive has every change of files in an abandoned ledger, but no peer has the certificate of its last epoch; check its changes of members and keys",
@@ -117,6 +125,21 @@ func (n *node) reportAbandonedLedger(ctx context.Context, s *Services, path stri
 	n.logger.Error("this server has confirmed epochs that the archive lacks; repeat the changes of files in the report, and any change of members or keys",
 		"last_epoch", last.Epoch, "change_count", len(changes), "report", reportPath, "files", filepath.Join(path, lostFilesName))
 	return nil
+}
+
+// writeLostChanges writes the report in directory. With linkErr, it is not complete.
+func writeLostChanges(directory string, changes []lostChange, linkErr error) error {
+	markerPath := filepath.Join(directory, failedLinksName)
+	if linkErr != nil {
+		if err := durable.WriteFile(markerPath, []byte(linkErr.Error()+"\n"), 0o644); err != nil {
+			return err
+		}
+	}
+	err := durable.WriteFile(filepath.Join(directory, lostChangesName), textfile.EncodeJSON(changes), 0o644)
+	if err == nil && linkErr == nil {
+		err = os.RemoveAll(markerPath)
+	}
+	return err
 }
 
 // findLostChange returns what the archive lacks of entry, a version in branch, or the zero change.
@@ -145,21 +168,26 @@ func findLostChange(archive, branch manifest.Tree, entry manifest.Entry) (lostCh
 
 // linkLostFile links the bytes of entry under directory: by path if it is live, and otherwise by ID.
 // It returns the relative name, or the empty string if the bytes are not stored.
-func (n *node) linkLostFile(directory string, entry manifest.Entry) string {
+func (n *node) linkLostFile(directory string, entry manifest.Entry) (string, error) {
 	names := []string{filepath.Join(lostObjectsName, entry.Object.ID.String())}
 	if entry.IsLive() {
 		// The file system may refuse a path that the manifest allows.
 		names = []string{filepath.Join(lostFilesName, filepath.FromSlash(entry.Path)), names[0]}
 	}
+	source := objectstore.FormatObjectPath(n.config.DataDirectory, entry.Object.ID)
+	var err error
 	for _, name := range names {
 		target := filepath.Join(directory, name)
-		err := os.MkdirAll(filepath.Dir(target), 0o755)
+		err = os.MkdirAll(filepath.Dir(target), 0o755)
 		if err == nil {
-			err = os.Link(objectstore.FormatObjectPath(n.config.DataDirectory, entry.Object.ID), target)
+			err = os.Link(source, target)
 		}
-		if err == nil || errors.Is(err, fs.ErrExist) {
-			return name
+		if info, statErr := os.Lstat(target); err == nil || (statErr == nil && !info.IsDir()) { // An earlier report may have linked it.
+			return name, nil
 		}
 	}
-	return ""
+	if _, statErr := os.Lstat(source); errors.Is(statErr, fs.ErrNotExist) {
+		return "", nil
+	}
+	return "", err
 }

@@ -11,10 +11,21 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 )
 
+// maxReportRetryEpochCount bounds the interval between the retries of a failed report, each of which scans a manifest.
+const maxReportRetryEpochCount = 32
+
 // collectPurgedLostFiles applies the archive's purges to the links of each abandoned history, until ctx ends.
-func (n *node) collectPurgedLostFiles(ctx context.Context, archive *ledger.Ledger) {
+// Only a report names those links, so it first repeats a failed one.
+func (n *node) collectPurgedLostFiles(ctx context.Context, s *Services) {
+	archive := s.Ledger
+	reportEpoch, retryEpochCount := archive.Current().Header.Epoch, uint64(1)
 	for collectedRevision := uint64(0); ; {
 		state := archive.Current()
+		isDue := state.Header.Epoch >= reportEpoch+retryEpochCount || (collectedRevision != 0 && collectedRevision != state.Members.AdminRevision)
+		if isDue && n.hasUnreportedLedger() {
+			n.reportAbandonedLedgers(ctx, s)
+			reportEpoch, retryEpochCount, collectedRevision = state.Header.Epoch, min(2*retryEpochCount, maxReportRetryEpochCount), 0
+		}
 		if revision := state.Members.AdminRevision; revision != collectedRevision { // Every purge advances the revision.
 			paths, err := n.getLedgerDirectory().ListSetAside(ledger.ReasonAbandoned)
 			for _, path := range paths {

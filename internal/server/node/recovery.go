@@ -275,7 +275,7 @@ func (n *node) finishRecovery(ctx context.Context, s *Services) error {
 	n.reportAbandonedLedgers(ctx, s)
 	var collector sync.WaitGroup
 	defer collector.Wait()
-	collector.Go(func() { n.collectPurgedLostFiles(ctx, s.Ledger) })
+	collector.Go(func() { n.collectPurgedLostFiles(ctx, s) })
 	// A further certificate shows that a quorum has the ledger's epoch, and no later one.
 	for s.Ledger.WaitForEpoch(ctx, s.Ledger.Current().Header.Epoch+1) == nil && !n.deleteDamagedLedgers(ctx, s) {
 		_ = wakeup.Sleep(ctx, firstLedgerRetryDelay)
