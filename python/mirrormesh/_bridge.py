@@ -133,6 +133,12 @@ def get_bridge(flags: tuple[str, ...]) -> Bridge:
                 raise UnavailableError(f"start the mirrormesh process: {error}") from error
 
 
+def reraise_callers_timeout(error: Exception) -> None:
+    """A signal handler's TimeoutError has no errno. As an OSError, it would pass for a missing file."""
+    if isinstance(error, TimeoutError) and error.errno is None:
+        raise UnavailableError(f"the caller's timeout ended the request: {error}") from error
+
+
 class Session:
     """Sends requests for one archive, and replaces its bridge after a failure or a fork."""
 
@@ -149,9 +155,7 @@ class Session:
             try:
                 return bridge.send_request({**request, "archive_id": self.archive_id})
             except (OSError, UnavailableError) as error:
-                # A signal handler's TimeoutError has no errno. As an OSError, it would pass for a missing file.
-                if isinstance(error, TimeoutError) and error.errno is None:
-                    raise UnavailableError(f"the caller's timeout ended the request: {error}") from error
+                reraise_callers_timeout(error)
                 bridge.is_usable = False
                 failure = error
         raise UnavailableError(f"contact the mirrormesh process: {failure}") from failure

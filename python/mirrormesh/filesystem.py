@@ -17,7 +17,7 @@ from fsspec import AbstractFileSystem
 from fsspec.callbacks import DEFAULT_CALLBACK
 from fsspec.utils import isfilelike, tokenize
 
-from mirrormesh._bridge import Session
+from mirrormesh._bridge import Session, reraise_callers_timeout
 from mirrormesh._cache_guards import install_cache_guards
 from mirrormesh._chained_url import get_chained_options
 from mirrormesh._file import ArchiveFile
@@ -181,7 +181,11 @@ class MirrorMeshFileSystem(AbstractFileSystem):
         return datetime.fromtimestamp(0, timezone.utc) + timedelta(seconds=version["date"])
 
     def ls(self, path: str, detail: bool = True, **kwargs: Any) -> list[Any]:
-        entries = self._list_entries("list", path)
+        try:
+            entries = self._list_entries("list", path)
+        except TimeoutError as error:  # fsspec's walk omits a directory after any OSError.
+            reraise_callers_timeout(error)
+            raise
         return entries if detail else [entry["name"] for entry in entries]
 
     def find(

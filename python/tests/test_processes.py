@@ -135,6 +135,13 @@ class ProcessTest(unittest.TestCase):
             self.assertRaisesRegex(UnavailableError, "deadline", fs.cat_file, "data/large.bin")
         self.assertEqual((send_request.call_count, bridge.is_usable), (1, True))
 
+    def test_callers_timeout_in_a_listing_ends_glob_and_walk(self) -> None:
+        fs = fsspec.filesystem("mirrormesh")
+        fs.info("data")
+        with mock.patch.object(type(fs), "_list_entries", side_effect=TimeoutError("deadline")):
+            self.assertRaisesRegex(UnavailableError, "deadline", fs.glob, "data/*.bin")
+            self.assertRaisesRegex(UnavailableError, "deadline", list, fs.walk("data"))
+
     def test_killed_bridge_is_replaced(self) -> None:
         fs = fsspec.filesystem("mirrormesh")
         process = get_bridge(fs._flags).process
