@@ -6,8 +6,8 @@
 
 **Fix.** A variable that is a whole word, or precedes its first slash, stays unescaped. Its value is not evaluated again.
 
-**Test.** `TestFishCompletionExpandsOnlyALeadingVariable` runs fish, and failed without the fix.
+**Test.** `TestFishCompletionExpandsOnlyVariables` runs fish, and failed without the fix.
 
-**Cost.** None. A variable elsewhere in a word is still not expanded.
+**Cost.** None. A variable elsewhere in a word needed [another fix](fish-completion-ignores-inner-variable.md).
 
 **Script.** It passes, and so does its control.

@@ -29,10 +29,10 @@ const (
 `
 )
 
-// Cobra's fish script evaluates the earlier words without their escapes. The replacement restores them, except for a leading "~/" or variable.
+// Cobra's fish script evaluates the earlier words without their escapes. The replacement restores them, except for a leading "~/" and variables without an index.
 const (
 	listUnescapedWords = "set -l args (commandline -opc)\n"
-	listEscapedWords   = `set -l args (string escape --no-quoted -- (commandline -opc) | string replace -r '^\\\\~/' '~/' | string replace -r '^\\\\(\$\w+)(?=/|$)' '$1')` + "\n"
+	listEscapedWords   = `set -l args (string escape --no-quoted -- (commandline -opc) | string replace -r '^\\\\~/' '~/' | string replace -ra '\\\\(\$\w++)(?!\\\\?\[)' '$1' | string replace -ra '\\\\\{(\$\w+)\\\\\}' '{$1}')` + "\n"
 )
 
 // addCompletionCommand must follow root.SetOut, since Cobra's commands keep that writer.

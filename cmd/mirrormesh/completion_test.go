@@ -35,11 +35,13 @@ func TestFishCompletionEscapesEarlierWords(t *testing.T) {
 	}
 }
 
-func TestFishCompletionExpandsOnlyALeadingVariable(t *testing.T) {
+func TestFishCompletionExpandsOnlyVariables(t *testing.T) {
 	testprogram.Require(t, "fish")
 	const program = "set value '(echo unsafe)'; function commandline; printf '%s\\n' $words; end; set words $argv; " + listEscapedWords + `eval "printf '<%s>' $args"`
-	const expected = "<(echo unsafe)/a><(echo unsafe)><$value[(echo 1)]><a$value><(echo unsafe)/(echo b)><$(echo c)>"
-	words := []string{"$value/a", "$value", "$value[(echo 1)]", "a$value", "$value/(echo b)", "$(echo c)"}
+	const expected = "<(echo unsafe)/a><(echo unsafe)><$value[(echo 1)]><a(echo unsafe)><(echo unsafe)/(echo b)><$(echo c)>" +
+		"<--a=(echo unsafe)/(echo unsafe).json><(echo unsafe)b><(echo unsafe)[(echo 1)]><$(echo unsafe)><(echo unsafe)(echo d)>"
+	words := []string{"$value/a", "$value", "$value[(echo 1)]", "a$value", "$value/(echo b)", "$(echo c)",
+		"--a=$value/$value.json", "{$value}b", "{$value}[(echo 1)]", "$$value", "$value(echo d)"}
 	command := exec.CommandContext(t.Context(), "fish", append([]string{"--no-config", "-c", program}, words...)...)
 	if actual, err := command.Output(); string(actual) != expected || err != nil {
 		t.Errorf("words=%s error=%v, expected %s", actual, err, expected)
