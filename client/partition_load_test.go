@@ -99,18 +99,23 @@ func TestNewClientDoesNotWaitForIsolatedServersToRefuse(t *testing.T) {
 	isolateServers(mesh.Servers...)
 	delayConfirmations(time.Hour, mesh.Servers...)
 	// Two probes take 2.75 s, and one that waits for its timeout 1.5 s. A busy machine may delay some attempts.
-	var elapsed time.Duration
+	var durations []time.Duration
+	fastCount := 0
 	for range 5 {
 		reader, startedAt := openReader(t, mesh, client.Options{}), time.Now()
 		checkRead(t, reader, "file", []byte{1})
 		if !reader.Epoch().IsUnconfirmed {
 			t.Fatalf("epoch=%+v, expected an unconfirmed one", reader.Epoch())
 		}
-		if elapsed = time.Since(startedAt); elapsed < time.Second {
-			return
+		elapsed := time.Since(startedAt)
+		durations = append(durations, elapsed)
+		if elapsed < time.Second {
+			fastCount++
 		}
 	}
-	t.Errorf("the first read took %v, although every server reports its isolation at once", elapsed)
+	if fastCount < 3 {
+		t.Errorf("durations=%v, expected 3 first reads below 1 s, since every server reports its isolation at once", durations)
+	}
 }
 
 func TestFirstHolderMapDoesNotWaitForAConfirmation(t *testing.T) {

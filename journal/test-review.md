@@ -180,3 +180,23 @@ The second read the later ones:
 | 1cd3335: `TestKnownIssueLostNewerEpochOutlastsARecovery` keeps the ledger at the genesis | **Narrower.** The earlier case is fixed, and is `TestOnlyAQuorumEndsTheWaitForALostNewerEpoch`. The open case with other voters had no test | It now has both open cases |
 | ec25b44: that fixture serves intents only for another machine | As strict as before 68756b7 | `...CausesOneCancellation` failed with f109ae0's fix reverted, and `...SkipsNoCancellation` with an unreadable log taken for an empty one |
 | The `...BlocksNoUpdate` tests | Their timeouts were longer than needed | Both clients have the default again, and exactly 2 attempts are required. Both tests failed with a writer that does not wait, which is `TestKnownIssueWriterThatIgnoresReservationsBlocksAnUpdate` |
+
+## Review of the tests of storage, reads and serving
+
+Three models judged changes that they had not written. The verdicts are model-labelled.
+
+| Change | Verdict | Result |
+|---|---|---|
+| 9e78757: two tests replace `TestAdoptionKeepsTheQuotaAndContinuesUnderAHigherOne` | The old test was wrong: it required a bound that no release had, and that [withdrew adopted files](small-quota-withdraws-adopted-files.md). As strict on the bound that remains: the same error, used bytes, link count and continuation, now at the volume's reserve | `TestQuotaDoesNotLimitAdoption` requires the opposite of the removed rule. From the diff |
+| 9e78757: `TestChecksGradeTheirInput` expects "Free space on the volume", not "storage.quota" | As strict: the same input and grade, and the old advice no longer helps | From the diff |
+| `TestNewClientDoesNotWaitForIsolatedServersToRefuse` passes if 1 of 5 attempts is fast | **Weaker** for intermittent stalls. A single attempt passed 40 of 40 runs | It now requires 3 of 5 |
+| 17da1e3: the slow disk's auditor; 73db7f2: the checker's online keys | Looser, but justified | Kept |
+| c9d9844: the known issue of the lost republication | Narrower | A new ordinary test has the removed case |
+| 850d78e: three gateway tests disable the cache directory | **Narrower**: they no longer cover the default. The package also passed without four safeguards of spilled responses | Those three are unchanged. Each test below failed without its safeguard |
+
+| Safeguard | Test |
+|---|---|
+| The reserve for `/v1` | `TestSpilledPagesLeaveSpaceForTheAnswersThatCommandsNeed` |
+| The cache's trim | `TestCacheYieldsItsSpaceToASpilledResponse` |
+| The charge at each progress | `TestReaderOfASpilledResponseDoesNotYieldWhileItProgresses` |
+| The close after a failure | `TestUnreadableSpillFileDoesNotEndAResponseNormally` |

@@ -17,6 +17,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
@@ -288,3 +289,12 @@ func storeData(t testing.TB, store *objectstore.Store, data []byte) {
 func (*fakeCatalog) FindAddress(context.Context) (string, error) { return testAddress, nil }
 
 func (*fakeCatalog) DescribeLink() protocol.Link { return protocol.Link{} }
+
+func waitUntil(t *testing.T, description string, isDone func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); !isDone(); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("timed out waiting until %s", description)
+		}
+	}
+}

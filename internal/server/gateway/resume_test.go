@@ -91,6 +91,38 @@ func TestKnownIssueResumeAfterARestartContinuesAnotherVersion(t *testing.T) {
 	knownissue.ExpectFailure(t, status == http.StatusPreconditionFailed, "the resumed download of the first version got status=%d", status)
 }
 
+// The response fits the socket's buffers, so the server's writes succeed although the client reads none of it.
+func TestKnownIssueResumeOfABufferedResponseContinuesAnotherVersion(t *testing.T) {
+	catalog := newFakeCatalog()
+	server := startServer(t, catalog)
+	publish(catalog, "f", []byte("first"), server)
+	client := server.dialFrom("127.0.0.1")
+	client.requestHeader("/files/f HTTP/1.1\r\nUser-Agent: "+wgetAgent+"\r\nX-Ignored:", http.StatusOK)
+	waitUntil(t, "the response is written", func() bool { return server.gateway.downloads.entries.Len() == 0 })
+	_ = client.Close()
+	publish(catalog, "f", []byte("second"), server)
+	status := server.fetch("GET", "/files/f", "User-Agent", wgetAgent, "Range", "bytes=3-").status
+	if status != http.StatusPartialContent && status != http.StatusPreconditionFailed {
+		t.Fatalf("status=%d, expected 206 or 412", status)
+	}
+	knownissue.ExpectFailure(t, status == http.StatusPreconditionFailed, "the resumed download of the first version got status=%d", status)
+}
+
+func TestKnownIssueInterruptedRcloneBlocksRangesOfTheNextVersion(t *testing.T) {
+	catalog := newFakeCatalog()
+	server := startServer(t, catalog)
+	publish(catalog, "f", generateData(32<<20), server)
+	client := server.dialFrom("127.0.0.1")
+	client.requestHeader("/files/f HTTP/1.1\r\nUser-Agent: "+rcloneAgent+"\r\nX-Ignored:", http.StatusOK)
+	_ = client.Close()
+	publish(catalog, "f", []byte("second"), server)
+	if status := server.fetch("GET", "/files/f", "User-Agent", rcloneAgent, "Range", "bytes=0-2").status; status != http.StatusPartialContent {
+		t.Fatalf("the first range: status=%d, expected 206", status)
+	}
+	status := server.fetch("GET", "/files/f", "User-Agent", rcloneAgent, "Range", "bytes=3-5").status
+	knownissue.ExpectFailure(t, status == http.StatusPartialContent, "the second range of a new copy got status=%d", status)
+}
+
 func TestKnownIssueWgetIsSentACopyWithALaterDateAgain(t *testing.T) {
 	catalog := newFakeCatalog()
 	server := startServer(t, catalog)

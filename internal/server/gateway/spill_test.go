@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"io"
 	"net"
@@ -16,7 +17,9 @@ import (
 	"time"
 	"weak"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/cache"
 )
 
 // startSpillingServer returns a server without response memory, whose Fallback writes parts.
@@ -125,5 +128,85 @@ func TestFailedOrStalledSpillIsARefusal(t *testing.T) {
 		if spilledBytes := server.gateway.connections.spills.budget.getTotalBytes(); spilledBytes > 0 {
 			t.Errorf("spilledBytes=%d, expected 0", spilledBytes)
 		}
+	}
+}
+
+// spilledBodyBytes exceeds a socket's buffers.
+const spilledBodyBytes = 8 << 20
+
+// startSpillingServerWithLimit returns a server whose temporary files may hold limitBytes, and whose stalled readers do not yield.
+func startSpillingServerWithLimit(t *testing.T, limitBytes, bodyBytes int64) *testServer {
+	server := startSpillingServer(t, func(config *Config) {
+		config.Cache.GetSpareBytes = func() int64 { return spareSpaceDivisor * limitBytes }
+	}, make([]byte, bodyBytes))
+	budget := server.gateway.connections.spills.budget
+	budget.mutex.Lock()
+	defer budget.mutex.Unlock()
+	budget.stallTimeout = time.Hour
+	return server
+}
+
+func TestSpilledPagesLeaveSpaceForTheAnswersThatCommandsNeed(t *testing.T) {
+	server := startSpillingServerWithLimit(t, spillReserveDivisor*spilledBodyBytes, spilledBodyBytes)
+	for range spillReserveDivisor - 1 {
+		server.startStalledReader("/dashboard/files", http.StatusOK)
+	}
+	server.startStalledReader("/dashboard/files", http.StatusServiceUnavailable)
+	server.startStalledReader(protocol.ChainRoute, http.StatusOK)
+}
+
+func TestCacheYieldsItsSpaceToASpilledResponse(t *testing.T) {
+	const spareBytes = spareSpaceDivisor * spilledBodyBytes
+	server := startSpillingServerWithLimit(t, spilledBodyBytes, spilledBodyBytes)
+	pieces, object := server.gateway.cache, content.Object{Size: spareBytes}
+	for offset := int64(0); pieces.DiskBytes() <= spareBytes-spilledBodyBytes; offset += cache.PieceSize {
+		reader, err := pieces.Open(object, offset, func(_ context.Context, piece content.Span, output io.Writer) error {
+			_, err := output.Write(make([]byte, piece.Length+int64(content.ProofSize(object.Size, piece))))
+			return err
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		waitUntil(t, "the piece is cached", func() bool { return pieces.Contains(object, offset) })
+		reader.Close()
+	}
+	server.startStalledReader(protocol.ChainRoute, http.StatusOK)
+	if actual := pieces.DiskBytes(); actual > spareBytes-spilledBodyBytes {
+		t.Errorf("cacheBytes=%d beside spilledBytes=%d, expected at most spareBytes=%d together", actual, spilledBodyBytes, spareBytes)
+	}
+}
+
+func TestReaderOfASpilledResponseDoesNotYieldWhileItProgresses(t *testing.T) {
+	const bodyBytes = 4 * spilledBodyBytes
+	server := startSpillingServerWithLimit(t, 2*bodyBytes, bodyBytes)
+	progressing := server.startStalledReader(protocol.ChainRoute, http.StatusOK)
+	budget := server.gateway.connections.spills.budget
+	budget.mutex.Lock()
+	for socket, charge := range budget.charges {
+		charge.progressTime = charge.progressTime.Add(-2 * budget.stallTimeout)
+		budget.charges[socket] = charge
+	}
+	budget.mutex.Unlock()
+	if _, err := io.CopyN(io.Discard, progressing, bodyBytes/2); err != nil {
+		t.Fatal(err)
+	}
+	server.startStalledReader(protocol.ChainRoute, http.StatusOK)
+	server.startStalledReader(protocol.ChainRoute, http.StatusServiceUnavailable)
+	if isClosedEarly(t, progressing) {
+		t.Error("the progressing reader was closed")
+	}
+}
+
+func TestUnreadableSpillFileDoesNotEndAResponseNormally(t *testing.T) {
+	server := startSpillingServer(t, func(config *Config) {
+		config.Fallback = http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+			_, _ = writer.Write(make([]byte, spilledBodyBytes))
+			if err := writer.(*pacedResponseWriter).spilled.file.Truncate(spilledBodyBytes / 2); err != nil {
+				t.Error(err)
+			}
+		})
+	})
+	if !isClosedEarly(t, server.startStalledReader(protocol.ChainRoute, http.StatusOK)) {
+		t.Error("half of the body looked complete")
 	}
 }
