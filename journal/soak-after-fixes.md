@@ -21,3 +21,19 @@ None of the 74 million generated reads was wrong. Both records kept P1 to P6, an
 - The recorders had 12 and 714 failed reads that the checker requires to succeed. Some ended after 30 s with "no mirror is known".
 - In one record, a server that signs receipts without claiming the files was verified in 7.5% of the judged views. The limit is 3%. That was later traced to [the checker](checker-takes-timeout-for-detection.md).
 - The mean number of goroutines grew from 356 to 402 between the first two windows, where the limit is 391. It was 330 to 335 afterwards.
+
+## A fifth of the read rate
+
+The lead developer ran seed 30109 with `-soak-tmpfs -soak-read-rate 4000` on 2c45057, beside other tests, which saturated the machine too. It was stopped after 12 minutes to free the
+machine, so its records were not checked.
+
+| Minutes | Failed reads of 480,000, outside the kill of all servers |
+|---|---|
+| 0 to 2 | 2,150 |
+| 2 to 4 | 10,522 |
+| 4 to 6 | 1,606 |
+| 6 to 8 | 212 |
+| 8 to 10 | None |
+
+No read was wrong. The recorders saw no new epoch for about 150 s after the restart, and for 96 s after the first partition healed, each time with a bulk publish waiting. That was not traced.
+A profile of the servers had no dominant function.
