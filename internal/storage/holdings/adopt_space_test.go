@@ -12,6 +12,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/knownissue"
 )
 
 // limitedFileSystem has totalInodeCount inodes and 4 KiB for each, of which only links use any.
@@ -183,6 +184,24 @@ func TestReturnedTreeReusesItsSpaceDownToHalfOfTheReserve(t *testing.T) {
 		requireError(t, h.Adopt(t.Context()), objectstore.ErrFull)
 		requireEqual(t, "linkCount", h.countFiles("objects"), expected)
 	}
+}
+
+// The links are withdrawn above the reserve, and downloads then fill the volume up to it.
+func TestKnownIssueDownloadsTakeTheSpaceOfAnAbsentTree(t *testing.T) {
+	h, root, volume := newHarness(t), t.TempDir(), &measuredVolume{objectstore.OS, 1 << 30}
+	objects := h.newObjects(3, largeSize)
+	h.writeAdoptedFiles(root, objects)
+	h.config.AdoptDirectories, h.config.FileSystem = []string{root}, volume
+	h.open()
+	requireError(t, h.Adopt(t.Context()), nil)
+	requireError(t, errors.Join(os.RemoveAll(root), os.Mkdir(root, 0o755), h.Adopt(t.Context())), nil)
+	volume.availableBytes /= 20
+	h.writeAdoptedFiles(root, objects)
+	if err := h.Adopt(t.Context()); !errors.Is(err, objectstore.ErrFull) {
+		requireError(t, err, nil)
+	}
+	linkCount := h.countFiles("objects")
+	knownissue.ExpectFailure(t, linkCount == len(objects), "the returned tree has linkCount=%d, expected %d", linkCount, len(objects))
 }
 
 // inodeCache takes the spare inodes of disk until it is emptied.

@@ -148,3 +148,24 @@ func TestOldRefusalDoesNotLowerTheOwnCopiesOfADrain(t *testing.T) {
 		}
 	}
 }
+
+func TestDrainDoesNotWaitForAFullServerThatLacksTheFile(t *testing.T) {
+	s := newScenario(6, 6)
+	s.publish()
+	s.hold(0, 2, 3, 4, 5)
+	s.ranked[0].Draining = true
+	requireHeld := func(description string, staleRank int, expected bool) {
+		t.Helper()
+		checker := NewChecker(s.policy, s.getInput().Snapshot, s.ranked[0].Key)
+		checker = checker.RequireStatements(func(server *audit.ServerStatus) bool { return server.Index != s.ranked[staleRank].Index })
+		if actual := checker.IsHeldElsewhere(testFile, s.epoch); actual != expected {
+			t.Errorf("%s: IsHeldElsewhere = %v", description, actual)
+		}
+	}
+	requireHeld("the lagging server has space", 0, false)
+	s.ranked[1].Full = true
+	requireHeld("it is full", 0, true)
+	requireHeld("it was full before the drain", 1, false)
+	s.claim(1)
+	requireHeld("its claim awaits an audit", 0, false)
+}

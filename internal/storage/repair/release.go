@@ -154,7 +154,9 @@ func (c *Checker) IsHeldElsewhere(id content.ID, addedEpoch uint64) bool {
 			continue
 		}
 		isHolder := server.Audited.Covers(id, addedEpoch, v.policy.ShardBits)
-		if isHolder || v.isAvailable(server, shard) {
+		// A full server that lacks many files lists none, and holds its inventory's epoch back instead.
+		cannotFetch := server.Full && c.isCurrent(server) && !server.Claimed.Covers(id, addedEpoch, v.policy.ShardBits)
+		if isHolder || (v.isAvailable(server, shard) && !cannotFetch) {
 			available.holders.add(server)
 			if mayProvideOwnCopy(server, shard) || !c.isCurrent(server) {
 				available.own.add(server)
