@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/backoff"
@@ -99,28 +100,37 @@ func (p *Publisher) retryIntentRequest(ctx context.Context, request protocol.Int
 func (p *Publisher) sendIntentRequest(ctx context.Context, request protocol.IntentRequest) (result protocol.IntentResult, _ error) {
 	c := p.client
 	body := signing.Encode(signing.Sign(p.key, c.archiveID, request))
+	// waitingCount counts the servers that may have the route, and wait for the voters.
+	var waitingCount atomic.Int32
 	call := func(ctx context.Context, target *server) (*protocol.IntentResult, error) {
+		waitingCount.Add(1)
 		data, err := c.callTarget(ctx, target, http.MethodPost, protocol.IntentsRoute, body, protocol.MaxIntentResultBytes)
+		refusal, isRefusal := errors.AsType[*download.StatusError](err)
+		if ctx.Err() == nil && (!isRefusal || refusal.Status != http.StatusServiceUnavailable) {
+			waitingCount.Add(-1)
+		}
 		if err == nil {
 			answer, err := signing.Decode[protocol.IntentResult](data)
 			return &answer, err
 		}
-		if refusal, isRefusal := errors.AsType[*download.StatusError](err); isRefusal &&
-			slices.Contains([]int{http.StatusForbidden, http.StatusNotFound, http.StatusMethodNotAllowed}, refusal.Status) {
+		if isRefusal && slices.Contains([]int{http.StatusForbidden, http.StatusNotFound, http.StatusMethodNotAllowed}, refusal.Status) {
 			err = nil
 		}
 		return nil, err
 	}
-	hasAnswer := false
+	hasAnswer, hasResult := false, false
 	err := collectAnswers(ctx, c.servers, askPlan{answerCount: 1}, call, func(answer *protocol.IntentResult) (neededCount int) {
 		if hasAnswer = true; answer == nil {
 			return 1
 		}
-		result = *answer
+		result, hasResult = *answer, true
 		return 0
 	})
 	if hasAnswer && errors.Is(ctx.Err(), context.DeadlineExceeded) { // The deadline has only ended the search for a server with the route.
 		err = nil
+	}
+	if count := waitingCount.Load(); err == nil && !hasResult && count > 0 && request.Action == protocol.ListIntents {
+		err = fmt.Errorf("%w: waitingCount=%d servers have not listed the intents", ErrUnavailable, count)
 	}
 	return result, err
 }

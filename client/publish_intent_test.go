@@ -148,6 +148,41 @@ func TestServersWithoutTheRouteHideNoIntent(t *testing.T) {
 	}
 }
 
+// failIntentRequests leaves only the first server with the route, which is silent or answers 503.
+func failIntentRequests(t *testing.T, mesh *apitest.Mesh, isSilent bool) {
+	for index, server := range mesh.Servers {
+		interceptRoute(server, protocol.IntentsRoute, func(writer http.ResponseWriter, request *http.Request, _ func()) {
+			switch {
+			case index > 0:
+				http.NotFound(writer, request)
+			case isSilent:
+				<-t.Context().Done()
+			default:
+				http.Error(writer, "no quorum", http.StatusServiceUnavailable)
+			}
+		})
+	}
+}
+
+func TestServersWithoutTheRouteHideNoFailedListing(t *testing.T) {
+	t.Parallel()
+	for _, isSilent := range []bool{true, false} {
+		f := newRegisteredChangeFixture(t, "directory/file")
+		failIntentRequests(t, f.mesh, isSilent)
+		if publishStoredFile(t, f.openPublisher(t, t.TempDir()), client.PublishOptions{}); f.isChangeValid() {
+			t.Errorf("isSilent=%t: the abandoned change is valid after a publish whose listing failed", isSilent)
+		}
+	}
+}
+
+func TestKnownIssueServerWithoutTheRouteHidesAFailedRegistration(t *testing.T) {
+	t.Parallel()
+	mesh, _, publisher := startWritableMesh(t, certifyChange)
+	failIntentRequests(t, mesh, true)
+	_, err := publisher.Publish(t.Context(), []client.SourceFile{newSourceFile("new", storedText)}, client.PublishOptions{})
+	knownissue.ExpectFailure(t, err != nil, "the change was sent, although no voter has its intent")
+}
+
 func TestPublishCancelsNoRunningPublish(t *testing.T) {
 	t.Parallel()
 	mesh, _, publisher := startWritableMesh(t, certifyChange)

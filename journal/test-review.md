@@ -163,7 +163,7 @@ That is unlikely to affect `TestPromisesHoldUnderFaults`: counting starts 60 s a
 
 ## Review of the tests of saving and recovery
 
-Two models reviewed the changes of a third. The verdicts are model-labelled. The first read e1b430e, 68756b7, c00520d and f109ae0:
+Models that wrote none of these changes reviewed them. The verdicts are model-labelled. The first read e1b430e, 68756b7, c00520d and f109ae0:
 
 | Change | Verdict |
 |---|---|
@@ -180,6 +180,7 @@ The second read the later ones:
 | 1cd3335: `TestKnownIssueLostNewerEpochOutlastsARecovery` keeps the ledger at the genesis | **Narrower.** The earlier case is fixed, and is `TestOnlyAQuorumEndsTheWaitForALostNewerEpoch`. The open case with other voters had no test | It now has both open cases |
 | ec25b44: that fixture serves intents only for another machine | As strict as before 68756b7 | `...CausesOneCancellation` failed with f109ae0's fix reverted, and `...SkipsNoCancellation` with an unreadable log taken for an empty one |
 | The `...BlocksNoUpdate` tests | Their timeouts were longer than needed | Both clients have the default again, and exactly 2 attempts are required. Both tests failed with a writer that does not wait, which is `TestKnownIssueWriterThatIgnoresReservationsBlocksAnUpdate` |
+| 9f7bbc3: `TestVoterBehindItsAnchorFollowsAnotherVoter`, read by a further model | **Narrower**, with the rest as a known issue, and **weaker**: it compared no header | The comparison is restored |
 
 ## Review of the tests of storage, reads and serving
 

@@ -121,6 +121,9 @@ func followsVoterBehindAnchor(t *testing.T, voterCount int, hasSaved bool) (isFo
 		voter.anchor.recordReset(time.Now())
 		voter.anchor.save(t.Context(), recovered.Current().Checkpoint(), nil)
 		isFollowed = voter.fetchFromPeer(t, joinServer(t, mesh, 1, earlier, nil)) == nil
+		if isImported := voter.ledger.Current().Header == earlier.Current().Header; isImported != isFollowed {
+			t.Errorf("isImported=%t isFollowed=%t, expected equal ones", isImported, isFollowed)
+		}
 	})
 	return isFollowed
 }
