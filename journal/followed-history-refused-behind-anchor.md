@@ -8,7 +8,7 @@
 
 **Test,** seen to fail: `TestVoterBehindItsAnchorFollowsAnotherVoter`. The script passes unchanged, with and without `--control` (one run each).
 
-**Cost.** None known. With more voters the bug [stays open](absent-voter-passes-intact-anchor.md).
+**Cost.** None known. The bug stays open with [more voters](absent-voter-passes-intact-anchor.md), and with [only one](sole-voter-refuses-followed-history.md).
 
 **db79d18 stays,** by the judgement of the last saving fixer, a model. The [old bug](voter-behind-anchor-imports-lost-history.md) was worse: it undid confirmed saves after the same replacement of a disk.
 The open case loses nothing. With one such voter among four or more, the others have a quorum, and their next epoch ends the refusal. If the quorum needs it, its operator empties `anchor`.

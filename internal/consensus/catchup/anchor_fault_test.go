@@ -107,7 +107,7 @@ func TestVoterBehindItsAnchorImportsNoLostHistory(t *testing.T) {
 // followsVoterBehindAnchor reports whether a recovered voter without a ledger imports the longer, earlier history of another.
 func followsVoterBehindAnchor(t *testing.T, voterCount int, hasSaved bool) (isFollowed bool) {
 	synctest.Test(t, func(t *testing.T) {
-		archive := membershiptest.New(voterCount, voterCount)
+		archive := membershiptest.New(voterCount, max(2, voterCount))
 		earlier, recovered := ledgertest.Open(t, archive), ledgertest.Open(t, archive)
 		for range 2 * maxReplayedEpochCount {
 			earlier.Advance()
@@ -120,7 +120,15 @@ func followsVoterBehindAnchor(t *testing.T, voterCount int, hasSaved bool) (isFo
 		voter := joinServer(t, mesh, 0, ledgertest.Open(t, archive), nil)
 		voter.anchor.recordReset(time.Now())
 		voter.anchor.save(t.Context(), recovered.Current().Checkpoint(), nil)
-		isFollowed = voter.fetchFromPeer(t, joinServer(t, mesh, 1, earlier, nil)) == nil
+		var peer server
+		if voterCount == 1 {
+			peer = joinMirror(t, mesh, 0, earlier)
+		} else {
+			peer = joinServer(t, mesh, 1, earlier, nil)
+		}
+		err := voter.fetchFromPeer(t, peer)
+		t.Logf("fetchNewerEpoch = %v", err)
+		isFollowed = err == nil
 		if isImported := voter.ledger.Current().Header == earlier.Current().Header; isImported != isFollowed {
 			t.Errorf("isImported=%t isFollowed=%t, expected equal ones", isImported, isFollowed)
 		}
@@ -142,6 +150,32 @@ func TestVoterBehindItsAnchorRefusesAVoterThatMissedTheRecovery(t *testing.T) {
 
 func TestKnownIssueVoterBehindItsAnchorRefusesAFollowedHistory(t *testing.T) {
 	knownissue.ExpectFailure(t, followsVoterBehindAnchor(t, 4, false), "one of four voters refuses a history that loses no file")
+}
+
+func TestKnownIssueSoleVoterBehindItsAnchorRefusesAFollowedHistory(t *testing.T) {
+	knownissue.ExpectFailure(t, followsVoterBehindAnchor(t, 1, false), "a sole voter refuses a mirror's history that loses no file")
+}
+
+func TestKnownIssueLaggingPeersCertificateIsRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		newest, lagging, mesh := ledgertest.Open(t, archive), ledgertest.Open(t, archive), newMesh(t)
+		for range 3 {
+			if newest.Advance().Header != lagging.Advance().Header {
+				t.Fatal("the ledgers have different histories")
+			}
+		}
+		for range 2 * maxReplayedEpochCount {
+			newest.Advance()
+		}
+		importer, source := joinServer(t, mesh, 0, ledgertest.Open(t, archive), nil), joinServer(t, mesh, 1, newest, nil)
+		if err := importer.fetchFromPeer(t, source); err != nil {
+			t.Fatal(err)
+		}
+		mesh.Leave(source.self)
+		joinServer(t, mesh, 2, lagging, nil)
+		_, err := importer.Certificate(t.Context(), 2)
+		knownissue.ExpectFailure(t, err == nil, "Certificate = %v, although a peer of the same history has it", err)
+	})
 }
 
 func TestNoCertificateIsFetchedFromALostHistory(t *testing.T) {

@@ -31,7 +31,7 @@ func createHistories(t *testing.T, restoredEpoch uint64) (lost, restored *ledger
 // joinMirror is joinServer for a server of operator that does not vote.
 func joinMirror(t *testing.T, mesh *transporttest.Mesh, operator int, l *ledgertest.Ledger) server {
 	t.Helper()
-	key := archive.Genesis.Members.Operators[operator].VoterCandidates[1]
+	key := l.Archive.Genesis.Members.Operators[operator].VoterCandidates[1]
 	node := mesh.Join(key)
 	service, err := New(Config{Self: key, Ledger: l.Ledger, Network: node})
 	if err != nil {
