@@ -10,6 +10,8 @@ the commit was rejected: it would slow saves and fix only this case.
 
 **Test.** `TestVotersWithALockDoNotConfirmTheEpoch`, with one voter. It failed on 420af68.
 
-**Script.** Passes: the voter answers 200 three times. It also passes with `--control`.
+**Script.** It passed with this fix: the voter answered 200 three times. So did `--control`.
 
 **Cost.** A miss at the sole voter waits for a running commit.
+
+The script's set-up is now impossible, since [a sole voter with a full disk confirms no save](full-sole-voter-anchors-no-confirmed-epoch.md). The test above shows the same trigger, a lock without its commit.
