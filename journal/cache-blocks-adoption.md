@@ -9,3 +9,5 @@ Found by the reviewer of the read path's fixes, a model. No release had it. Besi
 **Test**, seen to fail without the fix: `TestCacheYieldsItsInodesToAdoption`. The script passes with and without `--control`.
 
 **Cost.** While adopted files lack inodes, each walk empties the cache.
+
+**Unexplained.** On 79c68a1 the script linked no file in 1 of 6 runs, at a load average above 100, although the cache was empty.

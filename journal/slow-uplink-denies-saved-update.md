@@ -7,3 +7,6 @@
 **No fix was tried.** In one of the fixer's two runs the change was still not readable at the exit, so a separate timeout for the verification would not suffice.
 
 **Test:** `TestKnownIssueSlowVerificationFailsACertifiedSave`.
+
+The script of [publish-fails-on-slow-uplink](publish-fails-on-slow-uplink.md) can end with the same error, after 5,000 of its 20,000 files. On a loaded machine it did so once on 79c68a1 and once on ef5c8d4,
+and passed on e46d4e0. That this is the same bug is inferred from the message.
