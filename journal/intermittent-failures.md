@@ -111,3 +111,9 @@ A model repeated compiled tests on a loaded machine. In these cases the test was
 A failure of `ReadsInALargeMesh` in the same runs was [a bug of the system](search-waits-for-directory.md).
 
 **Left.** With about 4 cores for the whole suite, tests of `client`, `test/mesh` and `test/promises` miss their real-time limits.
+
+## A walk-through's server that exited at its start
+
+In one CI run, the first server of `TestTheOnlyServerIsRestoredFromABackupThatWasTakenWhileItRan` exited with code 1. Its log was lost, since the failed stop ended the cleanup that prints it.
+613 further first starts, 150 at a time, all succeeded. The inferred cause is the test's random address: each machine drew one of 12,800 with no check, and all use the same ports.
+No address is now drawn twice, and the log is printed after a failed stop too.

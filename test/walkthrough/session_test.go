@@ -117,19 +117,32 @@ func resolveRepositoryPath(t *testing.T, name string) string {
 	return path
 }
 
+// reservedHosts holds every address that reserveHost has returned.
+var reservedHosts sync.Map
+
+// reserveHost returns a loopback address that no other machine has, since all use the manual's ports.
+func reserveHost() string {
+	for {
+		host := fmt.Sprintf("127.%d.%d.1", 200+rand.IntN(50), rand.IntN(256))
+		if _, isReserved := reservedHosts.LoadOrStore(host, true); !isReserved {
+			return host
+		}
+	}
+}
+
 func newMachine(t *testing.T, operator string) *machine {
-	m := &machine{t: t, binaryDirectory: findBinaries(t), directory: t.TempDir(), host: fmt.Sprintf("127.%d.%d.1", 200+rand.IntN(50), rand.IntN(256))}
+	m := &machine{t: t, binaryDirectory: findBinaries(t), directory: t.TempDir(), host: reserveHost()}
 	m.configFile, m.archiveFile = m.joinPath("etc/config.toml"), m.joinPath("etc/archive.json")
 	m.replacements = []string{
 		"mirror.example.edu", m.host, "mirror.example.org", m.host, "127.0.0.1", m.host,
 		"/etc/mirrormesh", m.joinPath("etc"), "/srv/rsync", m.joinPath("rsync"), "Example Institute", operator,
 	}
 	t.Cleanup(func() {
-		m.stopServer()
 		if log, _ := os.ReadFile(m.joinPath("server.log")); t.Failed() {
 			t.Logf("log of %s:\n%s", operator, log[max(0, len(log)-4000):])
 		}
 	})
+	t.Cleanup(m.stopServer)
 	return m
 }
 
