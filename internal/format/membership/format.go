@@ -7,7 +7,7 @@ import (
 
 // LatestFormat is the format of a new archive, and the highest that this release reads.
 // A format adds only optional fields, kinds and rules, so the encodings of earlier ones stay valid.
-const LatestFormat = 3
+const LatestFormat = 4
 
 // HasFormat reports whether the archive is at format or a later one. It gates everything
 // certified or signed that a release without that format would reject or compute differently.

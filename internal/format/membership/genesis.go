@@ -66,7 +66,7 @@ func NewGenesis(name string, policy Policy, founding Founding) (Genesis, error) 
 // newEmptyMembership returns a membership with only the format, regions and address of founding.
 func newEmptyMembership(founding Founding) (*Membership, error) {
 	switch founding.Format {
-	case 0, 2, LatestFormat:
+	case 0, 2, 3, LatestFormat:
 		members := &Membership{Format: cmp.Or(founding.Format, LatestFormat)}
 		return members, errors.Join(members.setRegions(founding.Regions), members.setAddress(founding.Address))
 	case 1:
