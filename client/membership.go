@@ -44,6 +44,9 @@ type Membership struct {
 type PublisherKey struct {
 	Key     PublicKey
 	Revoked bool
+	// Name is optional. Prefixes lists the directories that the key may change, or is empty for all.
+	Name     string
+	Prefixes []string
 }
 
 // Operator is an admitted institution.

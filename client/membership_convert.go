@@ -47,6 +47,7 @@ func newMembershipEdit(change membership.Change) MembershipEdit {
 		LastValidEpoch: change.LastValidEpoch, Operator: change.Operator, Revision: change.Revision, Keys: change.Keys, Threshold: change.Threshold,
 		CapacityBytes: change.CapacityBytes, ServerQuota: change.ServerQuota, CaughtUpEpoch: change.CaughtUpEpoch, IDs: change.IDs,
 		Format: change.Format, Regions: change.Regions, Address: change.Address, NonVoting: change.NonVoting, Prefix: change.Prefix,
+		PublisherName: change.PublisherName, PathPrefixes: change.PathPrefixes,
 		Versions: convertSlice(change.Versions, func(item membership.PurgedVersion) PurgedVersion { return PurgedVersion(item) }),
 	}
 	if admission := change.Admission; admission != nil {
@@ -64,6 +65,7 @@ func (e MembershipEdit) convertToFormat() membership.Change {
 		LastValidEpoch: e.LastValidEpoch, Operator: e.Operator, Revision: e.Revision, Keys: e.Keys, Threshold: e.Threshold,
 		CapacityBytes: e.CapacityBytes, ServerQuota: e.ServerQuota, CaughtUpEpoch: e.CaughtUpEpoch, IDs: e.IDs,
 		Format: e.Format, Regions: e.Regions, Address: e.Address, NonVoting: e.NonVoting, Prefix: e.Prefix,
+		PublisherName: e.PublisherName, PathPrefixes: e.PathPrefixes,
 		Versions: convertSlice(e.Versions, func(item PurgedVersion) membership.PurgedVersion { return membership.PurgedVersion(item) }),
 	}
 	if admission := e.Admission; admission != nil {

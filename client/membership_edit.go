@@ -29,9 +29,12 @@ type MembershipEdit struct {
 	Address string          `json:"address,omitempty"`
 	Policy  *PolicySettings `json:"policy,omitempty"`
 	// NonVoting and Prefix replace those fields of the [Operator].
-	NonVoting bool            `json:"non_voting,omitempty"`
-	Prefix    string          `json:"prefix,omitempty"`
-	Versions  []PurgedVersion `json:"versions,omitempty"`
+	NonVoting bool   `json:"non_voting,omitempty"`
+	Prefix    string `json:"prefix,omitempty"`
+	// PublisherName and PathPrefixes are the Name and Prefixes of a [PublisherKey].
+	PublisherName string          `json:"publisher_name,omitempty"`
+	PathPrefixes  []string        `json:"path_prefixes,omitempty"`
+	Versions      []PurgedVersion `json:"versions,omitempty"`
 }
 
 // EditKind is the type of MembershipEdit.Kind.
@@ -50,7 +53,8 @@ const (
 	EditServers           = EditKind(membership.EditServers)        // Operator, Keys to remove, Servers to add
 	EditServerProfiles    = EditKind(membership.UpdateServers)      // Operator, Servers
 	EditAdmins            = EditKind(membership.SetAdmins)          // Keys, Threshold
-	EditAddPublisher      = EditKind(membership.AddPublisher)       // Keys[0]
+	EditAddPublisher      = EditKind(membership.AddPublisher)       // Keys[0], PublisherName, PathPrefixes
+	EditUpdatePublisher   = EditKind(membership.UpdatePublisher)    // Keys[0], PublisherName, PathPrefixes
 	EditRevokePublisher   = EditKind(membership.RevokePublisher)    // Keys[0]
 	EditPurge             = EditKind(membership.PurgeObjects)       // Versions, or IDs in format 1
 	EditRegions           = EditKind(membership.SetRegions)         // Regions, Servers

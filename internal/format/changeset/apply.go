@@ -115,7 +115,7 @@ func (s State) ApplyCertified(header certificate.Header, set Set) (*Result, erro
 		if err != nil {
 			return nil, err
 		}
-		entries, err = s.appendEntries(entries, publication.Operations)
+		entries, err = s.appendEntries(entries, publication.Operations, member.Files.Publication.Signer)
 		if err != nil {
 			return nil, err
 		}
@@ -194,7 +194,7 @@ func (s *selection) add(member candidate) error {
 		if err != nil {
 			return err
 		}
-		s.entries, err = s.state.appendEntries(s.entries, operations)
+		s.entries, err = s.state.appendEntries(s.entries, operations, member.Files.Publication.Signer)
 		if err != nil {
 			return err
 		}

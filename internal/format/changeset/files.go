@@ -26,6 +26,9 @@ func (s State) checkFiles(change *FileChange) (Publication, error) {
 	if err := s.checkFormat(operations); err != nil {
 		return Publication{}, err
 	}
+	if err := s.checkPrefixes(change.Publication.Signer, operations); err != nil {
+		return Publication{}, err
+	}
 	if err := s.checkPriors(operations); err != nil {
 		return Publication{}, err
 	}
@@ -200,8 +203,9 @@ func describeMismatch(object, known content.Object) string {
 		object.ID, object.SHA256, object.Size, known.ID, known.SHA256, known.Size)
 }
 
-// appendEntries appends the manifest entries that operations write. It judges nothing.
-func (s State) appendEntries(entries []manifest.Entry, operations []Operation) ([]manifest.Entry, error) {
+// appendEntries appends the manifest entries that operations, which signer has signed, write. It judges nothing.
+func (s State) appendEntries(entries []manifest.Entry, operations []Operation, signer signing.PublicKey) ([]manifest.Entry, error) {
+	publisherNumber := s.getPublisherNumber(signer)
 	for _, operation := range operations {
 		if operation.Kind != Add {
 			entry, ok, err := s.Tree.Lookup(operation.Path, operation.LookupEpoch())
@@ -211,11 +215,11 @@ func (s State) appendEntries(entries []manifest.Entry, operations []Operation) (
 			if !ok {
 				return nil, newRejection(CodeStale, operation.Path, "there is no version to %s", operation.Kind)
 			}
-			entries = append(entries, s.updateEntry(entry, operation))
+			entries = append(entries, s.updateEntry(entry, operation, publisherNumber))
 		}
 		if operation.Kind.addsEntry() {
 			entries = append(entries, manifest.Entry{
-				Path: operation.Path, AddedEpoch: s.nextEpoch(), Object: operation.Object, ModifiedUnix: operation.ModifiedUnix,
+				Path: operation.Path, AddedEpoch: s.nextEpoch(), Object: operation.Object, ModifiedUnix: operation.ModifiedUnix, AddedBy: publisherNumber,
 			})
 		}
 	}
@@ -223,15 +227,15 @@ func (s State) appendEntries(entries []manifest.Entry, operations []Operation) (
 }
 
 // updateEntry returns the existing entry as operation leaves it.
-func (s State) updateEntry(entry manifest.Entry, operation Operation) manifest.Entry {
+func (s State) updateEntry(entry manifest.Entry, operation Operation, publisherNumber uint16) manifest.Entry {
 	if entry.IsRetired() { // It is restorable, and stops being so whether it is restored or retired.
 		entry.SupersededEpoch, entry.RestoredEpoch = entry.RetiredEpoch, s.nextEpoch()
 		entry.RetiredEpoch, entry.Reason = 0, ""
 	}
 	if operation.Kind == Retire || !s.Members.HasFormat(2) {
-		entry.RetiredEpoch, entry.Reason = s.nextEpoch(), operation.Reason
+		entry.RetiredEpoch, entry.RetiredBy, entry.Reason = s.nextEpoch(), publisherNumber, operation.Reason
 	} else if entry.IsLive() {
-		entry.SupersededEpoch = s.nextEpoch()
+		entry.SupersededEpoch, entry.SupersededBy = s.nextEpoch(), publisherNumber
 	}
 	return entry
 }

@@ -68,14 +68,14 @@ func (e Entry) descendsFrom(earlier Entry, epoch uint64) bool {
 func (e Entry) RevertToEpoch(epoch uint64) Entry {
 	if e.RestoredEpoch > epoch {
 		// The version was retired from its replacement until it was restored.
-		e.RetiredEpoch, e.Reason = e.SupersededEpoch, ""
+		e.RetiredEpoch, e.RetiredBy, e.Reason = e.SupersededEpoch, 0, ""
 		e.SupersededEpoch, e.RestoredEpoch = 0, 0
 	}
 	if e.RetiredEpoch > epoch {
-		e.RetiredEpoch, e.Reason = 0, ""
+		e.RetiredEpoch, e.RetiredBy, e.Reason = 0, 0, ""
 	}
 	if e.SupersededEpoch > epoch {
-		e.SupersededEpoch = 0
+		e.SupersededEpoch, e.SupersededBy = 0, 0
 	}
 	if e.PurgedEpoch > epoch {
 		e.PurgedEpoch = 0

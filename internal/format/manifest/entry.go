@@ -45,6 +45,9 @@ type Entry struct {
 	ModifiedUnix int64
 	// Reason explains the retirement. It is empty until then.
 	Reason string
+	// AddedBy, SupersededBy and RetiredBy are the numbers, in the membership, of the publishers that
+	// signed those events. Each is 0 if its event has not happened, or happened before format 4.
+	AddedBy, SupersededBy, RetiredBy uint16
 }
 
 // Key returns the position of e in the manifest.
@@ -106,10 +109,15 @@ func (e Entry) isExtended() bool {
 	return e.SupersededEpoch != 0 || e.RestoredEpoch != 0 || e.PurgedEpoch != 0
 }
 
+func (e Entry) hasPublisher() bool { return e.AddedBy != 0 || e.SupersededBy != 0 || e.RetiredBy != 0 }
+
 // Validate checks every field of e against its limit.
 func (e Entry) Validate() error {
 	if !e.IsRetired() && e.Reason != "" {
 		return fmt.Errorf("reason=%.80q must be empty unless the entry is retired", e.Reason)
+	}
+	if (e.SupersededBy != 0 && e.SupersededEpoch == 0) || (e.RetiredBy != 0 && !e.IsRetired()) {
+		return fmt.Errorf("supersededBy=%d and retiredBy=%d must be 0 unless that event has an epoch", e.SupersededBy, e.RetiredBy)
 	}
 	return cmp.Or(e.validateEpochs(), ValidatePath(e.Path), ValidateReason(e.Reason), e.Object.Validate())
 }

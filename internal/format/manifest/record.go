@@ -1,7 +1,9 @@
 package manifest
 
 import (
+	"bytes"
 	"encoding/binary"
+	"math"
 	"math/bits"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
@@ -57,11 +59,21 @@ type record struct {
 // It is not a valid retired epoch, since no entry is added before epoch 1.
 const extensionMarker = 1
 
+// publisherMarker, in the same position, precedes the numbers of the publishers. After [extensionMarker],
+// 1 is not a valid superseded epoch.
+var publisherMarker = []byte{extensionMarker, 1}
+
 func newEntryRecord(entry Entry) record {
-	value := make([]byte, 0, 88+len(entry.Reason))
+	value := make([]byte, 0, 96+len(entry.Reason))
 	value = append(append(value, entry.Object.ID[:]...), entry.Object.SHA256[:]...)
 	value = binary.AppendUvarint(value, uint64(entry.Object.Size))
 	value = binary.AppendUvarint(value, uint64(entry.ModifiedUnix))
+	if entry.hasPublisher() {
+		value = append(value, publisherMarker...)
+		for _, number := range [...]uint16{entry.AddedBy, entry.SupersededBy, entry.RetiredBy} {
+			value = binary.AppendUvarint(value, uint64(number))
+		}
+	}
 	if entry.isExtended() {
 		for _, number := range [...]uint64{extensionMarker, entry.SupersededEpoch, entry.RestoredEpoch, entry.PurgedEpoch} {
 			value = binary.AppendUvarint(value, number)
@@ -129,6 +141,14 @@ func (d *decoder) readEntryValue(key Key) Entry {
 	entry := Entry{Path: key.Path, AddedEpoch: key.AddedEpoch}
 	entry.Object.ID, entry.Object.SHA256 = d.readHash(), d.readHash()
 	entry.Object.Size, entry.ModifiedUnix = int64(d.readNumber()), int64(d.readNumber())
+	if rest, hasMarker := bytes.CutPrefix(d.data, publisherMarker); hasMarker {
+		d.data = rest
+		addedBy, supersededBy, retiredBy := d.readNumber(), d.readNumber(), d.readNumber()
+		if highest := max(addedBy, supersededBy, retiredBy); highest == 0 || highest > math.MaxUint16 {
+			d.data, d.failed = nil, true
+		}
+		entry.AddedBy, entry.SupersededBy, entry.RetiredBy = uint16(addedBy), uint16(supersededBy), uint16(retiredBy)
+	}
 	entry.RetiredEpoch = d.readNumber()
 	if entry.RetiredEpoch == extensionMarker {
 		entry.SupersededEpoch = d.readNumber()

@@ -169,7 +169,7 @@ func (s signerSet) authorize(m *Membership, change Change, operator Operator) er
 		return s.requireKey("server", change.Keys[0])
 	case SetAdmins:
 		return errors.Join(s.requireAdmins(m), s.requireThreshold("new admin", change.Keys, change.Threshold))
-	case ReinstateOperator, AddPublisher, RevokePublisher, PurgeObjects, UpgradeFormat, SetRegions, SetAddress, SetPolicy:
+	case ReinstateOperator, AddPublisher, UpdatePublisher, RevokePublisher, PurgeObjects, UpgradeFormat, SetRegions, SetAddress, SetPolicy:
 		return s.requireAdmins(m)
 	default:
 		return fmt.Errorf("kind=%q is unknown", change.Kind)

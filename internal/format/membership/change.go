@@ -32,7 +32,7 @@ const (
 	ClaimVote ChangeKind = "claim-vote"
 	// SetAdmins uses Keys and Threshold. Signers: the current admins, and the new admins.
 	SetAdmins ChangeKind = "set-admins"
-	// AddPublisher uses Keys[0]. Signers: the admins.
+	// AddPublisher uses Keys[0] and, from format 4, PublisherName and PathPrefixes. Signers: the admins.
 	AddPublisher ChangeKind = "add-publisher"
 	// RevokePublisher uses Keys[0]. Signers: the admins.
 	RevokePublisher ChangeKind = "revoke-publisher"
@@ -61,9 +61,12 @@ const (
 	SetOperatorPrefix ChangeKind = "set-operator-prefix"
 )
 
+// UpdatePublisher gives the publisher Keys[0] the PublisherName and PathPrefixes. It requires format 4. Signers: the admins.
+const UpdatePublisher ChangeKind = "update-publisher"
+
 // usesAdminRevision reports whether a change of this kind names [Membership.AdminRevision].
 func (k ChangeKind) usesAdminRevision() bool {
-	return slices.Contains([]ChangeKind{SetAdmins, PurgeObjects, UpgradeFormat, SetRegions, SetAddress, SetPolicy}, k)
+	return slices.Contains([]ChangeKind{SetAdmins, PurgeObjects, UpgradeFormat, SetRegions, SetAddress, SetPolicy, UpdatePublisher}, k)
 }
 
 // MaxEndorsementCount bounds the signatures on one change.
@@ -118,6 +121,8 @@ type Change struct {
 	Policy        *PolicySettings     `cbor:"16,keyasint,omitempty" json:"policy,omitempty"`
 	NonVoting     bool                `cbor:"17,keyasint,omitempty" json:"non_voting,omitempty"`
 	Prefix        string              `cbor:"18,keyasint,omitempty" json:"prefix,omitempty"`
+	PublisherName string              `cbor:"19,keyasint,omitempty" json:"publisher_name,omitempty"`
+	PathPrefixes  []string            `cbor:"20,keyasint,omitempty" json:"path_prefixes,omitempty"`
 	Versions      []PurgedVersion     `cbor:"24,keyasint,omitempty" json:"versions,omitempty"`
 }
 

@@ -200,7 +200,7 @@ func validateShape(change Change) error {
 	needsOperator, needsOneKey := false, false
 	switch change.Kind {
 	case AdmitOperator, SetAdmins, PurgeObjects, UpgradeFormat, SetRegions, SetAddress, SetPolicy:
-	case AddPublisher, RevokePublisher:
+	case AddPublisher, UpdatePublisher, RevokePublisher:
 		needsOneKey = true
 	case RotateOperatorKey, ClaimVote:
 		needsOperator, needsOneKey = true, true
@@ -216,6 +216,8 @@ func validateShape(change Change) error {
 		return errors.New("a policy is required for set-policy, and not allowed otherwise")
 	case (change.Format != 0) != (change.Kind == UpgradeFormat):
 		return errors.New("a format is required for upgrade-format, and not allowed otherwise")
+	case change.describesPublisher() && change.Kind != AddPublisher && change.Kind != UpdatePublisher:
+		return errors.New("a publisher's name and prefixes are allowed only for add-publisher and update-publisher")
 	case (change.Operator != "") != needsOperator:
 		return fmt.Errorf("operator=%.100q does not match the kind of change", change.Operator)
 	case needsOneKey && len(change.Keys) != 1:

@@ -24,9 +24,11 @@ func (m *Membership) HasEffect(change Change) bool {
 	case SetPolicy:
 		return m.AdminRevision > change.Revision && m.PolicySettings != nil && *m.PolicySettings == *change.Policy
 	case AddPublisher:
-		return m.IsPublisher(change.Keys[0])
+		return slices.ContainsFunc(m.Publishers, change.getPublisher().isEqual)
+	case UpdatePublisher:
+		return m.AdminRevision > change.Revision && slices.ContainsFunc(m.Publishers, change.getPublisher().isEqual)
 	case RevokePublisher:
-		return slices.Contains(m.Publishers, Publisher{Key: change.Keys[0], Revoked: true})
+		return slices.ContainsFunc(m.Publishers, func(publisher Publisher) bool { return publisher.Key == change.Keys[0] && publisher.Revoked })
 	case PurgeObjects:
 		return m.AdminRevision > change.Revision && !slices.ContainsFunc(change.IDs, func(id signing.Hash) bool { return !m.IsPurged(id, 1) })
 	default:

@@ -40,12 +40,11 @@ func (m *Membership) closeEarlierDecisions() {
 
 // requiredFormat returns the earliest format that has the kind of c and every field that it sets.
 func (c Change) requiredFormat() int {
-	if len(c.Versions) > 0 {
-		return 2
-	}
 	switch {
+	case c.Kind == UpdatePublisher, c.describesPublisher():
+		return 4
 	case slices.Contains([]ChangeKind{SetRegions, SetAddress, SetPolicy, UpdateServers, SetVoting, SetOperatorPrefix}, c.Kind),
-		len(c.Regions) > 0, c.Address != "", c.NonVoting, c.Prefix != "",
+		len(c.Versions) > 0, len(c.Regions) > 0, c.Address != "", c.NonVoting, c.Prefix != "",
 		slices.ContainsFunc(c.Servers, NewServer.usesFormat2),
 		c.Admission != nil && c.Admission.usesFormat2():
 		return 2
@@ -53,6 +52,8 @@ func (c Change) requiredFormat() int {
 		return 1
 	}
 }
+
+func (c Change) describesPublisher() bool { return c.PublisherName != "" || len(c.PathPrefixes) > 0 }
 
 func (a Admission) usesFormat2() bool {
 	return a.NonVoting || slices.ContainsFunc(a.Servers, NewServer.usesFormat2)

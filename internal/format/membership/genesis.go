@@ -42,7 +42,7 @@ func NewGenesis(name string, policy Policy, founding Founding) (Genesis, error) 
 		return Genesis{}, err
 	}
 	for _, key := range founding.Publishers {
-		if err := members.addPublisher(key); err != nil {
+		if err := members.addPublisher(Publisher{Key: key}); err != nil {
 			return Genesis{}, err
 		}
 	}

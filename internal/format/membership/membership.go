@@ -88,12 +88,6 @@ type Operator struct {
 // HasVoter reports whether one of the operator's servers votes.
 func (o Operator) HasVoter() bool { return o.Voter != signing.PublicKey{} }
 
-// Publisher is a key that may add and retire files until it is revoked.
-type Publisher struct {
-	Key     signing.PublicKey `cbor:"1,keyasint"`
-	Revoked bool              `cbor:"2,keyasint,omitempty"`
-}
-
 // Purge orders the deletion of an object that was retired at or before Epoch.
 type Purge struct {
 	ID    signing.Hash `cbor:"1,keyasint"`
@@ -181,7 +175,7 @@ func (m *Membership) OnlyExcludes(previous *Membership) bool {
 		return true
 	}
 	isKeptOrExcluded := func(now, before Server) bool { return now.State == before.State || now.State == ServerExcluded }
-	return m.AdminRevision == previous.AdminRevision && slices.Equal(m.Publishers, previous.Publishers) &&
+	return m.AdminRevision == previous.AdminRevision && slices.EqualFunc(m.Publishers, previous.Publishers, Publisher.isEqual) &&
 		slices.EqualFunc(m.Servers, previous.Servers, isKeptOrExcluded)
 }
 
@@ -224,11 +218,6 @@ func (m *Membership) ActiveServers(operatorIndex int) []int {
 
 // StoringOperatorCount returns the number of operators with an active server.
 func (m *Membership) StoringOperatorCount() int { return m.getIndexes().storingOperatorCount }
-
-// IsPublisher reports whether key may sign publications.
-func (m *Membership) IsPublisher(key signing.PublicKey) bool {
-	return slices.Contains(m.Publishers, Publisher{Key: key})
-}
 
 // IsPurged reports whether the admins ordered the deletion of the object that was retired at retiredEpoch.
 func (m *Membership) IsPurged(id signing.Hash, retiredEpoch uint64) bool {

@@ -42,17 +42,12 @@ func (m *Membership) applyToArchive(change Change, epoch uint64) error {
 		m.PolicySettings = change.Policy
 		return change.Policy.Validate()
 	case AddPublisher:
-		return m.addPublisher(change.Keys[0])
-	case RevokePublisher:
-		index := slices.Index(m.Publishers, Publisher{Key: change.Keys[0]})
-		if index < 0 {
-			return fmt.Errorf("key %s is not a publisher", change.Keys[0])
-		}
-		m.Publishers[index].Revoked = true
+		return m.addPublisher(change.getPublisher())
+	case UpdatePublisher, RevokePublisher:
+		return m.editPublisher(change)
 	default: // PurgeObjects
 		return m.applyPurge(change, epoch)
 	}
-	return nil
 }
 
 func (m *Membership) applyToOperator(index int, change Change, signedBy authority, epoch uint64) error {
@@ -188,17 +183,6 @@ func (m *Membership) setAdmins(keys []signing.PublicKey, threshold int) error {
 	}
 	m.Admins, m.AdminThreshold = keys, threshold
 	return nil
-}
-
-func (m *Membership) addPublisher(key signing.PublicKey) error {
-	if len(m.Publishers) >= MaxPublisherCount {
-		return fmt.Errorf("publisherCount=%d is at its limit", len(m.Publishers))
-	}
-	if slices.ContainsFunc(m.Publishers, func(publisher Publisher) bool { return publisher.Key == key }) {
-		return fmt.Errorf("key %s is or was a publisher; use a new key", key)
-	}
-	m.Publishers = append(m.Publishers, Publisher{Key: key})
-	return key.Validate()
 }
 
 func (m *Membership) admitOperator(admission Admission) error {
