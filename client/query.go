@@ -48,7 +48,7 @@ type pendingQuery struct {
 
 // prepareQuery walks as far as the cache and heldPages allow, and lists those pages as known.
 func (c *Client) prepareQuery(query protocol.Query, base certificate.Checkpoint, heldPages manifest.PageSet) *pendingQuery {
-	query.Epoch, query.Root = base.Header.Epoch, base.Header.ManifestRoot
+	query.Epoch, query.Root = base.Header.Epoch, query.SelectRoot(base.Header)
 	query.KnownPages = slices.Collect(maps.Keys(heldPages))
 	pending := &pendingQuery{base: base}
 	trace, err := query.Walk(manifest.Tree{Root: query.Root, Source: layeredSource{heldPages, c.pages}})
@@ -154,7 +154,7 @@ func (c *Client) verifyAnswer(pending *pendingQuery, answer protocol.Answer) (*v
 			return nil, err
 		}
 	}
-	tree := manifest.Tree{Root: result.header.ManifestRoot, Source: layeredSource{pages, pending.knownPages}}
+	tree := manifest.Tree{Root: query.SelectRoot(result.header), Source: layeredSource{pages, pending.knownPages}}
 	result.trace, err = query.Locate(answer.Location).Walk(tree)
 	if err != nil {
 		return nil, err

@@ -16,7 +16,6 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/durable"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
@@ -134,7 +133,7 @@ func (w *backupWriter) appendEpoch(ctx context.Context) error {
 		_, _ = output.Write(payload)
 		w.byteCount += int64(recordHeaderBytes + len(payload))
 	}
-	hashes, err := state.Tree.FindPagesNotIn(manifest.Tree{Root: w.written.Header.ManifestRoot, Source: w.ledger.pages})
+	hashes, err := findPagesNotIn(w.ledger.pages, state.Header, w.written.Header)
 	if err != nil {
 		return err
 	}

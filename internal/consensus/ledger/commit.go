@@ -53,10 +53,10 @@ func (l *Ledger) commit(state *State, next certificate.Certificate, set changese
 	}
 	update := l.newIndexUpdate(state.Header, header)
 	err = l.database.write(pebble.Sync, func(writes batch) error {
-		for _, page := range result.Delta.NewPages {
+		for _, page := range result.NewPages {
 			writes.set(makeHashKey(pagePrefix, page.Hash()), page.Bytes())
 		}
-		l.markGarbage(writes, result.Delta.ObsoletePages)
+		l.markGarbage(writes, result.ObsoletePages)
 		writeCertificate(writes, certificate.Transition{Certificate: next, NextVoters: result.Members.VoterSet()})
 		writeMembershipRoots(writes, state.Header, header)
 		if err := l.pruneCertificates(writes, state.Header.Epoch, header.Epoch); err != nil {
@@ -77,7 +77,7 @@ func (l *Ledger) commit(state *State, next certificate.Certificate, set changese
 	if err != nil {
 		return err
 	}
-	l.pages.add(result.Delta.NewPages...)
+	l.pages.add(result.NewPages...)
 	l.leases.RecordCommit(header, result.Entries)
 	l.finishUpdate(update, next, result.Members, areAllLive(result.Entries))
 	return nil

@@ -22,9 +22,9 @@ const (
 	concurrentFetchCount = 8
 )
 
-// pageDownload stores every page of a certified manifest, depth first in batches, so that its
+// pageDownload stores every page of a certified tree, depth first in batches, so that its
 // memory depends on the height of the tree and not on its size. A subtree is skipped only if the
-// base manifest has it: any other stored page may lack descendants, so it saves only its own fetch.
+// base tree has it: any other stored page may lack descendants, so it saves only its own fetch.
 type pageDownload struct {
 	ledger *Ledger
 	base   manifest.Tree

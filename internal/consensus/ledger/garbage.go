@@ -23,7 +23,7 @@ const (
 )
 
 // markGarbage lists pages for deletion after PageRetention, and returns the keys of the lists.
-// A listed page that is then part of the current manifest is kept, so listing one is always safe.
+// A listed page that is then part of the current epoch is kept, so listing one is always safe.
 func (l *Ledger) markGarbage(writes batch, hashes []signing.Hash) (keys [][]byte) {
 	for chunk := range slices.Chunk(hashes, maxCollectedPageCount/8) {
 		value := make([]byte, 0, len(chunk)*hashBytes)
@@ -85,7 +85,7 @@ func (l *Ledger) deleteUnreferencedPages(writes batch, hashes []signing.Hash) er
 		if err != nil {
 			return err
 		}
-		isReferenced, err := state.Tree.Contains(page.Reference())
+		isReferenced, err := isPageOf(l.pages, page, state.Header)
 		if err != nil {
 			return l.checkMissingPage(state, err)
 		}

@@ -44,9 +44,11 @@ func (l *Ledger) Import(ctx context.Context, chain certificate.Chain, members *m
 	if err == nil {
 		err = checkTransitionsComplete(verified.Chain, base, members)
 	}
-	download := &pageDownload{ledger: l, base: base.Tree, fetch: fetch}
-	if err == nil {
-		err = l.checkMissingPage(base, download.run(ctx, target.ManifestRoot))
+	download := &pageDownload{ledger: l, fetch: fetch}
+	for index, root := range target.ListRoots() {
+		if download.base = l.newTree(base.Header.ListRoots()[index]); err == nil {
+			err = l.checkMissingPage(base, download.run(ctx, root))
+		}
 	}
 	if err == nil {
 		err = l.install(ctx, verified, members, download.garbageKeys)
@@ -93,7 +95,7 @@ func (l *Ledger) install(ctx context.Context, verified certificate.VerifiedChain
 			return l.checkMissingPage(state, err)
 		}
 	}
-	obsoletePages, err := state.Tree.FindPagesNotIn(target)
+	obsoletePages, err := findPagesNotIn(l.pages, state.Header, latest.Header)
 	if err != nil {
 		return l.checkMissingPage(state, err)
 	}

@@ -88,6 +88,8 @@ type State struct {
 	Voters membership.VoterSet
 	// Tree is this epoch's manifest. It stays readable for [PageRetention] after the next epoch.
 	Tree manifest.Tree
+	// Table is the certified state beside the manifest. It stays readable as long as Tree.
+	Table manifest.Table
 	// AddOnlyEpochCount is a number of epochs, ending with this one, that retired no entry and changed
 	// the membership at most by exclusions, which take effect with their evidence, and by votes. A server
 	// that lacks only those gives no wrong answer.
@@ -250,14 +252,19 @@ func (l *Ledger) loadState() error {
 		return fmt.Errorf("%w: epoch=%d lacks its certificate or its membership", ErrCorrupt, current.Epoch)
 	}
 	l.publishState(latest, members, 0)
-	_, err = l.Tree().Summary()
-	return l.checkMissingPage(l.Current(), err)
+	for _, root := range latest.Header.ListRoots() {
+		if _, err := l.newTree(root).Summary(); err != nil {
+			return l.checkMissingPage(l.Current(), err)
+		}
+	}
+	return nil
 }
 
 func (l *Ledger) publishState(latest certificate.Certificate, members *membership.Membership, addOnlyEpochCount uint64) {
 	previous := l.state.Swap(&State{
 		Certificate: latest, Header: latest.Header, HeaderHash: latest.Header.Hash(), Members: members, Voters: members.VoterSet(),
-		Tree: l.newTree(latest.Header.ManifestRoot), AddOnlyEpochCount: addOnlyEpochCount, superseded: make(chan struct{}),
+		Tree: l.newTree(latest.Header.ManifestRoot), Table: manifest.Table(l.newTree(latest.Header.TableRoot)),
+		AddOnlyEpochCount: addOnlyEpochCount, superseded: make(chan struct{}),
 	})
 	if previous != nil {
 		close(previous.superseded)
@@ -304,6 +311,7 @@ func (l *Ledger) Pages() manifest.PageSource { return l.pages }
 
 func (l *Ledger) newRules(state *State) changeset.State {
 	return changeset.State{
-		ArchiveID: l.archiveID, Policy: state.Members.ResolvePolicy(l.genesis.Policy), Header: state.Header, Members: state.Members, Tree: state.Tree, Objects: objectIndex{l},
+		ArchiveID: l.archiveID, Policy: state.Members.ResolvePolicy(l.genesis.Policy), Header: state.Header, Members: state.Members,
+		Tree: state.Tree, Table: state.Table, Objects: objectIndex{l},
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
@@ -84,6 +85,28 @@ func (c *pageCache) add(pages ...*manifest.Page) {
 
 func (l *Ledger) newTree(root signing.Hash) manifest.Tree {
 	return manifest.Tree{Root: root, Source: l.pages}
+}
+
+// findPagesNotIn returns the hashes of the pages that header certifies and other does not.
+func findPagesNotIn(source manifest.PageSource, header, other certificate.Header) (hashes []signing.Hash, _ error) {
+	for index, root := range header.ListRoots() {
+		found, err := manifest.Tree{Root: root, Source: source}.FindPagesNotIn(manifest.Tree{Root: other.ListRoots()[index], Source: source})
+		if err != nil {
+			return nil, err
+		}
+		hashes = append(hashes, found...)
+	}
+	return hashes, nil
+}
+
+// isPageOf reports whether header certifies page.
+func isPageOf(source manifest.PageSource, page *manifest.Page, header certificate.Header) (bool, error) {
+	for _, root := range header.ListRoots() {
+		if isFound, err := (manifest.Tree{Root: root, Source: source}).Contains(page.Reference()); isFound || err != nil {
+			return isFound, err
+		}
+	}
+	return false, nil
 }
 
 // checkMissingPage fails the ledger if err says that state lacks a page while it is still current.

@@ -29,10 +29,15 @@ type Header struct {
 	// FileCount and ByteCount total the live paths of the manifest.
 	FileCount uint64 `cbor:"9,keyasint"`
 	ByteCount uint64 `cbor:"10,keyasint"`
+	// TableRoot names the certified state beside the manifest. It is zero for the empty table, and so before format 4.
+	TableRoot signing.Hash `cbor:"18,keyasint,omitzero"`
 }
 
 // Hash returns the value that votes sign.
 func (h Header) Hash() signing.Hash { return signing.HashValue("header/1", h) }
+
+// ListRoots returns the root of each tree of pages that h certifies.
+func (h Header) ListRoots() [2]signing.Hash { return [...]signing.Hash{h.ManifestRoot, h.TableRoot} }
 
 // Time returns UnixMilli as a time.
 func (h Header) Time() time.Time { return time.UnixMilli(h.UnixMilli) }

@@ -36,6 +36,7 @@ type State struct {
 	Header    certificate.Header
 	Members   *membership.Membership
 	Tree      manifest.Tree
+	Table     manifest.Table
 	Objects   ObjectIndex
 }
 
@@ -44,9 +45,11 @@ type Result struct {
 	Header  certificate.Header
 	Set     Set
 	Members *membership.Membership
-	// Entries are the added and changed manifest entries, and Delta holds their pages.
+	// Entries are the added and changed manifest entries.
 	Entries []manifest.Entry
-	Delta   manifest.Delta
+	// NewPages and ObsoletePages are those of [manifest.Delta], for the manifest and the table.
+	NewPages      []*manifest.Page
+	ObsoletePages []signing.Hash
 }
 
 func (s State) nextEpoch() uint64 { return s.Header.Epoch + 1 }
@@ -241,6 +244,7 @@ func (s State) build(candidates []candidate, unixMilli int64, pendingEditor *mem
 }
 
 func (s State) computeResult(sorted []candidate, entries []manifest.Entry, members *membership.Membership, unixMilli int64) (*Result, error) {
+	var rows []manifest.Row
 	for _, member := range sorted {
 		purged, err := s.listPurgedEntries(member.Change)
 		if err != nil {
@@ -252,14 +256,21 @@ func (s State) computeResult(sorted []candidate, entries []manifest.Entry, membe
 	if err != nil {
 		return nil, err
 	}
-	result := &Result{Set: make(Set, len(sorted)), Members: members, Entries: entries, Delta: delta}
+	tableDelta, err := s.Table.Update(rows)
+	if err != nil {
+		return nil, err
+	}
+	result := &Result{
+		Set: make(Set, len(sorted)), Members: members, Entries: entries,
+		NewPages: append(delta.NewPages, tableDelta.NewPages...), ObsoletePages: append(delta.ObsoletePages, tableDelta.ObsoletePages...),
+	}
 	for index, member := range sorted {
 		result.Set[index] = member.Change
 	}
 	result.Header = certificate.Header{
 		Epoch: s.nextEpoch(), ParentHash: s.Header.Hash(), ManifestRoot: delta.Root, MembershipRoot: members.Root(),
 		VoterSetHash: s.Header.NextVoterSetHash, NextVoterSetHash: members.VoterSet().Hash(), ChangeSetHash: hashCandidates(sorted),
-		UnixMilli: unixMilli, FileCount: delta.Summary.FileCount, ByteCount: delta.Summary.ByteCount,
+		UnixMilli: unixMilli, FileCount: delta.Summary.FileCount, ByteCount: delta.Summary.ByteCount, TableRoot: tableDelta.Root,
 	}
 	return result, nil
 }

@@ -17,9 +17,16 @@ const (
 	// MaxLevel bounds the height of a tree. A full page has at least 5 records, so no tree reaches it.
 	MaxLevel = 24
 
-	pageVersion    = 1
 	pageDomain     = "manifest-page/1"
 	maxRecordCount = 64
+)
+
+// pageKind is the first byte of a page. All pages of a tree have the same.
+type pageKind byte
+
+const (
+	manifestPage pageKind = 1
+	tablePage    pageKind = 2
 )
 
 // ErrInvalidPage is wrapped by every error for a page that is malformed or contradicts its parent.
@@ -35,6 +42,7 @@ type Page struct {
 	// offsets holds the start of each record in data, then len(data).
 	offsets []uint16
 	level   int
+	kind    pageKind
 }
 
 // ParsePage validates data and computes its hash. The page keeps data, which the caller must not modify.
@@ -51,18 +59,18 @@ func parsePage(data []byte) (*Page, error) {
 	if len(data) < 3 || len(data) > MaxPageBytes {
 		return nil, fmt.Errorf("length=%d must be between 3 and %d bytes", len(data), MaxPageBytes)
 	}
-	version, level, count := data[0], int(data[1]), int(data[2])
-	if version != pageVersion || level > MaxLevel || count == 0 || count > maxRecordCount {
-		return nil, fmt.Errorf("version=%d level=%d recordCount=%d, expected version %d, a level of at most %d and 1 to %d records",
-			version, level, count, pageVersion, MaxLevel, maxRecordCount)
+	kind, level, count := pageKind(data[0]), int(data[1]), int(data[2])
+	if (kind != manifestPage && kind != tablePage) || level > MaxLevel || count == 0 || count > maxRecordCount {
+		return nil, fmt.Errorf("kind=%d level=%d recordCount=%d, expected kind 1 or 2, a level of at most %d and 1 to %d records",
+			kind, level, count, MaxLevel, maxRecordCount)
 	}
 	fields := decoder{data: data[3:]}
-	page := &Page{data: data, level: level, prefix: string(fields.readString()), offsets: make([]uint16, count+1)}
+	page := &Page{data: data, kind: kind, level: level, prefix: string(fields.readString()), offsets: make([]uint16, count+1)}
 	var first, previous Key
 	for index := range count {
 		page.offsets[index] = uint16(len(data) - len(fields.data))
 		key := Key{page.prefix + string(fields.readString()), fields.readNumber()}
-		summary, err := validateValue(&fields, level, key)
+		summary, err := validateValue(&fields, kind, level, key)
 		switch {
 		case fields.failed:
 			return nil, fmt.Errorf("record %d is truncated or has an overlong integer", index)
@@ -86,25 +94,32 @@ func parsePage(data []byte) (*Page, error) {
 	return page, nil
 }
 
-func validateValue(fields *decoder, level int, key Key) (Summary, error) {
+func validateValue(fields *decoder, kind pageKind, level int, key Key) (Summary, error) {
+	if level == 0 && kind == tablePage {
+		row := readRowValue(fields, key.Path)
+		return summarizeRow(row), cmp.Or(validateRowKey(key), row.validateValue())
+	}
 	if level == 0 {
 		entry := fields.readEntryValue(key)
 		return summarizeEntry(entry), entry.Validate()
 	}
 	_, summary := fields.readReferenceValue()
+	if kind == tablePage {
+		return summary, validateRowKey(key)
+	}
 	return summary, ValidatePath(key.Path)
 }
 
 // buildPage encodes records, which are valid and in ascending order.
-func buildPage(level int, records []record) *Page {
+func buildPage(kind pageKind, level int, records []record) *Page {
 	first := records[0].key.Path
-	page := &Page{level: level, offsets: make([]uint16, 0, len(records)+1)}
+	page := &Page{kind: kind, level: level, offsets: make([]uint16, 0, len(records)+1)}
 	page.prefix = first[:measureCommonPrefix(first, records[len(records)-1].key.Path)]
 	capacity := len(page.prefix) + 5
 	for _, record := range records {
 		capacity += len(record.key.Path) - len(page.prefix) + len(record.value) + 6
 	}
-	data := appendString(append(make([]byte, 0, capacity), pageVersion, byte(level), byte(len(records))), page.prefix)
+	data := appendString(append(make([]byte, 0, capacity), byte(kind), byte(level), byte(len(records))), page.prefix)
 	for _, record := range records {
 		page.offsets = append(page.offsets, uint16(len(data)))
 		data = binary.AppendUvarint(appendString(data, record.key.Path[len(page.prefix):]), record.key.AddedEpoch)
@@ -171,6 +186,9 @@ func (p *Page) entry(index int) Entry {
 
 func (p *Page) summarize(index int) Summary {
 	_, addedEpoch, value := p.split(index)
+	if p.level == 0 && p.kind == tablePage {
+		return summarizeRow(readRowValue(&value, ""))
+	}
 	if p.level == 0 {
 		return summarizeEntry(value.readEntryValue(Key{AddedEpoch: addedEpoch}))
 	}

@@ -14,7 +14,7 @@ func buildLeaf(paths ...string) *Page {
 	for _, path := range paths {
 		records = append(records, newEntryRecord(newEntry(path, 1, 0)))
 	}
-	return buildPage(0, records)
+	return buildPage(manifestPage, 0, records)
 }
 
 func TestEveryAlteredProofByteIsDetected(t *testing.T) {
@@ -50,11 +50,11 @@ func TestPageThatContradictsItsParentIsRejected(t *testing.T) {
 	miscounted := *right
 	miscounted.summary.FileCount++
 	for name, root := range map[string]*Page{
-		"repeated child":  buildPage(1, []record{newReferenceRecord(left), rename(left, "c")}),
-		"wrong first key": buildPage(1, []record{newReferenceRecord(left), rename(right, "bb")}),
-		"overlapping":     buildPage(1, []record{newReferenceRecord(wide), newReferenceRecord(right)}),
-		"wrong level":     buildPage(2, []record{newReferenceRecord(left), newReferenceRecord(right)}),
-		"wrong summary":   buildPage(1, []record{newReferenceRecord(left), newReferenceRecord(&miscounted)}),
+		"repeated child":  buildPage(manifestPage, 1, []record{newReferenceRecord(left), rename(left, "c")}),
+		"wrong first key": buildPage(manifestPage, 1, []record{newReferenceRecord(left), rename(right, "bb")}),
+		"overlapping":     buildPage(manifestPage, 1, []record{newReferenceRecord(wide), newReferenceRecord(right)}),
+		"wrong level":     buildPage(manifestPage, 2, []record{newReferenceRecord(left), newReferenceRecord(right)}),
+		"wrong summary":   buildPage(manifestPage, 1, []record{newReferenceRecord(left), newReferenceRecord(&miscounted)}),
 	} {
 		pages := PageSet{}
 		pages.Add(root, left, right, wide)
@@ -71,6 +71,7 @@ func FuzzParsePage(f *testing.F) {
 	for _, page := range buildTree(f, append(makeFlatEntries(20), newEntry("old", 1, 2))).Source.(PageSet) {
 		f.Add(page.Bytes())
 	}
+	f.Add(buildPage(tablePage, 0, []record{newRowRecord(Row{"\xff", 3, []byte{1}})}).Bytes())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		page, err := ParsePage(data)
 		if err != nil {
@@ -79,11 +80,13 @@ func FuzzParsePage(f *testing.F) {
 		records := make([]record, page.count())
 		for index := range records {
 			records[index] = page.record(index)
-			if page.level == 0 {
+			if page.level == 0 && page.kind == tablePage {
+				records[index] = newRowRecord(readRow(page, index))
+			} else if page.level == 0 {
 				records[index] = newEntryRecord(page.entry(index))
 			}
 		}
-		if actual := buildPage(page.level, records); !bytes.Equal(actual.Bytes(), data) || actual.Reference() != page.Reference() {
+		if actual := buildPage(page.kind, page.level, records); !bytes.Equal(actual.Bytes(), data) || actual.Reference() != page.Reference() {
 			t.Fatalf("re-encoded page = %x, expected %x", actual.Bytes(), data)
 		}
 	})
@@ -109,6 +112,8 @@ func FuzzQueries(f *testing.F) {
 		_, _, _ = tree.Latest(path)
 		_, _ = tree.List(path, "", NewestEpoch, 100)
 		_, _ = tree.Update([]Entry{newEntry(path, 2, 0)})
+		_, _, _ = Table(tree).Get(path)
+		_, _ = Table(tree).Update([]Row{{Key: path}})
 		var previous Key
 		_ = tree.Scan("", Key{}, func(entry Entry) bool {
 			if entry.Key().Compare(previous) <= 0 {

@@ -11,7 +11,7 @@ type scanner struct {
 	tree       Tree
 	after, end Key
 	matches    func(Summary) bool
-	visit      func(Entry) bool
+	visit      func(leaf *Page, index int) bool
 	// lastLeaf is the last leaf page whose entries have all been examined, if hasLeaf is set.
 	lastLeaf node
 	hasLeaf  bool
@@ -36,16 +36,20 @@ func (t Tree) newScanner(prefix string, after Key, matches func(Summary) bool) *
 }
 
 func (s *scanner) run(visit func(Entry) bool) error {
+	return s.runRecords(manifestPage, func(leaf *Page, index int) bool { return visit(leaf.entry(index)) })
+}
+
+func (s *scanner) runRecords(kind pageKind, visit func(leaf *Page, index int) bool) error {
 	if s.tree.isEmpty() {
 		return nil
 	}
-	root, err := s.tree.loadPage(s.tree.Root)
+	root, err := loadRoot(s.tree, kind)
 	if err == nil {
 		s.visit = visit
 		_, err = s.scanPage(root)
 	}
 	if err != nil && s.hasLeaf {
-		if last := s.lastLeaf.entry(s.lastLeaf.count() - 1).Key(); last.Compare(s.after) > 0 {
+		if last := s.lastLeaf.key(s.lastLeaf.count() - 1); last.Compare(s.after) > 0 {
 			return &InterruptedScanError{last, err}
 		}
 	}
@@ -62,7 +66,7 @@ func (s *scanner) scanPage(current node) (bool, error) {
 			continue
 		}
 		if current.level == 0 {
-			if !s.visit(current.entry(index)) {
+			if !s.visit(current.Page, index) {
 				return false, nil
 			}
 			continue

@@ -48,8 +48,8 @@ func (t Tree) loadChild(parent node, index int) (node, error) {
 	if index+1 < parent.count() {
 		child.limit, child.limitIndex = parent.Page, index+1
 	}
-	if child.level != parent.level-1 || child.summary != summary || compareRecords(child.Page, 0, parent.Page, index) != 0 || (child.limit != nil && compareRecords(child.Page, child.count()-1, child.limit, child.limitIndex) >= 0) {
-		return node{}, fmt.Errorf("%w: the level, summary or key range of page %s contradicts its parent %s", ErrInvalidPage, hash, parent.hash)
+	if child.kind != parent.kind || child.level != parent.level-1 || child.summary != summary || compareRecords(child.Page, 0, parent.Page, index) != 0 || (child.limit != nil && compareRecords(child.Page, child.count()-1, child.limit, child.limitIndex) >= 0) {
+		return node{}, fmt.Errorf("%w: the kind, level, summary or key range of page %s contradicts its parent %s", ErrInvalidPage, hash, parent.hash)
 	}
 	return child, nil
 }
@@ -71,13 +71,35 @@ func (t Tree) findFloor(key Key, level int) (*Page, int, error) {
 	return nil, -1, err
 }
 
+// findRecord is findFloor for a leaf of the given kind.
+func (t Tree) findRecord(kind pageKind, key Key) (*Page, int, error) {
+	leaf, index, err := t.findFloor(key, 0)
+	if leaf != nil && leaf.kind != kind {
+		return nil, -1, newKindError(leaf, kind)
+	}
+	return leaf, index, err
+}
+
+func newKindError(page *Page, expected pageKind) error {
+	return fmt.Errorf("%w: page %s has kind=%d, expected %d", ErrInvalidPage, page.hash, page.kind, expected)
+}
+
+// loadRoot loads the root of a tree that is not empty.
+func loadRoot(tree Tree, kind pageKind) (node, error) {
+	root, err := tree.loadPage(tree.Root)
+	if err == nil && root.kind != kind {
+		err = newKindError(root.Page, kind)
+	}
+	return root, err
+}
+
 // Latest returns the newest version of path, in any state, and whether there is one.
 func (t Tree) Latest(path string) (Entry, bool, error) { return t.Lookup(path, NewestEpoch) }
 
 // Lookup returns the newest version of path that was added at or before epoch, and whether there
 // is one. It may have ended by then: see [Entry.IsLiveAt]. It reads one page of each level.
 func (t Tree) Lookup(path string, epoch uint64) (Entry, bool, error) {
-	leaf, index, err := t.findFloor(Key{path, epoch}, 0)
+	leaf, index, err := t.findRecord(manifestPage, Key{path, epoch})
 	if index < 0 {
 		return Entry{}, false, err
 	}

@@ -16,11 +16,20 @@ import (
 // boundary, or maxRecordCount records, or a weight of maxPageWeight. The rule reads only the records
 // since the previous page, so the pages of a level are a function of its records. See journal/manifest-tree.md.
 const (
-	minRecordCount   = 8
-	boundaryModulus  = 8
-	maxPageWeight    = 24 << 10
-	recordBaseWeight = 16
+	minRecordCount     = 8
+	boundaryModulus    = 8
+	maxPageWeight      = 24 << 10
+	maxTablePageWeight = 16 << 10
+	recordBaseWeight   = 16
 )
+
+// getMaxWeight leaves room in a page of [MaxPageBytes] for one more record of the largest size.
+func (k pageKind) getMaxWeight() int {
+	if k == tablePage {
+		return maxTablePageWeight
+	}
+	return maxPageWeight
+}
 
 func isBoundary(level int, key Key) bool {
 	var buffer [256]byte
@@ -41,49 +50,47 @@ type Delta struct {
 // Update inserts entries, overwriting those with equal keys, and leaves t and its source unchanged.
 // entries are in any order and have distinct keys. It reads and rewrites only the pages around them.
 func (t Tree) Update(entries []Entry) (Delta, error) {
-	if len(entries) == 0 {
-		summary, err := t.Summary()
-		return Delta{Root: t.Root, Summary: summary}, err
-	}
-	edits, err := sortEdits(entries)
-	if err != nil {
-		return Delta{}, err
-	}
-	builder := &treeBuilder{tree: t, obsolete: map[signing.Hash]bool{}}
-	if t.isEmpty() {
-		builder.pushAll(edits)
-		return builder.finish(), nil
-	}
-	root, err := t.loadPage(t.Root)
-	if err == nil {
-		err = builder.rewritePage(root, edits)
-	}
-	if err != nil {
-		return Delta{}, fmt.Errorf("update manifest %s: %w", t.Root, err)
-	}
-	return builder.finish(), nil
-}
-
-func sortEdits(entries []Entry) ([]record, error) {
 	edits := make([]record, len(entries))
 	for index, entry := range entries {
 		if err := entry.Validate(); err != nil {
-			return nil, fmt.Errorf("update manifest: entry %d: %w", index, err)
+			return Delta{}, fmt.Errorf("update manifest: entry %d: %w", index, err)
 		}
 		edits[index] = newEntryRecord(entry)
+	}
+	return t.applyEdits(manifestPage, edits)
+}
+
+// applyEdits sorts edits and applies them. An edit without a value deletes its key.
+func (t Tree) applyEdits(kind pageKind, edits []record) (Delta, error) {
+	if len(edits) == 0 {
+		summary, err := t.Summary()
+		return Delta{Root: t.Root, Summary: summary}, err
 	}
 	slices.SortFunc(edits, func(left, right record) int { return left.key.Compare(right.key) })
 	for index := 1; index < len(edits); index++ {
 		if key := edits[index].key; key == edits[index-1].key {
-			return nil, fmt.Errorf("update manifest: path=%.200q addedEpoch=%d occurs twice", key.Path, key.AddedEpoch)
+			return Delta{}, fmt.Errorf("update tree: path=%.200q addedEpoch=%d occurs twice", key.Path, key.AddedEpoch)
 		}
 	}
-	return edits, nil
+	builder := &treeBuilder{tree: t, kind: kind, obsolete: map[signing.Hash]bool{}}
+	if t.isEmpty() {
+		builder.pushAll(edits)
+		return builder.finish()
+	}
+	root, err := loadRoot(t, kind)
+	if err == nil {
+		err = builder.rewritePage(root, edits)
+	}
+	if err != nil {
+		return Delta{}, fmt.Errorf("update tree %s: %w", t.Root, err)
+	}
+	return builder.finish()
 }
 
 // treeBuilder receives the records of the updated tree in key order, and keeps one open page per level.
 type treeBuilder struct {
 	tree     Tree
+	kind     pageKind
 	open     [MaxLevel + 2]openPage
 	newPages []*Page
 	obsolete map[signing.Hash]bool
@@ -142,7 +149,9 @@ func hasRecords(pages []openPage) bool {
 
 func (b *treeBuilder) pushAll(leafRecords []record) {
 	for _, next := range leafRecords {
-		b.push(0, next)
+		if next.value != nil {
+			b.push(0, next)
+		}
 	}
 }
 
@@ -151,13 +160,13 @@ func (b *treeBuilder) push(level int, next record) {
 	page.records = append(page.records, next)
 	page.weight += recordBaseWeight + len(next.key.Path) + len(next.value)
 	count := len(page.records)
-	if level <= MaxLevel && (count == maxRecordCount || page.weight >= maxPageWeight || (count >= minRecordCount && isBoundary(level, next.key))) {
+	if level <= MaxLevel && (count == maxRecordCount || page.weight >= b.kind.getMaxWeight() || (count >= minRecordCount && isBoundary(level, next.key))) {
 		b.closePage(level)
 	}
 }
 
 func (b *treeBuilder) closePage(level int) {
-	page := buildPage(level, b.open[level].records)
+	page := buildPage(b.kind, level, b.open[level].records)
 	b.open[level] = openPage{records: b.open[level].records[:0]}
 	if b.obsolete[page.hash] {
 		delete(b.obsolete, page.hash)
@@ -168,15 +177,28 @@ func (b *treeBuilder) closePage(level int) {
 }
 
 // finish closes the last page of each level, up to the first level that has only one page.
-func (b *treeBuilder) finish() Delta {
+func (b *treeBuilder) finish() (Delta, error) {
 	level := 0
 	for ; level <= MaxLevel && (level == 0 || len(b.open[level].records) > 1 || hasRecords(b.open[level+1:])); level++ {
 		if len(b.open[level].records) > 0 {
 			b.closePage(level)
 		}
 	}
-	root := decoder{data: b.open[level].records[0].value}
-	delta := Delta{NewPages: b.newPages, ObsoletePages: slices.Collect(maps.Keys(b.obsolete))}
-	delta.Root, delta.Summary = root.readReferenceValue()
-	return delta
+	delta := Delta{NewPages: b.newPages}
+	if len(b.open[level].records) > 0 {
+		root := decoder{data: b.open[level].records[0].value}
+		delta.Root, delta.Summary = root.readReferenceValue()
+	}
+	// Deletions can leave only the last page of an interior level, which may have a single record.
+	for isReused := b.kind == tablePage && len(b.newPages) == 0; isReused && delta.Root != (signing.Hash{}); {
+		root, err := b.tree.loadPage(delta.Root)
+		if err != nil {
+			return Delta{}, err
+		}
+		if isReused = root.level > 0 && root.count() == 1; isReused {
+			b.obsolete[delta.Root], delta.Root = true, root.Children()[0].Hash
+		}
+	}
+	delta.ObsoletePages = slices.Collect(maps.Keys(b.obsolete))
+	return delta, nil
 }

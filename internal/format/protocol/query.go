@@ -45,9 +45,9 @@ const (
 )
 
 // Query asks for the manifest pages that one walk reads. It sets at most one of Paths, Digest,
-// List and Scan; with none it asks only for the optional parts of an [Answer].
+// List, Scan and Rows; with none it asks only for the optional parts of an [Answer].
 type Query struct {
-	// Epoch and Root are those of the client's newest verified header.
+	// Epoch and Root are those of the client's newest verified header: see [Query.SelectRoot].
 	Epoch uint64       `cbor:"1,keyasint"`
 	Root  signing.Hash `cbor:"2,keyasint"`
 	// Newest asks for the server's newest epoch. Without it the server answers at Root while it
@@ -65,6 +65,7 @@ type Query struct {
 	Digest *Digest  `cbor:"8,keyasint,omitempty"`
 	List   *List    `cbor:"9,keyasint,omitempty"`
 	Scan   *Scan    `cbor:"10,keyasint,omitempty"`
+	Rows   *RowScan `cbor:"20,keyasint,omitempty"`
 
 	// WithMirrors asks for the mirrors of the file that Digest or the only path names.
 	WithMirrors    bool `cbor:"11,keyasint,omitempty"`
@@ -104,6 +105,21 @@ type Scan struct {
 	AfterPath       string `cbor:"2,keyasint,omitempty"`
 	AfterAddedEpoch uint64 `cbor:"3,keyasint,omitempty"`
 	ChangedOnly     bool   `cbor:"4,keyasint,omitempty"`
+}
+
+// RowScan holds the arguments of [manifest.Table.Scan], which stops after Limit rows.
+type RowScan struct {
+	Prefix []byte `cbor:"1,keyasint,omitempty"`
+	After  []byte `cbor:"2,keyasint,omitempty"`
+	Limit  int    `cbor:"3,keyasint"`
+}
+
+// SelectRoot returns the root in header of the tree that q walks.
+func (q Query) SelectRoot(header certificate.Header) signing.Hash {
+	if q.Rows != nil {
+		return header.TableRoot
+	}
+	return header.ManifestRoot
 }
 
 // Answer is the response to a [Query].
@@ -162,20 +178,22 @@ func ParseQuery(data []byte) (Query, error) {
 
 func (q Query) validate() error {
 	walkCount := 0
-	for _, isSet := range []bool{len(q.Paths) > 0, q.Digest != nil, q.List != nil, q.Scan != nil} {
+	for _, isSet := range []bool{len(q.Paths) > 0, q.Digest != nil, q.List != nil, q.Scan != nil, q.Rows != nil} {
 		if isSet {
 			walkCount++
 		}
 	}
 	switch {
 	case walkCount > 1:
-		return errors.New("at most one of paths, digest, list and scan may be set")
+		return errors.New("at most one of paths, digest, list, scan and rows may be set")
 	case len(q.Paths) > MaxQueryPathCount:
 		return fmt.Errorf("pathCount=%d exceeds %d", len(q.Paths), MaxQueryPathCount)
 	case len(q.KnownPages) > MaxKnownPageCount:
 		return fmt.Errorf("knownPageCount=%d exceeds %d", len(q.KnownPages), MaxKnownPageCount)
 	case q.List != nil && (q.List.Limit < 1 || q.List.Limit > MaxListCount):
 		return fmt.Errorf("list limit=%d must be from 1 to %d", q.List.Limit, MaxListCount)
+	case q.Rows != nil && (q.Rows.Limit < 1 || q.Rows.Limit > MaxListCount):
+		return fmt.Errorf("row limit=%d must be from 1 to %d", q.Rows.Limit, MaxListCount)
 	}
 	for _, path := range q.Paths {
 		if err := manifest.ValidatePath(path); err != nil {

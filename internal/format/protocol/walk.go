@@ -18,6 +18,8 @@ type Trace struct {
 	// Entries holds the result for each of Query.Paths that the walk reached. A path without an
 	// entry has the zero value.
 	Entries []manifest.Entry
+	// Rows holds the rows of Query.Rows that the walk reached.
+	Rows []manifest.Row
 	// IsPartial is set if the walk stopped at [AnswerPageBytes].
 	IsPartial bool
 
@@ -70,6 +72,11 @@ func (q Query) Walk(tree manifest.Tree) (*Trace, error) {
 		_, err = q.RunList(tree)
 	case q.Scan != nil:
 		err = q.RunScan(tree, func(manifest.Entry) bool { return true })
+	case q.Rows != nil:
+		err = manifest.Table(tree).Scan(string(q.Rows.Prefix), string(q.Rows.After), func(row manifest.Row) bool {
+			trace.Rows = append(trace.Rows, row)
+			return len(trace.Rows) < q.Rows.Limit
+		})
 	default:
 		trace.Entries, err = q.runLookups(tree)
 	}

@@ -50,7 +50,7 @@ func (h *Handler) buildAnswer(request *http.Request, encodedQuery []byte) (*prot
 	if err != nil {
 		return nil, err
 	}
-	isLarge := query.List != nil || query.Scan != nil || len(query.Paths) > 1 || query.WithHolderMap || query.WithDirectory || query.WithMembership
+	isLarge := query.List != nil || query.Scan != nil || (query.Rows != nil && query.Rows.Limit > 1) || len(query.Paths) > 1 || query.WithHolderMap || query.WithDirectory || query.WithMembership
 	if isLarge {
 		if err := h.acquireLargeRequest(ctx); err != nil {
 			return nil, err
@@ -72,7 +72,7 @@ func (h *Handler) buildAnswer(request *http.Request, encodedQuery []byte) (*prot
 		return nil, err
 	}
 	answer.Location, answer.Pages = location, trace.NewPages
-	if isNewest && (state.Header.Epoch != query.Epoch || state.Header.ManifestRoot != query.Root) {
+	if isNewest && (state.Header.Epoch != query.Epoch || query.SelectRoot(state.Header) != query.Root) {
 		chain, err := h.buildChain(ctx, state, query.Epoch, isLarge)
 		if err != nil {
 			return nil, err
@@ -161,7 +161,7 @@ func (h *Handler) walkManifest(query protocol.Query, state *ledger.State) (trace
 			trace = nil
 		}
 	}
-	current, err := query.Walk(state.Tree)
+	current, err := query.Walk(manifest.Tree{Root: query.SelectRoot(state.Header), Source: state.Tree.Source})
 	if err == nil && trace != nil && slices.Equal(trace.Entries, current.Entries) {
 		return trace, false, nil
 	}

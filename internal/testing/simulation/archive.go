@@ -118,6 +118,7 @@ func (a *archive) getState(header certificate.Header, members *membership.Member
 		return &archiveState{voters: members.VoterSet(), State: changeset.State{
 			ArchiveID: a.ID, Policy: a.Genesis.Policy, Header: header, Members: members,
 			Tree: manifest.Tree{Root: header.ManifestRoot, Source: &a.pages}, Objects: emptyIndex{},
+			Table: manifest.Table{Root: header.TableRoot, Source: &a.pages},
 		}}
 	})
 }
@@ -155,7 +156,7 @@ func (a *archive) verify(parent *archiveState, header certificate.Header, change
 		if err != nil {
 			return nil
 		}
-		a.pages.add(result.Delta.NewPages)
+		a.pages.add(result.NewPages)
 		return a.getState(result.Header, result.Members)
 	})
 	if child == nil {

@@ -22,18 +22,18 @@ func NewMemoryState(genesis membership.Genesis) *MemoryState {
 	m := &MemoryState{pages: manifest.PageSet{}, objects: memoryIndex{map[signing.Hash]content.Object{}, map[signing.Hash]content.Object{}}}
 	m.State = changeset.State{
 		ArchiveID: genesis.ArchiveID(), Policy: genesis.Policy, Header: certificate.GenesisHeader(genesis),
-		Members: genesis.Members, Tree: manifest.Tree{Source: m.pages}, Objects: m.objects,
+		Members: genesis.Members, Tree: manifest.Tree{Source: m.pages}, Table: manifest.Table{Source: m.pages}, Objects: m.objects,
 	}
 	return m
 }
 
 // Advance moves m to the epoch of result, which was computed from m.
 func (m *MemoryState) Advance(result *changeset.Result) {
-	m.pages.Add(result.Delta.NewPages...)
+	m.pages.Add(result.NewPages...)
 	for _, entry := range result.Entries {
 		m.objects.byID[entry.Object.ID], m.objects.bySHA256[entry.Object.SHA256] = entry.Object, entry.Object
 	}
-	m.Header, m.Members, m.Tree.Root = result.Header, result.Members, result.Header.ManifestRoot
+	m.Header, m.Members, m.Tree.Root, m.Table.Root = result.Header, result.Members, result.Header.ManifestRoot, result.Header.TableRoot
 }
 
 type memoryIndex struct {
