@@ -6,7 +6,9 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/durable"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/textfile"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/epoch"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
@@ -16,8 +18,8 @@ const (
 )
 
 // Anchor is what a server stores beside its key, so that it outlasts the data directory: a recent
-// epoch that the server has verified, and where to fetch it again. An anchor of epoch 0 authorizes
-// the founder to certify the first epoch.
+// epoch that the server has verified, where to fetch it again, and its last lock. Only the creation
+// of a key writes an anchor of epoch 0 that is not incomplete.
 type Anchor struct {
 	ArchiveID  signing.Hash
 	Checkpoint certificate.Checkpoint
@@ -28,6 +30,9 @@ type Anchor struct {
 	// LostHeaderHash is that of a checkpoint of the archive file that the server disregards, since
 	// it was restored from an earlier backup. It is usually zero.
 	LostHeaderHash signing.Hash
+	Voting         epoch.Anchor
+	// MinVotingEpoch is the first epoch of the last recovery record that the server has signed, or 0.
+	MinVotingEpoch uint64
 }
 
 type anchorDocument struct {
@@ -38,12 +43,19 @@ type anchorDocument struct {
 	Peers          map[signing.PublicKey]string `json:"peers,omitempty"`
 	Checkpoint     []byte                       `json:"checkpoint"`
 	LostHeaderHash signing.Hash                 `json:"lost_header_hash,omitzero"`
+	Voting         epoch.Anchor                 `json:"voting,omitzero"`
+	MinVotingEpoch uint64                       `json:"min_voting_epoch,omitempty"`
 }
 
 // GetAnchorPath returns the anchor file of the server whose key is in keyFile. Its directory holds
 // no key, so the server may have write access to it alone.
 func GetAnchorPath(keyFile string) string {
 	return filepath.Join(filepath.Dir(keyFile), "anchor", filepath.Base(keyFile)+".json")
+}
+
+// NewAnchor returns the anchor of a server key that has just been created.
+func NewAnchor(genesis membership.Genesis) Anchor {
+	return Anchor{ArchiveID: genesis.ArchiveID(), Checkpoint: certificate.GenesisCheckpoint(genesis)}
 }
 
 // Encode returns the JSON form of a.
@@ -53,6 +65,7 @@ func (a Anchor) Encode() []byte {
 	return textfile.EncodeJSON(anchorDocument{
 		Format: anchorFormat, ArchiveID: a.ArchiveID, Epoch: header.Epoch, HeaderHash: header.Hash(),
 		Peers: a.PeerAddresses, Checkpoint: signing.Encode(checkpoint), LostHeaderHash: a.LostHeaderHash,
+		Voting: a.Voting, MinVotingEpoch: a.MinVotingEpoch,
 	})
 }
 
@@ -82,5 +95,8 @@ func LoadAnchor(path string, archiveID signing.Hash) (Anchor, error) {
 		return Anchor{}, fmt.Errorf("load anchor %s: the checkpoint does not match epoch=%d and header_hash=%s", path, document.Epoch, document.HeaderHash)
 	}
 	checkpoint := certificate.Checkpoint{Header: header, Voters: stored.NextVoters}
-	return Anchor{ArchiveID: archiveID, Checkpoint: checkpoint, Commits: stored.Certificate.Commits, PeerAddresses: document.Peers, LostHeaderHash: document.LostHeaderHash}, nil
+	return Anchor{
+		ArchiveID: archiveID, Checkpoint: checkpoint, Commits: stored.Certificate.Commits, PeerAddresses: document.Peers,
+		LostHeaderHash: document.LostHeaderHash, Voting: document.Voting, MinVotingEpoch: document.MinVotingEpoch,
+	}, nil
 }
