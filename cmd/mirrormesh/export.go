@@ -94,8 +94,11 @@ func (f exportFlags) run(command *cobra.Command, archive *client.Client, format,
 		return err
 	}
 	epoch := selected.Number
+	retired := retiredWarning{diagnostics: command.ErrOrStderr()}
+	defer retired.printOmittedCount()
 	listing := export.Listing{BaseURL: baseURL, Files: func(yield func(client.File, error) bool) {
 		for file, err := range archive.Walk(command.Context(), directory, epoch) {
+			retired.checkFile(&file)
 			file.Path = strings.TrimPrefix(file.Path, directory+"/")
 			if !yield(file, selected.ConvertMiss(err)) {
 				return

@@ -36,3 +36,23 @@ func TestGetWithDeleteResumesOnlyThePartialDownloadOfAListedVersion(t *testing.T
 	f.run(exitSuccess, "get", "-r", "a", "-o", "copy", "--delete")
 	f.checkTree("copy", map[string][]byte{"nested/listed": data, "nested/replaced": {1}})
 }
+
+func TestGetRemovesThePartialDownloadOfAReplacedVersion(t *testing.T) {
+	for _, arguments := range [][]string{{"get", "-r", "a", "-o", "copy"}, {"get", "a/file", "-o", "copy/"}} {
+		f := newReaderFixture(t, 1)
+		f.Publish(map[string][]byte{"a/file": make([]byte, 2<<20)})
+		f.Servers[0].SetFault(apitest.RewriteBody(func(request *http.Request, body []byte) []byte {
+			if apitest.IsObjectRequest(request) && request.URL.Query().Get("offset") != "0" {
+				body[len(body)-1] ^= 1
+			}
+			return body
+		}))
+		f.run(exitVerification, arguments...)
+		if partials, _ := filepath.Glob("copy/*.part"); len(partials) != 1 {
+			t.Fatalf("%q: partials=%q, expected 1", arguments, partials)
+		}
+		f.Publish(map[string][]byte{"a/file": {1}})
+		f.run(exitSuccess, arguments...)
+		f.checkTree("copy", map[string][]byte{"file": {1}})
+	}
+}

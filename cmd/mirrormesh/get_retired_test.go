@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 )
 
@@ -18,7 +19,7 @@ func TestRetiredFilesDoNotStopTheDownloadOfACitedEpoch(t *testing.T) {
 	epoch := f.Publish(files)
 	f.Source.Retire("personal data", retiredPaths...)
 	output := t.TempDir()
-	f.checkContains(f.run(exitRetired, "get", "-r", "survey", "--epoch", fmt.Sprint(epoch), "-o", output, "-j", "1"), "10 more files")
+	f.checkContains(f.run(exitRetired, "get", "-r", "survey", "--epoch", fmt.Sprint(epoch), "-o", output, "-j", "1"), "10 more files", "no repetition can")
 	if saved, err := os.ReadDir(filepath.Join(output, "results")); len(saved) != fileCount {
 		t.Errorf("%d files are saved (%v), expected %d", len(saved), err, fileCount)
 	}
@@ -30,4 +31,25 @@ func TestGetDoesNotCallADirectoryRetiredForItsEarlierFile(t *testing.T) {
 	f.Source.Retire("split", "survey")
 	f.Publish(map[string][]byte{"survey/part": {2}})
 	f.checkContains(f.run(exitUsage, "get", "survey", "-o", t.TempDir()), "add -r")
+}
+
+func TestListingsAndExportsOfAPastEpochMarkARetiredFile(t *testing.T) {
+	f := newReaderFixture(t, 1)
+	epoch := fmt.Sprint(f.Publish(map[string][]byte{"survey/interview": {1}, "survey/results": {2}}))
+	f.Source.Retire("personal data", "survey/interview")
+	const warning = `warning: "survey/interview" was retired in epoch 2: personal data`
+	for command, expected := range map[string]string{
+		"ls": warning, "ls -rl": " retired  ", "ls --json": `"retired_epoch":2`,
+		"export sha256sum": "# The next file was retired in epoch 2", "export pooch --url https://example.org": "# The next file was retired in epoch 2",
+		"export datalad --url https://example.org": ",2\n", "export bag --url https://example.org -o bag": warning,
+	} {
+		var output strings.Builder
+		exitCode := runCommandLine(t.Context(), append(strings.Fields(command), "survey", "--epoch", epoch), &output, &output)
+		if exitCode != exitSuccess || strings.Count(output.String(), expected) != 1 {
+			t.Errorf("%s: exitCode=%d output=%q, expected 0 and %q once", command, exitCode, &output, expected)
+		}
+	}
+	info, err := os.ReadFile("bag/bag-info.txt")
+	f.checkNoError(err)
+	f.checkContains(string(info), "Retired-File: 2 data/interview\n")
 }

@@ -49,8 +49,12 @@ func newListCommand(global *globalOptions) *cobra.Command {
 				if file != nil {
 					items = func(yield func(listedItem, error) bool) { yield(newFileItem(*file), nil) }
 				}
-				return printListing(global, command.OutOrStdout(), fmt.Sprintf(`"epoch": %d`, epoch), "entries", items,
-					func(item listedItem) string { return item.format(isLong) })
+				retired := retiredWarning{diagnostics: command.ErrOrStderr()}
+				defer retired.printOmittedCount()
+				return printListing(global, command.OutOrStdout(), fmt.Sprintf(`"epoch": %d`, epoch), "entries", items, func(item listedItem) string {
+					retired.checkFile(item.File)
+					return item.format(isLong)
+				})
 			})
 		},
 	}
@@ -81,6 +85,8 @@ func (item listedItem) format(isLong bool) string {
 		return item.Path
 	case item.File == nil:
 		return fmt.Sprintf("%14s  %19s  %s", "-", "-", item.Path)
+	case item.RetiredEpoch != 0:
+		return fmt.Sprintf("%14s  %s  %s", "retired", item.Modified.Format(time.DateTime), item.Path)
 	default:
 		return fmt.Sprintf("%14d  %s  %s", item.Size, item.Modified.Format(time.DateTime), item.Path)
 	}

@@ -30,6 +30,8 @@ func init() {
 		err = WriteFile(path, []byte("new"), 0o644)
 	case "CreateFile":
 		err = CreateFile(path, []byte("new"), 0o644)
+	case "WriteOutput":
+		err = WriteOutput(path, []byte("new"))
 	case "MakeDirectory":
 		err = MakeDirectory(path)
 	default:
@@ -112,5 +114,27 @@ func TestFaultAtEachSystemCallLeavesOldOrNewContents(t *testing.T) {
 				})
 			}
 		}
+	}
+}
+
+func TestFilesOfCommandsNeedNoOptionalFeatureOfTheFileSystem(t *testing.T) {
+	for _, operation := range []string{"WriteOutput", "CreateFile"} {
+		for _, injection := range []string{"fchmod:error=EPERM", "fchmod:error=EOPNOTSUPP", "linkat:error=EPERM", "linkat:error=ENOSYS", "fsync:error=EINVAL"} {
+			path := filepath.Join(t.TempDir(), "target")
+			exitCode, trace := traceOperation(t, operation, path, "-e", "inject="+injection)
+			if actual := readContents(t, path); exitCode != 0 || actual != "new" {
+				t.Errorf("%s with %s: exitCode=%d contents=%q, expected 0 and new\n%s", operation, injection, exitCode, actual, trace)
+			}
+			requireNoTemporaryFile(t, path)
+		}
+	}
+}
+
+func TestCreateFileWithoutHardLinksKeepsAnExistingFile(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "target")
+	requireError(t, WriteFile(path, []byte("old"), 0o644), nil)
+	exitCode, _ := traceOperation(t, "CreateFile", path, "-e", "inject=linkat:error=EPERM")
+	if actual := readContents(t, path); exitCode != exitOtherError || actual != "old" {
+		t.Errorf("exitCode=%d contents=%q, expected %d and old", exitCode, actual, exitOtherError)
 	}
 }

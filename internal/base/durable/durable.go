@@ -15,29 +15,58 @@ import (
 // WriteFile atomically replaces path with data. The file is synced before the rename, so
 // the name never refers to partial contents, and the directory after it, so the name persists.
 func WriteFile(path string, data []byte, mode fs.FileMode) error {
-	return publishFile(path, data, mode, os.Rename)
+	return publishFile(path, data, mode, os.Rename, (*os.File).Sync)
 }
 
-// CreateFile is [WriteFile], but fails with [fs.ErrExist] if path exists.
+// CreateFile is [WriteFile], but fails with [fs.ErrExist] if path exists. Like [WriteOutput], it needs no fsync.
 func CreateFile(path string, data []byte, mode fs.FileMode) error {
-	return publishFile(path, data, mode, os.Link)
+	return publishFile(path, data, mode, linkOrRename, SyncIfSupported)
 }
 
-func publishFile(path string, data []byte, mode fs.FileMode, publish func(temporaryPath, path string) error) error {
+// linkOrRename gives temporaryPath the name path, which must not exist. Without hard links, as on exFAT,
+// an empty file reserves the name until the rename.
+func linkOrRename(temporaryPath, path string) error {
+	if err := os.Link(temporaryPath, path); !isUnsupported(err) {
+		return err
+	}
+	placeholder, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	return errors.Join(placeholder.Close(), os.Rename(temporaryPath, path))
+}
+
+// isUnsupported reports whether err is how a file system refuses an optional operation on the caller's own file.
+func isUnsupported(err error) bool {
+	return errors.Is(err, errors.ErrUnsupported) || errors.Is(err, syscall.EINVAL) || errors.Is(err, fs.ErrPermission)
+}
+
+func ignoreUnsupported(err error) error {
+	if isUnsupported(err) {
+		return nil
+	}
+	return err
+}
+
+// SyncIfSupported is [os.File.Sync], but succeeds on a file system that does not implement it.
+func SyncIfSupported(file *os.File) error { return ignoreUnsupported(file.Sync()) }
+
+func publishFile(path string, data []byte, mode fs.FileMode, publish func(temporaryPath, path string) error, sync func(*os.File) error) error {
 	file, err := os.CreateTemp(filepath.Dir(path), ".tmp-*")
 	if err != nil {
 		return fmt.Errorf("write %s: %w", path, err)
 	}
 	defer func() { _ = os.Remove(file.Name()) }() // Absent after a rename.
 	_, err = file.Write(data)
-	err = errors.Join(err, file.Chmod(mode), file.Sync(), file.Close())
+	// A CIFS or exFAT mount has fixed modes.
+	err = errors.Join(err, ignoreUnsupported(file.Chmod(mode)), sync(file), file.Close())
 	if err == nil {
 		err = publish(file.Name(), path)
 	}
 	if err != nil {
 		return fmt.Errorf("write %s: %w", path, err)
 	}
-	return SyncDirectory(filepath.Dir(path))
+	return syncDirectory(filepath.Dir(path), sync)
 }
 
 // MakeDirectory creates path if it is absent. It never creates the parent: a missing
@@ -50,7 +79,9 @@ func MakeDirectory(path string) error {
 }
 
 // SyncDirectory makes the creations, renames and removals in path durable.
-func SyncDirectory(path string) error {
+func SyncDirectory(path string) error { return syncDirectory(path, (*os.File).Sync) }
+
+func syncDirectory(path string, sync func(*os.File) error) error {
 	if runtime.GOOS == "windows" {
 		return nil // Windows cannot sync a directory handle.
 	}
@@ -58,7 +89,7 @@ func SyncDirectory(path string) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return errors.Join(sync(directory), directory.Close())
 }
 
 // IsDiskFull reports whether a write failed for lack of space: on the volume, in the user's

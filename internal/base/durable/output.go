@@ -38,10 +38,11 @@ func IsStream(path string) bool {
 // OpenStream opens a path for which [IsStream] is true.
 func OpenStream(path string) (*os.File, error) { return os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0) }
 
-// WriteOutput writes data to a path that a user has named: in place to a stream, and otherwise with [WriteFile].
+// WriteOutput writes data to a path that a user has named: in place to a stream, and otherwise like [WriteFile],
+// but also on a file system without fsync.
 func WriteOutput(path string, data []byte) error {
 	if !IsStream(path) {
-		return WriteFile(path, data, 0o644)
+		return publishFile(path, data, 0o644, os.Rename, SyncIfSupported)
 	}
 	stream, err := OpenStream(path)
 	if err != nil {

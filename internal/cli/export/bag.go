@@ -19,7 +19,7 @@ var bagEscaper = strings.NewReplacer("%", "%25", "\n", "%0A", "\r", "%0D")
 // WriteBag creates directory as a BagIt 1.0 bag whose payload is listed in fetch.txt and not yet
 // downloaded. identifier becomes its External-Identifier.
 func (l Listing) WriteBag(directory, identifier string) error {
-	var manifest, fetchList, tagManifest bytes.Buffer
+	var manifest, fetchList, tagManifest, retiredList bytes.Buffer
 	var byteCount, fileCount int64
 	for file, err := range l.Files {
 		if err != nil {
@@ -28,11 +28,14 @@ func (l Listing) WriteBag(directory, identifier string) error {
 		name := "data/" + bagEscaper.Replace(file.Path)
 		fmt.Fprintf(&manifest, "%s  %s\n", file.SHA256, name)
 		fmt.Fprintf(&fetchList, "%s %d %s\n", l.formatURL(file), file.Size, name)
+		if file.RetiredEpoch != 0 {
+			fmt.Fprintf(&retiredList, "Retired-File: %d %s\n", file.RetiredEpoch, name)
+		}
 		byteCount, fileCount = byteCount+file.Size, fileCount+1
 	}
 	files := map[string][]byte{
 		"bagit.txt":           []byte("BagIt-Version: 1.0\nTag-File-Character-Encoding: UTF-8\n"),
-		"bag-info.txt":        fmt.Appendf(nil, "External-Identifier: %s\nPayload-Oxum: %d.%d\n", bagEscaper.Replace(identifier), byteCount, fileCount),
+		"bag-info.txt":        fmt.Appendf(nil, "External-Identifier: %s\nPayload-Oxum: %d.%d\n%s", bagEscaper.Replace(identifier), byteCount, fileCount, &retiredList),
 		"manifest-sha256.txt": manifest.Bytes(),
 		"fetch.txt":           fetchList.Bytes(),
 	}
@@ -47,7 +50,7 @@ func (l Listing) WriteBag(directory, identifier string) error {
 	// The declaration is last, so that an interrupted export is not a bag.
 	for _, name := range []string{"bag-info.txt", "manifest-sha256.txt", "fetch.txt", "tagmanifest-sha256.txt", "bagit.txt"} {
 		if err == nil {
-			err = durable.WriteFile(filepath.Join(directory, name), files[name], 0o644)
+			err = durable.WriteOutput(filepath.Join(directory, name), files[name])
 		}
 	}
 	return err

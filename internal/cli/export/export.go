@@ -30,12 +30,16 @@ func (l Listing) formatURL(file client.File) string {
 	return l.BaseURL + "/sha256/" + file.SHA256.String()
 }
 
+// writeLines writes a format in which a line that starts with "#" is a comment.
 func (l Listing) writeLines(output io.Writer, formatLine func(client.File) (string, error)) error {
 	writer := bufio.NewWriter(output)
 	for file, err := range l.Files {
 		var line string
 		if err == nil {
 			line, err = formatLine(file)
+		}
+		if file.RetiredEpoch != 0 {
+			line = fmt.Sprintf("# The next file was retired in epoch %d, and is no longer served.\n%s", file.RetiredEpoch, line)
 		}
 		if err == nil {
 			_, err = writer.WriteString(line + "\n")
@@ -82,12 +86,16 @@ func (l Listing) WritePoochRegistry(output io.Writer) error {
 // WriteDataLadTable writes the CSV that `datalad addurls` reads.
 func (l Listing) WriteDataLadTable(output io.Writer) error {
 	writer := csv.NewWriter(output)
-	if err := writer.Write([]string{"path", "url", "size", "sha256"}); err != nil {
+	if err := writer.Write([]string{"path", "url", "size", "sha256", "retired_epoch"}); err != nil {
 		return err
 	}
 	for file, err := range l.Files {
 		if err == nil {
-			err = writer.Write([]string{file.Path, l.formatURL(file), strconv.FormatInt(file.Size, 10), file.SHA256.String()})
+			var retiredEpoch string
+			if file.RetiredEpoch != 0 {
+				retiredEpoch = strconv.FormatUint(file.RetiredEpoch, 10)
+			}
+			err = writer.Write([]string{file.Path, l.formatURL(file), strconv.FormatInt(file.Size, 10), file.SHA256.String(), retiredEpoch})
 		}
 		if err != nil {
 			return err

@@ -85,22 +85,17 @@ func (t Tree) Download(ctx context.Context, archive *client.Client, deletesExtra
 	if omittedCount := d.permanentFailureCount - len(d.permanentFailures); omittedCount > 0 {
 		d.permanentFailures = append(d.permanentFailures, fmt.Errorf("%d more files are retired or have an invalid name", omittedCount))
 	}
+	advice := "repeat the command to resume"
+	if err == nil && len(d.failures) == 0 {
+		advice = "no repetition can download the files named above"
+	}
 	err = errors.Join(slices.Concat(d.collisions, d.permanentFailures, d.failures, []error{err})...)
 	if err != nil {
-		return d.summary, fmt.Errorf("%w\n%d files are complete, and nothing was deleted; repeat the command to resume", err, d.summary.FileCount)
+		return d.summary, fmt.Errorf("%w\n%d files are complete, and nothing was deleted; %s", err, d.summary.FileCount, advice)
 	}
-	directoryErr, err := d.deleteExtra(extras)
-	if err != nil {
-		return d.summary, err
-	}
-	if err := d.commitStaged(); err != nil {
-		return d.summary, err
-	}
+	deleteErr := d.deleteExtra(extras)
 	d.orphans.removeAll(t.Local)
-	if directoryErr != nil {
-		return d.summary, fmt.Errorf("delete a directory that the archive lacks: %w", directoryErr)
-	}
-	return d.summary, nil
+	return d.summary, errors.Join(deleteErr, d.commitStaged())
 }
 
 // listDistinctFiles omits each file that would overwrite an earlier one. Such files do not count
@@ -120,7 +115,7 @@ func (d *treeDownload) listDistinctFiles(yield func(client.File, error) bool) {
 		collision := detector.checkPath(filePath)
 		err = cmp.Or(err, probeErr)
 		if err == nil {
-			d.orphans.addFile(d.Local, filePath, file.BLAKE3)
+			d.orphans.addFile(d.Local, filePath)
 		}
 		if err != nil || collision == nil {
 			if !yield(file, err) {

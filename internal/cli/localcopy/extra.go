@@ -1,7 +1,6 @@
 package localcopy
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +11,9 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/cli/source"
 )
+
+// recoveryDirectory belongs to fsck at the top of an ext4 or XFS volume.
+const recoveryDirectory = "lost+found"
 
 // pathSet holds the archive's paths, relative to the tree. The value is true for a directory.
 type pathSet map[string]bool
@@ -53,10 +55,13 @@ func (f *extraFinder) walkDirectory(ctx context.Context, directory string) {
 	}
 	for _, entry := range entries {
 		entryPath := f.findArchivePath(path.Join(directory, entry.Name()), entries)
+		isDirectory, isExpected := f.expected[entryPath]
+		if entryPath == recoveryDirectory && entry.IsDir() && !isExpected {
+			continue
+		}
 		if entry.IsDir() && ctx.Err() == nil {
 			f.walkDirectory(ctx, entryPath)
 		}
-		isDirectory, isExpected := f.expected[entryPath]
 		if !isExpected || (isDirectory != entry.IsDir() && entry.Type() != fs.ModeSymlink) {
 			f.extras = append(f.extras, extraEntry{path: entryPath, isDirectory: entry.IsDir()})
 		}
@@ -97,7 +102,8 @@ func (f *extraFinder) findArchivePath(localPath string, siblings []fs.DirEntry) 
 }
 
 // planDeletion lists the local entries that the archive lacks. It fails if one is a private key, since
-// the output is then probably the wrong directory. It holds every path in memory.
+// the output is then probably the wrong directory. An entry that the user may not read could be one: it keeps its
+// err, and is not deleted. planDeletion holds every path in memory.
 func (d *treeDownload) planDeletion(ctx context.Context) ([]extraEntry, error) {
 	expected := pathSet{}
 	for file, err := range d.Files {
@@ -111,32 +117,44 @@ func (d *treeDownload) planDeletion(ctx context.Context) ([]extraEntry, error) {
 		return nil, err
 	}
 	extras = slices.DeleteFunc(extras, func(extra extraEntry) bool { return path.Dir(extra.path) == stagingDirectory })
-	for _, extra := range extras {
-		err := extra.err
-		if err == nil && !source.IsPartialName(path.Base(extra.path)) {
-			err = CheckReplaceable(ctx, d.archive, d.Local, extra.path)
+	for index := range extras {
+		extra := &extras[index]
+		if extra.err == nil && !source.IsPartialName(path.Base(extra.path)) {
+			extra.err = CheckReplaceable(ctx, d.archive, d.Local, extra.path)
 		}
-		if err != nil {
-			return nil, err
+		if extra.err != nil && !errors.Is(extra.err, fs.ErrPermission) {
+			return nil, extra.err
 		}
 	}
 	return extras, nil
 }
 
-// deleteExtra stops at a file that it cannot delete. It continues after such a directory, and returns the first one's error in directoryErr.
-func (d *treeDownload) deleteExtra(extras []extraEntry) (directoryErr, _ error) {
+// deleteExtra deletes every entry that it can. The error names the first maxFailureCount others.
+func (d *treeDownload) deleteExtra(extras []extraEntry) error {
+	var failures []error
+	isKept := map[string]bool{}
 	for _, extra := range extras {
-		err := d.Local.Remove(extra.path)
+		if isKept[extra.path] {
+			continue
+		}
+		err := extra.err
+		if err == nil {
+			err = d.Local.Remove(extra.path)
+		}
 		switch {
 		case errors.Is(err, fs.ErrNotExist):
-		case extra.isDirectory && errors.Is(err, fs.ErrExist): // It is not empty: a file may have been added since the plan.
-		case extra.isDirectory:
-			directoryErr = cmp.Or(directoryErr, err)
-		case err == nil:
+		case extra.isDirectory && errors.Is(err, fs.ErrExist): // It is not empty: it has a kept file, or one added since the plan.
+		case err != nil:
+			isKept[extra.path] = true
+			if len(failures) < maxFailureCount {
+				failures = append(failures, fmt.Errorf("delete %q: %w", extra.path, err))
+			}
+		case !extra.isDirectory:
 			d.summary.DeletedCount++
-		default:
-			return directoryErr, fmt.Errorf("delete files that the archive lacks: %w", err)
 		}
 	}
-	return directoryErr, nil
+	if len(isKept) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%w\n%d entries that the archive lacks were not deleted", errors.Join(failures...), len(isKept))
 }

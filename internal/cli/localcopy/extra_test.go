@@ -90,10 +90,37 @@ func TestFailedRemovalOfADirectoryIsReportedUnlessItHasANewFile(t *testing.T) {
 		t.Fatal(err)
 	}
 	download, extras := &treeDownload{Tree: Tree{Local: local}}, []extraEntry{{path: "extra", isDirectory: true}, {path: "absent", isDirectory: true}}
-	if err := errors.Join(errors.Join(download.deleteExtra(extras)), local.Close()); err != nil {
+	if err := errors.Join(download.deleteExtra(extras), local.Close()); err != nil {
 		t.Fatal(err)
 	}
-	if directoryErr, err := download.deleteExtra(extras); !errors.Is(directoryErr, fs.ErrClosed) || err != nil {
-		t.Errorf("deleteExtra = %v, %v; expected the error of Remove, and nil", directoryErr, err)
+	if err := download.deleteExtra(extras); !errors.Is(err, fs.ErrClosed) {
+		t.Errorf("deleteExtra = %v, expected the error of Remove", err)
+	}
+}
+
+func TestRecoveryDirectoryOfAVolumeIsNotExtra(t *testing.T) {
+	files := fstest.MapFS{"lost+found/#12": {}, "kept": {}}
+	listed := pathSet{}
+	listed.addFile("kept")
+	if actual, err := listExtra(t.Context(), files, listed); err != nil || len(actual) > 0 {
+		t.Errorf("listExtra = %v, %v; expected no entry", actual, err)
+	}
+	listed.addFile("lost+found/published")
+	if actual, err := listExtra(t.Context(), files, listed); err != nil || !slices.Equal(actual, []extraEntry{{path: "lost+found/#12"}}) {
+		t.Errorf("listExtra = %v, %v; expected the extra file of a published directory", actual, err)
+	}
+}
+
+func TestUnreadableEntryIsKeptAndStopsNoOtherDeletion(t *testing.T) {
+	local, err := os.OpenRoot(t.TempDir())
+	requireSuccess(t, err)
+	defer func() { requireSuccess(t, local.Close()) }()
+	requireSuccess(t, errors.Join(local.Mkdir("private", 0o700), local.WriteFile("secret", nil, 0o600), local.WriteFile("stale", nil, 0o600)))
+	err = (&treeDownload{Tree: Tree{Local: local}}).deleteExtra([]extraEntry{
+		{"private", true, fs.ErrPermission}, {path: "private", isDirectory: true}, {path: "secret", err: fs.ErrPermission}, {path: "stale"},
+	})
+	actual, _ := fs.Glob(local.FS(), "*")
+	if expected := []string{"private", "secret"}; !slices.Equal(actual, expected) || !errors.Is(err, fs.ErrPermission) {
+		t.Errorf("paths=%q err=%v, expected %q and the refusals", actual, err, expected)
 	}
 }

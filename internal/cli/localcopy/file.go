@@ -65,9 +65,13 @@ type partialFile struct {
 }
 
 // SaveFile downloads one file to name in directory, which it replaces. It continues an interrupted
-// download of the same bytes, unless options selects a range.
+// download of the same bytes, unless options selects a range, and removes those of other versions.
 func SaveFile(ctx context.Context, read ReadFunc, options client.ReadOptions, directory *os.Root, name string, observer Observer) (client.ReadResult, error) {
-	return saveFile(ctx, read, options, directory, name, observer, nil)
+	result, err := saveFile(ctx, read, options, directory, name, observer, nil)
+	if err == nil {
+		removeOtherVersions(directory, formatPartialName(result.File.BLAKE3, options.Range, name))
+	}
+	return result, err
 }
 
 func saveFile(ctx context.Context, read ReadFunc, options client.ReadOptions, directory *os.Root, name string, observer Observer, syncer *syncBatcher) (client.ReadResult, error) {
@@ -126,9 +130,14 @@ func convertNotExist(err error) error {
 	return err
 }
 
+// formatPartialPrefix returns the start of the partial names of every version of finalName. All results have one length.
+func formatPartialPrefix(selection client.Range, finalName string) string {
+	key := fmt.Appendf(nil, "%d %d %s", selection.Offset, selection.Length, finalName)
+	return partialPrefix + signing.HashBytes("partial-name/2", key).String()[:32]
+}
+
 func formatPartialName(id client.Hash, selection client.Range, finalName string) string {
-	key := fmt.Appendf(id[:], "%d %d %s", selection.Offset, selection.Length, finalName)
-	return partialPrefix + signing.HashBytes("partial-name/1", key).String()[:32] + partialSuffix
+	return formatPartialPrefix(selection, finalName) + id.String()[:32] + partialSuffix
 }
 
 // open opens the partial file of this version and returns the number of bytes to keep.

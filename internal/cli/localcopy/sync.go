@@ -1,14 +1,14 @@
 package localcopy
 
 import (
-	"errors"
 	"io"
 	"io/fs"
 	"os"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/durable"
 )
 
 const (
@@ -61,11 +61,7 @@ func (b *syncBatcher) syncFile(file *os.File, info fs.FileInfo) error {
 	if b != nil && !b.isDisabled.Load() && b.volume.containsFile(info) && b.waitForBatch() {
 		return b.volume.checkWriteback(file)
 	}
-	err := file.Sync()
-	if errors.Is(err, syscall.EINVAL) || errors.Is(err, errors.ErrUnsupported) {
-		return nil
-	}
-	return err
+	return durable.SyncIfSupported(file)
 }
 
 // waitForBatch reports whether a sync of the volume has started and succeeded during the call.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"slices"
@@ -38,6 +39,11 @@ var (
 func isTimeout(err error) bool {
 	networkError, ok := errors.AsType[net.Error](err)
 	return errors.Is(err, errStalled) || ok && networkError.Timeout()
+}
+
+// isDisconnect reports whether err ended a connection that the mirror had accepted.
+func isDisconnect(err error) bool {
+	return errors.Is(err, errNoResponse) || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, syscall.ECONNRESET)
 }
 
 // Failure is one mirror's reason for not delivering.
@@ -181,7 +187,7 @@ func (e *StatusError) classify() schedule.Outcome {
 
 // classifyError tells the scheduler what the end of a request says about its server.
 func classifyError(err error) schedule.Result {
-	result := schedule.Result{Outcome: schedule.Failed, Err: err}
+	result := schedule.Result{Outcome: schedule.Failed, IsDisconnect: isDisconnect(err), Err: err}
 	refusal, isRefusal := errors.AsType[*StatusError](err)
 	switch {
 	case err == nil:

@@ -30,6 +30,8 @@ const (
 type Result struct {
 	Outcome    Outcome
 	RetryAfter time.Duration
+	// IsDisconnect means that a connection was reset or closed early, which a healthy server's can be too.
+	IsDisconnect bool
 	// Err is nil only if Outcome is Delivered.
 	Err error
 }
@@ -238,6 +240,10 @@ func (a *Attempt) Finish(now time.Time, result Result) {
 		}
 		result.Outcome = Absent
 		j.reopenCandidates(target)
+		source.recordIncomplete(now, a.startedAt)
+	}
+	if result.Outcome == Failed && result.IsDisconnect && !target.hasRetriedDisconnect {
+		target.hasRetriedDisconnect, j.interrupted, result.Outcome = true, target, Absent
 		source.recordIncomplete(now, a.startedAt)
 	}
 	switch result.Outcome {

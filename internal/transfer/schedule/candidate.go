@@ -26,8 +26,8 @@ type candidate struct {
 	isCache, isListed bool
 	// isBusy means that its last response was a refusal because of its load.
 	isRunning, isExhausted, isBusy bool
-	// hasRetriedTimeout means that a timeout on a reused connection has not counted.
-	hasRetriedTimeout bool
+	// hasRetriedTimeout means that a timeout on a reused connection has not counted, and hasRetriedDisconnect that a reset has not.
+	hasRetriedTimeout, hasRetriedDisconnect bool
 	// congestedTimeoutCount timeouts were attributed to the reader's link.
 	congestedTimeoutCount int
 	retryAt               time.Time

@@ -30,8 +30,8 @@ func (f *fixture) pollUntilAsked(refusals []Result, holderStage Stage) (isAsked 
 }
 
 func TestTwoRefusingMirrorsDoNotHideAHolder(t *testing.T) {
-	busy, absent := Result{Busy, time.Second, errTest}, Result{Absent, 0, errTest}
-	rateCap, monthlyCap := Result{Capped, time.Minute, errTest}, Result{Capped, 100 * time.Hour, errTest}
+	busy, absent := Result{Outcome: Busy, RetryAfter: time.Second, Err: errTest}, Result{Outcome: Absent, RetryAfter: 0, Err: errTest}
+	rateCap, monthlyCap := Result{Outcome: Capped, RetryAfter: time.Minute, Err: errTest}, Result{Outcome: Capped, RetryAfter: 100 * time.Hour, Err: errTest}
 	for name, test := range map[string]struct {
 		refusals    []Result
 		holderStage Stage
