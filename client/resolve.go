@@ -24,6 +24,8 @@ type File struct {
 	Modified time.Time `json:"modified"`
 	// AddedEpoch is the first epoch with this version.
 	AddedEpoch uint64 `json:"added_epoch"`
+	// AddedTime is the time of AddedEpoch. It is zero for a version that was added before format 4.
+	AddedTime time.Time `json:"added_time,omitzero"`
 	// SupersededEpoch, if not 0, is the epoch that replaced or deleted the path. The version stays readable.
 	SupersededEpoch uint64 `json:"superseded_epoch,omitempty"`
 	// RetiredEpoch, if not 0, is the first epoch in which this version is not readable.
@@ -35,10 +37,14 @@ type File struct {
 }
 
 func newFile(entry manifest.Entry) File {
+	var addedTime time.Time
+	if entry.AddedUnix != 0 {
+		addedTime = convertModifiedTime(entry.AddedUnix)
+	}
 	return File{
 		Path: entry.Path, Size: entry.Object.Size, BLAKE3: entry.Object.ID, SHA256: entry.Object.SHA256,
 		Modified: convertModifiedTime(entry.ModifiedUnix), AddedEpoch: entry.AddedEpoch, SupersededEpoch: entry.SupersededEpoch,
-		RetiredEpoch: entry.RetiredEpoch, PurgedEpoch: entry.PurgedEpoch, Reason: entry.Reason,
+		RetiredEpoch: entry.RetiredEpoch, PurgedEpoch: entry.PurgedEpoch, Reason: entry.Reason, AddedTime: addedTime,
 	}
 }
 

@@ -48,6 +48,8 @@ type Entry struct {
 	// AddedBy, SupersededBy and RetiredBy are the numbers, in the membership, of the publishers that
 	// signed those events. Each is 0 if its event has not happened, or happened before format 4.
 	AddedBy, SupersededBy, RetiredBy uint16
+	// AddedUnix is the time in the header of AddedEpoch, whose certificate servers do not keep for good. It is 0 if AddedBy is 0.
+	AddedUnix int64
 }
 
 // Key returns the position of e in the manifest.
@@ -118,6 +120,9 @@ func (e Entry) Validate() error {
 	}
 	if (e.SupersededBy != 0 && e.SupersededEpoch == 0) || (e.RetiredBy != 0 && !e.IsRetired()) {
 		return fmt.Errorf("supersededBy=%d and retiredBy=%d must be 0 unless that event has an epoch", e.SupersededBy, e.RetiredBy)
+	}
+	if e.AddedUnix != 0 && e.AddedBy == 0 {
+		return fmt.Errorf("addedUnix=%d must be 0 for addedBy=0", e.AddedUnix)
 	}
 	return cmp.Or(e.validateEpochs(), ValidatePath(e.Path), ValidateReason(e.Reason), e.Object.Validate())
 }

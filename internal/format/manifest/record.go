@@ -59,12 +59,12 @@ type record struct {
 // It is not a valid retired epoch, since no entry is added before epoch 1.
 const extensionMarker = 1
 
-// publisherMarker, in the same position, precedes the numbers of the publishers. After [extensionMarker],
+// publisherMarker, in the same position, precedes the numbers of the publishers and AddedUnix. After [extensionMarker],
 // 1 is not a valid superseded epoch.
 var publisherMarker = []byte{extensionMarker, 1}
 
 func newEntryRecord(entry Entry) record {
-	value := make([]byte, 0, 96+len(entry.Reason))
+	value := make([]byte, 0, 104+len(entry.Reason))
 	value = append(append(value, entry.Object.ID[:]...), entry.Object.SHA256[:]...)
 	value = binary.AppendUvarint(value, uint64(entry.Object.Size))
 	value = binary.AppendUvarint(value, uint64(entry.ModifiedUnix))
@@ -73,6 +73,7 @@ func newEntryRecord(entry Entry) record {
 		for _, number := range [...]uint16{entry.AddedBy, entry.SupersededBy, entry.RetiredBy} {
 			value = binary.AppendUvarint(value, uint64(number))
 		}
+		value = binary.AppendUvarint(value, uint64(entry.AddedUnix))
 	}
 	if entry.isExtended() {
 		for _, number := range [...]uint64{extensionMarker, entry.SupersededEpoch, entry.RestoredEpoch, entry.PurgedEpoch} {
@@ -148,6 +149,7 @@ func (d *decoder) readEntryValue(key Key) Entry {
 			d.data, d.failed = nil, true
 		}
 		entry.AddedBy, entry.SupersededBy, entry.RetiredBy = uint16(addedBy), uint16(supersededBy), uint16(retiredBy)
+		entry.AddedUnix = int64(d.readNumber())
 	}
 	entry.RetiredEpoch = d.readNumber()
 	if entry.RetiredEpoch == extensionMarker {

@@ -86,7 +86,10 @@ func (c *Client) lookUpReference(ctx context.Context, reference gateway.Referenc
 
 func convertClientFile(file client.File) gateway.File {
 	object := content.Object{ID: file.BLAKE3, SHA256: file.SHA256, Size: file.Size}
-	return gateway.File{Path: file.Path, Object: object, AddedEpoch: file.AddedEpoch, ModifiedUnix: file.Modified.Unix()}
+	return gateway.File{
+		Path: file.Path, Object: object, AddedEpoch: file.AddedEpoch,
+		ModifiedUnix: file.Modified.Unix(), AddedUnix: max(0, file.AddedTime.Unix()), IsRetired: file.RetiredEpoch != 0,
+	}
 }
 
 // RefreshEpoch implements gateway.Catalog.

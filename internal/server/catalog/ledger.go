@@ -201,7 +201,10 @@ func resolvePath(tree manifest.Tree, newestEpoch uint64, path string, epoch uint
 }
 
 func convertEntry(entry manifest.Entry) gateway.File {
-	return gateway.File{Path: entry.Path, Object: entry.Object, AddedEpoch: entry.AddedEpoch, ModifiedUnix: entry.ModifiedUnix}
+	return gateway.File{
+		Path: entry.Path, Object: entry.Object, AddedEpoch: entry.AddedEpoch,
+		ModifiedUnix: entry.ModifiedUnix, AddedUnix: entry.AddedUnix, IsRetired: entry.IsRetired(),
+	}
 }
 
 // newRetiredError returns the body of a 410 for a path.

@@ -63,6 +63,10 @@ type File struct {
 	Object       content.Object
 	AddedEpoch   uint64
 	ModifiedUnix int64
+	// AddedUnix is the time of AddedEpoch, or 0 if that precedes format 4.
+	AddedUnix int64
+	// IsRetired is set only in a listing of a past epoch, or among the versions of a path.
+	IsRetired bool
 	// IsUnconfirmed means that a newer epoch may exist, in which the file has not been looked up.
 	IsUnconfirmed bool
 }
