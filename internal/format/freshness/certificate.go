@@ -1,0 +1,142 @@
+// Package freshness defines the signed statements which show that an epoch is recent enough to read.
+//
+// Invariant: a command returns only after every [Certificate] of an earlier epoch than its own has
+// ended, because it sleeps for the result of [Waits.Verify]. So an answer from the epoch of a valid
+// certificate, or from a later one, reflects every command that has returned. Nothing here reads a
+// clock. docs/design/formats/freshness.md specifies the encoding.
+package freshness
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+)
+
+const (
+	// Lifetime is the longest time from the signing of a statement to its expiry.
+	Lifetime = 3 * time.Second
+	// ClockMargin is how far a verifier's clock may be behind the voters'.
+	ClockMargin = time.Second
+	// NonceLifetime is how long a certificate with a nonce is valid, from the creation of that nonce.
+	NonceLifetime = 2500 * time.Millisecond
+	// MaxWait bounds the wait of a command.
+	MaxWait = Lifetime + ClockMargin
+	// MaxCertificateBytes bounds an encoded [Certificate], and encoded [Waits].
+	MaxCertificateBytes = 256 << 10
+)
+
+var (
+	// ErrInvalid is wrapped by every error for signatures that do not verify.
+	ErrInvalid = errors.New("invalid freshness certificate")
+	// ErrOtherVoters is wrapped by the error for signatures of another voter set than the verifier's.
+	ErrOtherVoters = errors.New("signed by other voters")
+	// ErrClock is wrapped by the error for an expiry that the verifier's clock rejects: the clock
+	// is wrong, or the certificate is a replay. A nonce decides which.
+	ErrClock = errors.New("the local clock rejects the freshness certificate")
+)
+
+// Statement is what a voter signs. It has either an expiry or a nonce root.
+type Statement struct {
+	HeaderHash      signing.Hash `cbor:"1,keyasint"`
+	ExpiryUnixMilli int64        `cbor:"2,keyasint,omitempty"`
+	NonceRoot       signing.Hash `cbor:"3,keyasint,omitzero"`
+}
+
+// MessageType implements [signing.Message].
+func (Statement) MessageType() string { return "freshness/1" }
+
+// Share is one voter's signature of a [Statement]. It is encoded as an array.
+type Share struct {
+	_          struct{} `cbor:",toarray"`
+	VoterIndex uint32
+	Signature  signing.Signature
+}
+
+// Certificate holds equal statements of the next voters of Header, in ascending order of VoterIndex.
+type Certificate struct {
+	Header          certificate.Header `cbor:"1,keyasint"`
+	ExpiryUnixMilli int64              `cbor:"2,keyasint,omitempty"`
+	NonceRoot       signing.Hash       `cbor:"3,keyasint,omitzero"`
+	Shares          []Share            `cbor:"4,keyasint"`
+	// NoncePath leads from the receiver's nonce to NonceRoot. It is not signed.
+	NoncePath NoncePath `cbor:"5,keyasint,omitempty"`
+}
+
+// CountRequiredShares returns 2f+1 for voterCount voters. Such a set shares a correct voter with every quorum.
+func CountRequiredShares(voterCount int) int { return 2*((voterCount-1)/3) + 1 }
+
+// ParseCertificate decodes a certificate and checks its limits. It verifies nothing.
+func ParseCertificate(encoded []byte) (Certificate, error) {
+	if len(encoded) > MaxCertificateBytes {
+		return Certificate{}, fmt.Errorf("%w: length=%d bytes exceeds %d", ErrInvalid, len(encoded), MaxCertificateBytes)
+	}
+	parsed, err := signing.Decode[Certificate](encoded)
+	if err == nil && len(parsed.NoncePath) > MaxNoncePathLength {
+		return Certificate{}, fmt.Errorf("%w: noncePathLength=%d exceeds %d", ErrInvalid, len(parsed.NoncePath), MaxNoncePathLength)
+	}
+	return parsed, err
+}
+
+// GetStatement returns what the shares of c sign.
+func (c Certificate) GetStatement() Statement {
+	return Statement{HeaderHash: c.Header.Hash(), ExpiryUnixMilli: c.ExpiryUnixMilli, NonceRoot: c.NonceRoot}
+}
+
+// Verify checks the signatures against voters, which the caller trusts. It does not check whether c
+// has ended: see [Certificate.CheckExpiry] and [Certificate.CheckNonce].
+func (c Certificate) Verify(archiveID signing.Hash, voters membership.VoterSet) error {
+	if c.Header.NextVoterSetHash != voters.Hash() {
+		return fmt.Errorf("freshness certificate of epoch=%d: %w", c.Header.Epoch, ErrOtherVoters)
+	}
+	statement := c.GetStatement()
+	return verifyShares(archiveID, voters, CountRequiredShares(len(voters)), c.Shares, func(share Share) (uint32, signing.Signature, Statement) {
+		return share.VoterIndex, share.Signature, statement
+	})
+}
+
+// CheckExpiry returns how long after now the certificate stays valid. The error wraps [ErrClock] if
+// it has expired, or if no correct voter can have signed it yet.
+func (c Certificate) CheckExpiry(now time.Time) (remaining time.Duration, err error) {
+	remaining = time.UnixMilli(c.ExpiryUnixMilli).Sub(now)
+	if remaining <= 0 || remaining > Lifetime+ClockMargin {
+		return 0, fmt.Errorf("%w: expiry=%s, now=%s", ErrClock,
+			time.UnixMilli(c.ExpiryUnixMilli).UTC().Format(time.RFC3339Nano), now.UTC().Format(time.RFC3339Nano))
+	}
+	return min(remaining, Lifetime), nil
+}
+
+// CheckNonce returns nil if the voters signed after nonce was created. The certificate is then valid
+// until [NonceLifetime] after that creation, whatever any clock shows.
+func (c Certificate) CheckNonce(nonce signing.Hash) error {
+	if c.NonceRoot == (signing.Hash{}) || c.NoncePath.ComputeRoot(nonce) != c.NonceRoot {
+		return fmt.Errorf("%w: nonceRoot=%s does not include nonce=%s", ErrInvalid, c.NonceRoot, nonce)
+	}
+	return nil
+}
+
+// verifyShares checks that at least requiredCount distinct voters have each signed the message that unpack returns.
+func verifyShares[S any, M signing.Message](archiveID signing.Hash, voters membership.VoterSet, requiredCount int,
+	shares []S, unpack func(S) (voterIndex uint32, signature signing.Signature, message M),
+) error {
+	if len(shares) < requiredCount {
+		return fmt.Errorf("%w: signatureCount=%d, expected at least %d of %d voters", ErrInvalid, len(shares), requiredCount, len(voters))
+	}
+	var batch signing.Batch
+	minIndex := uint64(0)
+	for _, share := range shares {
+		voterIndex, signature, message := unpack(share)
+		if uint64(voterIndex) < minIndex || uint64(voterIndex) >= uint64(len(voters)) {
+			return fmt.Errorf("%w: voterIndex=%d must be ascending and less than voterCount=%d", ErrInvalid, voterIndex, len(voters))
+		}
+		minIndex = uint64(voterIndex) + 1
+		signing.Assemble(voters[voterIndex], message, signature).AddTo(&batch, archiveID)
+	}
+	if err := batch.Verify(); err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	return nil
+}
