@@ -30,7 +30,7 @@ type plannedFile struct {
 }
 
 func (f *plannedFile) newItem() upload.Item {
-	return upload.Item{Name: f.Path, Object: f.object(), Open: f.source.Open}
+	return upload.Item{Name: f.Path, Object: f.object(), Open: f.source.Open, Condition: changeset.Condition{Path: f.Path, Prior: f.prior}}
 }
 
 // publication is one call that changes files.

@@ -55,7 +55,7 @@ func makeMeshWritable(t *testing.T, mesh *apitest.Mesh, answerChange func(*apite
 				_, _ = writer.Write(signing.Encode(answerChange(mesh, index, change)))
 			} else if header, err := protocol.ReadUploadHeader(bytes.NewReader(body)); err == nil {
 				offer, _ := header.Verify(archive.ID)
-				receipt := changeset.Receipt{LastValidEpoch: offer.LastValidEpoch, ObjectsHash: changeset.HashObjects(offer.Objects)}
+				receipt := offer.DescribeReceipt()
 				signature := signing.Sign(archive.ServerKeys[index], archive.ID, receipt).Signature
 				_, _ = writer.Write(signing.Encode(protocol.UploadResult{Receipt: &signature}))
 			}

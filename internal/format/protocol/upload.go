@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
@@ -54,6 +56,13 @@ type UploadOffer struct {
 	Objects []content.Object `cbor:"3,keyasint"`
 	// AllowsPurged accepts objects that the admins have purged. It needs format 2.
 	AllowsPurged bool `cbor:"4,keyasint,omitempty"`
+	// Condition is that of the receipt. It lets the server release its pin as soon as the save is decided.
+	Condition changeset.Condition `cbor:"5,keyasint,omitzero"`
+}
+
+// DescribeReceipt returns the statement that a server signs for o.
+func (o UploadOffer) DescribeReceipt() changeset.Receipt {
+	return changeset.Receipt{LastValidEpoch: o.LastValidEpoch, ObjectsHash: changeset.HashObjects(o.Objects), Condition: o.Condition}
 }
 
 // MessageType implements [signing.Message].
@@ -75,8 +84,7 @@ type UploadResult struct {
 	// It names a repeated object once. The server keeps the others, so the publisher repeats the
 	// offer with these included.
 	Missing []uint32 `cbor:"1,keyasint,omitempty"`
-	// Receipt is the server's signature of changeset.Receipt{offer.LastValidEpoch,
-	// changeset.HashObjects(offer.Objects)}, made after every object was checked, synced and pinned.
+	// Receipt is the server's signature of [UploadOffer.DescribeReceipt], made after every object was checked, synced and pinned.
 	Receipt *signing.Signature `cbor:"2,keyasint,omitempty"`
 	// Offsets holds, by index, the length of each missing object that an interrupted upload delivered.
 	Offsets map[uint32]int64 `cbor:"3,keyasint,omitempty"`
@@ -119,6 +127,11 @@ func (h UploadHeader) Verify(archiveID signing.Hash) (UploadOffer, error) {
 	}
 	if len(offer.Objects) == 0 || len(offer.Objects) > MaxUploadObjects {
 		return UploadOffer{}, fmt.Errorf("verify upload: objectCount=%d must be from 1 to %d", len(offer.Objects), MaxUploadObjects)
+	}
+	if offer.Condition != (changeset.Condition{}) {
+		if err := manifest.ValidatePath(offer.Condition.Path); err != nil {
+			return UploadOffer{}, fmt.Errorf("verify upload: condition: %w", err)
+		}
 	}
 	for index, object := range offer.Objects {
 		if err := object.Validate(); err != nil {

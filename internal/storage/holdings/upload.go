@@ -10,7 +10,6 @@ import (
 	"net/url"
 	"time"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
@@ -150,7 +149,7 @@ func (s *Service) storeOffer(offer protocol.UploadOffer, header protocol.UploadH
 	pin := s.pinOffer(offer, ids)
 	defer pin.Close()
 	writer := s.newWriter(pin)
-	receipt := changeset.Receipt{LastValidEpoch: offer.LastValidEpoch, ObjectsHash: changeset.HashObjects(offer.Objects)}
+	receipt := offer.DescribeReceipt()
 	isRenewal := parameters.Has(protocol.RenewParameter) && len(header.Included) == 0 && s.isRenewable(receipt.ObjectsHash, offer.Objects)
 	if isRenewal {
 		for _, id := range ids {

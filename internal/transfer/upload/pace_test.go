@@ -89,7 +89,7 @@ func (m *linkMesh) newBatch(itemCount int, size int64) Batch {
 	for index := range itemCount {
 		object := content.DescribeBytes(fmt.Append(nil, index))
 		object.Size = size
-		batch.Items = append(batch.Items, Item{"file", object, func() (io.ReadCloser, error) { return io.NopCloser(io.LimitReader(endlessReader{}, size)), nil }})
+		batch.Items = append(batch.Items, Item{Name: "file", Object: object, Open: func() (io.ReadCloser, error) { return io.NopCloser(io.LimitReader(endlessReader{}, size)), nil }})
 	}
 	return batch
 }

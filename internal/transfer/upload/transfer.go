@@ -84,6 +84,7 @@ func (t *transfer) estimateDiskTime() time.Duration {
 
 func (t *transfer) newOffer(lastValidEpoch uint64) protocol.UploadOffer {
 	offer := protocol.UploadOffer{Server: t.mirror.ID, LastValidEpoch: lastValidEpoch, AllowsPurged: t.batch.AllowsPurged}
+	offer.Condition = t.batch.Items[t.itemIndexes[0]].Condition
 	for _, index := range t.itemIndexes {
 		offer.Objects = append(offer.Objects, t.batch.Items[index].Object)
 	}
@@ -229,8 +230,7 @@ func (t *transfer) sendRequest(ctx context.Context, header protocol.UploadHeader
 }
 
 func (t *transfer) verifyReceipt(offer protocol.UploadOffer, signature signing.Signature) (changeset.AttachedReceipt, error) {
-	receipt := changeset.Receipt{LastValidEpoch: offer.LastValidEpoch, ObjectsHash: changeset.HashObjects(offer.Objects)}
-	signed := signing.Assemble(t.mirror.ID, receipt, signature)
+	signed := signing.Assemble(t.mirror.ID, offer.DescribeReceipt(), signature)
 	if _, err := signed.Verify(t.batch.ArchiveID); err != nil {
 		return changeset.AttachedReceipt{}, err
 	}

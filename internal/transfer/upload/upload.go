@@ -48,6 +48,8 @@ type Item struct {
 	Name   string
 	Object content.Object
 	Open   func() (io.ReadCloser, error)
+	// Condition is zero, or has the path and the prior of the item's operation.
+	Condition changeset.Condition
 }
 
 // Batch describes one upload.

@@ -136,7 +136,7 @@ func (m *fakeMesh) newBatch(source []byte) Batch {
 	batch := Batch{
 		ArchiveID: archive.ID, Key: archive.PublisherKey, Policy: genesis.Policy, Members: genesis.Members, LastValidEpoch: 9,
 		Mirrors: map[signing.PublicKey]download.Mirror{}, HTTPClient: &http.Client{Transport: m}, Substitution: m.substitution,
-		Items: []Item{{"file", object, func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(source)), nil }}},
+		Items: []Item{{Name: "file", Object: object, Open: func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(source)), nil }}},
 		ReadSpan: func(_ context.Context, mirror download.Mirror, _ content.Object, _ content.Span) error {
 			if m.getBehavior(mirror.Operator) == storesNothing {
 				return download.ErrUnavailable
