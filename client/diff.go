@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"iter"
 
@@ -16,6 +17,8 @@ type Difference struct {
 	Kind   string `json:"kind"`
 	Before *File  `json:"before,omitempty"`
 	After  *File  `json:"after,omitempty"`
+	// Publisher signed the path's last change between the two epochs.
+	Publisher *Signer `json:"publisher,omitempty"`
 }
 
 // Diff returns the paths under directory whose content differs between two epochs, in byte order,
@@ -23,10 +26,16 @@ type Difference struct {
 // manifest pages that changed after the earlier epoch. An error ends the sequence.
 func (c *Client) Diff(ctx context.Context, directory string, fromEpoch, toEpoch uint64) iter.Seq2[Difference, error] {
 	return newSequence(func(yield func(Difference) bool) error {
-		return c.scanChangedPaths(ctx, directory, fromEpoch, toEpoch, func(history []manifest.Entry) bool {
+		signers := signerIndex{client: c}
+		err := c.scanChangedPaths(ctx, directory, fromEpoch, toEpoch, func(history []manifest.Entry) bool {
 			difference := findDifference(history, fromEpoch, toEpoch)
-			return difference.Kind == "" || yield(difference)
+			if difference.Kind == "" {
+				return true
+			}
+			difference.Publisher = signers.findSigner(ctx, findLastPublisher(history, max(fromEpoch, toEpoch)))
+			return signers.err == nil && yield(difference)
 		})
+		return cmp.Or(err, signers.err)
 	})
 }
 
@@ -71,6 +80,22 @@ func (c *Client) scanChangedPaths(ctx context.Context, directory string, fromEpo
 		visit(history)
 	}
 	return err
+}
+
+// findLastPublisher returns the number of the publisher that last added or ended a version in history, up to epoch.
+func findLastPublisher(history []manifest.Entry, epoch uint64) (number uint16) {
+	for _, entry := range history {
+		switch {
+		case entry.AddedEpoch > epoch:
+		case entry.IsLiveAt(epoch):
+			number = entry.AddedBy
+		case entry.SupersededEpoch != 0:
+			number = entry.SupersededBy
+		default:
+			number = entry.RetiredBy
+		}
+	}
+	return number
 }
 
 // findDifference has no Kind if the content is the same. No event after both epochs changes the Kind.

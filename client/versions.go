@@ -36,6 +36,10 @@ const (
 type Version struct {
 	File
 	State VersionState `json:"state"`
+	// AddedBy, SupersededBy and RetiredBy signed the changes of those epochs of the File.
+	AddedBy      *Signer `json:"added_by,omitempty"`
+	SupersededBy *Signer `json:"superseded_by,omitempty"`
+	RetiredBy    *Signer `json:"retired_by,omitempty"`
 }
 
 // Versions returns every version that path has ever had, oldest first, with proof that none is
@@ -66,7 +70,7 @@ func (c *Client) iterateVersions(ctx context.Context, path string, recursive, us
 		}
 		var history []manifest.Entry
 		var revertErr error
-		isOpen := true
+		isOpen, signers := true, signerIndex{client: c, members: members}
 		// The zero entry ends the last path's history.
 		addEntry := func(entry manifest.Entry) bool {
 			// A long scan continues in the manifests of later epochs.
@@ -77,8 +81,11 @@ func (c *Client) iterateVersions(ctx context.Context, path string, recursive, us
 				return false
 			}
 			if len(history) > 0 && entry.Path != history[0].Path {
-				for _, version := range classifyVersions(history) {
-					isOpen = yield(markFormat1Purge(version, members, header.Epoch))
+				for index, version := range classifyVersions(history) {
+					version.AddedBy = signers.findSigner(ctx, history[index].AddedBy)
+					version.SupersededBy = signers.findSigner(ctx, history[index].SupersededBy)
+					version.RetiredBy = signers.findSigner(ctx, history[index].RetiredBy)
+					isOpen = signers.err == nil && yield(markFormat1Purge(version, members, header.Epoch))
 				}
 				history = history[:0]
 			}
@@ -93,7 +100,7 @@ func (c *Client) iterateVersions(ctx context.Context, path string, recursive, us
 		if err == nil {
 			addEntry(manifest.Entry{})
 		}
-		return err
+		return cmp.Or(err, signers.err)
 	})
 }
 
@@ -170,7 +177,7 @@ func classifyVersions(history []manifest.Entry) []Version {
 		case isRestorable[index]:
 			state = StateRestorable
 		}
-		versions[index] = Version{newFile(entry), state}
+		versions[index] = Version{File: newFile(entry), State: state}
 	}
 	return versions
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"maps"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -21,7 +23,8 @@ func newDiffCommand(global *globalOptions) *cobra.Command {
 		Long: `List the files that differ between epochs N and M, with proof that none is omitted.
 
 Each line starts with "added", "deleted", "retired" or "replaced". Lines with "retired-version" follow
-for the other versions that were retired after N and up to M. Epoch 0 is the empty archive.`,
+for the other versions that were retired after N and up to M. Epoch 0 is the empty archive.
+Standard error names the publishers, and --json names the publisher of each path.`,
 		Example: `  mirrormesh diff 1200 1450
   mirrormesh diff 1200 1450 surveys --json`,
 		Args: cobra.RangeArgs(2, 3),
@@ -62,13 +65,20 @@ func printDiff(command *cobra.Command, global *globalOptions, archive *client.Cl
 	}
 	fields := fmt.Sprintf(`"from_epoch": %d, "to_epoch": %d, "retired_versions": %s`, fromEpoch, toEpoch, encoded)
 	differences := archive.Diff(command.Context(), directory, fromEpoch, toEpoch)
+	pathCounts := map[string]int{}
 	err = printListing(global, command.OutOrStdout(), fields, "changes", differences, func(difference client.Difference) string {
+		if difference.Publisher != nil {
+			pathCounts[difference.Publisher.String()]++
+		}
 		return fmt.Sprintf("%-8s  %s", difference.Kind, difference.Path)
 	})
 	for _, file := range retired {
 		if err == nil && !global.json {
 			_, err = fmt.Fprintln(command.OutOrStdout(), "retired-version ", formatVersion(file))
 		}
+	}
+	for _, publisher := range slices.Sorted(maps.Keys(pathCounts)) {
+		printLine(command.ErrOrStderr(), "Paths changed by %s: %d", publisher, pathCounts[publisher])
 	}
 	return err
 }

@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"io"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -18,7 +19,8 @@ func newVersionsCommand(global *globalOptions) *cobra.Command {
 		Use:   "versions PATH",
 		Short: "List every version of a file, and the space that old versions take",
 		Long: `List every version of a file, with proof that the list is complete. Each line has the first epoch of
-the version, its state, its size in bytes and its path. Pass that epoch to get --epoch or retire --epoch.`,
+the version, its state, its size in bytes, its path and its publishers.
+Pass that epoch to get --epoch or retire --epoch.`,
 		Example: `  mirrormesh versions surveys/2026/results.csv
   mirrormesh versions -r surveys`,
 		Args:              cobra.ExactArgs(1),
@@ -51,12 +53,26 @@ func printVersions(command *cobra.Command, global *globalOptions, archive *clien
 		}
 	}
 	err := printListing(global, command.OutOrStdout(), fmt.Sprintf(`"recursive": %t`, recursive), "versions", versions, func(version client.Version) string {
-		return fmt.Sprintf("%10d  %-10s  %14d  %s", version.AddedEpoch, version.State, version.Size, version.Path)
+		return fmt.Sprintf("%10d  %-10s  %14d  %s%s", version.AddedEpoch, version.State, version.Size, version.Path, formatSigners(version))
 	})
 	if err == nil && !global.json {
 		printLine(command.OutOrStdout(), "Old versions: %d (%s)", supersededCount, formatBytes(supersededBytes))
 	}
 	return err
+}
+
+// formatSigners returns the end of a line of `versions`, which is empty for changes before format 4.
+func formatSigners(version client.Version) string {
+	var events []string
+	for index, signer := range []*client.Signer{version.AddedBy, version.SupersededBy, version.RetiredBy} {
+		if signer != nil {
+			events = append(events, []string{"added", "superseded", "retired"}[index]+" by "+signer.String())
+		}
+	}
+	if len(events) == 0 {
+		return ""
+	}
+	return "  (" + strings.Join(events, ", ") + ")"
 }
 
 func getVersionKey(file client.File) manifest.Key {

@@ -67,7 +67,9 @@ func Describe(change membership.Change) []string {
 			addLine("  %s %v", field.Name, value)
 		}
 	case membership.AddPublisher:
-		addLine("Add a publisher")
+		addLine("Add a publisher %s", describePublisher(change))
+	case membership.UpdatePublisher:
+		addLine("Turn this key into a publisher %s", describePublisher(change))
 	case membership.RevokePublisher:
 		addLine("Revoke a publisher, for good")
 	case membership.PurgeObjects:
@@ -86,6 +88,17 @@ func Describe(change membership.Change) []string {
 		addLine("  blake3:%s", id)
 	}
 	return lines
+}
+
+func describePublisher(change membership.Change) string {
+	text := "that may change every path"
+	if len(change.PathPrefixes) > 0 {
+		text = fmt.Sprintf("that may change only %q", change.PathPrefixes)
+	}
+	if change.PublisherName != "" {
+		text = fmt.Sprintf("named %q %s", change.PublisherName, text)
+	}
+	return text
 }
 
 func describeProfile(server membership.NewServer) string {

@@ -153,7 +153,8 @@ func TestRemovingAVoterKeepsTheOfflineTolerance(t *testing.T) {
 }
 
 func TestFormat3EncodingIsStable(t *testing.T) {
-	f, newKey := newFixture(4, 4), deriveKey("new")
+	archive, newKey := membershiptest.NewFormat3(4, 4), deriveKey("new")
+	f := &fixture{Archive: archive, members: archive.Genesis.Members}
 	requireSuccess(t, f.apply(newKeyRotation(newKey), f.listGovernanceKeys(newKey)...), f.excludeServer(f.members.Operators[2].Voter, true))
 	golden.Check(t, "testdata/format-3.hex", fmt.Appendf(nil, "%s\n%x\n", f.ID, signing.Encode(f.members)))
 }

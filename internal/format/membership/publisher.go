@@ -125,16 +125,17 @@ func (m *Membership) validatePublisher(publisher Publisher) error {
 			}
 		}
 	}
-	return validatePrefixes(publisher.Prefixes)
+	return ValidatePrefixes(publisher.Prefixes)
 }
 
-func validatePrefixes(prefixes []string) error {
+// ValidatePrefixes checks a value of [Publisher.Prefixes].
+func ValidatePrefixes(prefixes []string) error {
 	if byteCount := len(strings.Join(prefixes, "")); len(prefixes) > MaxPrefixCount || byteCount > MaxPrefixBytes {
 		return fmt.Errorf("prefixCount=%d and prefixBytes=%d must be at most %d and %d", len(prefixes), byteCount, MaxPrefixCount, MaxPrefixBytes)
 	}
 	for index, prefix := range prefixes {
 		if err := manifest.ValidatePath(prefix); err != nil {
-			return fmt.Errorf("prefix: %w", err)
+			return err
 		}
 		for _, earlier := range prefixes[:index] {
 			if earlier > prefix || isWithin(prefix, earlier) {

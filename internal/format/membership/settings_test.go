@@ -145,7 +145,7 @@ func TestInvalidSettingsAreRejected(t *testing.T) {
 			expected string
 			change   membership.Change
 		}{
-			{"format=4", membership.Change{Kind: membership.UpgradeFormat, Format: 4}},
+			{"format=5", membership.Change{Kind: membership.UpgradeFormat, Format: 5}},
 			{"format=1", membership.Change{Kind: membership.UpgradeFormat, Format: 1}},
 			{"lowercase", membership.Change{Kind: membership.SetRegions, Regions: []string{"<EU>"}}},
 			{"twice", membership.Change{Kind: membership.SetRegions, Regions: []string{"eu", "eu"}}},

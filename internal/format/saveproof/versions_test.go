@@ -72,7 +72,7 @@ func TestVerifyReadsPagesWithSupersededAndPurgedVersions(t *testing.T) {
 }
 
 func TestVerifyReadsAnArchiveOfFormat3WhoseVoteWasTransferred(t *testing.T) {
-	archive := membershiptest.New(4, 8)
+	archive := membershiptest.NewFormat3(4, 8)
 	file := buildVersionedFile(t, archive, func(ledger *ledgertest.Ledger) {
 		operator := archive.Genesis.Members.Operators[1]
 		removal := membership.Change{Kind: membership.EditServers, Operator: operator.Name, Keys: []signing.PublicKey{operator.Voter}, LastValidEpoch: changesettest.NeverExpires}

@@ -40,6 +40,9 @@ type changeRow struct {
 	manifest.Entry
 	Kind  string
 	Epoch datedEpoch
+	// Publisher is empty for a purge, and for a change before format 4.
+	Publisher       string
+	publisherNumber uint16
 }
 
 // changeCursor is a position in the list of changes, which is ordered by descending epoch and then by key.
@@ -80,6 +83,9 @@ func (d *dashboard) buildChanges(current *page, query url.Values) error {
 	}
 	for index, row := range data.Rows {
 		data.Rows[index].Epoch = d.dateEpoch(row.Epoch.Number)
+		if publisher, ok := state.Members.GetPublisher(row.publisherNumber); ok {
+			data.Rows[index].Publisher = publisher.String()
+		}
 	}
 	current.Template, current.Title, current.Data = "changes", "Recent changes", data
 	return err
@@ -151,25 +157,25 @@ func (s changeScanner) scanEpochs(firstEpoch, lastEpoch uint64, limit int) (rows
 
 // listChanges returns the events of entry, given its neighbors in key order. A replacement is one event, of the new version.
 func listChanges(previous, entry, next manifest.Entry) (rows []changeRow) {
-	addRow := func(kind string, epoch uint64) {
+	addRow := func(kind string, epoch uint64, publisherNumber uint16) {
 		if epoch != 0 {
-			rows = append(rows, changeRow{entry, kind, datedEpoch{Number: epoch}})
+			rows = append(rows, changeRow{Entry: entry, Kind: kind, Epoch: datedEpoch{Number: epoch}, publisherNumber: publisherNumber})
 		}
 	}
 	if entry.Key() == (manifest.Key{Path: previous.Path, AddedEpoch: previous.SupersededEpoch}) {
-		addRow("replaced", entry.AddedEpoch)
+		addRow("replaced", entry.AddedEpoch, entry.AddedBy)
 	} else {
-		addRow("added", entry.AddedEpoch)
+		addRow("added", entry.AddedEpoch, entry.AddedBy)
 	}
 	if next.Key() != (manifest.Key{Path: entry.Path, AddedEpoch: entry.SupersededEpoch}) {
-		addRow("deleted", entry.SupersededEpoch)
+		addRow("deleted", entry.SupersededEpoch, entry.SupersededBy)
 	}
 	subject := ""
 	if entry.SupersededEpoch != 0 || next.Key() == (manifest.Key{Path: entry.Path, AddedEpoch: entry.RetiredEpoch}) {
 		subject = "old version "
 	}
-	addRow(subject+"restored", entry.RestoredEpoch)
-	addRow(subject+"retired", entry.RetiredEpoch)
-	addRow(subject+"purged", entry.PurgedEpoch)
+	addRow(subject+"restored", entry.RestoredEpoch, 0)
+	addRow(subject+"retired", entry.RetiredEpoch, entry.RetiredBy)
+	addRow(subject+"purged", entry.PurgedEpoch, 0)
 	return rows
 }

@@ -44,6 +44,11 @@ func NewFormat2(operatorCount, serverCount int) Archive {
 	return NewCustom(operatorCount, serverCount, membership.DefaultPolicy(), func(founding *membership.Founding) { founding.Format = 2 })
 }
 
+// NewFormat3 is [New] for an archive that has not been upgraded from format 3.
+func NewFormat3(operatorCount, serverCount int) Archive {
+	return NewCustom(operatorCount, serverCount, membership.DefaultPolicy(), func(founding *membership.Founding) { founding.Format = 3 })
+}
+
 // NewCustom is [NewWithPolicy] with the founding members edited by customize, for example to set regions.
 func NewCustom(operatorCount, serverCount int, policy membership.Policy, customize func(*membership.Founding)) Archive {
 	archive := Archive{AdminKey: DeriveKey("admin"), PublisherKey: DeriveKey("publisher")}
