@@ -10,6 +10,7 @@ import (
 	"fmt"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/freshness"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
@@ -75,6 +76,12 @@ type Query struct {
 	WithDirectory bool `cbor:"14,keyasint,omitempty"`
 	// Pinned asks for an answer at Root or none, whatever has changed since.
 	Pinned bool `cbor:"15,keyasint,omitempty"`
+	// Fresh asks for [Answer.Freshness], and for an answer in its epoch or a later one.
+	Fresh bool `cbor:"21,keyasint,omitempty"`
+	// Nonce, with Fresh, asks for a certificate that includes it in place of one with an expiry.
+	Nonce signing.Hash `cbor:"22,keyasint,omitzero"`
+	// WithWaits asks for [Answer.Waits] of Epoch or a later one. It implies Newest.
+	WithWaits bool `cbor:"23,keyasint,omitempty"`
 }
 
 // Digest names a file by its BLAKE3 hash, or by its SHA-256 hash if IsSHA256 is set.
@@ -143,6 +150,9 @@ type Answer struct {
 	Routing *Routing `cbor:"10,keyasint,omitempty"`
 	// Statement is present only if the query has Refresh, and the request the result of [FormatNonceParameters].
 	Statement *signing.Signed[Statement] `cbor:"11,keyasint,omitempty"`
+	// Freshness is an encoded [freshness.Certificate]. It is absent if the server has none.
+	Freshness []byte           `cbor:"21,keyasint,omitempty"`
+	Waits     *freshness.Waits `cbor:"22,keyasint,omitempty"`
 	// IsUnconfirmed travels as [UnconfirmedHeader], since a client of an earlier release refuses unknown keys.
 	IsUnconfirmed bool `cbor:"-"`
 	// IsIsolated travels as [IsolatedHeader].
