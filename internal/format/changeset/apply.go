@@ -102,7 +102,7 @@ func (s State) ApplyCertified(header certificate.Header, set Set) (*Result, erro
 	if err != nil {
 		return nil, err
 	}
-	var entries []manifest.Entry
+	var written writeSet
 	editor := s.newMemberEditor()
 	for _, member := range candidates {
 		if err := member.checkShape(); err != nil {
@@ -118,12 +118,11 @@ func (s State) ApplyCertified(header certificate.Header, set Set) (*Result, erro
 		if err != nil {
 			return nil, err
 		}
-		entries, err = s.appendEntries(entries, publication.Operations, member.Files.Publication.Signer)
-		if err != nil {
+		if err := written.addPublication(s, member.Files, publication); err != nil {
 			return nil, err
 		}
 	}
-	result, err := s.computeResult(candidates, entries, editor.Result(), header.UnixMilli)
+	result, err := s.computeResult(candidates, written, editor.Result(), header.UnixMilli)
 	if err != nil {
 		return nil, err
 	}
@@ -154,34 +153,59 @@ func matchResult(header certificate.Header, result *Result) (*Result, error) {
 	return result, nil
 }
 
+// writeSet holds what the publications of a set write to the manifest and the table.
+type writeSet struct {
+	entries []manifest.Entry
+	rows    []manifest.Row
+}
+
+// addPublication adds the effect of change, which has publication, on state. It judges nothing.
+func (w *writeSet) addPublication(state State, change *FileChange, publication Publication) error {
+	entries, err := state.appendEntries(w.entries, publication.Operations, change.Publication.Signer)
+	if err != nil {
+		return err
+	}
+	w.entries, w.rows = entries, state.appendFenceRows(w.rows, change, publication)
+	return nil
+}
+
 // selection accumulates the changes of a set under construction.
 type selection struct {
 	state     State
 	footprint *footprint
 	accepted  []candidate
-	entries   []manifest.Entry
+	written   writeSet
 	byteCount int
 	// pendingEditor, if not nil, applies the membership changes in the order of their selection. The
 	// canonical order would let a signer win every conflict by choosing its change's hash.
 	pendingEditor *memberEditor
 	preconditions preconditionSet
+	// hasPublication is by [FileChange.HashPublication].
+	hasPublication map[signing.Hash]bool
 }
 
-func (s State) newSelection() *selection { return &selection{state: s, footprint: newFootprint(0)} }
+func (s State) newSelection() *selection {
+	return &selection{state: s, footprint: newFootprint(0), hasPublication: map[signing.Hash]bool{}}
+}
 
-func (s *selection) addFiles(change *FileChange) ([]Operation, error) {
+func (s *selection) addFiles(change *FileChange) (Publication, error) {
 	publication, err := s.state.checkFiles(change)
 	if err != nil {
-		return nil, err
+		return Publication{}, err
+	}
+	hash := change.HashPublication()
+	if s.hasPublication[hash] {
+		return Publication{}, newRejection(CodeDeferred, "", "the set has the publication with another base epoch or other receipts")
 	}
 	if err := s.preconditions.checkPublication(publication); err != nil {
-		return nil, err
+		return Publication{}, err
 	}
 	if err := s.footprint.merge(publication.Operations); err != nil {
-		return nil, err
+		return Publication{}, err
 	}
 	s.preconditions.addPublication(publication)
-	return publication.Operations, nil
+	s.hasPublication[hash] = true
+	return publication, nil
 }
 
 // add accepts member if it fits and is valid on its own, and a file change only if it has no conflict.
@@ -193,12 +217,11 @@ func (s *selection) add(member candidate) error {
 		return newRejection(CodeDeferred, "", "the set is full: changeCount=%d length=%d bytes", len(s.accepted), s.byteCount)
 	}
 	if member.Files != nil {
-		operations, err := s.addFiles(member.Files)
+		publication, err := s.addFiles(member.Files)
 		if err != nil {
 			return err
 		}
-		s.entries, err = s.state.appendEntries(s.entries, operations, member.Files.Publication.Signer)
-		if err != nil {
+		if err := s.written.addPublication(s.state, member.Files, publication); err != nil {
 			return err
 		}
 	} else if err := s.addMembership(member.Change); err != nil {
@@ -239,12 +262,16 @@ func (s State) build(candidates []candidate, unixMilli int64, pendingEditor *mem
 		}
 		members = append(members, member)
 	}
-	result, err := s.computeResult(members, selected.entries, editor.Result(), unixMilli)
+	result, err := s.computeResult(members, selected.written, editor.Result(), unixMilli)
 	return result, rejections, err
 }
 
-func (s State) computeResult(sorted []candidate, entries []manifest.Entry, members *membership.Membership, unixMilli int64) (*Result, error) {
-	var rows []manifest.Row
+func (s State) computeResult(sorted []candidate, written writeSet, members *membership.Membership, unixMilli int64) (*Result, error) {
+	entries := written.entries
+	rows, err := s.appendExpiredRows(written.rows)
+	if err != nil {
+		return nil, err
+	}
 	for _, member := range sorted {
 		purged, err := s.listPurgedEntries(member.Change)
 		if err != nil {

@@ -19,9 +19,6 @@ func (s State) checkFiles(change *FileChange) (Publication, error) {
 	if err != nil {
 		return Publication{}, err
 	}
-	if publication.IsCancellation {
-		return publication, s.checkCancellation(publication.LastValidEpoch)
-	}
 	operations := publication.Operations
 	if err := s.checkFormat(operations); err != nil {
 		return Publication{}, err
@@ -29,13 +26,10 @@ func (s State) checkFiles(change *FileChange) (Publication, error) {
 	if err := s.checkPrefixes(change.Publication.Signer, operations); err != nil {
 		return Publication{}, err
 	}
-	if err := s.checkPriors(operations); err != nil {
+	if err := s.checkOrder(change, publication); err != nil {
 		return Publication{}, err
 	}
-	if err := s.checkExpiry(publication.LastValidEpoch); err != nil {
-		return Publication{}, err
-	}
-	if err := s.checkPrecondition(publication.Precondition); err != nil {
+	if err := s.checkPrecondition(change.Publication.Signer, publication.Precondition); err != nil {
 		return Publication{}, err
 	}
 	known, err := s.findKnownObjects(operations)
@@ -56,16 +50,33 @@ func (s State) checkPublisher(change *FileChange) error {
 	if publisher := change.Publication.Signer; !s.Members.IsPublisher(publisher) {
 		return newRejection(CodeUnauthorized, "", "key %s is not a publisher of this archive", publisher)
 	}
-	var batch signing.Batch
-	change.Publication.AddTo(&batch, s.ArchiveID)
-	if batch.Verify() != nil {
+	if hasBase := change.BaseEpoch != nil; hasBase && !s.Members.HasFormat(4) {
+		return newRejection(CodeInvalid, "", "a publication with a base epoch needs format=4; run `mirrormesh admin upgrade` first")
+	} else if !hasBase && s.Members.HasFormat(4) {
+		return newRejection(CodeInvalid, "", "format=4 needs a publication with a base epoch; install a later release of mirrormesh")
+	}
+	if change.verifySignature(s.ArchiveID) != nil {
 		return newRejection(CodeInvalid, "", "the signature of publisher %s is invalid for archive %s", change.Publication.Signer, s.ArchiveID)
 	}
 	return nil
 }
 
-// checkPriors compares each operation's Prior with the manifest. If they differ only because
-// every operation has already taken effect, the rejection has CodeApplied.
+// checkOrder rejects a publication that is certified already, or that a later one has overtaken.
+func (s State) checkOrder(change *FileChange, publication Publication) error {
+	if change.BaseEpoch == nil {
+		return s.checkLegacyOrder(publication)
+	}
+	if err := s.checkBase(change, publication.LastValidEpoch); err != nil {
+		return err
+	}
+	if err := s.checkPriors(publication.Operations); err != nil {
+		return err
+	}
+	return s.checkFences(*change.BaseEpoch, publication.Operations)
+}
+
+// checkPriors compares each operation's Prior with the manifest. Before format 4, if they differ only
+// because every operation has already taken effect, the rejection has CodeApplied.
 func (s State) checkPriors(operations []Operation) error {
 	var stale *Rejection
 	appliedCount := 0
@@ -85,7 +96,7 @@ func (s State) checkPriors(operations []Operation) error {
 			appliedCount++
 		}
 	}
-	if appliedCount == len(operations) {
+	if appliedCount == len(operations) && !s.Members.HasFormat(4) {
 		return s.rejectAsApplied("the manifest already has the effect of every operation")
 	}
 	if stale != nil {

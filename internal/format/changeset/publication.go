@@ -7,7 +7,6 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
 const (
@@ -141,45 +140,29 @@ func (o Operation) IsAppliedIn(entry manifest.Entry) bool {
 	}
 }
 
-// Publication is what a publisher signs. Its operations name distinct versions, and take effect together or not at all.
+// ListPaths returns the path of each of operations.
+func ListPaths(operations []Operation) []string {
+	paths := make([]string, len(operations))
+	for index, operation := range operations {
+		paths[index] = operation.Path
+	}
+	return paths
+}
+
+// Publication is a publisher's change. Its operations name distinct versions, and take effect together or not at all.
+// From format 4 it may have none.
 type Publication struct {
 	LastValidEpoch uint64      `cbor:"1,keyasint"`
 	Operations     []Operation `cbor:"2,keyasint"`
-	// IsCancellation marks a publication without operations, after whose epoch every publication with at
-	// most its LastValidEpoch is expired. It needs format 3.
+	// IsCancellation, which only format 3 has, marks a publication without operations, after whose epoch
+	// every publication with at most its LastValidEpoch is expired.
 	IsCancellation bool `cbor:"3,keyasint,omitempty"`
 	// Precondition, if not nil, must hold in the parent epoch and for the other publications of the set.
+	// From format 4 it then becomes a fence.
 	Precondition *Precondition `cbor:"4,keyasint,omitempty"`
+	// Nonce is random, so that the proof of a publication is never that of an equal, earlier one. It needs format 4.
+	Nonce [16]byte `cbor:"5,keyasint,omitzero"`
 }
 
 // MessageType implements [signing.Message].
 func (Publication) MessageType() string { return "publication/1" }
-
-// FileChange is a publication with the receipts for the objects that it adds.
-type FileChange struct {
-	Publication signing.Signed[Publication] `cbor:"1,keyasint"`
-	Receipts    []AttachedReceipt           `cbor:"2,keyasint,omitempty"`
-}
-
-// decodePublication returns the publication if every operation is well formed. It checks no signature.
-func (c *FileChange) decodePublication() (Publication, error) {
-	publication, err := c.Publication.DecodeUnverified()
-	if err != nil {
-		return Publication{}, newRejection(CodeInvalid, "", "%v", err)
-	}
-	if publication.IsCancellation {
-		if len(publication.Operations) > 0 || len(c.Receipts) > 0 || publication.Precondition != nil {
-			return Publication{}, newRejection(CodeInvalid, "", "a cancellation must have no operation, receipt or precondition")
-		}
-		return publication, nil
-	}
-	if count := len(publication.Operations); count == 0 || count > maxFormat2OperationCount {
-		return Publication{}, newRejection(CodeInvalid, "", "operationCount=%d must be between 1 and %d", count, maxFormat2OperationCount)
-	}
-	for index, operation := range publication.Operations {
-		if err := operation.Validate(); err != nil {
-			return Publication{}, newRejection(CodeInvalid, "", "operation %d (path %.200q): %v", index, operation.Path, err)
-		}
-	}
-	return publication, nil
-}

@@ -1,6 +1,10 @@
 package changeset
 
-import "fmt"
+import (
+	"fmt"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+)
 
 // Code classifies a [Rejection].
 type Code string
@@ -13,12 +17,14 @@ const (
 	CodeUnauthorized Code = "unauthorized"
 	// CodeExpired: the change's last valid epoch has passed.
 	CodeExpired Code = "expired"
-	// CodeApplied: the archive already has the change's effect. A submitter treats it as success.
+	// CodeApplied: the publication is certified, or the archive has the effect of another change. A submitter treats it as success.
 	CodeApplied Code = "applied"
 	// CodeStale: the latest version of Path is not the operation's Prior.
 	CodeStale Code = "stale"
 	// CodePrecondition: Path is in the publication's [Precondition], and has changed after its epoch.
 	CodePrecondition Code = "precondition"
+	// CodeFenced: a publication that was certified after the base epoch has Path in its [Precondition].
+	CodeFenced Code = "fenced"
 	// CodePathConflict: Path would be both a file and a directory.
 	CodePathConflict Code = "path-conflict"
 	// CodeReceipts: the object at Path lacks valid receipts from enough operators.
@@ -36,8 +42,10 @@ type Rejection struct {
 	// Path is the path of the first operation at fault, if one is.
 	Path    string `cbor:"2,keyasint,omitempty" json:"path,omitempty"`
 	Message string `cbor:"3,keyasint" json:"message"`
-	// Epoch is, for CodeApplied, an epoch that has the change's effect.
+	// Epoch is, for CodeApplied, an epoch that has the change's effect, and for CodeFenced that of the fence.
 	Epoch uint64 `cbor:"4,keyasint,omitempty" json:"epoch,omitempty"`
+	// Fence is, for CodeFenced, the hash of the publication that added the fence.
+	Fence signing.Hash `cbor:"5,keyasint,omitzero" json:"fence,omitzero"`
 }
 
 func (r *Rejection) Error() string {

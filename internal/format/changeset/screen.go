@@ -6,35 +6,26 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
-// publicationOutline is a [Publication] whose operations are not decoded.
-type publicationOutline struct {
-	LastValidEpoch uint64            `cbor:"1,keyasint"`
-	Operations     []cbor.RawMessage `cbor:"2,keyasint"`
-	IsCancellation bool              `cbor:"3,keyasint,omitempty"`
-	Precondition   cbor.RawMessage   `cbor:"4,keyasint,omitempty"`
-}
-
 // GetLastValidEpoch returns that field of the publication, or 0 if it is malformed. It checks no signature.
 func (c *FileChange) GetLastValidEpoch() uint64 {
-	outline, _ := signing.Decode[publicationOutline](c.Publication.Payload)
-	return outline.LastValidEpoch
+	fields, _ := signing.Decode[map[int]cbor.RawMessage](c.Publication.Payload)
+	lastValidEpoch, _ := signing.Decode[uint64](fields[1])
+	return lastValidEpoch
 }
 
-// Screen is [State.Check], except that it accepts a file change as soon as a publisher's signature
-// is valid, the publication has not expired, and its first operation has not taken effect. So it
-// is cheap, and refuses forged and replayed changes, but what it accepts may be invalid. It also
-// returns [FileChange.GetLastValidEpoch] of a file change that it accepts.
+// Screen is [State.Check], except that it accepts a file change of format 4 as soon as a publisher's
+// signature is valid, and the publication is neither expired nor certified. So it is cheap, and refuses
+// forged and replayed changes, but what it accepts may be invalid. It also returns [FileChange.GetLastValidEpoch] of a file change.
 func (s State) Screen(change Change) (lastValidEpoch uint64, err error) {
-	if change.Files == nil || s.checkPublisher(change.Files) != nil {
+	if change.Files == nil {
 		return 0, s.Check(change)
 	}
-	outline, err := signing.Decode[publicationOutline](change.Files.Publication.Payload)
-	if err != nil || outline.IsCancellation || len(outline.Operations) == 0 || s.checkExpiry(outline.LastValidEpoch) != nil {
-		return 0, s.Check(change)
+	if err := s.checkPublisher(change.Files); err != nil {
+		return 0, err
 	}
-	first, err := signing.Decode[Operation](outline.Operations[0])
-	if err != nil || first.Validate() != nil || s.checkPriors([]Operation{first}) != nil {
-		return 0, s.Check(change)
+	lastValidEpoch = change.Files.GetLastValidEpoch()
+	if change.Files.BaseEpoch == nil {
+		return lastValidEpoch, s.Check(change)
 	}
-	return outline.LastValidEpoch, nil
+	return lastValidEpoch, s.checkBase(change.Files, lastValidEpoch)
 }

@@ -78,11 +78,17 @@ func (l *Ledger) Advance(changes ...changeset.Change) *ledger.State {
 	return l.Current()
 }
 
+// Sign returns operations as a change that is drafted in the current epoch.
+func (l *Ledger) Sign(operations ...changeset.Operation) changeset.Change {
+	state := l.Current()
+	return changesettest.SignAt(l.Archive, state.Members, state.Header.Epoch, changeset.Publication{Operations: operations})
+}
+
 // Apply commits operations: one epoch for each [changeset.MaxOperationCount] of them.
 func (l *Ledger) Apply(operations ...changeset.Operation) *ledger.State {
 	l.t.Helper()
 	for chunk := range slices.Chunk(operations, changeset.MaxOperationCount) {
-		l.Advance(changesettest.Sign(l.Archive, chunk...))
+		l.Advance(l.Sign(chunk...))
 	}
 	return l.Current()
 }

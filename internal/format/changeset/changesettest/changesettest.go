@@ -2,16 +2,18 @@
 package changesettest
 
 import (
+	"cmp"
 	"math"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
-// NeverExpires is the last valid epoch of everything that this package signs.
+// NeverExpires is the last valid epoch of the receipts that this package signs, and of its publications before format 4.
 const NeverExpires = math.MaxUint64
 
 // Add returns the operation that adds data at a path that never existed.
@@ -57,10 +59,22 @@ func findVersion(tree manifest.Tree, path string) changeset.Version {
 	return changeset.VersionOf(entry)
 }
 
-// Sign returns operations as one change, with a receipt from the voter of each of the first operators.
+// Sign is [SignAt] for a publisher that knows only the genesis.
 func Sign(archive membershiptest.Archive, operations ...changeset.Operation) changeset.Change {
-	publication := changeset.Publication{LastValidEpoch: NeverExpires, Operations: operations}
-	files := &changeset.FileChange{Publication: signing.Sign(archive.PublisherKey, archive.ID, publication)}
+	return SignAt(archive, archive.Genesis.Members, 0, changeset.Publication{Operations: operations})
+}
+
+// SignAt returns publication as a change that was drafted in epoch, which has members, with a receipt from the
+// voter of each of the first operators. A LastValidEpoch of 0 becomes the highest that the format allows.
+func SignAt(archive membershiptest.Archive, members *membership.Membership, epoch uint64, publication changeset.Publication) changeset.Change {
+	operations, files := publication.Operations, &changeset.FileChange{}
+	if members.HasFormat(4) {
+		publication.LastValidEpoch = cmp.Or(publication.LastValidEpoch, epoch+archive.Genesis.Policy.ValidEpochCount)
+		files = changeset.SignPublication(archive.PublisherKey, archive.ID, epoch, publication)
+	} else {
+		publication.LastValidEpoch = cmp.Or(publication.LastValidEpoch, NeverExpires)
+		files.Publication = signing.Sign(archive.PublisherKey, archive.ID, publication)
+	}
 	voters := archive.Genesis.Members.VoterSet()
 	for _, server := range voters[:min(len(voters), archive.Genesis.Policy.HolderCount)] {
 		if receipt := SignReceipt(archive, archive.FindServerKey(server), NeverExpires, operations); len(receipt.OperationIndexes) > 0 {
@@ -68,11 +82,6 @@ func Sign(archive membershiptest.Archive, operations ...changeset.Operation) cha
 		}
 	}
 	return changeset.Change{Files: files}
-}
-
-// SignCancellation returns a change that cancels the publications up to lastValidEpoch.
-func SignCancellation(archive membershiptest.Archive, lastValidEpoch uint64) changeset.Change {
-	return changeset.NewCancellation(archive.ID, archive.PublisherKey, lastValidEpoch)
 }
 
 // SignReceipt returns the receipt of serverKey for every object that operations add.
