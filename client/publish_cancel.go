@@ -49,8 +49,7 @@ func (p *Publisher) cancelPublications(ctx context.Context, members *membership.
 	if isDone, err := isCancelled(ctx); isDone || err != nil || !members.HasFormat(3) {
 		return isDone, err
 	}
-	err := c.certifyChange(ctx, changeset.NewCancellation(c.archiveID, p.key, lastValidEpoch), p.Timeout, nil, isCancelled)
-	return err == nil, err
+	return false, nil
 }
 
 // isDecided reports whether err, the result of a submission, proves that a prior of the publication

@@ -5,7 +5,6 @@ import (
 	"errors"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
 // errPartlyApplied means that another publication had the effect of some operations, but not all.
@@ -24,7 +23,8 @@ func (p *publication) certifyOperations(ctx context.Context, operations []change
 		}
 	}
 	publication := changeset.Publication{LastValidEpoch: p.computeLastValidEpoch(), Operations: operations, Precondition: precondition}
-	change := changeset.Change{Files: &changeset.FileChange{Publication: signing.Sign(p.key, p.client.archiveID, publication), Receipts: receipts}}
+	change := changeset.Change{Files: changeset.SignPublication(p.key, p.client.archiveID, p.client.Epoch().Number, publication)}
+	change.Files.Receipts = receipts
 	closeIntent, err := p.registerIntent(ctx, publication, change.Files.Publication.Payload)
 	if err != nil {
 		return err

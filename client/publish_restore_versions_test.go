@@ -25,7 +25,7 @@ func TestRestoreVersionsAsksEveryServerAndReportsTheSilentOnes(t *testing.T) {
 	archive := membershiptest.NewFormat1(serverCount, serverCount)
 	mesh, reader, publisher := makeMeshWritable(t, apitest.StartArchive(t, archive), certifyChange)
 	newPublishStep("directory/file", "other")(mesh)
-	upgrade := membership.SignedChange{Change: membership.Change{Kind: membership.UpgradeFormat, Format: 2, LastValidEpoch: changesettest.NeverExpires}}
+	upgrade := membership.SignedChange{Change: membership.Change{Kind: membership.UpgradeFormat, Format: 4, LastValidEpoch: changesettest.NeverExpires}}
 	mesh.Source.Advance(changeset.Change{Membership: new(upgrade.Endorse(archive.ID, archive.AdminKey))})
 	policy := archive.Genesis.Policy
 	ranking := placement.New(archive.Genesis.Members, policy.ShardBits).RankAll(content.Shard(content.DescribeBytes([]byte(storedText)).ID, policy.ShardBits))
@@ -46,20 +46,6 @@ func TestRestoreVersionsAsksEveryServerAndReportsTheSilentOnes(t *testing.T) {
 	}
 	if actual := collectValues(t, reader.Versions(t.Context(), "directory/file", false))[0].State; actual != client.StateSuperseded {
 		t.Errorf("state=%s, expected %s", actual, client.StateSuperseded)
-	}
-}
-
-func TestRestoreVersionsRepeatsACancelledChange(t *testing.T) {
-	t.Parallel()
-	archive := membershiptest.NewFormat1(4, 4)
-	mesh, reader, publisher := makeMeshWritable(t, apitest.StartArchive(t, archive), certifyAfterOneCancellation)
-	newPublishStep("directory/file", "other")(mesh)
-	upgrade := membership.SignedChange{Change: membership.Change{Kind: membership.UpgradeFormat, Format: 3, LastValidEpoch: changesettest.NeverExpires}}
-	mesh.Source.Advance(changeset.Change{Membership: new(upgrade.Endorse(archive.ID, archive.AdminKey))})
-	files := []client.File{collectValues(t, reader.Versions(t.Context(), "directory/file", false))[0].File}
-	missing, err := publisher.RestoreVersions(t.Context(), files)
-	if state := collectValues(t, reader.Versions(t.Context(), "directory/file", false))[0].State; len(missing) != 0 || err != nil || state != client.StateSuperseded {
-		t.Errorf("RestoreVersions = %v, %v with state=%s, expected no missing version and %s", missing, err, state, client.StateSuperseded)
 	}
 }
 

@@ -10,8 +10,17 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
+func signCancellation(archive membershiptest.Archive, lastValidEpoch uint64) changeset.Change {
+	publication := changeset.Publication{LastValidEpoch: lastValidEpoch, IsCancellation: true}
+	return changeset.Change{Files: &changeset.FileChange{Publication: signing.Sign(archive.PublisherKey, archive.ID, publication)}}
+}
+
+func newFormat3Archive() membershiptest.Archive {
+	return membershiptest.NewCustom(4, 4, membership.DefaultPolicy(), func(founding *membership.Founding) { founding.Format = 3 })
+}
+
 func TestCancellationExpiresEarlierPublications(t *testing.T) {
-	archive := membershiptest.New(4, 4)
+	archive := newFormat3Archive()
 	state := changesettest.NewMemoryState(archive.Genesis)
 	signAddition := func(path string, lastValidEpoch uint64, isCancellation bool) changeset.Change {
 		change := changesettest.Sign(archive, add(path))
@@ -19,7 +28,7 @@ func TestCancellationExpiresEarlierPublications(t *testing.T) {
 		change.Files.Publication = signing.Sign(archive.PublisherKey, archive.ID, publication)
 		return change
 	}
-	advance(t, state, changesettest.SignCancellation(archive, 1000), changesettest.SignCancellation(archive, 500), signAddition("same-epoch", 1000, false))
+	advance(t, state, signCancellation(archive, 1000), signCancellation(archive, 500), signAddition("same-epoch", 1000, false))
 	edit := membership.Change{Kind: membership.SetAddress, LastValidEpoch: changesettest.NeverExpires, Address: "https://example.org"}
 	advance(t, state, changeset.Change{Membership: new(membership.SignedChange{Change: edit}.Endorse(archive.ID, archive.AdminKey))})
 	unauthorized := archive
@@ -31,11 +40,11 @@ func TestCancellationExpiresEarlierPublications(t *testing.T) {
 		"cancelled publication":       {signAddition("new", 1000, false), changeset.CodeExpired},
 		"certified publication":       {signAddition("same-epoch", 1000, false), changeset.CodeApplied},
 		"later publication":           {signAddition("new", 1001, false), ""},
-		"replayed cancellation":       {changesettest.SignCancellation(archive, 1000), changeset.CodeApplied},
-		"cancellation at the bound":   {changesettest.SignCancellation(archive, 1002), ""},
-		"cancellation past the bound": {changesettest.SignCancellation(archive, 1003), changeset.CodeInvalid},
+		"replayed cancellation":       {signCancellation(archive, 1000), changeset.CodeApplied},
+		"cancellation at the bound":   {signCancellation(archive, 1002), ""},
+		"cancellation past the bound": {signCancellation(archive, 1003), changeset.CodeInvalid},
 		"cancellation with operation": {signAddition("new", 1001, true), changeset.CodeInvalid},
-		"cancellation by an operator": {changesettest.SignCancellation(unauthorized, 1001), changeset.CodeUnauthorized},
+		"cancellation by an operator": {signCancellation(unauthorized, 1001), changeset.CodeUnauthorized},
 	} {
 		_, screenErr := state.Screen(test.change)
 		if err := state.Check(test.change); getCode(err) != test.expected || getCode(screenErr) != test.expected {
@@ -46,13 +55,13 @@ func TestCancellationExpiresEarlierPublications(t *testing.T) {
 
 func TestFormat2RejectsACancellation(t *testing.T) {
 	archive := membershiptest.NewFormat2(4, 4)
-	if err := changesettest.NewMemoryState(archive.Genesis).Check(changesettest.SignCancellation(archive, 1000)); getCode(err) != changeset.CodeInvalid {
+	if err := changesettest.NewMemoryState(archive.Genesis).Check(signCancellation(archive, 1000)); getCode(err) != changeset.CodeInvalid {
 		t.Errorf("Check = %v, expected code=%q", err, changeset.CodeInvalid)
 	}
 }
 
 func TestCancellationReportsItsLastValidEpoch(t *testing.T) {
-	if epoch := changesettest.SignCancellation(membershiptest.New(4, 4), 1000).Files.GetLastValidEpoch(); epoch != 1000 {
+	if epoch := signCancellation(membershiptest.New(4, 4), 1000).Files.GetLastValidEpoch(); epoch != 1000 {
 		t.Errorf("GetLastValidEpoch = %d, expected 1000", epoch)
 	}
 }

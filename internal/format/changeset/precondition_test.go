@@ -7,7 +7,6 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset/changesettest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
 // directoryFixture starts in epoch 1, with the files "directory/a", "directory/b" and "file".
@@ -23,10 +22,7 @@ func newDirectoryFixture(t *testing.T, archive membershiptest.Archive) directory
 }
 
 func (f directoryFixture) signChange(precondition *changeset.Precondition, operations ...changeset.Operation) changeset.Change {
-	change := changesettest.Sign(f.archive, operations...)
-	publication := changeset.Publication{LastValidEpoch: changesettest.NeverExpires, Operations: operations, Precondition: precondition}
-	change.Files.Publication = signing.Sign(f.archive.PublisherKey, f.archive.ID, publication)
-	return change
+	return changesettest.SignAt(f.archive, f.Members, f.Header.Epoch, changeset.Publication{Operations: operations, Precondition: precondition})
 }
 
 // checkSecondCode builds a set from left and right in both orders, and compares the code of the second change.
@@ -121,7 +117,7 @@ func TestFormat2KeepsItsRulesForPublications(t *testing.T) {
 func TestScreenReadsAPublicationWithAPrecondition(t *testing.T) {
 	f := newDirectoryFixture(t, membershiptest.New(4, 4))
 	change := f.signChange(newPrecondition(1, manifest.PathRange{}), add("new"))
-	if epoch, err := f.Screen(change); err != nil || epoch != changesettest.NeverExpires || change.Files.GetLastValidEpoch() != epoch {
-		t.Errorf("Screen = %d, %v and GetLastValidEpoch = %d, expected %d", epoch, err, change.Files.GetLastValidEpoch(), uint64(changesettest.NeverExpires))
+	if epoch, err := f.Screen(change); err != nil || epoch != 1+f.Policy.ValidEpochCount || change.Files.GetLastValidEpoch() != epoch {
+		t.Errorf("Screen = %d, %v and GetLastValidEpoch = %d, expected %d", epoch, err, change.Files.GetLastValidEpoch(), 1+f.Policy.ValidEpochCount)
 	}
 }

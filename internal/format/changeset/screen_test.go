@@ -4,11 +4,16 @@ import (
 	"testing"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset/changesettest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
 )
 
 func TestScreenRefusesForgedAndReplayedChanges(t *testing.T) {
-	state, forged, withoutReceipts := newState(t), sign(add("new")), sign(add("new"))
+	f := newDirectoryFixture(t, membershiptest.New(4, 4))
+	sign := func(operation changeset.Operation) changeset.Change { return f.signChange(nil, operation) }
+	state, replayed := f.MemoryState, sign(add("replayed"))
+	advance(t, state, replayed)
+	forged, withoutReceipts := sign(add("new")), sign(add("new"))
 	forged.Files.Publication.Signature[0] ^= 1
 	withoutReceipts.Files.Receipts = nil
 	for name, testCase := range map[string]struct {
@@ -18,7 +23,7 @@ func TestScreenRefusesForgedAndReplayedChanges(t *testing.T) {
 		"valid":                 {sign(add("new")), ""},
 		"receipts are not read": {withoutReceipts, ""},
 		"forged":                {forged, changeset.CodeInvalid},
-		"replayed":              {sign(add("file"), add("directory/file")), changeset.CodeApplied},
+		"replayed":              {replayed, changeset.CodeApplied},
 		"empty":                 {changeset.Change{}, changeset.CodeInvalid},
 	} {
 		lastValidEpoch, err := state.Screen(testCase.change)
@@ -29,8 +34,7 @@ func TestScreenRefusesForgedAndReplayedChanges(t *testing.T) {
 			t.Errorf("Screen(%s) has code=%q, expected %q", name, actual, testCase.expected)
 		}
 	}
-	change := sign(add("new"))
-	change.Files.Publication = signing.Sign(archive.PublisherKey, archive.ID, changeset.Publication{LastValidEpoch: state.Header.Epoch, Operations: []changeset.Operation{add("new")}})
+	change := changesettest.SignAt(f.archive, f.Members, 0, changeset.Publication{LastValidEpoch: state.Header.Epoch})
 	if actual := change.Files.GetLastValidEpoch(); actual != state.Header.Epoch {
 		t.Errorf("GetLastValidEpoch = %d, expected %d", actual, state.Header.Epoch)
 	}

@@ -91,7 +91,7 @@ func (a *archive) signFile(fileIndex uint8) *changeset.FileChange {
 	publication := changeset.Publication{
 		LastValidEpoch: lastValidEpoch, Operations: []changeset.Operation{{Kind: changeset.Add, Path: getFilePath(fileIndex), Object: object}},
 	}
-	files := &changeset.FileChange{Publication: signing.Sign(a.PublisherKey, a.ID, publication)}
+	files := changeset.SignPublication(a.PublisherKey, a.ID, 0, publication)
 	receipt := changeset.Receipt{LastValidEpoch: lastValidEpoch, ObjectsHash: changeset.HashObjects([]content.Object{object})}
 	// Every operator signs twice, so the file stays valid through admissions, removals and exclusions.
 	for operatorIndex := range a.OperatorKeys {
