@@ -1,0 +1,227 @@
+// Package merge plans how the changes of an abandoned history return to the archive.
+//
+// Invariants: a plan replaces or deletes a path only while the archive has the content that the
+// abandoned history started from; every lost version that was not retired becomes readable; and a plan
+// depends only on the two states, so repeating an interrupted merge is harmless. Nothing here signs or sends.
+package merge
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
+)
+
+// RecoveredDirectory receives the lost versions that cannot have their own path.
+const RecoveredDirectory = "recovered"
+
+// Conflict is a path that both histories have changed. The archive keeps its own state.
+type Conflict struct {
+	Path string `json:"path"`
+	// SavedAs is the path of the lost version, or empty if the abandoned history deleted Path.
+	SavedAs string `json:"saved_as,omitempty"`
+}
+
+// FilePlan is the next step of a merge. Apply Removals if there are any, and otherwise Additions; then plan again.
+type FilePlan struct {
+	Removals  []changeset.Operation
+	Additions []changeset.Operation
+	Conflicts []Conflict
+}
+
+// IsDone reports whether the archive has every change that it can take.
+func (p FilePlan) IsDone() bool { return len(p.Removals)+len(p.Additions) == 0 }
+
+// PlanFiles compares archive with the changes of lost after afterEpoch, an epoch of lost that archive has or has merged.
+func PlanFiles(lost, archive manifest.Tree, afterEpoch uint64) (FilePlan, error) {
+	p := planner{lost: lost, archive: archive, afterEpoch: afterEpoch}
+	lastPath := ""
+	err := lost.ScanChanged("", manifest.Key{}, afterEpoch, func(entry manifest.Entry) bool {
+		if entry.Path != lastPath {
+			lastPath, p.pathStart = entry.Path, len(p.plan.Removals)
+			p.planPath(entry.Path)
+		}
+		return p.err == nil
+	})
+	return p.plan, cmp.Or(err, p.err)
+}
+
+type planner struct {
+	lost, archive manifest.Tree
+	afterEpoch    uint64
+	plan          FilePlan
+	// pathStart is the index in plan.Removals of the first operation for the current path.
+	pathStart int
+	// err is the first failure to read a tree. The plan is then invalid.
+	err error
+}
+
+// history holds the versions of one path, oldest first.
+type history []manifest.Entry
+
+// find returns the first version for which isMatch is true, or the zero entry.
+func (h history) find(isMatch func(manifest.Entry) bool) manifest.Entry {
+	if index := slices.IndexFunc(h, isMatch); index >= 0 {
+		return h[index]
+	}
+	return manifest.Entry{}
+}
+
+// findShared returns the version that both histories have from before they parted, or the zero entry.
+func (h history) findShared(version manifest.Entry) manifest.Entry {
+	return h.find(func(entry manifest.Entry) bool {
+		return entry.AddedEpoch == version.AddedEpoch && entry.Object == version.Object
+	})
+}
+
+// countVersions counts the versions with object that are retired, or those that are not.
+func (h history) countVersions(object content.Object, isRetired bool) (count int) {
+	for _, entry := range h {
+		if entry.Object == object && entry.IsRetired() == isRetired {
+			count++
+		}
+	}
+	return count
+}
+
+func exists(entry manifest.Entry) bool { return entry.AddedEpoch != 0 }
+
+func (p *planner) readHistory(tree manifest.Tree, path string) (versions history) {
+	err := tree.Scan(path, manifest.Key{}, func(entry manifest.Entry) bool {
+		if entry.Path == path {
+			versions = append(versions, entry)
+		}
+		return entry.Path == path
+	})
+	p.err = cmp.Or(p.err, err)
+	return versions
+}
+
+// findFirstLostChange returns the first epoch in which lost added or ended a version and kept did not, or 0.
+func (p *planner) findFirstLostChange(lost, kept history) uint64 {
+	for _, version := range lost {
+		shared := kept.findShared(version)
+		if version.AddedEpoch > p.afterEpoch && !exists(shared) {
+			return version.AddedEpoch
+		}
+		if ended := version.EndedEpoch(); ended > p.afterEpoch && ended != shared.EndedEpoch() {
+			return ended
+		}
+	}
+	return 0
+}
+
+func (p *planner) planPath(path string) {
+	lost, kept := p.readHistory(p.lost, path), p.readHistory(p.archive, path)
+	final := lost.find(manifest.Entry.IsLive)
+	for _, version := range lost {
+		switch {
+		case version.RetiredEpoch > p.afterEpoch:
+			p.planRetirement(version, lost, kept)
+		case version.AddedEpoch <= p.afterEpoch, version.Object == final.Object, isRetiredSince(version, lost, kept):
+		case kept.countVersions(version.Object, false) == 0:
+			p.planCopy(version)
+		}
+	}
+	if firstEpoch := p.findFirstLostChange(lost, kept); firstEpoch != 0 && !isRetiredSince(final, lost, kept) {
+		p.planFinalState(path, lost.find(func(entry manifest.Entry) bool { return entry.IsLiveAt(firstEpoch - 1) }), final, kept)
+	}
+}
+
+// isRetiredSince reports whether the archive has retired the content of version by a decision of its own. A merge does not undo that.
+func isRetiredSince(version manifest.Entry, lost, kept history) bool {
+	return kept.countVersions(version.Object, true) > lost.countVersions(version.Object, true)
+}
+
+// planFinalState repeats the change of path from prior to final. Either is the zero entry if the path had no file.
+func (p *planner) planFinalState(path string, prior, final manifest.Entry, kept history) {
+	current := kept.find(manifest.Entry.IsLive)
+	// An earlier step may have retired prior.
+	isUnchanged := current.Object == prior.Object || (!exists(current) && prior.IsRetired())
+	switch {
+	case final.Object == current.Object:
+	case isUnchanged && !exists(final):
+		if !prior.IsRetired() {
+			p.addDeletion(current)
+		}
+	case isUnchanged && !p.hasPathConflict(path):
+		p.addVersion(path, final, kept)
+	case !exists(final):
+		p.plan.Conflicts = append(p.plan.Conflicts, Conflict{Path: path})
+	default:
+		p.planCopy(final)
+		p.plan.Conflicts = append(p.plan.Conflicts, Conflict{Path: path, SavedAs: formatRecoveredPath(final)})
+	}
+}
+
+// planRetirement retires version in the archive, or else what an earlier merge has made of it.
+func (p *planner) planRetirement(version manifest.Entry, lost, kept history) {
+	targets := history{kept.findShared(version)}
+	if !exists(targets[0]) && lost.countVersions(version.Object, false) == 0 {
+		targets = slices.Concat(kept, p.readHistory(p.archive, formatRecoveredPath(version)))
+	}
+	for _, target := range targets {
+		retirement := changeset.Operation{Kind: changeset.Retire, Path: target.Path, Prior: changeset.VersionOf(target), Reason: version.Reason}
+		isPlanned := func(other changeset.Operation) bool {
+			return other.Path == target.Path && other.Prior == retirement.Prior
+		}
+		if target.Object == version.Object && !target.IsRetired() && !slices.ContainsFunc(p.plan.Removals[p.pathStart:], isPlanned) {
+			p.plan.Removals = append(p.plan.Removals, retirement)
+		}
+	}
+}
+
+// planCopy saves version under [RecoveredDirectory]. One that was superseded is then deleted, which leaves it readable by hash.
+func (p *planner) planCopy(version manifest.Entry) {
+	path := formatRecoveredPath(version)
+	copies := p.readHistory(p.archive, path)
+	if saved := copies.find(func(entry manifest.Entry) bool { return entry.Object == version.Object }); !exists(saved) {
+		p.addVersion(path, version, copies)
+	} else if saved.IsLive() && !version.IsLive() {
+		p.addDeletion(saved)
+	}
+}
+
+// addVersion gives path, whose versions in the archive are kept, the content of version.
+func (p *planner) addVersion(path string, version manifest.Entry, kept history) {
+	operation := changeset.Operation{Kind: changeset.Add, Path: path, Object: version.Object, ModifiedUnix: version.ModifiedUnix}
+	if len(kept) > 0 {
+		operation.Prior = changeset.VersionOf(kept[len(kept)-1])
+	}
+	if operation.Prior.IsLive() {
+		operation.Kind = changeset.Replace
+	}
+	p.plan.Additions = append(p.plan.Additions, operation)
+}
+
+func (p *planner) addDeletion(version manifest.Entry) {
+	p.plan.Removals = append(p.plan.Removals, changeset.Operation{Kind: changeset.Delete, Path: version.Path, Prior: changeset.VersionOf(version)})
+}
+
+// hasPathConflict reports whether the archive has a file under path, or a file in place of a directory above it.
+func (p *planner) hasPathConflict(path string) (hasConflict bool) {
+	err := p.archive.ScanLive(path+"/", manifest.Key{}, manifest.NewestEpoch, func(manifest.Entry) bool {
+		hasConflict = true
+		return false
+	})
+	for end := strings.LastIndexByte(path, '/'); end > 0 && err == nil && !hasConflict; end = strings.LastIndexByte(path[:end], '/') {
+		var latest manifest.Entry
+		latest, _, err = p.archive.Latest(path[:end])
+		hasConflict = exists(latest) && latest.IsLive()
+	}
+	p.err = cmp.Or(p.err, err)
+	return hasConflict
+}
+
+// formatRecoveredPath returns the path of the copy of version. One that would be too long ends with the hash instead.
+func formatRecoveredPath(version manifest.Entry) string {
+	directory := fmt.Sprintf("%s/epoch-%d/", RecoveredDirectory, version.AddedEpoch)
+	if len(directory)+len(version.Path) > manifest.MaxPathBytes {
+		return directory + version.Object.ID.String()
+	}
+	return directory + version.Path
+}

@@ -1,0 +1,187 @@
+package merge
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset/changesettest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
+)
+
+var testArchive = membershiptest.New(1, 1)
+
+// branch is one history. Voters' rules judge every operation on it.
+type branch struct {
+	*testing.T
+	*changesettest.MemoryState
+}
+
+func (b branch) tryApply(operations ...changeset.Operation) error {
+	result, rejections, err := b.Build([]changeset.Change{changesettest.Sign(testArchive, operations...)}, 1)
+	if err != nil || len(rejections) > 0 {
+		return fmt.Errorf("operations=%+v: rejections=%v err=%w", operations, rejections, err)
+	}
+	b.Advance(result)
+	return nil
+}
+
+// tryStep applies "PATH=CONTENT", "-PATH" for a deletion, or "!PATH" for a retirement of the newest version, as one epoch.
+func (b branch) tryStep(step string) error {
+	switch path, data, _ := strings.Cut(step, "="); step[0] {
+	case '-':
+		return b.tryApply(changesettest.Delete(b.Tree, path[1:]))
+	case '!':
+		return b.tryApply(changesettest.Retire(b.Tree, path[1:], "test"))
+	default:
+		return b.tryApply(changesettest.Put(b.Tree, path, []byte(data)))
+	}
+}
+
+func (b branch) applySteps(steps string) branch {
+	for step := range strings.FieldsSeq(steps) {
+		if err := b.tryStep(step); err != nil {
+			b.Fatal(err)
+		}
+	}
+	return b
+}
+
+// fork returns a copy of b that skips skippedEpochCount epochs, as a recovery does. The two share their pages.
+func (b branch) fork(skippedEpochCount uint64) branch {
+	copied := *b.MemoryState
+	copied.Header.Epoch += skippedEpochCount
+	return branch{b.T, &copied}
+}
+
+func (b branch) merge(lost branch, afterEpoch uint64) []Conflict {
+	for range 4 {
+		plan, err := PlanFiles(lost.Tree, b.Tree, afterEpoch)
+		switch {
+		case err != nil:
+		case plan.IsDone():
+			return plan.Conflicts
+		case len(plan.Removals) > 0:
+			err = b.tryApply(plan.Removals...)
+		default:
+			err = b.tryApply(plan.Additions...)
+		}
+		if err != nil {
+			b.Fatal(err)
+		}
+	}
+	b.Fatal("the merge needs more than three steps")
+	return nil
+}
+
+func (b branch) listEntries() (entries []manifest.Entry) {
+	if err := b.Tree.Scan("", manifest.Key{}, func(entry manifest.Entry) bool { entries = append(entries, entry); return true }); err != nil {
+		b.Fatal(err)
+	}
+	return entries
+}
+
+// describe lists each version as "PATH=CONTENT", after "-" if it is superseded and "!" if it is retired. Contents are digits.
+func (b branch) describe(isSelected func(manifest.Entry) bool) string {
+	var words []string
+	for _, entry := range b.listEntries() {
+		digit := slices.IndexFunc(strings.Split("0123456789", ""), func(data string) bool { return content.DescribeBytes([]byte(data)) == entry.Object })
+		state := ""
+		if entry.IsRetired() {
+			state = "!"
+		} else if !entry.IsLive() {
+			state = "-"
+		}
+		if isSelected(entry) {
+			words = append(words, fmt.Sprintf("%s%s=%d", state, entry.Path, digit))
+		}
+	}
+	return strings.Join(words, " ")
+}
+
+func selectAll(manifest.Entry) bool { return true }
+
+func newBranch(t *testing.T, steps string) branch {
+	return branch{t, changesettest.NewMemoryState(testArchive.Genesis)}.applySteps(steps)
+}
+
+func TestMergeRepeatsOnlyUnopposedChanges(t *testing.T) {
+	for _, test := range []struct {
+		name, lost, kept, expected string
+		conflictCount              int
+	}{
+		{"addition", "b=1", "c=2", "a=0 b=1 c=2", 0},
+		{"replacement", "a=1", "", "-a=0 a=1", 0},
+		{"deletion", "-a", "", "-a=0", 0},
+		{"retirement", "!a", "", "!a=0", 0},
+		{"retirement of a replaced version", "!a", "a=2", "!a=0 a=2", 1},
+		{"retirement and a new version", "!a a=1", "", "!a=0 a=1", 0},
+		{"retirement and the same content", "!a a=0", "", "!a=0 a=0", 0},
+		{"retired addition", "b=1 !b", "", "a=0", 0},
+		{"superseded addition", "b=1 b=2", "", "a=0 b=2 -recovered/epoch-2/b=1", 0},
+		{"same change", "a=1", "a=1", "-a=0 a=1", 0},
+		{"same change, then retired", "b=1", "b=1 !b", "a=0 !b=1", 0},
+		{"two replacements", "a=1", "a=2", "-a=0 a=2 recovered/epoch-2/a=1", 1},
+		{"replacement of a retired file", "a=1", "!a", "!a=0 recovered/epoch-2/a=1", 1},
+		{"deletion of a replaced file", "-a", "a=2", "-a=0 a=2", 1},
+		{"file becomes a directory", "-a a/b=1", "", "-a=0 a/b=1", 0},
+		{"file against a directory", "b=1", "b/c=2", "a=0 b/c=2 recovered/epoch-2/b=1", 1},
+		{"directory against a file", "b/c=1", "b=2", "a=0 b=2 recovered/epoch-2/b/c=1", 1},
+	} {
+		for afterEpoch := range uint64(2) { // The last shared epoch may be unknown.
+			t.Run(fmt.Sprintf("%s/afterEpoch=%d", test.name, afterEpoch), func(t *testing.T) {
+				base := newBranch(t, "a=0")
+				lost, archive := base.fork(0).applySteps(test.lost), base.fork(100).applySteps(test.kept)
+				conflicts := archive.merge(lost, afterEpoch)
+				if actual := archive.describe(selectAll); actual != test.expected || len(conflicts) != test.conflictCount {
+					t.Errorf("versions=%q conflicts=%+v, expected %q and conflictCount=%d", actual, conflicts, test.expected, test.conflictCount)
+				}
+			})
+		}
+	}
+}
+
+func TestMergeOfANewerHolderRetiresWhatAnOlderOneRestored(t *testing.T) {
+	base := newBranch(t, "a=0")
+	older := base.fork(0).applySteps("b=1 a=2")
+	newer, archive := older.fork(0).applySteps("!b !a"), base.fork(100).applySteps("a=3")
+	archive.merge(older, 1)
+	archive.merge(newer, older.Header.Epoch)
+	if actual, expected := archive.describe(selectAll), "-a=0 a=3 !b=1 !recovered/epoch-3/a=2"; actual != expected {
+		t.Errorf("versions=%q, expected %q", actual, expected)
+	}
+}
+
+func (b branch) applyRandomSteps(random *rand.Rand, stepCount int) branch {
+	for range stepCount {
+		path := []string{"a", "a/b", "c"}[random.IntN(3)]
+		_ = b.tryStep([]string{"-" + path, "!" + path, fmt.Sprint(path, "=", random.IntN(4))}[min(random.IntN(5), 2)]) // An invalid step changes nothing.
+	}
+	return b
+}
+
+func TestMergeOfRandomHistoriesLosesNoVersion(t *testing.T) {
+	for seed := range uint64(600) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		base := newBranch(t, "").applyRandomSteps(random, 3)
+		lost, archive := base.fork(0).applyRandomSteps(random, 6), base.fork(100).applyRandomSteps(random, int(seed%3)*2)
+		isIdle, before := archive.Header.Epoch == base.Header.Epoch+100, archive.listEntries()
+		archive.merge(lost, base.Header.Epoch)
+		after := archive.listEntries()
+		for _, version := range lost.listEntries() {
+			isAccounted := slices.ContainsFunc(after, func(entry manifest.Entry) bool { return entry.Object == version.Object && !entry.IsRetired() }) ||
+				slices.ContainsFunc(before, func(entry manifest.Entry) bool { return entry.Object == version.Object && entry.RetiredEpoch > 100 })
+			if !version.IsRetired() && !isAccounted {
+				t.Errorf("seed=%d: version=%+v of lost=%q is missing from archive=%q", seed, version, lost.describe(selectAll), archive.describe(selectAll))
+			}
+		}
+		if actual, expected := archive.describe(manifest.Entry.IsLive), lost.describe(manifest.Entry.IsLive); isIdle && actual != expected {
+			t.Errorf("seed=%d: live=%q, expected %q of lost=%q", seed, actual, expected, lost.describe(selectAll))
+		}
+	}
+}
