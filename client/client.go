@@ -64,6 +64,9 @@ type Options struct {
 	// OnUnconfirmed, if set, is called when reads begin to use an epoch that no server could confirm
 	// as the newest. It must not block.
 	OnUnconfirmed func(Epoch)
+	// NoWait makes every change return at its certificate. Without it, the call waits up to 4 s longer, until no
+	// reader can get an unmarked answer from before the change. This client reads its own changes either way.
+	NoWait bool
 	// TLS overrides the system's roots for https servers.
 	TLS *tls.Config
 	// DialContext, if set, opens every TCP connection, for example from a chosen local address.
@@ -86,6 +89,7 @@ type Client struct {
 	members       atomic.Pointer[membership.Membership]
 	refresher     refresher
 	onUnconfirmed func(Epoch)
+	skipsWait     bool
 	locator       locator
 	discovery     discovery
 	attestedURLs  attestedURLCache
@@ -127,6 +131,7 @@ func New(archive *Archive, options Options) (*Client, error) {
 		archiveID: archive.file.ArchiveID, genesis: archive.file.Genesis,
 		httpClient: newHTTPClient(options, guard),
 		epochs:     epochs,
+		skipsWait:  options.NoWait,
 		pending:    newPendingLog(archive.file.ArchiveID, options.StateDirectory),
 		pages:      newPageCache(options.CacheBytes), readLookups: newLookupLimiter(), onUnconfirmed: options.OnUnconfirmed,
 	}

@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/spf13/cobra"
+
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
 )
 
@@ -26,6 +28,11 @@ func findCacheDirectory() string {
 	return filepath.Join(userDirectory, "mirrormesh")
 }
 
+// addNoWaitFlag adds --no-wait to a command that changes the archive.
+func addNoWaitFlag(command *cobra.Command, global *globalOptions) {
+	command.Flags().BoolVar(&global.noWait, "no-wait", false, "return at the certificate, up to 4 s before every reader sees the change")
+}
+
 // openClient opens the archive that the global flags name. The client remembers the newest epoch
 // in the user's cache directory, and warns on diagnostics when it cannot confirm that epoch.
 func (g *globalOptions) openClient(diagnostics io.Writer) (*client.Client, error) {
@@ -33,7 +40,7 @@ func (g *globalOptions) openClient(diagnostics io.Writer) (*client.Client, error
 	if err != nil {
 		return nil, err
 	}
-	options := client.Options{ServerURL: g.serverURL, StateDirectory: findCacheDirectory(), BusyTimeout: busyTimeout, CacheBytes: g.manifestCacheBytes}
+	options := client.Options{ServerURL: g.serverURL, StateDirectory: findCacheDirectory(), BusyTimeout: busyTimeout, CacheBytes: g.manifestCacheBytes, NoWait: g.noWait}
 	options.OnUnconfirmed = func(epoch client.Epoch) {
 		printLine(diagnostics, "warning: epoch %d is unconfirmed: every server that answers is cut off from the voters, so a later epoch may exist", epoch.Number)
 	}

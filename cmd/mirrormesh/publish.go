@@ -96,6 +96,7 @@ Version-control directories are left out, and a file with a PEM private key is r
 	command.MarkFlagsMutuallyExclusive("delete", "keep-extra")
 	command.MarkFlagsMutuallyExclusive("bag", "exclude")
 	cobra.CheckErr(command.MarkFlagRequired("as"))
+	addNoWaitFlag(command, global)
 	return command
 }
 

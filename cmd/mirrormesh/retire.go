@@ -51,6 +51,7 @@ To list every file and change nothing, pass --dry-run --json.`,
 	command.Flags().BoolVarP(&flags.isConfirmed, "yes", "y", false, "do not ask for confirmation")
 	command.MarkFlagsMutuallyExclusive("epoch", "all-versions", "old-versions")
 	cobra.CheckErr(command.MarkFlagRequired("reason"))
+	addNoWaitFlag(command, global)
 	return command
 }
 

@@ -37,6 +37,8 @@ type globalOptions struct {
 	json        bool
 	// manifestCacheBytes is client.Options.CacheBytes.
 	manifestCacheBytes int64
+	// noWait is client.Options.NoWait.
+	noWait bool
 }
 
 // requireArchiveFile returns the path of the trust file, or a usage error if none is named.
