@@ -70,7 +70,7 @@ func (l *Ledger) scanAliases(id content.ID, visit func(location) bool) error {
 // ScanLocations calls visit, until it returns false, for each readable version of id, the live ones
 // first, or else for one that was retired last. path names the version as of epoch, which is 0 for a live one.
 func (l *Ledger) ScanLocations(id content.ID, visit func(path string, epoch uint64) bool) error {
-	record, ok, err := l.LookupID(id)
+	record, ok, err := l.LookupHash(id, false)
 	if !ok || !visit(record.Path, record.LookupEpoch()) {
 		return err
 	}

@@ -2,10 +2,9 @@ package ledger
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"slices"
-
-	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
@@ -52,7 +51,11 @@ func (l *Ledger) commit(state *State, next certificate.Certificate, set changese
 		return err
 	}
 	update := l.newIndexUpdate(state.Header, header)
-	err = l.database.write(pebble.Sync, func(writes batch) error {
+	changes, err := listResultChanges(l, update, result)
+	if err != nil {
+		return err
+	}
+	err = changes.writeEpoch(context.Background(), result.Members, func(writes batch) error {
 		for _, page := range result.NewPages {
 			writes.set(makeHashKey(pagePrefix, page.Hash()), page.Bytes())
 		}
@@ -68,10 +71,6 @@ func (l *Ledger) commit(state *State, next certificate.Certificate, set changese
 		if header.Epoch > RecentSetCount {
 			writes.delete(makeEpochKey(setPrefix, header.Epoch-RecentSetCount))
 		}
-		if err := l.writeIndex(writes, update, result.Entries); err != nil {
-			return err
-		}
-		l.writeHead(writes, update, result.Members, state.Header.MembershipRoot)
 		return nil
 	})
 	if err != nil {
@@ -79,7 +78,7 @@ func (l *Ledger) commit(state *State, next certificate.Certificate, set changese
 	}
 	l.pages.add(result.NewPages...)
 	l.leases.RecordCommit(header, result.Entries)
-	l.finishUpdate(update, next, result.Members, areAllLive(result.Entries))
+	l.finishUpdate(update, next, result.Members, changes.isComplete() && areAllLive(changes.entries))
 	return nil
 }
 

@@ -49,6 +49,11 @@ func (l *Ledger) collectGarbage() error {
 		return nil
 	}
 	defer l.importMutex.Unlock()
+	l.spills.mutex.Lock()
+	defer l.spills.mutex.Unlock()
+	if l.spills.epoch > l.Current().Header.Epoch {
+		return nil
+	}
 	var keys [][]byte
 	var hashes []signing.Hash
 	err := l.database.scan([]byte(garbagePrefix), makeGarbageKey(now.Add(-PageRetention)), func(key, value []byte) (bool, error) {

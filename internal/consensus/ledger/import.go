@@ -12,16 +12,6 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
-// An import updates the index in one batch if few entries changed, and otherwise rebuilds it in
-// bounded memory. A rebuild takes time in proportion to the whole manifest, so "few" grows with
-// the manifest: otherwise a server that lags during a bulk publish rebuilds again and again.
-const (
-	minIncrementalEntryCount        = 1 << 15
-	defaultMaxIncrementalEntryCount = 1 << 18
-	// rebuildSpeedup is how many entries a rebuild indexes in the time that a batch takes for one.
-	rebuildSpeedup = 4
-)
-
 // PageFetcher returns the pages with the given hashes, in the same order. It is called concurrently.
 type PageFetcher func(ctx context.Context, hashes []signing.Hash) ([]*manifest.Page, error)
 
@@ -99,18 +89,12 @@ func (l *Ledger) install(ctx context.Context, verified certificate.VerifiedChain
 	if err != nil {
 		return l.checkMissingPage(state, err)
 	}
-	var changed []manifest.Entry
-	maxChangedCount := min(l.maxIncrementalEntryCount, max(minIncrementalEntryCount, int(state.Header.FileCount/rebuildSpeedup)))
-	err = target.ScanChanged("", manifest.Key{}, state.Header.Epoch, func(entry manifest.Entry) bool {
-		changed = append(changed, entry)
-		return len(changed) <= maxChangedCount
-	})
-	if err != nil {
+	update := l.newIndexUpdate(state.Header, latest.Header)
+	changes := newChangeList(l, update, l.pages)
+	if err := changes.addAll(); err != nil {
 		return l.checkMissingPage(state, err)
 	}
-	update, isIncremental := l.newIndexUpdate(state.Header, latest.Header), len(changed) <= maxChangedCount
-	// Everything but the index is harmless without the new head, so a rebuild can follow separately.
-	err = l.database.write(pebble.Sync, func(writes batch) error {
+	err = changes.writeEpoch(ctx, members, func(writes batch) error {
 		for _, transition := range verified.Chain.Transitions {
 			writeCertificate(writes, transition)
 		}
@@ -123,20 +107,12 @@ func (l *Ledger) install(ctx context.Context, verified certificate.VerifiedChain
 		if latest.Header.Epoch > RecentSetCount {
 			writes.deleteRange([]byte(setPrefix), makeEpochKey(setPrefix, latest.Header.Epoch-RecentSetCount+1))
 		}
-		if !isIncremental {
-			return nil
-		}
-		err := l.writeIndex(writes, update, changed)
-		l.writeHead(writes, update, members, state.Header.MembershipRoot)
-		return err
+		return nil
 	})
-	if err == nil && !isIncremental {
-		err = l.checkMissingPage(state, l.rebuildIndex(ctx, update, members))
-	}
 	if err != nil {
-		return err
+		return l.checkMissingPage(state, err)
 	}
-	l.finishUpdate(update, latest, members, isIncremental && areAllLive(changed))
+	l.finishUpdate(update, latest, members, changes.isComplete() && areAllLive(changes.entries))
 	return l.database.write(pebble.NoSync, func(writes batch) error {
 		for _, key := range stagedKeys {
 			writes.delete(key)

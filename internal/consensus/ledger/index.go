@@ -48,19 +48,20 @@ func listReadableRanges(entries []manifest.Entry) []readableRange {
 	return ranges
 }
 
-// writeObject writes the record and the new aliases of one object, and updates its shard. prior is
-// its record in base (zero if it has none), and changed are its entries that changed after base.
+// writeObject writes the record, if it still exists, and the new aliases of one object, and updates its shard. prior is
+// its record in base (zero if it has none), and changed are its entries and staged operations that changed after base.
 // readable holds the location of one unchanged readable version, a live one if possible, or is empty.
-func (u *indexUpdate) writeObject(objects, aliases, purges keyWriter, prior ObjectRecord, changed []manifest.Entry, readable []location) {
+func (u *indexUpdate) writeObject(objects, aliases, purges keyWriter, prior indexRecord, changed []manifest.Entry, readable []location) (exists bool) {
 	record := prior
 	record.Object = changed[0].Object
+	changed = record.applyStaged(changed)
 	for _, entry := range changed {
 		record.PurgedEpoch = max(record.PurgedEpoch, entry.PurgedEpoch)
 	}
 	runEnd := prior.RetiredEpoch
 	if len(readable) > 0 {
 		runEnd = manifest.NewestEpoch
-	} else if prior.AddedEpoch != 0 && prior.IsLive() {
+	} else if prior.isPublished() && prior.IsLive() {
 		runEnd = u.base.Epoch
 	}
 	for _, current := range listReadableRanges(changed) {
@@ -81,13 +82,17 @@ func (u *indexUpdate) writeObject(objects, aliases, purges keyWriter, prior Obje
 		record.Path, record.VersionEpoch = preferred.path, preferred.versionEpoch
 		record.RetiredEpoch, record.RetiredUnix = 0, 0
 	}
-	u.updateShard(prior, record)
+	u.updateShard(prior.toStored(), record.toStored())
+	if !record.exists() {
+		return false
+	}
 	var buffer [256]byte
 	objects.set(makeHashKey(objectPrefix, record.Object.ID), record.appendValue(buffer[:0]))
-	writeAliases(aliases, record, readable)
+	writeAliases(aliases, record.ObjectRecord, readable)
 	if record.PurgedEpoch != prior.PurgedEpoch {
 		purges.set(makeHashKey(purgePrefix, record.Object.ID), nil)
 	}
+	return true
 }
 
 func (u *indexUpdate) updateShard(prior, record ObjectRecord) {
@@ -135,13 +140,16 @@ func (l *Ledger) writeIndex(writes batch, update *indexUpdate, entries []manifes
 		var unchanged []location
 		if !exists {
 			writes.set(makeHashKey(sha256Prefix, object.SHA256), object.ID[:])
-		} else if prior.IsLive() {
-			unchanged, err = l.removeChangedAliases(writes, prior, changed, update.base.Epoch)
+		} else if prior.isPublished() && prior.IsLive() {
+			unchanged, err = l.removeChangedAliases(writes, prior.ObjectRecord, changed, update.base.Epoch)
 			if err != nil {
 				return err
 			}
 		}
-		update.writeObject(writes, writes, writes, prior, changed, unchanged)
+		if !update.writeObject(writes, writes, writes, prior, changed, unchanged) {
+			writes.delete(makeHashKey(objectPrefix, object.ID))
+			writes.delete(makeHashKey(sha256Prefix, object.SHA256))
+		}
 		return nil
 	})
 }
@@ -152,7 +160,7 @@ func (l *Ledger) removeChangedAliases(writes batch, prior ObjectRecord, changed 
 	id, isChanged := prior.Object.ID, map[location]bool{}
 	for _, entry := range changed {
 		wasReadable := entry.IsLiveAt(baseEpoch) || (entry.StoredEpoch() <= baseEpoch && (!entry.IsRetired() || baseEpoch < entry.RetiredEpoch))
-		if alias := locateEntry(entry, baseEpoch); wasReadable {
+		if alias := locateEntry(entry, baseEpoch); wasReadable && entry.Path != "" {
 			isChanged[alias] = true
 			if alias != prior.location() {
 				writes.delete(makeAliasKey(id, alias))

@@ -15,11 +15,12 @@ const (
 	indexPrefix       = "i"
 	aliasPrefix       = "ia" // ID, location -> nothing: a readable version other than that of the ObjectRecord
 	sha256Prefix      = "ih" // SHA-256 -> ID
-	objectPrefix      = "io" // ID -> ObjectRecord
+	objectPrefix      = "io" // ID -> indexRecord
 	purgePrefix       = "ip" // ID -> nothing: an object with a purged version
 	shardPrefix       = "is" // shard -> ShardSummary
 	sequencePrefix    = "iv" // write number -> nothing: see writeSequence
 	pagePrefix        = "p"  // hash -> manifest page
+	discardedPrefix   = "r"  // ID -> indexRecord: an object that left a stage without being committed
 	setPrefix         = "s"  // epoch -> changeset.Set, if it is recent and not empty
 	transitionPrefix  = "t"  // epoch -> certificate.Transition
 

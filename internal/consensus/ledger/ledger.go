@@ -134,6 +134,7 @@ type Ledger struct {
 	lastAdvance atomic.Pointer[verifiedAdvance]
 	proposals   proposalCache
 	restorable  restorableIndex
+	spills      spillGuard
 	leases      *lease.Grantor
 
 	recentCertificateCount uint64

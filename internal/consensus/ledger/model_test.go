@@ -107,7 +107,7 @@ func verifyIndex(t *testing.T, l *ledger.Ledger) error {
 	for id, entries := range versions {
 		expected := computeExpectedRecord(entries, state.Header.Epoch)
 		actual, _, idErr := l.LookupID(id)
-		bySHA256, _, sha256Err := l.LookupSHA256(expected.Object.SHA256)
+		bySHA256, _, sha256Err := l.LookupHash(expected.Object.SHA256, true)
 		if err := errors.Join(idErr, sha256Err); err != nil {
 			return err
 		}

@@ -13,10 +13,11 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
-// ObjectRecord summarizes every manifest entry that has one ID.
+// ObjectRecord summarizes every manifest entry that has one ID, or else the staged operations that have it.
 type ObjectRecord struct {
 	Object content.Object
 	// Path is that of a live version of the object, or else of a superseded one, or else of one retired last.
+	// It is empty for an object that is staged, or was only ever staged.
 	Path string
 	// VersionEpoch is the added epoch of that version if it has been superseded, and otherwise 0.
 	VersionEpoch uint64
@@ -30,8 +31,11 @@ type ObjectRecord struct {
 	PurgedEpoch uint64
 }
 
-// IsLive reports whether the object must be stored and served: some version of it is not retired.
+// IsLive reports whether the object must be stored and served: some version of it is not retired, or it is staged.
 func (r ObjectRecord) IsLive() bool { return r.RetiredEpoch == 0 }
+
+// IsStaged reports whether the object must be stored, although no reader can find it.
+func (r ObjectRecord) IsStaged() bool { return r.AddedEpoch != 0 && r.IsLive() && r.Path == "" }
 
 // isSuperseded reports whether the object is live, but not the current version of any path.
 func (r ObjectRecord) isSuperseded() bool { return r.IsLive() && r.VersionEpoch != 0 }
@@ -71,58 +75,84 @@ func parseNumbers(data []byte, numbers []uint64) ([]byte, error) {
 }
 
 // appendValue appends everything but the ID, which is the key.
-func (r ObjectRecord) appendValue(buffer []byte) []byte {
+func (r indexRecord) appendValue(buffer []byte) []byte {
 	buffer = append(buffer, r.Object.SHA256[:]...)
 	buffer = appendNumbers(buffer, uint64(r.Object.Size), r.AddedEpoch, r.RetiredEpoch, uint64(r.RetiredUnix))
 	buffer = append(buffer, r.Path...)
-	if r.VersionEpoch != 0 || r.PurgedEpoch != 0 { // No path contains NUL.
+	if r.VersionEpoch != 0 || r.PurgedEpoch != 0 || r.stagedCount != 0 { // No path contains NUL.
 		buffer = appendNumbers(append(buffer, 0), r.VersionEpoch, r.PurgedEpoch)
+	}
+	if r.stagedCount != 0 {
+		buffer = appendNumbers(buffer, r.stagedCount, r.stagedEpoch)
 	}
 	return buffer
 }
 
-func parseObjectRecord(id, value []byte) (ObjectRecord, error) {
+func parseIndexRecord(id, value []byte) (indexRecord, error) {
 	if len(id) != hashBytes || len(value) < hashBytes {
-		return ObjectRecord{}, errTruncatedRecord
+		return indexRecord{}, errTruncatedRecord
 	}
-	var numbers [6]uint64
+	var numbers [8]uint64
 	remainder, err := parseNumbers(value[hashBytes:], numbers[:4])
 	path, extension, isExtended := bytes.Cut(remainder, []byte{0})
 	if isExtended {
-		_, err = parseNumbers(extension, numbers[4:])
+		extension, err = parseNumbers(extension, numbers[4:6])
 	}
-	return ObjectRecord{
+	if len(extension) > 0 {
+		_, err = parseNumbers(extension, numbers[6:])
+	}
+	return indexRecord{ObjectRecord{
 		Object: content.Object{ID: content.ID(id), SHA256: signing.Hash(value), Size: int64(numbers[0])},
 		Path:   string(path), AddedEpoch: numbers[1], RetiredEpoch: numbers[2], RetiredUnix: int64(numbers[3]),
 		VersionEpoch: numbers[4], PurgedEpoch: numbers[5],
-	}, err
+	}, numbers[6], numbers[7]}, err
 }
 
-// LookupID returns the record of id, live or retired, and whether the manifest has ever held it.
-// The index is at the current epoch or, during a commit, at the next one.
-func (l *Ledger) LookupID(id content.ID) (record ObjectRecord, ok bool, err error) {
-	ok, err = l.database.get(makeHashKey(objectPrefix, id), func(value []byte) (err error) {
-		record, err = parseObjectRecord(id[:], value)
+// LookupID returns the record by which a holder treats id: live, staged or retired. It reports whether
+// the manifest or a stage has ever held it. The index is at the current epoch or, during a commit, at the next one.
+func (l *Ledger) LookupID(id content.ID) (ObjectRecord, bool, error) {
+	record, ok, err := lookupByID(l.database, id)
+	if ok || err != nil {
+		return record.toStored(), ok, err
+	}
+	return lookupDiscarded(l.database, id)
+}
+
+// LookupHash returns the record by which a reader finds the object with a BLAKE3 or a SHA-256 hash. It ignores the stages.
+func (l *Ledger) LookupHash(hash signing.Hash, isSHA256 bool) (ObjectRecord, bool, error) {
+	lookup := lookupByID
+	if isSHA256 {
+		lookup = lookupBySHA256
+	}
+	record, _, err := lookup(l.database, hash)
+	if err != nil || !record.isPublished() {
+		return ObjectRecord{}, false, err
+	}
+	return record.ObjectRecord, true, nil
+}
+
+func lookupByID(db *database, id content.ID) (record indexRecord, ok bool, err error) {
+	ok, err = db.get(makeHashKey(objectPrefix, id), func(value []byte) (err error) {
+		record, err = parseIndexRecord(id[:], value)
 		return err
 	})
 	return record, ok, err
 }
 
-// LookupSHA256 is [Ledger.LookupID] for the object's SHA-256.
-func (l *Ledger) LookupSHA256(sha256 signing.Hash) (ObjectRecord, bool, error) {
+func lookupBySHA256(db *database, sha256 signing.Hash) (indexRecord, bool, error) {
 	var id content.ID
-	ok, err := l.database.get(makeHashKey(sha256Prefix, sha256), func(value []byte) error {
+	ok, err := db.get(makeHashKey(sha256Prefix, sha256), func(value []byte) error {
 		if copy(id[:], value) != hashBytes {
 			return errTruncatedRecord
 		}
 		return nil
 	})
 	if !ok {
-		return ObjectRecord{}, false, err
+		return indexRecord{}, false, err
 	}
-	record, ok, err := l.LookupID(id)
-	if err == nil && record.Object.SHA256 != sha256 {
-		return ObjectRecord{}, false, l.database.reportCorruption("the index maps sha256=%s to id=%s, which lacks it", sha256, id)
+	record, ok, err := lookupByID(db, id)
+	if ok && record.Object.SHA256 != sha256 { // A commit between the two reads may have deleted a staged object.
+		return indexRecord{}, false, db.reportCorruption("the index maps sha256=%s to id=%s, which lacks it", sha256, id)
 	}
 	return record, ok, err
 }
@@ -141,7 +171,7 @@ func (o objectIndex) FindObjects(objects []content.Object) (map[int]changeset.Kn
 	}
 	found := map[int]changeset.KnownObject{}
 	err := o.ledger.database.getAll(objectPrefix, ids, func(index int, value []byte) error {
-		record, err := parseObjectRecord(ids[index][:], value)
+		record, err := parseIndexRecord(ids[index][:], value)
 		found[index] = record.toKnownObject()
 		return err
 	})
@@ -156,26 +186,26 @@ func (o objectIndex) FindObjects(objects []content.Object) (map[int]changeset.Kn
 		return nil
 	})
 	for _, index := range foundBySHA256 {
-		record, _, lookupErr := o.ledger.LookupSHA256(hashes[index])
+		record, _, lookupErr := lookupBySHA256(o.ledger.database, hashes[index])
 		found[index], err = record.toKnownObject(), cmp.Or(err, lookupErr)
 	}
 	return found, err
 }
 
-// lookupRecords is [Ledger.LookupID] for the objects of many entries. It omits unknown ones.
-func (l *Ledger) lookupRecords(entries []manifest.Entry) (map[content.ID]ObjectRecord, error) {
-	ids, records := make([]content.ID, len(entries)), map[content.ID]ObjectRecord{}
+// lookupRecords returns the records of the objects of many entries. It omits unknown ones.
+func (l *Ledger) lookupRecords(entries []manifest.Entry) (map[content.ID]indexRecord, error) {
+	ids, records := make([]content.ID, len(entries)), map[content.ID]indexRecord{}
 	for index, entry := range entries {
 		ids[index] = entry.Object.ID
 	}
 	return records, l.database.getAll(objectPrefix, ids, func(index int, value []byte) (err error) {
-		records[ids[index]], err = parseObjectRecord(ids[index][:], value)
+		records[ids[index]], err = parseIndexRecord(ids[index][:], value)
 		return err
 	})
 }
 
 // ScanShard calls visit, in order of ID and until it returns false, for each object of shard,
-// retired ones included. visit may use the ledger, but not close it.
+// staged and retired ones included. visit may use the ledger, but not close it.
 func (l *Ledger) ScanShard(shard uint32, visit func(ObjectRecord) bool) error {
 	policy := l.genesis.Policy
 	if uint64(shard) >= uint64(policy.ShardCount()) {
@@ -186,57 +216,48 @@ func (l *Ledger) ScanShard(shard uint32, visit func(ObjectRecord) bool) error {
 		end = binary.BigEndian.AppendUint32([]byte(objectPrefix), (shard+1)<<(32-policy.ShardBits))
 	}
 	return l.database.scan(start, end, func(key, value []byte) (bool, error) {
-		record, err := parseObjectRecord(key[len(objectPrefix):], value)
-		return err == nil && visit(record), err
+		record, err := parseIndexRecord(key[len(objectPrefix):], value)
+		return err == nil && visit(record.toStored()), err
 	})
 }
 
-// ScanAdded calls visit, until it returns false, for each object that is live and has an AddedEpoch
+// ScanAdded calls visit, until it returns false, for each object that is live or staged and has an AddedEpoch
 // after afterEpoch. The order is by path, not by epoch. It covers the epoch that is current when it
 // is called. An object with several paths is visited at most twice. The cost is
 // proportional to the number of entries changed since afterEpoch. An object that isSelected refuses
 // is skipped before its record is read, which is most of that cost.
 func (l *Ledger) ScanAdded(afterEpoch uint64, isSelected func(content.ID) bool, visit func(ObjectRecord) bool) error {
-	state := l.Current()
-	visited := map[content.ID]bool{} // Only objects whose record names another version.
-	for after := (manifest.Key{}); ; {
-		var entries []manifest.Entry
-		err := state.Tree.ScanChanged("", after, afterEpoch, func(entry manifest.Entry) bool {
-			after = entry.Key()
-			if !entry.IsRetired() && isSelected(entry.Object.ID) {
-				entries = append(entries, entry)
+	state, isRunning := l.Current(), true
+	visited := map[content.ID]bool{} // Only objects that have several entries.
+	var entries []manifest.Entry
+	var lookupErr error
+	visitEntries := func() {
+		var records map[content.ID]indexRecord
+		records, lookupErr = l.lookupRecords(entries)
+		for isRunning = lookupErr == nil; isRunning && len(entries) > 0; entries = entries[1:] {
+			indexed := records[entries[0].Object.ID]
+			if record := indexed.toStored(); record.IsLive() && record.AddedEpoch > afterEpoch && !visited[record.Object.ID] {
+				if indexed.stagedCount > 1 || record.location() != locateEntry(entries[0], manifest.NewestEpoch) {
+					visited[record.Object.ID] = true
+				}
+				isRunning = visit(record)
 			}
-			return len(entries) < scanBatchEntryCount
-		})
-		if err != nil {
-			return l.checkMissingPage(state, err)
-		}
-		records, err := l.lookupRecords(entries)
-		if err != nil {
-			return err
-		}
-		for _, entry := range entries {
-			record := records[entry.Object.ID]
-			if !record.IsLive() || record.AddedEpoch <= afterEpoch || visited[entry.Object.ID] {
-				continue
-			}
-			if record.location() != locateEntry(entry, manifest.NewestEpoch) {
-				visited[entry.Object.ID] = true
-			}
-			if !visit(record) {
-				return nil
-			}
-		}
-		if len(entries) < scanBatchEntryCount {
-			return nil
 		}
 	}
-}
-
-// LookupHash is [Ledger.LookupSHA256] if isSHA256 is set, and [Ledger.LookupID] otherwise.
-func (l *Ledger) LookupHash(hash signing.Hash, isSHA256 bool) (ObjectRecord, bool, error) {
-	if isSHA256 {
-		return l.LookupSHA256(hash)
+	addEntry := func(entry manifest.Entry) bool {
+		if !entry.IsRetired() && isSelected(entry.Object.ID) {
+			if entries = append(entries, entry); len(entries) == scanBatchEntryCount {
+				visitEntries()
+			}
+		}
+		return isRunning
 	}
-	return l.LookupID(hash)
+	err := state.Tree.ScanChanged("", manifest.Key{}, afterEpoch, addEntry)
+	if err == nil && isRunning {
+		err = scanStagedEntries(state.Table, afterEpoch, addEntry)
+	}
+	if err == nil && isRunning {
+		visitEntries()
+	}
+	return cmp.Or(l.checkMissingPage(state, err), lookupErr)
 }

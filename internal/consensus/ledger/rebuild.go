@@ -54,12 +54,13 @@ func (l *Ledger) writeObjectTables(ctx context.Context, update *indexUpdate, tab
 	defer byID.close()
 	var buffer []byte
 	tree := manifest.Tree{Root: update.target.ManifestRoot, Source: l.pages.stored}
-	err := tree.Scan("", manifest.Key{}, func(entry manifest.Entry) bool {
+	addEntry := func(entry manifest.Entry) bool {
 		buffer = appendSortRecord(buffer[:0], entry)
 		byID.add(buffer)
 		return ctx.Err() == nil
-	})
-	err = cmp.Or(err, ctx.Err())
+	}
+	table := manifest.Table{Root: update.target.TableRoot, Source: l.pages.stored}
+	err := cmp.Or(tree.Scan("", manifest.Key{}, addEntry), scanStagedEntries(table, 0, addEntry), ctx.Err())
 	if err != nil {
 		return err
 	}
@@ -73,7 +74,7 @@ func (l *Ledger) writeObjectTables(ctx context.Context, update *indexUpdate, tab
 			return err
 		}
 		return cmp.Or(ctx.Err(), groupByID(entries, func(versions []manifest.Entry) error {
-			update.writeObject(objects, aliases, purges, ObjectRecord{}, versions, nil)
+			update.writeObject(objects, aliases, purges, indexRecord{}, versions, nil)
 			object := versions[0].Object
 			buffer = append(append(buffer[:0], object.SHA256[:]...), object.ID[:]...)
 			bySHA256.add(buffer)

@@ -23,14 +23,15 @@ func newFootprint(capacity int) *footprint {
 	}
 }
 
-func (o Operation) priorKey() manifest.Key {
+// PriorKey returns the key of the version that o is judged against. Its epoch is 0 for a new path.
+func (o Operation) PriorKey() manifest.Key {
 	return manifest.Key{Path: o.Path, AddedEpoch: o.Prior.AddedEpoch}
 }
 
 // findConflict returns why operation cannot share an epoch with those in f, or nil.
 func (f *footprint) findConflict(operation *Operation) *Rejection {
 	path := operation.Path
-	if f.versions[operation.priorKey()] {
+	if f.versions[operation.PriorKey()] {
 		return newRejection(CodeInvalid, path, "another operation has the same path")
 	}
 	if !operation.Kind.addsEntry() {
@@ -56,7 +57,7 @@ func (f *footprint) findConflict(operation *Operation) *Rejection {
 }
 
 func (f *footprint) add(operation *Operation) {
-	f.versions[operation.priorKey()] = true
+	f.versions[operation.PriorKey()] = true
 	if !operation.Kind.addsEntry() {
 		return
 	}

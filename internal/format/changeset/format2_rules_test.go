@@ -10,7 +10,9 @@ import (
 // The other tests use format 1, for their golden files. New archives have format 3.
 func TestRulesHoldInFormat2(t *testing.T) { checkRules(t, membershiptest.NewFormat2(7, 14)) }
 
-func TestRulesHoldInFormat3(t *testing.T) { checkRules(t, membershiptest.NewCustom(7, 14, membership.DefaultPolicy(), func(founding *membership.Founding) { founding.Format = 3 })) }
+func TestRulesHoldInFormat3(t *testing.T) {
+	checkRules(t, membershiptest.NewCustom(7, 14, membership.DefaultPolicy(), func(founding *membership.Founding) { founding.Format = 3 }))
+}
 
 func checkRules(t *testing.T, tested membershiptest.Archive) {
 	previous := archive

@@ -95,12 +95,12 @@ func (h *Handler) getHolders(request *http.Request) (any, error) {
 	if err != nil {
 		return nil, &statusError{http.StatusBadRequest, err}
 	}
-	record, ok, err := h.config.Ledger.LookupID(id)
+	record, ok, err := h.config.Ledger.LookupHash(id, false)
 	if err == nil && (!ok || !record.IsLive() || h.isRetiredInNewerEpoch(request.Context(), record)) {
 		if err := h.refreshForQuery(request.Context(), protocol.Query{Digest: &protocol.Digest{Hash: id}}); err != nil {
 			return nil, err
 		}
-		record, ok, err = h.config.Ledger.LookupID(id)
+		record, ok, err = h.config.Ledger.LookupHash(id, false)
 	}
 	switch {
 	case err != nil:

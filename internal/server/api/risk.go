@@ -14,12 +14,12 @@ func isWholeShardAtRisk(source *ledger.Ledger, shard protocol.ShardReport) bool 
 	return shard.FileCount >= source.ShardSummary(shard.Shard).FileCount
 }
 
-// ListObjectsAtRisk returns up to limit objects of shard with fewer than safeHolderCount holders. limit must be positive.
+// ListObjectsAtRisk returns up to limit published objects of shard with fewer than safeHolderCount holders. limit must be positive.
 func ListObjectsAtRisk(source *ledger.Ledger, snapshot *audit.Snapshot, shard protocol.ShardReport, safeHolderCount, limit int) (records []ledger.ObjectRecord, err error) {
 	scannedCount, isWholeShard := 0, isWholeShardAtRisk(source, shard)
 	err = source.ScanShard(shard.Shard, func(record ledger.ObjectRecord) bool {
 		scannedCount++
-		if record.IsLive() && (isWholeShard || repair.CountFileHolders(snapshot, record.Object.ID, record.AddedEpoch, safeHolderCount) < safeHolderCount) {
+		if record.IsLive() && !record.IsStaged() && (isWholeShard || repair.CountFileHolders(snapshot, record.Object.ID, record.AddedEpoch, safeHolderCount) < safeHolderCount) {
 			records = append(records, record)
 		}
 		return len(records) < limit && scannedCount < maxScannedObjectCount

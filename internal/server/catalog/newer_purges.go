@@ -73,7 +73,7 @@ func (l *Ledger) FindNewerPurges(ctx context.Context, state *ledger.State) (map[
 
 // findPurgeEpoch returns the epoch of the purge that is in effect for id, or 0. changed holds every version of id that has changed since state.
 func (l *Ledger) findPurgeEpoch(state *ledger.State, id content.ID, changed []manifest.Entry) (uint64, error) {
-	record, _, err := l.Ledger.LookupID(id)
+	record, _, err := l.Ledger.LookupHash(id, false)
 	if err != nil {
 		return 0, err
 	}
@@ -97,7 +97,7 @@ func (l *Ledger) findPurgeEpoch(state *ledger.State, id content.ID, changed []ma
 		return lookupErr == nil && !isReadable
 	})
 	// A commit during the scan can move a location from the aliases into the record.
-	recordAfterScan, _, err := l.Ledger.LookupID(id)
+	recordAfterScan, _, err := l.Ledger.LookupHash(id, false)
 	if err := errors.Join(err, scanErr, lookupErr); err != nil || isReadable || recordAfterScan != record {
 		return 0, err
 	}

@@ -1,0 +1,166 @@
+package changeset
+
+import (
+	"encoding/binary"
+	"fmt"
+	"hash"
+	"time"
+
+	"lukechampine.com/blake3"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+)
+
+// A stage collects the operations of a publication that is too large for one set. They are certified
+// in the table, where they have no effect on the manifest, until one small change commits them all.
+const (
+	// MaxStageCount and MaxStagedOperationCount bound the stages of one publisher, and the operations in all of them.
+	MaxStageCount           = 64
+	MaxStagedOperationCount = 1 << 22
+	// MaxStageNameBytes leaves room for a path.
+	MaxStageNameBytes = manifest.MaxPathBytes + 128
+	// StageLifetime is the time after its last batch at which a stage expires.
+	StageLifetime = 30 * 24 * time.Hour
+
+	// StagePrefix starts the key of the table row of each [Stage], and StagedOperationPrefix that of each of its operations.
+	StagePrefix           = "S"
+	StagedOperationPrefix = "s"
+
+	stagedPathOffset  = len(StagedOperationPrefix) + len(signing.Hash{})
+	stagedSuffixBytes = 9 // A NUL byte, which keeps the order of paths, and an epoch.
+)
+
+// StageAction selects what a [StageChange] does.
+type StageAction uint8
+
+// The actions.
+const (
+	// StageBatch puts the publication's operations into the stage, which it creates if necessary.
+	StageBatch StageAction = iota + 1
+	// StageCommit applies the staged operations as if they were the publication's, and ends the stage.
+	StageCommit
+	// StageDiscard ends the stage.
+	StageDiscard
+)
+
+// StageChange makes a publication act on one stage of its publisher. Fields that its action does not use are zero.
+type StageChange struct {
+	Action StageAction `cbor:"1,keyasint"`
+	Name   string      `cbor:"2,keyasint"`
+	// Removed holds the [Operation.PriorKey] of each operation that a batch removes, if the stage has it.
+	Removed []manifest.Key `cbor:"3,keyasint,omitempty"`
+	// Contents, in a commit, must describe the staged operations. So a commit never applies those of another command.
+	Contents StageContents `cbor:"4,keyasint,omitzero"`
+}
+
+// StageContents identifies the operations of a stage.
+type StageContents struct {
+	OperationCount uint64       `cbor:"1,keyasint"`
+	Digest         signing.Hash `cbor:"2,keyasint"`
+}
+
+// StageHasher computes the [StageContents] of operations in ascending order of [Operation.PriorKey]. The zero value is usable.
+type StageHasher struct {
+	hasher         hash.Hash
+	operationCount uint64
+}
+
+// AddOperation appends operation.
+func (h *StageHasher) AddOperation(operation Operation) {
+	if h.hasher == nil {
+		h.hasher = blake3.New(len(signing.Hash{}), nil)
+		_, _ = h.hasher.Write([]byte("mirrormesh/stage-contents/1\x00")) // A hash returns no error.
+	}
+	_, _ = h.hasher.Write(signing.Encode(operation))
+	h.operationCount++
+}
+
+// Sum describes the operations so far. It is zero for none.
+func (h *StageHasher) Sum() StageContents {
+	if h.hasher == nil {
+		return StageContents{}
+	}
+	return StageContents{h.operationCount, signing.Hash(h.hasher.Sum(nil))}
+}
+
+// StageID names a stage.
+type StageID struct {
+	Publisher signing.PublicKey `cbor:"1,keyasint"`
+	Name      string            `cbor:"2,keyasint"`
+}
+
+// Stage is the certified summary of a stage. It exists while the stage has an operation.
+type Stage struct {
+	ID             StageID `cbor:"1,keyasint"`
+	OperationCount uint64  `cbor:"2,keyasint"`
+	// ByteCount totals the objects of the operations, modulo 2^64.
+	ByteCount uint64 `cbor:"3,keyasint"`
+	// UpdatedUnixMilli is the time of the epoch of the last batch.
+	UpdatedUnixMilli int64 `cbor:"4,keyasint"`
+}
+
+// GetExpiryTime returns the time after which an epoch discards s.
+func (s Stage) GetExpiryTime() time.Time {
+	return time.UnixMilli(s.UpdatedUnixMilli).Add(StageLifetime)
+}
+
+// FormatStagePrefix returns the prefix of the keys of the [Stage] rows of publisher.
+func FormatStagePrefix(publisher signing.PublicKey) string { return StagePrefix + string(publisher[:]) }
+
+func (i StageID) computeHash() string {
+	digest := signing.HashValue("stage/1", i)
+	return string(digest[:])
+}
+
+func (i StageID) formatKey() string { return FormatStagePrefix(i.Publisher) + i.computeHash() }
+
+// FormatOperationPrefix returns the prefix of the keys of the stage's operations, which ascend by [Operation.PriorKey].
+func (i StageID) FormatOperationPrefix() string { return StagedOperationPrefix + i.computeHash() }
+
+func formatOperationKey(prefix string, key manifest.Key) string {
+	return prefix + key.Path + string(binary.BigEndian.AppendUint64([]byte{0}, key.AddedEpoch))
+}
+
+// encodeStagedOperation omits the path, which is in the row's key.
+func encodeStagedOperation(operation Operation) []byte {
+	operation.Path = ""
+	return signing.Encode(operation)
+}
+
+// ParseStagedOperation decodes a row with [StagedOperationPrefix].
+func ParseStagedOperation(row manifest.Row) (Operation, error) {
+	if len(row.Key) <= stagedPathOffset+stagedSuffixBytes {
+		return Operation{}, fmt.Errorf("parse staged operation: key=%q has no path", row.Key)
+	}
+	operation, err := signing.Decode[Operation](row.Value)
+	operation.Path = row.Key[stagedPathOffset : len(row.Key)-stagedSuffixBytes]
+	return operation, err
+}
+
+// ParseStage decodes a row with [StagePrefix].
+func ParseStage(row manifest.Row) (Stage, error) { return signing.Decode[Stage](row.Value) }
+
+// listStages returns the stages whose keys start with prefix.
+func listStages(table manifest.Table, prefix string) (stages []Stage, _ error) {
+	var parseErr error
+	err := table.Scan(prefix, "", func(row manifest.Row) bool {
+		var stage Stage
+		stage, parseErr = ParseStage(row)
+		stages = append(stages, stage)
+		return parseErr == nil
+	})
+	if parseErr != nil {
+		return nil, parseErr
+	}
+	return stages, err
+}
+
+// findStage returns the stage with id, which is empty if the table lacks it.
+func findStage(table manifest.Table, id StageID) (Stage, error) {
+	row, ok, err := table.Get(id.formatKey())
+	if !ok {
+		return Stage{ID: id}, err
+	}
+	return ParseStage(row)
+}
