@@ -242,7 +242,6 @@ func (h *Handler) writeJSON(writer http.ResponseWriter, pattern string, value an
 		status, report.Error = h.classifyError(pattern, err)
 		body, _ = json.Marshal(report) // A string always encodes.
 	}
-	writer.Header().Set("Access-Control-Allow-Origin", "*")
 	h.writeResponse(writer, pattern, status, "application/json", body)
 }
 

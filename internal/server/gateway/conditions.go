@@ -35,7 +35,7 @@ func evaluatePreconditions(r *request, entityTag string, date versionDate) int {
 func evaluateIfRange(r *request, entityTag string, date versionDate) bool {
 	field := r.requestHeader("If-Range")
 	copyUnix, isDate := parseDate(field)
-	return field == "" || field == entityTag || (isDate && date.isKnown() && copyUnix == date.unixSeconds)
+	return field == "" || isSameEntityTag(field, entityTag) || (isDate && date.isExactly(copyUnix))
 }
 
 // answerPreconditions answers 304 or 412 for a generated document, which has no validator, and
@@ -44,7 +44,7 @@ func (r *request) answerPreconditions() bool {
 	status := evaluatePreconditions(r, "", versionDate{})
 	switch status {
 	case http.StatusNotModified:
-		r.addHeader("Cache-Control", cacheControl)
+		addCacheControl(r)
 		r.writeHeader(status, -1)
 	case http.StatusPreconditionFailed:
 		r.writeText(status, "precondition failed: the document has no entity tag")
@@ -58,11 +58,16 @@ func containsEntityTag(list, entityTag string, acceptWeak bool) bool {
 		if acceptWeak {
 			candidate = strings.TrimPrefix(candidate, "W/")
 		}
-		if (candidate == entityTag && candidate != "") || list == "*" {
+		if isSameEntityTag(candidate, entityTag) || list == "*" {
 			return true
 		}
 	}
 	return false
+}
+
+// isSameEntityTag also accepts candidate without quotes, as S3 does.
+func isSameEntityTag(candidate, entityTag string) bool {
+	return candidate != "" && (candidate == entityTag || candidate == strings.Trim(entityTag, `"`))
 }
 
 func parseDate(text string) (unixSeconds int64, ok bool) {

@@ -13,6 +13,10 @@ import (
 // maxRememberedDates bounds the replaced paths whose versions need not be scanned again.
 const maxRememberedDates = 1024
 
+// visibilityDelaySeconds is how long after the time of its epoch a version may become readable. A copy of
+// the previous version that is made meanwhile must not appear newer.
+const visibilityDelaySeconds = 5
+
 // versionDate is the Last-Modified of one version of a path: its published modification time, or just
 // after the date of the version before it if that is not earlier. Dates therefore increase with each
 // version and are equal on all servers, which makes them strong validators. See journal/http-dates.md.
@@ -23,6 +27,17 @@ type versionDate struct {
 	isReplacement bool
 	// isReplaced is set if a later version may exist. Only a conditional request finds that out.
 	isReplaced bool
+	// isUploadTime is set if unixSeconds is the result of computeS3Date, which two versions may share.
+	isUploadTime bool
+}
+
+// computeS3Date returns the LastModified of S3: the time of the upload, which clients compare with that of
+// their download. A version from before format 4 has only date.
+func computeS3Date(file File, date versionDate, now time.Time) int64 {
+	if file.AddedUnix == 0 {
+		return min(date.unixSeconds, now.Unix())
+	}
+	return file.AddedUnix + visibilityDelaySeconds
 }
 
 func (d versionDate) isKnown() bool { return d.addedEpoch != 0 }
@@ -67,19 +82,27 @@ func (g *Gateway) findDate(ctx context.Context, file File, kind ReferenceKind) (
 // time is that of a download, which may have been of any other version, or interrupted. wget compares
 // the size of its copy only after a 200.
 func (d versionDate) isCurrentCopy(r *request, copyUnix int64) bool {
-	return d.isKnown() && (copyUnix == d.unixSeconds || (copyUnix > d.unixSeconds && d.isOnlyVersion() && !r.isWget()))
+	return d.isExactly(copyUnix) || (d.isKnown() && copyUnix >= d.unixSeconds && d.isOnlyVersion() && !r.isWget)
+}
+
+// isExactly reports whether copyUnix is the date of d's version and of no other.
+func (d versionDate) isExactly(copyUnix int64) bool {
+	return d.isKnown() && copyUnix == d.unixSeconds && !d.isUploadTime
 }
 
 func (d versionDate) isOnlyVersion() bool { return !d.isReplacement && !d.isReplaced }
 
 // formatLastModified returns the field for a response with a body, or "" to omit it.
 func (d versionDate) formatLastModified(r *request) string {
+	if d.isUploadTime {
+		return time.Unix(d.unixSeconds, 0).UTC().Format(http.TimeFormat)
+	}
 	// RFC 9110, section 8.8.2.1, forbids a date in the future.
 	unixSeconds := min(d.unixSeconds, r.getDate().Unix())
 	// curl -z and wget -N discard a response whose date is not after that of their copy. wget does so only
 	// at an equal size, and otherwise needs the date for its new copy.
 	copyUnix, hasCopy := parseDate(r.requestHeader("If-Modified-Since"))
-	if !d.isKnown() || (hasCopy && unixSeconds <= copyUnix && (!d.isOnlyVersion() || !r.isWget())) {
+	if !d.isKnown() || (hasCopy && unixSeconds <= copyUnix && (!d.isOnlyVersion() || !r.isWget)) {
 		return ""
 	}
 	return time.Unix(unixSeconds, 0).UTC().Format(http.TimeFormat)

@@ -61,11 +61,17 @@ func copyFile(output io.Writer, memory *bandwidth.Memory, file *os.File, offset,
 // request is a GET or HEAD of one of the gateway's routes.
 type request struct {
 	exchange
-	ctx      context.Context
-	isHead   bool
-	rawQuery string
-	// isPinned is set if the request names an epoch, and isBySHA256 if its route promises that hash.
-	isPinned, isBySHA256 bool
+	clientTraits
+	ctx    context.Context
+	isHead bool
+	// path is decoded, and lacks the public URL's prefix and the version.
+	path, rawQuery string
+	// version is nil outside versionRoute.
+	version *versionTag
+	// livePath is set if the URL, without its version, names the live file of that path.
+	livePath string
+	// isPinned is set if the request names an epoch, isByHash if its route names a hash, and isBySHA256 for that kind.
+	isPinned, isByHash, isBySHA256 bool
 	// isUnconfirmed is set if the epoch of the response may not be the newest.
 	isUnconfirmed bool
 	// remoteAddress is the other end of the connection, which may be a proxy.
@@ -91,6 +97,7 @@ var routes = []route{
 	{"/sha256/", (*Gateway).serveSHA256},
 	{"/metalink/", (*Gateway).serveMetalink},
 	{"/epochs/", (*Gateway).servePinnedPath},
+	{versionRoute, (*Gateway).serveVersionRoute},
 }
 
 // rootRoute matches only its exact path.
@@ -119,6 +126,7 @@ func (g *Gateway) trimPathPrefix(path string) string {
 
 // dispatch answers r, whose decoded path belongs to matched.
 func (g *Gateway) dispatch(matched *route, r *request, path string) {
+	r.path, r.clientTraits = path, identifyClient(r.exchange)
 	g.startPacing(r, path)
 	r.allowOtherOrigins()
 	var err error
@@ -163,7 +171,7 @@ func (g *Gateway) writeError(r *request, err error) {
 	}
 	g.metrics.countRefusal(status)
 	if r.isS3() {
-		r.writeS3Error(status, err.Error())
+		r.writeS3Error(status, findS3ErrorCode(status), err.Error())
 		return
 	}
 	r.writeText(status, err.Error())
@@ -179,12 +187,6 @@ func (r *request) writeText(status int, message string) {
 		_, _ = io.WriteString(r, message+"\n") // The server closes a broken connection.
 	}
 }
-
-// isRclone reports whether the client is rclone, which needs other answers for directories.
-func (r *request) isRclone() bool { return strings.HasPrefix(r.requestHeader("User-Agent"), "rclone/") }
-
-// isWget reports whether the client is wget, whose dates and ranges need further checks.
-func (r *request) isWget() bool { return strings.HasPrefix(r.requestHeader("User-Agent"), "Wget/") }
 
 // addContentType also forbids a browser to guess another type.
 func (r *request) addContentType(contentType string) {

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strconv"
+	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/pacing"
 )
@@ -24,6 +26,10 @@ func (g *Gateway) serveFile(r *request, file File, kind ReferenceKind) error {
 		latest, err := g.config.Catalog.Resolve(r.ctx, Reference{Path: file.Path, Epoch: LatestEpoch})
 		date.isReplaced = err != nil || latest.AddedEpoch != file.AddedEpoch
 	}
+	if r.isS3Client && date.isKnown() && file.AddedUnix != 0 {
+		r.addHeader("X-Amz-Meta-Mtime", strconv.FormatInt(date.unixSeconds, 10)) // rclone dates its copy with this.
+		date.unixSeconds, date.isUploadTime = computeS3Date(file, date, r.getDate()), true
+	}
 	described, size := describeFile(file, kind, date), file.Object.Size
 	switch status := evaluatePreconditions(r, described.entityTag, date); status {
 	case http.StatusNotModified:
@@ -33,14 +39,17 @@ func (g *Gateway) serveFile(r *request, file File, kind ReferenceKind) error {
 	case http.StatusPreconditionFailed:
 		return newStatusError(status, "precondition failed: the entity tag is %s", described.entityTag)
 	}
-	if g.shouldRedirect(r, file) {
-		return g.redirectToMirror(r, file, kind, &described)
-	}
-
-	key := g.findDownloadKey(r, file, kind)
-	if err := g.checkResume(r, key, file); err != nil {
+	if err := checkResume(r, file, date); err != nil {
 		return err
 	}
+	if g.shouldRedirect(r, file) {
+		return g.redirectToMirror(r, file, &described)
+	}
+	if r.isWget && kind == ByPath && !r.isPinned && !r.isHead && size > 0 {
+		redirectToEpoch(r, file)
+		return nil
+	}
+
 	var ranges []byteRange
 	if !r.isHead && evaluateIfRange(r, described.entityTag, date) {
 		var isSatisfiable bool
@@ -79,7 +88,11 @@ func (g *Gateway) serveFile(r *request, file File, kind ReferenceKind) error {
 		body.begin()
 		return nil
 	}
-	return g.finishBody(body, g.trackDownload(key, file, func() error { return g.copyVerified(r.ctx, file, selected, body) }))
+	var output io.Writer = body
+	if r.isRclone && r.livePath != "" {
+		output = &liveVersionWriter{Writer: body, ctx: r.ctx, catalog: g.config.Catalog, path: r.livePath, object: file.Object, checkedAt: time.Now()}
+	}
+	return g.finishBody(body, g.copyVerified(r.ctx, file, selected, output))
 }
 
 // serveMultipart sends several ranges as multipart/byteranges.

@@ -49,7 +49,7 @@ func (c *fakeCatalog) commit(path string, data []byte) content.Object {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	files, object := maps.Clone(c.epochs[len(c.epochs)-1]), content.DescribeBytes(data)
-	files[path] = File{Path: path, Object: object, AddedEpoch: uint64(len(c.epochs)), ModifiedUnix: testModifiedUnix}
+	files[path] = File{Path: path, Object: object, AddedEpoch: uint64(len(c.epochs)), ModifiedUnix: testModifiedUnix, AddedUnix: time.Now().Unix()}
 	if data == nil {
 		delete(files, path)
 	}

@@ -60,9 +60,6 @@ type Config struct {
 	Cache cache.Config
 	// Inbound, if set, caps what is fetched from holders.
 	Inbound *inbound.Limiter
-	// AllowsUnsignedSpotChecks, if set, reports whether the archive may have publishers that read their
-	// uploads back without a token. Anyone may then read one group of an upload.
-	AllowsUnsignedSpotChecks func() bool
 	// Bandwidth paces the responses, and Serve runs it. The default has no rate.
 	Bandwidth *bandwidth.Limiter
 	// RedirectAtCap sends a plain client that Bandwidth refuses to another holder, instead of an error.
@@ -94,7 +91,6 @@ type Gateway struct {
 	pieces     *pieceHasher
 	cache      *cache.Cache
 	dates      *lru.Cache[string, versionDate]
-	downloads  downloadTable
 	// replica is nil unless Catalog is one.
 	replica Replica
 	demand  schedule.Demand
@@ -134,7 +130,6 @@ func New(config Config) (*Gateway, error) {
 	g.cache = cache.New(config.Cache)
 	spills.trimCache, g.connections.spills = g.cache.Trim, spills
 	g.dates, _ = lru.New[string, versionDate](maxRememberedDates) // It fails only for a size below 1.
-	g.downloads.entries, _ = lru.New[downloadKey, map[content.ID]unfinishedVersion](maxUnfinishedDownloadCount)
 	// A prefix such as /files is also a route; the proxy has to remove that one.
 	if prefix := strings.TrimRight(publicURL.Path, "/"); findRoute(prefix+"/") == nil {
 		g.pathPrefix = prefix

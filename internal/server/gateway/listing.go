@@ -96,7 +96,7 @@ func (g *Gateway) sendListing(r *request, page listingPage, isConfirmed bool) er
 	body := &deferredBody{request: r, writeHeader: func() {
 		r.addContentType("text/html; charset=utf-8")
 		r.addHeader("Content-Security-Policy", "default-src 'none'; style-src 'unsafe-inline'")
-		r.addHeader("Cache-Control", cacheControl)
+		addCacheControl(r)
 		r.writeHeader(http.StatusOK, measured.length)
 	}}
 	switch {
@@ -131,7 +131,7 @@ func (b *measuringBuffer) Write(data []byte) (int, error) {
 	return len(data), b.socket.chargeResponse(b.prefix.Cap())
 }
 
-// listingPage is a directory in one epoch, so it renders the same every time.
+// listingPage is a directory in one epoch, so it has the same length every time.
 type listingPage struct {
 	catalog     Catalog
 	bufferBytes int
@@ -149,7 +149,7 @@ const maxLinkPrefixCount = 8
 // rclone also gets the prefix for each position of it, and ignores all but one.
 func (r *request) listLinkPrefixes(rawPath string) []string {
 	prefixes := []string{formatLinkPrefix(rawPath)}
-	if prefixes[0] != "" || !r.isRclone() {
+	if prefixes[0] != "" || !r.isRclone {
 		return prefixes
 	}
 	for segment := range strings.SplitAfterSeq(rawPath, "/") {
@@ -205,8 +205,12 @@ func (p *listingPage) render(ctx context.Context, output io.Writer) (entryCount 
 			_, err = fmt.Fprintf(writer, "<tr><td><a href=\"%s%s\">%s/</a></td></tr>\n", link, p.linkSuffix, name)
 			return err
 		}
+		modified := time.Unix(entry.File.ModifiedUnix, 0).UTC().Format(time.DateTime)
+		if entry.File.IsRetired { // The length stays, since a file may be retired between two renderings.
+			modified = fmt.Sprintf("%-*s", len(modified), "retired")
+		}
 		_, err = fmt.Fprintf(writer, "<tr><td><a href=\"%s%s\">%s</a></td><td>%d</td><td>%s</td></tr>\n",
-			link, p.linkSuffix, name, entry.File.Object.Size, time.Unix(entry.File.ModifiedUnix, 0).UTC().Format(time.DateTime))
+			link, p.linkSuffix, name, entry.File.Object.Size, modified)
 		return err
 	})
 	if err != nil {

@@ -169,3 +169,15 @@ func TestIsolatedServerMarksItsAnswersAndListsNoEmptyRoot(t *testing.T) {
 		}
 	}
 }
+
+func TestListingMarksARetiredFileAtAnEqualLength(t *testing.T) {
+	catalog := newFakeCatalog()
+	catalog.commit("f", []byte("f"))
+	server := startServer(t, catalog)
+	before := server.fetch("GET", "/epochs/1/files/").body
+	catalog.editFile("f", func(file *File) { file.IsRetired = true })
+	after := server.fetch("GET", "/epochs/1/files/").body
+	if strings.Contains(string(before), "retired") || !strings.Contains(string(after), "<td>retired") || len(after) != len(before) {
+		t.Errorf("before=%q after=%q, expected the mark only in the second, and equal lengths", before, after)
+	}
+}

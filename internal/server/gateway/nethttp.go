@@ -39,26 +39,26 @@ func (g *Gateway) ServeHTTP(writer http.ResponseWriter, httpRequest *http.Reques
 	if err == nil {
 		httpRequest.RemoteAddr = g.findClientAddress(r).String()
 	}
-	switch matched := findRoute(path); {
+	matched := findRoute(path)
+	if r.clientTraits = identifyClient(r.exchange); matched == nil && r.isS3Client {
+		matched = &s3ServiceRoute
+	}
+	if matched != nil && (httpRequest.Method == http.MethodGet || r.isHead) {
+		g.dispatch(matched, r, path)
+		return
+	}
+	r.allowOtherOrigins()
+	switch {
+	case httpRequest.Method == http.MethodOptions:
+		r.answerPreflight()
 	case path != "" && path == g.pathPrefix:
 		r.redirectToDirectory(path)
 	case matched == nil:
 		g.serveFallback(r, path, writer, httpRequest)
-	case httpRequest.Method != http.MethodGet && !r.isHead:
-		g.serveOtherMethod(r, httpRequest.Method)
 	default:
-		g.dispatch(matched, r, path)
+		r.addHeader("Allow", "GET, HEAD, OPTIONS")
+		g.writeError(r, newStatusError(http.StatusMethodNotAllowed, "method %q is not allowed: use GET or HEAD", httpRequest.Method))
 	}
-}
-
-func (g *Gateway) serveOtherMethod(r *request, method string) {
-	r.allowOtherOrigins()
-	r.addHeader("Allow", "GET, HEAD, OPTIONS")
-	if method == http.MethodOptions {
-		r.answerPreflight()
-		return
-	}
-	g.writeError(r, newStatusError(http.StatusMethodNotAllowed, "method %q is not allowed: use GET or HEAD", method))
 }
 
 // serveFallback paces the responses of Config.Fallback.
@@ -68,7 +68,6 @@ func (g *Gateway) serveFallback(r *request, path string, writer http.ResponseWri
 	} else {
 		g.startPacing(r, path)
 		if err := g.admitMetadata(r); err != nil {
-			r.allowOtherOrigins()
 			g.writeError(r, err)
 			return
 		}

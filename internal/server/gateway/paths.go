@@ -23,16 +23,8 @@ func (g *Gateway) serveHash(r *request, kind ReferenceKind, text string) error {
 	if err != nil {
 		return newStatusError(http.StatusBadRequest, "%v", err)
 	}
-	r.isBySHA256 = kind == BySHA256
-	if file, isNamed := g.findNamedVersion(r, hash); isNamed {
-		err = g.serveNamedVersion(r, file)
-	} else {
-		err = g.serveReference(r, Reference{Kind: kind, Hash: hash})
-	}
-	if errors.Is(err, ErrRetired) {
-		return g.checkRetiredRedirect(r, err)
-	}
-	return err
+	r.isByHash, r.isBySHA256 = true, kind == BySHA256
+	return g.serveNamedHash(r, Reference{Kind: kind, Hash: hash}, parseNamedVersion(r.rawQuery))
 }
 
 // serveReference resolves reference and serves its file. If the holders call the file
@@ -81,6 +73,9 @@ func (g *Gateway) servePinnedPath(r *request, rest string) error {
 		return g.serveRoot(r, epoch)
 	}
 	rest, ok := strings.CutPrefix(rest, "files/")
+	if !ok && r.isS3Client {
+		return serveS3Service(r, "/"+rest)
+	}
 	if !ok {
 		return fmt.Errorf("%w: the form of a pinned URL is /epochs/N/files/PATH", ErrNotFound)
 	}
@@ -108,7 +103,7 @@ func (g *Gateway) servePath(r *request, rawPath string, epoch uint64) error {
 	switch {
 	case rawPath == "" && r.isS3():
 		return g.serveBucket(r, epoch)
-	case r.hasS3Header():
+	case r.isS3Client:
 		return g.serveS3Object(r, rawPath, epoch)
 	}
 	path, err := cleanPath(rawPath)
@@ -118,9 +113,16 @@ func (g *Gateway) servePath(r *request, rawPath string, epoch uint64) error {
 	if path == "" || strings.HasSuffix(rawPath, "/") {
 		return g.serveListing(r, listingPage{directory: path, epoch: epoch, linkPrefixes: r.listLinkPrefixes(rawPath)})
 	}
-	err = g.serveReference(r, Reference{Path: path, Epoch: epoch})
+	reference := Reference{Path: path, Epoch: epoch}
+	if epoch == LatestEpoch {
+		r.livePath = path
+	}
+	if r.version != nil && r.version.pathDigest == computePathDigest(path) {
+		return g.serveTaggedVersion(r, reference)
+	}
+	err = g.serveReference(r, reference)
 	// Over S3, rclone follows a redirect and saves the listing as a file. After a 404, both its backends list the directory.
-	if errors.Is(err, ErrIsDirectory) && (!r.isHead || !r.isRclone()) {
+	if errors.Is(err, ErrIsDirectory) && (!r.isHead || !r.isRclone) {
 		r.redirectToDirectory(rawPath)
 		return nil
 	}

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"fmt"
 	"net/url"
 	"strings"
 	"testing"
@@ -25,6 +26,19 @@ func FuzzPathAndEpochQuery(f *testing.F) {
 			if actual, err := parseEpochQuery(formatted); err != nil || actual != expected {
 				t.Errorf("rawQuery=%q: round trip = %d, %v, expected %d", rawQuery, actual, err, expected)
 			}
+		}
+	})
+}
+
+func FuzzVersionTag(f *testing.F) {
+	f.Add(formatVersionTag(File{Path: "f", AddedEpoch: 1}))
+	f.Fuzz(func(t *testing.T, text string) {
+		expected, err := parseVersionTag(text)
+		if err != nil {
+			return
+		}
+		if actual, err := parseVersionTag(fmt.Sprintf("%s-%d-%s", expected.id, expected.addedEpoch, expected.pathDigest)); err != nil || *actual != *expected {
+			t.Errorf("text=%q: round trip = %v, %v, expected %v", text, actual, err, expected)
 		}
 	})
 }

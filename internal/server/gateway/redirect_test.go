@@ -86,3 +86,32 @@ func TestGatewayServesThePathsNewVersionAfterItsReadFindsTheOldOneRetired(t *tes
 	server := startServer(t, replacingReader{catalog}, func(config *Config) { config.Local, config.Cache = nil, cache.Config{} })
 	server.expectBody("/files/table.csv", []byte("new"))
 }
+
+func TestURLsDerivedFromARedirectNameTheirOwnFiles(t *testing.T) {
+	catalog := newFakeCatalog()
+	mirror := startServer(t, catalog)
+	redirector := startServer(t, catalog, func(config *Config) { config.Selector = fixedSelector(mirror.URL) })
+	publish(catalog, "repository/info/refs", []byte("refs"), mirror)
+	publish(catalog, "repository/HEAD", []byte("head 2"), mirror)
+	publish(catalog, "repository/HEAD", []byte("head 3"), mirror)
+	const suffix = "info/refs?service=git-upload-pack"
+	targets := map[string]string{}
+	for base, expectedHead := range map[string]string{"/files/repository/": "head 3", "/epochs/2/files/repository/": "head 2"} {
+		targets[redirector.followRedirect(base+suffix)] = expectedHead
+	}
+	publish(catalog, "repository/info/refs", []byte("later"), mirror)
+	for target, expectedHead := range targets {
+		mirror.expectBody(target, []byte("refs"))
+		mirror.expectBody(strings.TrimSuffix(target, suffix)+"HEAD", []byte(expectedHead))
+	}
+}
+
+func TestMalformedVersionIsRefused(t *testing.T) {
+	server := startServer(t, newFakeCatalog())
+	tag := formatVersionTag(File{Path: "f", AddedEpoch: 1})
+	for _, malformed := range []string{"", tag[1:], tag + "00", strings.Replace(tag, "-1-", "-x-", 1)} {
+		server.expectStatus(versionRoute+malformed+"/files/f", http.StatusBadRequest)
+	}
+	server.expectStatus(versionRoute+tag, http.StatusNotFound)
+	server.expectStatus(versionRoute+tag+versionRoute+tag+"/files/f", http.StatusNotFound)
+}

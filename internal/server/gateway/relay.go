@@ -130,7 +130,6 @@ func writeRelayResponse(writer http.ResponseWriter, status int, contentType stri
 	header.Set("Content-Type", contentType)
 	header.Set("X-Content-Type-Options", "nosniff")
 	header.Set("Cache-Control", "no-store")
-	header.Set("Access-Control-Allow-Origin", "*")
 	if len(body) > 0 { // The answer to HEAD has no body to measure.
 		header.Set("Content-Length", strconv.Itoa(len(body)))
 	}

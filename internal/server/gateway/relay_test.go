@@ -34,7 +34,7 @@ func TestRelayAnswersLikeAServer(t *testing.T) {
 	defer upstream.Close()
 	server := startServer(t, newFakeCatalog(), func(config *Config) { config.Fallback = NewRelay([]string{upstream.URL}) })
 	actual := server.fetch("GET", "/v1/servers")
-	for name, expected := range map[string]string{"Content-Length": strconv.Itoa(len(body)), "Cache-Control": "no-store", "Access-Control-Allow-Origin": "*"} {
+	for name, expected := range map[string]string{"Content-Length": strconv.Itoa(len(body)), "Cache-Control": "no-store"} {
 		if actual.header.Get(name) != expected {
 			t.Errorf("%s = %q, expected %q", name, actual.header.Get(name), expected)
 		}

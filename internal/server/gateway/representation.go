@@ -56,11 +56,10 @@ func describeFile(file File, kind ReferenceKind, date versionDate) representatio
 	return described
 }
 
-// addValidators adds the fields that a 304 has too. Caches revalidate even a
-// hash URL, because its file can be retired.
+// addValidators adds the fields that a 304 has too.
 func (d *representation) addValidators(r *request) {
 	r.addHeader("ETag", d.entityTag)
-	r.addHeader("Cache-Control", cacheControl)
+	addCacheControl(r)
 }
 
 func (d *representation) addHeaders(r *request, contentType string) {

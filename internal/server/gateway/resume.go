@@ -1,118 +1,70 @@
 package gateway
 
 import (
-	"maps"
+	"context"
+	"fmt"
+	"io"
 	"net/http"
-	"net/netip"
 	"strings"
-	"sync"
 	"time"
 
-	lru "github.com/hashicorp/golang-lru/v2"
-
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/httpwire"
 )
 
+// wget and rclone resume a short body by themselves, with a range and no validator. The rules of this
+// file depend only on the request and the manifest, so every server applies them alike. See journal/stateless-http-rules.md.
 const (
-	maxUnfinishedDownloadCount = 1024
-	// resumeTimeout is how long after its end an incomplete response is remembered.
-	resumeTimeout = 10 * time.Minute
+	// resumeRefusalPeriod is how long after a replacement such a range is refused.
+	resumeRefusalPeriod = 10 * time.Minute
+	// replacementCheckInterval is how often a response to rclone checks that its version is still live.
+	replacementCheckInterval = time.Minute
 )
 
-// downloadKey identifies the reads of one unpinned path by wget or rclone, which resume by themselves
-// and without a validator. It is zero for any other read.
-type downloadKey struct {
-	client   netip.Addr
-	isRclone bool
-	path     string
-}
-
-// unfinishedVersion describes the responses with one version that are in progress, or have ended early.
-type unfinishedVersion struct {
-	activeCount int
-	// expiresAt is resumeTimeout after the last response that ended early.
-	expiresAt time.Time
-}
-
-func (v unfinishedVersion) isResumable() bool {
-	return v.activeCount > 0 || time.Now().Before(v.expiresAt)
-}
-
-// downloadTable remembers unfinished responses. A complete one cancels no other, since several processes may share an address.
-type downloadTable struct {
-	// mutex guards the maps in entries.
-	mutex   sync.Mutex
-	entries *lru.Cache[downloadKey, map[content.ID]unfinishedVersion]
-}
-
-// update adds activeDelta to the active responses with object, and remembers it at least until expiresAt.
-func (d *downloadTable) update(key downloadKey, object content.ID, activeDelta int, expiresAt time.Time) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	versions, exists := d.entries.Get(key)
-	if !exists {
-		versions = map[content.ID]unfinishedVersion{}
-	}
-	version := versions[object]
-	version.activeCount = max(0, version.activeCount+activeDelta) // The entry may have been evicted during the response.
-	if expiresAt.After(version.expiresAt) {
-		version.expiresAt = expiresAt
-	}
-	versions[object] = version
-	maps.DeleteFunc(versions, func(_ content.ID, version unfinishedVersion) bool { return !version.isResumable() })
-	if len(versions) == 0 {
-		d.entries.Remove(key)
-	} else {
-		d.entries.Add(key, versions)
-	}
-}
-
-func (d *downloadTable) hasOtherVersion(key downloadKey, object content.ID) bool {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	versions, _ := d.entries.Get(key)
-	for other, version := range versions {
-		if other != object && version.isResumable() {
-			return true
-		}
-	}
-	return false
-}
-
-func (g *Gateway) findDownloadKey(r *request, file File, kind ReferenceKind) downloadKey {
-	if kind != ByPath || r.isPinned || r.isHead || (!r.isRclone() && !r.isWget()) {
-		return downloadKey{}
-	}
-	return downloadKey{g.findClientAddress(r).Addr(), r.isRclone(), strings.Clone(file.Path)} // The path may be part of a larger request.
-}
-
-// checkResume refuses a range that would continue the client's unfinished download of another version.
+// checkResume refuses a range that may continue a download of the path's previous version.
 // Ignoring Range would not do: wget then skips the start of the body.
-func (g *Gateway) checkResume(r *request, key downloadKey, file File) error {
-	if key.path == "" {
+func checkResume(r *request, file File, date versionDate) error {
+	if !r.isWget && !r.isRclone || r.isPinned || r.isHead || !date.isReplacement {
 		return nil
 	}
 	field := r.requestHeader("Range")
-	if field == "" || strings.HasPrefix(field, "bytes=0-") || r.requestHeader("If-Range") != "" || r.requestHeader("If-Match") != "" {
+	hasValidator := r.requestHeader("If-Range") != "" || r.requestHeader("If-Match") != ""
+	if field == "" || strings.HasPrefix(field, "bytes=0-") || hasValidator {
 		return nil
 	}
-	if !g.downloads.hasOtherVersion(key, file.Object.ID) {
+	addedTime := time.Unix(file.AddedUnix, 0).UTC()
+	if r.getDate().Sub(addedTime).Abs() >= resumeRefusalPeriod {
 		return nil
 	}
-	return newStatusError(http.StatusPreconditionFailed, "path=%q was replaced during a download from this address: read it from the start without ranges, or from /epochs/N/", file.Path)
+	return newStatusError(http.StatusPreconditionFailed, "path=%q was replaced at %s, and range=%.80q may continue the previous version: read it from the start, or from /epochs/%d/",
+		file.Path, addedTime.Format(time.RFC3339), field, file.AddedEpoch)
 }
 
-// trackDownload calls send, and remembers the version of file until send has succeeded.
-func (g *Gateway) trackDownload(key downloadKey, file File, send func() error) error {
-	if key.path == "" {
-		return send()
+// redirectToEpoch sends wget, which resumes at the target of a redirect, to a URL that has only this version.
+// The Location is relative, so it keeps the scheme, host and prefix that the client used in front of a proxy.
+func redirectToEpoch(r *request, file File) {
+	root := strings.Repeat("../", strings.Count(r.path, "/")-1)
+	writeRedirect(r, fmt.Sprintf("%sepochs/%d/files/%s", root, file.AddedEpoch, httpwire.EscapePath(file.Path)))
+}
+
+// liveVersionWriter fails once path names other content than object. rclone resumes at the original URL, so
+// a long response has to end while checkResume still refuses that.
+type liveVersionWriter struct {
+	io.Writer
+	ctx       context.Context
+	catalog   Catalog
+	path      string
+	object    content.Object
+	checkedAt time.Time
+}
+
+func (w *liveVersionWriter) Write(data []byte) (int, error) {
+	if time.Since(w.checkedAt) >= replacementCheckInterval {
+		w.checkedAt = time.Now()
+		live, err := w.catalog.Resolve(w.ctx, Reference{Path: w.path, Epoch: LatestEpoch})
+		if err == nil && live.Object != w.object {
+			return 0, fmt.Errorf("path=%q was replaced in epoch=%d, during a response to rclone", live.Path, live.AddedEpoch)
+		}
 	}
-	g.downloads.update(key, file.Object.ID, 1, time.Time{})
-	err := send()
-	var expiresAt time.Time
-	if err != nil {
-		expiresAt = time.Now().Add(resumeTimeout)
-	}
-	g.downloads.update(key, file.Object.ID, -1, expiresAt)
-	return err
+	return w.Writer.Write(data)
 }

@@ -1,63 +1,171 @@
 package gateway
 
 import (
+	"bytes"
+	"io"
 	"net/http"
-	"net/netip"
+	"net/url"
+	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/knownissue"
 )
 
 const wgetAgent, rcloneAgent = "Wget/1.21.3", "rclone/v1.60.1"
 
+// followRedirect returns the target, on the same server, to which a GET of target is redirected.
+func (s *testServer) followRedirect(target string, headers ...string) string {
+	s.t.Helper()
+	response := s.fetch("GET", target, headers...)
+	base, baseErr := url.Parse(target)
+	location, err := url.Parse(response.header.Get("Location"))
+	if response.status != http.StatusFound || baseErr != nil || err != nil {
+		s.t.Fatalf("GET %s = %d with %v, expected a redirect", target, response.status, response.header)
+	}
+	return base.ResolveReference(location).RequestURI()
+}
+
 func TestAutomaticResumeNeverContinuesAnotherVersion(t *testing.T) {
+	catalog := newFakeCatalog()
+	server := startServer(t, catalog)
+	address := startServer(t, catalog, func(config *Config) { config.Selector = fixedSelector(server.URL) })
+	publish(catalog, "f", []byte("first"), server)
+	second := publish(catalog, "f", []byte("second"), server)
+	publish(catalog, "unreplaced", []byte("only"), server)
 	for _, agent := range []string{wgetAgent, rcloneAgent} {
-		catalog := newFakeCatalog()
-		server := startServer(t, catalog)
-		expectStatus := func(target string, expected int, headers ...string) {
-			t.Helper()
-			if actual := server.fetch("GET", target, append([]string{"User-Agent", agent}, headers...)...).status; actual != expected {
-				t.Errorf("agent=%s GET %s headers=%q: status=%d, expected %d", agent, target, headers, actual, expected)
+		for _, test := range []struct {
+			target    string
+			headers   []string
+			isRefused bool
+		}{
+			{"/files/f", []string{"Range", "bytes=3-"}, true},
+			{"/files/f", []string{"Range", "bytes=3-5"}, true},
+			{"/files/f", []string{"Range", "bytes=100-"}, true}, // wget takes 416 for a complete file.
+			{"/files/f", nil, false},
+			{"/files/f", []string{"Range", "bytes=0-2"}, false},
+			{"/files/f", []string{"Range", "bytes=3-", "If-Range", `"` + second.ID.String() + `"`}, false},
+			{"/epochs/2/files/f", []string{"Range", "bytes=3-"}, false},
+			{"/files/unreplaced", []string{"Range", "bytes=3-"}, false},
+		} {
+			for _, current := range []*testServer{server, address} {
+				status := current.fetch("GET", test.target, append([]string{"User-Agent", agent}, test.headers...)...).status
+				if (status == http.StatusPreconditionFailed) != test.isRefused || (status >= http.StatusBadRequest) != test.isRefused {
+					t.Errorf("agent=%s GET %s headers=%q: status=%d, expected isRefused=%t", agent, test.target, test.headers, status, test.isRefused)
+				}
 			}
 		}
-		publish(catalog, "f", generateData(32<<20), server) // A socket's buffers hold less.
-		client := server.dialFrom("127.0.0.1")
-		client.requestHeader("/files/f HTTP/1.1\r\nUser-Agent: "+agent+"\r\nX-Ignored:", http.StatusOK)
-		second := publish(catalog, "f", []byte("second"), server)
-		expectStatus("/files/f", http.StatusPreconditionFailed, "Range", "bytes=3-")
-		_ = client.Close()
-		expectStatus("/files/f", http.StatusPreconditionFailed, "Range", "bytes=3-5")
-		expectStatus("/files/f", http.StatusPreconditionFailed, "Range", "bytes=100-") // wget takes 416 for a complete file.
-		expectStatus("/epochs/2/files/f", http.StatusPartialContent, "Range", "bytes=3-")
-		if actual := server.fetch("GET", "/files/f", "Range", "bytes=3-").status; actual != http.StatusPartialContent {
-			t.Errorf("another program: status=%d, expected 206", actual)
-		}
-		expectStatus("/files/f", http.StatusPartialContent, "Range", "bytes=3-", "If-Range", `"`+second.ID.String()+`"`)
-		expectStatus("/files/f", http.StatusOK)
-		expectStatus("/files/f", http.StatusPreconditionFailed, "Range", "bytes=3-") // The complete response may have been another process's.
+	}
+	if actual := server.fetch("GET", "/files/f", "Range", "bytes=3-").status; actual != http.StatusPartialContent {
+		t.Errorf("another program: status=%d, expected 206", actual)
 	}
 }
 
-func TestResumeIsAcceptedUnlessAnotherVersionIsUnfinished(t *testing.T) {
+// rclone may also join two versions by such a range, which the threat model lists as a limit.
+func TestRangeIsAcceptedAfterTheRefusalPeriod(t *testing.T) {
 	catalog := newFakeCatalog()
 	server := startServer(t, catalog)
-	first := publish(catalog, "f", []byte("first"), server)
-	key := downloadKey{client: netip.MustParseAddr("127.0.0.1"), path: "f"}
-	server.gateway.downloads.update(key, first.ID, 1, time.Time{})
-	for _, version := range []string{"the same version", "after a complete response", "after the timeout"} {
-		switch version {
-		case "after a complete response":
-			server.gateway.downloads.update(key, first.ID, -1, time.Time{})
-		case "after the timeout":
-			server.gateway.downloads.entries.Add(key, map[content.ID]unfinishedVersion{first.ID: {expiresAt: time.Now().Add(-time.Second)}})
+	publish(catalog, "f", []byte("first"), server)
+	for _, age := range []time.Duration{resumeRefusalPeriod, -2 * resumeRefusalPeriod} {
+		publish(catalog, "f", []byte("second"), server)
+		catalog.editFile("f", func(file *File) { file.AddedUnix = time.Now().Add(-age).Unix() })
+		if actual := server.fetch("GET", "/files/f", "User-Agent", rcloneAgent, "Range", "bytes=3-"); string(actual.body) != "ond" {
+			t.Errorf("age=%v: status=%d body=%q, expected the range", age, actual.status, actual.body)
 		}
-		if actual := server.fetch("GET", "/files/f", "User-Agent", wgetAgent, "Range", "bytes=3-4").status; actual != http.StatusPartialContent {
-			t.Errorf("%s: status=%d, expected 206", version, actual)
+	}
+}
+
+func TestWgetResumesItsOwnVersionAtTheTargetOfItsRedirect(t *testing.T) {
+	catalog := newFakeCatalog()
+	server := startServer(t, catalog, func(config *Config) { config.PublicURL = "http://example.org/prefix" })
+	publish(catalog, "d/a?b", []byte("first"), server)
+	for target, expected := range map[string]string{
+		"/files/d/a%3Fb": "/epochs/1/files/d/a%3Fb", "/prefix/files/d/a%3Fb?x": "/prefix/epochs/1/files/d/a%3Fb",
+	} {
+		if actual := server.followRedirect(target, "User-Agent", wgetAgent); actual != expected {
+			t.Errorf("GET %s is redirected to %q, expected %q", target, actual, expected)
 		}
-		server.expectStatus("/files/", http.StatusOK) // It uses the same connection, so the earlier handler has returned.
-		publish(catalog, "f", []byte(version), server)
+	}
+	publish(catalog, "d/a?b", []byte("second"), server)
+	if actual := server.fetch("GET", "/epochs/1/files/d/a%3Fb", "User-Agent", wgetAgent, "Range", "bytes=3-"); string(actual.body) != "st" {
+		t.Errorf("status=%d body=%q, expected the end of the first version", actual.status, actual.body)
+	}
+}
+
+func TestLongResponseToRcloneEndsWithinTheRefusalPeriod(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		catalog := newFakeCatalog()
+		object := catalog.commit("f", []byte("first"))
+		writer := &liveVersionWriter{Writer: io.Discard, ctx: t.Context(), catalog: catalog, path: "f", object: object, checkedAt: time.Now()}
+		for _, live := range []string{"first", "second"} {
+			catalog.commit("f", []byte(live))
+			time.Sleep(resumeRefusalPeriod / 2)
+			if _, err := writer.Write([]byte{1}); (err == nil) != (live == "first") {
+				t.Errorf("live=%q: error=%v, expected one only for other content", live, err)
+			}
+		}
+	})
+}
+
+// startDownload reads the header of a response with path "f", and closes the connection.
+func startDownload(server *testServer, agent string) (resumeTarget string) {
+	resumeTarget = "/files/f"
+	if agent == wgetAgent {
+		resumeTarget = server.followRedirect(resumeTarget, "User-Agent", agent)
+	}
+	client := server.dialFrom("127.0.0.1")
+	client.requestHeader(resumeTarget+" HTTP/1.1\r\nUser-Agent: "+agent+"\r\nX-Ignored:", http.StatusOK)
+	_ = client.Close()
+	return resumeTarget
+}
+
+// expectNoJoin resumes a download of first, both where the program does so by itself and at the original URL.
+func expectNoJoin(server *testServer, agent, resumeTarget string, first []byte) {
+	server.t.Helper()
+	for _, target := range []string{resumeTarget, "/files/f"} {
+		actual := server.fetch("GET", target, "User-Agent", agent, "Range", "bytes=3-")
+		if actual.status != http.StatusPreconditionFailed && (len(actual.body) == 0 || !bytes.HasPrefix(first[3:], actual.body)) {
+			server.t.Errorf("agent=%s GET %s: status=%d body=%.20q, expected 412 or bytes of the first version", agent, target, actual.status, actual.body)
+		}
+	}
+}
+
+func TestResumeAfterARestartContinuesAnotherVersion(t *testing.T) {
+	for _, agent := range []string{wgetAgent, rcloneAgent} {
+		catalog, first := newFakeCatalog(), generateData(32<<20) // A socket's buffers hold less.
+		server, restarted := startServer(t, catalog), startServer(t, catalog)
+		publish(catalog, "f", first, server, restarted)
+		resumeTarget := startDownload(server, agent)
+		server.stop()
+		publish(catalog, "f", []byte("second"), restarted)
+		expectNoJoin(restarted, agent, resumeTarget, first)
+	}
+}
+
+// The response fits the socket's buffers, so the server's writes succeed although the client reads none of it.
+func TestResumeOfABufferedResponseContinuesAnotherVersion(t *testing.T) {
+	for _, agent := range []string{wgetAgent, rcloneAgent} {
+		catalog, first := newFakeCatalog(), []byte("first")
+		server := startServer(t, catalog)
+		publish(catalog, "f", first, server)
+		resumeTarget := startDownload(server, agent)
+		publish(catalog, "f", []byte("second"), server)
+		expectNoJoin(server, agent, resumeTarget, first)
+	}
+}
+
+func TestCacheHasNoResponseForWgetOrRclone(t *testing.T) {
+	catalog := newFakeCatalog()
+	server := startServer(t, catalog)
+	publish(catalog, "f", []byte("first"), server)
+	for _, target := range []string{"/epochs/1/files/f", "/files/"} {
+		for agent, isStorable := range map[string]bool{wgetAgent: false, rcloneAgent: false, "curl/8": true} {
+			header := server.fetch("GET", target, "User-Agent", agent).header
+			if header.Get("Vary") != "User-Agent" || strings.Contains(header.Get("Cache-Control"), "no-store") == isStorable {
+				t.Errorf("agent=%s GET %s: header=%v, expected Vary and isStorable=%t", agent, target, header, isStorable)
+			}
+		}
 	}
 }
 
@@ -66,7 +174,8 @@ func TestLaterDateDoesNotValidateACopyOfWget(t *testing.T) {
 	server := startServer(t, catalog)
 	publish(catalog, "f", []byte("first"), server)
 	exactDate := server.fetch("HEAD", "/files/f").header.Get("Last-Modified")
-	actual := server.fetch("GET", "/files/f", "User-Agent", wgetAgent, "If-Modified-Since", time.Now().UTC().Format(http.TimeFormat))
+	headers := []string{"User-Agent", wgetAgent, "If-Modified-Since", time.Now().UTC().Format(http.TimeFormat)}
+	actual := server.fetch("GET", server.followRedirect("/files/f", headers...), headers...)
 	if string(actual.body) != "first" || actual.header.Get("Last-Modified") != exactDate {
 		t.Errorf("status=%d header=%v, expected the body with Last-Modified=%q", actual.status, actual.header, exactDate)
 	}
@@ -75,46 +184,10 @@ func TestLaterDateDoesNotValidateACopyOfWget(t *testing.T) {
 	}
 }
 
-func TestKnownIssueResumeAfterARestartContinuesAnotherVersion(t *testing.T) {
-	catalog := newFakeCatalog()
-	server := startServer(t, catalog)
-	publish(catalog, "f", generateData(32<<20), server)
-	client := server.dialFrom("127.0.0.1")
-	client.requestHeader("/files/f HTTP/1.1\r\nUser-Agent: "+wgetAgent+"\r\nX-Ignored:", http.StatusOK)
-	_ = client.Close()
-	restarted := startServer(t, catalog)
-	publish(catalog, "f", []byte("second"), restarted)
-	status := restarted.fetch("GET", "/files/f", "User-Agent", wgetAgent, "Range", "bytes=3-").status
-	if status != http.StatusPartialContent && status != http.StatusPreconditionFailed {
-		t.Fatalf("status=%d, expected 206 or 412", status)
-	}
-	knownissue.ExpectFailure(t, status == http.StatusPreconditionFailed, "the resumed download of the first version got status=%d", status)
-}
-
-// The response fits the socket's buffers, so the server's writes succeed although the client reads none of it.
-func TestKnownIssueResumeOfABufferedResponseContinuesAnotherVersion(t *testing.T) {
+func TestKnownIssueReplacementBlocksRangesOfRclone(t *testing.T) {
 	catalog := newFakeCatalog()
 	server := startServer(t, catalog)
 	publish(catalog, "f", []byte("first"), server)
-	client := server.dialFrom("127.0.0.1")
-	client.requestHeader("/files/f HTTP/1.1\r\nUser-Agent: "+wgetAgent+"\r\nX-Ignored:", http.StatusOK)
-	waitUntil(t, "the response is written", func() bool { return server.gateway.downloads.entries.Len() == 0 })
-	_ = client.Close()
-	publish(catalog, "f", []byte("second"), server)
-	status := server.fetch("GET", "/files/f", "User-Agent", wgetAgent, "Range", "bytes=3-").status
-	if status != http.StatusPartialContent && status != http.StatusPreconditionFailed {
-		t.Fatalf("status=%d, expected 206 or 412", status)
-	}
-	knownissue.ExpectFailure(t, status == http.StatusPreconditionFailed, "the resumed download of the first version got status=%d", status)
-}
-
-func TestKnownIssueInterruptedRcloneBlocksRangesOfTheNextVersion(t *testing.T) {
-	catalog := newFakeCatalog()
-	server := startServer(t, catalog)
-	publish(catalog, "f", generateData(32<<20), server)
-	client := server.dialFrom("127.0.0.1")
-	client.requestHeader("/files/f HTTP/1.1\r\nUser-Agent: "+rcloneAgent+"\r\nX-Ignored:", http.StatusOK)
-	_ = client.Close()
 	publish(catalog, "f", []byte("second"), server)
 	if status := server.fetch("GET", "/files/f", "User-Agent", rcloneAgent, "Range", "bytes=0-2").status; status != http.StatusPartialContent {
 		t.Fatalf("the first range: status=%d, expected 206", status)
@@ -128,6 +201,6 @@ func TestKnownIssueWgetIsSentACopyWithALaterDateAgain(t *testing.T) {
 	server := startServer(t, catalog)
 	publish(catalog, "f", []byte("unchanged"), server)
 	server.expectStatus("/files/f", http.StatusOK)
-	actual := server.fetch("GET", "/files/f", "User-Agent", wgetAgent, "If-Modified-Since", time.Now().UTC().Format(http.TimeFormat))
+	actual := server.fetch("GET", "/epochs/1/files/f", "User-Agent", wgetAgent, "If-Modified-Since", time.Now().UTC().Format(http.TimeFormat))
 	knownissue.ExpectFailure(t, len(actual.body) == 0, "status=%d body=%q for a complete copy", actual.status, actual.body)
 }

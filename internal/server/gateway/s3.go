@@ -8,14 +8,13 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"time"
 )
 
 // bucketName is the only bucket, so that a path-style S3 URL is the file's ordinary URL.
 const bucketName = "files"
 
 var (
-	// s3Headers identify an S3 client. The AWS SDKs send the first in anonymous requests too.
-	s3Headers = []string{"Amz-Sdk-Invocation-Id", "X-Amz-Content-Sha256", "X-Amz-Date"}
 	// bucketParameters identify an S3 request for the bucket, whatever its header.
 	bucketParameters = []string{
 		"list-type", "prefix", "delimiter", "marker", "max-keys", "encoding-type", "start-after", "continuation-token", "fetch-owner", "location",
@@ -27,10 +26,6 @@ var (
 	}
 )
 
-func (r *request) hasS3Header() bool {
-	return slices.ContainsFunc(s3Headers, func(name string) bool { return r.requestHeader(name) != "" })
-}
-
 // isS3 reports whether the client expects the responses of S3 where those differ from a web server's.
 func (r *request) isS3() bool {
 	for parameter := range strings.SplitSeq(r.rawQuery, "&") {
@@ -38,7 +33,7 @@ func (r *request) isS3() bool {
 			return true
 		}
 	}
-	return r.hasS3Header()
+	return r.isS3Client
 }
 
 // parseS3Query refuses a parameter that selects another operation, such as ?acl or ?versions.
@@ -54,6 +49,33 @@ func parseS3Query(rawQuery string, supportedNames []string) (url.Values, error) 
 		}
 	}
 	return parameters, nil
+}
+
+// s3ServiceRoute has every path of an S3 client that no other route has.
+var s3ServiceRoute = route{"", func(g *Gateway, r *request, path string) error {
+	return serveS3Service(r, strings.TrimPrefix(path, g.pathPrefix))
+}}
+
+// serveS3Service serves ListBuckets at the root of an endpoint. Any other path names an unknown bucket.
+func serveS3Service(r *request, path string) error {
+	if name, _, _ := strings.Cut(strings.TrimPrefix(path, "/"), "/"); name != "" {
+		r.writeS3Error(http.StatusNotFound, "NoSuchBucket", fmt.Sprintf("bucket=%.80q does not exist: the only bucket is %q, with path-style addressing", name, bucketName))
+		return nil
+	}
+	parameters, err := parseS3Query(r.rawQuery, []string{"max-buckets", "prefix"})
+	if err != nil {
+		return err
+	}
+	type bucket struct{ Name, CreationDate string }
+	var buckets []bucket
+	if strings.HasPrefix(bucketName, parameters.Get("prefix")) {
+		buckets = []bucket{{bucketName, time.Unix(0, 0).UTC().Format(s3TimeFormat)}}
+	}
+	return r.writeXML(http.StatusOK, struct {
+		XMLName xml.Name `xml:"http://s3.amazonaws.com/doc/2006-03-01/ ListAllMyBucketsResult"`
+		Owner   struct{ ID, DisplayName string }
+		Buckets []bucket `xml:"Buckets>Bucket"`
+	}{Buckets: buckets})
 }
 
 // serveS3Object serves GetObject and HeadObject. A key is exact, and a directory is not an object.
@@ -86,8 +108,11 @@ func (g *Gateway) serveBucket(r *request, epoch uint64) error {
 	return g.serveS3Listing(r, parameters, epoch)
 }
 
-func (r *request) writeS3Error(status int, message string) {
-	code := cmp.Or(s3ErrorCodes[status], strings.ReplaceAll(http.StatusText(status), " ", ""))
+func findS3ErrorCode(status int) string {
+	return cmp.Or(s3ErrorCodes[status], strings.ReplaceAll(http.StatusText(status), " ", ""))
+}
+
+func (r *request) writeS3Error(status int, code, message string) {
 	_ = r.writeXML(status, struct { // After a failure, the server closes the connection.
 		XMLName       xml.Name `xml:"Error"`
 		Code, Message string

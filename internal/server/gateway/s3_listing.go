@@ -25,8 +25,7 @@ const (
 	smallPageKeyCount = 48
 	// tokenEpochBytes is the size of the epoch that precedes the last key in a continuation token.
 	tokenEpochBytes = 8
-	// markerSeparator lies between the last key and the epoch in NextMarker. No key has two successive slashes. The tab is
-	// the first character that XML permits, so a server of 420af68, which takes the marker for a key, continues after the last key.
+	// markerSeparator lies between the last key and the epoch in NextMarker. No key has two successive slashes.
 	markerSeparator = "\t//"
 	s3TimeFormat    = "2006-01-02T15:04:05.000Z"
 )
@@ -227,9 +226,12 @@ func (g *Gateway) addKey(ctx context.Context, page *listBucketResult, key string
 		page.CommonPrefixes = append(page.CommonPrefixes, s3Prefix{encodedKey})
 		return nil
 	}
-	// Clients compare this date with their copy's, so it is that of Last-Modified.
-	date, err := g.findDate(ctx, entry.File, ByPath)
-	modified := time.Unix(min(date.unixSeconds, time.Now().Unix()), 0).UTC()
+	var date versionDate
+	var err error
+	if entry.File.AddedUnix == 0 { // Only then does the S3 date depend on earlier versions.
+		date, err = g.findDate(ctx, entry.File, ByPath)
+	}
+	modified := time.Unix(computeS3Date(entry.File, date, time.Now()), 0).UTC()
 	page.Contents = append(page.Contents, s3Object{
 		Key: encodedKey, LastModified: modified.Format(s3TimeFormat), ETag: formatEntityTag(entry.File),
 		Size: entry.File.Object.Size, StorageClass: "STANDARD",

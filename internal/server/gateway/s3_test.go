@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"pgregory.net/rapid"
 
@@ -126,4 +127,73 @@ func TestS3RefusesWhatItCannotListExactly(t *testing.T) {
 	}
 	catalog.isIsolated.Store(true)
 	server.expectStatus("/files?prefix=absent", http.StatusServiceUnavailable)
+}
+
+const s5cmdAgent = "aws-sdk-go/1.44.298 (go1.24; linux; amd64)"
+
+func TestS3ClientGetsNoWebPage(t *testing.T) {
+	catalog := newFakeCatalog()
+	catalog.commit("d/f", []byte("f"))
+	server := startServer(t, catalog, func(config *Config) {
+		config.PublicURL = "http://example.org/prefix"
+		config.Fallback = http.HandlerFunc(func(http.ResponseWriter, *http.Request) {})
+	})
+	for _, agent := range []string{s5cmdAgent, "MinIO (linux; amd64) minio-go/v7.0.90"} {
+		for target, expected := range map[string]string{
+			"/": "<Name>files</Name>", "/prefix": "<Name>files</Name>", "/epochs/1": "<Name>files</Name>", "/epochs/1/": "<Name>files</Name>",
+			"/?prefix=other": "<Buckets></Buckets>", "/?acl": "NotImplemented", "/files?versions": "NotImplemented", "/files/d/f?tagging": "NotImplemented",
+			"/files/d": "NoSuchKey", "/files/d/": "NoSuchKey", "/epochs/1/files/d": "NoSuchKey",
+			"/dashboard/files": "NoSuchBucket", "/other?list-type=2": "NoSuchBucket", "/epochs/1/other": "NoSuchBucket",
+		} {
+			actual := server.fetch("GET", target, "User-Agent", agent)
+			if !strings.Contains(string(actual.body), expected) || (actual.status == http.StatusOK) != strings.HasPrefix(expected, "<") {
+				t.Errorf("agent=%q GET %s = %d %q, expected %q", agent, target, actual.status, actual.body, expected)
+			}
+		}
+		if actual := server.fetch("PUT", "/new", "User-Agent", agent).status; actual != http.StatusMethodNotAllowed {
+			t.Errorf("agent=%q CreateBucket: status=%d, expected 405", agent, actual)
+		}
+	}
+}
+
+func TestEntityTagNeedsNoQuotes(t *testing.T) {
+	catalog := newFakeCatalog()
+	server := startServer(t, catalog)
+	tag := publish(catalog, "f", []byte("first"), server).ID.String()
+	for name, expected := range map[string][2]int{
+		"If-Match":      {http.StatusPartialContent, http.StatusPreconditionFailed},
+		"If-None-Match": {http.StatusNotModified, http.StatusPartialContent},
+		"If-Range":      {http.StatusPartialContent, http.StatusOK},
+	} {
+		for index, value := range []string{tag, tag[1:]} {
+			if actual := server.fetch("GET", "/files/f", name, value, "Range", "bytes=1-").status; actual != expected[index] {
+				t.Errorf("%s: %s: status=%d, expected %d", name, value, actual, expected[index])
+			}
+		}
+	}
+}
+
+func TestS3DateIsThatOfTheUpload(t *testing.T) {
+	catalog := newFakeCatalog()
+	server := startServer(t, catalog)
+	publish(catalog, "f", []byte("first"), server)
+	publish(catalog, "f", []byte("other"), server)
+	const versionUnix, addedUnix = testModifiedUnix + 2, testModifiedUnix + 1000
+	for current, expectedUnix := range map[int64]int64{0: versionUnix, addedUnix: addedUnix + visibilityDelaySeconds} {
+		catalog.editFile("f", func(file *File) { file.AddedUnix = current })
+		expected := time.Unix(expectedUnix, 0).UTC()
+		_, page := server.fetchKeys(url.Values{"list-type": {"2"}})
+		header := server.fetch("HEAD", "/files/f", "User-Agent", s5cmdAgent).header
+		if page.Contents[0].LastModified != expected.Format(s3TimeFormat) || header.Get("Last-Modified") != expected.Format(http.TimeFormat) {
+			t.Errorf("addedUnix=%d: listed=%v header=%v, expected %v", current, page.Contents, header, expected)
+		}
+		if actual := header.Get("X-Amz-Meta-Mtime"); current != 0 && actual != strconv.Itoa(versionUnix) {
+			t.Errorf("mtime=%q, expected %d", actual, versionUnix)
+		}
+		// The previous version may have been uploaded in the same second.
+		actual := server.fetch("GET", "/files/f", "User-Agent", s5cmdAgent, "If-Modified-Since", expected.Format(http.TimeFormat))
+		if current != 0 && string(actual.body) != "other" {
+			t.Errorf("status=%d for the date of the upload, expected the body", actual.status)
+		}
+	}
 }

@@ -3,14 +3,13 @@ package gateway
 import (
 	"errors"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
 
 // resolveUnlisted decides on a read of an object that the local manifest lacks. Either an epoch that
 // this server has yet to receive certifies it, or it is an upload, which only a publisher may read.
 func (g *Gateway) resolveUnlisted(r *request, query *download.ObjectQuery, credential credential) (File, error) {
-	if credential.isPublisher || g.mayBeUnsignedSpotCheck(query) {
+	if credential.isPublisher {
 		return File{Object: query.Object}, nil
 	}
 	if !g.hasLocalCopy(query.Object) {
@@ -21,9 +20,4 @@ func (g *Gateway) resolveUnlisted(r *request, query *download.ObjectQuery, crede
 		return File{}, errNotHeld
 	}
 	return file, err
-}
-
-func (g *Gateway) mayBeUnsignedSpotCheck(query *download.ObjectQuery) bool {
-	isAllowed := g.config.AllowsUnsignedSpotChecks
-	return isAllowed != nil && query.Span.Length <= content.GroupSize && isAllowed()
 }

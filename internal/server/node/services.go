@@ -277,7 +277,7 @@ func (n *node) buildGateway(s *Services) (err error) {
 			Directory: filepath.Join(n.config.DataDirectory, "cache"), CapacityBytes: int64(n.config.Cache.Size),
 			GetSpareBytes: s.Holdings.SpareBytes, HasSpareInodes: s.Holdings.HasSpareInodes,
 		},
-		Inbound: s.inbound, AllowsUnsignedSpotChecks: func() bool { return !s.Ledger.Current().Members.HasFormat(2) },
+		Inbound: s.inbound,
 		Fallback: refuseUntilReady(routes, s.Catchup.Ready()), TLS: s.publicTLS.TLS, Logger: n.logger, Metrics: s.metrics,
 		Deliveries: s.Auditor.Deliveries(), TrustedProxies: trustedProxies, RedirectAtCap: n.config.Public.RedirectAtCap,
 		IsClaimant: func(server signing.PublicKey, id content.ID) bool {

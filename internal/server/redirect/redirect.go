@@ -164,7 +164,6 @@ func (s *Selector) refreshArchiveFile(ctx context.Context, audited *client.Audit
 
 // ServeArchiveFile sends an archive file that names verified servers.
 func (s *Selector) ServeArchiveFile(writer http.ResponseWriter, _ *http.Request) {
-	writer.Header().Set("Access-Control-Allow-Origin", "*")
 	writer.Header().Set("Cache-Control", "no-store")
 	data := s.archiveFile.Load()
 	if data == nil {

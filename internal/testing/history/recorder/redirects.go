@@ -68,7 +68,7 @@ func (r *recorder) readRedirect(ctx context.Context, address string, file versio
 		return
 	}
 	redirect := history.Redirect{Server: slices.IndexFunc(r.state.Servers, func(server testnet.Server) bool {
-		return strings.HasPrefix(location, server.PublicURL+"/blake3/"+file.blake3)
+		return strings.HasPrefix(location, server.PublicURL+"/version/"+file.blake3)
 	})}
 	if redirect.Server == -1 {
 		redirect.Location = location
