@@ -279,6 +279,11 @@ func (s State) computeResult(sorted []candidate, written writeSet, members *memb
 		}
 		entries, members = append(entries, purged...), applyCancellation(members, member.Change)
 	}
+	for index := range entries {
+		if entry := &entries[index]; entry.AddedEpoch == s.nextEpoch() && entry.AddedBy != 0 {
+			entry.AddedUnix = unixMilli / 1000
+		}
+	}
 	delta, err := s.Tree.Update(entries)
 	if err != nil {
 		return nil, err
