@@ -145,7 +145,7 @@ func (n *node) buildStorage(s *Services) (err error) {
 			}
 			return s.catalog.FindNewerPurges(ctx, state)
 		},
-		FindCertificate: s.Catchup.Certificate, HasUnlinkedLostFiles: n.hasUnreportedLedger,
+		HasAbandonedLedger: n.hasUnreportedLedger,
 		Ready: s.Catchup.Ready(), Inbound: s.inbound, FileSystem: n.options.ObjectFileSystem, Logger: n.logger, Metrics: s.metrics,
 	})
 	if err != nil {

@@ -67,7 +67,7 @@ func (s *Service) AdoptAndReport(ctx context.Context) (AdoptStatus, error) {
 	defer s.withLock(func() { s.adoptStatus.IsRunning = false })
 	defer s.requestReclaimScan()
 	err := s.store.Adopt(ctx, s.config.AdoptDirectories, objectstore.AdoptHooks{
-		IsExpired:       s.isExpired,
+		IsExpired:       s.collector.isExpired,
 		OnLink:          s.recordLink,
 		OnRestoredLinks: s.deleteRestoredLinks,
 		OnUnlink: func(id content.ID) error {
@@ -99,7 +99,7 @@ func (s *Service) deleteRestoredLinks(ids []content.ID) error {
 		return !isSelected
 	})
 	defer s.updateFull()
-	return s.remove(ids, isUnrelated)
+	return s.collector.remove(ids, isUnrelated)
 }
 
 // checkAdopted refuses an adopted file that the archive does not have, or that has become a link

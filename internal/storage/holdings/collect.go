@@ -3,11 +3,21 @@ package holdings
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 )
+
+// collector deletes orphans, retired objects after their retention, and purged objects.
+type collector struct {
+	*environment
+	// afterRemoval takes the results of each deletion in the store.
+	afterRemoval func(removed []content.ID, err error) error
+	// purgedRevision is the admin revision whose purges have all been carried out, or 0.
+	purgedRevision atomic.Uint64
+}
 
 // runCollector deletes orphans and purged objects, and watches the free space.
 func (s *Service) runCollector(ctx context.Context) {
@@ -16,11 +26,10 @@ func (s *Service) runCollector(ctx context.Context) {
 	ready := s.config.Ready
 	for {
 		s.logFailure("measure free space", s.store.RefreshSpace())
-		if s.config.HasUnlinkedLostFiles == nil || !s.config.HasUnlinkedLostFiles() {
-			s.logFailure("delete orphans", s.afterRemoval(s.store.ExpirePins(s.getLedgerEpoch(), s.isDisposable)))
-		}
+		s.logFailure("end decided pins", s.pins.endDecidedPins())
+		s.logFailure("delete orphans", s.collector.deleteOrphans())
 		s.suspended.abortIf(s.isAbandoned)
-		s.collectPurges(ctx)
+		s.collector.collectPurges(ctx)
 		s.logFailure("list quarantined objects", s.findQuarantined())
 		s.checkAccess()
 		s.store.ShrinkCache()
@@ -36,77 +45,60 @@ func (s *Service) runCollector(ctx context.Context) {
 	}
 }
 
-// isCaughtUp is false while the ledger may be older than the objects, and may lack the epoch that published one again.
-func (s *Service) isCaughtUp() bool {
-	select {
-	case <-s.config.Ready:
-		return true
-	default:
-		return s.config.Ready == nil
-	}
-}
-
-func (s *Service) waitUntilCaughtUp(ctx context.Context) error {
-	if s.isCaughtUp() {
-		return nil
-	}
-	select {
-	case <-s.config.Ready:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}
-
 // getOrphanRetention returns how long uncertified bytes are kept: the lifetime of a receipt in an idle archive.
-func (s *Service) getOrphanRetention() time.Duration {
-	return time.Duration(s.config.Policy.ValidEpochCount) * s.config.Policy.EpochInterval
+func (e *environment) getOrphanRetention() time.Duration {
+	return time.Duration(e.config.Policy.ValidEpochCount) * e.config.Policy.EpochInterval
+}
+
+// deleteOrphans releases the expired pins, and deletes the objects that only they named.
+func (c *collector) deleteOrphans() error {
+	return c.afterRemoval(c.store.ExpirePins(c.getLedgerEpoch(), c.isDisposable))
 }
 
 // isDisposable reports whether the ledger has no use for the object of an expired pin.
-func (s *Service) isDisposable(id content.ID) (bool, error) {
-	record, isKnown, err := s.config.Ledger.LookupID(id)
+func (c *collector) isDisposable(id content.ID) (bool, error) {
+	record, isKnown, err := c.config.Ledger.LookupID(id)
 	if err != nil || !isKnown {
 		return err == nil, err
 	}
-	return s.isPastRetention(record)
+	return c.isPastRetention(record)
 }
 
 // isExpired reports whether the ledger knows id and no longer needs its bytes.
-func (s *Service) isExpired(id content.ID) (bool, error) {
-	record, isKnown, err := s.config.Ledger.LookupID(id)
+func (c *collector) isExpired(id content.ID) (bool, error) {
+	record, isKnown, err := c.config.Ledger.LookupID(id)
 	if err != nil || !isKnown {
 		return false, err
 	}
-	return s.isPastRetention(record)
+	return c.isPastRetention(record)
 }
 
 // isPastRetention needs both the certified time and the local clock to have passed the period, so neither alone causes a deletion.
 // Nobody decided to retire a version that a format 1 replacement ended, so its period starts when its path is retired.
-func (s *Service) isPastRetention(record ledger.ObjectRecord) (bool, error) {
-	if !s.isCaughtUp() {
+func (c *collector) isPastRetention(record ledger.ObjectRecord) (bool, error) {
+	if !c.isCaughtUp() {
 		return false, nil
 	}
-	state := s.config.Ledger.Current()
+	state := c.config.Ledger.Current()
 	if state.FindPurgeEpoch(record) != 0 {
 		return true, nil
 	}
 	hasElapsed := func(start time.Time) bool {
-		return min(state.Header.Time().Sub(start), time.Since(start)) > state.Members.ResolvePolicy(s.config.Policy).RetentionPeriod
+		return min(state.Header.Time().Sub(start), time.Since(start)) > state.Members.ResolvePolicy(c.config.Policy).RetentionPeriod
 	}
 	if record.IsLive() || !hasElapsed(time.Unix(record.RetiredUnix, 0)) {
 		return false, nil
 	}
-	if isRestorable, err := s.config.Ledger.IsRestorable(record); err != nil || isRestorable {
+	if isRestorable, err := c.config.Ledger.IsRestorable(record); err != nil || isRestorable {
 		return false, err
 	}
-	start, err := s.config.Ledger.FindRetentionStart(record)
-	return err == nil && hasElapsed(start), err
+	start, err := c.config.Ledger.FindRetentionStart(record)
+	return err == nil && hasElapsed(start) && (c.config.HasAbandonedLedger == nil || !c.config.HasAbandonedLedger()), err
 }
 
 // remove deletes the unpinned objects among ids for which mayRemove is true.
-func (s *Service) remove(ids []content.ID, mayRemove func(content.ID) (bool, error)) error {
-	return s.afterRemoval(s.store.Remove(ids, s.getLedgerEpoch(), mayRemove))
+func (c *collector) remove(ids []content.ID, mayRemove func(content.ID) (bool, error)) error {
+	return c.afterRemoval(c.store.Remove(ids, c.getLedgerEpoch(), mayRemove))
 }
 
 // afterRemoval retracts an object that became live between the decision and the unlink.

@@ -5,7 +5,6 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
 )
 
 // RetractSurplus stops claiming an unassigned shard, ahead of [Service.DeleteRetracted]. It refuses
@@ -27,15 +26,6 @@ func (s *Service) IsRetractable(shard uint32) (isRetractable bool) {
 		isRetractable = s.claims.shards[shard]&(isOccupied|hasLinks) == isOccupied && !s.hasRecentUploadLocked(shard)
 	})
 	return isRetractable
-}
-
-// CountPins returns how often the unexpired pins name an object of each shard. It reads every pin.
-func (s *Service) CountPins() (map[uint32]int64, error) {
-	counts := map[uint32]int64{}
-	return counts, s.store.VisitPinned(s.getLedgerEpoch(), func(id content.ID, _ objectstore.PinEpochs) error {
-		counts[s.getShard(id)]++
-		return nil
-	})
 }
 
 func (s *Service) isDisplaceableLocked(shard uint32) bool {

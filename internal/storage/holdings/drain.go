@@ -99,7 +99,7 @@ func (s *Service) MeasureDrain(ctx context.Context, isHeldElsewhere func(id cont
 	state := s.config.Ledger.Current()
 	status := DrainStatus{IsDraining: s.IsDraining(), AreLinksUnknown: !state.Members.HasFormat(2), AreRefusalsUnknown: !state.Members.HasFormat(3)}
 	s.withLock(func() { status.admissionCount = s.drainReceipts.admissionCount })
-	uncertified, err := s.findUncertified(state.Header.Epoch)
+	uncertified, err := s.pins.findUncertified(state.Header.Epoch)
 	hasDamagedPin := objectstore.IsLost(err) // It could name any own copy.
 	if hasDamagedPin {
 		err = nil
@@ -118,27 +118,6 @@ func (s *Service) MeasureDrain(ctx context.Context, isHeldElsewhere func(id cont
 		return DrainStatus{}, fmt.Errorf("measure drain: %w", err)
 	}
 	return status, nil
-}
-
-// estimatePublisherEpoch returns the epoch at which a publisher asks for a receipt with lastValidEpoch.
-func (s *Service) estimatePublisherEpoch(lastValidEpoch uint64) uint64 {
-	return lastValidEpoch - min(lastValidEpoch, s.config.Policy.ValidEpochCount)
-}
-
-// findUncertified returns the objects that are pinned at epoch and are not live. It omits
-// those that were retired after their last upload, since that upload has been certified.
-func (s *Service) findUncertified(epoch uint64) (map[content.ID]bool, error) {
-	uncertified := map[content.ID]bool{}
-	return uncertified, s.store.VisitPinned(epoch, func(id content.ID, pin objectstore.PinEpochs) error {
-		if !pin.HasUploadEpoch {
-			pin.UploadEpoch = s.estimatePublisherEpoch(pin.LastValidEpoch)
-		}
-		record, isKnown, err := s.config.Ledger.LookupID(id)
-		if !isKnown || (!record.IsLive() && pin.UploadEpoch >= record.RetiredEpoch) {
-			uncertified[id] = true
-		}
-		return err
-	})
 }
 
 // measureDrainObject adds one stored object to status. isUncertified counts only for one that is not live.
@@ -161,7 +140,7 @@ func (s *Service) measureDrainObject(status *DrainStatus, id content.ID, isUncer
 	case isUncertified:
 		status.UncertifiedCount++
 	case isKnown:
-		isExpired, err := s.isPastRetention(record)
+		isExpired, err := s.collector.isPastRetention(record)
 		if !isExpired {
 			status.RetiredCount++
 		}

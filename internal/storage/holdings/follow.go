@@ -282,29 +282,6 @@ func (s *Service) scanShardAndApply(shard uint32, limit int, apply func(*claims,
 	return objects, wasCovered, nil
 }
 
-// visitLive calls visit for each live object of shard, with whether the store has it.
-func (s *Service) visitLive(shard uint32, visit func(record ledger.ObjectRecord, isPresent bool)) error {
-	if s.config.Ledger.ShardSummary(shard).FileCount == 0 {
-		return nil
-	}
-	var visitErr error
-	err := s.config.Ledger.ScanShard(shard, func(record ledger.ObjectRecord) bool {
-		if record.IsLive() {
-			var isPresent bool
-			isPresent, visitErr = s.store.Has(record.Object)
-			if visitErr == nil {
-				visit(record, isPresent)
-			}
-		}
-		return visitErr == nil
-	})
-	err = errors.Join(err, visitErr)
-	if err != nil {
-		return fmt.Errorf("scan shard=%d: %w", shard, err)
-	}
-	return nil
-}
-
 // requestReclaimScan looks for the lost files of retracted shards, which may have returned without a write of this server.
 func (s *Service) requestReclaimScan() {
 	s.withLock(func() {

@@ -1,17 +1,14 @@
 package holdings_test
 
 import (
-	"context"
 	"errors"
 	"os"
 	"path/filepath"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger/ledgertest"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 )
 
@@ -20,7 +17,6 @@ func (h *harness) replaceLedger() (ready chan struct{}) {
 	h.stop()
 	h.ledger, ready = ledgertest.Open(h.t, h.archive), make(chan struct{})
 	h.config.Ledger, h.config.Ready = h.ledger, ready
-	h.useCertificates()
 	return ready
 }
 
@@ -81,6 +77,13 @@ func TestRestartRepeatsUnfinishedScanOfChangedDirectories(t *testing.T) {
 	h.start().waitForCoverage(false, lost)
 }
 
+// startGeneration moves the ledger past every epoch of a lost history, as a recovery does.
+func (h *harness) startGeneration() {
+	for range 6 * h.config.Policy.ValidEpochCount {
+		h.ledger.Advance()
+	}
+}
+
 // purgeAfterLostHistory runs upload in epochs that a restore then loses. It publishes object and
 // another again, purges both, and returns once the collector has deleted the other.
 func (h *harness) purgeAfterLostHistory(object content.Object, offlineEpochCount uint64, upload func()) {
@@ -89,11 +92,13 @@ func (h *harness) purgeAfterLostHistory(object content.Object, offlineEpochCount
 	}
 	upload()
 	close(h.replaceLedger())
+	h.startGeneration()
 	other := h.start().publish(1, 100)[0]
 	h.stop()
 	h.certify(object)
-	h.purge(object, 2)
-	h.purge(other, 1)
+	epoch := h.ledger.Current().Header.Epoch
+	h.purge(object, epoch)
+	h.purge(other, epoch-1)
 	for range offlineEpochCount {
 		h.ledger.Advance()
 	}
@@ -149,22 +154,6 @@ type laggingLedger struct {
 
 func (l laggingLedger) Current() *ledger.State { return l.state }
 
-func (h *harness) useCertificates() {
-	source := h.ledger
-	h.config.FindCertificate = func(_ context.Context, epoch uint64) (certificate.Certificate, error) {
-		return source.Certificate(epoch)
-	}
-}
-
-// The server is offline from the restore until the archive has passed the epoch of the lost upload.
-func TestPurgeIgnoresARepublicationWhoseEpochHasAnotherHeader(t *testing.T) {
-	h := newHarness(t).start()
-	object := h.newObjects(1, 100)[0]
-	h.purgeAfterLostHistory(object, 3*h.config.Policy.ValidEpochCount, func() { h.uploadAllowingPurged(object) })
-	h.start()
-	waitUntil(t, "the object is deleted", func() bool { return !h.isStored(object) })
-}
-
 func TestRepublicationOfTheSameHistoryKeepsItsPin(t *testing.T) {
 	h := newHarness(t).start()
 	objects := h.publish(2, 100)
@@ -172,17 +161,17 @@ func TestRepublicationOfTheSameHistoryKeepsItsPin(t *testing.T) {
 	h.purge(objects[0], 1)
 	h.uploadAllowingPurged(objects[0])
 	h.ledger.Advance()
-	var searchCount atomic.Int64
-	h.config.FindCertificate = func(_ context.Context, epoch uint64) (certificate.Certificate, error) {
-		if searchCount.Add(1) == 1 {
-			return certificate.Certificate{}, ledger.ErrNotStored
-		}
-		return h.ledger.Certificate(epoch)
-	}
 	h.start()
-	waitUntil(t, "two searches have ended", func() bool { return searchCount.Load() > 2 })
 	h.purge(objects[1], 2)
 	waitUntil(t, "the other object is deleted", func() bool { return !h.isStored(objects[1]) })
 	h.stop()
 	requireEqual(t, "isStored", h.isStored(objects[0]), true)
+}
+
+// The server is offline from the restore until the archive has passed the epoch of the lost upload.
+func TestLostRepublicationDelaysAPurge(t *testing.T) {
+	h := newHarness(t).start()
+	object := h.newObjects(1, 100)[0]
+	h.purgeAfterLostHistory(object, 3*h.config.Policy.ValidEpochCount, func() { h.uploadAllowingPurged(object) })
+	requireEqual(t, "isStored", h.isStored(object), false)
 }

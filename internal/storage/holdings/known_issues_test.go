@@ -2,42 +2,12 @@ package holdings_test
 
 import (
 	"errors"
-	"os"
 	"slices"
-	"strings"
 	"testing"
-	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/knownissue"
 )
-
-// The object is certified and has enough other holders, and its receipt has not expired.
-func TestKnownIssuePinnedCopyMakesNoRoomForARepair(t *testing.T) {
-	h := newHarness(t, func(policy *membership.Policy) { policy.SurplusDelay = 10 * time.Millisecond }).start()
-	shard := h.getShard(h.publish(1, 100)[0])
-	h.SetAssignedShards(attestation.ShardSet{})
-	waitUntil(t, "the shard is retracted", func() bool { return h.RetractSurplus(shard) })
-	pinCounts, err := h.CountPins()
-	requireError(t, err, nil)
-	requireEqual(t, "pinCount", pinCounts[shard], 1)
-	isEmpty, err := h.DeleteRetracted(shard, isAlwaysSafe)
-	requireError(t, err, nil)
-	knownissue.ExpectFailure(t, isEmpty, "isEmpty=%t for a displaced shard", isEmpty)
-}
-
-// The server is offline from the restore until the archive has passed the epoch of the lost upload, whose pin is of an earlier release.
-func TestKnownIssueLostRepublicationDelaysAPurge(t *testing.T) {
-	h := newHarness(t).start()
-	object := h.newObjects(1, 100)[0]
-	h.purgeAfterLostHistory(object, 3*h.config.Policy.ValidEpochCount, func() {
-		h.uploadAllowingPurged(object)
-		path := h.listPins()[0]
-		requireError(t, os.Rename(path, path[:strings.LastIndex(path, "-")]), nil)
-	})
-	knownissue.ExpectFailure(t, !h.isStored(object), "the purged object %s is still stored", object.ID)
-}
 
 // The server lacks more new files of its claimed shards than an inventory lists, and completes another shard.
 func TestKnownIssueLaggingInventoryHidesARepairedCopy(t *testing.T) {

@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
@@ -15,50 +15,44 @@ import (
 const purgeBatchCount = 4096
 
 // deletePurged deletes every object for which a purge is in effect.
-func (s *Service) deletePurged(ctx context.Context) error {
+func (c *collector) deletePurged(ctx context.Context) error {
 	var ids []content.ID
 	var deleteErr error
-	err := s.config.Ledger.ScanPurged(func(id content.ID) bool {
+	err := c.config.Ledger.ScanPurged(func(id content.ID) bool {
 		ids = append(ids, id)
 		if len(ids) == purgeBatchCount {
-			deleteErr = cmp.Or(deleteErr, s.deletePurgedBatch(ids))
+			deleteErr = cmp.Or(deleteErr, c.deletePurgedBatch(ids))
 			ids = nil
 		}
 		return ctx.Err() == nil
 	})
-	return errors.Join(err, ctx.Err(), deleteErr, s.deletePurgedBatch(ids))
+	return errors.Join(err, ctx.Err(), deleteErr, c.deletePurgedBatch(ids))
 }
 
 // findVoidedEpoch returns the last valid epoch up to which a pin does not protect id, or 0 if no purge is in effect for it.
 // Format 2 voters do not count a receipt that may predate the purge. In format 1 a pinned object is deleted when its pin expires.
-func (s *Service) findVoidedEpoch(state *ledger.State, id content.ID) (uint64, error) {
-	record, _, err := s.config.Ledger.LookupID(id)
+func (c *collector) findVoidedEpoch(state *ledger.State, id content.ID) (uint64, error) {
+	record, _, err := c.config.Ledger.LookupID(id)
 	purgeEpoch := state.FindPurgeEpoch(record)
 	switch {
 	case err != nil || purgeEpoch == 0:
 		return 0, err
 	case state.Members.HasFormat(2):
-		return max(state.Header.Epoch, s.config.Policy.MaxReceiptEpoch(purgeEpoch-1)), nil
+		return max(state.Header.Epoch, c.config.Policy.MaxReceiptEpoch(purgeEpoch-1)), nil
 	}
 	return state.Header.Epoch, nil
 }
 
-// isReceiptVoid takes a result of findVoidedEpoch. An upload that the caught-up ledger could not have admitted yet belongs to a lost history.
-func (s *Service) isReceiptVoid(lastValidEpoch, voidedEpoch uint64) bool {
-	return lastValidEpoch <= voidedEpoch ||
-		(s.isCaughtUp() && s.config.Ledger.Current().Members.HasFormat(2) && lastValidEpoch > s.config.Policy.MaxReceiptEpoch(s.getLedgerEpoch()))
-}
-
 // deletePurgedBatch deletes those of ids for which a purge is in effect, and that no later upload has pinned.
 // Every writer calls it after its commit, so either it or the collector sees an object that a purge overtakes.
-func (s *Service) deletePurgedBatch(ids []content.ID) error {
-	state := s.config.Ledger.Current()
+func (c *collector) deletePurgedBatch(ids []content.ID) error {
+	state := c.config.Ledger.Current()
 	if state.Members.AdminRevision == 0 { // Every purge advances the revision.
 		return nil
 	}
 	idsByVoidedEpoch := map[uint64][]content.ID{}
 	for _, id := range ids {
-		if voidedEpoch, err := s.findVoidedEpoch(state, id); err != nil {
+		if voidedEpoch, err := c.findVoidedEpoch(state, id); err != nil {
 			return err
 		} else if voidedEpoch != 0 {
 			idsByVoidedEpoch[voidedEpoch] = append(idsByVoidedEpoch[voidedEpoch], id)
@@ -66,52 +60,52 @@ func (s *Service) deletePurgedBatch(ids []content.ID) error {
 	}
 	var errs []error
 	for voidedEpoch, purged := range idsByVoidedEpoch {
-		isVoid := func(pin objectstore.PinEpochs) bool { return s.isPinVoid(pin, voidedEpoch) }
-		errs = append(errs, s.afterRemoval(s.store.RemoveVoided(purged, isVoid, s.isExpired)))
+		isVoid := func(pin objectstore.PinEpochs) bool { return pin.LastValidEpoch <= voidedEpoch }
+		errs = append(errs, c.afterRemoval(c.store.RemoveVoided(purged, isVoid, c.isExpired)))
 	}
 	return errors.Join(errs...)
 }
 
 // cancelPurgedWrites deletes the temporary files of purged objects, whose commit may be hours away.
-func (s *Service) cancelPurgedWrites() error {
-	state := s.config.Ledger.Current()
+func (c *collector) cancelPurgedWrites() error {
+	state := c.config.Ledger.Current()
 	if state.Members.AdminRevision == 0 {
 		return nil
 	}
-	return s.store.CancelWrites(func(id content.ID, lastValidEpoch uint64) (bool, error) {
-		voidedEpoch, err := s.findVoidedEpoch(state, id)
-		return voidedEpoch != 0 && s.isReceiptVoid(lastValidEpoch, voidedEpoch), err
+	return c.store.CancelWrites(func(id content.ID, lastValidEpoch uint64) (bool, error) {
+		voidedEpoch, err := c.findVoidedEpoch(state, id)
+		return voidedEpoch != 0 && lastValidEpoch <= voidedEpoch, err
 	})
 }
 
 // collectPurges runs one pass of the collector. It scans every purge only after an admin change or a failure.
-func (s *Service) collectPurges(ctx context.Context) {
-	if !s.isCaughtUp() {
+func (c *collector) collectPurges(ctx context.Context) {
+	if !c.isCaughtUp() {
 		return
 	}
-	s.logFailure("cancel writes of purged objects", s.cancelPurgedWrites())
-	revision := s.config.Ledger.Current().Members.AdminRevision
-	if s.purgedRevision.Swap(revision) < revision && s.logFailure("delete purged objects", s.deletePurged(ctx)) {
-		s.purgedRevision.Store(0)
+	c.logFailure("cancel writes of purged objects", c.cancelPurgedWrites())
+	revision := c.config.Ledger.Current().Members.AdminRevision
+	if c.purgedRevision.Swap(revision) < revision && c.logFailure("delete purged objects", c.deletePurged(ctx)) {
+		c.purgedRevision.Store(0)
 	}
 }
 
 // deletePurgedWrites is deletePurgedBatch for a writer. After a failure the collector scans every purge again.
-func (s *Service) deletePurgedWrites(ids ...content.ID) {
-	if s.logFailure("delete purged objects", s.deletePurgedBatch(ids)) {
-		s.purgedRevision.Store(0)
+func (c *collector) deletePurgedWrites(ids ...content.ID) {
+	if c.logFailure("delete purged objects", c.deletePurgedBatch(ids)) {
+		c.purgedRevision.Store(0)
 	}
 }
 
 // findPurged returns the indexes of the objects for which a purge is in effect.
-func (s *Service) findPurged(objects []content.Object) ([]uint32, error) {
-	state := s.config.Ledger.Current()
+func (c *collector) findPurged(objects []content.Object) ([]uint32, error) {
+	state := c.config.Ledger.Current()
 	if !state.Members.HasFormat(2) || state.Members.AdminRevision == 0 { // Every purge advances the revision.
 		return nil, nil
 	}
 	var purged []uint32
 	for index, object := range objects {
-		record, _, err := s.config.Ledger.LookupID(object.ID)
+		record, _, err := c.config.Ledger.LookupID(object.ID)
 		if err != nil {
 			return nil, err
 		}
@@ -123,38 +117,28 @@ func (s *Service) findPurged(objects []content.Object) ([]uint32, error) {
 }
 
 // runUncommittedPurges is separate from the collector, since its searches wait for peers.
-func (s *Service) runUncommittedPurges(ctx context.Context) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(s.config.Policy.AttestationInterval):
-		}
-		if s.config.FindCertificate != nil && s.isCaughtUp() {
-			s.findLostPins(ctx)
-		}
-		if s.config.FindUncommittedPurges != nil {
-			s.logFailure("delete purged objects ahead of the ledger", s.deleteUncommittedPurges(ctx))
-		}
+func (c *collector) runUncommittedPurges(ctx context.Context) {
+	for c.config.FindUncommittedPurges != nil && wakeup.Sleep(ctx, c.config.Policy.AttestationInterval) == nil {
+		c.logFailure("delete purged objects ahead of the ledger", c.deleteUncommittedPurges(ctx))
 	}
 }
 
 // deleteUncommittedPurges applies the purges of epochs for which the ledger has no space. Every receipt
 // that this server has signed predates those purges, so no voter counts it.
-func (s *Service) deleteUncommittedPurges(ctx context.Context) error {
-	state := s.config.Ledger.Current()
-	purgeEpochs, err := s.config.FindUncommittedPurges(ctx, state)
+func (c *collector) deleteUncommittedPurges(ctx context.Context) error {
+	state := c.config.Ledger.Current()
+	purgeEpochs, err := c.config.FindUncommittedPurges(ctx, state)
 	idsByPurgeEpoch := map[uint64][]content.ID{}
 	for id, purgeEpoch := range purgeEpochs {
 		idsByPurgeEpoch[purgeEpoch] = append(idsByPurgeEpoch[purgeEpoch], id)
 	}
 	// A ledger that has advanced may have an epoch that published the object again.
-	isLedgerUnchanged := func(content.ID) (bool, error) { return s.config.Ledger.Current() == state, nil }
+	isLedgerUnchanged := func(content.ID) (bool, error) { return c.config.Ledger.Current() == state, nil }
 	for purgeEpoch, ids := range idsByPurgeEpoch {
 		isVoid := func(pin objectstore.PinEpochs) bool {
-			return pin.LastValidEpoch < s.config.Policy.MaxReceiptEpoch(purgeEpoch)
+			return pin.LastValidEpoch < c.config.Policy.MaxReceiptEpoch(purgeEpoch)
 		}
-		err = errors.Join(err, s.afterRemoval(s.store.RemoveVoided(ids, isVoid, isLedgerUnchanged)))
+		err = errors.Join(err, c.afterRemoval(c.store.RemoveVoided(ids, isVoid, isLedgerUnchanged)))
 	}
 	return err
 }

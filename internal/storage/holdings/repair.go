@@ -146,7 +146,7 @@ func (s *Service) mustRepairInPlace(object content.Object) bool {
 }
 
 func (s *Service) repairInPlace(object content.Object, source io.Reader) error {
-	defer s.deletePurgedWrites(object.ID)
+	defer s.collector.deletePurgedWrites(object.ID)
 	if err := s.store.RepairInPlace(object, source); err != nil {
 		return err
 	}
@@ -204,7 +204,7 @@ func (w *writer) addStored(object content.Object) (isStored bool, err error) {
 func (w *writer) commit() error {
 	ids, byteCount, s := w.ids, w.byteCount, w.service
 	w.ids, w.byteCount = nil, 0
-	defer s.deletePurgedWrites(ids...) // A failed commit may have stored some of them.
+	defer s.collector.deletePurgedWrites(ids...) // A failed commit may have stored some of them.
 	if err := w.batch.Commit(w.pin); err != nil {
 		return err
 	}

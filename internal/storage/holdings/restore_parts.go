@@ -17,7 +17,7 @@ func (s *Service) restoreParts() {
 		}
 		incoming, output := s.newIncomingObject(part.LastValidEpoch)
 		incoming.offset, incoming.suspendedAt, incoming.isRestored = part.Size, part.ReceivedAt, true
-		incoming.startEpoch = s.estimatePublisherEpoch(part.LastValidEpoch)
+		incoming.startEpoch = s.pins.estimatePublisherEpoch(part.LastValidEpoch)
 		started := make(chan struct{})
 		source := &partReader{file: part.File, prefix: io.NewSectionReader(part.File, 0, part.Size), incoming: incoming, markStarted: sync.OnceFunc(func() { close(started) })}
 		go func() {

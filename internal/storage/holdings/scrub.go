@@ -152,13 +152,13 @@ func (s *Service) scrubPrefix(prefix byte, onRead writerFunc, onObject func(isDa
 	}
 	var expired []content.ID
 	for _, id := range slices.Concat(ids, quarantined) {
-		if isExpired, err := s.isExpired(id); err != nil {
+		if isExpired, err := s.collector.isExpired(id); err != nil {
 			return err
 		} else if isExpired {
 			expired = append(expired, id)
 		}
 	}
-	s.logFailure("delete retired objects", s.remove(expired, s.isExpired))
+	s.logFailure("delete retired objects", s.collector.remove(expired, s.collector.isExpired))
 	var firstErr error
 	for _, id := range ids {
 		err := s.checkObject(id, onRead)

@@ -10,7 +10,6 @@ package holdings
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"sync"
@@ -23,7 +22,6 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
@@ -63,11 +61,9 @@ type Config struct {
 	Ready <-chan struct{}
 	// FindUncommittedPurges, if set, returns the purges that are in effect in a certified epoch after that of state, with their epochs.
 	FindUncommittedPurges func(ctx context.Context, state *ledger.State) (map[content.ID]uint64, error)
-	// FindCertificate, if set, returns the certificate of a past epoch, also of one that the ledger skipped.
-	FindCertificate func(ctx context.Context, epoch uint64) (certificate.Certificate, error)
-	// HasUnlinkedLostFiles, if set, reports whether the objects of expired pins may be saves of an abandoned history
-	// that have no other name yet. No pin is released meanwhile.
-	HasUnlinkedLostFiles func() bool
+	// HasAbandonedLedger, if set, reports whether a lost history awaits its merge. It may have published
+	// a retired object again, so none is deleted for its retention meanwhile.
+	HasAbandonedLedger func() bool
 	// QuotaBytes bounds the space of objects and temporary files; 0 is the disk, less a reserve.
 	QuotaBytes int64
 	// AdoptDirectories are existing trees whose files are served in place and never modified.
@@ -84,10 +80,10 @@ type Config struct {
 
 // Service is a server's storage. Its methods are safe for concurrent use.
 type Service struct {
-	config  Config
-	logger  *slog.Logger
-	metrics metrics
-	store   *objectstore.Store
+	*environment
+	pins      pinKeeper
+	collector *collector
+	metrics   metrics
 	// savedRetractionTimes is the content of surplusRecordName. Only the background eviction uses it.
 	savedRetractionTimes map[uint32]int64
 
@@ -142,11 +138,7 @@ type Service struct {
 	// uploadTimes holds the time of the last upload to each shard, for Policy.SurplusDelay.
 	uploadTimes map[uint32]time.Time
 
-	// lostPins holds the pins whose recorded header is not that of the archive.
-	lostPins atomic.Pointer[map[objectstore.PinEpochs]bool]
-	// purgedRevision is the admin revision whose purges have all been carried out, or 0.
-	purgedRevision atomic.Uint64
-	isFull         atomic.Bool
+	isFull atomic.Bool
 	// mayHaveStaleLinks is set from a change of the adopted directories until a walk has succeeded.
 	mayHaveStaleLinks atomic.Bool
 	// isAdopting holds repairs back until the adopted trees were read, to avoid second copies.
@@ -185,8 +177,9 @@ func New(config Config) (*Service, error) {
 	if err != nil {
 		return nil, err
 	}
+	shared := &environment{config: config, logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)), store: store}
 	s = &Service{
-		config: config, logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)), store: store,
+		environment: shared, pins: pinKeeper{shared},
 		claims: newClaims(config.Policy.ShardBits), suspects: map[content.ID]bool{},
 		surplus: map[uint32]*surplusShard{}, uploadTimes: map[uint32]time.Time{},
 		scrubSlot: make(chan struct{}, 1), adoptSlot: make(chan struct{}, 1), uploadSlots: make(chan struct{}, maxUploadCount),
@@ -194,6 +187,7 @@ func New(config Config) (*Service, error) {
 		adoptTrigger: make(trigger, 1), saveTrigger: make(trigger, 1), evictTrigger: make(trigger, 1), ownCopyTrigger: make(trigger, 1),
 		treeTrigger: make(trigger, 1),
 	}
+	s.collector = &collector{environment: shared, afterRemoval: s.afterRemoval}
 	s.isAdopting.Store(!store.HasAdopted(config.AdoptDirectories))
 	s.mayHaveStaleLinks.Store(s.isAdopting.Load())
 	if err := s.loadState(); err != nil {
@@ -216,7 +210,7 @@ func (s *Service) Run(ctx context.Context) error {
 	group.Go(func() { s.runScrubber(ctx) })
 	group.Go(func() { s.runAdopter(ctx) })
 	group.Go(func() { s.runCollector(ctx) })
-	group.Go(func() { s.runUncommittedPurges(ctx) })
+	group.Go(func() { s.collector.runUncommittedPurges(ctx) })
 	group.Go(func() { s.runOnTrigger(ctx, s.damageTrigger, 0, "check reported damage", s.checkSuspects) })
 	group.Go(func() {
 		s.runOnTrigger(ctx, s.claimScanTrigger, policy.AttestationMinInterval, "look for lost files", s.scanClaimedObjects)
@@ -254,14 +248,6 @@ func (s *Service) runOnTrigger(ctx context.Context, t trigger, pause time.Durati
 	}
 }
 
-// logFailure reports whether err is not nil.
-func (s *Service) logFailure(task string, err error) bool {
-	if err != nil && !errors.Is(err, context.Canceled) && !errors.Is(err, errLedgerBehind) {
-		s.logger.Warn("storage task failed", "task", task, "error", err)
-	}
-	return err != nil
-}
-
 // acquireSlot takes a slot of a semaphore. The caller releases it by receiving.
 func acquireSlot(ctx context.Context, slots chan struct{}) error {
 	select {
@@ -278,7 +264,3 @@ func (s *Service) withLock(access func()) {
 	defer s.mutex.Unlock()
 	access()
 }
-
-func (s *Service) getLedgerEpoch() uint64 { return s.config.Ledger.Current().Header.Epoch }
-
-func (s *Service) getShard(id content.ID) uint32 { return content.Shard(id, s.config.Policy.ShardBits) }

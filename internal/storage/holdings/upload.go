@@ -132,7 +132,7 @@ func (s *Service) receiveUpload(ctx context.Context, parameters url.Values, sour
 		return s.checkObjects(ctx, offer.Objects)
 	}
 	if !offer.AllowsPurged {
-		purged, err := s.findPurged(offer.Objects)
+		purged, err := s.collector.findPurged(offer.Objects)
 		if err != nil || len(purged) > 0 {
 			return protocol.UploadResult{Purged: purged}, err
 		}
@@ -142,18 +142,14 @@ func (s *Service) receiveUpload(ctx context.Context, parameters url.Values, sour
 
 // storeOffer pins the objects of offer, stores those in body, and signs a receipt if none is missing.
 func (s *Service) storeOffer(offer protocol.UploadOffer, header protocol.UploadHeader, parameters url.Values, body io.Reader) (result protocol.UploadResult, err error) {
-	ids := make([]content.ID, len(offer.Objects))
-	for index, object := range offer.Objects {
-		ids[index] = object.ID
-	}
-	pin := s.pinOffer(offer, ids)
+	pin := s.pins.pinOffer(offer)
 	defer pin.Close()
 	writer := s.newWriter(pin)
 	receipt := offer.DescribeReceipt()
 	isRenewal := parameters.Has(protocol.RenewParameter) && len(header.Included) == 0 && s.isRenewable(receipt.ObjectsHash, offer.Objects)
 	if isRenewal {
-		for _, id := range ids {
-			s.recordUpload(id)
+		for _, object := range offer.Objects {
+			s.recordUpload(object.ID)
 		}
 	} else {
 		result.Missing, err = receiveObjects(writer, offer.Objects, header, body)
@@ -161,7 +157,7 @@ func (s *Service) storeOffer(offer protocol.UploadOffer, header protocol.UploadH
 	// Complete objects are kept after an error, so that a repeat resumes.
 	err = errors.Join(err, writer.commit())
 	if !offer.AllowsPurged { // A purge may have been certified during the upload, and may be the cause of err.
-		if purged, purgeErr := s.findPurged(offer.Objects); purgeErr != nil || len(purged) > 0 {
+		if purged, purgeErr := s.collector.findPurged(offer.Objects); purgeErr != nil || len(purged) > 0 {
 			return protocol.UploadResult{Purged: purged}, purgeErr
 		}
 	}
@@ -181,19 +177,6 @@ func (s *Service) storeOffer(offer protocol.UploadOffer, header protocol.UploadH
 	signature := signing.Sign(s.config.Key, s.config.ArchiveID, receipt).Signature
 	s.metrics.receipts.Inc()
 	return protocol.UploadResult{Receipt: &signature}, nil
-}
-
-// pinOffer pins ids from the newest epoch that is known to precede offer. The publisher may be ahead of this server.
-func (s *Service) pinOffer(offer protocol.UploadOffer, ids []content.ID) *objectstore.Pin {
-	state := s.config.Ledger.Current()
-	if offer.AllowsPurged { // Its receipt lasts longer, and is refused by a server that is behind.
-		return s.store.PinAtHeader(state.Header.Epoch, state.Header.UnixMilli, offer.LastValidEpoch, ids)
-	}
-	uploadEpoch := max(state.Header.Epoch, s.estimatePublisherEpoch(offer.LastValidEpoch))
-	if state.Members.HasFormat(2) {
-		return s.store.PinUnpurged(uploadEpoch, offer.LastValidEpoch, ids)
-	}
-	return s.store.Pin(uploadEpoch, offer.LastValidEpoch, ids)
 }
 
 // admitUpload checks everything that can be checked before the disk is touched.

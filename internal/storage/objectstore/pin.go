@@ -21,10 +21,8 @@ const (
 	idSize = len(content.ID{})
 	// unsyncedSuffix marks a pin that may be torn, and for which no receipt was signed if it is.
 	unsyncedSuffix = ".new"
-	// unpurgedSuffix marks a pin of [Store.PinUnpurged].
-	unpurgedSuffix = "-unpurged"
-	// headerTimePrefix starts the last field in the name of a pin of [Store.PinAtHeader].
-	headerTimePrefix = "t"
+	// conditionPrefix starts the last field in the name of a pin whose IDs are followed by a condition of that length.
+	conditionPrefix = "-c"
 )
 
 // pinTable indexes the pin files. Their IDs stay on disk: only deletion, which is rare, reads them.
@@ -49,9 +47,13 @@ type pinEntry struct {
 	isUndated bool
 	// hasOrphans is set once the pin has expired and is kept for the orphan retention.
 	hasOrphans bool
+	// condition is nil until it is read. endedAt is when it was first seen to have ended.
+	condition []byte
+	endedAt   time.Time
+	hasEnded  bool // The grace period after endedAt has passed.
 }
 
-// Pin protects a list of IDs from [Store.Remove] until [Store.ExpirePins] passes its epoch.
+// Pin protects a list of IDs from [Store.Remove] until its epoch has passed, or [Store.EndPins] has ended it.
 type Pin struct {
 	store *Store
 	name  string
@@ -64,17 +66,24 @@ func (s *Store) loadPins() error {
 	names, err := s.list(s.join(pinsName))
 	s.pins.entries = make(map[string]*pinEntry, len(names))
 	for _, name := range names {
-		name = s.recoverPin(name)
-		if s.pins.entries[name] != nil {
-			continue
-		}
-		if epochs, err := parsePinName(name); err == nil {
-			byteCount, _ := s.measureFile(s.join(pinsName, name)) // An unreadable file counts nothing.
-			s.pins.entries[name] = &pinEntry{lastValidEpoch: epochs.LastValidEpoch, byteCount: byteCount, wasWritten: true, closedAt: time.Now(), isUndated: true}
-			s.space.storedBytes.Add(byteCount)
-		}
+		s.indexPin(s.recoverPin(name))
 	}
 	return err
+}
+
+// indexPin enters a pin file that this process has not written.
+func (s *Store) indexPin(name string) {
+	epochs, err := parsePinName(name)
+	if err != nil {
+		return
+	}
+	byteCount, _ := s.measureFile(s.join(pinsName, name)) // An unreadable file counts nothing.
+	s.pins.mutex.Lock()
+	defer s.pins.mutex.Unlock()
+	if s.pins.entries[name] == nil {
+		s.pins.entries[name] = &pinEntry{lastValidEpoch: epochs.LastValidEpoch, byteCount: byteCount, wasWritten: true, closedAt: time.Now(), isUndated: true}
+		s.space.storedBytes.Add(byteCount)
+	}
 }
 
 // recoverPin finishes a write that a crash interrupted, and returns the file's name, or "" if it
@@ -99,27 +108,21 @@ func (s *Store) recoverPin(name string) string {
 // caller passes it to [Batch.Commit], which waits until it is durable, and then calls [Pin.Close].
 // uploadEpoch is only recorded, for [Store.VisitPinned].
 func (s *Store) Pin(uploadEpoch, lastValidEpoch uint64, ids []content.ID) *Pin {
-	return s.addPin(uploadEpoch, lastValidEpoch, ids, "")
+	return s.PinWithCondition(uploadEpoch, lastValidEpoch, ids, nil)
 }
 
-// PinUnpurged is [Store.Pin] for an upload that gets no receipt for a purged object. Any purge
-// is therefore later than its receipt, so [Store.RemoveVoided] ignores the pin whatever its epochs.
-func (s *Store) PinUnpurged(uploadEpoch, lastValidEpoch uint64, ids []content.ID) *Pin {
-	return s.addPin(uploadEpoch, lastValidEpoch, ids, unpurgedSuffix)
-}
-
-// PinAtHeader is [Store.Pin] that also records the time of the header of uploadEpoch, which tells histories apart.
-func (s *Store) PinAtHeader(uploadEpoch uint64, headerUnixMilli int64, lastValidEpoch uint64, ids []content.ID) *Pin {
-	return s.addPin(uploadEpoch, lastValidEpoch, ids, fmt.Sprintf("-%s%d", headerTimePrefix, headerUnixMilli))
-}
-
-func (s *Store) addPin(uploadEpoch, lastValidEpoch uint64, ids []content.ID, nameSuffix string) *Pin {
-	data := make([]byte, 0, len(ids)*idSize)
+// PinWithCondition is [Store.Pin] that also stores condition, for [Store.EndPins].
+func (s *Store) PinWithCondition(uploadEpoch, lastValidEpoch uint64, ids []content.ID, condition []byte) *Pin {
+	data := make([]byte, 0, len(ids)*idSize+len(condition))
 	for _, id := range ids {
 		data = append(data, id[:]...)
 	}
+	data = append(data, condition...)
 	sealed := sealRecord(data)
-	name := fmt.Sprintf("%d-%s-%d%s", lastValidEpoch, signing.Hash(sealed), uploadEpoch, nameSuffix)
+	name := fmt.Sprintf("%d-%s-%d", lastValidEpoch, signing.Hash(sealed), uploadEpoch)
+	if len(condition) > 0 {
+		name += conditionPrefix + strconv.Itoa(len(condition))
+	}
 
 	s.pins.deletion.RLock()
 	s.pins.mutex.Lock()
@@ -130,6 +133,7 @@ func (s *Store) addPin(uploadEpoch, lastValidEpoch uint64, ids []content.ID, nam
 		s.space.storedBytes.Add(entry.byteCount)
 	}
 	entry.openCount++
+	entry.endedAt, entry.hasEnded = time.Time{}, false
 	s.pins.mutex.Unlock()
 
 	pin := &Pin{store: s, name: name, entry: entry, done: make(chan struct{})}
@@ -199,7 +203,7 @@ func (s *Store) listPins(epoch uint64) (expired, current []string) {
 	s.pins.mutex.Lock()
 	defer s.pins.mutex.Unlock()
 	for name, entry := range s.pins.entries {
-		if entry.lastValidEpoch > epoch || entry.openCount > 0 {
+		if (entry.lastValidEpoch > epoch && !entry.hasEnded) || entry.openCount > 0 {
 			current = append(current, name)
 		} else if !s.pins.isRetained(entry) {
 			expired = append(expired, name)
@@ -271,6 +275,7 @@ func (s *Store) readPin(name string) ([]content.ID, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read pin %s: %w", name, err)
 	}
+	data, _ = splitCondition(name, data)
 	ids := make([]content.ID, 0, len(data)/idSize)
 	for ; len(data) >= idSize; data = data[idSize:] {
 		ids = append(ids, content.ID(data))
@@ -281,10 +286,8 @@ func (s *Store) readPin(name string) ([]content.ID, error) {
 // PinEpochs holds the epochs that were passed to [Store.Pin].
 type PinEpochs struct {
 	LastValidEpoch, UploadEpoch uint64
-	// HasUploadEpoch is false for a pin whose name has only two fields, as earlier releases write it.
+	// HasUploadEpoch is false for a pin whose name has only two fields, as in data directories of format 1.
 	HasUploadEpoch bool
-	// HeaderUnixMilli is 0 unless the pin is of [Store.PinAtHeader].
-	HeaderUnixMilli int64
 }
 
 func parsePinName(name string) (epochs PinEpochs, err error) {
@@ -293,27 +296,8 @@ func parsePinName(name string) (epochs PinEpochs, err error) {
 		epochs.UploadEpoch, err = strconv.ParseUint(fields[2], 10, 64)
 		epochs.HasUploadEpoch = err == nil
 	}
-	if len(fields) == 4 && epochs.HasUploadEpoch && strings.HasPrefix(fields[3], headerTimePrefix) {
-		epochs.HeaderUnixMilli, _ = strconv.ParseInt(strings.TrimPrefix(fields[3], headerTimePrefix), 10, 64) // It is 0 for other text.
-	}
 	epochs.LastValidEpoch, err = strconv.ParseUint(fields[0], 10, 64)
 	return epochs, err
-}
-
-// ListPinHeaders returns the distinct epochs of the pins of [Store.PinAtHeader]. It does no I/O.
-func (s *Store) ListPinHeaders() map[PinEpochs]bool {
-	s.pins.mutex.Lock()
-	defer s.pins.mutex.Unlock()
-	pins := map[PinEpochs]bool{}
-	for name := range s.pins.entries {
-		if !strings.Contains(name, "-"+headerTimePrefix) {
-			continue
-		}
-		if epochs, _ := parsePinName(name); epochs.HeaderUnixMilli != 0 { // The table has only names that parse.
-			pins[epochs] = true
-		}
-	}
-	return pins
 }
 
 // VisitPinned calls visit with each ID of the pins that have not expired at epoch. It stops at the first error.

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"strings"
 	"syscall"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
@@ -22,15 +21,12 @@ func (s *Store) Remove(ids []content.ID, epoch uint64, mayRemove func(content.ID
 }
 
 // RemoveVoided is [Store.Remove] for objects whose receipts are void. It ignores the pins for which isVoid is true,
-// and every pin of [Store.PinUnpurged], even while their upload runs.
+// even while their upload runs.
 func (s *Store) RemoveVoided(ids []content.ID, isVoid func(PinEpochs) bool, mayRemove func(content.ID) (bool, error)) (removed []content.ID, err error) {
 	return s.removeUnpinned(ids, mayRemove, func() (names []string) {
 		s.pins.mutex.Lock()
 		defer s.pins.mutex.Unlock()
 		for name := range s.pins.entries {
-			if strings.HasSuffix(name, unpurgedSuffix) {
-				continue
-			}
 			if epochs, _ := parsePinName(name); !isVoid(epochs) { // The table has only names that parse.
 				names = append(names, name)
 			}
