@@ -154,11 +154,7 @@ func newEpochTracker(archiveID signing.Hash, checkpoint certificate.Checkpoint, 
 func (t *epochTracker) verify(base certificate.Checkpoint, chain certificate.Chain) (certificate.Header, error) {
 	t.verifyMutex.Lock()
 	defer t.verifyMutex.Unlock()
-	newest := *t.newest.Load()
-	if chain.Latest.Header.Epoch >= newest.Header.Epoch {
-		base = newest
-	}
-	next, err := base.Advance(t.archiveID, chain)
+	next, err := advanceCheckpoint(t.archiveID, base, *t.newest.Load(), chain)
 	if err == nil {
 		t.adopt(next)
 	}

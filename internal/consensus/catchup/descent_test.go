@@ -143,7 +143,7 @@ func importWithoutCertificate(t *testing.T, isLost bool, recordingCount int) err
 	}
 	imported := ledgertest.Open(t, archive)
 	chain, err := source.Chain(0)
-	if err := errors.Join(err, imported.Import(t.Context(), chain, source.Current().Members, nil)); err != nil {
+	if err := errors.Join(err, imported.Import(t.Context(), chain, source.Current().Members, nil, source.Current().History.ListHeaderHashes)); err != nil {
 		t.Fatal(err)
 	}
 	for operator := 1; operator < 4; operator++ {

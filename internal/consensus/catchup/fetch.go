@@ -101,10 +101,10 @@ func (s *Service) importSnapshot(ctx context.Context, state *ledger.State, peer 
 	startedAt, source := time.Now(), &pageFetcher{service: s, peer: peer, timeout: firstPageTimeout, hedgePeers: s.pickPeers(maxPageSourceCount)}
 	err = s.checkMembershipDescent(ctx, state, snapshot, peer)
 	if err == nil {
-		err = s.ledger.Import(ctx, snapshot.Chain, snapshot.Members, source.fetch)
+		err = s.ledger.Import(ctx, snapshot.Chain, snapshot.Members, source.fetch, source.fetchHashes)
 	}
 	// The chain proves a fork only to the voters of state, which a concurrent commit may have replaced.
-	if (errors.Is(err, manifest.ErrNotDescendant) || errors.Is(err, errOtherHistory)) && s.ledger.Current() == state {
+	if (errors.Is(err, ledger.ErrNotDescendant) || errors.Is(err, errOtherHistory)) && s.ledger.Current() == state {
 		proven := certificate.Checkpoint{Header: snapshot.Chain.Latest.Header, Voters: snapshot.Members.VoterSet()}
 		return s.reportObsolete(proven, fmt.Errorf("%w: %w", ErrObsoleteLedger, err))
 	} else if err != nil {
@@ -133,7 +133,9 @@ func (s *Service) fetchSnapshot(ctx context.Context, state *ledger.State, base c
 			s.fetchEmptyProofs(ctx, peer)
 		}
 		var part certificate.VerifiedChain
-		s.verifyAnswer(func() { part, err = s.ledger.VerifyChain(verified.Checkpoint, response.Chain) })
+		s.verifyAnswer(func() {
+			part, err = certificate.VerifyCertificates(s.ledger.ArchiveID(), verified.Checkpoint, response.Chain)
+		})
 		if err != nil {
 			return snapshotResponse{}, fmt.Errorf("%w: %w", errNoProof, err)
 		}
@@ -144,7 +146,7 @@ func (s *Service) fetchSnapshot(ctx context.Context, state *ledger.State, base c
 		}
 		// The anchor is compared as soon as a part reaches it, so former voters cannot send a longer chain.
 		if anchor := s.anchor.getCheckpoint(); response.IsPartial && afterEpoch < anchor.Header.Epoch && anchor.Header.Epoch <= checkpoint.Header.Epoch && s.getEpoch() < anchor.Header.Epoch {
-			if s.verifyAnswer(func() { _, err = anchor.Advance(s.ledger.ArchiveID(), part.Chain) }); err != nil {
+			if s.verifyAnswer(func() { _, err = certificate.VerifyCertificates(s.ledger.ArchiveID(), anchor, part.Chain) }); err != nil {
 				return snapshotResponse{}, err
 			}
 		}
@@ -162,7 +164,7 @@ func (s *Service) fetchSnapshot(ctx context.Context, state *ledger.State, base c
 			return snapshotResponse{}, fmt.Errorf("the membership has root=%s, expected %s", root, checkpoint.Header.MembershipRoot)
 		}
 		if anchor := s.anchor.getCheckpoint(); s.getEpoch() < anchor.Header.Epoch {
-			s.verifyAnswer(func() { _, err = anchor.Advance(s.ledger.ArchiveID(), response.Chain) })
+			s.verifyAnswer(func() { _, err = certificate.VerifyCertificates(s.ledger.ArchiveID(), anchor, response.Chain) })
 			// If the quorum needs every voter, none has missed a recovery. One may have followed that history, or have a wrong clock.
 			isTrusted := anchor.Voters.QuorumSize() == len(anchor.Voters) && slices.Contains(anchor.Voters, peer)
 			if err == nil && !isTrusted {
@@ -211,6 +213,13 @@ func (f *pageFetcher) fetch(ctx context.Context, hashes []signing.Hash) (pages [
 		f.replacePeer(peer, timeout, errors.Is(err, context.DeadlineExceeded))
 	}
 	return pages, err
+}
+
+// fetchHashes is a [ledger.AncestorFetcher]. The peer that has sent the chain has its ancestors.
+func (f *pageFetcher) fetchHashes(ctx context.Context, start, count uint64) ([]signing.Hash, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	return callPeer[[]signing.Hash](ctx, f.service, f.peer, ancestorsMethod, ancestorsRequest{start, count})
 }
 
 // replacePeer acts once for all the concurrent calls that failed with the same peer and timeout.

@@ -24,6 +24,7 @@ const (
 	epochMethod       = "catchup.epoch/1"       // epoch -> epochResponse
 	snapshotMethod    = "catchup.snapshot/1"    // snapshotRequest -> snapshotResponse
 	pagesMethod       = "catchup.pages/1"       // array of hashes -> array of pages
+	ancestorsMethod   = "catchup.ancestors/1"   // ancestorsRequest -> array of header hashes
 	certificateMethod = "catchup.certificate/1" // epoch -> certificate.Certificate
 	locateMethod      = "catchup.locate/1"      // protocol.Digest -> a live path, or the empty string
 	conflictMethod    = "catchup.conflict/1"    // conflictReport, one-way
@@ -73,6 +74,11 @@ type snapshotRequest struct {
 	MembershipRoot signing.Hash `cbor:"2,keyasint"`
 }
 
+type ancestorsRequest struct {
+	Start uint64 `cbor:"1,keyasint"`
+	Count uint64 `cbor:"2,keyasint"`
+}
+
 type snapshotResponse struct {
 	Chain certificate.Chain `cbor:"1,keyasint"`
 	// Members is absent if it has the requested root, or if the chain is partial.
@@ -86,6 +92,9 @@ func (s *Service) registerHandlers() {
 	registerHandler(s.network, epochMethod, transport.PriorityBulk, s.serveEpoch)
 	registerHandler(s.network, snapshotMethod, transport.PriorityBulk, s.serveSnapshot)
 	registerHandler(s.network, pagesMethod, transport.PriorityBulk, s.servePages)
+	registerHandler(s.network, ancestorsMethod, transport.PriorityBulk, func(request ancestorsRequest) ([]signing.Hash, error) {
+		return s.ledger.Current().History.ListHeaderHashes(context.Background(), request.Start, request.Count)
+	})
 	registerHandler(s.network, certificateMethod, transport.PriorityBulk, s.ledger.Certificate)
 	registerHandler(s.network, locateMethod, transport.PriorityNormal, s.serveLocation)
 	registerHandler(s.network, supersededMethod, transport.PriorityBulk, s.answerSuperseded)

@@ -24,7 +24,7 @@ func TestAddOnlyEpochCountRestartsAtEachRetirement(t *testing.T) {
 		t.Helper()
 		chain, err := source.Chain(importer.Current().Header.Epoch)
 		if err == nil {
-			err = importer.Import(t.Context(), chain, source.Current().Members, fetchPages)
+			err = importer.Import(t.Context(), chain, source.Current().Members, fetchPages, source.Current().History.ListHeaderHashes)
 		}
 		committed, imported := source.Current().AddOnlyEpochCount, importer.Current().AddOnlyEpochCount
 		if err != nil || committed != expectedCommitted || imported != expectedImported {

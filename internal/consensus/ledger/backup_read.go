@@ -23,6 +23,7 @@ type backupReader struct {
 	// last is the last epoch, with the chain from the genesis and its membership.
 	last        backupEpoch
 	pageRecords []fileRange
+	ancestors   []signing.Hash
 }
 
 func openBackup(path string) (*backupReader, error) {
@@ -68,6 +69,14 @@ func (r *backupReader) scanRecords() error {
 		if err != nil {
 			return err
 		}
+		if header[0] == ancestorsRecord {
+			hashes, err := signing.Decode[[]signing.Hash](data)
+			if err != nil {
+				break
+			}
+			r.ancestors = append(r.ancestors, hashes...)
+			continue
+		}
 		record, err := signing.Decode[backupEpoch](data)
 		if err != nil {
 			break
@@ -112,7 +121,7 @@ func (l *Ledger) hasLaterBackup(path string, epoch uint64) bool {
 	if reader.last.Chain.Latest.Header.Epoch <= epoch {
 		return false
 	}
-	_, err = l.VerifyChain(certificate.GenesisCheckpoint(l.genesis), reader.last.Chain)
+	_, err = l.verifyCertificates(certificate.GenesisCheckpoint(l.genesis), reader.last.Chain)
 	return err == nil
 }
 
@@ -145,5 +154,8 @@ func (l *Ledger) ImportBackup(ctx context.Context, path string) error {
 			}
 		}
 		return pages, nil
+	}, func(_ context.Context, start, count uint64) ([]signing.Hash, error) {
+		total := uint64(len(reader.ancestors))
+		return reader.ancestors[min(start, total):min(start+count, total)], nil
 	})
 }

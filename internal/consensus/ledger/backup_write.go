@@ -25,10 +25,11 @@ import (
 // docs/design/storage.md specifies it.
 const (
 	backupMagic = "mirrormesh-ledger-backup/1\n"
-	// pagesRecord holds pages, each after its length. epochRecord holds a backupEpoch.
-	pagesRecord, epochRecord = 'p', 'e'
-	lengthBytes              = 4
-	recordHeaderBytes        = 1 + lengthBytes
+	// pagesRecord holds pages, each after its length. ancestorsRecord holds the next header hashes.
+	// epochRecord holds a backupEpoch.
+	pagesRecord, ancestorsRecord, epochRecord = 'p', 'a', 'e'
+	lengthBytes                               = 4
+	recordHeaderBytes                         = 1 + lengthBytes
 
 	// minBackupGrowthBytes is appended, at least, before the file is written anew.
 	minBackupGrowthBytes = 1 << 20
@@ -148,11 +149,19 @@ func (w *backupWriter) appendEpoch(ctx context.Context) error {
 		}
 		writeRecord(pagesRecord, payload)
 	}
+	for start := w.written.Header.AncestorCount; start < state.Header.AncestorCount; start += MaxFetchedAncestorCount {
+		hashes, err := state.History.ListHeaderHashes(ctx, start, min(MaxFetchedAncestorCount, state.Header.AncestorCount-start))
+		if err != nil {
+			return err
+		}
+		writeRecord(ancestorsRecord, signing.Encode(hashes))
+	}
 	var record backupEpoch
 	record.Chain, err = w.ledger.ChainTo(state, w.written.Header.Epoch, math.MaxInt)
 	if err != nil {
 		return err
 	}
+	record.Chain.Ancestry = nil
 	if state.Header.MembershipRoot != w.written.Header.MembershipRoot {
 		record.Members = state.Members
 	}

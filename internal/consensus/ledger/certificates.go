@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -138,6 +139,9 @@ func (l *Ledger) ChainTo(state *State, afterEpoch uint64, maxBytes int) (certifi
 		}
 		return byteCount <= maxBytes, err
 	})
+	if err == nil {
+		chain.Ancestry, err = state.History.Prove(afterEpoch, chain.Latest.Header)
+	}
 	if err != nil {
 		return certificate.Chain{}, err
 	}
@@ -161,6 +165,12 @@ func (l *Ledger) AddCertificate(skipped certificate.Certificate) error {
 	epoch, currentEpoch := skipped.Header.Epoch, l.Current().Header.Epoch
 	if epoch == 0 || epoch >= currentEpoch {
 		return fmt.Errorf("add certificate: epoch=%d must be between 0 and the current epoch=%d, exclusive", epoch, currentEpoch)
+	}
+	// A lost history has certificates of the same voters.
+	if hash, err := l.Current().History.FindHeaderHash(epoch); err == nil && hash != skipped.Header.Hash() {
+		return fmt.Errorf("%w: epoch=%d has headerHash=%s, expected %s", certificate.ErrConflict, epoch, skipped.Header.Hash(), hash)
+	} else if err != nil && (!errors.Is(err, ErrNotStored) || certificate.HasAncestry(skipped.Header) || l.Current().Members.BaseEpochs.IsSkipped(epoch, currentEpoch)) {
+		return err
 	}
 	voters, err := l.FindVoters(epoch)
 	if err != nil {

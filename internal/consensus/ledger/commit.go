@@ -55,7 +55,11 @@ func (l *Ledger) commit(state *State, next certificate.Certificate, set changese
 	if err != nil {
 		return err
 	}
+	var ancestors certificate.Ancestors
 	err = changes.writeEpoch(context.Background(), result.Members, func(writes batch) error {
+		if header.AncestorCount > 0 {
+			ancestors = state.ancestors.Append([]signing.Hash{state.HeaderHash}, writeAncestorNodes(writes))
+		}
 		for _, page := range result.NewPages {
 			writes.set(makeHashKey(pagePrefix, page.Hash()), page.Bytes())
 		}
@@ -78,7 +82,7 @@ func (l *Ledger) commit(state *State, next certificate.Certificate, set changese
 	}
 	l.pages.add(result.NewPages...)
 	l.leases.RecordCommit(header, result.Entries)
-	l.finishUpdate(update, next, result.Members, changes.isComplete() && areAllLive(changes.entries))
+	l.finishUpdate(update, next, ancestors, result.Members, changes.isComplete() && areAllLive(changes.entries))
 	return nil
 }
 
@@ -86,20 +90,20 @@ func (l *Ledger) commit(state *State, next certificate.Certificate, set changese
 // membership that is already stored.
 func (l *Ledger) writeHead(writer keyWriter, update *indexUpdate, members *membership.Membership, storedRoot signing.Hash) {
 	writeShards(writer, update.shards)
-	writer.set(headKey, signing.Encode(l.buildHead(update.target.Epoch, members)))
+	writer.set(headKey, signing.Encode(head{max(1, members.Format), l.archiveID, update.target.Epoch}))
 	if members.Root() != storedRoot {
 		writer.set(membersKey, signing.Encode(members))
 	}
 }
 
 // finishUpdate publishes an epoch that is durable.
-func (l *Ledger) finishUpdate(update *indexUpdate, latest certificate.Certificate, members *membership.Membership, isAddOnly bool) {
+func (l *Ledger) finishUpdate(update *indexUpdate, latest certificate.Certificate, ancestors certificate.Ancestors, members *membership.Membership, isAddOnly bool) {
 	l.shards.store(update.shards)
 	previous, addOnlyEpochCount := l.Current(), uint64(0)
-	if isAddOnly && members.OnlyExcludes(previous.Members) {
+	if isAddOnly && latest.Header.RecordHash == previous.Header.RecordHash && members.OnlyExcludes(previous.Members) {
 		addOnlyEpochCount = previous.AddOnlyEpochCount + latest.Header.Epoch - previous.Header.Epoch
 	}
-	l.publishState(latest, members, addOnlyEpochCount)
+	l.publishState(latest, ancestors, members, addOnlyEpochCount)
 	l.proposals.clear()
 }
 

@@ -54,7 +54,7 @@ func (w workload) run(t *testing.T, fileSystem vfs.FS, acknowledged *atomic.Uint
 	for _, epoch := range []uint64{1, 2, 4, 5, 7, 8} {
 		if epoch == 4 || epoch == 7 {
 			l.SetMaxIncrementalEntryCount(map[uint64]int{4: 1000, 7: 0}[epoch])
-			err = errors.Join(l.Flush(), l.Import(t.Context(), w.chains[epoch], archive.Genesis.Members, fetchFrom(w.source.Ledger)))
+			err = errors.Join(l.Flush(), l.Import(t.Context(), w.chains[epoch], archive.Genesis.Members, fetchFrom(w.source.Ledger), w.source.Current().History.ListHeaderHashes))
 		} else {
 			var set changeset.Set
 			set, err = w.source.ChangeSet(epoch)

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -18,21 +19,25 @@ type PageFetcher func(ctx context.Context, hashes []signing.Hash) ([]*manifest.P
 // Import moves to the epoch that chain proves, however far ahead it is. members is that epoch's
 // membership. It fetches only the pages that the current manifest lacks, and keeps them if it is
 // interrupted, so that another call resumes. Until it succeeds the current epoch stays readable.
-// It does nothing for an epoch that is not after the current one. For a manifest of another history
-// than the current one's, the error wraps [manifest.ErrNotDescendant].
-func (l *Ledger) Import(ctx context.Context, chain certificate.Chain, members *membership.Membership, fetch PageFetcher) error {
+// It does nothing for an epoch that is not after the current one. chain.Ancestry is not needed, since it
+// fetches every ancestor. For an epoch of another history, the error may wrap [ErrNotDescendant].
+func (l *Ledger) Import(ctx context.Context, chain certificate.Chain, members *membership.Membership, fetch PageFetcher, fetchHashes AncestorFetcher) error {
 	l.importMutex.Lock()
 	defer l.importMutex.Unlock()
 	base, target := l.Current(), chain.Latest.Header
 	if target.Epoch <= base.Header.Epoch {
 		return nil
 	}
-	verified, err := l.VerifyChain(base.Checkpoint(), chain)
+	verified, err := l.verifyCertificates(base.Checkpoint(), chain)
 	if err == nil && members.Root() != target.MembershipRoot {
 		err = fmt.Errorf("the membership has root=%s, expected %s", members.Root(), target.MembershipRoot)
 	}
 	if err == nil {
 		err = checkTransitionsComplete(verified.Chain, base, members)
+	}
+	var ancestors ancestorUpdate
+	if err == nil {
+		ancestors, err = fetchAncestors(ctx, base, verified.Chain, fetchHashes)
 	}
 	download := &pageDownload{ledger: l, fetch: fetch}
 	for index, root := range target.ListRoots() {
@@ -41,7 +46,7 @@ func (l *Ledger) Import(ctx context.Context, chain certificate.Chain, members *m
 		}
 	}
 	if err == nil {
-		err = l.install(ctx, verified, members, download.garbageKeys)
+		err = l.install(ctx, verified, ancestors, members, download.garbageKeys)
 	}
 	if err != nil {
 		return fmt.Errorf("import epoch=%d at epoch=%d: %w", target.Epoch, base.Header.Epoch, err)
@@ -49,29 +54,51 @@ func (l *Ledger) Import(ctx context.Context, chain certificate.Chain, members *m
 	return nil
 }
 
-// verifiedAdvance is a result of [Ledger.VerifyChain], with the hash of its arguments.
+// verifiedAdvance is a result of [certificate.VerifyCertificates], with the hash of its arguments.
 type verifiedAdvance struct {
 	argumentsHash signing.Hash
 	result        certificate.VerifiedChain
 }
 
-// VerifyChain is [certificate.Checkpoint.VerifyChain], and remembers its last success, so that
-// [Ledger.Import] does not verify again a chain that its caller has just verified. The result is shared.
-func (l *Ledger) VerifyChain(checkpoint certificate.Checkpoint, chain certificate.Chain) (certificate.VerifiedChain, error) {
-	argumentsHash := signing.HashValue("advance/1", []any{checkpoint, chain})
-	if last := l.lastAdvance.Load(); last != nil && last.argumentsHash == argumentsHash {
+func hashAdvance(base certificate.Checkpoint, chain certificate.Chain) signing.Hash {
+	return signing.HashValue("advance/1", []any{base, chain})
+}
+
+// Decide is [certificate.Decide]. It remembers a descendant, so that [Ledger.Import] does not verify its chain again.
+func (l *Ledger) Decide(own certificate.Position, chain certificate.Chain) (certificate.Decision, error) {
+	decision, err := certificate.Decide(l.archiveID, own, chain)
+	if decision.Action == certificate.Import {
+		l.lastAdvance.Store(&verifiedAdvance{hashAdvance(own.Checkpoint, chain), decision.Verified})
+	}
+	return decision, err
+}
+
+func (l *Ledger) verifyCertificates(base certificate.Checkpoint, chain certificate.Chain) (certificate.VerifiedChain, error) {
+	if last := l.lastAdvance.Load(); last != nil && last.argumentsHash == hashAdvance(base, chain) {
 		return last.result, nil
 	}
-	result, err := checkpoint.VerifyChain(l.archiveID, chain)
-	if err == nil {
-		l.lastAdvance.Store(&verifiedAdvance{argumentsHash, result})
+	return certificate.VerifyCertificates(l.archiveID, base, chain)
+}
+
+// checkEarlyDescent replaces the proof of ancestry for a state of formats 1 to 3: the manifest and the membership must be able to descend from it.
+func checkEarlyDescent(state *State, target manifest.Tree, members *membership.Membership) error {
+	epoch := state.Header.Epoch
+	if epoch == 0 || certificate.HasAncestry(state.Header) {
+		return nil
 	}
-	return result, err
+	if !members.MayDescendFrom(state.Members, epoch) {
+		return fmt.Errorf("%w: it lacks a change of members up to epoch=%d", ErrNotDescendant, epoch)
+	}
+	err := target.CheckDescent(state.Tree, epoch)
+	if errors.Is(err, manifest.ErrNotDescendant) {
+		return fmt.Errorf("%w: %w", ErrNotDescendant, err)
+	}
+	return err
 }
 
 // install makes the last epoch of verified current. Every page of its manifest is stored. stagedKeys are
 // garbage lists of pages that belong to that manifest.
-func (l *Ledger) install(ctx context.Context, verified certificate.VerifiedChain, members *membership.Membership, stagedKeys [][]byte) error {
+func (l *Ledger) install(ctx context.Context, verified certificate.VerifiedChain, newAncestors ancestorUpdate, members *membership.Membership, stagedKeys [][]byte) error {
 	l.writeMutex.Lock()
 	defer l.writeMutex.Unlock()
 	state, latest := l.Current(), verified.Chain.Latest
@@ -79,11 +106,12 @@ func (l *Ledger) install(ctx context.Context, verified certificate.VerifiedChain
 		return nil // Commits overtook the download.
 	}
 	target := l.newTree(latest.Header.ManifestRoot)
-	// A chain omits most headers, so only the manifest shows that the target extends this history.
-	if state.Header.Epoch > 0 {
-		if err := target.CheckDescent(state.Tree, state.Header.Epoch); err != nil {
-			return l.checkMissingPage(state, err)
-		}
+	if err := checkEarlyDescent(state, target, members); err != nil {
+		return l.checkMissingPage(state, err)
+	}
+	ancestors, err := newAncestors.write(l.database, state)
+	if err != nil {
+		return err
 	}
 	obsoletePages, err := findPagesNotIn(l.pages, state.Header, latest.Header)
 	if err != nil {
@@ -98,7 +126,9 @@ func (l *Ledger) install(ctx context.Context, verified certificate.VerifiedChain
 		for _, transition := range verified.Chain.Transitions {
 			writeCertificate(writes, transition)
 		}
-		writeCertificate(writes, certificate.Transition{Certificate: latest, NextVoters: verified.Checkpoint.Voters})
+		if !latest.Header.ChangesVoters() {
+			writeCertificate(writes, certificate.Transition{Certificate: latest})
+		}
 		writeMembershipRoots(writes, state.Header, latest.Header)
 		if err := l.pruneCertificates(writes, state.Header.Epoch, latest.Header.Epoch); err != nil {
 			return err
@@ -112,7 +142,7 @@ func (l *Ledger) install(ctx context.Context, verified certificate.VerifiedChain
 	if err != nil {
 		return l.checkMissingPage(state, err)
 	}
-	l.finishUpdate(update, latest, members, changes.isComplete() && areAllLive(changes.entries))
+	l.finishUpdate(update, latest, ancestors, members, changes.isComplete() && areAllLive(changes.entries))
 	return l.database.write(pebble.NoSync, func(writes batch) error {
 		for _, key := range stagedKeys {
 			writes.delete(key)

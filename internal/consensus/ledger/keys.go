@@ -9,6 +9,7 @@ import (
 // Key prefixes. Integers in keys are big-endian. Everything under indexPrefix describes the
 // current epoch only, and a rebuild replaces that whole range atomically.
 const (
+	ancestorPrefix    = "a" // level, index -> value of a certificate.AncestorNode
 	certificatePrefix = "c" // epoch -> certificate.Certificate
 	emptyEpochPrefix  = "e" // epoch -> certificate.Certificate, if the epoch is recent and its change set empty
 	garbagePrefix     = "g" // time in nanoseconds, first hash -> hashes of pages that may be unreferenced

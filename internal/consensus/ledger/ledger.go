@@ -18,7 +18,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/lease"
@@ -41,6 +40,8 @@ var (
 	ErrNotStored = errors.New("not stored on this server")
 	// ErrWrongEpoch marks a header that does not directly follow the current epoch.
 	ErrWrongEpoch = errors.New("not the next epoch")
+	// ErrNotDescendant marks an import of another history than the ledger's.
+	ErrNotDescendant = errors.New("the epoch does not descend from the ledger's")
 )
 
 // NeedsRecovery reports whether err wraps [ErrCorrupt] or [ErrUnreadable]. If such an error
@@ -95,6 +96,10 @@ type State struct {
 	// that lacks only those gives no wrong answer.
 	AddOnlyEpochCount uint64
 
+	// History has the hashes of the earlier headers.
+	History History
+
+	ancestors  certificate.Ancestors
 	superseded chan struct{}
 }
 
@@ -108,18 +113,11 @@ func (s *State) Superseded() <-chan struct{} { return s.superseded }
 
 // head is the record that names the current epoch.
 type head struct {
-	// Version is the archive's format if that is later than the genesis's, and otherwise 1. A release
-	// that reads the genesis but not the other records then refuses the ledger, and does not take it for damaged.
+	// Version is the archive's format, so that a release without that format refuses the ledger, and does not take it for damaged.
+	// Earlier releases wrote 1 for the format of the genesis.
 	Version   int          `cbor:"1,keyasint"`
 	ArchiveID signing.Hash `cbor:"2,keyasint"`
 	Epoch     uint64       `cbor:"3,keyasint"`
-}
-
-func (l *Ledger) buildHead(epoch uint64, members *membership.Membership) head {
-	if l.genesis.Members.HasFormat(members.Format) {
-		return head{1, l.archiveID, epoch}
-	}
-	return head{members.Format, l.archiveID, epoch}
 }
 
 // Ledger is safe for concurrent use. Reads never wait for a commit.
@@ -168,14 +166,7 @@ func Open(directory string, genesis membership.Genesis, options Options) (*Ledge
 	if err != nil {
 		return nil, fmt.Errorf("open ledger %s: %w", directory, err)
 	}
-	l, err := loadLedger(db, genesis, options)
-	if err != nil {
-		return nil, err
-	}
-	if err := l.updateHeadVersion(); err != nil {
-		return nil, errors.Join(fmt.Errorf("open ledger %s: %w", directory, err), db.close())
-	}
-	return l, nil
+	return loadLedger(db, genesis, options)
 }
 
 // errNoLedger marks a directory without a table or a log.
@@ -196,17 +187,6 @@ func OpenReadOnly(directory string, genesis membership.Genesis, options Options)
 		return nil, fmt.Errorf("open ledger %s: %w", directory, err)
 	}
 	return loadLedger(db, genesis, options)
-}
-
-// updateHeadVersion raises the version of a head from release 420af68, which always writes 1.
-func (l *Ledger) updateHeadVersion() error {
-	state := l.Current()
-	stored, ok, err := getDecoded[head](l.database, headKey)
-	expected := l.buildHead(state.Header.Epoch, state.Members)
-	if !ok || stored == expected || l.database.options.ReadOnly {
-		return err
-	}
-	return l.database.write(pebble.Sync, func(writes batch) error { writes.set(headKey, signing.Encode(expected)); return nil })
 }
 
 // loadLedger closes db if it fails.
@@ -235,7 +215,7 @@ func (l *Ledger) loadState() error {
 		return err
 	}
 	if !ok {
-		l.publishState(certificate.Certificate{Header: certificate.GenesisHeader(l.genesis)}, l.genesis.Members, 0)
+		l.publishState(certificate.Certificate{Header: certificate.GenesisHeader(l.genesis)}, certificate.Ancestors{}, l.genesis.Members, 0)
 		return nil
 	}
 	latest, hasCertificate, err := l.readCertificate(current.Epoch)
@@ -252,7 +232,14 @@ func (l *Ledger) loadState() error {
 	if !hasCertificate || members == nil || members.Root() != latest.Header.MembershipRoot {
 		return fmt.Errorf("%w: epoch=%d lacks its certificate or its membership", ErrCorrupt, current.Epoch)
 	}
-	l.publishState(latest, members, 0)
+	ancestors, err := certificate.LoadAncestors(latest.Header.AncestorCount, History{ledger: l}.readNode)
+	if err != nil {
+		return err
+	}
+	if ancestors.Root() != latest.Header.AncestorRoot {
+		return fmt.Errorf("%w: the ancestors of epoch=%d do not have its root", ErrCorrupt, current.Epoch)
+	}
+	l.publishState(latest, ancestors, members, 0)
 	for _, root := range latest.Header.ListRoots() {
 		if _, err := l.newTree(root).Summary(); err != nil {
 			return l.checkMissingPage(l.Current(), err)
@@ -261,13 +248,14 @@ func (l *Ledger) loadState() error {
 	return nil
 }
 
-func (l *Ledger) publishState(latest certificate.Certificate, members *membership.Membership, addOnlyEpochCount uint64) {
-	previous := l.state.Swap(&State{
+func (l *Ledger) publishState(latest certificate.Certificate, ancestors certificate.Ancestors, members *membership.Membership, addOnlyEpochCount uint64) {
+	state := &State{
 		Certificate: latest, Header: latest.Header, HeaderHash: latest.Header.Hash(), Members: members, Voters: members.VoterSet(),
 		Tree: l.newTree(latest.Header.ManifestRoot), Table: manifest.Table(l.newTree(latest.Header.TableRoot)),
-		AddOnlyEpochCount: addOnlyEpochCount, superseded: make(chan struct{}),
-	})
-	if previous != nil {
+		AddOnlyEpochCount: addOnlyEpochCount, ancestors: ancestors, superseded: make(chan struct{}),
+	}
+	state.History = History{l, state}
+	if previous := l.state.Swap(state); previous != nil {
 		close(previous.superseded)
 	}
 }
@@ -313,6 +301,6 @@ func (l *Ledger) Pages() manifest.PageSource { return l.pages }
 func (l *Ledger) newRules(state *State) changeset.State {
 	return changeset.State{
 		ArchiveID: l.archiveID, Policy: state.Members.ResolvePolicy(l.genesis.Policy), Header: state.Header, Members: state.Members,
-		Tree: state.Tree, Table: state.Table, Objects: objectIndex{l},
+		Ancestors: state.ancestors, Tree: state.Tree, Table: state.Table, Objects: objectIndex{l},
 	}
 }

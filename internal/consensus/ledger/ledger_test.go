@@ -196,14 +196,18 @@ func TestImportStoresOnlyVerifiedData(t *testing.T) {
 	claimVote(source, 1)
 	chain, err := source.Chain(0)
 	requireNoError(t, err)
-	members, fetch := source.Current().Members, fetchFrom(source.Ledger)
+	members, fetch, fetchHashes := source.Current().Members, fetchFrom(source.Ledger), source.Current().History.ListHeaderHashes
+	wrongHashes := func(_ context.Context, _, count uint64) ([]signing.Hash, error) {
+		return make([]signing.Hash, count), nil
+	}
 	wrongPages := func(ctx context.Context, hashes []signing.Hash) ([]*manifest.Page, error) {
 		return fetch(ctx, slices.Repeat([]signing.Hash{first.Header.ManifestRoot}, len(hashes)))
 	}
 	for name, err := range map[string]error{
-		"missing transition": l.Import(t.Context(), certificate.Chain{Latest: chain.Latest}, members, fetch),
-		"wrong membership":   l.Import(t.Context(), chain, first.Members, fetch),
-		"wrong pages":        l.Import(t.Context(), chain, members, wrongPages),
+		"missing transition": l.Import(t.Context(), certificate.Chain{Latest: chain.Latest}, members, fetch, fetchHashes),
+		"wrong membership":   l.Import(t.Context(), chain, first.Members, fetch, fetchHashes),
+		"wrong pages":        l.Import(t.Context(), chain, members, wrongPages, fetchHashes),
+		"wrong ancestors":    l.Import(t.Context(), chain, members, fetch, wrongHashes),
 	} {
 		if err == nil || l.Current().Header.Epoch != 0 {
 			t.Fatalf("%s: err=%v at epoch=%d, expected an error at epoch 0", name, err, l.Current().Header.Epoch)
@@ -212,7 +216,7 @@ func TestImportStoresOnlyVerifiedData(t *testing.T) {
 	// Advance verifies neither an out-of-order transition nor one that repeats Latest.
 	chain.Transitions = append(chain.Transitions, certificate.Transition{Certificate: certificate.Certificate{Header: first.Header}})
 	chain.Transitions[1].Certificate.Commits = certificate.Quorum{}
-	requireNoError(t, l.Import(t.Context(), chain, members, fetch))
+	requireNoError(t, l.Import(t.Context(), chain, members, fetch, fetchHashes))
 	requireNoError(t, l.Current().Certificate.Verify(archive.ID, third.Voters))
 	if _, err := l.Certificate(1); !errors.Is(err, ledger.ErrNotStored) {
 		t.Errorf("Certificate(1): err=%v, expected ErrNotStored", err)

@@ -25,7 +25,7 @@ func TestMembershipRootsOutlastCertificatesAndAreBounded(t *testing.T) {
 		if epoch == 5 || epoch == 25 || epoch == 28 {
 			chain, err := source.Chain(importer.Current().Header.Epoch)
 			requireNoError(t, err)
-			requireNoError(t, importer.Import(t.Context(), chain, source.Current().Members, nil))
+			requireNoError(t, importer.Import(t.Context(), chain, source.Current().Members, nil, source.Current().History.ListHeaderHashes))
 		}
 	}
 	if _, err := source.Certificate(25); !errors.Is(err, ledger.ErrNotStored) {

@@ -71,7 +71,7 @@ func importFrom(ctx context.Context, target, source *ledger.Ledger, fetch ledger
 	if err != nil {
 		return err
 	}
-	return target.Import(ctx, chain, source.Current().Members, fetch)
+	return target.Import(ctx, chain, source.Current().Members, fetch, source.Current().History.ListHeaderHashes)
 }
 
 // computeExpectedRecord derives an object's epochs from its entries by testing every epoch.

@@ -23,7 +23,7 @@ func (l *Ledger) ImportLedger(ctx context.Context, source *Ledger) error {
 			pages[index], err = source.pages.stored.Page(hashes[index])
 		}
 		return pages, err
-	})
+	}, state.History.ListHeaderHashes)
 }
 
 // CopyCertificates adds the certificates of changes that source has and l lacks, up to the first

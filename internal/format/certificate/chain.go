@@ -19,10 +19,12 @@ const MaxChainPartBytes = 4 << 20
 // A server accepts any number of full parts, and this many short ones.
 const MaxChainPartCount = 64
 
-// Transition is the certificate of an epoch that changed the voter set, with the new set.
+// Transition is the certificate of an epoch that changed the voter set or started a generation, with the next voters.
 type Transition struct {
 	Certificate Certificate         `cbor:"1,keyasint"`
 	NextVoters  membership.VoterSet `cbor:"2,keyasint"`
+	// Recovery is present only in the first epoch of a generation, whose certificate has no commits.
+	Recovery *Recovery `cbor:"3,keyasint,omitempty"`
 }
 
 // Chain proves Latest to a verifier that holds an earlier checkpoint. Transitions lists, in
@@ -30,6 +32,8 @@ type Transition struct {
 type Chain struct {
 	Transitions []Transition `cbor:"1,keyasint,omitempty"`
 	Latest      Certificate  `cbor:"2,keyasint"`
+	// Ancestry proves that Latest descends from the verifier's header. See [CheckAncestry].
+	Ancestry *AncestryProof `cbor:"3,keyasint,omitempty"`
 }
 
 // Checkpoint is a verified header and the voters of the epoch after it.
@@ -72,63 +76,91 @@ func (c Checkpoint) Advance(archiveID signing.Hash, chain Chain) (Checkpoint, er
 	return verified.Checkpoint, err
 }
 
-// VerifyChain returns the part of chain that it has verified from c, which callers use in place of
-// chain. It drops each transition that is out of order, not after c, or after chain.Latest. If
-// Latest has the epoch of c, it compares the header and drops the commits. On an error it returns
-// [Checkpoint.StartChain].
+// VerifyChain is [VerifyCertificates], and also checks that chain.Latest descends from c.
 func (c Checkpoint) VerifyChain(archiveID signing.Hash, chain Chain) (VerifiedChain, error) {
-	latest := chain.Latest.Header
-	if latest.Epoch < c.Header.Epoch {
-		return c.StartChain(), fmt.Errorf("%w: epoch=%d is before the known epoch=%d", ErrOlderEpoch, latest.Epoch, c.Header.Epoch)
+	verified, err := VerifyCertificates(archiveID, c, chain)
+	if err == nil {
+		err = CheckAncestry(c.Header, chain.Latest.Header, chain.Ancestry)
 	}
-	verified := c.StartChain()
-	var newVoters membership.VoterSet
+	if err != nil {
+		return c.StartChain(), err
+	}
+	return verified, nil
+}
+
+// VerifyCertificates returns the part of chain that it has verified from base, which callers use in place of
+// chain. It drops the ancestry, and each transition that is out of order, not after base, or after chain.Latest. If
+// Latest has the epoch of base, it compares the header and drops the commits. On an error it returns
+// [Checkpoint.StartChain]. The same voters may have signed another history, so it does not show descent from base.
+func VerifyCertificates(archiveID signing.Hash, base Checkpoint, chain Chain) (VerifiedChain, error) {
+	latest := chain.Latest.Header
+	if latest.Epoch < base.Header.Epoch {
+		return base.StartChain(), fmt.Errorf("%w: epoch=%d is before the known epoch=%d", ErrOlderEpoch, latest.Epoch, base.Header.Epoch)
+	}
+	verified := base.StartChain()
+	var last Transition
 	for _, transition := range chain.Transitions {
 		switch epoch := transition.Certificate.Header.Epoch; {
 		case epoch == latest.Epoch:
-			newVoters = transition.NextVoters
+			last = transition
 		case epoch > verified.Checkpoint.Header.Epoch && epoch < latest.Epoch:
-			if err := verified.appendCertificate(archiveID, transition.Certificate, transition.NextVoters); err != nil {
-				return c.StartChain(), err
+			if err := verified.appendTransition(archiveID, transition); err != nil {
+				return base.StartChain(), err
 			}
 		}
 	}
 	if latest.Epoch > verified.Checkpoint.Header.Epoch {
 		if !latest.ChangesVoters() {
-			newVoters = verified.Checkpoint.Voters
+			last = Transition{NextVoters: verified.Checkpoint.Voters}
 		}
-		if err := verified.appendCertificate(archiveID, chain.Latest, newVoters); err != nil {
-			return c.StartChain(), err
+		last.Certificate = chain.Latest
+		if err := verified.appendTransition(archiveID, last); err != nil {
+			return base.StartChain(), err
 		}
 	}
 	if expected := verified.Checkpoint.Header; latest != expected {
-		return c.StartChain(), fmt.Errorf("%w: epoch=%d has headerHash=%s, expected %s", ErrInvalid, latest.Epoch, latest.Hash(), expected.Hash())
+		return base.StartChain(), fmt.Errorf("%w: epoch=%d has headerHash=%s, expected %s", ErrInvalid, latest.Epoch, latest.Hash(), expected.Hash())
 	}
 	return verified, nil
 }
 
-func (v *VerifiedChain) appendCertificate(archiveID signing.Hash, certificate Certificate, nextVoters membership.VoterSet) error {
-	next, err := v.Checkpoint.step(archiveID, certificate, nextVoters)
-	if err != nil {
+func (v *VerifiedChain) appendTransition(archiveID signing.Hash, next Transition) error {
+	verify, header := verifyCertificate, next.Certificate.Header
+	if next.Recovery != nil {
+		verify = verifyRecovery
+	}
+	if err := verify(archiveID, v.Checkpoint, next); err != nil {
 		return err
 	}
-	if certificate.Header.ChangesVoters() {
-		v.Chain.Transitions = append(v.Chain.Transitions, Transition{certificate, nextVoters})
+	if header.ChangesVoters() {
+		v.Chain.Transitions = append(v.Chain.Transitions, next)
 	}
-	v.Chain.Latest, v.Checkpoint = certificate, next
+	v.Chain.Latest, v.Checkpoint = next.Certificate, Checkpoint{Header: header, Voters: next.NextVoters}
 	return nil
 }
 
-func (c Checkpoint) step(archiveID signing.Hash, certificate Certificate, nextVoters membership.VoterSet) (Checkpoint, error) {
-	header := certificate.Header
-	if header.NextVoterSetHash != nextVoters.Hash() {
-		return c, fmt.Errorf("%w: epoch=%d names nextVoterSetHash=%s, which the chain does not supply", ErrInvalid, header.Epoch, header.NextVoterSetHash)
+// verifyCertificate checks that the voters of known have committed next, a later epoch of the same generation.
+func verifyCertificate(archiveID signing.Hash, known Checkpoint, next Transition) error {
+	header := next.Certificate.Header
+	if header.NextVoterSetHash != next.NextVoters.Hash() {
+		return fmt.Errorf("%w: epoch=%d names nextVoterSetHash=%s, which the chain does not supply", ErrInvalid, header.Epoch, header.NextVoterSetHash)
 	}
-	if header.Epoch == c.Header.Epoch+1 && header.ParentHash != c.Header.Hash() {
-		return c, fmt.Errorf("%w: epoch=%d has parentHash=%s, expected %s", ErrInvalid, header.Epoch, header.ParentHash, c.Header.Hash())
+	if err := checkSuccession(known.Header, header); err != nil {
+		return err
 	}
-	if err := certificate.Verify(archiveID, c.Voters); err != nil {
-		return c, err
+	return next.Certificate.Verify(archiveID, known.Voters)
+}
+
+// checkSuccession compares the fields in which later, a later epoch, must agree with its ancestor known if no recovery lies between them.
+func checkSuccession(known, later Header) error {
+	switch distance := later.Epoch - known.Epoch; {
+	case later.RecordHash != known.RecordHash || membership.GetGeneration(later.Epoch) != membership.GetGeneration(known.Epoch):
+		return fmt.Errorf("%w: epoch=%d is of another recovery than the known epoch=%d", ErrInvalid, later.Epoch, known.Epoch)
+	case distance == 1 && later.ParentHash != known.Hash():
+		return fmt.Errorf("%w: epoch=%d has parentHash=%s, expected %s", ErrInvalid, later.Epoch, later.ParentHash, known.Hash())
+	case known.Epoch > 0 && HasAncestry(known) && later.AncestorCount != known.AncestorCount+distance:
+		return fmt.Errorf("%w: epoch=%d has ancestorCount=%d, expected %d", ErrInvalid, later.Epoch, later.AncestorCount, known.AncestorCount+distance)
+	default:
+		return nil
 	}
-	return Checkpoint{Header: header, Voters: nextVoters}, nil
 }

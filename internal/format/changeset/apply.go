@@ -34,6 +34,8 @@ type State struct {
 	ArchiveID signing.Hash
 	Policy    membership.Policy
 	Header    certificate.Header
+	// Ancestors are those of Header.
+	Ancestors certificate.Ancestors
 	Members   *membership.Membership
 	Tree      manifest.Tree
 	Table     manifest.Table
@@ -304,5 +306,6 @@ func (s State) computeResult(sorted []candidate, written writeSet, members *memb
 		VoterSetHash: s.Header.NextVoterSetHash, NextVoterSetHash: members.VoterSet().Hash(), ChangeSetHash: hashCandidates(sorted),
 		UnixMilli: unixMilli, FileCount: delta.Summary.FileCount, ByteCount: delta.Summary.ByteCount, TableRoot: tableDelta.Root,
 	}
+	result.Header = certificate.AddAncestry(result.Header, s.Header, s.Ancestors.ComputeChildRoot(s.Header), members)
 	return result, nil
 }

@@ -155,7 +155,7 @@ func (m *Membership) clone() *Membership {
 		Admins: m.Admins, AdminThreshold: m.AdminThreshold, AdminRevision: m.AdminRevision,
 		Publishers: slices.Clone(m.Publishers), Operators: slices.Clone(m.Operators),
 		Servers: slices.Clone(m.Servers), Purges: slices.Clip(m.Purges),
-		VoterChangeCount: m.VoterChangeCount, FirstCountedEpoch: m.FirstCountedEpoch,
+		VoterChangeCount: m.VoterChangeCount, FirstCountedEpoch: m.FirstCountedEpoch, BaseEpochs: m.BaseEpochs,
 		Format: m.Format, Regions: m.Regions, Address: m.Address, PolicySettings: m.PolicySettings,
 		CancelledLastValidEpoch: m.CancelledLastValidEpoch,
 	}

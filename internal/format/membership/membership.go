@@ -119,6 +119,8 @@ type Membership struct {
 	PolicySettings *PolicySettings `cbor:"11,keyasint,omitempty"`
 	// CancelledLastValidEpoch expires, from format 3, every publication whose last valid epoch is at most this.
 	CancelledLastValidEpoch uint64 `cbor:"12,keyasint,omitempty"`
+	// BaseEpochs has one element for each recovery.
+	BaseEpochs BaseEpochs `cbor:"30,keyasint,omitempty"`
 
 	deriveOnce sync.Once
 	derived    derivedIndexes

@@ -28,7 +28,8 @@ func (h *Handler) getChain(request *http.Request) (any, error) {
 	chain.Transitions = slices.DeleteFunc(chain.Transitions, func(transition certificate.Transition) bool {
 		return transition.Certificate.Header.Epoch > lastEpoch
 	})
-	return chain, nil
+	chain.Ancestry, err = state.History.Prove(afterEpoch, chain.Latest.Header)
+	return chain, err
 }
 
 func parseEpochParameter(request *http.Request, name string) (uint64, error) {

@@ -6,8 +6,6 @@ import (
 	"testing"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate/certificatetest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/api/apitest"
 )
 
@@ -15,13 +13,8 @@ func TestOnlyAnOldEmptyEpochIsGone(t *testing.T) {
 	mesh := apitest.Start(t, 1)
 	mesh.Source.Advance()
 	mesh.Publish(map[string][]byte{"file": {1}})
-	state := mesh.Source.Advance()
-	later := state.Header
-	later.Epoch = 2 * ledger.RecentCertificateCount
-	chain := certificate.Chain{Latest: certificatetest.Certify(mesh.Source.Archive, state.Voters, later)}
-	if err := mesh.Source.Followers[0].Import(t.Context(), chain, state.Members, nil); err != nil {
-		t.Fatal(err)
-	}
+	mesh.Source.Advance()
+	later := mesh.Source.SkipTo(2 * ledger.RecentCertificateCount).Header
 	for epoch, expected := range map[uint64]int{
 		1: http.StatusGone, 2: http.StatusOK, later.Epoch - 1: http.StatusServiceUnavailable, later.Epoch: http.StatusOK, later.Epoch + 1: http.StatusNotFound,
 	} {

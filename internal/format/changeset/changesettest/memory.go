@@ -33,6 +33,10 @@ func (m *MemoryState) Advance(result *changeset.Result) {
 	for _, entry := range result.Entries {
 		m.objects.byID[entry.Object.ID], m.objects.bySHA256[entry.Object.SHA256] = entry.Object, entry.Object
 	}
+	m.Ancestors = m.Ancestors.Append([]signing.Hash{m.Header.Hash()}, nil)
+	if result.Header.AncestorCount == 0 {
+		m.Ancestors = certificate.Ancestors{}
+	}
 	m.Header, m.Members, m.Tree.Root, m.Table.Root = result.Header, result.Members, result.Header.ManifestRoot, result.Header.TableRoot
 }
 

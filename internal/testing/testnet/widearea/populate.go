@@ -112,13 +112,16 @@ func (m *Mesh) writeLedger(ctx context.Context, directory string, archive trustf
 			found = append(found, pages[hash])
 		}
 		return found, nil
+	}, func(context.Context, uint64, uint64) ([]signing.Hash, error) {
+		return []signing.Hash{chain.Latest.Header.ParentHash}, nil
 	})
 	return errors.Join(err, store.Close())
 }
 
 func certifyFirstEpoch(state testnet.State, archive trustfile.File, delta manifest.Delta, publishTime time.Time) certificate.Certificate {
-	header := certificate.GenesisHeader(archive.Genesis)
-	header.ParentHash = header.Hash()
+	parent := certificate.GenesisHeader(archive.Genesis)
+	header := certificate.AddAncestry(parent, parent, certificate.Ancestors{}.ComputeChildRoot(parent), archive.Genesis.Members)
+	header.ParentHash = parent.Hash()
 	header.Epoch = 1
 	header.UnixMilli = publishTime.UnixMilli()
 	header.ManifestRoot = delta.Root
