@@ -1,0 +1,184 @@
+package certifier
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/freshness"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+)
+
+const (
+	// A fetch asks up to maxUpstreamCount voters: the next one after a failure, or after hedgeDelay.
+	maxUpstreamCount = 3
+	hedgeDelay       = slotDuration / 2
+	fetchTimeout     = 2 * slotDuration
+)
+
+var errEarlierSlot = errors.New("the certificate is that of an earlier slot")
+
+// fetcher obtains certificates from other servers. A voter asks the collectors of the slot, and any
+// other server asks a near voter, so a collector sends each certificate only to the voters.
+type fetcher struct {
+	config Config
+	source *source
+	// failureCount counts the fetches since the last successful one, the last of them at failedAt.
+	failureCount atomic.Int64
+	failedAt     atomic.Pointer[time.Time]
+	// relay is the voter that supplied the last certificate.
+	relay atomic.Pointer[signing.PublicKey]
+}
+
+func newFetcher(config Config, tasks *taskGroup) *fetcher {
+	f := &fetcher{config: config}
+	f.source = &source{config: config, tasks: tasks, obtain: f.fetchCertificate}
+	return f
+}
+
+// isFailing reports whether the fetches of the last slots have failed.
+func (f *fetcher) isFailing() bool {
+	failedAt := f.failedAt.Load()
+	return failedAt != nil && time.Since(*failedAt) < fetchTimeout+slotDuration
+}
+
+// fetchCertificate returns the first certificate that satisfies request. With an error it may return
+// one that has valid signatures, and an expiry that the local clock did not expect.
+func (f *fetcher) fetchCertificate(ctx context.Context, request certificateRequest) (best *Proof, err error) {
+	type result struct {
+		voter signing.PublicKey
+		proof *Proof
+		err   error
+	}
+	var calls sync.WaitGroup
+	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	defer calls.Wait()
+	defer cancel()
+	method, upstreams := f.selectUpstreams(f.config.Ledger.Current())
+	results := make(chan result, len(upstreams))
+	for startedCount, finishedCount := 0, 0; finishedCount < len(upstreams); {
+		var hedgeTimer <-chan time.Time
+		if startedCount < len(upstreams) {
+			voter := upstreams[startedCount]
+			startedCount, hedgeTimer = startedCount+1, time.After(hedgeDelay)
+			calls.Go(func() {
+				proof, err := f.callUpstream(ctx, voter, method, request)
+				results <- result{voter, proof, err}
+			})
+		}
+		select {
+		case <-hedgeTimer:
+		case next := <-results:
+			finishedCount, err = finishedCount+1, next.err
+			if err == nil {
+				f.relay.Store(&next.voter)
+				f.failureCount.Store(0)
+				f.failedAt.Store(nil)
+				return next.proof, nil
+			}
+			if next.proof != nil && (best == nil || next.proof.ExpiryUnixMilli > best.ExpiryUnixMilli) {
+				best = next.proof
+			}
+		}
+	}
+	f.failureCount.Add(1)
+	if best == nil { // Otherwise a nonce is tried next.
+		f.failedAt.Store(new(time.Now()))
+	}
+	return best, err
+}
+
+// selectUpstreams returns the voters to ask, in order. While fetches fail it returns one, as many as a healthy mesh needs.
+func (f *fetcher) selectUpstreams(state *ledger.State) (method string, upstreams []signing.PublicKey) {
+	self, failureCount := f.config.Key.Public(), int(f.failureCount.Load())
+	method, upstreams = MethodCollect, slices.Clone(state.Voters)
+	isVoter := slices.Contains(upstreams, self)
+	if isVoter {
+		// Every voter draws the same order.
+		random := rand.New(rand.NewPCG(uint64(f.source.getSlotKey().expiryUnixMilli), 0))
+		random.Shuffle(len(upstreams), func(a, b int) { upstreams[a], upstreams[b] = upstreams[b], upstreams[a] })
+	} else {
+		method = MethodRelay
+		f.sortRelays(state, upstreams)
+	}
+	isUnreachable := func(voter signing.PublicKey) bool { return voter != self && !f.config.Network.IsReachable(voter) }
+	if reachable := slices.DeleteFunc(slices.Clone(upstreams), isUnreachable); len(reachable) > 0 {
+		upstreams = reachable
+	}
+	switch {
+	case !f.isFailing():
+		return method, upstreams[:min(len(upstreams), maxUpstreamCount)]
+	case isVoter:
+		return method, upstreams[:1]
+	default:
+		return method, upstreams[failureCount%len(upstreams):][:1]
+	}
+}
+
+// sortRelays puts first the last relay, then the voter of this server's operator, then those of its region.
+func (f *fetcher) sortRelays(state *ledger.State, voters []signing.PublicKey) {
+	members, lastRelay := state.Members, f.relay.Load()
+	ownIndex, isMember := members.FindServer(f.config.Key.Public())
+	getRank := func(voter signing.PublicKey) int {
+		switch index, _ := members.FindServer(voter); {
+		case lastRelay != nil && voter == *lastRelay:
+			return 0
+		case isMember && members.Servers[index].OperatorIndex == members.Servers[ownIndex].OperatorIndex:
+			return 1
+		case isMember && members.Servers[index].Region == members.Servers[ownIndex].Region:
+			return 2
+		}
+		return 3
+	}
+	rand.Shuffle(len(voters), func(a, b int) { voters[a], voters[b] = voters[b], voters[a] })
+	slices.SortStableFunc(voters, func(a, b signing.PublicKey) int { return cmp.Compare(getRank(a), getRank(b)) })
+}
+
+// callUpstream returns a proof only if its signatures are valid, and an error unless it satisfies request.
+func (f *fetcher) callUpstream(ctx context.Context, voter signing.PublicKey, method string, request certificateRequest) (*Proof, error) {
+	encoded, err := f.config.Network.Call(ctx, voter, method, signing.Encode(request))
+	if err != nil {
+		return nil, err
+	}
+	received, err := freshness.ParseCertificate(encoded)
+	if err == nil {
+		f.config.NotifyEpoch(voter, received.Header.Epoch)
+		err = f.verifyCertificate(ctx, received)
+	}
+	if err == nil && request.hasNonce() {
+		err = received.CheckNonce(request.Nonce)
+	} else if err == nil && len(received.NoncePath) > 0 {
+		err = fmt.Errorf("%w: it has a nonce path that was not requested", freshness.ErrInvalid)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s on server %s: %w", method, voter, err)
+	}
+	if !request.hasNonce() {
+		_, now := f.config.ReadClock()
+		if _, err = received.CheckExpiry(now); err == nil && received.ExpiryUnixMilli < request.ExpiryUnixMilli {
+			err = errEarlierSlot
+		}
+	}
+	return &Proof{received, encoded}, err
+}
+
+// verifyCertificate checks the signatures, and that the ledger does not contradict the header.
+func (f *fetcher) verifyCertificate(ctx context.Context, received freshness.Certificate) error {
+	header, store := received.Header, f.config.Ledger
+	if header.NextVoterSetHash != store.Current().Header.NextVoterSetHash {
+		if err := store.WaitForEpoch(ctx, header.Epoch); err != nil {
+			return err
+		}
+	}
+	if stored, err := store.Certificate(header.Epoch); err == nil && stored.Header != header {
+		return fmt.Errorf("%w: its header of epoch=%d is not the ledger's", freshness.ErrInvalid, header.Epoch)
+	}
+	return received.Verify(store.ArchiveID(), store.Current().Voters)
+}

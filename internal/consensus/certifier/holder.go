@@ -1,0 +1,182 @@
+package certifier
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/freshness"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+)
+
+const (
+	// demandSlotCount is the number of slots without a read after which renewals end.
+	demandSlotCount = 10
+	// maxReadDelay bounds a read's wait for a renewal and for its epoch.
+	maxReadDelay = time.Second
+)
+
+// heldProof is a proof with its period of validity on this server.
+type heldProof struct {
+	// Proof is the one to pass on to clients. It has an expiry, which this server's clock may have rejected.
+	*Proof
+	// epoch is the earliest that is fresh until validUntil.
+	epoch                  uint64
+	receivedAt, validUntil time.Time
+}
+
+// isValidAt also compares wall clocks, since the monotonic one stops on a suspended machine.
+func (h *heldProof) isValidAt(now time.Time) bool {
+	return now.Before(h.validUntil) && now.Round(0).Before(h.validUntil.Round(0))
+}
+
+// Holder keeps a valid certificate while the server has readers.
+type Holder struct {
+	config  Config
+	tasks   *taskGroup
+	fetcher *fetcher
+	// renewals has the flight that installs the certificate of a slot.
+	renewals flightCache[slotKey, struct{}]
+	// hasDemand is set by each read, and cleared in each slot. demanded wakes the idle renewal loop.
+	hasDemand atomic.Bool
+	demanded  chan struct{}
+
+	// mutex serializes the writers of held, which is in the order of validUntil.
+	mutex sync.Mutex
+	held  atomic.Pointer[[]*heldProof]
+
+	renewalCounts *prometheus.CounterVec
+	markedCount   prometheus.Counter
+}
+
+func newHolder(config Config, tasks *taskGroup, fetcher *fetcher) *Holder {
+	metrics := promauto.With(config.Metrics)
+	h := &Holder{
+		config: config, tasks: tasks, fetcher: fetcher, demanded: make(chan struct{}, 1),
+		renewalCounts: metrics.NewCounterVec(prometheus.CounterOpts{
+			Name: "mirrormesh_freshness_renewals_total", Help: "Renewals of the freshness certificate, by outcome: expiry, nonce or failed.",
+		}, []string{"outcome"}),
+		markedCount: metrics.NewCounter(prometheus.CounterOpts{
+			Name: "mirrormesh_freshness_unavailable_total", Help: "Lookups for which this server had no freshness certificate.",
+		}),
+	}
+	h.held.Store(new([]*heldProof))
+	return h
+}
+
+// FindProof returns a certificate for a client, and the earliest epoch from which an answer is fresh
+// now. proof is nil if the server has none. The ledger has the epochs of both unless its import is slow.
+//
+// It costs no peer call. It waits only while a renewal is in progress that has not followed a failure.
+func (h *Holder) FindProof(ctx context.Context) (proof *Proof, epoch uint64) {
+	if !h.hasDemand.Load() && !h.hasDemand.Swap(true) {
+		wakeup.Signal(h.demanded)
+	}
+	startedAt := time.Now()
+	held := h.selectProof(startedAt)
+	if held == nil && !h.fetcher.isFailing() {
+		waitCtx, cancel := context.WithTimeout(ctx, maxReadDelay)
+		defer cancel()
+		_, _ = h.joinRenewal().waitForResult(waitCtx) // After a failure there is no proof.
+		held = h.selectProof(time.Now())
+	}
+	if held == nil {
+		h.markedCount.Inc()
+		return nil, 0
+	}
+	if lastEpoch := max(held.epoch, held.Header.Epoch); lastEpoch > h.config.Ledger.Current().Header.Epoch {
+		waitCtx, cancel := context.WithDeadline(ctx, slices.MinFunc([]time.Time{startedAt, held.receivedAt}, time.Time.Compare).Add(maxReadDelay))
+		defer cancel()
+		_ = h.config.Ledger.WaitForEpoch(waitCtx, lastEpoch) // The caller compares the epochs.
+	}
+	return held.Proof, held.epoch
+}
+
+// ProveNonce returns a certificate that includes nonce, or nil. It waits for the voters unless renewals fail.
+func (h *Holder) ProveNonce(ctx context.Context, nonce signing.Hash) *Proof {
+	if h.config.CheckHalted() != nil {
+		return nil
+	}
+	if h.fetcher.isFailing() {
+		if proof, _ := h.FindProof(ctx); proof == nil { // Its renewals detect the end of the failure.
+			return nil
+		}
+	}
+	proof, _ := h.fetcher.source.proveNonce(ctx, nonce) // After a failure the answer is marked.
+	return proof
+}
+
+// selectProof returns the newest valid proof whose epoch the ledger has, or else the oldest valid one.
+func (h *Holder) selectProof(now time.Time) (selected *heldProof) {
+	header := &h.config.Ledger.Current().Header
+	if h.config.CheckHalted() != nil {
+		return nil
+	}
+	for _, held := range *h.held.Load() {
+		if held.isValidAt(now) && held.Header.NextVoterSetHash == header.NextVoterSetHash && (selected == nil || held.epoch <= header.Epoch) {
+			selected = held
+		}
+	}
+	return selected
+}
+
+// renewOnDemand starts a renewal at the start of each slot. It does not wait for the previous one.
+func (h *Holder) renewOnDemand(ctx context.Context) {
+	for idleSlotCount := demandSlotCount; ctx.Err() == nil; idleSlotCount++ {
+		if h.hasDemand.Swap(false) {
+			idleSlotCount = 0
+		} else if idleSlotCount >= demandSlotCount {
+			select {
+			case <-h.demanded:
+			case <-ctx.Done():
+			}
+			continue
+		}
+		h.joinRenewal()
+		now, _ := h.config.ReadClock()
+		_ = wakeup.Sleep(ctx, computeSlotDelay(now, computeSlotExpiry(now.Add(slotDuration))))
+	}
+}
+
+func (h *Holder) joinRenewal() *flight[struct{}] {
+	return h.renewals.joinFlight(h.tasks, h.fetcher.source.getSlotKey(), func(ctx context.Context) (struct{}, error) {
+		h.renewalCounts.WithLabelValues(h.renewProof(ctx)).Inc()
+		return struct{}{}, nil
+	})
+}
+
+// renewProof returns the label of its outcome. If the local clock disagrees with the voters', a nonce replaces it.
+func (h *Holder) renewProof(ctx context.Context) (outcome string) {
+	proof, err := h.fetcher.source.joinSlot().waitForResult(ctx)
+	if proof == nil {
+		return "failed"
+	}
+	startedAt := time.Now()
+	_, now := h.config.ReadClock()
+	if remaining, clockErr := proof.CheckExpiry(now); err == nil && clockErr == nil {
+		h.addProof(&heldProof{Proof: proof, epoch: proof.Header.Epoch, validUntil: startedAt.Add(remaining)})
+		return "expiry"
+	}
+	ownProof, err := h.fetcher.source.proveNonce(ctx, freshness.NewNonce())
+	if err != nil {
+		return "failed"
+	}
+	h.addProof(&heldProof{Proof: proof, epoch: ownProof.Header.Epoch, validUntil: startedAt.Add(freshness.NonceLifetime)})
+	return "nonce"
+}
+
+func (h *Holder) addProof(added *heldProof) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	added.receivedAt = time.Now()
+	held := slices.DeleteFunc(slices.Clone(*h.held.Load()), func(held *heldProof) bool { return !held.isValidAt(added.receivedAt) })
+	held = append(held, added)
+	slices.SortStableFunc(held, func(a, b *heldProof) int { return a.validUntil.Compare(b.validUntil) })
+	h.held.Store(&held)
+}

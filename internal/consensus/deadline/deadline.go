@@ -1,0 +1,128 @@
+// Package deadline holds the rules by which a voter signs freshness statements and acknowledges epochs.
+//
+// Invariant: once [State.ComputeWait] has returned a wait for an epoch, every statement that this voter
+// has signed or will sign for an earlier epoch ends within that wait. Every "now" is a reading of one
+// monotonic clock, so a step of the wall clock shortens no wait. Nothing here performs I/O.
+package deadline
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/freshness"
+)
+
+// NonceRemaining is the argument of [State.Sign] for a statement with a nonce. Its verifier needs no
+// margin for an offset between clocks, so half of the margin remains for their rates.
+const NonceRemaining = freshness.NonceLifetime - freshness.ClockMargin/2
+
+// The refusals of [State.Sign].
+var (
+	ErrExpiry     = errors.New("the expiry is not within the lifetime of a statement")
+	ErrRestarting = errors.New("the voter has not finished Restart")
+	ErrUnverified = errors.New("the voter has not verified the epoch")
+	// ErrLocked means that a later epoch may have been certified without this voter's knowledge.
+	ErrLocked     = errors.New("the voter awaits the epoch of its lock")
+	ErrSuperseded = errors.New("the expiry is after the deadline of a later epoch")
+)
+
+// entry says that no statement for an epoch before epoch expires after deadline.
+type entry struct {
+	epoch    uint64
+	deadline time.Duration
+}
+
+// State is one process of one voter. It is not safe for concurrent use.
+type State struct {
+	// entries is in ascending order of epoch, and ends with the newest verified one.
+	entries []entry
+	// horizon is the latest expiry of a statement of this voter, of its earlier processes and of former voters.
+	horizon time.Duration
+	// minEpoch is the earliest epoch that may be signed.
+	minEpoch uint64
+	// lockedEpoch is that of the newest lock.
+	lockedEpoch       uint64
+	lockChangesVoters bool
+	hasRestarted      bool
+}
+
+// New returns the state of a process that starts at now with epoch. Its predecessor may have just signed.
+func New(now time.Duration, epoch uint64) *State {
+	horizon := now + freshness.Lifetime
+	return &State{entries: []entry{{epoch, horizon}}, horizon: horizon, minEpoch: epoch}
+}
+
+// GetEpoch returns the newest verified epoch.
+func (s *State) GetEpoch() uint64 { return s.entries[len(s.entries)-1].epoch }
+
+// Advance records a later verified epoch. changesVoters is set if it, or one that it skips, changes the voters.
+//
+// While statements are outstanding, the deadline is a whole lifetime away, so that a collection which
+// began before this epoch still succeeds. Otherwise it is in the past, and commands do not wait.
+func (s *State) Advance(now time.Duration, epoch uint64, changesVoters bool) {
+	if changesVoters {
+		// The former voters do not acknowledge. They stopped signing when they locked this change.
+		s.horizon, s.minEpoch = now+freshness.Lifetime, max(s.minEpoch, epoch)
+	}
+	next := entry{epoch, s.horizon}
+	if s.horizon > now {
+		next.deadline = now + freshness.Lifetime
+	}
+	s.entries = append(s.entries, next)
+	for index, older := range slices.Backward(s.entries) {
+		if older.deadline+freshness.ClockMargin <= now {
+			s.entries = slices.Delete(s.entries, 0, index) // older overrules the entries before it.
+			break
+		}
+	}
+}
+
+// Lock records a lock, before the voter sends its commit.
+func (s *State) Lock(epoch uint64, changesVoters bool) {
+	s.lockedEpoch, s.lockChangesVoters = epoch, changesVoters
+}
+
+// BeginRestart stops signing until [State.FinishRestart].
+func (s *State) BeginRestart() { s.hasRestarted = false }
+
+// FinishRestart records that a quorum was deciding epoch, after any lock of theirs was passed to
+// [State.Lock]. An earlier process may have acknowledged that epoch only if there is such a lock.
+func (s *State) FinishRestart(epoch uint64) {
+	s.hasRestarted, s.minEpoch = true, max(s.minEpoch, epoch-1, min(epoch, s.lockedEpoch))
+}
+
+// Sign records a statement for epoch that expires remaining after now, or returns the rule that forbids it.
+// Only a lock that changes the voters stops statements, so a hidden certificate does not mark reads.
+func (s *State) Sign(now time.Duration, epoch uint64, remaining time.Duration) error {
+	switch deadline, isSuperseded := s.findDeadline(epoch + 1); {
+	case remaining <= 0 || remaining > freshness.Lifetime:
+		return ErrExpiry
+	case epoch > s.GetEpoch():
+		return ErrUnverified
+	case isSuperseded && (now+remaining > deadline || epoch < s.minEpoch):
+		return ErrSuperseded
+	case !s.hasRestarted:
+		return ErrRestarting
+	case epoch < s.minEpoch || (s.lockChangesVoters && epoch < s.lockedEpoch):
+		return ErrLocked
+	}
+	s.horizon = max(s.horizon, now+remaining)
+	return nil
+}
+
+// ComputeWait returns how long after now a command in epoch may return. ok is false until epoch is verified.
+func (s *State) ComputeWait(now time.Duration, epoch uint64) (wait time.Duration, ok bool) {
+	deadline, ok := s.findDeadline(epoch)
+	return max(0, deadline+freshness.ClockMargin-now), ok
+}
+
+// findDeadline returns the earliest deadline of epoch and the later ones.
+func (s *State) findDeadline(epoch uint64) (deadline time.Duration, ok bool) {
+	for _, later := range s.entries {
+		if later.epoch >= epoch && (!ok || later.deadline < deadline) {
+			deadline, ok = later.deadline, true
+		}
+	}
+	return deadline, ok
+}
