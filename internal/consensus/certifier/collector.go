@@ -54,7 +54,7 @@ func (c *collector) collectCertificate(ctx context.Context, request certificateR
 		collected := freshness.Certificate{Header: state.Header, ExpiryUnixMilli: request.ExpiryUnixMilli, NonceRoot: request.Nonce}
 		collected.Shares = c.collectShares(ctx, state, collected.GetStatement(), onRefusal)
 		if len(collected.Shares) >= freshness.CountRequiredShares(len(state.Voters)) {
-			result.CompareAndSwap(nil, newProof(collected))
+			result.CompareAndSwap(nil, NewProof(collected))
 			cancel()
 		}
 	}

@@ -177,8 +177,9 @@ func (f *fetcher) verifyCertificate(ctx context.Context, received freshness.Cert
 			return err
 		}
 	}
-	if stored, err := store.Certificate(header.Epoch); err == nil && stored.Header != header {
-		return fmt.Errorf("%w: its header of epoch=%d is not the ledger's", freshness.ErrInvalid, header.Epoch)
+	state := store.Current()
+	if storedHash, err := state.History.FindHeaderHash(header.Epoch); header.RecordHash != state.Header.RecordHash || (err == nil && storedHash != header.Hash()) {
+		return fmt.Errorf("%w: its header of epoch=%d is of another history than the ledger", freshness.ErrInvalid, header.Epoch)
 	}
-	return received.Verify(store.ArchiveID(), store.Current().Voters)
+	return received.Verify(store.ArchiveID(), state.Voters)
 }

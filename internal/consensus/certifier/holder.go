@@ -91,11 +91,15 @@ func (h *Holder) FindProof(ctx context.Context) (proof *Proof, epoch uint64) {
 		return nil, 0
 	}
 	if lastEpoch := max(held.epoch, held.Header.Epoch); lastEpoch > h.config.Ledger.Current().Header.Epoch {
-		waitCtx, cancel := context.WithDeadline(ctx, slices.MinFunc([]time.Time{startedAt, held.receivedAt}, time.Time.Compare).Add(maxReadDelay))
-		defer cancel()
-		_ = h.config.Ledger.WaitForEpoch(waitCtx, lastEpoch) // The caller compares the epochs.
+		h.waitForImport(ctx, lastEpoch, maxReadDelay-max(time.Since(startedAt), time.Since(held.receivedAt)))
 	}
 	return held.Proof, held.epoch
+}
+
+func (h *Holder) waitForImport(ctx context.Context, epoch uint64, timeout time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	_ = h.config.Ledger.WaitForEpoch(ctx, epoch) // Whoever gets the proof compares the epochs.
 }
 
 // ProveNonce returns a certificate that includes nonce, or nil. It waits for the voters unless renewals fail.
@@ -108,7 +112,11 @@ func (h *Holder) ProveNonce(ctx context.Context, nonce signing.Hash) *Proof {
 			return nil
 		}
 	}
-	proof, _ := h.fetcher.source.proveNonce(ctx, nonce) // After a failure the answer is marked.
+	proof, err := h.fetcher.source.proveNonce(ctx, nonce)
+	if err != nil {
+		return nil
+	}
+	h.waitForImport(ctx, proof.Header.Epoch, maxReadDelay)
 	return proof
 }
 
@@ -146,13 +154,13 @@ func (h *Holder) renewOnDemand(ctx context.Context) {
 
 func (h *Holder) joinRenewal() *flight[struct{}] {
 	return h.renewals.joinFlight(h.tasks, h.fetcher.source.getSlotKey(), func(ctx context.Context) (struct{}, error) {
-		h.renewalCounts.WithLabelValues(h.renewProof(ctx)).Inc()
+		h.renewalCounts.WithLabelValues(h.reNewProof(ctx)).Inc()
 		return struct{}{}, nil
 	})
 }
 
 // renewProof returns the label of its outcome. If the local clock disagrees with the voters', a nonce replaces it.
-func (h *Holder) renewProof(ctx context.Context) (outcome string) {
+func (h *Holder) reNewProof(ctx context.Context) (outcome string) {
 	proof, err := h.fetcher.source.joinSlot().waitForResult(ctx)
 	if proof == nil {
 		return "failed"

@@ -30,7 +30,8 @@ type Proof struct {
 	Encoded []byte
 }
 
-func newProof(verified freshness.Certificate) *Proof {
+// NewProof encodes verified.
+func NewProof(verified freshness.Certificate) *Proof {
 	return &Proof{verified, signing.Encode(verified)}
 }
 
@@ -103,7 +104,7 @@ func (s *source) proveNonce(ctx context.Context, nonce signing.Hash) (*Proof, er
 	}
 	own := shared.Certificate
 	own.NoncePath = slices.Concat(batch.paths[index], own.NoncePath)
-	return newProof(own), nil
+	return NewProof(own), nil
 }
 
 func (s *source) addNonce(nonce signing.Hash) (batch *nonceBatch, index int, err error) {

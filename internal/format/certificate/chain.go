@@ -145,14 +145,14 @@ func verifyCertificate(archiveID signing.Hash, known Checkpoint, next Transition
 	if header.NextVoterSetHash != next.NextVoters.Hash() {
 		return fmt.Errorf("%w: epoch=%d names nextVoterSetHash=%s, which the chain does not supply", ErrInvalid, header.Epoch, header.NextVoterSetHash)
 	}
-	if err := checkSuccession(known.Header, header); err != nil {
+	if err := CheckSuccession(known.Header, header); err != nil {
 		return err
 	}
 	return next.Certificate.Verify(archiveID, known.Voters)
 }
 
-// checkSuccession compares the fields in which later, a later epoch, must agree with its ancestor known if no recovery lies between them.
-func checkSuccession(known, later Header) error {
+// CheckSuccession compares the fields in which later, a later epoch, must agree with its ancestor known if no recovery lies between them.
+func CheckSuccession(known, later Header) error {
 	switch distance := later.Epoch - known.Epoch; {
 	case later.RecordHash != known.RecordHash || membership.GetGeneration(later.Epoch) != membership.GetGeneration(known.Epoch):
 		return fmt.Errorf("%w: epoch=%d is of another recovery than the known epoch=%d", ErrInvalid, later.Epoch, known.Epoch)

@@ -176,10 +176,10 @@ func (p Position) judgeCertificates(archiveID signing.Hash, chain Chain, isFork 
 func (p Position) conflictsWith(header Header, isFork bool) bool {
 	switch {
 	case header.Epoch > p.Header.Epoch:
-		return isFork || checkSuccession(p.Header, header) != nil
+		return isFork || CheckSuccession(p.Header, header) != nil
 	case header.Epoch == p.Header.Epoch:
 		return header != p.Header
-	case HasAncestry(header) && checkSuccession(header, p.Header) != nil:
+	case HasAncestry(header) && CheckSuccession(header, p.Header) != nil:
 		return true
 	case p.FindHeaderHash != nil:
 		hash, isKnown := p.FindHeaderHash(header.Epoch)

@@ -87,10 +87,11 @@ type Config struct {
 	// SigningKey is the private key of ServerKey. Without it, no answer has a statement.
 	SigningKey *signing.PrivateKey
 
-	Ledger   *ledger.Ledger
-	Catchup  Catchup
-	Gossip   Gossip
-	Snapshot func() *audit.Snapshot
+	Ledger    *ledger.Ledger
+	Catchup   Catchup
+	Freshness Freshness
+	Gossip    Gossip
+	Snapshot  func() *audit.Snapshot
 	// VoterStatus and RepairStatus feed /v1/status.
 	VoterStatus  func() VoterStatus
 	RepairStatus func() protocol.RepairReport

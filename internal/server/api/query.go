@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"slices"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/certifier"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
@@ -41,11 +42,14 @@ func (h *Handler) buildAnswer(request *http.Request, encodedQuery []byte) (*prot
 		return nil, err
 	}
 	answer := &protocol.Answer{Operator: -1}
+	var proof *certifier.Proof
 	if query.Refresh {
 		err = h.refreshForQuery(ctx, query)
-	} else {
+	} else if h.config.Freshness == nil || !query.Fresh && !query.WithWaits {
 		answer.IsUnconfirmed, err = h.checkRecentEpoch(ctx, query)
 		answer.IsIsolated = answer.IsUnconfirmed && h.config.Catchup.IsIsolated()
+	} else {
+		proof, err = addFreshness(ctx, h.config, query, answer)
 	}
 	if err != nil {
 		return nil, err
@@ -67,12 +71,16 @@ func (h *Handler) buildAnswer(request *http.Request, encodedQuery []byte) (*prot
 	if index, ok := state.Members.FindServer(h.config.ServerKey); ok {
 		answer.Operator = state.Members.Servers[index].OperatorIndex
 	}
-	trace, isNewest, err := h.walkManifest(query.Locate(location), state)
+	walked, header := selectWalk(query.Locate(location), proof, state)
+	trace, isNewest, err := h.walkManifest(walked, state)
 	if err != nil {
 		return nil, err
 	}
 	answer.Location, answer.Pages = location, trace.NewPages
-	if isNewest && (state.Header.Epoch != query.Epoch || query.SelectRoot(state.Header) != query.Root) {
+	if isNewest {
+		header = &state.Header
+	}
+	if header != nil && (header.Epoch != query.Epoch || query.SelectRoot(*header) != query.Root) {
 		chain, err := h.buildChain(ctx, state, query.Epoch, isLarge)
 		if err != nil {
 			return nil, err
@@ -80,7 +88,9 @@ func (h *Handler) buildAnswer(request *http.Request, encodedQuery []byte) (*prot
 		if chain.Latest.Header.Epoch < state.Header.Epoch {
 			return &protocol.Answer{Operator: answer.Operator, Chain: &chain, IsPartial: true}, nil
 		}
-		answer.Chain = &chain
+		if answer.Chain, err = endChainAt(chain, *header, query.Epoch, proof, state); err != nil {
+			return nil, err
+		}
 	}
 	if query.WithMembership {
 		answer.Membership = state.Members
@@ -88,7 +98,7 @@ func (h *Handler) buildAnswer(request *http.Request, encodedQuery []byte) (*prot
 	h.addMirrors(answer, query, trace)
 	_, isRelayRequested := protocol.ParseRelayParameters(request.URL.RawQuery)
 	nonce, hasNonce := protocol.ParseNonceParameters(request.URL.RawQuery)
-	if hasNonce && query.Refresh && !query.Pinned && h.config.SigningKey != nil {
+	if hasNonce && (query.Refresh || query.Fresh) && !query.Pinned && h.config.SigningKey != nil {
 		statement := protocol.NewStatement(nonce, encodedQuery, state.Header.Epoch, location)
 		answer.Statement = new(signing.Sign(*h.config.SigningKey, h.config.Ledger.ArchiveID(), statement))
 	}
@@ -146,7 +156,7 @@ func (h *Handler) locateDigest(ctx context.Context, digest *protocol.Digest) (*p
 // walkManifest runs query at the client's root if that gives the current result, since the client
 // then verifies no certificate and keeps its cached pages. Otherwise it uses the root of state.
 func (h *Handler) walkManifest(query protocol.Query, state *ledger.State) (trace *protocol.Trace, isNewest bool, err error) {
-	needsNewest := !query.Pinned && (query.Newest || query.Refresh || query.WithMembership)
+	needsNewest := !query.Pinned && (query.Newest || query.Refresh || query.WithMembership || query.WithWaits)
 	if !needsNewest {
 		trace, err = query.Walk(manifest.Tree{Root: query.Root, Source: h.config.Ledger.Pages()})
 		isUnknownRoot := errors.Is(err, manifest.ErrMissingPage)

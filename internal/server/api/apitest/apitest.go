@@ -52,6 +52,8 @@ type Mesh struct {
 	// VoterStatus and RepairStatus are what every server reports. Set them before a request.
 	VoterStatus  api.VoterStatus
 	RepairStatus protocol.RepairReport
+	// Wait is that of every acknowledgement, and VoterClockOffset is added to every expiry. Both are a [time.Duration].
+	Wait, VoterClockOffset atomic.Int64
 
 	snapshot atomic.Pointer[audit.Snapshot]
 	objects  sync.Map
@@ -68,7 +70,7 @@ type Server struct {
 	IsStarting atomic.Bool
 	// IsImporting makes it act as one that is still fetching a newer epoch.
 	IsImporting atomic.Bool
-	// IsIsolated makes it act as one that reaches too few voters to rule out a newer epoch.
+	// IsIsolated makes it act as one that reaches too few voters: it has no freshness certificate, and no waits.
 	IsIsolated atomic.Bool
 
 	mesh     *Mesh
@@ -94,7 +96,7 @@ func StartArchive(t testing.TB, archive membershiptest.Archive) *Mesh {
 		server.listener = httptest.NewUnstartedServer(http.StripPrefix(pathPrefix, http.HandlerFunc(server.serveWithFault)))
 		server.URL = "http://" + server.listener.Listener.Addr().String() + pathPrefix
 		server.Handler = api.New(api.Config{
-			ServerKey: key.Public(), SigningKey: &key, PublicURL: server.URL, Ledger: server.ledger, Catchup: peers{server}, Gossip: peers{server},
+			ServerKey: key.Public(), SigningKey: &key, PublicURL: server.URL, Ledger: server.ledger, Catchup: peers{server}, Freshness: voters{server}, Gossip: peers{server},
 			Snapshot: mesh.snapshot.Load, MaxChainBytes: 1, // Every transition ends a part.
 			VoterStatus: func() api.VoterStatus { return mesh.VoterStatus }, RepairStatus: func() protocol.RepairReport { return mesh.RepairStatus },
 		})

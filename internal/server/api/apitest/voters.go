@@ -1,0 +1,41 @@
+package apitest
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/certifier"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/freshness"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/freshness/freshnesstest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+)
+
+// voters is the [api.Freshness] of a server. It signs the newest epoch of the mesh for each call.
+type voters struct{ server *Server }
+
+func (v voters) FindProof(context.Context) (proof *certifier.Proof, epoch uint64) {
+	if v.server.IsIsolated.Load() {
+		return nil, 0
+	}
+	source := v.server.mesh.Source
+	expiry := time.Now().Add(freshness.Lifetime + time.Duration(v.server.mesh.VoterClockOffset.Load()))
+	signed := freshnesstest.CertifyUntil(source.Archive, source.Current().Checkpoint(), expiry)
+	return certifier.NewProof(signed), signed.Header.Epoch
+}
+
+func (v voters) ProveNonce(_ context.Context, nonce signing.Hash) *certifier.Proof {
+	if v.server.IsIsolated.Load() {
+		return nil
+	}
+	source := v.server.mesh.Source
+	return certifier.NewProof(freshnesstest.CertifyNonce(source.Archive, source.Current().Checkpoint(), nonce))
+}
+
+func (v voters) CollectWaits(context.Context) (*freshness.Waits, error) {
+	if v.server.IsIsolated.Load() {
+		return nil, errors.New("no voter has acknowledged the epoch")
+	}
+	mesh := v.server.mesh
+	return new(freshnesstest.SignWaits(mesh.Source.Archive, v.server.ledger.Current().Checkpoint(), time.Duration(mesh.Wait.Load()))), nil
+}

@@ -1,0 +1,82 @@
+package api
+
+import (
+	"context"
+	"net/http"
+	"slices"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/catchup"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/certifier"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/freshness"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+)
+
+// Freshness supplies the voters' signatures. certifier.Service implements it.
+type Freshness interface {
+	// FindProof returns a certificate, or nil, and the earliest epoch from which an answer is fresh now.
+	FindProof(ctx context.Context) (proof *certifier.Proof, epoch uint64)
+	// ProveNonce returns a certificate that includes nonce, or nil.
+	ProveNonce(ctx context.Context, nonce signing.Hash) *certifier.Proof
+	// CollectWaits returns a quorum's acknowledgements of the ledger's epoch.
+	CollectWaits(ctx context.Context) (*freshness.Waits, error)
+}
+
+// addFreshness sets the parts of answer that the voters sign, and returns its certificate, or nil. It fails if the
+// ledger is behind that certificate, since the client can ask another server.
+func addFreshness(ctx context.Context, config Config, query protocol.Query, answer *protocol.Answer) (proof *certifier.Proof, err error) {
+	if query.WithWaits {
+		if answer.Waits, err = config.Freshness.CollectWaits(ctx); err != nil {
+			return nil, &statusError{http.StatusServiceUnavailable, err}
+		}
+	}
+	switch {
+	case !query.Fresh || query.Pinned:
+	case query.Nonce == signing.Hash{}:
+		proof, _ = config.Freshness.FindProof(ctx)
+	default:
+		proof = config.Freshness.ProveNonce(ctx, query.Nonce)
+	}
+	if proof == nil {
+		return nil, nil
+	}
+	if proof.Header.Epoch > config.Ledger.Current().Header.Epoch {
+		return nil, &statusError{http.StatusServiceUnavailable, catchup.ErrBehind}
+	}
+	answer.Freshness = proof.Encoded
+	return proof, nil
+}
+
+// selectWalk returns the query to run for a client that gets proof. If the client is behind proof, that query has
+// the root of the returned header, which proof certifies, or else asks for the newest epoch.
+func selectWalk(query protocol.Query, proof *certifier.Proof, state *ledger.State) (protocol.Query, *certificate.Header) {
+	switch {
+	case proof == nil || proof.Header.Epoch <= query.Epoch:
+	case canReplaceCommits(proof, state):
+		query.Root = query.SelectRoot(proof.Header)
+		return query, &proof.Header
+	default:
+		query.Newest = true
+	}
+	return query, nil
+}
+
+func canReplaceCommits(proof *certifier.Proof, state *ledger.State) bool {
+	return proof.Header.NextVoterSetHash == state.Header.NextVoterSetHash && protocol.CanReplaceCommits(proof.Certificate, len(state.Voters))
+}
+
+// endChainAt returns chain, which leads from afterEpoch to state, for an answer at header. That is the header of
+// state or of proof. A new reader then receives and verifies one set of signatures, and not two.
+func endChainAt(chain certificate.Chain, header certificate.Header, afterEpoch uint64, proof *certifier.Proof, state *ledger.State) (_ *certificate.Chain, err error) {
+	if proof == nil || header != proof.Header || header.Epoch <= afterEpoch || !canReplaceCommits(proof, state) {
+		return &chain, nil
+	}
+	chain.Transitions = slices.DeleteFunc(chain.Transitions, func(later certificate.Transition) bool { return later.Certificate.Header.Epoch > header.Epoch })
+	chain.Latest = certificate.Certificate{Header: header}
+	if header != state.Header {
+		chain.Ancestry, err = state.History.Prove(afterEpoch, header)
+	}
+	return &chain, err
+}
