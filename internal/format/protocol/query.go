@@ -82,6 +82,8 @@ type Query struct {
 	Nonce signing.Hash `cbor:"22,keyasint,omitzero"`
 	// WithWaits asks for [Answer.Waits] of Epoch or a later one. It implies Newest.
 	WithWaits bool `cbor:"23,keyasint,omitempty"`
+	// WithChangedPages adds the result of [FindChangedPages] to an answer under another manifest root than Root.
+	WithChangedPages bool `cbor:"24,keyasint,omitempty"`
 }
 
 // Digest names a file by its BLAKE3 hash, or by its SHA-256 hash if IsSHA256 is set.

@@ -91,6 +91,7 @@ func (h *Handler) buildAnswer(request *http.Request, encodedQuery []byte) (*prot
 		if answer.Chain, err = endChainAt(chain, *header, query.Epoch, proof, state); err != nil {
 			return nil, err
 		}
+		answer.Pages = append(answer.Pages, query.ListChangedPages(header.ManifestRoot, h.config.Ledger.Pages(), trace)...)
 	}
 	if query.WithMembership {
 		answer.Membership = state.Members
@@ -98,7 +99,7 @@ func (h *Handler) buildAnswer(request *http.Request, encodedQuery []byte) (*prot
 	h.addMirrors(answer, query, trace)
 	_, isRelayRequested := protocol.ParseRelayParameters(request.URL.RawQuery)
 	nonce, hasNonce := protocol.ParseNonceParameters(request.URL.RawQuery)
-	if hasNonce && (query.Refresh || query.Fresh) && !query.Pinned && h.config.SigningKey != nil {
+	if hasNonce && !query.Pinned && h.config.SigningKey != nil {
 		statement := protocol.NewStatement(nonce, encodedQuery, state.Header.Epoch, location)
 		answer.Statement = new(signing.Sign(*h.config.SigningKey, h.config.Ledger.ArchiveID(), statement))
 	}
