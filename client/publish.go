@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/textfile"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/saveproof"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
@@ -79,7 +81,11 @@ type PublishOptions struct {
 	Directory string
 	// Delete deletes the extra paths. Their versions stay readable by epoch and by hash.
 	Delete bool
-	// IsExcluded, if not nil, reports whether a path is never extra.
+	// ExcludedPatterns match the paths that are never extra. Each is a glob for a whole path in the archive, in
+	// which ** matches any number of directories. There are at most 256, of 1,024 bytes and 256 alternatives each.
+	ExcludedPatterns []string
+	// IsExcluded, if not nil, reports whether a further path is never extra. The voters cannot evaluate
+	// it, so each change of such a path by another publisher makes the call plan again.
 	IsExcluded func(path string) bool
 	// AllowPurged allows content that the admins have purged.
 	AllowPurged bool
@@ -92,6 +98,26 @@ type PublishOptions struct {
 	OnProgress func(fileCount int, byteCount int64)
 }
 
+func (o PublishOptions) validate() error {
+	if o.Delete && o.Directory == "" {
+		return fmt.Errorf("%w: the option Delete needs the option Directory", ErrInvalidArgument)
+	}
+	if len(o.ExcludedPatterns) > changeset.MaxExclusionCount {
+		return fmt.Errorf("%w: patternCount=%d exceeds the limit of %d", ErrInvalidArgument, len(o.ExcludedPatterns), changeset.MaxExclusionCount)
+	}
+	for _, pattern := range o.ExcludedPatterns {
+		if !changeset.IsValidExclusion(pattern) {
+			return fmt.Errorf("%w: pattern=%.200q must be a valid glob within the limits of ExcludedPatterns", ErrInvalidArgument, pattern)
+		}
+	}
+	_, err := parseDirectory(o.Directory)
+	return err
+}
+
+func (o PublishOptions) isExcluded(path string) bool {
+	return changeset.MatchesExclusion(o.ExcludedPatterns, path) || (o.IsExcluded != nil && o.IsExcluded(path))
+}
+
 // PublishResult describes a publication.
 type PublishResult struct {
 	// Epoch is a certified epoch that has every file and no extra path, except after a dry run. If it is
@@ -101,9 +127,6 @@ type PublishResult struct {
 	Files []PublishedFile
 	// Deleted describes the last version of each extra path that was deleted.
 	Deleted []PublishedFile
-	// RetiresReplaced is set if the archive has format 1, in which a replaced version is not
-	// readable until [Publisher.RestoreVersions] restores it.
-	RetiresReplaced bool
 	// BaseURL, followed by an escaped path, is the permanent URL of a file or a directory in Epoch.
 	// Its host is the archive's address or, if there is none, a server. It is empty after a dry run.
 	BaseURL string
@@ -122,8 +145,9 @@ type Publisher struct {
 	directory      map[ServerID]download.Mirror
 	directoryTime  time.Time
 
+	poller epochPoller
+	// refreshMutex lets the transfers of a batch share one poll.
 	refreshMutex sync.Mutex
-	refreshTime  time.Time
 }
 
 // NewPublisher returns a publisher that signs with key. It contacts no server.
@@ -131,14 +155,14 @@ func (c *Client) NewPublisher(key Key) *Publisher {
 	return &Publisher{Timeout: defaultCertifyTimeout, client: c, key: key}
 }
 
-// Publish saves files, and succeeds only when it has verified that a certified manifest holds
-// every one in one epoch. Paths are checked before anything is sent. A large set is certified in batches, so
+// Publish saves files, and succeeds only when it has verified that its own publication is certified in an epoch
+// that holds every one. No change that an earlier call has abandoned can then undo it. Paths are checked before anything is sent. A large set is certified in batches, so
 // after an error some files may be saved: calling Publish again is harmless, and resumes.
 // Additions are certified first. Replacements and deletions are certified last, in one epoch if
 // one change set can hold them.
 func (p *Publisher) Publish(ctx context.Context, files []SourceFile, options PublishOptions) (PublishResult, error) {
-	if options.Delete && options.Directory == "" {
-		return PublishResult{}, fmt.Errorf("%w: the option Delete needs the option Directory", ErrInvalidArgument)
+	if err := options.validate(); err != nil {
+		return PublishResult{}, err
 	}
 	sources, err := validateSourcePaths(files)
 	if err != nil {
@@ -149,61 +173,69 @@ func (p *Publisher) Publish(ctx context.Context, files []SourceFile, options Pub
 	defer polls.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	findStartEpoch := sync.OnceValues(func() (Epoch, error) { return retryUnavailable(ctx, p.Timeout, p.client.Refresh) })
+	findStartEpoch := sync.OnceValues(func() (uint64, error) { return p.findEpoch(ctx, 0) })
 	attempt := &speculation{findStartEpoch: findStartEpoch, needsDirectory: !p.hasDirectory()}
 	polls.Go(func() { _, _ = findStartEpoch() })    // Later calls return its result.
 	polls.Go(func() { _, _ = p.getDirectory(ctx) }) // The upload repeats it after a failure.
-	result, err := attempt.publish(ctx, p, sources, options)
-	if !errors.Is(err, errSpeculationFailed) {
-		return result, err
-	}
-	if _, err := findStartEpoch(); err != nil {
-		return PublishResult{}, err
-	}
-	plan, err := p.planConfirmedPublication(ctx, sources, options)
-	if err != nil {
-		return PublishResult{}, err
-	}
-	if err := plan.markRestoredFiles(ctx); err != nil {
-		return PublishResult{}, err
+	plan := p.newPublication(sources, options)
+	if !attempt.planPublication(ctx, plan) {
+		if _, err := findStartEpoch(); err != nil {
+			return PublishResult{}, err
+		}
+		if err := plan.planFirst(ctx); err != nil {
+			return PublishResult{}, err
+		}
 	}
 	return plan.run(ctx)
 }
 
+// planFirst makes the first plan. No voter judges a dry run or a plan that fails, so those rest on an epoch that is proven fresh.
+func (p *publication) planFirst(ctx context.Context) error {
+	err := p.planFromStart(ctx)
+	if ctx.Err() == nil && !errors.Is(err, ErrUnavailable) && (err != nil || p.options.DryRun) {
+		newest, refreshErr := retryUnavailable(ctx, p.Timeout, p.client.Refresh)
+		if refreshErr != nil {
+			return refreshErr
+		}
+		if newest.Number > p.planEpoch {
+			err = p.planFromStart(ctx)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return p.markRestoredFiles(ctx)
+}
+
 // run executes the plan, unless it is a dry run, and describes it.
 func (p *publication) run(ctx context.Context) (PublishResult, error) {
-	result := PublishResult{RetiresReplaced: !p.members.HasFormat(2), Epoch: p.client.Epoch()}
+	result := PublishResult{Epoch: p.client.Epoch()}
 	if p.options.DryRun {
 		if err := p.checkPlanForPurges(ctx); err != nil {
 			return PublishResult{}, err
 		}
 	} else {
-		if err := p.execute(ctx); err != nil {
+		final, err := p.execute(ctx)
+		if err == nil {
+			err = checkSourceSizes(ctx, listItems(p.selectFiles(func(*plannedFile) bool { return true })))
+		}
+		if err == nil {
+			err = p.client.waitUntilVisible(ctx, final.certifiedEpoch.Load())
+		}
+		if err != nil {
 			return PublishResult{}, err
 		}
-		if err := checkSourceSizes(ctx, listItems(p.selectFiles(func(*plannedFile) bool { return true }))); err != nil {
-			return PublishResult{}, err
-		}
-		var err error
-		if result.Epoch, err = p.findSavedEpoch(ctx); err != nil {
-			return PublishResult{}, err
-		}
+		result.Epoch = p.client.findCertifiedEpoch(ctx, final)
 		result.BaseURL = fmt.Sprintf("%s/epochs/%d/files/", p.selectAddress(ctx, p.members), result.Epoch.Number)
 	}
-	result.Files, result.Deleted = p.listOutcomes(p.files), p.listOutcomes(p.deletions)
+	result.Files, result.Deleted = listOutcomes(p.files), listOutcomes(slices.Concat(p.deleted, p.deletions))
 	return result, nil
 }
 
-func (p *publication) listOutcomes(files []plannedFile) []PublishedFile {
-	outcomes := make([]PublishedFile, 0, len(files))
-	for _, file := range files {
-		if p.isAppliedByOther[file.Path] {
-			if file.Action == ActionDelete {
-				continue
-			}
-			file.Action = ActionUnchanged
-		}
-		outcomes = append(outcomes, file.PublishedFile)
+func listOutcomes(files []plannedFile) []PublishedFile {
+	outcomes := make([]PublishedFile, len(files))
+	for index, file := range files {
+		outcomes[index] = file.PublishedFile
 	}
 	return outcomes
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,8 +19,6 @@ import (
 )
 
 const (
-	// replacementReason is the reason of a version that a replacement retires in format 1.
-	replacementReason = "replaced by a newer version"
 	// maxModifiedYear is the last year that RFC 3339, and so JSON output, can represent.
 	maxModifiedYear = 9999
 	// maxSubstitutionDelay covers the start of a server, and the spread of its address.
@@ -28,33 +27,13 @@ const (
 	minRefreshInterval = 100 * time.Millisecond
 )
 
-// batchUpload is the state of one batch's upload. receipts is nil unless it preceded the certification.
-type batchUpload struct {
+// batchSave is one publication of a plan, with the objects of its first operations.
+type batchSave struct {
+	draft
+	items        []upload.Item
 	substitution *upload.Substitution
-	receipts     []changeset.AttachedReceipt
 	// stamp is that of the last receipts that were collected.
-	stamp *receiptStamp
-}
-
-func (p *publication) newBatchUpload() batchUpload {
-	return batchUpload{substitution: &upload.Substitution{Delay: min(maxSubstitutionDelay, p.Timeout/4)}, stamp: &receiptStamp{}}
-}
-
-// uploadBatch hashes and uploads files, which are no deletions, for a later [publication.completeBatch].
-func (p *publication) uploadBatch(ctx context.Context, files []*plannedFile) (batchUpload, error) {
-	state := p.newBatchUpload()
-	if err := describeFiles(ctx, files); err != nil {
-		return state, err
-	}
-	items := listItems(files)
-	err := p.replicateItems(ctx, items, p.Timeout, func(batch upload.Batch, ctx context.Context) error {
-		batch.Substitution = state.substitution
-		return batch.Run(ctx, func(receipts []changeset.AttachedReceipt) error {
-			state.receipts, *state.stamp = receipts, p.newReceiptStamp()
-			return checkSourceSizes(ctx, items)
-		})
-	})
-	return state, explainUploadFailure(ctx, items, err)
+	stamp receiptStamp
 }
 
 // explainUploadFailure turns a lack of receipts into [ErrUnavailable], unless a source has changed.
@@ -70,53 +49,48 @@ func explainUploadFailure(ctx context.Context, items []upload.Item, err error) e
 	return err
 }
 
-// saveBatch hashes, uploads and certifies files. Their deletions come last, and have no item.
-func (p *publication) saveBatch(ctx context.Context, files []*plannedFile) error {
+// saveBatch hashes, uploads and certifies files, whose deletions come last. body has the other fields of their publication.
+func (p *publication) saveBatch(ctx context.Context, files []*plannedFile, body changeset.Publication) (*draft, error) {
 	if err := describeFiles(ctx, files); err != nil {
-		return err
+		return nil, err
 	}
-	return p.completeBatch(ctx, files, p.newBatchUpload())
-}
-
-// completeBatch certifies hashed files, and uploads them unless state has valid receipts.
-func (p *publication) completeBatch(ctx context.Context, files []*plannedFile, state batchUpload) error {
-	operations, items := make([]changeset.Operation, len(files)), make([]upload.Item, 0, len(files))
-	for index, file := range files {
-		operations[index] = p.newOperation(file)
+	save := &batchSave{draft: draft{body: body}, substitution: &upload.Substitution{Delay: min(maxSubstitutionDelay, p.Timeout/4)}}
+	for _, file := range files {
+		save.body.Operations = append(save.body.Operations, file.newOperation())
 		if file.Action != ActionDelete {
-			items = append(items, file.newItem())
+			save.items = append(save.items, file.newItem())
 		}
 	}
-	substitution := state.substitution
-	if err := p.saveItems(ctx, operations, items, state); err != nil {
-		return err
+	if err := p.saveItems(ctx, save); err != nil {
+		return nil, err
 	}
-	if len(items) > 0 && state.stamp.needsRecheck(p.newReceiptStamp()) {
-		if err := p.recheckItems(ctx, items, substitution); err != nil {
-			return err
+	for _, file := range files {
+		file.isPending, file.isSaved = false, true
+	}
+	if len(save.items) > 0 && save.stamp.needsRecheck(save.newReceiptStamp()) {
+		if err := p.recheckItems(ctx, save.items, save.substitution); err != nil {
+			return nil, err
 		}
 	}
-	if substituted := substitution.ListItems(); len(substituted) > 0 {
+	if substituted := save.substitution.ListItems(); len(substituted) > 0 {
 		// The ranked holders may have been down only while the mesh had no quorum, and readers and
 		// repairers ask them first. A failure leaves the items saved on the substitutes.
-		_ = p.replicateItems(ctx, substituted, substitution.Delay, upload.Batch.Replicate)
+		_ = p.replicateItems(ctx, substituted, save.substitution.Delay, upload.Batch.Replicate)
 	}
-	return nil
+	p.reportProgress(files...)
+	return &save.draft, nil
 }
 
-func (p *publication) newOperation(file *plannedFile) changeset.Operation {
-	if file.Action == ActionDelete {
-		return changeset.Operation{Kind: changeset.Delete, Path: file.Path, Prior: file.prior}
+func (f *plannedFile) newOperation() changeset.Operation {
+	if f.Action == ActionDelete {
+		return changeset.Operation{Kind: changeset.Delete, Path: f.Path, Prior: f.prior}
 	}
-	operation := changeset.Operation{Kind: changeset.Add, Path: file.Path, Prior: file.prior, Object: file.object()}
-	if modified := file.source.ModifiedTime.UTC(); modified.After(time.Time{}) && modified.Year() <= maxModifiedYear {
+	operation := changeset.Operation{Kind: changeset.Add, Path: f.Path, Prior: f.prior, Object: f.object()}
+	if modified := f.source.ModifiedTime.UTC(); modified.After(time.Time{}) && modified.Year() <= maxModifiedYear {
 		operation.ModifiedUnix = modified.Unix()
 	}
-	if file.Action == ActionReplace {
+	if f.Action == ActionReplace {
 		operation.Kind = changeset.Replace
-		if !p.members.HasFormat(2) {
-			operation.Reason = replacementReason
-		}
 	}
 	return operation
 }
@@ -137,66 +111,19 @@ func (p *publication) replicateItems(ctx context.Context, items []upload.Item, t
 	}
 }
 
-// saveItems certifies operations, of which the first have the objects of items.
-// It uploads again with a new directory, which costs little for objects that the holders
-// kept, when receipts are too few or have expired, or the precondition has failed.
-func (p *publication) saveItems(ctx context.Context, operations []changeset.Operation, items []upload.Item, state batchUpload) error {
-	var deadline, contentionDeadline time.Time
-	var reserved reservation
-	defer reserved.releasePaths()
-	for retryCount := 0; ; retryCount++ {
-		delay := backoff.ComputeDelay(firstRetryDelay, maxRetryDelay, retryCount)
-		err := p.uploadAndCertify(ctx, operations, items, state)
-		state.receipts = nil
-		rejection, isRejected := errors.AsType[*changeset.Rejection](err)
-		if !errors.Is(err, upload.ErrTooFewReceipts) && !errors.Is(err, errPartlyApplied) && !isRetryableRejection(err) {
-			return err
-		}
-		if isRejected && rejection.Code == changeset.CodeReceipts {
+// saveItems uploads the items of save and certifies it. It uploads again with a new directory, which
+// costs little for objects that the holders kept, when receipts are too few or have expired.
+func (p *publication) saveItems(ctx context.Context, save *batchSave) error {
+	return p.retrySave(ctx, func() error {
+		err := p.uploadAndCertify(ctx, save)
+		if rejection, isRejected := errors.AsType[*changeset.Rejection](err); isRejected && rejection.Code == changeset.CodeReceipts {
 			p.receiptRejectionEpoch.Store(p.client.Epoch().Number)
 		}
-		if isPreconditionRejection(err) {
-			delay = firstRetryDelay // The mesh is saving, and a longer wait ends no contention.
-			if err := reserved.reservePaths(ctx, p, operations[0]); err != nil {
-				return err
-			}
-		}
 		if errors.Is(err, upload.ErrRejected) {
-			if err := checkSourcesUnchanged(ctx, items); err != nil {
-				return err
-			}
+			return cmp.Or(checkSourcesUnchanged(ctx, save.items), err)
 		}
-		if deadline.IsZero() {
-			deadline, contentionDeadline = time.Now().Add(p.Timeout), time.Now().Add(p.computeContentionTimeout())
-		}
-		// Among updates with reservations each round saves one, so such a refusal is progress.
-		if isPreconditionRejection(err) && p.isContended.Load() && time.Now().Before(contentionDeadline) {
-			deadline = time.Now().Add(p.Timeout)
-		}
-		if time.Until(deadline) < delay {
-			return fmt.Errorf("%w: %w", ErrUnavailable, err)
-		}
-		if err := wakeup.Sleep(ctx, delay); err != nil {
-			return err
-		}
-		p.expireDirectory()
-		// An upload needs no confirmed epoch, so it goes on while most voters are down.
-		if _, err := retryUnavailable(ctx, p.Timeout, p.client.FindNewestEpoch); err != nil {
-			return err
-		}
-		if p.speculation != nil && !p.speculation.isPlanConfirmed.Load() {
-			continue
-		}
-		states, err := p.findOperationStates(ctx, operations)
-		if err != nil {
-			return err
-		}
-		p.recordPartialEffect(operations, states)
-		operations, items = selectPending(operations, states), selectPending(items, states)
-		if len(operations) == 0 {
-			return nil
-		}
-	}
+		return err
+	})
 }
 
 func (p *publication) prepareUpload(ctx context.Context, items []upload.Item) (upload.Batch, error) {
@@ -219,16 +146,17 @@ func (p *publication) newBatch(members *membership.Membership, directory map[Ser
 	}
 }
 
-func (p *publication) uploadAndCertify(ctx context.Context, operations []changeset.Operation, items []upload.Item, state batchUpload) error {
-	if len(items) == 0 || state.receipts != nil {
-		return p.certifyOperations(ctx, operations, state.receipts)
+func (p *publication) uploadAndCertify(ctx context.Context, save *batchSave) error {
+	items := save.items
+	if len(items) == 0 {
+		return p.certifyPublication(ctx, &save.draft, nil)
 	}
 	certify := func(receipts []changeset.AttachedReceipt) error {
-		*state.stamp = p.newReceiptStamp()
+		save.stamp = save.newReceiptStamp()
 		if err := checkSourceSizes(ctx, items); err != nil {
 			return err
 		}
-		return p.certifyOperations(ctx, operations, receipts)
+		return p.certifyPublication(ctx, &save.draft, receipts)
 	}
 	if err := p.uploadSpeculatively(ctx, items, certify); !errors.Is(err, errSpeculationFailed) {
 		return err
@@ -237,7 +165,7 @@ func (p *publication) uploadAndCertify(ctx context.Context, operations []changes
 	if err != nil {
 		return err
 	}
-	batch.Substitution = state.substitution
+	batch.Substitution = save.substitution
 	return batch.Run(ctx, certify)
 }
 
@@ -266,20 +194,19 @@ func hasStatus(err error, status int) bool {
 // computeReceiptEpoch returns the last valid epoch of a receipt that is requested now. That of a
 // purged object must prove that it follows the purge.
 func (p *publication) computeReceiptEpoch() uint64 {
+	policy := p.client.genesis.Policy
+	lastValidEpoch := p.client.Epoch().Number + policy.ValidEpochCount
 	if p.options.AllowPurged {
-		return max(p.computeLastValidEpoch(), p.client.genesis.Policy.MaxReceiptEpoch(max(p.startEpoch, p.receiptRejectionEpoch.Load())))
+		return max(lastValidEpoch, policy.MaxReceiptEpoch(max(p.planEpoch, p.receiptRejectionEpoch.Load())))
 	}
-	return p.computeLastValidEpoch()
+	return lastValidEpoch
 }
 
 // refreshReceiptEpoch is computeReceiptEpoch for an epoch that is at most minRefreshInterval old.
 func (p *publication) refreshReceiptEpoch(ctx context.Context) uint64 {
 	p.refreshMutex.Lock()
 	defer p.refreshMutex.Unlock()
-	if time.Since(p.refreshTime) > minRefreshInterval {
-		_, _ = p.client.Refresh(ctx) // After a failure the voters reject what has expired, and the save is retried.
-		p.refreshTime = time.Now()
-	}
+	_, _ = p.poller.pollEpoch(ctx, p.client, minRefreshInterval) // After a failure the voters reject what has expired, and the save is retried.
 	return p.computeReceiptEpoch()
 }
 

@@ -2,67 +2,175 @@ package client
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
-// errPartlyApplied means that another publication had the effect of some operations, but not all.
-var errPartlyApplied = errors.New("another publisher made some of the same changes")
+// errPlanOutdated means that a verified epoch contradicts a prior or the precondition of a publication.
+var errPlanOutdated = errors.New("another publisher changed a path after the plan")
 
-// certifyOperations returns nil once a verified manifest shows the effect of every operation.
-func (p *publication) certifyOperations(ctx context.Context, operations []changeset.Operation, receipts []changeset.AttachedReceipt) error {
-	if err := p.confirmPlan(); err != nil {
-		return err
+// draft is a publication from its plan to its certificate. Until it expires, every attempt submits the
+// same one, whatever its base epoch and its receipts, so it takes effect at most once.
+type draft struct {
+	// body lacks the last valid epoch and the nonce until the first attempt.
+	body changeset.Publication
+	// retryCount counts the attempts in which no server decided it.
+	retryCount atomic.Int64
+	// certifiedEpoch is set once a verified table has its row.
+	certifiedEpoch atomic.Uint64
+}
+
+// certifyPublication returns nil once it has verified the inclusion proof of pending, and sets its certifiedEpoch.
+// It signs later base epochs while fences overtake it. The caller plans again after errPlanOutdated, and
+// may call it again after an error that isRetryableRejection accepts.
+func (p *Publisher) certifyPublication(ctx context.Context, pending *draft, receipts []changeset.AttachedReceipt) error {
+	c := p.client
+	epoch := c.Epoch().Number
+	if precondition := pending.body.Precondition; precondition != nil && membership.GetGeneration(precondition.Epoch) < membership.GetGeneration(epoch) {
+		return fmt.Errorf("%w: the archive was recovered after epoch=%d", errPlanOutdated, precondition.Epoch)
 	}
-	var precondition *changeset.Precondition
-	if p.checkBeforeUpdate != nil {
-		var err error
-		if precondition, err = p.checkBeforeUpdate(ctx, operations); err != nil {
-			return err
-		}
+	if pending.body.LastValidEpoch <= epoch {
+		pending.body.LastValidEpoch = epoch + c.genesis.Policy.ValidEpochCount
+		_, _ = rand.Read(pending.body.Nonce[:]) // It never fails.
 	}
-	publication := changeset.Publication{LastValidEpoch: p.computeLastValidEpoch(), Operations: operations, Precondition: precondition}
-	change := changeset.Change{Files: changeset.SignPublication(p.key, p.client.archiveID, p.client.Epoch().Number, publication)}
-	change.Files.Receipts = receipts
-	closeIntent, err := p.registerIntent(ctx, publication, change.Files.Publication.Payload)
-	if err != nil {
-		return err
-	}
-	closeRecord := p.client.pending.recordPublication(publication.LastValidEpoch)
-	err = p.client.certifyChangeOnLink(ctx, &p.uplink, &p.submissionRetryCount, change, p.Timeout, listPaths(operations), func(ctx context.Context) (bool, error) {
-		states, err := p.findOperationStates(ctx, operations)
-		if err != nil {
-			return false, err
-		}
-		pendingCount := len(selectPending(operations, states))
-		if pendingCount > 0 && pendingCount < len(operations) {
-			err = errPartlyApplied
-		}
-		return pendingCount == 0, err
+	files := changeset.SignPublication(p.key, c.archiveID, epoch, pending.body)
+	files.Receipts = receipts
+	return c.submitChange(ctx, changeset.Change{Files: files}, submitOptions{
+		timeout: p.Timeout, link: &p.uplink, retryCount: &pending.retryCount,
+		verifier: &publicationVerifier{client: c, key: p.key, draft: pending, hash: files.HashPublication(), files: files},
 	})
-	closeRecord(isDecided(err))
-	closeIntent(err)
-	return err
 }
 
-func (p *Publisher) computeLastValidEpoch() uint64 {
-	return p.client.checkpoint().Header.Epoch + p.client.genesis.Policy.ValidEpochCount
-}
-
-func listPaths(operations []changeset.Operation) []string {
-	paths := make([]string, len(operations))
-	for index, operation := range operations {
-		paths[index] = operation.Path
+// findCertifiedEpoch describes the epoch that certified pending. Only its Number is set if no server supplies its certificate.
+func (c *Client) findCertifiedEpoch(ctx context.Context, pending *draft) Epoch {
+	number := pending.certifiedEpoch.Load()
+	if newest := c.Epoch(); newest.Number == number {
+		return newest
 	}
-	return paths
+	chain, err := c.fetchChainUntil(ctx, number)
+	if err != nil {
+		return Epoch{Number: number}
+	}
+	return c.describeEpoch(chain.Latest.Header)
 }
 
-func selectPending[T any](values []T, isApplied []bool) (pending []T) {
-	for index, value := range values {
-		if !isApplied[index] {
-			pending = append(pending, value)
+// publicationVerifier is the [changeVerifier] of one call of [Publisher.certifyPublication].
+type publicationVerifier struct {
+	client *Client
+	key    Key
+	draft  *draft
+	files  *changeset.FileChange
+	hash   signing.Hash
+}
+
+func newRowQuery(key string) protocol.Query {
+	return protocol.Query{Rows: &protocol.RowScan{Prefix: []byte(key), Limit: 1}}
+}
+
+// findRow returns the row with key in the newest verified epoch. Its Epoch is 0 if there is none.
+func (c *Client) findRow(ctx context.Context, key string) (manifest.Row, error) {
+	query := newRowQuery(key)
+	query.Pinned = true
+	pending := c.prepareQuery(query, c.checkpoint(), nil)
+	result, err := pending.local, error(nil)
+	if result == nil {
+		result, err = c.askPending(ctx, pending)
+	}
+	if err != nil || len(result.trace.Rows) == 0 || result.trace.Rows[0].Key != key {
+		return manifest.Row{}, err
+	}
+	return result.trace.Rows[0], nil
+}
+
+func (v *publicationVerifier) makeRowKey() string {
+	return changeset.MakePublicationRowKey(v.draft.body.LastValidEpoch, v.hash)
+}
+
+func (v *publicationVerifier) buildProofQuery() protocol.Query { return newRowQuery(v.makeRowKey()) }
+
+func (v *publicationVerifier) isCertified(ctx context.Context) (bool, error) {
+	row, err := v.client.findRow(ctx, v.makeRowKey())
+	if row.Epoch != 0 {
+		v.draft.certifiedEpoch.Store(row.Epoch)
+	}
+	return row.Epoch != 0, err
+}
+
+// proveRejection has the contract of [changeVerifier].
+func (v *publicationVerifier) proveRejection(ctx context.Context, change changeset.Change, rejection *changeset.Rejection) (isProvable bool, _ error) {
+	var isProven bool
+	var err error
+	switch rejection.Code { //nolint:exhaustive // No proof shows the others.
+	case changeset.CodeFenced:
+		if isProven, err = v.proveFence(ctx, *change.Files.BaseEpoch, rejection); isProven {
+			return true, errFenced
+		}
+	case changeset.CodeStale, changeset.CodePrecondition:
+		if isProven, err = v.proveChange(ctx, rejection.Path); isProven {
+			return true, fmt.Errorf("%w: path %q", errPlanOutdated, rejection.Path)
+		}
+	default:
+		return false, nil
+	}
+	return true, err
+}
+
+// proveFence reports whether the fence that rejection names is after baseEpoch, and covers the path of an operation.
+func (v *publicationVerifier) proveFence(ctx context.Context, baseEpoch uint64, rejection *changeset.Rejection) (bool, error) {
+	row, err := v.client.findRow(ctx, changeset.MakeFenceRowKey(rejection.Epoch, rejection.Fence))
+	if row.Epoch <= baseEpoch {
+		return false, err
+	}
+	fence, err := changeset.DecodeFence(row)
+	return err == nil && fence.CoversPath(rejection.Path) && slices.Contains(changeset.ListPaths(v.draft.body.Operations), rejection.Path), err
+}
+
+// proveChange reports whether path contradicts a prior or the precondition in the newest verified epoch.
+func (v *publicationVerifier) proveChange(ctx context.Context, path string) (bool, error) {
+	if manifest.ValidatePath(path) != nil {
+		return false, nil //nolint:nilerr // The server's answer is false.
+	}
+	header := v.client.checkpoint().Header
+	findEntry := func(epoch uint64) (manifest.Entry, error) {
+		proof, err := v.client.lookupPaths(ctx, header, []string{path}, min(epoch, header.Epoch))
+		if err != nil {
+			return manifest.Entry{}, err
+		}
+		return proof.entries[0], nil
+	}
+	for _, operation := range v.draft.body.Operations {
+		if operation.Path == path {
+			if entry, err := findEntry(operation.LookupEpoch()); err != nil || !isPending(operation, entry) {
+				return err == nil, err
+			}
 		}
 	}
-	return pending
+	precondition := v.draft.body.Precondition
+	if precondition == nil || !precondition.CoversPath(path) {
+		return false, nil
+	}
+	entry, err := findEntry(manifest.NewestEpoch)
+	return max(entry.AddedEpoch, entry.EndedEpoch()) > precondition.Epoch, err
+}
+
+// isPending reports whether operation can still apply to entry, the version at its lookup epoch.
+func isPending(operation changeset.Operation, entry manifest.Entry) bool {
+	isPurged := operation.Kind != changeset.Add && entry.PurgedEpoch != 0
+	return changeset.VersionOf(entry) == operation.Prior && !operation.IsAppliedIn(entry) && !isPurged
+}
+
+// rebaseChange has the contract of [changeVerifier]. The command still runs, so it is concurrent with every fence so far.
+func (v *publicationVerifier) rebaseChange() (changeset.Change, signing.Signed[changeset.Submission]) {
+	submission := changeset.Submission{BaseEpoch: v.client.Epoch().Number, PublicationHash: v.hash}
+	signed := signing.Sign(v.key, v.client.archiveID, submission)
+	return changeset.Change{Files: v.files.Rebase(submission.BaseEpoch, signed.Signature)}, signed
 }

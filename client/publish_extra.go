@@ -9,7 +9,6 @@ import (
 	"strings"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 )
 
 // maxNamedPathCount bounds the paths in the text of an [ExtraPathsError].
@@ -30,15 +29,22 @@ func (e *ExtraPathsError) Error() string {
 // Unwrap returns [ErrConflict].
 func (e *ExtraPathsError) Unwrap() error { return ErrConflict }
 
-// planDeletions finds the extra paths of the directory, in byte order. isSource holds the paths to publish.
-func (p *publication) planDeletions(ctx context.Context, isSource map[string]bool) error {
-	var err error
-	p.deletions, err = p.findExtraFiles(ctx, isSource, p.startEpoch)
-	switch {
-	case err != nil || len(p.deletions) == 0:
+// planDeletions finds the extra paths of the directory, in byte order.
+func (p *publication) planDeletions(ctx context.Context) (err error) {
+	p.deleted = append(p.deleted, slices.DeleteFunc(p.deletions, func(file plannedFile) bool { return !file.isSaved })...)
+	if p.deletions = nil; p.options.Directory == "" || p.planEpoch == 0 {
+		return nil
+	}
+	if p.deletions, err = retryUnavailable(ctx, p.Timeout, p.listExtraFiles); err != nil {
 		return err
-	case p.options.Delete:
-		return requireFormat2(p.members, "deleting a path")
+	}
+	for _, file := range p.deletions {
+		if file.prior.AddedEpoch > p.startEpoch {
+			return newChangedPathError(file.Path, file.prior.AddedEpoch)
+		}
+	}
+	if p.options.Delete || len(p.deletions) == 0 {
+		return nil
 	}
 	extra := &ExtraPathsError{}
 	for _, file := range p.deletions {
@@ -47,22 +53,15 @@ func (p *publication) planDeletions(ctx context.Context, isSource map[string]boo
 	return extra
 }
 
-// findExtraFiles returns the extra paths in epoch, and retries while no server answers.
-func (p *publication) findExtraFiles(ctx context.Context, isSource map[string]bool, epoch uint64) ([]plannedFile, error) {
-	if p.options.Directory == "" || epoch == 0 {
-		return nil, nil
-	}
-	return retryUnavailable(ctx, p.Timeout, func(ctx context.Context) ([]plannedFile, error) { return p.listExtraFiles(ctx, isSource, epoch) })
-}
-
-func (p *publication) listExtraFiles(ctx context.Context, isSource map[string]bool, epoch uint64) (extra []plannedFile, _ error) {
-	for file, err := range p.client.Walk(ctx, p.options.Directory, epoch) {
+func (p *publication) listExtraFiles(ctx context.Context) (extra []plannedFile, _ error) {
+	isSource := p.sources.isFile
+	for file, err := range p.client.Walk(ctx, p.options.Directory, p.planEpoch) {
 		switch {
 		case errors.Is(err, ErrNotFound):
 		case err != nil:
 			return nil, err
 		case isSource[file.Path]:
-		case p.options.IsExcluded != nil && p.options.IsExcluded(file.Path):
+		case p.options.isExcluded(file.Path):
 			for parent := path.Dir(file.Path); parent != "."; parent = path.Dir(parent) {
 				if isSource[parent] {
 					return nil, fmt.Errorf("%w, since %q is excluded and therefore kept", newKindConflictError(parent), file.Path)
@@ -71,18 +70,11 @@ func (p *publication) listExtraFiles(ctx context.Context, isSource map[string]bo
 		default:
 			extra = append(extra, plannedFile{
 				PublishedFile: PublishedFile{Path: file.Path, Action: ActionDelete, Size: file.Size, BLAKE3: file.BLAKE3, SHA256: file.SHA256},
-				prior:         changeset.Version{AddedEpoch: file.AddedEpoch},
+				prior:         changeset.Version{AddedEpoch: file.AddedEpoch}, isPending: true,
 			})
 		}
 	}
 	return extra, nil
-}
-
-func requireFormat2(members *membership.Membership, action string) error {
-	if !members.HasFormat(2) {
-		return fmt.Errorf("%s needs archive format 2; the admins must run `mirrormesh admin upgrade` first", action)
-	}
-	return nil
 }
 
 // findDeletionFrom returns the first path to delete that is not before start, or "".

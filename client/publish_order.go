@@ -4,7 +4,6 @@ import (
 	"context"
 	"math"
 	"slices"
-	"sync"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 )
@@ -51,19 +50,60 @@ func measureFile(file *plannedFile) (encodedBytes int, contentBytes int64) {
 	return maxOperationBytes + len(file.Path), file.Size
 }
 
-// execute uploads and certifies the plan. A replaced file may refer to an added one, so no
-// replacement or deletion takes effect before the additions. An addition that turns a file into a
-// directory, or the reverse, shares the epoch of the deletions. If it cannot, it follows them, and is uploaded before them.
-func (p *publication) execute(ctx context.Context) error {
-	var restored, additions, replacements, blocked []*plannedFile
+// execute certifies the plan, and returns the publication that completed it. That one has the precondition,
+// and so fences every path of the call. A plan that no publication can hold is saved in part, and made again.
+func (p *publication) execute(ctx context.Context) (final *draft, _ error) {
+	if err := p.restoreFiles(ctx); err != nil {
+		return nil, err
+	}
+	for {
+		var isPlanned bool
+		err := retryOutdatedPlan(p.Timeout, func() (err error) {
+			if isPlanned {
+				if err := p.planAgain(ctx); err != nil {
+					return err
+				}
+			}
+			isPlanned = true
+			final, err = p.executeStep(ctx)
+			return err
+		})
+		if err != nil || final != nil {
+			return final, err
+		}
+		if err := p.plan(ctx); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// planAgain follows errPlanOutdated.
+func (p *publication) planAgain(ctx context.Context) error {
+	if attempt := p.speculation; attempt != nil {
+		startEpoch, err := attempt.findStartEpoch()
+		if err != nil {
+			return err
+		}
+		p.speculation, p.startEpoch = nil, max(p.startEpoch, startEpoch)
+	}
+	// A plan without operations has only the task of ordering the call after the changes that were pending.
+	if len(p.deletions) == 0 && len(p.deleted) == 0 && !slices.ContainsFunc(p.files, func(file plannedFile) bool { return file.isPending || file.isSaved }) {
+		return p.planFromStart(ctx)
+	}
+	return p.plan(ctx)
+}
+
+// executeStep returns the publication that completed the plan, or nil if it has saved only a part. A replaced
+// file may refer to an added one, so no replacement or deletion takes effect before the additions.
+// An addition that turns a file into a directory, or the reverse, shares the epoch of the deletions, or else follows them.
+func (p *publication) executeStep(ctx context.Context) (*draft, error) {
+	var additions, blocked, updates []*plannedFile
 	for index := range p.files {
 		switch file := &p.files[index]; {
-		case file.Restored:
-			restored = append(restored, file)
-		case file.Action == ActionUnchanged:
+		case !file.isPending:
 			p.reportProgress(file)
 		case file.Action == ActionReplace:
-			replacements = append(replacements, file)
+			updates = append(updates, file)
 		case p.isBlockedByDeletion(file.Path):
 			blocked = append(blocked, file)
 		default:
@@ -71,61 +111,23 @@ func (p *publication) execute(ctx context.Context) error {
 		}
 	}
 	for index := range p.deletions {
-		replacements = append(replacements, &p.deletions[index])
+		updates = append(updates, &p.deletions[index])
 	}
-	atomicLimits := batchLimits{changeset.GetMaxOperationCount(p.members), maxChangeOperationBytes, math.MaxInt64}
-	if combined := slices.Concat(blocked, replacements); p.members.HasFormat(3) && len(splitBatches(combined, atomicLimits, measureFile)) == 1 {
-		blocked, replacements = nil, combined
+	limits, part := streamingLimits, additions
+	if len(additions) == 0 {
+		limits, part = batchLimits{changeset.GetMaxOperationCount(p.members), maxChangeOperationBytes, math.MaxInt64}, updates
 	}
-	if err := p.processFiles(ctx, restored, streamingLimits, p.restoreBatch); err != nil {
-		return err
-	}
-	if combined := slices.Concat(additions, replacements); len(splitBatches(combined, streamingLimits, measureFile)) == 1 {
-		additions, replacements = nil, combined
-	}
-	if err := p.processFiles(ctx, additions, streamingLimits, p.saveBatch); err != nil {
-		return err
-	}
-	blockedBatches := splitBatches(blocked, streamingLimits, measureFile)
-	uploads := make([]batchUpload, len(blockedBatches))
-	if err := runBatches(ctx, len(uploads), p.Timeout/4, func(ctx context.Context, index int) (err error) {
-		uploads[index], err = p.uploadBatch(ctx, blockedBatches[index])
-		return err
-	}); err != nil {
-		return err
-	}
-	p.checkBeforeUpdate = p.guardUpdate
-	if len(blocked) > 0 || len(splitBatches(replacements, atomicLimits, measureFile)) > 1 {
-		// The batches would falsify each other's preconditions.
-		isTouched := map[string]bool{}
-		for _, file := range slices.Concat(blocked, replacements) {
-			isTouched[file.Path] = true
+	if files := slices.Concat(additions, blocked, updates); len(splitBatches(files, limits, measureFile)) <= 1 {
+		operationBytes := 0
+		for _, file := range files {
+			encodedBytes, _ := measureFile(file)
+			operationBytes += encodedBytes
 		}
-		checkOnce := sync.OnceValues(func() (uint64, error) { return p.checkUntouchedPaths(ctx, isTouched) })
-		p.checkBeforeUpdate = func(context.Context, []changeset.Operation) (*changeset.Precondition, error) {
-			_, err := checkOnce()
-			return nil, err
-		}
+		return p.saveBatch(ctx, files, changeset.Publication{Precondition: p.buildPrecondition(operationBytes)})
 	}
-	if err := p.processFiles(ctx, replacements, atomicLimits, p.saveBatch); err != nil {
-		return err
-	}
-	return runBatches(ctx, len(uploads), p.Timeout/4, func(ctx context.Context, index int) error {
-		err := p.completeBatch(ctx, blockedBatches[index], uploads[index])
-		if err == nil {
-			p.reportProgress(blockedBatches[index]...)
-		}
-		return err
-	})
-}
-
-func (p *publication) processFiles(ctx context.Context, files []*plannedFile, limits batchLimits, processBatch func(context.Context, []*plannedFile) error) error {
-	batches := splitBatches(files, limits, measureFile)
-	return runBatches(ctx, len(batches), p.Timeout/4, func(ctx context.Context, index int) error {
-		err := processBatch(ctx, batches[index])
-		if err == nil {
-			p.reportProgress(batches[index]...)
-		}
+	batches := splitBatches(part, limits, measureFile)
+	return nil, runBatches(ctx, len(batches), p.Timeout/4, func(ctx context.Context, index int) error {
+		_, err := p.saveBatch(ctx, batches[index], changeset.Publication{})
 		return err
 	})
 }
@@ -137,7 +139,8 @@ func (p *publication) reportProgress(saved ...*plannedFile) {
 	var fileCount int
 	var byteCount int64
 	for _, file := range saved {
-		if file.Action != ActionDelete {
+		if file.Action != ActionDelete && !file.isReported {
+			file.isReported = true
 			fileCount++
 			byteCount += file.Size
 		}

@@ -10,7 +10,6 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -18,15 +17,17 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset/changesettest"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/api/apitest"
 )
 
-// startContendedMesh is startWritableMesh with another publisher, who acts before and after the first change.
+// startContendedMesh is startWritableMesh with another publisher, who acts before and after the first change that has operations.
 func startContendedMesh(t *testing.T, runBefore, runAfter func(*apitest.Mesh)) (*apitest.Mesh, *client.Client, *client.Publisher) {
 	return startWritableMesh(t, func(mesh *apitest.Mesh, serverIndex int, change changeset.Change) protocol.ChangeResult {
+		if publication, _ := change.Files.Publication.DecodeUnverified(); len(publication.Operations) == 0 {
+			return certifyChange(mesh, serverIndex, change)
+		}
 		if runBefore != nil {
 			runBefore(mesh)
 		}
@@ -71,7 +72,7 @@ func TestLatePollDoesNotRepeatARetiredPublication(t *testing.T) {
 	for _, server := range mesh.Servers[2:] {
 		honestFault := server.GetFault()
 		server.SetFault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
-			if isRefreshQuery(request) {
+			if isEpochPoll(request) {
 				select {
 				case <-retired:
 				case <-time.After(2 * time.Second):
@@ -235,28 +236,6 @@ func TestRetireOfADeletedPathIgnoresAnEarlierRetirement(t *testing.T) {
 	}
 }
 
-func TestRetireInFormat1NeverLeavesASelectedVersionRestorable(t *testing.T) {
-	t.Parallel()
-	mesh, _, publisher := makeMeshWritable(t, apitest.StartArchive(t, membershiptest.NewFormat1(4, 4)), certifyChange)
-	files, err := publisher.PlanRetirement(t.Context(), "directory/file", client.RetireOptions{})
-	if err != nil {
-		t.Fatal(err)
-	}
-	newPublishStep("directory/file", "other")(mesh)
-	if _, err := publisher.Retire(t.Context(), files, "withdrawn"); !errors.Is(err, client.ErrConflict) {
-		t.Errorf("Retire of a replaced version = %v, expected ErrConflict", err)
-	}
-	for _, options := range []client.RetireOptions{{OldVersions: true}, {Epoch: 1}} {
-		if _, err := publisher.PlanRetirement(t.Context(), "directory/file", options); err == nil || !strings.Contains(err.Error(), "admin upgrade") {
-			t.Errorf("PlanRetirement(%+v) = %v, expected an error that names the upgrade", options, err)
-		}
-	}
-	files, err = publisher.PlanRetirement(t.Context(), "directory/file", client.RetireOptions{AllVersions: true})
-	if err != nil || len(files) != 1 {
-		t.Errorf("PlanRetirement of all versions = %v, %v; expected the live one", files, err)
-	}
-}
-
 func TestPublishThroughAnIsolatedServerConfirmsNoEpochForReads(t *testing.T) {
 	t.Parallel()
 	mesh, reader, publisher := startWritableMesh(t, certifyChange)
@@ -320,45 +299,10 @@ func TestOneHolderCannotVetoAllowPurged(t *testing.T) {
 	}
 }
 
-func TestUnchangedPublishWaitsForAPendingChange(t *testing.T) {
-	t.Parallel()
-	mesh, reader, publisher := startWritableMesh(t, certifyChange)
-	mesh.VoterStatus.PendingCount = 1
-	files, options := []client.SourceFile{newSourceFile("directory/file", storedText)}, client.PublishOptions{Replace: true}
-	defaultTimeout := publisher.Timeout
-	publisher.Timeout = 500 * time.Millisecond
-	for _, sources := range [][]client.SourceFile{files, {files[0], newSourceFile("new", storedText)}} {
-		_, err := publisher.Publish(t.Context(), sources, options)
-		if epoch := mesh.Source.Current().Header.Epoch; !errors.Is(err, client.ErrUnavailable) || epoch != 1 {
-			t.Errorf("Publish of %d files beside a change that stays pending = %v with epoch=%d, expected ErrUnavailable in epoch 1", len(sources), err, epoch)
-		}
-	}
-
-	certifyPending := sync.OnceFunc(func() {
-		newPublishStep("directory/file", "wrong")(mesh)
-		mesh.Source.Advance()
-		mesh.Source.Advance()
-	})
-	for _, server := range mesh.Servers {
-		serveWritable := server.GetFault()
-		server.SetFault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
-			if request.URL.Path == protocol.StatusRoute {
-				certifyPending()
-			}
-			serveWritable(writer, request, honest)
-		})
-	}
-	publisher.Timeout = defaultTimeout
-	if result, err := publisher.Publish(t.Context(), files, options); err != nil || result.Files[0].Action != client.ActionReplace {
-		t.Errorf("Publish = %+v, %v; expected a replacement of the change that was pending", result.Files, err)
-	}
-	checkRead(t, reader, "directory/file", []byte(storedText))
-}
-
-func isRefreshQuery(request *http.Request) bool {
+func isEpochPoll(request *http.Request) bool {
 	encoded, _ := base64.RawURLEncoding.DecodeString(strings.TrimPrefix(request.URL.Path, protocol.SmallQueryRoute))
 	query, err := signing.Decode[protocol.Query](encoded)
-	return err == nil && query.Refresh
+	return err == nil && query.Newest && query.Rows == nil && len(query.Paths) == 0
 }
 
 func TestAllowPurgedCoversAPurgeDuringTheUpload(t *testing.T) {

@@ -8,7 +8,6 @@ import (
 	"path"
 	"runtime"
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -27,6 +26,10 @@ type plannedFile struct {
 	prior  changeset.Version
 	// currentID is the content of the live version, if there is one.
 	currentID Hash
+	// isPending is set while the plan has an operation for the path, and isSaved once the call has certified one.
+	isPending, isSaved bool
+	// isReported is set once the file has counted as progress.
+	isReported bool
 }
 
 func (f *plannedFile) newItem() upload.Item {
@@ -37,30 +40,28 @@ func (f *plannedFile) newItem() upload.Item {
 type publication struct {
 	*Publisher
 	options PublishOptions
-	// members is the membership of startEpoch, the newest epoch when the call began, or of a later one.
-	members          *membership.Membership
-	startEpoch       uint64
-	files, deletions []plannedFile
+	sources sourceSet
+	// members is the membership of planEpoch or of a later epoch.
+	members *membership.Membership
+	// planEpoch is the earliest epoch that the current plan has read.
+	planEpoch uint64
+	// startEpoch is the last epoch whose changes the call may undo. Any later one that it would is an [ErrConflict].
+	startEpoch uint64
+	// deletions are the extra paths of the current plan, and deleted those that earlier plans have deleted.
+	files, deletions, deleted []plannedFile
 	// speculation is nil unless the plan rests on the answer of one server.
 	speculation *speculation
 
-	// checkBeforeUpdate, if not nil, precedes each submission, and returns its precondition.
-	checkBeforeUpdate func(context.Context, []changeset.Operation) (*changeset.Precondition, error)
-
-	// receiptRejectionEpoch is the newest epoch when receipts were last rejected, as a purge after startEpoch causes.
+	// receiptRejectionEpoch is the newest epoch when receipts were last rejected, as a purge after planEpoch causes.
 	receiptRejectionEpoch atomic.Uint64
-	// hasReservation is set once the call has reserved its paths.
-	hasReservation atomic.Bool
-	// isContended is set once it has then seen the reservation of another update.
-	isContended atomic.Bool
-	// submissionRetryCount counts the attempts in which no server decided a change.
-	submissionRetryCount atomic.Int64
+}
 
-	appliedMutex sync.Mutex
-	// lastAppliedEpoch is the latest epoch in which an operation took effect.
-	lastAppliedEpoch uint64
-	// isAppliedByOther holds the paths whose planned change another publisher made first.
-	isAppliedByOther map[string]bool
+func (p *Publisher) newPublication(sources sourceSet, options PublishOptions) *publication {
+	plan := &publication{Publisher: p, options: options, sources: sources, files: make([]plannedFile, len(sources.files))}
+	for index, file := range sources.files {
+		plan.files[index] = plannedFile{PublishedFile: PublishedFile{Path: file.Path, Size: file.Size}, source: &sources.files[index]}
+	}
+	return plan
 }
 
 func (p *publication) selectFiles(isSelected func(*plannedFile) bool) (files []*plannedFile) {
@@ -72,22 +73,6 @@ func (p *publication) selectFiles(isSelected func(*plannedFile) bool) (files []*
 	return files
 }
 
-// checkAuthority refreshes the epoch and returns its membership, if the key may publish in it.
-func (p *Publisher) checkAuthority(ctx context.Context) (*membership.Membership, error) {
-	if _, err := retryUnavailable(ctx, p.Timeout, p.client.Refresh); err != nil {
-		return nil, err
-	}
-	return p.fetchAuthorizedMembership(ctx)
-}
-
-func (p *Publisher) fetchAuthorizedMembership(ctx context.Context) (*membership.Membership, error) {
-	members, err := retryUnavailable(ctx, p.Timeout, p.client.fetchMembership)
-	if err == nil && !members.IsPublisher(p.key.Public()) {
-		err = fmt.Errorf("key %s is not a publisher of archive %q", p.key.Public(), p.client.genesis.Name)
-	}
-	return members, err
-}
-
 // sourceSet is the validated argument of [Publisher.Publish].
 type sourceSet struct {
 	files       []SourceFile
@@ -95,46 +80,36 @@ type sourceSet struct {
 	directories []string
 }
 
-// planConfirmedPublication is planPublication after a refresh. It plans once more if a pending change overtakes the first plan.
-func (p *Publisher) planConfirmedPublication(ctx context.Context, sources sourceSet, options PublishOptions) (*publication, error) {
-	if !options.DryRun {
-		if err := p.cancelAbandonedChanges(ctx); err != nil {
-			return nil, err
-		}
+// plan decides each file's action in the newest verified epoch. It hashes only the files whose path exists, and each only once.
+func (p *publication) plan(ctx context.Context) (err error) {
+	paths := slices.Collect(maps.Keys(p.sources.isFile))
+	if p.options.Directory != "" {
+		directory, _ := parseDirectory(p.options.Directory) // Publish has checked it.
+		paths = append(paths, directory)
 	}
-	for isFirst := true; ; isFirst = false {
-		members, err := p.fetchAuthorizedMembership(ctx)
-		if err != nil {
-			return nil, err
-		}
-		plan, err := p.planPublication(ctx, sources, options, members, nil)
-		if err != nil || !isFirst {
-			return plan, err
-		}
-		if isOvertaken, err := plan.isOvertaken(ctx); err != nil || !isOvertaken {
-			return plan, err
-		}
+	slices.Sort(paths)
+	if p.members, err = p.fetchAuthorizedMembership(ctx, paths...); err != nil {
+		return err
 	}
-}
-
-// planPublication decides each file's action in the newest verified epoch. It hashes only the files whose path exists.
-func (p *Publisher) planPublication(ctx context.Context, sources sourceSet, options PublishOptions, members *membership.Membership, attempt *speculation) (*publication, error) {
-	files := sources.files
-	plan := &publication{Publisher: p, options: options, members: members, startEpoch: p.client.Epoch().Number, files: make([]plannedFile, len(files)), speculation: attempt}
-	plan.options.AllowPurged = options.AllowPurged && members.HasFormat(2)
-	if err := plan.planDeletions(ctx, sources.isFile); err != nil {
-		return nil, err
+	p.planEpoch = p.client.Epoch().Number
+	if err := p.planDeletions(ctx); err != nil {
+		return err
 	}
 	checks, checkContext := errgroup.WithContext(ctx)
 	checks.SetLimit(maxBatchWindow)
-	checks.Go(func() error { return plan.checkDirectories(checkContext, sources.directories) })
-	for index, file := range files {
-		plan.files[index] = plannedFile{PublishedFile: PublishedFile{Path: file.Path, Action: ActionAdd, Size: file.Size}, source: &files[index]}
+	checks.Go(func() error { return p.checkDirectories(checkContext, p.sources.directories) })
+	for part := range slices.Chunk(p.files, changeset.MaxOperationCount) {
+		checks.Go(func() error { return p.planPart(checkContext, part) })
 	}
-	for part := range slices.Chunk(plan.files, changeset.MaxOperationCount) {
-		checks.Go(func() error { return plan.planPart(checkContext, part) })
-	}
-	return plan, checks.Wait()
+	return checks.Wait()
+}
+
+// planFromStart plans as if the call began in the newest verified epoch.
+func (p *publication) planFromStart(ctx context.Context) error {
+	p.startEpoch = manifest.NewestEpoch
+	err := p.plan(ctx)
+	p.startEpoch = p.planEpoch
+	return err
 }
 
 // validateSourcePaths checks the paths against each other.
@@ -183,10 +158,11 @@ func (p *publication) planPart(ctx context.Context, part []plannedFile) error {
 		return err
 	}
 	var existing []*plannedFile
+	previousPriors := make([]changeset.Version, len(part))
 	tree := manifest.Tree{Root: proof.header.ManifestRoot, Source: proof.pages}
 	for index, entry := range proof.entries {
 		file := &part[index]
-		file.prior = changeset.VersionOf(entry)
+		previousPriors[index], file.prior = file.prior, changeset.VersionOf(entry)
 		if file.prior.IsLive() {
 			file.currentID, existing = entry.Object.ID, append(existing, file)
 		} else if isDirectory, _ := tree.IsDirectory(file.Path, manifest.NewestEpoch); isDirectory && !p.isBlockedByDeletion(file.Path) {
@@ -197,10 +173,18 @@ func (p *publication) planPart(ctx context.Context, part []plannedFile) error {
 	if err := describeFiles(ctx, existing); err != nil {
 		return err
 	}
-	for _, file := range existing {
+	for index := range part {
+		file := &part[index]
+		file.isPending = !file.prior.IsLive() || file.BLAKE3 != file.currentID
+		changedEpoch := max(file.prior.AddedEpoch, file.prior.EndedEpoch)
 		switch {
-		case file.BLAKE3 == file.currentID:
+		case !file.isPending && file.isSaved:
+		case !file.isPending:
 			file.Action = ActionUnchanged
+		case file.prior != previousPriors[index] && changedEpoch > p.startEpoch:
+			return newChangedPathError(file.Path, changedEpoch)
+		case !file.prior.IsLive():
+			file.Action = ActionAdd
 		case p.options.Replace:
 			file.Action = ActionReplace
 		default:
@@ -208,6 +192,10 @@ func (p *publication) planPart(ctx context.Context, part []plannedFile) error {
 		}
 	}
 	return nil
+}
+
+func newChangedPathError(path string, epoch uint64) error {
+	return fmt.Errorf("%w: another publisher changed path %q in epoch %d", ErrConflict, path, epoch)
 }
 
 // describeFiles hashes, in parallel, the files that have no hashes yet.

@@ -18,12 +18,12 @@ const maxUncheckedReceiptAge = 10 * time.Second
 // receiptStamp describes the moment at which a batch had enough receipts.
 type receiptStamp struct {
 	time time.Time
-	// retryCount is the publication's submissionRetryCount at that time.
+	// retryCount is that of the draft at that time.
 	retryCount int64
 }
 
-func (p *publication) newReceiptStamp() receiptStamp {
-	return receiptStamp{time: time.Now(), retryCount: p.submissionRetryCount.Load()}
+func (s *batchSave) newReceiptStamp() receiptStamp {
+	return receiptStamp{time: time.Now(), retryCount: s.retryCount.Load()}
 }
 
 // needsRecheck reports whether the holders may have been restored between s and now.

@@ -11,12 +11,13 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset/changesettest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/api/apitest"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/knownissue"
 )
 
 func TestPublishUploadsAgainAfterARestoreDuringItsSubmission(t *testing.T) {
@@ -117,15 +118,26 @@ func TestRecheckKeepsTheLimitOfAnOffer(t *testing.T) {
 	}
 }
 
-func TestKnownIssueVotersAcceptAReceiptOfALostHistory(t *testing.T) {
+func TestVotersAcceptAReceiptOfALostHistory(t *testing.T) {
 	t.Parallel()
 	mesh, _, _ := startWritableMesh(t, certifyChange)
-	mesh.Source.Retire("withdrawn", "directory/file")
-	purgeEpoch := mesh.Source.Purge("directory/file", 1).Header.Epoch
-	change := changesettest.Sign(mesh.Source.Archive, changesettest.Add("copy", []byte(storedText)))
-	if receiptEpoch := change.Files.Receipts[0].LastValidEpoch; receiptEpoch <= mesh.Source.Archive.Genesis.Policy.MaxReceiptEpoch(purgeEpoch) {
-		t.Fatalf("receiptEpoch=%d, expected one that no holder signs in this history", receiptEpoch)
+	archive, operation := mesh.Source.Archive, changesettest.Add("copy", []byte(storedText))
+	// No holder of generation 0 signs a later last valid epoch than this.
+	receiptEpoch := archive.Genesis.Policy.MaxReceiptEpoch(membership.GenerationEpochCount / 2)
+	checkChange := func() error {
+		change := mesh.Source.Sign(operation)
+		change.Files.Receipts = nil
+		for _, key := range archive.ServerKeys {
+			change.Files.Receipts = append(change.Files.Receipts, changesettest.SignReceipt(archive, key, receiptEpoch, []changeset.Operation{operation}))
+		}
+		return mesh.Source.CheckChange(change)
 	}
-	err := mesh.Source.CheckChange(change)
-	knownissue.ExpectFailure(t, err != nil, "CheckChange = %v", err)
+	if err := checkChange(); err != nil {
+		t.Fatalf("CheckChange before the recovery = %v", err)
+	}
+	mesh.Source.Followers = nil
+	mesh.Source.Recover(certificate.Record{Generation: 1})
+	if rejection, ok := errors.AsType[*changeset.Rejection](checkChange()); !ok || rejection.Code != changeset.CodeReceipts {
+		t.Errorf("CheckChange after the recovery = %v, expected code=%q", rejection, changeset.CodeReceipts)
+	}
 }

@@ -38,8 +38,15 @@ func listItems(files []*plannedFile) []upload.Item {
 	return items
 }
 
-// restoreBatch uploads files that are in the manifest to the ranked holders that lack them.
-func (p *publication) restoreBatch(ctx context.Context, files []*plannedFile) error {
-	items := listItems(files)
-	return explainUploadFailure(ctx, items, p.replicateItems(ctx, items, p.Timeout, upload.Batch.Restore))
+// restoreFiles uploads the files that markRestoredFiles has marked to the ranked holders that lack them.
+func (p *publication) restoreFiles(ctx context.Context) error {
+	batches := splitBatches(p.selectFiles(func(file *plannedFile) bool { return file.Restored }), streamingLimits, measureFile)
+	return runBatches(ctx, len(batches), p.Timeout/4, func(ctx context.Context, index int) error {
+		items := listItems(batches[index])
+		err := explainUploadFailure(ctx, items, p.replicateItems(ctx, items, p.Timeout, upload.Batch.Restore))
+		if err == nil {
+			p.reportProgress(batches[index]...)
+		}
+		return err
+	})
 }

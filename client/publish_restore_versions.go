@@ -4,10 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/backoff"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/upload"
 )
@@ -31,18 +28,22 @@ func (c *Client) MayHaveRestorableVersions() bool { return !c.genesis.Members.Ha
 // and repaired again. It returns those that no reachable server stores, which it leaves as they are.
 // If a server that might store them gave no answer, the error is an [*UnansweredError], and the others are restored.
 func (p *Publisher) RestoreVersions(ctx context.Context, files []File) (missing []File, err error) {
-	members, err := p.checkAuthority(ctx)
-	if err != nil {
+	if _, err := p.findEpoch(ctx, 0); err != nil {
 		return nil, err
 	}
-	if err := requireFormat2(members, "restoring a version"); err != nil {
+	restoration := &publication{Publisher: p}
+	if restoration.members, err = p.fetchAuthorizedMembership(ctx, listFilePaths(files)...); err != nil {
 		return nil, err
 	}
-	restoration := &publication{Publisher: p, members: members}
 	measure := func(file File) (int, int64) { return maxOperationBytes + len(file.Path), file.Size }
 	var unanswered []error
 	for _, batch := range splitBatches(files, streamingLimits, measure) {
-		batchMissing, batchUnanswered, err := restoration.restoreVersionBatchWithRetry(ctx, batch)
+		var batchMissing []File
+		var batchUnanswered []error
+		err := p.changeVersions(ctx, changeset.Restore, batch, func(pending []File) (err error) {
+			batchMissing, batchUnanswered, err = restoration.restoreVersionBatch(ctx, pending)
+			return err
+		})
 		if err != nil {
 			return nil, err
 		}
@@ -51,31 +52,19 @@ func (p *Publisher) RestoreVersions(ctx context.Context, files []File) (missing 
 			unanswered = batchUnanswered
 		}
 	}
+	if err := p.client.waitUntilVisible(ctx, p.client.Epoch().Number); err != nil {
+		return nil, err
+	}
 	if len(unanswered) > 0 {
 		return missing, &UnansweredError{unanswered}
 	}
 	return missing, nil
 }
 
-// restoreVersionBatchWithRetry repeats restoreVersionBatch for p.Timeout after the first retryable rejection.
-func (p *publication) restoreVersionBatchWithRetry(ctx context.Context, files []File) (missing []File, unanswered []error, err error) {
-	missing, unanswered, err = p.restoreVersionBatch(ctx, files)
-	deadline := time.Now().Add(p.Timeout)
-	for retryCount := 0; isRetryableRejection(err); retryCount++ {
-		delay := backoff.ComputeDelay(firstRetryDelay, maxRetryDelay, retryCount)
-		if time.Until(deadline) < delay {
-			return nil, nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
-		}
-		if err := wakeup.Sleep(ctx, delay); err != nil {
-			return nil, nil, err
-		}
-		p.expireDirectory()
-		missing, unanswered, err = p.restoreVersionBatch(ctx, files)
-	}
-	return missing, unanswered, err
-}
-
 func (p *publication) restoreVersionBatch(ctx context.Context, files []File) (missing []File, unanswered []error, err error) {
+	if len(files) == 0 {
+		return nil, nil, nil
+	}
 	items := make([]upload.Item, len(files))
 	for index, file := range files {
 		items[index] = upload.Item{Name: file.Path, Object: file.object()}
@@ -108,5 +97,5 @@ func (p *publication) restoreVersionBatch(ctx context.Context, files []File) (mi
 	if len(operations) == 0 {
 		return missing, unanswered, nil
 	}
-	return missing, unanswered, p.certifyOperations(ctx, operations, receipts)
+	return missing, unanswered, p.certifyPublication(ctx, &draft{body: changeset.Publication{Operations: operations}}, receipts)
 }

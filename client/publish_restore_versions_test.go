@@ -23,7 +23,7 @@ func TestRestoreVersionsAsksEveryServerAndReportsTheSilentOnes(t *testing.T) {
 	t.Parallel()
 	const serverCount = 16
 	archive := membershiptest.NewFormat1(serverCount, serverCount)
-	mesh, reader, publisher := makeMeshWritable(t, apitest.StartArchive(t, archive), certifyChange)
+	mesh, reader, publisher := makeMeshWritable(t, apitest.StartArchive(t, archive), certifyAfterFences(1))
 	newPublishStep("directory/file", "other")(mesh)
 	upgrade := membership.SignedChange{Change: membership.Change{Kind: membership.UpgradeFormat, Format: 4, LastValidEpoch: changesettest.NeverExpires}}
 	mesh.Source.Advance(changeset.Change{Membership: new(upgrade.Endorse(archive.ID, archive.AdminKey))})

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"slices"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
@@ -22,7 +21,10 @@ type RetireOptions struct {
 	AllVersions bool
 	// OldVersions selects every version but the live one.
 	OldVersions bool
-	// DryRun leaves the undecided change of an earlier call pending. Otherwise the plan first cancels it.
+	// AllowPartialZarr allows a part of a Zarr store, whose readers may substitute the fill value for a retired chunk.
+	AllowPartialZarr bool
+	// DryRun certifies nothing. Otherwise the plan first certifies a fence of the path, after which no
+	// change that an earlier call has abandoned can add a version.
 	DryRun bool
 }
 
@@ -85,20 +87,45 @@ func (p *Publisher) PlanRetirement(ctx context.Context, path string, options Ret
 	if err != nil || path == "" {
 		return nil, errors.Join(err, fmt.Errorf("%w: name a file or a directory below the root", ErrInvalidArgument))
 	}
-	members, err := p.checkAuthority(ctx)
-	if err == nil && !options.DryRun {
-		err = p.cancelAbandonedChanges(ctx)
+	if _, err := p.findEpoch(ctx, 0); err != nil {
+		return nil, err
 	}
-	if err == nil && !options.DryRun {
-		paths := manifest.NewPathRange(path, path)
-		if options.Recursive {
-			paths.End = manifest.NewDirectoryRange(path).End
-		}
-		err = p.resolveIntents(ctx, members, paths)
+	if _, err := p.fetchAuthorizedMembership(ctx, path); err != nil {
+		return nil, err
+	}
+	if options.DryRun {
+		_, err = retryUnavailable(ctx, p.Timeout, p.client.Refresh)
+	} else {
+		err = p.certifyFence(ctx, path, options.Recursive)
 	}
 	if err != nil {
 		return nil, err
 	}
+	files, err := p.selectRetiredVersions(ctx, path, options)
+	if err == nil && len(files) > 0 && !options.AllowPartialZarr {
+		err = p.client.checkOutsideZarrStore(ctx, path, files)
+	}
+	if len(files) == 0 && !options.DryRun && (err == nil || errors.Is(err, ErrNotFound)) { // No call of Retire follows.
+		err = cmp.Or(p.client.waitUntilVisible(ctx, p.client.Epoch().Number), err)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return files, nil
+}
+
+// certifyFence certifies a publication without operations that fences path, and with isRecursive the paths under it.
+func (p *Publisher) certifyFence(ctx context.Context, path string, isRecursive bool) error {
+	fence := &changeset.Precondition{Epoch: manifest.NewestEpoch, Ranges: []manifest.PathRange{manifest.NewPathRange(path, path)}}
+	if isRecursive {
+		fence.Ranges = append(fence.Ranges, manifest.NewDirectoryRange(path))
+	}
+	pending := &draft{body: changeset.Publication{Precondition: fence}}
+	return p.retrySave(ctx, func() error { return p.certifyPublication(ctx, pending, nil) })
+}
+
+// selectRetiredVersions is [Publisher.PlanRetirement] after its fence.
+func (p *Publisher) selectRetiredVersions(ctx context.Context, path string, options RetireOptions) ([]File, error) {
 	if newestEpoch := p.client.Epoch().Number; options.Epoch > newestEpoch {
 		return nil, newUnknownEpochError(options.Epoch, newestEpoch)
 	}
@@ -111,14 +138,9 @@ func (p *Publisher) PlanRetirement(ctx context.Context, path string, options Ret
 		}
 		selected := options.selectVersions(history)
 		isKnown, hasSelection = true, hasSelection || len(selected) > 0
-		// In format 1 only the retirement of the live version keeps earlier ones from being restored.
-		retiresLive := slices.ContainsFunc(selected, func(version Version) bool { return version.State == StateLive })
 		for _, version := range selected {
-			isRestorable := version.State == StateRestorable
-			if version.RetiredEpoch == 0 || (isRestorable && members.HasFormat(2)) {
+			if version.RetiredEpoch == 0 || version.State == StateRestorable {
 				files = append(files, version.File)
-			} else if isRestorable && !retiresLive {
-				return nil, requireFormat2(members, fmt.Sprintf("retiring the replaced version of %q from epoch %d", version.Path, version.AddedEpoch))
 			}
 		}
 	}
@@ -156,20 +178,24 @@ func (p *Publisher) Retire(ctx context.Context, files []File, reason string) (Ep
 	if err := manifest.ValidateReason(reason); err != nil || reason == "" {
 		return Epoch{}, errors.Join(fmt.Errorf("%w: a retirement needs a reason", ErrInvalidArgument), err)
 	}
-	operations := make([]changeset.Operation, len(files))
-	for index, file := range files {
-		operations[index] = changeset.Operation{Kind: changeset.Retire, Path: file.Path, Prior: file.version(), Reason: reason}
+	if _, err := p.fetchAuthorizedMembership(ctx, listFilePaths(files)...); err != nil {
+		return Epoch{}, err
 	}
-	measure := func(operation changeset.Operation) (int, int64) {
-		return maxDeletionBytes + len(operation.Path) + len(reason), 0
-	}
-	retirement := &publication{Publisher: p}
-	for _, batch := range splitBatches(operations, streamingLimits, measure) {
-		if err := retirement.saveItems(ctx, batch, nil, batchUpload{}); err != nil {
+	measure := func(file File) (int, int64) { return maxDeletionBytes + len(file.Path) + len(reason), 0 }
+	for _, batch := range splitBatches(files, streamingLimits, measure) {
+		err := p.changeVersions(ctx, changeset.Retire, batch, func(pending []File) error {
+			var body changeset.Publication
+			for _, file := range pending {
+				body.Operations = append(body.Operations, changeset.Operation{Kind: changeset.Retire, Path: file.Path, Prior: file.version(), Reason: reason})
+			}
+			return p.certifyPublication(ctx, &draft{body: body}, nil)
+		})
+		if err != nil {
 			return Epoch{}, err
 		}
 	}
-	return p.client.Epoch(), nil
+	epoch := p.client.Epoch()
+	return epoch, p.client.waitUntilVisible(ctx, epoch.Number)
 }
 
 // CheckRetirement follows [Publisher.Retire], with the arguments and the result of the plan. It returns

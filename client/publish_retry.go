@@ -3,11 +3,12 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/backoff"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/upload"
 )
 
 // maxQueryRetryDuration covers a restart of the whole mesh, and keeps the error for a mesh that is down prompt.
@@ -32,21 +33,47 @@ func retryUnavailable[T any](ctx context.Context, timeout time.Duration, query f
 	return result, err
 }
 
-// lookupNewestPaths looks up paths in the newest verified epoch, and retries while no server answers.
-func (p *publication) lookupNewestPaths(ctx context.Context, paths []string) (pathProof, error) {
-	return retryUnavailable(ctx, p.Timeout, func(ctx context.Context) (pathProof, error) {
-		if p.speculation != nil {
-			return p.client.lookupPaths(ctx, p.client.checkpoint().Header, paths, 0)
+// retrySave calls save again, for p.Timeout after its first failure, while it lacks receipts or has expired.
+func (p *Publisher) retrySave(ctx context.Context, save func() error) error {
+	err := save()
+	deadline := time.Now().Add(p.Timeout)
+	for retryCount := 0; errors.Is(err, upload.ErrTooFewReceipts) || isRetryableRejection(err); retryCount++ {
+		delay := backoff.ComputeDelay(firstRetryDelay, maxRetryDelay, retryCount)
+		if time.Until(deadline) < delay {
+			return fmt.Errorf("%w: %w", ErrUnavailable, err)
 		}
-		header, err := p.client.getConfirmedHeader(ctx)
-		if err != nil {
-			return pathProof{}, err
+		if err := wakeup.Sleep(ctx, delay); err != nil {
+			return err
 		}
-		return p.client.lookupPaths(ctx, header, paths, 0)
-	})
+		p.expireDirectory()
+		if _, err := p.findEpoch(ctx, 0); err != nil {
+			return err
+		}
+		err = save()
+	}
+	return err
 }
 
-// lookupVersionsWithRetry is [Client.lookupVersions], and retries while no server answers.
-func (p *Publisher) lookupVersionsWithRetry(ctx context.Context, keys []manifest.Key) ([]manifest.Entry, error) {
-	return retryUnavailable(ctx, p.Timeout, func(ctx context.Context) ([]manifest.Entry, error) { return p.client.lookupVersions(ctx, keys) })
+// retryOutdatedPlan calls attempt again, for timeout after its first failure, while it returns errPlanOutdated.
+// Each such failure has the proof of a new change, so it needs no backoff.
+func retryOutdatedPlan(timeout time.Duration, attempt func() error) error {
+	err := attempt()
+	for deadline := time.Now().Add(timeout); errors.Is(err, errPlanOutdated); err = attempt() {
+		if time.Now().After(deadline) {
+			return fmt.Errorf("%w: for timeout=%v, each plan was outdated before its certificate: %s", ErrUnavailable, timeout, err.Error())
+		}
+	}
+	return err
+}
+
+// lookupNewestPaths looks up paths in a recent manifest, and retries while no server answers.
+func (p *publication) lookupNewestPaths(ctx context.Context, paths []string) (pathProof, error) {
+	return retryUnavailable(ctx, p.Timeout, func(ctx context.Context) (pathProof, error) {
+		if p.speculation == nil {
+			if _, err := p.poller.pollEpoch(ctx, p.client, maxPlanningEpochAge); err != nil {
+				return pathProof{}, err
+			}
+		}
+		return p.client.lookupPaths(ctx, p.client.checkpoint().Header, paths, 0)
+	})
 }

@@ -12,7 +12,9 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/upload"
 )
@@ -30,7 +32,8 @@ const (
 type changeSender struct {
 	client *Client
 	link   *upload.Link
-	body   []byte
+	// byteCount is the length of the change with its first base epoch.
+	byteCount int
 	// restartTimeout is called while the change is still being sent for the first time.
 	restartTimeout func()
 
@@ -40,20 +43,31 @@ type changeSender struct {
 	silentCount  int
 }
 
-func (s *changeSender) isLarge() bool { return len(s.body) > expectedChangeBytesPerSecond }
+func (s *changeSender) isLarge() bool { return s.byteCount > expectedChangeBytesPerSecond }
+
+// postRebasedChange is postChange for a change that target has just rejected as fenced. Of a large one it sends only signed, if that suffices.
+func (s *changeSender) postRebasedChange(ctx context.Context, target *server, change changeset.Change, signed signing.Signed[changeset.Submission]) ([]byte, error) {
+	if s.isLarge() {
+		data, err := s.client.callServer(ctx, target.url, http.MethodPost, protocol.RebaseRoute, signing.Encode(signed), protocol.MaxChangeResultSize)
+		if status, hasStatus := errors.AsType[*download.StatusError](err); !hasStatus || status.Status != http.StatusNotFound {
+			return data, err
+		}
+	}
+	return s.postChange(ctx, target, change)
+}
 
 // postChange returns the answer of target. The time to send a large change counts toward no timeout,
 // and since its hedge is late, the request ends as soon as target is silent.
-func (s *changeSender) postChange(ctx context.Context, target *server) ([]byte, error) {
-	c := s.client
+func (s *changeSender) postChange(ctx context.Context, target *server, change changeset.Change) ([]byte, error) {
+	c, body := s.client, signing.Encode(change)
 	if !s.isLarge() {
-		return c.callTarget(ctx, target, http.MethodPost, protocol.ChangesRoute, s.body, protocol.MaxChangeResultSize)
+		return c.callTarget(ctx, target, http.MethodPost, protocol.ChangesRoute, body, protocol.MaxChangeResultSize)
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	defer cancel(nil)
-	call := &changeCall{changeSender: s, flow: s.link.BeginPriorityFlow(int64(len(s.body)))}
+	call := &changeCall{changeSender: s, flow: s.link.BeginPriorityFlow(int64(len(body)))}
 	defer call.flow.Finish(false)
 	call.writeTime.Store(new(time.Now()))
 	call.aliveTime.Store(new(time.Now()))
@@ -61,14 +75,14 @@ func (s *changeSender) postChange(ctx context.Context, target *server) ([]byte, 
 	tasks.Go(func() { cancel(call.waitForTimeout(ctx)) })
 
 	openBody := func() (io.ReadCloser, error) {
-		return io.NopCloser(&changeBody{ctx: ctx, call: call, source: bytes.NewReader(s.body)}), nil
+		return io.NopCloser(&changeBody{ctx: ctx, call: call, source: bytes.NewReader(body)}), nil
 	}
 	request, err := http.NewRequestWithContext(target.call.TraceHTTP(ctx), http.MethodPost, target.url+protocol.ChangesRoute, nil)
 	if err != nil {
 		return nil, err
 	}
 	request.Body, _ = openBody() // It returns no error.
-	request.GetBody, request.ContentLength = openBody, int64(len(s.body))
+	request.GetBody, request.ContentLength = openBody, int64(len(body))
 	request.Header.Set("Content-Type", protocol.ContentType)
 	request.Header["Idempotency-Key"] = nil // Not sent; lets net/http retry on a closed idle connection.
 	response, err := c.httpClient.Do(request)
@@ -122,7 +136,7 @@ func (c *changeCall) recordWrite(byteCount int64) {
 	c.flow.RecordWritten(byteCount)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if byteCount >= c.writtenBytes && c.writtenBytes < int64(len(c.body)) {
+	if byteCount >= c.writtenBytes && c.writtenBytes < int64(c.byteCount) {
 		c.writtenBytes = byteCount
 		c.restartTimeout()
 	}

@@ -17,19 +17,13 @@ import (
 // errSpeculationFailed means that the work must be done on what several operators have confirmed.
 var errSpeculationFailed = errors.New("the first server's answer does not suffice")
 
-// errPlanOutdated means that a path differs from the plan in the confirmed epoch. No change has been submitted.
-var errPlanOutdated = errors.New("the plan is older than the confirmed epoch")
-
 // speculation starts a small save on the answer of the nearest server, while several operators are
 // polled for the newest epoch and the directory. No receipt is used before the directory is
-// confirmed, and no change is submitted before the epoch is.
+// confirmed. The voters reject a plan from a stale epoch.
 type speculation struct {
 	// findStartEpoch waits for the poll of the newest epoch.
-	findStartEpoch func() (Epoch, error)
-	// checkPriors returns the one result of [publication.comparePriors].
-	checkPriors     func() error
-	isPlanConfirmed atomic.Bool
-	needsDirectory  bool
+	findStartEpoch func() (uint64, error)
+	needsDirectory bool
 	// directory holds the first server's addresses until an upload takes them.
 	directory atomic.Pointer[map[ServerID]download.Mirror]
 }
@@ -45,51 +39,17 @@ func (s sourceSet) isSmall() bool {
 	return len(s.files) > 0 && len(s.files)+len(s.directories) <= protocol.MaxQueryPathCount && byteCount <= maxSpeculativeBytes
 }
 
-// publish returns errSpeculationFailed unless every file changes, since only then do the voters check the whole plan.
-func (s *speculation) publish(ctx context.Context, p *Publisher, sources sourceSet, options PublishOptions) (PublishResult, error) {
-	if abandonedEpoch, _ := p.client.pending.findAbandoned(); abandonedEpoch != 0 { // Its cancellation precedes the plan.
-		return PublishResult{}, errSpeculationFailed
+// planPublication reports whether it has made a plan for p in which every file changes. No answer of one server is an error.
+func (s *speculation) planPublication(ctx context.Context, p *publication) bool {
+	options := p.options
+	if !p.sources.isSmall() || options.Directory != "" || options.DryRun || options.AllowPurged || !s.askNearestServer(ctx, p.client, p.sources) {
+		return false
 	}
-	if !sources.isSmall() || options.Directory != "" || options.DryRun || options.AllowPurged || !s.askNearestServer(ctx, p.client, sources) {
-		return PublishResult{}, errSpeculationFailed
+	p.speculation = s
+	if p.planFromStart(ctx) != nil || slices.ContainsFunc(p.files, func(file plannedFile) bool { return !file.isPending }) {
+		p.speculation = nil
 	}
-	members := p.client.members.Load()
-	if members.Root() != p.client.checkpoint().Header.MembershipRoot || !members.IsPublisher(p.key.Public()) {
-		return PublishResult{}, errSpeculationFailed
-	}
-	plan, err := p.planPublication(ctx, sources, options, members, s)
-	if err != nil || slices.ContainsFunc(plan.files, func(file plannedFile) bool { return file.Action == ActionUnchanged }) {
-		return PublishResult{}, errSpeculationFailed
-	}
-	s.checkPriors = sync.OnceValue(func() error { return plan.comparePriors(ctx) })
-	result, err := plan.run(ctx)
-	if errors.Is(err, errPlanOutdated) {
-		err = errSpeculationFailed
-	}
-	return result, err
-}
-
-// confirmPlan returns nil once each prior is known to have matched in a confirmed epoch.
-func (p *publication) confirmPlan() error {
-	if p.speculation == nil {
-		return nil
-	}
-	err := p.speculation.checkPriors()
-	p.speculation.isPlanConfirmed.Store(err == nil)
-	return err
-}
-
-// comparePriors waits for the poll, and returns errPlanOutdated if a path has changed since the plan.
-func (p *publication) comparePriors(ctx context.Context) error {
-	start, err := p.speculation.findStartEpoch()
-	if err != nil {
-		return err
-	}
-	isOutdated, err := p.isOutdated(ctx, start.Number)
-	if err == nil && isOutdated {
-		return errPlanOutdated
-	}
-	return err
+	return p.speculation != nil
 }
 
 // askNearestServer caches, in one round trip, everything that the plan and the upload need. It reports

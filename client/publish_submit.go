@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -35,16 +36,53 @@ const (
 // errQuorumRefusal is wrapped by the error for a change after which a server would reach too few voters.
 var errQuorumRefusal = errors.New("the mesh refused the change")
 
+// errFenced means that a verified fence has overtaken the base epoch of a publication.
+var errFenced = errors.New("a later publication depends on a path of this one")
+
+// changeVerifier decides the outcome of a change from the client's newest verified epoch, and never from a server's word.
+type changeVerifier interface {
+	// buildProofQuery returns the query whose answer isCertified needs.
+	buildProofQuery() protocol.Query
+	isCertified(ctx context.Context) (bool, error)
+	// proveRejection reports whether a rejection with this code has a proof. If change has that
+	// proof, the error is errFenced or wraps errPlanOutdated.
+	proveRejection(ctx context.Context, change changeset.Change, rejection *changeset.Rejection) (isProvable bool, _ error)
+	// rebaseChange returns the change, and its submission alone, with the newest verified epoch as the base. It follows errFenced.
+	rebaseChange() (changeset.Change, signing.Signed[changeset.Submission])
+}
+
+// effectVerifier is the [changeVerifier] of a change of the membership. It reports whether that has its effect.
+type effectVerifier func(context.Context) (bool, error)
+
+func (effectVerifier) buildProofQuery() protocol.Query { return protocol.Query{} }
+
+func (v effectVerifier) isCertified(ctx context.Context) (bool, error) { return v(ctx) }
+
+func (effectVerifier) proveRejection(context.Context, changeset.Change, *changeset.Rejection) (bool, error) {
+	return false, nil
+}
+
+func (effectVerifier) rebaseChange() (changeset.Change, signing.Signed[changeset.Submission]) {
+	panic("no fence covers a change of the membership")
+}
+
+// submitOptions configures [Client.submitChange].
+type submitOptions struct {
+	verifier changeVerifier
+	// timeout starts when the change has been sent.
+	timeout time.Duration
+	// link has the uploads that run beside the change.
+	link *upload.Link
+	// retryCount is incremented after each attempt without an outcome.
+	retryCount *atomic.Int64
+}
+
 // submission is one attempt to have a change certified, through several servers.
 type submission struct {
-	client *Client
-	sender *changeSender
-	// paths are those that isCertified looks up.
-	paths []string
-	// isCertified reports whether the client's newest verified epoch has the change's effect.
-	isCertified func(context.Context) (bool, error)
-	// hasPriors is set if isCertified proves whether the change is stale.
-	hasPriors bool
+	client   *Client
+	sender   *changeSender
+	change   changeset.Change
+	verifier changeVerifier
 	// rejectionEpoch, once set, is a confirmed epoch that a server must have for its rejection to count.
 	rejectionEpoch *atomic.Pointer[uint64]
 
@@ -57,31 +95,31 @@ type submission struct {
 	failureCount int
 }
 
-// certifyChange submits change until isCertified confirms it. No server's word is accepted for that.
-func (c *Client) certifyChange(ctx context.Context, change changeset.Change, timeout time.Duration, paths []string, isCertified func(context.Context) (bool, error)) error {
-	return c.certifyChangeOnLink(ctx, &upload.Link{}, new(atomic.Int64), change, timeout, paths, isCertified)
+// certifyChange submits change, which is no publication, until hasEffect confirms it.
+func (c *Client) certifyChange(ctx context.Context, change changeset.Change, timeout time.Duration, _ []string, hasEffect effectVerifier) error {
+	return c.submitChange(ctx, change, submitOptions{hasEffect, timeout, &upload.Link{}, new(atomic.Int64)})
 }
 
-// certifyChangeOnLink is certifyChange beside the uploads on link. timeout starts when the change has been sent.
-// It increments totalRetryCount after each attempt without an outcome.
-func (c *Client) certifyChangeOnLink(ctx context.Context, link *upload.Link, totalRetryCount *atomic.Int64, change changeset.Change, timeout time.Duration, paths []string, isCertified func(context.Context) (bool, error)) error {
+// submitChange submits change until the verifier of options has its outcome, or several servers have rejected it.
+func (c *Client) submitChange(ctx context.Context, change changeset.Change, options submitOptions) error {
+	timeout := options.timeout
 	submitContext, cancel := context.WithCancel(ctx)
 	defer cancel()
 	timer := time.AfterFunc(timeout, cancel)
 	defer timer.Stop()
-	body := signing.Encode(change)
-	sender := &changeSender{client: c, link: link, body: body, restartTimeout: func() { timer.Reset(timeout) }}
+	byteCount := len(signing.Encode(change))
+	sender := &changeSender{client: c, link: options.link, byteCount: byteCount, restartTimeout: func() { timer.Reset(timeout) }}
 	// Every server that is asked forwards the change, so an early hedge slows the epoch that it waits for.
 	// Large changes go to different servers, which shares the work of checking and forwarding them.
 	plan := askPlan{
-		expectedDuration: c.genesis.Policy.RoundTimeout + time.Duration(len(body))*time.Second/expectedChangeBytesPerSecond,
+		expectedDuration: c.genesis.Policy.RoundTimeout + time.Duration(byteCount)*time.Second/expectedChangeBytesPerSecond,
 		isRandom:         sender.isLarge(),
 	}
 	var rejectionEpoch atomic.Pointer[uint64]
 	var rejectionText string
 	for retryCount := 0; ; retryCount++ {
 		delay := backoff.ComputeDelay(firstRetryDelay, maxRetryDelay, retryCount)
-		s := &submission{client: c, sender: sender, paths: paths, isCertified: isCertified, hasPriors: change.Files != nil, rejectionEpoch: &rejectionEpoch}
+		s := &submission{client: c, sender: sender, change: change, verifier: options.verifier, rejectionEpoch: &rejectionEpoch}
 		outcome, err := askFirst(submitContext, c, plan, s.submitTo)
 		if isFinal, rejection := s.getRejection(); err != nil && isFinal {
 			outcome = rejection
@@ -93,7 +131,7 @@ func (c *Client) certifyChangeOnLink(ctx context.Context, link *upload.Link, tot
 		} else if err == nil || errors.Is(outcome, errQuorumRefusal) {
 			return outcome
 		}
-		totalRetryCount.Add(1)
+		options.retryCount.Add(1)
 		if wakeup.Sleep(submitContext, delay) != nil {
 			if ctx.Err() != nil {
 				return context.Cause(ctx)
@@ -105,60 +143,75 @@ func (c *Client) certifyChangeOnLink(ctx context.Context, link *upload.Link, tot
 
 // submitTo returns a final outcome (nil for success), or an error if another server should be asked.
 func (s *submission) submitTo(ctx context.Context, target *server) (outcome, err error) {
-	data, err := s.sender.postChange(ctx, target)
-	if err != nil {
-		status, hasStatus := errors.AsType[*download.StatusError](err)
-		if hasStatus && status.Status == http.StatusConflict {
-			return s.countRejection(target, fmt.Errorf("%w: %w: %w", ErrUnavailable, errQuorumRefusal, status))
+	change := s.change
+	data, err := s.sender.postChange(ctx, target, change)
+	for err == nil {
+		if outcome, err := s.checkResult(ctx, target, change, data); !errors.Is(err, errFenced) {
+			return outcome, err
 		}
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		s.failureCount++
-		if hasStatus && status.Status == http.StatusServiceUnavailable {
-			s.timeoutCount++
-		}
-		return nil, err
+		var signed signing.Signed[changeset.Submission]
+		change, signed = s.verifier.rebaseChange()
+		data, err = s.sender.postRebasedChange(ctx, target, change, signed)
 	}
+	status, hasStatus := errors.AsType[*download.StatusError](err)
+	if hasStatus && status.Status == http.StatusConflict {
+		return s.countRejection(target, fmt.Errorf("%w: %w: %w", ErrUnavailable, errQuorumRefusal, status))
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.failureCount++
+	if hasStatus && status.Status == http.StatusServiceUnavailable {
+		s.timeoutCount++
+	}
+	return nil, err
+}
+
+// checkResult has the results of submitTo for data, the answer of target to change.
+func (s *submission) checkResult(ctx context.Context, target *server, change changeset.Change, data []byte) (outcome, err error) {
 	result, err := signing.Decode[protocol.ChangeResult](data)
 	if err != nil {
 		return nil, err
 	}
+	// This server has the epoch of its result, so one round trip caches that certificate and the proof. The calls below report a failure.
+	query := s.verifier.buildProofQuery()
+	query.Newest = true
+	prefetchContext, cancel := context.WithTimeout(ctx, proofPrefetchTimeout)
+	_, prefetchErr := s.client.sendQuery(prefetchContext, target, s.client.prepareQuery(query, s.client.checkpoint(), nil))
+	cancel()
 	if result.Rejection != nil {
-		return s.checkRejection(ctx, target, result.Rejection)
-	}
-	if len(s.paths) <= protocol.MaxQueryPathCount {
-		// This server has the epoch, so one round trip caches its certificate and the proof. The calls below report a failure.
-		prefetchContext, cancel := context.WithTimeout(ctx, proofPrefetchTimeout)
-		_, _ = s.client.sendQuery(prefetchContext, target, s.client.prepareQuery(protocol.Query{Paths: s.paths, Newest: true}, s.client.checkpoint(), nil))
-		cancel()
+		if prefetchErr != nil {
+			_, _ = s.client.askQuery(ctx, query) // Without a later epoch the rejection stays unproven.
+		}
+		return s.checkRejection(ctx, target, change, result.Rejection)
 	}
 	if err := s.client.waitForEpoch(ctx, result.Epoch); err != nil {
 		return nil, err
 	}
-	switch isCertified, err := s.isCertified(ctx); {
-	case errors.Is(err, ErrConflict), errors.Is(err, errPartlyApplied):
-		return err, nil
-	case err == nil && !isCertified:
-		return nil, fmt.Errorf("%w: epoch=%d does not have the change", ErrVerification, result.Epoch)
-	default:
-		return nil, err
+	isCertified, err := s.verifier.isCertified(ctx)
+	if err == nil && !isCertified {
+		err = fmt.Errorf("%w: epoch=%d does not have the change", ErrVerification, result.Epoch)
 	}
+	return nil, err
 }
 
-// checkRejection has the results of submitTo. It prefers what the manifest proves to what the server
+// checkRejection has the results of submitTo. It prefers what a verified epoch proves to what the server
 // said, and ignores a server that is behind, whose verdict is about an old epoch.
-func (s *submission) checkRejection(ctx context.Context, target *server, rejection *changeset.Rejection) (outcome, err error) {
-	confirmed, err := s.client.Refresh(ctx)
-	if err != nil {
-		return nil, err
+func (s *submission) checkRejection(ctx context.Context, target *server, change changeset.Change, rejection *changeset.Rejection) (outcome, err error) {
+	isProvable, verdict := s.verifier.proveRejection(ctx, change, rejection)
+	var confirmed Epoch
+	if !isProvable {
+		if confirmed, err = s.client.Refresh(ctx); err != nil {
+			return nil, err
+		}
 	}
-	switch isCertified, err := s.isCertified(ctx); {
-	case errors.Is(err, ErrConflict), errors.Is(err, errPartlyApplied):
-		return err, nil
+	// This follows the proof, which the change's own effect may have supplied.
+	switch isCertified, err := s.verifier.isCertified(ctx); {
 	case isCertified || err != nil:
 		return nil, err
-	case s.hasPriors && rejection.Code == changeset.CodeStale:
-		return nil, fmt.Errorf("epoch=%d refutes the server's answer: %w", confirmed.Number, rejection)
+	case errors.Is(verdict, errPlanOutdated):
+		return verdict, nil
+	case isProvable:
+		return nil, cmp.Or(verdict, fmt.Errorf("no verified epoch supports the server's answer: %w", rejection))
 	}
 	s.rejectionEpoch.CompareAndSwap(nil, &confirmed.Number)
 	serverEpoch, err := s.client.fetchServerEpoch(ctx, target)
@@ -201,14 +254,14 @@ func (c *Client) fetchServerEpoch(ctx context.Context, target *server) (uint64, 
 func (s *submission) getRejection() (isFinal bool, rejection error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	isUnsupported := s.hasPriors && s.rejectionCount == 1 && s.failureCount > 0 && !isRetryableRejection(s.rejection)
+	isUnsupported := s.change.Files != nil && s.rejectionCount == 1 && s.failureCount > 0 && !isRetryableRejection(s.rejection)
 	return s.rejection != nil && s.timeoutCount == 0 && !isUnsupported, s.rejection
 }
 
-// isRetryableRejection reports whether err is a rejection that a new publication of the same operations can avoid.
+// isRetryableRejection reports whether err is a rejection that new receipts or a later last valid epoch can avoid.
 func isRetryableRejection(err error) bool {
 	rejection, isRejection := errors.AsType[*changeset.Rejection](err)
-	return isRejection && (rejection.Code == changeset.CodeExpired || rejection.Code == changeset.CodeReceipts || rejection.Code == changeset.CodePrecondition)
+	return isRejection && (rejection.Code == changeset.CodeExpired || rejection.Code == changeset.CodeReceipts)
 }
 
 func explainRejection(rejection error) error {

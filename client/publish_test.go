@@ -66,7 +66,9 @@ func makeMeshWritable(t *testing.T, mesh *apitest.Mesh, answerChange func(*apite
 }
 
 func certifyChange(mesh *apitest.Mesh, _ int, change changeset.Change) protocol.ChangeResult {
-	if rejection, ok := errors.AsType[*changeset.Rejection](mesh.Source.CheckChange(change)); ok {
+	if rejection, ok := errors.AsType[*changeset.Rejection](mesh.Source.CheckChange(change)); ok && rejection.Code == changeset.CodeApplied {
+		return protocol.ChangeResult{Epoch: rejection.Epoch}
+	} else if ok {
 		return protocol.ChangeResult{Rejection: rejection}
 	}
 	return protocol.ChangeResult{Epoch: mesh.Source.Advance(change).Header.Epoch}
@@ -105,6 +107,9 @@ func TestPublishSurvivesOneFalseAnswerAndIsRepeatable(t *testing.T) {
 		"rejection":    {Rejection: &changeset.Rejection{Code: changeset.CodeInvalid, Message: "false"}},
 		"old epoch":    {Epoch: 1},
 		"future epoch": {Epoch: 1 << 40},
+		"fence":        {Rejection: &changeset.Rejection{Code: changeset.CodeFenced, Path: "copy", Epoch: 1}},
+		"stale prior":  {Rejection: &changeset.Rejection{Code: changeset.CodeStale, Path: "copy"}},
+		"precondition": {Rejection: &changeset.Rejection{Code: changeset.CodePrecondition, Path: "directory/file"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -114,10 +119,10 @@ func TestPublishSurvivesOneFalseAnswerAndIsRepeatable(t *testing.T) {
 				}
 				return certifyChange(mesh, serverIndex, change)
 			})
-			for _, expected := range []client.Action{client.ActionAdd, client.ActionUnchanged} {
+			for index, expected := range []client.Action{client.ActionAdd, client.ActionUnchanged} {
 				result, err := publisher.Publish(t.Context(), []client.SourceFile{newSourceFile("copy", storedText)}, client.PublishOptions{})
-				if err != nil || result.Files[0].Action != expected || result.Epoch.Number != 2 {
-					t.Fatalf("Publish = %+v, %v; expected action=%s in epoch 2", result, err, expected)
+				if err != nil || result.Files[0].Action != expected || result.Epoch.Number != uint64(2+index) {
+					t.Fatalf("Publish = %+v, %v; expected action=%s in epoch %d", result, err, expected, 2+index)
 				}
 			}
 			checkRead(t, reader, "copy", []byte(storedText))

@@ -2,64 +2,14 @@ package client
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"runtime"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/upload"
 )
-
-// findSavedEpoch returns an epoch that is proven to equal the source: the newest verified one, or
-// else that of the last operation.
-func (p *publication) findSavedEpoch(ctx context.Context) (Epoch, error) {
-	newest := p.client.Epoch()
-	err := p.compareEpoch(ctx, newest.Number)
-	if lastEpoch := max(p.startEpoch, p.lastAppliedEpoch); errors.Is(err, ErrConflict) && lastEpoch < newest.Number {
-		if err := p.compareEpoch(ctx, lastEpoch); err != nil {
-			return Epoch{}, err
-		}
-		if chain, err := p.client.fetchChainUntil(ctx, lastEpoch); err == nil {
-			return p.client.describeEpoch(chain.Latest.Header), nil
-		}
-		return Epoch{Number: lastEpoch}, nil
-	}
-	return newest, err
-}
-
-// compareEpoch returns an [ErrConflict] unless epoch has every source file and no extra path.
-func (p *publication) compareEpoch(ctx context.Context, epoch uint64) error {
-	newConflict := func(path string) error {
-		return fmt.Errorf("%w: the changes are saved, but another publisher changed path %q meanwhile, so epoch %d differs from the source", ErrConflict, path, epoch)
-	}
-	keys, isSource := p.listKeys(epoch)
-	entries, err := p.lookupVersionsWithRetry(ctx, keys)
-	if err != nil {
-		return err
-	}
-	for index, entry := range entries {
-		if file := p.files[index]; entry.AddedEpoch == 0 || !entry.IsLiveAt(epoch) || entry.Object.ID != file.BLAKE3 {
-			return newConflict(file.Path)
-		}
-	}
-	extra, err := p.findExtraFiles(ctx, isSource, epoch)
-	if len(extra) > 0 {
-		return newConflict(extra[0].Path)
-	}
-	return err
-}
-
-// listKeys returns the key that finds each source path in epoch, and the set of those paths.
-func (p *publication) listKeys(epoch uint64) (keys []manifest.Key, isSource map[string]bool) {
-	keys, isSource = make([]manifest.Key, len(p.files)), make(map[string]bool, len(p.files))
-	for index, file := range p.files {
-		keys[index], isSource[file.Path] = manifest.Key{Path: file.Path, AddedEpoch: epoch}, true
-	}
-	return keys, isSource
-}
 
 // checkSourceSizes opens the source of each item again, and checks its size if it can seek.
 func checkSourceSizes(ctx context.Context, items []upload.Item) error {
@@ -96,7 +46,7 @@ func checkSourceSize(item upload.Item) error {
 
 // checkPlanForPurges makes, for a dry run, the check that the holders make of an upload.
 func (p *publication) checkPlanForPurges(ctx context.Context) error {
-	if p.options.AllowPurged || !p.members.HasFormat(2) {
+	if p.options.AllowPurged {
 		return nil
 	}
 	changed := p.selectFiles(func(file *plannedFile) bool { return file.Action != ActionUnchanged })

@@ -14,6 +14,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/durable"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/cli/source"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 )
 
 func init() { registerCommand(newPublishCommand) }
@@ -114,6 +115,9 @@ func (f publishFlags) newOptions(tree *source.Tree) (client.PublishOptions, erro
 		isSkipped[name] = true
 	}
 	options.Directory = f.archivePath
+	// IsExcluded also covers the patterns that exceed the limits of a precondition.
+	globs := slices.DeleteFunc(f.filter.ListGlobs(formatDirectoryPrefix(f.archivePath)), func(glob string) bool { return !changeset.IsValidExclusion(glob) })
+	options.ExcludedPatterns = globs[:min(len(globs), changeset.MaxExclusionCount)]
 	options.IsExcluded = func(archivePath string) bool {
 		name := strings.TrimPrefix(archivePath, formatDirectoryPrefix(f.archivePath))
 		for parent := name; parent != "."; parent = path.Dir(parent) {
@@ -217,9 +221,6 @@ func printPublication(command *cobra.Command, global *globalOptions, result clie
 	}
 	if !isDryRun {
 		summary["url"] = result.BaseURL + (&url.URL{Path: publishedPath}).EscapedPath()
-	}
-	if result.RetiresReplaced && counts[client.ActionReplace] > 0 {
-		printLine(command.ErrOrStderr(), "warning: a replaced version is not readable until `mirrormesh admin upgrade` and `mirrormesh restore-versions` have run")
 	}
 	return global.printResult(command, summary, func(output io.Writer) {
 		totals := fmt.Sprintf("%d added, %d replaced, %d unchanged (%s)",

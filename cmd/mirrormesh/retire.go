@@ -48,6 +48,7 @@ To list every file and change nothing, pass --dry-run --json.`,
 	command.Flags().BoolVar(&flags.options.OldVersions, "old-versions", false, "retire only the replaced and deleted versions")
 	command.Flags().StringVar(&flags.reason, "reason", "", "the `TEXT` that readers see")
 	command.Flags().BoolVarP(&flags.options.Recursive, "recursive", "r", false, "retire every file under PATH")
+	command.Flags().BoolVar(&flags.options.AllowPartialZarr, "allow-partial-zarr", false, "retire a part of a Zarr store, although some readers then see fill values")
 	command.Flags().BoolVarP(&flags.isConfirmed, "yes", "y", false, "do not ask for confirmation")
 	command.MarkFlagsMutuallyExclusive("epoch", "all-versions", "old-versions")
 	cobra.CheckErr(command.MarkFlagRequired("reason"))

@@ -8,6 +8,11 @@ const (
 	// large, 503 busy or no quorum within 20 seconds. After a 503 the change may still be
 	// certified, and submitting it again, to any server, is harmless.
 	ChangesRoute = "/v1/changes"
+	// RebaseRoute takes a POST whose body is a signed changeset.Submission of a publication that the server has
+	// just rejected as fenced. It has the answers of [ChangesRoute], or 404 if the server has not kept that change.
+	RebaseRoute = ChangesRoute + "?" + RebaseParameter
+	// RebaseParameter distinguishes the two routes.
+	RebaseParameter = "rebase"
 	// MaxChangeResultSize bounds an encoded [ChangeResult], in bytes.
 	MaxChangeResultSize = 64 << 10
 )

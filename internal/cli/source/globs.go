@@ -1,0 +1,26 @@
+package source
+
+import (
+	"path"
+	"strings"
+)
+
+// globEscaper makes a path a glob that matches only itself.
+var globEscaper = strings.NewReplacer(`\`, `\\`, "*", `\*`, "?", `\?`, "[", `\[`, "]", `\]`, "{", `\{`, "}", `\}`)
+
+// ListGlobs returns globs that match prefix followed by a file's name exactly if [Filter.MatchesPattern] accepts that name.
+// prefix is empty or ends with a slash.
+func (f Filter) ListGlobs(prefix string) (globs []string) {
+	for _, pattern := range f.Patterns {
+		relative, needsDirectory := strings.CutSuffix(pattern, "/")
+		glob := globEscaper.Replace(prefix)
+		if !strings.Contains(relative, "/") {
+			glob += "**/"
+		}
+		glob += strings.TrimPrefix(path.Clean(relative), "/")
+		if globs = append(globs, glob+"/**/*"); !needsDirectory {
+			globs = append(globs, glob)
+		}
+	}
+	return globs
+}
