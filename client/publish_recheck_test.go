@@ -123,7 +123,7 @@ func TestVotersAcceptAReceiptOfALostHistory(t *testing.T) {
 	mesh, _, _ := startWritableMesh(t, certifyChange)
 	archive, operation := mesh.Source.Archive, changesettest.Add("copy", []byte(storedText))
 	// No holder of generation 0 signs a later last valid epoch than this.
-	receiptEpoch := archive.Genesis.Policy.MaxReceiptEpoch(membership.GenerationEpochCount / 2)
+	receiptEpoch := archive.Genesis.Policy.MaxReceiptEpoch(membership.EpochsPerGeneration / 2)
 	checkChange := func() error {
 		change := mesh.Source.Sign(operation)
 		change.Files.Receipts = nil
