@@ -15,5 +15,6 @@ dependencies:
   - python-duckdb
   - ruff
   - s3fs>=2025
+  - s5cmd
   - xarray
   - zarr

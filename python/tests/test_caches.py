@@ -276,20 +276,6 @@ class CacheTest(unittest.TestCase):
         self.assertTrue(path.read_bytes() == LARGE_CONTENT)
         self.assertEqual(list(self.directory.iterdir()), [path])
 
-    def test_download_shows_no_prefix_in_another_hard_link(self) -> None:
-        path, link = self.directory / "copy", self.directory / "link"
-        path.touch()
-        link.hardlink_to(path)
-        self.assert_get_shows_no_prefix(path, link)
-        self.assertTrue(link.read_bytes() == LARGE_CONTENT)
-
-    def test_download_shows_no_prefix_in_a_locked_file(self) -> None:
-        path = self.directory / "copy"
-        with path.open("ab") as locked:
-            fcntl.flock(locked, fcntl.LOCK_EX)
-            self.assert_get_shows_no_prefix(path, path)
-            self.assertEqual(os.fstat(locked.fileno()).st_size, len(LARGE_CONTENT))
-
     def assert_final_copy_shows_no_prefix(self, path: Path, observed_path: Path) -> None:
         def copy_in_parts(source: Any, output: Any) -> None:
             while data := source.read(1 << 20):
@@ -299,36 +285,52 @@ class CacheTest(unittest.TestCase):
         with mock.patch("shutil.copyfileobj", copy_in_parts):
             self.assert_get_shows_no_prefix(path, observed_path)
 
-    @unittest.expectedFailure  # python-get-writes-empty-file-in-place
     def test_get_never_leaves_a_prefix_in_another_hard_link(self) -> None:
         path, link = self.directory / "copy", self.directory / "link"
         path.touch()
         link.hardlink_to(path)
         self.assert_final_copy_shows_no_prefix(path, link)
+        self.assertEqual((link.read_bytes(), path.read_bytes() == LARGE_CONTENT), (b"", True))
 
-    def test_no_write_follows_a_kill_during_the_copy(self) -> None:
+    def test_kill_during_the_copy_into_an_open_file_leaves_the_whole_download(self) -> None:
         script = """if True:
-            import fcntl, os, shutil, signal, sys
+            import os, shutil, signal, sys
             from mirrormesh._output import open_output
-            os.waitpid = shutil.copyfileobj = lambda *_: os.kill(os.getpid(), signal.SIGKILL)
-            locked = open(sys.argv[1], "ab")
-            fcntl.flock(locked, fcntl.LOCK_EX)
-            with open_output(sys.argv[1]) as output:
+            shutil.copyfileobj = lambda *_: os.kill(os.getpid(), signal.SIGKILL)
+            with open(sys.argv[1], "rb"), open_output(sys.argv[1]) as output:
                 output.write(bytes(1 << 20))
         """
         path = self.directory / "copy"
         path.write_bytes(b"earlier")
         self.assertEqual(subprocess.run([sys.executable, "-c", script, path], check=False).returncode, -signal.SIGKILL)
-        with path.open("rb") as reader:
-            fcntl.flock(reader, fcntl.LOCK_SH)  # It waits for any process that has inherited the lock.
-            self.assertEqual(len(reader.read()), 0)
+        self.assertTrue(path.read_bytes() == bytes(1 << 20))
 
-    @unittest.expectedFailure  # python-get-bypasses-file-lock
     def test_get_never_leaves_a_prefix_in_a_locked_file(self) -> None:
         path = self.directory / "copy"
+        for content in (b"", b"earlier"):
+            path.write_bytes(content)
+            with self.subTest(content=content), path.open("ab") as locked:
+                fcntl.flock(locked, fcntl.LOCK_EX)
+                self.assertRaisesRegex(BlockingIOError, "separate file", self.fs.get, "data/large.bin", str(path))
+                self.assertTrue(os.path.samestat(os.fstat(locked.fileno()), path.stat()))
+                self.assertEqual((path.read_bytes(), list(self.directory.iterdir())), (content, [path]))
+
+    def test_get_refuses_a_file_that_is_locked_during_the_download(self) -> None:
+        path = self.directory / "copy"
+        path.write_bytes(b"earlier")
         with path.open("ab") as locked:
-            fcntl.flock(locked, fcntl.LOCK_EX)
+            callback = fsspec.Callback(hooks={"lock": lambda *_: fcntl.flock(locked, fcntl.LOCK_EX)})
+            self.assertRaises(BlockingIOError, self.fs.get_file, "data/large.bin", path, callback)
+        self.assertEqual(path.read_bytes(), b"earlier")
+
+    def test_get_without_hard_links_leaves_no_prefix(self) -> None:
+        path = self.directory / "copy"
+        path.touch()
+        with mock.patch("os.link", side_effect=PermissionError("injected: no hard links")):
+            with path.open("rb"):
+                self.assertRaisesRegex(OSError, "close it first", self.assert_final_copy_shows_no_prefix, path, path)
             self.assert_final_copy_shows_no_prefix(path, path)
+        self.assertEqual((path.read_bytes() == LARGE_CONTENT, list(self.directory.iterdir())), (True, [path]))
 
     def test_on_error_of_a_cache_applies_only_to_absent_files(self) -> None:
         path, retired_path = "data/names/100%.txt", "data/retired.zarr/depth/c/0/0"
@@ -352,24 +354,6 @@ class CacheTest(unittest.TestCase):
                     self.assertRaisesRegex(OSError, "injected", file.read)  # A write to a mapping would get SIGBUS.
                 with mock.patch("os.pwrite", lambda output, data, offset: write_part(output, data[:99999], offset)):
                     self.assertTrue(file.read() == LARGE_CONTENT)
-
-    def test_get_preserves_an_exclusive_lock(self) -> None:
-        def assert_locked(*_: Any) -> None:
-            with path.open("rb") as reader:
-                self.assertRaises(BlockingIOError, fcntl.flock, reader, fcntl.LOCK_SH | fcntl.LOCK_NB)
-
-        def copy_file(source: Any, output: Any) -> None:
-            assert_locked()
-            output.write(source.read())
-
-        path = self.directory / "copy"
-        for content in (b"", b"earlier"):
-            path.write_bytes(content)
-            with self.subTest(content=content), path.open("ab") as locked, mock.patch("shutil.copyfileobj", copy_file):
-                fcntl.flock(locked, fcntl.LOCK_EX)
-                self.fs.get_file("data/large.bin", path, fsspec.Callback(hooks={"lock": assert_locked}))
-                assert_locked()
-                self.assertTrue(path.read_bytes() == LARGE_CONTENT)
 
     def test_overwrite_of_an_open_file_never_leaves_a_prefix(self) -> None:
         def copy_in_parts(source: Any, output: Any) -> None:

@@ -59,7 +59,11 @@ func TestBrowserAndGDALReadDirectlyAndBehindAProxy(t *testing.T) {
 		for name, baseURL := range baseURLs {
 			testbrowser.Run(tab, t, chromedp.Navigate(viewer.URL+"/viewer.html?"+baseURL))
 			actual := testbrowser.Run(tab, t, chromedp.Text(chromedp.CSS("output")))
-			if expected := "206 23456789 bytes 2-9/10, 304, 416 bytes */10, 404, listed"; actual != expected {
+			archiveFileStatus := "200"
+			if name == "gateway" { // Its user has the file.
+				archiveFileStatus = "404"
+			}
+			if expected := "206 23456789 bytes 2-9/10, 304, 416 bytes */10, 404, listed, 200, 400, " + archiveFileStatus; actual != expected {
 				t.Errorf("results from the %s = %q, expected %q", name, actual, expected)
 			}
 		}

@@ -25,7 +25,7 @@ func findManualCommand(t *testing.T, task, baseURL string) []string {
 	return strings.Fields(strings.NewReplacer("URL", baseURL, "DIRECTORY", "tree", "OUTPUT", "tree", "'", "").Replace(string(match[1])))
 }
 
-// buildRcloneHTTPCommand is findManualCommand for rclone's HTTP backend, which the manuals of earlier releases recommend.
+// buildRcloneHTTPCommand is findManualCommand for rclone's HTTP backend.
 func buildRcloneHTTPCommand(baseURL, subcommand string, flags ...string) []string {
 	return append([]string{"rclone", subcommand, "--no-unicode-normalization", "--http-url", baseURL + "/files/tree", ":http:", "tree"}, flags...)
 }

@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/iotest"
@@ -32,7 +33,8 @@ func startInterruptingProxy(t *testing.T, serverURL string, earlierPrefix []byte
 	var hasInterrupted atomic.Bool
 	proxy := httputil.NewSingleHostReverseProxy(target)
 	proxy.ModifyResponse = func(response *http.Response) error {
-		if response.Request.Method != http.MethodGet || response.Request.URL.Path != "/files/tree/file" || hasInterrupted.Swap(true) {
+		if response.StatusCode != http.StatusOK || response.Request.Method != http.MethodGet ||
+			!strings.HasSuffix(response.Request.URL.Path, "/files/tree/file") || hasInterrupted.Swap(true) {
 			return nil
 		}
 		original := response.Body

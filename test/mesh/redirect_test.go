@@ -25,7 +25,7 @@ func (m *testMesh) waitForDestinations(fileURL, readerAddress string, indexes ..
 		actual := map[string]bool{}
 		locations := m.runCurl("--header", "X-Forwarded-For: "+readerAddress, "--write-out", "%{redirect_url}\n", fileURL+"?[1-100]")
 		for location := range strings.Lines(string(locations)) {
-			baseURL, _, _ := strings.Cut(location, "/blake3/")
+			baseURL, _, _ := strings.Cut(location, "/version/")
 			actual[baseURL] = true
 		}
 		if !maps.Equal(actual, expected) {
