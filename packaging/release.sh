@@ -24,6 +24,7 @@ build_package() {
 	cp "$binary" "$root/usr/bin/mirrormesh"
 	cp packaging/mirrormesh.service "$root/lib/systemd/system/"
 	cp -R README.md CHANGELOG.md docs packaging/alerts.yml "$root/usr/share/doc/mirrormesh/"
+	rm "$root/usr/share/doc/mirrormesh/docs/manual/commands.go"
 	CGO_ENABLED=0 go run ./cmd/mirrormesh completion bash >"$root/usr/share/bash-completion/completions/mirrormesh"
 	install -m 0755 packaging/debian/postinst packaging/debian/prerm "$root/DEBIAN/"
 	sed -e "s/@VERSION@/$debian_version/" -e "s/@ARCHITECTURE@/$architecture/" packaging/debian/control >"$root/DEBIAN/control"

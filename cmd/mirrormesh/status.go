@@ -57,31 +57,7 @@ func printEpochStatus(output io.Writer, status client.Status) {
 	if status.SupersededFileCount > 0 {
 		printLine(output, "Old versions\t%d (%s), stored until they are retired", status.SupersededFileCount, formatBytes(status.SupersededByteCount))
 	}
-	consensus := status.Consensus
-	availableCount := consensus.QuorumSize + consensus.QuorumMargin
-	switch {
-	case status.IsUnconfirmed:
-		printLine(output, "Quorum\tLOST at this mirror: it reaches too few of the %d voters, %d needed.", consensus.VoterCount, consensus.QuorumSize)
-	case consensus.QuorumMargin >= 0:
-		printLine(output, "Quorum\t%d of %d voters available, %d needed: margin %d", availableCount, consensus.VoterCount, consensus.QuorumSize, consensus.QuorumMargin)
-	default:
-		printLine(output, "Quorum\tLOST: %d of %d voters available, %d needed. Reads and repair continue; changes wait.", availableCount, consensus.VoterCount, consensus.QuorumSize)
-	}
-	if consensus.LacksReceiptQuorum {
-		printLine(output, "Publishing\tBLOCKED: too few operators are online to store the copies of a new file.")
-	}
-	if len(consensus.FullOperators) > 0 {
-		printLine(output, "Publishing\tBLOCKED unless a file still fits on the full servers of: %s", escapeText(strings.Join(consensus.FullOperators, ", ")))
-	}
-	if len(consensus.UnavailableOperators) > 0 {
-		printLine(output, "Publishing\tBLOCKED unless uploads still succeed on the draining or unreachable servers of: %s", escapeText(strings.Join(consensus.UnavailableOperators, ", ")))
-	}
-	if consensus.IsStalled {
-		printLine(output, "Stalled\t%s", escapeText(consensus.Explanation))
-	}
-	for _, missing := range consensus.MissingVoters {
-		printLine(output, "Missing voter\t%s", escapeText(missing.Operator+", server "+missing.Name+": "+missing.Reason))
-	}
+	printConsensus(output, status)
 	counts := status.ServerCounts
 	printLine(output, "Servers\t%d verified, %d unverified, %d excluded, %d removed, of %d operators",
 		counts["verified"], counts["unverified"], counts["excluded"], counts["removed"], status.OperatorCount)
@@ -124,5 +100,36 @@ func printRepairStatus(output io.Writer, status client.Status) {
 	default:
 		printLine(output, "\t%d shard copies running, %s left; finishes in about %v", repair.RepairCount,
 			formatBytes(repair.RemainingBytes), max(time.Second, time.Until(repair.EstimatedFinish).Round(time.Second)))
+	}
+}
+
+func printConsensus(output io.Writer, status client.Status) {
+	consensus := status.Consensus
+	availableCount := consensus.QuorumSize + consensus.QuorumMargin
+	switch {
+	case status.IsUnconfirmed:
+		printLine(output, "Quorum\tLOST at this mirror: it reaches too few of the %d voters, %d needed.", consensus.VoterCount, consensus.QuorumSize)
+	case status.MissingEpoch != 0:
+		printLine(output, "Quorum\tUnknown at this mirror: the voters have certified epoch %d, which it lacks.", status.MissingEpoch)
+		return
+	case consensus.QuorumMargin >= 0:
+		printLine(output, "Quorum\t%d of %d voters available, %d needed: margin %d", availableCount, consensus.VoterCount, consensus.QuorumSize, consensus.QuorumMargin)
+	default:
+		printLine(output, "Quorum\tLOST: %d of %d voters available, %d needed. Reads and repair continue; changes wait.", availableCount, consensus.VoterCount, consensus.QuorumSize)
+	}
+	if consensus.LacksReceiptQuorum {
+		printLine(output, "Publishing\tBLOCKED: too few operators are online to store the copies of a new file.")
+	}
+	if len(consensus.FullOperators) > 0 {
+		printLine(output, "Publishing\tBLOCKED unless a file still fits on the full servers of: %s", escapeText(strings.Join(consensus.FullOperators, ", ")))
+	}
+	if len(consensus.UnavailableOperators) > 0 {
+		printLine(output, "Publishing\tBLOCKED unless uploads still succeed on the draining or unreachable servers of: %s", escapeText(strings.Join(consensus.UnavailableOperators, ", ")))
+	}
+	if consensus.IsStalled {
+		printLine(output, "Stalled\t%s", escapeText(consensus.Explanation))
+	}
+	for _, missing := range consensus.MissingVoters {
+		printLine(output, "Missing voter\t%s", escapeText(missing.Operator+", server "+missing.Name+": "+missing.Reason))
 	}
 }

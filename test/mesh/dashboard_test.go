@@ -29,8 +29,7 @@ func (m *testMesh) waitForPage(target, expected string) (page string) {
 
 func TestDashboardCommandsWriteTheFile(t *testing.T) {
 	mesh := startMesh(t, testnet.Topology{OperatorCount: 4})
-	testprogram.Require(t, "aria2c")
-	testprogram.Require(t, "curl")
+	testprogram.Require(t, "aria2c", "curl", "rclone", "wget")
 	tree := map[string][]byte{}
 	for _, name := range []string{"plain.csv", "-a b'#1 $x [1-2] é%41.csv", "a&b=c", "tab\tname", "a<b>\".csv", "back\\slash", "list.meta4", "list.torrent"} {
 		tree[name] = []byte("content of " + name)
@@ -56,7 +55,14 @@ func TestDashboardCommandsWriteTheFile(t *testing.T) {
 	mesh.waitForPage(baseURL+"/metalink/sha256:0a/layer", "<url")
 	requireFile(t, filepath.Join(runCommands("/dashboard/files?path=sha256:0a", 1)[0], "download/layer"), []byte{1})
 	requireFile(t, filepath.Join(runCommands("/dashboard/files?path=sha256:0a/layer", 3)[0], "layer"), []byte{1})
-	download := filepath.Join(runCommands("/dashboard/files?path=tree", 1)[0], "download")
+	const deepPath = "a b'/1/2/3/4/5/6/7/file"
+	mesh.run("publish", mesh.writeTree(map[string][]byte{deepPath: {2}}), "--as", "deep", "--key", mesh.State().PublisherKey)
+	for index, directory := range runCommands("/dashboard/files?path="+url.QueryEscape("deep/a b'"), 3) {
+		root := []string{"download", "deep/a b'", "download"}[index] // get, wget and rclone
+		requireFile(t, filepath.Join(directory, root, strings.TrimPrefix(deepPath, "a b'/")), []byte{2})
+	}
+	requireFile(t, filepath.Join(runCommands("/dashboard/files", 3)[2], "download/deep", deepPath), []byte{2})
+	download := filepath.Join(runCommands("/dashboard/files?path=tree", 3)[0], "download")
 	for name, expected := range tree {
 		requireFile(t, filepath.Join(download, name), expected)
 		mesh.waitForPage(baseURL+"/metalink/tree/"+url.PathEscape(name), "<url")
@@ -80,6 +86,7 @@ func TestDashboardOfACutOffOrFullMirrorWarns(t *testing.T) {
 	mesh.require(mesh.FillDisk(server.Name))
 	mesh.run("publish", mesh.writeTree(map[string][]byte{"file": {1}}), "--as", "tree", "--key", mesh.State().PublisherKey)
 	mesh.waitForPage(filesURL, "This mirror is behind")
+	mesh.waitForPage(server.PublicURL, "Ask another mirror whether new files can be saved")
 	mesh.waitForPage(mesh.State().Servers[0].PublicURL+"/dashboard/mirrors", "does not reach the epoch")
 	mesh.require(mesh.FreeDisk(server.Name))
 	mesh.waitForPage(filesURL, "tree/")

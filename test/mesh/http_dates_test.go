@@ -4,11 +4,11 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"regexp"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/docs/manual"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet/dataset"
 )
@@ -17,12 +17,11 @@ import (
 // of the server at baseURL.
 func findManualCommand(t *testing.T, task, baseURL string) []string {
 	t.Helper()
-	manual, err := os.ReadFile("../../docs/manual/http.md")
-	match := regexp.MustCompile(`\| ` + task + " \\| `(.*)` \\|").FindSubmatch(manual)
-	if match == nil {
-		t.Fatalf("the manual has no command for task=%q: %v", task, err)
+	words, err := manual.FindCommand(task)
+	if err != nil {
+		t.Fatal(err)
 	}
-	return strings.Fields(strings.NewReplacer("URL", baseURL, "DIRECTORY", "tree", "OUTPUT", "tree", "'", "").Replace(string(match[1])))
+	return strings.Fields(strings.NewReplacer("URL", baseURL, "DIRECTORY", "tree", "OUTPUT", "tree").Replace(strings.Join(words, " ")))
 }
 
 // buildRcloneHTTPCommand is findManualCommand for rclone's HTTP backend.

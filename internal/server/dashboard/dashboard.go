@@ -62,8 +62,10 @@ type page struct {
 	Template, Title string
 	// Base is the path prefix of every link.
 	Base, PublicURL string
-	Status          protocol.StatusReport
-	Now             time.Time
+	// DownloadURL is the base URL that readers are offered. It is empty if no mirror may be trusted.
+	DownloadURL string
+	Status      protocol.StatusReport
+	Now         time.Time
 	// IsPaused stops a page of changing state from reloading itself. ToggleLink inverts it.
 	IsPaused   bool
 	ToggleLink string
@@ -121,7 +123,8 @@ func (d *dashboard) newPage(target *url.URL, status protocol.StatusReport) *page
 	query.Set("paused", strconv.FormatBool(!isPaused))
 	return &page{
 		Base: d.base, PublicURL: d.config.PublicURL, Status: status, Now: snapshot.Time, snapshot: snapshot,
-		IsPaused: isPaused, ToggleLink: d.base + target.Path + "?" + query.Encode(),
+		DownloadURL: selectDownloadURL(d.config.PublicURL, audit.State(status.Server.State), snapshot),
+		IsPaused:    isPaused, ToggleLink: d.base + target.Path + "?" + query.Encode(),
 	}
 }
 

@@ -1,11 +1,11 @@
 package dashboard
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/repair"
 )
@@ -52,7 +52,7 @@ func (d *dashboard) buildFileDetail(current *page, tree manifest.Tree, entry man
 	snapshot := current.snapshot
 	data := fileDetail{
 		location: newLocation(entry.Path), Entry: d.newVersionRow(current, entry), Modified: time.Unix(entry.ModifiedUnix, 0),
-		IsNew: d.isNew(current.Now, entry), CitationBase: selectCitationBase(current),
+		IsNew: d.isNew(current.Now, entry), CitationBase: cmp.Or(snapshot.Members.Address, current.DownloadURL),
 	}
 	for index, parent := range data.Breadcrumbs {
 		isDirectory, err := tree.IsDirectory(parent.Path, manifest.NewestEpoch)
@@ -96,23 +96,4 @@ func listVersions(tree manifest.Tree, path string, lastEpoch uint64) (versions [
 		lastEpoch = entry.AddedEpoch - 1
 	}
 	return versions, nil
-}
-
-// selectCitationBase returns the archive's address, or else the URL of a verified mirror, this one if possible.
-func selectCitationBase(current *page) string {
-	candidates := []string{current.snapshot.Members.Address}
-	if current.Status.Server.State == string(audit.Verified) {
-		candidates = append(candidates, current.PublicURL)
-	}
-	for _, status := range current.snapshot.Servers {
-		if status.State == audit.Verified {
-			candidates = append(candidates, status.PublicURL)
-		}
-	}
-	for _, candidate := range candidates {
-		if baseURL, err := trustfile.ParseServerURL(candidate); err == nil {
-			return baseURL
-		}
-	}
-	return current.PublicURL
 }

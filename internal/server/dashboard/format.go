@@ -16,18 +16,19 @@ import (
 )
 
 var templateFunctions = template.FuncMap{
-	"formatCount":     func(count any) string { return humanize.Comma(convertToInt64(count)) },
-	"formatBytes":     func(count any) string { return humanize.IBytes(uint64(convertToInt64(count))) },
-	"formatAge":       formatAge,
-	"formatTime":      formatTime,
-	"formatSentence":  formatSentence,
-	"formatCommands":  formatCommands,
-	"hasSuffix":       strings.HasSuffix,
-	"classifyHolders": classifyHolders,
-	"escapePath":      httpwire.EscapePath,
-	"quoteShell":      quoteShell,
-	"formatReference": formatReference,
-	"isSafeForAria2":  isSafeForAria2,
+	"formatCount":         func(count any) string { return humanize.Comma(convertToInt64(count)) },
+	"formatBytes":         func(count any) string { return humanize.IBytes(uint64(convertToInt64(count))) },
+	"formatAge":           formatAge,
+	"formatTime":          formatTime,
+	"formatSentence":      formatSentence,
+	"formatCommands":      formatCommands,
+	"hasSuffix":           strings.HasSuffix,
+	"classifyHolders":     classifyHolders,
+	"escapePath":          httpwire.EscapePath,
+	"quoteShell":          quoteShell,
+	"formatReference":     formatReference,
+	"isSafeForAria2":      isSafeForAria2,
+	"formatManualCommand": formatManualCommand,
 }
 
 func convertToInt64(count any) int64 {

@@ -42,8 +42,29 @@ func TestACutListOfFilesAtRiskSaysSo(t *testing.T) {
 
 func TestALostQuorumIsDescribedInSentences(t *testing.T) {
 	f := newFixture(t, 9, 9)
-	f.status.Consensus = protocol.ConsensusReport{VoterCount: 9, QuorumSize: 7, QuorumMargin: -3, IsStalled: true, Explanation: "round 2 has no quorum"}
-	f.checkPage(t, overviewPage, "!>-3", "Round 2 has no quorum. ", "3 more must return", "4 of 9")
+	f.status.Consensus = protocol.ConsensusReport{VoterCount: 9, QuorumSize: 7, QuorumMargin: -3, IsStalled: true, Explanation: "round 2 has no quorum: 6 of 9 voters are present"}
+	f.checkPage(t, overviewPage, "!>-3", "4 of 9 voters are available, and 7 are needed. ", "!6 of 9", "3 more must return", ">4 of 9")
+	f.status.Consensus.QuorumMargin, f.status.Consensus.Explanation = 0, "round 2 is in progress"
+	f.checkPage(t, overviewPage, "may be delayed", "Round 2 is in progress. ")
+}
+
+func TestALaggingMirrorDoesNotJudgeSaving(t *testing.T) {
+	f := newFixture(t, 9, 9)
+	f.freshness.MissingEpoch = 1300
+	f.status.Consensus = protocol.ConsensusReport{VoterCount: 9, QuorumSize: 7, QuorumMargin: -3, IsStalled: true, LacksReceiptQuorum: true}
+	f.checkPage(t, overviewPage, "!cannot be saved", "!may be delayed", "!must return", "Ask another mirror whether")
+}
+
+func TestAnExcludedMirrorNeverOffersItself(t *testing.T) {
+	f := newFixture(t, 9, 9)
+	f.status.Server.State = "excluded"
+	for _, otherURL := range []string{"", "https://verified.example.org"} {
+		f.snapshot.Servers[4].PublicURL = otherURL
+		for _, target := range []string{filesPage + "surveys/results.csv", filesPage + "surveys", pathPrefix + "/archive.json"} {
+			f.checkPage(t, target, otherURL, "!www.example.org", "!/mirror/epochs/", "!/mirror/metalink/", "!From this mirror")
+		}
+	}
+	f.checkPage(t, filesPage+"surveys/results.csv", `href="https://verified.example.org/epochs/1/files/surveys/results.csv" download`)
 }
 
 func TestOverviewReportsMissingReceipts(t *testing.T) {

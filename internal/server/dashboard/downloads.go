@@ -1,0 +1,51 @@
+package dashboard
+
+import (
+	"strings"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/docs/manual"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/httpwire"
+)
+
+// mayBeTrusted is false for a server that is excluded, removed or not admitted. An unverified one may only be slow.
+func mayBeTrusted(state audit.State) bool {
+	return state == audit.Verified || state == audit.Unverified
+}
+
+// selectDownloadURL returns the URL of a verified mirror, this one if possible. Otherwise it
+// returns this mirror's if that may be trusted, and else "".
+func selectDownloadURL(ownURL string, ownState audit.State, snapshot *audit.Snapshot) string {
+	if ownState == audit.Verified {
+		return ownURL
+	}
+	for _, status := range snapshot.Servers {
+		if status.State != audit.Verified {
+			continue
+		}
+		if baseURL, err := trustfile.ParseServerURL(status.PublicURL); err == nil && baseURL != ownURL {
+			return baseURL
+		}
+	}
+	if mayBeTrusted(ownState) {
+		return ownURL
+	}
+	return ""
+}
+
+// formatManualCommand returns the manual's command for task, for the file or directory at path. query follows a file's URL.
+func formatManualCommand(task, baseURL, path, query string) (string, error) {
+	words, err := manual.FindCommand(task)
+	directory := strings.TrimPrefix(path+"/", "/")
+	inURL := strings.NewReplacer("URL", baseURL, "DIRECTORY/", httpwire.EscapePath(directory), "PATH", httpwire.EscapePath(path)+query)
+	elsewhere := strings.NewReplacer("DIRECTORY/", directory, "OUTPUT", "download")
+	for index, word := range words {
+		if strings.HasPrefix(word, "URL") {
+			words[index] = quoteShell(inURL.Replace(word))
+		} else {
+			words[index] = quoteShell(elsewhere.Replace(word))
+		}
+	}
+	return strings.Join(words, " "), err
+}
