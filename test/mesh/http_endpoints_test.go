@@ -176,6 +176,7 @@ func TestAnonymousS5cmdGetsEachVersionAndNoListing(t *testing.T) {
 			requireFile(t, filepath.Join(copies, name, "file"), []byte(expected))
 			requireFile(t, filepath.Join(copies, name+".copy"), []byte(expected))
 		}
+		time.Sleep(time.Second) // That is the resolution of LastModified, as in S3.
 	}
 	for name, endpoint := range endpoints {
 		if output, err := tryClient(t, copies, buildCommand(endpoint, "cp", "s3://files/tree", "listing")...); err == nil || !strings.Contains(output, "404") {

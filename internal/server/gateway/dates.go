@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -12,10 +13,6 @@ import (
 
 // maxRememberedDates bounds the replaced paths whose versions need not be scanned again.
 const maxRememberedDates = 1024
-
-// visibilityDelaySeconds is how long after the time of its epoch a version may become readable. A copy of
-// the previous version that is made meanwhile must not appear newer.
-const visibilityDelaySeconds = 5
 
 // versionDate is the Last-Modified of one version of a path: its published modification time, or just
 // after the date of the version before it if that is not earlier. Dates therefore increase with each
@@ -32,12 +29,9 @@ type versionDate struct {
 }
 
 // computeS3Date returns the LastModified of S3: the time of the upload, which clients compare with that of
-// their download. A version from before format 4 has only date.
+// their download. A version from before format 4 has only date. s5cmd omits a key whose date is in the future.
 func computeS3Date(file File, date versionDate, now time.Time) int64 {
-	if file.AddedUnix == 0 {
-		return min(date.unixSeconds, now.Unix())
-	}
-	return file.AddedUnix + visibilityDelaySeconds
+	return min(cmp.Or(file.AddedUnix, date.unixSeconds), now.Unix())
 }
 
 func (d versionDate) isKnown() bool { return d.addedEpoch != 0 }

@@ -179,7 +179,7 @@ func TestS3DateIsThatOfTheUpload(t *testing.T) {
 	publish(catalog, "f", []byte("first"), server)
 	publish(catalog, "f", []byte("other"), server)
 	const versionUnix, addedUnix = testModifiedUnix + 2, testModifiedUnix + 1000
-	for current, expectedUnix := range map[int64]int64{0: versionUnix, addedUnix: addedUnix + visibilityDelaySeconds} {
+	for current, expectedUnix := range map[int64]int64{0: versionUnix, addedUnix: addedUnix} {
 		catalog.editFile("f", func(file *File) { file.AddedUnix = current })
 		expected := time.Unix(expectedUnix, 0).UTC()
 		_, page := server.fetchKeys(url.Values{"list-type": {"2"}})
